@@ -60,8 +60,8 @@ announce a commit. Dropping late acknowledgments might save 1 to 2% of a worker 
 
 **Riders** ([batcher.go](../internal/worker/batcher.go)) took 3 ms off p50 and 6 off p99 in that table. A log's write that is still unanswered goes again in the worker's
 next call, which draws its own delay. A rider never makes a call of its own, and stays behind if the call is full. It rests wholly on calls being slow
-independently, and it raises the parts of a booking from 4.6 to 8, so it is off for PostgreSQL and DynamoDB. The prototype's shard knew a copy by a 64-bit hash. It now
-[compares the bytes](../store/diskstore/copies.go) with the partition's last four puts.
+independently, and it raises the parts of a booking from 4.6 to 8, so it is off for PostgreSQL and DynamoDB. The prototype's shard knew a copy by a 64-bit hash. It then
+compared the bytes with the partition's last four puts, until [frames](frames.md) took the place of both.
 
 **Settings.** A crowded worker's period is 1.4 ms for 2, its reads of terms go every 8 ms for 4, and its entries wait at most 6 ms for 10. Lone nodes keep the longer
 pace, since each of their entries is five calls. The peak gets eight gateways and a mailbox server for each crew, and a busy shard keeps up to 24 spare log files,

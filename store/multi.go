@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // A multi-call carries the writes, or the reads, of many partitions of one shard, for the
@@ -17,6 +18,40 @@ type Write struct {
 	Batch Batch
 }
 
+// A Frame is the writes that one turn of a worker has for a shard. It may be sent in several calls, so
+// as to get the fastest answer. Together those count as one call, which began with the first: each verdict
+// is of some moment since then. A write may take effect again at any time while its claim stands.
+type Frame struct {
+	Writes []Write
+	// Sent is for the MultiShards, which may keep there what it needs to send the frame again.
+	Sent any
+}
+
+// Verdicts are the outcomes of a frame's writes, in order. If there are none, all have succeeded.
+type Verdicts []error
+
+// Of returns the outcome of one write.
+func (v Verdicts) Of(write int) error {
+	if len(v) == 0 {
+		return nil
+	}
+	return v[write]
+}
+
+// Any reports whether some outcome passes a test.
+func (v Verdicts) Any(test func(error) bool) bool {
+	return len(v) == 0 && test(nil) || slices.ContainsFunc(v, test)
+}
+
+// FailAll returns the verdicts of a call of some frames that has failed as a whole.
+func FailAll(frames []*Frame, err error) []Verdicts {
+	all := make([]Verdicts, len(frames))
+	for i, f := range frames {
+		all[i] = slices.Repeat(Verdicts{err}, len(f.Writes))
+	}
+	return all
+}
+
 // A Result is the outcome of one part of a multi-read.
 type Result struct {
 	Page Page
@@ -25,7 +60,8 @@ type Result struct {
 
 // Limits on a multi-call. The parts of a multi-write may hold MaxBatch bytes together.
 const (
-	MaxParts = 1024
+	MaxParts  = 1024 // reads in a call, or writes in a frame
+	MaxFrames = 64
 	// MaxMultiRead is the bytes of pages after which a multi-read leaves parts out.
 	MaxMultiRead = 256 << 10
 )
@@ -41,9 +77,9 @@ type MultiStore interface {
 	MultiRead(ctx context.Context, queries []Query) []Result
 }
 
-// MultiShards is [Shards] for multi-calls. done gets one outcome for each part, in order.
+// MultiShards is [Shards] for multi-calls. done gets the outcomes of each frame, or of each read, in order.
 type MultiShards interface {
-	MultiWrite(shard int, writes []Write, done func([]error))
+	WriteFrames(shard int, frames []*Frame, done func([]Verdicts))
 	MultiRead(shard int, queries []Query, done func([]Result))
 }
 

@@ -58,10 +58,6 @@ type Item struct{ Key, Value []byte }
 type Batch struct {
 	Puts    []Item
 	Deletes [][]byte
-	// Hedged lets whoever passes the batch on send it twice, and tell the first outcome. The
-	// other copy may land before or after that, for as long as the claim stands. A store
-	// takes no notice of this.
-	Hedged bool
 	// Critical marks one of the rare calls by which a single store that has gone back in time
 	// could do harm. A shard takes more care over those, and a store takes no notice.
 	Critical bool

@@ -67,7 +67,7 @@ func (l *leader) anchor(b *state.Batch, t int64) {
 // keepAnchored follows each tick. The entry that it asks for has no stamp, so a clock
 // that is wrong while nobody calls leaves logged time alone.
 func (l *leader) keepAnchored() {
-	s, c := l.applier.state, &l.node.clock
+	s, c := l.applier.state, l.node.clock
 	if !l.replayed || s.At() == 0 || c.invoked.wall != 0 || c.checked() {
 		return
 	}

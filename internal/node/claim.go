@@ -79,7 +79,7 @@ func (n *Node) claimed(c store.Claim) {
 		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
 		//guard:reads-of-tables-are-rationed Scheduler: n.cfg.Scheduler, =>
-		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency,
+		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency, Queue: n.cfg.Queue,
 	}
 	n.phase = loading
 	n.report.Incarnation = c.Incarnation
@@ -243,7 +243,9 @@ func (n *Node) stored() {
 			n.cfg.Changed()
 		}
 		n.tables.Stored(head.Root)
-		n.member.replica.Stored()
+		m := n.member
+		m.replica.Stored()
+		m.sendProofs()
 	case n.phase == abandoning && version == n.log.Version():
 		n.reclaim() // to start from a clean slate, tables and all
 	}

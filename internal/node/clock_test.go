@@ -211,11 +211,35 @@ func TestALeaderThatHearsOnlyFrozenMachinesStampsNothingLate(t *testing.T) {
 	knownissue.Expect(t, "U40", "ms behind", err)
 }
 
+// The machine is frozen between two turns, which both its clocks show as one moment.
+func TestAnEchoFromBeforeARequestTellsNoTimeForIt(t *testing.T) {
+	const before = 1_800_000_000_000
+	l := loop.New(1)
+	l.Turn(time.Hour, before)
+	c := clock{loop: l, group: group.Catalog, self: 1, host: 1}
+	answer := func(sent time.Duration) {
+		l.Turn(l.Now()+time.Millisecond, l.Wall()+1)
+		for n := group.Node(2); n <= 5; n++ {
+			c.hear(&mail.Peer{From: n, Host: uint32(n), Wall: before, Echo: sent})
+		}
+	}
+	early := c.stamp()
+	l.Turn(time.Hour, before)
+	arrival, late := c.moment(), c.stamp()
+	if answer(early); c.confirmSince(arrival) {
+		t.Error("the request goes on")
+	}
+	if answer(late); !c.confirmSince(arrival) {
+		t.Error("a round that left in the request's own turn does not do")
+	}
+}
+
 func TestAnEchoForAnotherWorkerIsNotFresh(t *testing.T) {
 	l := loop.New(1)
 	l.Turn(time.Second, 1_800_000_000_000)
 	cfg := Config{Group: group.Catalog, Self: 1, Loop: l, Logger: slog.New(slog.DiscardHandler)}
-	zombie, successor := New(cfg), New(cfg)
+	start := func() *Node { cfg.Shared = new(Shared); return New(cfg) }
+	zombie, successor := start(), start()
 	successor.clock.hear(&mail.Peer{From: 2, Wall: 1, Echo: l.Now() + zombie.clock.origin})
 	if got := successor.clock.readings[2]; got.wall != 0 {
 		t.Errorf("took the reading %v", got)

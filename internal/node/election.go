@@ -344,7 +344,7 @@ func (e *election) admit(p *mail.Peer) bool {
 		m.replica.Restarted(from) // it has lost sight of its leader
 		return false
 	case !e.leaderless() && from != m.replica.Leader:
-		e.early = p
+		e.early = p.Copy()
 		e.probeLeader()
 		return false
 	case !e.backing() || e.backed.candidate == from:

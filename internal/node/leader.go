@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -54,7 +55,7 @@ type leader struct {
 	readIndex readIndex          // of the reads
 	tail      tail               // the requests that wait for new decisions, which are not among them
 	watchdog  watchdog
-	lobby     lobby
+	inLobby   int         // of the requests
 	alarm     *loop.Timer // see watchTimers
 	handover  *handover   // while it looks for a transferee, or waits for one to win
 
@@ -109,7 +110,6 @@ func (m *member) becomeLeader() {
 	//guard:new-leader-goes-on-at-logs-highest-version _, l.version = m.eligibility.versions() => l.version, _ = m.eligibility.versions()
 	_, l.version = m.eligibility.versions()
 	l.resend = l.job.Loop.After(health.Call, l.retransmit)
-	l.lobby.timer = l.job.Loop.NewTimer(l.serveLobby)
 	l.alarm = l.job.Loop.NewTimer(l.maintain)
 	l.watchdog.start(l)
 	l.readIndex.start(l)
@@ -142,23 +142,13 @@ func (m *member) stepDown() {
 	l.job.Loop.Close()
 	m.leader = nil
 	m.addLoad(-m.demand)
-	for _, request := range slices.Concat(l.next, l.awaitingFetch) {
-		m.notifyWhenLeaderKnown(request.Courier)
+	couriers := map[string]bool{}
+	for id := range l.requests { // whatever stage they have reached
+		couriers[id.courier] = true
 	}
-	for _, a := range l.lobby.waiting {
-		m.notifyWhenLeaderKnown(a.request.Courier)
-	}
-	for _, w := range slices.Concat(l.awaitingQuote, l.hearsay.held) {
-		//guard:leader-that-steps-down-sends-no-answer-without-its-quotation insert m.reply(w.request, mail.Reply{Verdict: mail.Answered, Outcome: w.outcome})
-		m.notifyWhenLeaderKnown(w.request.Courier)
-	}
-	for _, e := range m.applier.uncommitted {
-		for _, w := range e.writes {
-			m.notifyWhenLeaderKnown(w.request.Courier)
-		}
-	}
-	for _, read := range slices.Concat(l.readIndex.untried, l.readIndex.waiting, l.readIndex.evaluated) {
-		m.notifyWhenLeaderKnown(read.Courier)
+	//guard:leader-that-steps-down-sends-no-answer-without-its-quotation insert for _, w := range l.awaitingQuote { m.reply(w.request, mail.Reply{Verdict: mail.Answered, Outcome: w.outcome}) }
+	for _, courier := range slices.Sorted(maps.Keys(couriers)) {
+		m.notifyWhenLeaderKnown(courier)
 	}
 	for _, w := range l.tail.watches {
 		m.notifyWhenLeaderKnown(w.Courier)
@@ -190,13 +180,13 @@ func (l *leader) serve(request *mail.Request) {
 	}
 }
 
-// begin sets to work on a request that has been through the lobby.
-func (l *leader) begin(request *mail.Request) {
+// begin sets to work on a request that has been through the lobby. A read may have its number already.
+func (l *leader) begin(request *mail.Request, number uint64) {
 	switch request.Verb {
 	case mail.Write:
 		l.admit(request)
 	case mail.Read, mail.History:
-		l.readIndex.add(request)
+		l.readIndex.add(request, number)
 	case mail.Upgrade:
 		l.upgrade(request)
 	case mail.AcceptDivergence:
@@ -328,8 +318,9 @@ func (l *leader) propose() {
 		l.moved = l.now()
 		l.resend.Reset(health.Call)
 	}
-	l.hurry = !l.node.crowded() && l.shortHanded() // a crowded worker sends every write twice
-	l.log.Hurry(l.hurry)
+	if l.hurry = !l.node.crowded() && l.shortHanded(); l.hurry { // a crowded worker's frames have riders enough
+		l.node.cfg.Queue.Hurry()
+	}
 	l.replica.Propose(batch.Encode())
 	l.readIndex.evaluateWaiting()
 }

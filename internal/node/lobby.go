@@ -12,9 +12,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
-// echoGrain is the most that an echo loses to rounding in the mail.
-const echoGrain = time.Millisecond
-
 // PathAsksTime tells the simulator of each round in which the peers are asked the time.
 const PathAsksTime = "a request waits for the time"
 
@@ -24,90 +21,141 @@ const PathAsksTime = "a request waits for the time"
 // they seem. The request's courier may have been frozen too, on this machine or another, so only news
 // from the peers can show that. It must come before the stamp: an entry that has been proposed may be
 // committed whatever the leader learns later, and a follower cannot tell it from a late letter.
+//
+// All the leaders that share a clock share a lobby, and one round serves them all. Any message from a
+// peer tells the time, so a read whose proof goes in frames needs no round at all.
 type lobby struct {
+	clock   *clock
+	crew    Crew
 	waiting []arrival
-	asked   time.Duration // one round is under way at a time, and serves all that came before it
+	wanted  time.Duration // when the last of those came that needs a round
+	asked   time.Duration // a round serves all that came before it
+	again   time.Duration // when one last left, if that was before the answers to that had come
 	few     []group.Node  // the peers that it went to, unless it went to all
 	timer   *loop.Timer
 }
 
 type arrival struct {
+	leader  *leader
 	request *mail.Request
 	at      time.Duration
+	number  uint64 // of a read, whose confirmation is under way meanwhile
 }
 
 // receive begins a request that the leader has taken on, at once if nobody could show a freeze.
 func (l *leader) receive(r *mail.Request) {
+	b, c := l.node.lobby, l.node.clock
 	//guard:request-from-another-machine-waits-for-peers-clocks c.selfSufficient(l.now()) => r.Host != c.host || c.selfSufficient(l.now())
-	if c := &l.node.clock; c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) {
-		l.begin(r)
+	if c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) {
+		l.begin(r, 0)
 		return
 	}
-	l.lobby.waiting = append(l.lobby.waiting, arrival{r, l.now()})
-	l.lobby.timer.Within(echoGrain)
+	a := arrival{leader: l, request: r, at: c.moment()}
+	if r.Verb == mail.Read || r.Verb == mail.History {
+		a.number = l.readIndex.number()
+		l.readIndex.schedule()
+	}
+	if a.number == 0 || !l.readIndex.framed() {
+		b.wanted = a.at
+	}
+	l.inLobby++
+	b.waiting = append(b.waiting, a)
+	b.timer.Within(0)
 }
 
-// serveLobby serves the requests that have waited enough, and asks the time for the rest. If too
-// few peers answer, a request goes on without the older readings, and may then wait for the time like any other.
-func (l *leader) serveLobby() {
-	b, c := &l.lobby, &l.node.clock
-	for len(b.waiting) > 0 {
+// heard is told that a peer has shown its clock.
+func (b *lobby) heard() {
+	if len(b.waiting) > 0 {
+		b.timer.Within(0)
+	}
+}
+
+// serve serves the requests that have waited enough, and asks the time for the rest. If too few
+// peers answer, a request goes on without the older readings, and may then wait for the time like any other.
+func (b *lobby) serve() {
+	c, now := b.clock, b.clock.loop.Now()
+	for cleared := time.Duration(-1); len(b.waiting) > 0; {
 		first := b.waiting[0]
+		l := first.leader
 		switch {
+		case first.at == cleared || l.job.Loop.Closed():
 		//guard:request-waits-for-peers-clocks true
 		case c.confirmSince(first.at):
 			//guard:on-too-few-machines-request-waits-for-launchers-next-check false
 			if c.awaitsWord(first.at) {
-				if l.now()-first.at >= vouch.Wait {
+				if now-first.at >= vouch.Wait {
 					l.job.Loop.After(0, l.node.leaveUnvouched)
+					b.timer.Within(0) // for the other nodes
 				}
 				b.timer.Within(wordPoll)
 				return
 			}
-		case l.now() >= first.at+maxRoundTrip+2*l.node.cfg.Crew.Delay(): // the round under way came too soon for it
+			cleared = first.at
+		case now >= first.at+maxRoundTrip+2*b.crew.Delay(): // the round under way came too soon for it
 			c.forgetBefore(first.at)
 		default:
-			l.askTime(first.at)
+			b.askTime(first)
 			return
 		}
 		b.waiting[0], b.waiting = arrival{}, b.waiting[1:]
-		l.begin(first.request)
+		if l.inLobby--; !l.job.Loop.Closed() {
+			l.begin(first.request, first.number)
+		}
 	}
 	b.timer.Stop()
 }
 
-// askTime sees to it that a round of heartbeats leaves after a moment. To spare the mail, it goes only to
+// askTime sees to it that a round leaves after the first request came. To spare the mail, it goes only to
 // as many peers as make a quorum. If their answers are late or do not suffice, the next rounds go to all.
-// None leaves while the answers to other heartbeats may be on their way, so in slow mail the ticks do the asking.
-func (l *leader) askTime(after time.Duration) {
-	b, due := &l.lobby, after+echoGrain
-	switch next := max(due, l.beat+2*l.node.cfg.Crew.Delay()); {
-	case l.now() < next:
-		b.timer.Within(next - l.now())
-		return
-	case b.asked < due:
-		followers := l.node.clock.since(l.began) // the last leader may have left
-		l.askPeers(followers.quickest(l.now()))
-	case l.now() >= l.roundOverdue(), b.few != nil && l.awaitsStragglers():
-		l.askPeers(nil)
+// None leaves while the answers to heartbeats may be on their way, so in slow mail the ticks do the asking.
+func (b *lobby) askTime(first arrival) {
+	l, now, delay := first.leader, b.clock.loop.Now(), b.crew.Delay()
+	next := l.beat + 2*delay
+	if b.wanted < first.at {
+		next = max(next, first.at+health.Call+2*delay) // the answers to its proof will probably do
 	}
-	b.timer.Within(min(l.roundOverdue()-l.now(), health.Doubt))
+	if b.asked < first.at {
+		b.asked = max(b.asked, b.again)
+	}
+	switch {
+	case now < next:
+		b.timer.Within(next - now)
+		return
+	case b.asked < first.at:
+		followers := b.clock.since(l.began) // the last leader may have left
+		b.few = followers.quickest(now)
+		b.asked = b.ask(l)
+	case now >= b.roundOverdue(), b.few != nil && b.awaitsStragglers():
+		// The peers may have no node of the first request's group.
+		if last := b.waiting[len(b.waiting)-1].leader; !last.job.Loop.Closed() {
+			l = last
+		}
+		b.few = nil
+		b.asked = b.ask(l)
+	case l.node.crowded() && b.wanted > max(b.asked, b.again) && now >= max(b.asked, b.again)+delay/4:
+		b.again = b.ask(l) // in frames that leave anyway
+	}
+	b.timer.Within(min(b.roundOverdue()-now, health.Doubt))
 }
 
-// askPeers begins a round, with all peers if none is named.
-func (l *leader) askPeers(few []group.Node) {
+// ask begins a round in a leader's name, and returns its moment.
+func (b *lobby) ask(l *leader) time.Duration {
 	l.node.reached(PathAsksTime)
-	l.lobby.asked, l.lobby.few = l.now(), few
-	l.replica.Heartbeat(few...)
+	for _, n := range b.clock.group.Nodes() {
+		if n != b.clock.self && (b.few == nil || slices.Contains(b.few, n)) {
+			l.node.signal(n, mail.SignalAskTime)
+		}
+	}
+	return max(b.clock.loop.Now(), b.clock.floor)
 }
 
 // roundOverdue returns when the answers to the last round should have come. Slow mail is not made slower by repeats.
-func (l *leader) roundOverdue() time.Duration {
+func (b *lobby) roundOverdue() time.Duration {
 	wait := health.Doubt
-	if l.lobby.few != nil {
+	if b.few != nil {
 		wait = health.Call
 	}
-	return l.lobby.asked + wait + 2*l.node.cfg.Crew.Delay()
+	return b.asked + wait + 2*b.crew.Delay()
 }
 
 // quickest returns the peers that last answered first, and make a quorum of machines with this one; or nil.
@@ -129,12 +177,12 @@ func (c *clock) quickest(now time.Duration) (few []group.Node) {
 }
 
 // awaitsStragglers reports whether a quorum has told the time for the first request, which waits for more clocks yet.
-func (l *leader) awaitsStragglers() bool {
-	if len(l.lobby.waiting) == 0 {
+func (b *lobby) awaitsStragglers() bool {
+	if len(b.waiting) == 0 {
 		return false
 	}
-	newer := l.node.clock.since(l.lobby.waiting[0].at)
-	return newer.nodes(l.now()) >= newer.group.Quorum()
+	newer := b.clock.since(b.waiting[0].at)
+	return newer.nodes(b.clock.loop.Now()) >= newer.group.Quorum()
 }
 
 // since returns a copy with only the readings that were asked for since a moment.

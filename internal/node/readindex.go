@@ -7,6 +7,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -27,14 +28,16 @@ const (
 // ReadIndex confirms leadership with a round of heartbeats, which is wrong here: zombies
 // answer heartbeats without touching the store, so a deposed leader can find a majority
 // of them. A leader lease would be worse, since a worker can be paused after it has looked
-// at the clock. Both of our ways to confirm leadership pass through the store instead:
+// at the clock. All our ways to confirm leadership pass through the store instead:
 //
 //   - An entry that was proposed after the read arrived is committed.
 //   - A majority of trusted records, read after the read arrived, show no later
 //     term. A later leader needs one of them to have stored its term first.
+//   - A majority of nodes say as much, and then pass a test of their claims: see proof.go.
 //
-// The first is free while writes flow. The second wakes no follower, but needs this
-// worker to reach their shards, so the first is also what it falls back on.
+// The first is free while writes flow. The second wakes no follower, which suits a node that has
+// a worker to itself. The third rides in a shared worker's frames. It needs the followers' mail,
+// and falls back on the second. That needs a way to their shards, and falls back on the first.
 //
 // A read is evaluated as soon as it can be, while its confirmation is under way. The state
 // then holds all that was committed when the read arrived, and perhaps entries that
@@ -49,7 +52,10 @@ type readIndex struct {
 	// Reads are numbered from 1 as they arrive, and each confirmation is for a prefix.
 	arrived, covered, confirmed uint64
 
-	rounds int // under way
+	origin uint64                     // is added to the numbers that peers echo; it is random, so no other leader's pass
+	proved [group.MaxNodes + 1]uint64 // by node
+
+	rounds int // of reading the terms, under way
 	last   time.Duration
 	moved  time.Duration // when confirmed last rose, or reads began to wait
 	timer  *loop.Timer
@@ -69,18 +75,18 @@ type read struct {
 
 func (ri *readIndex) start(l *leader) {
 	ri.leader, ri.last = l, -confirmPace
-	ri.timer = l.job.Loop.NewTimer(ri.readTerms)
+	ri.timer = l.job.Loop.NewTimer(ri.begin)
 	ri.evaluating = l.job.Loop.NewChore(ri.evaluateUntried)
 }
 
-func (ri *readIndex) add(request *mail.Request) {
+func (ri *readIndex) add(request *mail.Request, number uint64) {
 	l := ri.leader
 	if s := l.applier.state; request.Verb == mail.Read && s.LogIndex() < l.termStart && l.job.Loop.Spare() {
 		s.PrefetchQuery(request.Scope, request.Body) // to overlap the fetches of the replay
 	}
 	// Whatever an earlier leader acknowledged lies before this term's first entry.
 	//guard:new-leader-applies-before-it-reads l.termStart => l.replica.Commit
-	ri.enqueue(read{Request: request, need: l.termStart})
+	ri.enqueue(read{Request: request, number: number, need: l.termStart})
 }
 
 // addAfterTick takes a request that is answered once one more entry is committed.
@@ -90,14 +96,18 @@ func (ri *readIndex) addAfterTick(request *mail.Request) {
 }
 
 func (ri *readIndex) enqueue(q read) {
-	//guard:read-waits-for-entries-that-it-saw-however-late q.number = ri.number() => q.number, q.logIndex = ri.number(), ri.leader.log.Head().Last
-	q.number = ri.number()
+	if q.number == 0 {
+		q.number = ri.number()
+		defer ri.schedule()
+	}
+	//guard:read-waits-for-entries-that-it-saw-however-late insert q.logIndex = ri.leader.log.Head().Last
 	if !ri.evaluating.MayStep() {
 		ri.untried = append(ri.untried, q)
 	} else if !ri.evaluate(&q) {
 		ri.waiting = append(ri.waiting, q)
+	} else if q.number <= ri.confirmed {
+		ri.answer()
 	}
-	ri.schedule()
 }
 
 // number counts one more arrival that needs a confirmation.
@@ -112,10 +122,30 @@ func (ri *readIndex) number() uint64 {
 // schedule sees to it that a confirmation begins soon.
 func (ri *readIndex) schedule() {
 	l := ri.leader
-	if l.pacer.Active() || l.now()-l.last < l.pace {
+	switch framed := ri.framed(); {
+	case l.pacer.Active(), !framed && l.now()-l.last < l.pace:
 		ri.timer.Within(l.pace + time.Millisecond) // the next entry will probably do
-	} else {
+	case framed:
+		ri.timer.Within(0)
+	default:
 		ri.timer.Within(max(ri.last+confirmPace-l.now(), 0))
+	}
+}
+
+// framed reports whether reads are to be proved in frames. They are not once those are late.
+func (ri *readIndex) framed() bool {
+	l := ri.leader
+	return l.node.cfg.Siblings() > 1 && l.now()-ri.moved < l.job.Latency.HedgeAfter(health.Call)
+}
+
+// begin begins a confirmation, if any read waits for one.
+func (ri *readIndex) begin() {
+	switch {
+	case ri.confirmed == ri.arrived:
+	case ri.covered < ri.arrived && ri.framed():
+		ri.askProofs()
+	default:
+		ri.readTerms()
 	}
 }
 
@@ -130,9 +160,6 @@ func (ri *readIndex) cover() uint64 {
 
 func (ri *readIndex) readTerms() {
 	l := ri.leader
-	if ri.confirmed == ri.arrived {
-		return
-	}
 	upto := ri.cover()
 	//guard:read-proof-against-majority-of-heartbeats insert $1
 	ri.timer.Reset(l.job.Latency.HedgeAfter(confirmRepeat) * time.Duration(1+ri.rounds))
@@ -161,10 +188,7 @@ func (ri *readIndex) readTerms() {
 			if agreed++; agreed == g.Quorum() {
 				ri.rounds--
 				//guard:stored-terms-prove-only-earlier-reads upto => max(upto, ri.arrived)
-				ri.confirm(upto)
-				ri.answer()
-				ri.evaluateWaiting()
-				l.tail.advance()
+				ri.confirmAndAnswer(upto)
 			}
 		}
 		if waiting == 0 && agreed < g.Quorum() {
@@ -184,6 +208,13 @@ func (ri *readIndex) roundLimit() int {
 		return 1
 	}
 	return maxRounds
+}
+
+func (ri *readIndex) confirmAndAnswer(upto uint64) {
+	ri.confirm(upto)
+	ri.answer()
+	ri.evaluateWaiting()
+	ri.leader.tail.advance()
 }
 
 func (ri *readIndex) confirm(upto uint64) {

@@ -28,7 +28,7 @@ func (c *clock) awaitsWord(moment time.Duration) bool {
 	age := c.word().Age
 	//guard:machine-that-is-heard-alone-waits-for-its-launchers-word-however-late heard.size == 1 => false
 	//guard:leap-needs-launchers-word heard.size == 1 => false
-	return (heard.size == 1 || age < wordOverdue) && now-age <= moment+echoGrain
+	return (heard.size == 1 || age < wordOverdue) && now-age <= moment+time.Millisecond
 }
 
 // consult reports whether the launcher's word lets this machine's clock be believed. sole says that

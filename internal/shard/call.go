@@ -78,8 +78,8 @@ func (c *call) start() {
 		st.StartWrite(r.Claim, r.Batch, c.written)
 	case wire.Read:
 		st.StartRead(r.Query, c.read)
-	case wire.MultiWrite:
-		c.loop.startMultiWrite(r.Writes, c.parted)
+	case wire.WriteFrames:
+		c.startFrames()
 	case wire.MultiRead:
 		c.loop.startMultiRead(r.Queries, c.parted)
 	}

@@ -34,8 +34,9 @@ type conn struct {
 	socket
 	closed bool
 	clock  callersClock
+	frames *recentFrames // nil until it has sent one
 
-	// The frame being read: its header, then the part of its body that is wanted,
+	// The message being read: its header, then the part of its body that is wanted,
 	// then the part that is not.
 	header  []byte
 	body    []byte
@@ -91,7 +92,7 @@ func (l *loop) receive(c *conn, scratch []byte) {
 	}
 }
 
-// consume takes bytes up to the end of a frame at most, and returns the rest.
+// consume takes bytes up to the end of a message at most, and returns the rest.
 func (l *loop) consume(c *conn, data []byte) (rest []byte, err error) {
 	if c.skip > 0 && c.body == nil {
 		n := min(c.skip, len(data))

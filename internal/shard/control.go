@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +34,7 @@ type Counters struct {
 	Reads  uint64 `json:"reads"`
 	Items  uint64 `json:"items"` // that writes put or deleted
 	// A multi-call counts as one of the above. These count each of its parts, and every
-	// other call that is a write or a read.
+	// other call that is a write or a read. They leave out a copy of a frame that the store is spared.
 	WriteParts uint64 `json:"write_parts"`
 	ReadParts  uint64 `json:"read_parts"`
 
@@ -82,30 +83,40 @@ func (m *meter) count(c *wire.Call, a *wire.Answer, took time.Duration) {
 		m.reads.Add(1)
 		m.readParts.Add(uint64(max(len(c.Queries), 1)))
 	case wire.Write:
-		m.countWrites(store.Write{Batch: c.Batch})
-	case wire.MultiWrite:
-		m.countWrites(c.Writes...)
+		m.countWrite(m.countParts(store.Write{Batch: c.Batch}))
+	case wire.WriteFrames:
+		m.countWrite(slices.ContainsFunc(c.Frames, func(f wire.WriteFrame) bool { return f.Changes }))
 	}
 	m.countOutcome(c.Op, a.Err)
 	for _, part := range a.Parts {
 		m.countOutcome(c.Op, part.Err)
 	}
+	for _, verdicts := range a.Verdicts {
+		for _, err := range verdicts {
+			m.countOutcome(c.Op, err)
+		}
+	}
 }
 
-// countWrites counts one call. It is a poll if none of its parts changes anything.
-func (m *meter) countWrites(parts ...store.Write) {
+// countWrite counts one call. It is a poll if none of its parts changes anything.
+func (m *meter) countWrite(changes bool) {
+	if changes {
+		m.writes.Add(1)
+	} else {
+		m.polls.Add(1)
+	}
+}
+
+// countParts counts writes that are handed to the store, and reports whether any changes anything.
+func (m *meter) countParts(parts ...store.Write) (changes bool) {
 	var changing, items uint64
 	for _, w := range parts {
 		n := uint64(len(w.Batch.Puts) + len(w.Batch.Deletes))
 		changing, items = changing+min(n, 1), items+n
 	}
-	if changing == 0 {
-		m.polls.Add(1)
-		return
-	}
-	m.writes.Add(1)
 	m.writeParts.Add(changing)
 	m.items.Add(items)
+	return changing > 0
 }
 
 func (m *meter) countOutcome(op wire.Op, err error) {

@@ -49,7 +49,7 @@ func (d *delays) draw(call *wire.Call, now time.Duration) (effect, end time.Dura
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := span{now, now + d.length(call, now)}
-	if d.serial && (call.Op == wire.Write || call.Op == wire.MultiWrite) {
+	if d.serial && (call.Op == wire.Write || call.Op == wire.WriteFrames) {
 		s = d.queueParts(call, s)
 	}
 	effect = s.start + time.Duration(float64(s.end-s.start)*d.fresh.Float64())
@@ -71,8 +71,8 @@ func (d *delays) length(call *wire.Call, now time.Duration) (length time.Duratio
 		d.state.Seed(nth, nth)
 		length = d.latency.Draw(d.replay)
 	case d.spells:
-		for part := range call.Parts() {
-			length = max(length, d.spellOf(call.Partition(part), now))
+		for _, partition := range call.Partitions() {
+			length = max(length, d.spellOf(partition, now))
 		}
 	default:
 		length = d.latency.Draw(d.fresh)
@@ -92,8 +92,8 @@ func (d *delays) spellOf(partition string, now time.Duration) time.Duration {
 // queueParts puts each part of a write in its own partition's queue. The call takes
 // effect once the last part has had its turn, and ends when all have ended.
 func (d *delays) queueParts(call *wire.Call, alone span) (all span) {
-	for part := range call.Parts() {
-		s := d.queue(call.Partition(part), alone)
+	for _, partition := range call.Partitions() {
+		s := d.queue(partition, alone)
 		all = span{max(all.start, s.start), max(all.end, s.end)}
 	}
 	return all

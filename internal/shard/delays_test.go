@@ -47,11 +47,11 @@ func TestSerialWritesWaitAndShareTheNextDelay(t *testing.T) {
 		{"a", wire.Write, 9, 11, 21},
 		{"a", wire.Write, 12, 21, 31},
 		{"a", wire.Write, 40, 40, 50},
-		{"c a", wire.MultiWrite, 42, 50, 60},
+		{"c a", wire.WriteFrames, 42, 50, 60},
 		{"a c", wire.MultiRead, 43, 43, 53},
 		{"c", wire.Write, 44, 52, 62},
-		{"d d", wire.MultiWrite, 45, 45, 55},
-		{"e d", wire.MultiWrite, 46, 55, 65},
+		{"d d", wire.WriteFrames, 45, 45, 55},
+		{"e d", wire.WriteFrames, 46, 55, 65},
 	} {
 		effect, end := d.draw(callOn(c.op, c.partitions), c.now*ms)
 		if effect < c.start*ms || effect > end || end != c.end*ms {
@@ -65,7 +65,7 @@ func TestAMultiCallWaitsForTheSlowestOfItsSpells(t *testing.T) {
 	for now := time.Duration(0); now < 100*spell; now += spell {
 		_, a := d.draw(callOn(wire.Read, "a"), now)
 		_, b := d.draw(callOn(wire.Write, "b"), now)
-		for _, op := range []wire.Op{wire.MultiRead, wire.MultiWrite} {
+		for _, op := range []wire.Op{wire.MultiRead, wire.WriteFrames} {
 			_, both := d.draw(callOn(op, "a b"), now)
 			if both != max(a, b) {
 				t.Fatalf("calls that end at %v and %v alone end at %v together", a, b, both)
@@ -79,7 +79,7 @@ func callOn(op wire.Op, partitions string) *wire.Call {
 	call := &wire.Call{Op: op}
 	for p := range strings.FieldsSeq(partitions) {
 		call.Claim, call.Query = store.Claim{Partition: p}, store.Query{Partition: p}
-		call.Writes = append(call.Writes, store.Write{Claim: call.Claim})
+		call.Frames = append(call.Frames, wire.NewWriteFrame(1, []store.Write{{Claim: call.Claim}}))
 		call.Queries = append(call.Queries, call.Query)
 	}
 	return call

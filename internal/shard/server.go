@@ -96,7 +96,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 func (s *Server) greet(ctx context.Context, c net.Conn) error {
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	c.SetDeadline(time.Now().Add(s.security.Patience(patience)))
-	hello, err := wire.Frame(c, wire.MaxHello)
+	hello, err := wire.ReadBody(c, wire.MaxHello)
 	if err == nil {
 		err = s.admitHello(hello)
 	}

@@ -109,7 +109,7 @@ func (c *caller) await() (a wire.Answer) {
 			c.Fatal("no answer")
 		}
 	}
-	if body, err := wire.Frame(&c.heard, wire.MaxAnswer); err != nil || a.Parse(body) != nil {
+	if body, err := wire.ReadBody(&c.heard, wire.MaxAnswer); err != nil || a.Parse(body) != nil {
 		c.Fatalf("a bad answer: %v", err)
 	}
 	return a

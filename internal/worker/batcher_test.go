@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -14,7 +15,7 @@ import (
 type recorder struct {
 	store.Shards
 	calls  []string
-	writes []func([]error)
+	writes []func([]store.Verdicts)
 	reads  []func([]store.Result)
 }
 
@@ -26,10 +27,12 @@ func (r *recorder) Read(_ int, q store.Query, _ func(store.Page, error)) {
 	r.calls = append(r.calls, "read "+q.Partition+" alone")
 }
 
-func (r *recorder) MultiWrite(shard int, writes []store.Write, done func([]error)) {
+func (r *recorder) WriteFrames(shard int, frames []*store.Frame, done func([]store.Verdicts)) {
 	call := fmt.Sprint("write ", shard, ":")
-	for _, w := range writes {
-		call += w.Claim.Partition
+	for _, f := range frames {
+		for _, w := range f.Writes {
+			call += w.Claim.Partition
+		}
 	}
 	r.calls, r.writes = append(r.calls, call), append(r.writes, done)
 }
@@ -52,7 +55,11 @@ func (r *recorder) expect(t *testing.T, calls ...string) {
 
 func recorded() (*loop.Loop, *batcher, *recorder) {
 	l, r := loop.New(1), &recorder{}
-	return l, newBatcher(l, r, r), r
+	var queues []*record.Queue
+	for shard := range 2 {
+		queues = append(queues, record.NewQueue(record.QueueConfig{Loop: l, Shard: shard, Shards: r, Multi: r, Riders: true}))
+	}
+	return l, newBatcher(l, r, r, func(shard int) *record.Queue { return queues[shard] }), r
 }
 
 func (b *batcher) put(shard int, partition, key string, size int, done func(error)) {
@@ -67,21 +74,20 @@ func TestOneTurnsWritesShareACall(t *testing.T) {
 	}
 	l.Turn(0, 0, func() {
 		put(0, "a", 100)
-		put(0, "table", maxPart)
+		put(0, "table", record.MaxPart)
 		put(1, "c", 100)
 		l.Defer(func() { put(0, "b", 100) }) // as a log does
 	})
 	r.expect(t, "write table alone", "write 0:ab", "write 1:c")
-	r.writes[0]([]error{store.ErrFenced, nil})
+	r.writes[0]([]store.Verdicts{{store.ErrFenced, nil}})
 	if len(verdicts) != 2 || verdicts["a"] != store.ErrFenced || verdicts["b"] != nil {
 		t.Errorf("the verdicts are %v", verdicts)
 	}
 
-	l.Turn(writeEvery/2, 0, func() { put(0, "a", 100) })
-	r.expect(t)
-	l.Turn(writeEvery, 0, func() {
+	l.Turn(time.Millisecond, 0, func() {
+		put(0, "a", 100)
 		for _, partition := range []string{"b", "c", "d", "e"} {
-			put(0, partition, maxPart-1)
+			put(0, partition, record.MaxPart-1)
 		}
 	})
 	r.expect(t, "write 0:abcd", "write 0:e")
@@ -91,13 +97,11 @@ func TestARepeatDoesNotShareItsOriginalsDelay(t *testing.T) {
 	l, b, r := recorded()
 	l.Turn(0, 0, func() {
 		for _, partition := range []string{"a", "b"} {
-			batch := store.Batch{Puts: []store.Item{{Key: []byte("k")}}}
-			b.Write(0, store.Claim{Partition: partition}, batch, nil)
-			b.Write(0, store.Claim{Partition: partition}, batch, nil)
+			b.Read(0, store.Query{Partition: partition, Last: true}, nil)
+			b.Read(0, store.Query{Partition: partition, Last: true}, nil)
 		}
-		b.put(0, "a", "other", 1, nil)
 	})
-	r.expect(t, "write 0:aba", "write 0:ab")
+	r.expect(t, "read 0:ab", "read 0:ab")
 }
 
 func TestALaterReadGetsALaterCall(t *testing.T) {
@@ -114,37 +118,4 @@ func TestALaterReadGetsALaterCall(t *testing.T) {
 	}
 	r.reads[1]([]store.Result{{Err: store.ErrLeftOut}})
 	r.expect(t, "read 0:a", "read 0:a", "read a alone")
-}
-
-func TestAHedgedWriteRidesInTheNextCall(t *testing.T) {
-	l, b, r := recorded()
-	charged := 0
-	b.charge = func(bytes int) { charged += bytes }
-	var told []string
-	write := func(partition string, hedged bool) {
-		batch := store.Batch{Puts: []store.Item{{Key: []byte("k")}}, Hedged: hedged}
-		b.Write(0, store.Claim{Partition: partition}, batch, func(err error) { told = append(told, fmt.Sprint(partition, ":", err)) })
-	}
-	l.Turn(0, 0, func() { write("a", true); write("b", false) })
-	l.Turn(writeEvery, 0)
-	r.expect(t, "write 0:ab") // a rider makes no call of its own
-	l.Turn(2*writeEvery, 0, func() { write("c", true) })
-	r.expect(t, "write 0:ac")
-
-	r.writes[1]([]error{nil, nil})
-	r.writes[0]([]error{store.ErrFenced, nil})
-	if want := []string{"a:<nil>", "c:<nil>", "b:<nil>"}; !slices.Equal(told, want) {
-		t.Errorf("told %q, want %q", told, want)
-	}
-	l.Turn(3*writeEvery, 0, func() { write("d", true) })
-	r.expect(t, "write 0:d") // c has been answered
-	if charged != 1+partOverhead {
-		t.Errorf("%d bytes were charged for one rider", charged)
-	}
-
-	b.charge = nil
-	b.writes = map[int]*batches[store.Write, error]{}
-	l.Turn(4*writeEvery, 0, func() { write("e", true) })
-	l.Turn(5*writeEvery, 0, func() { write("f", true) })
-	r.expect(t, "write 0:e", "write 0:f")
 }

@@ -110,21 +110,27 @@ func (c *crew) Claim(_ int, b store.Bid, done func(store.Claim, error)) {
 }
 
 func (c *crew) Write(_ int, claim store.Claim, b store.Batch, done func(error)) {
-	c.MultiWrite(0, []store.Write{{Claim: claim, Batch: b}}, func(errs []error) { done(errs[0]) })
+	c.WriteFrames(0, []*store.Frame{{Writes: []store.Write{{Claim: claim, Batch: b}}}}, func(all []store.Verdicts) { done(all[0].Of(0)) })
 }
 
 func (c *crew) Read(_ int, q store.Query, done func(store.Page, error)) {
 	c.MultiRead(0, []store.Query{q}, func(results []store.Result) { done(results[0].Page, results[0].Err) })
 }
 
-func (c *crew) MultiWrite(_ int, writes []store.Write, done func([]error)) {
+func (c *crew) WriteFrames(_ int, frames []*store.Frame, done func([]store.Verdicts)) {
 	c.writeCalls++
 	c.call(func() {
-		errs := make([]error, len(writes))
-		for i, w := range writes {
-			errs[i] = c.disk.Write(context.Background(), w.Claim, w.Batch)
+		all := make([]store.Verdicts, len(frames))
+		for i, f := range frames {
+			if f.Sent == nil {
+				for _, w := range f.Writes {
+					all[i] = append(all[i], c.disk.Write(context.Background(), w.Claim, w.Batch))
+				}
+				f.Sent = all[i]
+			}
+			all[i] = f.Sent.(store.Verdicts)
 		}
-		done(errs)
+		done(all)
 	})
 }
 

@@ -1,12 +1,12 @@
 package worker
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -30,7 +30,8 @@ type links struct {
 type link struct {
 	links *links
 	shard int
-	timer *loop.Timer // runs while anything is owed
+	queue *record.Queue // nil unless some node's record is there
+	timer *loop.Timer   // runs while anything is owed
 
 	calls  health.Debt  // of every kind
 	writes health.Gauge // claims and writes
@@ -45,7 +46,7 @@ func (ls *links) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
 	l := ls.to(shard)
 	began := l.beginWrite(b.Partition)
 	ls.shards.Claim(shard, b, func(c store.Claim, err error) {
-		l.endWrite(began, answered(err))
+		l.endWrite(began, record.Judged(err))
 		done(c, err)
 	})
 }
@@ -55,18 +56,18 @@ func (ls *links) Write(shard int, c store.Claim, b store.Batch, done func(error)
 	l.claim = c
 	began := l.beginWrite(c.Partition)
 	ls.shards.Write(shard, c, b, func(err error) {
-		l.endWrite(began, answered(err))
+		l.endWrite(began, record.Judged(err))
 		done(err)
 	})
 }
 
-func (ls *links) MultiWrite(shard int, writes []store.Write, done func([]error)) {
+func (ls *links) WriteFrames(shard int, frames []*store.Frame, done func([]store.Verdicts)) {
 	l := ls.to(shard)
-	l.claim = writes[0].Claim
+	l.claim = frames[len(frames)-1].Writes[0].Claim
 	began := l.beginWrite(l.claim.Partition)
-	ls.multi.MultiWrite(shard, writes, func(errs []error) {
-		l.endWrite(began, slices.ContainsFunc(errs, answered))
-		done(errs)
+	ls.multi.WriteFrames(shard, frames, func(verdicts []store.Verdicts) {
+		l.endWrite(began, slices.ContainsFunc(verdicts, func(v store.Verdicts) bool { return v.Any(record.Judged) }))
+		done(verdicts)
 	})
 }
 
@@ -74,7 +75,7 @@ func (ls *links) Read(shard int, q store.Query, done func(store.Page, error)) {
 	l := ls.to(shard)
 	l.begin(q.Partition)
 	ls.shards.Read(shard, q, func(p store.Page, err error) {
-		l.end(answered(err))
+		l.end(record.Judged(err))
 		done(p, err)
 	})
 }
@@ -83,14 +84,9 @@ func (ls *links) MultiRead(shard int, queries []store.Query, done func([]store.R
 	l := ls.to(shard)
 	l.begin(queries[0].Partition)
 	ls.multi.MultiRead(shard, queries, func(results []store.Result) {
-		l.end(slices.ContainsFunc(results, func(r store.Result) bool { return answered(r.Err) }))
+		l.end(slices.ContainsFunc(results, func(r store.Result) bool { return record.Judged(r.Err) }))
 		done(results)
 	})
-}
-
-// answered reports whether a call ended with the shard's verdict.
-func answered(err error) bool {
-	return err == nil || errors.Is(err, store.ErrFenced) || errors.Is(err, store.ErrRestarted)
 }
 
 // to returns the link to a shard.

@@ -83,8 +83,6 @@ type partition struct {
 	version uint64 // counts the changes to the index
 	// last is the value of the greatest key, or nil. It is all that most reads want.
 	last []byte
-	// recent is guarded by Store.committing alone.
-	recent recentPuts
 }
 
 // sizes are what tests make small. No format depends on them.

@@ -242,3 +242,7 @@ func BenchmarkWritesDuringAPurge(b *testing.B) {
 		measure("purge", func() bool { return !s.Usage().OldestFreed.Equal(began.Add(-time.Hour)) })
 	}
 }
+
+func putValue(key, value string) store.Batch {
+	return store.Batch{Puts: []store.Item{{Key: []byte(key), Value: []byte(value)}}}
+}

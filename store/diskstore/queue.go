@@ -3,6 +3,7 @@ package diskstore
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/store"
@@ -24,6 +25,36 @@ type change struct {
 	queued  time.Time  // of a bulky write
 	verdict error
 	done    func(error)
+	part    int // of all, which is told in place of done
+	all     *joint
+}
+
+func (c *change) end(err error) {
+	if c.all != nil {
+		c.all.end(c.part, err)
+	} else {
+		c.done(err)
+	}
+}
+
+// A joint collects the outcomes of some writes, on any goroutines.
+type joint struct {
+	parts   int
+	pending atomic.Int64
+	done    func(store.Verdicts)
+
+	failing  sync.Once
+	verdicts store.Verdicts // nil until one has failed
+}
+
+func (j *joint) end(part int, err error) {
+	if err != nil {
+		j.failing.Do(func() { j.verdicts = make(store.Verdicts, j.parts) })
+		j.verdicts[part] = err
+	}
+	if j.pending.Add(-1) == 0 {
+		j.done(j.verdicts)
+	}
 }
 
 // A queue hands changes to one goroutine, which takes all that are waiting at once.
@@ -48,7 +79,7 @@ func (q *queue) add(changes ...change) {
 	q.mu.Unlock()
 	if err != nil {
 		for _, c := range changes {
-			c.done(err)
+			c.end(err)
 		}
 	}
 }

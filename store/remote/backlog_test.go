@@ -17,10 +17,10 @@ import (
 // serveSlowly is a shard behind a link that takes so long to carry each call.
 func serveSlowly(socket net.Conn, perCall time.Duration) {
 	defer socket.Close()
-	_, err := wire.Frame(socket, wire.MaxHello)
+	_, err := wire.ReadBody(socket, wire.MaxHello)
 	for err == nil {
 		var body []byte
-		if body, err = wire.Frame(socket, wire.MaxCall); err == nil {
+		if body, err = wire.ReadBody(socket, wire.MaxCall); err == nil {
 			time.Sleep(perCall)
 			_, err = socket.Write((&wire.Answer{Number: wire.NumberOf(body)}).Append(nil))
 		}

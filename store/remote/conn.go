@@ -140,7 +140,7 @@ func (c *conn) dial() (net.Conn, error) {
 func (c *conn) receive(socket net.Conn) error {
 	r := bufio.NewReaderSize(socket, readBuffer)
 	for {
-		body, err := wire.Frame(r, wire.MaxAnswer)
+		body, err := wire.ReadBody(r, wire.MaxAnswer)
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -52,7 +53,8 @@ const (
 type Client struct {
 	cfg      Config
 	dial     func(ctx context.Context, addr string, protocols ...string) (net.Conn, error)
-	throttle *throttle // nil without a cap
+	throttle *throttle     // nil without a cap
+	frames   atomic.Uint64 // numbers them
 
 	mu     sync.Mutex
 	conns  map[int]*conn // the latest to each shard, live or not
@@ -110,15 +112,23 @@ func (c *Client) Read(shard int, q store.Query, done func(store.Page, error)) {
 	c.start(shard, wire.Call{Op: wire.Read, Query: q}, q.Check(), callback{page: done})
 }
 
-func (c *Client) MultiWrite(shard int, writes []store.Write, done func([]error)) {
-	call := wire.Call{Op: wire.MultiWrite, Writes: writes}
-	c.start(shard, call, store.CheckWrites(writes), callback{count: len(writes), parts: func(results []store.Result) {
-		errs := make([]error, len(results))
-		for i, r := range results {
-			errs[i] = r.Err
+func (c *Client) WriteFrames(shard int, frames []*store.Frame, done func([]store.Verdicts)) {
+	call, size := wire.Call{Op: wire.WriteFrames, Frames: make([]wire.WriteFrame, len(frames))}, 0
+	var invalid error
+	for i, f := range frames {
+		if f.Sent == nil {
+			if invalid = store.CheckWrites(f.Writes); invalid != nil {
+				break
+			}
+			f.Sent = wire.NewWriteFrame(c.frames.Add(1), f.Writes)
 		}
-		done(errs)
-	}})
+		call.Frames[i] = f.Sent.(wire.WriteFrame)
+		size += len(call.Frames[i].Body)
+	}
+	if len(frames) == 0 || len(frames) > store.MaxFrames || size > wire.MaxCall-wire.MaxHello*2 {
+		invalid = fmt.Errorf("%w: %d bytes in %d frames", store.ErrInvalid, size, len(frames))
+	}
+	c.start(shard, call, invalid, callback{frames: frames, verdicts: done})
 }
 
 func (c *Client) MultiRead(shard int, queries []store.Query, done func([]store.Result)) {
@@ -126,12 +136,15 @@ func (c *Client) MultiRead(shard int, queries []store.Query, done func([]store.R
 	c.start(shard, call, store.CheckQueries(queries), callback{count: len(queries), parts: done})
 }
 
-// A callback is a caller's done, in one of its three shapes.
+// A callback is a caller's done, in one of its four shapes.
 type callback struct {
 	bare  func(error)
 	page  func(store.Page, error)
 	parts func([]store.Result)
 	count int // of the parts
+
+	verdicts func([]store.Verdicts)
+	frames   []*store.Frame
 }
 
 func (cb callback) run(a wire.Answer) {
@@ -140,12 +153,18 @@ func (cb callback) run(a wire.Answer) {
 		cb.bare(a.Err)
 	case cb.page != nil:
 		cb.page(a.Page, a.Err)
+	case cb.verdicts != nil && a.Err == nil && slices.EqualFunc(a.Verdicts, cb.frames, judges):
+		cb.verdicts(a.Verdicts)
+	case cb.verdicts != nil:
+		cb.verdicts(store.FailAll(cb.frames, cmp.Or(a.Err, errParts)))
 	case a.Err == nil && len(a.Parts) == cb.count:
 		cb.parts(a.Parts)
 	default:
 		cb.parts(slices.Repeat([]store.Result{{Err: cmp.Or(a.Err, errParts)}}, cb.count))
 	}
 }
+
+func judges(v store.Verdicts, f *store.Frame) bool { return len(v) == 0 || len(v) == len(f.Writes) }
 
 func (cb callback) fail(err error) { cb.run(wire.Answer{Err: err}) }
 
@@ -155,9 +174,9 @@ const framing = 64
 // sizeOf returns what the cap charges for a call. Each part of a multi-call pays for its
 // partition's name and its claim or bounds.
 func sizeOf(call *wire.Call) int {
-	size := framing + call.Batch.Size() + framing/2*(len(call.Writes)+len(call.Queries))
-	for _, w := range call.Writes {
-		size += w.Batch.Size()
+	size := framing + call.Batch.Size() + framing/2*len(call.Queries)
+	for _, f := range call.Frames {
+		size += len(f.Body)
 	}
 	return size
 }

@@ -78,7 +78,11 @@ func (s first) Read(_ context.Context, q store.Query) (page store.Page, _ error)
 
 func (s first) MultiWrite(_ context.Context, writes []store.Write) []error {
 	done := make(chan []error)
-	s.Client.MultiWrite(0, writes, func(errs []error) { done <- errs })
+	s.Client.WriteFrames(0, []*store.Frame{{Writes: writes}}, func(all []store.Verdicts) {
+		errs := make([]error, len(writes))
+		copy(errs, all[0])
+		done <- errs
+	})
 	return <-done
 }
 

@@ -13,7 +13,7 @@ func framed[T any](appendFrame func(*T, []byte) []byte, parse func(*T, []byte) e
 	return golden.Format[T]{
 		Encode: func(v T) []byte { return appendFrame(&v, nil) },
 		Decode: func(sample []byte) (v T, err error) {
-			body, err := Frame(bytes.NewReader(sample), MaxAnswer)
+			body, err := ReadBody(bytes.NewReader(sample), MaxAnswer)
 			if err == nil {
 				err = parse(&v, body)
 			}
@@ -24,7 +24,7 @@ func framed[T any](appendFrame func(*T, []byte) []byte, parse func(*T, []byte) e
 
 func TestFormatOfFrames(t *testing.T) {
 	g := golden.Open(t, "frames")
-	g.Unwritten("store.Batch.Hedged")
+	g.Unwritten("wire.WriteFrame.Critical")
 	g.Unwritten("store.Batch.Critical")
 	g.Unwritten("store.Query.Critical")
 	g.Unwritten("store.Bid.Boot")
@@ -43,10 +43,10 @@ func TestFormatOfFrames(t *testing.T) {
 	})
 	calls.Pin(g, "a read of the last item", Call{Number: 302, Op: Read, Query: store.Query{Partition: partition, From: []byte("a"), To: []byte("z"), Last: true, Prefix: 40}})
 	calls.Pin(g, "a read of keys", Call{Number: 303, Op: Read, Query: store.Query{Partition: partition, KeysOnly: true, MaxBytes: 4000}})
-	calls.Pin(g, "a multi-write", Call{Number: 305, Op: MultiWrite, Writes: []store.Write{
+	calls.Pin(g, "frames", Call{Number: 305, Op: WriteFrames, Frames: []WriteFrame{NewWriteFrame(77, []store.Write{
 		{Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9}, Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}}},
 		{Claim: store.Claim{Partition: "route-2/2", Boot: boot, Incarnation: 4}},
-	}})
+	})}})
 	calls.Pin(g, "a multi-read", Call{Number: 306, Op: MultiRead, Queries: []store.Query{{Partition: partition, Last: true}, {Partition: "route-2/2"}}})
 
 	answers := framed((*Answer).Append, (*Answer).Parse)
@@ -59,5 +59,6 @@ func TestFormatOfFrames(t *testing.T) {
 	answers.Pin(g, "the parts of a multi-call", Answer{Number: 305, Parts: []store.Result{
 		{}, {Page: store.Page{Boot: boot, Incarnation: 9, Items: items}}, {Err: store.ErrFenced}, {Err: store.ErrLeftOut},
 	}})
+	answers.Pin(g, "the verdicts of frames", Answer{Number: 306, Verdicts: []store.Verdicts{nil, {nil, store.ErrFenced}}})
 	answers.Pin(g, "another instance", Answer{Err: &OtherInstanceError{Running: "instance"}})
 }

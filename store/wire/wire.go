@@ -1,6 +1,6 @@
 // Package wire is the protocol between a shard and its callers.
 //
-// A connection carries frames: a length of four bytes, then a body. The caller
+// A connection carries messages: a length of four bytes, then a body. The caller
 // sends a hello and then, without waiting, any number of calls. Each call has a
 // number, and answers come back in whatever order they are ready. A shard that
 // dislikes the hello says why in an answer numbered 0, and hangs up.
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
@@ -21,7 +22,7 @@ import (
 // Every hello begins with this, and then protocol.Number.
 const magic = "mayfly-store"
 
-// The longest body of each kind of frame. A page may overshoot its limit by one
+// The longest body of each kind of message. A page may overshoot its limit by one
 // item, and tiny items take up to three times their size.
 const (
 	MaxHello  = 1 << 10
@@ -29,7 +30,7 @@ const (
 	MaxAnswer = 3*store.MaxPage + MaxCall
 )
 
-// Header is the size of a frame without its body.
+// Header is the size of a message without its body.
 const Header = 4
 
 // An Op is a method of [store.Store] or [store.MultiStore].
@@ -39,7 +40,7 @@ const (
 	Claim Op = iota + 1
 	Write
 	Read
-	MultiWrite
+	WriteFrames
 	MultiRead
 )
 
@@ -51,7 +52,7 @@ type Call struct {
 	Claim   store.Claim
 	Batch   store.Batch
 	Query   store.Query
-	Writes  []store.Write
+	Frames  []WriteFrame
 	Queries []store.Query
 
 	Clock    int64 // the caller's when it sent the call, in Unix milliseconds
@@ -61,7 +62,7 @@ type Call struct {
 // HasCriticalPart reports whether any of the call's batches or queries is marked so. Only Critical travels.
 func (c *Call) HasCriticalPart() bool {
 	return c.Batch.Critical || c.Query.Critical ||
-		slices.ContainsFunc(c.Writes, func(w store.Write) bool { return w.Batch.Critical }) ||
+		slices.ContainsFunc(c.Frames, func(f WriteFrame) bool { return f.Critical }) ||
 		slices.ContainsFunc(c.Queries, func(q store.Query) bool { return q.Critical })
 }
 
@@ -70,47 +71,47 @@ type Answer struct {
 	Number uint64
 	Err    error
 	Page   store.Page
-	Parts  []store.Result // of a multi-call, unless Err is the outcome of them all
+	// These are of a multi-read and of frames, unless Err is the outcome of them all.
+	Parts    []store.Result
+	Verdicts []store.Verdicts
 }
 
-// Parts returns how many parts the call has: one, unless it is a multi-call.
-func (c *Call) Parts() int {
-	switch c.Op {
-	case MultiWrite:
-		return len(c.Writes)
-	case MultiRead:
-		return len(c.Queries)
-	}
-	return 1
-}
-
-// Partition returns the partition that one of the call's parts touches.
-func (c *Call) Partition(part int) string {
+// Partitions lists the partition that each of the call's parts touches.
+func (c *Call) Partitions() (names []string) {
 	switch c.Op {
 	case Claim:
-		return c.Bid.Partition
+		return []string{c.Bid.Partition}
 	case Write:
-		return c.Claim.Partition
-	case MultiWrite:
-		return c.Writes[part].Claim.Partition
+		return []string{c.Claim.Partition}
+	case Read:
+		return []string{c.Query.Partition}
 	case MultiRead:
-		return c.Queries[part].Partition
+		for _, q := range c.Queries {
+			names = append(names, q.Partition)
+		}
+	case WriteFrames:
+		for _, f := range c.Frames {
+			writes, _ := f.Writes()
+			for _, w := range writes {
+				names = append(names, strings.Clone(w.Claim.Partition))
+			}
+		}
 	}
-	return c.Query.Partition
+	return names
 }
 
 // Size returns the length of the body that follows a header.
 func Size(header []byte, limit int) (int, error) {
 	n := binary.BigEndian.Uint32(header)
 	if n > uint32(limit) {
-		return 0, fmt.Errorf("%w: frame of %d bytes", codec.ErrDamaged, n)
+		return 0, fmt.Errorf("%w: message of %d bytes", codec.ErrDamaged, n)
 	}
 	return int(n), nil
 }
 
-// Frame reads a frame's body into a slice of its own, which decoded values may
+// ReadBody reads a message's body into a slice of its own, which decoded values may
 // point into.
-func Frame(r io.Reader, limit int) ([]byte, error) {
+func ReadBody(r io.Reader, limit int) ([]byte, error) {
 	header := make([]byte, Header)
 	if _, err := io.ReadFull(r, header); err != nil {
 		return nil, err
@@ -149,7 +150,7 @@ func (e *OtherInstanceError) Error() string {
 	return "this shard belongs to another instance of the cluster"
 }
 
-// Append appends the hello's frame.
+// Append appends the hello's message.
 func (h Hello) Append(dst []byte) []byte {
 	w := begin(dst)
 	w.String(magic)
@@ -161,7 +162,7 @@ func (h Hello) Append(dst []byte) []byte {
 	return end(w, len(dst))
 }
 
-// ParseHello returns the hello in a frame's body.
+// ParseHello returns the hello in a message's body.
 func ParseHello(body []byte) (Hello, error) {
 	r := codec.NewReader(body)
 	if r.String() != magic {
@@ -174,7 +175,7 @@ func ParseHello(body []byte) (Hello, error) {
 	return h, r.Err()
 }
 
-// Append appends the call's frame.
+// Append appends the call's message.
 func (c *Call) Append(dst []byte) []byte {
 	w := begin(dst)
 	w.Uint(c.Number)
@@ -190,8 +191,8 @@ func (c *Call) Append(dst []byte) []byte {
 		writeWrite(&w, store.Write{Claim: c.Claim, Batch: c.Batch})
 	case Read:
 		writeQuery(&w, c.Query)
-	case MultiWrite:
-		writeParts(&w, c.Writes, writeWrite)
+	case WriteFrames:
+		writeParts(&w, c.Frames, writeFrame)
 	case MultiRead:
 		writeParts(&w, c.Queries, writeQuery)
 	}
@@ -209,9 +210,10 @@ func writeWrite(w *codec.Writer, part store.Write) {
 	}
 }
 
-func readWrite(r *codec.Reader) (part store.Write) {
-	part.Claim = store.Claim{Partition: r.String(), Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint())}
-	part.Batch.Puts = readItems(r, store.MaxOps)
+// readWrite reads what follows the partition's name. It puts the items in room, if they fit.
+func readWrite(r *codec.Reader, partition string, room []store.Item) (part store.Write) {
+	part.Claim = store.Claim{Partition: partition, Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint())}
+	part.Batch.Puts = readItems(r, store.MaxOps, room)
 	if n := count(r, store.MaxOps); n > 0 {
 		part.Batch.Deletes = make([][]byte, n)
 		for i := range n {
@@ -263,7 +265,7 @@ func NumberOf(start []byte) uint64 {
 	return r.Uint()
 }
 
-// Parse sets c from a frame's body.
+// Parse sets c from a message's body.
 func (c *Call) Parse(body []byte) error {
 	r := codec.NewReader(body)
 	*c = Call{Number: r.Uint(), Op: Op(r.Byte()), Clock: r.Int(), Critical: r.Bool()}
@@ -271,12 +273,12 @@ func (c *Call) Parse(body []byte) error {
 	case Claim:
 		c.Bid = store.Bid{Partition: r.String(), Incarnation: store.Incarnation(r.Uint()), Token: r.Fixed()}
 	case Write:
-		part := readWrite(&r)
+		part := readWrite(&r, r.String(), nil)
 		c.Claim, c.Batch = part.Claim, part.Batch
 	case Read:
 		c.Query = readQuery(&r)
-	case MultiWrite:
-		c.Writes = readParts(&r, readWrite)
+	case WriteFrames:
+		c.Frames = readParts(&r, readFrame)
 	case MultiRead:
 		c.Queries = readParts(&r, readQuery)
 	default:
@@ -291,19 +293,25 @@ var verdicts = []error{nil, store.ErrFenced, store.ErrRestarted, store.ErrInvali
 // These stand in the place of an outcome.
 const (
 	otherInstance = 0xff // an [OtherInstanceError]
-	inParts       = 0xfe // each part of a multi-call has its own
+	inParts       = 0xfe // each part of a multi-read has its own
+	inFrames      = 0xfa // and so has each write of each frame
 	withPage      = 0xfd // a part has succeeded, and has a page
 	leftOut       = 0xfc // store.ErrLeftOut
 	otherProtocol = 0xfb // a [protocol.MismatchError]; every protocol must say this alike
 )
 
-// Append appends the answer's frame.
+// Append appends the answer's message.
 func (a *Answer) Append(dst []byte) []byte {
 	w := begin(dst)
 	w.Uint(a.Number)
 	if a.Err == nil && len(a.Parts) > 0 {
 		w.Byte(inParts)
 		writeParts(&w, a.Parts, writeResult)
+		return end(w, len(dst))
+	}
+	if a.Err == nil && len(a.Verdicts) > 0 {
+		w.Byte(inFrames)
+		writeParts(&w, a.Verdicts, writeVerdicts)
 		return end(w, len(dst))
 	}
 	writeOutcome(&w, a.Err)
@@ -313,13 +321,17 @@ func (a *Answer) Append(dst []byte) []byte {
 	return end(w, len(dst))
 }
 
-// Parse sets a from a frame's body.
+// Parse sets a from a message's body.
 func (a *Answer) Parse(body []byte) error {
 	r := codec.NewReader(body)
 	*a = Answer{Number: r.Uint()}
 	outcome := r.Byte()
-	if outcome == inParts {
+	switch outcome {
+	case inParts:
 		a.Parts = readParts(&r, readResult)
+		return r.Err()
+	case inFrames:
+		a.Verdicts = readParts(&r, readVerdicts)
 		return r.Err()
 	}
 	a.Err = readOutcome(&r, outcome)
@@ -402,7 +414,7 @@ func writePage(w *codec.Writer, p store.Page) {
 
 func readPage(r *codec.Reader) store.Page {
 	p := store.Page{Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint()), More: r.Bool()}
-	p.Items = readItems(r, r.Len()/2)
+	p.Items = readItems(r, r.Len()/2, nil)
 	if p.Boot == 0 {
 		r.Fail()
 	}
@@ -417,12 +429,12 @@ func writeItems(w *codec.Writer, items []store.Item) {
 	}
 }
 
-func readItems(r *codec.Reader, limit int) []store.Item {
+func readItems(r *codec.Reader, limit int, room []store.Item) []store.Item {
 	n := count(r, limit)
 	if n == 0 {
 		return nil
 	}
-	items := make([]store.Item, n)
+	items := slices.Grow(room, n)[:n]
 	for i := range items {
 		items[i] = store.Item{Key: r.Bytes(), Value: r.Bytes()}
 	}

@@ -55,7 +55,7 @@ func FuzzHello(f *testing.F) {
 	f.Add(Hello{Token: "token", Cluster: "c", Instance: "i", Shard: 3}.Append(nil))
 	f.Add([]byte("GET / HTTP/1.1\r\n"))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		if body, err := Frame(bytes.NewReader(stream), MaxHello); err == nil {
+		if body, err := ReadBody(bytes.NewReader(stream), MaxHello); err == nil {
 			ParseHello(body)
 		}
 	})

@@ -32,6 +32,7 @@ type Access struct {
 	Meter     *mail.Meter
 	Scheduler *Scheduler      // of the worker
 	Latency   *health.Latency // of its own shard; may be nil
+	Queue     *Queue          // the worker's, to that shard; if nil, a log gets one to itself
 	Critical  bool            // its reads are; see store.Query
 }
 
@@ -49,20 +50,34 @@ func (a *Access) TryWrite(b store.Batch, done func(error)) {
 	if a.Loop.Closed() {
 		return
 	}
-	a.Meter.Writes++
-	a.Meter.BytesWritten += uint64(b.Size())
-	a.Scheduler.Charge(b.Size())
+	a.charge(b.Size())
 	a.Shards.Write(a.Group.Shard(a.Self), a.Claim, b, func(err error) {
-		switch {
-		case a.Loop.Closed():
-		case errors.Is(err, store.ErrFenced), errors.Is(err, store.ErrRestarted):
-			a.Fenced(err)
-		case errors.Is(err, store.ErrInvalid):
-			panic(err) // callers keep within the limits
-		default:
+		if a.stands(err) {
 			done(err)
 		}
 	})
+}
+
+// charge counts one write.
+func (a *Access) charge(bytes int) {
+	a.Meter.Writes++
+	a.Meter.BytesWritten += uint64(bytes)
+	a.Scheduler.Charge(bytes)
+}
+
+// stands takes the outcome of a write, and reports whether the writer goes on.
+func (a *Access) stands(err error) bool {
+	switch {
+	case a.Loop.Closed():
+		return false
+	case err == nil:
+	case errors.Is(err, store.ErrFenced), errors.Is(err, store.ErrRestarted):
+		a.Fenced(err)
+		return false
+	case errors.Is(err, store.ErrInvalid):
+		panic(err) // callers keep within the limits
+	}
+	return true
 }
 
 // Write repeats a fenced write until it lands. Earlier tries may land again

@@ -9,7 +9,8 @@
 //     silences a zombie: it can repeat what its node has promised, and no more.
 //   - Votes count only after their voters' epochs are read again: see ballot.
 //
-// It has no election timer. Its owner decides when to campaign.
+// It has no election timer. Its owner decides when to campaign. While a group is in step, its
+// entries go round the library: see steady.go.
 package replica
 
 import (
@@ -19,12 +20,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -45,8 +46,9 @@ const (
 // Config is what a Replica needs.
 type Config struct {
 	Record *record.Access
-	Log    *wal.Log // of a trusted record
-	Send   func(*raftpb.Message)
+	Log    *wal.Log              // of a trusted record
+	Send   func(*raftpb.Message) // which must not keep the message
+	Room   *mail.RaftRoom        // for the messages that are sent; replicas may share one
 	// Changed is told, at the end of any method, that Status is not what it was.
 	Changed func(was Status)
 }
@@ -62,14 +64,14 @@ type Status struct {
 // A Replica is one incarnation's part in Raft.
 type Replica struct {
 	Status
-	cfg Config
-	raw *raft.RawNode
+	cfg  Config
+	held []held
+	steady
+	raw *raft.RawNode // see use
 
-	held       []held
 	ballot     ballot
 	installing state.Root // the root behind a snapshot that Raft may ask to store
 	notified   Status
-	only       []group.Node // whom the heartbeats now being sent are for, if not all
 
 	early      []*raftpb.Message
 	earlyTimer *loop.Timer
@@ -77,8 +79,12 @@ type Replica struct {
 
 // A held message waits for a version of the log to be stored.
 type held struct {
-	*raftpb.Message
 	version wal.Version
+	term    uint64
+	message *raftpb.Message
+	// With no message, it is the acknowledgment of the log up to logIndex.
+	to       group.Node
+	logIndex uint64
 }
 
 // New returns a follower.
@@ -113,11 +119,20 @@ func (r *Replica) boot() {
 	}
 	r.raw, r.held, r.early, r.ballot = raw, nil, nil, ballot{}
 	r.Role, r.Term, r.Leader = raft.StateFollower, r.cfg.Log.Head().Term, 0
+	r.observe()
 }
 
-// Step takes a message from a peer. epoch is the sender's, if it is a vote.
+// Step takes a message from a peer, and does not keep it. epoch is the sender's, if it is a vote.
 func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 	defer r.notify()
+	if accepts(m) && r.countAcknowledgment(group.Node(m.GetFrom()), m.GetTerm(), m.GetIndex()) {
+		return
+	}
+	if m.GetType() == raftpb.MsgApp && r.appendNext(m) {
+		r.stepEarly(0)
+		return
+	}
+	m = mail.CopyRaft(m)
 	switch m.GetType() {
 	case raftpb.MsgVoteResp:
 		if !m.GetReject() {
@@ -139,7 +154,7 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		// Only a zombie can lack what its node has acknowledged. Raft would send the
 		// same probe again at once, to every worker of that node, and so on without end.
 		//guard:zombies-rejections-are-not-answered false
-		if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.matched(m.GetFrom()) {
+		if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.progress[m.GetFrom()].match {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
@@ -149,16 +164,6 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		return // nothing else is ever mailed
 	}
 	r.step(m)
-}
-
-// matched returns how far a node has acknowledged this leader's log, in this term.
-func (r *Replica) matched(node uint64) (match uint64) {
-	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == node {
-			match = p.Match
-		}
-	})
-	return match
 }
 
 // clampCommit cuts a heartbeat's commit index down to what this log is known to
@@ -195,10 +200,15 @@ func (r *Replica) earlyBytes() (n int) {
 
 // stepEarly steps the waiting appends that now fit, or that start up to force.
 func (r *Replica) stepEarly(force uint64) {
+	if len(r.early) == 0 {
+		return
+	}
 	for i := 0; i < len(r.early); i++ {
 		if m := r.early[i]; m.GetIndex() <= max(r.cfg.Log.Head().Last, force) {
 			r.early = append(r.early[:i], r.early[i+1:]...)
-			r.step(m)
+			if !r.appendNext(m) {
+				r.step(m)
+			}
 			i = -1
 		}
 	}
@@ -211,15 +221,14 @@ func (r *Replica) stepEarly(force uint64) {
 func (r *Replica) Campaign() {
 	defer r.notify()
 	r.markApplied()
-	_ = r.raw.Campaign()
-	r.drain(false)
+	r.use(false, func() { _ = r.raw.Campaign() })
 }
 
 // markApplied tells Raft that all committed entries are applied, which it wants to know only
 // before a campaign. The owner reads entries from the log by itself. So Raft's requests to
 // apply them go unanswered, and after the first it saves itself the work of making more.
 func (r *Replica) markApplied() {
-	_ = r.raw.Step(&raftpb.Message{
+	r.step(&raftpb.Message{
 		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(uint64(r.cfg.Record.Self)),
 		Entries: []*raftpb.Entry{{Index: new(r.Commit)}},
 	})
@@ -228,23 +237,22 @@ func (r *Replica) markApplied() {
 // Propose appends an entry to a leader's log, at the log index after its last.
 func (r *Replica) Propose(data []byte) {
 	defer r.notify()
-	if err := r.raw.Propose(data); err != nil {
-		panic(err)
+	if r.proposeNext(data) {
+		return
 	}
-	r.drain(false)
+	r.use(false, func() {
+		if err := r.raw.Propose(data); err != nil {
+			panic(err)
+		}
+	})
 }
 
-// Heartbeat sends a leader's heartbeats, to all peers if none is named. Their answers make it resend what was lost.
-func (r *Replica) Heartbeat(only ...group.Node) {
-	r.only = only
-	r.raw.Tick()
-	r.drain(false)
-	r.only = nil
-}
+// Heartbeat sends a leader's heartbeats. Their answers make it resend what was lost.
+func (r *Replica) Heartbeat() { r.use(false, r.raw.Tick) }
 
 // Restarted tells a leader that what it had in flight to n is lost.
 func (r *Replica) Restarted(n group.Node) {
-	r.raw.ReportUnreachable(uint64(n))
+	r.use(false, func() { r.raw.ReportUnreachable(uint64(n)) })
 	r.Heartbeat()
 }
 
@@ -271,21 +279,19 @@ func (r *Replica) TransferLeader(n group.Node) {
 }
 
 // Replicating reports whether a leader is sending n its entries as they come.
-func (r *Replica) Replicating(n group.Node) (ok bool) {
-	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == uint64(n) {
-			ok = p.State == tracker.StateReplicate && p.Next > r.cfg.Log.Head().Last
-		}
-	})
-	return ok
+func (r *Replica) Replicating(n group.Node) bool {
+	return r.progress[n].next > r.cfg.Log.Head().Last && r.progress[n].replicating
 }
 
 // NeedsSnapshot reports whether a leader has trimmed the entries that it would send n next.
-func (r *Replica) NeedsSnapshot(n group.Node) (needs bool) {
-	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		needs = needs || id == uint64(n) && p.Next < r.cfg.Log.First()
-	})
-	return needs
+func (r *Replica) NeedsSnapshot(n group.Node) bool { return r.progress[n].next < r.cfg.Log.First() }
+
+// Forget is [wal.Log.Forget] for a log that Raft may yet have to be told of.
+func (r *Replica) Forget(logIndex uint64) {
+	if logIndex > r.told {
+		r.use(false, func() {})
+	}
+	r.cfg.Log.Forget(logIndex)
 }
 
 // Install points a follower's record at a snapshot whose tables it has, and
@@ -313,28 +319,36 @@ func (r *Replica) Stored() {
 	defer r.notify()
 	stored, _ := r.cfg.Log.Stored()
 	for len(r.held) > 0 && r.held[0].version <= stored {
-		m := r.held[0].Message
-		r.held = r.held[:copy(r.held, r.held[1:])]
+		h := r.held[0]
+		r.held = slices.Delete(r.held, 0, 1)
 		switch {
-		case m.GetTerm() < r.Term:
-		case len(r.held) > 0 && r.held[0].version <= stored && supersedes(r.held[0].Message, m):
+		case h.term < r.Term:
+		case len(r.held) > 0 && r.held[0].version <= stored && r.held[0].supersedes(h):
+		case h.message != nil:
+			r.use(false, func() { r.release(h.message) })
 		default:
-			r.release(m)
-			r.drain(false)
+			r.releaseAcknowledgment(h)
 		}
 	}
 }
 
-func supersedes(later, m *raftpb.Message) bool {
-	return accepts(later) && accepts(m) &&
-		later.GetTo() == m.GetTo() && later.GetTerm() == m.GetTerm() && later.GetIndex() >= m.GetIndex()
+func (h held) supersedes(earlier held) bool {
+	return h.message == nil && earlier.message == nil && h.to == earlier.to && h.term == earlier.term && h.logIndex >= earlier.logIndex
 }
 
 func accepts(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
 
 func (r *Replica) step(m *raftpb.Message) {
-	_ = r.raw.Step(m) // it fails only for senders outside the group
-	r.drain(m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject())
+	// Step fails only for senders outside the group.
+	r.use(m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject(), func() { _ = r.raw.Step(m) })
+}
+
+// use is the only way into the library. It tells that what it has missed, calls f, and does what it then asks for.
+func (r *Replica) use(probing bool, f func()) {
+	r.catchUp()
+	f()
+	r.drain(probing)
+	r.observe()
 }
 
 // drain does what Raft asks for. Empty appends are sent only when probing: the
@@ -350,7 +364,6 @@ func (r *Replica) drain(probing bool) {
 				for _, response := range m.Responses {
 					r.route(response)
 				}
-			case m.GetType() == raftpb.MsgHeartbeat && r.only != nil && !slices.Contains(r.only, group.Node(m.GetTo())):
 			case m.GetType() != raftpb.MsgApp || len(m.Entries) > 0 || probing:
 				r.route(m)
 			}
@@ -365,7 +378,7 @@ func (r *Replica) save(rd *raft.Ready) {
 	}
 	if !raft.IsEmptyHardState(rd.HardState) {
 		// The commit index is not stored: a new incarnation learns it again.
-		r.Term, r.Commit = rd.GetTerm(), rd.GetCommit()
+		r.Term, r.Commit = rd.GetTerm(), max(r.Commit, rd.GetCommit())
 		log.SetVote(r.Term, group.Node(rd.GetVote()))
 	}
 	if !raft.IsEmptySnap(rd.Snapshot) {
@@ -378,6 +391,10 @@ func (r *Replica) save(rd *raft.Ready) {
 
 // route releases a message now, or holds it until the log as it is now is stored.
 func (r *Replica) route(m *raftpb.Message) {
+	if accepts(m) {
+		r.acknowledge(group.Node(m.GetTo()), m.GetTerm(), m.GetIndex())
+		return
+	}
 	stored, head := r.cfg.Log.Stored()
 	version := r.cfg.Log.Version()
 	var wait bool
@@ -394,15 +411,39 @@ func (r *Replica) route(m *raftpb.Message) {
 		wait = true
 	default:
 		//guard:vote-is-held-until-it-is-stored head.Term < m.GetTerm() => false
-		//guard:acknowledgment-is-held-until-it-is-stored accepts(m) => false
-		//guard:leaders-own-copy-counts-only-once-it-is-stored accepts(m) => accepts(m) && m.GetTo() != m.GetFrom()
-		wait = accepts(m) || head.Term < m.GetTerm()
+		wait = head.Term < m.GetTerm()
 	}
 	if wait && stored < version {
-		r.held = append(r.held, held{m, version})
+		r.held = append(r.held, held{version: version, term: m.GetTerm(), message: m})
 		return
 	}
 	r.release(m)
+}
+
+// acknowledge tells a leader, which may be this node, that the log is stored up to an entry, once it is.
+func (r *Replica) acknowledge(to group.Node, term, logIndex uint64) {
+	h := held{version: r.cfg.Log.Version(), term: term, to: to, logIndex: logIndex}
+	stored, _ := r.cfg.Log.Stored()
+	//guard:acknowledgment-is-held-until-it-is-stored false
+	//guard:leaders-own-copy-counts-only-once-it-is-stored stored < h.version && to != r.cfg.Record.Self
+	if stored < h.version {
+		r.held = append(r.held, h)
+		return
+	}
+	r.releaseAcknowledgment(h)
+}
+
+func (r *Replica) releaseAcknowledgment(h held) {
+	self := r.cfg.Record.Self
+	fields := mail.RaftFields{Type: raftpb.MsgAppResp, From: uint64(self), To: uint64(h.to), Term: h.term, Index: h.logIndex}
+	switch {
+	case h.to != self:
+		r.cfg.Send(r.cfg.Room.Fill(fields))
+	case r.inLibrary:
+		_ = r.raw.Step(new(mail.RaftRoom).Fill(fields))
+	case !r.countAcknowledgment(self, h.term, h.logIndex):
+		r.step(new(mail.RaftRoom).Fill(fields))
+	}
 }
 
 func (r *Replica) release(m *raftpb.Message) {

@@ -43,7 +43,7 @@ type Log struct {
 }
 
 // Open takes over a record that was loaded after a's claim was won. It calls
-// stored each time more of it is confirmed.
+// stored each time more of it is confirmed, or its claim has passed a test.
 func Open(a *record.Access, r Record, stored func()) *Log {
 	//guard:new-worker-remembers-its-vote insert r.Vote = 0
 	l := &Log{head: r.Head, missing: r.Missing}
@@ -54,6 +54,9 @@ func Open(a *record.Access, r Record, stored func()) *Log {
 
 // Head returns the head as it is in memory.
 func (l *Log) Head() Head { return l.head }
+
+// End returns the head's Last and LastTerm.
+func (l *Log) End() (logIndex, term uint64) { return l.head.Last, l.head.LastTerm }
 
 // First returns the log index of the oldest entry in memory.
 func (l *Log) First() uint64 { return l.start + 1 }

@@ -41,11 +41,10 @@ func fitting(entries []Entry, room int) int {
 	return len(entries)
 }
 
-// partLanded sends what follows a part, given its value's sequence and how many parts were left with it.
-func (w *writer) partLanded(sequence uint64, left int) {
-	//guard:value-waits-for-each-of-its-parts left == len(w.parts) => len(w.parts) > 0
-	if sequence == w.sequence && left == len(w.parts) {
-		w.parts = w.parts[1:]
-		w.send()
+// partLanded lets what follows a part be sent, given its value's sequence.
+func (w *writer) partLanded(sequence uint64) {
+	if sequence == w.sequence {
+		//guard:value-waits-for-each-of-its-parts w.parts[1:] => w.parts[min(2, len(w.parts)):]
+		w.parts, w.unsent = w.parts[1:], true
 	}
 }

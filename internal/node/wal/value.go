@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -81,8 +82,10 @@ const (
 	keyLen = len(prefix) + 16
 )
 
-func (i id) key() []byte {
-	w := append(make(codec.Writer, 0, keyLen), prefix...)
+func (i id) key() []byte { return i.appendKey(make([]byte, 0, keyLen)) }
+
+func (i id) appendKey(w codec.Writer) []byte {
+	w = append(w, prefix...)
 	w.Fixed(uint64(i.incarnation))
 	w.Fixed(i.sequence)
 	return w
@@ -121,7 +124,8 @@ func sealName(partition string, key []byte) []byte {
 const maxHardState = 1 + 3*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
 
 func (s HardState) seal(w codec.Writer, name []byte) codec.Writer {
-	body := make(codec.Writer, 0, maxHardState)
+	w = slices.Grow(w, maxHardState)
+	body := w[len(w)+1 : len(w)+1] // just where it belongs, after its length
 	body.Uint(s.Term)
 	body.Byte(byte(s.Vote))
 	body.Fixed(uint64(s.Joined))
@@ -151,9 +155,10 @@ func (v *value) item(partition string, at id) store.Item {
 	for _, e := range v.entries {
 		size += len(e.Data) + 8
 	}
-	key := at.key()
-	name := sealName(partition, key)
-	w := v.HardState.seal(make(codec.Writer, 0, size), name)
+	// One allocation holds the seal's name, which ends with the key, and then the value.
+	name := at.appendKey(append(make([]byte, 0, len(partition)+keyLen+size), partition...))
+	key := slices.Clip(name[len(partition):])
+	w := v.HardState.seal(name[len(name):], name)
 	v.Root.Encode(&w)
 	w.Uint(v.Last)
 	w.Uint(v.LastTerm)

@@ -17,10 +17,8 @@ const (
 	maxCalls = 6
 	maxBytes = 1 << 20
 
-	// The newest value has no later one to carry its changes, so it is sent
-	// again when it is slow, at growing intervals.
-	firstRepeat = 18 * time.Millisecond
-	lastRepeat  = 400 * time.Millisecond
+	// maxTests bounds the empty writes under way, which count towards neither of those.
+	maxTests = 8
 
 	// Only a snapshot trims values, and elections add them without bringing one much
 	// nearer. A recovery reads them all, so at this many the record is written afresh.
@@ -45,10 +43,11 @@ type issue struct {
 	since   time.Duration // when the oldest of those changes was made
 }
 
-// A writer brings the store up to date with a Log.
+// A writer brings the store up to date with a Log. It says what to write, and its worker's queue says when.
 type writer struct {
 	log    *Log
 	access *record.Access
+	feed   *record.Feed
 	notify func()
 
 	version   Version // of the log
@@ -67,12 +66,13 @@ type writer struct {
 
 	newest       store.Batch   // the last of issued
 	parts        []store.Batch // that have yet to land before it is sent
-	calls, bytes int           // in flight
-	resume       time.Duration
-	hurry        bool
-	patience     time.Duration
-	repeat       *loop.Timer
-	flush        func()
+	unsent       bool          // the first of those, or else newest, is not under way
+	calls, bytes int           // under way
+	resting      *loop.Timer   // runs after a failure
+
+	// Tests of the claim are numbered as they are asked for. Any write that is begun later will do for one.
+	testAsked, testSent, testPassed uint64
+	tests                           int // empty writes under way
 }
 
 func (w *writer) open(l *Log, a *record.Access, r Record, stored func()) {
@@ -81,8 +81,8 @@ func (w *writer) open(l *Log, a *record.Access, r Record, stored func()) {
 	if n := len(r.values); n > 0 {
 		w.confirmed.id = r.values[n-1].id
 	}
-	w.repeat = a.Loop.NewTimer(w.again)
-	w.flush = w.issue
+	w.feed = a.Feed(source{w})
+	w.resting = a.Loop.NewTimer(w.feed.Ready)
 }
 
 // Version returns the version of the log in memory.
@@ -142,29 +142,28 @@ func (w *writer) changed(logIndex uint64) {
 	w.touched = min(w.touched, logIndex)
 	if !w.dirty {
 		w.dirty, w.since = true, w.access.Loop.Now()
-		w.access.Loop.Defer(w.flush)
+		w.feed.Ready()
 	}
 }
 
-func (w *writer) mayCall() bool {
-	return w.calls < maxCalls && w.bytes < maxBytes && w.access.Loop.Now() >= w.resume
+// TestClaim has the store asked whether the claim still stands. It returns a number
+// that Tested reaches once the store has said so.
+func (w *writer) TestClaim() uint64 {
+	w.testAsked++
+	w.feed.Ready()
+	return w.testAsked
 }
 
-// issue sends a value that carries every change since the confirmed one.
+// Tested returns the number of the last test that the claim has passed.
+func (w *writer) Tested() uint64 { return w.testPassed }
+
+// issue makes a value that carries every change since the confirmed one, unless that has to wait.
 func (w *writer) issue() {
-	if !w.dirty {
-		return
-	}
-	if !w.mayCall() {
-		w.repeat.Within(health.Retry)
-		return
-	}
 	//guard:rewrite-of-many-values-does-not-crowd-out-memo w.memo == nil => true
 	if len(w.values) >= maxValues && w.memo == nil { // see Log.Rewrite
 		w.touched = 0
 	}
 	if w.mustWait() {
-		w.repeat.Within(w.patience)
 		return
 	}
 	l := w.log
@@ -179,15 +178,7 @@ func (w *writer) issue() {
 	}
 
 	w.newest.Critical = l.head.Term != w.confirmed.head.Term || l.head.Vote != w.confirmed.head.Vote
-	w.newest.Hedged = true
-	w.send()
-	w.newest.Hedged = false // a repeat is a hedge already
-	if w.urgent && w.mayCall() {
-		w.send() // the faster of two cuts the store's tail out of an election
-	}
-	w.dirty, w.urgent, w.touched = false, false, untouched
-	w.patience = w.access.Latency.HedgeAfter(w.firstRepeat())
-	w.repeat.Reset(w.patience)
+	w.dirty, w.unsent, w.touched = false, true, untouched
 }
 
 // unconfirmed returns the entries from the first that has changed since the confirmed value.
@@ -209,59 +200,79 @@ func (w *writer) next(last uint64) id {
 	return at
 }
 
-// Hurry says whether the group can ill afford to wait for this log, so that a slow write is
-// worth repeating sooner.
-func (w *writer) Hurry(hurry bool) { w.hurry = hurry }
+// source is a writer as its queue sees it.
+type source struct{ *writer }
 
-func (w *writer) firstRepeat() time.Duration {
-	if w.hurry {
-		return firstRepeat * 2 / 3
+func (w source) HasRoom() bool { return w.calls < maxCalls && w.bytes < maxBytes }
+
+func (w source) Next() (next record.Write, ok bool) {
+	if w.resting.Active() {
+		return next, false
 	}
-	return firstRepeat
-}
-
-func (w *writer) again() {
-	switch {
-	case w.dirty && !w.mustWait():
+	if w.dirty && w.HasRoom() {
 		w.issue()
-	case len(w.issued) > 0:
-		if w.mayCall() {
-			w.send()
+	}
+	switch {
+	case w.unsent && w.HasRoom():
+		if next.Batch = w.newest; len(w.parts) > 0 {
+			next.Batch = w.parts[0]
 		}
-		w.patience = min(2*w.patience, w.access.Latency.HedgeAfter(lastRepeat))
-		w.repeat.Reset(w.patience)
+		size := next.Size()
+		next.Ticket = record.Ticket{Sequence: w.sequence, Parts: int32(len(w.parts)), Bytes: int32(size)}
+		next.Urgent = w.urgent && !w.dirty
+		w.unsent, w.urgent, w.calls, w.bytes = false, w.urgent && w.dirty, w.calls+1, w.bytes+size
+	case w.testSent < w.testAsked && w.tests < maxTests:
+		w.tests++
+	default:
+		return next, false
+	}
+	w.testSent, next.Ticket.Test = w.testAsked, w.testAsked
+	return next, true
+}
+
+// Needs leaves a write to any later one, which carries its changes too.
+func (w source) Needs(t record.Ticket) bool {
+	return w.isNewest(t) || t.Test == w.testSent && t.Test > w.testPassed
+}
+
+func (w source) isNewest(t record.Ticket) bool {
+	return t.Sequence == w.sequence && int(t.Parts) == len(w.parts) && len(w.issued) > 0
+}
+
+func (w source) Ended(t record.Ticket, err error) {
+	if t.Sequence == 0 {
+		w.tests--
+	} else {
+		w.calls, w.bytes = w.calls-1, w.bytes-int(t.Bytes)
+	}
+	if err != nil {
+		w.unsent = w.unsent || w.isNewest(t)
+		if t.Test == w.testSent {
+			w.testSent = w.testPassed
+		}
+		w.resting.Reset(health.Retry)
+		return
+	}
+	news := t.Test > w.testPassed
+	//guard:test-of-claim-is-passed-only-by-later-write max(w.testPassed, t.Test) => w.testAsked
+	w.testPassed = max(w.testPassed, t.Test)
+	if t.Parts > 0 {
+		w.partLanded(t.Sequence)
+	} else if w.confirm(t.Sequence) {
+		news = true
+	}
+	if w.dirty || w.unsent || w.testSent < w.testAsked {
+		w.feed.Ready()
+	}
+	if news {
+		w.notify()
 	}
 }
 
-func (w *writer) send() {
-	batch, sequence, parts := w.newest, w.sequence, len(w.parts)
-	if parts > 0 {
-		batch = w.parts[0]
-	}
-	size := batch.Size()
-	w.calls++
-	w.bytes += size
-	w.access.TryWrite(batch, func(err error) {
-		w.calls--
-		w.bytes -= size
-		if err != nil {
-			w.resume = w.access.Loop.Now() + health.Retry
-			return
-		}
-		if parts > 0 {
-			w.partLanded(sequence, parts)
-			return
-		}
-		w.confirm(sequence)
-		if w.dirty {
-			w.access.Loop.Defer(w.flush)
-		}
-	})
-}
-
-func (w *writer) confirm(sequence uint64) {
+// confirm notes that a value has landed, and reports whether it is the newest that has.
+func (w *writer) confirm(sequence uint64) bool {
 	if len(w.issued) == 0 || sequence < w.issued[0].sequence {
-		return // a later value landed first
+		return false
 	}
 	i := int(sequence - w.issued[0].sequence)
 	whole := false
@@ -271,13 +282,10 @@ func (w *writer) confirm(sequence uint64) {
 	w.confirmed, w.memo = w.issued[i], nil
 	w.issued = w.issued[:copy(w.issued, w.issued[i+1:])]
 	if len(w.issued) == 0 {
-		w.newest = store.Batch{}
-		if !w.dirty {
-			w.repeat.Stop()
-		}
+		w.newest, w.unsent = store.Batch{}, false
 	}
 	w.trim(whole)
-	w.notify()
+	return true
 }
 
 // trim deletes the values that no recovery can need.

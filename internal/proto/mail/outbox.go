@@ -23,6 +23,15 @@ type Outbox struct {
 type draft struct {
 	to   mailbox.Address
 	body codec.Writer
+	from sender // of the last frame in it
+}
+
+func (d *draft) add(m Message) {
+	if p, ok := m.(*Peer); ok {
+		d.addPeer(p)
+		return
+	}
+	encode(&d.body, m)
 }
 
 // NewOutbox returns an outbox that sends at the end of l's turns.
@@ -33,15 +42,14 @@ func NewOutbox(l *loop.Loop, s mailbox.Sender) *Outbox {
 // Send adds m to the letter for an address. It does not keep m.
 func (o *Outbox) Send(to mailbox.Address, m Message) {
 	d := o.draftFor(to)
-	encode(&d.body, m)
+	d.add(m)
 	o.added(d)
 }
 
 // SendPeer is Send for the commonest message. It lets m stay on the caller's stack.
 func (o *Outbox) SendPeer(to mailbox.Address, m *Peer) {
 	d := o.draftFor(to)
-	d.body.Byte(byte(kindPeer))
-	m.encode(&d.body)
+	d.addPeer(m)
 	o.added(d)
 }
 

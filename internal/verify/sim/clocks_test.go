@@ -261,6 +261,7 @@ func tie(t *testing.T, courierIsNamed bool) error {
 	}
 	_, followers := s.roles()
 	s.stopShards(followers[0])
+	s.launchCuts = append(s.launchCuts, &cut{^places(0), ^places(0)}) // a successor would tell the time, even with no shard
 	for _, k := range s.workers {
 		if k.node == followers[0].node {
 			k.kill()

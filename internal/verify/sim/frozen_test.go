@@ -66,7 +66,7 @@ func TestTwoFrozenMachinesStampNothingLate(t *testing.T) {
 	})
 }
 
-// A call's round of heartbeats goes to two peers of four, and soon to the rest if one of those has stopped.
+// A call's round of clocks goes to two peers of four, and soon to the rest if one of those has stopped.
 func TestACallAsksOnlyAQuorumTheTime(t *testing.T) {
 	serve(t, time.Hour, func(s *service) {
 		const calls = 50
@@ -78,8 +78,8 @@ func TestACallAsksOnlyAQuorumTheTime(t *testing.T) {
 			s.call(readSeats, 100*ms)
 		}
 		s.trace = nil
-		if beats := strings.Count(trace.String(), "MsgHeartbeat "); beats < 2*calls || beats > 3*calls {
-			t.Errorf("%d calls took %d heartbeats", calls, beats)
+		if asks := strings.Count(trace.String(), " ask time "); asks < 2*calls || asks > 3*calls {
+			t.Errorf("%d calls asked the time %d times", calls, asks)
 		}
 
 		followers := slices.DeleteFunc(slices.Clone(s.workers), func(k *instance) bool { return k == s.r.leader })

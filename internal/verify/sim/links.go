@@ -169,8 +169,13 @@ func trafficOf(message mail.Message) traffic {
 	case *mail.Pulse:
 		return 0 // it rides in letters of every kind, and shares their fate
 	case *mail.Peer:
-		if m.Raft != nil {
+		switch m.Signal {
+		case mail.SignalRaft:
 			return raftTraffic(m.Raft.GetType())
+		case mail.SignalProve, mail.SignalAskTime:
+			return appendMail
+		case mail.SignalProved, mail.SignalTime:
+			return ackMail
 		}
 	}
 	return signalMail

@@ -99,6 +99,10 @@ func (k *instance) Reached(who node.Who, path string) {
 	}
 	k.w.say(k.name, "%s", path)
 	k.w.reach(path)
+	if path == node.PathProves {
+		k.w.tempt(k.process, atConfirm)
+		return
+	}
 	k.w.tempt(k.process, atRarePath)
 }
 

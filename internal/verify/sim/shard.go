@@ -64,13 +64,32 @@ func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
 	p.send(p.newRead(shard, q, done))
 }
 
-// MultiWrite and MultiRead make it a store.MultiShards.
-func (p *process) MultiWrite(shard int, writes []store.Write, done func([]error)) {
-	errs, parts := make([]error, len(writes)), make([]*call, len(writes))
-	for i, w := range writes {
-		parts[i] = p.newWrite(shard, w.Claim, w.Batch, func(err error) { errs[i] = err })
+// WriteFrames and MultiRead make it a store.MultiShards. A copy of a frame is carried out again,
+// or is given the verdicts of one that has been, however long ago that was.
+func (p *process) WriteFrames(shard int, frames []*store.Frame, done func([]store.Verdicts)) {
+	var parts []*call
+	all := make([]store.Verdicts, len(frames))
+	for i, f := range frames {
+		if f.Sent == nil {
+			f.Sent = make([]*error, len(f.Writes))
+		}
+		all[i] = make(store.Verdicts, len(f.Writes))
+		landed := f.Sent.([]*error)
+		for n, w := range f.Writes {
+			c := p.newWrite(shard, w.Claim, w.Batch, func(err error) { all[i][n] = err })
+			c.land = func() func() {
+				if landed[n] == nil || p.w.chance(0.5) {
+					landed[n] = new(p.w.write(c))
+				} else {
+					p.w.reach("store: a copy of a frame is given its verdicts")
+				}
+				err := *landed[n]
+				return func() { all[i][n] = err }
+			}
+			parts = append(parts, c)
+		}
 	}
-	p.send(p.w.combine(parts, func() { done(errs) }))
+	p.send(p.w.combine(parts, func() { done(all) }))
 }
 
 func (p *process) MultiRead(shard int, queries []store.Query, done func([]store.Result)) {

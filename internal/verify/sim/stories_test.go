@@ -35,6 +35,12 @@ func TestStory(t *testing.T) {
 		{"old entry proves a later read", oldEntryProvesALaterRead},
 		{"later term with no vote confirms a read", laterTermWithNoVoteConfirmsARead},
 		{"failed shared reads confirm a read", failedSharedReadsConfirmARead},
+		{"zombies prove a read in frames", zombiesProveAReadInFrames},
+		{"rolled-back node proves a read in frames", rolledBackNodeProvesAReadInFrames},
+		{"later term proves a read in frames", laterTermProvesAReadInFrames},
+		{"old proofs prove a later read", oldProofsProveALaterRead},
+		{"old test of a claim proves a later read", oldTestProvesALaterRead},
+		{"twins split a frame", twinsSplitAFrame},
 		{"read repeated while its answer travels", readRepeatedWhileItsAnswerTravels},
 		{"one follower relays for two couriers", oneFollowerRelaysForTwoCouriers},
 

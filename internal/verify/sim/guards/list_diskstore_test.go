@@ -23,21 +23,6 @@ var diskstoreGuards = []guard{
 		symptom: `the zombie's write got <nil>`,
 	},
 	{
-		name:    "disk-copy-has-same-bytes",
-		test:    test{"store/diskstore", "TestOnlyACopyIsTakenForOne"},
-		symptom: `the store has \[{"a" "x"}.*, want map\["a":"y"`,
-	},
-	{
-		name:    "disk-nothing-is-copy-of-put-from-before-another-kind-of-write",
-		test:    test{"store/diskstore", "TestOnlyACopyIsTakenForOne"},
-		symptom: `the store has \[{"b" "x"}.*, want map\["a":"x"`,
-	},
-	{
-		name:    "disk-copy-mends-lost-value",
-		test:    test{"store/diskstore", "TestACopyMendsALostValue"},
-		symptom: `\d+ values are still lost`,
-	},
-	{
 		name:    "disk-in-doubt-until-partition-has-been-read-through",
 		test:    test{"store/diskstore", "TestAPartitionIsInDoubtUntilItIsReadThroughAndMended"},
 		symptom: `at the start, the doubts are .*Unchecked:\[\]`,

@@ -32,6 +32,39 @@ var nodeGuards = []guard{
 		name: "leaders-own-copy-counts-only-once-it-is-stored",
 	},
 	{
+		name:    "steady-append-is-of-present-term",
+		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
+		symptom: `parts from the library`,
+	},
+	{
+		name:    "steady-append-follows-same-entry",
+		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
+		symptom: `parts from the library`,
+	},
+	{
+		name:    "steady-acknowledgment-is-of-present-term",
+		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
+		symptom: `parts from the library`,
+	},
+	{
+		name:    "steady-commit-is-of-entry-of-present-term",
+		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
+		symptom: `parts from the library`,
+	},
+	{
+		name:    "library-counts-no-copy-that-it-is-only-told-of",
+		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
+		symptom: `parts from the library`,
+	},
+	{
+		name: "frames-count-majority",
+	},
+	{
+		name:    "only-later-message-asks-time-for-request",
+		test:    test{"internal/node", "TestAnEchoFromBeforeARequestTellsNoTimeForIt"},
+		symptom: `the request goes on`,
+	},
+	{
 		name:  "entry-proves-only-earlier-reads",
 		story: "old entry proves a later read",
 	},

@@ -39,6 +39,22 @@ var readGuards = []guard{
 		story: "wiped record confirms a read",
 	},
 	{
+		name:  "proof-waits-for-test-of-claim",
+		story: "zombies prove a read in frames",
+	},
+	{
+		name:  "node-in-later-term-gives-no-proof",
+		story: "later term proves a read in frames",
+	},
+	{
+		name:  "proof-is-only-for-earlier-reads",
+		story: "old proofs prove a later read",
+	},
+	{
+		name:  "test-of-claim-is-passed-only-by-later-write",
+		story: "old test of a claim proves a later read",
+	},
+	{
 		name: "new-leader-applies-before-it-reads",
 	},
 	{

@@ -52,4 +52,14 @@ var shardGuards = []guard{
 		test:    test{"internal/shard", "TestAShardAsksAgainOnceItHasStoppedServing"},
 		symptom: `its data was not kept for that reason: <nil>`,
 	},
+	{
+		name:    "copy-of-frame-waits-for-first",
+		test:    test{"internal/shard", "TestACopyOfAFrameWaitsForTheFirst"},
+		symptom: `before the frame has landed`,
+	},
+	{
+		name:    "only-copy-of-frame-is-given-its-verdicts",
+		test:    test{"internal/shard", "TestACopyOfAFrameWaitsForTheFirst"},
+		symptom: `another frame is taken for a copy`,
+	},
 }

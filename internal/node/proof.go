@@ -1,0 +1,86 @@
+package node
+
+import (
+	"github.com/ferrybook/mayfly/internal/node/replica"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// A shared worker's frames go to every peer in each turn, and from there to every shard. So its reads
+// are proved on the way, as quickly as a write is saved, and with no call of their own.
+//
+// The leader asks each node, itself too, to vouch for its term. A node that has seen no later one then
+// has its claim tested, and answers once the store has said that it stands. No successor had the record
+// when the question came, so the record then showed no later term either, and it was trusted. That is
+// just what the leader would have learned by reading it. A zombie's test fails, and so does that of a
+// node whose shard has restarted. Nothing is stored.
+
+// maxOwed bounds the answers that wait for one node's store.
+const maxOwed = 32
+
+// An owedProof is an answer that waits for a test of the claim.
+type owedProof struct {
+	test       uint64
+	to         group.Node
+	term, read uint64
+}
+
+// askProofs begins a confirmation for the reads that have arrived.
+func (ri *readIndex) askProofs() {
+	l := ri.leader
+	if ri.origin == 0 {
+		ri.origin = l.job.Loop.Rand().Uint64() | 1
+	}
+	read := ri.origin + ri.cover()
+	for _, n := range l.node.cfg.Group.Nodes() {
+		if n != l.node.cfg.Self {
+			l.node.send(n, mail.Peer{Signal: mail.SignalProve, Term: l.term, Read: read})
+		}
+	}
+	l.member.prove(l.node.cfg.Self, l.term, read)
+}
+
+// prove answers a leader's question, once the claim has been tested.
+func (m *member) prove(to group.Node, term, read uint64) {
+	//guard:node-in-later-term-gives-no-proof m.replica.Term > term => false
+	if m.replica.Term > term || m.refilling {
+		return
+	}
+	m.owed = append(m.owed[:min(len(m.owed), maxOwed-1)], owedProof{m.log.TestClaim(), to, term, read})
+	//guard:proof-waits-for-test-of-claim insert m.job.Loop.Defer(m.sendProofs)
+	m.reached(PathProves)
+}
+
+// PathProves tells the simulator that a node has been asked for a proof, and will give it.
+const PathProves = "a claim is tested for a read"
+
+// sendProofs sends the answers whose tests have passed.
+func (m *member) sendProofs() {
+	//guard:proof-waits-for-test-of-claim m.owed[0].test <= m.log.Tested() => true
+	for len(m.owed) > 0 && m.owed[0].test <= m.log.Tested() {
+		p := m.owed[0]
+		m.owed = m.owed[:copy(m.owed, m.owed[1:])]
+		if p.to == m.cfg.Self {
+			m.proved(p.to, p.term, p.read)
+		} else {
+			m.send(p.to, mail.Peer{Signal: mail.SignalProved, Term: p.term, Read: p.read})
+		}
+	}
+}
+
+// proved counts a node's answer, if it is to one of this leader's questions.
+func (m *member) proved(from group.Node, term, read uint64) {
+	l := m.leader
+	if l == nil || term != l.term {
+		return
+	}
+	ri := &l.readIndex
+	if read -= ri.origin; read > ri.covered || read <= ri.confirmed {
+		return
+	}
+	//guard:proof-is-only-for-earlier-reads max(ri.proved[from], read) => ri.arrived
+	ri.proved[from] = max(ri.proved[from], read)
+	if upto := replica.Majority(ri.proved, m.cfg.Group.Size()); upto > ri.confirmed {
+		ri.confirmAndAnswer(upto)
+	}
+}

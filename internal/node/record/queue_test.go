@@ -1,0 +1,163 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A counter is a shard that answers only when told. It lists each call's frames by their partitions.
+type counter struct {
+	store.MultiShards
+	t     *testing.T
+	loop  *loop.Loop
+	queue *Queue
+	calls []string
+	done  []func([]store.Verdicts)
+	told  []string
+}
+
+func newCounter(t *testing.T, riders bool) *counter {
+	c := &counter{t: t, loop: loop.New(1)}
+	c.queue = NewQueue(QueueConfig{Loop: c.loop, Multi: c, Riders: riders})
+	return c
+}
+
+func (c *counter) WriteFrames(_ int, frames []*store.Frame, done func([]store.Verdicts)) {
+	names := make([]string, len(frames))
+	for i, f := range frames {
+		for _, w := range f.Writes {
+			names[i] += w.Claim.Partition
+		}
+	}
+	slices.Sort(names)
+	c.calls, c.done = append(c.calls, strings.Join(names, " ")), append(c.done, done)
+}
+
+// A scribe is a log that has one write each time it is ready.
+type scribe struct {
+	*counter
+	name     string
+	size     int
+	urgent   bool
+	sequence uint64
+	feed     *Feed
+}
+
+func (c *counter) log(name string) *scribe {
+	s := &scribe{counter: c, name: name}
+	a := &Access{Loop: c.loop.Child(), Claim: store.Claim{Partition: name}, Meter: new(mail.Meter), Queue: c.queue}
+	a.Fenced = func(error) { c.told = append(c.told, name+" is fenced"); a.Loop.Close() }
+	s.feed = a.Feed(s)
+	return s
+}
+
+func (s *scribe) Next() (Write, bool) {
+	s.sequence++
+	return Write{store.Batch{Puts: []store.Item{{Value: make([]byte, s.size)}}}, Ticket{Sequence: s.sequence}, s.urgent}, true
+}
+
+func (s *scribe) Needs(t Ticket) bool { return t.Sequence == s.sequence }
+func (s *scribe) HasRoom() bool       { return true }
+func (s *scribe) Ended(t Ticket, err error) {
+	s.told = append(s.told, fmt.Sprint(s.name, t.Sequence, ":", err))
+}
+
+// turn has some logs change at a time in milliseconds, and demands the calls that follow.
+func (c *counter) turn(at time.Duration, logs []*scribe, calls ...string) {
+	c.t.Helper()
+	c.calls = nil
+	c.loop.Turn(at*time.Millisecond, 0, func() {
+		for _, s := range logs {
+			s.feed.Ready()
+		}
+	})
+	if !slices.Equal(c.calls, calls) {
+		c.t.Errorf("at %d ms the calls are %q, and not %q", at, c.calls, calls)
+	}
+}
+
+func (c *counter) answer(call int, verdicts []store.Verdicts, told ...string) {
+	c.t.Helper()
+	c.told = nil
+	c.loop.Turn(c.loop.Now(), 0, func() { c.done[call](verdicts) })
+	if !slices.Equal(c.told, told) {
+		c.t.Errorf("after call %d the logs are told %q, and not %q", call, c.told, told)
+	}
+}
+
+func logsOf(all ...*scribe) []*scribe { return all }
+
+func TestAFrameRidesUntilItIsAnswered(t *testing.T) {
+	c := newCounter(t, true)
+	c.turn(0, logsOf(c.log("a"), c.log("b")), "ab")
+	c.turn(1, nil) // a rider makes no call of its own
+	c.turn(2, logsOf(c.log("c")), "ab c")
+	c.answer(1, make([]store.Verdicts, 2), "a1:<nil>", "b1:<nil>", "c1:<nil>")
+	c.answer(0, []store.Verdicts{{store.ErrFenced, nil}})
+
+	want := []string{"d", "d e", "d e f", "d e f g", "e f g h"}
+	for i, name := range "defgh" {
+		c.turn(4+time.Duration(i), logsOf(c.log(string(name))), want[i])
+	}
+}
+
+func TestOneFencedNodeDoesNotStopItsFrame(t *testing.T) {
+	c := newCounter(t, true)
+	c.turn(0, logsOf(c.log("a"), c.log("b"), c.log("c")), "abc")
+	c.answer(0, []store.Verdicts{{nil, store.ErrFenced, nil}}, "a1:<nil>", "b is fenced", "c1:<nil>")
+}
+
+func TestASlowFrameGoesAgainUntilALaterOneCarriesIt(t *testing.T) {
+	c := newCounter(t, false)
+	a := c.log("a")
+	c.turn(0, logsOf(a), "a")
+	c.turn(5, logsOf(c.log("b")), "b") // nothing rides
+	c.turn(17, nil)
+	c.turn(18, nil, "a")
+	c.turn(23, nil, "b")
+	c.turn(50, logsOf(a), "a")
+	c.turn(60, nil, "b")
+}
+
+func TestAFrameHasFailedOnlyOnceAllItsCopiesHave(t *testing.T) {
+	c, lost := newCounter(t, false), []store.Verdicts{{errors.New("lost")}}
+	a := c.log("a")
+	a.urgent = true
+	c.turn(0, logsOf(a), "a", "a")
+	c.answer(0, lost)
+	c.answer(1, lost, "a1:lost")
+	c.turn(1000, nil)
+}
+
+func TestALargeWriteGoesAlone(t *testing.T) {
+	c := newCounter(t, true)
+	large := c.log("L")
+	large.size = maxCall
+	c.turn(0, logsOf(c.log("a"), large, c.log("b")), "ab", "L")
+	c.turn(2, logsOf(c.log("c")), "ab c")
+}
+
+// A thousand turns, each with a change to another log, would make a thousand calls.
+func TestASilentShardGetsFewCalls(t *testing.T) {
+	c := newCounter(t, true)
+	var logs []*scribe
+	for ms := range time.Duration(1100) {
+		c.loop.Turn(ms*time.Millisecond, 0, func() {
+			if ms < 1000 {
+				logs = append(logs, c.log("x"))
+				logs[ms].feed.Ready()
+			}
+		})
+	}
+	if n := len(c.done); n > 160 || slices.ContainsFunc(logs, func(s *scribe) bool { return s.sequence != 1 }) {
+		t.Errorf("there were %d calls, or some log did not write once", n)
+	}
+}

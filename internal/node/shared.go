@@ -1,0 +1,29 @@
+package node
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// Shared is what the nodes of one worker have in common. The zero value is ready for use.
+type Shared struct {
+	room mail.RaftRoom
+	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
+	lobbies [group.MaxNodes + 1]*lobby
+}
+
+// lobby returns a new node's lobby, which has its clock.
+func (s *Shared) lobby(cfg *Config) *lobby {
+	b := &s.lobbies[cfg.Group.Size()]
+	if *b == nil {
+		*b = &lobby{crew: cfg.Crew, clock: &clock{
+			loop: cfg.Loop, group: cfg.Group, self: cfg.Self, host: cfg.Host, word: cfg.Word,
+			origin:  time.Duration(1+cfg.Loop.Rand().IntN(1<<26)) * time.Millisecond,
+			invoked: reading{wall: cfg.Invoked, heard: cfg.Loop.Now()},
+		}}
+		(*b).timer = cfg.Loop.NewTimer((*b).serve)
+	}
+	return *b
+}

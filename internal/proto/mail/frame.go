@@ -1,0 +1,174 @@
+package mail
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A frame is all the Peer messages that one turn of a worker has for another worker. It names
+// its sender once. Each message in it means just what it would have meant alone.
+
+// A Peer message goes from one node of a group to another.
+type Peer struct {
+	Group       group.ID
+	From        group.Node
+	Incarnation store.Incarnation
+	Signal      Signal
+	Raft        *raftpb.Message // with SignalRaft
+	Term        uint64          // with SignalAdvanceTerm, SignalResigned, SignalBehind and those of a proof
+	Read        uint64          // with those: it names the reads that the proof is for
+	Epoch       uint64          // with a vote: the voter's epoch
+	Root        state.Root      // from a leader: its snapshot
+	Table       state.TableID   // with SignalLacking
+	// Wall is the sender's clock, Sent its monotonic time, and Echo the latest
+	// Sent that it has had from the receiver. Echo bounds how stale Wall is.
+	Wall       int64
+	Sent, Echo time.Duration
+	Host       uint32        // a hash of the name of the machine whose clock Wall is, or 0 if it is not known
+	Life       time.Duration // left to the sender's worker
+	// Latency is that of the sender's shard, counting a call that is under way. Stalled says that it has hung.
+	Latency time.Duration
+	Stalled bool
+	Hurry   bool // from a leader: a node is slow or gone, so repeat a slow write sooner
+	// Load is the work of all the groups that the sender's worker leads, in requests a second.
+	// With SignalWarm it is that of this group alone.
+	Load int
+
+	Committed Place // from a leader, as in a Reply
+}
+
+// A Signal says what a Peer message is for. Only SignalRaft, SignalAdvanceTerm, SignalBehind and
+// SignalProved bear on safety: the rest are hints, which can cost an election at worst.
+type Signal uint8
+
+const (
+	SignalRaft        Signal = iota
+	SignalAdvanceTerm        // store Term: the sender is rejoining
+	SignalHello              // the sender has just started
+	SignalPing               // to a leader: are you there?
+	SignalPong               // yes, and leading
+	SignalWarm               // from a leader: load the state, you are next
+	SignalWarmed             // loaded
+	SignalDamaged            // your record does not read back
+	SignalLacking            // nobody has a good copy of Table, which your snapshot names
+	SignalResigned           // the sender has stopped leading in Term
+	SignalBehind             // from the leader of Term: our log lacks a committed entry, so mark your record as lost
+	SignalProve              // from the leader of Term: have you seen a later one?
+	SignalProved             // the sender had not, and its claim has stood since
+	SignalAskTime            // from a leader, for its whole worker: what time is it?
+	SignalTime               // Wall says
+)
+
+// Copy returns a message that shares only its entries' data with m.
+func (m *Peer) Copy() *Peer {
+	c := *m
+	if m.Raft != nil {
+		c.Raft = CopyRaft(m.Raft)
+	}
+	return &c
+}
+
+// A sender is the part of a Peer message that is about its worker.
+type sender struct {
+	node       group.Node
+	host       uint32
+	wall       int64
+	sent, life time.Duration
+	load       int
+}
+
+// addPeer begins a frame, unless the letter ends with one that has the same sender.
+func (d *draft) addPeer(m *Peer) {
+	w := &d.body
+	if from := (sender{m.From, m.Host, m.Wall, m.Sent, m.Life, m.Load}); len(*w) == 0 || from != d.from {
+		d.from = from
+		w.Byte(byte(kindFrame))
+		from.encode(w)
+	}
+	w.Byte(byte(kindPeer))
+	m.encode(w)
+}
+
+func (s sender) encode(w *codec.Writer) {
+	w.Byte(byte(s.node))
+	w.Uint(uint64(s.host))
+	w.Int(s.wall)
+	w.Int(int64(s.sent))
+	w.Int(s.life.Milliseconds())
+	w.Int(int64(s.load))
+}
+
+func decodeSender(r *codec.Reader) sender {
+	return sender{group.Node(r.Byte()), uint32(r.Uint()), r.Int(), time.Duration(r.Int()), milliseconds(r), int(r.Int())}
+}
+
+func milliseconds(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
+
+const (
+	flagStalled byte = 1 << iota
+	flagHurry
+	flagRoot
+)
+
+func (m *Peer) flags() (flags byte) {
+	if m.Stalled {
+		flags |= flagStalled
+	}
+	if m.Hurry {
+		flags |= flagHurry
+	}
+	if m.Root != (state.Root{}) {
+		flags |= flagRoot
+	}
+	return flags
+}
+
+func (m *Peer) encode(w *codec.Writer) {
+	encodeGroup(w, m.Group)
+	w.Uint(uint64(m.Incarnation))
+	w.Byte(byte(m.Signal))
+	w.Uint(m.Term)
+	w.Uint(m.Epoch)
+	w.Fixed(uint64(m.Echo))
+	w.Int(m.Latency.Milliseconds())
+	flags := m.flags()
+	w.Byte(flags)
+	if flags&flagRoot != 0 {
+		m.Root.Encode(w)
+	}
+	switch m.Signal {
+	case SignalRaft:
+		encodeRaft(w, m.Raft)
+	case SignalLacking:
+		m.Table.Encode(w)
+	case SignalProve, SignalProved:
+		w.Fixed(m.Read)
+	}
+	m.Committed.encode(w)
+}
+
+func (m *Peer) decode(r *codec.Reader, from sender, room *RaftRoom) {
+	*m = Peer{From: from.node, Host: from.host, Wall: from.wall, Sent: from.sent, Life: from.life, Load: from.load}
+	m.Group, m.Incarnation, m.Signal = decodeGroup(r), store.Incarnation(r.Uint()), Signal(r.Byte())
+	m.Term, m.Epoch, m.Echo, m.Latency = r.Uint(), r.Uint(), time.Duration(r.Fixed()), milliseconds(r)
+	flags := r.Byte()
+	m.Stalled, m.Hurry = flags&flagStalled != 0, flags&flagHurry != 0
+	if flags&flagRoot != 0 {
+		m.Root = state.DecodeRoot(r)
+	}
+	switch m.Signal {
+	case SignalRaft:
+		m.Raft = decodeRaft(r, m.From, room)
+	case SignalLacking:
+		m.Table = state.DecodeTableID(r)
+	case SignalProve, SignalProved:
+		m.Read = r.Fixed()
+	}
+	m.Committed = decodePlace(r)
+}

@@ -1,0 +1,35 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+)
+
+// A tick of hundreds of nodes, and the answers to their heartbeats, would hold up every booking behind them.
+// So nodes tick a few at a time, at up to so many beats of each second. Each node keeps its beat.
+const (
+	beats        = 50
+	nodesPerBeat = 16
+)
+
+// beatOf returns the beat of the node that a worker takes on after so many others.
+func beatOf(earlier int) int { return earlier / nodesPerBeat % beats }
+
+// tickNodes ticks the nodes of one beat, and sees to it that the next follows.
+func (w *Worker) tickNodes(beat int) {
+	next := beats
+	for _, n := range w.nodes {
+		if n.beat == beat {
+			n.Tick()
+		} else if n.beat > beat {
+			next = min(next, n.beat)
+		}
+	}
+	if next < beats {
+		w.loop.After(w.ticked+health.Tick*time.Duration(next)/beats-w.loop.Now(), func() {
+			w.checkPause()
+			w.tickNodes(next)
+		})
+	}
+}
