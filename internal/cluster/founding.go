@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -21,6 +22,12 @@ import (
 // others only keep their keepers back until the catalog has records.
 func (r *running) found(ctx context.Context, mirror *progress.Mirror) error {
 	records := r.awaitCatalog
+	if !r.runs(topology.Keeper) { // it is in no hurry, and a thousand such would swamp the catalog's shards
+		records = func(ctx context.Context) error {
+			clock.Sleep(ctx, time.Duration(len(r.topology.Machines))*lookEvery)
+			return r.awaitCatalog(ctx)
+		}
+	}
 	if r.founding {
 		awaitShards(ctx, catalog.NewCopies(&r.shards).Down)
 		records = func(ctx context.Context) error { return r.createCatalog(ctx, mirror) }
