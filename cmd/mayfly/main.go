@@ -15,10 +15,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/text"
 	streamcli "github.com/ferrybook/mayfly/internal/streamapi/cli"
+	"github.com/ferrybook/mayfly/mailbox/mailserver"
 )
 
 func main() {
 	text.TrimEnviron()
+	mailserver.StopSampling()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
