@@ -1,0 +1,101 @@
+package rawio
+
+import (
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// memory is about how far back a pacer looks to tell whether it is busy.
+const memory = 32 * time.Millisecond
+
+// A Pacer has a goroutine that takes turns nap between them, while its events come faster than one a period.
+// Waking a process costs more than most events do. They then share a wake-up, a letter and a system call,
+// for up to a period of delay.
+type Pacer struct {
+	period time.Duration
+	recent float64 // events in about the last memory
+	last   time.Time
+
+	bell *bell // made at the first nap; nil if that failed
+	rung bool
+}
+
+// NewPacer returns a pacer, which must be closed.
+func NewPacer(period time.Duration) *Pacer { return &Pacer{period: period} }
+
+// Rest follows a turn that began at a time, and took so many events. If it naps, it first lets the other
+// goroutines send what the turn gave them, and afterwards lets them read what has arrived.
+func (p *Pacer) Rest(began time.Time, events int) {
+	p.recent = p.recent*max(0, 1-float64(began.Sub(p.last))/float64(memory)) + float64(events)
+	if p.last = began; p.recent <= float64(memory/p.period) {
+		return
+	}
+	p.Settle()
+	Nap(p.period-time.Since(began), runtime.GOMAXPROCS(0) == 1)
+	if !p.rung {
+		p.bell, p.rung = newBell(), true
+	}
+	p.bell.ring()
+}
+
+// Settle yields until the other goroutines have nothing to do, or for a period.
+//
+// One yield is not enough. The runtime comes back to a goroutine that has yielded after 60
+// others, and some of those wake more. So it yields until a yield is over at once.
+func (p *Pacer) Settle() {
+	const atOnce = 3 * time.Microsecond
+	began := time.Now()
+	for last := time.Duration(0); last < p.period; {
+		runtime.Gosched()
+		now := time.Since(began)
+		if now-last < atOnce {
+			return
+		}
+		last = now
+	}
+}
+
+// Close frees the pacer's descriptors.
+func (p *Pacer) Close() {
+	if p.bell != nil {
+		p.bell.in.Close()
+		p.bell.out.Close()
+	}
+}
+
+// A bell is a pipe to oneself. The runtime looks at the network only when it has nothing to run. Whoever
+// waits for the pipe makes it do so, and is woken together with all whose sockets were ready before.
+type bell struct {
+	in, out *os.File
+	wait    syscall.RawConn
+	step    func(fd uintptr) bool
+	sent    bool
+}
+
+func newBell() *bell {
+	out, in, err := os.Pipe()
+	if err != nil {
+		return nil
+	}
+	b := &bell{in: in, out: out}
+	b.wait, _ = out.SyscallConn()
+	to, buffer := int(in.Fd()), make([]byte, 1)
+	b.step = func(from uintptr) (done bool) {
+		if b.sent = !b.sent; b.sent {
+			_, err := Write(to, buffer)
+			b.sent = err == nil
+		} else {
+			Read(int(from), buffer)
+		}
+		return !b.sent
+	}
+	return b
+}
+
+func (b *bell) ring() {
+	if b != nil {
+		b.wait.Read(b.step)
+	}
+}
