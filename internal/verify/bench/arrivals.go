@@ -2,11 +2,13 @@ package bench
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sort"
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/bench/series"
 )
@@ -92,17 +94,27 @@ func (l *Load) flow(rng *rand.Rand, from time.Duration, rate func(at time.Durati
 			// Arrivals have no memory, so a long gap can be cut short and drawn again.
 			gap := min(rng.ExpFloat64()/(rate(due)*l.pace.at(due)), glance.Seconds())
 			due += time.Duration(gap * float64(time.Second))
-			if early := due - l.Elapsed(); early > 0 {
-				err := Sleep(l.arriving, early)
-				if err != nil {
-					return
-				}
+			if early := due - l.Elapsed(); early > 0 && l.await(early) != nil {
+				return
 			}
 			if gap < glance.Seconds() {
 				arrive(due)
 			}
 		}
 	})
+}
+
+// flowNap is the least that a busy flow sleeps. The calls that fall due meanwhile are charged for it.
+const flowNap = 250 * time.Microsecond
+
+// await waits for the next arrival. The runtime would make a short sleep a millisecond long, or else wake a core for each call.
+func (l *Load) await(early time.Duration) error {
+	if early > flowNap {
+		return Sleep(l.arriving, early)
+	}
+	runtime.Gosched() // the writers that it has woken need not wait for another core
+	rawio.Nap(flowNap, false)
+	return l.arriving.Err()
 }
 
 // A heavy day has a burst in every half minute. The times are fixed, so that all the

@@ -78,7 +78,7 @@ func (c Config) mostTries() float64 {
 		tries *= c.Multiple * float64(1+c.giveUp()) / 2
 	}
 	if c.Follow {
-		tries += c.Rate / float64(max(c.Part.Of, 1)) / 2 // a poll costs about half as much, and each write may end one
+		tries += c.Rate / float64(max(c.Part.Of, 1)) / 4 // an event costs about a quarter as much
 	}
 	return tries + c.OldRate
 }

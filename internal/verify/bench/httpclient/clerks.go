@@ -7,7 +7,7 @@ const clerks = 8
 // A clerk is one of the few goroutines that do the work of thousands.
 //
 // During a collection, Go makes each goroutine that allocates mark the heap for about half
-// a millisecond first. If every exchange and every retry did so, they would take all the cores
+// a millisecond first. If every retry did so, they would take all the cores
 // until the collection was over, and the load would stall. So those goroutines only wait,
 // and hand whatever allocates to a clerk.
 func (p *Pool) clerk() {

@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/health/balancer"
@@ -70,8 +68,8 @@ type Pool struct {
 	version       Version
 	connections   int
 	servers       atomic.Pointer[[]*server]
-	exchanges     chan exchange // to goroutines that are idle
-	chores        chan func()   // to clerks that are idle
+	watchers      watchers
+	chores        chan func() // to clerks that are idle
 	closed        chan struct{}
 
 	mu     sync.Mutex
@@ -88,8 +86,7 @@ type server struct {
 
 	tries, failed, outages atomic.Int64
 
-	http1        *fasthttp.HostClient
-	open, inUse  atomic.Int64 // its connections, and the exchanges that need one
+	http1        bank
 	http2        [Lanes]shared
 	polls, pings shared
 }
@@ -97,7 +94,7 @@ type server struct {
 // New returns a pool that has at most so many HTTP/1.1 connections.
 func New(addresses []string, security auth.Security, version Version, connections int) *Pool {
 	p := &Pool{security: security, version: version, connections: connections,
-		exchanges: make(chan exchange), chores: make(chan func()), closed: make(chan struct{})}
+		chores: make(chan func()), closed: make(chan struct{})}
 	for range clerks {
 		go p.clerk()
 	}
@@ -115,7 +112,8 @@ func (p *Pool) Point(addresses []string) {
 	b := balancer.New(len(addresses), func(ctx context.Context, i int) error { return p.ping(ctx, servers[i]) })
 	for i, a := range addresses {
 		s := &server{address: a, balancer: b, number: i}
-		s.http1 = p.newHTTP1(s, max(1, p.connections/len(addresses)))
+		s.http1.most, s.http1.all = max(1, p.connections/len(addresses)), map[*line]struct{}{}
+		go s.tend()
 		servers = append(servers, s)
 	}
 	p.mu.Lock()
@@ -132,7 +130,7 @@ func (p *Pool) Point(addresses []string) {
 
 // Close closes the idle connections. No exchange may start afterwards.
 func (p *Pool) Close() {
-	close(p.exchanges)
+	p.watchers.close()
 	close(p.closed)
 	for _, s := range *p.servers.Load() {
 		s.retire()
@@ -141,7 +139,7 @@ func (p *Pool) Close() {
 
 func (s *server) retire() {
 	s.balancer.Close()
-	s.http1.CloseIdleConnections()
+	s.http1.retire()
 	s.polls.retire()
 	s.pings.retire()
 	for i := range s.http2 {
@@ -189,7 +187,7 @@ func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport 
 	}
 	transport := HTTP2
 	if p.version == 1 || p.version == Either && rand.IntN(2) == 0 {
-		started := p.startHTTP1(exchange{s, request, counted})
+		started := p.startHTTP1(s, request, counted)
 		if started {
 			return HTTP1
 		}

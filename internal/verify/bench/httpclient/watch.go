@@ -1,0 +1,162 @@
+package httpclient
+
+import (
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ferrybook/mayfly/internal/base/rawio"
+)
+
+// watchNap is how long a busy watcher lets answers gather. They count as that much later, at most.
+const watchNap = 200 * time.Microsecond
+
+// watchers read the plain HTTP/1.1 sockets, which Go's scheduler then never hears of. With a goroutine for each,
+// it wakes an idle core for nearly every answer (journal/front.md).
+type watchers struct {
+	once sync.Once
+	all  []*watcher
+	err  error
+	turn atomic.Uint64
+}
+
+type watcher struct {
+	epoll   int
+	mu      sync.Mutex
+	sockets map[int32]*socket
+	closing bool
+}
+
+// A socket is a descriptor that is never used once it is closed, since its number is then another's.
+type socket struct {
+	watcher *watcher
+	line    *line
+	mu      sync.Mutex
+	fd      int // or -1
+}
+
+// watch takes over a connection. After begin, the line is given all that arrives on it.
+func (p *Pool) watch(c net.Conn, l *line) (_ io.WriteCloser, begin func(), err error) {
+	tcp, plain := c.(*net.TCPConn)
+	if !plain {
+		return c, func() { go readLine(c, l) }, nil
+	}
+	defer c.Close()
+	ws := &p.watchers
+	if ws.once.Do(ws.start); ws.err != nil {
+		return nil, nil, ws.err
+	}
+	s := &socket{watcher: ws.all[ws.turn.Add(1)%uint64(len(ws.all))], line: l}
+	raw, _ := tcp.SyscallConn()
+	raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return s, func() {
+		if err := s.join(); err != nil {
+			l.end(err)
+		}
+	}, err
+}
+
+func (ws *watchers) start() {
+	for range (runtime.GOMAXPROCS(0) + 3) / 4 {
+		w := &watcher{sockets: map[int32]*socket{}}
+		if w.epoll, ws.err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); ws.err != nil {
+			return
+		}
+		ws.all = append(ws.all, w)
+		go w.run()
+	}
+}
+
+// close has each watcher end once it has no socket.
+func (ws *watchers) close() {
+	ws.once.Do(func() { ws.err = net.ErrClosed })
+	for _, w := range ws.all {
+		w.mu.Lock()
+		w.closing = true
+		w.mu.Unlock()
+	}
+}
+
+func (w *watcher) run() {
+	events, ready, buffer := make([]unix.EpollEvent, 256), []*socket(nil), make([]byte, readSize)
+	for {
+		n, _ := unix.EpollWait(w.epoll, events, 1000)
+		began := time.Now()
+		w.mu.Lock()
+		if w.closing && len(w.sockets) == 0 {
+			unix.Close(w.epoll)
+			w.epoll = -1
+			w.mu.Unlock()
+			return
+		}
+		ready = ready[:0]
+		for _, e := range events[:max(n, 0)] {
+			if s := w.sockets[e.Fd]; s != nil {
+				ready = append(ready, s)
+			}
+		}
+		w.mu.Unlock()
+		for _, s := range ready {
+			s.read(buffer)
+		}
+		if n > 1 {
+			rawio.Nap(watchNap-time.Since(began), false)
+		}
+	}
+}
+
+func (s *socket) join() error {
+	w := s.watcher
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	err := unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.fd)})
+	if err == nil {
+		w.sockets[int32(s.fd)] = s
+	}
+	return os.NewSyscallError("epoll_ctl", err)
+}
+
+func (s *socket) read(buffer []byte) {
+	s.mu.Lock()
+	n, err := rawio.Read(s.fd, buffer)
+	s.mu.Unlock()
+	switch {
+	case err == unix.EAGAIN || err == unix.EINTR:
+	case n == 0 && err == nil:
+		s.line.take(nil, io.EOF)
+	default:
+		s.line.take(buffer[:n], os.NewSyscallError("read", err))
+	}
+}
+
+// Write never waits. A request always fits in the socket, which has nothing else to send.
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n, err := rawio.Write(s.fd, p)
+	if err == nil && n < len(p) {
+		return n, io.ErrShortWrite
+	}
+	return n, os.NewSyscallError("write", err)
+}
+
+func (s *socket) Close() error {
+	w := s.watcher
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	fd := s.fd
+	s.fd = -1
+	delete(w.sockets, int32(fd))
+	unix.EpollCtl(w.epoll, unix.EPOLL_CTL_DEL, fd, nil) // a child that is being started may have a copy
+	return unix.Close(fd)
+}
