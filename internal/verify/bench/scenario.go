@@ -83,10 +83,10 @@ func (c Config) mostTries() float64 {
 	return tries + c.OldRate
 }
 
-// EnoughCores returns how many cores the generator needs. Given more, Go's
+// EnoughCores returns how many threads the generator needs, of which most nap half of the time. Given more, Go's
 // scheduler spends them on looking for work, at the cluster's expense.
 func (c Config) EnoughCores() int {
-	perCore := map[httpclient.Version]float64{1: 12_000, httpclient.Either: 18_000, 2: 40_000}[c.HTTP]
+	perCore := map[httpclient.Version]float64{1: 12_000, httpclient.Either: 11_000, 2: 16_000}[c.HTTP]
 	return min(runtime.GOMAXPROCS(0), 2+int(c.mostTries()/perCore))
 }
 

@@ -63,7 +63,7 @@ func (p *Pool) watch(c net.Conn, l *line) (_ io.WriteCloser, begin func(), err e
 }
 
 func (ws *watchers) start() {
-	for range (runtime.GOMAXPROCS(0) + 3) / 4 {
+	for range (runtime.GOMAXPROCS(0) + 4) / 5 {
 		w := &watcher{sockets: map[int32]*socket{}}
 		if w.epoll, ws.err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); ws.err != nil {
 			return
