@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 )
 
@@ -18,7 +19,9 @@ import (
 func Conn(c net.Conn) net.Conn {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return conn{c, raw}
+			quiet := &conn{Conn: c, raw: raw}
+			quiet.in.step, quiet.out.step = quiet.in.read, quiet.out.write
+			return quiet
 		}
 	}
 	return c
@@ -26,35 +29,58 @@ func Conn(c net.Conn) net.Conn {
 
 type conn struct {
 	net.Conn
-	raw syscall.RawConn
+	raw     syscall.RawConn
+	in, out errand
 }
 
-func (c conn) Read(b []byte) (n int, err error) {
-	if waitErr := c.raw.Read(func(fd uintptr) bool {
-		n, err = Read(int(fd), b)
-		return err != syscall.EAGAIN
-	}); waitErr != nil {
-		return 0, waitErr
+// An errand is a read or write that is under way. As a closure, each would cost three allocations.
+type errand struct {
+	sync.Mutex
+	buffer []byte
+	n      int
+	err    error
+	step   func(fd uintptr) (done bool)
+}
+
+func (e *errand) read(fd uintptr) bool {
+	e.n, e.err = Read(int(fd), e.buffer)
+	return e.err != syscall.EAGAIN
+}
+
+func (e *errand) write(fd uintptr) bool {
+	for e.n < len(e.buffer) && e.err == nil {
+		n, err := Write(int(fd), e.buffer[e.n:])
+		if err == syscall.EAGAIN {
+			return false
+		}
+		e.n, e.err = e.n+n, err
 	}
-	if n == 0 && err == nil && len(b) > 0 {
+	return true
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	e := &c.in
+	e.Lock()
+	defer e.Unlock()
+	e.buffer = b
+	waitErr := c.raw.Read(e.step)
+	switch e.buffer = nil; {
+	case waitErr != nil:
+		return 0, waitErr
+	case e.n == 0 && e.err == nil && len(b) > 0:
 		return 0, io.EOF
 	}
-	return n, os.NewSyscallError("read", err)
+	return e.n, os.NewSyscallError("read", e.err)
 }
 
-func (c conn) Write(b []byte) (n int, err error) {
-	if waitErr := c.raw.Write(func(fd uintptr) bool {
-		for n < len(b) && err == nil {
-			var wrote int
-			if wrote, err = Write(int(fd), b[n:]); err == syscall.EAGAIN {
-				err = nil
-				return false
-			}
-			n += wrote
-		}
-		return true
-	}); waitErr != nil {
-		return n, waitErr
+func (c *conn) Write(b []byte) (int, error) {
+	e := &c.out
+	e.Lock()
+	defer e.Unlock()
+	e.buffer, e.n, e.err = b, 0, nil
+	waitErr := c.raw.Write(e.step)
+	if e.buffer = nil; waitErr != nil {
+		return e.n, waitErr
 	}
-	return n, os.NewSyscallError("write", err)
+	return e.n, os.NewSyscallError("write", e.err)
 }
