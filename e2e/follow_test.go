@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/ferrybook/client"
@@ -77,5 +78,32 @@ func TestFollowersSeeEveryWriteOnceWhileLeadersDie(t *testing.T) {
 		if got := r.seen(); !slices.Equal(got, want) {
 			t.Errorf("follower %d saw %q, and the log has %q", i, got, want)
 		}
+	}
+}
+
+// Nothing is written when a hold expires, so only the leader's word tells the gateway when to look.
+func TestAWatcherSeesAHoldExpireAfterItsLeaderDies(t *testing.T) {
+	c := start(t, "--routes", "1")
+	sailing := c.client().Route("route-1").Sailing("morning")
+	_, err := sailing.Open(deadline(t), 3)
+	check(t, err)
+	next, stop := iter.Pull2(sailing.Watch(deadline(t)))
+	defer stop()
+	expect := func(want string) client.SeatMap {
+		t.Helper()
+		m, err, _ := next()
+		if err != nil || m.Map != want {
+			t.Fatalf("the watcher has %q and %v, want %q", m.Map, err, want)
+		}
+		return m
+	}
+	expect("...")
+	held, err := sailing.Hold(deadline(t), client.Hold{Seats: []int{2}, Customer: "c", TTL: 3 * time.Second})
+	check(t, err)
+	expect(".H.")
+	r := c.settled("route-1")
+	c.signal(c.process(r.Nodes[r.Leader-1].Worker), syscall.SIGKILL)
+	if late := expect("...").At - held.ExpiresAt; late < 0 || late > 10_000 {
+		t.Errorf("it is shown expired %d ms after its deadline", late)
 	}
 }

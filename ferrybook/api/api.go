@@ -36,7 +36,7 @@ var Endpoints = []gateway.Endpoint{
 func endpoint(op ledger.Op, method, path string, parameters ...string) gateway.Endpoint {
 	return gateway.Endpoint{
 		Name: op.String(), Method: method, Path: "/v1/routes/{route}/sailings" + path, Machine: ledger.Name,
-		Parameters: parameters,
+		Parameters: parameters, Watched: op == ledger.ReadSeats || op == ledger.ReadBooking,
 		Parse: func(r *gateway.Request) (state.Command, gateway.Renderer, error) {
 			scope, c, err := parse(op, r)
 			if err != nil {

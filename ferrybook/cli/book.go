@@ -136,11 +136,20 @@ func sailingsCommand() *cobra.Command {
 
 func seatsCommand() *cobra.Command {
 	var c counter
-	return c.command(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "seats ROUTE SAILING",
 		Short:   "Show a sailing's seat map",
 		Example: "  mayfly seats route-1 morning",
-	}, func(ctx context.Context, _ []string) error {
+	}
+	// --watch is off because the command then never ends. See journal/watching.md.
+	watch := cmd.Flags().BoolP("watch", "w", false, "show the map again whenever it changes")
+	return c.command(cmd, func(ctx context.Context, _ []string) error {
+		if *watch {
+			if err := printEach(c.sailing.Watch(ctx), c.SeatMap); ctx.Err() == nil {
+				return err
+			}
+			return nil // an interrupt is how watching ends
+		}
 		m, err := c.sailing.Seats(ctx)
 		if err != nil {
 			return err

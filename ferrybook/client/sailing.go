@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"iter"
 	"net/http"
 	"net/url"
 	"strings"
@@ -147,6 +148,34 @@ func (s Sailing) Retire(ctx context.Context, options ...Option) (Place, error) {
 // Seats reads the seat map.
 func (s Sailing) Seats(ctx context.Context) (SeatMap, error) {
 	return read[SeatMap](ctx, s.client, s.path)
+}
+
+// Watch yields the seat map, and then its newest state after changes, expiries included. It may skip some
+// states, but never goes back. It ends with an error, once ctx is done, the sailing is retired, or the route has
+// been out of reach for the client's Patience.
+func (s Sailing) Watch(ctx context.Context) iter.Seq2[SeatMap, error] {
+	return func(yield func(SeatMap, error) bool) {
+		last := ""
+		give := func(m SeatMap) bool {
+			changed := m.Map != last
+			last = m.Map
+			return !changed || yield(m, nil)
+		}
+		for {
+			for m := range events[SeatMap](ctx, s.client, s.path) {
+				if m != nil && !give(*m) {
+					return
+				}
+			}
+			m, err := s.Seats(ctx)
+			if err != nil {
+				yield(m, err)
+			}
+			if err != nil || !give(m) {
+				return
+			}
+		}
+	}
 }
 
 // Booking reads a booking.

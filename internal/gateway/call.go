@@ -33,7 +33,8 @@ type call struct {
 	to  *route       // nil until it has been looked up
 	via *destination // once it is in flight
 
-	watches bool // its answer is server-sent events
+	ifNoneMatch string
+	watches     bool // its answer is server-sent events
 
 	// Of a log call.
 	from   uint64

@@ -31,6 +31,9 @@ type Endpoint struct {
 	// It must give the same bytes for the same request, or a retry would count as a reused key.
 	Parse func(*Request) (state.Command, Renderer, error)
 
+	// Watched lets a read be watched, as server-sent events. Only writes to its scope, and time, may change its answer.
+	Watched bool
+
 	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision.
 	Entry func(*Reply, *state.Decision) error
 

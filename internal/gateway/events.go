@@ -62,6 +62,11 @@ func (g *Gateway) watch(ctx context.Context, c *call, w *response) error {
 		return errOverloaded
 	}
 	defer g.watchers.leave(&r.watchers)
+	if c.endpoint.Watched {
+		watcher := r.join(c)
+		defer watcher.leave()
+		return sendEvents(ctx, w, r, watcher.next)
+	}
 	return sendEvents(ctx, w, r, (&logWatcher{Route: r, endpoint: c.endpoint, from: c.from}).next)
 }
 

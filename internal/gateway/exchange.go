@@ -21,6 +21,7 @@ type head struct {
 	conditional bool     // see isCondition
 	events      bool     // see acceptsEvents
 	lastEventID string
+	tags        string // the values of If-None-Match
 }
 
 // isCondition reports whether a header makes a request depend on a state that no endpoint checks. To ignore
@@ -72,13 +73,14 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 			return err
 		}
 	}
-	x.to, x.watches = g.known(x.route, x.endpoint.Machine), x.events && x.endpoint.Entry != nil
+	x.to, x.watches = g.known(x.route, x.endpoint.Machine), x.events && (x.endpoint.Entry != nil || x.endpoint.Watched)
+	x.ifNoneMatch = x.tags
 	if x.direct() {
 		if err := g.screen(x.to); err != nil {
 			return err
 		}
 	}
-	if err := x.readArguments(x.query, body); err != nil || !x.watches {
+	if err := x.readArguments(x.query, body); err != nil || !x.watches || x.endpoint.Entry == nil {
 		return err
 	}
 	return x.resume(x.lastEventID)

@@ -70,11 +70,14 @@ type Gateway struct {
 	lookups share    // calls that wait to learn whether their route exists
 
 	calls *limiter // writes and reads that wait on a route
-	pages *limiter // log calls that are reading
+	pages *limiter // pages of the history that are being read
 	waits *limiter // log calls that wait at the end
 
 	watchers, handlers *limiter // event streams, and calls of [Endpoint.Serve]
 	handlerBytes       atomic.Int64
+
+	history historyLane
+	memos   [64]memo
 
 	cluster *adaptiveLimit // of all writes and reads
 	workers sync.Map       // of *adaptiveLimit, by group.Slot: of those that wait on one worker
@@ -89,6 +92,7 @@ type route struct {
 	group.Group
 	calls, pages, waits, watchers share
 	rendered                      renderedPage
+	views                         views
 	nodes                         []destination
 	leader                        func() group.Node
 	owing                         atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
@@ -120,6 +124,7 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 		calls:       newLimiter(cmp.Or(limits.Calls, defaultCalls)),
 		pages:       newLimiter(maxPages),
 		waits:       newLimiter(maxWaits),
+		history:     newHistoryLane(),
 		watchers:    newLimiter(maxWatchers),
 		handlers:    newLimiter(maxHandlers),
 		cluster:     newAdaptiveLimit(nil),
@@ -293,12 +298,23 @@ func (g *Gateway) tell(c *call, o state.Outcome, err error, out *Reply) error {
 		return err
 	}
 	g.observe(c, time.Now())
+	if err = g.render(c, o, out); err == nil && c.ifNoneMatch != "" {
+		out.spare(c.ifNoneMatch, o)
+	}
+	return err
+}
 
+// render makes out the answer to a write or read.
+func (g *Gateway) render(c *call, o state.Outcome, out *Reply) (err error) {
 	switch s := o.Status; {
 	case s == state.Reused:
 		return errKeyReused
 	case s == state.Decided, s == state.Retired, s == state.OverLimit, c.endpoint.Machine == "":
-		err := c.render(out, o)
+		if c.tagged() {
+			err = g.renderRead(c, o, out)
+		} else {
+			err = c.render(out, o)
+		}
 		if _, refused := err.(*Problem); err != nil && !refused {
 			return broken(c.to, err)
 		}

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	maxPages = 384 // log calls that read at once
 	maxWaits = 1 << 16
 
 	// A call takes further pages only while all of these hold. Any page that is
@@ -86,12 +85,8 @@ func (c *call) waiting(verb mail.Verb, from uint64) mail.Request {
 // fill lists what the log holds now.
 func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
 	r := c.to
-	if !g.pages.enter(&r.pages) {
-		return errOverloaded
-	}
-	defer g.pages.leave(&r.pages)
 	for {
-		o, err := g.backend.Courier.Do(ctx, r.Group, mail.Request{Verb: mail.History, From: l.next, Limit: l.room})
+		o, err := g.readHistory(ctx, r, mail.Request{Verb: mail.History, From: l.next, Limit: l.room})
 		page, err := pageOf(r, o, err)
 		if err != nil && l.room == c.limit {
 			return err
@@ -103,7 +98,7 @@ func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
 			return err
 		}
 		if len(page.Decisions) == 0 || l.next > o.Index || l.room == 0 ||
-			len(l.out.json) > fillBytes || time.Since(c.start) > fillTime || g.pages.inside.Load() > fillCalls {
+			len(l.out.json) > fillBytes || time.Since(c.start) > fillTime || g.pages.inside.Load() >= fillCalls {
 			return nil
 		}
 	}

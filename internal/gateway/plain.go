@@ -26,9 +26,9 @@ const (
 // A plainHead is the head of an HTTP/1.1 request that can be read in only one way, and
 // that asks nothing of the protocol but one answer on a connection that stays open.
 type plainHead struct {
-	method, target     string
-	authorization, key string
-	size, bodySize     int
+	method, target           string
+	authorization, key, tags string
+	size, bodySize           int
 }
 
 // parsePlain reports whether data begins with a whole plain head. It refuses nothing:
@@ -63,6 +63,8 @@ func parsePlain(data []byte) (h plainHead, ok bool) {
 			once = &h.authorization
 		case is("Idempotency-Key"):
 			once = &h.key
+		case is("If-None-Match") && h.method == http.MethodGet:
+			once = &h.tags
 		case is("Connection"):
 			once = &connection
 		case is("Transfer-Encoding"), is("Expect"), is("Trailer"), isCondition(h.method, name), is("Accept") && acceptsEvents(value):
@@ -153,7 +155,7 @@ func (g *Gateway) servePlain(c *conn) (more bool) {
 // locate finds a request's endpoint, and reports whether it can do without net/http.
 func (p *plainConn) locate(h plainHead) bool {
 	x := &p.exchange
-	x.head = head{method: h.method, authorized: true, keys: x.keys[:0]}
+	x.head = head{method: h.method, authorized: true, keys: x.keys[:0], tags: h.tags}
 	x.path, x.query, _ = strings.Cut(h.target, "?")
 	if h.key != "" {
 		x.keys = append(x.keys, h.key)

@@ -20,6 +20,7 @@ type Problem struct {
 	Code, Detail string
 	allow        string // with 405
 	first        uint64 // with log_trimmed
+	rendered     *Reply // of a refusal that the route has decided
 }
 
 func (p *Problem) Error() string { return p.Detail }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"sync"
@@ -18,6 +19,8 @@ type Reply struct {
 	wait   int    // with 429: seconds
 	kind   string // the body's media type, unless it is JSON
 	extra  []h2.Field
+	tag    string // its ETag, if any
+	placed int    // where json goes on after the index and time
 	json   []byte
 	wire   []byte // all of it, as plain HTTP/1.1
 }
@@ -80,6 +83,12 @@ func (r *Reply) writeTo(w http.ResponseWriter) {
 // Begin starts the answer afresh.
 func (r *Reply) Begin(status int) {
 	r.status, r.allow, r.kind, r.extra, r.json = status, "", "", r.extra[:0], append(r.json[:0], '{')
+	r.tag, r.placed = "", 0
+}
+
+func (r *Reply) copy(from *Reply) {
+	r.Bytes(from.status, from.kind, from.json)
+	r.tag, r.extra = from.tag, append(r.extra, from.extra...)
 }
 
 // Bytes makes the answer a body of any media type, in place of Begin and End.
@@ -137,10 +146,15 @@ func (r *Reply) Text(name, s string) {
 func (r *Reply) Place(index uint64, at int64) {
 	r.Number("index", int64(index))
 	r.Number("at", at)
+	r.placed = cmp.Or(r.placed, len(r.json))
 }
 
 // refuse answers with a problem that no route decided.
 func (r *Reply) refuse(p *Problem) {
+	if p.rendered != nil {
+		r.copy(p.rendered)
+		return
+	}
 	r.Begin(p.Status)
 	r.allow = p.allow
 	r.Problem(p.Code, p.Detail)

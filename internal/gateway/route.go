@@ -38,11 +38,7 @@ func (r *Route) Do(ctx context.Context, request mail.Request) (state.Outcome, er
 	g, c := r.gateway, call{start: time.Now(), to: r.route}
 	ctx = context.WithoutCancel(ctx)
 	if request.Verb == mail.History {
-		if !g.pages.enter(&r.pages) {
-			return state.Outcome{}, errOverloaded
-		}
-		defer g.pages.leave(&r.pages)
-		return g.backend.Courier.Do(ctx, r.Group, request)
+		return g.readHistory(ctx, r.route, request)
 	}
 	if err := g.screen(r.route); err != nil {
 		return state.Outcome{}, err

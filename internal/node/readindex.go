@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -283,7 +284,7 @@ func (ri *readIndex) evaluate(q *read) bool {
 	case mail.Read:
 		o, until, ok = s.Query(q.Scope, q.Body)
 	case mail.History:
-		o, ok = s.History(q.From, q.Limit)
+		o, ok = s.HistoryWithin(q.From, q.Limit, cmp.Or(q.Bytes, state.MaxHistory))
 	}
 	if !ok {
 		return false
@@ -302,10 +303,18 @@ func (ri *readIndex) evaluate(q *read) bool {
 			l.logTick()
 			return false
 		}
+		o.Lasts = lasts(now, until)
+	} else if until != 0 {
+		o.Lasts = lasts(o.At, until)
 	}
 	//guard:read-waits-for-entries-that-it-saw-however-late s.LogIndex() => max(q.logIndex, q.need)
 	q.outcome, q.logIndex = o, s.LogIndex()
 	ri.held += len(o.Answer)
 	ri.evaluated = append(ri.evaluated, *q)
 	return true
+}
+
+// lasts returns the time from one logged time to a later one, or an hour if that is less.
+func lasts(now, until int64) time.Duration {
+	return time.Duration(min(until-now, time.Hour.Milliseconds())) * time.Millisecond
 }

@@ -17,18 +17,23 @@ const (
 
 // History answers with an encoded Page of the decided commands from an index on.
 func (s *State) History(from uint64, limit int) (o state.Outcome, ok bool) {
-	from, limit = max(from, 1), max(limit, 1)
-	name := func() string { return "history " + strconv.FormatUint(from, 10) }
-	return s.read(name, func(txn *lsm.Txn) state.Outcome { return s.history(txn, from, limit) })
+	return s.HistoryWithin(from, limit, state.MaxHistory)
 }
 
-func (s *State) history(txn *lsm.Txn, from uint64, limit int) state.Outcome {
+// HistoryWithin is History for a page that is full at so many bytes.
+func (s *State) HistoryWithin(from uint64, limit, size int) (o state.Outcome, ok bool) {
+	from, limit = max(from, 1), max(limit, 1)
+	name := func() string { return "history " + strconv.FormatUint(from, 10) }
+	return s.read(name, func(txn *lsm.Txn) state.Outcome { return s.history(txn, from, limit, size) })
+}
+
+func (s *State) history(txn *lsm.Txn, from uint64, limit, size int) state.Outcome {
 	if trimmed := s.tree.Trimmed(); from <= trimmed {
 		return state.Outcome{Status: state.Trimmed, Index: trimmed + 1, At: s.applied.At}
 	}
-	l := list(txn, from, s.applied.Index, limit, state.MaxHistory)
+	l := list(txn, from, s.applied.Index, limit, size)
 	if txn.Missed() {
-		txn.Anticipate(l.next, from+uint64(limit)-1, state.MaxHistory-len(l.body))
+		txn.Anticipate(l.next, from+uint64(limit)-1, size-len(l.body))
 		return state.Outcome{}
 	}
 	return state.Outcome{Status: state.Decided, Index: s.applied.Index, At: s.applied.At, Answer: l.page()}
@@ -168,7 +173,7 @@ func list(txn *lsm.Txn, from, last uint64, limit, size int) listing {
 		}
 		decodeNote(index, note).decision().Encode(&l.body)
 		l.count, l.next = l.count+1, index+1
-		if l.count == limit || len(l.body) >= size {
+		if l.count == limit || len(l.body) >= size && l.count > 1 { // a reader may begin each page with the last entry that it has
 			return l
 		}
 	}

@@ -2,7 +2,11 @@
 // and the roots of snapshots. Package rsm runs one.
 package state
 
-import "github.com/ferrybook/mayfly/internal/base/codec"
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+)
 
 // Limits on what a client may ask.
 const (
@@ -84,6 +88,8 @@ type Outcome struct {
 	Index  uint64 // a command's own place in the order; for a read, the last it reflects
 	At     int64  // the logged time at Index
 	Answer []byte
+	// Lasts, unless it is 0, is how soon time alone may change a read's answer. It is a hint.
+	Lasts time.Duration
 	// Quote, unless it is 0, is the index of a command whose body the answer still lacks.
 	// Such an outcome never leaves the leader: see State.Complete.
 	Quote uint64

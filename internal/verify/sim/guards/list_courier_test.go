@@ -95,6 +95,11 @@ var courierGuards = []guard{
 		symptom: `pushed true: it goes back and grows past the reader: got "abcyz"`,
 	},
 	{
+		name:    "watcher-begins-with-read-that-began-after-it",
+		test:    test{"internal/gateway", "TestANewWatcherSeesNothingStale"},
+		symptom: `a new watcher begins with`,
+	},
+	{
 		name:    "follower-finds-entry-to-know-log-by",
 		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
 		symptom: `and leaps: got "z" and the story ends`,

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	maxPages = 4096 // that are being read, or wait for their turn
+
+	// Pages share the mail with bookings, which a mailbox drops once 16 MiB wait for one listener.
+	// So a gateway asks for only so many bytes at once. The more readers there are, the smaller their pages.
+	historyBytes = 2 << 20
+	leastPage    = 32 << 10
+	historyWait  = 5 * time.Second // for a turn, and then 429
+
+	// While so many writes and reads are in flight, a page takes a gateway or a worker about 2 ms, and pages take a seventh of the gateway's time.
+	busyCalls = 8
+	busyPage  = 128 << 10
+	busyRate  = 8 << 20 // bytes a second
+)
+
+// A historyLane is where the readers of old pages wait behind customers. See journal/fairness.md.
+type historyLane struct {
+	asked *semaphore.Weighted
+	pace  *rate.Limiter
+}
+
+func newHistoryLane() historyLane {
+	return historyLane{semaphore.NewWeighted(historyBytes), rate.NewLimiter(busyRate, busyPage)}
+}
+
+// readHistory carries a mail.History to a route, when its turn has come.
+func (g *Gateway) readHistory(ctx context.Context, r *route, request mail.Request) (state.Outcome, error) {
+	if !g.pages.enter(&r.pages) {
+		return state.Outcome{}, errOverloaded
+	}
+	defer g.pages.leave(&r.pages)
+	busy := g.calls.inside.Load() >= busyCalls
+	request.Bytes = min(max(historyBytes/int(g.pages.inside.Load()), leastPage), state.MaxHistory)
+	if busy {
+		request.Bytes = min(request.Bytes, busyPage)
+	}
+
+	turn, cancel := context.WithTimeout(ctx, historyWait)
+	defer cancel()
+	if g.history.asked.Acquire(turn, int64(request.Bytes)) != nil {
+		return state.Outcome{}, errOverloaded
+	}
+	release := sync.OnceFunc(func() { g.history.asked.Release(int64(request.Bytes)) })
+	defer release()
+	silent := time.AfterFunc(health.Tick, release) // a route that is down must not keep the others out
+	o, err := g.backend.Courier.Do(ctx, r.Group, request)
+	silent.Stop()
+	if busy && len(o.Answer) > shortPage {
+		time.Sleep(g.history.pace.ReserveN(time.Now(), min(len(o.Answer), busyPage)).Delay())
+	}
+	return o, err
+}

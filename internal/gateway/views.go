@@ -1,0 +1,228 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	// viewPace is the least time between two reads of a view, and so between two events for each of its watchers.
+	viewPace = 40 * time.Millisecond
+	// viewLasts is the longest, in case the clock leaps.
+	viewLasts = 10 * heartbeatEvery
+)
+
+// views are the reads of one route that are being watched.
+//
+// One goroutine follows the route's log, and marks the views of each scope that is written as stale. Each view
+// has another, which reads it again and renders it once. So what a route pays does not grow with its watchers.
+type views struct {
+	mu      sync.Mutex // guards each view's watchers, shown and fresh too
+	byScope map[string][]*view
+	stop    context.CancelFunc // of the following
+}
+
+// A view is one read, kept up to date.
+type view struct {
+	endpoint *Endpoint
+	query    state.Command
+	render   Renderer
+	stale    chan struct{}
+	stop     context.CancelFunc
+
+	watchers int
+	shown    *sight
+	fresh    chan struct{} // closed once a read that has yet to begin is shown
+}
+
+// A sight is what a view has shown. Only the latest is kept, so a slow watcher skips some.
+type sight struct {
+	tag    string
+	events []byte
+	err    error
+	past   chan struct{} // closed once there is a later one
+}
+
+// A viewWatcher is one client of a view.
+type viewWatcher struct {
+	views *views
+	view  *view
+	until <-chan struct{} // there is something that it has not seen
+	tag   string
+}
+
+// join makes a call one of the watchers of its read. The first that it sees is as new as a plain read would be.
+func (r *Route) join(c *call) *viewWatcher {
+	vs, scope := &r.views, c.command.Scope
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	if len(vs.byScope) == 0 {
+		ctx, stop := context.WithCancel(context.Background())
+		vs.byScope, vs.stop = map[string][]*view{}, stop
+		go r.markStale(ctx)
+	}
+	i := slices.IndexFunc(vs.byScope[scope], func(v *view) bool { return v.endpoint == c.endpoint && bytes.Equal(v.query.Body, c.command.Body) })
+	if i < 0 {
+		ctx, stop := context.WithCancel(context.Background())
+		v := &view{
+			endpoint: c.endpoint, query: c.command, render: c.render, stale: make(chan struct{}, 1), stop: stop,
+			shown: &sight{past: make(chan struct{})}, fresh: make(chan struct{}),
+		}
+		i, vs.byScope[scope] = len(vs.byScope[scope]), append(vs.byScope[scope], v)
+		go r.refresh(ctx, v)
+	}
+	v := vs.byScope[scope][i]
+	v.watchers++
+	v.mark()
+	w := &viewWatcher{views: vs, view: v, until: v.fresh}
+	//guard:watcher-begins-with-read-that-began-after-it insert if v.shown.tag != "" { now := make(chan struct{}); close(now); w.until = now }
+	return w
+}
+
+func (w *viewWatcher) leave() {
+	vs, v, scope := w.views, w.view, w.view.query.Scope
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	if v.watchers--; v.watchers > 0 {
+		return
+	}
+	v.stop()
+	if vs.byScope[scope] = slices.DeleteFunc(vs.byScope[scope], func(other *view) bool { return other == v }); len(vs.byScope[scope]) == 0 {
+		delete(vs.byScope, scope)
+	}
+	if len(vs.byScope) == 0 {
+		vs.stop()
+	}
+}
+
+// next needs no timer: the view shows something at each heartbeat.
+func (w *viewWatcher) next(ctx context.Context, _ time.Duration) ([]byte, error) {
+	select {
+	case <-w.until:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	w.views.mu.Lock()
+	s := w.view.shown
+	w.views.mu.Unlock()
+	if w.until = s.past; s.err != nil || s.tag == w.tag {
+		return nil, s.err
+	}
+	w.tag = s.tag
+	return s.events, nil
+}
+
+func (v *view) mark() {
+	select {
+	case v.stale <- struct{}{}:
+	default:
+	}
+}
+
+// markStale follows the log until ctx is done. Each time that it finds the end afresh, any view may have changed.
+func (r *Route) markStale(ctx context.Context) {
+	vs := &r.views
+	for ; ctx.Err() == nil; pause(ctx, mostPause/4) {
+		end, err := r.Do(ctx, mail.Request{Verb: mail.History, From: math.MaxInt64, Limit: 1})
+		r.markAll()
+		for page := (state.Page{Next: end.Index + 1}); err == nil && end.Status == state.Decided; {
+			page, err = r.Tail(ctx, page.Next, heartbeatEvery)
+			vs.mu.Lock()
+			for i := range page.Decisions {
+				for _, v := range vs.byScope[page.Decisions[i].Scope] {
+					v.mark()
+				}
+			}
+			vs.mu.Unlock()
+		}
+		if ctx.Err() == nil {
+			r.markAll() // so that their watchers hear of a route that is gone
+		}
+	}
+}
+
+func (r *Route) markAll() {
+	r.views.mu.Lock()
+	defer r.views.mu.Unlock()
+	for _, all := range r.views.byScope {
+		for _, v := range all {
+			v.mark()
+		}
+	}
+}
+
+// refresh reads a view whenever it is stale, or time alone may have changed it.
+func (r *Route) refresh(ctx context.Context, v *view) {
+	vs := &r.views
+	expiry, beat := time.NewTimer(viewLasts), time.NewTicker(heartbeatEvery)
+	show := func(s sight) {
+		vs.mu.Lock()
+		defer vs.mu.Unlock()
+		close(v.shown.past)
+		s.past = make(chan struct{})
+		v.shown = &s
+		beat.Reset(heartbeatEvery)
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-beat.C:
+			show(*v.shown)
+			continue
+		case <-v.stale:
+		case <-expiry.C:
+		}
+		vs.mu.Lock()
+		fresh := v.fresh
+		v.fresh = make(chan struct{})
+		vs.mu.Unlock()
+
+		began := time.Now()
+		s, lasts := r.look(ctx, v)
+		expiry.Reset(lasts)
+		if s.err != nil || s.tag != v.shown.tag {
+			show(s)
+		} else {
+			vs.mu.Lock()
+			s.past = v.shown.past
+			v.shown = &s // for newcomers: it has a later index
+			vs.mu.Unlock()
+		}
+		close(fresh)
+		time.Sleep(viewPace - time.Since(began))
+	}
+}
+
+// look reads a view, and returns when it must be read again if nothing is written.
+func (r *Route) look(ctx context.Context, v *view) (s sight, lasts time.Duration) {
+	var o state.Outcome
+	if s.err = r.stillListed(); s.err == nil {
+		o, s.err = r.Do(ctx, mail.Request{Verb: mail.Read, Command: v.query})
+	}
+	body := new(Reply)
+	if s.err == nil {
+		s.err = r.gateway.render(&call{Request: Request{endpoint: v.endpoint}, to: r.route, render: v.render}, o, body)
+	}
+	if s.err == nil && body.status != http.StatusOK {
+		s.err = &Problem{Status: body.status, Code: "refused", rendered: body}
+	}
+	if s.err != nil {
+		return s, mostPause / 4
+	}
+	var out Reply
+	out.appendEvent(o.Index, func() error { out.json = append(out.json, bytes.TrimSpace(body.json)...); return nil })
+	s.tag, s.events = body.tag, out.json
+	if o.Lasts > 0 {
+		return s, min(o.Lasts, viewLasts)
+	}
+	return s, viewLasts
+}

@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/api/apitest"
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/sse"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A tapped cluster lets a test count and change what its routes answer.
+type tapped struct {
+	*ledgertest.Cluster
+	tap func(mail.Request, *state.Outcome)
+}
+
+func (c tapped) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	o, err := c.Cluster.Do(ctx, g, r)
+	c.tap(r, &o)
+	return o, err
+}
+
+func tappedGateway(routes *ledgertest.Cluster, tap func(mail.Request, *state.Outcome)) *Gateway {
+	b := backendOf(routes)
+	b.Courier = tapped{routes, tap}
+	return New(Bookings, b, auth.Security{}, Limits{})
+}
+
+func TestAReadThatTheClientHasGets304(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, http2 bool) {
+		routes := ledgertest.New("r")
+		c := newCaller(t, New(Bookings, backendOf(routes), auth.Security{}, Limits{}), http2)
+		read := func(tags string, want int) http.Header {
+			t.Helper()
+			resp := send(t, c, "GET", "/v1/routes/r/sailings/s", "", "If-None-Match", tags)
+			body, _ := io.ReadAll(resp.Body)
+			if apitest.Conform(t, resp.Request, "", resp.StatusCode, resp.Header, body); resp.StatusCode != want {
+				t.Fatalf("%s: %s %s", tags, resp.Status, body)
+			}
+			return resp.Header
+		}
+		read("*", 404)
+		c.Expect(`PUT sailings/s k {"seats":5}`, 201, "")
+		free := c.Expect("GET sailings/s", 200, "").Get("ETag")
+		c.Expect(`PUT sailings/other k {"seats":5}`, 201, "")
+		for _, tags := range []string{free, free[2:], `"x", ` + free, "*"} {
+			if h := read(tags, 304); h.Get("ETag") != free || h.Get("Mayfly-Index") != "2" {
+				t.Errorf("%s: %v", tags, h)
+			}
+		}
+		c.Expect(`POST sailings/s/bookings k2 {"count":1,"customer":"c","ttl_ms":100}`, 201, "")
+		held := read(free, 200).Get("ETag")
+		read(held, 304)
+		routes.Pass(100)
+		read(held, 200)
+		read(free, 304)
+	})
+}
+
+func TestASharedReadIsRenderedAtMostTwice(t *testing.T) {
+	g, rendered := New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{}), 0
+	c := call{Request: Request{endpoint: g.endpoints[0]}, to: &route{}, render: func(out *Reply, o state.Outcome) error {
+		rendered++
+		out.Bytes(200, "text/plain", o.Answer)
+		return nil
+	}}
+	for _, answer := range []string{"one", "two"} {
+		o := state.Outcome{Status: state.Decided, Answer: []byte(answer)}
+		for range 100 {
+			var out Reply
+			if g.render(&c, o, &out); string(out.json) != answer || out.tag == "" || len(out.extra) != 1 {
+				t.Fatalf("%+v", out)
+			}
+		}
+	}
+	if rendered != 4 {
+		t.Errorf("two reads were rendered %d times", rendered)
+	}
+}
+
+func TestWatchersOfASailingShareItsReads(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, http2 bool) {
+		routes := ledgertest.New("r")
+		var reads, lasts atomic.Int64
+		c := newCaller(t, tappedGateway(routes, func(r mail.Request, o *state.Outcome) {
+			if r.Verb == mail.Read {
+				reads.Add(1)
+				o.Lasts = time.Duration(lasts.Load())
+			}
+		}), http2)
+		if resp := send(t, c, "GET", "/v1/routes/r/sailings/s", "", "Accept", sse.MediaType); resp.StatusCode != 404 {
+			t.Errorf("before it is open: %s", resp.Status)
+		}
+		c.Expect(`PUT sailings/s k {"seats":3}`, 201, "")
+		var watchers []func() (string, string)
+		expect := func(seats string) {
+			t.Helper()
+			for _, next := range watchers {
+				if id, data := next(); !strings.Contains(data, fmt.Sprintf(`"map":%q`, seats)) || !strings.HasPrefix(data, `{"index":`+id+",") {
+					t.Fatalf("the event is %s %s, want %s", id, data, seats)
+				}
+			}
+		}
+		for range 10 {
+			watchers = append(watchers, watching(t, c, "sailings/s"))
+		}
+		expect("...")
+		before := reads.Load()
+		c.Expect(`PUT sailings/other k {"seats":3}`, 201, "")
+		c.Expect(`POST sailings/s/bookings k1 {"seats":[9],"customer":"c"}`, 409, "")
+		lasts.Store(int64(200 * time.Millisecond))
+		c.Expect(`POST sailings/s/bookings k2 {"seats":[2],"customer":"c","ttl_ms":200}`, 201, "")
+		expect(".H.")
+		lasts.Store(0)
+		routes.Pass(200)
+		expect("...")
+		if n := reads.Load() - before; n > 5 {
+			t.Errorf("ten watchers took %d reads", n)
+		}
+		c.Expect(`DELETE sailings/s k3`, 200, "")
+		if id, data := watchers[0](); data != "" {
+			t.Errorf("after it is retired: %s %s", id, data)
+		}
+	})
+}
+
+// The gateway has yet to hear of the write from the log.
+func TestANewWatcherSeesNothingStale(t *testing.T) {
+	c := newCaller(t, tappedGateway(ledgertest.New("r"), func(r mail.Request, _ *state.Outcome) {
+		if r.Verb == mail.Tail {
+			<-t.Context().Done()
+		}
+	}), true)
+	c.Expect(`PUT sailings/s k {"seats":3}`, 201, "")
+	watching(t, c, "sailings/s")()
+	time.Sleep(3 * viewPace)
+	watching(t, c, "sailings/s")() // so that the next read has to wait its turn
+	c.Expect(`POST sailings/s/bookings k2 {"seats":[2],"customer":"c"}`, 201, "")
+	if _, data := watching(t, c, "sailings/s")(); !strings.Contains(data, `".H."`) {
+		t.Errorf("a new watcher begins with %s", data)
+	}
+}
+
+func TestReadersOfOldPagesAskForOnlySoMuchAtOnce(t *testing.T) {
+	var asked, most atomic.Int64
+	g := tappedGateway(ledgertest.New("r"), func(r mail.Request, _ *state.Outcome) {
+		if now := asked.Add(int64(r.Bytes)); now > most.Load() {
+			most.Store(now)
+		}
+		time.Sleep(5 * time.Millisecond)
+		asked.Add(-int64(r.Bytes))
+	})
+	c, done := newCaller(t, g, true), make(chan bool)
+	c.Expect(`PUT sailings/s k {"seats":3}`, 201, "")
+	for range 500 {
+		go func() { c.Expect("GET log", 200, ""); done <- true }()
+	}
+	for range 500 {
+		<-done
+	}
+	if n := most.Load(); n < leastPage || n > historyBytes {
+		t.Errorf("it asked for %d bytes at once", n)
+	}
+}
