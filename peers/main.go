@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -18,12 +19,13 @@ var (
 	measure = flag.Duration("measure", 20*time.Second, "measured part of each run")
 	// -failover times a peer's recovery, and gains nothing. It is off because a run measures one thing. Use it to
 	// compare with Mayfly's storms. It has no journal entry; see README.md here.
-	kill    = flag.Bool("failover", false, "measure failover after kill -9 instead of latency")
-	linger  = flag.Duration("linger", 0, "postgres, etcd: put requests that arrive within this time in one transaction; 0 is one each (default: by rate)")
-	conns   = flag.Int("conns", 0, "postgres: connections; etcd: transactions in flight (default: by rate)")
-	workers = flag.Int("workers", 0, "dragonboat: step workers, and Pebble logs, per host; 64 at most (default: by rate)")
-	streams = flag.Int("streams", 0, "jetstream: streams that the routes are dealt over, each a Raft group (default: by rate)")
-	tickMs  = flag.Uint64("tick", 200, "dragonboat: RTTMillisecond; a heartbeat is 2 ticks, the election timeout 10")
+	kill     = flag.Bool("failover", false, "measure failover after kill -9 instead of latency")
+	linger   = flag.Duration("linger", 0, "postgres, etcd: put requests that arrive within this time in one transaction; 0 is one each (default: by rate)")
+	conns    = flag.Int("conns", 0, "postgres: connections; etcd: transactions in flight (default: by rate)")
+	workers  = flag.Int("workers", 0, "dragonboat: step workers, and Pebble logs, per host; 64 at most (default: by rate)")
+	streams  = flag.Int("streams", 0, "jetstream: streams that the routes are dealt over, each a Raft group (default: by rate)")
+	subjects = flag.Int("subjects", 10_000, "jetstream-appends: subjects that are appended to")
+	tickMs   = flag.Uint64("tick", 200, "dragonboat: RTTMillisecond; a heartbeat is 2 ticks, the election timeout 10")
 	// What Tan gains was not measured, or not recorded. It is off because the published comparison used Pebble. Turn
 	// it on to see whether Dragonboat does better with it. It has no journal entry; see journal/runs-on-one-machine.md.
 	useTan = flag.Bool("tan", false, "dragonboat: use the Tan log store (a log per shard) instead of Pebble")
@@ -44,16 +46,17 @@ type replicated interface {
 }
 
 var peers = map[string]func(*cluster) peer{
-	"postgres":   startPostgres,
-	"dragonboat": startDragonboat,
-	"etcd":       startEtcd,
-	"jetstream":  startJetStream,
+	"postgres":          startPostgres,
+	"dragonboat":        startDragonboat,
+	"etcd":              startEtcd,
+	"jetstream":         startJetStream,
+	"jetstream-appends": startJetStreamAppends,
 }
 
 func main() {
 	log.SetFlags(0)
 	flag.Usage = func() {
-		log.Print("usage: peers [flags] postgres|etcd|dragonboat|jetstream|floors")
+		log.Print("usage: peers [flags] postgres|etcd|dragonboat|jetstream|jetstream-appends|floors")
 		flag.PrintDefaults()
 	}
 	flag.Parse()
@@ -74,7 +77,7 @@ func main() {
 		if *kill && name == "postgres" {
 			log.Fatal("postgres runs as one copy, so it has no failover to measure")
 		}
-		if *kill && name == "jetstream" {
+		if *kill && strings.HasPrefix(name, "jetstream") {
 			log.Fatal("this harness does not measure jetstream's failover")
 		}
 		fmt.Printf("# %s, %.0f writes/s for %v, %s\n", name, *rate, *measure, tune(name))
@@ -98,7 +101,7 @@ func tune(name string) string {
 	switch light := *rate <= 4000; {
 	case name == "postgres":
 		return suggest("linger", "1ms") + suggest("conns", "300")
-	case name == "jetstream":
+	case strings.HasPrefix(name, "jetstream"):
 		return suggest("streams", "64")
 	case name == "etcd" && light:
 		return suggest("linger", "0") + suggest("conns", "4000")
