@@ -38,6 +38,9 @@ func TestTheLockServiceAnswersCurl(t *testing.T) {
 		args []string
 		want string
 	}{
+		// The streams need no flag, and do not become the cluster's first machine.
+		{[]string{"-X", "PUT", c.URL() + "/v1/stream/notes", "-H", token, "-H", "Content-Type: text/plain", "-d", "a note"}, " 201"},
+		{[]string{c.URL() + "/v1/stream/notes?offset=-1", "-H", token}, "a note 200"},
 		{[]string{"-X", "PUT", c.AdminURL() + "/v1/routes/office"}, `examples/locks.locks"`},
 		{[]string{printer + "/commands", "-H", "Idempotency-Key: 1", "-d", "acquire eve 600000"}, "} 401"},
 		{[]string{printer + "/queries", "-d", ""}, "} 401"},

@@ -15,6 +15,9 @@ The best manual has one `Main` that works everywhere. But a function goes to Dyn
 Every worker and every library client would pay that, on Lambda or not. So there is `mayflylambda.Main`. It also runs under a launcher, so that a user needs
 only one program. `mayfly.Main` names it when it finds itself on Lambda.
 
+Trying it as a new user showed two more gaps. AWS's emulator is one environment, and a cluster needs ten, so only our tests could run one: `awstest/emulate` now lends users
+the same front. And the console's empty test event was told that its keeper was too old.
+
 ## HTTP: bytes, or an envelope
 
 An envelope such as `{"index":1,"answer":"…"}` needs no headers. But it makes every client decode twice, and `curl … | jq` fails on a machine that speaks JSON.
@@ -25,6 +28,17 @@ The history has to be a list. It gives text as a string, and other bytes in base
 
 The first draft was a plain handler. It would have repeated the checks of keys, queries and conditions, and the live page would have shown no writes, since
 only parsed calls are timed. The calls are now endpoints like Ferrybook's, which name no machine. They do not reach a machine that has endpoints of its own.
+
+A rough check, with the whole cluster and its generator on two cores of a busy machine: `examples/kv` on four routes that share workers, the usual store delay,
+a lifetime of 15 s, and ten workers killed. Puts came open-loop for 10 s over HTTP/2. Each was then found once in the history, and each key had its last value.
+
+| puts a second | value | p50 | p99 | 429s, all retried |
+|---|---|---|---|---|
+| 1,000 | 256 bytes | 22 ms | 73 ms | 0 |
+| 1,000 | 2,560 bytes | 71 ms | 329 ms | 210 |
+| 30 | 120,000 bytes | 120 ms | 2,167 ms | 111 |
+
+That shows right answers, and not speed. It has not been run on a quiet machine.
 
 ## Catching a machine that is not deterministic
 
@@ -39,6 +53,7 @@ The obvious test kills the leader, and lets its successor compare digests. That 
 The first row is worked out from how Go starts the walk of a small map, and the tests show the other column. A rehearsal runs on the real `Tx`, which is then
 taken back. So one wrapper serves the group and the cluster, and the failure names the command, the key and both values. The price is that tests give a function
 that makes the machine. With one shared value, state in a field would look the same in every run.
+A small write to a group takes 0.15 ms with its rehearsals (`BenchmarkAGroupsWrite`).
 
 `synctest.Test` panics on a test that is cleaning up, in a goroutine where nothing can recover. A cluster's workers still run then. So the bubble gets a `testing.T` of its own.
 

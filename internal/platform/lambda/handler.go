@@ -50,6 +50,10 @@ func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) e
 		if !timed || !known {
 			return errors.New("not an invocation of Lambda")
 		}
+		var sent struct{ Orders json.RawMessage } // which every protocol has had
+		if json.Unmarshal(event, &sent); sent.Orders == nil {
+			return errors.New("this function is a Mayfly worker, and the event is not from a cluster: start one with `mayfly up --lambda FUNCTION`")
+		}
 		payload, err := invocation.Decode(event)
 		if err != nil {
 			return err

@@ -227,6 +227,16 @@ func TestHandlerRefusesATableThatIsNotItsClusters(t *testing.T) {
 	}
 }
 
+func TestHandlerSaysWhatToDoWithAnEventThatIsMadeByHand(t *testing.T) {
+	ctx, cancel := context.WithTimeout(lambdacontext.NewContext(t.Context(), &lambdacontext.LambdaContext{}), time.Minute)
+	defer cancel()
+	for _, event := range []string{``, `{}`, `"hello"`, `{"key1":"value1"}`} {
+		if err := lambda.Handler(ledger.Ledger{})(ctx, []byte(event)); err == nil || !strings.Contains(err.Error(), "mayfly up --lambda") {
+			t.Errorf("%s: %v", event, err)
+		}
+	}
+}
+
 func TestPlatformReportsThrottlingAndMissingFunctions(t *testing.T) {
 	t.Setenv("AWS_ENDPOINT_URL_LAMBDA", awstest.StartLambda(t, awstest.Function{Name: "ferry", Concurrency: 0}).Endpoint)
 	invoker, err := lambda.NewPlatform(t.Context())

@@ -31,10 +31,10 @@ type Function struct {
 type Lambda struct {
 	Endpoint string
 
-	t        testing.TB
-	function Function
-	emulator string
-	events   sync.WaitGroup
+	logf, errorf func(format string, args ...any)
+	function     Function
+	emulator     string
+	events       sync.WaitGroup
 
 	mu      sync.Mutex
 	all     []server
@@ -54,21 +54,32 @@ type Counts struct {
 // StartLambda serves a function for as long as the test lasts.
 func StartLambda(t testing.TB, f Function) *Lambda {
 	t.Helper()
-	l := &Lambda{t: t, function: f, emulator: emulator(t, "aws-lambda-rie")}
+	l := NewLambda(emulator(t, "aws-lambda-rie"), f, t.Logf, t.Errorf)
 	Credentials(t)
-	front := httptest.NewServer(http.HandlerFunc(l.invoke))
+	front := httptest.NewServer(l)
 	l.Endpoint = front.URL
 	t.Cleanup(func() {
 		front.Close()
-		l.mu.Lock()
-		l.stopped = true
-		for _, env := range l.all {
-			l.events.Go(env.stop)
-		}
-		l.mu.Unlock()
-		l.events.Wait()
+		l.Stop()
 	})
 	return l
+}
+
+// NewLambda returns a function's API, given the emulator's path. logf is told of
+// invocations that fail, and errorf of emulators that do.
+func NewLambda(emulator string, f Function, logf, errorf func(format string, args ...any)) *Lambda {
+	return &Lambda{logf: logf, errorf: errorf, function: f, emulator: emulator}
+}
+
+// Stop ends every environment. No request may come after it.
+func (l *Lambda) Stop() {
+	l.mu.Lock()
+	l.stopped = true
+	for _, env := range l.all {
+		l.events.Go(env.stop)
+	}
+	l.mu.Unlock()
+	l.events.Wait()
 }
 
 // Counts returns the counts so far.
@@ -78,7 +89,7 @@ func (l *Lambda) Counts() Counts {
 	return l.counts
 }
 
-func (l *Lambda) invoke(w http.ResponseWriter, r *http.Request) {
+func (l *Lambda) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	refuse := func(status int, exception string) {
 		w.Header().Set("X-Amzn-Errortype", exception)
 		http.Error(w, "{}", status)
@@ -121,7 +132,7 @@ func (l *Lambda) run(event []byte) {
 		l.idle = append(l.idle, env)
 	} else if !l.stopped {
 		l.counts.Failed++
-		l.t.Logf("an invocation failed: %s %v", answer, err)
+		l.logf("an invocation failed: %s %v", answer, err)
 	}
 }
 
@@ -149,7 +160,7 @@ func (l *Lambda) environment() (env server, ok bool) {
 		})
 	}
 	if err != nil {
-		l.t.Error("Lambda's emulator:", err)
+		l.errorf("Lambda's emulator: %v", err)
 		return env, false
 	}
 	l.mu.Lock()
