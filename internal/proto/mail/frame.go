@@ -86,8 +86,8 @@ type sender struct {
 // addPeer begins a frame, unless the letter ends with one that has the same sender.
 func (d *draft) addPeer(m *Peer) {
 	w := &d.body
-	if from := (sender{m.From, m.Host, m.Wall, m.Sent, m.Life, m.Load}); len(*w) == 0 || from != d.from {
-		d.from = from
+	if from := (sender{m.From, m.Host, m.Wall, m.Sent, m.Life, m.Load}); !d.framed || from != d.from {
+		d.framed, d.from = true, from
 		w.Byte(byte(kindFrame))
 		from.encode(w)
 	}

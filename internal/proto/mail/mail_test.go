@@ -112,3 +112,23 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+type letterbox [][]byte
+
+func (b *letterbox) Send(_ mailbox.Address, letter []byte) { *b = append(*b, bytes.Clone(letter)) }
+
+// A turn fills one letter, and the next begins with another kind of message.
+func TestEachLetterNamesTheSenderOfItsFrame(t *testing.T) {
+	l, box := loop.New(1), letterbox{}
+	out := NewOutbox(l, &box)
+	l.Turn(0, 0, func() {
+		hello := &Peer{Group: 7, From: 2, Signal: SignalHello, Wall: 5}
+		for _, m := range []Message{hello, &Reply{Group: 7, Outcome: state.Outcome{Answer: make([]byte, fullLetter)}}, &Pulse{}, hello} {
+			out.Send(mailbox.Address{}, m)
+		}
+	})
+	got, err := Decode(box[len(box)-1])
+	if err != nil || len(box) != 2 || got[1].(*Peer).From != 2 || got[1].(*Peer).Wall != 5 {
+		t.Errorf("the last of %d letters has %+v: %v", len(box), got, err)
+	}
+}

@@ -21,9 +21,10 @@ type Outbox struct {
 }
 
 type draft struct {
-	to   mailbox.Address
-	body codec.Writer
-	from sender // of the last frame in it
+	to     mailbox.Address
+	body   codec.Writer
+	framed bool   // it has a frame
+	from   sender // of the last
 }
 
 func (d *draft) add(m Message) {
@@ -91,5 +92,5 @@ func (o *Outbox) post(d *draft) {
 	letter := codec.Seal(d.body, version, nil)
 	o.sender.Send(d.to, letter)
 	o.Letters++
-	d.body = letter[:0]
+	d.body, d.framed = letter[:0], false
 }
