@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"strconv"
 	"strings"
 
@@ -73,9 +74,12 @@ const markSeparator = "-"
 // or an accepted loss, or when its route is made again. It takes no right clock: two bookings have
 // one name only if they are for the same customer with the same request, in the same millisecond.
 func mark(hold Command, at int64) string {
-	w := codec.Writer(hold.Encode())
-	w.Int(at)
-	return strconv.FormatUint(xxhash.Sum64(w)>>23, 36) // up to 8 characters
+	var sum xxhash.Digest
+	var time [binary.MaxVarintLen64]byte
+	sum.Reset()
+	sum.Write(hold.Encode())
+	sum.Write(binary.AppendVarint(time[:0], at))
+	return strconv.FormatUint(sum.Sum64()>>23, 36) // up to 8 characters
 }
 
 // holdIndex undoes BookingName.
@@ -127,7 +131,7 @@ type Answer struct {
 // c and from c's place in the log: most take one byte. A booking's customer and
 // details are left out too. The ledger quotes its hold, which has them.
 func (a Answer) Encode(c Command) []byte {
-	w := codec.Writer{byte(a.Code)}
+	w := append(make(codec.Writer, 0, 1+a.Booking.size()+a.Map.size()), byte(a.Code))
 	if a.Code == WrongState {
 		w.Byte(byte(a.Booking.State))
 		writeSeats(&w, a.Booking.Seats)
@@ -144,10 +148,8 @@ func (a Answer) Encode(c Command) []byte {
 			w.String(mark)
 		}
 	case Sell, Release, Refund, Extend, ReadBooking:
-		w = append(make(codec.Writer, 0, a.Booking.size()), w...)
 		a.Booking.write(&w)
 	case ReadSeats:
-		w = append(make(codec.Writer, 0, 1+a.Map.size()), w...)
 		a.Map.write(&w)
 	case ListSailings:
 		w.String(a.Next)

@@ -15,6 +15,7 @@ type Cache struct {
 	entries                       map[pieceID]*entry
 	probation, protected, indexes segment
 	pins                          pins
+	txn                           Txn // only one is open at a time, and its memory stays warm if the trees share it
 }
 
 // A segment is a list of entries in order of use.

@@ -40,9 +40,15 @@ func (t *Tree) Advance(p Progress, size int) {
 	}
 }
 
+// filterLife is for how many milliseconds Tree.filters keeps one. The cache must learn that it is in use, or may have dropped it.
+const filterLife = 10_000
+
 // Maintain starts what upkeep is due, and carries on while more is. now is the running
 // time, by which the history ages: the group's, less every leap of the clock that nothing confirmed.
 func (t *Tree) Maintain(now int64) {
+	if now/filterLife != t.now/filterLife {
+		clear(t.filters)
+	}
 	if t.now, t.owed = now, false; !t.Ready() {
 		return
 	}

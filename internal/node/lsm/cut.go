@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 
@@ -103,7 +104,7 @@ func (t *table) void() bool {
 type deletion struct {
 	cut
 	few  bool     // the tree has only these keys there
-	keys []string // so they are deleted one by one
+	keys [][]byte // so they are deleted one by one
 }
 
 // Getting rid of a cut takes a new copy of each table that it touches. For a range with
@@ -122,18 +123,18 @@ func (x *Txn) Cut(from, to []byte) {
 	}
 	x.writes.cut(d.cut)
 	if d.few = x.fetched < maxFetched/4; d.few {
-		rows, bytes, older := fewRows/x.tree.limits.scale+2, fewBytes, x.memtables()
+		rows, room, older := fewRows/x.tree.limits.scale+2, fewBytes, x.memtables()
 		//guard:small-range-is-listed-as-the-tree-has-it older[1:] => older[:]
 		for key, value := range x.rows(older[1:], from, 2) {
 			if string(key) >= d.to {
 				break
 			}
-			if rows, bytes = rows-1, bytes-len(value); rows < 0 || bytes < 0 {
+			if rows, room = rows-1, room-len(value); rows < 0 || room < 0 {
 				d.few, d.keys = false, nil
 				break
 			}
 			if value != nil {
-				d.keys = append(d.keys, string(key))
+				d.keys = append(d.keys, bytes.Clone(key))
 			}
 		}
 	}
@@ -155,7 +156,7 @@ func (d deletion) apply(m *memtable) {
 		m.cut(d.cut)
 	}
 	for _, key := range d.keys {
-		m.put(key, nil)
+		m.put(key, nil, false)
 	}
 }
 

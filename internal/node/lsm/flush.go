@@ -5,7 +5,7 @@ package lsm
 type flush struct {
 	changes *changes
 	dead    families
-	keys    []string // that are still to be added, in order
+	order   []uint32 // the rows that are still to be added, in order
 	notes   []note   // likewise
 	builder builder
 
@@ -18,7 +18,8 @@ type flush struct {
 func (t *Tree) startFlush() {
 	c := t.active
 	t.frozen, t.active = c, &changes{progress: c.progress, salvaged: c.salvaged}
-	t.active.values = make(map[string][]byte, min(len(c.keys), 1024))
+	t.active.expect(min(len(c.rows), 1024))
+	t.active.history = make([]note, 0, min(len(c.history), 1024))
 	t.writing, t.nextFlush = true, t.job.Loop.Now()+t.limits.pause
 	if t.step != nil {
 		t.step.retired = append(t.step.retired, c.retired...)
@@ -27,7 +28,7 @@ func (t *Tree) startFlush() {
 		}
 	}
 	t.yield(func() {
-		f := &flush{changes: c, dead: setOf(c.retired), keys: c.sort(), notes: c.history}
+		f := &flush{changes: c, dead: setOf(c.retired), order: c.sort(), notes: c.history}
 		f.builder = builder{limits: t.limits, filtered: true}
 		t.yield(func() { t.flushRows(f) })
 	})
@@ -36,20 +37,20 @@ func (t *Tree) startFlush() {
 func (t *Tree) flushRows(f *flush) {
 	b := &f.builder
 	var done stride
-	for len(f.keys) > 0 && !done.full() && !b.full() {
-		r := row{[]byte(f.keys[0]), f.changes.values[f.keys[0]]}
-		f.keys = f.keys[1:]
+	for len(f.order) > 0 && !done.full() && !b.full() {
+		r := f.changes.rows[f.order[0]].row
+		f.order = f.order[1:]
 		//guard:request-ids-outlive-snapshot !f.dead.covers(r.key) && KindOf(r.key) != 'a'
 		if !f.dead.covers(r.key) {
 			b.add(r, true)
 		}
 		done.add(r)
 	}
-	if b.full() || len(f.keys) == 0 && !b.empty() {
+	if b.full() || len(f.order) == 0 && !b.empty() {
 		f.tables = append(f.tables, b.finish(t.shelf))
 		*b = builder{limits: t.limits, filtered: true}
 	}
-	if len(f.keys) > 0 {
+	if len(f.order) > 0 {
 		t.yield(func() { t.flushRows(f) })
 		return
 	}

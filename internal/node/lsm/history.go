@@ -16,11 +16,13 @@ type note struct {
 
 func indexKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
 
-// Note appends to the history. Indexes ascend, and running times never descend.
-func (t *Tree) Note(index uint64, at int64, data []byte) {
+// Note appends to the history. Indexes ascend, and running times never descend. It returns its copy of data, which never changes.
+func (t *Tree) Note(index uint64, at int64, data []byte) []byte {
+	data = t.active.notes.copy(data, 0)
 	t.active.history = append(t.active.history, note{index, at, data})
 	t.active.size += len(data) + rowOverhead
 	t.active.midway = true
+	return data
 }
 
 // Trimmed returns the last index that the history has given up, or 0.
@@ -98,6 +100,14 @@ func endingFrom(volumes []volume, index uint64) []volume {
 
 // notesFrom returns the notes at or after an index.
 func notesFrom(notes []note, index uint64) []note {
+	if len(notes) == 0 || index > notes[len(notes)-1].index {
+		return nil
+	}
+	// Few indexes have no note, so as a rule the first of these is the one.
+	notes = notes[len(notes)-1-int(min(notes[len(notes)-1].index-index, uint64(len(notes)-1))):]
+	if notes[0].index >= index {
+		return notes
+	}
 	i, _ := slices.BinarySearchFunc(notes, index, func(n note, index uint64) int { return cmp.Compare(n.index, index) })
 	return notes[i:]
 }

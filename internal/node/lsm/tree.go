@@ -39,10 +39,12 @@ type Tree struct {
 
 	manifest *manifest
 	outgrown bool
-	active   *changes // since the last flush began
-	frozen   *changes // being flushed, else empty
-	txn      Txn
-	living   map[string]bool // some families known not to be retired, since every call asks
+	// filters has one for each run: that of its only table if a call has used it lately, and else one that admits
+	// all. A new ID is looked for in every run, and this spares it a dozen cache misses in each.
+	filters []filter
+	active  *changes // since the last flush began
+	frozen  *changes // being flushed, else empty
+	living  memtable // some families known not to be retired, since every call asks
 
 	fetches map[pieceID]*fetch
 	awaited int // about how many bytes those take that calls may wait for
@@ -56,6 +58,7 @@ type changes struct {
 	memtable
 	retired  []string
 	history  []note
+	notes    arena            // for their data
 	passed   int              // commands that have left no note
 	blocks   map[pieceID]bool // that it has read
 	read     int              // about how many bytes those take
@@ -117,9 +120,8 @@ func Open(cfg TreeConfig, root state.Root) *Tree {
 	s := cfg.Shelf
 	t := &Tree{
 		cfg: cfg, shelf: s, cache: s.cfg.Cache, job: s.access.Job(), limits: s.limits,
-		active: &changes{}, frozen: &changes{}, living: map[string]bool{}, fetches: map[pieceID]*fetch{},
+		active: &changes{}, frozen: &changes{}, fetches: map[pieceID]*fetch{},
 	}
-	t.txn.tree = t
 	if root.LogIndex == 0 {
 		t.manifest = &manifest{}
 		return t
@@ -141,7 +143,9 @@ func Open(cfg TreeConfig, root state.Root) *Tree {
 	return t
 }
 
-func (t *Tree) adopt(m *manifest) { t.manifest, t.outgrown = m, m.listed() >= t.limits.listed }
+func (t *Tree) adopt(m *manifest) {
+	t.manifest, t.outgrown, t.filters = m, m.listed() >= t.limits.listed, make([]filter, len(m.runs))
+}
 
 // Outgrown reports whether the tree has so many tables that it must grow no further.
 // Every node holds their list in memory. That takes some 100 GB or 800 million rows

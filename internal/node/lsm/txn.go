@@ -14,6 +14,8 @@ import (
 // only after Commit. Where it needs a piece that is not here, it starts the
 // fetch, carries on as if the keys were absent, and counts as missed.
 type Txn struct {
+	Scratch []byte // for its user, until the next begins
+
 	tree      *Tree
 	hold      *Hold
 	missed    bool
@@ -39,7 +41,7 @@ var (
 // maxFetched bounds what one call fetches, all of which it keeps in memory until it ends.
 const maxFetched = 32 << 20
 
-// Begin starts a transaction for a command that is in the log, and abandons the last
+// Begin starts a transaction for a command that is in the log, and abandons the worker's last
 // transaction. Its fetches go first, and are never refused. h may be nil.
 func (t *Tree) Begin(h *Hold) *Txn { return t.begin(h, record.Recovery) }
 
@@ -47,8 +49,8 @@ func (t *Tree) Begin(h *Hold) *Txn { return t.begin(h, record.Recovery) }
 func (t *Tree) BeginCall(h *Hold) *Txn { return t.begin(h, record.Call) }
 
 func (t *Tree) begin(h *Hold, p record.Priority) *Txn {
-	x := &t.txn
-	*x = Txn{tree: t, hold: h, writes: x.writes, blocks: x.blocks[:0], priority: p, backlog: t.awaited}
+	x := &t.cache.txn
+	*x = Txn{Scratch: x.Scratch, tree: t, hold: h, writes: x.writes, blocks: x.blocks[:0], priority: p, backlog: t.awaited}
 	if h != nil {
 		x.admitted, x.fetched = h.admitted, h.fetched
 	}
@@ -149,18 +151,22 @@ func (x *Txn) memtables() [3]*memtable {
 // saves the round trip between its index and its block.
 const smallTable = 4
 
-// Get returns the value of a key, or nil.
+// Get returns the value of a key, or nil. It holds until the key is next written.
 func (x *Txn) Get(key []byte) []byte {
+	hash := hashKey(key)
 	for _, m := range x.memtables() {
-		if value, ok := m.values[string(key)]; ok {
+		if value, ok := m.get(key, hash); ok {
 			return value
 		}
 		if _, hidden := m.cuts.over(key); hidden {
 			return nil
 		}
 	}
-	hash, runs, sure := hashKey(key), x.tree.manifest.runs, true
+	runs, filters, sure := x.tree.manifest.runs, x.tree.filters, true
 	for i := len(runs) - 1; i >= 0; i-- {
+		if !filters[i].mayHold(hash) {
+			continue
+		}
 		tables := runs[i].from(key)
 		if len(tables) == 0 || bytes.Compare(key, tables[0].first) < 0 || bytes.Compare(key, runs[i].floor) < 0 {
 			continue
@@ -176,6 +182,9 @@ func (x *Txn) Get(key []byte) []byte {
 		if index == nil {
 			sure = false // but go on, to fetch the older indexes in the same round
 			continue
+		}
+		if len(runs[i].tables) == 1 {
+			filters[i] = index.filter
 		}
 		if !index.mayHold(hash) {
 			continue
@@ -195,23 +204,23 @@ func (x *Txn) Get(key []byte) []byte {
 	return nil
 }
 
-// Put sets the value of a key, or deletes the key if value is nil. It keeps value.
+// Put sets the value of a key, or deletes the key if value is nil. It copies both.
 func (x *Txn) Put(key, value []byte) {
 	if len(key) > MaxKey || len(value) > MaxValue {
 		panic(fmt.Sprintf("snapshot: a key of %d bytes with a value of %d is too large", len(key), len(value)))
 	}
-	x.writes.put(string(key), value)
+	x.writes.put(key, value, false)
 }
 
 // Size returns about how many bytes of memory the transaction's writes take.
 func (x *Txn) Size() int { return x.writes.size }
 
 // Writes yields each key that the transaction has written, in no fixed order, with
-// its last value. That is nil for a deletion.
-func (x *Txn) Writes() iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) {
-		for _, key := range x.writes.keys {
-			if !yield(key, x.writes.values[key]) {
+// its last value. That is nil for a deletion. Both hold until its next write.
+func (x *Txn) Writes() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for _, n := range x.writes.order {
+			if r := &x.writes.rows[n]; !yield(r.key, r.value) {
 				return
 			}
 		}
@@ -227,25 +236,25 @@ func (x *Txn) Discard() {
 // Retire gives up a family for good. Its rows linger until merges drop them, so
 // the caller must ask Retired before it reads or writes any family.
 func (x *Txn) Retire(family []byte) {
-	delete(x.tree.living, string(family))
+	x.tree.living.put(family, nil, false)
 	x.retired = append(x.retired, string(family))
 	x.Put(appendTombstone(nil, family), []byte{})
 }
 
 // Retired reports whether a family has been given up.
 func (x *Txn) Retired(family []byte) bool {
-	living := x.tree.living
-	if living[string(family)] {
+	living := &x.tree.living
+	if known, _ := living.get(family, hashKey(family)); known != nil {
 		return false
 	}
 	if x.Get(appendTombstone(nil, family)) != nil {
 		return true
 	}
 	if !x.missed {
-		if len(living) == maxLiving {
-			clear(living)
+		if len(living.rows) >= maxLiving {
+			living.reset()
 		}
-		living[string(family)] = true
+		living.put(family, []byte{}, false)
 	}
 	return false
 }
@@ -280,7 +289,7 @@ func (x *Txn) rows(memtables []*memtable, from []byte, ahead int) iter.Seq2[[]by
 			cs = append(cs, newCursor(&r, begin, family))
 		}
 		src := func(tb *table, n int) piece { return x.piece(tb, n, ahead) }
-		for next, ok := string(from), cs.load(src); ok; {
+		for next, ok := bytes.Clone(from), cs.load(src); ok; {
 			least := leastIn(memtables, next)
 			if c := cs.least(); c != nil && (least.key == nil || compareRow(c.row, least.key) < 0) {
 				if to, hidden := past(memtables, c.row.key); hidden {
@@ -292,7 +301,7 @@ func (x *Txn) rows(memtables []*memtable, from []byte, ahead int) iter.Seq2[[]by
 			if !bytes.HasPrefix(least.key, family) || !yield(least.key, least.value) {
 				return
 			}
-			next, ok = string(least.key)+"\x00", cs.pass(least.key, src)
+			next, ok = append(append(next[:0], least.key...), 0), cs.pass(least.key, src)
 		}
 		for _, c := range cs {
 			c.anticipate(src)
@@ -301,7 +310,7 @@ func (x *Txn) rows(memtables []*memtable, from []byte, ahead int) iter.Seq2[[]by
 }
 
 // leastIn returns the newest row of the least key, from one on, that the memtables show.
-func leastIn(memtables []*memtable, from string) (least row) {
+func leastIn(memtables []*memtable, from []byte) (least row) {
 	for i, m := range memtables {
 		r, ok := m.seek(from)
 		for ok {
@@ -309,7 +318,7 @@ func leastIn(memtables []*memtable, from string) (least row) {
 			if !hidden {
 				break
 			}
-			r, ok = m.seek(string(to))
+			r, ok = m.seek(to)
 		}
 		if ok && (least.key == nil || compareRow(r, least.key) < 0) {
 			least = r
@@ -341,7 +350,7 @@ func (x *Txn) Pass() {
 // countReads adds the blocks that the transaction has read to those that a replay needs.
 func (x *Txn) countReads() {
 	active := x.tree.active
-	if active.blocks == nil {
+	if active.blocks == nil && len(x.blocks) > 0 {
 		active.blocks = map[pieceID]bool{}
 	}
 	for _, sp := range x.blocks {
@@ -356,7 +365,7 @@ func (x *Txn) apply() {
 	for _, d := range x.deletions {
 		d.apply(&x.tree.active.memtable)
 	}
-	for _, key := range x.writes.keys {
-		x.tree.active.put(key, x.writes.values[key])
+	for key, value := range x.Writes() {
+		x.tree.active.put(key, value, true)
 	}
 }

@@ -3,6 +3,7 @@ package rsm_test
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"testing"
 	"time"
 
@@ -56,7 +57,7 @@ func BenchmarkBookings(b *testing.B) {
 		stored += s.size()
 	}
 	b.ReportMetric(float64(heap()-stored)/routes/1000, "KB/route")
-	b.ReportMetric(float64(sellers[0].meter.Reads), "reads")
+	runtime.KeepAlive(sellers)
 }
 
 func (s *seller) book(details string) {
@@ -80,9 +81,9 @@ func (s *seller) book(details string) {
 	command := state.Command{Scope: scope, ID: string(id), Body: c.Encode()}
 	var o state.Outcome
 	draft := s.state.Draft(s.loop.Wall(), 2)
-	s.retry("a command", func() (ok bool) { o, ok = draft.Add(command); return ok })
+	s.until("a command", func() (ok bool) { o, ok = draft.Add(command); return ok })
 	draft.Close(1)
-	s.retry("a quotation", func() bool { _, ok := s.state.Complete(scope, o); return ok })
+	s.until("a quotation", func() bool { _, ok := s.state.Complete(scope, o); return ok })
 	s.state.Tail(o.Index, o.Index, 1000)
 	s.state.Maintain(s.loop.Wall())
 
@@ -95,5 +96,12 @@ func (s *seller) book(details string) {
 		}
 	}
 	query := read.Encode()
-	s.retry("a query", func() (ok bool) { _, _, ok = s.state.Query(scope, query); return ok })
+	s.until("a query", func() (ok bool) { _, _, ok = s.state.Query(scope, query); return ok })
+}
+
+// until is retry, but cheap for a call that does not miss.
+func (s *seller) until(what string, call func() bool) {
+	if !call() {
+		s.retry(what, call)
+	}
 }

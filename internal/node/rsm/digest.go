@@ -34,7 +34,7 @@ func (d *digest) addOutcome(o state.Outcome) {
 func (d *digest) addWrites(txn *lsm.Txn, retiring, keeping bool) {
 	var sum uint64
 	for key, value := range txn.Writes() {
-		row := digest(xxhash.Sum64String(key))
+		row := digest(xxhash.Sum64(key))
 		if value != nil {
 			row.add(xxhash.Sum64(value))
 		}

@@ -43,7 +43,7 @@ func TestFormatOfReceipts(t *testing.T) {
 	receipts := golden.Format[remembered]{
 		Encode: func(r remembered) []byte {
 			if r.Status == 0 {
-				return encodeShortReceipt(r.Index)
+				return appendShortReceipt(nil, r.Index)
 			}
 			return encodeFullReceipt(r.body, r.Outcome)
 		},

@@ -11,8 +11,6 @@ import (
 const (
 	// maxTail is the most bytes that a caller may lack, and still be near the history's end.
 	maxTail = 64 << 10
-	// typicalNote is a guess at the bytes of one decision.
-	typicalNote = 128
 )
 
 // History answers with an encoded Page of the decided commands from an index on.
@@ -158,7 +156,7 @@ func (s *State) Name(w Written) (named Written, ok bool) {
 
 // A listing is a stretch of the history.
 type listing struct {
-	body  codec.Writer
+	body  codec.Writer // in the transaction's Scratch
 	count int
 	next  uint64
 }
@@ -166,7 +164,8 @@ type listing struct {
 // list encodes the decisions from one index to another, until it has so many or so many
 // bytes. If txn misses, the listing ends there.
 func list(txn *lsm.Txn, from, last uint64, limit, size int) listing {
-	l := listing{next: from, body: make(codec.Writer, 0, 2*typicalNote)}
+	l := listing{next: from, body: txn.Scratch[:0]}
+	defer func() { txn.Scratch = l.body }()
 	for index, note := range txn.History(from) {
 		if index > last {
 			break

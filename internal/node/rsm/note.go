@@ -31,6 +31,10 @@ const (
 )
 
 func encodeNote(c state.Command, o state.Outcome, kept bool) []byte {
+	return appendNote(nil, c, o, kept)
+}
+
+func appendNote(w codec.Writer, c state.Command, o state.Outcome, kept bool) []byte {
 	head := byte(o.Status)
 	uuid, isUUID := parseUUID(c.ID)
 	if kept {
@@ -47,7 +51,6 @@ func encodeNote(c state.Command, o state.Outcome, kept bool) []byte {
 	} else if c.Expires != 0 {
 		head |= expiresFlag
 	}
-	w := make(codec.Writer, 0, 16+c.Size()+len(o.Answer))
 	w.Byte(head)
 	w.String(c.Scope)
 	w.Int(o.At)
@@ -104,7 +107,8 @@ func (id storedID) String() string {
 	if !id.uuid || len(id.bytes) != 16 {
 		return string(id.bytes)
 	}
-	text, left := make([]byte, 0, 37), id.bytes
+	var room [37]byte
+	text, left := room[:0], id.bytes
 	for _, size := range uuidGroups {
 		text = append(hex.AppendEncode(text, left[:size]), '-')
 		left = left[size:]

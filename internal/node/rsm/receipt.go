@@ -26,15 +26,12 @@ func appendDigest[T string | []byte](b []byte, data T) []byte {
 	if len(data) <= digestSize {
 		return append(b, data...)
 	}
-	sum := sha256.Sum256([]byte(data))
+	var short [state.MaxID]byte // spares an ID an allocation
+	sum := sha256.Sum256(append(short[:0], data...))
 	return append(append(b, 0), sum[:digestSize]...)
 }
 
-func encodeShortReceipt(index uint64) []byte {
-	var w codec.Writer
-	w.Uint(index)
-	return w
-}
+func appendShortReceipt(b []byte, index uint64) []byte { return binary.AppendUvarint(b, index) }
 
 func encodeFullReceipt(body []byte, o state.Outcome) []byte {
 	var buf [digestSize + 1]byte
@@ -120,7 +117,7 @@ func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	}
 	//guard:kept-commands-outlive-history false
 	if n.kept {
-		txn.Put(tx.keptKey(index), notNil(bytes.Clone(n.body)))
+		txn.Put(tx.keptKey(index), notNil(n.body))
 	}
 }
 

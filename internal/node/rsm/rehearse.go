@@ -1,7 +1,7 @@
 package rsm
 
 import (
-	"maps"
+	"bytes"
 	"strings"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -25,8 +25,8 @@ func EffectsOf(of state.Tx) (e Effects, ok bool) {
 	e = Effects{Digest: uint64(d), Writes: map[string][]byte{}}
 	own := string(t.key(""))
 	for key, value := range t.txn.Writes() {
-		if key, ok := strings.CutPrefix(key, own); ok {
-			e.Writes[key] = value
+		if key, ok := strings.CutPrefix(string(key), own); ok {
+			e.Writes[key] = bytes.Clone(value)
 		}
 	}
 	return e, !t.txn.Missed()
@@ -35,7 +35,10 @@ func EffectsOf(of state.Tx) (e Effects, ok bool) {
 // Mark returns a function that takes a Tx that a State has made back to how it is now. The machine must not have run yet.
 func Mark(of state.Tx) (undo func()) {
 	t := of.(*tx)
-	before, writes := *t, maps.Collect(t.txn.Writes()) // a timer has been taken away by now
+	before, writes := *t, map[string][]byte{}
+	for key, value := range t.txn.Writes() { // a timer has been taken away by now
+		writes[string(key)] = bytes.Clone(value)
+	}
 	return func() {
 		*t = before
 		t.txn.Discard()

@@ -232,8 +232,9 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 		if s.tx.commit(c); c.Due != 0 {
 			c.Body = s.tx.fired
 		}
-		note := encodeNote(c, o, s.tx.keeping)
-		s.tree.Note(o.Index, o.At-s.tx.timeline.Skipped, note)
+		txn := s.tx.txn
+		txn.Scratch = appendNote(txn.Scratch[:0], c, o, s.tx.keeping)
+		note := s.tree.Note(o.Index, o.At-s.tx.timeline.Skipped, txn.Scratch)
 		s.decided, s.decider = o.Index, nameOf(c).lasting()
 		o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
 	} else {

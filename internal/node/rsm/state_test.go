@@ -199,7 +199,7 @@ func TestACopySurvivesItsWorkers(t *testing.T) {
 	for ; !done; lives++ {
 		follower.restart()
 		follower.shelf.Copy(n.stored, n.self, func(err error) { done = err == nil })
-		w.sleep(300 * time.Millisecond)
+		w.sleep(100 * time.Millisecond)
 	}
 	w.sleep(5 * time.Second)
 	if written := int(follower.meter.BytesWritten); lives < 3 || written > n.size()*3/2 {

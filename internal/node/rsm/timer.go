@@ -136,8 +136,8 @@ func (t *tx) fire(c state.Command, apply func(state.Tx, []byte) []byte) (o state
 	default:
 		//guard:timer-fires-once skip
 		t.dropTimer(c.ID, m.due)
-		t.fired = m.command
-		if o = t.run(apply, m.command); o.Status == state.OverLimit {
+		t.fired = bytes.Clone(m.command)
+		if o = t.run(apply, t.fired); o.Status == state.OverLimit {
 			t.dropTimer(c.ID, m.due) // once more, since the writes were discarded
 		}
 		return o, true

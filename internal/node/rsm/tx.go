@@ -164,8 +164,9 @@ func (t *tx) commit(c state.Command) {
 		t.txn.Retire(t.archive())
 		t.txn.Put(listingKey(t.scope), nil)
 	} else if c.Due == 0 {
+		var short [binary.MaxVarintLen64]byte
 		//guard:refusals-are-remembered insert if !t.wrote { t.txn.Commit(); return }
-		t.txn.Put(t.receiptKey(c.ID, c.Expires), encodeShortReceipt(t.index))
+		t.txn.Put(t.receiptKey(c.ID, c.Expires), appendShortReceipt(short[:0], t.index))
 	}
 	t.txn.Commit()
 }
@@ -207,8 +208,7 @@ func (t *tx) write(key, value []byte) {
 	if len(value) > state.MaxValue {
 		t.breach(state.ValueLimit)
 	}
-	//guard:state-keeps-copy-of-value bytes.Clone(value) => value
-	t.txn.Put(key, bytes.Clone(value))
+	t.txn.Put(key, value)
 	t.weigh()
 }
 
