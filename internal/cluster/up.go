@@ -206,6 +206,9 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	mirror.Handle(inside)
 	timecheck.Checker{Self: m.self, Topology: r.api.Topology, Control: control, Now: time.Now}.Handle(inside)
 	tasks.Go(func() error { mirror.Run(ctx); return nil })
+	if addr, link := m.ports.bind(m.control()), m.links.control; m.File != "" {
+		tasks.Go(func() error { mirror.ServeDatagrams(ctx, addr, link); return nil })
+	}
 	controlAPI.Store(new(httpjson.Guard(m.links.control, inside)))
 	defer controlAPI.Store(nil)
 	tasks.Go(func() error {

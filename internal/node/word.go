@@ -10,7 +10,7 @@ import (
 const wordPatience = 2 * time.Second
 
 const (
-	// wordOverdue is the age of a word whose launcher is stalled, or gets no quick answers. Only a machine that is heard alone waits for that one.
+	// wordOverdue is how long a launcher takes over its checks if it is stalled, or gets no quick answers. Only a machine that is heard alone waits for that one.
 	wordOverdue = 600 * time.Millisecond
 	wordPoll    = 5 * time.Millisecond
 )
@@ -25,10 +25,16 @@ func (c *clock) awaitsWord(moment time.Duration) bool {
 	if c.word == nil || !c.tooFew(heard) {
 		return false
 	}
-	age := c.word().Age
+	w := c.word()
+	if now-w.Age > moment+time.Millisecond {
+		return false
+	}
+	//guard:call-that-waits-for-word-asks-for-one skip
+	w.Ask()
 	//guard:machine-that-is-heard-alone-waits-for-its-launchers-word-however-late heard.size == 1 => false
 	//guard:leap-needs-launchers-word heard.size == 1 => false
-	return (heard.size == 1 || age < wordOverdue) && now-age <= moment+time.Millisecond
+	//guard:launcher-that-has-rested-is-waited-for w.Age-w.Rest => w.Age
+	return heard.size == 1 || w.Age-w.Rest < wordOverdue
 }
 
 // consult reports whether the launcher's word lets this machine's clock be believed. sole says that

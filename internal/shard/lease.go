@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// leaseTime is how long a shard answers after it told its witnesses of a count that they have noted.
-const leaseTime = 5 * time.Second
+// LeaseTime is how long a shard answers after it told its witnesses of a count that they have noted.
+const LeaseTime = 5 * time.Second
 
 var errLapsed = errors.New("it answers no calls until a witness has noted how far it has come")
 
@@ -29,9 +28,6 @@ type Lease struct {
 	Turnstile
 	Critical Turnstile
 	lookout  atomic.Pointer[func() time.Duration]
-
-	makeWaiting sync.Once
-	waiting     chan struct{}
 
 	attachments func() uint64 // of the store's standbys; nil if it can have none
 	covered     atomic.Uint64
@@ -64,25 +60,6 @@ func (l *Lease) Cover(attachments uint64) { l.covered.Store(attachments) }
 // IsCovered reports whether that holds for all attachments so far. Answers wait until it does.
 func (l *Lease) IsCovered() bool { return l == nil || l.covered.Load() == l.Attachments() }
 
-// Admit is Turnstile.Admit, and wakes whoever reads Waiting.
-func (l *Lease) Admit() uint64 {
-	call := l.Turnstile.Admit()
-	if call == 0 {
-		return 0
-	}
-	select {
-	case l.Waiting() <- struct{}{}:
-	default:
-	}
-	return call
-}
-
-// Waiting returns a channel that has a value once another call waits to be cleared.
-func (l *Lease) Waiting() chan struct{} {
-	l.makeWaiting.Do(func() { l.waiting = make(chan struct{}, 1) })
-	return l.waiting
-}
-
 // Renew is told when the step began that has shown the shard to be the present one.
 func (l *Lease) Renew(began time.Time) {
 	if err := l.Err(); err != nil && l.since.Load() != nil {
@@ -102,7 +79,7 @@ func (l *Lease) holds() bool {
 		return true
 	}
 	since, now := l.since.Load(), time.Now()
-	return since != nil && now.Sub(*since) < leaseTime && now.Round(0).Sub(*since) < leaseTime
+	return since != nil && now.Sub(*since) < LeaseTime && now.Round(0).Sub(*since) < LeaseTime
 }
 
 // Err returns nil while the lease holds, and otherwise says why it does not.
@@ -120,7 +97,7 @@ func (l *Lease) Err() error {
 func (l *Lease) watch(ctx context.Context, log *slog.Logger) {
 	var complaint string
 	var complained time.Time
-	for wait := leaseTime; clock.Sleep(ctx, wait); wait = time.Second {
+	for wait := LeaseTime; clock.Sleep(ctx, wait); wait = time.Second {
 		err := l.Err()
 		if brief := l.lapse.Swap(nil); brief != nil && complaint == "" {
 			err = *brief

@@ -20,7 +20,7 @@ func TestAShardAnswersOnlyUnderItsLease(t *testing.T) {
 			t.Error("it answers before its first count")
 		}
 		r.lease.Renew(time.Now())
-		time.Sleep(leaseTime - ms)
+		time.Sleep(LeaseTime - ms)
 		r.lease.Miss(errors.New("start m1"))
 		if err, trouble := c.do(bid(2)).Err, r.Counters().Trouble; err != nil || trouble != "" {
 			t.Errorf("within its lease: %v, %q", err, trouble)
@@ -48,7 +48,6 @@ func TestAnAnswerWaitsUntilItsCallIsCleared(t *testing.T) {
 			before := r.lease.Calls()
 			c.send(call)
 			r.pass(ms)
-			<-r.lease.Waiting()
 			r.lease.Clear(before)
 			if r.pass(time.Second); c.heard.Len() > 0 {
 				t.Fatal("it is answered on a word that was asked for before it came")
@@ -68,7 +67,7 @@ func TestAnAnswerWaitsUntilItsCallIsCleared(t *testing.T) {
 
 		r.lease.Screen(true)
 		waits(read)
-		time.Sleep(leaseTime)
+		time.Sleep(LeaseTime)
 		if a := c.await(); a.Err == nil || a.Page.Incarnation != 0 {
 			t.Errorf("after its lease: %+v", a)
 		}
@@ -76,7 +75,7 @@ func TestAnAnswerWaitsUntilItsCallIsCleared(t *testing.T) {
 }
 
 func TestALeaseIsLoggedWhenItLapsesAndWhenItIsBack(t *testing.T) {
-	for _, lapse := range []time.Duration{ms, 3 * leaseTime} {
+	for _, lapse := range []time.Duration{ms, 3 * LeaseTime} {
 		var log strings.Builder
 		synctest.Test(t, func(t *testing.T) {
 			var l Lease
@@ -84,7 +83,7 @@ func TestALeaseIsLoggedWhenItLapsesAndWhenItIsBack(t *testing.T) {
 			time.Sleep(ms)
 			l.Renew(time.Now())
 			l.Miss(errors.New("start m1"))
-			time.Sleep(leaseTime + lapse)
+			time.Sleep(LeaseTime + lapse)
 			l.Renew(time.Now())
 			time.Sleep(3 * time.Second)
 		})
@@ -111,4 +110,47 @@ func TestAnAnswerWaitsUntilANewStandbyIsCovered(t *testing.T) {
 			t.Errorf("once it is covered: %v", err)
 		}
 	})
+}
+
+func TestWhichCallsWaitForEveryMachine(t *testing.T) {
+	sent := func(ahead time.Duration, call wire.Call) wire.Call {
+		call.Clock = time.Now().Add(ahead).UnixMilli()
+		return call
+	}
+	vote := read
+	vote.Critical = true
+	type step struct {
+		ahead time.Duration // the caller's clock
+		call  wire.Call
+		waits bool
+	}
+	for name, steps := range map[string][]step{
+		"a claim":                    {{0, bid(1), true}, {0, read, false}},
+		"a critical call":            {{0, vote, true}, {0, read, false}},
+		"a caller that was paused":   {{0, read, false}, {time.Minute, read, true}, {time.Minute, read, true}},
+		"one whose clock is behind":  {{-time.Hour, read, false}, {time.Minute - time.Hour, read, true}},
+		"one that has just come":     {{time.Minute, read, true}},
+		"one whose call was held up": {{0, read, false}, {-time.Second, read, false}, {0, read, false}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, 0)
+			r.lease = new(Lease)
+			r.lease.Renew(time.Now())
+			r.lease.Critical.Screen(true)
+			c := r.connect()
+			for i, s := range steps {
+				c.heard.Reset()
+				c.send(sent(s.ahead, s.call))
+				if r.pass(10 * ms); (c.heard.Len() == 0) != s.waits {
+					t.Errorf("%s: that call %d waits is %v", name, i, !s.waits)
+				}
+			}
+			r.lease.Critical.Clear(r.lease.Critical.Calls())
+			r.pass(10 * ms)
+			c.heard.Reset()
+			if err := c.do(sent(steps[len(steps)-1].ahead, read)).Err; err != nil {
+				t.Errorf("%s: afterwards: %v", name, err)
+			}
+		})
+	}
 }

@@ -70,10 +70,14 @@ func (l *Lease) admit(call *wire.Call, from *callersClock) ticket {
 	if l == nil {
 		return ticket{}
 	}
+	//guard:caller-whose-clock-has-leapt-waits-for-every-machine false
 	if l.Critical.screens.Load() && from.gains(call.Clock) {
 		from.turn = l.Critical.Admit()
 	}
+	//guard:later-calls-of-such-caller-wait-too from.turn => 0
 	t := ticket{l.Admit(), from.turn}
+	//guard:claim-waits-for-every-machine call.Op == wire.Claim => false
+	//guard:critical-call-waits-for-every-machine call.Critical => false
 	if call.Op == wire.Claim || call.Critical {
 		t.critical = l.Critical.Admit()
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -120,8 +121,9 @@ type Client struct {
 	scheme   string
 	token    string
 	instance string
-	repeats  bool // see Polling
-	fleet    bool // see NewFleetClient
+	repeats  bool  // see Polling
+	fleet    bool  // see NewFleetClient
+	ward     *ward // nil unless the client is one of those
 }
 
 // NewClient returns a client that presents the link's token.
@@ -147,11 +149,25 @@ func (c *Client) Polling(patience time.Duration) *Client {
 	transport.TLSHandshakeTimeout = patience
 	polling := *c
 	polling.http, polling.repeats = &http.Client{Transport: transport}, true
+	polling.ward = newWard()
 	return &polling
 }
 
+// Once returns a client on the same link that keeps no connection, for rare calls of very many servers.
+func (c *Client) Once() *Client {
+	transport := c.http.Transport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = true
+	once := *c
+	once.http = &http.Client{Transport: transport}
+	return &once
+}
+
 // Close drops the client's idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	if c.http.CloseIdleConnections(); c.ward != nil {
+		c.ward.close()
+	}
+}
 
 // Get is Do without a request body.
 func (c *Client) Get(ctx context.Context, addr, path string, out any) error {
@@ -204,7 +220,7 @@ func (c *Client) Open(ctx context.Context, method, addr, path string, body io.Re
 		req.Header["Idempotency-Key"] = nil // which tells net/http so, and is not sent
 	}
 	nameProtocol(req.Header)
-	resp, err := c.http.Do(req)
+	resp, err := c.send(req)
 	if err != nil || !c.fleet {
 		return resp, err
 	}
@@ -213,4 +229,19 @@ func (c *Client) Open(ctx context.Context, method, addr, path string, body io.Re
 		return nil, err
 	}
 	return resp, nil
+}
+
+func (c *Client) send(req *http.Request) (*http.Response, error) {
+	//guard:hung-server-is-left-few-connections true
+	if c.ward == nil {
+		return c.http.Do(req)
+	}
+	if err := c.ward.await(req.Context(), req.URL.Host); err != nil {
+		return nil, fmt.Errorf("%s hangs: %w", req.URL.Host, err)
+	}
+	resp, err := c.http.Do(req)
+	if err == nil || req.Context().Err() == nil && !os.IsTimeout(err) {
+		c.ward.acquit(req.URL.Host)
+	}
+	return resp, err
 }

@@ -22,7 +22,7 @@ func NewFleetClient(s auth.Security) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.fleet = true
+	c.fleet, c.ward = true, newWard()
 	return c, nil
 }
 

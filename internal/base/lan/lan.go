@@ -18,7 +18,14 @@ const minRetransmit = 20 * time.Millisecond
 
 // Tune has c resend lost packets promptly. It is meant for both ends, and does nothing
 // before Linux 6.15.
-func Tune(c net.Conn) {
+func Tune(c net.Conn) { control(c, setMinRetransmit) }
+
+// GiveUpAfter has c fail once the other end's kernel has left bytes unacknowledged for so long. It does nothing but on Linux.
+func GiveUpAfter(c net.Conn, patience time.Duration) {
+	control(c, func(fd uintptr) { setUserTimeout(fd, patience) })
+}
+
+func control(c net.Conn, set func(fd uintptr)) {
 	if secured, ok := c.(*tls.Conn); ok {
 		c = secured.NetConn()
 	}
@@ -30,5 +37,5 @@ func Tune(c net.Conn) {
 	if err != nil {
 		return
 	}
-	socket.Control(setMinRetransmit)
+	socket.Control(set)
 }

@@ -2,4 +2,8 @@
 
 package lan
 
+import "time"
+
 func setMinRetransmit(uintptr) {}
+
+func setUserTimeout(uintptr, time.Duration) {}

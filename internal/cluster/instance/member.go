@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
+	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
@@ -25,7 +27,9 @@ const (
 	// A machine that waits asks less and less often, so that a thousand do not swamp the seeds.
 	joinEvery  = 100 * time.Millisecond
 	watchEvery = time.Second
-	askTimeout = time.Second
+	// bystanderEvery is watchEvery for a large cluster's machines that have only launchers, and so no data to harm.
+	bystanderEvery = 5 * watchEvery
+	askTimeout     = time.Second
 	// drawAfter is how long a seed leaves the drawing to one of lower rank.
 	drawAfter = 2 * time.Second
 )
@@ -251,7 +255,7 @@ func (m *Member) ServeFound(w http.ResponseWriter, r *http.Request) {
 func (m *Member) Watch(ctx context.Context) {
 	joined, _ := m.snapshot()
 	for turn := 0; ctx.Err() == nil; turn++ {
-		clock.Sleep(ctx, watchEvery)
+		clock.Sleep(ctx, m.watchPause())
 		// As a rule one seed is enough to ask, which spares them in a large cluster.
 		_, t := m.snapshot()
 		seeds := t.Seeds()
@@ -264,6 +268,14 @@ func (m *Member) Watch(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (m *Member) watchPause() time.Duration {
+	_, t := m.snapshot()
+	if own, _ := t.Machine(m.cfg.Self); circle.IsSmall(t) || own.Roles != (topology.Roles{Launchers: own.Launchers}) {
+		return watchEvery
+	}
+	return bystanderEvery - mathrand.N(bystanderEvery/2) // machines join together, and must not call the seeds together
 }
 
 // settle moves the machine to the instance that a poll calls for. If that is

@@ -733,17 +733,20 @@ func (m *machine) snapshotMemory(r *running, v *volume) (resume func() *running)
 	data, remembered := v.data.Load().Restart(), report{m.shard.Number: slices.Clone(r.history)}
 	again := &running{t: m.t, disk: &disk{
 		Store: v, lister: v, cfg: r.cfg, up: r.up, claim: r.claim, history: r.history, stored: r.stored, counted: r.counted,
-		others: r.others, lookout: newLookout(r.cfg.Number, r.others),
+		others: r.others, lookout: newLookout(newQuestioner(r.cfg, r.others)),
 	}}
+	m.t.Cleanup(again.lookout.close)
 	again.lookout.told.Store(r.lookout.told.Load())
-	again.lookout.given.Store(r.lookout.given.Load())
 	r.lookout.mu.Lock()
 	defer r.lookout.mu.Unlock()
-	again.lookout.noted = r.lookout.noted
+	again.lookout.follow(r.lookout.noted, *r.lookout.given.Load())
 	for host, o := range r.lookout.others {
-		again.lookout.others[host] = new(*o)
+		copied := again.lookout.other(host)
+		*copied = *o
+		copied.open = nil
 	}
 	again.lease.Screen(!r.lease.IsClear(r.lease.Admit()))
+	again.lease.Critical.Screen(!r.lease.Critical.IsClear(r.lease.Critical.Admit()))
 	return func() *running {
 		v.data.Store(data)
 		mirror := NewMirror(m.cfg, report{})
@@ -818,14 +821,28 @@ func TestAShardThatNobodyHearsIsStillSeenInItsStore(t *testing.T) {
 // answers reports whether the shard would answer a call that comes now, before its next count.
 func (r *running) answers() bool {
 	call := r.lease.Admit()
-	r.lookout.clear(r.t.Context(), &r.lease)
+	r.looks()
 	select {
 	case <-r.lookout.doubts:
 		r.repeat(r.t.Context(), &r.lease)
-		r.lookout.clear(r.t.Context(), &r.lease)
+		r.looks()
 	default:
 	}
 	return r.lease.Err() == nil && r.lease.IsClear(call)
+}
+
+// looks plays the shard's loop until each call has had its look.
+func (r *running) looks() {
+	l := r.lookout
+	l.mu.Lock()
+	l.covered = 0
+	l.mu.Unlock()
+	for busy := true; busy && !l.behind.Load(); time.Sleep(time.Millisecond) {
+		l.tend(r.t.Context(), &r.lease)
+		l.mu.Lock()
+		busy = len(l.looks) > 0 || l.canvass.to != nil || l.covered == 0 && !r.lease.IsClear(r.lease.Calls())
+		l.mu.Unlock()
+	}
 }
 
 // goBackUnseen has a shard's machine go back with its memory and its clocks, and some others with it.
@@ -905,12 +922,20 @@ func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
 			story(t, goBackUnseen(site[1], slices.Concat(site[:knows], site[knows+1:])...))
 		}
 	})
+	t.Run("with all but one, whose firewall drops datagrams", func(t *testing.T) {
+		site := newSite(t, fiveAnd(withLauncher)...)
+		site[5].deaf.Store(true)
+		r := goBackUnseen(site[1], site[:5]...)
+		r.lookout.patience = askTimeout / 2
+		story(t, r)
+	})
 	t.Run("with all but one, whose connection is broken", func(t *testing.T) {
 		site := newSite(t, fiveAnd(withLauncher)...)
 		r := goBackUnseen(site[1], site[:5]...)
 		if _, err := r.lookout.recall(t.Context(), site[5].cfg.Topology().Machines[5], Run{}); err != nil {
 			t.Fatal(err)
 		}
+		site[5].deaf.Store(true)
 		site[5].hold.Store(new(func() { site[5].hold.Store(nil); panic(http.ErrAbortHandler) }))
 		story(t, r)
 	})

@@ -1,7 +1,6 @@
 package progress
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"time"
@@ -11,14 +10,19 @@ import (
 
 // This file is the HTTP between shards and mirrors.
 
-// Each call but the last has a report as its body. A shard makes the first two of its own `up`, and
-// that makes the next two of every other machine. So does the shard's lookout the third.
+// A shard makes the first two calls of its own `up`, and that makes the next two of other machines.
+// So does the shard's lookout the third. Those four have a report as their body.
 const (
 	judgePath  = "/v1/progress/judge"  // answers with a Verdict
-	countPath  = "/v1/progress/count"  // has the histories remembered here and by the other machines, and answers with a receipt
+	countPath  = "/v1/progress/count"  // has the histories remembered here and by the circle, and answers with a receipt
 	recallPath = "/v1/progress/recall" // answers with a sighting of the one shard
 	mirrorPath = "/v1/progress/mirror" // has the histories remembered, and answers with those of the witness's own shards
-	directPath = "/v1/progress/direct" // is a shard's own call of every other machine while its `up` hangs
+	directPath = "/v1/progress/direct" // is a shard's own call of its circle while its `up` hangs
+	tablePath  = "/v1/progress/table"  // is a bystander's call of a chief; see relay.go
+	objectPath = "/v1/progress/object" // likewise
+
+	// digestParameter, after countPath, has the Digest of the shard's last receipt.
+	digestParameter = "digest"
 )
 
 const codeBehind = "behind"
@@ -30,23 +34,35 @@ func isBehind(err error) bool {
 
 // Handle adds the mirror's calls to mux. The caller guards them.
 func (m *Mirror) Handle(mux *http.ServeMux) {
-	handle := func(path string, serve func(context.Context, report) (any, error)) {
-		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-			var body report
-			if httpjson.Decode(w, r, &body) {
-				result, err := serve(r.Context(), body)
-				answer(w, result, err)
-			}
-		})
-	}
-	handle(judgePath, func(ctx context.Context, r report) (any, error) { return m.judge(ctx, r) })
-	handle(countPath, func(ctx context.Context, r report) (any, error) { return m.count(ctx, r) })
-	handle(recallPath, func(_ context.Context, r report) (any, error) {
-		number, err := r.onlyShard()
-		return sighting{m.recall(number).beyond(r[number]), time.Now()}, err
+	handle(mux, judgePath, func(r *http.Request, body report) (any, error) { return m.judge(r.Context(), body) })
+	handle(mux, countPath, func(r *http.Request, body report) (any, error) {
+		given, err := m.count(r.Context(), body)
+		if given.Digest == r.URL.Query().Get(digestParameter) {
+			given.Rest = nil
+		}
+		return given, err
 	})
-	handle(mirrorPath, func(_ context.Context, r report) (any, error) { return m.ownReport(), m.remember(r) })
+	handle(mux, recallPath, func(_ *http.Request, body report) (any, error) {
+		number, err := body.onlyShard()
+		return sighting{m.recall(number).beyond(body[number]), time.Now(), m.objection(number)}, err
+	})
+	handle(mux, mirrorPath, func(_ *http.Request, body report) (any, error) { return m.ownReport(), m.remember(body) })
 	mux.HandleFunc("POST "+directPath, m.serveDirect)
+	handle(mux, tablePath, func(_ *http.Request, shapes []uint32) (any, error) { return m.table(shapes), nil })
+	handle(mux, objectPath, func(_ *http.Request, objections map[int]recollection) (any, error) {
+		m.noteObjections(objections)
+		return struct{}{}, nil
+	})
+}
+
+func handle[Body any](mux *http.ServeMux, path string, serve func(*http.Request, Body) (any, error)) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		var body Body
+		if httpjson.Decode(w, r, &body) {
+			result, err := serve(r, body)
+			answer(w, result, err)
+		}
+	})
 }
 
 func answer(w http.ResponseWriter, result any, err error) {

@@ -32,7 +32,7 @@ type directCount struct {
 }
 
 // tellDirectly does what the shard's `up` would have: it has a count noted in the machine's
-// own folder, and tells every other machine.
+// own folder, and tells its circle.
 //
 // It is also `up` that stops a machine's shards once the seeds have disowned it, and one that hangs is
 // apt to be replaced. So each machine checks that, and the shard gives up until its `up` is back

@@ -120,6 +120,7 @@ type disk struct {
 	whole    atomic.Bool // every group has been seen to have its record here
 
 	lookout *lookout
+	judged  time.Time // when every machine was asked for that; zero once a count has been noted
 
 	telling  sync.Mutex // is held for a round, so that none overtakes another
 	disowned error      // why the shard may not speak for its `up` until that answers again
@@ -129,7 +130,7 @@ type disk struct {
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
 	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64()}
 	d.lister, _ = st.(store.Lister)
-	d.lookout = newLookout(cfg.Number, d.others)
+	d.lookout = newLookout(newQuestioner(cfg, d.others))
 	return d
 }
 
@@ -148,6 +149,7 @@ func (d *disk) admit(ctx context.Context) error {
 		return err
 	}
 	var v Verdict
+	d.judged = time.Now()
 	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
 		return err
 	}
@@ -285,6 +287,7 @@ func (d *disk) partitions(ctx context.Context) ([]string, error) {
 // rides out any other failure, but the shard answers only while its counts are being noted.
 func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	defer d.others.Close()
+	defer d.lookout.close()
 	var looking sync.WaitGroup
 	defer looking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -292,8 +295,8 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	// A look at every record can take longer than the lease lasts, so no count waits for one.
 	refills, first := make(chan []string), d.history
 	looking.Go(func() { d.watchRefills(ctx, first, refills) })
-	looking.Go(func() { d.lookout.run(ctx, lease) })
-	looking.Go(func() { d.lookout.settleDoubts(ctx, lease, func() error { return d.repeat(ctx, lease) }) })
+	lease.SetLookout(func() time.Duration { return d.lookout.tend(ctx, lease) })
+	looking.Go(func() { d.lookout.settleDoubts(ctx, func() error { return d.repeat(ctx, lease) }) })
 
 	var refilled []string
 	for {
@@ -400,16 +403,26 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 	}
 	d.lookout.told.Store(&h)
 	began := time.Now()
+	// A shard that has been paused may have gone back, and any machine may know. One that starts has just asked them all.
+	//guard:lapsed-lease-has-every-machine-asked lease.Err() != nil => false
+	//guard:leap-has-every-machine-asked d.lookout.isInDoubt() => false
+	wary := lease.Err() != nil && !isWithin(shard.LeaseTime, d.judged) || d.lookout.isInDoubt()
 	given, err := d.announce(ctx, h)
+	if err == nil && wary {
+		err = d.askTheRest(ctx, h, given.Rest)
+	}
 	if errors.Is(err, errBehind) {
 		d.lookout.behind.Store(true)
 	}
 	if err != nil {
 		return err
 	}
+	d.judged = time.Time{}
 	d.lookout.follow(began, given)
 	//guard:shards-calls-are-screened-while-another-machine-answers skip
 	lease.Screen(len(given.Others) > 0)
+	//guard:large-clusters-critical-calls-are-screened skip
+	lease.Critical.Screen(len(given.Rest) > 0)
 	return nil
 }
 
@@ -421,11 +434,13 @@ func (d *disk) announce(ctx context.Context, h History) (given receipt, err erro
 		brief, cancel = context.WithTimeout(ctx, notePatience)
 		defer cancel()
 	}
-	err = d.call(brief, countPath, h, &given)
+	err = d.call(brief, countPath+"?"+digestParameter+"="+last.Digest, h, &given)
 	hangs := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
 	switch {
 	case err == nil:
-		d.disowned = nil
+		if d.disowned = nil; given.Digest == last.Digest {
+			given.Rest = last.Rest
+		}
 	case hangs && last.Folder != "":
 		return last, d.note(last.Folder, h)
 	case hangs && last.Proxy != nil:

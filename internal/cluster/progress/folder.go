@@ -45,7 +45,7 @@ func (m *Mirror) Save() error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
 	m.mu.Lock()
-	all, unsaved := maps.Clone(m.remembered), m.unsaved
+	all, unsaved, hasShards := maps.Clone(m.remembered), m.unsaved, len(m.own) > 0
 	if m.unsaved = false; unsaved {
 		m.saveBegan = time.Now()
 	}
@@ -60,7 +60,7 @@ func (m *Mirror) Save() error {
 		// Logs fill every machine's disk on the same day, and all the witnesses would stand still.
 		err = m.cfg.Folder.Overwrite(datadir.ProgressFile, sealed)
 	}
-	if err == nil {
+	if err == nil && hasShards {
 		dropNotes(m.cfg.Folder.Path(), all)
 	}
 	m.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 
@@ -43,8 +44,7 @@ func hosts[T any](replies []reply[T]) (hosts []string) {
 }
 
 // byRank parts the replies of the witnesses from those of the other machines.
-func byRank[T any](t topology.Topology, replies []reply[T]) (ofWitnesses, ofOthers []reply[T]) {
-	witnesses := t.Witnesses()
+func byRank[T any](witnesses []topology.Machine, replies []reply[T]) (ofWitnesses, ofOthers []reply[T]) {
 	for _, r := range replies {
 		if isAmong(witnesses, r.host) {
 			ofWitnesses = append(ofWitnesses, r)
@@ -59,13 +59,9 @@ func isAmong(machines []topology.Machine, host string) bool {
 	return slices.ContainsFunc(machines, func(m topology.Machine) bool { return m.Host == host })
 }
 
-func (m *Mirror) others() []topology.Machine {
-	return slices.DeleteFunc(slices.Clone(m.cfg.Topology().Machines), func(w topology.Machine) bool { return w.Host == m.cfg.Self })
-}
+func (m *Mirror) circle() *circle.Circle { return m.circles.Of(m.cfg.Topology(), m.cfg.Self) }
 
-func (m *Mirror) otherWitnesses() []topology.Machine {
-	return slices.DeleteFunc(m.cfg.Topology().Witnesses(), func(w topology.Machine) bool { return w.Host == m.cfg.Self })
-}
+func (m *Mirror) otherWitnesses() []topology.Machine { return m.circle().Witnesses }
 
 // ask makes one call of some machines at once.
 func ask[T any](ctx context.Context, m *Mirror, machines []topology.Machine, path string, r report) []reply[T] {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,8 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	// Only the shard's own machine cannot have missed a count. A witness that has stayed up may have
 	// been cut off, and a silent one may be the only one that has not gone back in time.
 	_, stayedUp := m.ownReport()[number]
-	ofWitnesses, ofOthers := byRank(t, ask[recollection](ctx, m, m.others(), recallPath, report{number: nil}))
+	replies, objections := m.inquire(ctx, number)
+	ofWitnesses, ofOthers := byRank(m.otherWitnesses(), replies)
 	answers, silent := testimony(ofWitnesses)
 
 	alone := len(t.Seeds()) == 1 && isAmong(t.Seeds(), m.cfg.Self)
@@ -41,7 +43,8 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	if alone && errors.Is(err, ErrAhead) && m.mostAreAhead(number) { // then it is the one witness that is old
 		v, err = Judge(r[number], witnesses, true)
 	}
-	tips, joining := m.tips(ofOthers, r[number])
+	//guard:disk-is-judged-by-objections-too objections => objections[:0]
+	tips, joining := m.tips(slices.Concat(ofOthers, objections), r[number])
 	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })
 	//guard:old-folders-do-not-vouch-for-each-other false
 	if used && !stayedUp {
@@ -53,6 +56,51 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	//guard:disk-is-judged-by-every-machine-that-knows-better tips => tips[:0]
 	v.Missed = merge(v.Missed, tips)
 	return v, err
+}
+
+// An inquiry has what machines outside the circle have lately said of one of this machine's shards, by host.
+type inquiry struct {
+	began   time.Time
+	answers map[string]sighting
+}
+
+// inquire asks every other machine what it knows of a shard, and what bystanders have told it.
+//
+// A shard that waits is judged twice a second, and a thousand machines are not asked so often. Those that are
+// no witnesses and have answered are left alone for a while. This machine hears of any count meanwhile.
+func (m *Mirror) inquire(ctx context.Context, number int) (replies, objections []reply[recollection]) {
+	c := m.circle()
+	m.mu.Lock()
+	last := m.inquiries[number]
+	m.mu.Unlock()
+	if !isWithin(joinPatience, last.began) {
+		last = inquiry{began: time.Now()}
+	}
+	once := m.cfg.Control.Once()
+	sightings := gather(ctx, &m.mute, slices.Concat(c.Members, c.Rest), func(ctx context.Context, to topology.Machine, s *sighting) error {
+		if isAmong(c.Members, to.Host) {
+			return m.cfg.Control.Do(ctx, http.MethodPost, to.Control, recallPath, report{number: nil}, s)
+		}
+		if earlier, has := last.answers[to.Host]; has && !isAmong(c.Witnesses, to.Host) {
+			*s = earlier
+			return nil
+		}
+		return once.Do(ctx, http.MethodPost, to.Control, recallPath, report{number: nil}, s)
+	})
+
+	next := inquiry{last.began, map[string]sighting{}}
+	objections = []reply[recollection]{{host: m.cfg.Self, answer: m.objection(number)}}
+	for _, s := range sightings {
+		replies = append(replies, reply[recollection]{s.host, s.answer.recollection, s.err})
+		if s.succeeded() {
+			next.answers[s.host] = s.answer
+			objections = append(objections, reply[recollection]{host: s.host, answer: s.answer.Objection})
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.inquiries[number] = next
+	return replies, objections
 }
 
 // errSilent says for whom a shard waits, and why it cannot do without them.

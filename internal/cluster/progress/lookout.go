@@ -2,22 +2,18 @@ package progress
 
 import (
 	"context"
-	"errors"
-	"log/slog"
-	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
-	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard"
 )
 
 const (
-	// Looks are lookEvery apart, and lookEach more for each machine. The calls that come meanwhile share
-	// the next. So a shard asks under 4,000 questions a second, however large the cluster.
+	// Looks are lookEvery apart, and lookEach more for each machine that is asked. The calls that come
+	// meanwhile share the next. So a shard asks under 4,000 questions a second.
 	lookEvery = 4 * time.Millisecond
 	lookEach  = 250 * time.Microsecond
 	// lookPatience is how long a look waits for a machine, and slowPatience for one that has been slow.
@@ -25,23 +21,27 @@ const (
 	slowPatience = 20 * time.Millisecond
 	// manyFronts is how many machines without shards are unlikely to fall silent together.
 	manyFronts = 4
+	// stragglerPoll is how often answers are collected that no call waits for.
+	stragglerPoll = 2 * time.Millisecond
 )
-
-var errUnread = errors.New("its clock is not known to have kept pace since the last count")
 
 // A lookout finds out that its shard's machine has been resumed from a snapshot of its memory.
 //
 // The machine's own clocks may hide that, and its lease then seems to hold. Any other machines may have
-// gone back with it, and see nothing amiss. So a call is answered only once every other machine has been
-// asked, after the call came, whether it has seen the shard come further.
+// gone back with it, and see nothing amiss. So a call is answered only once every machine of the shard's circle
+// has been asked, after the call came, whether it has seen the shard come further. In a small cluster that is all of them.
 //
 // A dead machine must not stop the cluster, so each has only a limited time to say so. One that has
 // been silent is asked all the same, since that may be the snapshot's memory of it.
 //
 // Those that answer in time may have been cut off, and know no better. But their clocks have leapt ahead. The
 // last count must then be noted again, as after any long pause. That needs a witness, and waits longer for the rest.
+//
+// In a large cluster a glance will do as a rule: the machine in each of three seats says that it knows no better.
+// Critical calls also wait for a [canvass] of every machine.
+//
+// The lookout has no goroutine. The shard's loop calls tend in every turn.
 type lookout struct {
-	recall   func(context.Context, topology.Machine, Run) (sighting, error)
 	patience time.Duration
 
 	told   atomic.Pointer[History] // the latest that any machine may have been told
@@ -49,96 +49,193 @@ type lookout struct {
 	behind atomic.Bool             // some machine knows better, and that is for good
 	doubts chan struct{}           // has a value if the last count should be noted again
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	questioner
 	others map[string]*other // by host
-	noted  time.Time         // when the shard began to tell of the last count that was noted
-	leapt  time.Time         // when a clock was last seen to leap
+	circle []*other
+	seats  [][]*other
+	noted  time.Time // when the shard began to tell of the last count that was noted
+	leapt  time.Time // when a clock was last seen to leap
+
+	looks   []*look   // under way
+	covered uint64    // the last call that a look has been begun for
+	next    time.Time // when another look may begin
+	retry   time.Time // when one is due for the calls that have been left waiting
+	wary    time.Time // when a glance last fell short; zero once a whole look has passed since
+	swept   time.Time // when the whole circle was last asked
+	canvass canvass
 }
 
-// A sighting is a machine's answer to a look.
-type sighting struct {
-	recollection
-	Time time.Time `json:"time,omitzero"` // by its clock
+// A look is one round of questions.
+type look struct {
+	calls    uint64 // that it can clear
+	began    time.Time
+	isGlance bool
+	widened  bool // it is a glance that has called for a whole look
+
+	due      map[*other]time.Time // each until it answers or fails
+	fronts   map[*other]bool      // see promptFronts
+	answered bool
+	failed   bool
 }
 
 // newLookout returns the lookout of a shard, which has nobody to ask until it is given a receipt.
-func newLookout(number int, control *httpjson.Client) *lookout {
-	l := &lookout{patience: lookPatience, doubts: make(chan struct{}, 1), others: map[string]*other{}}
+func newLookout(q questioner) *lookout {
+	l := &lookout{patience: lookPatience, doubts: make(chan struct{}, 1), questioner: q, others: map[string]*other{}}
 	l.given.Store(&receipt{})
-	l.recall = func(ctx context.Context, of topology.Machine, own Run) (known sighting, err error) {
-		err = control.Do(ctx, http.MethodPost, of.Control, recallPath, report{number: {own}}, &known)
-		return known, err
-	}
 	return l
 }
 
-// run clears the calls that wait under a lease, until ctx is done. A slow look hardly
-// holds up the next, or a call would wait for two in turn.
-func (l *lookout) run(ctx context.Context, lease *shard.Lease) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-lease.Waiting():
-		case <-time.After(CountEvery): // for those that a look has left waiting
+// tend does what is due, without waiting. It returns how soon it should be called again.
+func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.collect()
+	now := time.Now()
+	l.expire(now)
+	l.looks = slices.DeleteFunc(l.looks, func(k *look) bool { return l.conclude(k, now, lease) })
+
+	again = CountEvery
+	if calls := lease.Calls(); !lease.IsClear(calls) && !l.behind.Load() && (calls > l.covered || len(l.looks) == 0) {
+		if again = l.next.Sub(now); calls == l.covered {
+			again = max(again, l.retry.Sub(now))
 		}
-		began, ended := time.Now(), make(chan struct{})
-		go func() {
-			defer close(ended)
-			l.clear(ctx, lease)
-		}()
-		select {
-		case <-ended:
-		case <-time.After(mutePatience):
+		if again <= 0 {
+			l.begin(calls, now)
 		}
-		clock.Sleep(ctx, lookEvery+lookEach*time.Duration(len(l.given.Load().Others))-time.Since(began))
+	}
+	if l.chase(ctx, now) {
+		again = min(again, stragglerPoll)
+	}
+	if again = min(again, l.tendCanvass(now, &lease.Critical)); len(l.looks) > 0 {
+		return 0
+	}
+	return again
+}
+
+// begin begins a look for some calls.
+func (l *lookout) begin(calls uint64, now time.Time) {
+	//guard:look-asks-every-machine l.circle => l.circle[:min(4, len(l.circle))]
+	k, asked := &look{calls: calls, began: now, due: map[*other]time.Time{}}, l.circle
+	if seated := l.seated(); seated != nil {
+		//guard:glance-needs-every-seat seated => seated[:1]
+		k.isGlance, asked = true, seated
+	} else {
+		k.fronts = promptFronts(asked)
+	}
+	for _, o := range asked {
+		k.due[o] = now.Add(l.patience)
+		if o.isSlow() {
+			//guard:machine-that-has-been-silent-is-still-waited-for now
+			k.due[o] = now.Add(slowPatience)
+		}
+		l.ask(o, k, now)
+	}
+	// Nothing waits for these. They show who is prompt, and have each clock read, before any is needed.
+	if now.Sub(l.swept) >= CountEvery {
+		l.swept = now
+		for _, o := range l.circle {
+			if _, isAsked := k.due[o]; !isAsked && k.isGlance {
+				l.ask(o, nil, now)
+			}
+		}
+	}
+	l.looks, l.covered = append(l.looks, k), calls
+	l.next = now.Add(lookEvery + lookEach*time.Duration(len(asked)))
+}
+
+// seated returns the first prompt machine of each seat, or nil if a glance will not do.
+func (l *lookout) seated() (seated []*other) {
+	//guard:glance-that-falls-short-calls-for-whole-look false
+	if !l.wary.IsZero() {
+		return nil
+	}
+	for _, seat := range l.seats {
+		i := slices.IndexFunc(seat, func(o *other) bool { return !o.failed && !o.isSlow() })
+		if i < 0 {
+			return nil
+		}
+		seated = append(seated, seat[i])
+	}
+	return seated
+}
+
+// promptFronts returns the machines that a look waits for beyond their deadlines, until one without shards has answered.
+// Those are the least likely to be in a snapshot with a shard, and to a machine that has just been resumed, all of them may seem slow.
+func promptFronts(machines []*other) map[*other]bool {
+	prompt, fronts := map[*other]bool{}, 0
+	for _, o := range machines {
+		if o.Shards > 0 {
+			continue
+		}
+		if fronts++; !o.wasLate() {
+			prompt[o] = true
+		}
+	}
+	//guard:look-waits-longer-for-first-of-many-machines-without-shards true
+	if fronts < manyFronts {
+		return nil
+	}
+	return prompt
+}
+
+// hear is told that a machine has answered, or has failed to.
+func (k *look) hear(o *other, answered bool) {
+	k.answered, k.failed = k.answered || answered, k.failed || !answered
+	delete(k.due, o)
+	if delete(k.fronts, o); answered && o.Shards == 0 {
+		clear(k.fronts)
 	}
 }
 
-// clear lets the calls that have come be answered, if a look allows it. Otherwise they wait for the next.
-func (l *lookout) clear(ctx context.Context, lease *shard.Lease) {
-	calls := lease.Calls()
-	//guard:only-look-that-finds-nothing-clears-calls l.look(ctx) => (l.look(ctx) || true)
-	//guard:another-clocks-leap-clears-no-call-until-count-is-noted-again !l.isInDoubt() => true
-	if !lease.IsClear(calls) && l.look(ctx) && !l.isInDoubt() {
-		lease.Clear(calls)
+// conclude reports whether a look is over. If it allows that, its calls may be answered. Otherwise they wait for the next.
+func (l *lookout) conclude(k *look, now time.Time, lease *shard.Lease) (over bool) {
+	var passed bool
+	switch {
+	case k.isGlance:
+		// Silence and failure are just what a resumed machine meets outside its snapshot.
+		if !k.widened && (k.failed || len(k.due) > 0 && now.Sub(k.began) >= slowPatience) {
+			k.widened, l.wary, l.covered = true, now, 0
+		}
+		over, passed = len(k.due) == 0 || k.failed || lease.IsClear(k.calls), len(k.due) == 0 && !k.failed
+	case len(k.due) == 0:
+		//guard:look-needs-answer k.answered => true
+		over, passed = true, k.answered
+	case k.answered && len(k.fronts) == 0 && k.isOverdue(now):
+		for o := range k.due {
+			o.giveUp()
+		}
+		over, passed = true, true
 	}
+	if passed && !k.isGlance && !k.began.Before(l.wary) {
+		l.wary = time.Time{}
+	}
+	//guard:only-look-that-finds-nothing-clears-calls !l.behind.Load() => true
+	//guard:another-clocks-leap-clears-no-call-until-count-is-noted-again !l.doubtsItsClock() => true
+	if passed && !l.behind.Load() && !l.doubtsItsClock() {
+		lease.Clear(k.calls)
+	} else if over {
+		l.retry = now.Add(mutePatience)
+	}
+	return over
 }
 
-// look asks every other machine. It reports whether one has answered, each has had its time, and none knows better.
-func (l *lookout) look(ctx context.Context) bool {
-	//guard:look-asks-every-machine l.given.Load().Others[:4]
-	others := l.given.Load().Others
-	arrivals := make(chan reply[topology.Machine], len(others))
-	due, fronts := l.deadlines(others), l.promptFronts(others) // each until it answers or fails
-	for _, m := range others {
-		go func() { arrivals <- reply[topology.Machine]{m.Host, m, l.ask(ctx, m)} }()
-	}
-	for answered := false; !l.behind.Load(); {
-		if len(due) == 0 {
-			//guard:look-needs-answer true
-			return answered
-		}
-		var overdue <-chan time.Time
-		if answered && len(fronts) == 0 {
-			left := time.Until(latest(due))
-			if left <= 0 {
-				l.giveUpOn(due)
-				return true
-			}
-			overdue = time.After(left)
-		}
-		select {
-		case got := <-arrivals:
-			answered = answered || got.succeeded()
-			delete(due, got.host)
-			if delete(fronts, got.host); got.succeeded() && got.answer.Shards == 0 {
-				clear(fronts)
-			}
-		case <-overdue:
+func (k *look) isOverdue(now time.Time) bool {
+	for _, due := range k.due {
+		if now.Before(due) {
+			return false
 		}
 	}
-	return false
+	return true
+}
+
+// doubtsItsClock reports whether another clock has leapt since the last count was noted. The caller holds mu.
+func (l *lookout) doubtsItsClock() bool { return !l.leapt.IsZero() && !l.leapt.Before(l.noted) }
+
+func (l *lookout) isInDoubt() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.doubtsItsClock()
 }
 
 // other returns what is known of a machine. The caller holds mu.
@@ -149,121 +246,46 @@ func (l *lookout) other(host string) *other {
 	return l.others[host]
 }
 
-// deadlines returns how long a look that begins now waits for each machine, by host.
-func (l *lookout) deadlines(machines []topology.Machine) map[string]time.Time {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	due, now := map[string]time.Time{}, time.Now()
-	for _, m := range machines {
-		due[m.Host] = now.Add(l.patience)
-		if l.other(m.Host).isSlow() {
-			//guard:machine-that-has-been-silent-is-still-waited-for now
-			due[m.Host] = now.Add(slowPatience)
-		}
-	}
-	return due
-}
-
-// promptFronts returns the machines that a look waits for beyond their deadlines, until one without shards has answered.
-// Those are the least likely to be in a snapshot with a shard, and to a machine that has just been resumed, all of them may seem slow.
-func (l *lookout) promptFronts(machines []topology.Machine) map[string]bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	prompt, fronts := map[string]bool{}, 0
-	for _, m := range machines {
-		if m.Shards > 0 {
-			continue
-		}
-		if fronts++; !l.other(m.Host).wasLate() {
-			prompt[m.Host] = true
-		}
-	}
-	//guard:look-waits-longer-for-first-of-many-machines-without-shards true
-	if fronts < manyFronts {
-		return nil
-	}
-	return prompt
-}
-
-// giveUpOn has machines count as slow before their questions have ended.
-func (l *lookout) giveUpOn(due map[string]time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for host := range due {
-		if o := l.other(host); !o.isSlow() {
-			o.owes = time.Now().Add(slowFor)
-		}
-	}
-}
-
-func latest(times map[string]time.Time) (last time.Time) {
-	for _, t := range times {
-		if t.After(last) {
-			last = t
-		}
-	}
-	return last
-}
-
-// ask finds out whether a machine would refuse the shard's counts. An answer that is too late for its look still stops the rest.
-func (l *lookout) ask(ctx context.Context, m topology.Machine) error {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	began, own := time.Now(), l.told.Load().last()
-	known, err := l.recall(ctx, m, Run{Boot: own.Boot, Count: own.Count})
-	told := *l.told.Load() // the shard may have counted meanwhile
-	if err == nil && known.knowsBetter(told) {
-		l.behind.Store(true)
-	}
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	o := l.other(m.Host)
-	o.took(time.Since(began))
-	if err != nil || known.Time.IsZero() {
-		return err
-	}
-	if o.leaps(began, known.Time) {
-		slog.Warn("another machine's clock has leapt, or this machine was paused", "machine", m.Host)
-		l.leapt = time.Now()
-	}
-	//guard:another-clocks-leap-clears-no-call-until-count-is-noted-again true
-	if o.since.Before(l.noted) {
-		return nil
-	}
-	select {
-	case l.doubts <- struct{}{}:
-	default:
-	}
-	return errUnread
-}
-
-// isInDoubt reports whether a clock has leapt since the last count was noted.
-func (l *lookout) isInDoubt() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return !l.leapt.IsZero() && !l.leapt.Before(l.noted)
-}
-
 // follow is told that a count was noted, and when its round began.
 func (l *lookout) follow(began time.Time, given receipt) {
-	l.given.Store(&given)
+	last := l.given.Swap(&given)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.noted = began
+	l.noted, l.retry, l.circle, l.seats = began, time.Time{}, nil, make([][]*other, len(given.Seats))
+	for _, m := range given.Others {
+		o := l.other(m.Host)
+		if l.circle = append(l.circle, o); o.Machine != m {
+			o.Machine = m
+			l.post.find(m.Control)
+		}
+	}
+	for i, seat := range given.Seats {
+		for _, host := range seat {
+			l.seats[i] = append(l.seats[i], l.other(host))
+		}
+	}
+	if given.Digest != last.Digest {
+		for _, m := range given.Rest {
+			l.post.find(m.Control)
+		}
+	}
 }
 
 // settleDoubts calls repeat whenever the last count should be noted again, until ctx is done.
-func (l *lookout) settleDoubts(ctx context.Context, lease *shard.Lease, repeat func() error) {
+func (l *lookout) settleDoubts(ctx context.Context, repeat func() error) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.doubts:
 		}
-		if repeat() == nil { // a refusal is repeated to the count that follows
-			lease.Admit() // so that those who wait get another look
-		}
+		repeat() // a refusal is repeated to the count that follows
 		clock.Sleep(ctx, mutePatience)
 	}
+}
+
+func (l *lookout) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.post.close()
 }

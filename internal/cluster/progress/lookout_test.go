@@ -31,7 +31,38 @@ func (p *peer) takes(delay time.Duration) { p.delay.Store(int64(delay)) }
 type watched struct {
 	shard.Lease
 	peers []peer
+	seat  func(seats ...[]string)
 }
+
+// A fakePost carries each datagram as a call.
+type fakePost struct {
+	ctx     context.Context
+	recall  func(context.Context, topology.Machine, Run) (sighting, error)
+	answers chan response
+}
+
+func (fakePost) find(string) {}
+func (fakePost) close()      {}
+
+func (p fakePost) send(address string, q query) {
+	go func() {
+		ctx, cancel := context.WithTimeout(p.ctx, askTimeout)
+		defer cancel()
+		if s, err := p.recall(ctx, topology.Machine{Host: address}, q.own); err == nil {
+			p.answers <- response{q.number, q.shard, s}
+		}
+	}()
+}
+
+func (p fakePost) receive() (response, bool) {
+	if len(p.answers) == 0 {
+		return response{}, false
+	}
+	return <-p.answers, true
+}
+
+// tick is the length of a turn of the shard's loop.
+const tick = 250 * time.Microsecond
 
 // seeds is how many machines of a large story have shards. They come first.
 const seeds = 4
@@ -42,13 +73,13 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 		w, given, byHost := &watched{peers: make([]peer, machines)}, receipt{}, map[string]*peer{}
 		for i := range w.peers {
 			host := fmt.Sprint("m", i)
-			given.Others, byHost[host] = append(given.Others, topology.Machine{Host: host}), &w.peers[i]
+			given.Others, byHost[host] = append(given.Others, topology.Machine{Host: host, Control: host}), &w.peers[i]
 			if i < seeds {
 				given.Others[i].Shards = 1
 			}
 		}
 		own := restart(nil, 1).Advance(nil, true)
-		l, start := newLookout(0, nil), time.Now()
+		l, start := newLookout(questioner{}), time.Now()
 		l.recall = func(ctx context.Context, m topology.Machine, _ Run) (sighting, error) {
 			p := byHost[m.Host]
 			p.asked.Add(1)
@@ -60,8 +91,9 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 				known.History = own.Advance(nil, true)
 			}
 			clock.Sleep(ctx, time.Duration(p.delay.Load()))
-			return sighting{known, time.Now().Add(time.Duration(p.ahead.Load()))}, ctx.Err()
+			return sighting{recollection: known, Time: time.Now().Add(time.Duration(p.ahead.Load()))}, ctx.Err()
 		}
+		l.post = fakePost{t.Context(), l.recall, make(chan response, 10_000)}
 		l.told.Store(&own)
 		for _, m := range given.Others { // it has been running for a while
 			l.other(m.Host).leaps(start, start)
@@ -69,8 +101,13 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 		time.Sleep(time.Millisecond)
 		l.follow(time.Now(), given)
 		w.Screen(true)
-		go l.run(t.Context(), &w.Lease)
-		go l.settleDoubts(t.Context(), &w.Lease, func() error { return w.round(t.Context(), l, given) })
+		w.seat = func(seats ...[]string) { given.Seats = seats; l.follow(time.Now(), given) }
+		go func() {
+			for ; t.Context().Err() == nil; clock.Sleep(t.Context(), tick) {
+				l.tend(t.Context(), &w.Lease)
+			}
+		}()
+		go l.settleDoubts(t.Context(), func() error { return w.round(t.Context(), l, given) })
 		story(t, w)
 	})
 }
@@ -270,4 +307,53 @@ func TestAShardDoesWithoutFrontMachinesThatHaveBeenSlow(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The first question has been answered truly, and only slowly. The shard then goes back.
+func TestAnAnswerClearsNoCallThatCameAfterItsQuestion(t *testing.T) {
+	watch(t, 1, func(t *testing.T, w *watched) {
+		const delay = 2 * callAfter / 3
+		w.peers[0].takes(delay)
+		w.clears(lookEvery)
+		w.peers[0].knowsBetter.Store(true)
+		if w.clears(CountEvery) {
+			t.Error("an old disk serves")
+		}
+	})
+}
+
+// nineSeated has the machines in three seats.
+func nineSeated(t *testing.T, story func(*testing.T, *watched)) {
+	watch(t, 9, func(t *testing.T, w *watched) {
+		w.seat([]string{"m0", "m1", "m2"}, []string{"m3", "m4", "m5"}, []string{"m6", "m7", "m8"})
+		w.keepsClearing(t, 2*lookEvery)
+		story(t, w)
+	})
+}
+
+func TestASilentMachineLosesItsSeatUntilItIsBack(t *testing.T) {
+	nineSeated(t, func(t *testing.T, w *watched) {
+		w.peers[6].takes(time.Hour)
+		if !w.clears(slowPatience + lookPatience + 2*lookEvery) {
+			t.Error("the first call still waits")
+		}
+		for range 5 {
+			w.keepsClearing(t, 2*lookEvery)
+		}
+		w.peers[6].takes(0)
+		for range 2 {
+			w.keepsClearing(t, 2*lookEvery)
+		}
+		w.peers[6].knowsBetter.Store(true)
+		if w.clears(CountEvery) {
+			t.Error("an old disk serves")
+		}
+	})
+}
+
+func TestASilentMachineWithoutASeatHoldsUpNoCall(t *testing.T) {
+	nineSeated(t, func(t *testing.T, w *watched) {
+		w.peers[7].takes(time.Hour)
+		w.keepsClearing(t, 2*lookEvery)
+	})
 }

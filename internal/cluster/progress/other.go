@@ -2,6 +2,8 @@ package progress
 
 import (
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 
 const (
@@ -15,6 +17,13 @@ const (
 
 // An other is what a lookout has learnt of another machine.
 type other struct {
+	topology.Machine
+	open       []*question // oldest first
+	unanswered int         // datagrams, since it last answered one
+	quietSince time.Time   // when it began to owe those
+	called     int         // about how many of them a call has made up for
+
+	failed bool      // its last question did
 	owes   time.Time // when its delays will have been made up for
 	lateAt time.Time // when it last took longer than mutePatience
 
@@ -34,6 +43,13 @@ func (o *other) took(d time.Duration) {
 	//guard:machines-delays-add-up delayCost*max(d-slowPatience, 0)
 	debt := max(o.owes.Sub(now), 0) + delayCost*max(d-slowPatience, 0)
 	o.owes = now.Add(min(debt, slowFor))
+}
+
+// giveUp has the machine count as slow before its questions have ended.
+func (o *other) giveUp() {
+	if !o.isSlow() {
+		o.owes = time.Now().Add(slowFor)
+	}
 }
 
 func (o *other) isSlow() bool { return time.Until(o.owes) > slowFor/2 }

@@ -2,7 +2,7 @@
 // count as lost.
 //
 // A disk cannot know that it is an old one. So a shard counts the seconds that it has
-// served, in its own store, and then tells every machine. The disk is always written first, so a
+// served, in its own store, and then tells other machines. The disk is always written first, so a
 // machine that knows more than a disk has seen another. A shard soon stops answering (see
 // [shard.Lease]) unless its counts are noted by witnesses: the seeds, and the machines with a keeper
 // or a gateway. Only those are waited for, and have a vote.

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/datagram"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -47,10 +48,12 @@ type machine struct {
 	address string
 	shard   shard.Config // its first, if it has any
 
-	mirror  atomic.Pointer[Mirror] // nil while it is off
-	cutOff  atomic.Bool            // nobody can call it, but for its own shard
-	joining atomic.Bool
-	hold    atomic.Pointer[func()] // is called before each answer
+	mirror   atomic.Pointer[Mirror] // nil while it is off
+	cutOff   atomic.Bool            // nobody can call it, but for its own shard
+	joining  atomic.Bool
+	deaf     atomic.Bool            // its datagrams are dropped
+	messages atomic.Int64           // the calls and datagrams that have come
+	hold     atomic.Pointer[func()] // is called before each answer
 	// successor is a host at whose address it has found another `up`.
 	successor atomic.Pointer[string]
 }
@@ -69,6 +72,9 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 		server := httptest.NewServer(m)
 		t.Cleanup(server.Close)
 		m.address = server.Listener.Addr().String()
+		if datagrams, err := datagram.Listen(m.address, auth.Security{}); err == nil { // or else calls will do
+			go datagrams.Serve(t.Context(), m.respond)
+		}
 		listed, site = append(listed, topology.Machine{Host: m.cfg.Self, Roles: r, Control: m.address}), append(site, m)
 	}
 	all = topology.New(listed)
@@ -81,13 +87,30 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 	return site
 }
 
+// respond has a datagram meet what a call would.
+func (m *machine) respond(question []byte) []byte {
+	if m.deaf.Load() {
+		return nil
+	}
+	m.messages.Add(1)
+	if hold := m.hold.Load(); hold != nil {
+		defer func() { recover() }()
+		(*hold)()
+	}
+	if mirror := m.mirror.Load(); mirror != nil && !m.cutOff.Load() && !m.joining.Load() {
+		return mirror.respond(question)
+	}
+	return nil
+}
+
 func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	m.messages.Add(1)
 	if hold := m.hold.Load(); hold != nil {
 		(*hold)()
 	}
 	mirror := m.mirror.Load()
 	switch {
-	case mirror == nil, m.cutOff.Load() && (r.URL.Path == recallPath || r.URL.Path == mirrorPath || r.URL.Path == directPath || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
+	case mirror == nil, m.cutOff.Load() && (slices.Contains([]string{recallPath, mirrorPath, directPath, tablePath, objectPath}, r.URL.Path) || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
 		panic(http.ErrAbortHandler)
 	case m.joining.Load():
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", "")
@@ -208,6 +231,7 @@ type running struct {
 func (m *machine) judge(st store.Store) (*running, error) {
 	d := newDisk(st, m.shard, m.cfg.Control)
 	m.t.Cleanup(d.others.Close)
+	m.t.Cleanup(d.lookout.close)
 	return &running{disk: d, t: m.t}, d.admit(m.t.Context())
 }
 

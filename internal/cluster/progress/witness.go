@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
@@ -73,6 +74,7 @@ type Mirror struct {
 	started time.Time
 	saving  sync.Mutex // is taken before mu
 	mute    sync.Map   // see gather
+	circles circle.Cache
 
 	mu         sync.Mutex
 	remembered report
@@ -83,15 +85,25 @@ type Mirror struct {
 	unsavable  error        // why the last Save failed
 	saved      report       // what the last Save that succeeded wrote
 	ahead      map[int]bool // its own shards whose disks have been found ahead
+
+	heard      map[int]relayed      // see relay.go
+	objections map[int]recollection // likewise
+	inquiries  map[int]inquiry      // by its own shard
 }
 
 // NewMirror returns a mirror that knows what Recall has found.
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
-	return &Mirror{cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{}}
+	return &Mirror{
+		cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{},
+		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{},
+	}
 }
 
 // Run saves what the mirror has been told, until ctx is done.
 func (m *Mirror) Run(ctx context.Context) {
+	if !circle.IsSmall(m.cfg.Topology()) {
+		clock.Sleep(ctx, rand.N(CountEvery)) // machines join together, and must not call the chiefs together
+	}
 	var failing bool
 	for turn := rand.IntN(len(m.cfg.Topology().Machines)); clock.Sleep(ctx, CountEvery); turn++ {
 		m.listen(ctx, turn)
@@ -104,10 +116,13 @@ func (m *Mirror) Run(ctx context.Context) {
 }
 
 // listen hears how far one machine's shards have come, in case that cannot call this one. A machine
-// with a shard learns it from the answers to its own counts.
+// with a shard learns it from the answers to its own counts. In a large cluster, it hears of all from a chief.
 func (m *Mirror) listen(ctx context.Context, turn int) {
 	t := m.cfg.Topology()
-	if hosts := slices.Compact(t.Hosts(topology.Store)); len(hosts) > 0 && !slices.Contains(hosts, m.cfg.Self) {
+	if !circle.IsSmall(t) {
+		//guard:bystander-fetches-counts skip
+		m.fetch(ctx, turn, len(t.Servers[topology.Store]))
+	} else if hosts := slices.Compact(t.Hosts(topology.Store)); len(hosts) > 0 && !slices.Contains(hosts, m.cfg.Self) {
 		other, _ := t.Machine(hosts[turn%len(hosts)])
 		m.overhear(ask[report](ctx, m, []topology.Machine{other}, mirrorPath, report{})[0].answer)
 	}
@@ -139,24 +154,34 @@ func (m *Mirror) hear(r report) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for number, h := range r {
-		known := m.remembered[number]
-		if (recollection{known, m.firstHand[number]}).knowsBetter(h) {
+		//guard:chief-refuses-count-that-bystander-has-objected-to m.objections[number].knowsBetter(h) => false
+		if (recollection{m.remembered[number], m.firstHand[number]}).knowsBetter(h) || m.objections[number].knowsBetter(h) {
 			err = errBehind
 			continue
 		}
-		if !m.firstHand[number] && !h.reaches(known.latest()) {
-			slog.Error("a shard serves without work that this machine remembers: either its disk is behind, or this data folder is from a copy", "shard", number, "count", known.Count())
-		}
-		m.remembered[number], m.firstHand[number], m.unsaved = h, true, true
+		m.take(number, h)
+		m.noteHeard(number, h)
 	}
 	return err
 }
 
+// take replaces what the mirror remembers of a shard. The caller holds mu.
+func (m *Mirror) take(number int, h History) {
+	if known := m.remembered[number]; !m.firstHand[number] && !h.reaches(known.latest()) {
+		slog.Error("a shard serves without work that this machine remembers: either its disk is behind, or this data folder is from a copy", "shard", number, "count", known.Count())
+	}
+	m.remembered[number], m.firstHand[number], m.unsaved = h, true, true
+}
+
 // A receipt says that a count has been noted.
 type receipt struct {
-	// Others are the machines that the shard's lookout asks.
+	// Others are the members of the shard's circle, which its lookout asks.
 	Others    []topology.Machine `json:"others,omitempty"`
 	Witnesses []string           `json:"witnesses,omitempty"` // among those
+	// These are as in [circle.Circle]. Rest is left out on the way if the shard has it.
+	Seats  [][]string         `json:"seats,omitempty"`
+	Rest   []topology.Machine `json:"rest,omitempty"`
+	Digest string             `json:"digest,omitempty"`
 	// Folder is where the shard may note its counts while `up` hangs, and need do no more. Only a lone machine gives one.
 	Folder string `json:"folder,omitempty"`
 	Proxy  *proxy `json:"proxy,omitempty"` // any other gives this
@@ -171,10 +196,10 @@ func (m *Mirror) receipt(replies []reply[report]) receipt {
 	case !slices.ContainsFunc(replies, reply[report].succeeded): // its own folder is enough, and a look would find nobody
 		return receipt{}
 	}
-	given := receipt{Others: m.others(), Proxy: &proxy{m.cfg.Folder.Path(), sender{m.cfg.Self, m.cfg.Nonce}}}
-	for _, w := range m.otherWitnesses() {
-		given.Witnesses = append(given.Witnesses, w.Host)
-	}
+	c := m.circle()
+	given := receipt{Others: c.Members, Seats: c.Seats, Rest: c.Rest, Digest: c.Digest, Proxy: &proxy{m.cfg.Folder.Path(), sender{m.cfg.Self, m.cfg.Nonce}}}
+	ofWitnesses, _ := byRank(c.Witnesses, replies)
+	given.Witnesses = hosts(ofWitnesses)
 	return given
 }
 
@@ -195,7 +220,7 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 	}
 	given = m.receipt(replies)
 	//guard:only-witness-keeps-lease replies, _ = byRank( => _, _ = byRank(
-	replies, _ = byRank(m.cfg.Topology(), replies)
+	replies, _ = byRank(m.otherWitnesses(), replies)
 	noted := slices.ContainsFunc(replies, reply[report].succeeded)
 	switch {
 	case noted, own == nil && m.isOwnWitness():
@@ -206,10 +231,10 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 	return given, fmt.Errorf("see that one of %v is up, can be reached, and can write its data folder (%s: %w)", hosts(replies), replies[0].host, replies[0].err)
 }
 
-// tellOthers tells every other machine of a count, and fails if one of them knows better.
+// tellOthers tells the circle of a count, and fails if one of its machines knows better.
 func (m *Mirror) tellOthers(ctx context.Context, r report) (replies []reply[report], err error) {
-	//guard:every-machine-is-told-of-every-count m.others() => m.otherWitnesses()
-	replies = ask[report](ctx, m, m.others(), mirrorPath, r)
+	//guard:every-machine-is-told-of-every-count m.circle().Members => m.circle().Chiefs
+	replies = ask[report](ctx, m, m.circle().Members, mirrorPath, r)
 	for _, reply := range replies {
 		//guard:witness-hears-of-those-that-it-calls skip
 		m.overhear(reply.answer) // so a machine is a witness of those that it can call, though they cannot call it

@@ -2,7 +2,7 @@
 //
 // A route outvotes a wrong clock only while its workers are on several machines, and a keeper
 // puts them all on one if the rest are down or avoided. So each launcher has its own clock
-// checked against the witnesses', and runs no worker while they contradict it.
+// checked against the chiefs', and runs no worker while they contradict it.
 package timecheck
 
 import (
@@ -14,7 +14,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/platform"
 )
@@ -26,8 +29,10 @@ const (
 	tolerance  = 1500 * time.Millisecond
 	askTimeout = time.Second
 	// dialTimeout lets a slow connection be made for a later call. Without it each call to a witness that
-	// hangs would leave one behind, and launchers ask ten times a second.
+	// hangs would leave one behind.
 	dialTimeout = 3 * askTimeout
+	// firstPatience is how long those who are asked first have, before the rest are asked too.
+	firstPatience = 50 * time.Millisecond
 
 	// quorum is how many clocks have a right one among them, as in a route of five nodes.
 	quorum = 3
@@ -51,6 +56,7 @@ type past struct {
 	mu      sync.Mutex
 	vouched time.Time       // when this clock last was
 	wrong   map[string]bool // the machines that differed from it then, or have leapt away since
+	circles circle.Cache
 }
 
 // HandleTime adds the call of other machines. It needs no instance, so it is answered from the start.
@@ -78,15 +84,31 @@ func (c Checker) Handle(mux *http.ServeMux) {
 // ahead returns by how much this machine's clock is ahead of most witnesses', or behind them if it is
 // negative. It is 0 if they vouch for it.
 func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
-	others := slices.DeleteFunc(c.Topology().Witnesses(), func(m topology.Machine) bool { return m.Host == c.Self })
+	others, asked := c.chiefs()
 	if len(others) == 0 {
 		return 0, nil
 	}
-	answers := c.ask(ctx, others)
+	answers := make(chan answer, len(others))
+	c.ask(ctx, others[:asked], answers)
+	askTheRest := func() {
+		c.ask(ctx, others[asked:], answers)
+		asked = len(others)
+	}
+	late := time.NewTimer(firstPatience)
+	defer late.Stop()
 	var heard []answer
 	leads, agreeing := []time.Duration{0}, 1
 	for left := len(others); left > 0; left-- {
-		a := <-answers
+		var a answer
+		select {
+		case a = <-answers:
+		case <-late.C:
+			askTheRest()
+			a = <-answers
+		}
+		if a.err != nil || a.ahead != 0 {
+			askTheRest()
+		}
 		if a.err != nil {
 			continue
 		}
@@ -96,7 +118,7 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 		//guard:two-machines-do-not-vouch-for-each-other quorum => 2
 		if agreeing >= quorum && 2*agreeing > len(others) { // the rest cannot outvote these
 			c.past.noteVouched(c.Now(), heard...)
-			go c.past.noteLate(c.Now(), answers, left-1)
+			go c.past.noteLate(c.Now(), answers, left-1-(len(others)-asked))
 			return 0, nil
 		}
 		// Nor can the rest save a clock that is outvoted even if they all agree with it. Its workers wait
@@ -126,6 +148,18 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 		return 0, errTied
 	}
 	return 0, errors.New("no seed or keeper that answers agrees with this machine's clock")
+}
+
+// chiefs returns the machines that judge this one's clock, and how many of them are asked at first. A large
+// cluster's are spared: that is only as many as can vouch for it, and each machine begins with another.
+func (c Checker) chiefs() (chiefs []topology.Machine, first int) {
+	t := c.Topology()
+	chiefs = c.past.circles.Of(t, c.Self).Chiefs
+	if circle.IsSmall(t) {
+		return chiefs, len(chiefs)
+	}
+	own := xxhash.Sum64String(c.Self) % uint64(len(chiefs))
+	return slices.Concat(chiefs[own:], chiefs[:own]), min(max(quorum-1, len(chiefs)/2), len(chiefs))
 }
 
 var errTied = errors.New("too few seeds and keepers that answer agree with this machine's clock")
@@ -192,8 +226,7 @@ type answer struct {
 
 // ask sends one answer for each machine. A call that is cancelled costs its connection, so
 // those that turn out not to be needed run on.
-func (c Checker) ask(ctx context.Context, machines []topology.Machine) <-chan answer {
-	answers := make(chan answer, len(machines))
+func (c Checker) ask(ctx context.Context, machines []topology.Machine, answers chan<- answer) {
 	for _, m := range machines {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
@@ -202,7 +235,6 @@ func (c Checker) ask(ctx context.Context, machines []topology.Machine) <-chan an
 			answers <- answer{m.Host, ahead, err}
 		}()
 	}
-	return answers
 }
 
 // aheadOf returns the least by which this clock differs from a machine's, or 0 if that is tolerable.

@@ -22,13 +22,13 @@ import (
 
 // A route whose workers are all on one machine has only that machine's clock, and one entry that is
 // stamped too far ahead ends every hold. So a launcher has its clock checked before its first
-// worker, and again and again. While it is outvoted it runs no worker. A node
+// worker, after a leap, whenever a worker asks, and now and then for drift. While it is outvoted it runs no worker. A node
 // that sees the leap waits longer than leapGrace before it believes the clock. One that starts
 // afterwards cannot see it, so none starts until there is a new verdict. In case the launcher is
 // stalled, it also posts each good verdict where its workers read it: see package vouch.
 const (
 	checkTimeout = 1500 * time.Millisecond
-	lookEvery    = 100 * time.Millisecond // between checks, for which the calls of such a route wait
+	lookEvery    = 100 * time.Millisecond // for a leap; and the least time between checks
 	maxLeap      = 200 * time.Millisecond
 	greatLeap    = 1500 * time.Millisecond // after which a verdict no longer stands
 	leapGrace    = 1800 * time.Millisecond // for a new one, before the workers are ended
@@ -50,6 +50,8 @@ func (l *launcher) askUpOfClock() error {
 			return err
 		}
 		l.word, ask = board.Word, posting(board, vouch.Offset, ask)
+		//guard:launcher-checks-its-clock-when-worker-asks skip
+		defer func() { go board.Listen(l.life, l.askForCheck) }()
 	}
 	l.watchClock(ask, leapSince(time.Now()))
 	return nil
@@ -109,7 +111,7 @@ func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap fun
 	var leapt atomic.Int64 // as of then
 	since := func() time.Duration { return (leap() - time.Duration(leapt.Load())).Abs() }
 	l.mu.Lock()
-	l.hasLeapt = func() bool { return since() > greatLeap }
+	l.hasLeapt, l.checks.asked = func() bool { return since() > greatLeap }, make(chan struct{}, 1)
 	l.mu.Unlock()
 	check := func() error {
 		ctx, cancel := context.WithTimeout(l.life, checkTimeout)
@@ -124,13 +126,15 @@ func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap fun
 		return err
 	}
 	// The machine's `up` starts its servers a moment before it answers them.
-	for began := time.Now(); check() != nil && time.Since(began) < 3*lookEvery; {
+	err := check()
+	for began := time.Now(); err != nil && time.Since(began) < 3*lookEvery; err = check() {
 		clock.Sleep(l.life, lookEvery)
 	}
 	l.lives.Go(func() {
 		complain := rate.Sometimes{Interval: time.Minute}
-		for clock.Sleep(l.life, lookEvery) {
-			if err := check(); err != nil && checked.IsZero() {
+		for began := time.Now(); l.awaitNextCheck(began, err); {
+			began = time.Now()
+			if err = check(); err != nil && checked.IsZero() {
 				complain.Do(func() { slog.Warn("this machine runs no worker until its clock has been checked", "err", err) })
 			}
 		}
@@ -141,9 +145,11 @@ func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap fun
 
 // watchLeaps ends the workers if a leap goes without a verdict, before their nodes believe the clock.
 func (l *launcher) watchLeaps() {
-	for clock.Sleep(l.life, lookEvery) {
-		for seen, ended := time.Now(), false; l.hasLeapt() && clock.Sleep(l.life, lookEvery); {
-			if !ended && time.Since(seen) >= leapGrace {
+	for l.awaitEndOfDoze(); clock.Sleep(l.life, lookEvery); l.awaitEndOfDoze() {
+		for seen, ended := time.Now(), false; l.hasLeapt() && l.life.Err() == nil; {
+			//guard:leap-is-checked-at-once skip
+			l.askForCheck()
+			if clock.Sleep(l.life, lookEvery); l.hasLeapt() && !ended && time.Since(seen) >= leapGrace {
 				ended = true
 				l.mu.Lock()
 				l.killWorkers()

@@ -93,6 +93,7 @@ func TestALeapThatNobodyCanJudgeEndsTheWorkers(t *testing.T) {
 func TestALeapIsCheckedAtOnceAndSilenceChangesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := new(launcher)
+		l.stats.Starting = 1 // or it would doze
 		l.life, l.end = context.WithCancel(t.Context())
 		defer l.end()
 		var ahead atomic.Int64
@@ -111,7 +112,7 @@ func TestALeapIsCheckedAtOnceAndSilenceChangesNothing(t *testing.T) {
 			return l.clock == outvoted
 		}
 		ahead.Store(60_000)
-		if !outvotedAfter(lookEvery) {
+		if !outvotedAfter(lookEvery + askedDelay) {
 			t.Error("a leap waits for the next regular check")
 		}
 		silent.Store(true)

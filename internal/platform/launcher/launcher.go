@@ -67,6 +67,7 @@ type launcher struct {
 	trouble trouble
 
 	clock    verdict
+	checks   checks
 	hasLeapt func() bool       // since that verdict; nil if the clock is not checked
 	word     func() vouch.Word // what its workers read; likewise
 }
@@ -133,6 +134,8 @@ func (l *launcher) close() {
 // invoke accepts an invocation, or returns ErrThrottled. payload is passed on
 // as it came, since it may be newer than the launcher.
 func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
+	//guard:launcher-that-dozes-checks-its-clock-before-it-starts-worker skip
+	l.rouse()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	full, trial := l.isFull(), false

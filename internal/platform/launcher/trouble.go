@@ -37,6 +37,7 @@ func (l *launcher) noteTrouble(what, remedy string) { l.trouble = trouble{what, 
 func (l *launcher) explain(s platform.Stats) platform.Stats {
 	switch {
 	case !l.clockIsGood():
+		l.askForCheck() // a launcher that dozes has not seen a leap
 		s.Trouble, s.Unusable = "it runs no worker, because the seeds and keepers do not confirm the clock of "+l.cfg.Host, true
 		s.Remedy = "set the machines' clocks, as with NTP, and see that most seeds are up"
 	case time.Since(l.trouble.at) < troubleLasts:

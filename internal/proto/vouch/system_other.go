@@ -2,6 +2,15 @@
 
 package vouch
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const bootClock = unix.CLOCK_MONOTONIC
+
+func ring(*cells) {}
+
+// awaitRing cannot tell, so it takes it that a worker has asked.
+func awaitRing(*cells) bool { time.Sleep(100 * time.Millisecond); return true }

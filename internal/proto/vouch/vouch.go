@@ -8,6 +8,7 @@
 package vouch
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync/atomic"
@@ -23,6 +24,23 @@ type Word struct {
 	Time int64
 	// Age is how long ago the last check began in which another machine agreed with it.
 	Age time.Duration
+	// Rest is the part of Age in which no check was due: from the end of that one until this process asked for another.
+	Rest time.Duration
+
+	board *Board
+}
+
+// MaxRest is the longest that a launcher with workers goes without a check, if none of them asks for one.
+const MaxRest = 2 * time.Second
+
+// Ask has the launcher check the clock soon. It may miss that, so repeat it while you wait.
+func (w Word) Ask() {
+	if b := w.board; b != nil {
+		if b.asked.Load() <= b.cells.posted.Load() {
+			b.asked.Store(sinceBoot())
+		}
+		ring(b.cells)
+	}
 }
 
 // life is how long one machine's clock will do after another machine has last agreed with it. That
@@ -40,13 +58,17 @@ const Wait = 2500 * time.Millisecond
 func (w Word) Late() bool { return w.Age >= Wait }
 
 // A Board holds a launcher's Word. It has one writer.
-type Board struct{ cells *cells }
+type Board struct {
+	cells *cells
+	asked atomic.Int64 // when this process first asked for a newer word, by sinceBoot
+}
 
 // cells is the shared memory. A change to it needs a new protocol.Number.
 type cells struct {
 	magic  atomic.Int64
 	offset atomic.Int64 // of the clock from sinceBoot
-	agreed atomic.Int64 // by sinceBoot
+	agreed atomic.Int64 // when the check began, by sinceBoot
+	posted atomic.Int64 // when it ended
 }
 
 const (
@@ -120,10 +142,28 @@ func (b *Board) Post(offset int64, began Moment) {
 }
 
 // Renew notes that another machine agrees with the clock.
-func (b *Board) Renew(began Moment) { b.cells.agreed.Store(int64(began)) }
+func (b *Board) Renew(began Moment) {
+	b.cells.posted.Store(sinceBoot())
+	b.cells.agreed.Store(int64(began))
+}
 
 // Word returns what was last posted.
 func (b *Board) Word() Word {
 	c, now := b.cells, sinceBoot()
-	return Word{Time: now + c.offset.Load(), Age: time.Duration(now-c.agreed.Load()) * time.Millisecond}
+	agreed, posted, due := c.agreed.Load(), c.posted.Load(), b.asked.Load()
+	if due <= posted {
+		due = now
+	}
+	const ms = time.Millisecond
+	return Word{Time: now + c.offset.Load(), Age: time.Duration(now-agreed) * ms, Rest: min(time.Duration(due-posted)*ms, MaxRest), board: b}
+}
+
+// Listen calls asked whenever a process calls Ask, until ctx is done. It hears none until that returns.
+func (b *Board) Listen(ctx context.Context, asked func()) {
+	defer context.AfterFunc(ctx, func() { ring(b.cells) })()
+	for ctx.Err() == nil {
+		if awaitRing(b.cells) {
+			asked()
+		}
+	}
 }

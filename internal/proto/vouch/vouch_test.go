@@ -32,3 +32,25 @@ func TestAWorkerReadsWhatWasLastPosted(t *testing.T) {
 		}
 	}
 }
+
+func TestALauncherRestsUntilAWorkerAsks(t *testing.T) {
+	const ms = time.Millisecond
+	b := &Board{cells: new(cells)}
+	for _, c := range []struct{ began, ended, asked, rest time.Duration }{ // ago
+		{1900 * ms, 1800 * ms, 0, 1800 * ms},
+		{1900 * ms, 1800 * ms, 700 * ms, 1100 * ms},
+		{1900 * ms, 100 * ms, 700 * ms, 100 * ms},
+		{time.Minute, time.Minute, 0, MaxRest},
+	} {
+		now := sinceBoot()
+		b.cells.agreed.Store(now - c.began.Milliseconds())
+		b.cells.posted.Store(now - c.ended.Milliseconds())
+		if b.asked.Store(now - time.Hour.Milliseconds()); c.asked > 0 {
+			b.asked.Store(now - c.asked.Milliseconds())
+			b.Word().Ask()
+		}
+		if got := b.Word().Rest; got < c.rest || got > c.rest+time.Duration(sinceBoot()-now)*ms {
+			t.Errorf("%+v: it has rested for %v", c, got)
+		}
+	}
+}

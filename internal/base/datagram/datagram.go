@@ -1,0 +1,102 @@
+// Package datagram carries small questions and their answers between a cluster's machines, over UDP.
+//
+// It is for questions that are asked very often, or of very many. There is no connection to make, to keep,
+// or to go stale. A datagram may be lost or come twice, and a firewall may drop them all, so whoever needs
+// an answer must have another way to ask.
+//
+// Each datagram is encrypted and signed with a key that only one link's programs have, in one instance and
+// protocol. Any other gets no answer, and holds no memory.
+package datagram
+
+import (
+	"context"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"syscall"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/protocol"
+)
+
+// MaxSize is the most that a question or an answer may hold. It fits an ordinary network's packet.
+const MaxSize = 1400 - overhead
+
+const (
+	nonceSize = chacha20poly1305.NonceSizeX
+	overhead  = nonceSize + chacha20poly1305.Overhead
+)
+
+// A key seals the datagrams that go one way. Its nonces are long enough to be drawn at random for ever.
+type key struct{ aead cipher.AEAD }
+
+func keys(s auth.Security) (ofQuestions, ofAnswers key) {
+	derive := func(way string) key {
+		// These fail only for a key of the wrong size.
+		secret, _ := hkdf.Key(sha256.New, []byte(s.Token), nil, fmt.Sprint("mayfly datagram ", protocol.Number, " ", s.Instance, " ", way), chacha20poly1305.KeySize)
+		aead, _ := chacha20poly1305.NewX(secret)
+		return key{aead}
+	}
+	return derive("question"), derive("answer")
+}
+
+func (k key) seal(buffer *packet, message []byte) []byte {
+	nonce := buffer[:nonceSize]
+	rand.Read(nonce)
+	return k.aead.Seal(nonce, nonce, message, nil)
+}
+
+func (k key) open(sealed []byte) (message []byte, ok bool) {
+	if len(sealed) < overhead {
+		return nil, false
+	}
+	message, err := k.aead.Open(sealed[nonceSize:nonceSize], sealed[:nonceSize], sealed[nonceSize:], nil)
+	return message, err == nil
+}
+
+type packet [MaxSize + overhead]byte
+
+// A Server answers questions at one port.
+type Server struct {
+	conn net.PacketConn
+	link auth.Security
+}
+
+// Listen returns a server at addr (host:port).
+func Listen(addr string, link auth.Security) (*Server, error) {
+	conn, err := net.ListenPacket("udp", addr)
+	return &Server{conn, link}, err
+}
+
+// Serve answers questions, one at a time, until ctx is done. It then closes the port. answer may return nil for none.
+func (s *Server) Serve(ctx context.Context, answer func(question []byte) []byte) {
+	defer s.conn.Close()
+	defer context.AfterFunc(ctx, func() { s.conn.Close() })()
+	socket, err := s.conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return
+	}
+	questions, answers := keys(s.link)
+	var in, out packet
+	var from address
+	socket.Read(func(fd uintptr) (done bool) {
+		for ctx.Err() == nil {
+			n, err := receiveFrom(int(fd), in[:], &from)
+			if err == syscall.EAGAIN {
+				return false
+			}
+			//guard:datagram-needs-links-key ok => ok || err == nil
+			if question, ok := questions.open(in[:n]); ok {
+				if reply := answer(question); reply != nil {
+					sendTo(int(fd), answers.seal(&out, reply), &from)
+				}
+			}
+		}
+		return true
+	})
+}

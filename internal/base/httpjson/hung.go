@@ -1,0 +1,116 @@
+package httpjson
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/lan"
+	"github.com/ferrybook/mayfly/internal/base/resolve"
+)
+
+const (
+	// suspectAfter is how long a server may owe an answer before it is tried with a sentinel.
+	suspectAfter = 50 * time.Millisecond
+	// sentinelPatience is how long the server's kernel has to take a sentinel, and each byte on it.
+	sentinelPatience = time.Second
+	sentinelLife     = 10 * time.Minute
+)
+
+// A ward keeps calls away from servers that hang.
+//
+// The kernel of a paused server still accepts connections. Each call that times out would leave one in its
+// queue, and the next would make another. So once a server is late, the ward connects just once, and sends
+// what is no request. The server hangs up on that sentinel as soon as it runs. Until then calls wait here.
+//
+// Each call that waits sends one more byte. That ends a sentinel whose server has died, been cut off, or
+// hung up unheard, as it has if the caller's machine is resumed from a snapshot. The call then goes as usual.
+type ward struct {
+	mu      sync.Mutex
+	debtors map[string]*debtor // by address
+}
+
+func newWard() *ward { return &ward{debtors: map[string]*debtor{}} }
+
+// A debtor is a server that owes an answer.
+type debtor struct {
+	since    time.Time
+	tried    bool
+	sentinel net.Conn // nil unless it is connected
+	ended    chan struct{}
+}
+
+// await returns once a call may be made, or ctx is done.
+func (w *ward) await(ctx context.Context, addr string) error {
+	w.mu.Lock()
+	d := w.debtors[addr]
+	switch {
+	case d == nil:
+		d = &debtor{since: time.Now()}
+		w.debtors[addr] = d
+	case !d.tried && time.Since(d.since) > suspectAfter:
+		d.tried, d.ended = true, make(chan struct{})
+		go w.watch(addr, d)
+	}
+	sentinel, ended := d.sentinel, d.ended
+	w.mu.Unlock()
+	if sentinel == nil {
+		return nil
+	}
+	sentinel.SetWriteDeadline(time.Now().Add(suspectAfter))
+	//guard:call-that-waits-for-hung-server-tries-sentinel skip
+	io.WriteString(sentinel, "\n")
+	select {
+	case <-ended:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// watch holds a sentinel until it ends.
+func (w *ward) watch(addr string, d *debtor) {
+	defer close(d.ended)
+	conn, err := resolve.Dialer(&net.Dialer{Timeout: sentinelPatience})(context.Background(), "tcp", addr)
+	if err == nil {
+		defer conn.Close()
+		lan.GiveUpAfter(conn, sentinelPatience)
+		conn.SetDeadline(time.Now().Add(sentinelLife))
+		io.WriteString(conn, "awake?\r\n\r\n") // which is neither HTTP nor TLS
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil && w.debtors[addr] == d {
+		d.sentinel = conn
+		w.mu.Unlock()
+		conn.Read(make([]byte, 1))
+		w.mu.Lock()
+	}
+	if w.debtors[addr] == d {
+		delete(w.debtors, addr)
+	}
+}
+
+// acquit is told that a server has answered or refused a call.
+func (w *ward) acquit(addr string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.release(addr)
+}
+
+func (w *ward) release(addr string) {
+	if d := w.debtors[addr]; d != nil && d.sentinel != nil {
+		d.sentinel.Close()
+	}
+	delete(w.debtors, addr)
+}
+
+func (w *ward) close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for addr := range w.debtors {
+		w.release(addr)
+	}
+}

@@ -1,0 +1,187 @@
+package progress
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ferrybook/mayfly/internal/base/datagram"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/shard"
+)
+
+// This file is how a lookout puts a question to one machine. It sends a datagram, and makes a call too if the
+// machine's datagrams are late. Only a call shows that nothing listens there, and a firewall may pass nothing else.
+
+const (
+	callAfter = 10 * time.Millisecond
+	// blockedAfter is how many datagrams in a row must go unanswered, before an operator is told.
+	blockedAfter = 500
+)
+
+// A questioner is the part of a lookout that keeps track of questions.
+type questioner struct {
+	shard  int
+	post   post
+	recall func(context.Context, topology.Machine, Run) (sighting, error)
+
+	asked  uint64      // the number of the last question
+	recent []*question // those of the last askTimeout, in order
+}
+
+func newQuestioner(cfg shard.Config, control *httpjson.Client) questioner {
+	return questioner{
+		shard: cfg.Number, post: datagrams{datagram.NewClient(cfg.ControlSecurity)}, asked: rand.Uint64(),
+		recall: func(ctx context.Context, of topology.Machine, own Run) (known sighting, err error) {
+			err = control.Do(ctx, http.MethodPost, of.Control, recallPath, report{cfg.Number: {own}}, &known)
+			return known, err
+		},
+	}
+}
+
+// A question finds out whether a machine would refuse the shard's counts.
+type question struct {
+	to     *other
+	look   *look // nil if none waits for it
+	at     time.Time
+	called bool
+}
+
+// own returns what a machine need not tell the shard of.
+func (l *lookout) own() Run {
+	own := l.told.Load().last()
+	return Run{Boot: own.Boot, Count: own.Count}
+}
+
+func (l *lookout) ask(o *other, k *look, now time.Time) {
+	q := &question{to: o, look: k, at: now}
+	l.asked++
+	l.recent, o.open = append(l.recent, q), append(o.open, q)
+	if o.unanswered++; o.unanswered == 1 {
+		o.quietSince = now
+	}
+	l.post.send(o.Control, query{l.asked, l.shard, l.own()})
+}
+
+// collect takes the datagrams that have come. An answer that is too late for its look still stops the rest.
+func (l *lookout) collect() {
+	for a, ok := l.post.receive(); ok; a, ok = l.post.receive() {
+		if a.shard != l.shard {
+			continue
+		}
+		l.weigh(a.recollection)
+		l.canvass.hear(a.number)
+		if age := l.asked - a.number; age < uint64(len(l.recent)) {
+			q := l.recent[len(l.recent)-1-int(age)]
+			l.settle(q, a.Time)
+			q.to.unanswered, q.to.quietSince = len(q.to.open), time.Now()
+		}
+	}
+}
+
+// weigh stops the shard for good if a machine knows better. The shard may have counted since it asked.
+func (l *lookout) weigh(known recollection) {
+	if known.knowsBetter(*l.told.Load()) {
+		l.behind.Store(true)
+	}
+}
+
+// chase calls the machines whose datagrams are late, and reports whether any question is open.
+func (l *lookout) chase(ctx context.Context, now time.Time) (open bool) {
+	for _, o := range l.circle {
+		open = open || len(o.open) > 0
+		//guard:machine-whose-datagrams-are-late-is-called true
+		if o.unanswered == 0 || now.Sub(o.quietSince) < callAfter {
+			continue
+		}
+		for i := len(o.open) - 1; i >= 0 && !o.open[i].called; i-- {
+			o.open[i].called = true
+			l.post.find(o.Control)
+			go l.call(ctx, o.open[i], o.Machine, l.own())
+		}
+	}
+	return open
+}
+
+var sayBlocked = rate.Sometimes{Interval: 10 * time.Minute}
+
+func (l *lookout) call(ctx context.Context, q *question, to topology.Machine, own Run) {
+	ctx, cancel := context.WithDeadline(ctx, q.at.Add(askTimeout))
+	defer cancel()
+	known, err := l.recall(ctx, to, own)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil {
+		l.fail(q)
+		return
+	}
+	l.weigh(known.recollection)
+	l.settle(q, known.Time)
+	if q.to.called++; q.to.unanswered < q.to.called {
+		q.to.called = 0 // a datagram has been answered meanwhile
+	} else if q.to.called > blockedAfter {
+		sayBlocked.Do(func() {
+			go slog.Warn("store calls cost more than they need, because a machine answers no datagrams: open its base port for UDP too", "address", to.Control)
+		})
+	}
+}
+
+// expire gives up the questions that have had their time.
+func (l *lookout) expire(now time.Time) {
+	for len(l.recent) > 0 && now.Sub(l.recent[0].at) >= askTimeout {
+		l.fail(l.recent[0])
+		l.recent = l.recent[1:]
+	}
+}
+
+func (l *lookout) fail(q *question) {
+	if i := slices.Index(q.to.open, q); i >= 0 {
+		q.to.open = slices.Delete(q.to.open, i, i+1)
+		q.end(false)
+	}
+}
+
+// settle is told the time at which a machine answered a question. That answers those before it too.
+func (l *lookout) settle(q *question, showed time.Time) {
+	o := q.to
+	i := slices.Index(o.open, q)
+	if i < 0 {
+		return
+	}
+	//guard:answer-settles-no-later-question insert i = len(o.open) - 1
+	vouches := l.readClock(o, q.at, showed)
+	for _, earlier := range o.open[:i+1] {
+		earlier.end(vouches)
+	}
+	o.open = slices.Delete(o.open, 0, i+1)
+}
+
+func (q *question) end(answered bool) {
+	q.to.took(time.Since(q.at))
+	if q.to.failed = !answered; q.look != nil {
+		q.look.hear(q.to, answered)
+	}
+}
+
+// readClock reports whether a machine's clock is known to have kept pace since the last count. If not, that is noted again.
+func (l *lookout) readClock(o *other, asked, showed time.Time) bool {
+	if o.leaps(asked, showed) {
+		go slog.Warn("another machine's clock has leapt, or this machine was paused", "machine", o.Host) // the loop waits for no log
+		l.leapt = time.Now()
+	}
+	//guard:another-clocks-leap-clears-no-call-until-count-is-noted-again true
+	if o.since.Before(l.noted) {
+		return true
+	}
+	select {
+	case l.doubts <- struct{}{}:
+	default:
+	}
+	return false
+}

@@ -1,0 +1,133 @@
+package progress
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// In a large cluster a shard tells its counts only to its circle. Every machine still remembers every shard:
+// it fetches all the counts from one chief a second. If it then knows better, it objects to that chief, which
+// is in every circle. The chief refuses the shard's next count, unless it had only lagged and the count shows
+// that. It also passes the objection on when the disk is judged. A bystander gains no vote by any of this.
+
+// A relayed history is the last that a machine has heard of a shard since it started. What only its
+// data folder says is never passed on, since that may be from a copy of the cluster.
+type relayed struct {
+	History
+	shape uint32
+}
+
+// shapeOf names all of a history but the count of its last run, which is all that changes as a rule. It is never zero.
+func shapeOf(h History) uint32 {
+	h = slices.Clone(h)
+	h[len(h)-1].Count = 0
+	text, _ := json.Marshal(h)
+	return uint32(xxhash.Sum64(text)) | 1
+}
+
+// noteHeard's caller holds mu.
+func (m *Mirror) noteHeard(number int, h History) {
+	if len(h) > 0 {
+		m.heard[number] = relayed{h, shapeOf(h)}
+	}
+}
+
+// A table is a chief's answer to a list of the shapes that a machine has, by shard.
+type table struct {
+	Counts []uint64 `json:"counts"`          // by shard; zero unless the chief has the same shape
+	Others report   `json:"others,omitzero"` // where it has another
+}
+
+func (m *Mirror) table(shapes []uint32) table {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t := table{make([]uint64, len(shapes)), report{}}
+	for number, shape := range shapes {
+		switch heard, is := m.heard[number]; {
+		case !is:
+		case heard.shape == shape:
+			t.Counts[number] = heard.last().Count
+		default:
+			t.Others[number] = heard.History
+		}
+	}
+	return t
+}
+
+// fetch takes up one chief's table.
+func (m *Mirror) fetch(ctx context.Context, turn, shards int) {
+	chiefs := m.circle().Chiefs
+	chief := chiefs[turn%len(chiefs)].Control
+	had, shapes := make([]relayed, shards), make([]uint32, shards)
+	m.mu.Lock()
+	for number := range shards {
+		had[number] = m.heard[number]
+		shapes[number] = had[number].shape
+	}
+	m.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	var t table
+	if err := m.cfg.Control.Do(ctx, http.MethodPost, chief, tablePath, shapes, &t); err != nil || len(t.Counts) != shards {
+		return
+	}
+	objections := map[int]recollection{}
+	for number, count := range t.Counts {
+		got := had[number]
+		if h := t.Others[number]; len(h) > 0 {
+			got = relayed{h, shapeOf(h)}
+		} else if count > 0 && got.shape != 0 {
+			got.History = slices.Clone(got.History)
+			got.History[len(got.History)-1].Count = count
+		} else {
+			continue
+		}
+		if known, knowsBetter := m.hearRelayed(number, got); knowsBetter {
+			objections[number] = known
+		}
+	}
+	//guard:bystander-that-knows-better-objects false
+	if len(objections) > 0 {
+		m.cfg.Control.Do(ctx, http.MethodPost, chief, objectPath, objections, nil) // or else to the next chief
+	}
+}
+
+// hearRelayed takes a history that may have been overtaken, unless the mirror knows better.
+func (m *Mirror) hearRelayed(number int, got relayed) (known recollection, knowsBetter bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	known = recollection{m.remembered[number], m.firstHand[number]}
+	//guard:chief-that-is-behind-sets-no-bystander-back false
+	if known.knowsBetter(got.History) {
+		return known, true
+	}
+	//guard:chief-that-is-behind-sets-no-bystander-back true
+	if !known.FirstHand || got.Count() > known.History.Count() {
+		m.take(number, got.History)
+		m.heard[number] = got
+	}
+	return known, false
+}
+
+// noteObjections keeps, for each shard, the objection that goes furthest beyond what this machine has heard.
+func (m *Mirror) noteObjections(objections map[int]recollection) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(objections, func(number int, o recollection) bool {
+		kept := m.objections[number]
+		return kept.knowsBetter(m.remembered[number]) && kept.History.Count() >= o.History.Count()
+	})
+	maps.Copy(m.objections, objections)
+}
+
+func (m *Mirror) objection(number int) recollection {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.objections[number]
+}
