@@ -48,6 +48,7 @@ func (m *Mirror) table(shapes []uint32) table {
 	defer m.mu.Unlock()
 	t := table{make([]uint64, len(shapes)), report{}}
 	for number, shape := range shapes {
+		//guard:chief-passes-on-nothing-from-its-folder m.heard[number]; => (relayed{m.remembered[number], 2}), true;
 		switch heard, is := m.heard[number]; {
 		case !is:
 		case heard.shape == shape:

@@ -110,7 +110,7 @@ var progressGuards = []guard{
 	{
 		name:    "only-look-that-finds-nothing-clears-calls",
 		test:    test{"internal/cluster/progress", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
-		symptom: `it serves after it has heard better`,
+		symptom: `it answers in time: an old disk serves`,
 	},
 	{
 		name:    "look-needs-answer",

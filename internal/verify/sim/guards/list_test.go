@@ -12,6 +12,7 @@ var guards = slices.Concat(
 	keeperGuards, crewGuards,
 	nodeGuards,
 	progressGuards,
+	circleGuards,
 	provisionGuards,
 	readGuards,
 	rejoinGuards,

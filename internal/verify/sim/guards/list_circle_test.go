@@ -1,0 +1,166 @@
+package guards
+
+// The guards of what a machine does in place of calling every other all the time.
+var circleGuards = []guard{
+	{
+		name:    "small-clusters-circle-is-every-machine",
+		test:    test{"internal/cluster/circle", "TestASmallClustersCircleIsEveryMachine"},
+		symptom: `its circle has`,
+	},
+	{
+		name:    "seats-are-of-three-kinds",
+		test:    test{"internal/cluster/progress", "TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "glance-needs-every-seat",
+		test:    test{"internal/cluster/progress", "TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "glance-that-falls-short-calls-for-whole-look",
+		test:    test{"internal/cluster/progress", "TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "leap-has-every-machine-asked",
+		test:    test{"internal/cluster/progress", "TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "lapsed-lease-has-every-machine-asked",
+		test:    test{"internal/cluster/progress", "TestAShardWhoseClocksShowThePauseAsksEveryMachine"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "answer-settles-no-later-question",
+		test:    test{"internal/cluster/progress", "TestAnAnswerClearsNoCallThatCameAfterItsQuestion"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "machine-whose-datagrams-are-late-is-called",
+		test:    test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
+		symptom: `an old disk serves until its next count`,
+	},
+	{
+		name:    "large-clusters-critical-calls-are-screened",
+		test:    test{"internal/cluster/progress", "TestACriticalCallWaitsForEveryMachine"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "canvass-asks-every-machine",
+		test:    test{"internal/cluster/progress", "TestACriticalCallWaitsForEveryMachine"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "canvass-gives-each-machine-its-time",
+		test:    test{"internal/cluster/progress", "TestACriticalCallWaitsForEveryMachine"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "canvass-repeats-question-that-may-be-lost",
+		test:    test{"internal/cluster/progress", "TestACriticalCallWaitsForEveryMachine"},
+		symptom: `an old disk serves: the first datagram is lost`,
+	},
+	{
+		name:    "only-canvass-that-finds-nothing-clears-calls",
+		test:    test{"internal/cluster/progress", "TestACriticalCallWaitsForEveryMachine"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "claim-waits-for-every-machine",
+		test:    test{"internal/shard", "TestWhichCallsWaitForEveryMachine"},
+		symptom: `a claim: that call 0 waits is false`,
+	},
+	{
+		name:    "critical-call-waits-for-every-machine",
+		test:    test{"internal/shard", "TestWhichCallsWaitForEveryMachine"},
+		symptom: `a critical call: that call 0 waits is false`,
+	},
+	{
+		name:    "caller-whose-clock-has-leapt-waits-for-every-machine",
+		test:    test{"internal/shard", "TestWhichCallsWaitForEveryMachine"},
+		symptom: `was paused: that call 1 waits is false`,
+	},
+	{
+		name:    "later-calls-of-such-caller-wait-too",
+		test:    test{"internal/shard", "TestWhichCallsWaitForEveryMachine"},
+		symptom: `was paused: that call 2 waits is false`,
+	},
+	{
+		name:    "bystander-fetches-counts",
+		test:    test{"internal/cluster/progress", "TestABystanderKnowsThatALargeClustersDisksAreBehind"},
+		symptom: `an old disk's record passes for intact`,
+	},
+	{
+		name:    "bystander-that-knows-better-objects",
+		test:    test{"internal/cluster/progress", "TestABystanderKnowsThatALargeClustersDisksAreBehind"},
+		symptom: `the shard goes on, with <nil>`,
+	},
+	{
+		name:    "chief-refuses-count-that-bystander-has-objected-to",
+		test:    test{"internal/cluster/progress", "TestABystanderKnowsThatALargeClustersDisksAreBehind"},
+		symptom: `the shard goes on, with <nil>`,
+	},
+	{
+		name:    "disk-is-judged-by-objections-too",
+		test:    test{"internal/cluster/progress", "TestABystanderKnowsThatALargeClustersDisksAreBehind"},
+		symptom: `an old disk's record passes for intact`,
+	},
+	{
+		name:    "chief-that-is-behind-sets-no-bystander-back",
+		test:    test{"internal/cluster/progress", "TestAChiefThatLagsStopsNoShardAndSetsNobodyBack"},
+		symptom: `a bystander is back at`,
+	},
+	{
+		name:    "chief-passes-on-nothing-from-its-folder",
+		test:    test{"internal/cluster/progress", "TestAChiefPassesOnNothingFromItsFolder"},
+		symptom: `a bystander has heard of`,
+	},
+	{
+		name:    "datagram-needs-links-key",
+		test:    test{"internal/base/datagram", "TestAStrangerGetsNoAnswer"},
+		symptom: `questions were taken`,
+	},
+	{
+		name:    "hung-server-is-left-few-connections",
+		test:    test{"internal/base/httpjson", "TestAHungServerIsLeftFewConnections"},
+		symptom: `have piled up`,
+		speed:   true,
+	},
+	{
+		name:    "call-that-waits-for-hung-server-tries-sentinel",
+		test:    test{"internal/base/httpjson", "TestASentinelFromBeforeASnapshotHoldsUpNoCall"},
+		symptom: `the server is back, and a call gets`,
+	},
+	{
+		name:    "call-that-waits-for-word-asks-for-one",
+		test:    test{"internal/node", "TestACallThatWaitsForAWordAsksForOne"},
+		symptom: `the launcher is not asked`,
+	},
+	{
+		name:    "launcher-that-has-rested-is-waited-for",
+		test:    test{"internal/node", "TestOnTwoMachinesACallWaitsForALauncherThatHasRested"},
+		symptom: `that it waits is false`,
+	},
+	{
+		name:    "launcher-checks-its-clock-when-worker-asks",
+		test:    test{"internal/platform/launcher", "TestALauncherChecksItsClockWhenAWorkerAsks"},
+		symptom: `the launcher does not hear`,
+	},
+	{
+		name:    "launcher-that-dozes-checks-its-clock-before-it-starts-worker",
+		test:    test{"internal/platform/launcher", "TestALauncherThatDozesChecksItsClockBeforeALaunch"},
+		symptom: `a launch gets <nil>`,
+	},
+	{
+		name:    "launcher-with-workers-does-not-doze",
+		test:    test{"internal/platform/launcher", "TestHowOftenALauncherChecksItsClockUnasked"},
+		symptom: `with workers it checks every`,
+	},
+	{
+		name:    "leap-is-checked-at-once",
+		test:    test{"internal/platform/launcher", "TestALeapIsCheckedAtOnceAndSilenceChangesNothing"},
+		symptom: `a leap waits for the next regular check`,
+	},
+}
