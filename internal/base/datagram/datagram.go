@@ -90,7 +90,7 @@ func (s *Server) Serve(ctx context.Context, answer func(question []byte) []byte)
 			if err == syscall.EAGAIN {
 				return false
 			}
-			//guard:datagram-needs-links-key ok => ok || err == nil
+			//guard:datagram-needs-links-key ; ok => ; ok || err == nil
 			if question, ok := questions.open(in[:n]); ok {
 				if reply := answer(question); reply != nil {
 					sendTo(int(fd), answers.seal(&out, reply), &from)

@@ -227,8 +227,7 @@ func TestABystanderKnowsThatALargeClustersDisksAreBehind(t *testing.T) {
 		t.Run("it "+how, func(t *testing.T) {
 			s, disk := newLarge(t), newVolume(t)
 			r, knows := s.own.run(disk), s.bystander()
-			s.listen()
-			old, revert := disk.copy(), snapshot(s.but(knows)...)
+			old, revert := disk.copy(), s.snapshotAllBut(knows, r)
 			s.mustPass(r, 1)
 			revert()
 			if how != "stays up" {
@@ -253,6 +252,14 @@ func TestABystanderKnowsThatALargeClustersDisksAreBehind(t *testing.T) {
 	}
 }
 
+// snapshotAllBut is snapshot, once every machine has heard of a shard's last count.
+func (s *large) snapshotAllBut(spared *machine, r *running) (revert func()) {
+	for _, m := range s.all {
+		m.mirror.Load().hear(report{r.cfg.Number: r.history})
+	}
+	return snapshot(s.but(spared)...)
+}
+
 func (m *machine) mustJudge(v *volume) *running {
 	m.t.Helper()
 	r, err := m.judge(v)
@@ -267,8 +274,7 @@ func TestALargeClusterGoesBackBeforeABystandersTurn(t *testing.T) {
 	t.Parallel()
 	s, disk := newLarge(t), newVolume(t)
 	r := s.own.run(disk)
-	s.listen()
-	old, revert := disk.copy(), snapshot(s.but(s.bystander())...)
+	old, revert := disk.copy(), s.snapshotAllBut(s.bystander(), r)
 	r.counts(1)
 	revert()
 	powerOn(s.but(s.bystander())...)
