@@ -93,7 +93,7 @@ func (d *disk) askTheRest(ctx context.Context, h History, rest []topology.Machin
 		return nil
 	}
 	once, own := d.others.Once(), report{d.cfg.Number: {d.lookout.own()}}
-	for _, r := range gather(ctx, &d.mute, rest, func(ctx context.Context, to topology.Machine, known *recollection) error {
+	for _, r := range gather(ctx, d.roll, rest, func(ctx context.Context, to topology.Machine, known *recollection) error {
 		return once.Do(ctx, http.MethodPost, to.Control, recallPath, own, known)
 	}) {
 		if r.succeeded() && r.answer.knowsBetter(h) {

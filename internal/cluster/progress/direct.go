@@ -46,7 +46,7 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 		return err
 	}
 	count := directCount{given.Proxy.Sender, report{d.cfg.Number: h}}
-	replies := gather(ctx, &d.mute, given.Others, func(ctx context.Context, to topology.Machine, _ *struct{}) error {
+	replies := gather(ctx, d.roll, given.Others, func(ctx context.Context, to topology.Machine, _ *struct{}) error {
 		return d.others.Do(ctx, http.MethodPost, to.Control, directPath, count, nil)
 	})
 	unnoted := fmt.Errorf("its machine's `up` does not answer, and none of %v notes its counts, so see that they are not paused or starved", given.Witnesses)

@@ -20,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -124,11 +125,11 @@ type disk struct {
 
 	telling  sync.Mutex // is held for a round, so that none overtakes another
 	disowned error      // why the shard may not speak for its `up` until that answers again
-	mute     sync.Map   // see gather
+	roll     *rollcall.Roll
 }
 
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
-	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64()}
+	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64(), roll: newRoll()}
 	d.lister, _ = st.(store.Lister)
 	d.lookout = newLookout(newQuestioner(cfg, d.others))
 	return d

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
@@ -65,51 +65,25 @@ func (m *Mirror) otherWitnesses() []topology.Machine { return m.circle().Witness
 
 // ask makes one call of some machines at once.
 func ask[T any](ctx context.Context, m *Mirror, machines []topology.Machine, path string, r report) []reply[T] {
-	return gather(ctx, &m.mute, machines, func(ctx context.Context, to topology.Machine, answer *T) error {
+	return gather(ctx, m.roll, machines, func(ctx context.Context, to topology.Machine, answer *T) error {
 		return m.cfg.Control.Do(ctx, http.MethodPost, to.Control, path, r, answer)
 	})
 }
 
-// gather calls some machines at once. Those whose last call timed out are hardly waited for once another has
-// answered, or a dead one would cost each step of a start a second. The calls run on, so one that is back
-// is waited for from the next round, as if it had come a moment later. mute says which those are, by host.
-func gather[T any](ctx context.Context, mute *sync.Map, machines []topology.Machine, call func(context.Context, topology.Machine, *T) error) []reply[T] {
-	arrivals := make(chan reply[T], len(machines))
-	arrived, awaited := map[string]reply[T]{}, map[string]bool{}
-	for _, w := range machines {
-		if is, _ := mute.Load(w.Host); is != true {
-			awaited[w.Host] = true
-		}
-		go func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
-			defer cancel()
-			got := reply[T]{host: w.Host}
-			got.err = call(ctx, w, &got.answer)
-			mute.Store(w.Host, got.err != nil && ctx.Err() != nil)
-			arrivals <- got
-		}()
-	}
+// newRoll returns what gather remembers. A dead machine would otherwise cost each step of a start a second.
+func newRoll() *rollcall.Roll { return &rollcall.Roll{Timeout: askTimeout, Grace: mutePatience} }
 
-	waiting, stop := context.WithCancel(ctx)
-	defer stop()
-	var answered bool
-	for range machines {
-		select {
-		case <-waiting.Done():
-		case got := <-arrivals:
-			arrived[got.host], answered = got, answered || got.err == nil
-			if delete(awaited, got.host); answered && len(awaited) == 0 {
-				defer time.AfterFunc(mutePatience, stop).Stop()
-			}
-		}
+// gather calls some machines at once.
+func gather[T any](ctx context.Context, roll *rollcall.Roll, machines []topology.Machine, call func(context.Context, topology.Machine, *T) error) []reply[T] {
+	replies, names := make([]reply[T], len(machines)), make([]string, len(machines))
+	for i, m := range machines {
+		names[i] = m.Host
 	}
-	replies := make([]reply[T], len(machines))
-	for i, w := range machines {
-		got, ok := arrived[w.Host]
-		if !ok {
-			got = reply[T]{host: w.Host, err: context.DeadlineExceeded}
-		}
-		replies[i] = got
+	for i, got := range rollcall.Ask(ctx, roll, names, func(ctx context.Context, i int) (answer T, err error) {
+		err = call(ctx, machines[i], &answer)
+		return answer, err
+	}) {
+		replies[i] = reply[T]{names[i], got.Value, got.Err}
 	}
 	return replies
 }

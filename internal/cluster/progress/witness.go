@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -73,7 +74,7 @@ type Mirror struct {
 	cfg     Config
 	started time.Time
 	saving  sync.Mutex // is taken before mu
-	mute    sync.Map   // see gather
+	roll    *rollcall.Roll
 	circles circle.Cache
 
 	mu         sync.Mutex
@@ -94,7 +95,7 @@ type Mirror struct {
 // NewMirror returns a mirror that knows what Recall has found.
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
 	return &Mirror{
-		cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{},
+		cfg: cfg, started: time.Now(), roll: newRoll(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{},
 		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{},
 	}
 }
