@@ -200,6 +200,10 @@ Resources:
     Type: AWS::EC2::SecurityGroupIngress
     Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 12000, ToPort: 13199, SourceSecurityGroupId: !Ref Servers}
 
+  QuestionsAmongServers:
+    Type: AWS::EC2::SecurityGroupIngress
+    Properties: {GroupId: !Ref Servers, IpProtocol: udp, FromPort: 12000, ToPort: 12000, SourceSecurityGroupId: !Ref Servers}
+
   # The live page of a machine with no gateway books through another machine's.
   BookingsFromServers:
     Type: AWS::EC2::SecurityGroupIngress
