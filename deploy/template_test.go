@@ -122,7 +122,7 @@ func TestTheTemplateOpensThePortsThatUpUsesAndNoOthers(t *testing.T) {
 	}
 
 	span := rule{From: s.BasePort, To: s.BasePort + topology.PortSpan - 1}
-	want := slices.Sorted(slices.Values(append(span.ports(), portOf(s.Listen))))
+	want := slices.Sorted(slices.Values(append(span.ports(), s.BasePort, portOf(s.Listen)))) // the base port again, for UDP
 	if !slices.Equal(tp.admitted("Servers"), want) {
 		t.Errorf("servers must reach each other's ports from %d to %d, and %d", span.From, span.To, portOf(s.Listen))
 	}

@@ -254,6 +254,7 @@ func (r *rejoin) gather(done func(views)) {
 		vs   views
 		read func(n group.Node)
 	)
+	//guard:rejoins-reads-are-critical skip
 	job.Critical = true
 	read = func(n group.Node) {
 		wal.Peek(job, n, func(v wal.View, err error) {

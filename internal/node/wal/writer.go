@@ -177,6 +177,7 @@ func (w *writer) issue() {
 		w.newest.Puts = append(w.newest.Puts, w.memo.Puts...)
 	}
 
+	//guard:vote-is-critical false
 	w.newest.Critical = l.head.Term != w.confirmed.head.Term || l.head.Vote != w.confirmed.head.Vote
 	w.dirty, w.unsent, w.touched = false, true, untouched
 }

@@ -88,6 +88,16 @@ var circleGuards = []guard{
 		symptom: `was paused: that call 2 waits is false`,
 	},
 	{
+		name:    "vote-is-critical",
+		test:    test{"internal/verify/sim", "TestOnlyVotesAndARejoinsReadsAreCritical"},
+		symptom: `an election has 0 critical writes`,
+	},
+	{
+		name:    "rejoins-reads-are-critical",
+		test:    test{"internal/verify/sim", "TestOnlyVotesAndARejoinsReadsAreCritical"},
+		symptom: `a rejoin has 0 critical reads`,
+	},
+	{
 		name:    "bystander-fetches-counts",
 		test:    test{"internal/cluster/progress", "TestABystanderKnowsThatALargeClustersDisksAreBehind"},
 		symptom: `an old disk's record passes for intact`,
