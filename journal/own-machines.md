@@ -65,4 +65,5 @@ A small write to a group takes 0.15 ms with its rehearsals (`BenchmarkAGroupsWri
 | real shard servers on goroutines | Built, and it failed: on two cores a first write took over 100 s. A shard's loop keeps its processor while it sleeps, which is right only in a process of its own. |
 | **shards in memory; a real mailbox server, keeper, gateway and workers** | A first write after 1.6 s. |
 
-Kills go round a group's three workers, 750 ms apart. Any faster, and the keeper would take them for a crash loop and slow its launches.
+Kills go round a group's three workers, 750 ms apart. Any faster, and the keeper would take them for a crash loop and slow its launches. It does so anyway after
+several calls of `KillWorkers`, so a group that lacks a worker is spared.

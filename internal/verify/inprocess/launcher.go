@@ -115,12 +115,17 @@ func (l *launcher) kill(chosen func(group.Crew) bool) {
 func (l *launcher) KillAll() { l.kill(func(c group.Crew) bool { return c != group.Catalog.Crew }) }
 
 // killInTurn kills the oldest worker of each crew but the catalog's, again and again. So no leader lasts.
+// It spares a crew that lacks a worker, which a slow test might otherwise never let serve.
 func (l *launcher) killInTurn() {
 	for clock.Sleep(l.life, killEvery) {
-		spared := map[group.Crew]bool{group.Catalog.Crew: true}
+		running, _ := l.ListWorkers(l.life, host)
+		sizes := map[group.Crew]int{}
+		for _, w := range running {
+			sizes[w.Slot.Crew]++
+		}
 		l.kill(func(c group.Crew) bool {
-			defer func() { spared[c] = true }()
-			return !spared[c]
+			defer delete(sizes, c)
+			return c != group.Catalog.Crew && sizes[c] >= replicas
 		})
 	}
 }
