@@ -50,6 +50,7 @@ const (
 	diceOfOldCalls
 	diceOfPopularity
 	diceOfFaults
+	diceOfOnSale // and the next, one for each lane
 )
 
 func (l *Load) dice(number int) *rand.Rand {

@@ -57,6 +57,10 @@ func (r *route) next(stream series.Stream, now history.Time) *workload.Order {
 		return r.shop.Read()
 	case series.Sale:
 		return r.sale.Write(now)
+	case series.SaleReads:
+		return r.sale.Read()
+	case series.Batch:
+		return r.shop.Hold(now)
 	case series.OldWrites:
 		return r.shop.OldWrite()
 	case series.OldReads:
@@ -101,6 +105,11 @@ func (c *call) launch() <-chan struct{} {
 }
 
 func (c *call) try() {
+	if c.times.Stream == series.Batch { // it is no part of the offered load, and so cannot be late
+		c.Start = c.load.clock.Now()
+		c.load.pool.StartBulk(c.lane+c.tries, c.http, c.answered)
+		return
+	}
 	l, timed, due := c.load, c.timed, c.tryDue // the answer may come before Start returns
 	transport := l.pool.Start(c.lane, c.request, c.answered)
 	if timed {
@@ -204,6 +213,9 @@ func (c *call) end() {
 	}
 	if c.timed && c.route.follower != nil && c.order.Op.Write() && c.Answer.Placed() {
 		c.route.follower.acknowledged(c.Answer.Index, now)
+	}
+	if c.times.Stream == series.Sale && c.route.audience != nil && c.Answer.OK() {
+		c.route.audience.changed(c.Answer.Index, now)
 	}
 	if c.done != nil {
 		close(c.done)

@@ -60,6 +60,7 @@ type route struct {
 	sale     *workload.Sale // if it has one
 	recorder *history.Recorder
 	follower *follower       // if it has one
+	audience *audience       // at an on-sale
 	first    *workload.Order // a write from before the load, to be repeated after it
 	logFrom  uint64          // the run's writes are from this index on
 	prepared uint64          // the last of those that came before the load

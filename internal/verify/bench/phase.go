@@ -21,8 +21,13 @@ type Phase struct {
 	Sale      Figures `json:"sale,omitzero"`
 	OldWrites Figures `json:"old_writes,omitzero"`
 	OldReads  Figures `json:"old_reads,omitzero"`
+	SaleReads Figures `json:"sale_reads,omitzero"`
+	Batch     Figures `json:"batch,omitzero"`
+	Beside    Figures `json:"beside_batch,omitzero"`
 
 	Followers Delays `json:"followers,omitzero"`
+	Watchers  Delays `json:"watchers,omitzero"`
+	Exported  int    `json:"exported_entries,omitempty"`
 
 	Gap       series.Gap `json:"longest_gap"`
 	HoldGap   series.Gap `json:"longest_hold_gap"`
@@ -124,6 +129,8 @@ func (p *Phase) summarize(seconds []series.Period, maxLag time.Duration) {
 	p.Writes, p.Reads, p.Sale = figures(series.Writes), figures(series.Reads), figures(series.Sale)
 	p.OldWrites, p.OldReads = figures(series.OldWrites), figures(series.OldReads)
 	p.Followers = Delays{sum.Followed.Count(), sum.Followed.Quantile(0.5), sum.Followed.Quantile(0.99), sum.Followed.Quantile(1)}
+	p.SaleReads, p.Batch, p.Beside = figures(series.SaleReads), figures(series.Batch), figures(series.Beside)
+	p.Watchers, p.Exported = Delays{sum.Watched.Count(), sum.Watched.Quantile(0.5), sum.Watched.Quantile(0.99), sum.Watched.Quantile(1)}, sum.Exported
 	p.Gap, p.HoldGap = sum.Gap, sum.HoldGap
 	p.Tries, p.HTTP1, p.Spilled = sum.Tries, ratio(sum.HTTP1, sum.Tries), ratio(sum.Spilled, sum.Tries)
 	p.Refusals, p.RefusalP99 = sum.Refusals.Count(), sum.Refusals.Quantile(0.99)
@@ -159,8 +166,8 @@ func (p *Phase) fault(all series.Tally, maxLag series.Millis) string {
 // divideCost compares rates, since a busy cluster may be read a little after the phase's edges.
 func (p *Phase) divideCost() {
 	c := &p.Cost
-	writes := c.Seconds * (p.Writes.Goodput + p.Sale.Goodput + p.OldWrites.Goodput)
-	reads := c.Seconds * (p.Reads.Goodput + p.OldReads.Goodput)
+	writes := c.Seconds * (p.Writes.Goodput + p.Sale.Goodput + p.OldWrites.Goodput + p.Batch.Goodput + p.Beside.Goodput)
+	reads := c.Seconds * (p.Reads.Goodput + p.OldReads.Goodput + p.SaleReads.Goodput)
 	per := func(calls float64, counter string) float64 { return ratio(float64(c.Counters[counter]), calls) }
 	p.Overall = PerWrite{
 		StoreWrites:   per(writes, admin.StoreWrites),
@@ -181,7 +188,7 @@ func (p *Phase) divideCost() {
 
 // undecided counts the calls of all streams that were refused for good, and that were never answered.
 func (p *Phase) undecided() (refused, unanswered int) {
-	for _, f := range []Figures{p.Writes, p.Reads, p.Sale, p.OldWrites, p.OldReads} {
+	for _, f := range []Figures{p.Writes, p.Reads, p.Sale, p.OldWrites, p.OldReads, p.SaleReads, p.Batch, p.Beside} {
 		refused += f.Refused
 		unanswered += f.Unanswered
 	}

@@ -102,6 +102,9 @@ func (p *Phase) print(w io.Writer) {
 	row("writes", p.Writes)
 	row("reads", p.Reads)
 	row("sale", p.Sale)
+	row("sale reads", p.SaleReads)
+	row("batch", p.Batch)
+	row("beside it", p.Beside)
 	row("old writes", p.OldWrites)
 	row("old reads", p.OldReads)
 	table.Flush()
@@ -272,6 +275,12 @@ func (r *Result) printScenario(w io.Writer, p *Phase) {
 	case r.Scenario == Sale:
 		fmt.Fprintf(w, "sale: %.0f writes/s at p99 %v; the other routes went from %v to %v (%+.1f%%)\n",
 			p.Sale.Goodput, p.Sale.P99, before.Writes.P99, p.Writes.P99, 100*(p.Writes.P99/before.Writes.P99-1))
+	case r.Scenario == OnSale:
+		fmt.Fprintf(w, "on-sale: %.0f writes/s at p99 %v, %.0f reads/s at p99 %v, %d events/s at p99 %v; the usual writes went from %v to %v\n",
+			p.Sale.Goodput, p.Sale.P99, p.SaleReads.Goodput, p.SaleReads.P99, p.Watchers.Writes/(p.To-p.From), p.Watchers.P99, before.Writes.P99, p.Writes.P99)
+	case r.Scenario == Neighbours:
+		fmt.Fprintf(w, "neighbours: write p99 went from %v to %v, and on the batch's route from %v to %v; the batch's was %v; %d entries/s exported\n",
+			before.Writes.P99, p.Writes.P99, before.Beside.P99, p.Beside.P99, p.Batch.P99, p.Exported/(p.To-p.From))
 	case r.Slowdown > 0:
 		fmt.Fprintf(w, "%s: writes had a p99 of %v before, and %v from %v after it began: ratio %.2f\n",
 			p.Name, before.Writes.P99, p.Writes.P99, Onset, float64(r.Slowdown))

@@ -20,6 +20,8 @@ import (
 const (
 	Steady     = "steady"
 	Sale       = "sale"        // everybody wants one sailing of the quietest route
+	OnSale     = "on-sale"     // everybody wants, reads and watches a sailing of each of 50 routes
+	Neighbours = "neighbours"  // a batch job books on one route, and 300 clients read whole logs
 	Overload   = "overload"    // a multiple of the rate, and then the rate again
 	SlowShard  = "slow-shard"  // one store shard's delay is ten times as long
 	DeadShard  = "dead-shard"  // one store shard is down
@@ -30,7 +32,7 @@ const (
 
 // Scenarios lists them, and the slow parts.
 var Scenarios = func() []string {
-	names := []string{Steady, Sale, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall}
+	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall}
 	for _, p := range SlowParts {
 		names = append(names, p.Name)
 	}
@@ -44,6 +46,8 @@ type Config struct {
 	Warmup   time.Duration // load that is checked but not measured
 	Duration time.Duration // of each phase
 	SaleRate float64
+	MapRate  float64         // reads a second at an on-sale
+	Watchers int             // and its watchers
 	Multiple float64         // of the overload
 	Repeat   int             // how many kills, storms or stalls, each with a phase; one, if zero
 	Phases   []string        // of the scenario Machines
@@ -74,6 +78,10 @@ func (c Config) mostTries() float64 {
 	switch c.Scenario {
 	case Sale:
 		tries += c.SaleRate
+	case OnSale:
+		tries += c.SaleRate + c.MapRate
+	case Neighbours:
+		tries += readerCores * 12_000
 	case Overload:
 		tries *= c.Multiple * float64(1+c.giveUp()) / 2
 	}
@@ -159,6 +167,13 @@ func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() 
 	case Sale:
 		start, err := l.prepareSale(ctx, cfg.SaleRate)
 		return []step{before, {name: Sale, pace: 1, enter: start}}, undo, err
+	case OnSale:
+		start, err := l.prepareOnSale(ctx, cfg)
+		return []step{before, {name: "crowding", pace: 1, enter: start, length: 3 * time.Second}, {name: OnSale, pace: 1}}, undo, err
+	case Neighbours:
+		var start func(context.Context) error
+		before.enter, start, err = l.prepareNeighbours()
+		return []step{before, {name: Neighbours, pace: 1, enter: start}}, undo, err
 	case Overload:
 		return []step{before, {name: Overload, pace: cfg.Multiple}, {name: "after", pace: 1}}, undo, nil
 	case SlowShard, DeadShard:
@@ -193,7 +208,7 @@ func (l *Load) prepareSale(ctx context.Context, rate float64) (start func(contex
 	// The route's ordinary traffic goes to its neighbour, so that the other
 	// streams describe the other routes alone.
 	l.popularity.dropLast()
-	sale, open := r.shop.Sale()
+	sale, open := r.shop.Sale(5000)
 	r.sale = sale
 	_, err = l.insist(ctx, r, open)
 	return func(context.Context) error {
@@ -370,6 +385,11 @@ func (l *Load) Finish(ctx context.Context, opts check.Options, progress io.Write
 	defer l.pool.Close()
 	l.stop()
 	followed := l.stopFollowers(ctx)
+	for _, r := range l.routes {
+		if r.audience != nil && r.audience.verdict() != nil {
+			followed.Fail(check.NeverWrong, "%s: a watcher got a wrong answer: %v", r.name, r.audience.verdict())
+		}
+	}
 	result := &Result{Workload: l.Workload, Routes: l.target.Routes, Parts: 1, Past: l.past,
 		Start: int64(l.start) / 1000, Marks: l.marks, Seconds: l.series.Close(), Gateways: l.pool.Uses()}
 	fmt.Fprintln(progress, "reading back the sailings and the logs")

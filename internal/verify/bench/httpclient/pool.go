@@ -86,9 +86,9 @@ type server struct {
 
 	tries, failed, outages atomic.Int64
 
-	http1        bank
-	http2        [Lanes]shared
-	polls, pings shared
+	http1              bank
+	http2              [Lanes]shared
+	polls, pings, bulk shared
 }
 
 // New returns a pool that has at most so many HTTP/1.1 connections.
@@ -142,6 +142,7 @@ func (s *server) retire() {
 	s.http1.retire()
 	s.polls.retire()
 	s.pings.retire()
+	s.bulk.retire()
 	for i := range s.http2 {
 		s.http2[i].retire()
 	}
@@ -206,6 +207,13 @@ func (p *Pool) StartPoll(nth int, request Request, answer Answer) {
 	servers := *p.servers.Load()
 	s := servers[nth%len(servers)]
 	p.startHTTP2(s, &s.polls, request, answer)
+}
+
+// StartBulk is StartPoll for a batch job or an export, which have other connections again.
+func (p *Pool) StartBulk(nth int, request Request, answer Answer) {
+	servers := *p.servers.Load()
+	s := servers[nth%len(servers)]
+	p.startHTTP2(s, &s.bulk, request, answer)
 }
 
 // choose picks a server as the Go client does. Like a load balancer, it also

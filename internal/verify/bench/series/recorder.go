@@ -43,6 +43,7 @@ type note struct {
 	Call
 	now       time.Duration
 	route     string
+	entries   int32
 	what      happening
 	transport httpclient.Transport
 }
@@ -58,6 +59,8 @@ const (
 	decided
 	refused
 	followed
+	watched
+	exported
 	gap
 	holdGap
 )
@@ -117,6 +120,16 @@ func (r *Recorder) Followed(acknowledged, now time.Duration) {
 	r.leave(note{what: followed, Call: Call{Due: acknowledged}, now: now})
 }
 
+// Watched notes when a watcher saw a write.
+func (r *Recorder) Watched(acknowledged, now time.Duration) {
+	r.leave(note{what: watched, Call: Call{Due: acknowledged}, now: now})
+}
+
+// Exported counts the entries of a page that a reader of whole logs got.
+func (r *Recorder) Exported(now time.Duration, entries int) {
+	r.leave(note{what: exported, Call: Call{Due: now}, entries: int32(entries)})
+}
+
 // Gap notes that a route was silent from since until now.
 func (r *Recorder) Gap(route string, since, now time.Duration) {
 	r.leave(note{what: gap, route: route, Call: Call{Due: since}, now: now})
@@ -174,6 +187,10 @@ func (r *Recorder) count(n *note) {
 		t.Refused++
 	case followed:
 		p.Followed.Record(wait)
+	case watched:
+		p.Watched.Record(wait)
+	case exported:
+		p.Exported += int(n.entries)
 	case gap:
 		for i := first; i <= last; i++ {
 			r.seconds[i].Gap = r.seconds[i].Gap.Longer(Gap{n.route, In(wait)})

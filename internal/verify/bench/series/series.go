@@ -20,6 +20,9 @@ const (
 	Sale      // writes at the sailing that is on sale
 	OldWrites // on past bookings, at a rate of their own
 	OldReads
+	SaleReads // of the seat maps that are on sale
+	Batch     // the writes of a batch job
+	Beside    // those of other customers on its route
 	streams
 )
 
@@ -73,6 +76,9 @@ type Period struct {
 	// Followed is how long after each write's acknowledgment its route's follower saw it,
 	// or zero if the follower was first.
 	Followed Histogram `json:"followed"`
+	// Watched is the same for each event that a sailing's watcher got, of the write that had waited longest for it.
+	Watched  Histogram `json:"watched"`
+	Exported int       `json:"exported,omitempty"` // entries that readers of whole logs got
 
 	// Lag is how late the generator itself was in sending each try. It is part of every wait.
 	Lag Histogram `json:"lag"`
@@ -120,6 +126,8 @@ func (p *Period) Add(o *Period) {
 	p.Gap = p.Gap.Longer(o.Gap)
 	p.HoldGap = p.HoldGap.Longer(o.HoldGap)
 	p.Followed.Add(o.Followed)
+	p.Watched.Add(o.Watched)
+	p.Exported += o.Exported
 	p.Lag.Add(o.Lag)
 	p.Refusals.Add(o.Refusals)
 	p.Tries += o.Tries
