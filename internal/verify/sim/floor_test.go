@@ -13,6 +13,10 @@ func TestSeedsWhoseIndexesLeap(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := Run(seed, opt)
+			// A run that never has a route has no index to leap, so another seed is run as well.
+			for other := seed + 16; r.Failure == nil && r.Paths[pathRouteServes] == 0; other += 16 {
+				r = Run(other, opt)
+			}
 			if r.Failure != nil {
 				t.Error(verdict(r.Failure))
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/node"
 	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -17,6 +18,9 @@ import (
 
 // clockSlack is how far from real time the contract lets a stamp be.
 const clockSlack = 2 * time.Second
+
+// pathRouteServes is missed by a run whose catalog is ruined before it has made a route.
+const pathRouteServes = "a route commits a stamped entry"
 
 type leadership struct {
 	worker *instance
@@ -129,6 +133,9 @@ func (w *world) commit(r *route, e wal.Entry) {
 		m.leap(l)
 	}
 	w.checkLeap(r, e.Term, b)
+	if b.Stamp != 0 && r.Number != group.Catalog.Number {
+		w.reach(pathRouteServes)
+	}
 	var outcomes []state.Outcome
 	for _, c := range b.Commands {
 		next, o := m.tick(m.index+1, at).apply(c)
