@@ -242,8 +242,11 @@ func (n *Node) stored() {
 			n.refilling = false
 			n.cfg.Changed()
 		}
-		n.tables.Stored(head.Root)
 		m := n.member
+		if head.Root != m.storedRoot {
+			m.storedRoot = head.Root
+			n.tables.Stored(head.Root)
+		}
 		m.replica.Stored()
 		m.sendProofs()
 	case n.phase == abandoning && version == n.log.Version():
