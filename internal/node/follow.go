@@ -3,6 +3,7 @@ package node
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -41,7 +42,7 @@ func (c *copier) caughtUp() bool {
 // tooFarBehind reports whether the node should take no more entries for now.
 func (c *copier) tooFarBehind(leaderRoot state.Root) bool {
 	m := c.member
-	if m.stalled() {
+	if m.stalled() && m.storeOwed() >= health.Absence { // after a short stall, what was dropped would all be sent again
 		return true
 	}
 	lagging := leaderRoot.LogIndex > m.log.Head().Root.LogIndex

@@ -533,8 +533,15 @@ func (l *leader) tick() {
 	l.keepTimeLogged()
 	l.keepAnchored()
 	l.weigh()
-	// Followers can commit without the leader's shard. But the leader could take no
-	// snapshot, and would in the end refuse every write.
+	if l.node.stalled() {
+		l.job.Loop.After(health.Retry+2*l.node.cfg.Crew.Delay(), l.leaveStalledShard)
+	}
+}
+
+// leaveStalledShard hands over if the leader's shard is still hung. Followers can commit without it. But the leader
+// could take no snapshot, and would in the end refuse every write. By now the answers to its heartbeats have shown
+// whose shards are hung too: if all are, an election would only make the recovery longer.
+func (l *leader) leaveStalledShard() {
 	//guard:stalled-leader-hands-over false
 	if l.node.stalled() && l.handover == nil {
 		l.node.reached("leader stalled")
