@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/bench/series"
 )
@@ -114,7 +113,7 @@ func (l *Load) await(early time.Duration) error {
 		return Sleep(l.arriving, early)
 	}
 	runtime.Gosched() // the writers that it has woken need not wait for another core
-	rawio.Nap(flowNap, false)
+	httpclient.Nap(flowNap)
 	return l.arriving.Err()
 }
 

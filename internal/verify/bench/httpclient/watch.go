@@ -17,6 +17,10 @@ import (
 // watchNap is how long a busy watcher lets answers gather. They count as that much later, at most.
 const watchNap = 200 * time.Microsecond
 
+// Nap is a short sleep. A generator with threads to spare keeps this one meanwhile. Otherwise the runtime's
+// monitor would watch for its chance to hand it on, which takes a tenth of the generator's time.
+func Nap(d time.Duration) { rawio.Nap(d, runtime.GOMAXPROCS(0) >= 8) }
+
 // watchers read the plain HTTP/1.1 sockets, which Go's scheduler then never hears of. With a goroutine for each,
 // it wakes an idle core for nearly every answer (journal/front.md).
 type watchers struct {
@@ -106,7 +110,7 @@ func (w *watcher) run() {
 			s.read(buffer)
 		}
 		if n > 1 {
-			rawio.Nap(watchNap-time.Since(began), false)
+			Nap(watchNap - time.Since(began))
 		}
 	}
 }
