@@ -92,12 +92,12 @@ func (r *Route) pushed(ctx context.Context, from uint64, wait time.Duration) (st
 	return r.gateway.awaitPage(r.route, mail.Request{Verb: mail.Tail, From: from, Limit: defaultLogLimit, Wait: wait}, ctx.Done())
 }
 
-// stillListed fails once the route is deleted, or its name has passed to another group.
+// stillListed fails once the route is deleted, or has passed to another group or crew.
 func (r *Route) stillListed() error {
 	switch listed, ok := r.gateway.backend.Catalog.Cached(r.Name); {
 	case !ok || listed.RouteID() != r.RouteID():
 		return errNoSuchRoute
-	case listed.ID != r.ID:
+	case listed.ID != r.ID || listed.Moves != r.Moves:
 		return errUnavailable
 	}
 	return nil
