@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -23,43 +24,42 @@ const envHidden = "HIDDEN_TIME"
 const hiddenSource = `package time
 
 import (
+	"runtime"
 	"syscall"
 	"unsafe"
 )
 
-var hidden = func() *int64 {
+func init() {
 	path, _ := syscall.Getenv("` + envHidden + `")
-	fd, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
-	if err != nil {
-		return new(int64)
+	if fd, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0); err == nil {
+		memory, _ := syscall.Mmap(fd, 0, 8, syscall.PROT_READ, syscall.MAP_SHARED)
+		runtime.Hidden = (*int64)(unsafe.Pointer(&memory[0]))
 	}
-	memory, _ := syscall.Mmap(fd, 0, 8, syscall.PROT_READ, syscall.MAP_SHARED)
-	return (*int64)(unsafe.Pointer(&memory[0]))
-}()
+}
 
-func Hidden() Duration { return Duration(*hidden) }
+func Hidden() Duration { return Duration(*runtime.Hidden) }
 func Now() Time        { return trueNow().Add(-Hidden()) }
 `
 
-// buildWithClocksThatHide returns a folder with programs whose clocks, the monotonic ones too, can leave out a freeze.
+// buildWithClocksThatHide returns a folder with programs whose clocks and timers can leave out a freeze.
 func buildWithClocksThatHide(t *testing.T) string {
 	dir, replace := t.TempDir(), map[string]string{}
 	put := func(path, text string) {
 		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
 		check(t, os.WriteFile(replace[path], []byte(text), 0o600))
 	}
-	edit := func(path string, pairs ...string) {
+	edit := func(path, from, to string) {
 		text := string(must(os.ReadFile(path)))
-		for pair := range slices.Chunk(pairs, 2) {
-			if !strings.Contains(text, pair[0]) {
-				t.Fatalf("%s no longer has %q", path, pair[0])
-			}
+		if !strings.Contains(text, from) {
+			t.Fatalf("%s no longer has %q", path, from)
 		}
-		put(path, strings.NewReplacer(pairs...).Replace(text))
+		put(path, strings.Replace(text, from, to, 1))
 	}
-	standard := filepath.Join(strings.TrimSpace(string(must(exec.Command("go", "env", "GOROOT").Output()))), "src", "time")
-	put(filepath.Join(standard, "hidden.go"), hiddenSource)
-	edit(filepath.Join(standard, "time.go"), "func Now() Time {", "func trueNow() Time {", "runtimeNano()-startNano", "runtimeNano()-startNano-*hidden")
+	standard := filepath.Join(strings.TrimSpace(string(must(exec.Command("go", "env", "GOROOT").Output()))), "src")
+	put(filepath.Join(standard, "runtime", "hidden.go"), "package runtime\n\nvar none int64\nvar Hidden = &none\n")
+	edit(filepath.Join(standard, "runtime", "time_nofake.go"), "return nanotime1()", "return nanotime1() - *Hidden")
+	put(filepath.Join(standard, "time", "hidden.go"), hiddenSource)
+	edit(filepath.Join(standard, "time", "time.go"), "func Now() Time {", "func trueNow() Time {")
 	edit(must(filepath.Abs("../internal/proto/vouch/vouch.go")), "return t.Nano() /", "return (t.Nano() - int64(time.Hidden())) /")
 
 	overlay := filepath.Join(dir, "overlay.json")
@@ -72,7 +72,7 @@ func buildWithClocksThatHide(t *testing.T) string {
 	return dir
 }
 
-// Every machine of fourteen is stopped for six seconds. Those of the leader and of a gateway hide that, and wake first.
+// Every machine of fourteen is stopped for six seconds. Those of the leader and of a gateway hide that. The other workers wake last.
 func TestALargeClustersFrozenMachinesStampNothingLate(t *testing.T) {
 	t.Parallel()
 	const machines, firstLauncher, freeze = 14, 8, 6 * time.Second
@@ -131,10 +131,7 @@ gateways = 1
 				check(t, binary.Write(f, binary.NativeEndian, freeze))
 				f.Close()
 			}
-			all[leader].Signal(syscall.SIGCONT)
-			all[gateway].Signal(syscall.SIGCONT)
-			// A route's only worker has no peer to wait for, so it needs just the mailbox servers to be asked too soon.
-			for _, m := range all[5:firstLauncher] {
+			for _, m := range append(all[:firstLauncher:firstLauncher], all[leader], all[gateway]) {
 				m.Signal(syscall.SIGCONT)
 			}
 			defer time.AfterFunc(100*time.Millisecond, func() {
@@ -143,12 +140,19 @@ gateways = 1
 				}
 			}).Stop()
 
+			var holds sync.WaitGroup
+			defer holds.Wait()
 			for range 20 {
-				began := time.Now()
-				b := must(sailing.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada"}))
-				if early := began.Sub(time.UnixMilli(int64(b.At))); early > 2*time.Second {
-					t.Fatalf("a hold is stamped %v before it began", early)
-				}
+				holds.Go(func() {
+					began := time.Now()
+					b, err := sailing.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada"})
+					if early := began.Sub(time.UnixMilli(int64(b.At))); err != nil {
+						t.Error(err)
+					} else if early > 2*time.Second {
+						t.Errorf("a hold is stamped %v before it began", early)
+					}
+				})
+				time.Sleep(20 * time.Millisecond)
 			}
 		})
 	}
