@@ -55,22 +55,55 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			result, err := Run(t.Context(), target, own, Config{
-				Workload: bench.Workload{Seed: uint64(time.Now().UnixNano()), Rate: 40, ReadsPerWrite: 1, Zipf: 1, Echoes: 0.2, Follow: true, Connections: 1000},
-				Faults:   strings.Fields(c.faults), Pause: 6 * time.Second, Outage: 2 * time.Second, Watch: time.Second,
-				CrashDatabase: crash, History: filepath.Join(t.TempDir(), "history"), Progress: t.Output(),
-			})
-			if err != nil {
-				t.Fatal(err, own.Output())
-			}
-			if result.Print(t.Output()); result.Err() != nil {
-				t.Error(result.Err(), own.Output())
-			}
-			for _, trial := range result.Trials {
-				if trial.Skipped != "" {
-					t.Errorf("%s was skipped: %s", trial.Fault, trial.Skipped)
-				}
-			}
+			keepsPromises(t, target, own, own.Output, c.faults, crash)
 		})
+	}
+}
+
+func TestPromisesHoldOnManyMachines(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts clusters")
+	}
+	program, err := spawn.Build(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, faults := range map[string]string{
+		"silence": "kill-machines freeze-machines pause-seed hiccups",
+		"losses":  "wipe-machines roll-back-machines kill-everything",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := spawn.Options{Program: program, Dir: t.TempDir(), Flags: []string{"--routes=4"}, Env: []string{"GOMAXPROCS=2"}}
+			fleet, err := spawn.StartFleet(t.Context(), spawn.Layout{Machines: 16, Shards: 6}, options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer fleet.Stop()
+			target, err := bench.OwnFleet(t.Context(), fleet)
+			if err != nil {
+				t.Fatal(err)
+			}
+			keepsPromises(t, target, nil, fleet.Front().Output, faults, nil)
+		})
+	}
+}
+
+func keepsPromises(t *testing.T, target *bench.Target, own *spawn.Cluster, output func() string, faults string, crash func(context.Context) error) {
+	result, err := Run(t.Context(), target, own, Config{
+		Workload: bench.Workload{Seed: uint64(time.Now().UnixNano()), Rate: 40, ReadsPerWrite: 1, Zipf: 1, Echoes: 0.2, Follow: true, Connections: 1000},
+		Faults:   strings.Fields(faults), Pause: 6 * time.Second, Outage: 2 * time.Second, Watch: time.Second,
+		CrashDatabase: crash, History: filepath.Join(t.TempDir(), "history"), Progress: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err, output())
+	}
+	if result.Print(t.Output()); result.Err() != nil {
+		t.Error(result.Err(), output())
+	}
+	for _, trial := range result.Trials {
+		if trial.Skipped != "" {
+			t.Errorf("%s was skipped: %s", trial.Fault, trial.Skipped)
+		}
 	}
 }
