@@ -46,7 +46,11 @@ var (
 )
 
 func tooLarge(most int) error {
-	return &Problem{Status: http.StatusRequestEntityTooLarge, Code: "body_too_large", Detail: fmt.Sprintf("the body is over %d KiB", most>>10)}
+	limit := fmt.Sprint(most>>10, " KiB")
+	if most%1024 != 0 {
+		limit = fmt.Sprint(most, " bytes")
+	}
+	return &Problem{Status: http.StatusRequestEntityTooLarge, Code: "body_too_large", Detail: "the body is over " + limit}
 }
 
 // badRequest turns what is wrong with a request, if anything, into a 400.

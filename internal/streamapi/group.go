@@ -24,8 +24,8 @@ const (
 	// window is how many batches a group has yet to answer, at most. Beyond that they grow.
 	window = 64
 	// maxWaiting bounds the bytes of a group's writes that are in this gateway. Each counts for opCost more.
-	maxWaiting = 24 << 20
-	opCost     = 4 << 10
+	maxWaiting = 32 << 20
+	opCost     = 2 << 10
 	// maxReads bounds a group's reads that are on their way.
 	maxReads = 4096
 	// idLasts is how long a command may take effect for, and so leaves a receipt for.

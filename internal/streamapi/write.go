@@ -35,9 +35,6 @@ func (x exchange) write(op *streams.Op) (streams.Result, error) {
 	return g.upload(ctx, *op)
 }
 
-// partsAtOnce is how many parts of one upload are on their way, at most.
-const partsAtOnce = 8
-
 // upload is alone for an op of any size. It stages the bytes of a large one in parts, which nobody sees until the op takes them all.
 func (g *group) upload(ctx context.Context, op streams.Op) (streams.Result, error) {
 	if len(op.Data) <= maxInline {
@@ -45,7 +42,6 @@ func (g *group) upload(ctx context.Context, op streams.Op) (streams.Result, erro
 	}
 	op.Upload.Token = newToken()
 	var staging errgroup.Group
-	staging.SetLimit(partsAtOnce)
 	for part := range slices.Chunk(op.Data, maxInline) {
 		stage := streams.Op{Verb: streams.Stage, Upload: op.Upload, Data: part}
 		op.Upload.Parts++

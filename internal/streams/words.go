@@ -56,9 +56,8 @@ const offsetDigits = 16
 // String returns the offset as clients see it. Such strings sort as their positions do.
 func (o Offset) String() string {
 	var b [2*offsetDigits + 1]byte
-	for i := offsetDigits - 1; i >= 0; i-- {
-		b[i], b[offsetDigits+1+i] = '0'+byte(o.Position%10), '0'+byte(o.Index%10)
-		o.Position, o.Index = o.Position/10, o.Index/10
+	for i, position, index := offsetDigits-1, o.Position, o.Index; i >= 0; i, position, index = i-1, position/10, index/10 {
+		b[i], b[offsetDigits+1+i] = '0'+byte(position%10), '0'+byte(index%10)
 	}
 	b[offsetDigits] = '_'
 	return string(b[:])
