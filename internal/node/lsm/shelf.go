@@ -280,6 +280,9 @@ func cutsAfter(last state.TableID, page int, to []byte) (cuts [][]byte) {
 // Stored says that the node's record now points at root for certain, and will
 // never again point at a root that was copied or made before it.
 func (s *Shelf) Stored(root state.Root) {
+	if len(s.editions) == 1 {
+		return // it is told after every write, so this saves a cache miss
+	}
 	if i := slices.IndexFunc(s.editions, func(e edition) bool { return e.root == root }); i > 0 {
 		s.editions = slices.Delete(s.editions, 0, i)
 		s.unread, s.nextScan = state.TableID{}, 0
