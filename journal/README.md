@@ -27,6 +27,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |
 | [slips.md](slips.md) | the second round of mistakes: twin shards, copies with one ID, disks that turn up, and numbers that are used twice |
 | [expiry-ranges-timers.md](expiry-ranges-timers.md) | IDs with their deadline in their text; deleted ranges as marks on tables; timers as commands |
+| [state-speed.md](state-speed.md) | the state costs cache misses: flat memtables, and filters at hand; its memory |
 | [ledger.md](ledger.md) | how seats and answers are laid out |
 | [gateway.md](gateway.md) | HTTP/2 as the fast path; why our HTTP/1.1 parser stays |
 | [own-machines.md](own-machines.md) | users' machines: bytes over HTTP, a package for Lambda, and rehearsals that catch chance |

@@ -57,3 +57,6 @@ megabyte in front of the bookings on a shared worker. We raised it to 128 KiB, t
 ## What the simulator found
 
 With scans in the workload, two seeds of 500 left a read unanswered for five seconds. With tiny tables a scan crossed over a hundred, and waited for each in turn. Now a scan that misses asks for as many further tables as it has passed.
+
+At first each run counted only its own tables. One seed of 1,250 was still late: a lone node, on a machine that lost 5% of its packets, whose worker was replaced and whose shard restarted within the five seconds. Now the runs count together.
+All 1,250 pass, but any change of timing gives that seed another story, so this does not prove it mended. What remains is [L5](l5-calls-in-a-row.md).

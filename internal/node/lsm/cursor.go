@@ -63,16 +63,6 @@ func (c *cursor) load(src source) bool {
 	}
 }
 
-// anticipate asks for the start of as many further tables as the cursor has passed, after a miss. So a
-// long walk does not wait for each table in turn, and a short one fetches nothing in vain.
-func (c *cursor) anticipate(src source) {
-	for i := 1; i <= min(c.passed, readAhead) && i < len(c.tables); i++ {
-		if tb := &c.tables[i]; bytes.HasPrefix(tb.first, c.family) && !tb.void() {
-			src(tb, 0)
-		}
-	}
-}
-
 // skip moves the cursor on to a key that is after its row. It must then be loaded.
 func (c *cursor) skip(to []byte) {
 	c.from = to
@@ -158,4 +148,20 @@ func (cs cursors) seek(key []byte, src source) bool {
 		ok = ok && loaded
 	}
 	return ok
+}
+
+// anticipate follows a miss. In each run it asks for the start of as many further tables as all the cursors have
+// passed. So a long walk does not wait for each table in turn, and a short one fetches nothing in vain.
+func (cs cursors) anticipate(src source) {
+	passed := 0
+	for _, c := range cs {
+		passed += c.passed
+	}
+	for _, c := range cs {
+		for i := 1; i <= min(passed, readAhead) && i < len(c.tables); i++ {
+			if tb := &c.tables[i]; bytes.HasPrefix(tb.first, c.family) && !tb.void() {
+				src(tb, 0)
+			}
+		}
+	}
 }

@@ -303,9 +303,7 @@ func (x *Txn) rows(memtables []*memtable, from []byte, ahead int) iter.Seq2[[]by
 			}
 			next, ok = append(append(next[:0], least.key...), 0), cs.pass(least.key, src)
 		}
-		for _, c := range cs {
-			c.anticipate(src)
-		}
+		cs.anticipate(src)
 	}
 }
 

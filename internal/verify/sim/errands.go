@@ -73,6 +73,9 @@ func (w *world) inventErrand(r *route) *operation {
 	from := w.IntN(errandKeys)
 	op.Verb, op.ID = mail.Write, r.nextKey()
 	op.Body = fmt.Appendln(nil, verb, from, from+w.IntN(errandKeys), w.span(ms, longestWait).Milliseconds())
+	if w.plan.details > ledger.MaxDetails && w.chance(0.25) { // in the runs that meet the bounds on letters and values
+		op.Body = append(op.Body, make([]byte, state.MaxBody-len(op.Body))...)
+	}
 	if w.chance(0.8) {
 		op.Expires = genesis + (w.now + w.span(10*ms, longestWait)).Milliseconds()
 	}
