@@ -24,6 +24,7 @@ type noted struct {
 
 func TestFormatOfReceipts(t *testing.T) {
 	g := golden.Open(t, "entries")
+	g.Unwritten("state.Outcome.Lasts")
 	const at = 1_800_000_000_000
 	first := state.Command{Scope: "morning", ID: "order-7", Body: []byte("hold")}
 	outcome := state.Outcome{Status: state.Decided, Index: 300, At: at, Answer: []byte("held"), Quote: 200}
