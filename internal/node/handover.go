@@ -62,6 +62,21 @@ func (n *Node) GiveWay() bool {
 	return true
 }
 
+// Shed is GiveWay, if that would even out the work of the crew's workers.
+func (n *Node) Shed() bool {
+	if n.phase != joined || n.member.leader == nil || n.member.leader.handover != nil || n.member.demand <= idleWork {
+		return false
+	}
+	h, load := handover{leader: n.member.leader}, n.cfg.Crew.Load
+	// A group that is most of the work would only take that along, and then be passed on again.
+	if to := h.best(h.candidates()); to == 0 || 2*load(to)+3*n.member.demand > load(n.cfg.Self) {
+		return false
+	}
+	n.reached("leader has more work than its crew")
+	n.member.leader.handOver()
+	return true
+}
+
 func (l *leader) handOver() {
 	h := &handover{leader: l}
 	h.timer = newElasticTimer(l.job.Loop, h.choose)

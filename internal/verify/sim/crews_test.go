@@ -2,9 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -118,5 +120,38 @@ func TestANodeIsNotGivenUpWhileItsShardIsSilent(t *testing.T) {
 		if s.runFor(2*time.Second, nil); s.started != started {
 			t.Error("the node has left, though its shard may come back without what it knows")
 		}
+	})
+}
+
+// A tenth of the usual bandwidth, and of the longest logs that such a worker may have to read.
+func TestALargeCrewIsSoonBackFromTheLossOfItsMajority(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	fleet{routes: 667, nodesPerWorker: 667, lifetime: time.Hour, seeds: 3, moves: true}.serve(t, func(s *service) {
+		everywhere := func(c ledger.Command, limit time.Duration) (waits []time.Duration) {
+			var ops []*operation
+			for _, r := range s.routes {
+				ops = append(ops, r.operation("s1", c))
+				s.begin(ops[len(ops)-1], s.gateways[0], func() {})
+			}
+			s.await(limit, ops)
+			for _, op := range ops {
+				waits = append(waits, (op.endedAt - op.beganAt).Round(ms))
+			}
+			return slices.Sorted(slices.Values(waits))
+		}
+		long := hold
+		long.Details = strings.Repeat("x", 1000)
+		for range 6 {
+			everywhere(long, recovery)
+		}
+		s.plan.bandwidth, s.plan.smallFirst = 7.5e6, true
+		for _, n := range s.Perm(5)[:3] {
+			s.workerOf(s.r.members[n]).kill()
+		}
+		waits := everywhere(hold, recovery)
+		t.Logf("half of the routes waited %v, and the last %v", waits[len(waits)/2], waits[len(waits)-1])
+		s.plan.bandwidth = 0
 	})
 }
