@@ -22,7 +22,7 @@ const (
 	// groups that it leads, the bytes that those replays fetch, and the bytes of all their logs.
 	workerReplay = 2 * time.Second
 	workerFetch  = 96 << 20
-	workerTail   = 48 << 20
+	WorkerTail   = 48 << 20
 )
 
 // An applier keeps a state in step with the log.
@@ -119,7 +119,7 @@ func (a *applier) spent(since time.Duration) {
 	nodes := a.cfg.Siblings()
 	a.uncovered += a.job.Loop.Worked() - since
 	slow := a.uncovered >= min(maxReplay, workerReplay*time.Duration(a.cfg.Group.Size())/time.Duration(nodes))
-	long := a.log.Tail() >= workerTail/nodes && !a.state.Busy() && len(a.roots) == 0
+	long := a.log.Tail() >= WorkerTail/nodes && !a.state.Busy() && len(a.roots) == 0
 	heavy := a.state.ReplayBytes() >= workerFetch/nodes*a.cfg.Group.Size()
 	if slow || long || heavy {
 		a.uncovered = 0

@@ -15,42 +15,6 @@ import (
 // once its predecessor has let go of it. Safety rests on the claim alone. This
 // exchange only spares the group a leader that vanishes mid-sentence.
 
-func (w *Worker) start(n *hostedNode) {
-	n.started = true
-	w.waiting--
-	n.Start()
-}
-
-// A large worker's logs may take most of a second to read. If it asked for all at once, the votes and entries
-// of the nodes that are ready would queue behind the rest. So only so many read at a time.
-const (
-	loadAtOnce = 48
-	// loadFor is how long a node counts among those. One that takes longer waits for its shard, and not for bandwidth.
-	loadFor  = health.Call
-	loadPoll = 2 * time.Millisecond
-)
-
-// startAll starts the nodes that wait. Each of a crew's workers begins at another place in the list. So
-// if most of them have died, a group has its majority back with the first to reach it.
-func (w *Worker) startAll() {
-	first, now := 0, w.loop.Now()
-	if len(w.nodes) > loadAtOnce {
-		first = len(w.nodes) * int(w.cfg.Slot.Node-1) / group.MaxNodes
-	}
-	w.loading = slices.DeleteFunc(w.loading, func(n *hostedNode) bool { return !n.Loading() || now >= n.startedAt+loadFor })
-	for _, n := range slices.Concat(w.nodes[first:], w.nodes[:first]) {
-		switch {
-		case n.started:
-		case len(w.loading) == loadAtOnce:
-			w.starter.Reset(loadPoll)
-			return
-		default:
-			w.loading, n.startedAt = append(w.loading, n), now
-			w.start(n)
-		}
-	}
-}
-
 func (w *Worker) requestHandover() {
 	if w.waiting == 0 {
 		return

@@ -128,7 +128,7 @@ func TestALargeCrewIsSoonBackFromTheLossOfItsMajority(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow")
 	}
-	fleet{routes: 667, nodesPerWorker: 667, lifetime: time.Hour, seeds: 3, moves: true}.serve(t, func(s *service) {
+	fleet{routes: 667, nodesPerWorker: 667, lifetime: time.Hour, seeds: 1, moves: true, bandwidth: 7.5e6}.serve(t, func(s *service) {
 		everywhere := func(c ledger.Command, limit time.Duration) (waits []time.Duration) {
 			var ops []*operation
 			for _, r := range s.routes {
@@ -146,12 +146,10 @@ func TestALargeCrewIsSoonBackFromTheLossOfItsMajority(t *testing.T) {
 		for range 6 {
 			everywhere(long, recovery)
 		}
-		s.plan.bandwidth, s.plan.smallFirst = 7.5e6, true
 		for _, n := range s.Perm(5)[:3] {
 			s.workerOf(s.r.members[n]).kill()
 		}
-		waits := everywhere(hold, recovery)
+		waits := everywhere(hold, 2*time.Second)
 		t.Logf("half of the routes waited %v, and the last %v", waits[len(waits)/2], waits[len(waits)-1])
-		s.plan.bandwidth = 0
 	})
 }

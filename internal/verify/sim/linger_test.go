@@ -27,8 +27,9 @@ type fleet struct {
 	routes, nodesPerWorker int
 	lifetime               time.Duration
 	seeds                  uint64
-	machines               int  // see plan
-	moves                  bool // likewise
+	machines               int     // see plan
+	moves                  bool    // likewise
+	bandwidth              float64 // likewise
 }
 
 // serve runs a test on services of one route.
@@ -57,7 +58,7 @@ func (f fleet) play(t *testing.T, test func(*service)) error {
 		usual := delay.Latency{P50: 10 * ms, P99: 80 * ms}
 		w := newWorld(newDice(seed), plan{
 			sizes: slices.Repeat([]int{5}, f.routes), nodesPerWorker: f.nodesPerWorker, keepers: 1, scale: 1,
-			retention: time.Hour, lifetime: f.lifetime, coldStart: 200 * ms, storeDelay: usual, mailDelay: ms, wary: true, machines: f.machines, moves: f.moves,
+			retention: time.Hour, lifetime: f.lifetime, coldStart: 200 * ms, storeDelay: usual, mailDelay: ms, wary: true, machines: f.machines, moves: f.moves, bandwidth: f.bandwidth,
 		}, opt)
 		w.startKeeper(0, w.newHost("keeper1"))
 		s := &service{w, t, w.routes[0]}
