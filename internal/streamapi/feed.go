@@ -3,6 +3,7 @@ package streamapi
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,7 +98,11 @@ func (w *watcher) extend(p *page) (sure bool) {
 		if e.id != p.head.ID || e.from != p.next {
 			return false
 		}
-		p.data, p.next = append(p.data, e.data...), e.tail
+		if p.next = e.tail; len(p.data) == 0 {
+			p.data = slices.Clip(e.data) // all of the stream's watchers share it
+		} else {
+			p.data = append(p.data, e.data...)
+		}
 		p.head.Tail, p.head.Closed = e.tail, e.closed
 	}
 	return sure

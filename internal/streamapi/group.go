@@ -179,7 +179,7 @@ func (g *group) ask(ctx context.Context, q streams.Query) (streams.Answer, uint6
 	}
 	a, err := streams.DecodeAnswer(o.Answer)
 	if err != nil || a.Rest.Group >= streams.Groups {
-		return a, 0, broken(g.name, err)
+		return streams.Answer{}, 0, broken(g.name, err)
 	}
 	return a, o.Index, nil
 }

@@ -1,12 +1,10 @@
 package streamapi
 
 import (
-	"bytes"
-	"encoding/base64"
+	"bufio"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -148,62 +146,12 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 	cursor = nextCursor(cursor, time.Now())
 	// After an error the client connects again, and is told of it then.
 	for {
-		_, err := x.w.Write(appendEvents(nil, f.last, cursor))
+		err := sendBody(x.w, func(w *bufio.Writer) { writeEvents(w, f.last, cursor) })
 		if err != nil || http.NewResponseController(x.w).Flush() != nil || f.last.ended() || time.Now().After(until) {
 			return nil
 		}
 		if f.advance(until) != nil || len(f.last.data) == 0 && !f.last.ended() {
 			return nil
 		}
-	}
-}
-
-func isText(contentType string) bool {
-	return isJSON(contentType) || strings.HasPrefix(streams.MediaType(contentType), "text/")
-}
-
-// appendEvents appends a page as a data event, unless it is empty, and a control event.
-func appendEvents(b []byte, p page, cursor string) []byte {
-	next := p.next.String()
-	if len(p.data) > 0 {
-		b = append(b, "event: data\n"...)
-		switch {
-		case isJSON(p.head.ContentType):
-			b = append(appendArray(append(b, "data:"...), p.data), '\n')
-		case isText(p.head.ContentType):
-			b = appendLines(b, p.data)
-		default:
-			b = append(base64.StdEncoding.AppendEncode(append(b, "data:"...), p.data), '\n')
-		}
-		b = append(b, "id:"+next+"\n\n"...)
-	}
-	b = append(b, "event: control\ndata:{\"streamNextOffset\":\""+next+`"`...)
-	if p.ended() {
-		b = append(b, `,"streamClosed":true`...)
-	} else {
-		b = append(b, `,"streamCursor":"`+cursor+`"`...)
-	}
-	if p.upToDate() {
-		b = append(b, `,"upToDate":true`...)
-	}
-	return append(b, "}\nid:"+next+"\n\n"...)
-}
-
-// appendLines appends text as an event's data. Any of CR, LF and CRLF ends a line there, so each
-// becomes a new line of data, and none can end the event. A reader drops one space after the colon.
-func appendLines(b, text []byte) []byte {
-	for {
-		if b = append(b, "data:"...); bytes.HasPrefix(text, []byte(" ")) {
-			b = append(b, ' ')
-		}
-		end := bytes.IndexAny(text, "\r\n")
-		if end < 0 {
-			return append(append(b, text...), '\n')
-		}
-		b = append(append(b, text[:end]...), '\n')
-		if bytes.HasPrefix(text[end:], []byte("\r\n")) {
-			end++
-		}
-		text = text[end+1:]
 	}
 }

@@ -1,6 +1,7 @@
 package streamapi
 
 import (
+	"bufio"
 	"fmt"
 	"strings"
 	"testing"
@@ -142,7 +143,9 @@ func TestABrowserResumesAtItsLastEvent(t *testing.T) {
 func FuzzTextEvents(f *testing.F) {
 	f.Add(" a\r\n\r\nevent: control\rdata: b\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		events := string(appendEvents(nil, page{head: streams.Head{ContentType: "text/plain"}, data: []byte(text)}, "1"))
+		events := written(func(w *bufio.Writer) {
+			writeEvents(w, page{head: streams.Head{ContentType: "text/plain"}, data: []byte(text)}, "1")
+		})
 		if want := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text); dataOf(events) != want || strings.Contains(events, "\r") {
 			t.Errorf("%q is sent as %q", text, events)
 		}

@@ -1,6 +1,7 @@
 package streamapi
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -36,18 +37,48 @@ func (s *server) read(ctx context.Context, q streams.Query) (page, error) {
 	if err := cmp.Or(err, refusals[a.Verdict]); err != nil {
 		return page{}, err
 	}
-	p := page{head: a.Head, from: a.From, next: a.Next, data: slices.Clip(a.Data), index: index, renew: a.Renew}
-	for a.Rest.ID != 0 {
-		fetch := streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, Within: a.Within, One: q.One}
-		if a, _, err = s.groups[a.Rest.Group].ask(ctx, fetch); err != nil {
-			return page{}, err
-		}
-		if a.Verdict != streams.Done {
-			return page{}, s.whyNotFetched(ctx, q.Path, p, a.Verdict)
-		}
-		p.data, p.next = append(p.data, a.Data...), a.Next
+	p := page{head: a.Head, from: a.From, index: index, renew: a.Renew}
+	if a.Rest.ID != 0 && !a.Within { // the bytes are inherited
+		a, _, err = s.groups[a.Rest.Group].ask(ctx, streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, One: q.One})
 	}
+	if a.Within {
+		a, err = s.complete(ctx, a)
+	}
+	if err != nil {
+		return page{}, err
+	}
+	if a.Verdict != streams.Done {
+		return page{}, s.whyNotFetched(ctx, q.Path, p, a.Verdict)
+	}
+	p.data, p.next = slices.Clip(a.Data), a.Next
 	return p, nil
+}
+
+// complete fetches the rest of an append that is longer than one answer. The readers that want it meanwhile
+// share the fetches and the bytes. Each has seen for itself that the append is there, and an append never changes.
+func (s *server) complete(ctx context.Context, begun streams.Answer) (streams.Answer, error) {
+	var cut streams.Offset
+	//guard:fork-shares-no-read-beyond-its-cut begun.Rest.To.Index == begun.Next.Index => false
+	if begun.Rest.To.Index == begun.Next.Index { // a fork may have only the append's beginning
+		cut = begun.Rest.To
+	}
+	fetched := s.completing.DoChan(fmt.Sprint(begun.Rest.Group, begun.Rest.ID, begun.Next, cut), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), patience) // the first reader may leave
+		defer cancel()
+		a, parts, err := begun, [][]byte{begun.Data}, error(nil)
+		for a.Within {
+			a, _, err = s.groups[a.Rest.Group].ask(ctx, streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, Within: true})
+			parts = append(parts, a.Data)
+		}
+		a.Data = slices.Concat(parts...)
+		return a, err
+	})
+	select {
+	case r := <-fetched:
+		return r.Val.(streams.Answer), r.Err
+	case <-ctx.Done():
+		return streams.Answer{}, ctx.Err()
+	}
 }
 
 // whyNotFetched explains why the bytes of a page that was begun are not there.
@@ -153,14 +184,14 @@ func (x exchange) sendPage(p page, tagged bool) {
 			return
 		}
 	}
-	body := p.data
+	length, write := len(p.data), func(w *bufio.Writer) { w.Write(p.data) }
 	if isJSON(p.head.ContentType) {
-		body = appendArray(make([]byte, 0, len(body)+2), body)
+		length, write = arrayLength(p.data), func(w *bufio.Writer) { writeArray(w, p.data) }
 	}
 	x.set("Content-Type", p.head.ContentType)
-	x.set("Content-Length", strconv.Itoa(len(body)))
+	x.set("Content-Length", strconv.Itoa(length))
 	x.w.WriteHeader(http.StatusOK)
-	x.w.Write(body)
+	sendBody(x.w, write)
 }
 
 // tag returns the page's ETag. It begins with the next offset, so that it can be an append's If-Match.

@@ -262,15 +262,6 @@ func messages(contentType string, body []byte) ([]byte, error) {
 	return lines, nil
 }
 
-// appendArray appends the lines of a JSON stream as an array.
-func appendArray(b, lines []byte) []byte {
-	b = append(b, '[')
-	for line := range bytes.Lines(lines) {
-		b = append(append(b, line[:len(line)-1]...), ',')
-	}
-	return append(bytes.TrimSuffix(b, []byte(",")), ']')
-}
-
 // parameters returns the query. Those that matter may be given once, and the protocol has others ignored.
 func (x exchange) parameters(names ...string) (url.Values, error) {
 	q, err := url.ParseQuery(x.r.URL.RawQuery)

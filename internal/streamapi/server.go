@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -41,6 +43,8 @@ type server struct {
 	cluster cluster
 	guarded bool // callers must bear a token
 	groups  [streams.Groups]group
+
+	completing singleflight.Group // see complete
 }
 
 func newServer(c cluster, guarded bool) *server {

@@ -1,6 +1,7 @@
 package streamapi
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -351,7 +352,7 @@ func FuzzJSONBodies(f *testing.F) {
 		if !strings.HasPrefix(compact, "[") {
 			compact = "[" + compact + "]"
 		}
-		if got := string(appendArray(nil, lines)); err == nil && (got != compact || len(lines) > len(body)+1) {
+		if got := written(func(w *bufio.Writer) { writeArray(w, lines) }); err == nil && (got != compact || len(got) != arrayLength(lines) || len(lines) > len(body)+1) {
 			t.Errorf("%q is read back as %q", body, got)
 		}
 	})

@@ -53,6 +53,11 @@ var streamGuards = []guard{
 		symptom: `got 410, want 200`,
 	},
 	{
+		name:    "fork-shares-no-read-beyond-its-cut",
+		test:    test{"internal/streamapi", "TestForksThatCutOneLongAppendAreReadAtOnce"},
+		symptom: `holds \d+ bytes|got 400, want 200`,
+	},
+	{
 		name:    "follower-reads-what-came-before-the-feed",
 		test:    test{"internal/streamapi", "TestAReaderFromBeforeTheFeedReadsAgain"},
 		symptom: `an append that the feed has passed`,
