@@ -127,6 +127,9 @@ func TestAMachineThatIsNotDeterministicFailsItsTest(t *testing.T) {
 			tx.SetTimer("t", tx.Now()+1e9+rand.Int64N(1e9), nil)
 			return nil
 		}), "a timer"},
+		"a deadline on the clock": {same(func(tx mayfly.Tx, _ string) []byte {
+			return fmt.Append(nil, time.Now().UnixMilli() > tx.Now()+3_600_000)
+		}), "under another clock"},
 		"the date":             {same(func(mayfly.Tx, string) []byte { return fmt.Append(nil, time.Now().Year()) }), "under another clock"},
 		"a package's variable": {same(func(mayfly.Tx, string) []byte { return fmt.Append(nil, global.Add(1)) }), "outlives the call"},
 		"state in a field": {func() mayfly.Machine {

@@ -2,7 +2,7 @@
 //
 // A failover runs a command once more, and only if no snapshot covers it yet. That seldom shows
 // the order of a small map, or a clock that is read in seconds. So here each call is first rehearsed
-// many times, on the real Tx, by a machine that has just been made, and once under another clock.
+// many times, on the real Tx, by a machine that has just been made, and under two other clocks.
 package rehearsal
 
 import (
@@ -92,9 +92,11 @@ func (m machine) call(kind string, method func(state.Machine, state.Tx, []byte) 
 	for n := 0; n == 0 || n < rehearsals && time.Since(began) < budget; n++ {
 		check(perform(novice), "Look for a map's order, chance, the clock, or a variable that outlives the call.")
 	}
-	var elsewhen run
-	underAnotherClock(func() { elsewhen = perform(novice) })
-	check(elsewhen, "The second run was under another clock. Take the time from tx.Now.")
+	for _, later := range otherTimes {
+		var elsewhen run
+		underAnotherClock(later, func() { elsewhen = perform(novice) })
+		check(elsewhen, "The second run was under another clock. Take the time from tx.Now.")
+	}
 	last := perform(m.veteran)
 	check(last, "The first run was by a new machine, as after a failover. Keep all state in the Tx, and none in fields.")
 	return last.answer
@@ -134,9 +136,12 @@ func contrast(a, b []byte) string {
 	return fmt.Sprintf("…%.60q, and then …%.60q", a[same-before:], b[same-before:])
 }
 
-// underAnotherClock runs f where time.Now says that it is the year 2000. If the caller is in a
-// bubble of package synctest already, f runs under that one's clock.
-func underAnotherClock(f func()) {
+// otherTimes count from the year 2000. A deadline that has yet to come looks the same in the past, and one that has passed in the future.
+var otherTimes = []time.Duration{0, 200 * 365 * 24 * time.Hour}
+
+// underAnotherClock runs f where time.Now says that it is so much later than the year 2000. If the caller
+// is in a bubble of package synctest already, f runs under that one's clock.
+func underAnotherClock(later time.Duration, f func()) {
 	var ran bool
 	var panicked any
 	func() {
@@ -145,6 +150,7 @@ func underAnotherClock(f func()) {
 		synctest.Test(new(testing.T), func(*testing.T) {
 			defer func() { panicked = recover() }() // so would this
 			ran = true
+			time.Sleep(later)
 			f()
 		})
 	}()
