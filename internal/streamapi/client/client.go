@@ -102,7 +102,7 @@ func (c *Client) Do(ctx context.Context, method, target string, header http.Head
 			}
 		}
 		if c.turn.CompareAndSwap(turn, turn+1); !clock.Sleep(ctx, pause) {
-			return a, fmt.Errorf("no answer (%w): %v", ctx.Err(), cmp.Or(last, err))
+			return a, fmt.Errorf("no answer (%w): %w", ctx.Err(), cmp.Or(last, err))
 		}
 	}
 }
@@ -179,12 +179,13 @@ func (c *Client) Producer(stream, contentType string) *Producer {
 
 // Append adds data, and closes the stream if it is the last.
 func (p *Producer) Append(ctx context.Context, data []byte, last bool) (Answer, error) {
-	header := http.Header{"Content-Type": {p.contentType}, "Producer-Id": {p.id}, "Producer-Epoch": {"0"}, "Producer-Seq": {strconv.Itoa(p.seq)}}
-	if last {
-		header.Set("Stream-Closed", "true")
-	}
+	header := http.Header{"Producer-Id": {p.id}, "Producer-Epoch": {"0"}, "Producer-Seq": {strconv.Itoa(p.seq)}}
 	if p.Expected != "" {
-		header.Set("If-Match", p.Expected)
+		// A producer's repeat is told where the stream ends now, perhaps after others' appends. A key's is told its own end.
+		header = http.Header{"Idempotency-Key": {p.id + "-" + strconv.Itoa(p.seq)}, "If-Match": {p.Expected}}
+	}
+	if header.Set("Content-Type", p.contentType); last {
+		header.Set("Stream-Closed", "true")
 	}
 	a, err := p.client.Do(ctx, http.MethodPost, p.target, header, data)
 	if p.seq++; p.Expected != "" {
