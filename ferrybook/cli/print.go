@@ -8,10 +8,10 @@ import (
 	"io"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/base/advice"
 	"github.com/ferrybook/mayfly/internal/base/text"
 )
 
@@ -97,31 +97,24 @@ func (p Printer) Failure(err error, route, sailing string) error {
 	case p.JSON && refused:
 		p.print(problem, "")
 	}
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		err = withAdvice(err, "Start a cluster with 'mayfly up', or say where one is with --gateway or MAYFLY_GATEWAY")
+	if unreached := advice.Unreached(err); unreached != "" {
+		err = advice.With(err, unreached)
 	} else if refused {
-		err = withAdvice(err, advice(problem, route, sailing))
+		err = advice.With(err, adviceOn(problem, route, sailing))
 	}
 	switch {
 	case undecided == nil:
 		return err
 	case errors.Is(err, client.ErrSailingRetired):
-		return withAdvice(err, fmt.Sprintf("Look for the key in: mayfly log %s --json", route))
+		return advice.With(err, fmt.Sprintf("Look for the key in: mayfly log %s --json", route))
 	}
-	return withAdvice(err, "To find out, run the same command again with --key "+undecided.Key)
+	return advice.With(err, "To find out, run the same command again with --key "+undecided.Key)
 }
 
-func withAdvice(err error, advice string) error {
-	if advice == "" {
-		return err
-	}
-	return fmt.Errorf("%w\n%s", err, advice)
-}
-
-func advice(p *client.Problem, route, sailing string) string {
+func adviceOn(p *client.Problem, route, sailing string) string {
 	switch p.Code {
 	case client.ErrUnauthorized:
-		return "Set MAYFLY_TOKEN to the token that the cluster was started with."
+		return advice.Token
 	case client.ErrNoSuchRoute:
 		return "See the routes with: mayfly status"
 	case client.ErrNoSuchSailing:

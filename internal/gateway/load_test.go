@@ -308,6 +308,15 @@ func TestTLSOffersHTTP2(t *testing.T) {
 	if resp.StatusCode != 200 || resp.ProtoMajor != 2 {
 		t.Errorf("%s %s", resp.Proto, resp.Status)
 	}
+
+	t.Log("a call in the clear is told why it fails")
+	if resp, err = http.Get("http://" + addr + "/readyz"); err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if body, _ := io.ReadAll(resp.Body); resp.StatusCode != 400 || !strings.Contains(string(body), "https://") {
+		t.Errorf("%s %s", resp.Status, body)
+	}
 }
 
 func TestMetrics(t *testing.T) {

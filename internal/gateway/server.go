@@ -3,6 +3,8 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -20,6 +22,10 @@ const (
 
 	// http2Greeting is how HTTP/2 begins, with TLS or without.
 	http2Greeting = "PRI "
+
+	// useTLS answers a client that has come in the clear. If it were only hung up on, it would try again and again.
+	useTLS = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/problem+json\r\n\r\n" +
+		`{"type":"about:blank","title":"Bad Request","status":400,"code":"bad_request","detail":"this gateway runs with --tls, so its URL must begin with https://"}` + "\n"
 )
 
 // Serve answers HTTP/1.1 and HTTP/2 until ctx is done, and closes the listeners.
@@ -53,6 +59,9 @@ func (g *Gateway) accept(ctx context.Context, l net.Listener) {
 func (g *Gateway) serveConn(ctx context.Context, c *conn) {
 	defer c.Close()
 	err := c.greet()
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		io.WriteString(plain.Conn, useTLS)
+	}
 	if err != nil {
 		return
 	}

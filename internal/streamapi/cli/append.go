@@ -49,8 +49,8 @@ input is any number of JSON values, and each becomes one message.`,
 		if len(args) > 1 {
 			input = strings.NewReader(strings.Join(args[1:], "\n") + "\n")
 		}
-		if cmd.Flags().Changed("at") && expected == "" {
-			return errors.New("--at needs an offset")
+		if _, err := streams.ParseOffset(expected); err != nil && cmd.Flags().Changed("at") {
+			return fmt.Errorf("--at needs an offset: %w", err)
 		}
 		head, err := open(cmd.Context(), c, args[0], contentType)
 		if err == nil {
@@ -86,7 +86,10 @@ func pump(ctx context.Context, p *client.Producer, last client.Answer, s *spool,
 		batch, end := s.take()
 		if final := closes && end == io.EOF; len(batch) > 0 || final {
 			var err error
-			if last, err = p.Append(ctx, batch, final); err != nil {
+			last, err = p.Append(ctx, batch, final)
+			if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Code == "sequence_gap" {
+				return last, errors.New("the stream has been deleted or restored meanwhile, and has lost input that had been appended")
+			} else if err != nil {
 				return last, afterSome(sent, err)
 			}
 			sent++

@@ -17,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrybook/mayfly/internal/base/advice"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/streamapi"
 	"github.com/ferrybook/mayfly/internal/streamapi/client"
@@ -48,7 +49,10 @@ func connected(cmd *cobra.Command, run func(*cobra.Command, *client.Client, []st
 		}
 		var once sync.Once
 		c.Token, c.Retrying = security.Token, func(err error) { once.Do(func() { cmd.PrintErrf("mayfly: %v; retrying\n", err) }) }
-		return run(cmd, c, args)
+		if err = run(cmd, c, args); client.StatusOf(err) == http.StatusUnauthorized {
+			return advice.With(err, advice.Token)
+		}
+		return advice.With(err, advice.Unreached(err))
 	}
 	return cmd
 }
@@ -58,6 +62,9 @@ func takes(most int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) == 0 || len(args) > most {
 			return fmt.Errorf("use it as: mayfly %s. For example:\n%s", cmd.Use, cmd.Example)
+		}
+		if strings.HasPrefix(args[0], "/") || strings.Contains(args[0], "://") {
+			return fmt.Errorf("name a stream by what follows %s in its URL, as in logs/web. --gateway says where the cluster is", streamapi.Prefix)
 		}
 		return nil
 	}
