@@ -1,6 +1,7 @@
 package streamapi
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/streams"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestAForkKeepsItsBytesWhateverBecomesOfItsSource(t *testing.T) {
@@ -81,6 +83,27 @@ func TestAForkOfARestoredSourceGivesNoOtherBytes(t *testing.T) {
 		r.want(204, "POST", "source", "anew")
 		r.want(410, "GET", "b", "")
 		r.holds("b", own, "own")
+	})
+}
+
+func TestAForkThatIsLostLetsGoOfItsSource(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "source", "data")
+		r.want(201, "PUT", "b", "")
+		r.want(204, "DELETE", "b", "")
+		restore := r.backup("b")
+		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
+		restore()
+		r.want(204, "DELETE", "source", "")
+		for range 3 {
+			time.Sleep(time.Hour)
+			r.want(200, "GET", ListPath, "") // which calls every group
+		}
+		var err error
+		if a := r.do("PUT", "source", ""); a.Code != 201 {
+			err = errors.New(a.text())
+		}
+		knownissue.Expect(t, "Z90", "a deleted one that still has forks", err)
 	})
 }
 
