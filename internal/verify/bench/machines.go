@@ -212,7 +212,7 @@ func (r *Result) printMachines(w io.Writer) {
 		if p.Invalid != "" {
 			flag = " INVALID"
 		}
-		fmt.Fprintf(w, "%s%s: write p50 %v, p99 %v%s, read p99 %v; %s\n", p.Name, flag, p.Writes.P50, p.Writes.P99, onset, p.Reads.P99, p.Cost.brief())
+		fmt.Fprintf(w, "%s%s: write p50 %v, p99 %v%s, p99.9 %v, read p99 %v; %s\n", p.Name, flag, p.Writes.P50, p.Writes.P99, onset, p.Writes.P999, p.Reads.P99, p.Cost.brief())
 		onset = ""
 	}
 	fmt.Fprintln(w, r.verdict())
