@@ -8,6 +8,8 @@
 
 **Fix.** An instance has only one such number, so its name now ends with it, as in `qk3…-4`. The client takes it from there.
 
+That has since gone: [the catalog stores each crew](crews.md).
+
 **Cost.** A few bytes more in each subject. Older programs take the name as it comes, and a client that meets an older name keeps to its card.
 
 **Test.** `e2e.TestALibraryClientFollowsAChangeOfNodesPerWorker`. By hand, five machines under load went from 52f117e to this program one by one, were restarted together, went back one by one,

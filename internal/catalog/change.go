@@ -72,9 +72,8 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	if err != nil {
 		return err
 	}
-	before, after := packing.fit(&cr, c.Known(Pending, Live), missing)
-	if most := c.cfg.MaxWorkers; most > 0 && after > max(before, most) {
-		return fmt.Errorf("%w: they would need %d, and it can run %d", ErrFull, after, most)
+	if err := c.checkRoom(packing.fit(&cr, c.Known(Pending, Live), missing)); err != nil {
+		return err
 	}
 
 	cr.machine, err = c.resolve(ctx, machine)

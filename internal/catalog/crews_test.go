@@ -154,3 +154,14 @@ func TestTheClustersOwnGroupsShareNoWorkers(t *testing.T) {
 		t.Errorf("%d groups have moved", moved)
 	}
 }
+
+func TestAPackingForWhichThereIsNoRoomChangesNothing(t *testing.T) {
+	c := packed(t, newDirect(), Packing{Most: 10}, Config{ShardHosts: names("host-%d", 5), MaxWorkers: 25})
+	create(t, c, names("route-%d", 20), 5)
+	if _, err := c.Repack(t.Context(), Packing{Most: 4}); !errors.Is(err, ErrFull) {
+		t.Errorf("five crews in the room of four: %v", err)
+	}
+	wantCrews(t, create(t, c, nil, 5), 2, 10, true)
+	_, groups := repack(t, c, Packing{Most: 5})
+	wantCrews(t, groups, 4, 5, true)
+}

@@ -58,6 +58,7 @@ const movesAtOnce = 1000
 
 // Repack stores a packing, and returns how many groups it has moved to new crews for its sake. Each of those elects a
 // new leader. Nothing moves while the packing stays the same, but for stored groups that have never had a crew.
+// After ErrFull nothing has changed.
 func (c *Client) Repack(ctx context.Context, p Packing) (moved int, _ error) {
 	if p.Most < 1 || p.Most > group.MaxNodesPerWorker || p.Crews < 0 {
 		return 0, fmt.Errorf("%w: %d nodes a worker", ErrInvalid, p.Most)
@@ -70,7 +71,11 @@ func (c *Client) Repack(ctx context.Context, p Packing) (moved int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	crews := p.plan(stored, Groups(entries, Pending, Live))
+	groups := Groups(entries, Pending, Live)
+	crews := p.plan(stored, groups)
+	if err := c.checkRoomFor(crews, groups); err != nil {
+		return 0, err
+	}
 	for len(crews) > 0 || stored != p {
 		var command repacking
 		for size := 0; len(crews) > 0 && (size == 0 || size+len(crews[0]) <= movesAtOnce); crews = crews[1:] {
@@ -88,6 +93,41 @@ func (c *Client) Repack(ctx context.Context, p Packing) (moved int, _ error) {
 		}
 	}
 	return moved, nil
+}
+
+// checkRoomFor returns ErrFull if some groups would need more workers in new crews than they have, and than there is room for.
+func (c *Client) checkRoomFor(crews [][]group.Group, groups []group.Group) error {
+	moving, after := map[group.Number]bool{}, 0
+	for _, crew := range crews {
+		after += crew[0].Size()
+		for _, g := range crew {
+			if moving[g.Number] = true; g.Crew == 0 {
+				return nil // it has no other way to run
+			}
+		}
+	}
+	after += workersOf(slices.DeleteFunc(slices.Clone(groups), func(g group.Group) bool { return moving[g.Number] }))
+	return c.checkRoom(workersOf(groups), after)
+}
+
+// checkRoom returns ErrFull if a change adds workers beyond the limit.
+func (c *Client) checkRoom(before, after int) error {
+	if most := c.cfg.MaxWorkers; most > 0 && after > max(before, most) {
+		return fmt.Errorf("%w: they would need %d, and it can run %d", ErrFull, after, most)
+	}
+	return nil
+}
+
+// workersOf returns how many workers some groups and the catalog have.
+func workersOf(groups []group.Group) (workers int) {
+	sizes := map[group.Crew]int{group.Catalog.Crew: group.Catalog.Size()}
+	for _, g := range groups {
+		sizes[g.Crew] = max(sizes[g.Crew], g.Size())
+	}
+	for _, size := range sizes {
+		workers += size
+	}
+	return workers
 }
 
 // plan returns the new crews that a change from one packing to p calls for.
@@ -159,16 +199,8 @@ func deal(groups []group.Group, each, wanted, allowed int) (crews [][]group.Grou
 
 // fit has a creation follow a packing, and returns how many workers all groups need before it and after.
 func (p Packing) fit(cr *creation, known []group.Group, names []string) (before, after int) {
-	workers := map[group.Crew]int{group.Catalog.Crew: group.Catalog.Size()}
-	var alike []group.Group
-	for _, g := range known {
-		if workers[g.Crew] = max(workers[g.Crew], g.Size()); g.Size() == cr.replicas && sharesWorkers(g.Name) {
-			alike = append(alike, g)
-		}
-	}
-	for _, n := range workers {
-		before += n
-	}
+	alike := slices.DeleteFunc(slices.Clone(known), func(g group.Group) bool { return g.Size() != cr.replicas || !sharesWorkers(g.Name) })
+	before = workersOf(known)
 	sharing := len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !sharesWorkers(name) }))
 	cr.nodesPerWorker, cr.crews = max(p.Most, 1), max(p.CrewsFor(len(alike)+sharing), 1)
 	opened := len(names) - sharing

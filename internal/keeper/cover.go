@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -105,6 +106,10 @@ func (k *Keeper) alive() *mail.Alive {
 			}
 		}
 		slices.Sort(a.Launchers)
+		if len(a.Launchers) > sample { // any one that another keeper reaches will do
+			k.loop.Rand().Shuffle(len(a.Launchers), reflect.Swapper(a.Launchers))
+			a.Launchers = a.Launchers[:sample]
+		}
 	}
 	a.Asking = c.asking && len(a.Shards)+len(a.Launchers) > 0
 	return a

@@ -36,6 +36,7 @@ type fleet struct {
 	failing int
 	tried   time.Duration    // see tryLaunchers
 	untried []*launcherState // since then
+	inLine  []*launcherState // failing ones that wait to be asked again; see retrySample
 }
 
 // mostlyFailing reports whether the keeper may be cut off from the fleet.
@@ -51,6 +52,7 @@ type launcherState struct {
 	open     bool // it is in fleet.open
 
 	failing bool // until it lists its workers
+	inLine  bool // in fleet.inLine
 	resting bool
 	wary    int  // launches left of its probation
 	listing bool // a listing is under way, or just over
@@ -273,6 +275,18 @@ func (k *Keeper) trySample() {
 	}
 }
 
+// retrySample asks some of the failing launchers again, if there are too many to ask all the time. It is
+// called at each tick, and whenever one has come back, since the rest may have too.
+func (k *Keeper) retrySample() {
+	f := &k.fleet
+	next := f.inLine[:min(len(f.inLine), sample)]
+	f.inLine = f.inLine[len(next):]
+	for _, s := range next {
+		s.inLine = false
+		k.listWorkers(s)
+	}
+}
+
 // listWorkers asks a launcher which workers it runs. It is asked only when there is
 // a doubt, so a healthy cluster has no traffic from every keeper to every
 // launcher; and one overdue report uncovers all that a restart has cost.
@@ -286,8 +300,12 @@ func (k *Keeper) listWorkers(s *launcherState) {
 	k.opt.Platform.ListWorkers(s.Name, func(listed []platform.Process, err error) {
 		k.loop.After(health.Doubt, func() {
 			s.listing = false
-			if s.failing {
+			switch f := &k.fleet; {
+			case !s.failing || s.inLine:
+			case f.failing <= sample:
 				k.listWorkers(s)
+			default:
+				f.inLine, s.inLine = append(f.inLine, s), true
 			}
 		})
 		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
@@ -299,6 +317,7 @@ func (k *Keeper) listWorkers(s *launcherState) {
 		if s.failing {
 			s.failing = false
 			k.fleet.failing--
+			k.retrySample()
 			k.kick()
 		}
 		k.reconsider(s)

@@ -60,6 +60,7 @@ func (k *Keeper) tick() {
 	k.relayed = 0
 	k.checkActive()
 	k.checkIsolation()
+	k.retrySample()
 	if k.active() {
 		k.forgetEmptyCrews()
 		k.checkNeeds()

@@ -107,4 +107,12 @@ func TestHalfOfAThousandLaunchersAreSoonFoundToHang(t *testing.T) {
 	w.each(func(f *fakeWorker) { f.paused = w.hung[f.launcher] })
 	w.until("every group has a quorum", 5*time.Second, w.quorate)
 	w.until("they are known", 2*time.Second, func() bool { return k.fleet.failing >= 450 })
+
+	w.run(10 * time.Second)
+	w.censuses = 0
+	if w.run(10 * time.Second); w.censuses > 1000 {
+		t.Errorf("in ten seconds launchers were asked %d times", w.censuses)
+	}
+	w.hung = nil
+	w.until("they are known to be back", 2*time.Second, func() bool { return k.fleet.failing == 0 })
 }

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/catalog"
 )
 
 // Pack has the catalog pack the routes onto workers as this machine's settings say. It does so once for each topology, so
@@ -22,6 +24,10 @@ func (s *Server) Pack(ctx context.Context) error {
 		return err
 	}
 	moved, err := c.catalog.Repack(ctx, s.Packing(c.Topology, stored))
+	if errors.Is(err, catalog.ErrFull) {
+		slog.Error("the routes stay on their workers: raise --nodes-per-worker, or see --max-workers", "err", err)
+		err = nil
+	}
 	if moved > 0 {
 		slog.Warn("routes move to other workers, to suit --nodes-per-worker and the launchers", "routes", moved)
 		s.catalogChanged()
