@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime/pprof"
 	"strings"
 	"sync"
@@ -19,6 +20,8 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/platform/lambda"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -35,22 +38,20 @@ import (
 	"github.com/ferrybook/mayfly/store/remote"
 )
 
-// Ten functions run at a time: five for the route and five for the catalog. They
-// keep their records in DynamoDB.
-func TestSeatsAreBookedAcrossFunctionTimeouts(t *testing.T) {
-	const timeout, seats = 8 * time.Second, 5000
+// startOnFunctions starts a cluster of one route, whose functions keep their records in DynamoDB.
+func startOnFunctions(t *testing.T, timeout time.Duration) (context.Context, *spawn.Cluster, *client.Client, *awstest.Lambda) {
 	_, store := awstest.StartStorage(t).NewStore(t)
 	dir := t.TempDir()
 	log, err := os.Create(filepath.Join(dir, "log"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() {
+	t.Cleanup(func() {
 		if text, _ := os.ReadFile(log.Name()); t.Failed() {
 			t.Logf("the cluster and its functions said:\n%s", text[max(0, len(text)-16<<10):])
 		}
 		log.Close()
-	}()
+	})
 	functions := awstest.StartLambda(t, awstest.Function{
 		Name: "ferry", Program: filepath.Join(dir, "mayfly-lambda"), Timeout: timeout, Concurrency: 30,
 		Env: []string{lambda.EnvStore + "=" + store}, Log: log,
@@ -60,7 +61,7 @@ func TestSeatsAreBookedAcrossFunctionTimeouts(t *testing.T) {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
+	t.Cleanup(cancel)
 	cluster, err := spawn.Start(ctx, spawn.Options{
 		Program: program, Dir: filepath.Join(dir, "data"), Log: log,
 		Flags: []string{"--routes=1", "--shards=5", "--lambda=ferry", "--store", store, "--store-latency=0,0"},
@@ -69,12 +70,48 @@ func TestSeatsAreBookedAcrossFunctionTimeouts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer cluster.Stop()
+	t.Cleanup(func() { cluster.Stop() })
 	gateway, err := client.New(client.Config{Gateways: []string{cluster.URL()}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer gateway.Close()
+	t.Cleanup(func() { gateway.Close() })
+	return ctx, cluster, gateway, functions
+}
+
+func TestRunningFunctionsTakeOnNewRoutes(t *testing.T) {
+	ctx, cluster, gateway, functions := startOnFunctions(t, 15*time.Minute)
+	admin, err := httpjson.NewClient(auth.Security{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer admin.Close()
+	for _, route := range []string{"route-1", "second", "third", "fourth"} {
+		if err := admin.Do(ctx, "PUT", cluster.Admin, "/v1/routes/"+route, nil, nil); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := gateway.Route(route).Sailing("dawn").Open(ctx, 10); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var listed struct {
+		Routes []struct{ Nodes []struct{ Worker string } }
+	}
+	for len(listed.Routes) < 4 || !reflect.DeepEqual(listed.Routes[0], listed.Routes[3]) {
+		if err := admin.Get(ctx, cluster.Admin, "/v1/routes", &listed); err != nil {
+			t.Fatalf("the routes run on %v: %v", listed, err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	if counts := functions.Counts(); counts.Cold+counts.Warm >= 15 {
+		t.Errorf("the crew has been replaced: %+v", counts)
+	}
+}
+
+// Ten functions run at a time: five for the route and five for the catalog.
+func TestSeatsAreBookedAcrossFunctionTimeouts(t *testing.T) {
+	const timeout, seats = 8 * time.Second, 5000
+	ctx, _, gateway, functions := startOnFunctions(t, timeout)
 	sailing := gateway.Route("route-1").Sailing("dawn")
 	if _, err := sailing.Open(ctx, seats); err != nil {
 		t.Fatal(err)
