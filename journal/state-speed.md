@@ -27,7 +27,12 @@ The memtable hashes with XXH64, as the filters do, since a core may not use an u
 
 ## Memory
 
-A worker's live heap is about 40% cache, most of it blocks of history, 30% logs and 15% memtables. The collector doubles that.
+One crew of 666 routes, with 200 KB of past each and 1,500 writes a second, ran on three cores. The worker whose cache was full had 135 MB live: 63 of cached blocks, 40 of logs, and 23 of memtables and notes.
+The collector lets that double, and the process took 331 MB. Fifteen such workers take 5 GB, so with successors and the servers **the peak probably still needs over 6 GB.** That is an estimate: the peak was not run for this entry.
+
+A collection took about 90 ms of processor time. Collecting at 1.7 times the live heap would save about 0.6 GB at the peak, and cost about 0.4 cores and more pauses (both estimated). We left it until the peak shows which is scarcer.
 
 We guessed that most blocks of history were written and never read, and gave those a segment of their own, of a quarter of the cache. It gained nothing: 319 MB for the workers against 325, with 99 routes and the cache in proportion.
 The cache filled all the same. So it was not kept.
+
+Packing the log's entries into chunks of 4 KB, to give the collector fewer objects, took its time from 20.3 to 18.5 s for five workers, in one run each. That is within the noise, and was not kept either.
