@@ -1,12 +1,31 @@
 package sim
 
 import (
+	"runtime"
 	"slices"
+	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ferrybook/mayfly/internal/node"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
+
+// Other seeds give a worker three nodes at most. These give it enough to count as crowded.
+func TestSeedsWithCrowdedWorkers(t *testing.T) {
+	opt := options()
+	opt.Crowd = 33
+	tally := Sweep(t.Context(), Range{1, int(max(scaled(defaultSeeds/20), 4))}, runtime.GOMAXPROCS(0), opt, func(seed uint64, r Result) {
+		if f := r.Failure; f != nil {
+			t.Errorf("%s\nseed %d, with crowded workers", verdict(f), seed)
+		}
+	})
+	for _, path := range []string{node.PathProves, "store: a copy of a frame is given its verdicts"} {
+		if tally.Paths[path].Times == 0 {
+			t.Errorf("in no seed does this happen: %s", path)
+		}
+	}
+}
 
 // In these stories A shares its worker with a node of another route, so its reads are proved in frames.
 // All workers have one clock, so no read waits for the time.

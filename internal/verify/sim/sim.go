@@ -59,6 +59,8 @@ type Options struct {
 	Zones int
 	// Wary has the workers of every seed notice their long pauses, as real ones do.
 	Wary bool
+	// Crowd gives every worker so many nodes, so that its frames have many parts and its nodes tick in turn.
+	Crowd int
 	// Errands has half the calls set timers, delete ranges, and carry IDs that expire: see errands.go.
 	Errands bool
 }
@@ -145,6 +147,9 @@ func Run(seed uint64, opt Options) Result {
 	p.catalog = p.catalog && !opt.Successions
 	p.wary = opt.Wary || seed%4 == 3
 	p.errands = opt.Errands && !p.deployments
+	if opt.Crowd > 0 {
+		p.sizes, p.nodesPerWorker, p.catalog = slices.Repeat(p.sizes, opt.Crowd)[:opt.Crowd], opt.Crowd, false
+	}
 	w := newWorld(d, p, opt)
 	w.leaps, w.successions, w.zones = opt.Leaps, opt.Successions, opt.Zones
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
