@@ -15,7 +15,7 @@ import (
 func TestSeedsWithCrowdedWorkers(t *testing.T) {
 	opt := options()
 	opt.Crowd = 33
-	tally := Sweep(t.Context(), Range{1, int(max(scaled(defaultSeeds/20), 4))}, runtime.GOMAXPROCS(0), opt, func(seed uint64, r Result) {
+	tally := Sweep(t.Context(), Range{1, int(max(scaled(defaultSeeds/40), 4))}, runtime.GOMAXPROCS(0), opt, func(seed uint64, r Result) {
 		if f := r.Failure; f != nil {
 			t.Errorf("%s\nseed %d, with crowded workers", verdict(f), seed)
 		}

@@ -50,7 +50,7 @@ func thenSucceed(hit func(*world, target) bool) func(*world, target) bool {
 }
 
 // maxWorkers bounds the successors of split brains. Zombies get successors too, so each
-// split could double them, until the run had no events left for anything else.
+// split could double them, until the run had no events left for anything else. A crowded worker counts as several.
 const maxWorkers = 200
 
 // splitBrain cuts a worker, mostly the leader, and some of its crew off from the
@@ -77,7 +77,7 @@ func splitBrain(w *world, t target) bool {
 			worker: k.process, out: peerMail, in: peerMail, far: everyEnd &^ endOf(0),
 			spared: together, fate: mailFate, room: math.MaxInt,
 		})
-		if w.chance(replaced) && len(w.workers) < maxWorkers {
+		if w.chance(replaced) && len(w.workers)*max(w.plan.nodesPerWorker/3, 1) < maxWorkers {
 			blocks = append(blocks, unfenceable(k))
 			w.startSuccessor(k)
 		}
