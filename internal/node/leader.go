@@ -26,7 +26,8 @@ const (
 	leastPace      = 4 * time.Millisecond
 	pacePerCommand = 500 * time.Microsecond
 	mostPace       = 10 * time.Millisecond
-	// On a crowded worker an entry shares calls that are made anyway, so it waits less.
+	// On a crowded worker an entry shares calls that are made anyway, so it waits less. On a
+	// store that is cheap it waits only if the last held many commands, since values are cumulative.
 	crowdedPacePerCommand = 200 * time.Microsecond
 	crowdedMostPace       = 6 * time.Millisecond
 
@@ -255,8 +256,11 @@ func (l *leader) schedule() { l.pacer.Within(max(l.last+l.pace-l.now(), 0)) }
 
 // paceAfter returns how long the next entry waits after one of so many commands.
 func (l *leader) paceAfter(commands int) time.Duration {
-	if l.node.crowded() {
-		return min(leastPace+time.Duration(commands)*crowdedPacePerCommand, crowdedMostPace)
+	switch crowdedPace := time.Duration(commands) * crowdedPacePerCommand; {
+	case l.node.crowded() && l.node.cfg.Queue.Cheap():
+		return min(crowdedPace, crowdedMostPace)
+	case l.node.crowded():
+		return min(leastPace+crowdedPace, crowdedMostPace)
 	}
 	return min(leastPace+time.Duration(commands)*pacePerCommand, mostPace)
 }

@@ -43,7 +43,9 @@ type crew struct {
 	leap       time.Duration // of the wall clock
 }
 
-func newCrew(tb testing.TB, groups int) *crew {
+func newCrew(tb testing.TB, groups int) *crew { return newCrewOn(tb, groups, true) }
+
+func newCrewOn(tb testing.TB, groups int, riders bool) *crew {
 	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
 	c.leader = map[group.ID]group.Node{}
 	program, err := state.NewProgram(ledger.Ledger{})
@@ -62,7 +64,7 @@ func newCrew(tb testing.TB, groups int) *crew {
 	for _, n := range c.groups[0].Nodes() {
 		slot := c.groups[0].Slot(n)
 		w := worker.Start(worker.Config{
-			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Riders: true}, Life: 1000 * time.Hour,
+			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Riders: riders}, Life: 1000 * time.Hour,
 			Loop: c.loop, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program,
 		})
 		c.listeners[slot.Address().Name] = w.Deliver
@@ -193,11 +195,15 @@ func TestACrewSharesItsCallsAndItsLeading(t *testing.T) {
 		t.Skip("it is slow")
 	}
 	const groups, bookings = 100, 5000
-	c := newCrew(t, groups)
-	before := c.writeCalls
-	c.trade(t, bookings)
-	if each := float64(c.writeCalls-before) / bookings; each > 0.3 {
-		t.Errorf("a booking takes %.2f store writes", each)
+	var c *crew
+	// Where calls are cheap, each of five workers makes one a turn, and a turn has 13 bookings.
+	for i, most := range []float64{0.3, 0.4} {
+		c = newCrewOn(t, groups, i == 1)
+		before := c.writeCalls
+		c.trade(t, bookings)
+		if each := float64(c.writeCalls-before) / bookings; each > most {
+			t.Errorf("a booking takes %.2f store writes, and not %v at most", each, most)
+		}
 	}
 	c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
 	c.pass(2 * health.Tick)

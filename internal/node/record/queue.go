@@ -31,7 +31,7 @@ const (
 	// Each then carries more, and logs that change meanwhile write once for all their changes.
 	window     = 32
 	longestGap = health.Retry / 2
-	// busyGap follows a call that several logs have shared. A quiet worker's writes go at the end of their turn.
+	// busyGap follows a call that several logs have shared, on a store where calls are dear.
 	busyGap = 1250 * time.Microsecond
 )
 
@@ -114,6 +114,9 @@ func (q *Queue) Write(c store.Claim, b store.Batch, done func(error)) {
 	q.arm()
 }
 
+// Cheap reports whether the store takes more calls and smaller writes at little cost.
+func (q *Queue) Cheap() bool { return q.cfg.Riders }
+
 // Hurry says that some group can ill afford to wait for the next frame, which is therefore repeated sooner.
 func (q *Queue) Hurry() { q.hurried = true }
 
@@ -145,7 +148,7 @@ func (q *Queue) add(kind frameKind, w store.Write, size int, p part) *frame {
 // gap returns the least time between two turns that make calls.
 func (q *Queue) gap(now time.Duration) time.Duration {
 	gap := min(max(q.debt.Owed(now), q.cfg.Latency.HedgeAfter(0))/window, longestGap)
-	if q.shared > 1 {
+	if q.shared > 1 && !q.Cheap() {
 		return max(gap, busyGap)
 	}
 	return gap
