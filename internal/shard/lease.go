@@ -12,8 +12,8 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// LeaseTime is how long a shard answers after it told its witnesses of a count that they have noted.
-const LeaseTime = 5 * time.Second
+// leaseTime is how long a shard answers after it told its witnesses of a count that they have noted.
+const leaseTime = 5 * time.Second
 
 var errLapsed = errors.New("it answers no calls until a witness has noted how far it has come")
 
@@ -79,7 +79,7 @@ func (l *Lease) holds() bool {
 		return true
 	}
 	since, now := l.since.Load(), time.Now()
-	return since != nil && now.Sub(*since) < LeaseTime && now.Round(0).Sub(*since) < LeaseTime
+	return since != nil && now.Sub(*since) < leaseTime && now.Round(0).Sub(*since) < leaseTime
 }
 
 // Err returns nil while the lease holds, and otherwise says why it does not.
@@ -97,7 +97,7 @@ func (l *Lease) Err() error {
 func (l *Lease) watch(ctx context.Context, log *slog.Logger) {
 	var complaint string
 	var complained time.Time
-	for wait := LeaseTime; clock.Sleep(ctx, wait); wait = time.Second {
+	for wait := leaseTime; clock.Sleep(ctx, wait); wait = time.Second {
 		err := l.Err()
 		if brief := l.lapse.Swap(nil); brief != nil && complaint == "" {
 			err = *brief

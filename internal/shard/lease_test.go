@@ -20,7 +20,7 @@ func TestAShardAnswersOnlyUnderItsLease(t *testing.T) {
 			t.Error("it answers before its first count")
 		}
 		r.lease.Renew(time.Now())
-		time.Sleep(LeaseTime - ms)
+		time.Sleep(leaseTime - ms)
 		r.lease.Miss(errors.New("start m1"))
 		if err, trouble := c.do(bid(2)).Err, r.Counters().Trouble; err != nil || trouble != "" {
 			t.Errorf("within its lease: %v, %q", err, trouble)
@@ -67,7 +67,7 @@ func TestAnAnswerWaitsUntilItsCallIsCleared(t *testing.T) {
 
 		r.lease.Screen(true)
 		waits(read)
-		time.Sleep(LeaseTime)
+		time.Sleep(leaseTime)
 		if a := c.await(); a.Err == nil || a.Page.Incarnation != 0 {
 			t.Errorf("after its lease: %+v", a)
 		}
@@ -75,7 +75,7 @@ func TestAnAnswerWaitsUntilItsCallIsCleared(t *testing.T) {
 }
 
 func TestALeaseIsLoggedWhenItLapsesAndWhenItIsBack(t *testing.T) {
-	for _, lapse := range []time.Duration{ms, 3 * LeaseTime} {
+	for _, lapse := range []time.Duration{ms, 3 * leaseTime} {
 		var log strings.Builder
 		synctest.Test(t, func(t *testing.T) {
 			var l Lease
@@ -83,7 +83,7 @@ func TestALeaseIsLoggedWhenItLapsesAndWhenItIsBack(t *testing.T) {
 			time.Sleep(ms)
 			l.Renew(time.Now())
 			l.Miss(errors.New("start m1"))
-			time.Sleep(LeaseTime + lapse)
+			time.Sleep(leaseTime + lapse)
 			l.Renew(time.Now())
 			time.Sleep(3 * time.Second)
 		})
@@ -130,7 +130,7 @@ func TestWhichCallsWaitForEveryMachine(t *testing.T) {
 		"a caller that was paused":   {{0, read, false}, {time.Minute, read, true}, {time.Minute, read, true}},
 		"one whose clock is behind":  {{-time.Hour, read, false}, {time.Minute - time.Hour, read, true}},
 		"one that has just come":     {{time.Minute, read, true}},
-		"one whose call was held up": {{0, read, false}, {-time.Second, read, false}, {0, read, false}},
+		"one whose call was held up": {{-time.Second, read, false}, {0, read, false}, {-time.Minute, read, false}, {0, read, false}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t, 0)

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
@@ -66,9 +67,10 @@ type callersClock struct {
 func (c *callersClock) gains(sent int64) bool {
 	lead := time.Until(time.UnixMilli(sent))
 	gained := lead > c.lead+maxGain
-	if !c.read || lead > c.lead {
-		c.read, c.lead = true, lead
+	if lead > c.lead || !c.read && lead < -store.Timeout { // a first call that seems less late may only have been held up
+		c.lead = lead
 	}
+	c.read = true
 	return gained
 }
 

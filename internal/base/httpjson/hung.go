@@ -13,7 +13,7 @@ import (
 
 const (
 	// suspectAfter is how long a server may owe an answer before it is tried with a sentinel.
-	suspectAfter = 50 * time.Millisecond
+	suspectAfter = 500 * time.Millisecond
 	// sentinelPatience is how long the server's kernel has to take a sentinel, and each byte on it.
 	sentinelPatience = time.Second
 	sentinelLife     = 10 * time.Minute
@@ -59,7 +59,7 @@ func (w *ward) await(ctx context.Context, addr string) error {
 	if sentinel == nil {
 		return nil
 	}
-	sentinel.SetWriteDeadline(time.Now().Add(suspectAfter))
+	sentinel.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
 	//guard:call-that-waits-for-hung-server-tries-sentinel skip
 	io.WriteString(sentinel, "\n")
 	select {

@@ -25,7 +25,7 @@ func hung(t *testing.T, calls int) (*net.TCPListener, *Client) {
 	c := plain.Polling(time.Second)
 	t.Cleanup(c.Close)
 	for range calls {
-		ctx, cancel := context.WithTimeout(t.Context(), suspectAfter/2)
+		ctx, cancel := context.WithTimeout(t.Context(), suspectAfter/10)
 		if c.Get(ctx, l.Addr().String(), "/", nil) == nil {
 			t.Fatal("it is answered")
 		}

@@ -16,8 +16,12 @@ import (
 const (
 	// canvassPatience is how long each machine has. Some machine is always dead, so as a rule that is what a canvass takes.
 	canvassPatience = 50 * time.Millisecond
-	// canvassBurst is how many may follow each other at once, as an election's do. Beyond that they keep to lookEach.
-	canvassBurst = 4
+	// canvassBurst is how many may follow each other at once, as an election's do. Beyond that each machine
+	// costs canvassEach, and a call that would wait over maxCanvassWait for its turn goes without. A storm of
+	// elections must not be slowed, nor feed an overload.
+	canvassBurst   = 4
+	canvassEach    = 2 * time.Millisecond
+	maxCanvassWait = 100 * time.Millisecond
 	// canvassStep is how many datagrams leave in one turn of the shard's loop.
 	canvassStep = 32
 )
@@ -51,8 +55,11 @@ func (l *lookout) tendCanvass(now time.Time, critical *shard.Turnstile) (again t
 		if critical.IsClear(calls) || l.behind.Load() {
 			return CountEvery
 		}
-		cost, debt := lookEach*time.Duration(len(given.Others)+len(given.Rest)), max(c.owes.Sub(now), 0)
-		if wait := debt - (canvassBurst-1)*cost; wait > 0 {
+		cost, debt := canvassEach*time.Duration(len(given.Others)+len(given.Rest)), max(c.owes.Sub(now), 0)
+		if wait := debt - (canvassBurst-1)*cost; wait > maxCanvassWait {
+			critical.Clear(calls)
+			return CountEvery
+		} else if wait > 0 {
 			return wait
 		}
 		//guard:canvass-asks-every-machine given.Rest => given.Rest[:0]

@@ -36,6 +36,9 @@ const (
 	storePatience = 10 * store.Timeout
 	// refillPoll is the least time between two looks for records that have refilled.
 	refillPoll = 100 * time.Millisecond
+	// askAllEvery is how often a lapsed lease alone has every machine asked. That would otherwise feed the
+	// overload from which it has lapsed. A pause that the shard has noticed always does.
+	askAllEvery = 30 * time.Second
 	// wholePoll is the most time between two questions of whether all have.
 	wholePoll = 30 * time.Second
 )
@@ -120,8 +123,8 @@ type disk struct {
 	renewed  uint64      // how often a standby had attached before the count that ended the last run
 	whole    atomic.Bool // every group has been seen to have its record here
 
-	lookout *lookout
-	judged  time.Time // when every machine was asked for that; zero once a count has been noted
+	lookout  *lookout
+	askedAll time.Time // when every machine last was
 
 	telling  sync.Mutex // is held for a round, so that none overtakes another
 	disowned error      // why the shard may not speak for its `up` until that answers again
@@ -150,10 +153,10 @@ func (d *disk) admit(ctx context.Context) error {
 		return err
 	}
 	var v Verdict
-	d.judged = time.Now()
 	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
 		return err
 	}
+	d.askedAll = time.Now()
 	if len(v.Unheard) > 0 {
 		// As one of a minority, a disk may be behind. It is not serving, so several cannot count on each other.
 		switch r, err := d.redundancy(ctx); {
@@ -296,6 +299,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	// A look at every record can take longer than the lease lasts, so no count waits for one.
 	refills, first := make(chan []string), d.history
 	looking.Go(func() { d.watchRefills(ctx, first, refills) })
+	d.lookout.tended = d.askedAll
 	lease.SetLookout(func() time.Duration { return d.lookout.tend(ctx, lease) })
 	looking.Go(func() { d.lookout.settleDoubts(ctx, func() error { return d.repeat(ctx, lease) }) })
 
@@ -404,13 +408,13 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 	}
 	d.lookout.told.Store(&h)
 	began := time.Now()
-	// A shard that has been paused may have gone back, and any machine may know. One that starts has just asked them all.
+	// A shard that has been paused may have gone back, and any machine may know.
 	//guard:lapsed-lease-has-every-machine-asked lease.Err() != nil => false
 	//guard:leap-has-every-machine-asked d.lookout.isInDoubt() => false
-	wary := lease.Err() != nil && !isWithin(shard.LeaseTime, d.judged) || d.lookout.isInDoubt()
+	wary := lease.Err() != nil && !isWithin(askAllEvery, d.askedAll) || d.lookout.isInDoubt()
 	given, err := d.announce(ctx, h)
 	if err == nil && wary {
-		err = d.askTheRest(ctx, h, given.Rest)
+		d.askedAll, err = began, d.askTheRest(ctx, h, given.Rest)
 	}
 	if errors.Is(err, errBehind) {
 		d.lookout.behind.Store(true)
@@ -418,7 +422,6 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 	if err != nil {
 		return err
 	}
-	d.judged = time.Time{}
 	d.lookout.follow(began, given)
 	//guard:shards-calls-are-screened-while-another-machine-answers skip
 	lease.Screen(len(given.Others) > 0)

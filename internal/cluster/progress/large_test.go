@@ -216,8 +216,29 @@ func TestAShardWhoseClocksShowThePauseAsksEveryMachine(t *testing.T) {
 	t.Parallel()
 	s := newLarge(t)
 	if err := s.goBackUnseen(s.but(s.bystander())...).servesOldData(); err != nil {
-		t.Error(err)
+		t.Error("its lease has lapsed:", err)
 	}
+	s = newLarge(t)
+	r := s.goBackUnseen(s.but(s.bystander())...)
+	r.askedAll, r.lookout.tended = time.Now(), time.Now().Add(-3*time.Second)
+	if err := r.answersWithOldData(); err != nil {
+		t.Error("its lease holds:", err)
+	}
+}
+
+// This is given up too, or a storm of elections would be slowed, and would feed an overload.
+func TestCriticalCallsBeyondABurstWaitForNoCanvass(t *testing.T) {
+	t.Parallel()
+	s := newLarge(t)
+	r := s.goBackUnseen(s.but(s.bystander())...)
+	r.lookout.canvass.owes = time.Now().Add(time.Hour)
+	var served error
+	for try := 0; try < 3 && served == nil; try++ {
+		if r.answersCritical() {
+			served = errors.New("an old disk serves")
+		}
+	}
+	knownissue.Expect(t, "N4", "an old disk serves", served)
 }
 
 // Bug A32. The bystander has heard only from the chiefs, and only a second after the snapshots.

@@ -16,6 +16,8 @@ const (
 	// meanwhile share the next. So a shard asks under 4,000 questions a second.
 	lookEvery = 4 * time.Millisecond
 	lookEach  = 250 * time.Microsecond
+	// circleEach is lookEach when a large cluster's whole circle is asked, which must cost no more than glances do.
+	circleEach = 1500 * time.Microsecond
 	// idleEvery is how far apart they are while they are quick, and no answer is ready. A slow store so needs fewer.
 	idleEvery = 12 * time.Millisecond
 	// lookPatience is how long a look waits for a machine, and slowPatience for one that has been slow.
@@ -23,6 +25,8 @@ const (
 	slowPatience = 20 * time.Millisecond
 	// manyFronts is how many machines without shards are unlikely to fall silent together.
 	manyFronts = 4
+	// maxPause is how late a turn of the shard's loop may be, before that counts as a leap.
+	maxPause = 1500 * time.Millisecond
 	// stragglerPoll is how often answers are collected that no call waits for.
 	stragglerPoll = 2 * time.Millisecond
 )
@@ -67,6 +71,9 @@ type lookout struct {
 	wary    time.Time // when a glance last fell short; zero once a whole look has passed since
 	swept   time.Time // when the whole circle was last asked
 	canvass canvass
+
+	roundTrip time.Duration // to the last look's first answer
+	tended    time.Time
 }
 
 // A look is one round of questions.
@@ -95,6 +102,7 @@ func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 	defer l.mu.Unlock()
 	l.collect()
 	now := time.Now()
+	l.noticePause(now)
 	l.expire(now)
 	l.looks = slices.DeleteFunc(l.looks, func(k *look) bool { return l.conclude(k, now, lease) })
 
@@ -117,6 +125,23 @@ func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 		return 0
 	}
 	return again
+}
+
+// noticePause has a large cluster's shard doubt a pause that its own clocks show, though its lease outlasts that.
+func (l *lookout) noticePause(now time.Time) {
+	//guard:pause-that-clocks-show-has-every-machine-asked false
+	if len(l.seats) > 0 && !l.tended.IsZero() && max(now.Sub(l.tended), now.Round(0).Sub(l.tended)) > CountEvery+maxPause {
+		l.leapt = now
+		l.doubt()
+	}
+	l.tended = now
+}
+
+func (l *lookout) doubt() {
+	select {
+	case l.doubts <- struct{}{}:
+	default:
+	}
 }
 
 // begin begins a look for some calls.
@@ -147,7 +172,12 @@ func (l *lookout) begin(calls uint64, now time.Time) {
 		}
 	}
 	l.looks, l.covered, l.began = append(l.looks, k), calls, now
-	l.next = now.Add(lookEvery + lookEach*time.Duration(len(asked)))
+	each := lookEach
+	if len(l.seats) > 0 && !k.isGlance {
+		each = circleEach
+	}
+	// If even the first answers are slow, the machines are overloaded, and are asked less.
+	l.next = now.Add(max(lookEvery+each*time.Duration(len(asked)), min(l.roundTrip, mutePatience)))
 }
 
 // seated returns the first prompt machine of each seat, or nil if a glance will not do.
@@ -158,6 +188,9 @@ func (l *lookout) seated() (seated []*other) {
 	}
 	for _, seat := range l.seats {
 		i := slices.IndexFunc(seat, func(o *other) bool { return !o.failed && !o.isSlow() })
+		if i < 0 { // all have been slow, as after a stall of this machine
+			i = slices.IndexFunc(seat, func(o *other) bool { return !o.failed && o.last < slowPatience })
+		}
 		if i < 0 {
 			return nil
 		}

@@ -21,6 +21,7 @@ type peer struct {
 	delay       atomic.Int64
 	knowsBetter atomic.Bool
 	asked       atomic.Int64
+	called      atomic.Int64 // of those, by other means than a datagram
 	ahead       atomic.Int64 // its clock
 	pause       atomic.Int64 // it runs only for a moment, at each multiple of this
 }
@@ -93,7 +94,11 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 			clock.Sleep(ctx, time.Duration(p.delay.Load()))
 			return sighting{recollection: known, Time: time.Now().Add(time.Duration(p.ahead.Load()))}, ctx.Err()
 		}
-		l.post = fakePost{t.Context(), l.recall, make(chan response, 10_000)}
+		post := fakePost{t.Context(), l.recall, make(chan response, 10_000)}
+		l.post, l.recall = post, func(ctx context.Context, m topology.Machine, own Run) (sighting, error) {
+			byHost[m.Host].called.Add(1)
+			return post.recall(ctx, m, own)
+		}
 		l.told.Store(&own)
 		for _, m := range given.Others { // it has been running for a while
 			l.other(m.Host).leaps(start, start)
@@ -313,7 +318,7 @@ func TestAShardDoesWithoutFrontMachinesThatHaveBeenSlow(t *testing.T) {
 // The first question has been answered truly, and only slowly. The shard then goes back.
 func TestAnAnswerClearsNoCallThatCameAfterItsQuestion(t *testing.T) {
 	watch(t, 1, func(t *testing.T, w *watched) {
-		const delay = 2 * callAfter / 3
+		const delay = 2 * lateAfter / 3
 		w.peers[0].takes(delay)
 		w.clears(lookEvery)
 		w.peers[0].knowsBetter.Store(true)
@@ -369,5 +374,37 @@ func TestCallsThatAreStillInTheStoreShareFewerLooks(t *testing.T) {
 		if time.Sleep(idleEvery); !w.IsClear(call) || w.peers[0].asked.Load() > int64(time.Second/idleEvery)+2 {
 			t.Errorf("after %d looks, that the last call is clear is %v", w.peers[0].asked.Load(), w.IsClear(call))
 		}
+	})
+}
+
+// Every machine is overloaded, or the shard's own is.
+func TestALookoutAsksNoMoreOnceEveryAnswerIsLate(t *testing.T) {
+	nineSeated(t, func(t *testing.T, w *watched) {
+		aSecond := func() (asked, called int64) {
+			for range 1000 {
+				w.clears(time.Millisecond)
+			}
+			for i := range w.peers {
+				asked, called = asked+w.peers[i].asked.Swap(0), called+w.peers[i].called.Swap(0)
+			}
+			return asked, called
+		}
+		aSecond()
+		calm, _ := aSecond()
+		for _, delay := range []time.Duration{15 * time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond} {
+			for i := range w.peers {
+				w.peers[i].takes(delay)
+			}
+			for range 3 {
+				if asked, called := aSecond(); asked > calm || called > int64(len(w.peers)) {
+					t.Fatalf("with answers of %v it asks %d questions a second, and makes %d calls, for %d and none", delay, asked, called, calm)
+				}
+			}
+		}
+		for i := range w.peers {
+			w.peers[i].takes(0)
+		}
+		aSecond()
+		w.keepsClearing(t, 2*lookEvery)
 	})
 }

@@ -19,13 +19,17 @@ const (
 type other struct {
 	topology.Machine
 	open       []*question // oldest first
-	unanswered int         // datagrams, since it last answered one
-	quietSince time.Time   // when it began to owe those
-	called     int         // about how many of them a call has made up for
+	sent       time.Time   // when the last of those was
+	resent     bool
+	quietSince time.Time // when it began to owe a datagram
+	answered   time.Time // when it last sent one
+	tried      time.Time // when it was last called
+	calls      int       // that have got through since its last datagram
 
-	failed bool      // its last question did
-	owes   time.Time // when its delays will have been made up for
-	lateAt time.Time // when it last took longer than mutePatience
+	last   time.Duration // that its last question took
+	failed bool          // its last question did
+	owes   time.Time     // when its delays will have been made up for
+	lateAt time.Time     // when it last took longer than mutePatience
 
 	since   time.Time // its clock has kept pace with the shard's from then on
 	read    time.Time // when it was last asked for that clock,
@@ -37,7 +41,7 @@ type other struct {
 // must count as slow, as must one that is prompt between its pauses. So delays add up.
 func (o *other) took(d time.Duration) {
 	now := time.Now()
-	if d > mutePatience {
+	if o.last = d; d > mutePatience {
 		o.lateAt = now
 	}
 	//guard:machines-delays-add-up delayCost*max(d-slowPatience, 0)

@@ -16,12 +16,14 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard"
 )
 
-// This file is how a lookout puts a question to one machine. It sends a datagram, and makes a call too if the
-// machine's datagrams are late. Only a call shows that nothing listens there, and a firewall may pass nothing else.
+// This file is how a lookout puts a question to one machine. It sends a datagram, and tries a call too if that is
+// late. Only a call shows that nothing listens there, and a firewall may pass nothing else. A call costs ten times
+// as much, and must not add to an overload. So they are rare, unless one has got through where datagrams have not.
 
 const (
-	callAfter = 10 * time.Millisecond
-	// blockedAfter is how many datagrams in a row must go unanswered, before an operator is told.
+	// lateAfter is how long a machine may owe a datagram before it is sent another, or called.
+	lateAfter = 10 * time.Millisecond
+	// blockedAfter is how many calls must stand in for datagrams, before an operator is told.
 	blockedAfter = 500
 )
 
@@ -47,6 +49,7 @@ func newQuestioner(cfg shard.Config, control *httpjson.Client) questioner {
 
 // A question finds out whether a machine would refuse the shard's counts.
 type question struct {
+	number uint64
 	to     *other
 	look   *look // nil if none waits for it
 	at     time.Time
@@ -60,10 +63,10 @@ func (l *lookout) own() Run {
 }
 
 func (l *lookout) ask(o *other, k *look, now time.Time) {
-	q := &question{to: o, look: k, at: now}
 	l.asked++
+	q := &question{number: l.asked, to: o, look: k, at: now}
 	l.recent, o.open = append(l.recent, q), append(o.open, q)
-	if o.unanswered++; o.unanswered == 1 {
+	if o.sent, o.resent = now, false; len(o.open) == 1 {
 		o.quietSince = now
 	}
 	l.post.send(o.Control, query{l.asked, l.shard, l.own()})
@@ -80,7 +83,7 @@ func (l *lookout) collect() {
 		if age := l.asked - a.number; age < uint64(len(l.recent)) {
 			q := l.recent[len(l.recent)-1-int(age)]
 			l.settle(q, a.Time)
-			q.to.unanswered, q.to.quietSince = len(q.to.open), time.Now()
+			q.to.quietSince, q.to.answered, q.to.calls = time.Now(), time.Now(), 0
 		}
 	}
 }
@@ -92,18 +95,25 @@ func (l *lookout) weigh(known recollection) {
 	}
 }
 
-// chase calls the machines whose datagrams are late, and reports whether any question is open.
+// chase follows up the questions that are late, and reports whether any is open.
 func (l *lookout) chase(ctx context.Context, now time.Time) (open bool) {
 	for _, o := range l.circle {
-		open = open || len(o.open) > 0
-		//guard:machine-whose-datagrams-are-late-is-called true
-		if o.unanswered == 0 || now.Sub(o.quietSince) < callAfter {
+		if len(o.open) == 0 {
 			continue
 		}
-		for i := len(o.open) - 1; i >= 0 && !o.open[i].called; i-- {
-			o.open[i].called = true
+		open = true
+		last := o.open[len(o.open)-1]
+		if !o.resent && now.Sub(o.sent) >= lateAfter {
+			o.resent = true
+			l.post.send(o.Control, query{last.number, l.shard, l.own()})
+		}
+		//guard:calls-do-not-add-to-overload now.Sub(o.tried) >= CountEvery => true
+		tries := now.Sub(o.quietSince) >= lateAfter && now.Sub(o.tried) >= CountEvery
+		//guard:machine-whose-datagrams-are-late-is-called false
+		if !last.called && (o.calls > 0 || tries) {
+			last.called, o.tried = true, now
 			l.post.find(o.Control)
-			go l.call(ctx, o.open[i], o.Machine, l.own())
+			go l.call(ctx, last, o.Machine, l.own())
 		}
 	}
 	return open
@@ -117,15 +127,15 @@ func (l *lookout) call(ctx context.Context, q *question, to topology.Machine, ow
 	known, err := l.recall(ctx, to, own)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if o := q.to; ctx.Err() == nil && o.answered.Before(q.at) {
+		o.calls++
+	}
 	if err != nil {
 		l.fail(q)
 		return
 	}
 	l.weigh(known.recollection)
-	l.settle(q, known.Time)
-	if q.to.called++; q.to.unanswered < q.to.called {
-		q.to.called = 0 // a datagram has been answered meanwhile
-	} else if q.to.called > blockedAfter {
+	if l.settle(q, known.Time); q.to.calls > blockedAfter {
 		sayBlocked.Do(func() {
 			go slog.Warn("store calls cost more than they need, because a machine answers no datagrams: open its base port for UDP too", "address", to.Control)
 		})
@@ -140,10 +150,16 @@ func (l *lookout) expire(now time.Time) {
 	}
 }
 
+// fail ends a question, and those before it that no call of their own may yet answer.
 func (l *lookout) fail(q *question) {
-	if i := slices.Index(q.to.open, q); i >= 0 {
-		q.to.open = slices.Delete(q.to.open, i, i+1)
-		q.end(false)
+	if slices.Contains(q.to.open, q) {
+		q.to.open = slices.DeleteFunc(q.to.open, func(open *question) bool {
+			fails := open == q || open.at.Before(q.at) && !open.called
+			if fails {
+				open.end(false)
+			}
+			return fails
+		})
 	}
 }
 
@@ -157,6 +173,9 @@ func (l *lookout) settle(q *question, showed time.Time) {
 	//guard:answer-settles-no-later-question insert i = len(o.open) - 1
 	vouches := l.readClock(o, q.at, showed)
 	for _, earlier := range o.open[:i+1] {
+		if k := earlier.look; k != nil && !k.answered {
+			l.roundTrip = time.Since(earlier.at)
+		}
 		earlier.end(vouches)
 	}
 	o.open = slices.Delete(o.open, 0, i+1)
@@ -179,9 +198,6 @@ func (l *lookout) readClock(o *other, asked, showed time.Time) bool {
 	if o.since.Before(l.noted) {
 		return true
 	}
-	select {
-	case l.doubts <- struct{}{}:
-	default:
-	}
+	l.doubt()
 	return false
 }

@@ -98,6 +98,17 @@ var circleGuards = []guard{
 		symptom: `a rejoin has 0 critical reads`,
 	},
 	{
+		name:    "pause-that-clocks-show-has-every-machine-asked",
+		test:    test{"internal/cluster/progress", "TestAShardWhoseClocksShowThePauseAsksEveryMachine"},
+		symptom: `its lease holds: an old disk serves`,
+	},
+	{
+		name:    "calls-do-not-add-to-overload",
+		test:    test{"internal/cluster/progress", "TestALookoutAsksNoMoreOnceEveryAnswerIsLate"},
+		symptom: `questions a second, and makes \d+ calls`,
+		speed:   true,
+	},
+	{
 		name:    "bystander-fetches-counts",
 		test:    test{"internal/cluster/progress", "TestABystanderKnowsThatALargeClustersDisksAreBehind"},
 		symptom: `an old disk's record passes for intact`,
