@@ -132,7 +132,7 @@ func TestWhichCallsWaitForEveryMachine(t *testing.T) {
 		"one that has just come":     {{time.Minute, read, true}},
 		"one whose call was held up": {{-time.Second, read, false}, {0, read, false}, {-time.Minute, read, false}, {0, read, false}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		story := func(t *testing.T) {
 			r := newRig(t, 0)
 			r.lease = new(Lease)
 			r.lease.Renew(time.Now())
@@ -151,6 +151,7 @@ func TestWhichCallsWaitForEveryMachine(t *testing.T) {
 			if err := c.do(sent(steps[len(steps)-1].ahead, read)).Err; err != nil {
 				t.Errorf("%s: afterwards: %v", name, err)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { synctest.Test(t, story) })
 	}
 }

@@ -69,14 +69,14 @@ func TestAHungServerIsLeftFewConnections(t *testing.T) {
 
 func TestAHungServerIsCalledAsSoonAsItWakes(t *testing.T) {
 	t.Parallel()
-	l, c := hung(t, 10)
+	l, c := hung(t, 20)
 	mustBeAnswered(t, l, c)
 }
 
 // The caller has been resumed from a snapshot. The server hung up on its sentinel long ago, so only another byte finds that out.
 func TestASentinelFromBeforeASnapshotHoldsUpNoCall(t *testing.T) {
 	t.Parallel()
-	l, c := hung(t, 10)
+	l, c := hung(t, 20)
 	for _, conn := range queued(l) {
 		conn.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
 		io.Copy(io.Discard, conn)
