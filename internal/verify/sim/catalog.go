@@ -29,7 +29,7 @@ type directory struct {
 	names     []string        // that operators mean to create
 	known     map[string]bool // that some client has been told exist
 	creations int             // that are under way
-	staffed   []int           // how many routes each keeper's core has been told of
+	staffed   []int           // how many routes each keeper's core has been told of, in their present crews
 }
 
 func (w *world) foundCatalog() {
@@ -214,7 +214,7 @@ func (w *world) followCatalog(i int, setGroups func([]group.Group), c *catalogCl
 		}
 		provisioned, pending := c.Known(catalog.Live), c.Known(catalog.Pending)
 		setGroups(provisioned)
-		w.catalog.staffed[i] = len(provisioned)
+		w.catalog.staffed[i] = len(slices.DeleteFunc(slices.Clone(provisioned), w.hasMovedSince))
 		if len(pending) == 0 {
 			later()
 			return

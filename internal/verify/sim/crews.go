@@ -79,6 +79,7 @@ func (w *world) repack(most int) {
 func (w *world) agrees(r *route, g group.Group) bool {
 	if g.Moves > r.Moves {
 		w.result.Faults[routesPacked]++
+		clear(w.catalog.staffed)
 		w.moved(r, g.Crew, g.Moves)
 	}
 	if g.Moves < r.Moves {
@@ -86,3 +87,5 @@ func (w *world) agrees(r *route, g group.Group) bool {
 	}
 	return reflect.DeepEqual(g, r.Group)
 }
+
+func (w *world) hasMovedSince(g group.Group) bool { return g.Moves < w.byID[g.ID].Moves }
