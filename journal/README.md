@@ -36,6 +36,9 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [overload.md](overload.md) | shedding by queue delay, with a quota for each route |
 | [shared-reads.md](shared-reads.md) | identical reads go as one, and what they wait for |
 | [following.md](following.md) | the leader holds a long poll; why even a page with entries is confirmed |
+| [watching.md](watching.md) | the leader pushes the log to one stream a gateway; watching a sailing; why the ETag is a hash |
+| [fairness.md](fairness.md) | exports and one caller's batch wait behind customers |
+| [front.md](front.md) | where the gateways, the mail and the generator spend their time; the roofline of a read |
 | [strangers.md](strangers.md) | the limits of every port; HTTP/2 floods |
 | [table-bytes.md](table-bytes.md) | one copy of a booking: receipts that point into the history, and answers that quote it |
 | [slow-gateway.md](slow-gateway.md) | how the Go client gets round a slow or vanished gateway |

@@ -3,6 +3,8 @@
 On nine machines at 10,000 writes a second, one follower on each of 2,000 routes took write p99 from 47 ms to 64.
 The gateway polled the leader every 5 to 200 ms, and each poll was a read with a confirmation of the leadership.
 
+Watchers now have the log [pushed to them](watching.md). This is about long polls.
+
 ## What we chose
 
 The leader holds the request ([tail.go](../internal/node/tail.go)), and the courier keeps one for all who wait at an index

@@ -18,11 +18,18 @@ so a route that keeps answering still says one second, whatever the overload. [G
 
 The real backlog was then down to 500 after 20 s. In the model, with the Go client's jitter, that of 15 s drained in 75 s, and that of 30 s in five minutes.
 
-**What is left.** Clients that heed no `Retry-After` keep the backlog up as before, and no document forbids that. The gateway cannot make a refusal free, and to hold such calls is to need more room.
+**Clients that heed no `Retry-After`** kept the backlog up as before. So a refusal is now kept back for all but the last second of its wait, since nobody retries a call that is still open.
+That costs memory, and is bounded at 131,072 refusals. Overload without an outage is still refused at once, as [the brake](gateway.md#the-brake-which-is-gone) taught us.
+On four cores of a busy machine, with 100 routes, 4,000 writes and as many reads a second by HTTP/2, clients that retry within 0.4 s, and every shard stopped for 10 s, one run each:
 
-In the model, the backlog of 45 s grows even if all heed it. A refusal there takes a worker's time although the worker stands still, so the refusals lengthen the outage. With those refusals free, 45 and 60 s drained, and 120 s fell to a
+| | refusals | write p99 of the calls due 3 to 8 s after the outage | the generator's lateness at p99 | the cluster's memory at most |
+|---|--:|--:|--:|--:|
+| refused at once | 986,000 | 1,442 ms | 2,073 ms | 1.1 GB |
+| kept back | 206,000 | 205 ms | 29 ms | 1.4 GB |
+
+**What is left.** In the model, the backlog of 45 s grows even if all heed it. A refusal there takes a worker's time although the worker stands still, so the refusals lengthen the outage. With those refusals free, 45 and 60 s drained, and 120 s fell to a
 third and grew again. Before G30's fix all of these drained, though 30 and 120 s did not when every wait was exactly a quarter longer, with no jitter.
 
 **Cost.** After an outage that leaves over 4,000 retries a second, a customer may be told to wait for longer than a second. Before G30's fix, a backlog of 110,000 calls that would have drained anyway took about 36 s where it took 18. We have not timed that since.
 
-**Test.** In `gateway`: `TestTheBacklogOfALongOutageDrainsIfItHeedsItsTurns`, `TestOnlyTheBacklogOfAnOutageIsToldToWaitLonger` and `TestARefusalCarriesItsTurn`. `TestTheBacklogOfALongOutageDrains`, whose customers always wait 1.25 s, is expected to fail.
+**Test.** In `gateway`: `TestTheBacklogOfALongOutageDrainsIfItHeedsItsTurns`, `TestOnlyTheBacklogOfAnOutageIsToldToWaitLonger` and `TestARefusalCarriesItsTurn`. `TestTheBacklogOfALongOutageDrains` has customers who always wait 1.25 s. `TestTheBacklogOfAVeryLongOutageDrains` is expected to fail.

@@ -86,7 +86,7 @@ simpler, but behind a proxy that call would fail after being sent, and a write w
 ## One general server, and the parser stays
 
 fasthttp parsed a dripped request again after every read, and cannot stream an answer. So net/http now has all that the two fast paths do not take.
-It refuses malformed requests in plain text and has no hook for that, so the connection swaps in a problem document. The load generator still uses fasthttp's client.
+It refuses malformed requests in plain text and has no hook for that, so the connection swaps in a problem document.
 
 plain.go was to stay only if it saved a twentieth of the cluster's cores. On a quiet 32-core AMD EPYC VM, three alternate runs each of
 

@@ -29,6 +29,7 @@ type model struct {
 	// refusalCost, if set, is what a refusal takes of its worker's time. Its customer then never gives up.
 	refusalCost time.Duration
 	pause       func(*route) time.Duration // before such a customer tries again
+	kept        int                        // events that only send a refusal
 	result
 }
 
@@ -405,15 +406,37 @@ func TestTheBacklogOfAnOverloadDrains(t *testing.T) {
 	}
 }
 
-// The customers come back after a second and a quarter, whatever Retry-After says.
+// Bug G10. The customers come back a second and a quarter after a refusal reaches them, whatever Retry-After says.
 func TestTheBacklogOfALongOutageDrains(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow")
 	}
 	t.Parallel()
 	m := newModel(1, 1400, 1400)
-	m.pause = func(*route) time.Duration { return 1250 * time.Millisecond }
-	knownissue.Expect(t, "G10", "the backlog has grown", m.drainsAfterALongOutage())
+	m.pause = func(r *route) time.Duration { return m.keptBack(r) + 1250*time.Millisecond }
+	if err := m.drainsAfterAnOutageOf(15 * time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheBacklogOfAVeryLongOutageDrains(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
+	m := newModel(1, 1400, 1400)
+	m.pause = func(r *route) time.Duration { return m.keptBack(r) + 1250*time.Millisecond }
+	knownissue.Expect(t, "G10", "the backlog has grown", m.drainsAfterAnOutageOf(45*time.Second))
+}
+
+// keptBack returns how late a customer who is refused just now hears of it.
+func (m *model) keptBack(r *route) time.Duration {
+	kept := m.backoff.keep(&Reply{wait: int(m.retryAfter(r) / time.Second)}, 0)
+	if kept > 0 {
+		heap.Push(&m.events, event{m.now + kept, func() { m.backoff.sent(); m.kept-- }})
+		m.kept++
+	}
+	return kept
 }
 
 // Bug G10. The customers wait a quarter longer than Retry-After, as the Go client does on average.
@@ -421,20 +444,20 @@ func TestTheBacklogOfALongOutageDrainsIfItHeedsItsTurns(t *testing.T) {
 	t.Parallel()
 	m := newModel(1, 1400, 1400)
 	m.pause = func(r *route) time.Duration { return m.retryAfter(r) * 5 / 4 }
-	if err := m.drainsAfterALongOutage(); err != nil {
+	if err := m.drainsAfterAnOutageOf(15 * time.Second); err != nil {
 		t.Error(err)
 	}
 }
 
 // No customer gives up. The workers have room for 800 more calls a second.
-func (m *model) drainsAfterALongOutage() error {
+func (m *model) drainsAfterAnOutageOf(length time.Duration) error {
 	m.refusalCost = 70 * time.Microsecond
 	m.offer(2000, 20*time.Second)
-	m.outage(2000, 15*time.Second, false)
-	backlog := len(m.events)
+	m.outage(2000, length, false)
+	backlog := len(m.events) - m.kept
 	m.offer(2000, 30*time.Second)
-	if len(m.events) > backlog {
-		return fmt.Errorf("the backlog has grown from %d to %d", backlog, len(m.events))
+	if left := len(m.events) - m.kept; left > backlog {
+		return fmt.Errorf("the backlog has grown from %d to %d", backlog, left)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +26,7 @@ const (
 type backoff struct {
 	mu   sync.Mutex // guards each route's backlog too
 	turn time.Time  // the last that was given
+	kept atomic.Int64
 }
 
 // A backlog is what a route's outage has left.
@@ -60,6 +62,28 @@ func (b *backoff) next(r *route, now time.Time, usual float64) int {
 func (l *backlog) longestWait(now time.Time) time.Duration {
 	return min(l.outage, max(soon, now.Sub(l.ended)))
 }
+
+// mostKept is how many refusals may be kept back at once.
+const mostKept = 1 << 17
+
+// keep returns how long a refusal is kept back, and takes that off its Retry-After. The caller must then call sent.
+//
+// A turn that is more than a second off is for an outage's backlog. If its customers ignore the header, their retries take
+// the cores that it needs to drain. But nobody retries a call that is still open, and keeping it open costs only memory.
+func (b *backoff) keep(out *Reply, spent time.Duration) time.Duration {
+	seconds := min(out.wait-1, int((patience-spent)/time.Second))
+	if seconds <= 0 {
+		return 0
+	}
+	if b.kept.Add(1) > mostKept {
+		b.sent()
+		return 0
+	}
+	out.wait -= seconds
+	return time.Duration(seconds) * time.Second
+}
+
+func (b *backoff) sent() { b.kept.Add(-1) }
 
 // retryAfter returns the seconds that a customer who has just been refused is to wait. r may be nil.
 func (g *Gateway) retryAfter(r *route, now time.Time) int {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 )
 
@@ -79,4 +80,23 @@ func TestNobodyIsSentAwayForLongerThanTheBacklogHasLasted(t *testing.T) {
 	if got := refuse(3 * time.Second); got != 1 {
 		t.Errorf("the wait is %d s in an overload that comes a minute after the backlog", got)
 	}
+}
+
+func TestARefusalIsKeptBackUntilItsTurnIsNear(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, http2 bool) {
+		t.Parallel()
+		g := New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{})
+		c := newCaller(t, g, http2)
+		c.Expect("GET sailings", 200, "")
+		r, began := g.known("r", Bookings[0].Machine), time.Now()
+		g.calls.inside.Store(g.calls.limit)
+		g.backoff.mu.Lock()
+		r.backlog, g.backoff.turn = backlog{outage: 1500 * time.Millisecond, needed: began.Add(time.Hour)}, began.Add(time.Hour)
+		g.backoff.mu.Unlock()
+		wait := c.Expect("GET sailings", 429, "overloaded").Get("Retry-After")
+		if took := time.Since(began); wait != "1" || took < time.Second || g.backoff.kept.Load() != 0 {
+			t.Errorf("after %v, Retry-After is %s", took, wait)
+		}
+		g.calls.inside.Store(0)
+	})
 }

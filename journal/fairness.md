@@ -1,0 +1,36 @@
+# Exports and batches wait behind customers
+
+Unless they say otherwise, figures are single runs on four cores of a busy 32-core AMD EPYC VM, generator included.
+
+## Readers of old pages
+
+Three hundred readers made a gateway drop bookings' answers. It let 384 pages of 512 KB be asked for at once, and its mailbox holds 16 MB. A count was the wrong unit.
+
+[The gateway](../internal/gateway/history.go) now asks for 2 MB at once, in turn, and tells the leader how large each page may be. One reader still gets 512 KB, and 300 get 32 KB each.
+While it has customers, pages are 128 KB at most and come at 8 MB a second, because a gateway has one thread and renders a page in one go.
+
+With 300 readers of four logs beside 40 writes a second, no answer is now dropped, none of 681 writes was undecided, and the gateway's memory peaked at 90 MB. Write p99 was 36 to 60 ms, against 30 without the readers.
+So few writes do not count as busy, and the gateway then gives the readers a whole core.
+
+Bounding entries in place of bytes would have needed no change to the leader, but an entry may have 128 KB. A page on a route that is down gives up its share after a second, or a few such routes would stop all reading.
+
+## One caller's batch
+
+    mayfly bench --routes 100 --past 50000 --rate 2000 --duration 6s --scenario neighbours
+
+| rule | write p99 before, and beside the neighbours | on the batch's route | the batch's | refusals |
+|---|--:|--:|--:|--:|
+| none | 22, 51 ms | 287 ms | 713 ms | 14,022 |
+| a run of writes to one route is read at 4,000 a second | 22, 57 ms | 305 ms | 729 ms | 5,370 |
+| **it is read slowly while its route has 64 calls in flight** | 30, 45 ms | 46 ms | 676 ms | 0 |
+
+We guessed that the batch held up the leader. The refusals more likely came from [the gateway's shedding](overload.md), which takes 200 calls in flight at one worker for a surge, and then gives the batch's route one quota for batch and customers alike.
+A fixed pace still had that many in flight, on two connections. Waiting for the route's answers does not, and the batch ends no later.
+
+A caller is an HTTP/2 connection that sends nothing but writes to one route. A proxy's connection mixes its customers' calls, and is never held up. **A batch that comes through a proxy, or over thousands of HTTP/1.1 connections, is not told apart.**
+That would take a name for the caller, such as a token of its own.
+
+## What was not mended
+
+[G2](../docs/limitations.md) is still open, and the shedding has as many rules as it had. Until it has tried shedding, a gateway cannot tell a store that is slowing from a queue. It could, if each answer said how long the store had taken.
+But a store that is itself overloaded would then never be relieved, unless shards reported their own queues, which outside stores do not. We did not build that.
