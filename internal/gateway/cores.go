@@ -95,12 +95,16 @@ type cores struct {
 // adjust takes the cores used since the last look. A gateway that is strained and
 // yet gets little of its cores is being kept waiting by the machine, and more
 // threads would only take time from the workers that it waits for.
+//
+// On one core it naps, and grows cheaper as it gets busier. A second costs a third
+// more for the same work (journal/front.md), so that is only for one that cannot keep up.
 func (c *cores) adjust(used float64, strained bool) {
 	c.used += (used - c.used) / 4 // a burst, or a collection, is no reason to grow
 	switch share := min(used, c.used) / float64(c.now); {
+	case c.now == 1 && (share < 0.9 || !strained):
 	case share > 0.7, share > 0.3 && strained:
 		c.now, c.calm = min(c.now+max(1, c.now/2), c.most), 0
-	case c.used > max(0.6*float64(c.now-1), 0.9): // the same work costs much less on one
+	case c.used > max(0.6*float64(c.now-1), 1.1): // the same work costs much less on one
 		c.calm = 0
 	default:
 		if c.calm++; c.calm == calmLooks {
