@@ -12,6 +12,8 @@ import (
 const (
 	// defaultLinger is a little over the time that a read takes.
 	defaultLinger = 20 * time.Millisecond
+	// repeatLinger is how often one query is sent at most, while it is under way. A seat map that thousands want is then read once for many.
+	repeatLinger = 8 * time.Millisecond
 	// maxUnsent bounds the different reads that one group has waiting to be sent.
 	maxUnsent = 64
 )
@@ -21,6 +23,7 @@ type readQueue struct {
 	unsent   []*sharedRead
 	underWay int           // reads that are sent, and have not ended
 	sentAt   time.Duration // when the latest was sent
+	latest   state.Command // its query
 	send     func()
 	linger   *loop.Timer
 }
@@ -58,28 +61,34 @@ func (s *sharedRead) finish(o state.Outcome, err error) {
 //
 // So that there is something to join, reads wait while earlier ones to their group are
 // under way, until those are as old as Linger. They then share a letter and a confirmation,
-// even if they differ.
+// even if they differ. One that repeats the latest waits for repeatLinger at least.
 func (c *Courier) read(d *destination, query state.Command, done func(state.Outcome, error)) *sharedRead {
 	//guard:read-joins-only-request-that-has-not-been-sent insert $1
 	for _, s := range d.reads.unsent {
-		if s.query.Scope == query.Scope && bytes.Equal(s.query.Body, query.Body) {
+		if alike(s.query, query) {
 			s.callers = append(s.callers, done)
 			return s
 		}
 	}
 	s := &sharedRead{query: query, callers: []func(state.Outcome, error){done}}
 	d.reads.unsent = append(d.reads.unsent, s)
+	linger := c.Linger
+	if alike(query, d.reads.latest) {
+		linger = max(linger, repeatLinger)
+	}
 	switch {
 	case len(d.reads.unsent) == maxUnsent:
 		c.sendReads(d)
-	case len(d.reads.unsent) > 1: // they go with the first
-	case d.reads.underWay == 0 || c.loop.Now() >= d.reads.sentAt+c.Linger:
+	case len(d.reads.unsent) > 1 && linger > 0: // they go with the first
+	case d.reads.underWay == 0 || c.loop.Now() >= d.reads.sentAt+linger:
 		c.loop.Defer(d.reads.send)
 	default:
-		d.reads.linger.Reset(d.reads.sentAt + c.Linger - c.loop.Now())
+		d.reads.linger.Reset(d.reads.sentAt + linger - c.loop.Now())
 	}
 	return s
 }
+
+func alike(a, b state.Command) bool { return a.Scope == b.Scope && bytes.Equal(a.Body, b.Body) }
 
 // sendReads sends the reads that wait, after which nobody can join them.
 func (c *Courier) sendReads(d *destination) {
@@ -90,7 +99,7 @@ func (c *Courier) sendReads(d *destination) {
 			continue
 		}
 		d.reads.underWay++
-		d.reads.sentAt = c.loop.Now()
+		d.reads.sentAt, d.reads.latest = c.loop.Now(), s.query
 		s.call = c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query}, s.finish)
 	}
 	clear(d.reads.unsent)

@@ -89,3 +89,19 @@ func TestReadsWaitOnlyBrieflyBehindAStuckOne(t *testing.T) {
 		t.Fatal("a write left without the read that waited")
 	}
 }
+
+func TestOnlyARepeatWaitsOnCrowdedWorkers(t *testing.T) {
+	r := newReaders()
+	r.Linger = 0
+	for i, step := range []struct {
+		query string
+		sent  int
+	}{{"a1", 1}, {"a2", 2}, {"a2", 2}, {"a2", 2}, {"a3", 4}, {"a3", 4}} {
+		if r.ask(step.query); len(r.sent) != step.sent {
+			t.Fatalf("after read %d it has sent %d, want %d", i, len(r.sent), step.sent)
+		}
+	}
+	if r.loop.Turn(repeatLinger, 0); len(r.sent) != 5 {
+		t.Errorf("it has sent %d in the end", len(r.sent))
+	}
+}
