@@ -46,10 +46,9 @@ type Orders struct {
 	// or 0 if that is not known.
 	Bandwidth float64 `json:"bandwidth,omitempty"`
 	// Riders says that the store takes a second copy of a write at little cost, and does
-	// not bill for it. A shared worker then sends its logs' writes in two calls.
-	// Riders took 3 ms off p50 and 6 off p99 at the peak. They are off for PostgreSQL and DynamoDB, since a booking
-	// then has 8 parts for 4.6. No flag sets this: `up` turns it on when every shard has its own disk. See
-	// journal/peak.md.
+	// not bill for it. A worker then calls its shard in every turn, and a frame rides in its next calls until it is answered.
+	// In simulated time, riders took 4 ms off a write's p50 and 10 off its p99. They are off for PostgreSQL and DynamoDB,
+	// where each call costs. No flag sets this: `up` turns it on when every shard has its own disk. See journal/frames.md.
 	Riders bool `json:"riders,omitempty"`
 	// StoreLatency is what that worker last reported. A handover takes longer by it.
 	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
