@@ -25,6 +25,8 @@ The same ten routes now cause ten elections and no launch. While the last two we
 A function goes directly to a table only if most of its group's shards serve that. A worker knows only the shards that existed at its launch. And a new state machine needs a newly started program.
 The worker declines in each case, and is replaced as before. Each has a guard.
 
+The simulator moves routes in one seed of five. In 2,780 such seeds, with 7,750 moves, no check failed. Two of 4,500 earlier seeds were late, by the simulator's own fault: it paused the gateways through which its keepers read the catalog.
+
 ## Who chooses the crew
 
 What the catalog's machine does is a format, so any policy in it is frozen. A client that plans each creation would avoid that, but two creators would then need a compare-and-set,
@@ -46,6 +48,7 @@ A record's move can raise the same count, since to a keeper it is a group that l
 
 At 10,000 writes a second each further crew cost about a core, and a worker uses one. So the default is as many workers as there are cores for, with 10 to 667 routes in a crew.
 Machines in a cluster file go by their launchers and not their cores: each knows only its own, and keepers of different sizes would have repacked the cluster at each restart.
+The peak gets three crews, as it had by hand. Two and four have not been compared with that since frames.
 Ten routes is the least because 2,000 routes then give each of 1,000 machines a worker.
 
 **A wrong guess** was that a route's number had no other use. It chooses which node stands first. Routes now go round the crews, so with five crews one worker of each would have led all its routes. `Group.Ordinal` mixes the number.
@@ -65,6 +68,7 @@ Timelines of one crew on four cores showed two causes.
 
 **Leaders gather.** The survivors win the elections, and the new workers lead nothing. After three kills one worker led 514 of 667 routes. A worker with over a third of its crew's work now passes some on.
 A lower limit would add elections to every planned replacement, which leaves four workers with a quarter each.
+At 2,500 writes/s, three kills of two workers left the busiest with 417 routes, against 540 before. It stopped there because that little work takes only a fifth of a core. The rule has not been run at the peak.
 
 **A lost majority waits for the logs.** A new worker reads up to 48 MB, which takes 0.6 s at 75 MB/s, after a cold start of 0.2 to 0.4 s. It asked for all at once, so the votes of the nodes that were ready queued behind the rest.
 The table has the longest wait after three of a crew's five workers were killed. Real runs had 667 routes and 1,500 writes/s, on four cores of a busy machine. The simulator had a tenth of the bandwidth and of the logs.
