@@ -138,7 +138,7 @@ func TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
 			return s.goBackUnseen(s.but(s.unseatedChief())...)
 		},
 		"with all but a chief, and a seated machine hangs": func(s *large) *running {
-			defer s.seats[1][0].freeze()
+			defer func() { s.seats[1][0].freeze() }()
 			return s.goBackUnseen(s.but(s.unseatedChief())...)
 		},
 		"and its circle had been cut off, so that only a bystander knows": func(s *large) *running {
