@@ -119,7 +119,6 @@ func (l *loop) runAgenda(now time.Duration) {
 			l.answer(c.conn, &c.answer)
 			l.release(c)
 		case l.lease.holds():
-			l.lease.Hold(c.ticket.usual)
 			l.agenda.add(now+clearPoll, c)
 		default: // it may have taken effect, as after any such error
 			l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errLapsed})

@@ -17,7 +17,6 @@ const maxGain = 250 * time.Millisecond
 type Turnstile struct {
 	screens        atomic.Bool
 	calls, cleared atomic.Uint64
-	held           atomic.Uint64
 }
 
 // Screen says whether each answer must wait for Clear.
@@ -33,12 +32,6 @@ func (t *Turnstile) Admit() uint64 {
 
 // Calls returns the number of the last call that has come.
 func (t *Turnstile) Calls() uint64 { return t.calls.Load() }
-
-// Hold is told of a call whose answer is ready. It has one caller.
-func (t *Turnstile) Hold(call uint64) { t.held.Store(max(call, t.held.Load())) }
-
-// Held returns the last call that Hold has been told of.
-func (t *Turnstile) Held() uint64 { return t.held.Load() }
 
 // Clear lets calls be answered, up to what Calls returned before other machines were asked.
 func (t *Turnstile) Clear(calls uint64) {

@@ -836,7 +836,6 @@ func (r *running) looks() {
 	l := r.lookout
 	l.mu.Lock()
 	l.covered = 0
-	r.lease.Hold(r.lease.Calls())
 	l.mu.Unlock()
 	for busy := true; busy && !l.behind.Load(); time.Sleep(time.Millisecond) {
 		l.tend(r.t.Context(), &r.lease)

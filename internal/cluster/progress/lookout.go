@@ -18,8 +18,6 @@ const (
 	lookEach  = 250 * time.Microsecond
 	// circleEach is lookEach when a large cluster's whole circle is asked, which must cost no more than glances do.
 	circleEach = 1500 * time.Microsecond
-	// idleEvery is how far apart they are while they are quick, and no answer is ready. A slow store so needs fewer.
-	idleEvery = 12 * time.Millisecond
 	// lookPatience is how long a look waits for a machine, and slowPatience for one that has been slow.
 	lookPatience = 250 * time.Millisecond
 	slowPatience = 20 * time.Millisecond
@@ -65,7 +63,6 @@ type lookout struct {
 
 	looks   []*look   // under way
 	covered uint64    // the last call that a look has been begun for
-	began   time.Time // when that was
 	next    time.Time // when another look may begin
 	retry   time.Time // when one is due for the calls that have been left waiting
 	wary    time.Time // when a glance last fell short; zero once a whole look has passed since
@@ -108,11 +105,8 @@ func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 
 	again = CountEvery
 	if calls := lease.Calls(); !lease.IsClear(calls) && !l.behind.Load() && (calls > l.covered || len(l.looks) == 0) {
-		switch again = l.next.Sub(now); {
-		case calls == l.covered:
+		if again = l.next.Sub(now); calls == l.covered {
 			again = max(again, l.retry.Sub(now))
-		case lease.Held() <= l.covered && len(l.looks) == 0:
-			again = max(again, l.began.Add(idleEvery).Sub(now))
 		}
 		if again <= 0 {
 			l.begin(calls, now)
@@ -171,7 +165,7 @@ func (l *lookout) begin(calls uint64, now time.Time) {
 			}
 		}
 	}
-	l.looks, l.covered, l.began = append(l.looks, k), calls, now
+	l.looks, l.covered = append(l.looks, k), calls
 	each := lookEach
 	if len(l.seats) > 0 && !k.isGlance {
 		each = circleEach

@@ -135,7 +135,6 @@ func (w *watched) round(ctx context.Context, l *lookout, given receipt) error {
 // clears reports whether a call that comes now is cleared within a time.
 func (w *watched) clears(within time.Duration) bool {
 	call := w.Admit()
-	w.Hold(call)
 	time.Sleep(within)
 	return w.IsClear(call)
 }
@@ -361,19 +360,6 @@ func TestASilentMachineWithoutASeatHoldsUpNoCall(t *testing.T) {
 	nineSeated(t, func(t *testing.T, w *watched) {
 		w.peers[7].takes(time.Hour)
 		w.keepsClearing(t, 2*lookEvery)
-	})
-}
-
-func TestCallsThatAreStillInTheStoreShareFewerLooks(t *testing.T) {
-	watch(t, 3, func(t *testing.T, w *watched) {
-		var call uint64
-		for range 1000 {
-			call = w.Admit()
-			time.Sleep(time.Millisecond)
-		}
-		if time.Sleep(idleEvery); !w.IsClear(call) || w.peers[0].asked.Load() > int64(time.Second/idleEvery)+2 {
-			t.Errorf("after %d looks, that the last call is clear is %v", w.peers[0].asked.Load(), w.IsClear(call))
-		}
 	})
 }
 
