@@ -36,7 +36,7 @@ func TestAgainstACluster(t *testing.T) {
 	}
 	config := func(scenario string) Config {
 		return Config{Workload: Workload{Seed: 1, Rate: 200, ReadsPerWrite: 1, Zipf: 1, OldShare: 0.2, Revisit: true, Echoes: 0.1, Connections: 1000},
-			Scenario: scenario, Duration: time.Second, SaleRate: 300, Multiple: 2,
+			Scenario: scenario, Duration: time.Second, SaleRate: 300, MapRate: 300, Watchers: 8, Multiple: 2,
 			History: filepath.Join(t.TempDir(), "history"), Progress: io.Discard}
 	}
 
@@ -50,7 +50,8 @@ func TestAgainstACluster(t *testing.T) {
 			r.Print(&text)
 			p := r.Phases[len(r.Phases)-1]
 			if r.Err() != nil || r.Check.Unlogged+r.Check.Unmodelled > 0 || r.Check.Repeats == 0 || p.Writes.Succeeded < 0.8 ||
-				(r.Past.PastBookings > 0) != (i > 0) || (p.Sale.Calls > 0) != (scenario == Sale) ||
+				(r.Past.PastBookings > 0) != (i > 0) || (p.Sale.Calls > 0) != (scenario == Sale || scenario == OnSale) ||
+				(p.SaleReads.Calls > 0 && p.Watchers.Writes > 0) != (scenario == OnSale) || (p.Batch.Calls > 0 && p.Exported > 0) != (scenario == Neighbours) ||
 				(r.Slowdown > 0) != (r.Phases[len(r.Phases)/2].Name == "onset") ||
 				!regexp.MustCompile(`write p99 \d+\.\d ms.*\n$`).MatchString(text.String()) {
 				t.Error(&text)

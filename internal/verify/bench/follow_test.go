@@ -10,13 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/sse"
 	"github.com/ferrybook/mayfly/internal/verify/check"
 )
 
 // onPolls sabotages the followers' calls alone.
 func onPolls(sabotage saboteur) saboteur {
 	return func(w http.ResponseWriter, r *http.Request) bool {
-		return r.URL.Query().Has("wait_ms") && sabotage(w, r)
+		return r.Header.Get("Accept") == sse.MediaType && sabotage(w, r)
 	}
 }
 
@@ -40,11 +41,10 @@ func testFollowers(t *testing.T, target *Target) {
 	t.Run("are made to skip writes", func(t *testing.T) {
 		r, text := run(t, patience, func(w http.ResponseWriter, r *http.Request) bool {
 			from, _ := strconv.Atoi(r.FormValue("from"))
-			time.Sleep(firstBackoff)
-			fmt.Fprintf(w, `{"entries":[],"next":%d}`, from+100)
-			return true
+			r.URL.RawQuery = fmt.Sprint("from=", from+3) // every event is true, and some are left out
+			return false
 		})
-		if !r.Broken() || !strings.Contains(text, "a follower was shown 0 entries") {
+		if !r.Broken() || !strings.Contains(text, "a follower was shown") {
 			t.Error(text)
 		}
 	})
