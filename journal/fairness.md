@@ -25,7 +25,7 @@ Bounding entries in place of bytes would have needed no change to the leader, bu
 | **it is read slowly while its route has 64 calls in flight** | 30, 45 ms | 46 ms | 676 ms | 0 |
 
 We guessed that the batch held up the leader. The refusals more likely came from [the gateway's shedding](overload.md), which takes 200 calls in flight at one worker for a surge, and then gives the batch's route one quota for batch and customers alike.
-A fixed pace still had that many in flight, on two connections. Waiting for the route's answers does not, and the batch ends no later.
+A fixed pace, which was a trial and is not in the history, still had that many in flight, on two connections. Waiting for the route's answers does not, and the batch ends no later.
 
 A caller is an HTTP/2 connection that sends nothing but writes to one route. A proxy's connection mixes its customers' calls, and is never held up. **A batch that comes through a proxy, or over thousands of HTTP/1.1 connections, is not told apart.**
 That would take a name for the caller, such as a token of its own.

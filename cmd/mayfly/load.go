@@ -61,7 +61,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	// Followers add the load of long polls, and check the log as it grows. They are off on a light day, so that it
 	// stays comparable with the old figures. Turn them on to time what followers see. They gain no speed. See
 	// journal/load-generator.md.
-	flags.BoolVar(&w.Follow, "follow", false, "follow every route's log with long polls; --follow=false does not (default: on a heavy day)")
+	flags.BoolVar(&w.Follow, "follow", false, "follow every route's log as server-sent events; --follow=false does not (default: on a heavy day)")
 	flags.Var(&f.past, "past", "first grow each route to this size, through the API (default: 100kB, or 0 on a light day)")
 	flags.IntVar(&w.PastRoutes, "past-routes", 0, "grow only route-1 to route-`N` (default: all)")
 	flags.Float64Var(&w.OldShare, "old", 0.05, "`share` of reads and of new customers that turn to a past booking, where a route has any")
