@@ -22,6 +22,7 @@ import (
 type ballot struct {
 	term  uint64
 	votes [group.MaxNodes + 1]wal.Epoch // by node; 0 where there is no vote
+	due   bool                          // it is to be tallied at the end of this turn
 }
 
 func (r *Replica) standing(term uint64) bool { return r.Role == raft.StateCandidate && r.Term == term }
@@ -52,7 +53,16 @@ func (r *Replica) count(vote *raftpb.Message, epoch wal.Epoch) {
 	//guard:votes-are-confirmed-only-once-majority-is-in insert $1
 	//guard:votes-are-confirmed-only-once-majority-is-in skip
 	r.ballot.votes[vote.GetFrom()] = epoch
-	if r.carries(r.ballot) {
+	if r.carries(r.ballot) && !r.ballot.due {
+		r.ballot.due = true
+		r.cfg.Record.Loop.Defer(r.tally)
+	}
+}
+
+// tally starts one round for all the votes of a turn. A worker that is short of cores gets them all at once.
+func (r *Replica) tally() {
+	r.ballot.due = false
+	if r.standing(r.ballot.term) && r.carries(r.ballot) {
 		//guard:votes-are-confirmed r.confirm(r.ballot) => r.win(r.ballot)
 		//guard:votes-are-confirmed-whatever-led-to-term r.confirm(r.ballot) => r.win(r.ballot)
 		r.confirm(r.ballot)
@@ -71,7 +81,7 @@ func (r *Replica) carries(b ballot) bool {
 	return votes >= r.cfg.Record.Group.Quorum() && b.votes[r.cfg.Record.Self] != 0
 }
 
-// confirm reads the epochs of b's voters. Each further vote starts a round of its
+// confirm reads the epochs of b's voters. Each turn with further votes starts a round of its
 // own, and the first round to succeed wins.
 func (r *Replica) confirm(b ballot) {
 	confirmed := ballot{term: b.term}
