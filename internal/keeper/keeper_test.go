@@ -452,8 +452,8 @@ func turmoil(t *testing.T, seed int) []launchRecord {
 				k.transition(&c.slots[i], content, nothing)
 			}
 		}
-		if q := &k.queue; q.reading != 0 || q.pressing != 0 {
-			t.Errorf("seed %d: the queue leaks: %d reading, %d pressing", seed, q.reading, q.pressing)
+		if q := &k.queue; q.reading != 0 || q.pressing != 0 || q.awaited > q.launching {
+			t.Errorf("seed %d: the queue leaks: %d reading, %d pressing, %d awaited", seed, q.reading, q.pressing, q.awaited)
 		}
 	}
 	return w.launches

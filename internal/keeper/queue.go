@@ -62,6 +62,7 @@ type queue struct {
 	reading       int                      // partitions in running counterReads
 	pressing      int                      // launches for a quorum that are not yet accepted
 	launching     int                      // launches that have not been heard from
+	awaited       int                      // those of them that are for a quorum
 	window        window
 	lastStart     time.Duration // how long the launch that was heard from last had taken
 	lastDeath     time.Duration
@@ -123,6 +124,9 @@ func (q *queue) count(s *slot, sign int) {
 	if s.launching() {
 		q.launching += sign
 		s.launch.launcher.starting += sign
+		if s.launch.reason.pressing() {
+			q.awaited += sign
+		}
 	}
 }
 
@@ -196,11 +200,15 @@ func (q *queue) bringForward(c *crew) {
 // heldUntil returns when a slot that is ready may be launched. A platform rations starts,
 // and the news of a storm takes a moment to arrive. So a launch that no quorum needs waits
 // a little for the deaths to stop, and for those that are needed to be accepted.
+//
+// Slow starts share too few cores. Then a worker that may only be paused is given until the quorums have started.
 func (k *Keeper) heldUntil(s *slot) time.Duration {
 	latest := s.launch.wanted + 2*health.Doubt
 	switch {
 	case s.launch.reason.pressing():
 		return 0
+	case k.queue.awaited > 0 && k.queue.lastStart > k.opt.ColdStart+health.Doubt && !k.opt.Elastic && k.mayWake(s):
+		return s.launch.wanted + health.Absence + k.allowance()
 	case k.queue.pressing > 0:
 		return latest
 	}
