@@ -112,6 +112,9 @@ A shard spends 19% in syncs and 12% in its index.
 
 - When a turn's mail to one peer took two letters, the second lacked its frame's sender. Seed 95 found it.
 - When every shard stalled for a second, leaders handed over to peers that were no better off: 61 elections in one run. Now there are none.
+- A test of a busy machine whose workers all pause for 5 s began to fail. It had passed by luck: before frames, 8 seeds of 30 were late. Two things wasted the cores.
+  A candidate that got its votes at once read their records 24 times, where 10 do. And the keeper started each crew's two spare successors beside the three that its quorum needed, though their predecessors were about to wake.
+  Over 24 seeds the last route was back in 5.4 s on average, and four were late. The first fix made that 5.1 s and one, and the second 4.1 s and none. Three still take nearly the 6 s at which the test fails.
 - Quiet crews on many machines pay for proofs. Their frames are nearly empty, so a proof is letters of its own: 20.8 a write on 40 machines, against 11.4 at `52f117e`. Reading the terms there took p99 from 21 to 35 ms, so proofs stay.
 - Seven runs of the whole peak said nothing, since the VM's host took 7.5 to 12 cores. All fell behind, and none gave a wrong answer.
 
