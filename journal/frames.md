@@ -122,4 +122,5 @@ A shard spends 19% in syncs and 12% in its index.
 
 [The model](../internal/verify/model/frames/model.go) has frames that land late or twice, zombies and rollbacks, in up to 280,565 states. Each of its seven rules is shown to be needed.
 The simulator has [six stories](../internal/verify/sim/frames_test.go), and seeds with 33 nodes a worker.
+One seed in a soak of 5,539 was called not linearizable. The check was wrong: it ran a hold again under a leap of the clock that was logged after it. [A test](../internal/verify/sim/linearizable_test.go) now holds it to the leaps that stood.
 `mayfly chaos --routes 60 --rate 600` on shared workers kept all five promises and met its 21 goals, through 47 faults. It skipped 14 more.

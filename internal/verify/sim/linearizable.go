@@ -127,6 +127,9 @@ func specification(logged []*model) porcupine.Model {
 				m = m.withTimers(logged, got.Index).tick(got.Index, got.At)
 				set := modelAt(logged, got.Index)
 				m.machine, m.version, m.leaps = set.machine, set.version, set.leaps
+				if d := set.scope(op.Scope).last; op.changes() && d != nil && d.Index == got.Index {
+					m.leaps = d.leaps // a leap takes no index, so the model at this one may have a later one
+				}
 			}
 			var want state.Outcome
 			if op.Verb == mail.Read {

@@ -35,6 +35,7 @@ type scope struct {
 type decision struct {
 	state.Decision
 	kept   bool
+	leaps  []state.ClockLeap // that stood when it was made
 	before *decision
 }
 
@@ -107,7 +108,7 @@ func (m *model) fork(name string) (*model, *scope) {
 // decide runs the machine, in a fork.
 func (m *model) decide(s *scope, c state.Command) state.Outcome {
 	m.decided++
-	d := &decision{Decision: state.Decision{Index: m.index, At: m.at, Command: c}, before: s.last}
+	d := &decision{Decision: state.Decision{Index: m.index, At: m.at, Command: c}, leaps: m.leaps, before: s.last}
 	d.Answer = m.machine.Apply(tx{m, c.Scope, s, d}, c.Body)
 	s.last = d
 	return outcomeOf(&d.Decision)
