@@ -49,3 +49,22 @@ A pin that arrives after its claim was swept would keep a deleted source for goo
 
 All 250 core cases and the 82 on forks passed at the first run, in 77 s, with the usual store delay and the runner's own limits. The slowest case that does not sleep took 3.8 s of its five.
 Those make a random number of calls in a row, so CI gives each case a minute.
+
+## Speed
+
+[The figures](../docs/reference/performance.md#streams) miss two goals. An append costs about 70 µs in a gateway and 220 µs in the whole cluster at 75,000 a second, so 100,000 needs 22 cores and 3 more for the generator.
+The disk gives out first. 256 bytes become 10 kB there, which is eight copies on each of five nodes: the log, the history, and a table with its merges. That would be 1 GB/s. With the data in memory the rate is met, at a p99 of 107 ms.
+
+**Shared commands gain less than we guessed.** We built the alternative by having `exchange.write` send every op alone, and did not commit that one line. At 10,000 appends a second on one stream, in two rough runs each:
+
+| | cores: gateway, workers, all | p50 in ms |
+|---|---|---|
+| **shared commands** | 0.38, 0.60, 1.55 | 19, 24 |
+| a command for each append | 0.46, 0.69, 1.75 | 27, 28 |
+
+We had expected the cost of a command to dominate. In a profile at 8,000 a second the machine itself was a twelfth of the workers' time, and the rest was mostly moving bytes. In the gateway, growing each handler's stack was about 30% of the handler.
+
+**One stream stops near 18,000 a second with cores to spare.** Our guess is that the leader refuses commands once 2 MiB of log awaits a snapshot, which is a third of a second here, and that a refused batch then loses to newer ones.
+We tried a backoff of 40 ms in place of a second, and a limit of 6 MiB. Both ran on a machine that other work had filled, showed no gain there, and were dropped. So the guess is untested.
+
+**Not tried:** larger flushes for these groups, which would save a level of merges; leaving the bodies out of their history; and a disk of their own, without which their tables delay the bookings' syncs, as far as we can tell.

@@ -33,7 +33,7 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
   mayfly bench --routes 200 --rate 4000 --lifetime 2m --duration 4m
   mayfly bench --scenario overload --rate 10000 --multiple 4
   mayfly bench --scenario kill-leader --routes 1 --past 200MB --details 1000 --old-rate 1300
-  mayfly bench --scenario streams --streams 10000 --append-rate 100000 --gateways 4
+  mayfly bench --scenario streams --streams 10000 --append-rate 75000 --gateways 8
   mayfly bench --machines 40 --routes 200 --rate 2000 --phases idle,steady,pause-front,hiccups
   mayfly bench --admin keeper1:8081 --part 2/4 --start-at 1800000000 --out 2.json`,
 		Args: cobra.NoArgs,
