@@ -93,6 +93,17 @@ One crew on eight cores, with a follower of each route and as many reads as writ
 
 We guessed that a nap should grow with the load. It need not: a busy worker's turns grow by themselves. A worker naps 0.75 ms at any load.
 
+## One node a worker
+
+It runs the same code, with frames of one part. These are 20 routes in the simulator, which counts events but not their cost. Each cell has `cb00b65`, then frames.
+
+| machines | writes a second | write p50 (ms) | write p99 (ms) | turns and events a write |
+|---|---|---|---|---|
+| one | 30 | 14.2, 14.2 | 27.3, 28.5 | 82, 83 |
+| one | 400 | 13.7, 13.6 | 28.4, 28.0 | 54, 54 |
+| several | 30 | 16.8, 16.8 | 36.5, 32.0 | 100, 99 |
+| several | 400 | 16.9, 15.8 | 31.2, 30.5 | 72, 69 |
+
 ## Where the time still goes
 
 At 10,000 writes a second, in ms:
