@@ -51,6 +51,14 @@ A backoff would have been simpler, but would not notice at once that the server 
 
 **A start asks everyone once,** on connections that are not kept, where it asked three times, and again twice a second while it waited. It still waits ten seconds for a machine that is up and cannot join, since that may be the one that knows.
 
+## At 1,000 machines
+
+[The figures](../docs/reference/performance.md#more-machines) meet the goals for the start and for idling, and miss that for p99: 50 to 58 ms, for 40. A fourth run had 38. `52f117e` had 39 on 19 cores, in one run with followers.
+Under load the `up`s take 2.6 cores more than when idle, nearly all to answer questions. In a profile of 120 machines, the lookout was a fifth of a shard's time, and Go's scheduler cost the `up`s as much as the answers did.
+The host is two-thirds full with 2,000 processes, so we suppose that the tail is their wait for a core. That is not proved.
+
+We also took the host's cores away for 8 s, with 96 busy loops. The median rose to 31 ms, no lease lapsed, and it was back at 14 ms in the next phase. We did not run the first form under that same shortage.
+
 ## What failed
 
 **Looks that wait for a ready answer** (`5d171160`). A slow store needs no look until an answer is ready, so we began one only then, or after 12 ms. On 40 machines that saved 13% of the packets and 0.03 cores in the `up`s.
