@@ -188,7 +188,8 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 
 		began := time.Now()
 		s, lasts := r.look(ctx, v)
-		expiry.Reset(lasts)
+		// The leader may have worked that out at any time since. Up to one pace is let pass, which spares a read just before each expiry.
+		expiry.Reset(lasts - max(time.Since(began)-viewPace, 0))
 		if s.err != nil || s.tag != v.shown.tag {
 			show(s)
 		} else {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/api/apitest"
@@ -172,4 +173,38 @@ func TestReadersOfOldPagesAskForOnlySoMuchAtOnce(t *testing.T) {
 	if n := most.Load(); n < leastPage || n > historyBytes {
 		t.Errorf("it asked for %d bytes at once", n)
 	}
+}
+
+// An answer says how long it lasts from when the leader worked it out, which may be long before it comes.
+func TestAWatcherSeesAnExpiryOnTimeAfterASlowRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stall, lasts = 6 * time.Second, 8 * time.Second
+		began := time.Now()
+		g := tappedGateway(ledgertest.New("r"), func(r mail.Request, o *state.Outcome) {
+			if left := lasts - time.Since(began); r.Verb == mail.Read && left > 0 {
+				o.Lasts = left
+				time.Sleep(stall - time.Since(began))
+			} else if r.Verb == mail.History {
+				<-t.Context().Done() // so that only time has the view read again
+			}
+		})
+		r, err := g.Route(t.Context(), "r", g.endpoints[0].Machine)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, o state.Outcome) error {
+			out.Bytes(200, "text/plain", fmt.Append(nil, "held: ", o.Lasts > 0))
+			return nil
+		}})
+		for events := []byte(nil); !strings.Contains(string(events), "held: false"); {
+			if events, err = w.next(t.Context(), 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if late := time.Since(began) - lasts; late > 2*viewPace {
+			t.Errorf("the expiry was shown %v late", late)
+		}
+		w.leave()
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+	})
 }
