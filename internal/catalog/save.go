@@ -57,27 +57,48 @@ func (s Snapshot) items() (items []store.Item) {
 }
 
 // Save brings every shard's copy up to date with a snapshot.
-func (c *Copies) Save(ctx context.Context, s Snapshot) error {
+func (c *Copies) Save(ctx context.Context, s Snapshot) error { return c.save(ctx, s, difference) }
+
+// Spread gives every shard's copy the entries that the catalog has told a client of. It does not ask the
+// catalog, which may have stopped since. So it does not know the machines, and removes nothing.
+func (c *Copies) Spread(ctx context.Context, from *Client) error {
+	from.mu.RLock()
+	s := Snapshot{Catalog: from.group.ID, Entries: from.confirmed.entries()}
+	from.mu.RUnlock()
+	if len(s.Entries) == 0 {
+		return nil // a copy would say that the catalog has served
+	}
+	return c.save(ctx, s, additions)
+}
+
+// An edit returns the writes for a copy, given the items that it holds and those that are wanted.
+type edit func(held, wanted []store.Item) []store.Batch
+
+func (c *Copies) save(ctx context.Context, s Snapshot, e edit) error {
 	all := make([]int, c.shards.Count())
 	for shard := range all {
 		all[shard] = shard
 	}
-	return errors.Join(slices.Collect(maps.Values(SaveOn(ctx, c.shards, s, all)))...)
+	return errors.Join(slices.Collect(maps.Values(saveOn(ctx, c.shards, s, all, e)))...)
 }
 
 // SaveOn brings the copies on some shards up to date with a snapshot, and returns the errors by shard.
 // Any number of callers may do so at once, and an older snapshot takes nothing from a newer.
 func SaveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int) map[int]error {
+	return saveOn(ctx, shards, s, on, difference)
+}
+
+func saveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int, e edit) map[int]error {
 	items, highest := s.items(), highestRevision(s.Entries)
 	failed := map[int]error{}
 	var mu sync.Mutex
 	var saves sync.WaitGroup
 	for _, shard := range on {
 		saves.Go(func() {
-			err := saveCopy(ctx, shards, shard, items, highest)
+			err := saveCopy(ctx, shards, shard, items, highest, e)
 			// A rival is most likely saving the same items, so it is given the time to.
 			for wait := probeEvery / 2; wait < time.Second && errors.Is(err, store.ErrFenced) && clock.Sleep(ctx, wait+rand.N(wait)); wait *= 2 {
-				err = saveCopy(ctx, shards, shard, items, highest)
+				err = saveCopy(ctx, shards, shard, items, highest, e)
 			}
 			if err != nil {
 				mu.Lock()
@@ -90,9 +111,8 @@ func SaveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int) map[
 	return failed
 }
 
-// saveCopy gives a shard the items that it lacks, and then removes its others. It leaves those
-// with a revision above highest, which come from a list that is newer than this one.
-func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store.Item, highest Revision) error {
+// saveCopy edits one shard's copy. It leaves the items with a revision above highest, which come from a list that is newer than this one.
+func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store.Item, highest Revision, e edit) error {
 	found := readCopy(ctx, shards, shard, store.Query{To: sinceKey(highest + 1), Prefix: len(store.LostValue) + 1})
 	if found.err != nil {
 		return found.err
@@ -101,7 +121,7 @@ func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store
 	found.items = slices.DeleteFunc(found.items, func(it store.Item) bool {
 		return string(it.Value) == store.LostValue && len(without([]store.Item{it}, items)) == 0
 	})
-	batches := difference(found.items, items)
+	batches := e(found.items, items)
 	if len(batches) == 0 {
 		return nil
 	}
@@ -120,8 +140,8 @@ func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store
 	return nil
 }
 
-// difference returns the writes that turn one copy into another, the deletions last.
-func difference(held, wanted []store.Item) (batches []store.Batch) {
+// additions returns the writes that give a copy the items that it lacks.
+func additions(held, wanted []store.Item) (batches []store.Batch) {
 	const bytesPerWrite = 512 << 10
 	room := 0
 	for _, it := range without(wanted, held) {
@@ -134,6 +154,12 @@ func difference(held, wanted []store.Item) (batches []store.Batch) {
 			room = 0
 		}
 	}
+	return batches
+}
+
+// difference returns the writes that turn one copy into another, the deletions last.
+func difference(held, wanted []store.Item) []store.Batch {
+	batches := additions(held, wanted)
 	var deletes [][]byte
 	for _, it := range without(held, wanted) {
 		deletes = append(deletes, it.Key)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -16,7 +17,7 @@ import (
 
 // A keeper's process has several jobs beside its core, and a shard that hangs in one of them holds up none of the
 // others. It follows the catalog. In its buckets it provisions new groups, finishes successions, and erases what
-// has been deleted. If it staffs the catalog, it keeps the shards' copies of that up to date.
+// has been deleted. If it staffs the catalog, it keeps the shards' copies of that up to date. Any keeper sees to it that they show a move.
 
 // followEvery is how often each job is done when nothing prompts it.
 const followEvery = time.Second
@@ -66,11 +67,15 @@ type catalogJobs struct {
 	followed                                    []group.Group // what the core was last told, or nil
 	provisioning, erasing                       backlog
 	inHand                                      sync.Map // the IDs of the successors for which a step is being taken
+
+	spreadNow     prompt
+	moved, spread atomic.Uint64 // the highest revision of a group that has moved: as followed, and as every copy has been given
 }
 
 func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards) {
 	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards)}
 	j.provisionNow, j.succeedNow, j.eraseNow, j.copyNow = newPrompt(), newPrompt(), newPrompt(), newPrompt()
+	j.spreadNow = newPrompt()
 	j.catalog = catalog.NewClient(c, catalog.Config{Cluster: p.cluster, Shards: shards})
 	var jobs sync.WaitGroup
 	p.registry.Store(j.catalog)
@@ -78,6 +83,10 @@ func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards 
 	jobs.Go(func() { repeat(ctx, j.provisionNow, "keeper cannot create a new group's records", j.provision) })
 	jobs.Go(func() { repeat(ctx, j.eraseNow, "keeper cannot erase a deleted group's records", j.erase) })
 	jobs.Go(func() { repeat(ctx, j.copyNow, "keeper cannot keep the shards' copies of the catalog", j.saveCopies) })
+	//guard:keeper-gives-copies-the-moves-that-it-acts-on skip
+	jobs.Go(func() {
+		repeat(ctx, j.spreadNow, "keeper cannot tell the shards that routes have moved", j.spreadMoves)
+	})
 	versions := &raiser{catalog: j.catalog, courier: c, raised: map[group.ID]bool{}}
 	jobs.Go(func() {
 		repeat(ctx, nil, "keeper cannot give a route back its upgrade", func(ctx context.Context) error {
@@ -113,6 +122,7 @@ func (j *catalogJobs) follow(ctx context.Context) error {
 		j.followed = append([]group.Group{}, live...)
 		j.runner.Post(func() { j.keeper.SetGroups(live) })
 		j.copyNow.send()
+		j.noteMoves(entries)
 	}
 	if err == nil && len(j.catalog.Known(catalog.Pending)) > 0 {
 		j.provisionNow.send()

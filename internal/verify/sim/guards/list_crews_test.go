@@ -43,6 +43,11 @@ var crewGuards = []guard{
 		symptom: `has moved 2 times`,
 	},
 	{
+		name:    "keeper-gives-copies-the-moves-that-it-acts-on",
+		test:    test{"internal/keeper/server", "TestAMoveReachesTheCopiesThoughTheCatalogStops"},
+		symptom: `its keeper has moved it`,
+	},
+	{
 		name:    "courier-follows-only-later-move",
 		test:    test{"internal/verify/sim", "TestRoutesChangeCrewsUnderLoad"},
 		symptom: `has no answer`,
