@@ -16,14 +16,15 @@ var listens = regexp.MustCompile(`\b(net|tls|syscall|unix)\.(Listen([A-Z]\w*)?|A
 // A server that is added here must keep to this package's limits, and be known
 // to e2e.TestEveryPortLimitsStrangers. Most can use httpjson.Serve instead.
 var mayListen = map[string]string{
-	"internal/base/auth/auth.go":         "makes the sockets",
-	"internal/base/listener/pool.go":     "accepts for the gateway, the shards and the mailbox servers",
-	"internal/base/httpjson/server.go":   "admits each connection to a Pool",
-	"internal/gateway/http1.go":          "is given connections by a Pool",
-	"internal/gateway/http2.go":          "is given connections by a Pool",
-	"mailbox/mailserver/mailserver.go":   "is given connections by a Pool",
-	"internal/base/datagram/datagram.go": "takes no connections, and keeps nothing of a stranger's datagram",
-	"internal/base/port/port.go":         "only tries a port, and accepts nothing",
+	"internal/base/auth/auth.go":             "makes the sockets",
+	"internal/base/listener/pool.go":         "accepts for the gateway, the shards and the mailbox servers",
+	"internal/base/httpjson/server.go":       "admits each connection to a Pool",
+	"internal/gateway/http1.go":              "is given connections by a Pool",
+	"internal/gateway/http2.go":              "is given connections by a Pool",
+	"mailbox/mailserver/mailserver.go":       "is given connections by a Pool",
+	"internal/base/datagram/datagram.go":     "takes no connections, and keeps nothing of a stranger's datagram",
+	"internal/verify/inprocess/inprocess.go": "gives its socket to a gateway, which has a Pool",
+	"internal/base/port/port.go":             "only tries a port, and accepts nothing",
 }
 
 func TestNoServerBypassesTheLimits(t *testing.T) {

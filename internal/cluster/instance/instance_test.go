@@ -349,9 +349,17 @@ func TestEmptySeedsFoundNothingWhileAnotherIsSilent(t *testing.T) {
 	boxes := newBoxes(t)[:5]
 	boxes[3].cluster, boxes[4].cluster = "ours", "ours"
 	startAll(boxes[:3], boxes)
-	if err := boxes[0].found(); err == nil || !strings.Contains(err.Error(), "no answer from [m3 m4]") {
-		t.Fatalf("founding it again: %v", err)
-	}
+	// On busy cores a live seed can miss its second too. Every try must fail, until one has heard all three.
+	eventually(t, func() error {
+		err := boxes[0].found()
+		if err == nil || !strings.Contains(err.Error(), "m3 m4]") {
+			t.Fatalf("founding it again: %v", err)
+		}
+		if !strings.Contains(err.Error(), "no answer from [m3 m4]") {
+			return err
+		}
+		return nil
+	})
 	startAll(boxes[3:], boxes)
 	if now := agreed(t, boxes); now.Cluster != "ours" {
 		t.Errorf("the machines are in %+v", now)
