@@ -35,7 +35,8 @@ The gateways' period was 0.4 ms in all of these. We meant to vary it, but the sw
 | 6, on one thread | 5.1 | 22.9 | 76† | 27 | 0.6 |
 
 A gateway that grew in a burst never came back, because the same work then cost more than the threshold for shrinking. It now takes a second thread only when it uses 90% of one and its sockets wait too.
-That rule itself was not run on this machine: the rows hold it to one. Six gateways save 0.7 cores, but are 85% busy before a burst, so the default stays at eight.
+Those rows hold it to one. With the rule itself, four later runs had gateways of 5.2 to 5.5 cores, with periods of 0.4, 1, 1 and 1.6 ms. Their write p99 was 117†, 228†, 1,614† and 627†,
+with 1.7 to 3.7 cores stolen and [the generator that lost](#the-generator), so they do not choose a period either. Six gateways save 0.7 cores, but are 85% busy before a burst, so the default stays at eight.
 
 At 60,000 writes a second, with eight gateways that could grow and with ten on one thread, 55,700 and 58,600 of 64,800 offered were decided, at a p50 of 63 ms†. The machine was full, and the generator was 2 to 3 s late.
 
@@ -73,7 +74,8 @@ Both nap for 0.2 to 0.25 ms, which counts in every wait. That took the generator
 
 **A wrong guess:** that it could keep its number of threads. Those that nap left one for all of HTTP/2, and followers seemed 1 ms slower than they were.
 
-It is **not yet valid at 60,000** on this machine. Since those runs it has more lanes, and with eight gateways its customers share one HTTP/2 connection to each, where they had three. That is a little cheaper for the gateways too. Neither change has been measured.
+It is **not valid at 60,000** on this machine. **Lost:** more lanes, whose customers shared one HTTP/2 connection to each gateway (`3c6d0e65`). We expected fewer system calls.
+At 60,000 it then sent only 41,000 writes a second and fell 10 s behind, and at the peak it was 22 to 1,360 ms late. The host took 1.2 to 3.7 cores in those runs, and the workers had changed too, so the blame is not proved. We went back to what had done better.
 
 ## The roofline of a read
 
@@ -99,7 +101,7 @@ So 250,000 reads and 400,000 events a second need 2.6 cores by HTTP/2, or 5.6 if
 | events, for 20,000 watchers | 412,435 | 116 | 100 |
 
 All were answered and right, but **the goals are missed.** The gateways took 9.5 cores, the workers 5.6 and the generator 7.7, and 1.2 were stolen, so the machine was full.
-Each gateway had a read of each map every 3 ms, and shared only those of one turn, so nearly every read went to a worker. A query that repeats one which is under way now waits for up to 8 ms, which should send a quarter as many. That has not been measured at this size.
+Each gateway had a read of each map every 3 ms, and shared only those of one turn, so nearly every read went to a worker. A query that repeats one which is under way now waits for up to 8 ms, which should send a quarter as many. With that, one run had gateways of 8.3 cores, and p99s of 100, 103 and 109 ms†.
 
 ## Beside a batch job and 300 exports
 

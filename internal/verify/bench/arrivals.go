@@ -21,7 +21,7 @@ type arrival struct {
 }
 
 // callsPerLane is far fewer a second than one goroutine can start, so that it soon catches up after a pause.
-const callsPerLane = 22_000
+const callsPerLane = 30_000
 
 // Begin starts the arrivals, at a time that may lie ahead.
 func (l *Load) Begin(at time.Time) {

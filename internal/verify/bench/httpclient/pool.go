@@ -29,7 +29,7 @@ const (
 )
 
 // Lanes is how many sets of HTTP/2 connections a server can have. One goroutine
-// reads each connection, so a fast generator needs several. With several servers it has several anyway, and so many lanes share a set.
+// reads each connection, so a fast generator needs several.
 const Lanes = 16
 
 // A Version of HTTP is 1, 2 or Either.
@@ -197,7 +197,7 @@ func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport 
 			transport = Spilled
 		}
 	}
-	p.startHTTP2(s, &s.http2[lane/len(*p.servers.Load())%Lanes], request(), counted)
+	p.startHTTP2(s, &s.http2[lane%Lanes], request(), counted)
 	return transport
 }
 
