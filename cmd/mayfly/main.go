@@ -15,12 +15,10 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/text"
 	streamcli "github.com/ferrybook/mayfly/internal/streamapi/cli"
-	"github.com/ferrybook/mayfly/mailbox/mailserver"
 )
 
 func main() {
 	text.TrimEnviron()
-	mailserver.StopSampling()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
