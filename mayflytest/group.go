@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly"
+	"github.com/ferrybook/mayfly/internal/proto/result"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/rehearsal"
 	"github.com/ferrybook/mayfly/internal/verify/solo"
@@ -49,7 +50,7 @@ func NewGroupAt(t testing.TB, version int, newMachine func() mayfly.Machine) *Gr
 
 // Write is [mayfly.Client.Write], and has its errors. A panic's stack goes to the test's log.
 func (g *Group) Write(scope, id string, command []byte) (mayfly.Result, error) {
-	if err := check(scope, id, command); err != nil {
+	if err := result.Check(scope, id, command); err != nil {
 		return mayfly.Result{}, err
 	}
 	g.mu.Lock()
@@ -63,7 +64,7 @@ func (g *Group) Write(scope, id string, command []byte) (mayfly.Result, error) {
 
 // Read is [mayfly.Client.Read], and has its errors.
 func (g *Group) Read(scope string, query []byte) (mayfly.Result, error) {
-	if err := check(scope, "", query); err != nil {
+	if err := result.Check(scope, "", query); err != nil {
 		return mayfly.Result{}, err
 	}
 	g.mu.Lock()
@@ -97,28 +98,7 @@ func (g *Group) Upgrade() {
 	g.group.Raise(g.group.Release.Newest)
 }
 
-func check(scope, id string, body []byte) error {
-	if scope == "" || len(scope) > mayfly.MaxScope || len(id) > mayfly.MaxID || len(body) > mayfly.MaxCommand {
-		return fmt.Errorf("%w: a scope of %d bytes, an ID of %d and a body of %d", mayfly.ErrInvalid, len(scope), len(id), len(body))
-	}
-	return nil
-}
-
-// resultOf says what a client would. TestAGroupAnswersAsAClusterDoes keeps it so.
 func resultOf(o state.Outcome) (mayfly.Result, error) {
-	r := mayfly.Result{Index: o.Index, At: time.UnixMilli(o.At)}
-	switch o.Status {
-	case state.Decided:
-		r.Answer = bytes.Clone(o.Answer)
-		return r, nil
-	case state.OverLimit:
-		return r, fmt.Errorf("%w: %v", mayfly.ErrOverLimit, state.Breached(o.Answer))
-	case state.Reused:
-		return mayfly.Result{}, mayfly.ErrIDReused
-	case state.Retired:
-		return mayfly.Result{}, mayfly.ErrRetired
-	case state.Expired:
-		return mayfly.Result{}, mayfly.ErrExpired
-	}
-	return mayfly.Result{}, fmt.Errorf("%w: %s", mayfly.ErrPanicked, o.Answer)
+	r, err := result.Of(o)
+	return mayfly.Result(r), err
 }
