@@ -140,6 +140,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [Z90](z90-a-lost-fork-keeps-its-source.md) A stream whose fork was lost is never freed
+- [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [Z75](z75-late-seeds-with-no-known-cause.md) A few fresh seeds miss the five seconds for reasons that are not traced
 
 ### Fixed: lost data and wrong answers
