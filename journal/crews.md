@@ -26,6 +26,7 @@ A function goes directly to a table only if most of its group's shards serve tha
 The worker declines in each case, and is replaced as before. Each has a guard.
 
 The simulator moves routes in one seed of five. In 2,780 such seeds, with 7,750 moves, no check failed. Two of 4,500 earlier seeds were late, by the simulator's own fault: it paused the gateways through which its keepers read the catalog.
+It now first gives the keepers five seconds to hear of the last move.
 
 ## Who chooses the crew
 

@@ -29,13 +29,13 @@ type directory struct {
 	names     []string        // that operators mean to create
 	known     map[string]bool // that some client has been told exist
 	creations int             // that are under way
-	staffed   []int           // how many routes each keeper's core has been told of, in their present crews
+	staffed   [][]group.Group // the routes that each keeper's core has been told of
 }
 
 func (w *world) foundCatalog() {
 	w.catalog = &directory{
 		route: w.newRoute(group.Catalog, catalog.Machine{Carried: w.program}),
-		known: map[string]bool{}, staffed: make([]int, len(w.keepers)),
+		known: map[string]bool{}, staffed: make([][]group.Group, len(w.keepers)),
 	}
 	w.provision(w.catalog.route)
 	for i := range w.plan.sizes {
@@ -214,7 +214,7 @@ func (w *world) followCatalog(i int, setGroups func([]group.Group), c *catalogCl
 		}
 		provisioned, pending := c.Known(catalog.Live), c.Known(catalog.Pending)
 		setGroups(provisioned)
-		w.catalog.staffed[i] = len(slices.DeleteFunc(slices.Clone(provisioned), w.hasMovedSince))
+		w.catalog.staffed[i] = slices.Clone(provisioned)
 		if len(pending) == 0 {
 			later()
 			return
@@ -245,8 +245,16 @@ func (w *world) recoverCatalog() {
 	probe := &operation{route: d.route, Request: mail.Request{Verb: mail.History, Limit: 1}}
 	w.begin(probe, w.gateways[0], func() {})
 	w.await(recovery, []*operation{probe})
-	staffed := func() bool { return d.creations == 0 && slices.Min(d.staffed) == len(d.names) }
-	if !w.runFor(patience, staffed) {
+	lacksRoutes := func(known []group.Group) bool { return len(known) != len(d.names) }
+	if !w.runFor(patience, func() bool { return d.creations == 0 && !slices.ContainsFunc(d.staffed, lacksRoutes) }) {
 		w.fail(Liveness, "%d routes were to be created, and after %v without faults the keepers know of %v", len(d.names), patience, d.staffed)
+		return
+	}
+	// Here a keeper reads the catalog through the gateways, which awaitLeaders pauses. A real one has its own courier.
+	lacksMoves := func(known []group.Group) bool {
+		return lacksRoutes(known) || slices.ContainsFunc(known, w.hasMovedSince)
+	}
+	if !w.runFor(recovery, func() bool { return !slices.ContainsFunc(d.staffed, lacksMoves) }) {
+		w.fail(Liveness, "after %v without faults, a keeper has not heard that a route has moved", recovery)
 	}
 }

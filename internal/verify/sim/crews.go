@@ -79,7 +79,6 @@ func (w *world) repack(most int) {
 func (w *world) agrees(r *route, g group.Group) bool {
 	if g.Moves > r.Moves {
 		w.result.Faults[routesPacked]++
-		clear(w.catalog.staffed)
 		w.moved(r, g.Crew, g.Moves)
 	}
 	if g.Moves < r.Moves {

@@ -105,7 +105,7 @@ func (w *world) startKeeper(i int, h *host) {
 	w.keepers[i] = p
 	p.ended = func() {
 		if w.catalog != nil {
-			w.catalog.staffed[i] = 0 // its successor must read the list afresh
+			w.catalog.staffed[i] = nil // its successor must read the list afresh
 		}
 		w.after(w.span(10*ms, time.Second), func() { w.startKeeper(i, h) })
 	}
