@@ -218,7 +218,7 @@ type site struct {
 func newSite(t *testing.T, text string) site {
 	s := site{t, fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), t.TempDir()}
 	if !strings.Contains(text, "nodes-per-worker") {
-		text = strings.Replace(text, "[settings]\n", fmt.Sprintf("[settings]\nnodes-per-worker = %q\n", *nodesPerWorker), 1)
+		text = strings.Replace(text, "[settings]\n", fmt.Sprintf("[settings]\nnodes-per-worker = %q\n", packing(t)), 1)
 	}
 	check(t, os.WriteFile(s.file(), []byte(strings.ReplaceAll(text, "NET", s.network)), 0o600))
 	return s

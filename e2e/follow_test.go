@@ -2,7 +2,10 @@ package e2e
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
+	"net/http"
 	"slices"
 	"sync"
 	"syscall"
@@ -11,6 +14,8 @@ import (
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 )
 
 // A reader keeps the keys that one follower has been shown.
@@ -43,6 +48,37 @@ func (r *reader) seen() []string {
 	return slices.Clone(r.keys)
 }
 
+// longPolls follows a route's log with one call after another, as a client does that takes no events.
+func (c cluster) longPolls(ctx context.Context, route string) iter.Seq2[client.Entry, error] {
+	return func(yield func(client.Entry, error) bool) {
+		api, err := httpjson.NewClient(auth.Security{})
+		if err != nil {
+			yield(client.Entry{}, err)
+			return
+		}
+		defer api.Close()
+		for from := uint64(1); ctx.Err() == nil; {
+			var page struct {
+				Entries []client.Entry
+				Next    uint64
+			}
+			err := api.Get(ctx, c.Listen, fmt.Sprintf("/v1/routes/%s/log?wait_ms=4000&from=%d", route, from), &page)
+			if problem, ok := errors.AsType[*httpjson.Problem](err); ok && problem.Status == http.StatusServiceUnavailable {
+				continue
+			} else if err != nil {
+				yield(client.Entry{}, err)
+				return
+			}
+			for _, e := range page.Entries {
+				if !yield(e, nil) {
+					return
+				}
+			}
+			from = page.Next
+		}
+	}
+}
+
 func TestFollowersSeeEveryWriteOnceWhileLeadersDie(t *testing.T) {
 	c := start(t, "--routes", "1", "--gateways", "2")
 	route := c.client().Route("route-1")
@@ -55,6 +91,9 @@ func TestFollowersSeeEveryWriteOnceWhileLeadersDie(t *testing.T) {
 		readers = append(readers,
 			startReader(t,
 				func(ctx context.Context) iter.Seq2[client.Entry, error] { return route.Follow(ctx, 1) },
+				func(e client.Entry) string { return e.Key }),
+			startReader(t,
+				func(ctx context.Context) iter.Seq2[client.Entry, error] { return c.longPolls(ctx, "route-1") },
 				func(e client.Entry) string { return e.Key }),
 			startReader(t,
 				func(ctx context.Context) iter.Seq2[mayfly.Decision, error] { return library.Follow(ctx, "route-1", 1) },

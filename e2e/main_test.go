@@ -5,7 +5,6 @@ package e2e
 import (
 	"cmp"
 	"context"
-	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -30,9 +29,6 @@ import (
 const patience = time.Minute
 
 var bin string // the folder of the built programs
-
-// Many tests aim a fault at one route's workers or shards, which no other route may then share.
-var nodesPerWorker = flag.String("nodes-per-worker", "1", "of each new cluster whose test does not choose")
 
 func TestMain(m *testing.M) { os.Exit(run(m)) }
 
@@ -117,7 +113,7 @@ func beginIn(t *testing.T, dir string, o spawn.Options) cluster {
 	t.Helper()
 	o.Program, o.Dir = cmp.Or(o.Program, program("mayfly")), dir
 	if used, _ := os.ReadDir(dir); len(used) == 0 && !slices.Contains(o.Flags, "--cluster") {
-		o.Flags = append([]string{"--nodes-per-worker", *nodesPerWorker}, o.Flags...)
+		o.Flags = append([]string{"--nodes-per-worker", packing(t)}, o.Flags...)
 	}
 	c, err := spawn.Begin(o)
 	check(t, err)
