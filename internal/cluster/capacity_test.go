@@ -26,6 +26,7 @@ func TestUpRefusesOnlyWhatTheMachineCannotRun(t *testing.T) {
 	for flags, refused := range map[string]bool{
 		"":                                                 false,
 		"--routes 2000 --nodes-per-worker 667":             false,
+		"--routes 1000000":                                 true,
 		"--routes 1000000 --nodes-per-worker 1":            true,
 		"--routes 1000000 --lambda f":                      false,
 		"--routes 30 --max-workers 10":                     false,

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 func TestACopyOfAFrameWaitsForTheFirst(t *testing.T) {
@@ -20,6 +21,30 @@ func TestACopyOfAFrameWaitsForTheFirst(t *testing.T) {
 	}
 	if !c.landingOf(7+uint64(len(c.frames))).await(tell, true) {
 		t.Fatal("another frame is taken for a copy")
+	}
+}
+
+// Were the late copy carried out, it would undo the later frame, or be refused for a write that has landed.
+func TestALateCopyOfAFrameWritesNothing(t *testing.T) {
+	c := newRig(t, 0).connect()
+	claim := write(c.do(bid(1)).Page.Boot, 0).Claim
+	put := func(frame uint64, value string) error {
+		batch := store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: []byte(value)}}}
+		a := c.do(wire.Call{Op: wire.WriteFrames, Frames: []wire.WriteFrame{wire.NewWriteFrame(frame, []store.Write{{Claim: claim, Batch: batch}})}})
+		if a.Err != nil {
+			t.Fatal(a.Err)
+		}
+		return a.Verdicts[0].Of(0)
+	}
+	err := errors.Join(put(1, "first"), put(2, "second"), put(1, "first"), c.do(bid(2)).Err, put(1, "first"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := put(3, "first"); !errors.Is(err, store.ErrFenced) {
+		t.Errorf("a zombie's new frame with the same bytes got %v", err)
+	}
+	if items := c.do(read).Page.Items; len(items) != 1 || string(items[0].Value) != "second" {
+		t.Errorf("the store has %q", items)
 	}
 }
 

@@ -111,7 +111,7 @@ func TestALeapIsCheckedAtOnceAndSilenceChangesNothing(t *testing.T) {
 			defer l.mu.Unlock()
 			return l.clock == outvoted
 		}
-		time.Sleep(lookEvery / 2)
+		synctest.Wait() // the worst moment is just after a look
 		ahead.Store(60_000)
 		if !outvotedAfter(lookEvery + askedDelay) {
 			t.Error("a leap waits for the next regular check")
