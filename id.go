@@ -2,9 +2,9 @@ package mayfly
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/chance"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -15,13 +15,8 @@ import (
 // It reads until-T-R, where T is that time in Unix milliseconds and R is random. Any
 // ID of that shape expires, whoever made it.
 func NewID(lifetime time.Duration) string {
-	return state.Command{ID: state.RandomID(chance{}), Expires: max(time.Now().Add(lifetime).UnixMilli(), 1e12)}.Name()
+	return state.Command{ID: state.RandomID(chance.Source{}), Expires: max(time.Now().Add(lifetime).UnixMilli(), 1e12)}.Name()
 }
-
-// chance is the runtime's generator, which the system seeds.
-type chance struct{}
-
-func (chance) Uint64() uint64 { return rand.Uint64() }
 
 // An ID that the client picks outlives the call's deadline by idSlack, which allows for a slow clock.
 // So a call with no deadline is tried for that long.
@@ -40,7 +35,7 @@ func (c *Client) writeUnnamed(ctx context.Context, group string, w state.Command
 	if !ok {
 		skew = new(state.Skew)
 	}
-	w.ID, w.Expires = state.RandomID(chance{}), skew.Expiry(time.Now().UnixMilli(), lifetime)
+	w.ID, w.Expires = state.RandomID(chance.Source{}), skew.Expiry(time.Now().UnixMilli(), lifetime)
 	o, err := c.carry(ctx, group, nil, mail.Request{Verb: mail.Write, Command: w})
 	if err != nil {
 		return Result{}, err

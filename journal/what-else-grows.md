@@ -35,7 +35,7 @@ We rejected a background probe of every machine, which would spare the first wai
 A wake-up of a Go process costs far more than the work that it does, so we removed wake-ups. Only the first was measured by itself, and it is back.
 
 - The NATS server samples its process's time every second, in any program that links it. That is `up` and the launcher too. At 250 machines the idle launchers took 0.34 millicores each, and at 1,000 without it 0.14.
-  NATS has no option for this. `63d7e145` stopped it by blanking a private variable through `go:linkname`. We took that out again, since we touch no library's private state.
+  NATS has no option for this. `63d7e145` stopped it by blanking a private variable through `go:linkname`. We took that out again: a library's private state can change in any release.
   By those figures that costs 0.2 millicores a process, or about 0.4 cores on 1,000 idle machines with an `up` and a launcher each. We did not measure it again, and the idle figures of that day lack it.
   A separate program for the mailbox server would win it back, and be one more thing to install.
 - `up` asked its servers for their counters every 5 s. It now does so only while somebody has lately asked for them.

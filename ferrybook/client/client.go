@@ -30,7 +30,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"net/url"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -79,13 +78,11 @@ func New(cfg Config) (*Client, error) {
 	}
 	var gateways []string
 	for _, g := range cfg.Gateways {
-		if g = text.Trim(g); !strings.Contains(g, "://") {
-			g = "http://" + g
+		base, err := text.GatewayURL(g)
+		if err != nil {
+			return nil, err
 		}
-		if u, err := url.Parse(g); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("gateway %q is not an http or https URL", g)
-		}
-		gateways = append(gateways, strings.TrimSuffix(g, "/"))
+		gateways = append(gateways, base)
 	}
 	cfg.Gateways, cfg.Patience = gateways, cmp.Or(cfg.Patience, 30*time.Second)
 	if cfg.Token = text.Trim(cfg.Token); strings.ContainsFunc(cfg.Token, unicode.IsControl) {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/chance"
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -149,7 +150,7 @@ func (g *group) alone(ctx context.Context, op streams.Op) (streams.Result, error
 // command has the group apply a command of so many ops, at most once.
 func (g *group) command(ctx context.Context, body []byte, ops int) ([]streams.Result, error) {
 	o, err := g.call(ctx, mail.Request{Verb: mail.Write, Command: state.Command{
-		Scope: streams.Scope, ID: state.RandomID(entropy{}), Expires: g.skew.Expiry(time.Now().UnixMilli(), idLasts), Body: body,
+		Scope: streams.Scope, ID: state.RandomID(chance.Source{}), Expires: g.skew.Expiry(time.Now().UnixMilli(), idLasts), Body: body,
 	}})
 	g.skew.Heed(time.Now().UnixMilli(), o)
 	if err != nil {
@@ -161,11 +162,6 @@ func (g *group) command(ctx context.Context, body []byte, ops int) ([]streams.Re
 	}
 	return results, nil
 }
-
-// entropy is the process's own source of chance.
-type entropy struct{}
-
-func (entropy) Uint64() uint64 { return rand.Uint64() }
 
 // ask returns the answer to a query, and the index of the last command that it reflects.
 func (g *group) ask(ctx context.Context, q streams.Query) (streams.Answer, uint64, error) {

@@ -42,7 +42,6 @@ input is any number of JSON values, and each becomes one message.`,
 	}
 	cmd.Flags().StringVar(&contentType, "type", "", "the stream's content `type` (default: the one that it has, or else text/plain)")
 	cmd.Flags().StringVar(&expected, "at", "", "append only if the stream ends at this `offset`")
-	// --close is off because nothing can be appended afterwards. It has no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&closes, "close", false, "close the stream for good at the end of the input, which ends its readers")
 	return connected(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		input := cmd.InOrStdin()

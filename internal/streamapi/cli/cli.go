@@ -19,6 +19,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/advice"
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/streamapi"
 	"github.com/ferrybook/mayfly/internal/streamapi/client"
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -41,7 +42,7 @@ func connected(cmd *cobra.Command, run func(*cobra.Command, *client.Client, []st
 			gateways = []string{""}
 		}
 		for _, g := range gateways {
-			_, wrong := client.BaseURL(g)
+			_, wrong := text.GatewayURL(g)
 			err = cmp.Or(err, wrong)
 		}
 		if err != nil {

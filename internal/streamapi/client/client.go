@@ -15,11 +15,11 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/text"
 )
 
 const (
@@ -110,7 +110,7 @@ func (c *Client) Do(ctx context.Context, method, target string, header http.Head
 func (c *Client) try(ctx context.Context, method, gateway, target string, header http.Header, body []byte) (Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
 	defer cancel()
-	base, err := BaseURL(gateway)
+	base, err := text.GatewayURL(gateway)
 	if err != nil {
 		return Answer{}, err
 	}
@@ -136,17 +136,6 @@ func (c *Client) try(ctx context.Context, method, gateway, target string, header
 	refusal := &Refusal{Status: a.Status}
 	json.Unmarshal(a.Body, refusal) // a proxy's may be anything
 	return a, refusal
-}
-
-// BaseURL returns a gateway's URL, without a slash at its end.
-func BaseURL(gateway string) (string, error) {
-	if gateway = strings.TrimSpace(gateway); !strings.Contains(gateway, "://") {
-		gateway = "http://" + gateway
-	}
-	if u, err := url.Parse(gateway); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return "", fmt.Errorf("gateway %q is not an http or https URL", gateway)
-	}
-	return strings.TrimSuffix(gateway, "/"), nil
 }
 
 // Create makes a stream, unless it is there as asked.
