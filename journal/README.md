@@ -85,6 +85,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [accidents-around-restores.md](accidents-around-restores.md) | what new accidents found in restores and accepted losses |
 | [manual.md](manual.md) | a page for each task; what following them found |
 | [a-new-users-trial.md](a-new-users-trial.md) | what a new user found in the manual, streams and own machines, and what held under faults |
+| [changed-tests.md](changed-tests.md) | an independent check of every test that changed since `cb00b65`, and where each lost scenario lives |
 | [admitted-limits.md](admitted-limits.md) | trials of the limits that the documents had admitted |
 | [bugs.md](bugs.md) | every bug that a test found up to `52f117e`, and the test that now guards it |
 

@@ -253,7 +253,7 @@ func TestOneMachineWithAStalledLauncherExpiresNoHold(t *testing.T) {
 }
 
 // tie takes one node of three down, and sets another's clock back. No launcher checks it, as none does on Lambda.
-func tie(t *testing.T, courierIsNamed bool) error {
+func tie(t *testing.T, courierIsNamed, replaced bool) error {
 	s := newService(t, plan{sizes: []int{3}, lifetime: time.Hour})
 	if g := s.gateways[0]; courierIsNamed {
 		g.courier.SetHost(g.host.clock.name)
@@ -261,7 +261,9 @@ func tie(t *testing.T, courierIsNamed bool) error {
 	}
 	_, followers := s.roles()
 	s.stopShards(followers[0])
-	s.launchCuts = append(s.launchCuts, &cut{^places(0), ^places(0)}) // a successor would tell the time, even with no shard
+	if !replaced {
+		s.launchCuts = append(s.launchCuts, &cut{^places(0), ^places(0)})
+	}
 	for _, k := range s.workers {
 		if k.node == followers[0].node {
 			k.kill()
@@ -278,12 +280,21 @@ func tie(t *testing.T, courierIsNamed bool) error {
 }
 
 func TestAGatewayOnAThirdMachineEndsATieOfTwoClocks(t *testing.T) {
-	if err := tie(t, true); err != nil {
+	if err := tie(t, true, false); err != nil {
 		t.Error(err)
+	}
+}
+
+// The successor has no shard, but it can tell the time.
+func TestASuccessorEndsATieOfTwoClocks(t *testing.T) {
+	for _, courierIsNamed := range []bool{false, true} {
+		if err := tie(t, courierIsNamed, true); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
 // The courier is a library client's, which may be on either node's machine.
 func TestOneWrongClockOfTheTwoThatAreLeftStopsNoWrite(t *testing.T) {
-	knownissue.Expect(t, "U7", "has no answer after 30s", tie(t, false))
+	knownissue.Expect(t, "U7", "has no answer after 30s", tie(t, false, false))
 }
