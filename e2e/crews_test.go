@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
@@ -129,5 +130,28 @@ func TestAnOldDataFoldersRoutesCanBePacked(t *testing.T) {
 	c.goesOnFrom(old)
 	if a, b := c.settled("route-1"), c.settled("route-2"); a.Nodes[0].Worker != b.Nodes[0].Worker {
 		t.Errorf("the routes run on %s and %s", a.Nodes[0].Worker, b.Nodes[0].Worker)
+	}
+}
+
+// The first machine was started with the old setting, and still runs when the file next changes.
+func TestALaterEditOfTheClusterFileMovesNoRoute(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 4\nnodes-per-worker = 1", "mailboxes = 1"))
+	machines := s.foundAll()
+	front := machines[0]
+	check(t, front.WaitReady(deadline(t)))
+	text := strings.Replace(string(must(os.ReadFile(s.file()))), "nodes-per-worker = 1", "nodes-per-worker = 4", 1)
+	check(t, os.WriteFile(s.file(), []byte(text), 0o600))
+	machines[1].Kill()
+	check(t, machines[1].Restart(deadline(t)))
+	front.awaitCrews(1)
+	before := front.group("route-1")
+
+	text += fmt.Sprintf("[[machines]]\nhosts = [%q]\ngateways = 1\n", s.host(2))
+	check(t, os.WriteFile(s.file(), []byte(text), 0o600))
+	eventually(t, "the new gateway runs", func() bool { return len(front.processes("gateway")) == 3 })
+	time.Sleep(3 * time.Second) // each machine looks at the packing once a second
+	if after := front.group("route-1"); after.Moves != before.Moves {
+		t.Errorf("route-1 has moved from crew %d to crew %d", before.Crew, after.Crew)
 	}
 }

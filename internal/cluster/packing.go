@@ -65,9 +65,11 @@ func (s *Settings) autoPacking(machines, launchers, shards int) catalog.Packing 
 
 // packing returns how routes are to share workers, given how the catalog says that they do.
 // Of several machines each remembers its own --nodes-per-worker, so there the catalog's stands unless that is given.
-func (s *Settings) packing(t topology.Topology, stored catalog.Packing) catalog.Packing {
-	n := s.NodesPerWorker
-	if s.File != "" && !s.packingGiven && stored != (catalog.Packing{}) {
+// Even then it counts only once, since a machine that has started later may have been given another.
+func (m *machine) packing(t topology.Topology, stored catalog.Packing) catalog.Packing {
+	s, n := &m.Settings, m.NodesPerWorker
+	//guard:machine-imposes-its-packing-only-once m.packed.Load() => false
+	if s.File != "" && (!s.packingGiven || m.packed.Load()) && stored != (catalog.Packing{}) {
 		if n = 0; stored.Crews == 0 {
 			n = stored.Most
 		}

@@ -81,12 +81,14 @@ type machine struct {
 	lastInstance  string       // the last one that it has run in
 
 	table store.Boot // of the DynamoDB table that its keepers vouch for
+
+	packed *atomic.Bool // its --nodes-per-worker has had its turn: see packing
 }
 
 // Up runs this machine's servers until ctx is done. If it fails to start them,
 // it has changed nothing.
 func Up(ctx context.Context, s Settings, on Events) error {
-	m := &machine{Settings: s}
+	m := &machine{Settings: s, packed: new(atomic.Bool)}
 	defer func() {
 		if m.ports.release(); m.folder != nil {
 			m.folder.Unlock()
@@ -182,7 +184,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	r.api = admin.New(admin.Config{
 		Control: control, Courier: &r.courier, Shards: &r.shards,
 		Cluster: m.cluster, Stores: m.storeURLs(),
-		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, Packing: m.packing, MaxWorkers: m.clusterWorkers(),
+		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, MaxWorkers: m.clusterWorkers(),
+		Packing: m.packing, Packed: func() { m.packed.Store(true) },
 		MaxRoutes: m.routesThatFit(),
 		Restored:  m.restored,
 	}, m.topology)

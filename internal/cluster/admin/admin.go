@@ -42,9 +42,10 @@ type Config struct {
 	Replicas int // of a new route
 	// Packing returns how the routes are to share workers, given what the catalog has stored.
 	Packing    func(topology.Topology, catalog.Packing) catalog.Packing
-	MaxWorkers int   // see catalog.Config
-	MaxRoutes  int   // 0 for no limit
-	Restored   int64 // see datadir.Card
+	Packed     func() // if set, is told each time that the catalog has been given that
+	MaxWorkers int    // see catalog.Config
+	MaxRoutes  int    // 0 for no limit
+	Restored   int64  // see datadir.Card
 }
 
 // A Server is safe for concurrent use.

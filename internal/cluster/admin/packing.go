@@ -10,8 +10,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 )
 
-// Pack has the catalog pack the routes onto workers as this machine's settings say. It does so once for each topology, so
-// machines whose settings differ do not fight: the last to have started wins. After an error, call it again.
+// Pack has the catalog pack the routes onto workers as this machine's settings say. It does so once for each topology, since
+// the default depends on the launchers. After an error, call it again.
 func (s *Server) Pack(ctx context.Context) error {
 	c := s.cluster.Load()
 	c.packing.Lock()
@@ -32,7 +32,9 @@ func (s *Server) Pack(ctx context.Context) error {
 		slog.Warn("routes move to other workers, to suit --nodes-per-worker and the launchers", "routes", moved)
 		s.catalogChanged()
 	}
-	c.packed = err == nil
+	if c.packed = err == nil; c.packed && s.Packed != nil {
+		s.Packed()
+	}
 	return err
 }
 

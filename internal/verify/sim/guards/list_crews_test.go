@@ -48,6 +48,11 @@ var crewGuards = []guard{
 		symptom: `its keeper has moved it`,
 	},
 	{
+		name:    "machine-imposes-its-packing-only-once",
+		test:    test{"e2e", "TestALaterEditOfTheClusterFileMovesNoRoute"},
+		symptom: `route-1 has moved from|the routes have 1 crews`,
+	},
+	{
 		name:    "courier-follows-only-later-move",
 		test:    test{"internal/verify/sim", "TestRoutesChangeCrewsUnderLoad"},
 		symptom: `has no answer`,
