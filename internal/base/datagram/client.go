@@ -26,11 +26,29 @@ type Client struct {
 	questions, answers key
 	servers            map[string]*server // by host:port
 	in, out            packet
+	sendTo             func(fd int, b []byte, to *address) error
 
 	fd     int  // -1 until the first question
 	six    bool // the socket takes IPv6 addresses, and IPv4 ones in that form
 	closed bool
+
+	clogged []cloggedSocket // oldest first
 }
+
+// A cloggedSocket could send no more, and is kept only for the answers that are owed to it.
+//
+// A datagram for a dead machine on the same subnet waits seconds in the kernel for that machine's hardware
+// address, and takes up its socket's buffer meanwhile. Two such machines would cut the client off from all the rest.
+type cloggedSocket struct {
+	fd    int
+	since time.Time
+}
+
+const (
+	// keepClogged is how long such a socket is read, and maxClogged how many are.
+	keepClogged = time.Second
+	maxClogged  = 16
+)
 
 type server struct {
 	at       atomic.Pointer[netip.AddrPort] // nil until it has been found
@@ -40,7 +58,7 @@ type server struct {
 
 // NewClient returns a client on a link.
 func NewClient(link auth.Security) *Client {
-	c := &Client{servers: map[string]*server{}, fd: -1}
+	c := &Client{servers: map[string]*server{}, sendTo: sendTo, fd: -1}
 	c.questions, c.answers = keys(link)
 	return c
 }
@@ -82,7 +100,14 @@ func (c *Client) Send(addr string, question []byte) {
 	}
 	if at := s.at.Load(); at != nil && (c.six || at.Addr().Is4()) {
 		to := addressOf(*at, c.six)
-		sendTo(c.fd, c.questions.seal(&c.out, question), &to)
+		sealed := c.questions.seal(&c.out, question)
+		//guard:dead-machines-do-not-clog-datagrams len(c.clogged) < maxClogged => false
+		if c.sendTo(c.fd, sealed, &to) == unix.EAGAIN && len(c.clogged) < maxClogged {
+			c.clogged, c.fd = append(c.clogged, cloggedSocket{c.fd, time.Now()}), -1
+			if c.open() {
+				c.sendTo(c.fd, sealed, &to)
+			}
+		}
 	}
 }
 
@@ -105,9 +130,22 @@ func (c *Client) open() bool {
 
 // Receive returns the next answer that has come, or nil. It is good until the next call.
 func (c *Client) Receive() []byte {
+	for _, old := range c.clogged {
+		if answer := c.receive(old.fd); answer != nil {
+			return answer
+		}
+	}
+	if len(c.clogged) > 0 && time.Since(c.clogged[0].since) > keepClogged {
+		unix.Close(c.clogged[0].fd)
+		c.clogged = c.clogged[1:]
+	}
+	return c.receive(c.fd)
+}
+
+func (c *Client) receive(fd int) []byte {
 	const maxStrays = 16 // a flood of them must not hold up the caller
-	for i := 0; i < maxStrays && c.fd >= 0; i++ {
-		n, err := rawio.Read(c.fd, c.in[:])
+	for i := 0; i < maxStrays && fd >= 0; i++ {
+		n, err := rawio.Read(fd, c.in[:])
 		if err != nil {
 			break
 		}
@@ -118,10 +156,13 @@ func (c *Client) Receive() []byte {
 	return nil
 }
 
-// Close closes the socket.
+// Close closes the sockets.
 func (c *Client) Close() {
 	if c.fd >= 0 {
 		unix.Close(c.fd)
 	}
-	c.fd, c.closed = -1, true
+	for _, old := range c.clogged {
+		unix.Close(old.fd)
+	}
+	c.fd, c.closed, c.clogged = -1, true, nil
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -68,5 +69,30 @@ func TestAStrangerGetsNoAnswer(t *testing.T) {
 	}
 	if mustEcho(t, addr, []byte("question"), false); asked.Load() != 1 {
 		t.Errorf("%d questions were taken, and one had the key", asked.Load())
+	}
+}
+
+// Loopback has no dead machines, so the test says when the socket is full of datagrams for them.
+func TestAFullSocketLosesNoQuestionAndNoAnswer(t *testing.T) {
+	port, _ := echo(t, "127.0.0.1:0")
+	addr, c := "127.0.0.1:"+port, NewClient(link)
+	defer c.Close()
+	c.Find(addr)
+	c.Send(addr, []byte("before"))
+	full := c.fd
+	c.sendTo = func(fd int, b []byte, to *address) error {
+		if fd == full {
+			return syscall.EAGAIN
+		}
+		return sendTo(fd, b, to)
+	}
+	c.Send(addr, []byte("after"))
+	var got []string
+	for began := time.Now(); len(got) < 2 || len(c.clogged) > 0; time.Sleep(time.Millisecond) {
+		if answer := c.Receive(); answer != nil {
+			got = append(got, string(answer))
+		} else if time.Since(began) > 10*time.Second {
+			t.Fatalf("the answers are %q, and %d full sockets are still open", got, len(c.clogged))
+		}
 	}
 }

@@ -36,6 +36,10 @@ func receiveFrom(fd int, b []byte, from *address) (int, error) {
 	return int(n), nil
 }
 
-func sendTo(fd int, b []byte, to *address) {
-	unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), 0, uintptr(unsafe.Pointer(&to.raw)), uintptr(to.size))
+func sendTo(fd int, b []byte, to *address) error {
+	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), 0, uintptr(unsafe.Pointer(&to.raw)), uintptr(to.size))
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }

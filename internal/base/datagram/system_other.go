@@ -22,4 +22,4 @@ func receiveFrom(fd int, b []byte, from *address) (n int, err error) {
 	return max(n, 0), err
 }
 
-func sendTo(fd int, b []byte, to *address) { unix.Sendto(fd, b, 0, to.Sockaddr) }
+func sendTo(fd int, b []byte, to *address) error { return unix.Sendto(fd, b, 0, to.Sockaddr) }

@@ -33,6 +33,7 @@ type (
 		number uint64
 		shard  int
 		sighting
+		after uint64 // the count in the query, up to which the sighting says nothing
 	}
 )
 
@@ -59,6 +60,7 @@ func (a response) encode() []byte {
 	w := make(codec.Writer, 0, 32)
 	w.Fixed(a.number)
 	w.Uint(uint64(a.shard))
+	w.Uint(a.after)
 	w.Int(a.Time.UnixMicro())
 	w.Bool(a.FirstHand)
 	w.Uint(uint64(len(a.History)))
@@ -78,7 +80,7 @@ func (a response) encode() []byte {
 
 func decodeResponse(b []byte) (a response, _ error) {
 	r := codec.NewReader(b)
-	a.number, a.shard, a.Time, a.FirstHand = r.Fixed(), int(r.Uint()), time.UnixMicro(r.Int()), r.Bool()
+	a.number, a.shard, a.after, a.Time, a.FirstHand = r.Fixed(), int(r.Uint()), r.Uint(), time.UnixMicro(r.Int()), r.Bool()
 	for range r.Count() {
 		run := Run{Boot: store.Boot(r.Fixed()), Count: r.Uint()}
 		flags := r.Byte()
@@ -133,5 +135,5 @@ func (m *Mirror) respond(question []byte) []byte {
 	if err != nil {
 		return nil
 	}
-	return response{q.number, q.shard, sighting{recollection: m.recall(q.shard).beyond(History{q.own}), Time: time.Now()}}.encode()
+	return response{q.number, q.shard, sighting{recollection: m.recall(q.shard).beyond(History{q.own}), Time: time.Now()}, q.own.Count}.encode()
 }

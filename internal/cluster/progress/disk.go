@@ -426,7 +426,8 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 	//guard:shards-calls-are-screened-while-another-machine-answers skip
 	lease.Screen(len(given.Others) > 0)
 	//guard:large-clusters-critical-calls-are-screened skip
-	lease.Critical.Screen(len(given.Rest) > 0)
+	//guard:critical-calls-are-screened-though-circle-has-every-machine given.Seats => given.Rest
+	lease.Critical.Screen(len(given.Seats) > 0)
 	return nil
 }
 

@@ -20,6 +20,7 @@ import (
 type peer struct {
 	delay       atomic.Int64
 	knowsBetter atomic.Bool
+	deaf        atomic.Bool // its datagrams are dropped
 	asked       atomic.Int64
 	called      atomic.Int64 // of those, by other means than a datagram
 	ahead       atomic.Int64 // its clock
@@ -31,8 +32,9 @@ func (p *peer) takes(delay time.Duration) { p.delay.Store(int64(delay)) }
 // A watched is a lease with a lookout that runs.
 type watched struct {
 	shard.Lease
-	peers []peer
-	seat  func(seats ...[]string)
+	lookout *lookout
+	peers   []peer
+	seat    func(seats ...[]string)
 }
 
 // A fakePost carries each datagram as a call.
@@ -40,17 +42,21 @@ type fakePost struct {
 	ctx     context.Context
 	recall  func(context.Context, topology.Machine, Run) (sighting, error)
 	answers chan response
+	byHost  map[string]*peer
 }
 
 func (fakePost) find(string) {}
 func (fakePost) close()      {}
 
 func (p fakePost) send(address string, q query) {
+	if p.byHost[address].deaf.Load() {
+		return
+	}
 	go func() {
 		ctx, cancel := context.WithTimeout(p.ctx, askTimeout)
 		defer cancel()
 		if s, err := p.recall(ctx, topology.Machine{Host: address}, q.own); err == nil {
-			p.answers <- response{q.number, q.shard, s}
+			p.answers <- response{q.number, q.shard, s, q.own.Count}
 		}
 	}()
 }
@@ -94,12 +100,13 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 			clock.Sleep(ctx, time.Duration(p.delay.Load()))
 			return sighting{recollection: known, Time: time.Now().Add(time.Duration(p.ahead.Load()))}, ctx.Err()
 		}
-		post := fakePost{t.Context(), l.recall, make(chan response, 10_000)}
+		post := fakePost{t.Context(), l.recall, make(chan response, 10_000), byHost}
 		l.post, l.recall = post, func(ctx context.Context, m topology.Machine, own Run) (sighting, error) {
 			byHost[m.Host].called.Add(1)
 			return post.recall(ctx, m, own)
 		}
 		l.told.Store(&own)
+		w.lookout = l
 		for _, m := range given.Others { // it has been running for a while
 			l.other(m.Host).leaps(start, start)
 		}

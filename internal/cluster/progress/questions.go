@@ -18,7 +18,8 @@ import (
 
 // This file is how a lookout puts a question to one machine. It sends a datagram, and tries a call too if that is
 // late. Only a call shows that nothing listens there, and a firewall may pass nothing else. A call costs ten times
-// as much, and must not add to an overload. So they are rare, unless one has got through where datagrams have not.
+// as much, and must not add to an overload. So they are rare, unless one has got through where datagrams have not,
+// or a small cluster's machine is silent.
 
 const (
 	// lateAfter is how long a machine may owe a datagram before it is sent another, or called.
@@ -75,7 +76,9 @@ func (l *lookout) ask(o *other, k *look, now time.Time) {
 // collect takes the datagrams that have come. An answer that is too late for its look still stops the rest.
 func (l *lookout) collect() {
 	for a, ok := l.post.receive(); ok; a, ok = l.post.receive() {
-		if a.shard != l.shard {
+		// A shard that has gone back with its memory gives its questions the same numbers again.
+		//guard:answer-to-shards-other-life-is-ignored a.after > l.told.Load().Count() => false
+		if a.shard != l.shard || a.after > l.told.Load().Count() {
 			continue
 		}
 		l.weigh(a.recollection)
@@ -109,8 +112,11 @@ func (l *lookout) chase(ctx context.Context, now time.Time) (open bool) {
 		}
 		//guard:calls-do-not-add-to-overload now.Sub(o.tried) >= CountEvery => true
 		tries := now.Sub(o.quietSince) >= lateAfter && now.Sub(o.tried) >= CountEvery
+		// A small cluster's look must reach a silent machine that is back, though datagrams may not.
+		//guard:small-clusters-silent-machine-is-called false
+		silent := len(l.seats) == 0 && (o.failed || now.Sub(o.quietSince) >= mutePatience)
 		//guard:machine-whose-datagrams-are-late-is-called false
-		if !last.called && (o.calls > 0 || tries) {
+		if !last.called && (o.calls > 0 || tries || silent) {
 			last.called, o.tried = true, now
 			l.post.find(o.Control)
 			go l.call(ctx, last, o.Machine, l.own())

@@ -6,8 +6,11 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 
 // In a large cluster a shard tells its counts only to its circle. Every machine still remembers every shard:
@@ -60,10 +63,30 @@ func (m *Mirror) table(shapes []uint32) table {
 	return t
 }
 
-// fetch takes up one chief's table.
+// shunFor is how long a chief is passed over, once a fetch from it has failed.
+const shunFor = 30 * time.Second
+
+// fetch takes up the table of the first chief that answers, so those that are dead or hang do not age
+// the machine's memory. While none does, it tries only one a turn. Calls must not overlap.
 func (m *Mirror) fetch(ctx context.Context, turn, shards int) {
 	chiefs := m.circle().Chiefs
-	chief := chiefs[turn%len(chiefs)].Control
+	//guard:bystander-passes-over-chief-that-has-failed time.Since(m.failedChiefs[c.Host]) < shunFor => false
+	likely := slices.DeleteFunc(slices.Clone(chiefs), func(c topology.Machine) bool { return time.Since(m.failedChiefs[c.Host]) < shunFor })
+	if len(likely) == 0 && m.fetchFrom(ctx, chiefs[turn%len(chiefs)].Control, shards) {
+		clear(m.failedChiefs)
+	}
+	//guard:bystander-tries-next-chief-at-once len(likely) => min(1, len(likely))
+	for i := range len(likely) {
+		chief := likely[(turn+i)%len(likely)]
+		if m.fetchFrom(ctx, chief.Control, shards) {
+			return
+		}
+		m.failedChiefs[chief.Host] = time.Now()
+	}
+}
+
+// fetchFrom takes up one chief's table, and reports whether it got that.
+func (m *Mirror) fetchFrom(ctx context.Context, chief string, shards int) bool {
 	had, shapes := make([]relayed, shards), make([]uint32, shards)
 	m.mu.Lock()
 	for number := range shards {
@@ -76,7 +99,7 @@ func (m *Mirror) fetch(ctx context.Context, turn, shards int) {
 	defer cancel()
 	var t table
 	if err := m.cfg.Control.Do(ctx, http.MethodPost, chief, tablePath, shapes, &t); err != nil || len(t.Counts) != shards {
-		return
+		return false
 	}
 	objections := map[int]recollection{}
 	for number, count := range t.Counts {
@@ -97,6 +120,7 @@ func (m *Mirror) fetch(ctx context.Context, turn, shards int) {
 	if len(objections) > 0 {
 		m.cfg.Control.Do(ctx, http.MethodPost, chief, objectPath, objections, nil) // or else to the next chief
 	}
+	return true
 }
 
 // hearRelayed takes a history that may have been overtaken, unless the mirror knows better.

@@ -77,6 +77,8 @@ type Mirror struct {
 	roll    *rollcall.Roll
 	circles circle.Cache
 
+	failedChiefs map[string]time.Time // by host; only fetch uses it
+
 	mu         sync.Mutex
 	remembered report
 	firstHand  map[int]bool
@@ -96,7 +98,7 @@ type Mirror struct {
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
 	return &Mirror{
 		cfg: cfg, started: time.Now(), roll: newRoll(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{},
-		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{},
+		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{}, failedChiefs: map[string]time.Time{},
 	}
 }
 
@@ -107,12 +109,24 @@ func (m *Mirror) Run(ctx context.Context) {
 	}
 	var failing bool
 	for turn := rand.IntN(len(m.cfg.Topology().Machines)); clock.Sleep(ctx, CountEvery); turn++ {
-		m.listen(ctx, turn)
-		err := m.Save()
-		if err != nil && !failing {
-			slog.Error("the data folder cannot note how far the shards have come", "err", err)
+		heard := make(chan struct{})
+		go func() {
+			defer close(heard)
+			m.listen(ctx, turn)
+		}()
+		// A machine that hangs must not hold up the saving of what others have told this one.
+		for patience := mutePatience; heard != nil; patience = CountEvery {
+			select {
+			case <-heard:
+				heard = nil
+			case <-time.After(patience):
+			}
+			err := m.Save()
+			if err != nil && !failing {
+				slog.Error("the data folder cannot note how far the shards have come", "err", err)
+			}
+			failing = err != nil
 		}
-		failing = err != nil
 	}
 }
 

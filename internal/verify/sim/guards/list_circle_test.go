@@ -109,6 +109,36 @@ var circleGuards = []guard{
 		speed:   true,
 	},
 	{
+		name:    "critical-calls-are-screened-though-circle-has-every-machine",
+		test:    test{"internal/cluster/progress", "TestACriticalCallWaitsForEveryMachineOfACircleThatHasThemAll"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "answer-to-shards-other-life-is-ignored",
+		test:    test{"internal/cluster/progress", "TestAnAnswerFromBeforeAShardWentBackClearsNoCall"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "small-clusters-silent-machine-is-called",
+		test:    test{"internal/cluster/progress", "TestASmallClustersShardCallsAMachineThatHasBeenSilent"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "bystander-passes-over-chief-that-has-failed",
+		test:    test{"internal/cluster/progress", "TestABystanderDoesWithoutSomeChiefs"},
+		symptom: `the chief that hangs had`,
+	},
+	{
+		name:    "bystander-tries-next-chief-at-once",
+		test:    test{"internal/cluster/progress", "TestABystanderDoesWithoutSomeChiefs"},
+		symptom: `and the chiefs at`,
+	},
+	{
+		name:    "dead-machines-do-not-clog-datagrams",
+		test:    test{"internal/base/datagram", "TestAFullSocketLosesNoQuestionAndNoAnswer"},
+		symptom: `the answers are \["before"\]`,
+	},
+	{
 		name:    "bystander-fetches-counts",
 		test:    test{"internal/cluster/progress", "TestABystanderKnowsThatALargeClustersDisksAreBehind"},
 		symptom: `an old disk's record passes for intact`,
