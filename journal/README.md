@@ -57,6 +57,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [what-else-grows.md](what-else-grows.md) | a benchmark of many machines; views that wait once; idle machines; pings that stay |
 | [tls-when-starved.md](tls-when-starved.md) | why a cluster that was short of cores did not start with TLS |
 | [circle.md](circle.md) | asking three machines in place of a thousand: datagrams against connections, critical calls, relayed counts, launchers that doze; what that gives up |
+| [circle-tested.md](circle-tested.md) | five bugs in its corners; dead machines that clog a socket; firewalls and partitions on a bridge |
 | [simulator.md](simulator.md) | what the simulator can and cannot show |
 | [search.md](search.md) | making the seeds find subtle bugs; seeds to detection for every guard |
 | [soak.md](soak.md) | what millions of seeds found with faults that stay |

@@ -38,7 +38,7 @@ AES-GCM with random nonces would have worn out its key in a day.
 This is reasoned, not modelled. It does not close the gap: a leader and followers that all went back need no claim or vote to go on.
 
 **The caller's clock.** We meant to mark a worker's first call after a pause. But a keeper's calls are always far apart, and each would have asked everyone. Now each call carries its sender's time.
-A caller outside the snapshot has a clock that has run on, whether it was paused, cut off or has just started. So the gap needs the caller to have gone back too.
+A caller outside the snapshot has a clock that has run on, whether it was paused, cut off or has just started. So if the shard's clock hides the pause, the gap needs the caller to have gone back too.
 
 **Objections go to a chief.** In the prototype a bystander objected to each shard's machine, and joined its circle. That fails while the shard's `up` hangs, or if the bystander cannot be called. A chief is in every circle, and needs one call for all shards.
 A fetch names a hash of each history that the machine has, so the answer is as a rule one number for each shard.
@@ -84,7 +84,7 @@ All are in `e2e`, on 14 to 24 machines as processes. We had no hypervisor.
 
 Above twelve machines only. [Limitations](../docs/limitations.md#lost-data-and-wrong-answers) lists them under N3 and N4, each with a test.
 
-- The shard, its three seated machines and the caller go back together with their memory, and their clocks show under 2.5 s of it. The shard then serves until a machine that knows better is heard, as a rule within two seconds.
+- The shard and its three seated machines go back together with their memory, their clocks show under 2.5 s of it, and the caller's shows no more. The shard then serves until a machine that knows better is heard, as a rule within two seconds.
   A rollback that is shorter than that may be counted past, and never seen.
 - A machine outside the circle learns of a count a second later.
 - A claim or a vote skips the question to everyone when the shard has just asked it four times, or if UDP is blocked.

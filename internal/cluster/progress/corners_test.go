@@ -1,12 +1,14 @@
 package progress
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // This file has the corners of the circle and of its datagrams.
@@ -29,6 +31,34 @@ func TestACriticalCallWaitsForEveryMachineOfACircleThatHasThemAll(t *testing.T) 
 	if served {
 		t.Error("an old disk serves")
 	}
+}
+
+// This is given up. A canvass has only datagrams, and a firewall drops those.
+func TestACriticalCallDoesNotWaitForAMachineThatGetsNoDatagrams(t *testing.T) {
+	t.Parallel()
+	s := newLarge(t)
+	r := s.goBackUnseen(s.but(s.bystander())...)
+	s.bystander().deaf.Store(true)
+	var served error
+	for try := 0; try < 3 && served == nil; try++ {
+		if r.answersCritical() {
+			served = errors.New("an old disk serves")
+		}
+	}
+	knownissue.Expect(t, "N4", "an old disk serves", served)
+}
+
+// This is given up too. By the time that the bystander's objection is weighed, the shard has counted as far again.
+func TestAShardCountsPastABystanderThatKnowsLittleMore(t *testing.T) {
+	t.Parallel()
+	s := newLarge(t)
+	r := s.own.run(newVolume(t))
+	s.bystander().mirror.Load().hear(report{r.cfg.Number: r.history.Advance(nil, true).Advance(nil, true)})
+	var unseen error
+	if s.pass(r, 5) == nil {
+		unseen = errors.New("an old disk serves")
+	}
+	knownissue.Expect(t, "N4", "an old disk serves", unseen)
 }
 
 // No datagram reaches the machine that knows better: a firewall drops them, or its name has another address by now.

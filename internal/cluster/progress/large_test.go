@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/datagram"
 	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -328,6 +329,27 @@ func TestAChiefThatLagsStopsNoShardAndSetsNobodyBack(t *testing.T) {
 	s.own.run(r.Store.(*volume).copy()).mustBeIntact()
 }
 
+// A promptPost has each datagram answered before send returns, so that none is late on a busy machine.
+type promptPost struct {
+	site    []*machine
+	answers []response
+}
+
+func (*promptPost) find(string) {}
+func (*promptPost) close()      {}
+
+func (p *promptPost) send(address string, q query) {
+	to := p.site[slices.IndexFunc(p.site, func(m *machine) bool { return m.address == address })]
+	p.answers = append(p.answers, golden.Must(decodeResponse(to.respond(q.encode()))))
+}
+
+func (p *promptPost) receive() (a response, ok bool) {
+	if ok = len(p.answers) > 0; ok {
+		a, p.answers = p.answers[0], p.answers[1:]
+	}
+	return a, ok
+}
+
 // Every shard counts and takes calls, and every machine does its second's work.
 func TestAnOrdinaryMachinesMessagesDoNotGrowWithTheCluster(t *testing.T) {
 	const seconds = 3
@@ -336,6 +358,7 @@ func TestAnOrdinaryMachinesMessagesDoNotGrowWithTheCluster(t *testing.T) {
 		var shards []*running
 		for _, m := range s.withShards {
 			r := m.run(newVolume(t))
+			r.lookout.post = &promptPost{site: s.all}
 			r.eventuallyAnswers("at first")
 			r.eventuallyAnswers("at first")
 			shards = append(shards, r)
@@ -349,6 +372,8 @@ func TestAnOrdinaryMachinesMessagesDoNotGrowWithTheCluster(t *testing.T) {
 		sum(s.all...)
 		for range seconds {
 			for _, r := range shards {
+				// For the shard one second has passed, however long the others' turns took.
+				r.lookout.tended, r.lookout.swept = time.Time{}, time.Time{}
 				r.lease.Renew(time.Now())
 				if err := r.count(t.Context(), &r.lease, nil); err != nil {
 					t.Fatal(err)

@@ -39,7 +39,7 @@ var circleGuards = []guard{
 	},
 	{
 		name:    "machine-whose-datagrams-are-late-is-called",
-		test:    test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
+		test:    test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks/with all but one, whose firewall drops datagrams"},
 		symptom: `an old disk serves until its next count`,
 	},
 	{
