@@ -78,6 +78,7 @@ func (b *lobby) serve() {
 		first := b.waiting[0]
 		l := first.leader
 		switch {
+		//guard:round-clears-only-calls-that-came-before-it first.at == cleared => cleared >= 0
 		case first.at == cleared || l.job.Loop.Closed():
 		//guard:request-waits-for-peers-clocks true
 		case c.confirmSince(first.at):

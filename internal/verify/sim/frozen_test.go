@@ -198,3 +198,48 @@ func TestAFrozenMachineWithALateLauncherStampsNothingLate(t *testing.T) {
 		})
 	}
 }
+
+// Two routes share their workers, and so one round of clocks. The leader's machine hides a freeze at each step of a
+// round for one route. The answers to that round, and then a hold on the other route, come after it.
+func TestARoundForOneRouteTellsNoTimeForALaterCallOnAnother(t *testing.T) {
+	const freeze = 30 * time.Second
+	for lead := time.Duration(0); lead <= 4*ms; lead += ms / 2 {
+		play(t, func(s *stage) {
+			s.strictTime, s.plan.nodesPerWorker = true, 2
+			s.addRoute(s.r.Size())
+			other := s.routes[1]
+			c := s.gather(0, A)
+			for _, n := range s.r.Nodes() {
+				s.current[n].kill()
+				s.startFor(n, s.routes...)
+			}
+			s.must("the other route has a leader", func() bool { s.candidates = s.current[A : A+1]; return other.leader != nil })
+			a := s.openSailing()
+			s.must("a seat is held", s.ask(0, "s1", hold))
+
+			answers := s.bar(peer, to(a))
+			s.begin(other.operation("s1", open), s.gateways[0], func() {})
+			s.wait(lead)
+			frozen, gateway := []*process{a.process, s.gateways[0].process}, s.gateways[0].host.clock
+			for _, p := range frozen {
+				p.pause(true)
+			}
+			s.wait(5 * ms)
+			early := slices.Clone(answers.kept)
+			s.wait(freeze - 5*ms)
+			c.upset(s.now, 1, -freeze)
+			gateway.upset(s.now, 1, -freeze)
+			for _, p := range frozen {
+				p.resume()
+			}
+			held := s.ask(0, "s1", hold)
+			s.wait(5 * ms)
+			for _, p := range early {
+				p.deliver()
+			}
+			s.wait(5 * ms)
+			answers.drop()
+			s.try(held)
+		})
+	}
+}

@@ -60,6 +60,11 @@ var nodeGuards = []guard{
 		name: "frames-count-majority",
 	},
 	{
+		name:    "round-clears-only-calls-that-came-before-it",
+		test:    test{"internal/verify/sim", "TestARoundForOneRouteTellsNoTimeForALaterCallOnAnother"},
+		symptom: `is stamped 29\S*s before it began`,
+	},
+	{
 		name:    "only-later-message-asks-time-for-request",
 		test:    test{"internal/node", "TestAnEchoFromBeforeARequestTellsNoTimeForIt"},
 		symptom: `the request goes on`,
