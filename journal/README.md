@@ -142,7 +142,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
 - [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
-- [Z90](z90-a-lost-fork-keeps-its-source.md) A stream whose fork was lost is never freed
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [Z75](z75-late-seeds-with-no-known-cause.md) A few fresh seeds miss the five seconds for reasons that are not traced
 
@@ -369,6 +368,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: other broken promises
 
+- [Z90](z90-a-lost-fork-keeps-its-source.md) A stream whose fork was lost was never freed
 - [Z29](z29-an-unanswered-call-at-the-start.md) One unanswered call keeps a starting shard down on DynamoDB
 - [Z74](z74-trimmed-twice.md) A follower that had missed nothing was ended with `log_trimmed`
 - [Z57](z57-a-trials-date-went-home.md) A machine that stayed out of a trial took the trial's date home

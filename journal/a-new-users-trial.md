@@ -17,7 +17,7 @@ The live page's buttons, `make test` and the systemd unit were not tried.
 | `mayfly append --at` missed another writer's append if its own answer was lost. A producer's repeat is told the stream's present end. | With `--at` it sends keys, whose repeats are told their own end. |
 | `mayflytest` passed a machine that compared `time.Now` with a deadline, because its other clock was only in the past. | It also runs each call in the future. |
 | A call in the clear to a gateway with TLS was hung up on. Commands tried for 15 or 30 s, and then said `EOF`. | The gateway answers 400 with the cause. Commands name `SSL_CERT_FILE` and `MAYFLY_TOKEN` when those are missing. |
-| A fork that is lost keeps its source for good. | Open: [Z90](z90-a-lost-fork-keeps-its-source.md). |
+| A fork that is lost keeps its source for good. | Mended: [Z90](z90-a-lost-fork-keeps-its-source.md). |
 | Over HTTP/2, a body of 30 MB gets a reset and no 413. | Only written down. The server answers whole requests, and discards 16 MiB at most. |
 
 **Readers of a long append.** Each had fetched its own copy, and encoded a second. They now share one fetch, and encode 64 KiB at a time. In the test, sharing is what takes a reader from 2 MB to under 256 KiB; the pieces were not measured alone.

@@ -4,10 +4,13 @@
 
 **Found by** an independent tester, who read the code and then wrote the test. It has not been seen on real processes.
 
-**Cause.** Only a claim in the fork's group leads a gateway to unpin a source, and the claim was lost with the fork.
+**Cause.** Only a claim in the fork's group led a gateway to unpin a source, and the claim was lost with the fork.
 
-**Considered.** A pin could hold its fork's path. A gateway could then ask the fork's group for a claim or a fork with that token, and unpin if there is neither. A claim comes before its pin and
-goes after it, so that would not race with a fork that is being made. But an accepted loss can be undone, and the fork would then come back without its inherited bytes. So a pin may go only once the fork's
-group has no predecessor, which a gateway does not ask today. Keeping the bytes is the safer mistake.
+**Considered.** A pin could hold its fork's path, and go if that group has neither the claim nor the fork. But a fork of the lost fork reads the first source's bytes directly, and pins only its own source.
+It would lose them. So the question must be whether *any* stream needs the source.
 
-**Test.** `streamapi.TestAForkThatIsLostLetsGoOfItsSource` is expected to fail.
+**Fix.** Each fork is listed, in its own group, as an [heir](../internal/streams/heirs.go) of every stream that it inherits from. A source that keeps deleted or trimmed bytes is checked at once, and then hourly:
+if no group has an heir or a claim, its pins go. That takes eight reads however many forks there are, and no clock. A lost fork's pin stays while other forks live, which costs nothing.
+An accepted loss can be undone, so a group with a predecessor counts as having heirs, and so does one that is silent.
+
+**Tests.** `streamapi.TestAForkThatIsLostLetsGoOfItsSource` and the four after it. They run the real machine and gateway logic, with no replication.

@@ -131,6 +131,14 @@ func (c *Client) Cached(name string) (group.Group, bool) {
 	return e.Group, true
 }
 
+// Final reports whether this client knows a route, and of no predecessor to which it could be reverted.
+func (c *Client) Final(name string) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	e, ok := c.list.byName[name]
+	return ok && !slices.ContainsFunc(e.Predecessors, func(p Predecessor) bool { return !p.Dropped })
+}
+
 // Latest returns the group that has a name, or else one that has had it.
 func (c *Client) Latest(name string) (group.Group, bool) {
 	c.mu.RLock()

@@ -48,6 +48,8 @@ type Backend struct {
 
 	// CreateStreams has the groups of the streams made, unless they exist.
 	CreateStreams func(context.Context) error
+	// Final reports whether a route has no accepted loss that could be undone.
+	Final func(name string) bool
 
 	// Dispatch is Courier.Do by callback. It never waits, and nor does done.
 	// Without it, each such call takes a goroutine.

@@ -133,7 +133,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	createStreams := func(ctx context.Context) error {
 		return admin.Do(ctx, http.MethodPut, cfg.Admin, StreamGroupsPath, nil, nil)
 	}
-	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Ready: ready, CreateStreams: createStreams, Dispatch: carrier.Dispatch, Leader: carrier.Leader}, cfg.Security, cfg.Limits)
+	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Ready: ready, CreateStreams: createStreams, Final: routes.Final, Dispatch: carrier.Dispatch, Leader: carrier.Leader}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
 	go routes.Watch(ctx)

@@ -65,3 +65,5 @@ func (b behind) Create(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (b behind) Final(group string) bool { return b.Backend().Final(group) }

@@ -72,7 +72,7 @@ func (x exchange) inherit(ctx context.Context, op *streams.Op) error {
 	pinned, err := x.groupOf(q.Path).alone(ctx, streams.Op{
 		Verb: streams.Pin, Path: q.Path, ID: source.head.ID, At: op.At, Origin: streams.Origin{Token: op.Origin.Token},
 	})
-	op.First, op.Origin.Segments = pinned.From, pinned.Segments
+	op.First, op.Origin.Segments, op.Origin.SourceID = pinned.From, pinned.Segments, source.head.ID
 	return ofSource(cmp.Or(err, refusals[pinned.Verdict]))
 }
 
@@ -101,7 +101,7 @@ func lengthOf(count uint64, data []byte, json bool) (length uint64, ok bool) {
 	return 0, false
 }
 
-// sweepEvery is how often a gateway looks for lapsed claims, in a group that it is calling anyway.
+// sweepEvery is how often a gateway looks for lapsed claims and lost forks, in a group that it is calling anyway.
 const sweepEvery = 10 * time.Second
 
 // sweepSoon starts a sweep, unless there has been one within some time.
@@ -112,6 +112,8 @@ func (g *group) sweepSoon(within time.Duration) {
 			ctx, cancel := context.WithTimeout(context.Background(), patience)
 			defer cancel()
 			g.sweep(ctx)
+			for g.checkDoubt(ctx) {
+			}
 		}()
 	}
 }
@@ -129,13 +131,45 @@ func (g *group) sweep(ctx context.Context) {
 
 // release unpins the source of a claim that can no longer become a fork, and then drops the claim.
 func (g *group) release(ctx context.Context, claim streams.Entry) (done bool) {
-	source, origin := g.server.groupOf(claim.Path), streams.Origin{Token: claim.Token}
-	unpinned, err := source.alone(ctx, streams.Op{Verb: streams.Unpin, Path: claim.Path, Origin: origin})
+	err := g.server.groupOf(claim.Path).unpin(ctx, claim)
 	if err == nil {
-		_, err = g.alone(ctx, streams.Op{Verb: streams.Settle, Origin: origin})
-	}
-	if unpinned.Lapses { // the source was a deleted fork, and has now gone
-		source.sweepSoon(0)
+		_, err = g.alone(ctx, streams.Op{Verb: streams.Settle, Origin: streams.Origin{Token: claim.Token}})
 	}
 	return err == nil
+}
+
+func (g *group) unpin(ctx context.Context, pin streams.Entry) error {
+	unpinned, err := g.alone(ctx, streams.Op{Verb: streams.Unpin, Path: pin.Path, Origin: streams.Origin{Token: pin.Token}})
+	if unpinned.Lapses { // the source was a deleted fork, and has now gone
+		g.sweepSoon(0)
+	}
+	return err
+}
+
+// checkDoubt deals with one source whose forks may have been lost, and reports whether there may be more.
+func (g *group) checkDoubt(ctx context.Context) (more bool) {
+	pins, _, _ := g.ask(ctx, streams.Query{Kind: streams.Doubts})
+	if len(pins.Entries) == 0 {
+		return false
+	}
+	source := pins.Entries[0]
+	q := streams.Query{Kind: streams.Heirs, Path: source.Path, Segment: streams.Segment{Group: uint64(streams.GroupOf(source.Path)), ID: source.Head.ID}}
+	for i := range g.server.groups {
+		a, _, err := g.server.groups[i].ask(ctx, q)
+		//guard:silent-group-may-have-forks false
+		if err != nil || a.Verdict == streams.Malformed {
+			return false
+		}
+		//guard:fork-that-may-come-back-keeps-its-source a.Verdict == streams.Done
+		if a.Verdict == streams.Done || !g.server.cluster.Final(g.server.groups[i].name) {
+			_, err = g.batched(&streams.Op{Verb: streams.Vouch, Path: source.Path})
+			return err == nil
+		}
+	}
+	for _, pin := range pins.Entries {
+		if g.unpin(ctx, pin) != nil {
+			return false
+		}
+	}
+	return true
 }

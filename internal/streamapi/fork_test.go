@@ -1,7 +1,6 @@
 package streamapi
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/streams"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestAForkKeepsItsBytesWhateverBecomesOfItsSource(t *testing.T) {
@@ -95,15 +93,90 @@ func TestAForkThatIsLostLetsGoOfItsSource(t *testing.T) {
 		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
 		restore()
 		r.want(204, "DELETE", "source", "")
+		r.passHours()
+		r.want(201, "PUT", "source", "")
+	})
+}
+
+// passHours gives the gateway time to find every lost fork.
+func (r *rig) passHours() {
+	for range 3 {
+		time.Sleep(time.Hour)
+		r.do("GET", ListPath, "") // which calls every group
+	}
+	time.Sleep(time.Second)
+}
+
+// lose returns what puts a stream's group back to a time at which it did not exist.
+func (r *rig) lose(path string) (restore func()) {
+	r.want(201, "PUT", path, "")
+	r.want(204, "DELETE", path, "")
+	return r.backup(path)
+}
+
+func TestAForkThatIsLostLaterLetsGoOfWhatIsTrimmed(t *testing.T) {
+	inRig(t, func(r *rig) {
+		end := r.want(201, "PUT", "source", pattern(100_000)).next()
+		restore := r.lose("b")
+		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
+		r.want(204, "PATCH", "source", "", headerFirst, end)
+		r.passHours()
+		r.holds("b", "-1", pattern(100_000))
+		restore()
+		if r.passHours(); r.stored() > 100 {
+			t.Errorf("%d bytes are stored", r.stored())
+		}
+	})
+}
+
+func TestAForkOfALostForkKeepsWhatItInherited(t *testing.T) {
+	if streams.GroupOf("a") == streams.GroupOf("b") {
+		t.Fatal("the two must be in different groups")
+	}
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "source", "data")
+		restore := r.lose("b")
+		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
+		r.want(201, "PUT", "a", "", headerForkedFrom, Prefix+"b")
+		restore()
+		r.want(204, "DELETE", "source", "")
+		r.passHours()
+		r.holds("a", "-1", "data")
+		r.want(204, "DELETE", "a", "")
+		if r.passHours(); r.stored() != 0 {
+			t.Errorf("%d bytes are stored", r.stored())
+		}
+	})
+}
+
+func TestAForkWhoseLossIsUndoneHasItsBytes(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "source", "data")
+		restore := r.lose("b")
+		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
+		revert := r.backup("b")
+		r.with(func() { r.revertible = true })
+		restore()
+		r.want(204, "DELETE", "source", "")
+		r.passHours()
+		revert()
+		r.holds("b", "-1", "data")
+	})
+}
+
+func TestAForkWhoseGroupIsDownIsNotTakenForLost(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "source", "data")
+		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
+		r.with(func() { r.down = streams.GroupNames()[streams.GroupOf("b")] })
+		r.want(204, "DELETE", "source", "")
 		for range 3 {
 			time.Sleep(time.Hour)
-			r.want(200, "GET", ListPath, "") // which calls every group
+			r.want(410, "HEAD", "source", "")
 		}
-		var err error
-		if a := r.do("PUT", "source", ""); a.Code != 201 {
-			err = errors.New(a.text())
-		}
-		knownissue.Expect(t, "Z90", "a deleted one that still has forks", err)
+		time.Sleep(time.Minute)
+		r.with(func() { r.down = "" })
+		r.holds("b", "-1", "data")
 	})
 }
 

@@ -44,6 +44,8 @@ type rig struct {
 	before, after func(streams.Op) error
 	queries       int
 	tailFails     error
+	down          string // the name of a group that does not answer
+	revertible    bool   // the groups have predecessors
 }
 
 type testGroup struct {
@@ -89,6 +91,12 @@ func (r *rig) Create(context.Context) error {
 	return nil
 }
 
+func (r *rig) Final(string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.revertible
+}
+
 func (g *testGroup) catchUp() {
 	if behind := time.Now().UnixMilli() - g.Now; behind > 0 {
 		g.Advance(time.Duration(behind) * time.Millisecond)
@@ -103,6 +111,9 @@ func (r *rig) Do(_ context.Context, name string, request mail.Request) (o state.
 	g := r.groups[name]
 	if g == nil {
 		return o, errNoGroup
+	}
+	if name == r.down {
+		return o, errUnavailable
 	}
 	if g.catchUp(); request.Verb == mail.Read {
 		r.queries++

@@ -36,6 +36,8 @@ type cluster interface {
 	Tail(ctx context.Context, group string, from uint64, wait time.Duration) (state.Page, error)
 	// Create makes all the groups, unless they exist.
 	Create(ctx context.Context) error
+	// Final reports whether a group has no accepted loss that could be undone.
+	Final(group string) bool
 }
 
 // A server is one gateway's side of the streams.

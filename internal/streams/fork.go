@@ -3,7 +3,6 @@ package streams
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -16,6 +15,7 @@ import (
 //
 // A fork that ends leaves a lapsed claim again. So a pin is either a living fork's or has a claim, and a
 // lapsed claim never becomes a fork. Any gateway may sweep one up, by an Unpin and then a Settle.
+// Only a loss of the fork's group breaks that: see heirs.go.
 
 // claimLasts is in milliseconds, and far longer than a gateway works on one request.
 const claimLasts = 120_000
@@ -45,16 +45,16 @@ func (c *change) takeClaim() bool {
 	return true
 }
 
-// maxLapses is the most claims in one answer.
+// maxLapses is the most claims or pins in one answer.
 const maxLapses = 64
 
 func lapses(tx state.Tx) (lapsed []Entry) {
-	for key, value := range tx.Scan(claimKey) {
-		if !strings.HasPrefix(key, claimKey) || len(lapsed) == maxLapses {
+	for token, value := range under(tx, claimKey) {
+		if len(lapsed) == maxLapses {
 			break
 		}
 		if k := stored(value, (*claim).fields); tx.Reached(k.Until) {
-			lapsed = append(lapsed, Entry{Path: k.Source, Token: binary.BigEndian.Uint64([]byte(key[len(claimKey):]))})
+			lapsed = append(lapsed, Entry{Path: k.Source, Token: binary.BigEndian.Uint64([]byte(token))})
 		}
 	}
 	return lapsed
@@ -106,7 +106,10 @@ func (c *change) unpin() Verdict {
 		return Repeated
 	}
 	c.tx.Delete(c.pinKey())
-	if c.head.Forks--; c.head.Deleted {
+	if c.head.Forks--; c.head.Forks == 0 {
+		c.vouch()
+	}
+	if c.head.Deleted {
 		c.end()
 	} else {
 		c.dropTrimmed()

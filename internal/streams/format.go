@@ -171,6 +171,7 @@ func (o *Origin) fields(c *coder) {
 	c.offset(&o.At)
 	number(c, &o.Sub)
 	list(c, &o.Segments, MaxDepth, (*Segment).fields)
+	number(c, &o.SourceID)
 }
 
 func (o *Op) fields(c *coder) {

@@ -77,6 +77,12 @@ var pinnedOps = []Op{
 	{Verb: Unpin, Path: "a", Origin: Origin{Token: 77}},
 	{Verb: Settle, Origin: Origin{Token: 77}},
 	{Verb: Discard, Upload: Upload{Token: 42}},
+	{Verb: Create, Path: "a", Data: []byte("again")},
+	{Verb: Pin, Path: "a", ID: 20 * MaxOps, Origin: Origin{Token: 78}},
+	{Verb: Claim, Path: "b", Origin: Origin{Source: "a", Token: 78}},
+	{Verb: Create, Path: "b", Origin: Origin{Source: "a", Token: 78, SourceID: 20 * MaxOps}},
+	{Verb: Doubt, Path: "a"},
+	{Verb: Vouch, Path: "a"},
 }
 
 var pinnedQueries = []Query{
@@ -85,6 +91,8 @@ var pinnedQueries = []Query{
 	{Kind: Fetch, Segment: source, From: source.From, Within: true},
 	{Kind: List, After: "a", Limit: 9},
 	{Kind: Lapses},
+	{Kind: Doubts},
+	{Kind: Heirs, Path: "a", Segment: source},
 }
 
 // The log has a digest of what each command answered and wrote. So what the machine does
@@ -191,5 +199,18 @@ func TestALateForkIsNotMade(t *testing.T) {
 	}
 	if v := verdict(Op{Verb: Create, Path: "b", Origin: lineage}); v != Lapsed {
 		t.Errorf("a fork whose source may have been unpinned got verdict %d", v)
+	}
+}
+
+func TestAForkThatIsBeingMadeIsAnHeir(t *testing.T) {
+	group := newGroup(t)
+	heirs := func() Verdict {
+		return golden.Must(DecodeAnswer(group.Read(Scope, Query{Kind: Heirs, Path: "a", Segment: source}.Encode()).Answer)).Verdict
+	}
+	if v := heirs(); v != Missing {
+		t.Errorf("an empty group answers %d", v)
+	}
+	if group.apply((&Op{Verb: Claim, Path: "b", Origin: lineage}).AppendTo(nil)); heirs() != Done {
+		t.Error("a claim does not keep its source")
 	}
 }

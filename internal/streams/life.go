@@ -25,6 +25,9 @@ func (c *change) create() Verdict {
 	if forks {
 		c.head.Forked, c.head.First, c.head.Base, c.head.Tail = true, c.First, c.At, c.At
 		put(c.tx, c.head.ID.row(originRow), &c.Origin, (*Origin).fields)
+		for _, key := range c.Origin.heirKeys(c.head.ID) {
+			c.tx.Put(key, nil)
+		}
 	}
 	if c.Expiry.Kind == Fixed {
 		c.head.Deadline = max(c.Expiry.Millis, 1)
@@ -84,12 +87,19 @@ func (c *change) end() {
 	}
 	//guard:source-outlives-deletion-while-forks-read-it false
 	if h.Forks > 0 {
+		if !h.Deleted {
+			c.doubt()
+		}
 		h.Deleted = true
 		c.save()
 		return
 	}
 	if h.Forked {
-		c.putClaim(originOf(c.tx, h.ID), c.tx.Now())
+		origin := originOf(c.tx, h.ID)
+		for _, key := range origin.heirKeys(h.ID) {
+			c.tx.Delete(key)
+		}
+		c.putClaim(origin, c.tx.Now())
 		c.result.Lapses = true
 	}
 	c.tx.DeleteRange(h.ID.key(), (h.ID + 1).key())
@@ -104,6 +114,7 @@ func (c *change) trim() Verdict {
 	}
 	if c.At.Position > c.head.First.Position {
 		c.head.First = c.At
+		c.doubt()
 		c.dropTrimmed()
 	}
 	c.renew()

@@ -19,6 +19,8 @@ const (
 	claimKey  = "c" // then a token
 	lifeKey   = "d" // then an ID, and one of the kinds below
 	headKey   = "h" // then a path
+	heirKey   = "i" // then a group's number, the ID of a stream there, and that of a fork here
+	doubtKey  = "q" // then a path
 	uploadKey = "u" // then a token, and a part's number
 )
 
@@ -108,6 +110,12 @@ func (c *change) applyToStream() Verdict {
 		return c.create()
 	case Unpin:
 		return c.unpin()
+	case Doubt:
+		c.doubt()
+		return Done
+	case Vouch:
+		c.vouch()
+		return Done
 	}
 	switch {
 	case c.head.ID == 0:

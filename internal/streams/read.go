@@ -49,6 +49,10 @@ func (Machine) Query(tx state.Tx, query []byte) []byte {
 		a.Verdict = a.list(tx, q)
 	case q.Kind == Lapses:
 		a.Verdict, a.Entries = Done, lapses(tx)
+	case q.Kind == Doubts:
+		a.Verdict, a.Entries = Done, doubts(tx)
+	case q.Kind == Heirs:
+		a.Verdict = heirs(tx, q.Path, q.Segment)
 	default:
 		a.Verdict = Malformed
 	}

@@ -114,6 +114,7 @@ type Origin struct {
 	Sub    uint64 // likewise: how many bytes or messages it takes beyond At
 	// Segments are its inherited bytes, in order. They are not copied.
 	Segments []Segment
+	SourceID ID
 }
 
 // A Segment is a stretch of bytes that a stream has stored itself.
@@ -151,6 +152,8 @@ const (
 	Pin                     // the second, on the source. The third is Create
 	Unpin                   // undoes a Pin
 	Settle                  // drops a claim whose source is not pinned
+	Doubt                   // a timer's: asks for a check that a source's forks are still there; see heirs.go
+	Vouch                   // says that they are
 )
 
 // An Op is one change to one stream. A command is a list of them, which take effect in order.
@@ -218,6 +221,8 @@ const (
 	Fetch                       // bytes of a segment
 	List                        // the streams whose paths begin with Path
 	Lapses                      // the claims that have lapsed
+	Doubts                      // some pins of one source that is in doubt
+	Heirs                       // Done if a stream here needs the one at Path, with Segment's group and ID, or may come to; else Missing
 )
 
 // A Query is one read.
@@ -243,11 +248,11 @@ type Answer struct {
 	// Rest, if it has an ID, is where to Fetch from Next on. Data is then empty, or ends within an append.
 	Rest    Segment
 	Within  bool
-	Entries []Entry // for List and Lapses
+	Entries []Entry // for List, Lapses and Doubts
 	Reached string  // for List: the last path that was looked at, if there may be more
 }
 
-// An Entry is a stream in a list, or a claim with its source's path.
+// An Entry is a stream in a list, or a claim or a pin with its source's path.
 type Entry struct {
 	Path  string
 	Head  Head

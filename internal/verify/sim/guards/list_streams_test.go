@@ -53,6 +53,26 @@ var streamGuards = []guard{
 		symptom: `got 410, want 200`,
 	},
 	{
+		name:    "silent-group-may-have-forks",
+		test:    test{"internal/streamapi", "TestAForkWhoseGroupIsDownIsNotTakenForLost"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "fork-is-heir-of-all-that-it-inherits-from",
+		test:    test{"internal/streamapi", "TestAForkOfALostForkKeepsWhatItInherited"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "fork-that-may-come-back-keeps-its-source",
+		test:    test{"internal/streamapi", "TestAForkWhoseLossIsUndoneHasItsBytes"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "claim-counts-as-heir",
+		test:    test{"internal/streams", "TestAForkThatIsBeingMadeIsAnHeir"},
+		symptom: `a claim does not keep its source`,
+	},
+	{
 		name:    "fork-shares-no-read-beyond-its-cut",
 		test:    test{"internal/streamapi", "TestForksThatCutOneLongAppendAreReadAtOnce"},
 		symptom: `holds \d+ bytes|got 400, want 200`,
