@@ -119,6 +119,7 @@ type Stream struct {
 	since    int  // the tick at which it began to wait on the peer
 	headed   bool // the peer's headers have come
 	ended    bool // and all the rest
+	cut      bool // or the rest is too long to wait for
 	length   int  // of the peer's body as announced, or -1
 	received int
 	held     int

@@ -186,6 +186,7 @@ func (c *conn) takeHeaders(id uint32, fragment []byte, last bool) (err error) {
 		}
 	}
 	switch {
+	case s.cut:
 	case s.ended:
 		c.reset(id, http2.ErrCodeStreamClosed)
 	case b.malformed, s.headed && (!b.endsStream || b.pseudo > 0): // trailers are dropped
@@ -227,6 +228,8 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 	switch {
 	case c.unused(f.StreamID), s != nil && !s.headed:
 		return errProtocol
+	case s != nil && s.cut:
+		return nil
 	case s == nil || s.ended:
 		c.reset(f.StreamID, http2.ErrCodeStreamClosed)
 		return nil
@@ -248,7 +251,11 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 	switch {
 	case f.StreamEnded():
 		c.takeEnd(s)
-	case s.received > c.limits.Body+maxDiscard:
+	case s.received <= c.limits.Body+maxDiscard:
+	case s.server != nil && s.Err != nil: // it is answered now, and then told to stop
+		s.cut, s.length = true, -1
+		c.takeEnd(s)
+	default:
 		c.reset(s.id, http2.ErrCodeEnhanceYourCalm)
 	}
 	return nil

@@ -212,6 +212,9 @@ func (c *serverConn) lost(s *Stream, _ error) {
 }
 
 func (c *serverConn) sent(s *Stream) {
+	if s.cut {
+		c.framer.WriteRSTStream(s.id, http2.ErrCodeNo)
+	}
 	c.remove(s)
 	c.recycle(s)
 }

@@ -111,7 +111,7 @@ func TestTooLargeIsAnswered(t *testing.T) {
 	for _, tc := range []struct {
 		method               string
 		header, body, status int
-	}{{"PUT", 0, limits.Body, 200}, {"PUT", 0, limits.Body + 1, 413}, {"PUT", 0, 8 << 20, 413}, {"PUT", 40_000, 1, 431}, {"HEAD", 7000, 0, 200}} {
+	}{{"PUT", 0, limits.Body, 200}, {"PUT", 0, limits.Body + 1, 413}, {"PUT", 0, 8 << 20, 413}, {"PUT", 0, 100 << 20, 413}, {"PUT", 40_000, 1, 431}, {"HEAD", 7000, 0, 200}} {
 		req, _ := http.NewRequest(tc.method, "http://"+addr, bytes.NewReader(make([]byte, tc.body)))
 		req.Header.Set("Cookie", strings.Repeat("c", tc.header))
 		resp, err := client.Do(req)
