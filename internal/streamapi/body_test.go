@@ -70,6 +70,28 @@ func TestReadersOfALongAppendShareIt(t *testing.T) {
 	}
 }
 
+func TestReadersOfDifferentLongAppendsShareABudget(t *testing.T) {
+	inRig(t, func(r *rig) {
+		const fit = maxLong / streams.MaxAppend
+		body, reads := pattern(streams.MaxAppend), make(chan struct{})
+		var reading sync.WaitGroup
+		for i := range fit + 1 {
+			r.want(201, "PUT", fmt.Sprint(i), body)
+		}
+		for i := range fit {
+			reading.Go(func() {
+				r.mux.ServeHTTP(&slowReader{ResponseWriter: httptest.NewRecorder(), reads: reads}, httptest.NewRequest("GET", fmt.Sprint(Prefix, i), nil))
+			})
+		}
+		time.Sleep(time.Second)
+		r.want(429, "GET", fmt.Sprint(fit), "")
+		r.holds("0", "-1", body) // which takes no more room
+		close(reads)
+		reading.Wait()
+		r.holds(fmt.Sprint(fit), "-1", body)
+	})
+}
+
 func TestForksThatCutOneLongAppendAreReadAtOnce(t *testing.T) {
 	inRig(t, func(r *rig) {
 		data := pattern(1_000_000)

@@ -60,6 +60,7 @@ func (f *follower) advance(until time.Time) error {
 	timer := time.NewTimer(time.Until(until))
 	defer timer.Stop()
 	f.last.from, f.last.data = f.last.next, nil
+	f.letGo()
 	for len(f.last.data) == 0 && !f.last.ended() {
 		due := !f.recheck.IsZero() && !time.Now().Before(f.recheck)
 		if due || !f.last.upToDate() || !f.watcher.extend(&f.last) {

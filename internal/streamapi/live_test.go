@@ -78,7 +78,7 @@ func TestAReaderFromBeforeTheFeedReadsAgain(t *testing.T) {
 		s := newServer(r, false)
 		watch := func() (*watcher, page) {
 			w, _ := s.groupOf("a").feed.watch("a")
-			p, _ := s.read(t.Context(), streams.Query{Kind: streams.Stat, Path: "a"})
+			p, _ := exchange{server: s, holds: new(*longAppend)}.read(t.Context(), streams.Query{Kind: streams.Stat, Path: "a"})
 			return w, p
 		}
 		early, earlyPage := watch()

@@ -27,11 +27,11 @@ func (p *page) upToDate() bool { return p.next == p.head.Tail }
 func (p *page) ended() bool    { return p.upToDate() && p.head.Closed }
 
 // read answers a query of Stat or Read, with all that it takes to Fetch.
-func (s *server) read(ctx context.Context, q streams.Query) (page, error) {
-	a, index, err := s.groupOf(q.Path).ask(ctx, q)
+func (x exchange) read(ctx context.Context, q streams.Query) (page, error) {
+	a, index, err := x.groupOf(q.Path).ask(ctx, q)
 	if a.Verdict == streams.Gone { // its last fork may have expired in a group that nobody calls
-		for i := range s.groups {
-			s.groups[i].sweepSoon(time.Second)
+		for i := range x.groups {
+			x.groups[i].sweepSoon(time.Second)
 		}
 	}
 	if err := cmp.Or(err, refusals[a.Verdict]); err != nil {
@@ -39,46 +39,19 @@ func (s *server) read(ctx context.Context, q streams.Query) (page, error) {
 	}
 	p := page{head: a.Head, from: a.From, index: index, renew: a.Renew}
 	if a.Rest.ID != 0 && !a.Within { // the bytes are inherited
-		a, _, err = s.groups[a.Rest.Group].ask(ctx, streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, One: q.One})
+		a, _, err = x.groups[a.Rest.Group].ask(ctx, streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, One: q.One})
 	}
 	if a.Within {
-		a, err = s.complete(ctx, a)
+		a, err = x.complete(ctx, a)
 	}
 	if err != nil {
 		return page{}, err
 	}
 	if a.Verdict != streams.Done {
-		return page{}, s.whyNotFetched(ctx, q.Path, p, a.Verdict)
+		return page{}, x.whyNotFetched(ctx, q.Path, p, a.Verdict)
 	}
 	p.data, p.next = slices.Clip(a.Data), a.Next
 	return p, nil
-}
-
-// complete fetches the rest of an append that is longer than one answer. The readers that want it meanwhile
-// share the fetches and the bytes. Each has seen for itself that the append is there, and an append never changes.
-func (s *server) complete(ctx context.Context, begun streams.Answer) (streams.Answer, error) {
-	var cut streams.Offset
-	//guard:fork-shares-no-read-beyond-its-cut begun.Rest.To.Index == begun.Next.Index => false
-	if begun.Rest.To.Index == begun.Next.Index { // a fork may have only the append's beginning
-		cut = begun.Rest.To
-	}
-	fetched := s.completing.DoChan(fmt.Sprint(begun.Rest.Group, begun.Rest.ID, begun.Next, cut), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), patience) // the first reader may leave
-		defer cancel()
-		a, parts, err := begun, [][]byte{begun.Data}, error(nil)
-		for a.Within {
-			a, _, err = s.groups[a.Rest.Group].ask(ctx, streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, Within: true})
-			parts = append(parts, a.Data)
-		}
-		a.Data = slices.Concat(parts...)
-		return a, err
-	})
-	select {
-	case r := <-fetched:
-		return r.Val.(streams.Answer), r.Err
-	case <-ctx.Done():
-		return streams.Answer{}, ctx.Err()
-	}
 }
 
 // whyNotFetched explains why the bytes of a page that was begun are not there.
@@ -111,7 +84,7 @@ func (x exchange) view(q streams.Query) (page, error) {
 	p, err := x.read(ctx, q)
 	for err == nil && !p.upToDate() && p.next.Position <= p.head.Base.Position && len(p.data) < joinBytes && time.Since(began) < joinTime {
 		more, err := x.read(ctx, streams.Query{Kind: streams.Read, Path: q.Path, HasFrom: true, From: p.next})
-		if err != nil || more.head.ID != p.head.ID {
+		if err != nil || more.head.ID != p.head.ID || *x.holds != nil { // a long append is shared, and not copied
 			break // the client will meet that when it asks for more
 		}
 		more.from, more.data = p.from, append(p.data, more.data...)

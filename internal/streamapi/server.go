@@ -12,7 +12,7 @@ import (
 	"net/url"
 	"time"
 
-	"golang.org/x/sync/singleflight"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -45,12 +45,11 @@ type server struct {
 	cluster cluster
 	guarded bool // callers must bear a token
 	groups  [streams.Groups]group
-
-	completing singleflight.Group // see complete
+	long    longAppends
 }
 
 func newServer(c cluster, guarded bool) *server {
-	s := &server{cluster: c, guarded: guarded}
+	s := &server{cluster: c, guarded: guarded, long: longAppends{room: semaphore.NewWeighted(maxLong), held: map[longKey]*longAppend{}}}
 	for i, name := range streams.GroupNames() {
 		s.groups[i].init(s, name)
 	}
@@ -62,9 +61,10 @@ func (s *server) groupOf(path string) *group { return &s.groups[streams.GroupOf(
 // An exchange is a request for the stream with a path, and its answer.
 type exchange struct {
 	*server
-	w    http.ResponseWriter
-	r    *http.Request
-	path string
+	w     http.ResponseWriter
+	r     *http.Request
+	path  string
+	holds **longAppend // see complete
 }
 
 // calls lists what is served.
@@ -86,7 +86,8 @@ var calls = []struct {
 const streamPath = Prefix + "{path...}"
 
 func (s *server) serve(call func(exchange) error, w http.ResponseWriter, r *http.Request) {
-	x := exchange{s, w, r, r.PathValue("path")}
+	x := exchange{s, w, r, r.PathValue("path"), new(*longAppend)}
+	defer x.letGo()
 	w.Header()["X-Content-Type-Options"] = noSniff
 	err := x.checkOrigin()
 	if err == nil && r.URL.Path != ListPath && r.Method != http.MethodOptions {
