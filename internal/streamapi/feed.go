@@ -169,7 +169,7 @@ func (f *feed) spread(d *state.Decision) error {
 		return err
 	}
 	results, err := streams.DecodeResults(d.Answer)
-	if err != nil || len(results) != len(ops) {
+	if err != nil || len(results) != len(ops) { // as when the history has given up the body
 		return broken(f.group.name, err)
 	}
 	f.mu.Lock()

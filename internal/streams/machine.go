@@ -43,7 +43,7 @@ func (id ID) key() string { return numbered(lifeKey, uint64(id)) }
 func (id ID) row(kind byte) string { return id.key() + string(kind) }
 
 // Machine is the state machine.
-type Machine struct{}
+type Machine struct{ state.Bulk }
 
 // Include returns the program with this machine added.
 func Include(p state.Program) state.Program {
@@ -51,7 +51,7 @@ func Include(p state.Program) state.Program {
 	return append(slices.Clip(p), release)
 }
 
-// Retention keeps the groups' history short. It holds every byte a second time, deleted ones too, and only gateways read it, at its end.
+// Retention keeps the groups' history short. Only gateways read it, at its end.
 func (Machine) Retention() time.Duration { return 2 * time.Minute }
 
 // Name returns [Name].

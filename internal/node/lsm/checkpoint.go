@@ -52,7 +52,7 @@ func (t *Tree) Maintain(now int64) {
 	if t.now, t.owed = now, false; !t.Ready() {
 		return
 	}
-	if t.step == nil && t.planned != t.manifest {
+	if t.step == nil && (t.planned != t.manifest || t.erasureDue()) {
 		t.planned = t.manifest
 		t.plan()
 	}
@@ -99,6 +99,9 @@ func (t *Tree) flushSize() int {
 	size := min(max(l.flush, 3*t.manifest.stored/l.scale), 6*l.flush)
 	if t.job.Loop.Now() < t.nextFlush && len(t.active.blocks) < replayBlocks {
 		size = max(size, 4*l.flush) // a busy group's larger runs are merged once less
+	}
+	if t.job.Loop.Now() < t.nextFlush && t.cfg.Bulk != nil {
+		size = 8 * l.flush // whatever it has read: replayBytes bounds that
 	}
 	return size
 }
@@ -166,6 +169,9 @@ func (t *Tree) checkpoint(f *flush) {
 	t.writing = true
 	t.shelf.put(t.job.Write, parcels, func() {
 		t.adopt(m)
+		if t.cfg.Bulk != nil {
+			t.recent.add(t.frozen.history, m.trimmed, t.limits.scale)
+		}
 		t.frozen, t.writing = &changes{}, false
 		if stepped {
 			t.step = nil

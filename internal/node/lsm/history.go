@@ -40,7 +40,7 @@ func (m *manifest) lastNoted() uint64 {
 
 // Ages reports whether there are commands, in the history or the log, that will be given up in time.
 func (t *Tree) Ages() bool {
-	return t.cfg.Retention > 0 && (t.active.since != 0 || len(t.manifest.volumes) > 0)
+	return t.cfg.Retention > 0 && (t.active.since != 0 || len(t.manifest.volumes) > 0 || t.manifest.deleted != 0)
 }
 
 // History yields the history from an index on. A miss ends it early, and leaves
@@ -49,6 +49,19 @@ func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		t := x.tree
 		src := func(tb *table, n int) piece { return x.piece(tb, n, readAhead) }
+		inMemory := func(all ...[]note) {
+			for _, notes := range all {
+				for _, n := range notesFrom(notes, from) {
+					if !yield(n.index, n.data) {
+						return
+					}
+				}
+			}
+		}
+		if t.recent.reach(from) {
+			inMemory(t.recent.notes, t.frozen.history, t.active.history)
+			return
+		}
 		var reached uint64
 		for _, v := range x.volumesFrom(from) {
 			reached = v.last
@@ -67,13 +80,7 @@ func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
 		if len(t.manifest.from(max(from, reached+1))) > 0 {
 			return // a bundle is not here
 		}
-		for _, notes := range [][]note{t.frozen.history, t.active.history} {
-			for _, n := range notesFrom(notes, from) {
-				if !yield(n.index, n.data) {
-					return
-				}
-			}
-		}
+		inMemory(t.frozen.history, t.active.history)
 	}
 }
 

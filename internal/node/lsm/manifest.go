@@ -34,6 +34,9 @@ type manifest struct {
 	volumes []volume // the history, oldest first; some may be bundles
 	trimmed uint64   // the last index that the history has given up
 	buried  uint64   // once it has given up this index too, no table may keep a retired family's rows
+	// These are for a bulk tree. A deletion is erased by a merge of all runs that begins after its flush.
+	deleted int64 // the running time of the first that waits for one, or 0
+	erasing bool  // the oldest run is the output of such a merge
 
 	// These are known once it has been packed or read.
 	parts  []state.TableID // that hold it, if it is too large for one piece
@@ -181,8 +184,11 @@ const extended = 1 << 31
 // marked is set there too if the manifest goes on with its timer and its receipts, and each table with its cuts.
 const marked = 1 << 32
 
+// Likewise, one is set if the manifest goes on with the time deleted, and the other if it is erasing.
+const hasDeleted, isErasing = 1 << 33, 1 << 34
+
 func (m *manifest) isMarked() bool {
-	return m.Timer != 0 || m.Expiring != Expiring{} || slices.ContainsFunc(m.runs, func(r run) bool {
+	return m.deleted != 0 || m.erasing || m.Timer != 0 || m.Expiring != Expiring{} || slices.ContainsFunc(m.runs, func(r run) bool {
 		return slices.ContainsFunc(r.tables, func(t table) bool { return len(t.cuts) > 0 })
 	})
 }
@@ -200,6 +206,12 @@ func (m *manifest) encode() []byte {
 	if m.isMarked() {
 		head |= marked
 	}
+	if m.deleted != 0 {
+		head |= hasDeleted
+	}
+	if m.erasing {
+		head |= isErasing
+	}
 	if w.Uint(head); head&extended != 0 {
 		m.Timeline.Encode(&w)
 		w.Uint(m.buried)
@@ -209,6 +221,9 @@ func (m *manifest) encode() []byte {
 		w.Uint(m.Expiring.Count)
 		w.Int(m.Expiring.Made)
 		w.Int(m.Expiring.Until)
+	}
+	if head&hasDeleted != 0 {
+		w.Int(m.deleted)
 	}
 	w.Uint(m.trimmed)
 	var id state.TableID
@@ -255,6 +270,9 @@ func decodeManifest(plain []byte) (*manifest, error) {
 	}
 	if head&marked != 0 {
 		m.Timer, m.Expiring = r.Int(), Expiring{r.Uint(), r.Int(), r.Int()}
+	}
+	if m.erasing = head&isErasing != 0; head&hasDeleted != 0 {
+		m.deleted = r.Int()
 	}
 	m.trimmed = r.Uint()
 	var id state.TableID

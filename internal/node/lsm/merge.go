@@ -22,17 +22,20 @@ type step struct {
 	swept    int  // the table's place in run from, or -1 in a merge
 	sweptTo  int  // the end of the void tables after it, which go too
 	oldest   bool // no older run has rows for a deletion to hide
+	erases   bool // it is part of a merge of all runs: see planErasure
 
 	reaper  reaper
 	retired []string // families that flushes have retired since it was planned
 	cuts    cuts     // and the ranges that they have deleted
+	deletes bool     // see changes
 
 	builder builder
 	waiting bool // for a piece
 
 	ready bool
-	draft *draft // nil if no row was left
-	floor []byte // where the next step starts; nil after the last
+	draft *draft          // nil if no row was left
+	moved []state.TableID // tables of the inputs that follow the draft in the output, as they are
+	floor []byte          // where the next step starts; nil after the last
 }
 
 // A merge is the cursors over a step's inputs, and what they have read ahead.
@@ -45,7 +48,9 @@ type merge struct {
 
 // plan starts the most pressing step, if any is due.
 func (t *Tree) plan() {
-	if s := t.planMerge(); s != nil {
+	if s := t.planErasure(); s != nil {
+		t.start(s)
+	} else if s := t.planMerge(); s != nil {
 		t.start(s)
 	} else if s := t.planSweep(); s != nil {
 		t.start(s)
@@ -60,12 +65,14 @@ func (t *Tree) planMerge() *step {
 		for from > 0 && runs[from-1].level == level {
 			from--
 		}
-		s := &step{from: from, to: min(to, from+2*t.limits.fanIn), swept: -1, oldest: from == 0}
+		fanIn := t.fanIn(level, &runs[to-1])
+		s := &step{from: from, to: min(to, from+2*fanIn), swept: -1, oldest: from == 0}
 		if runs[from].role == output {
 			for s.from, s.to = from+1, from+1; s.to < to && runs[s.to].role == input; {
 				s.to++
 			}
-		} else if to-from < t.limits.fanIn {
+			s.erases = from == 0 && t.manifest.erasing
+		} else if to-from < fanIn {
 			continue
 		}
 		if t.merges[level] == nil {
@@ -107,6 +114,7 @@ func (t *Tree) start(s *step) {
 	s.builder = builder{limits: t.limits, filtered: true}
 	s.reaper = newReaper(t.manifest.runs, s.from, s.to)
 	s.retired, s.cuts = slices.Clone(t.frozen.retired), slices.Clone(t.frozen.cuts)
+	s.deletes = t.frozen.deletes
 	t.step = s
 	t.yield(t.work)
 }
@@ -122,7 +130,11 @@ func (t *Tree) work() {
 	)
 	for loaded := cs.load(src); loaded; {
 		c := cs.least()
-		if c == nil || s.swept < 0 && s.builder.full() {
+		if c != nil && t.move(s, c) {
+			loaded = cs.load(src)
+			continue
+		}
+		if c == nil || s.swept < 0 && s.builder.full() || len(s.moved) > 0 {
 			t.yield(func() { t.finish(c) })
 			return
 		}
@@ -237,6 +249,15 @@ func (s *step) install(m *manifest, l limits) (replaced []state.TableID) {
 	}
 
 	fresh, level := inputs[0].role == settled, inputs[0].level
+	if s.erases {
+		//guard:erasure-leaves-later-deletion-for-the-next fresh && s.deletes => false
+		if m.erasing = s.floor != nil; fresh && s.deletes {
+			m.deleted = m.runningTime()
+		} else if fresh {
+			m.deleted = 0
+		}
+	}
+	moved := make([]table, len(s.moved)) // as m has them, with any cuts that were flushed meanwhile
 	for i := range inputs {
 		r := &inputs[i]
 		var rest []table
@@ -244,10 +265,15 @@ func (s *step) install(m *manifest, l limits) (replaced []state.TableID) {
 			rest = r.from(s.floor)
 		}
 		for _, t := range r.tables[:len(r.tables)-len(rest)] {
-			replaced = append(replaced, t.id)
+			if n := slices.Index(s.moved, t.id); n >= 0 {
+				moved[n] = t
+			} else {
+				replaced = append(replaced, t.id)
+			}
 		}
-		r.role, r.floor, r.tables = input, s.floor, rest
+		r.level, r.role, r.floor, r.tables = level, input, s.floor, rest
 	}
+	made = append(made, moved...)
 	at, end := s.from-1, s.to
 	if fresh {
 		at, end = s.from, s.to+1

@@ -20,6 +20,7 @@ type TreeConfig struct {
 	// Rare reports whether a key is of those that are often looked for and seldom found.
 	// The cache prefers other rows.
 	Rare func(key []byte) bool
+	Bulk *Bulk // nil for most trees
 	// Opened is told how far the root had got. Until then the tree is unusable.
 	Opened func(Progress)
 	// Wake is told that a fetch has ended.
@@ -44,6 +45,7 @@ type Tree struct {
 	filters []filter
 	active  *changes // since the last flush began
 	frozen  *changes // being flushed, else empty
+	recent  recent
 	living  memtable // some families known not to be retired, since every call asks
 
 	fetches map[pieceID]*fetch
@@ -66,6 +68,7 @@ type changes struct {
 	logged   int              // bytes of log
 	since    int64            // the running time of the first entry with a command, or 0
 	salvaged uint64           // the history up to here is not needed by these rows or older ones
+	deletes  bool             // a command has deleted a range
 	midway   bool             // part of the next entry is here too
 
 	salvageBegan time.Duration // on the loop's clock, or 0

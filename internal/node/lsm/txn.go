@@ -362,6 +362,7 @@ func (x *Txn) countReads() {
 func (x *Txn) apply() {
 	for _, d := range x.deletions {
 		d.apply(&x.tree.active.memtable)
+		x.tree.active.deletes = x.tree.cfg.Bulk != nil
 	}
 	for key, value := range x.Writes() {
 		x.tree.active.put(key, value, true)

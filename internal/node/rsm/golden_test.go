@@ -46,7 +46,7 @@ func TestFormatOfReceipts(t *testing.T) {
 			if r.Status == 0 {
 				return appendShortReceipt(nil, r.Index)
 			}
-			return encodeFullReceipt(r.body, r.Outcome)
+			return note{body: r.body, outcome: r.Outcome}.fullReceipt()
 		},
 		Decode: func(sample []byte) (r remembered, _ error) {
 			r.body, r.Outcome = decodeReceipt(sample)
@@ -55,7 +55,7 @@ func TestFormatOfReceipts(t *testing.T) {
 	}
 	receipts.Pin(g, "a short receipt", remembered{nil, state.Outcome{Index: 300}})
 	receipts.Pin(g, "a full receipt", remembered{[]byte("sixteen bytes..."), outcome})
-	g.Pin("the full receipt of a long command", encodeFullReceipt([]byte("seventeen bytes.."), outcome))
+	g.Pin("the full receipt of a long command", note{body: []byte("seventeen bytes.."), outcome: outcome}.fullReceipt())
 
 	var keys golden.Table
 	var call tx
@@ -71,6 +71,11 @@ func TestFormatOfReceipts(t *testing.T) {
 	expiring.Expires, fired.Due = at+60_000, at-3
 	notes.Pin(g, "a row of history with an ID that expires", noted{state.Decision{Index: 300, At: at, Command: expiring, Status: state.Decided, Answer: []byte("held")}, false})
 	notes.Pin(g, "a row of history for a timer", noted{state.Decision{Index: 300, At: at, Command: fired, Status: state.Decided, Answer: []byte("held")}, false})
+	expiring.Body = []byte("seventeen bytes..")
+	abridged := decodeNote(300, g.Pin("a row of history without its body", abridge(300, encodeNote(expiring, outcome, false))))
+	if abridged.expires != expiring.Expires || abridged.due != 0 || abridged.body != nil || string(abridged.digest) != string(appendDigest(nil, expiring.Body)) {
+		t.Errorf("it is read as %+v", abridged)
+	}
 	golden.Format[timer]{Encode: timer.encode, Decode: func(sample []byte) (timer, error) { return decodeTimer(sample), nil }}.
 		Pin(g, "a timer", timer{due: at, failing: at - 1000, command: []byte("expire")})
 	var timed golden.Table

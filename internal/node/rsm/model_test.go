@@ -315,6 +315,11 @@ func (t *trial) readHistory() {
 	if len(want) >= limit {
 		want, next = want[:limit], want[limit-1].Index+1
 	}
+	for i, d := range page.Decisions {
+		if t.bulk && d.Expires != 0 && len(d.Body) == 0 && i < len(want) {
+			page.Decisions[i].Body = want[i].Body // it may be abridged
+		}
+	}
 	t.same("history", fmt.Sprint(page, err, o.Index), fmt.Sprint(state.Page{Decisions: want, Next: next}, nil, t.model.index))
 }
 
@@ -391,12 +396,15 @@ func TestStateAgreesWithModelThroughFaults(t *testing.T) {
 
 func runTrial(t *testing.T, seed uint64) *trial { return runTrialOf(t, seed, false) }
 
-func runTrialOf(t *testing.T, seed uint64, timed bool) *trial {
+func runTrialOf(t *testing.T, seed uint64, timed bool, more ...func(*world)) *trial {
 	w := newWorld(t, seed, []int{3, 5, 1, 3}[seed%4], func(w *world) {
 		w.scale = []int{64, 256, 1024}[w.rand.IntN(3)]
 		w.cache = []int{0, 8 << 10, 1 << 20}[w.rand.IntN(3)]
 		w.flaky = []float64{0, 0.02, 0.1}[w.rand.IntN(3)]
 		w.retention = []time.Duration{0, 8 * time.Second}[w.rand.IntN(2)]
+		for _, configure := range more {
+			configure(w)
+		}
 	})
 	tr := &trial{world: w, model: newModel(), copying: map[*lsm.Shelf]func(){}, timed: timed}
 	if tr.run(1000); timed {

@@ -13,7 +13,8 @@ type note struct {
 	scope   []byte
 	id      storedID
 	body    []byte
-	kept    bool // see Tx.Keep
+	digest  []byte // in place of the body, if the note is abridged
+	kept    bool   // see Tx.Keep
 	outcome state.Outcome
 
 	expires, due int64 // of the command
@@ -28,6 +29,8 @@ const (
 	timerFlag
 
 	statusMask = timerFlag - 1
+	// No timer expires, so the two together mark a command that expires, and of whose body only the digest is left.
+	abridgedFlags = expiresFlag | timerFlag
 )
 
 func encodeNote(c state.Command, o state.Outcome, kept bool) []byte {
@@ -79,13 +82,36 @@ func decodeNote(index uint64, data []byte) note {
 	if head&quoteFlag != 0 {
 		n.outcome.Quote = index - r.Uint()
 	}
-	if head&timerFlag != 0 {
+	if head&abridgedFlags == abridgedFlags {
+		n.body, n.digest = nil, n.body
+	}
+	if head&abridgedFlags == timerFlag {
 		n.due = n.outcome.At + r.Int()
 	} else if head&expiresFlag != 0 {
 		n.expires = n.outcome.At + r.Int()
 	}
 	n.outcome.Answer = rest(data, &r)
 	return n
+}
+
+// abridge leaves a long body out of a note, if only a repeat of its command can ask for it.
+func abridge(index uint64, data []byte) []byte {
+	n := decodeNote(index, data)
+	if n.expires == 0 || n.kept || len(n.body) <= digestSize {
+		return data
+	}
+	c := n.decision().Command
+	c.Body = n.bodyDigest()
+	data = encodeNote(c, n.outcome, false)
+	data[0] |= abridgedFlags
+	return data
+}
+
+func (n note) bodyDigest() []byte {
+	if n.digest != nil {
+		return n.digest
+	}
+	return appendDigest(nil, n.body)
 }
 
 func (n note) decision() state.Decision {

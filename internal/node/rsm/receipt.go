@@ -33,14 +33,14 @@ func appendDigest[T string | []byte](b []byte, data T) []byte {
 
 func appendShortReceipt(b []byte, index uint64) []byte { return binary.AppendUvarint(b, index) }
 
-func encodeFullReceipt(body []byte, o state.Outcome) []byte {
-	var buf [digestSize + 1]byte
+func (n note) fullReceipt() []byte {
+	o := n.outcome
 	w := make(codec.Writer, 0, 40+len(o.Answer))
 	w.Uint(o.Index)
 	w.Byte(byte(o.Status))
 	w.Int(o.At)
 	w.Uint(o.Quote)
-	w.Bytes(appendDigest(buf[:0], body))
+	w.Bytes(n.bodyDigest())
 	return append(w, o.Answer...)
 }
 
@@ -69,13 +69,14 @@ func (t *tx) recall(c state.Command) (o state.Outcome, found bool) {
 		return state.Outcome{}, false
 	}
 	digest, first := decodeReceipt(stored)
-	var same bool
-	if first.Status != 0 {
+	same, short := false, first.Status == 0
+	if short {
+		n := t.note(first.Index)
+		same, digest, first = bytes.Equal(n.body, c.Body), n.digest, n.outcome
+	}
+	if !short || digest != nil {
 		var buf [digestSize + 1]byte
 		same = bytes.Equal(digest, appendDigest(buf[:0], c.Body))
-	} else {
-		n := t.note(first.Index)
-		same, first = bytes.Equal(n.body, c.Body), n.outcome
 	}
 	if !same {
 		return t.outcome(state.Reused, nil), true
@@ -111,8 +112,8 @@ func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	//guard:receipt-that-expires-outlives-history n.expires > s.ended => false
 	if n.due == 0 && (n.expires == 0 || n.expires > s.ended) {
 		key := tx.receiptKey(n.id.String(), n.expires)
-		//guard:receipts-outlive-history encodeFullReceipt(n.body, n.outcome) => nil
-		txn.Put(key, encodeFullReceipt(n.body, n.outcome))
+		//guard:receipts-outlive-history n.fullReceipt() => nil
+		txn.Put(key, n.fullReceipt())
 		//guard:receipt-of-broken-limit-outlives-history insert if n.outcome.Status != state.Decided { txn.Put(key, nil) }
 	}
 	//guard:kept-commands-outlive-history false

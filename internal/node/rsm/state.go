@@ -99,11 +99,22 @@ func Open(cfg Config, root state.Root) *State {
 		Retention:    time.Duration(earlier(int64(cfg.Retention), int64(cfg.Release.Retention))),
 		Salvage:      s.salvage,
 		Rare:         archived,
+		Bulk:         bulkOf(cfg),
 		Opened:       s.opened,
 		Wake:         cfg.Wake,
 		Checkpointed: s.checkpointed,
 	}, root)
 	return s
+}
+
+// longestErasure is how long a bulk machine's deleted rows wait at most. Each erasure rewrites all that its group has.
+const longestErasure = 24 * time.Hour
+
+func bulkOf(cfg Config) *lsm.Bulk {
+	if !cfg.Release.Bulk {
+		return nil
+	}
+	return &lsm.Bulk{Abridge: abridge, Erasure: time.Duration(earlier(int64(cfg.Retention), int64(longestErasure)))}
 }
 
 func (s *State) opened(p lsm.Progress) {

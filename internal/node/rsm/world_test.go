@@ -48,6 +48,7 @@ type world struct {
 	retention   time.Duration
 	life        time.Duration // see lsm.Config
 	machine     state.Machine
+	bulk        bool
 	newest      uint32 // its version
 }
 
@@ -199,7 +200,7 @@ func (n *node) store(root state.Root) {
 // lead opens the node's State on its stored root.
 func (n *node) lead() {
 	n.state = rsm.Open(rsm.Config{
-		Shelf: n.shelf, Release: state.Release{Machine: n.machine, Name: "m", Oldest: 1, Newest: n.newest}, Version: 1,
+		Shelf: n.shelf, Release: state.Release{Machine: n.machine, Name: "m", Oldest: 1, Newest: n.newest, Bulk: n.bulk}, Version: 1,
 		Retention: n.retention,
 		Wake:      func() { n.woken = true },
 		Checkpointed: func(root state.Root) {

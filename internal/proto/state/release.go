@@ -25,7 +25,14 @@ type Release struct {
 	Least uint32
 	// Retention, unless it is 0, is the longest that the machine wants its history kept.
 	Retention time.Duration
+	Bulk      bool // see [Bulk]
 }
+
+// Bulk is embedded in a machine that stores its commands' payloads as rows. Its history then keeps the
+// bodies of commands that expire only while they are recent, and the ranges that it deletes are erased in time.
+type Bulk struct{}
+
+func (Bulk) bulk() {}
 
 // Describe asks a machine for its name and versions. One that does not say is named
 // after its type, and has only version 1.
@@ -53,6 +60,7 @@ func Describe(m Machine) (Release, error) {
 	if brief, ok := m.(interface{ Retention() time.Duration }); ok {
 		r.Retention = max(brief.Retention(), 0)
 	}
+	_, r.Bulk = m.(interface{ bulk() })
 	return r, nil
 }
 

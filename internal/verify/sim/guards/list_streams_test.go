@@ -68,6 +68,21 @@ var streamGuards = []guard{
 		symptom: `got 410, want 200`,
 	},
 	{
+		name:    "erasure-merges-all-runs",
+		test:    test{"internal/node/rsm", "TestADeletedRangeIsErased"},
+		symptom: `deleted value 0 is kept`,
+	},
+	{
+		name:    "erasure-leaves-later-deletion-for-the-next",
+		test:    test{"internal/node/rsm", "TestADeletedRangeIsErased"},
+		symptom: `deleted value 2 is kept`,
+	},
+	{
+		name:    "moved-table-overlaps-no-other-row",
+		test:    test{"internal/node/rsm", "TestABulkTreeAgreesWithModelThroughFaults"},
+		symptom: `want`,
+	},
+	{
 		name:    "claim-counts-as-heir",
 		test:    test{"internal/streams", "TestAForkThatIsBeingMadeIsAnHeir"},
 		symptom: `a claim does not keep its source`,
