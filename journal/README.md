@@ -33,6 +33,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [ledger.md](ledger.md) | how seats and answers are laid out |
 | [gateway.md](gateway.md) | HTTP/2 as the fast path; why our HTTP/1.1 parser stays |
 | [own-machines.md](own-machines.md) | users' machines: bytes over HTTP, a package for Lambda, and rehearsals that catch chance |
+| [appends.md](appends.md) | where an append's bytes go, why one stream stopped at 18,000 a second, and erasing streams |
 | [streams.md](streams.md) | streams: one scope for a group, offsets that outlive restores, staged appends, and forks across groups |
 | [overload.md](overload.md) | shedding by queue delay, with a quota for each route |
 | [shared-reads.md](shared-reads.md) | identical reads go as one, and what they wait for |

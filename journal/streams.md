@@ -65,6 +65,6 @@ The disk gives out first. 256 bytes become 10 kB there, which is eight copies on
 We had expected the cost of a command to dominate. In a profile at 8,000 a second the machine itself was a twelfth of the workers' time, and the rest was mostly moving bytes. In the gateway, growing each handler's stack was about 30% of the handler.
 
 **One stream stops near 18,000 a second with cores to spare.** Our guess is that the leader refuses commands once 2 MiB of log awaits a snapshot, which is a third of a second here, and that a refused batch then loses to newer ones.
-We tried a backoff of 40 ms in place of a second, and a limit of 6 MiB. Both ran on a machine that other work had filled, showed no gain there, and were dropped. So the guess is untested.
+We tried a backoff of 40 ms in place of a second, and a limit of 6 MiB. Both ran on a machine that other work had filled, showed no gain there, and were dropped. The guess was [wrong](appends.md).
 
-**Not tried:** larger flushes for these groups, which would save a level of merges; leaving the bodies out of their history; and a disk of their own, without which their tables delay the bookings' syncs, as far as we can tell.
+**Not tried:** a disk of their own, without which their tables delay the bookings' syncs, as far as we can tell.

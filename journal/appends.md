@@ -1,0 +1,47 @@
+# The bytes of an append
+
+**The problem.** One stream stopped at 18,000 appends of 256 bytes a second, with cores idle. And each append wrote 10 kB to disk, so 100,000 a second overloaded it. Both had one cause.
+
+**Method.** Four cores of a busy machine, the usual store delay, no kills, and one run for each row. Those cores cannot make the real rates, so fewer and longer appends carried about the same bytes.
+A patch that was not committed counted the bytes of each kind that the workers wrote. The figures are bytes on one node for each byte of log entries.
+
+## The floor
+
+Five copies of 256 bytes are 1.3 kB. A log and one table on each node make it 2.6 kB. The disk store's own cleaning is no part of the problem: the disks took 3 to 4% more than the workers wrote.
+
+## One stream
+
+We had blamed the leader's 2 MiB of log. That made an eighth of the refusals. The rest were for its backlog, while followers dropped 1,573 appends because their copies lagged.
+A follower reads each table and writes it, so it moved 2.3 + 2 × 3.6 bytes for each one logged. At 6.4 MB/s that is 61 MB/s, and a worker schedules 60 of its 75. No larger limit could have helped.
+
+| 2,900 appends/s of 2,200 bytes | log | history | flushes | merges | answered a second | p50, p99 in ms |
+|---|---|---|---|---|---|---|
+| before | 2.28 | 1.01 | 0.98 | 1.65 | 2,384 | 176, 9,110 |
+| after | 2.87 | 0.01 | 0.98 | 0.01 | all | 25, 40 |
+
+## Many streams
+
+This is one group's share of the large run: 1,250 streams in one group, and 6,250 appends/s of 600 bytes for 16 s. A longer run merges once more for each eightfold growth.
+
+| | log | history | flushes | merges | disk, MB/s | p50, p99 in ms |
+|---|---|---|---|---|---|---|
+| before | 2.92 | 0.97 | 0.97 | 1.87 | 144 | 28, 55 |
+| no bodies in the stored history | 2.80 | 0.03 | 0.97 | 1.78 | 122 | 25, 56 |
+| and flushes of 512 KiB, merged 16 at a time | 2.68 | 0.03 | 0.95 | 0.90 | 99 | 24, 56 |
+
+## The changes
+
+All are for [bulk trees](../internal/node/lsm/bulk.go), which only the streams have. So bookings and older data are read and written as before.
+
+- **The stored history keeps a body's digest.** That is all that a repeat needs. The last 2 MiB stay whole in memory for live readers. A gateway that is further behind has its readers read their streams.
+- **Flushes are larger.** They had been 160 KB, since a log that has read 64 blocks is flushed early, and appends to many streams read that many at once. Our first try missed this, and changed nothing. A new leader now has more to fetch, which we have not timed.
+- **A long stretch of one stream gets a table of its own, and merges move tables that overlap nothing.** That is the whole fall in the one stream's merges, and it holds at every level. Those tables are half the usual size, so the manifest fills twice as soon.
+
+**Not built.** Rows that point into the history would write each byte once, but a page of a quiet stream would take a fetch for each append.
+
+**What is left** is mostly the log. Each of its values carries all that is unconfirmed, which cuts the store's tail, and so an entry is written almost three times.
+
+## Erasure
+
+A short deleted range is only hidden by deletions of its keys, and a long one is swept only when it is half of a table. Marking every deletion on the tables would rewrite one table in each run for each small stream.
+So the manifest notes the time of the first deletion, and a day later all runs are merged into one. That also takes old heads and timers. A full group of 100 GB pays about 1 MB/s on each node for it.
