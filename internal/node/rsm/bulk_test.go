@@ -90,7 +90,7 @@ func TestARepeatIsKnownThoughItsBodyIsGivenUp(t *testing.T) {
 func TestADeletedRangeIsErased(t *testing.T) {
 	t.Parallel()
 	n, secrets, other := bulkNode(t, 1), []string{rand.Text(), rand.Text(), rand.Text()}, rand.Text()
-	for i := range 200 {
+	for i := range 1200 { // so many that the first lie in a level which no merge is due for
 		n.extend(i, map[int]string{5: secrets[0], 105: secrets[1], 150: secrets[2], 190: other}[i]+noise(10_000))
 	}
 	n.settle()
