@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -154,4 +155,28 @@ func TestALaterEditOfTheClusterFileMovesNoRoute(t *testing.T) {
 	if after := front.group("route-1"); after.Moves != before.Moves {
 		t.Errorf("route-1 has moved from crew %d to crew %d", before.Crew, after.Crew)
 	}
+}
+
+// The launchers have room for 20 workers. One node a worker would take 65.
+func TestAChangeOfNodesPerWorkerThatHasNoRoomStopsNoRoute(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 12\nnodes-per-worker = 12\nmax-workers = 2", "mailboxes = 1"))
+	machines := s.foundAll()
+	front := machines[0]
+	check(t, front.WaitReady(deadline(t)))
+	text := strings.Replace(string(must(os.ReadFile(s.file()))), "nodes-per-worker = 12", "nodes-per-worker = 1", 1)
+	check(t, os.WriteFile(s.file(), []byte(text), 0o600))
+	machines[1].Kill()
+	check(t, machines[1].BeginAgain())
+	for limit := time.Now().Add(patience); time.Now().Before(limit) && front.group("route-1").Moves == 0; {
+		time.Sleep(time.Second)
+	}
+	time.Sleep(10 * time.Second) // twice what a route may take to come back
+	var err error
+	for _, r := range get[admin.Routes](front, "/v1/routes").Routes {
+		if !r.Serving {
+			err = fmt.Errorf("%s is down", r.Route)
+		}
+	}
+	knownissue.Expect(t, "O20", "is down", err)
 }

@@ -125,6 +125,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare
+- [O20](attack-frames.md) On several machines, a change of `--nodes-per-worker` for which there is no room stops routes
 - [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [Z14](z14-a-keeper-that-loses-large-packets.md) A keeper whose machine loses large packets fences healthy workers

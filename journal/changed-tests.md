@@ -17,6 +17,7 @@ No check of safety had gone without its mechanism. Six things had become weaker,
 - `rsm.TestACopySurvivesItsWorkers` has lives of 100 ms for 300. With 300 the faster copy needs one life, and tests nothing. With 100 it needs ten, and writes 1.06 times the state, where the limit is 1.5.
 - Crowded workers get fewer successors in a split brain. With the old bound and no limit on events, the two seeds that had run out of events pass.
 - The checker of linearizability takes a write's leaps from its own model of the log, and not from the product. A read just before a leap with no stamp is still checked under that leap, which could raise a false alarm.
+- `progress.TestAnOrdinaryMachinesMessagesDoNotGrowWithTheCluster` no longer lets a busy host make answers late. It has the same limits, and `TestALookoutAsksNoMoreOnceEveryAnswerIsLate` bounds what lateness adds.
 
 One bound is looser on purpose. A crew on disks may make 0.4 store calls a booking, for 0.3: see [frames](frames.md).
 

@@ -102,7 +102,7 @@ func TestAForkThatIsLostLetsGoOfItsSource(t *testing.T) {
 func (r *rig) passHours() {
 	for range 3 {
 		time.Sleep(time.Hour)
-		r.do("GET", ListPath, "") // which calls every group
+		r.want(200, "GET", ListPath, "") // which calls every group
 	}
 	time.Sleep(time.Second)
 }
