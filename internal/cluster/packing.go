@@ -16,8 +16,8 @@ const (
 	coresPerWorker = 2
 	// workersPerLauncher is for several machines, of which none knows the others' cores.
 	workersPerLauncher = 2
-	// routesPerCrew is as many as a crew carries on a busy day.
-	routesPerCrew = 667
+	// routesPerCrew is as many as a crew carries on a busy day, while one of its workers is being replaced. See journal/the-peak.md.
+	routesPerCrew = 500
 
 	// A function has a share of a core, and a megabyte for each node.
 	routesPerCrewOfFunctions = 100

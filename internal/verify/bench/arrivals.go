@@ -105,7 +105,7 @@ func (l *Load) flow(rng *rand.Rand, from time.Duration, rate func(at time.Durati
 }
 
 // flowNap is the least that a busy flow sleeps. The calls that fall due meanwhile are charged for it.
-const flowNap = 250 * time.Microsecond
+const flowNap = 600 * time.Microsecond
 
 // await waits for the next arrival. The runtime would make a short sleep a millisecond long, or else wake a core for each call.
 func (l *Load) await(early time.Duration) error {

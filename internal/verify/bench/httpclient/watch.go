@@ -15,7 +15,7 @@ import (
 )
 
 // watchNap is how long a busy watcher lets answers gather. They count as that much later, at most.
-const watchNap = 200 * time.Microsecond
+const watchNap = 500 * time.Microsecond
 
 // Nap is a short sleep. A generator with threads to spare keeps this one meanwhile. Otherwise the runtime's
 // monitor would watch for its chance to hand it on, which takes a tenth of the generator's time.
