@@ -229,6 +229,9 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 	case c.unused(f.StreamID), s != nil && !s.headed:
 		return errProtocol
 	case s != nil && s.cut:
+		if s.cut = !f.StreamEnded(); !s.cut && !s.served && s.unsent == nil {
+			c.end.sent(s)
+		}
 		return nil
 	case s == nil || s.ended:
 		c.reset(f.StreamID, http2.ErrCodeStreamClosed)
@@ -252,7 +255,7 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 	case f.StreamEnded():
 		c.takeEnd(s)
 	case s.received <= c.limits.Body+maxDiscard:
-	case s.server != nil && s.Err != nil: // it is answered now, and then told to stop
+	case s.server != nil && s.Err != nil: // it is answered now, and the rest is dropped
 		s.cut, s.length = true, -1
 		c.takeEnd(s)
 	default:

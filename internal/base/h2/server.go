@@ -212,8 +212,9 @@ func (c *serverConn) lost(s *Stream, _ error) {
 }
 
 func (c *serverConn) sent(s *Stream) {
-	if s.cut {
-		c.framer.WriteRSTStream(s.id, http2.ErrCodeNo)
+	if s.cut { // the client ends it, or else the clock does: curl takes a reset for a failure, whatever came before
+		s.since = c.ticks
+		return
 	}
 	c.remove(s)
 	c.recycle(s)
