@@ -19,6 +19,12 @@ A follower reads each table and writes it, so it moved 2.3 + 2 × 3.6 bytes for 
 | before | 2.28 | 1.01 | 0.98 | 1.65 | 2,384 | 176, 9,110 |
 | after | 2.87 | 0.01 | 0.98 | 0.01 | all | 25, 40 |
 
+Neither row has live readers. With 20 of them, p99 was 57 ms, and they were 0.7 s behind at p99 where they had been 18 s.
+
+**The goal of 50 ms is not shown at the real rate.** 20,000 appends of 256 bytes a second take three of those four cores, which others were using too. With the data in memory all were answered, at a p99 of 53 ms.
+On the shared disk p99 was 1.5 and 2.3 s, and 3.7 s with 20 readers. In the two runs that we looked into, the leader's log grew though its checkpoints were quick, and the leadership then moved.
+We take that for want of processor time, and have not proved it.
+
 ## Many streams
 
 This is one group's share of the large run: 1,250 streams in one group, and 6,250 appends/s of 600 bytes for 16 s. A longer run merges once more for each eightfold growth.
@@ -35,11 +41,15 @@ All are for [bulk trees](../internal/node/lsm/bulk.go), which only the streams h
 
 - **The stored history keeps a body's digest.** That is all that a repeat needs. The last 2 MiB stay whole in memory for live readers. A gateway that is further behind has its readers read their streams.
 - **Flushes are larger.** They had been 160 KB, since a log that has read 64 blocks is flushed early, and appends to many streams read that many at once. Our first try missed this, and changed nothing. A new leader now has more to fetch, which we have not timed.
-- **A long stretch of one stream gets a table of its own, and merges move tables that overlap nothing.** That is the whole fall in the one stream's merges, and it holds at every level. Those tables are half the usual size, so the manifest fills twice as soon.
+- **A long stretch of one stream gets a table of its own, and merges move tables that overlap nothing.** We did not run one stream without it. A test in simulated time bounds what is written over two levels of merges at 1.15 times. Those tables are half the usual size, so the manifest fills twice as soon.
 
 **Not built.** Rows that point into the history would write each byte once, but a page of a quiet stream would take a fetch for each append.
 
 **What is left** is mostly the log. Each of its values carries all that is unconfirmed, which cuts the store's tail, and so an entry is written almost three times.
+
+## A body that is too long, over HTTP/2
+
+Beyond 16 MiB it is now answered without waiting for its end. We first sent a reset with no error after the answer, as the RFC allows. Go's client took that well, but curl 7.88 reported only the reset. So the stream is left for the client to end.
 
 ## Erasure
 
