@@ -12,7 +12,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/base/hugepages"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
@@ -71,9 +70,6 @@ func (l Limits) ofPort() listener.Limits {
 // never touched, so unlike a higher GOGC it adds a fixed amount of memory.
 const ballastBytes = 24 << 20
 
-// busyHeap is about the most that a busy gateway allocates between collections, with what it keeps.
-const busyHeap = 128 << 20
-
 // copies is a gateway's [catalog.Source].
 type copies struct {
 	client *httpjson.Client
@@ -94,7 +90,6 @@ var protocols = []string{"h2", "http/1.1", "http/1.0"}
 // Run serves the endpoints until ctx is done.
 func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
-	hugepages.Ask(busyHeap)
 	admin, err := httpjson.NewClient(cfg.AdminSecurity)
 	if err != nil {
 		return err

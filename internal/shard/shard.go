@@ -20,7 +20,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/base/hugepages"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
@@ -66,9 +65,6 @@ type Config struct {
 // several times a second. It counts as live heap, and is never touched.
 const ballastBytes = 32 << 20
 
-// busyHeap is about the most that a busy shard allocates between collections, with what it keeps.
-const busyHeap = 192 << 20
-
 // Run is the whole of a shard's process. It serves until ctx is done or the store
 // fails. It listens only once the store is open and has passed the gate, so that
 // until then callers are refused at once.
@@ -77,7 +73,6 @@ func Run(ctx context.Context, cfg Config, gate Gate) error {
 	// would only be more threads to wake.
 	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
-	hugepages.Ask(busyHeap)
 	if cfg.scheme() == "disk" {
 		return runOnDisk(ctx, cfg, gate)
 	}

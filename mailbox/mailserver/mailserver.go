@@ -17,7 +17,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/base/hugepages"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/mailbox"
 )
@@ -49,13 +48,6 @@ type Stats struct {
 	SlowListeners int64 `json:"slow_listeners"` // times that one fell too far behind
 }
 
-const (
-	// ballastBytes spaces out garbage collections. It counts as live heap, and is never touched.
-	ballastBytes = 16 << 20
-	// busyHeap is about the most that a busy server allocates between collections, with what it keeps.
-	busyHeap = 64 << 20
-)
-
 // Run is the whole of a mailbox server's process. It serves until ctx is done.
 func Run(ctx context.Context, cfg Config) error {
 	// Passing a letter on is less work than waking a second core to do it, and more
@@ -63,8 +55,6 @@ func Run(ctx context.Context, cfg Config) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
-	hugepages.Ask(busyHeap)
 	s, err := Start(cfg)
 	if err != nil {
 		return err

@@ -114,7 +114,6 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	}
 	cfg.Warmup, cfg.Duration = cfg.Warmup.Round(time.Second), cfg.Duration.Round(time.Second)
 	cfg.GiveUp = cfg.giveUp()
-	cfg.prepareHeap()
 	fleet := t.DescribeFleet()
 	if cfg.Scenario == Machines && slices.Contains(cfg.Phases, Idle) {
 		var err error

@@ -7,17 +7,7 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
-
-	"github.com/ferrybook/mayfly/internal/base/hugepages"
 )
-
-// prepareHeap gives a generator with much to do its memory beforehand, in huge pages.
-func (c Config) prepareHeap() {
-	const leastTries, heapPerTry = 10_000, 6000 // a second; bytes
-	if tries := int(c.mostTries()); tries >= leastTries {
-		hugepages.Ask(min(2*tries*heapPerTry, 1<<30)).Prepare(tries * heapPerTry)
-	}
-}
 
 // tune suits the runtime to making load, until it is undone.
 //

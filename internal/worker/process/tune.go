@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/hugepages"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
@@ -19,24 +18,22 @@ const (
 	heapCheckEvery = 50 * time.Millisecond
 	// A collection is due when the heap has doubled since the last, and grown by this too.
 	heapSlack = 8 << 20
-	// About the most that a busy worker's heap grows to.
-	busyHeap, busyHeapPerNode = 64 << 20, 600 << 10
 )
 
 // tuner returns a function that sets the garbage collector for a worker which has grown to so many nodes,
 // until ctx is done. It leaves alone what the environment has set.
 func tuner(ctx context.Context) func(nodes int) {
 	oneOfManyCores := runtime.GOMAXPROCS(0) == 1 && runtime.NumCPU() > 1
-	var crowded sync.Once
+	lendCores := sync.OnceFunc(func() {
+		debug.SetGCPercent(200) // in case collect falls behind
+		go collect(ctx)
+	})
 	return func(nodes int) {
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(96<<20 + int64(nodes)<<20) // one node fits the smallest function, 128 MB
 		}
 		if os.Getenv("GOGC") == "" && oneOfManyCores && group.Crowded(nodes) {
-			crowded.Do(func() {
-				debug.SetGCPercent(200) // in case collect falls behind
-				go collect(ctx, nodes)
-			})
+			lendCores()
 		}
 	}
 }
@@ -45,10 +42,7 @@ func tuner(ctx context.Context) func(nodes int) {
 //
 // A worker is cheapest on one core. But there the collector takes turns with the loop, for
 // as long as it takes to mark the heap of hundreds of nodes, and their bookings wait.
-//
-// It also asks for huge pages, and has those that will be used before the next collection made ready.
-func collect(ctx context.Context, nodes int) {
-	heap := hugepages.Ask(busyHeap + nodes*busyHeapPerNode)
+func collect(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	for tick := time.Tick(heapCheckEvery); ctx.Err() == nil; <-tick {
 		metrics.Read(samples)
@@ -56,8 +50,6 @@ func collect(ctx context.Context, nodes int) {
 		if inUse > 2*live+heapSlack {
 			runtime.GOMAXPROCS(collectorCores)
 			runtime.GC()
-			metrics.Read(samples)
-			heap.Prepare(int(2*samples[0].Value.Uint64() + heapSlack))
 			runtime.GOMAXPROCS(1)
 		}
 	}
