@@ -49,7 +49,7 @@ A record's move can raise the same count, since to a keeper it is a group that l
 
 At 10,000 writes a second each further crew cost about a core, and a worker uses one. So the default is as many workers as there are cores for, with 10 to 667 routes in a crew.
 Machines in a cluster file go by their launchers and not their cores: each knows only its own, and keepers of different sizes would have repacked the cluster at each restart.
-The peak gets three crews, as it had by hand. Two and four have not been compared with that since frames.
+The peak got three crews, as it had by hand. [It now gets four](the-peak.md), of 500 routes.
 Ten routes is the least because 2,000 routes then give each of 1,000 machines a worker.
 
 **A wrong guess** was that a route's number had no other use. It chooses which node stands first. Routes now go round the crews, so with five crews one worker of each would have led all its routes. `Group.Ordinal` mixes the number.
