@@ -20,11 +20,13 @@ func TestAColdLeaderKeepsSelling(t *testing.T) {
 		claimed    float64 // how many times its true bandwidth a worker is told that it has
 		oldCalls   int     // a second
 		tooMany    bool    // for the worker to take on, however quick its election is
+		noSpare    bool    // a follower is dead too, so each commit needs the leader's own write
 	}{
-		"in order":                            {false, 1, 1500, true},
-		"small first":                         {true, 1, 1500, true},
-		"slower than claimed":                 {false, 3, 1500, false},
-		"slower than claimed, and overloaded": {false, 3, 3000, true},
+		"in order":                            {false, 1, 1500, true, false},
+		"in order, with no node to spare":     {false, 1, 1500, true, true},
+		"small first":                         {true, 1, 1500, true, false},
+		"slower than claimed":                 {false, 3, 1500, false, false},
+		"slower than claimed, and overloaded": {false, 3, 3000, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,6 +41,10 @@ func TestAColdLeaderKeepsSelling(t *testing.T) {
 				past := s.sellAll(60, 50)
 				for _, k := range s.workers {
 					k.network.rate, k.network.smallFirst = bandwidth, network.smallFirst
+				}
+				if network.noSpare {
+					s.current[B].kill()
+					defer s.start(B)
 				}
 				coldLeader(s, leader, past, network.oldCalls, network.tooMany)
 			})
