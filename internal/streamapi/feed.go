@@ -3,6 +3,7 @@ package streamapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -159,17 +160,23 @@ func (f *feed) stop(failed bool) (stopped bool) {
 	return true
 }
 
+// errAbridged stops a feed that is so far behind that the history has given up a command's body.
+var errAbridged = errors.New("the history no longer has the appends")
+
 // spread tells the watchers what a command has done to their streams.
 func (f *feed) spread(d *state.Decision) error {
 	if d.Status != state.Decided || len(d.Answer) == 0 {
 		return nil
+	}
+	if len(d.Body) == 0 {
+		return errAbridged
 	}
 	ops, err := streams.DecodeOps(d.Body)
 	if err != nil {
 		return err
 	}
 	results, err := streams.DecodeResults(d.Answer)
-	if err != nil || len(results) != len(ops) { // as when the history has given up the body
+	if err != nil || len(results) != len(ops) {
 		return broken(f.group.name, err)
 	}
 	f.mu.Lock()
