@@ -59,3 +59,8 @@ It noticed each of 45 ways of spoiling a good record. Three bugs were also plant
 They show only if every worker and one gateway sleep while successors write, and then wake alone, to be asked only for reads that need no entry. That fault is now in the check.
 
 The checker was wrong twice. It took terms that recur after a restore for two leaders, but a restore makes a new cluster. And in one run it read four logs only after a short retention had trimmed their ends, so those last entries were not judged.
+
+## After the last fixes
+
+At `15470f9a` eleven runs went side by side on 22 cores, which were up to 79% busy. They kept every promise, through 229 faults and 1.2 million tries. The slowest recovery took 4.7 s, after power cuts on sixteen machines.
+A soak of 25,214 fresh seeds on that commit broke no check of safety. Two seeds were late. They are not traced, and are listed under Z75.
