@@ -4,6 +4,7 @@
 Nobody had run the new code with replacements, or compared numbers of crews.
 
 **The goal is missed.** The best run with replacements had 18.8 and 36.1 ms, and 10.8 for followers, on 20.1 cores and 6.3 GB. It lasted 76 s, where the goal asks for ten minutes.
+[Three later runs of 130 s](../docs/reference/performance.md#the-peak-on-one-machine), with the defaults chosen here, were over 10 ms worse at p99. Why was not traced.
 
 The runs were on three 32-core AMD EPYC VMs, A to C, with nothing else on them. **Each row is one run,** and none had a wrong answer. A run marked † is invalid, since the generator was over 10 ms late at p99.
 The build was a trial's, with switches that are not in the history. *Huge* means the huge pages and the mailbox server's ballast of `346efa9a`. Waits are in ms.
@@ -94,7 +95,7 @@ With two crews, three kills of 30% of the workers stopped some route for 1.6, 0.
 
 ## Not done
 
-60,000 writes a second and the stall of the shards were not run. Nothing was tried for [quiet crews on many machines](what-else-grows.md).
+60,000 writes a second and the stall of the shards were not run in these trials. Nothing was tried for [quiet crews on many machines](what-else-grows.md).
 
 ## Wrong guesses
 

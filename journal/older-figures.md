@@ -1,0 +1,37 @@
+# Older figures
+
+These stood in the manual until [frames](frames.md) changed the write path. They do not describe today's code, whose figures are in [the manual](../docs/reference/performance.md).
+The goals are those of their time, and † marks a run in which the generator fell behind.
+
+## The peak on one machine
+
+    make build && scripts/peak.sh peak --duration 45s
+
+That is the whole peak, at 667 nodes a worker, with a reader following every route's log. At `cb00b65`, three runs had a write p99 of **3,310 ms†, unanswered† and 166 ms†**.
+The VM's host took up to 8.6 cores away in one of them. Three runs of 50 s with another generator, and no readers of the logs, were overloaded too.
+
+## Older runs
+
+These are from before `52f117e`, and have not been repeated. Each link has the commands, the hardware, and the runs that went worse.
+
+| run | goal | measured | commit |
+|---|---|---|---|
+| [The peak on 120 four-core machines](runs-on-many-machines.md), seven of them slow, for 15 minutes | write p99 of 50 ms | 291 ms: **missed** | `c8049bb` |
+| The same after three fixes, for 15 s, with 1 and with 50 nodes a worker | 50 ms | 124 and 87 ms: **missed** | `cd36950` |
+| In those two runs, 30% of the workers killed at once | every route writes in 2 s | 1.6 and 1.0 s (2.4 s in the long run) | `cd36950` |
+| Then one zone of three cut off | 5 s | 6.4 and 6.2 s: **missed** | `cd36950` |
+| The peak with lighter traffic on 156 machines | 50 ms | 38 ms once, but 51 to 74 ms on other machines | `a929b87` |
+| Four times the machines | 3.4 times the load | 2.3 times at most: **missed** | `e4969a0` |
+| [4,000 writes/s on one machine](runs-on-one-machine.md), with 1,000 workers | 32 ms on 10 cores | 29 ms, but on 12.9 to 13.5 cores: **missed** | `9a77d80` |
+| The peak on one machine, for ten minutes | 50 ms on 20 cores | 1.3 s† on 21 cores at best: **missed** | `36d1c83` |
+| 30% of the workers killed at that peak | 2 s | 1.3, 1.2 and 2.3 s†: **missed** | `36d1c83` |
+| [30% of the workers killed](runs-of-recycling.md), with 200 MB routes | 2 s | 0.7 to 0.9 s, and up to 1.8 s on a busier machine | `fe07853` |
+| An idle route | 5 millicores | 6.6: **missed** | `fe07853` |
+| [500 writes/s on PostgreSQL](runs-on-postgres.md), the most that has been tried | | write p99 of 34 ms, and 81 ms on a busy host | `a9a2ae0` |
+
+## Against other systems
+
+At `1206f33`, with 4,000 writes a second and no reads, Mayfly's write p99 was 35 to 42 ms. Under the same storage delay, PostgreSQL, etcd and Dragonboat had [147 ms or more](runs-on-one-machine.md#against-other-systems).
+
+That lead comes from a slow store whose calls overlap, while those systems sync one call at a time. Held to their rule, Mayfly had 133 ms. On a fast local disk, we would not expect a lead.
+And Mayfly costs much more: PostgreSQL took 40,000 writes a second on 1.9 cores, and Mayfly on 13.3.
