@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/datagram"
 	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
@@ -209,6 +210,24 @@ func TestACriticalCallWaitsForEveryMachine(t *testing.T) {
 		}
 		if served {
 			t.Error("an old disk serves:", name)
+		}
+	}
+}
+
+// The call's glance may have passed before the machine that knows better has answered.
+func TestACanvassClearsCallsOnlyIfNobodyKnowsBetter(t *testing.T) {
+	t.Parallel()
+	for _, behind := range []bool{false, true} {
+		lease, l := new(shard.Lease), new(lookout)
+		lease.Critical.Screen(true)
+		call := lease.Critical.Admit()
+		l.canvass = canvass{calls: call, to: make([]topology.Machine, 1), heard: []bool{true}, cursor: 1, sent: time.Now()}
+		l.behind.Store(behind)
+		l.tendCanvass(time.Now(), &lease.Critical)
+		if cleared := lease.Critical.IsClear(call); cleared && behind {
+			t.Error("an old disk serves")
+		} else if !cleared && !behind {
+			t.Error("a canvass that has found nothing clears no call")
 		}
 	}
 }

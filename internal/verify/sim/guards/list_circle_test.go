@@ -64,7 +64,7 @@ var circleGuards = []guard{
 	},
 	{
 		name:    "only-canvass-that-finds-nothing-clears-calls",
-		test:    test{"internal/cluster/progress", "TestACriticalCallWaitsForEveryMachine"},
+		test:    test{"internal/cluster/progress", "TestACanvassClearsCallsOnlyIfNobodyKnowsBetter"},
 		symptom: `an old disk serves`,
 	},
 	{
