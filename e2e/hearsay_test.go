@@ -40,8 +40,8 @@ func TestAGatewayThatKnowsOfALostBookingStopsItsRoute(t *testing.T) {
 	for _, revive := range revivals {
 		revive()
 	}
-	c.settled("route-1")
 
+	// The route may never be seen to settle, since the gateway's reminder can stop it as soon as it has a leader.
 	ctx, cancel := context.WithCancel(t.Context())
 	sold := make(chan error, 1)
 	go func() { sold <- c.holdSeat(ctx, "route-1", "bob") }()
