@@ -35,8 +35,6 @@ package rejoin
 
 import (
 	"errors"
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -305,96 +303,6 @@ func (r *rejoin) usable(n group.Node, v *wal.View, err error) bool {
 	}
 	return false
 }
-
-func (r *rejoin) suffice(vs views) bool { return r.trustedMajority(vs) || r.everyRecord(vs) }
-
-func (r *rejoin) trustedMajority(vs views) bool {
-	trusted := 0
-	for _, v := range vs {
-		//guard:witnesses-are-trusted-or-all v.Trusted() => true
-		//guard:rolled-back-record-is-no-witness v.Trusted() => v.Joined != 0
-		if v.Boot != 0 && v.Trusted() {
-			trusted++
-		}
-	}
-	return trusted >= r.Record.Group.Quorum()
-}
-
-// everyRecord reports whether all were read, and few enough are lost for some
-// record to hold each committed entry.
-func (r *rejoin) everyRecord(vs views) bool {
-	for _, n := range r.Record.Group.Nodes() {
-		if vs[n].Boot == 0 {
-			return false
-		}
-	}
-	return !r.majorityLost(vs)
-}
-
-func (r *rejoin) majorityLost(vs views) bool { return len(r.lost(vs)) >= r.Record.Group.Quorum() }
-
-// lost lists the nodes whose records were found empty or damaged.
-func (r *rejoin) lost(vs views) (nodes []group.Node) {
-	for _, n := range r.Record.Group.Nodes() {
-		//guard:damaged-majority-stays-down vs[n].Lost() => vs[n].Lost() && !vs[n].Abandoned()
-		//guard:empty-majority-stays-down vs[n].Lost() => vs[n].Abandoned()
-		if vs[n].Boot != 0 && vs[n].Lost() {
-			nodes = append(nodes, n)
-		}
-	}
-	return nodes
-}
-
-// explain tells an operator why the group waits for its disks, if it does.
-func (r *rejoin) explain(vs views) string {
-	if !r.majorityLost(vs) {
-		return r.gap
-	}
-	return r.describeLost(vs) + ", so acknowledged writes may be missing: " + advice
-}
-
-const advice = "bring the disks back, or see `mayfly accept-loss`"
-
-func (r *rejoin) describeLost(vs views) string {
-	g := r.Record.Group
-	var shards []string
-	for _, n := range r.lost(vs) {
-		shards = append(shards, fmt.Sprint("store-", g.Shard(n)))
-	}
-	return fmt.Sprintf("%d of its %d records are empty or damaged, or on disks that are behind (%s)", len(shards), g.Size(), strings.Join(shards, ", "))
-}
-
-// sameEpochs reports whether nothing has befallen any record since step 1, but to rejoin.
-func (r *rejoin) sameEpochs(vs views) bool {
-	for n, v := range vs {
-		//guard:damage-changes-epoch-of-witness v.Boot != r.first[n].Boot
-		if v.Epoch() != r.first[n].Epoch() {
-			return false
-		}
-		// It has been found lost.
-		//guard:damage-changes-epoch-of-witness !v.Trusted() => !v.Trusted() && !v.Abandoned()
-		if v.Joined != r.first[n].Joined && !v.Trusted() {
-			return false
-		}
-	}
-	return true
-}
-
-// counts reports whether n is a member of the witness set in vs.
-func (r *rejoin) counts(vs views, n group.Node) bool {
-	//guard:witnesses-are-trusted-or-all (vs[n].Trusted() || !r.trustedMajority(vs)) => true
-	//guard:rolled-back-record-is-no-witness vs[n].Trusted() => vs[n].Joined != 0
-	return vs[n].Boot != 0 && (vs[n].Trusted() || !r.trustedMajority(vs))
-}
-
-// offersLog reports whether n is a witness whose log may be taken.
-//
-// A lost record's log may be from an earlier era, and only a clock says that
-// its terms are lower than the group's. It is not needed: the records that are not lost
-// are a majority, so one of them has held each committed entry.
-//
-//guard:log-of-lost-witness-is-not-taken !vs[n].Lost() => true
-func (r *rejoin) offersLog(vs views, n group.Node) bool { return r.counts(vs, n) && !vs[n].Lost() }
 
 // best returns the witness with the most up-to-date log, or 0 if none beats this
 // node's own, and the highest term.
