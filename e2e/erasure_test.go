@@ -52,14 +52,14 @@ func TestACustomersDetailsAreErasedAfterARetirement(t *testing.T) {
 	must(next.Open(deadline(t), 99))
 
 	// The first hold outlives the log, and so moves to a table. Most of that is another sailing's.
+	var last uint64 // not a read's index, which may be that of an entry that the log never lists
 	for i := range 20 {
-		must(next.Hold(deadline(t), client.Hold{Count: 1, Customer: "grace", Details: kept + strings.Repeat(".", 900)}))
+		last = must(next.Hold(deadline(t), client.Hold{Count: 1, Customer: "grace", Details: kept + strings.Repeat(".", 900)})).Index
 		if i == 10 {
 			must(sailed.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada", Details: early, TTL: 100 * time.Millisecond}))
 		}
 	}
 	eventually(t, "the log is empty", func() bool {
-		last := must(next.Seats(deadline(t))).Index
 		status, _ := c.request("GET", c.URL()+"/v1/routes/route-1/log?from="+fmt.Sprint(last), "")
 		return status == http.StatusGone
 	})

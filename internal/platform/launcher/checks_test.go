@@ -75,7 +75,8 @@ func TestALauncherChecksItsClockWhenAWorkerAsks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for asked := time.Now(); workers.Word().Age >= time.Since(asked)-2*time.Millisecond; time.Sleep(time.Millisecond) {
+	// The word is read last, so that a pause between the two readings cannot make it look new.
+	for asked := time.Now(); time.Since(asked)-2*time.Millisecond <= workers.Word().Age; time.Sleep(time.Millisecond) {
 		if workers.Word().Ask(); time.Since(asked) > dozeFor/4 {
 			t.Fatal("the launcher does not hear")
 		}
