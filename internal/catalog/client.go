@@ -103,8 +103,8 @@ func NewClient(c Courier, cfg Config) *Client {
 	return &Client{courier: c, cfg: cfg, group: g, confirmed: l, list: l, changed: make(chan struct{})}
 }
 
-// Group returns the catalog's own group.
-func (c *Client) Group() group.Group { return c.group }
+// Group returns the catalog's own group, in the latest placement that the client knows.
+func (c *Client) Group() group.Group { return c.Own().Group }
 
 // Entry returns the entry that holds a name, without asking anyone.
 func (c *Client) Entry(name string) (Entry, bool) {

@@ -43,7 +43,7 @@ const GroupsPath = "/v1/groups"
 // A copy is a hint: it may lag, and it may be missing or damaged.
 type Copies struct {
 	shards Shards
-	only   group.ID // if not 0, the catalog whose items alone are loaded. Its origin's lack the founding's floor
+	only   group.ID // if not 0, the catalog whose items alone are loaded. Its origin's lack the founding's floor. Its own entry is loaded too
 }
 
 // Shards reaches all of a cluster's shards. *remote.Client is one.
@@ -105,14 +105,23 @@ func ReadCopy(ctx context.Context, st store.Store) ([]Entry, error) {
 		page, err := st.Read(ctx, q)
 		items = append(items, page.Items...)
 		if err != nil || !page.More || len(page.Items) == 0 {
-			return newest(items), err
+			return InCopies(items), err
 		}
 		q.From = store.After(page.Items[len(page.Items)-1].Key)
 	}
 }
 
 // InCopies returns the newest entries in the items of some copies, as from a backup.
-func InCopies(items []store.Item) []Entry { return newest(items) }
+func InCopies(items []store.Item) []Entry { return withoutOwn(newest(items)) }
+
+// OwnInCopies returns a cluster's catalog, in the latest placement that those items show.
+func OwnInCopies(cluster string, items []store.Item) group.Group {
+	g := group.CatalogOf(cluster)
+	if all := newest(items); len(all) > 0 && all[0].ID == g.ID {
+		return all[0].Group
+	}
+	return g
+}
 
 // Exist reports whether any shard has a copy, and so whether the catalog has ever
 // served. It says no only if every shard has.
@@ -196,6 +205,9 @@ func (c *Copies) load(ctx context.Context, since Revision, patient bool) (_ []En
 	if answered == 0 {
 		return nil, silent, silence
 	}
+	if c.only == 0 {
+		return InCopies(items), silent, nil
+	}
 	return newest(items), silent, nil
 }
 
@@ -215,7 +227,7 @@ func newest(items []store.Item) []Entry {
 			merged.merge(e)
 		}
 	}
-	return merged.entries()
+	return merged.all()
 }
 
 func (c *Copies) isForeign(it store.Item) bool {

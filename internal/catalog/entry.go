@@ -21,6 +21,12 @@ type Entry struct {
 	// Source is that log. It is nil until the predecessor's records are closed, and then never changes.
 	Source       *group.Source `json:"source,omitempty"`
 	Predecessors []Predecessor `json:"predecessors,omitempty"` // oldest first
+
+	// These are about moves of its records: see move.go.
+	Planned   group.Generation `json:"planned,omitempty"`   // the highest that a move has been given
+	Coming    group.Record     `json:"coming,omitzero"`     // is being prepared, and is no part of the group yet
+	Joining   group.Node       `json:"joining,omitempty"`   // has a new record, which may have yet to rejoin
+	Leftovers []Leftover       `json:"leftovers,omitempty"` // oldest first
 }
 
 // A LogEnd is the last entry of a log. An empty log has the zero LogEnd.
@@ -141,8 +147,19 @@ func (l list) merge(e Entry) bool {
 	return true
 }
 
-// entries returns the entries in order of number.
-func (l list) entries() []Entry {
+// entries returns the routes' entries in order of number.
+func (l list) entries() []Entry { return withoutOwn(l.all()) }
+
+// withoutOwn leaves the catalog's own entry out of some that are in order of number.
+func withoutOwn(entries []Entry) []Entry {
+	if len(entries) > 0 && entries[0].IsCatalog() {
+		return entries[1:]
+	}
+	return entries
+}
+
+// all is entries, after the catalog's own if that has had a move.
+func (l list) all() []Entry {
 	return slices.SortedFunc(maps.Values(l.byNumber), func(a, b Entry) int { return cmp.Compare(a.Number, b.Number) })
 }
 

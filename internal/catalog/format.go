@@ -57,6 +57,15 @@ const (
 	opRepack // a repacking
 )
 
+// The steps of a move. A group's number and ID follow, and a record.
+const (
+	opBeginMove op = 32 + iota
+	opCancelMove
+	opSwitchMove
+	opFinishMove
+	opForget
+)
+
 // A step is a command of a succession. It has no effect unless its route's entry lists the group that it names.
 type step struct {
 	op        op
@@ -209,6 +218,7 @@ func decodeHead(stored []byte) (head, error) {
 
 // These bits of an entry's stage byte say what comes after its version.
 const (
+	moved    = 0x20
 	crewed   = 0x40
 	extended = 0x80
 )
@@ -220,6 +230,9 @@ func (e Entry) write(w *codec.Writer) {
 	}
 	if e.Crew != 0 {
 		stage |= crewed
+	}
+	if e.Planned != 0 {
+		stage |= moved
 	}
 	w.Uint(uint64(e.Revision))
 	w.Byte(stage)
@@ -233,9 +246,15 @@ func (e Entry) write(w *codec.Writer) {
 		w.Uint(uint64(e.Crew))
 		w.Uint(uint64(e.Moves))
 	}
-	if stage&extended == 0 {
-		return
+	if stage&extended != 0 {
+		e.writeSuccessions(w)
 	}
+	if stage&moved != 0 {
+		e.writeMoves(w)
+	}
+}
+
+func (e Entry) writeSuccessions(w *codec.Writer) {
 	w.Uint(e.Floor)
 	w.Uint(uint64(e.First))
 	w.Uint(uint64(e.From))
@@ -256,20 +275,27 @@ func (e Entry) write(w *codec.Writer) {
 
 func readEntry(r *codec.Reader) Entry {
 	revision, stage := Revision(r.Uint()), r.Byte()
-	e := Entry{Revision: revision, Stage: Stage(stage &^ (crewed | extended))}
+	e := Entry{Revision: revision, Stage: Stage(stage &^ (moved | crewed | extended))}
 	e.Group = group.Group{
 		ID: readID(r), Name: r.String(), Number: group.Number(r.Uint()),
 		Shards: readShards(r), Machine: r.String(), Version: uint32(r.Uint()),
 	}
-	if e.Number == 0 || !listable(e.Name) || e.Stage < Pending || e.Stage > Erased {
+	if (e.Number == 0) != e.IsCatalog() || !listable(e.Name) && !e.IsCatalog() || e.Stage < Pending || e.Stage > Erased {
 		r.Fail()
 	}
 	if stage&crewed != 0 {
 		e.Crew, e.Moves = group.Crew(r.Uint()), uint32(r.Uint())
 	}
-	if stage&extended == 0 {
-		return e
+	if stage&extended != 0 {
+		e.readSuccessions(r)
 	}
+	if stage&moved != 0 {
+		e.readMoves(r)
+	}
+	return e
+}
+
+func (e *Entry) readSuccessions(r *codec.Reader) {
 	e.Floor, e.First, e.From, e.Least = r.Uint(), group.ID(r.Uint()), group.ID(r.Uint()), readLogEnd(r)
 	if r.Bool() {
 		e.Source = new(readSource(r))
@@ -278,7 +304,6 @@ func readEntry(r *codec.Reader) Entry {
 		g := group.Group{ID: readID(r), Name: e.Name, Number: e.Number, Shards: readShards(r), Crew: e.Crew, Machine: e.Machine, Version: uint32(r.Uint())}
 		e.Predecessors = append(e.Predecessors, Predecessor{Group: g, EndedAt: r.Int(), Dropped: r.Bool()})
 	}
-	return e
 }
 
 func readID(r *codec.Reader) group.ID {
@@ -290,7 +315,7 @@ func readID(r *codec.Reader) group.ID {
 }
 
 // maxShard bounds the shard numbers that an entry may name.
-const maxShard = 1 << 16
+const maxShard = group.MaxShard
 
 func readShards(r *codec.Reader) []int {
 	shards := readInts(r)

@@ -85,7 +85,7 @@ type sightings map[group.Number]struct {
 }
 
 func (f sightings) note(shard int, e Entry) error {
-	if e.Stage != Live {
+	if e.Stage != Live || e.IsCatalog() {
 		return nil
 	}
 	other, ok := f[e.Number]

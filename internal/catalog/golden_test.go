@@ -69,13 +69,24 @@ func TestFormatOfEntries(t *testing.T) {
 				if err != nil {
 					return s, err
 				}
-				s = Snapshot{max(s.Catalog, part.Catalog), append(s.Entries, part.Entries...), append(s.Machines, part.Machines...)}
+				if routes := withoutOwn(part.Entries); len(routes) < len(part.Entries) {
+					s.Own, part.Entries = part.Entries[0], routes
+				}
+				s = Snapshot{max(s.Catalog, part.Catalog), append(s.Entries, part.Entries...), append(s.Machines, part.Machines...), s.Own}
 			}
 			return s, nil
 		},
 	}
 	copies.Pin(g, "a shard's copy", Snapshot{Catalog: group.Catalog.ID, Entries: []Entry{pinnedEntry}})
-	copies.Pin(g, "a copy that names its catalog", Snapshot{group.CatalogOf(pinnedCluster).ID, []Entry{pinnedSuccessor}, []Deployment{machine}})
+	copies.Pin(g, "a copy that names its catalog", Snapshot{group.CatalogOf(pinnedCluster).ID, []Entry{pinnedSuccessor}, []Deployment{machine}, Entry{}})
+
+	moving := pinnedSuccessor
+	moving.Group, moving.Predecessors = moving.With(group.Record{Node: 2, Shard: 9, Born: 4}), slices.Clone(moving.Predecessors)
+	moving.Planned, moving.Coming, moving.Joining = 6, group.Record{Node: 2, Shard: 11, Born: 5}, 3
+	moving.Predecessors[0].Born[0], moving.Leftovers = 2, []Leftover{{8, group.Record{Node: 3, Shard: 12, Born: 1}}}
+	entries.Pin(g, "an entry whose records move", []Entry{moving})
+	own := Entry{Group: group.CatalogOf(pinnedCluster).With(group.Record{Node: 2, Shard: 9, Born: 4}), Stage: Live, Revision: 7, Planned: 4}
+	copies.Pin(g, "a copy of a catalog that has moved", Snapshot{Catalog: own.ID, Entries: []Entry{pinnedEntry}, Own: own})
 }
 
 const pinnedCluster = "abcdefghijklmnopqrst"
@@ -129,6 +140,24 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 	pinRun(g, "a founding and a succession", pinnedCluster, commands)
 	pinRun(g, "a deleted name", pinnedCluster, append(commands[1:3:3], at(Erased, old, 1<<51),
 		pinnedCommand{opCreateNew, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"route-1", "b"}}.encode()[1:]}))
+
+	move := func(op op, number group.Number, r group.Record) pinnedCommand {
+		var w codec.Writer
+		moveStep{number, first.ID, r}.write(&w)
+		return pinnedCommand{op, w}
+	}
+	pinRun(g, "moves", "", []pinnedCommand{
+		{opEnter, creation{replicas: 3, nodesPerWorker: 2, crews: 1, sites: plain, machine: machine, seed: 77, names: []string{"a"}}.encode()[1:]},
+		{opAdvance, encodeEntries(Entry{Group: first, Stage: Live})},
+		move(opBeginMove, 1, group.Record{Node: 2, Shard: 8}),
+		move(opCancelMove, 1, group.Record{Node: 2, Shard: 8, Born: 1}),
+		move(opBeginMove, 1, group.Record{Node: 2, Shard: 9, Born: 1}),
+		move(opSwitchMove, 1, group.Record{Node: 2, Shard: 9, Born: 2}),
+		move(opFinishMove, 1, group.Record{Node: 2, Shard: 9, Born: 2}),
+		move(opForget, 1, group.Record{Node: 2, Shard: 8, Born: 1}),
+		move(opBeginMove, 0, group.Record{Node: 1, Shard: 8}),
+		move(opSwitchMove, 0, group.Record{Node: 1, Shard: 8, Born: 1}),
+	})
 
 	enter := func(crews int, sites []site, names ...string) pinnedCommand {
 		return pinnedCommand{opEnter, creation{replicas: 3, nodesPerWorker: 2, crews: crews, sites: sites, machine: machine, seed: 77, names: names}.encode()[1:]}

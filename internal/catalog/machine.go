@@ -117,6 +117,8 @@ func apply(tx state.Tx, command []byte) error {
 		err = c.found(command)
 	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist:
 		err = c.takeStep(command)
+	case opBeginMove, opCancelMove, opSwitchMove, opFinishMove, opForget:
+		err = c.takeMoves(command)
 	case opAdvance:
 		err = c.eachEntry(command, c.advance)
 	case opReinstate:
@@ -195,6 +197,7 @@ func (c change) advance(listed, given Entry) error {
 	}
 	e := listed
 	e.Stage, e.Floor = given.Stage, max(listed.Floor, given.Floor)
+	e.cancelMove()
 	switch {
 	case e.Stage == Live && e.From != 0 && e.Source == nil:
 		return errors.New("the successor's log has not been chosen")
@@ -262,8 +265,16 @@ func (c change) taken(name string) bool {
 	return taken
 }
 
-// entry returns the entry with a number, or the zero Entry.
+// entry returns the entry of the route with a number, or the zero Entry.
 func (c change) entry(n group.Number) (Entry, error) {
+	if n == group.Catalog.Number {
+		return Entry{}, nil
+	}
+	return c.stored(n)
+}
+
+// stored is entry, but also for the catalog's own.
+func (c change) stored(n group.Number) (Entry, error) {
 	key, ok := c.tx.Get(numberKey(n))
 	if !ok {
 		return Entry{}, nil

@@ -21,16 +21,25 @@ type Snapshot struct {
 	Catalog  group.ID
 	Entries  []Entry // in order of number
 	Machines []Deployment
+	Own      Entry // see [Client.Own]
 }
 
 // Snapshot reads the catalog.
 func (c *Client) Snapshot(ctx context.Context) (Snapshot, error) {
-	entries, err := c.Confirmed(ctx)
-	if err != nil {
+	if err := c.Refresh(ctx); err != nil {
 		return Snapshot{}, err
 	}
-	machines, err := c.Deployments(ctx)
-	return Snapshot{c.group.ID, entries, machines}, err
+	s := c.lastConfirmed()
+	var err error
+	s.Machines, err = c.Deployments(ctx)
+	return s, err
+}
+
+// lastConfirmed returns the entries that the catalog has told the client of.
+func (c *Client) lastConfirmed() Snapshot {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return Snapshot{Catalog: c.group.ID, Entries: c.confirmed.entries(), Own: c.own(c.confirmed)}
 }
 
 // items returns the items of a copy. Even that of an empty list has one.
@@ -47,6 +56,9 @@ func (s Snapshot) items() (items []store.Item) {
 		kind, tag = taggedEntries, binary.BigEndian.AppendUint64(nil, uint64(s.Catalog))
 	}
 	runs := map[group.Number][]Entry{0: nil}
+	if s.Own.Revision != 0 {
+		runs[0] = []Entry{s.Own}
+	}
 	for _, e := range s.Entries {
 		runs[e.Number/copyItemSize] = append(runs[e.Number/copyItemSize], e)
 	}
@@ -62,10 +74,8 @@ func (c *Copies) Save(ctx context.Context, s Snapshot) error { return c.save(ctx
 // Spread gives every shard's copy the entries that the catalog has told a client of. It does not ask the
 // catalog, which may have stopped since. So it does not know the machines, and removes nothing.
 func (c *Copies) Spread(ctx context.Context, from *Client) error {
-	from.mu.RLock()
-	s := Snapshot{Catalog: from.group.ID, Entries: from.confirmed.entries()}
-	from.mu.RUnlock()
-	if len(s.Entries) == 0 {
+	s := from.lastConfirmed()
+	if len(s.Entries) == 0 && s.Own.Revision == 0 {
 		return nil // a copy would say that the catalog has served
 	}
 	return c.save(ctx, s, additions)
@@ -89,7 +99,7 @@ func SaveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int) map[
 }
 
 func saveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int, e edit) map[int]error {
-	items, highest := s.items(), highestRevision(s.Entries)
+	items, highest := s.items(), max(highestRevision(s.Entries), s.Own.Revision)
 	failed := map[int]error{}
 	var mu sync.Mutex
 	var saves sync.WaitGroup

@@ -33,7 +33,7 @@ var (
 	ErrWorseLog            = errors.New("the log that it was to go on from is not on the disks: bring them back, or see `mayfly accept-loss`")
 	ErrTooManyPredecessors = fmt.Errorf("the route has %d predecessors, so drop one first", MaxPredecessors)
 
-	refusals = []error{ErrChanged, ErrNoPredecessor, ErrSucceeding, ErrWorseLog, ErrTooManyPredecessors, ErrNotFound}
+	refusals = []error{ErrChanged, ErrNoPredecessor, ErrSucceeding, ErrWorseLog, ErrTooManyPredecessors, ErrNotFound, ErrOnlyCopy, ErrMoving, ErrSameShard}
 )
 
 // Succeed ends a route's group, and has a new one go on from its log, or with from not 0 from that
@@ -156,7 +156,9 @@ func (c change) succeed(listed Entry, s step) error {
 	case len(kept) > MaxPredecessors || len(e.Predecessors) > 2*MaxPredecessors:
 		return ErrTooManyPredecessors
 	}
-	e.First, e.Least = e.RouteID(), s.least
+	e.cancelMove()
+	e.First, e.Least, e.Joining = e.RouteID(), s.least, 0
+	clear(e.Born[:])
 	//guard:successor-has-new-id s.successor => e.ID
 	e.ID, e.Stage, e.Version, e.From, e.Source = s.successor, Pending, from.Version, from.ID, nil
 	c.replace(listed, e)

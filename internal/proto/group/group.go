@@ -25,7 +25,7 @@ type Node uint8
 // MaxNodes is the size of the largest group.
 const MaxNodes = 5
 
-// A Group is one Raft group. Once it may run, only Crew and Moves change within one cluster.
+// A Group is one Raft group. Once it may run, only its crew and its placement change within one cluster.
 type Group struct {
 	ID     ID     `json:"id,string"`
 	Name   string `json:"name"`
@@ -34,6 +34,8 @@ type Group struct {
 	Crew   Crew   `json:"crew"`   // 0 for the catalog, and for a stored group that has yet to be given one
 	// Moves counts its changes of crew. Of two descriptions of a group, the one with more is right.
 	Moves uint32 `json:"moves,omitempty"`
+	// Born[i] is the generation of the move that made the record of node i+1, or 0. With Shards it is the group's [Placement].
+	Born [MaxNodes]Generation `json:"born,omitzero"`
 
 	Machine string `json:"machine"` // the name of its state machine
 	Version uint32 `json:"version"` // of that machine when the group was made; its log may raise it
@@ -78,7 +80,7 @@ func (g Group) Shard(n Node) int { return g.Shards[n-1] }
 func (g Group) Partition(n Node) string {
 	//guard:group-that-is-made-again-has-records-of-its-own g.Name + "." + g.ID.String() => g.Name
 	//guard:successor-has-partitions-of-its-own g.ID.String() => ""
-	return g.Name + "." + g.ID.String() + "/" + strconv.Itoa(int(n))
+	return g.Name + "." + g.ID.String() + "/" + strconv.Itoa(int(n)) + g.Born[n-1].suffix()
 }
 
 // Slot returns where n runs.

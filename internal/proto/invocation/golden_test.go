@@ -37,7 +37,7 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Invoked: 1_800_000_000_000,
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
 	})
-	route.Moves = 2
+	route.Moves, route.Born[1] = 2, 71
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a group that has moved", Payload{
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},

@@ -9,7 +9,7 @@ var guards = slices.Concat(
 	clusterGuards,
 	courierGuards,
 	diskstoreGuards,
-	keeperGuards, crewGuards,
+	keeperGuards, crewGuards, moveGuards,
 	nodeGuards,
 	progressGuards,
 	circleGuards,
