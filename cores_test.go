@@ -17,21 +17,21 @@ var (
 	// The simulator replays the cores from a seed, so they may not reach the world.
 	cores = strings.Fields(`
 		./internal/node/... ./internal/worker ./internal/worker/crew ./internal/courier ./internal/keeper
-		./internal/keeper/provision ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
+		./internal/keeper/provision ./internal/keeper/steward ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
 		./ferrybook/ledger`)
 	// These files connect a core to the world, and the simulator takes their place.
 	edges = strings.Fields(`
-		internal/loop/runner.go internal/courier/client.go
-		internal/keeper/provision/run.go internal/keeper/provision/gate.go
-		internal/keeper/provision/behind.go internal/keeper/provision/reached.go`)
+		internal/loop/runner.go internal/courier/client.go internal/keeper/provision/behind.go`)
 
 	forbiddenImports = strings.Fields(`
-		net os syscall context crypto/rand math/rand hash/maphash golang.org/x/sys golang.org/x/sync golang.org/x/time
+		net os syscall crypto/rand math/rand hash/maphash golang.org/x/sys golang.org/x/sync golang.org/x/time
 		./internal/base/clock ./internal/base/rawio`)
 	// A core may import these, but for some of their names.
 	forbiddenNames = map[string]*regexp.Regexp{
 		"time":            regexp.MustCompile(`^(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTicker|NewTimer)$`),
 		"math/rand/v2":    regexp.MustCompile(`^(N$|Int|Uint|Float|Exp|Norm|Perm|Shuffle)`),
+		"context":         regexp.MustCompile(`^(With|AfterFunc|Background|TODO)`), // a task passes on the one that it is given
+		"./store":         regexp.MustCompile(`^Await`),
 		"sync":            regexp.MustCompile(`^(WaitGroup|Cond|NewCond)$`),
 		"./internal/loop": regexp.MustCompile(`Runner$`),
 	}

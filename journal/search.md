@@ -36,7 +36,7 @@ The difference is the confirmation of votes, which takes a second election in
 the same term to do visible harm.
 
 **The catalog**, in a tenth of the seeds. Its client is blocking code, so it runs on a goroutine in lockstep with the
-seed ([task.go](../internal/verify/sim/task.go)). Rewriting it as callbacks would have been a large change to code that had just
+seed ([task.go](../internal/verify/sim/lockstep.go)). Rewriting it as callbacks would have been a large change to code that had just
 been reviewed, and a copy of its logic in the simulator would have tested the copy. Other seeds change the workers'
 program, or destroy a majority of a route's records and then demand only safety.
 

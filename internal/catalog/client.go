@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -88,6 +89,7 @@ type Client struct {
 type refresh struct {
 	done chan struct{}
 	err  error
+	then []func(error) // only until it has begun
 }
 
 // NewClient returns a client. It reads nothing until it is asked.
@@ -163,7 +165,7 @@ func (c *Client) Lookup(ctx context.Context, name string) (group.Group, error) {
 	if !listable(name) {
 		return group.Group{}, ErrNotFound
 	}
-	r := c.refresh()
+	r := c.refresh(ctx)
 	for {
 		c.mu.RLock()
 		changed := c.changed
@@ -186,13 +188,7 @@ func (c *Client) Lookup(ctx context.Context, name string) (group.Group, error) {
 
 // Refresh brings the client up to date with all that had changed before the call.
 func (c *Client) Refresh(ctx context.Context) error {
-	r := c.refresh()
-	select {
-	case <-r.done:
-		return r.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return task.Wait(ctx, func(done func(error)) { c.refresh(ctx, done) })
 }
 
 // Watch keeps the client up to date until ctx is done.
@@ -324,21 +320,21 @@ func (c *Client) reportGone(e Entry) {
 
 // refresh returns a refresh that has not yet begun. One that is already under way
 // may have been answered before this call began.
-func (c *Client) refresh() *refresh {
+func (c *Client) refresh(ctx context.Context, then ...func(error)) *refresh {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.next == nil {
 		c.next = &refresh{done: make(chan struct{})}
 	}
-	if !c.reading {
+	if c.next.then = append(c.next.then, then...); !c.reading {
 		c.reading = true
-		go c.read()
+		task.Go(ctx, c.read)
 	}
 	return c.next
 }
 
 // read runs refreshes for as long as they are wanted.
-func (c *Client) read() {
+func (c *Client) read(ctx context.Context) {
 	for {
 		c.mu.Lock()
 		r, since, hints := c.next, c.listed, c.hints
@@ -348,19 +344,19 @@ func (c *Client) read() {
 			return
 		}
 		// No one caller may cancel the read. The courier has its own deadline.
-		ctx, cancel := context.WithCancel(context.Background())
-		var fallback sync.WaitGroup
-		fallback.Go(func() { c.recallWhileSlow(ctx) })
+		stop := task.Beside(ctx, c.recallWhileSlow)
 		changes, err := c.readSince(ctx, since)
 		if err == nil {
 			c.confirm(changes, hints)
 		}
-		cancel()
-		fallback.Wait()
+		stop()
 		if err != nil {
 			r.err = fmt.Errorf("read the catalog: %w", err)
 		}
 		close(r.done)
+		for _, then := range r.then {
+			then(r.err)
+		}
 	}
 }
 
@@ -419,7 +415,7 @@ func (c *Client) recall(ctx context.Context, since Revision) error {
 }
 
 func (c *Client) recallWhileSlow(ctx context.Context) {
-	for clock.Sleep(ctx, fallbackAfter) {
+	for task.Sleep(ctx, fallbackAfter) {
 		c.recall(ctx, c.lastRecalled()) // those who wait are told that the catalog is silent
 	}
 }

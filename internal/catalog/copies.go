@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -73,20 +74,39 @@ type shardCopy struct {
 	err     error
 }
 
-// readAll reads every shard's copy, as far as it has changed since a revision. The
-// channel gets one result for each shard.
-func (c *Copies) readAll(ctx context.Context, since Revision) chan shardCopy {
-	results := make(chan shardCopy, c.shards.Count())
-	for shard := range cap(results) {
-		go func() { results <- readCopy(ctx, c.shards, shard, store.Query{From: sinceKey(since)}) }()
-	}
+// readAll reads every shard's copy, as far as it has changed since a revision. It returns one result for
+// each shard. Once so many have answered, it waits only stragglerWait for the rest.
+func (c *Copies) readAll(ctx context.Context, since Revision, enough int) (results []shardCopy) {
+	task.Run(ctx, func(ctx context.Context, _ *task.Pool) {
+		found := make([]shardCopy, c.shards.Count())
+		var most, all task.Signal
+		answered, ended := 0, 0
+		for shard := range found {
+			found[shard] = shardCopy{shard: shard, err: fmt.Errorf("store-%d: %w", shard, context.DeadlineExceeded)}
+			defer task.Beside(ctx, func(ctx context.Context) {
+				if found[shard] = readCopy(ctx, c.shards, shard, store.Query{From: sinceKey(since)}); found[shard].err == nil {
+					answered++
+				}
+				if ended++; ended == len(found) {
+					all.Send()
+				}
+				if ended == len(found) || answered == enough {
+					most.Send()
+				}
+			})()
+		}
+		if len(found) > 0 && most.Wait(ctx, task.Forever) {
+			all.Wait(ctx, stragglerWait)
+		}
+		results = slices.Clone(found)
+	})
 	return results
 }
 
 func readCopy(ctx context.Context, shards store.Shards, shard int, q store.Query) (found shardCopy) {
 	found.shard, q.Partition = shard, CopyPartition
 	for {
-		page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
+		page, err := task.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
 		if err != nil {
 			return shardCopy{shard: shard, err: fmt.Errorf("store-%d: %w", shard, err)}
 		}
@@ -127,9 +147,7 @@ func OwnInCopies(cluster string, items []store.Item) group.Group {
 // served. It says no only if every shard has.
 func (c *Copies) Exist(ctx context.Context) (bool, error) {
 	var silence error
-	results := c.readAll(ctx, 0)
-	for range cap(results) {
-		r := <-results
+	for _, r := range c.readAll(ctx, 0, c.shards.Count()) {
 		if len(r.items) > 0 {
 			return true, nil
 		}
@@ -180,29 +198,21 @@ func (c *Copies) LoadAll(ctx context.Context, since Revision) (_ []Entry, silent
 }
 
 func (c *Copies) load(ctx context.Context, since Revision, patient bool) (_ []Entry, silent []int, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var (
-		items    []store.Item
-		answered int
-		silence  error
-	)
-	results := c.readAll(ctx, since)
-	for range cap(results) {
-		r := <-results
+	enough := c.shards.Count()
+	//guard:slow-copy-of-catalog-is-waited-for true
+	if !patient {
+		enough = enough/2 + 1
+	}
+	var items []store.Item
+	var silence error
+	results := c.readAll(ctx, since, enough)
+	for _, r := range results {
 		if r.err != nil {
 			silent, silence = append(silent, r.shard), r.err
-			continue
 		}
 		items = append(items, slices.DeleteFunc(r.items, c.isForeign)...)
-		answered++
-		//guard:slow-copy-of-catalog-is-waited-for !patient => true
-		if !patient && answered == cap(results)/2+1 {
-			time.AfterFunc(stragglerWait, cancel)
-		}
 	}
-	slices.Sort(silent)
-	if answered == 0 {
+	if len(silent) == len(results) {
 		return nil, silent, silence
 	}
 	if c.only == 0 {

@@ -28,9 +28,7 @@ type Origin struct {
 // Origin reads every shard's copy.
 func (c *Copies) Origin(ctx context.Context) Origin {
 	o, merged, seen := Origin{Catalogs: map[group.ID]bool{}}, newList(), sightings{}
-	results := c.readAll(ctx, 0)
-	for range cap(results) {
-		r := <-results
+	for _, r := range c.readAll(ctx, 0, c.shards.Count()) {
 		//guard:founding-needs-every-shard false
 		if r.err != nil {
 			o.Doubt = fmt.Errorf("every shard must give its copy of the list of routes: %w", r.err)

@@ -5,13 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -89,7 +87,11 @@ func (c *Copies) save(ctx context.Context, s Snapshot, e edit) error {
 	for shard := range all {
 		all[shard] = shard
 	}
-	return errors.Join(slices.Collect(maps.Values(saveOn(ctx, c.shards, s, all, e)))...)
+	errs := make([]error, len(all))
+	for shard, err := range saveOn(ctx, c.shards, s, all, e) {
+		errs[shard] = err
+	}
+	return errors.Join(errs...)
 }
 
 // SaveOn brings the copies on some shards up to date with a snapshot, and returns the errors by shard.
@@ -101,23 +103,20 @@ func SaveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int) map[
 func saveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int, e edit) map[int]error {
 	items, highest := s.items(), max(highestRevision(s.Entries), s.Own.Revision)
 	failed := map[int]error{}
-	var mu sync.Mutex
-	var saves sync.WaitGroup
-	for _, shard := range on {
-		saves.Go(func() {
-			err := saveCopy(ctx, shards, shard, items, highest, e)
-			// A rival is most likely saving the same items, so it is given the time to.
-			for wait := probeEvery / 2; wait < time.Second && errors.Is(err, store.ErrFenced) && clock.Sleep(ctx, wait+rand.N(wait)); wait *= 2 {
-				err = saveCopy(ctx, shards, shard, items, highest, e)
-			}
-			if err != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				failed[shard] = err
-			}
-		})
+	errs := task.Each(ctx, 0, on, func(ctx context.Context, _, shard int) error {
+		err := saveCopy(ctx, shards, shard, items, highest, e)
+		// A rival is most likely saving the same items, so it is given the time to.
+		for wait := probeEvery / 2; wait < time.Second && errors.Is(err, store.ErrFenced); wait *= 2 {
+			task.Sleep(ctx, wait+time.Duration(task.Random(ctx)%uint64(wait)))
+			err = saveCopy(ctx, shards, shard, items, highest, e)
+		}
+		return err
+	})
+	for i, err := range errs {
+		if err != nil {
+			failed[on[i]] = err
+		}
 	}
-	saves.Wait()
 	return failed
 }
 
@@ -137,13 +136,13 @@ func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store
 	}
 
 	// A new claim for each change keeps a late write from undoing a later one.
-	bid := store.Bid{Partition: CopyPartition, Incarnation: found.counter + 1, Token: rand.Uint64()}
-	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
+	bid := store.Bid{Partition: CopyPartition, Incarnation: found.counter + 1, Token: task.Random(ctx)}
+	claim, err := task.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
 	if err != nil {
 		return err
 	}
 	for _, batch := range batches {
-		if err := store.AwaitWrite(ctx, shards, shard, claim, batch); err != nil {
+		if err := task.Wait(ctx, func(done func(error)) { shards.Write(shard, claim, batch, done) }); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
-	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
+	"github.com/ferrybook/mayfly/internal/keeper/steward"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
@@ -128,8 +128,8 @@ func (r *running) inspectCatalog(ctx context.Context) (provision.Inventory, erro
 
 // openCatalog gives the catalog the routes of the cluster's origin, if it has one, and lets it serve.
 func (r *running) openCatalog(ctx context.Context) error {
-	founding := keeperserver.Founding{Cluster: r.cluster, From: r.origin.Cluster, After: uint64(r.restored)}
-	stopped, err := keeperserver.Found(ctx, &r.shards, &r.courier, founding)
+	founding := steward.Founding{Cluster: r.cluster, From: r.origin.Cluster, After: uint64(r.restored)}
+	stopped, err := steward.Found(ctx, &r.shards, &r.courier, founding)
 	if errors.Is(err, catalog.ErrNoCopy) {
 		return fmt.Errorf("%w: if its volumes were not mounted, stop `up`, mount them, and run `mayfly restore --in-place --cluster-id %s`", err, r.origin.Cluster)
 	}

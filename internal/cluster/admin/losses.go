@@ -9,7 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
-	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
+	"github.com/ferrybook/mayfly/internal/keeper/steward"
 )
 
 // This file has the HTTP calls for losses and predecessors. All of them read the shards themselves.
@@ -136,7 +136,7 @@ var recoveryRefusals = []struct {
 	{catalog.ErrSucceeding, http.StatusConflict, "succession_unfinished"},
 	{catalog.ErrTooManyPredecessors, http.StatusConflict, "too_many_predecessors"},
 	{provision.ErrUnreachable, http.StatusConflict, "shard_unreachable"},
-	{keeperserver.ErrNoRoom, http.StatusConflict, "no_room"},
+	{steward.ErrNoRoom, http.StatusConflict, "no_room"},
 	{errCatalogLost, http.StatusConflict, "catalog_lost"},
 	{errNoLog, http.StatusConflict, "no_log"},
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
-	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
+	"github.com/ferrybook/mayfly/internal/keeper/steward"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -81,7 +81,7 @@ func (w *wreck) accept(shards catalog.Shards) *httptest.ResponseRecorder {
 		for clock.Sleep(w.Context(), time.Second) {
 			w.list.Refresh(w.Context())
 			for batch := range slices.Chunk(w.list.Known(catalog.Pending), 64) {
-				keeperserver.StepSuccessions(w.Context(), w.list, shards, 0, batch)
+				steward.StepSuccessions(w.Context(), w.list, shards, 0, batch)
 			}
 		}
 	}()
@@ -226,7 +226,7 @@ func TestNoGroupEndsWithoutRoomForItsCopy(t *testing.T) {
 	control, _ := httpjson.NewClient(auth.Security{})
 	s, g := New(Config{Control: control, Courier: new(mockup)}, top), group.Group{Name: "route", Shards: []int{3}}
 	err := s.succeed(t.Context(), []succession{{ends: g, from: provision.Inventory{Group: g, Bytes: 2 << 20}}})
-	if !errors.Is(err, keeperserver.ErrNoRoom) || !strings.Contains(err.Error(), "store-3") {
+	if !errors.Is(err, steward.ErrNoRoom) || !strings.Contains(err.Error(), "store-3") {
 		t.Errorf("the order gets %v", err)
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
-	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
+	"github.com/ferrybook/mayfly/internal/keeper/steward"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard"
 )
@@ -42,7 +42,7 @@ func (s *Server) succeed(ctx context.Context, orders []succession) error {
 		}
 		surveys = append(surveys, o.from)
 	}
-	if err := keeperserver.CheckRoom(surveys, s.freeBytes(ctx)); err != nil {
+	if err := steward.CheckRoom(surveys, s.freeBytes(ctx)); err != nil {
 		return err
 	}
 	defer s.catalogChanged()

@@ -4,8 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -70,16 +70,12 @@ func sortOutSilence(ctx context.Context, shards store.Shards, inventories []Inve
 		}
 	}
 	maps.DeleteFunc(unanswered, func(_, count int) bool { return count < perShard })
-	silent := slices.Collect(maps.Keys(unanswered))
-	errs := make([]error, len(silent))
-	var reads sync.WaitGroup
-	for i, shard := range silent {
-		reads.Go(func() {
-			q := store.Key(group.Catalog.Partition(1), []byte("none"))
-			_, errs[i] = store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
-		})
-	}
-	reads.Wait()
+	silent := slices.Sorted(maps.Keys(unanswered))
+	errs := task.Each(ctx, 0, silent, func(ctx context.Context, _, shard int) error {
+		q := store.Key(group.Catalog.Partition(1), []byte("none"))
+		_, err := task.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
+		return err
+	})
 	hungUp, down = map[int]bool{}, map[int]bool{}
 	for i, shard := range silent {
 		hungUp[shard], down[shard] = errs[i] == nil, errs[i] != nil

@@ -3,8 +3,8 @@ package provision
 import (
 	"context"
 	"encoding/binary"
-	"time"
 
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -19,7 +19,7 @@ import (
 func RecordReached(ctx context.Context, shards store.Shards, shard int, partition string) (reached uint64, keys []string, failure error) {
 	read := func(q store.Query) (page store.Page) {
 		if failure == nil {
-			page, failure = store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
+			page, failure = task.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
 		}
 		return page
 	}
@@ -35,7 +35,7 @@ func RecordReached(ctx context.Context, shards store.Shards, shard int, partitio
 	newest := read(wal.Newest(partition))
 	if head, err := wal.DecodeHead(partition, first(newest)); err == nil {
 		p, _ := lsm.ProgressOf(head.Root, get)
-		if reached = state.Reached(p.Index, p.At, time.Now().UnixMilli()); state.IsTime(head.Term) {
+		if reached = state.Reached(p.Index, p.At, task.Wall(ctx)); state.IsTime(head.Term) {
 			reached = max(reached, head.Term)
 		}
 	}

@@ -1,16 +1,17 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// This file drives a Provisioner from the real world, for many groups at once.
+// This file drives a Provisioner from a task or a goroutine, for many groups at once.
 // Each function returns one result for each group, or fails because ctx is done.
 
 // window is how many groups are worked on at a time.
@@ -91,42 +92,21 @@ func gated[In, Out any](do func(Provisioner, In, func(Out))) func(Provisioner, I
 	}
 }
 
-func each[In, Out any](ctx context.Context, shards store.Shards, inputs []In, do func(Provisioner, In, func(Out))) ([]Out, error) {
+func each[In, Out any](ctx context.Context, shards store.Shards, inputs []In, do func(Provisioner, In, func(Out))) (_ []Out, err error) {
 	if len(inputs) == 0 {
 		return nil, nil
 	}
-	running, stop := context.WithCancel(ctx)
-	defer stop()
-	var (
-		runner         = loop.NewRunner(time.Millisecond)
-		p              = Provisioner{Loop: runner.Loop, Shards: runner.Shards(shards)}
-		outputs        = make([]Out, len(inputs))
-		started, ended int
-		startNext      func()
-	)
-	startNext = func() {
-		i := started
-		started++
-		do(p, inputs[i], func(out Out) {
-			outputs[i] = out
-			ended++
-			if started < len(inputs) {
-				startNext()
-			} else if ended == len(inputs) {
-				stop()
-			}
-		})
-	}
-	for range min(window, len(inputs)) {
-		runner.Post(func() {
-			if started < len(inputs) {
-				startNext()
-			}
-		})
-	}
-	runner.Run(running)
-	if ended < len(inputs) {
-		return nil, ctx.Err()
+	outputs := make([]Out, len(inputs))
+	task.Run(ctx, func(ctx context.Context, on *task.Pool) {
+		p := Provisioner{Loop: on.Loop.Child(), Shards: loop.Posted(shards, on.Post)}
+		defer p.Loop.Close()
+		err = cmp.Or(task.Each(ctx, window, inputs, func(ctx context.Context, i int, input In) (err error) {
+			outputs[i], err = task.Await(ctx, func(done func(Out, error)) { do(p, input, func(out Out) { done(out, nil) }) })
+			return err
+		})...)
+	})
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
 	}
 	return outputs, nil
 }

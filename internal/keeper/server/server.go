@@ -1,5 +1,5 @@
-// Package server connects a keeper to the world: it gives the core a clock, mail, the store
-// and a platform, follows the catalog for it, and serves its views over HTTP.
+// Package server connects a keeper to the world: it gives the core and its steward a clock, mail, the store
+// and a platform, and serves its views over HTTP.
 package server
 
 import (
@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,9 +19,13 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/keeper/steward"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/loop/task"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
@@ -100,21 +103,23 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		}
 		invoker = v
 	}
-	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt(), cluster: cfg.Store.Cluster, restored: cfg.Restored}
+	p := &process{runner: loop.NewRunner(time.Millisecond), post: post}
+	jobs, carrier := task.NewPool(ctx, p.runner.Loop, p.runner.Post), taskCourier{courier.NewClient(ctx, post)}
+	logger := cmp.Or(cfg.Logger, slog.Default()).With("keeper", cfg.Name)
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
-			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Cluster: p.cluster, ShardZones: cfg.ShardZones,
+			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Cluster: cfg.Store.Cluster, ShardZones: cfg.ShardZones,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen, Registry: p.readRegistry,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload, post}, Elastic: !machines,
-			Logger: cmp.Or(cfg.Logger, slog.Default()).With("keeper", cfg.Name),
+			Logger: logger,
 		})
 		p.keeper.AddLaunchers(cfg.Launchers...)
+		p.steward = steward.Start(steward.Options{
+			Tasks: jobs, Keeper: p.keeper, Shards: shards, Courier: carrier, Logger: logger, Restored: cfg.Restored,
+			Catalog: catalog.NewClient(carrier, catalog.Config{Cluster: cfg.Store.Cluster, Shards: shards}),
+		})
 	})
-	tasks.Go(func() error { p.runner.Run(ctx); return nil })
-	tasks.Go(func() error {
-		p.runCatalogJobs(ctx, courier.NewClient(ctx, post), shards)
-		return nil
-	})
+	tasks.Go(func() error { p.runner.Run(ctx); jobs.Stop(); return nil })
 	tasks.Go(func() error { return httpjson.Serve(ctx, cfg.Listen, cfg.Security, p.routes()) })
 	return tasks.Wait()
 }
@@ -122,15 +127,20 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 // A process is the edge around one Keeper.
 type process struct {
 	runner *loop.Runner
-	keeper *keeper.Keeper // only on the runner's loop
 	post   *natsbox.Post
-	poked  prompt // to read the catalog
-	// pending counts the groups whose records are being created, or that have yet to get a crew. The core is not told of those.
-	pending  atomic.Int64
-	registry atomic.Pointer[catalog.Client] // once its jobs have started
 
-	cluster  string // its ID
-	restored int64  // see Config
+	// Only on the runner's loop:
+	keeper  *keeper.Keeper
+	steward *steward.Steward
+}
+
+func (p *process) readRegistry(done func([]group.Group, error)) { p.steward.ReadRegistry(done) }
+
+// A taskCourier is a courier for which a task can wait.
+type taskCourier struct{ client *courier.Client }
+
+func (c taskCourier) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	return task.Await(ctx, func(done func(state.Outcome, error)) { c.client.Dispatch(g, r, done) })
 }
 
 func (p *process) listen(at mailbox.Address) (stop func()) {
@@ -150,7 +160,7 @@ func (p *process) routes() *http.ServeMux {
 		p.answer(w, r, func() any { return p.keeper.View(name) })
 	})
 	mux.HandleFunc("POST /v1/poke", func(w http.ResponseWriter, r *http.Request) {
-		p.poked.send()
+		p.runner.Post(func() { p.steward.Poke() })
 		w.WriteHeader(http.StatusNoContent)
 	})
 	return mux
@@ -158,7 +168,7 @@ func (p *process) routes() *http.ServeMux {
 
 func (p *process) summary() keeper.Summary {
 	summary := p.keeper.Summary()
-	summary.Listed += int(p.pending.Load())
+	summary.Listed += p.steward.Pending()
 	for _, address := range p.post.Avoided() {
 		summary.Avoided = append(summary.Avoided, keeper.Avoided{Kind: keeper.AvoidedMailbox, Part: address})
 	}

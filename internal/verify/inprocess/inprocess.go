@@ -23,6 +23,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
+	"github.com/ferrybook/mayfly/internal/keeper/steward"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -120,7 +121,7 @@ func (c *Cluster) found(carrier *courier.Client) error {
 		}
 	})
 	return persist(func() error {
-		_, err := keeperserver.Found(ctx, c.shards, carrier, keeperserver.Founding{Cluster: c.card.Cluster})
+		_, err := steward.Found(ctx, c.shards, carrier, steward.Founding{Cluster: c.card.Cluster})
 		return err
 	})
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +10,6 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
-	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -21,7 +18,7 @@ import (
 // Most runs hand the keepers a list of routes. A run with a catalog starts with no route.
 // The catalog is then a real group, under all the faults and checks that a route is.
 // Operators create routes in the storm, others look them up, and the keepers learn of
-// them and create their records, all through the real client.
+// them and create their records, all through the real client and the real steward.
 
 // A directory is the catalog's group, and what its clients have been told.
 type directory struct {
@@ -46,12 +43,11 @@ func (w *world) foundCatalog() {
 // A catalogClient is the real client, in one process. It makes one call at a time.
 type catalogClient struct {
 	*catalog.Client
-	*task
-	own *gateway // a courier that it has to itself, if it does
+	*lockstep
 }
 
 func (w *world) newCatalogClient(p *process) *catalogClient {
-	c := &catalogClient{task: newTask(p)}
+	c := &catalogClient{lockstep: newLockstep(p)}
 	cfg := catalog.Config{Random: newDice(w.Uint64()).Uint64}
 	for _, s := range w.shards {
 		cfg.ShardHosts = append(cfg.ShardHosts, s.host.name)
@@ -62,61 +58,36 @@ func (w *world) newCatalogClient(p *process) *catalogClient {
 
 // Do makes a client its own catalog.Courier. A call that times out may still take effect.
 func (c *catalogClient) Do(_ context.Context, _ group.Group, request mail.Request) (state.Outcome, error) {
-	return await(c.task, func(done func(state.Outcome, error)) {
-		w := c.p.w
-		op := &operation{route: w.catalog.route, Request: request}
-		told := false
-		tell := func(err error) {
-			if !told {
-				told = true
-				done(op.outcome, err)
-			}
-		}
-		w.begin(op, cmp.Or(c.own, pick(w.dice, w.gateways...)), func() { tell(nil) })
-		w.after(courier.Deadline, func() { tell(courier.ErrTimeout) })
+	return await(c.lockstep, func(done func(state.Outcome, error)) {
+		c.p.w.askCatalog(pick(c.p.w.dice, c.p.w.gateways...), request, done)
 	})
+}
+
+func (w *world) askCatalog(via *gateway, request mail.Request, done func(state.Outcome, error)) {
+	op := &operation{route: w.catalog.route, Request: request}
+	told := false
+	tell := func(err error) {
+		if !told {
+			told = true
+			done(op.outcome, err)
+		}
+	}
+	w.begin(op, via, func() { tell(nil) })
+	w.after(courier.Deadline, func() { tell(courier.ErrTimeout) })
 }
 
 // call runs a method of the client, and then checks all that the client believes.
 func (c *catalogClient) call(method func(context.Context) error, then func(error)) {
 	var err error
 	c.run(func() { err = method(context.Background()) }, func() {
-		c.check()
+		c.p.w.checkList(c.p, c.Client)
 		then(err)
 	})
 }
 
-// Inspect and Initialize make a client a keeperserver.Disks, with the real provisioner.
-func (c *catalogClient) Inspect(_ context.Context, groups ...group.Group) ([]provision.Inventory, error) {
-	return provisionEach(c, groups, provision.Provisioner.Inspect)
-}
-
-func (c *catalogClient) Initialize(_ context.Context, inventories ...provision.Inventory) ([]error, error) {
-	return provisionEach(c, inventories, provision.Provisioner.Create)
-}
-
-func provisionEach[In, Out any](c *catalogClient, inputs []In, do func(provision.Provisioner, In, func(Out))) ([]Out, error) {
-	if len(inputs) == 0 {
-		return nil, nil
-	}
-	return await(c.task, func(done func([]Out, error)) {
-		outputs, waiting := make([]Out, len(inputs)), len(inputs)
-		for i, input := range inputs {
-			do(provision.Provisioner{Loop: c.p.loop, Shards: c.p}, input, func(output Out) {
-				outputs[i] = output
-				waiting--
-				if waiting == 0 {
-					done(outputs, nil)
-				}
-			})
-		}
-	})
-}
-
-// check demands that all clients know one list, and adds to the world the routes that
+// checkList demands that all clients know one list, and adds to the world the routes that
 // this client is the first to hear of.
-func (c *catalogClient) check() {
-	w := c.p.w
+func (w *world) checkList(p *process, c *catalog.Client) {
 	for i, g := range c.Known(catalog.Pending, catalog.Live) {
 		if i == len(w.routes) && int(g.Number) == i+1 && !w.catalog.known[g.Name] {
 			r := w.newRoute(g, w.ledger())
@@ -127,7 +98,7 @@ func (c *catalogClient) check() {
 		}
 		w.count(routeListed, true)
 		if i >= len(w.routes) || !w.agrees(w.routes[i], g) {
-			w.fail(OneList, "%s lists %+v in place %d, and another client has been told otherwise", c.p, g, i+1)
+			w.fail(OneList, "%s lists %+v in place %d, and another client has been told otherwise", p, g, i+1)
 			return
 		}
 	}
@@ -202,39 +173,6 @@ func (w *world) find(c *catalogClient, name string, exists bool, then func()) {
 	})
 }
 
-// followCatalog does for a keeper's core what its process does, once a second: it reads
-// the list, passes on the routes that may run, and provisions the rest. Here every keeper
-// provisions every route, which the real ones do only while they disagree on their beats.
-func (w *world) followCatalog(i int, setGroups func([]group.Group), c *catalogClient) {
-	later := func() { c.p.loop.After(time.Second, func() { w.followCatalog(i, setGroups, c) }) }
-	c.call(c.Refresh, func(err error) {
-		if err != nil {
-			later()
-			return
-		}
-		provisioned, pending := c.Known(catalog.Live), c.Known(catalog.Pending)
-		setGroups(provisioned)
-		w.catalog.staffed[i] = slices.Clone(provisioned)
-		if len(pending) == 0 {
-			later()
-			return
-		}
-		created := 0
-		create := func(ctx context.Context) (err error) {
-			created, err = keeperserver.Provision(ctx, c.Client, c, pending)
-			return err
-		}
-		c.call(create, func(error) {
-			if created == 0 {
-				w.reach("catalog: a keeper creates no records")
-				later()
-				return
-			}
-			w.followCatalog(i, setGroups, c)
-		})
-	})
-}
-
 // recoverCatalog demands that the catalog answers in time, and that every creation then
 // ends with a route that the keepers know.
 func (w *world) recoverCatalog() {
@@ -250,7 +188,6 @@ func (w *world) recoverCatalog() {
 		w.fail(Liveness, "%d routes were to be created, and after %v without faults the keepers know of %v", len(d.names), patience, d.staffed)
 		return
 	}
-	// Here a keeper reads the catalog through the gateways, which awaitLeaders pauses. A real one has its own courier.
 	lacksMoves := func(known []group.Group) bool {
 		return lacksRoutes(known) || slices.ContainsFunc(known, w.hasMovedSince)
 	}

@@ -110,10 +110,11 @@ func (w *world) startKeeper(i int, h *host) {
 		w.after(w.span(10*ms, time.Second), func() { w.startKeeper(i, h) })
 	}
 	p.post(func() {
+		registry := w.registryOf(p)
 		k := keeper.Start(keeper.Options{
 			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,
 			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log,
-			ShardZones: w.shardZones(), Registry: w.registryOf(p),
+			ShardZones: w.shardZones(), Registry: func(done func([]group.Group, error)) { registry(done) },
 		})
 		p.deliver = k.Deliver
 		for i, l := range w.launchers {
@@ -130,7 +131,7 @@ func (w *world) startKeeper(i int, h *host) {
 			k.SetGroups(groups)
 		}
 		if w.catalog != nil {
-			w.followCatalog(i, setGroups, w.newCatalogClient(p))
+			registry = w.startSteward(i, setGroups).ReadRegistry
 			return
 		}
 		p.relist = func() { setGroups(w.liveGroups()) }

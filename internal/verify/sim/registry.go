@@ -1,31 +1,16 @@
 package sim
 
 import (
-	"context"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
 
 const catalogFails = "the catalog is down when a rejoin asks it"
 
-// registryOf returns a keeper's way to read the catalog. In a run without one, the world
-// stands in for it, and now and then is down.
+// registryOf returns a keeper's way to read the catalog in a run without one. The world stands in for it, and now and then is down.
 func (w *world) registryOf(p *process) func(done func([]group.Group, error)) {
-	if w.catalog != nil {
-		c := w.newCatalogClient(p)
-		c.own = w.startCourier(p.name+"'s", p.host)
-		return func(done func([]group.Group, error)) {
-			var entries []catalog.Entry
-			read := func(ctx context.Context) (err error) {
-				entries, err = c.Confirmed(ctx)
-				return err
-			}
-			c.call(read, func(err error) { done(catalog.Groups(entries, catalog.Live), err) })
-		}
-	}
 	return func(done func([]group.Group, error)) {
 		if w.stormy && w.chance(0.02) {
 			w.catalogDown = w.now + w.trouble()

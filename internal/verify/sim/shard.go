@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -206,6 +207,9 @@ func (w *world) claim(c *call) (store.Claim, error) {
 	s.change(b.Partition, fence, store.Batch{})
 	m := w.members[b.Partition]
 	owner := store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}
+	if b.Partition == catalog.CopyPartition {
+		return owner, nil
+	}
 	if owner != m.owner { // a bid may land twice
 		m.owner, m.chosenAtClaim = owner, m.route.chosen
 	}
@@ -229,7 +233,9 @@ func (w *world) write(c *call) error {
 	switch err {
 	case nil:
 		s.change(c.claim.Partition, fence, c.batch)
-		w.written(c)
+		if c.claim.Partition != catalog.CopyPartition {
+			w.written(c)
+		}
 	case store.ErrFenced:
 		w.reach("store: a zombie's write is fenced")
 	case store.ErrRestarted:

@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -75,7 +76,8 @@ type world struct {
 	ignore   []Check
 	result   Result
 	steps    int
-	over     chan struct{} // closed at the end, for the tasks that still wait
+	over     chan struct{} // closed at the end, for the blocking code that still waits
+	pools    []*task.Pool  // likewise stopped
 	messages int           // that workers have sent
 
 	stormy      bool
@@ -367,6 +369,9 @@ func (w *world) runFor(d time.Duration, done func() bool) bool {
 
 func (w *world) finish() Result {
 	close(w.over)
+	for _, pool := range w.pools {
+		pool.Stop()
+	}
 	// A stale answer that came before a stall is the worse news of the two.
 	if f := w.result.Failure; !w.pastGivenUp && (f == nil || !f.Check.Safety()) {
 		w.result.Failure = nil

@@ -9,7 +9,7 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "group-that-is-made-again-has-records-of-its-own",
-		test:    test{"internal/keeper/server", "TestANewGroupSharesNoRecordWithAForgottenOne"},
+		test:    test{"internal/keeper/steward", "TestANewGroupSharesNoRecordWithAForgottenOne"},
 		symptom: `only \d+ of the new group's records are empty`,
 	},
 	{
@@ -24,7 +24,7 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "revisions-rise-across-founding",
-		test:    test{"internal/keeper/server", "TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks"},
+		test:    test{"internal/keeper/steward", "TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks"},
 		symptom: `the real route is orphaned`,
 	},
 	{
@@ -69,7 +69,7 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "founding-needs-some-copy",
-		test:    test{"internal/keeper/server", "TestOnlyAnEmptyClusterIsFoundedWithNoCopy"},
+		test:    test{"internal/keeper/steward", "TestOnlyAnEmptyClusterIsFoundedWithNoCopy"},
 		symptom: `empty disks is founded`,
 	},
 	{
@@ -109,52 +109,52 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "successor-has-new-id",
-		test:    test{"internal/keeper/server", "TestALossThatWasAcceptedByMistakeIsUndone"},
+		test:    test{"internal/keeper/steward", "TestALossThatWasAcceptedByMistakeIsUndone"},
 		symptom: `does not finish|entries, and not`,
 	},
 	{
 		name:    "only-group-that-is-still-pending-is-provisioned",
-		test:    test{"internal/keeper/server", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
+		test:    test{"internal/keeper/steward", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
 		symptom: `born again`,
 	},
 	{
 		name:    "entry-reaches-copies-before-it-is-staffed",
-		test:    test{"internal/keeper/server", "TestAGroupGoesLiveOnlyOnceMostOfItsShardsListIt"},
+		test:    test{"internal/keeper/steward", "TestAGroupGoesLiveOnlyOnceMostOfItsShardsListIt"},
 		symptom: `live is true`,
 	},
 	{
 		name:    "copies-hear-of-each-step-of-succession-first",
-		test:    test{"internal/keeper/server", "TestARestoreAnywhereInASuccessionLeavesARouteThatServes"},
+		test:    test{"internal/keeper/steward", "TestARestoreAnywhereInASuccessionLeavesARouteThatServes"},
 		symptom: `the restored route has`,
 	},
 	{
 		name:    "cluster-has-one-catalog",
-		test:    test{"internal/keeper/server", "TestAClusterIsFoundedOnce"},
+		test:    test{"internal/keeper/steward", "TestAClusterIsFoundedOnce"},
 		symptom: `a second catalog`,
 	},
 	{
 		name:    "deleted-group-holds-its-name-until-majority-is-erased",
-		test:    test{"internal/keeper/server", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
+		test:    test{"internal/keeper/steward", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
 		symptom: `the group is at stage`,
 	},
 	{
 		name:    "erased-record-can-never-be-claimed",
-		test:    test{"internal/keeper/server", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
+		test:    test{"internal/keeper/steward", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
 		symptom: `a late launch <nil>`,
 	},
 	{
 		name:    "record-keeps-its-date-until-catalog-has-it",
-		test:    test{"internal/keeper/server", "TestARouteThatIsErasedFromDisksWithNoRoomKeepsItsDate"},
+		test:    test{"internal/keeper/steward", "TestARouteThatIsErasedFromDisksWithNoRoomKeepsItsDate"},
 		symptom: `is lost`,
 	},
 	{
 		name:    "eraser-closes-records-only-under-boots-that-it-saw",
-		test:    test{"internal/keeper/server", "TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn"},
+		test:    test{"internal/keeper/steward", "TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn"},
 		symptom: `the group that went on`,
 	},
 	{
 		name:    "registry-reads-the-catalog",
-		test:    test{"internal/keeper/server", "TestTheRegistryGivesOnlyTheCatalogsPresentWord"},
+		test:    test{"internal/keeper/steward", "TestTheRegistryGivesOnlyTheCatalogsPresentWord"},
 		symptom: `is called live`,
 	},
 	{
@@ -169,12 +169,12 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "eraser-takes-only-catalogs-word",
-		test:    test{"internal/keeper/server", "TestALossThatWasAcceptedByMistakeIsUndone"},
+		test:    test{"internal/keeper/steward", "TestALossThatWasAcceptedByMistakeIsUndone"},
 		symptom: `has 0 entries, and not 2`,
 	},
 	{
 		name:    "eraser-spares-predecessor-until-it-is-dropped",
-		test:    test{"internal/keeper/server", "TestALossThatWasAcceptedByMistakeIsUndone"},
+		test:    test{"internal/keeper/steward", "TestALossThatWasAcceptedByMistakeIsUndone"},
 		symptom: `has 0 entries, and not 2`,
 	},
 }

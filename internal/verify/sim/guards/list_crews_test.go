@@ -44,7 +44,7 @@ var crewGuards = []guard{
 	},
 	{
 		name:    "keeper-gives-copies-the-moves-that-it-acts-on",
-		test:    test{"internal/keeper/server", "TestAMoveReachesTheCopiesThoughTheCatalogStops"},
+		test:    test{"internal/keeper/steward", "TestAMoveReachesTheCopiesThoughTheCatalogStops"},
 		symptom: `its keeper has moved it`,
 	},
 	{

@@ -72,7 +72,7 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "accepted-loss-is-dated-after-events-before-it",
-		test:    test{"internal/keeper/server", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
+		test:    test{"internal/keeper/steward", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
 		symptom: `an accepted loss .* goes on from index \d+, and \d+ has been given out`,
 	},
 	{
@@ -82,7 +82,7 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "restore-is-dated-after-events-that-its-backup-shows",
-		test:    test{"internal/keeper/server", "TestAFoundingIsDatedAfterEarlierEvents"},
+		test:    test{"internal/keeper/steward", "TestAFoundingIsDatedAfterEarlierEvents"},
 		symptom: `it begins at index \d+, before the backup`,
 	},
 	{

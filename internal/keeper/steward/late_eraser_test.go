@@ -1,4 +1,4 @@
-package server
+package steward
 
 import (
 	"context"
@@ -30,7 +30,7 @@ type lateKeeper struct {
 
 func newLateKeeper(t *testing.T) *lateKeeper {
 	b := newBirth(t)
-	l := &lateKeeper{birth: b, shards: b.disks.shards.(memstore.Shards), turn: make(chan struct{}, 1), before: func(string) {}}
+	l := &lateKeeper{birth: b, shards: b.shards.(memstore.Shards), turn: make(chan struct{}, 1), before: func(string) {}}
 	var err error
 	l.g, err = b.provision()
 	b.check(err)

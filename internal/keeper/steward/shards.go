@@ -1,12 +1,12 @@
-package server
+package steward
 
 import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -21,7 +21,7 @@ func shardsOf(groups []group.Group) (shards []int) {
 }
 
 // seenShards reaches only the shards that have answered a first read, and bids only under the boots which that showed.
-// A silent shard thus costs its user one timeout.
+// A silent shard thus costs its user one timeout. It refuses a call at once, so it is only for those who await theirs.
 type seenShards struct {
 	store.Shards
 	boots map[int]store.Boot
@@ -29,25 +29,19 @@ type seenShards struct {
 
 func seeShards(ctx context.Context, shards store.Shards, which []int) seenShards {
 	seen := seenShards{shards, map[int]store.Boot{}}
-	var mu sync.Mutex
-	var reads sync.WaitGroup
-	for _, shard := range which {
-		reads.Go(func() {
-			page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, store.Counter(catalog.CopyPartition), done) })
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				seen.boots[shard] = page.Boot
-			}
-		})
-	}
-	reads.Wait()
+	task.Each(ctx, 0, which, func(ctx context.Context, _, shard int) error {
+		page, err := task.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, store.Counter(catalog.CopyPartition), done) })
+		if err == nil {
+			seen.boots[shard] = page.Boot
+		}
+		return err
+	})
 	return seen
 }
 
 func (s seenShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
 	if s.boots[shard] == 0 {
-		go done(store.Claim{}, errSilent(shard))
+		done(store.Claim{}, errSilent(shard))
 		return
 	}
 	//guard:eraser-closes-records-only-under-boots-that-it-saw skip
@@ -57,7 +51,7 @@ func (s seenShards) Claim(shard int, b store.Bid, done func(store.Claim, error))
 
 func (s seenShards) Read(shard int, q store.Query, done func(store.Page, error)) {
 	if s.boots[shard] == 0 {
-		go done(store.Page{}, errSilent(shard))
+		done(store.Page{}, errSilent(shard))
 		return
 	}
 	s.Shards.Read(shard, q, done)

@@ -1,4 +1,4 @@
-package server
+package steward
 
 import (
 	"cmp"
@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -36,7 +36,7 @@ func CheckRoom(surveys []provision.Inventory, free map[int]int64) error {
 }
 
 // StepSuccessions takes one step for each of some pending successors, whichever its entry calls for. A keeper keeps
-// nothing between steps, so any keeper can take the next, and several can take the same. restored is as in Config.
+// nothing between steps, so any keeper can take the next, and several can take the same. restored is as in Options.
 func StepSuccessions(ctx context.Context, c *catalog.Client, shards store.Shards, restored int64, successors []group.Group) error {
 	seen := seeShards(ctx, shards, shardsOf(catalog.WithRecords(entriesOf(c.Entries(), successors)))) // as in erase
 	snapshot, err := c.Snapshot(ctx)
@@ -65,7 +65,7 @@ func StepSuccessions(ctx context.Context, c *catalog.Client, shards store.Shards
 	if len(copying) == 0 {
 		return err
 	}
-	_, failure := Provision(ctx, c, shardDisks{shards, c}, withFloors(ctx, c, seen, restored, copying))
+	_, failure := provide(ctx, c, shards, withFloors(ctx, c, seen, restored, copying))
 	return errors.Join(err, failure)
 }
 
@@ -80,40 +80,30 @@ func chooseSources(ctx context.Context, c *catalog.Client, shards store.Shards, 
 	if err != nil {
 		return err
 	}
-	errs := make([]error, len(choices))
-	var writes sync.WaitGroup
-	for i, choice := range choices {
+	return cmp.Or(task.Each(ctx, 0, choices, func(ctx context.Context, i int, choice provision.Choice) error {
 		if choice.Err != nil {
-			errs[i] = fmt.Errorf("%s: %w", entries[i].Name, choice.Err)
-			continue
+			return fmt.Errorf("%s: %w", entries[i].Name, choice.Err)
 		}
-		writes.Go(func() { errs[i] = c.Choose(ctx, entries[i].Group, choice.Source) })
-	}
-	writes.Wait()
-	return cmp.Or(errs...)
+		return c.Choose(ctx, entries[i].Group, choice.Source)
+	})...)
 }
 
 // succeed takes a step in the successions that are due, and that no other of the keeper's jobs has in hand.
-func (j *catalogJobs) succeed(ctx context.Context, b *backlog) error {
+func (s *Steward) succeed(ctx context.Context, b *backlog) (err error) {
 	const atOnce = 64
-	due, err := j.due(ctx, b, standInForCopyAfter, j.waiting(catalog.Entry.Succeeding))
-	if err != nil {
-		return err
-	}
-	for batch := range slices.Chunk(due, atOnce) {
-		batch = slices.DeleteFunc(batch, func(g group.Group) bool {
-			_, taken := j.inHand.LoadOrStore(g.ID, true)
-			return taken
-		})
-		if len(batch) == 0 {
+	for batch := range slices.Chunk(s.due(b, standInForCopyAfter, s.waiting(catalog.Entry.Succeeding)), atOnce) {
+		if batch = slices.DeleteFunc(batch, func(g group.Group) bool { return s.inHand[g.ID] }); len(batch) == 0 {
 			continue
 		}
-		failure := StepSuccessions(ctx, j.catalog, j.shards, j.restored, batch)
 		for _, g := range batch {
-			j.inHand.Delete(g.ID)
+			s.inHand[g.ID] = true
+		}
+		failure := StepSuccessions(ctx, s.Catalog, s.Shards, s.Restored, batch)
+		for _, g := range batch {
+			delete(s.inHand, g.ID)
 		}
 		if failure == nil {
-			j.poked.send()
+			s.Poke()
 		}
 		err = cmp.Or(err, failure)
 	}

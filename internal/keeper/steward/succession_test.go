@@ -1,4 +1,4 @@
-package server
+package steward
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 
 // step takes one step of the route's succession, as a keeper would that has just started.
 func (b birth) step() error {
-	return StepSuccessions(b.Context(), b.client, b.disks.shards, 0, []group.Group{b.entry("route").Group})
+	return StepSuccessions(b.Context(), b.client, b.shards, 0, []group.Group{b.entry("route").Group})
 }
 
 // finish returns the route's entry once its succession is over.
@@ -250,20 +250,19 @@ func TestASuccessorIsGivenBackAnUpgradeThatWasLost(t *testing.T) {
 
 func TestTheRegistryGivesOnlyTheCatalogsPresentWord(t *testing.T) {
 	l := newLateKeeper(t)
-	p := new(process)
-	p.registry.Store(catalog.NewClient(l.listing, catalog.Config{Shards: l.shards}))
-	l.check(p.registry.Load().Refresh(t.Context()))
-	if live, err := p.liveGroups(); err != nil || len(live) != 1 {
+	s := &Steward{Options: Options{Catalog: catalog.NewClient(l.listing, catalog.Config{Shards: l.shards})}}
+	l.check(s.Catalog.Refresh(t.Context()))
+	if live, err := s.liveGroups(t.Context()); err != nil || len(live) != 1 {
 		t.Fatalf("%v are live: %v", live, err)
 	}
 	l.check(l.client.Succeed(t.Context(), l.g, 0, catalog.LogEnd{}))
 	values := l.listing.values
 	l.listing.stop()
-	if live, err := p.liveGroups(); err == nil {
+	if live, err := s.liveGroups(t.Context()); err == nil {
 		t.Errorf("with no catalog, a group that has ended is called live: %v", live)
 	}
 	l.listing.values = values
-	if live, err := p.liveGroups(); err != nil || len(live) > 0 {
+	if live, err := s.liveGroups(t.Context()); err != nil || len(live) > 0 {
 		t.Errorf("a group that has ended is called live: %v, %v", live, err)
 	}
 }

@@ -1,13 +1,13 @@
-package server
+package steward
 
 import (
+	"cmp"
 	"context"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
@@ -22,26 +22,18 @@ func floorAfter(date uint64) uint64 { return max(state.Floor(date), 1) }
 // reached returns the latest date that the records of some groups show. With an error, it is the latest of those that answered.
 func reached(ctx context.Context, shards store.Shards, groups ...group.Group) (latest uint64, _ error) {
 	const atOnce = 32
-	var mu sync.Mutex
-	var reads errgroup.Group
-	reads.SetLimit(atOnce * group.MaxNodes)
-	for _, g := range groups {
-		for _, n := range g.Nodes() {
-			reads.Go(func() error {
-				date, _, err := provision.RecordReached(ctx, shards, g.Shard(n), g.Partition(n))
-				mu.Lock()
-				defer mu.Unlock()
-				latest = max(latest, date)
-				return err
-			})
-		}
-	}
-	err := reads.Wait()
-	return latest, err
+	errs := task.Each(ctx, atOnce, groups, func(ctx context.Context, _ int, g group.Group) error {
+		return cmp.Or(task.Each(ctx, 0, g.Nodes(), func(ctx context.Context, _ int, n group.Node) error {
+			date, _, err := provision.RecordReached(ctx, shards, g.Shard(n), g.Partition(n))
+			latest = max(latest, date)
+			return err
+		})...)
+	})
+	return latest, cmp.Or(errs...)
 }
 
 // withFloors returns pending groups, each with an index that its name may have reached as its Floor.
-// It waits for no shard beyond one timeout. restored is as in Config.
+// It waits for no shard beyond one timeout. restored is as in Options.
 func withFloors(ctx context.Context, c *catalog.Client, shards store.Shards, restored int64, pending []group.Group) []group.Group {
 	floors, unread := map[string]uint64{}, map[string][]group.Group{}
 	for _, g := range pending {
@@ -65,20 +57,13 @@ func withFloors(ctx context.Context, c *catalog.Client, shards store.Shards, res
 		}
 		floors[e.Name], unread[e.Name], all = max(floor, e.Floor), append(unread[e.Name], earlier...), append(all, earlier...)
 	}
-	seen, dated := seeShards(ctx, shards, shardsOf(all)), make([]group.Group, len(pending))
-	var names errgroup.Group
-	names.SetLimit(16)
-	for i, g := range pending {
-		names.Go(func() error {
-			g.Floor = floors[g.Name]
-			if len(unread[g.Name]) > 0 {
-				date, _ := reached(ctx, seen, unread[g.Name]...) // what cannot be read may be lost for good
-				g.Floor = max(g.Floor, floorAfter(date))
-			}
-			dated[i] = g
-			return nil
-		})
-	}
-	names.Wait()
+	seen, dated := seeShards(ctx, shards, shardsOf(all)), slices.Clone(pending)
+	task.Each(ctx, 16, pending, func(ctx context.Context, i int, g group.Group) error {
+		if dated[i].Floor = floors[g.Name]; len(unread[g.Name]) > 0 {
+			date, _ := reached(ctx, seen, unread[g.Name]...) // what cannot be read may be lost for good
+			dated[i].Floor = max(dated[i].Floor, floorAfter(date))
+		}
+		return nil
+	})
 	return dated
 }

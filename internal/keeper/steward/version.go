@@ -1,12 +1,12 @@
-package server
+package steward
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -36,20 +36,11 @@ func (r *raiser) raise(ctx context.Context, successors []group.Group) error {
 	for _, d := range machines {
 		versions[d.Name] = d.Version
 	}
-	var orders errgroup.Group
-	orders.SetLimit(64)
-	errs := make([]error, len(successors))
-	for i, g := range successors {
-		orders.Go(func() error {
-			errs[i] = r.order(ctx, g, versions[g.Machine])
-			return errs[i]
-		})
-	}
-	err = orders.Wait()
-	for i, g := range successors {
-		r.raised[g.ID] = errs[i] == nil
-	}
-	return err
+	return cmp.Or(task.Each(ctx, 64, successors, func(ctx context.Context, _ int, g group.Group) error {
+		err := r.order(ctx, g, versions[g.Machine])
+		r.raised[g.ID] = err == nil
+		return err
+	})...)
 }
 
 func (r *raiser) order(ctx context.Context, g group.Group, version uint32) error {

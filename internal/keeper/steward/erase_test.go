@@ -1,4 +1,4 @@
-package server
+package steward
 
 import (
 	"context"
@@ -22,7 +22,7 @@ import (
 
 func TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased(t *testing.T) {
 	b := newBirth(t)
-	g, shards := b.pending[0], b.disks.shards.(memstore.Shards)
+	g, shards := b.pending[0], b.shards.(memstore.Shards)
 	var disks []*memstore.Store
 	var zombies []store.Claim
 	for _, n := range g.Nodes() {
@@ -82,7 +82,7 @@ func TestARouteIsDeletedFromDisksWithNoRoomAtAll(t *testing.T) {
 		b.check(b.client.Advance(t.Context(), catalog.Deleting, g))
 		b.check(b.client.Refresh(t.Context()))
 		for range 5 {
-			err = erase(t.Context(), b.client, brimming{b.disks.shards}, g)
+			err = erase(t.Context(), b.client, brimming{b.shards}, g)
 		}
 		if b.check(b.client.Refresh(t.Context())); b.client.Stage(g) == catalog.Deleting {
 			return fmt.Errorf("the name stays taken: %w", err)
@@ -101,7 +101,7 @@ func TestARouteIsDeletedFromDisksWithNoRoomAtAll(t *testing.T) {
 func TestARouteThatIsErasedFromDisksWithNoRoomKeepsItsDate(t *testing.T) {
 	t.Parallel()
 	b := newBirth(t)
-	g, shards := b.pending[0], b.disks.shards.(memstore.Shards)
+	g, shards := b.pending[0], b.shards.(memstore.Shards)
 	date := b.createAYearAhead(g)
 	disk, partition := shards[g.Shard(1)].Load(), g.Partition(1)
 	claim, err := disk.Claim(t.Context(), store.Bid{Partition: partition, Incarnation: 7})
@@ -143,13 +143,13 @@ func (b birth) save(g group.Group, term uint64, data string, nodes ...group.Node
 	records := b.inspect(g).Records
 	for _, n := range nodes {
 		bid := store.Bid{Partition: g.Partition(n), Incarnation: records[n-1].Incarnation + 1, Token: 1}
-		claim, err := store.Await(ctx, func(done func(store.Claim, error)) { b.disks.shards.Claim(g.Shard(n), bid, done) })
+		claim, err := store.Await(ctx, func(done func(store.Claim, error)) { b.shards.Claim(g.Shard(n), bid, done) })
 		if err != nil {
 			continue
 		}
 		stored := make(chan struct{})
 		runner.Post(func() {
-			a := &record.Access{Loop: runner.Loop, Shards: runner.Shards(b.disks.shards), Group: g, Self: n, Claim: claim, Meter: &mail.Meter{}}
+			a := &record.Access{Loop: runner.Loop, Shards: runner.Shards(b.shards), Group: g, Self: n, Claim: claim, Meter: &mail.Meter{}}
 			wal.Load(a, n, func(r wal.Record, _ error) {
 				log := wal.Open(a, r, sync.OnceFunc(func() { close(stored) }))
 				log.Join(r.Epoch(), term)

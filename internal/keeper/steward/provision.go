@@ -1,4 +1,4 @@
-package server
+package steward
 
 import (
 	"cmp"
@@ -13,27 +13,24 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// Disks runs a provisioner for many groups at once, and gives one result for each.
-type Disks interface {
-	// Inspect is [provision.Inspect].
-	Inspect(ctx context.Context, groups ...group.Group) ([]provision.Inventory, error)
-	// Initialize is [provision.Create].
-	Initialize(ctx context.Context, groups ...provision.Inventory) ([]error, error)
+// provision creates the records of the pending groups that are due.
+func (s *Steward) provision(ctx context.Context) error {
+	isNew := func(e catalog.Entry) bool { return e.Stage == catalog.Pending && !e.Succeeding() }
+	pending := s.due(&s.provisioning, standInAfter, s.waiting(isNew))
+	if len(pending) == 0 {
+		return nil
+	}
+	created, err := provide(ctx, s.Catalog, s.Shards, withFloors(ctx, s.Catalog, s.Shards, s.Restored, pending))
+	if created > 0 {
+		s.Poke()
+	}
+	return err
 }
 
-type shardDisks struct {
-	shards  store.Shards
-	catalog *catalog.Client
-}
-
-func (d shardDisks) Inspect(ctx context.Context, groups ...group.Group) ([]provision.Inventory, error) {
-	return provision.Inspect(ctx, d.shards, groups...)
-}
-
-// Initialize also gives each group's entry to the copies on most of its shards. So a catalog that
+// initialize is [provision.Create], and also gives each group's entry to the copies on most of its shards. So a catalog that
 // is founded from the copies lists every group that has served, unless most of its disks are lost.
-func (d shardDisks) Initialize(ctx context.Context, groups ...provision.Inventory) ([]error, error) {
-	errs, err := provision.Create(ctx, d.shards, groups...)
+func initialize(ctx context.Context, c *catalog.Client, shards store.Shards, groups ...provision.Inventory) ([]error, error) {
+	errs, err := provision.Create(ctx, shards, groups...)
 	if err != nil {
 		return nil, err
 	}
@@ -43,11 +40,11 @@ func (d shardDisks) Initialize(ctx context.Context, groups ...provision.Inventor
 			created = append(created, inv.Group)
 		}
 	}
-	snapshot, err := d.catalog.Snapshot(ctx)
+	snapshot, err := c.Snapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	failed := catalog.SaveOn(ctx, d.shards, snapshot, shardsOf(created))
+	failed := catalog.SaveOn(ctx, shards, snapshot, shardsOf(created))
 	for i, inv := range groups {
 		errs[i] = cmp.Or(errs[i], checkCopied(inv.Group, failed, inv.Group.Quorum()))
 	}
@@ -78,11 +75,11 @@ func entriesOf(entries []catalog.Entry, groups []group.Group) (found []catalog.E
 	return found
 }
 
-// Provision creates the records of pending groups, new ones and successors, and returns for how many
+// provide creates the records of pending groups, new ones and successors, and returns for how many
 // groups it has. It can die at any step: a group stays pending until all its records are there,
 // and nobody runs it before then. For the groups' floors, see [catalog.Client.Advance].
-func Provision(ctx context.Context, c *catalog.Client, disks Disks, pending []group.Group) (int, error) {
-	inspected, err := disks.Inspect(ctx, pending...)
+func provide(ctx context.Context, c *catalog.Client, shards store.Shards, pending []group.Group) (int, error) {
+	inspected, err := provision.Inspect(ctx, shards, pending...)
 	if err != nil {
 		return 0, err
 	}
@@ -109,7 +106,7 @@ func Provision(ctx context.Context, c *catalog.Client, disks Disks, pending []gr
 		inventories = append(inventories, inv)
 	}
 
-	errs, err := disks.Initialize(ctx, inventories...)
+	errs, err := initialize(ctx, c, shards, inventories...)
 	if err != nil {
 		return 0, err
 	}

@@ -1,4 +1,4 @@
-package server
+package steward
 
 import (
 	"testing"
@@ -19,7 +19,7 @@ func TestAClockThatIsBehindGivesNoIndexOutAgain(t *testing.T) {
 	accept := func(b birth, restored int64) {
 		b.check(b.client.Succeed(t.Context(), b.entry("route").Group, 0, catalog.LogEnd{}))
 		for range 2 {
-			b.check(StepSuccessions(t.Context(), b.client, b.disks.shards, restored, []group.Group{b.entry("route").Group}))
+			b.check(StepSuccessions(t.Context(), b.client, b.shards, restored, []group.Group{b.entry("route").Group}))
 		}
 	}
 	restore := func(l *lateKeeper) {

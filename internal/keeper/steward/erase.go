@@ -1,4 +1,4 @@
-package server
+package steward
 
 import (
 	"cmp"
@@ -6,15 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
+
+// erase erases the deleted routes and dropped predecessors that are due, first those that hold a name.
+func (s *Steward) erase(ctx context.Context) (err error) {
+	const atOnce = 256
+	later := s.waiting(func(e catalog.Entry) bool { return hasGarbage(e) && e.Stage != catalog.Deleting })
+	for batch := range slices.Chunk(s.due(&s.erasing, standInAfter, slices.Concat(s.Catalog.Known(catalog.Deleting), later)), atOnce) {
+		err = cmp.Or(err, erase(ctx, s.Catalog, s.Shards, batch...))
+	}
+	return err
+}
 
 // hasGarbage reports whether an entry has records for erase.
 func hasGarbage(e catalog.Entry) bool {
@@ -39,21 +47,19 @@ func erase(ctx context.Context, c *catalog.Client, shards store.Shards, routes .
 	}
 	// A copy that lacked the deletion could bring the name back in a restore. But a disk with no room for it needs the erasing most.
 	catalog.SaveOn(ctx, seen, snapshot, shardsOf(routes))
-	var all errgroup.Group // a route that fails does not keep the others back
-	for _, e := range entriesOf(snapshot.Entries, routes) {
+	return cmp.Or(task.Each(ctx, 0, entriesOf(snapshot.Entries, routes), func(ctx context.Context, _ int, e catalog.Entry) (err error) {
 		//guard:eraser-takes-only-catalogs-word true
 		if isDeletion(e) {
-			all.Go(func() error { return eraseRoute(ctx, c, seen, e) })
-			continue
+			return eraseRoute(ctx, c, seen, e)
 		}
 		for _, p := range e.Predecessors {
 			//guard:eraser-spares-predecessor-until-it-is-dropped true
 			if p.Dropped {
-				all.Go(func() error { return erasePredecessor(ctx, c, seen, p.Group) })
+				err = cmp.Or(err, erasePredecessor(ctx, c, seen, p.Group))
 			}
 		}
-	}
-	return all.Wait()
+		return err
+	})...)
 }
 
 func erasePredecessor(ctx context.Context, c *catalog.Client, shards store.Shards, g group.Group) error {
@@ -97,12 +103,11 @@ type erasure struct {
 func eraseGroups(ctx context.Context, shards store.Shards, keepDates bool, groups ...group.Group) erasure {
 	done := erasure{silenced: true}
 	for _, g := range groups {
-		dates, errs := make([]uint64, g.Size()), make([]error, g.Size())
-		var records sync.WaitGroup
-		for i, n := range g.Nodes() {
-			records.Go(func() { dates[i], errs[i] = eraseRecord(ctx, shards, g.Shard(n), g.Partition(n), keepDates) })
-		}
-		records.Wait()
+		dates := make([]uint64, g.Size())
+		errs := task.Each(ctx, 0, g.Nodes(), func(ctx context.Context, i int, n group.Node) (err error) {
+			dates[i], err = eraseRecord(ctx, shards, g.Shard(n), g.Partition(n), keepDates)
+			return err
+		})
 		left := slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 		done.silenced = done.silenced && g.Size()-len(left) >= g.Quorum()
 		done.reached = max(done.reached, slices.Max(dates))
@@ -120,7 +125,7 @@ func eraseGroups(ctx context.Context, shards store.Shards, keepDates bool, group
 func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition string, keepDate bool) (reached uint64, _ error) {
 	//guard:erased-record-can-never-be-claimed store.LastIncarnation => 1 << 32
 	bid := store.Bid{Partition: partition, Incarnation: store.LastIncarnation}
-	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
+	claim, err := task.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
 	var shownBy []string
 	if err == nil && keepDate {
 		reached, shownBy, err = provision.RecordReached(ctx, shards, shard, partition)
@@ -138,7 +143,7 @@ func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition 
 func deleteAllBut(ctx context.Context, shards store.Shards, shard int, claim store.Claim, keep ...string) error {
 	for {
 		q := store.Query{Partition: claim.Partition, KeysOnly: true}
-		page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
+		page, err := task.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
 		page.Items = slices.DeleteFunc(page.Items, func(it store.Item) bool { return slices.Contains(keep, string(it.Key)) })
 		switch {
 		case err != nil:
@@ -153,7 +158,7 @@ func deleteAllBut(ctx context.Context, shards store.Shards, shard int, claim sto
 			for _, it := range items {
 				batch.Deletes = append(batch.Deletes, it.Key)
 			}
-			if err := store.AwaitWrite(ctx, shards, shard, claim, batch); err != nil {
+			if err := task.Wait(ctx, func(done func(error)) { shards.Write(shard, claim, batch, done) }); err != nil {
 				return err
 			}
 		}

@@ -1,13 +1,13 @@
-package server
+package steward
 
 import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -53,7 +53,7 @@ func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, 
 	if err != nil {
 		return nil, fmt.Errorf("read how far the routes' indexes have come: %w", err)
 	}
-	return stopped, open(ctx, c, shards, origin, state.Floor(state.Date(time.Now().UnixMilli(), append(earlier, latest)...)))
+	return stopped, open(ctx, c, shards, origin, state.Floor(state.Date(task.Wall(ctx), append(earlier, latest)...)))
 }
 
 // findStopped names the routes that have run, and lost most of their records.

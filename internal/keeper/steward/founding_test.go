@@ -1,4 +1,4 @@
-package server
+package steward
 
 import (
 	"errors"
@@ -16,12 +16,11 @@ import (
 func (b birth) unfounded() birth {
 	b.listing = &listing{cluster: group.NewClusterID(), now: time.Now().UnixMilli(), values: map[string][]byte{}}
 	b.client = catalog.NewClient(b.listing, catalog.Config{Cluster: b.listing.cluster, ShardHosts: []string{"a", "b", "c", "d", "e"}})
-	b.disks.catalog = b.client
 	return b
 }
 
 func (b birth) found(from string, after uint64) ([]string, error) {
-	return Found(b.Context(), b.disks.shards.(memstore.Shards), b.listing, Founding{Cluster: b.listing.cluster, From: from, After: after})
+	return Found(b.Context(), b.shards.(memstore.Shards), b.listing, Founding{Cluster: b.listing.cluster, From: from, After: after})
 }
 
 // refound founds a new cluster on the same disks, and returns its stopped routes too.
@@ -34,7 +33,7 @@ func (b birth) refound() (birth, []string) {
 
 func (b birth) saveCopies() {
 	s, err := b.client.Snapshot(b.Context())
-	b.check(errors.Join(err, catalog.NewCopies(b.disks.shards.(memstore.Shards)).Save(b.Context(), s)))
+	b.check(errors.Join(err, catalog.NewCopies(b.shards.(memstore.Shards)).Save(b.Context(), s)))
 }
 
 func TestOnlyAnEmptyClusterIsFoundedWithNoCopy(t *testing.T) {
@@ -70,7 +69,7 @@ func TestAGroupThatHasRunIsNotBornAgainFromALaggingCopy(t *testing.T) {
 	b.check(err)
 	b.save(g, 2, "sale", 1, 2, 5)
 	for _, shard := range g.Shards[:4] {
-		b.disks.shards.(memstore.Shards)[shard].Store(memstore.New())
+		b.shards.(memstore.Shards)[shard].Store(memstore.New())
 	}
 	next, stopped := b.refound()
 	_, err = next.provision()
@@ -132,7 +131,7 @@ func TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks(t *testing.T)
 	_, err := mistake.provision()
 	real.check(err)
 	next, _ := real.refound()
-	mistake.disks.shards = real.shards
+	mistake.shards = real.shards
 	mistake.saveCopies()
 
 	copied, _, err := catalog.NewCopies(real.shards).LoadAll(t.Context(), 0)

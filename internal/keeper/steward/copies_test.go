@@ -1,20 +1,17 @@
-package server
+package steward
 
 import (
 	"context"
-	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/keeper"
-	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
@@ -26,7 +23,7 @@ type lastWord struct {
 
 func (l *lastWord) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	if l.said.Swap(true) {
-		time.Sleep(10 * time.Second)
+		task.Sleep(ctx, 10*time.Second)
 		return state.Outcome{}, context.DeadlineExceeded
 	}
 	return l.listing.Do(ctx, g, r)
@@ -36,7 +33,7 @@ func (l *lastWord) Do(ctx context.Context, g group.Group, r mail.Request) (state
 func TestAMoveReachesTheCopiesThoughTheCatalogStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, shards := newBirth(t), memstore.NewShards(5)
-		b.disks.shards = shards
+		b.shards = shards
 		b.check(b.client.Create(t.Context(), "", []string{"other"}, 5))
 		_, err := b.provision()
 		b.check(err)
@@ -51,15 +48,7 @@ func TestAMoveReachesTheCopiesThoughTheCatalogStops(t *testing.T) {
 		}
 
 		ctx, stop := context.WithCancel(t.Context())
-		p := &process{runner: loop.NewRunner(time.Millisecond), poked: newPrompt()}
-		p.runner.Post(func() {
-			p.keeper = keeper.Start(keeper.Options{
-				Name: "a", Loop: p.runner.Loop, Mail: noMail{}, Logger: slog.New(slog.DiscardHandler),
-				Listen: func(mailbox.Address) func() { return func() {} },
-			})
-		})
-		go p.runner.Run(ctx)
-		go p.runCatalogJobs(ctx, &lastWord{listing: b.listing}, shards)
+		go run(ctx, Options{Keeper: idleKeeper{}, Courier: &lastWord{listing: b.listing}, Shards: shards})
 		time.Sleep(followEvery / 2)
 
 		origin := copies.Origin(t.Context())

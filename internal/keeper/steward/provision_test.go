@@ -1,4 +1,4 @@
-package server
+package steward
 
 import (
 	"context"
@@ -75,14 +75,13 @@ type birth struct {
 	*testing.T
 	listing *listing
 	client  *catalog.Client
-	disks   shardDisks
+	shards  store.Shards
 	pending []group.Group
 }
 
 func newBirth(t *testing.T) birth {
-	b := birth{T: t, listing: &listing{values: map[string][]byte{}}, disks: shardDisks{shards: memstore.NewShards(5)}}
+	b := birth{T: t, listing: &listing{values: map[string][]byte{}}, shards: memstore.NewShards(5)}
 	b.client = catalog.NewClient(b.listing, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e"}})
-	b.disks.catalog = b.client
 	b.check(b.client.Create(t.Context(), "", []string{"route"}, 5))
 	b.check(b.client.Refresh(t.Context()))
 	b.pending = b.client.Known(catalog.Pending)
@@ -97,7 +96,7 @@ func (b birth) check(err error) {
 }
 
 func (b birth) inspect(g group.Group) provision.Inventory {
-	inventories, err := b.disks.Inspect(b.Context(), g)
+	inventories, err := provision.Inspect(b.Context(), b.shards, g)
 	b.check(err)
 	return inventories[0]
 }
@@ -105,8 +104,8 @@ func (b birth) inspect(g group.Group) provision.Inventory {
 // provision does the keeper's job for the pending groups, and returns the last as the catalog then has it.
 func (b birth) provision() (group.Group, error) {
 	b.check(b.client.Refresh(b.Context()))
-	pending := withFloors(b.Context(), b.client, b.disks.shards, 0, b.client.Known(catalog.Pending))
-	_, err := Provision(b.Context(), b.client, b.disks, pending)
+	pending := withFloors(b.Context(), b.client, b.shards, 0, b.client.Known(catalog.Pending))
+	_, err := provide(b.Context(), b.client, b.shards, pending)
 	return b.entry(pending[len(pending)-1].Name).Group, err
 }
 
@@ -119,8 +118,8 @@ func (b birth) entry(name string) catalog.Entry {
 // A catalog has forgotten a group, and gives its name, number and shards to another.
 func TestANewGroupSharesNoRecordWithAForgottenOne(t *testing.T) {
 	forgotten, b := newBirth(t), newBirth(t)
-	b.disks = forgotten.disks
-	_, err := Provision(t.Context(), forgotten.client, b.disks, forgotten.pending)
+	b.shards = forgotten.shards
+	_, err := provide(t.Context(), forgotten.client, b.shards, forgotten.pending)
 	b.check(err)
 	if n := b.inspect(b.pending[0]).Count(provision.Empty); n != 5 {
 		t.Errorf("only %d of the new group's records are empty", n)
@@ -131,7 +130,7 @@ func TestANewGroupSharesNoRecordWithAForgottenOne(t *testing.T) {
 func TestAGroupThatIsNoLongerPendingIsNotCreated(t *testing.T) {
 	b := newBirth(t)
 	b.check(catalog.NewClient(b.listing, catalog.Config{}).Advance(t.Context(), catalog.Live, b.pending...))
-	_, err := Provision(t.Context(), b.client, b.disks, b.pending)
+	_, err := provide(t.Context(), b.client, b.shards, b.pending)
 	b.check(err)
 	if n := b.inspect(b.pending[0]).Count(provision.Intact); n > 0 {
 		t.Errorf("%d records were born again", n)
@@ -160,7 +159,7 @@ func TestAGroupThatMayHaveANamesakeHasAFloor(t *testing.T) {
 // The first life was dated by a clock that was a year ahead. The one between was deleted before it had any record.
 func TestALifeIsDatedAfterThoseThatWereErased(t *testing.T) {
 	b := newBirth(t)
-	first, shards := b.pending[0], b.disks.shards.(memstore.Shards)
+	first, shards := b.pending[0], b.shards.(memstore.Shards)
 	given := state.Floor(b.createAYearAhead(first)) + aMonthOfIndexes
 
 	for range 2 {
@@ -182,10 +181,10 @@ func TestALifeIsDatedAfterThoseThatWereErased(t *testing.T) {
 func TestAUsedNameIsCreatedWhileItsOldShardsAreDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, shards := newBirth(t), memstore.NewShards(8)
-		b.disks.shards = shards
+		b.shards = shards
 		b.client = catalog.NewClient(b.listing, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e", "f", "g", "h"}, Shards: shards})
 		first := b.pending[0]
-		_, err := Provision(t.Context(), b.client, b.disks, b.pending)
+		_, err := provide(t.Context(), b.client, b.shards, b.pending)
 		b.check(err)
 		b.check(b.client.Advance(t.Context(), catalog.Deleting, first))
 		b.check(erase(t.Context(), b.client, shards, first))
@@ -206,7 +205,7 @@ func TestAUsedNameIsCreatedWhileItsOldShardsAreDown(t *testing.T) {
 // newWideBirth is newBirth with ten shards, of which the pending group has the first five.
 func newWideBirth(t *testing.T) (birth, memstore.Shards) {
 	b, shards := newBirth(t), memstore.NewShards(10)
-	b.disks.shards = shards
+	b.shards = shards
 	b.client = catalog.NewClient(b.listing, catalog.Config{ShardHosts: strings.Split("abcdefghij", ""), Shards: shards})
 	return b, shards
 }
@@ -214,7 +213,7 @@ func newWideBirth(t *testing.T) (birth, memstore.Shards) {
 // createAgain makes the next life of a group's name, with all of that group's shards down.
 func (b birth) createAgain(first group.Group) (group.Group, error) {
 	for _, shard := range first.Shards {
-		b.disks.shards.(memstore.Shards)[shard].Store(nil)
+		b.shards.(memstore.Shards)[shard].Store(nil)
 	}
 	b.check(b.client.Create(b.Context(), "", []string{first.Name}, 5))
 	return b.provision()
@@ -285,9 +284,9 @@ func (s noCopies) Write(shard int, claim store.Claim, b store.Batch, done func(e
 
 func TestAGroupGoesLiveOnlyOnceMostOfItsShardsListIt(t *testing.T) {
 	b := newBirth(t)
-	shards := b.disks.shards
+	shards := b.shards
 	for _, without := range []int{3, 2} {
-		b.disks.shards = noCopies{shards, without}
+		b.shards = noCopies{shards, without}
 		_, err := b.provision()
 		if live := b.entry("route").Stage == catalog.Live; live != (without == 2) {
 			t.Fatalf("without %d copies, live is %v: %v", without, live, err)

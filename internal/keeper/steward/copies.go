@@ -1,0 +1,51 @@
+package steward
+
+import (
+	"context"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// A keeper that hears of a move ends the old workers at once. If the catalog then stopped, the gateways
+// and the other keepers would go by copies that still name the old crew, and the route would be down for as
+// long as the catalog was. So each keeper gives the copies the moves that it acts on, with no further word from the catalog.
+
+// noteMoves is told of each list that the keeper is given.
+func (s *Steward) noteMoves(entries []catalog.Entry) {
+	for _, e := range entries {
+		if e.Moves > 0 {
+			s.moved = max(s.moved, e.Revision)
+		}
+	}
+	s.spreadNow.Send()
+}
+
+// spreadMoves goes on trying until every shard has them.
+func (s *Steward) spreadMoves(ctx context.Context) error {
+	moved := s.moved
+	if moved == s.spread {
+		return nil
+	}
+	if err := s.copies.Spread(ctx, s.Catalog); err != nil {
+		s.Logger.Debug("a shard's copy of the catalog may lack a move", "err", err)
+		return nil // a shard that is down is reported elsewhere
+	}
+	s.spread = moved
+	return nil
+}
+
+// saveCopies brings the copies up to date, if the keeper staffs the catalog.
+func (s *Steward) saveCopies(ctx context.Context) error {
+	if !s.Keeper.Staffs(group.Catalog.Crew) {
+		return nil
+	}
+	snapshot, err := s.Catalog.Snapshot(ctx)
+	if err != nil {
+		return nil // which follow reports
+	}
+	if err := s.copies.Save(ctx, snapshot); err != nil {
+		s.Logger.Debug("a shard's copy of the catalog is behind", "err", err)
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+// Package steward makes the disks agree with the catalog. It is the half of a keeper that does not deal with workers.
+//
+// It follows the catalog, and tells the keeper which groups may run. It creates new groups' records, finishes
+// successions, erases what has been deleted, and keeps the shards' copies of the catalog.
+//
+// Each job compares entries with what it observes, and takes one step. It keeps nothing between steps, so any
+// steward can take the next, and several can take the same. The jobs are tasks on the keeper's loop: a
+// shard that hangs in one holds up no other, and the simulator runs them as they are.
+package steward
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/loop/task"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A Keeper is the other half. *keeper.Keeper is one.
+type Keeper interface {
+	SetGroups([]group.Group)
+	Staffs(group.Crew) bool
+}
+
+// Options are what a Steward needs.
+type Options struct {
+	Tasks   *task.Pool
+	Keeper  Keeper
+	Shards  catalog.Shards
+	Courier catalog.Courier // it waits as a task does
+	Catalog *catalog.Client // over those two, and used by nobody else
+	Logger  *slog.Logger
+
+	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
+	Restored int64
+}
+
+// A Steward is what the jobs share. Its methods must be called within a turn of its loop.
+type Steward struct {
+	Options
+	copies *catalog.Copies
+
+	followNow, provisionNow, eraseNow, copyNow, spreadNow task.Signal
+	succeedNow                                            [2]task.Signal // two, since one job may be copying for minutes
+
+	followed              []group.Group // what the keeper was last told, or nil
+	pending               int
+	provisioning, erasing backlog
+	inHand                map[group.ID]bool // the successors for which a step is being taken
+	moved, spread         catalog.Revision  // the highest of a group that has moved: as followed, and as every copy has been given
+}
+
+// Start starts the jobs. They end with their pool.
+func Start(opt Options) *Steward {
+	s := &Steward{Options: opt, copies: catalog.NewCopies(opt.Shards), inHand: map[group.ID]bool{}}
+	s.repeat(&s.followNow, "keeper cannot look for new groups", s.follow)
+	s.repeat(&s.provisionNow, "keeper cannot create a new group's records", s.provision)
+	s.repeat(&s.eraseNow, "keeper cannot erase a deleted group's records", s.erase)
+	s.repeat(&s.copyNow, "keeper cannot keep the shards' copies of the catalog", s.saveCopies)
+	//guard:keeper-gives-copies-the-moves-that-it-acts-on skip
+	s.repeat(&s.spreadNow, "keeper cannot tell the shards that routes have moved", s.spreadMoves)
+	versions := &raiser{catalog: s.Catalog, courier: s.Courier, raised: map[group.ID]bool{}}
+	s.repeat(new(task.Signal), "keeper cannot give a route back its upgrade", func(ctx context.Context) error {
+		return versions.raise(ctx, s.own(s.waiting(versions.mayBeBehind)))
+	})
+	for i := range s.succeedNow {
+		var waiting backlog
+		s.repeat(&s.succeedNow[i], "keeper cannot finish a succession", func(ctx context.Context) error { return s.succeed(ctx, &waiting) })
+	}
+	return s
+}
+
+// Poke has the catalog read now, and not within the second.
+func (s *Steward) Poke() { s.followNow.Send() }
+
+// Pending counts the groups whose records are being created, or that have yet to get a crew. The keeper is not told of those.
+func (s *Steward) Pending() int { return s.pending }
+
+// followEvery is how often each job is done when nothing prompts it.
+const followEvery = time.Second
+
+func (s *Steward) now() time.Duration { return s.Tasks.Loop.Now() }
+
+// repeat starts a job. It logs the job's failure once that has lasted a while.
+func (s *Steward) repeat(prompt *task.Signal, failure string, step func(context.Context) error) {
+	const complainEvery = 10 * time.Second
+	s.Tasks.Go(func(ctx context.Context) {
+		for complain := s.now() + complainEvery; ; {
+			next := s.now() + followEvery
+			switch err := step(ctx); {
+			case ctx.Err() != nil:
+				return
+			case err == nil:
+				complain = s.now() + complainEvery
+			case s.now() > complain:
+				s.Logger.Warn(failure, "err", err)
+				complain = s.now() + complainEvery
+			}
+			prompt.Wait(ctx, next-s.now())
+		}
+	})
+}
+
+// follow tells the keeper of the groups that may run. While the catalog does not
+// answer, those are the ones in the shards' copies.
+func (s *Steward) follow(ctx context.Context) error {
+	_, err := task.Within(ctx, 3*followEvery/2, s.Catalog.Confirmed)
+	entries := s.Catalog.Entries()
+	live := slices.DeleteFunc(catalog.Groups(entries, catalog.Live), func(g group.Group) bool { return g.Crew == group.Catalog.Crew })
+	s.pending = len(catalog.Groups(entries, catalog.Pending, catalog.Live)) - len(live)
+	for i := range live {
+		live[i].Floor = max(live[i].Floor, state.Floor(uint64(s.Restored)))
+	}
+	if ctx.Err() != nil || err != nil && len(live) == 0 {
+		return err
+	}
+	if s.followed == nil || !slices.EqualFunc(live, s.followed, func(a, b group.Group) bool { return a.ID == b.ID && a.Moves == b.Moves }) {
+		s.followed = append([]group.Group{}, live...)
+		s.Keeper.SetGroups(live)
+		s.copyNow.Send()
+		s.noteMoves(entries)
+	}
+	if err == nil && len(s.Catalog.Known(catalog.Pending)) > 0 {
+		s.provisionNow.Send()
+		for i := range s.succeedNow {
+			s.succeedNow[i].Send()
+		}
+	}
+	if len(s.waiting(hasGarbage)) > 0 {
+		s.eraseNow.Send()
+	}
+	return err
+}
+
+// own returns those of the groups that are in the keeper's buckets.
+func (s *Steward) own(groups []group.Group) []group.Group {
+	return slices.DeleteFunc(groups, func(g group.Group) bool { return !s.Keeper.Staffs(g.Crew) })
+}
+
+// standInAfter is how long a keeper leaves a group's records to the keeper of its bucket,
+// which may be cut off from a shard. Any number of keepers can create or erase them at once.
+const standInAfter = 5 * time.Second
+
+// standInForCopyAfter is the same for a succession, in which each keeper that stands in may copy a whole log.
+const standInForCopyAfter = 20 * time.Second
+
+// waiting returns the groups whose entries call for a job.
+func (s *Steward) waiting(calls func(catalog.Entry) bool) (groups []group.Group) {
+	for _, e := range s.Catalog.Entries() {
+		if calls(e) {
+			groups = append(groups, e.Group)
+		}
+	}
+	return groups
+}
+
+// A backlog says when each group will have waited long for a job.
+type backlog map[group.ID]time.Duration
+
+// due returns those of the waiting groups that are in the keeper's buckets, or have waited long.
+func (s *Steward) due(b *backlog, patience time.Duration, waiting []group.Group) []group.Group {
+	var overdue, others []group.Group
+	next := backlog{}
+	for _, g := range waiting {
+		if next[g.ID] = cmp.Or((*b)[g.ID], s.now()+patience); s.now() > next[g.ID] {
+			overdue = append(overdue, g)
+		} else {
+			others = append(others, g)
+		}
+	}
+	*b = next
+	return append(s.own(others), overdue...)
+}

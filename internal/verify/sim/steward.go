@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper/steward"
+	"github.com/ferrybook/mayfly/internal/loop/task"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A stewardship connects the real steward of one keeper to the world.
+type stewardship struct {
+	*process
+	number    int      // among the keepers
+	own       *gateway // its courier
+	client    *catalog.Client
+	setGroups func([]group.Group)
+}
+
+func (w *world) startSteward(i int, setGroups func([]group.Group)) *steward.Steward {
+	p := w.keepers[i]
+	s := &stewardship{process: p, number: i, own: w.startCourier(p.name+"'s", p.host), setGroups: setGroups}
+	s.client = catalog.NewClient(s, catalog.Config{Shards: s, Random: p.loop.Rand().Uint64})
+	tasks := task.NewPool(context.Background(), p.loop, p.post)
+	w.pools = append(w.pools, tasks)
+	return steward.Start(steward.Options{Tasks: tasks, Keeper: s, Shards: s, Courier: s, Catalog: s.client, Logger: p.log})
+}
+
+func (s *stewardship) SetGroups(groups []group.Group) {
+	s.w.checkList(s.process, s.client)
+	if !s.dead {
+		s.w.catalog.staffed[s.number] = slices.Clone(groups)
+	}
+	s.setGroups(groups)
+}
+
+// Staffs has every steward do every job, which real ones do only while their keepers disagree on the buckets.
+func (s *stewardship) Staffs(group.Crew) bool { return true }
+
+func (s *stewardship) Count() int { return len(s.w.shards) }
+
+// Claim first has the world learn of any route that the steward is the first to hear of.
+func (s *stewardship) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
+	s.w.checkList(s.process, s.client)
+	s.process.Claim(shard, b, done)
+}
+
+func (s *stewardship) Do(ctx context.Context, _ group.Group, request mail.Request) (state.Outcome, error) {
+	return task.Await(ctx, func(done func(state.Outcome, error)) { s.w.askCatalog(s.own, request, done) })
+}
