@@ -118,6 +118,8 @@ var (
 	// ErrRestarted means that the claim is from an earlier boot of the shard.
 	// The holder may bid again, and must forget all that it knew of the record.
 	ErrRestarted = errors.New("store: shard restarted since the claim")
+	// ErrGone means that the shard has left its cluster for good. Only [Shards] return it.
+	ErrGone = errors.New("store: the shard has left the cluster")
 	// ErrInvalid means that the call breaks a limit.
 	ErrInvalid = errors.New("store: invalid call")
 )

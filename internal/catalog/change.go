@@ -40,7 +40,7 @@ func (c *Client) CreateNew(ctx context.Context, machine string, names []string, 
 }
 
 func (c *Client) create(ctx context.Context, machine string, cr creation) error {
-	cr.nodesPerWorker, cr.sites, cr.machine.Name = 1, c.cfg.sites(), machine
+	cr.nodesPerWorker, cr.sites, cr.machine.Name = 1, c.sites(), machine
 	if err := cr.check(); err != nil {
 		return err
 	}
@@ -80,7 +80,10 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	if err != nil {
 		return err
 	}
-	cr.after = c.lastNumber()
+	if _, err := c.Members(ctx); err != nil {
+		return err
+	}
+	cr.after, cr.sites = c.lastNumber(), c.sites()
 	c.markDown(ctx, cr.sites)
 	for batch := range slices.Chunk(missing, batchSize) {
 		cr.names, cr.seed = batch, c.cfg.Random()
@@ -96,17 +99,6 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 		return err
 	}
 	return c.checkMachine(names, machine)
-}
-
-func (cfg Config) sites() []site {
-	sites := make([]site, len(cfg.ShardHosts))
-	for shard, host := range cfg.ShardHosts {
-		sites[shard].host = slices.Index(cfg.ShardHosts, host)
-		if shard < len(cfg.ShardZones) {
-			sites[shard].zone = slices.Index(cfg.ShardZones, cfg.ShardZones[shard])
-		}
-	}
-	return sites
 }
 
 func (c *Client) markDown(ctx context.Context, sites []site) {

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -80,6 +81,7 @@ type Client struct {
 	recalled  Revision      // the highest that they have added
 	sorted    []Entry       // the list's entries, or nil since it changed
 	changed   chan struct{} // closed, and replaced, when the list changes
+	members   members.List  // the newest that the catalog has given
 	reading   bool
 	next      *refresh // wanted, and not yet begun
 }

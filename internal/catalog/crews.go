@@ -123,9 +123,12 @@ func (s *seating) seat(name string, n group.Number) (group.Crew, []int) {
 	return best.crew, best.shards
 }
 
-// down returns how many of some shards are.
+// down returns how many of some shards are. One that is closed outweighs any number.
 func (s *seating) down(shards []int) (count int) {
 	for _, shard := range shards {
+		if shard < len(s.sites) && s.sites[shard].closed {
+			return group.MaxNodes + 1
+		}
 		if shard >= len(s.sites) || s.sites[shard].down {
 			count++
 		}

@@ -107,7 +107,7 @@ func TestAChangeOfPackingMovesRoutesOnlyIfThatIsWorthIt(t *testing.T) {
 func TestStoredGroupsGetTheCrewsThatTheirShardsWereChosenFor(t *testing.T) {
 	d := newDirect()
 	c := NewClient(d, Config{ShardHosts: names("host-%d", 20)})
-	check(t, c.write(t.Context(), creation{replicas: 5, nodesPerWorker: 100, sites: c.cfg.sites(), machine: Deployment{"m", 1}, names: names("route-%d", 300)}.encode()))
+	check(t, c.write(t.Context(), creation{replicas: 5, nodesPerWorker: 100, sites: c.sites(), machine: Deployment{"m", 1}, names: names("route-%d", 300)}.encode()))
 	stored, _ := c.List(t.Context())
 	check(t, c.Advance(t.Context(), Deleted, stored[20:180]...))
 	_, groups := repack(t, c, Packing{Most: 100})

@@ -66,6 +66,9 @@ const (
 	opForget
 )
 
+// opMembers replaces the list of machines. A storedMembers follows.
+const opMembers op = 64
+
 // A step is a command of a succession. It has no effect unless its route's entry lists the group that it names.
 type step struct {
 	op        op

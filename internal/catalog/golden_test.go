@@ -28,6 +28,7 @@ var pinnedSuccessor = Entry{
 
 func TestFormatOfEntries(t *testing.T) {
 	g := golden.Open(t, "entries")
+	g.Unwritten("catalog.site.closed")
 	machine := Deployment{Name: "ferrybook", Version: 6}
 	sites := []site{{}, {host: 1}, {zone: 2, host: 2}, {host: 1, down: true}}
 	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
@@ -103,7 +104,8 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 	machine := Deployment{Name: "ferrybook", Version: 6}
 	first := group.Group{ID: newID(77, 1), Name: "a", Number: 1, Shards: []int{0}}
 	plain := []site{{host: 0}, {host: 0}, {host: 2}, {host: 2}, {host: 4}, {host: 5}, {host: 6}}
-	zoned := []site{{0, 0, false}, {0, 0, false}, {0, 2, true}, {0, 2, true}, {4, 4, false}, {4, 5, false}, {6, 6, false}, {6, 7, true}}
+	in := func(zone, host int, down bool) site { return site{zone: zone, host: host, down: down} }
+	zoned := []site{in(0, 0, false), in(0, 0, false), in(0, 2, true), in(0, 2, true), in(4, 4, false), in(4, 5, false), in(6, 6, false), in(6, 7, true)}
 	commands := []pinnedCommand{
 		{opCreate, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"a", "b", "c"}}.encode()[1:]},
 		{opAdvance, encodeEntries(Entry{Group: first, Stage: Live})},
@@ -162,6 +164,14 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 	enter := func(crews int, sites []site, names ...string) pinnedCommand {
 		return pinnedCommand{opEnter, creation{replicas: 3, nodesPerWorker: 2, crews: crews, sites: sites, machine: machine, seed: 77, names: names}.encode()[1:]}
 	}
+	pinRun(g, "machines", "", []pinnedCommand{
+		enter(1, plain, "a"),
+		{opMembers, storedMembers{1, []int{0, 2, 4}, []byte("list")}.encode()},
+		{opMembers, storedMembers{1, nil, []byte("late")}.encode()},
+		enter(1, plain, "b"),
+		enter(1, plain[:5], "c"),
+		move(opBeginMove, 1, group.Record{Node: 2, Shard: 2}),
+	})
 	pinRun(g, "crews", "", []pinnedCommand{
 		{opCreate, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"a", "b", "c"}}.encode()[1:]},
 		{opRepack, repacking{Packing{Most: 2}, [][]mover{{{2, 0}, {1, 0}}, {{1, 0}}, {{3, 0}}}}.encode()[1:]},

@@ -12,6 +12,7 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -123,6 +124,8 @@ func apply(tx state.Tx, command []byte) error {
 		err = c.eachEntry(command, c.advance)
 	case opReinstate:
 		err = c.eachEntry(command, c.reinstate)
+	case opMembers:
+		return applyMembers(tx, command)
 	case opUpgrade:
 		return applyUpgrade(tx, command)
 	default:
@@ -144,6 +147,10 @@ type change struct {
 func (c change) create(command []byte) error {
 	cr, err := decodeCreation(command)
 	if err != nil {
+		return err
+	}
+	//guard:draining-shard-gets-no-new-group closedShards(c.tx) => nil
+	if err := cr.close(closedShards(c.tx)); err != nil {
 		return err
 	}
 	machine, err := deploy(c.tx, cr.machine)
@@ -326,6 +333,9 @@ func (m Machine) Query(tx state.Tx, query []byte) []byte {
 	if len(query) == 0 {
 		stored, _ := tx.Get(keyMachines)
 		return stored
+	}
+	if known, ok := bytes.CutPrefix(query, []byte(queryMembers)); ok {
+		return answerMembers(tx, known)
 	}
 	if string(query) == queryPacking {
 		stored, _ := tx.Get(keyPacking)

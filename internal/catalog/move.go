@@ -227,6 +227,8 @@ func (c change) beginMove(e *Entry, wanted group.Record) error {
 		return ErrMoving
 	case slices.Contains(e.Shards, wanted.Shard):
 		return ErrSameShard
+	case slices.Contains(closedShards(c.tx), wanted.Shard):
+		return ErrClosed
 	}
 	// Restored disks may have records of moves that the restored list has not heard of. The founding's date is above those.
 	//guard:restored-cluster-uses-no-generation-again state.TimeAbove(c.floor) => state.TimeAbove(0)

@@ -19,6 +19,7 @@ type head struct {
 type site struct {
 	zone, host int
 	down       bool
+	closed     bool // by the list of machines, and not by the command
 }
 
 // count adds to the load of some shards.
@@ -58,7 +59,7 @@ func (h *head) place(crew group.Crew, replicas int, sites []site) []int {
 func (h *head) pick(replicas int, sites []site) int {
 	best, lowest := -1, cost{}
 	for s := range sites {
-		if slices.Contains(h.shards, s) {
+		if slices.Contains(h.shards, s) || sites[s].closed {
 			continue
 		}
 		c := h.cost(s, replicas, sites)

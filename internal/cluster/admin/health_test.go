@@ -76,7 +76,7 @@ func (c *lateCatalog) Scan(from string) iter.Seq2[string, []byte] {
 func TestRoutesCreatedDuringTheCheckMustServeToo(t *testing.T) {
 	routes := []string{"a", "b"}
 	readyz := func(readsBeforeCreation, serving int) int {
-		c := &lateCatalog{values: map[string][]byte{}, reads: 2 + readsBeforeCreation} // Create reads the list and the packing
+		c := &lateCatalog{values: map[string][]byte{}, reads: 3 + readsBeforeCreation} // Create reads the list, the packing and the machines
 		s := New(Config{Courier: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
 			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets, Serving: serving}}}

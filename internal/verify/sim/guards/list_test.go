@@ -6,7 +6,7 @@ var guards = slices.Concat(
 	adminGuards,
 	catalogGuards,
 	clockGuards,
-	clusterGuards,
+	clusterGuards, machineGuards,
 	courierGuards,
 	diskstoreGuards,
 	keeperGuards, crewGuards, moveGuards,

@@ -1,0 +1,153 @@
+package members
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// This file has every change to a list. Each may be repeated, and changes nothing if it fails.
+
+// ErrUnknown means that the cluster has no such machine or shard.
+var ErrUnknown = errors.New("is not in the cluster")
+
+// First returns the list that a cluster file stands for.
+//
+// The catalog's records are on the first five shards, so those are the first shards of the first five machines
+// that have any, passing over a zone once it has two. All other servers are numbered machine by machine.
+// No shard gets one of the retired numbers, which the cluster's origin had given up before it was restored.
+func First(specs []Spec, retired []int) List {
+	l, placed := List{Issued: map[Kind]int{}}, 0
+	addShard := func(m *Machine) {
+		for slices.Contains(retired, l.Issued[Store]) {
+			l.Issued[Store]++
+		}
+		if n := l.Issued[Store]; placed < len(l.Catalog) {
+			// Generation 0 stands for shards 0 to 4.
+			l.Catalog[placed] = group.Record{Node: group.Node(placed + 1), Shard: n, Born: group.Generation(min(n-placed, 1))}
+			placed++
+		}
+		l.resize(m, Store, len(m.Servers[Store])+1)
+	}
+	inZone := map[string]int{}
+	for _, s := range specs {
+		m := Machine{Spec: s, Servers: map[Kind][]int{}}
+		if s.Roles.Shards > 0 && placed < len(l.Catalog) && (s.Zone == "" || inZone[s.Zone] < group.MaxNodes/2) {
+			inZone[s.Zone]++
+			addShard(&m)
+		}
+		l.Machines = append(l.Machines, m)
+	}
+	for i := range l.Machines {
+		m := &l.Machines[i]
+		for len(m.Servers[Store]) < m.Roles.Shards {
+			addShard(m)
+		}
+		for _, k := range Kinds {
+			l.resize(m, k, m.Roles.Count(k))
+		}
+	}
+	if len(retired) > 0 {
+		l.Issued[Store] = max(l.Issued[Store], slices.Max(retired)+1)
+	}
+	l.settle()
+	return l
+}
+
+// resize gives a machine so many servers of a kind.
+func (l *List) resize(m *Machine, k Kind, count int) {
+	for len(m.Servers[k]) < count {
+		m.Servers[k] = append(m.Servers[k], l.Issued[k])
+		l.Issued[k]++
+	}
+	if count > 0 {
+		m.Servers[k] = m.Servers[k][:count]
+	} else {
+		delete(m.Servers, k)
+	}
+}
+
+// Admit adds a machine, or gives one that is listed other roles. One that comes under the name of
+// one that is gone is a new machine, with new numbers.
+func (l *List) Admit(s Spec) error {
+	if err := s.Roles.Check(); err != nil {
+		return err
+	}
+	for _, m := range l.Machines {
+		switch {
+		case m.Gone:
+		case m.Host == s.Host && s.Roles.Shards < m.Roles.Shards:
+			return fmt.Errorf("%s has %d shards, and a shard leaves only with its machine: see `mayfly drain`", s.Host, m.Roles.Shards)
+		case !l.Has(s.Host) && (m.Zone == "") != (s.Zone == ""):
+			return fmt.Errorf("only one of %s and %s has a zone: give one to every machine, or to none", m.Host, s.Host)
+		}
+	}
+	return l.ifSpared(func(l *List) {
+		if !l.Has(s.Host) {
+			l.Machines = slices.DeleteFunc(l.Machines, func(m Machine) bool { return m.Host == s.Host })
+			l.Machines = append(l.Machines, Machine{Spec: s, Servers: map[Kind][]int{}})
+		}
+		l.find(s.Host).Spec = s
+	})
+}
+
+// Drain begins to drain a machine, or with on false calls that off. It refuses one that the cluster cannot do without.
+func (l *List) Drain(host string, on bool) error {
+	switch m := l.find(host); {
+	case m == nil:
+		return fmt.Errorf("the machine %.80q %w", host, ErrUnknown)
+	case m.Gone && !on:
+		return fmt.Errorf("%s has left: to use it again, join it with an empty data folder", host)
+	case m.Gone:
+		return nil
+	}
+	return l.ifSpared(func(l *List) { l.find(host).Draining = on })
+}
+
+// DrainShard is Drain for one shard. That goes on running, with no records, for as long as its machine does.
+func (l *List) DrainShard(number int, on bool) error {
+	if number < 0 || number >= l.Issued[Store] {
+		return fmt.Errorf("%s %w", ID(Store, number), ErrUnknown)
+	}
+	if on == slices.Contains(l.Draining, number) {
+		return nil
+	}
+	return l.ifSpared(func(l *List) {
+		if l.Draining = slices.DeleteFunc(l.Draining, func(n int) bool { return n == number }); on {
+			l.Draining = append(l.Draining, number)
+		}
+	})
+}
+
+// SetDead notes that a machine has been silent for long, or is back.
+func (l *List) SetDead(host string, dead bool) {
+	if l.Has(host) {
+		l.find(host).Dead = dead
+		l.settle()
+	}
+}
+
+// Remove has a machine leave, if it is draining and is no seed. The caller has seen that its shards hold no record.
+func (l *List) Remove(host string) {
+	if m := l.find(host); m != nil && m.Draining && !l.IsSeed(*m) {
+		m.Gone, m.Draining, m.Dead = true, false, false
+		l.settle()
+	}
+}
+
+// Rename gives a machine another host, unless that is listed.
+func (l *List) Rename(from, to string) {
+	if l.Has(from) && l.find(to) == nil {
+		l.find(from).Host = to
+	}
+}
+
+// SetCatalog notes where the catalog's records are, unless the list knows of a later move.
+func (l *List) SetCatalog(p *group.Placement) {
+	if p.Generation() > l.Catalog.Generation() {
+		l.Catalog = *p
+		l.settle()
+	}
+}

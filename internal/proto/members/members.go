@@ -1,0 +1,127 @@
+// Package members is the list of a cluster's machines: what each runs, and whether it is dead, draining or gone.
+//
+// The catalog holds the list, and every other is a copy with its revision. Each server has a number
+// that no other of its kind ever gets, so a copy that is out of date lacks servers, and mistakes none.
+package members
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// A List is a cluster's machines. Whoever changes one clones it first.
+type List struct {
+	// Cluster is the ID of the cluster whose catalog has held the list, and Revision counts its changes
+	// there. A list that is drawn from a cluster file has neither.
+	Cluster  string `json:"cluster,omitempty"`
+	Revision uint64 `json:"revision,omitempty"`
+	// Alone says that the one machine goes by its flags, and has no ports that another could reach.
+	Alone bool `json:"alone,omitempty"`
+
+	Machines []Machine    `json:"machines"`           // in the order that they came
+	Issued   map[Kind]int `json:"issued"`             // how many numbers have been given out
+	Draining []int        `json:"draining,omitempty"` // shards that are drained by themselves, and not with their machines
+
+	// Catalog is where the catalog's records are. Their machines are the seeds.
+	Catalog group.Placement `json:"catalog"`
+}
+
+// A Spec is what an operator says of a machine.
+type Spec struct {
+	Host  string `json:"host"`
+	Zone  string `json:"zone,omitempty"` // empty if the cluster has no zones
+	Roles Roles  `json:"roles"`
+	// Exact says that it runs no more than that, even as a seed.
+	Exact bool `json:"exact,omitempty"`
+}
+
+// A Machine runs one `up`.
+type Machine struct {
+	Spec
+	Servers map[Kind][]int `json:"servers"` // the numbers of those that it runs
+
+	// Dead says that it has been silent for --move-after. Nobody waits for it, until it is back and says so.
+	Dead bool `json:"dead,omitempty"`
+	// Draining says that its records are being moved off. It is then Gone, for good.
+	Draining bool `json:"draining,omitempty"`
+	Gone     bool `json:"gone,omitempty"`
+}
+
+// Runs returns how many servers the machine has, with those that it has been given as a seed.
+func (m Machine) Runs() Roles {
+	s := m.Servers
+	return Roles{len(s[Store]), len(s[Mailbox]), len(s[Launcher]), len(s[Keeper]), len(s[Gateway])}
+}
+
+// stays reports whether the cluster can count on the machine.
+func (m Machine) stays() bool { return !m.Dead && !m.leaves() }
+
+func (m Machine) leaves() bool { return m.Draining || m.Gone }
+
+// A Shard is what a planner needs to know of one.
+type Shard struct {
+	Host, Zone string
+	// Draining says that its records are to be moved off, and that it gets no new one. One that is Gone is Draining too.
+	Draining   bool
+	Dead, Gone bool // as its machine is
+}
+
+// Shards returns every shard that the cluster has had, by number.
+func (l List) Shards() []Shard {
+	shards := slices.Repeat([]Shard{{Draining: true, Gone: true}}, l.Issued[Store])
+	for _, m := range l.Machines {
+		for _, n := range m.Servers[Store] {
+			shards[n] = Shard{m.Host, m.Zone, m.leaves() || slices.Contains(l.Draining, n), m.Dead, m.Gone}
+		}
+	}
+	return shards
+}
+
+// Machine returns the machine with a host, which may be gone.
+func (l List) Machine(host string) (Machine, bool) {
+	if m := l.find(host); m != nil {
+		return *m, true
+	}
+	return Machine{}, false
+}
+
+// Has reports whether a host is listed, and is not gone.
+func (l List) Has(host string) bool {
+	m := l.find(host)
+	return m != nil && !m.Gone
+}
+
+func (l List) find(host string) *Machine {
+	for i := range l.Machines {
+		if l.Machines[i].Host == host {
+			return &l.Machines[i]
+		}
+	}
+	return nil
+}
+
+// IsSeed reports whether a machine has one of the catalog's records.
+func (l List) IsSeed(m Machine) bool {
+	return slices.ContainsFunc(l.Catalog[:], func(r group.Record) bool { return r.Node != 0 && slices.Contains(m.Servers[Store], r.Shard) })
+}
+
+// IsNewer reports whether l overrules another list of its cluster. The catalog's moves count first: seeds that
+// were replaced, and have come back together from old snapshots, could change a list of their own many times.
+func (l List) IsNewer(than List) bool {
+	return cmp.Or(cmp.Compare(l.Catalog.Generation(), than.Catalog.Generation()), cmp.Compare(l.Revision, than.Revision)) > 0
+}
+
+// Clone returns a list that shares nothing with l.
+func (l List) Clone() List {
+	l.Machines, l.Issued, l.Draining = slices.Clone(l.Machines), maps.Clone(l.Issued), slices.Clone(l.Draining)
+	for i, m := range l.Machines {
+		l.Machines[i].Servers = maps.Clone(m.Servers)
+		for k, numbers := range m.Servers {
+			l.Machines[i].Servers[k] = slices.Clone(numbers)
+		}
+	}
+	return l
+}
