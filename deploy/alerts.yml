@@ -31,7 +31,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The catalog of routes is down, so no record can catch up, and every route may be down too"
-          description: "`mayfly status` says why, and what to do."
+          description: "`mayfly status` says why, and what to do. If a machine has died in a power cut, see `mayfly trust-disks`."
 
       - alert: MayflyNoGateway
         expr: max without (process) (mayfly_server_up{process=~"gateway-.*"}) == 0

@@ -1,6 +1,6 @@
 # L3. One dead or full shard, and a restart of others, stops routes until an operator acts
 
-**Open.**
+**Open by default.** An operator can now [trust the disks](trust-disks.md), at the time or beforehand.
 
 **Showed.** After a power cut, four machines of five came back. No route answered in 30 s. It is the same if the fifth is up with no room at all, and if one shard restarts while two are dead.
 

@@ -76,6 +76,7 @@ type Settings struct {
 	Functions                        []string
 	Stores                           []string
 	Retention                        time.Duration
+	TrustDisksAfter                  time.Duration
 	LogLevel                         slog.Level
 
 	Roles                     topology.Roles // of a lone machine
@@ -114,6 +115,10 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	// shard's own disk needs no other service. Turn it on where disks do not last. See journal/outside-stores.md.
 	f.StringArrayVar(&s.Stores, "store", nil, "`URL` of the shards' store, also read from $"+envStore+"; repeat it to deal the shards over several (default: disk:, which is the data folder)")
 	f.DurationVar(&s.Retention, "log-retention", 168*time.Hour, "how long entries stay readable through the log call")
+	// With a wait, a machine that dies in a power cut keeps routes down for that long, and not until someone wakes up.
+	// It is off because a saved write is then lost if two of its disks have also gone back unseen. Turn it on if disks
+	// are never reverted, and honour their syncs. See journal/trust-disks.md.
+	f.DurationVar(&s.TrustDisksAfter, "trust-disks-after", 0, "after a full stop, let a route go on without one shard that has been silent this `long`; see \"mayfly trust-disks\" for the risk (default: never)")
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
 
 	f.IntVar(&s.Roles.Shards, "shards", 0, fmt.Sprintf("store shards, which can be added but never removed; the data folder remembers it (default: one for every %d workers, and from %d to %d)", workersPerShard, fewestShards, mostShards))
@@ -390,6 +395,7 @@ func (s *Settings) check() error {
 	need((s.CertFile == "") == (s.KeyFile == "") && (s.CertFile == "" || s.TLS), "--tls-cert and --tls-key go together, and with --tls")
 	need(len(s.NATS) > 0 || s.NATSCredentials+s.NATSCA == "", "--nats-credentials and --nats-ca go with --nats")
 	need(s.Lifetime >= time.Second, "--lifetime must be at least 1s")
+	need(s.TrustDisksAfter >= 0, "--trust-disks-after must not be negative")
 	need(s.ColdStart >= 0, "--cold-start must not be negative")
 	need(isShare(s.RandomKills), "--random-kills must be between 0 and 1")
 	need(isShare(s.Duplicates), "--duplicate-launches must be between 0 and 1")

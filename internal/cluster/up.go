@@ -227,6 +227,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	tasks.Go(func() error { r.agent.Sample(ctx); return nil })
 	if m.runs(topology.Keeper) {
 		tasks.Go(func() error { r.api.KeepPacked(ctx); return nil })
+		wait := m.TrustDisksAfter
+		tasks.Go(func() error { r.api.TrustDisksAfter(ctx, wait); return nil })
 	}
 	if creates := m.runs(topology.Keeper); creates || m.runs(topology.Gateway) {
 		tasks.Go(func() error {

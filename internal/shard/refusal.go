@@ -21,6 +21,19 @@ import (
 // every call while the shard will not serve. The problem's detail says why.
 const CodeStaysDown = "stays_down"
 
+// VigilPath is where the control port of a shard that stays down answers with its [Vigil], if it has one.
+const VigilPath = "/v1/vigil"
+
+// A Vigil is the error of a gate that waits for nothing but silent seeds. A warrant for their shards would end it.
+type Vigil struct {
+	Why    string     `json:"why"`
+	Shards []int      `json:"shards"` // of those seeds
+	Boot   store.Boot `json:"boot,string"`
+	Lost   bool       `json:"lost,omitempty"` // the disk is known to be empty or behind
+}
+
+func (v *Vigil) Error() string { return v.Why }
+
 // A Gate returns an error while an open store may not serve. Otherwise it returns what must
 // run for as long as the store does: that renews the lease, and ends the run by failing.
 type Gate func(context.Context, store.Store) (keep func(context.Context, *Lease) error, err error)
@@ -39,6 +52,8 @@ func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep fu
 			slog.Error("the shard stays down", "shard", cfg.Number, "cause", err)
 			complain = time.Now().Add(complainEvery)
 		}
+		vigil, _ := errors.AsType[*Vigil](err)
+		explainer.vigil.Store(vigil)
 		explainer.say(ctx, cfg, err.Error())
 		clock.Sleep(ctx, wait)
 	}
@@ -67,6 +82,7 @@ func lacksStamp(err error) bool {
 // An explainer has the control port say why the shard is down, from its first say until it is stopped.
 type explainer struct {
 	why     atomic.Value
+	vigil   atomic.Pointer[Vigil]
 	serving sync.WaitGroup
 	cancel  context.CancelFunc
 }
@@ -77,7 +93,11 @@ func (e *explainer) say(ctx context.Context, cfg Config, why string) {
 	}
 	ctx, e.cancel = context.WithCancel(ctx)
 	explain := http.NewServeMux()
-	explain.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+	explain.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if vigil := e.vigil.Load(); vigil != nil && r.URL.Path == VigilPath {
+			httpjson.Answer(w, vigil)
+			return
+		}
 		httpjson.Refuse(w, http.StatusServiceUnavailable, CodeStaysDown, e.why.Load().(string))
 	})
 	e.serving.Go(func() { httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, explain) }) // the log says it too

@@ -113,6 +113,8 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.Handle("POST "+InitPath, Init(refuseInit))
 	api.HandleFunc("GET "+OutagePath, s.getOutage)
 	api.HandleFunc("POST "+SafetyPath, s.postSafety)
+	api.HandleFunc("GET "+TrustPath, s.getTrust)
+	api.HandleFunc("POST "+TrustPath, s.postTrust)
 	api.Handle("GET /v1/processes", &s.processes)
 	api.Handle("GET /v1/totals", &s.totals)
 	api.Handle("GET /metrics", s.metrics())

@@ -44,6 +44,8 @@ type Route struct {
 
 	cause  keeper.Cause
 	shards []int
+	// waits says that most of its nodes are up, and too few of those have caught up.
+	waits bool
 }
 
 // Absent is the role of a node that no worker runs. The others are mail.Role's.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/trust"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/keeper/steward"
 )
@@ -138,6 +139,8 @@ var recoveryRefusals = []struct {
 	{provision.ErrUnreachable, http.StatusConflict, "shard_unreachable"},
 	{steward.ErrNoRoom, http.StatusConflict, "no_room"},
 	{errCatalogLost, http.StatusConflict, "catalog_lost"},
+	{trust.ErrNotNeeded, http.StatusConflict, "not_needed"},
+	{trust.ErrCannotHelp, http.StatusConflict, "cannot_help"},
 	{errNoLog, http.StatusConflict, "no_log"},
 }
 

@@ -105,6 +105,7 @@ func diagnose(routes []Route, servers serverStates) (o Outage) {
 	if o.Down = strings.Join(append(countDown(down, routes), lacks...), ", and "); o.Down == "" {
 		return o
 	}
+	o.blameAwaited(down, servers)
 	for _, k := range topology.Kinds {
 		o.blameServers(servers[k])
 	}

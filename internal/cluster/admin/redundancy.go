@@ -34,23 +34,31 @@ func (s *Server) ServeRedundancy(w http.ResponseWriter, r *http.Request) {
 
 // inspectShard reads the records of the groups that have one on a shard.
 func (s *Server) inspectShard(ctx context.Context, number int) ([]provision.Inventory, error) {
+	groups, _, err := s.liveGroups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !slices.Contains(g.Shards, number) })
+	return provision.Inspect(ctx, s.Shards, groups...)
+}
+
+// liveGroups returns the catalog's group and those that it lists, and whether that is its own word or the shards' copies'.
+func (s *Server) liveGroups(ctx context.Context) (_ []group.Group, fresh bool, _ error) {
 	list := s.cluster.Load().catalog
 	listing, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	if err := list.Refresh(listing); err != nil {
+	if fresh = list.Refresh(listing) == nil; !fresh {
 		if copied, _ := catalog.NewCopies(s.Shards).Exist(ctx); !copied {
-			return nil, errors.New("neither the catalog nor any shard says which routes there are")
+			return nil, false, errors.New("neither the catalog nor any shard says which routes there are")
 		}
 		if list.AwaitsFounding(ctx) {
-			return nil, catalog.ErrUnfounded
+			return nil, false, catalog.ErrUnfounded
 		}
 		if err := list.Recall(ctx); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	groups := append([]group.Group{list.Group()}, list.Known(catalog.Live)...)
-	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !slices.Contains(g.Shards, number) })
-	return provision.Inspect(ctx, s.Shards, groups...)
+	return append([]group.Group{list.Group()}, list.Known(catalog.Live)...), fresh, nil
 }
 
 func redundancy(number int, inventories []provision.Inventory) shard.Redundancy {

@@ -103,7 +103,7 @@ func (s *Server) askKeepers(ctx context.Context, roll *rollcall.Roll, name strin
 }
 
 func describe(g keeper.GroupView, hosts map[string]string) Route {
-	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g), cause: g.Cause, shards: g.Shards}
+	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g), cause: g.Cause, shards: g.Shards, waits: waitsForEveryShard(g)}
 	for _, n := range g.Nodes {
 		var trouble string
 		if !g.Serving || n.Cause.Abnormal() {

@@ -20,10 +20,12 @@ import (
 type serverState struct {
 	topology.Server
 	answered bool
-	working  bool   // it can do its part
-	trouble  string // a sentence that begins with its ID, if anything is wrong
-	remedy   string // for that
-	capacity int    // of a launcher
+	working  bool         // it can do its part
+	trouble  string       // a sentence that begins with its ID, if anything is wrong
+	remedy   string       // for that
+	capacity int          // of a launcher
+	full     bool         // of a shard's disk
+	vigil    *shard.Vigil // of a shard that waits for silent seeds
 }
 
 // serverStates has the servers of each kind that was asked, by number.
@@ -61,7 +63,7 @@ func (s *Server) askServer(ctx context.Context, server topology.Server) (serverS
 		err = s.Control.Get(ctx, server.Control, shard.CountersPath, &counters)
 		state.trouble, state.working = counters.Trouble, !counters.Unwritable
 		if counters.Unwritable {
-			state.remedy = mendShards
+			state.remedy, state.full = mendShards, counters.FreeBytes != nil
 		}
 	case topology.Launcher:
 		var stats platform.Stats
@@ -78,6 +80,9 @@ func (s *Server) askServer(ctx context.Context, server topology.Server) (serverS
 	case refused && problem.Code == shard.CodeStaysDown:
 		state.trouble = server.ID() + " stays down: " + problem.Detail
 		state.remedy = "give a shard that stays down the machines or the disk that it asks for, and never empty it (\"A shard stays down\" in the runbook)"
+		if vigil := new(shard.Vigil); s.Control.Get(ctx, server.Control, shard.VigilPath, vigil) == nil {
+			state.vigil, state.remedy = vigil, mendAwaited
+		}
 	case refused || errors.As(err, new(*protocol.MismatchError)):
 		state.trouble = fmt.Sprintf("%s on %s does not work with this machine: %v", server.ID(), server.Host, err)
 		state.remedy = "give every machine the same release of `mayfly`, cluster file and secret"

@@ -64,7 +64,7 @@ func routeTrouble(g keeper.GroupView) string {
 	clauses := append([]string{whole}, byNode(troubles)...)
 	if waitsForEveryShard(g) {
 		clauses = append(clauses, "if this lasts, make room on a shard that is full, and start one that is down: "+
-			"with its disk, or empty if that is gone for good (see \"A restart beside a dead or full shard\" in the runbook)")
+			"with its disk, or empty if that is gone for good; or else see `mayfly trust-disks` (\"A restart beside a dead or full shard\" in the runbook)")
 	}
 	return strings.Join(clauses, "; ")
 }

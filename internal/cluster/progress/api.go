@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/proto/witness"
 )
 
 // This file is the HTTP between shards and mirrors.
@@ -40,6 +41,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		if given.Digest == r.URL.Query().Get(digestParameter) {
 			given.Rest = nil
 		}
+		given.Warrant = m.warrantOf(body)
 		return given, err
 	})
 	handle(mux, recallPath, func(_ *http.Request, body report) (any, error) {
@@ -47,6 +49,10 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		return sighting{m.recall(number).beyond(body[number]), time.Now(), m.objection(number)}, err
 	})
 	handle(mux, mirrorPath, func(_ *http.Request, body report) (any, error) { return m.ownReport(), m.remember(body) })
+	handle(mux, WarrantPath, func(_ *http.Request, warrants map[int]witness.Warrant) (any, error) {
+		m.takeWarrants(warrants)
+		return struct{}{}, nil
+	})
 	mux.HandleFunc("POST "+directPath, m.serveDirect)
 	handle(mux, tablePath, func(_ *http.Request, shapes []uint32) (any, error) { return m.table(shapes), nil })
 	handle(mux, objectPath, func(_ *http.Request, objections map[int]recollection) (any, error) {

@@ -24,6 +24,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/witness"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
@@ -118,10 +119,11 @@ type disk struct {
 	cluster  string  // see entry
 	stored   History // the latest that the store has confirmed, or else the one that the run began with
 	storedAt time.Time
-	counted  uint64      // the highest count that the store has confirmed
-	unnoted  bool        // the last count has failed
-	renewed  uint64      // how often a standby had attached before the count that ended the last run
-	whole    atomic.Bool // every group has been seen to have its record here
+	counted  uint64          // the highest count that the store has confirmed
+	unnoted  bool            // the last count has failed
+	renewed  uint64          // how often a standby had attached before the count that ended the last run
+	whole    atomic.Bool     // every group has been seen to have its record here
+	warrant  witness.Warrant // that the store has
 
 	lookout  *lookout
 	askedAll time.Time // when every machine last was
@@ -157,14 +159,8 @@ func (d *disk) admit(ctx context.Context) error {
 		return err
 	}
 	d.askedAll = time.Now()
-	if len(v.Unheard) > 0 {
-		// As one of a minority, a disk may be behind. It is not serving, so several cannot count on each other.
-		switch r, err := d.redundancy(ctx); {
-		case err != nil:
-			return errSilent(v.Unheard, "nobody can say whether its routes could do without it")
-		case r.Needed != "":
-			return errSilent(v.Unheard, r.Needed)
-		}
+	if err := d.awaitUnheard(ctx, v, found, page.Boot); err != nil {
+		return err
 	}
 	// A database keeps its boot when its shard restarts, so a damaged entry does not show that it has a new one.
 	//guard:databases-damaged-entry-does-not-show-that-its-boot-is-new found.Boot != 0 => true
@@ -497,13 +493,18 @@ func (d *disk) store(ctx context.Context) error {
 		d.cluster = d.cfg.Cluster
 	}
 	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance)}, d.claim.Partition)
-	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
+	batch := store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}
+	warrant, isNew := d.nextWarrant()
+	if isNew {
+		batch.Puts = append(batch.Puts, warrant.Item())
+	}
+	if err := d.Write(ctx, d.claim, batch); err != nil {
 		//guard:count-that-may-land-late-is-fenced skip
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)
 		return err
 	}
 	d.stored, d.storedAt, d.counted = d.history, time.Now(), d.history.Count()
-	d.reclaim = isDatabase
+	d.reclaim, d.warrant = isDatabase, warrant
 	return nil
 }
 

@@ -49,6 +49,7 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	//guard:old-folders-do-not-vouch-for-each-other false
 	if used && !stayedUp {
 		v.Unheard = append(m.awaited(silent), joining...)
+		v.Absent, v.Warrant = m.shardsOfSilentSeeds(v.Unheard, silent), m.warrantOf(r)
 	}
 	if err != nil && len(v.Unheard) > 0 {
 		return Verdict{}, errSilent(v.Unheard, "those that answer do not know its last run")

@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/proto/witness"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -161,6 +162,9 @@ type Verdict struct {
 	Heard History `json:"heard"`
 	// Unheard names the witnesses that may know better. The disk then serves only if no group depends on it.
 	Unheard []string `json:"unheard,omitempty"`
+	// Absent has the shards of those, if they are all seeds that are silent. Warrant may then let the disk do without them.
+	Absent  []int           `json:"absent,omitempty"`
+	Warrant witness.Warrant `json:"warrant,omitzero"`
 	// Restored says that the disk has held records, and no witness that answers remembers that.
 	Restored bool `json:"restored,omitempty"`
 	// Ahead says that witnesses remember the shard, and none has heard of the disk's last run, counted or not.

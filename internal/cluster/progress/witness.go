@@ -17,6 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/witness"
 )
 
 // errBehind refuses the count of a running shard. It has woken from a pause in which it was
@@ -89,9 +90,10 @@ type Mirror struct {
 	saved      report       // what the last Save that succeeded wrote
 	ahead      map[int]bool // its own shards whose disks have been found ahead
 
-	heard      map[int]relayed      // see relay.go
-	objections map[int]recollection // likewise
-	inquiries  map[int]inquiry      // by its own shard
+	heard      map[int]relayed         // see relay.go
+	objections map[int]recollection    // likewise
+	inquiries  map[int]inquiry         // by its own shard
+	warrants   map[int]witness.Warrant // likewise
 }
 
 // NewMirror returns a mirror that knows what Recall has found.
@@ -99,6 +101,7 @@ func NewMirror(cfg Config, remembered map[int]History) *Mirror {
 	return &Mirror{
 		cfg: cfg, started: time.Now(), roll: newRoll(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{},
 		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{}, failedChiefs: map[string]time.Time{},
+		warrants: map[int]witness.Warrant{},
 	}
 }
 
@@ -200,6 +203,8 @@ type receipt struct {
 	// Folder is where the shard may note its counts while `up` hangs, and need do no more. Only a lone machine gives one.
 	Folder string `json:"folder,omitempty"`
 	Proxy  *proxy `json:"proxy,omitempty"` // any other gives this
+	// Warrant is for the shard to store.
+	Warrant witness.Warrant `json:"warrant,omitzero"`
 }
 
 // receipt returns the receipt for a count, given the other machines' replies.

@@ -30,6 +30,8 @@
 // A closed record counts as an empty one that shows every term. It can store none, but neither
 // can its node acknowledge anything again, which is all that the term is asked for.
 //
+// A set may lack records only under a [witness.Warrant], by which an operator says that the other disks have not gone back.
+//
 // A forgotten vote is dealt with elsewhere: see the ballot in package replica.
 package rejoin
 
@@ -45,6 +47,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/proto/witness"
 )
 
 const (
@@ -91,6 +94,8 @@ type rejoin struct {
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
 	polls    [group.MaxNodes + 1]poll
+	failed   [group.MaxNodes + 1]bool // the last read of it gave no witness
+	warrants [group.MaxNodes + 1]witness.Warrant
 
 	// Since step 1: which lost records have been searched for memos, and what was found.
 	searched [group.MaxNodes + 1]bool
@@ -231,6 +236,7 @@ func (r *rejoin) finish(vs views, term uint64) {
 	}
 	head := r.Log.Head()
 	r.Log.Join(head.Epoch(r.Record.Claim.Boot), max(term, r.target, head.Term))
+	r.logWarrant(vs)
 	r.Trouble("")
 	r.Done()
 }
@@ -256,7 +262,7 @@ func (r *rejoin) gather(done func(views)) {
 	job.Critical = true
 	read = func(n group.Node) {
 		wal.Peek(job, n, func(v wal.View, err error) {
-			if r.usable(n, &v, err) {
+			if r.failed[n] = !r.usable(n, &v, err); !r.failed[n] {
 				vs[n] = v
 			}
 			r.Trouble(r.explain(vs))
@@ -279,6 +285,12 @@ func (r *rejoin) gather(done func(views)) {
 		r.polls[n] = poll{next: firstPoll}
 		read(n)
 	}
+	r.seekWarrants(job, &vs, func() {
+		if r.suffice(vs) {
+			job.Loop.Close()
+			done(vs)
+		}
+	})
 }
 
 // usable reports whether a read can be a witness, and asks for the cure if not. It empties

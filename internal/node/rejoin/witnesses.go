@@ -9,7 +9,9 @@ import (
 
 // This file says which records make a witness set.
 
-func (r *rejoin) suffice(vs views) bool { return r.trustedMajority(vs) || r.everyRecord(vs) }
+func (r *rejoin) suffice(vs views) bool {
+	return r.trustedMajority(vs) || r.everyRecord(vs) || r.warranted(vs)
+}
 
 func (r *rejoin) trustedMajority(vs views) bool {
 	trusted := 0
@@ -59,17 +61,24 @@ func (r *rejoin) explain(vs views) string {
 const advice = "bring the disks back, or see `mayfly accept-loss`"
 
 func (r *rejoin) describeLost(vs views) string {
-	g := r.Record.Group
-	var shards []string
-	for _, n := range r.lost(vs) {
-		shards = append(shards, fmt.Sprint("store-", g.Shard(n)))
-	}
-	return fmt.Sprintf("%d of its %d records are empty or damaged, or on disks that are behind (%s)", len(shards), g.Size(), strings.Join(shards, ", "))
+	lost := r.lost(vs)
+	return fmt.Sprintf("%d of its %d records are empty or damaged, or on disks that are behind (%s)", len(lost), r.Record.Group.Size(), r.shardsOf(lost))
 }
 
-// sameEpochs reports whether nothing has befallen any record since step 1, but to rejoin.
+func (r *rejoin) shardsOf(nodes []group.Node) string {
+	var shards []string
+	for _, n := range nodes {
+		shards = append(shards, fmt.Sprint("store-", r.Record.Group.Shard(n)))
+	}
+	return strings.Join(shards, ", ")
+}
+
+// sameEpochs reports whether nothing has befallen any witness since step 1, but to rejoin.
 func (r *rejoin) sameEpochs(vs views) bool {
 	for n, v := range vs {
+		if v.Boot == 0 {
+			continue // a warrant does without it
+		}
 		//guard:damage-changes-epoch-of-witness v.Boot != r.first[n].Boot
 		if v.Epoch() != r.first[n].Epoch() {
 			return false

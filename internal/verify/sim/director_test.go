@@ -247,7 +247,7 @@ func loads(p *packet) bool {
 
 func (s *stage) reads(of ...group.Node) match {
 	return func(p *packet) bool {
-		return p.call != nil && p.call.query != nil && slices.Contains(of, s.members[p.call.query.Partition].node)
+		return p.call != nil && p.call.query != nil && s.members[p.call.query.Partition] != nil && slices.Contains(of, s.members[p.call.query.Partition].node)
 	}
 }
 

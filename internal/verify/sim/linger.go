@@ -376,7 +376,7 @@ func kindOf(op *operation) string {
 // lastingFaultNames lists every fault of this act.
 func lastingFaultNames() []string {
 	names := []string{wholeStoreSlow}
-	for _, f := range shardFaults {
+	for _, f := range slices.Concat(shardFaults, absences) {
 		names = append(names, f.name)
 	}
 	for _, f := range slices.Concat(machineFaults, mailFaults, keeperFaults) {

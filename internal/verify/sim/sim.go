@@ -14,7 +14,7 @@
 // Then everything heals, and each route must
 // answer within five seconds. Then an audit reads it all back. Half the runs have a
 // fourth act, in which a minority's faults stay (linger.go). Either act with faults may have
-// slow parts too (slow.go). Some runs then jolt a busy cluster whose mail and processor time
+// slow parts too (slow.go). In some, disks are then trusted after a power cut (blackout.go). Some jolt a busy cluster whose mail and processor time
 // are limited (capacity.go). Last, an operator rescues the routes that were ruined
 // (aftermath.go, succession.go). Checks watch
 // throughout: the disks and the mail (watch.go, promises.go), the nodes and the clients
@@ -56,6 +56,8 @@ type Options struct {
 	Leaps bool
 	// Successions has an operator accept losses by mistake, in the storm: see acceptByMistake.
 	Successions bool
+	// Blackouts gives every seed so many, in which disks are trusted: see blackout.go.
+	Blackouts int
 	// Zones deals the launchers and the shards over so many zones, and tells the keepers.
 	Zones int
 	// Wary has the workers of every seed notice their long pauses, as real ones do.
@@ -159,6 +161,12 @@ func Run(seed uint64, opt Options) Result {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))
 	}
 	acts := []func(){w.weather, w.recover, w.audit, w.linger, w.aftermath}
+	if seed%blackoutSeeds == 1 {
+		opt.Blackouts = max(opt.Blackouts, 1)
+	}
+	for range opt.Blackouts {
+		acts = slices.Insert(acts, len(acts)-1, w.blackout)
+	}
 	if seed%rushedSeeds == 0 {
 		acts = slices.Insert(acts, len(acts)-1, w.rush)
 	}

@@ -44,6 +44,16 @@ func TestStory(t *testing.T) {
 		{"read repeated while its answer travels", readRepeatedWhileItsAnswerTravels},
 		{"one follower relays for two couriers", oneFollowerRelaysForTwoCouriers},
 
+		{"one dies in a power cut", oneDiesInAPowerCut},
+		{"restart beside two dead", restartBesideTwoDead},
+		{"restart beside a full disk", restartBesideAFullDisk},
+		{"the absent were only cut off", theAbsentWereOnlyCutOff},
+		{"one witness of a quorum", oneWitnessOfAQuorum},
+		{"warrant of an earlier boot", warrantOfAnEarlierBoot},
+		{"another shard falls silent", anotherShardFallsSilent},
+		{"the absent shard is back", theAbsentShardIsBack},
+		{"trusted disk has a lost record", trustedDiskHasALostRecord},
+
 		{"read sees an entry that is never committed", readSeesAnUncommittedEntry},
 		{"read sees a retirement that is never committed", readSeesAnUncommittedRetirement},
 		{"key taken by an entry that is never committed", keyTakenByAnUncommittedEntry},

@@ -21,5 +21,6 @@ var guards = slices.Concat(
 	storeGuards,
 	streamGuards,
 	timedGuards,
+	trustGuards,
 	walGuards,
 )

@@ -1,0 +1,248 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/cluster/trust"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/witness"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// This file looks and acts for package trust. It asks the shards themselves, and needs neither the catalog nor a keeper.
+
+// TrustPath answers GET with the Trust that a POST would give.
+const TrustPath = "/v1/trust-disks"
+
+const (
+	// warrantPatience is how long shards may take to store their warrants, and then the catalog to serve.
+	warrantPatience = time.Minute
+	// replanEvery is how often the records are read beside an absent shard, while the shards stay as they are.
+	replanEvery = time.Minute
+)
+
+func (s *Server) getTrust(w http.ResponseWriter, r *http.Request) {
+	answerRecovery(w, r, func(ctx context.Context) (t Trust, _ error) {
+		plan, _, err := s.newWatch(startGrace, witness.Alone).planPatiently(ctx)
+		t.add(plan)
+		return t, err
+	})
+}
+
+func (s *Server) postTrust(w http.ResponseWriter, r *http.Request) {
+	if httpjson.NoBody(w, r) {
+		answerRecovery(w, r, s.newWatch(startGrace, witness.Alone).trustDisks)
+	}
+}
+
+// trustDisks takes rounds, since a shard that waits for a seed shows no record, and the catalog may list more
+// routes than its copies.
+func (w *watch) trustDisks(ctx context.Context) (t Trust, _ error) {
+	for limit := time.Now(); ; clock.Sleep(ctx, trust.LookEvery) {
+		plan, complete, err := w.planPatiently(ctx)
+		isDone := errors.Is(err, trust.ErrNotNeeded) || errors.Is(err, trust.ErrCannotHelp)
+		if err != nil && (!isDone || t.Trusted == nil) {
+			return t, err
+		}
+		switch t.add(plan); {
+		case !isDone:
+			if err := w.carryOut(ctx, plan, "mayfly trust-disks"); err != nil {
+				return t, err
+			}
+			limit = time.Now().Add(warrantPatience)
+		case complete || slices.ContainsFunc(plan.Stuck, group.Group.IsCatalog) || time.Now().After(limit):
+			return t, nil
+		}
+	}
+}
+
+// TrustDisksAfter lets routes go on without a shard that has been silent or full for so long, if two
+// witnesses of every quorum are left. It does so until ctx is done, or never if the wait is 0.
+func (s *Server) TrustDisksAfter(ctx context.Context, wait time.Duration) {
+	var (
+		w       = s.newWatch(wait, witness.InPairs)
+		settled rollCall // with which the last plan found nothing to do
+		planned time.Time
+	)
+	//guard:no-disk-is-trusted-unasked wait > 0 => true
+	for wait > 0 && clock.Sleep(ctx, trust.LookEvery) {
+		now := w.callRoll(ctx)
+		if len(now.Absent) == 0 || now.isLike(settled) && time.Since(planned) < replanEvery {
+			continue
+		}
+		switch plan, complete, err := w.plan(ctx, now); {
+		case err == nil:
+			if err := w.carryOut(ctx, plan, "--trust-disks-after"); err != nil && ctx.Err() == nil {
+				slog.Error("--trust-disks-after tries again", "err", err)
+			}
+		case complete:
+			settled, planned = now, time.Now()
+		default:
+			clock.Sleep(ctx, patience) // the catalog is down, maybe for hours
+		}
+	}
+}
+
+// A watch measures the shards' silence, once for both waits: a rejoin's, and a disk's for its seeds.
+type watch struct {
+	*Server
+	wait    time.Duration // after which a shard is absent
+	most    witness.Trust
+	roll    *rollcall.Roll
+	silence trust.Silence
+}
+
+func (s *Server) newWatch(wait time.Duration, most witness.Trust) *watch {
+	return &watch{Server: s, wait: wait, most: most, roll: newRoll()}
+}
+
+// A rollCall is a look at the shards, with none at their records.
+type rollCall struct {
+	trust.Look
+	boots   map[int]store.Boot // of those that answer store calls
+	decided bool               // none is silent and not yet absent
+}
+
+func (c rollCall) isLike(other rollCall) bool {
+	sameBoot := func(a, b shard.Vigil) bool { return a.Boot == b.Boot && slices.Equal(a.Shards, b.Shards) }
+	return maps.Equal(c.Absent, other.Absent) && maps.Equal(c.boots, other.boots) && maps.EqualFunc(c.Vigils, other.Vigils, sameBoot)
+}
+
+// callRoll judges a shard by a store call, and by its own word that it is full or waits for a seed. Its `up` has no say.
+func (w *watch) callRoll(ctx context.Context) rollCall {
+	c := rollCall{Look: trust.Look{Vigils: map[int]shard.Vigil{}}}
+	states := w.askServers(ctx, w.roll, topology.Store)[topology.Store]
+	var numbers, silent []int
+	for _, state := range states {
+		numbers = append(numbers, state.Number)
+	}
+	c.Warrants, c.boots = w.readWarrants(ctx, numbers)
+	for _, state := range states {
+		switch serves := c.boots[state.Number] != 0; {
+		case state.Host == "": // it has left the cluster
+		case state.vigil != nil && !serves:
+			c.Vigils[state.Number] = *state.vigil
+		case !serves || state.full:
+			silent = append(silent, state.Number)
+		}
+	}
+	w.silence.Note(time.Now(), silent)
+	c.Absent, c.decided = w.silence.Absent(w.wait)
+	return c
+}
+
+func (s *Server) readWarrants(ctx context.Context, shards []int) (map[int]witness.Warrant, map[int]store.Boot) {
+	var (
+		warrants, boots = map[int]witness.Warrant{}, map[int]store.Boot{}
+		mu              sync.Mutex
+		reading         sync.WaitGroup
+	)
+	for _, number := range shards {
+		reading.Go(func() {
+			page, err := store.Await(ctx, func(done func(store.Page, error)) { s.Shards.Read(number, witness.WarrantQuery(number), done) })
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				warrants[number], boots[number] = witness.WarrantIn(page), page.Boot
+			}
+		})
+	}
+	reading.Wait()
+	return warrants, boots
+}
+
+// planPatiently is plan, once each silent shard has had its time. It may only be starting.
+func (w *watch) planPatiently(ctx context.Context) (_ trust.Plan, complete bool, _ error) {
+	limit := time.Now().Add(3 * w.wait) // for one that comes and goes
+	c := w.callRoll(ctx)
+	for !c.decided && time.Now().Before(limit) && clock.Sleep(ctx, trust.LookEvery) {
+		c = w.callRoll(ctx)
+	}
+	return w.plan(ctx, c)
+}
+
+// plan reads the records. complete says that the catalog itself has listed the groups.
+func (w *watch) plan(ctx context.Context, c rollCall) (_ trust.Plan, complete bool, _ error) {
+	groups, complete, err := w.liveGroups(ctx)
+	if err != nil {
+		groups = []group.Group{w.cluster.Load().catalog.Group()}
+	}
+	groups = slices.DeleteFunc(groups, func(g group.Group) bool {
+		return !slices.ContainsFunc(g.Shards, func(number int) bool { return c.Absent[number] || c.boots[number] == 0 })
+	})
+	if c.Inventories, err = provision.Inspect(ctx, answering{w.Shards, c.boots}, groups...); err != nil {
+		return trust.Plan{}, false, err
+	}
+	plan, err := c.Plan(w.most)
+	if errors.Is(err, trust.ErrCannotHelp) {
+		err = fmt.Errorf("%w: %s", err, c.whyStuck(plan.Stuck[0]))
+	}
+	return plan, complete, err
+}
+
+// answering fails a read at once unless its shard has a boot. Thousands would otherwise time out in turn.
+type answering struct {
+	store.Shards
+	boots map[int]store.Boot
+}
+
+func (a answering) Read(shard int, q store.Query, done func(store.Page, error)) {
+	if a.boots[shard] == 0 {
+		go done(store.Page{}, provision.ErrUnreachable)
+		return
+	}
+	a.Shards.Read(shard, q, done)
+}
+
+// carryOut gives the shards their warrants, and waits until each has stored its own or has restarted.
+func (w *watch) carryOut(ctx context.Context, plan trust.Plan, by string) error {
+	var t Trust
+	t.add(plan)
+	slog.Warn("disks are trusted, so that routes go on without some shards", "by", by, "trusted", t.Trusted, "without", t.Without, "risk", t.Risk)
+
+	ctx, cancel := context.WithTimeout(ctx, warrantPatience)
+	defer cancel()
+	for left := maps.Clone(plan.Warrants); ; {
+		var giving sync.WaitGroup
+		for number, warrant := range left {
+			giving.Go(func() { w.give(ctx, number, warrant) })
+		}
+		giving.Wait()
+		c := w.callRoll(ctx)
+		maps.DeleteFunc(left, func(number int, warrant witness.Warrant) bool {
+			boot := max(c.boots[number], c.Vigils[number].Boot)
+			return c.Warrants[number].Has(warrant) || boot != 0 && boot != warrant.Boot
+		})
+		if len(left) == 0 {
+			return nil
+		}
+		if !clock.Sleep(ctx, trust.LookEvery) {
+			return fmt.Errorf("the disks of %v are not trusted yet: see that their shards and `up` run", shardIDs(slices.Sorted(maps.Keys(left))))
+		}
+	}
+}
+
+// give hands a warrant to a shard's `up`. The store shows whether it has arrived.
+func (s *Server) give(ctx context.Context, number int, warrant witness.Warrant) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	t := s.Topology()
+	server, _ := t.Find(topology.ID(topology.Store, number))
+	machine, _ := t.Machine(server.Host)
+	s.Control.Do(ctx, http.MethodPost, machine.Control, progress.WarrantPath, map[int]witness.Warrant{number: warrant}, nil)
+}

@@ -1,0 +1,136 @@
+// Package trust decides which disks are to be trusted, so that groups can go on without shards that are absent.
+//
+// After a restart a record may be old, and the only copy of a write may then be on an absent shard. Nothing can
+// show that it is not, so the group waits. An operator can take that risk, at the time with `mayfly trust-disks`,
+// or a part of it beforehand with --trust-disks-after. Both come here, and give the shards a [witness.Warrant].
+//
+// The package is pure. Package admin looks and acts, and so does the simulator. See journal/trust-disks.md.
+package trust
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/witness"
+	"github.com/ferrybook/mayfly/internal/shard"
+)
+
+// A Look is what has been found of a cluster. Its maps are by shard.
+type Look struct {
+	// Absent has the shards that have been silent or full for long enough to be done without.
+	Absent map[int]bool
+	// Vigils has those that do not serve until they have heard from some seeds.
+	Vigils map[int]shard.Vigil
+	// Warrants has what each shard that answers has stored.
+	Warrants    map[int]witness.Warrant
+	Inventories []provision.Inventory
+}
+
+// A Plan is the least trust that lets as many groups go on as can.
+type Plan struct {
+	Warrants map[int]witness.Warrant // to be given, by shard
+	Trust    witness.Trust           // the most that any of them gives
+	Without  []int                   // the shards that they name
+	// GoOn has the groups that can then go on, whether or not they wait now. Stuck has those that would still wait for a shard.
+	GoOn, Stuck []group.Group
+}
+
+// The reasons for which nothing is to be done.
+var (
+	ErrNotNeeded  = errors.New("no route waits for a shard that is silent or full")
+	ErrCannotHelp = errors.New("trusting the disks cannot help")
+)
+
+// Plan returns what to do, if no disk may be trusted further than most. With an error it has no warrants.
+func (l Look) Plan(most witness.Trust) (Plan, error) {
+	p := Plan{Warrants: map[int]witness.Warrant{}}
+	for _, inv := range l.Inventories {
+		switch {
+		//guard:wait-trusts-no-disk-alone most => max(most, witness.Alone)
+		case l.goesOn(inv, nil) || p.help(l, inv, most):
+			p.GoOn = append(p.GoOn, inv.Group)
+		case len(l.missing(inv))+inv.Count(provision.Unreachable) > 0:
+			p.Stuck = append(p.Stuck, inv.Group)
+		}
+	}
+	switch {
+	case len(p.Warrants)+len(p.Stuck) == 0:
+		return p, ErrNotNeeded
+	// No record rejoins without the catalog.
+	//guard:no-disk-is-trusted-if-catalog-would-still-wait slices.ContainsFunc(p.Stuck, group.Group.IsCatalog) => false
+	case len(p.Warrants) == 0 || slices.ContainsFunc(p.Stuck, group.Group.IsCatalog):
+		return Plan{GoOn: p.GoOn, Stuck: p.Stuck}, ErrCannotHelp
+	}
+	slices.Sort(p.Without)
+	p.Without = slices.Compact(p.Without)
+	return p, nil
+}
+
+// help adds the least warrants with which a group goes on, and reports whether there are any.
+func (p *Plan) help(l Look, inv provision.Inventory, most witness.Trust) bool {
+	for trust := witness.InPairs; trust <= most; trust++ {
+		warrants := l.warrantsFor(inv, trust)
+		if !l.goesOn(inv, warrants) {
+			continue
+		}
+		for _, number := range slices.Sorted(maps.Keys(warrants)) {
+			p.Warrants[number] = p.Warrants[number].Add(warrants[number])
+			p.Without = append(p.Without, warrants[number].Shards()...)
+		}
+		p.Trust = max(p.Trust, trust)
+		return true
+	}
+	return false
+}
+
+// missing lists the shards that a group would do without.
+func (l Look) missing(inv provision.Inventory) []int {
+	return slices.DeleteFunc(slices.Clone(inv.Group.Shards), func(number int) bool { return !l.Absent[number] })
+}
+
+// warrantsFor returns a warrant for each shard that has a suspect record of a group, or that would serve one if it had that.
+func (l Look) warrantsFor(inv provision.Inventory, trust witness.Trust) map[int]witness.Warrant {
+	warrants := map[int]witness.Warrant{}
+	for i, r := range inv.Records {
+		number, w, without := inv.Group.Shards[i], witness.Warrant{Boot: r.Boot, Without: map[int]witness.Trust{}}, l.missing(inv)
+		switch vigil, waits := l.Vigils[number]; {
+		//guard:seed-is-waited-for-until-it-is-absent !l.Absent[seed] => false
+		case waits && !slices.ContainsFunc(vigil.Shards, func(seed int) bool { return !l.Absent[seed] }):
+			w.Boot, without = vigil.Boot, append(without, vigil.Shards...)
+		case waits || l.Absent[number] || r.Condition != provision.Intact || r.Trusted():
+			continue
+		}
+		for _, absent := range without {
+			w.Without[absent] = trust
+		}
+		if len(without) > 0 {
+			warrants[number] = w
+		}
+	}
+	return warrants
+}
+
+// goesOn reports whether a group's records can rejoin, once their shards have some more warrants.
+func (l Look) goesOn(inv provision.Inventory, more map[int]witness.Warrant) bool {
+	records := make([]witness.Record, len(inv.Records))
+	for i, r := range inv.Records {
+		number := inv.Group.Shards[i]
+		given, isGiven := more[number]
+		switch vigil, waits := l.Vigils[number]; {
+		case waits && isGiven: // nobody can read its record yet, so it is taken for a suspect
+			records[i] = witness.Record{Boot: vigil.Boot, Lost: vigil.Lost}
+		case waits || l.Absent[number] || r.Condition == provision.Unreachable:
+		case r.Condition == provision.Intact:
+			records[i] = witness.Record{Boot: r.Boot, Trusted: r.Trusted()}
+		default:
+			records[i] = witness.Record{Boot: r.Boot, Lost: true}
+		}
+		if records[i].Warrant = l.Warrants[number]; isGiven {
+			records[i].Warrant = l.Warrants[number].Add(given)
+		}
+	}
+	return !inv.Stopped() && witness.Suffice(inv.Group, records)
+}

@@ -1,0 +1,59 @@
+package guards
+
+// The guards of `mayfly trust-disks` and --trust-disks-after.
+var trustGuards = []guard{
+	{
+		name:  "wait-needs-two-witnesses-of-every-quorum",
+		story: "one witness of a quorum",
+	},
+	{
+		name:  "wait-trusts-no-disk-alone",
+		story: "one witness of a quorum",
+	},
+	{
+		name:  "warrant-ends-with-its-boot",
+		story: "warrant of an earlier boot",
+	},
+	{
+		name:  "warrant-covers-only-shards-that-it-names",
+		story: "another shard falls silent",
+	},
+	{
+		name:  "shard-that-is-back-is-not-done-without",
+		story: "the absent shard is back",
+	},
+	{
+		name:  "warrant-does-not-cover-lost-record",
+		story: "trusted disk has a lost record",
+	},
+	{
+		name:    "warrants-of-two-boots-do-not-add-up",
+		test:    test{"internal/node/rejoin", "TestANewBootsWarrantKeepsNothingOfTheLast"},
+		symptom: `has outlasted a restart`,
+	},
+	{
+		name:    "warrant-ends-only-wait-for-silent-seed",
+		test:    test{"internal/cluster/progress", "TestAWarrantDoesNotEndTheWaitForAKeepersMachine"},
+		symptom: `got <nil>, want an error`,
+	},
+	{
+		name:    "no-disk-is-trusted-if-catalog-would-still-wait",
+		test:    test{"internal/cluster/trust", "TestNoDiskIsTrustedUnlessTheCatalogGoesOn"},
+		symptom: `disks are trusted in vain`,
+	},
+	{
+		name:    "seed-is-waited-for-until-it-is-absent",
+		test:    test{"internal/cluster/trust", "TestAPlanHasTheLeastTrustThatHelps"},
+		symptom: `THHHH: the disks \[1 2 3 4\] are given trust`,
+	},
+	{
+		name:    "pause-is-no-silence",
+		test:    test{"internal/cluster/trust", "TestSilenceIsUnbrokenAndHeard"},
+		symptom: `a pause has passed for silence`,
+	},
+	{
+		name:    "no-disk-is-trusted-unasked",
+		test:    test{"internal/cluster/admin", "TestNoShardIsWatchedWithoutTrustDisksAfter"},
+		symptom: `it watches the shards`,
+	},
+}
