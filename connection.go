@@ -12,6 +12,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/proto/directory"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -27,13 +29,15 @@ type connection struct {
 	refused atomic.Pointer[protocol.MismatchError] // why it was closed, if its calls are not to be repeated
 }
 
-func connect(card datadir.Card, instance string) (*connection, error) {
+func (d *dialer) connect(instance string) (*connection, error) {
+	card := *d.latest.Load()
 	card.Store.Instance = instance
 	var shards catalog.Shards // only for their copies of the catalog
+	var dialed *remote.Client
+	var err error
 	hangUp := func() error { return nil }
 	if len(card.Store.Shards) > 0 { // those of mayflytest have no address
-		dialed, err := remote.Dial(card.Store)
-		if err != nil {
+		if dialed, err = remote.Dial(card.Store); err != nil {
 			return nil, err
 		}
 		shards, hangUp = dialed, dialed.Close
@@ -42,6 +46,12 @@ func connect(card datadir.Card, instance string) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	directory.Follow(post, group.Catalog.Crew, 0, func(dir directory.Directory) {
+		dir.Apply(post, dialed)
+		next := card
+		next.Store.Shards, next.Mail.Servers = dir.Shards, dir.Mailboxes
+		d.latest.Store(&next)
+	})
 	life, stop := context.WithCancel(context.Background())
 	c := &connection{instance: instance, courier: courier.NewClient(life, post)}
 	c.catalog = catalog.NewClient(c.courier, catalog.Config{
@@ -60,6 +70,7 @@ const lookEvery = 500 * time.Millisecond
 // that was restored is another cluster, whose shards tell the dialer nothing.
 type dialer struct {
 	card    datadir.Card
+	latest  atomic.Pointer[datadir.Card] // card, with the addresses that have been posted since
 	current atomic.Pointer[connection]
 	stop    context.CancelFunc
 	stopped chan struct{}
@@ -75,12 +86,14 @@ func newDialer(card datadir.Card) (*dialer, error) {
 	if card.Cluster == "" {
 		return nil, errors.New("no cluster has run in this folder since it was made or restored")
 	}
-	first, err := connect(card, card.Store.Instance)
+	d := &dialer{card: card, stopped: make(chan struct{})}
+	d.latest.Store(&card)
+	first, err := d.connect(card.Store.Instance)
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	d := &dialer{card: card, stop: stop, stopped: make(chan struct{})}
+	d.stop = stop
 	d.current.Store(first)
 	go d.follow(ctx)
 	return d, nil
@@ -111,7 +124,7 @@ func (d *dialer) follow(ctx context.Context) {
 // redial moves to the running instance, if the shards say that it is another. If they have another
 // protocol it fails the calls that wait. Later ones try again, since the cluster may yet be upgraded.
 func (d *dialer) redial(ctx context.Context) {
-	running, err := remote.RunningInstance(ctx, d.card.Store)
+	running, err := remote.RunningInstance(ctx, d.latest.Load().Store)
 	last := d.current.Load()
 	if mismatch, ok := errors.AsType[*protocol.MismatchError](err); ok {
 		last.refused.Store(mismatch)
@@ -119,7 +132,7 @@ func (d *dialer) redial(ctx context.Context) {
 	} else if err != nil || running == last.instance {
 		return
 	}
-	next, err := connect(d.card, running)
+	next, err := d.connect(running)
 	if err != nil {
 		return
 	}

@@ -47,6 +47,8 @@ type Source interface {
 // Config is the shape of the cluster.
 type Config struct {
 	Cluster string `json:"cluster"` // its ID
+	// Placement, if set, is where the catalog's own records were when the list of machines last said.
+	Placement *group.Placement `json:"-"`
 	// MaxWorkers, if not 0, is the most workers that Create lets the groups need.
 	MaxWorkers int `json:"-"`
 	// ShardHosts and ShardZones say where each store shard is. Only Create needs them, and
@@ -99,7 +101,7 @@ func NewClient(c Courier, cfg Config) *Client {
 	if cfg.Random == nil {
 		cfg.Random = rand.Uint64
 	}
-	g := group.CatalogOf(cfg.Cluster)
+	g := group.CatalogOf(cfg.Cluster).In(cfg.Placement)
 	if cfg.Shards != nil {
 		cfg.Fallback = &Copies{shards: cfg.Shards, only: g.ID}
 	}

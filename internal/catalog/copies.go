@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -75,7 +76,7 @@ type shardCopy struct {
 }
 
 // readAll reads every shard's copy, as far as it has changed since a revision. It returns one result for
-// each shard. Once so many have answered, it waits only stragglerWait for the rest.
+// each shard that is not gone. Once so many have answered, it waits only stragglerWait for the rest.
 func (c *Copies) readAll(ctx context.Context, since Revision, enough int) (results []shardCopy) {
 	task.Run(ctx, func(ctx context.Context, _ *task.Pool) {
 		found := make([]shardCopy, c.shards.Count())
@@ -98,7 +99,7 @@ func (c *Copies) readAll(ctx context.Context, since Revision, enough int) (resul
 		if len(found) > 0 && most.Wait(ctx, task.Forever) {
 			all.Wait(ctx, stragglerWait)
 		}
-		results = slices.Clone(found)
+		results = slices.DeleteFunc(slices.Clone(found), func(r shardCopy) bool { return errors.Is(r.err, store.ErrGone) })
 	})
 	return results
 }
@@ -165,12 +166,12 @@ func (c *Copies) Down(ctx context.Context) (down []int) {
 	var probes sync.WaitGroup
 	for shard := range up {
 		probes.Go(func() {
-			for readCopy(ctx, c.shards, shard, store.Counter(CopyPartition)).err != nil {
-				if !clock.Sleep(ctx, probeEvery) {
+			for {
+				err := readCopy(ctx, c.shards, shard, store.Counter(CopyPartition)).err
+				if up[shard] = err == nil; up[shard] || errors.Is(err, store.ErrGone) || !clock.Sleep(ctx, probeEvery) {
 					return
 				}
 			}
-			up[shard] = true
 		})
 	}
 	probes.Wait()

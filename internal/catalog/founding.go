@@ -138,6 +138,9 @@ func (c *Client) Found(ctx context.Context, o Origin, floor uint64) error {
 		//guard:founding-raises-every-floor entries[i].Floor
 		entries[i].Floor = max(entries[i].Floor, floor)
 	}
+	if born := c.group.Generation(); born > 0 { // some of the origin's first five shards are gone
+		entries = append(entries, Entry{Group: c.group, Stage: Live, Planned: born})
+	}
 	if err := c.writeEntries(ctx, opImport, entries); err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func (c *Client) Own() Entry {
 }
 
 func (c *Client) own(l list) Entry {
-	if e := l.byNumber[group.Catalog.Number]; e.ID == c.group.ID {
+	if e := l.byNumber[group.Catalog.Number]; e.ID == c.group.ID && e.Generation() >= c.group.Generation() {
 		return e
 	}
 	return Entry{Group: c.group, Stage: Live}

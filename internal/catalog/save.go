@@ -113,7 +113,7 @@ func saveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int, e ed
 		return err
 	})
 	for i, err := range errs {
-		if err != nil {
+		if err != nil && !errors.Is(err, store.ErrGone) {
 			failed[on[i]] = err
 		}
 	}

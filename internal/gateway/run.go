@@ -45,6 +45,9 @@ type Config struct {
 	Mail    natsbox.Config `json:"mail"`
 	Catalog catalog.Config `json:"catalog"`
 	Limits  Limits         `json:"limits,omitzero"`
+
+	// FollowMail, if set, calls take whenever the mailbox servers may have changed, until ctx is done.
+	FollowMail func(ctx context.Context, take func([]natsbox.Server)) `json:"-"`
 }
 
 // Limits bound a gateway's memory. Zero means the default.
@@ -137,6 +140,9 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 
 	servers, ctx := errgroup.WithContext(ctx)
 	go routes.Watch(ctx)
+	if cfg.FollowMail != nil {
+		go cfg.FollowMail(ctx, post.SetServers)
+	}
 	servers.Go(func() error { return fitCores(ctx) })
 	servers.Go(func() error { g.Serve(ctx, listeners...); return nil })
 	if cfg.Internal != "" {

@@ -286,7 +286,7 @@ func (k *Keeper) whyRenew(s *slot, retires time.Duration) launchReason {
 		return relocation
 	case lacks && now >= s.launched+health.Stall:
 		return repair
-	case s.holder != nil && now >= s.notBefore && (now >= retires || k.crowded(s)):
+	case s.holder != nil && now >= s.notBefore && (now >= retires || s.holder.draining() || k.crowded(s)):
 		return retirement
 	}
 	return nothing

@@ -50,6 +50,7 @@ type launcherState struct {
 	starting int  // launches that have not reported
 	asking   int  // launches that it has not answered
 	open     bool // it is in fleet.open
+	left     bool // it is no longer in the fleet
 
 	failing bool // until it lists its workers
 	inLine  bool // in fleet.inLine
@@ -96,7 +97,7 @@ func (f *fleet) launcherOf(invocation string) *launcherState {
 // reconsider opens or closes a launcher.
 func (k *Keeper) reconsider(s *launcherState) {
 	f, was := &k.fleet, s.open
-	s.open = !s.failing && !s.resting && (s.wary == 0 || s.asking == 0)
+	s.open = !s.Draining && !s.failing && !s.resting && (s.wary == 0 || s.asking == 0)
 	switch {
 	case s.open && !was:
 		f.open = append(f.open, s)
@@ -231,7 +232,7 @@ func (k *Keeper) ask(s *launcherState, o invocation.Orders, done func(error)) {
 // gone with it, and it cannot say so: they get one roll call.
 func (k *Keeper) distrust(s *launcherState, err error) {
 	s.failedAt = k.loop.Now()
-	if s.failing {
+	if s.failing || s.left {
 		return
 	}
 	k.opt.Logger.Warn("launcher does not answer", "launcher", s.Name, "err", err)

@@ -52,6 +52,8 @@ type Launcher struct {
 	Name string `json:"name"`           // unique; package server takes it for the launcher's address
 	Host string `json:"host"`           // its host
 	Zone string `json:"zone,omitempty"` // of that host, if the cluster has zones
+	// Draining says that it gets no new worker, and that those which it has are to be replaced.
+	Draining bool `json:"draining,omitempty"`
 }
 
 // Options are what a Keeper needs.

@@ -130,7 +130,7 @@ func (p *Post) passOnBeckons() {
 	who := p.beckons(mailbox.Address{Lane: mailbox.AnyLane, Name: toHubs}, func(ln *lane, tag []byte) {
 		ln.signal(toLane, tag, p.now()) // by a spare too, which keeps those who have come
 	})
-	who.queue = toHubs
+	who.queue, p.everywhere = toHubs, append(p.everywhere, who)
 	for _, s := range p.servers {
 		s.line.subscribe(who)
 	}

@@ -60,6 +60,7 @@ type lane struct {
 	id     mailbox.Lane
 	suffix string    // of its subjects
 	order  []*server // all of them, the preferred first
+	hands  int       // how many of those are in its hand, or were lately
 	ways   []way     // the first few, which are in use
 
 	// Complaints age by the time of the last letter. So a gateway that seldom calls a
@@ -91,7 +92,7 @@ type lane struct {
 // sends by that one may have lost the rest, and then looks for its listeners on the next. To listen there adds
 // no letter. A server that is only late does not count, or a lack of cores would have everyone dial.
 func (ln *lane) reach() int {
-	working, beckoned, least := 0, 0, handSize
+	working, beckoned, least := 0, 0, max(handSize, ln.hands)
 	for i, s := range ln.order {
 		if s.mayWork() {
 			working++
@@ -100,7 +101,7 @@ func (ln *lane) reach() int {
 			beckoned++
 		}
 		if s.state() == down && (i < handSize || ln.isBeckonedTo(s)) {
-			least = max(i+1, handSize) + 1
+			least = max(i+2, handSize+1, ln.hands)
 		}
 		if i+1 >= least && working >= 2 && beckoned == len(ln.beckoned) {
 			return i + 1

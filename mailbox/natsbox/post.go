@@ -39,13 +39,14 @@ type Post struct {
 	reached     atomic.Bool
 
 	mu      sync.Mutex // guards the servers, lines and lanes too; never held across a wait
-	servers []*server
-	dealer  *dealer
+	lists   []*list    // the newest first
+	servers []*server  // of all those
 	lanes   map[mailbox.Lane]*lane
 	// A hub is a post that listens on every lane. It is connected to every server, and times them.
-	hub       bool
-	nextRound time.Duration // of pings
-	usual     usualDelay
+	hub        bool
+	everywhere []*listener
+	nextRound  time.Duration // of pings
+	usual      usualDelay
 
 	waiting tray
 	emptied chan struct{} // set by Close; closed once waiting is empty
@@ -62,10 +63,9 @@ func Dial(cfg Config) (*Post, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Post{cfg: cfg, credentials: credentials, began: time.Now(), dealer: newDealer(cfg.Servers), lanes: map[mailbox.Lane]*lane{}}
-	for _, s := range cfg.Servers {
-		p.servers = append(p.servers, newServer(s))
-	}
+	p := &Post{cfg: cfg, credentials: credentials, began: time.Now(), lanes: map[mailbox.Lane]*lane{}}
+	p.lists = []*list{p.newList(cfg.Servers)}
+	p.servers = p.lists[0].servers
 	p.life, p.end = context.WithCancel(context.Background())
 	return p, nil
 }
@@ -133,9 +133,7 @@ func (p *Post) lane(id mailbox.Lane) *lane {
 	ln := p.lanes[id]
 	if ln == nil {
 		ln = &lane{id: id, suffix: laneSuffix(id)}
-		for _, i := range p.dealer.order(id) {
-			ln.order = append(ln.order, p.servers[i])
-		}
+		p.deal(ln)
 		ln.search(p.now())
 		p.fit(ln)
 		ln.connected = slices.ContainsFunc(ln.ways, way.isConnected)
@@ -148,21 +146,29 @@ func (p *Post) lane(id mailbox.Lane) *lane {
 // fit gives a lane as many ways as it needs, and takes away the rest.
 func (p *Post) fit(ln *lane) {
 	reach := ln.reach()
-	for i := len(ln.ways); i < reach; i++ {
-		s := ln.order[i]
-		p.hold(s, max(0, i+1-handSize))
-		for _, who := range ln.listeners {
-			s.line.subscribe(who)
-		}
-		ln.ways = append(ln.ways, way{server: s})
+	for len(ln.ways) < reach {
+		p.addWay(ln)
 	}
-	for _, w := range ln.ways[reach:] {
+	p.dropWays(ln, ln.ways[reach:])
+	ln.ways = ln.ways[:reach]
+}
+
+func (p *Post) addWay(ln *lane) {
+	s := ln.order[len(ln.ways)]
+	p.hold(s, max(0, len(ln.ways)+1-handSize))
+	for _, who := range ln.listeners {
+		s.line.subscribe(who)
+	}
+	ln.ways = append(ln.ways, way{server: s})
+}
+
+func (p *Post) dropWays(ln *lane, ways []way) {
+	for _, w := range ways {
 		for _, who := range ln.listeners {
 			w.line.unsubscribe(who)
 		}
 		p.release(w.server)
 	}
-	ln.ways = ln.ways[:reach]
 }
 
 // hold keeps a line to a server until it is released.
@@ -241,10 +247,8 @@ func (p *Post) Listen(at mailbox.Address, deliver func(letter []byte)) (stop fun
 }
 
 func (p *Post) listenEverywhere(who *listener) (leave func()) {
-	all := []*listener{who}
-	if len(p.servers) > handSize {
-		all = append(all, p.heeder(mailbox.Address{Lane: mailbox.AnyLane, Name: toHub + who.at.Name}))
-	}
+	all := []*listener{who, p.heeder(mailbox.Address{Lane: mailbox.AnyLane, Name: toHub + who.at.Name})}
+	p.everywhere = append(p.everywhere, all...)
 	for _, s := range p.servers {
 		if !p.hub {
 			p.hold(s, 0)
@@ -253,11 +257,12 @@ func (p *Post) listenEverywhere(who *listener) (leave func()) {
 			s.line.subscribe(who)
 		}
 	}
-	if !p.hub && len(p.servers) > handSize {
+	if !p.hub {
 		p.passOnBeckons()
 	}
 	p.hub = true
 	return func() {
+		p.everywhere = slices.DeleteFunc(p.everywhere, func(who *listener) bool { return slices.Contains(all, who) })
 		for _, s := range p.servers {
 			for _, who := range all {
 				s.line.unsubscribe(who)

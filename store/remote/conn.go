@@ -30,12 +30,13 @@ const (
 // A conn is one connection to a shard. Once it has failed it is never used
 // again, so an answer cannot be matched to a call of another connection.
 type conn struct {
-	client *Client
-	shard  int
-	dialAt time.Time
-	pause  time.Duration // from then until the next may be dialled
-	wake   chan struct{} // there is something to write; closed on failure
-	boot   atomic.Uint64 // the shard's, once an answer has shown it
+	client  *Client
+	shard   int
+	address string
+	dialAt  time.Time
+	pause   time.Duration // from then until the next may be dialled
+	wake    chan struct{} // there is something to write; closed on failure
+	boot    atomic.Uint64 // the shard's, once an answer has shown it
 
 	mu      sync.Mutex
 	socket  net.Conn // nil until connected
@@ -53,12 +54,13 @@ type pending struct {
 	done callback
 }
 
-func newConn(client *Client, shard int, dialAt time.Time) *conn {
+func newConn(client *Client, shard int, address string, dialAt time.Time) *conn {
 	cfg := client.cfg
 	hello := wire.Hello{Token: cfg.Security.Token, Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: shard}
 	return &conn{
 		client:  client,
 		shard:   shard,
+		address: address,
 		dialAt:  dialAt,
 		wake:    make(chan struct{}, 1),
 		unsent:  hello.Append(nil),
@@ -122,7 +124,7 @@ func (c *conn) dial() (net.Conn, error) {
 	time.Sleep(time.Until(c.dialAt))
 	ctx, cancel := context.WithTimeout(context.Background(), c.client.cfg.Security.Patience(store.Timeout))
 	defer cancel()
-	socket, err := c.client.dial(ctx, c.client.cfg.Shards[c.shard])
+	socket, err := c.client.dial(ctx, c.address)
 	if err != nil {
 		return nil, err
 	}
@@ -253,5 +255,5 @@ func (c *conn) failLocked(err error) {
 }
 
 func (c *conn) unknown(err error) error {
-	return fmt.Errorf("shard %d at %s: %w", c.shard, c.client.cfg.Shards[c.shard], err)
+	return fmt.Errorf("shard %d at %s: %w", c.shard, c.address, err)
 }

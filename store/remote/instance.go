@@ -9,18 +9,18 @@ import (
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
-// voters is how many shards, from shard 0 on, [RunningInstance] asks. Every
-// cluster has that many.
-const voters = 5
+// enoughVotes is a majority of the fewest shards that a cluster can have.
+const enoughVotes = 3
 
-// RunningInstance returns the instance of cfg.Cluster that a majority of its
-// first shards belong to. It is for a client whose cfg.Instance may have ended.
+// RunningInstance returns an instance of cfg.Cluster that three of its shards
+// belong to. It is for a client whose cfg.Instance may have ended.
 func RunningInstance(ctx context.Context, cfg Config) (string, error) {
 	c, err := Dial(cfg)
 	if err != nil {
 		return "", err
 	}
 	defer c.Close()
+	voters := c.Count()
 	answers := make(chan error, voters)
 	for shard := range voters {
 		c.Read(shard, store.Query{Partition: "$", KeysOnly: true}, func(_ store.Page, err error) { answers <- err })
@@ -43,7 +43,7 @@ func RunningInstance(ctx context.Context, cfg Config) (string, error) {
 			continue
 		}
 		votes[instance]++
-		if votes[instance] > voters/2 {
+		if votes[instance] >= enoughVotes {
 			return instance, nil
 		}
 	}

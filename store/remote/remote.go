@@ -23,7 +23,7 @@ import (
 
 // Config says how to reach the shards.
 type Config struct {
-	Shards   []string      `json:"shards"` // host:port, by shard number
+	Shards   []string      `json:"shards"` // host:port, by shard number; empty for one that is gone
 	Security auth.Security `json:"security"`
 	// A shard answers only a caller that knows its cluster, its instance and its
 	// number.
@@ -53,8 +53,9 @@ const (
 type Client struct {
 	cfg      Config
 	dial     func(ctx context.Context, addr string, protocols ...string) (net.Conn, error)
-	throttle *throttle     // nil without a cap
-	frames   atomic.Uint64 // numbers them
+	throttle *throttle                // nil without a cap
+	shards   atomic.Pointer[[]string] // in place of cfg.Shards
+	frames   atomic.Uint64            // numbers them
 
 	mu     sync.Mutex
 	conns  map[int]*conn // the latest to each shard, live or not
@@ -75,11 +76,16 @@ func Dial(cfg Config) (*Client, error) {
 	dial := func(ctx context.Context, addr string, _ ...string) (net.Conn, error) {
 		return cfg.Security.DialWith(ctx, &net.Dialer{Timeout: store.Timeout}, addr)
 	}
-	return &Client{cfg: cfg, dial: dial, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}, nil
+	c := &Client{cfg: cfg, dial: dial, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}
+	c.SetShards(cfg.Shards)
+	return c, nil
 }
 
-// Count returns how many shards there are.
-func (c *Client) Count() int { return len(c.cfg.Shards) }
+// SetShards replaces Config.Shards. It ends no call.
+func (c *Client) SetShards(addresses []string) { c.shards.Store(&addresses) }
+
+// Count returns how many shards there are, or have been.
+func (c *Client) Count() int { return len(*c.shards.Load()) }
 
 // Close ends every call with an unknown outcome.
 func (c *Client) Close() error {
@@ -197,11 +203,13 @@ func (c *Client) start(shard int, call wire.Call, invalid error, done callback) 
 func (c *Client) send(shard int, call *wire.Call, done callback) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch conn := c.conns[shard]; {
+	switch conn, shards := c.conns[shard], *c.shards.Load(); {
 	case c.closed:
 		go done.fail(errClosed)
-	case shard < 0 || shard >= len(c.cfg.Shards):
-		go done.fail(fmt.Errorf("no shard %d among %d", shard, len(c.cfg.Shards)))
+	case shard < 0 || shard >= len(shards):
+		go done.fail(fmt.Errorf("no shard %d among %d", shard, len(shards)))
+	case shards[shard] == "":
+		go done.fail(store.ErrGone)
 	//guard:bid-for-one-boot-reaches-no-other false
 	case call.Bid.Boot != 0:
 		// A shard hangs up when its boot ends, so a connection reaches only the one that it has shown.
@@ -216,7 +224,7 @@ func (c *Client) send(shard int, call *wire.Call, done callback) {
 		if conn != nil && dialAt.Sub(conn.dialAt) < conn.pause {
 			dialAt = conn.dialAt.Add(conn.pause)
 		}
-		conn = newConn(c, shard, dialAt)
+		conn = newConn(c, shard, shards[shard], dialAt)
 		conn.pause = pause
 		c.conns[shard] = conn
 		conn.send(call, done)

@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
@@ -45,6 +46,9 @@ func RecordReached(ctx context.Context, shards store.Shards, shard int, partitio
 	if newest.Incarnation == store.LastIncarnation {
 		counter := read(store.Counter(partition + "/date")).Incarnation // one more than the date
 		reached = max(reached, uint64(max(counter, 1)-1))
+	}
+	if errors.Is(failure, store.ErrGone) {
+		return 0, nil, nil
 	}
 	return reached, keys, failure
 }

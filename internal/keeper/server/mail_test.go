@@ -131,7 +131,9 @@ func TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts(t *testing.T
 	}
 	post, launched := dialPost(t, broken...), make(launches, 1)
 	reports := mailboxtest.Listen(post, mailbox.Address{Lane: mailbox.AnyLane, Name: "keeper"})
-	platform := loopPlatform{ctx: t.Context(), runner: loop.NewRunner(time.Millisecond), invoker: launched, post: post}
+	common := new(atomic.Pointer[invocation.Payload])
+	common.Store(new(invocation.Payload))
+	platform := loopPlatform{payload: common, ctx: t.Context(), runner: loop.NewRunner(time.Millisecond), invoker: launched, post: post}
 
 	var payload invocation.Payload
 	mailboxtest.Until(t, "a worker is told of a spare", func() bool {

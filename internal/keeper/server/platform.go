@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -29,16 +30,17 @@ type loopPlatform struct {
 	ctx     context.Context
 	runner  *loop.Runner
 	invoker Invoker
-	payload invocation.Payload // all but the orders and the spares
+	payload *atomic.Pointer[invocation.Payload] // all but the orders and the spares
 	post    *natsbox.Post
 }
 
 func (p loopPlatform) Launch(launcher string, o invocation.Orders, done func(error)) {
-	p.payload.Orders, p.payload.Spares = o, p.post.Spares(o.Slot.Crew.Lane())
+	payload := *p.payload.Load()
+	payload.Orders, payload.Spares = o, p.post.Spares(o.Slot.Crew.Lane())
 	go func() {
 		ctx, cancel := context.WithTimeout(p.ctx, launchTimeout)
 		defer cancel()
-		err := p.invoker.Launch(ctx, launcher, p.payload)
+		err := p.invoker.Launch(ctx, launcher, payload)
 		p.runner.Post(func() { done(err) })
 	}()
 }

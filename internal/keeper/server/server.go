@@ -5,11 +5,11 @@ package server
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +56,11 @@ type Config struct {
 	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
 	Restored int64 `json:"restored,omitempty"`
 
+	// Follow, if set, calls take with each change of the machines, until ctx is done.
+	Follow   func(ctx context.Context, take func(Site)) `json:"-"`
+	revision uint64                                     // see At
+	catalog  *group.Placement                           // likewise
+
 	// For a cluster inside a test: the shards in place of those that Store names, and where to log.
 	Shards catalog.Shards `json:"-"`
 	Logger *slog.Logger   `json:"-"`
@@ -71,18 +76,16 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	if cfg.Name == "" {
 		return errors.New("a keeper needs a name")
 	}
-	payload := invocation.Payload{Version: invocation.Version, Bucket: cfg.Bucket}
-	var err error
-	if payload.Store, err = json.Marshal(cfg.Store); err != nil {
+	first, err := cfg.payload()
+	if err != nil {
 		return err
 	}
-	if payload.Mail, err = json.Marshal(cfg.Mail); err != nil {
-		return err
-	}
+	payload := new(atomic.Pointer[invocation.Payload])
+	payload.Store(first)
+	var dialed *remote.Client
 	shards := cfg.Shards
 	if shards == nil {
-		dialed, err := remote.Dial(cfg.Store)
-		if err != nil {
+		if dialed, err = remote.Dial(cfg.Store); err != nil {
 			return fmt.Errorf("store: %w", err)
 		}
 		defer dialed.Close()
@@ -96,13 +99,16 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	_, machines := invoker.(*standIn)
+	vouch := func() {}
 	if cfg.Table != 0 {
-		v := newVoucher(invoker, cfg.Table, shards.Count())
-		for shard := range shards.Count() {
-			tasks.Go(func() error { v.await(ctx, shards, shard); return nil })
+		v, asked := &voucher{Invoker: invoker, table: cfg.Table}, 0
+		invoker, vouch = v, func() {
+			for ; asked < shards.Count(); asked++ {
+				go v.await(ctx, shards, asked)
+			}
 		}
-		invoker = v
 	}
+	vouch()
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post}
 	jobs, carrier := task.NewPool(ctx, p.runner.Loop, p.runner.Post), taskCourier{courier.NewClient(ctx, post)}
 	logger := cmp.Or(cfg.Logger, slog.Default()).With("keeper", cfg.Name)
@@ -116,10 +122,22 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.keeper.AddLaunchers(cfg.Launchers...)
 		p.steward = steward.Start(steward.Options{
 			Tasks: jobs, Keeper: p.keeper, Shards: shards, Courier: carrier, Logger: logger, Restored: cfg.Restored,
-			Catalog: catalog.NewClient(carrier, catalog.Config{Cluster: cfg.Store.Cluster, Shards: shards}),
+			Catalog: catalog.NewClient(carrier, catalog.Config{Cluster: cfg.Store.Cluster, Placement: cfg.catalog, Shards: shards}),
 		})
 	})
 	tasks.Go(func() error { p.runner.Run(ctx); jobs.Stop(); return nil })
+	if cfg.Follow != nil {
+		go cfg.Follow(ctx, func(s Site) {
+			next, _ := cfg.At(s).payload() // which has succeeded before
+			payload.Store(next)
+			s.Apply(post, dialed)
+			vouch()
+			p.runner.Post(func() {
+				p.keeper.SetShardZones(s.ShardZones)
+				p.keeper.SetLaunchers(s.Launchers)
+			})
+		})
+	}
 	tasks.Go(func() error { return httpjson.Serve(ctx, cfg.Listen, cfg.Security, p.routes()) })
 	return tasks.Wait()
 }

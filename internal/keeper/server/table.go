@@ -2,8 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -30,23 +31,18 @@ const (
 type voucher struct {
 	Invoker
 	table  store.Boot
-	served []atomic.Bool // by shard
+	served sync.Map // has the numbers of the shards that have
 }
 
-func newVoucher(invoker Invoker, table store.Boot, shards int) *voucher {
-	return &voucher{invoker, table, make([]atomic.Bool, shards)}
-}
-
-// await asks a shard until it has answered from the table, or ctx is done.
+// await asks a shard until it has answered from the table or is gone, or ctx is done.
 func (v *voucher) await(ctx context.Context, shards store.Shards, shard int) {
-	answered := make(chan bool, 1)
 	for {
-		shards.Read(shard, store.Counter(stamp.Partition), func(p store.Page, err error) { answered <- err == nil && p.Boot == v.table })
-		if <-answered {
-			v.served[shard].Store(true)
+		p, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, store.Counter(stamp.Partition), done) })
+		if err == nil && p.Boot == v.table {
+			v.served.Store(shard, true)
 			return
 		}
-		if !clock.Sleep(ctx, vouchPoll) {
+		if errors.Is(err, store.ErrGone) || !clock.Sleep(ctx, vouchPoll) {
 			return
 		}
 	}
@@ -67,7 +63,7 @@ func (v *voucher) Launch(ctx context.Context, launcher string, p invocation.Payl
 func (v *voucher) lacksMajority(a invocation.Assignment) bool {
 	served := 0
 	for _, shard := range a.Group.Shards {
-		if shard < len(v.served) && v.served[shard].Load() {
+		if _, ok := v.served.Load(shard); ok {
 			served++
 		}
 	}

@@ -52,7 +52,7 @@ func TestATableIsNamedOnlyIfMostOfAGroupsShardsServeIt(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			last := new(lastLaunch)
-			v := newVoucher(last, table, len(c.boots))
+			v := &voucher{Invoker: last, table: table}
 			for shard := range c.boots {
 				go v.await(ctx, bootsOf{boots: c.boots}, shard)
 			}

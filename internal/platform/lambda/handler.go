@@ -13,6 +13,7 @@ import (
 
 	"github.com/aws/aws-lambda-go/lambdacontext"
 
+	"github.com/ferrybook/mayfly/internal/proto/directory"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -83,6 +84,8 @@ func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) e
 			return fmt.Errorf("store: %w", err)
 		}
 		defer shards.Close()
+		called, _ := shards.(*remote.Client)
+		defer directory.Follow(post, orders.Slot.Crew, payload.Revision, func(d directory.Directory) { d.Apply(post, called) })()
 
 		process.Run(ctx, process.Config{
 			Orders: orders, Name: name, Host: lambdacontext.FunctionName, Deadline: deadline, Invoked: payload.Invoked,
@@ -113,8 +116,10 @@ func openShards(ctx context.Context, payload invocation.Payload) (shards, error)
 		return nil, fmt.Errorf("the function's %s has the bucket %s, and the cluster's --store has %s: give both the same, and copy into it what the other holds", EnvStore, own, payload.Bucket)
 	}
 	served := dynamo.Served{Boot: payload.Table}
-	for n := range min(len(cfg.Shards), group.MaxNodes) {
-		served.Counts = append(served.Counts, store.CountPrefix+strconv.Itoa(n))
+	for n, address := range cfg.Shards {
+		if address != "" && len(served.Counts) < group.MaxNodes {
+			served.Counts = append(served.Counts, store.CountPrefix+strconv.Itoa(n))
+		}
 	}
 	table, err := dynamo.OpenServed(ctx, url, served)
 	if errors.Is(err, dynamo.ErrAnotherTable) {

@@ -42,6 +42,10 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
 	})
+	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload with a revision", Payload{
+		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Revision: 4,
+		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
+	})
 	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())
 	g.Pin("the board's variable", []byte(EnvBoard))
 }

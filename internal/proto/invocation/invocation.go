@@ -22,6 +22,8 @@ type Payload struct {
 	Orders  Orders          `json:"orders"`
 	Store   json.RawMessage `json:"store"` // how to reach the shards
 	Mail    json.RawMessage `json:"mail"`  // how to reach the mailbox servers
+	// Revision is that of the list of machines from which those two are.
+	Revision uint64 `json:"revision,omitempty"`
 	// Table is the boot of the DynamoDB table that all the shards serve, if there is
 	// one. A worker may go directly to that table, and to no other.
 	Table store.Boot `json:"table,omitempty,string"`
