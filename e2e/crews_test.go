@@ -12,7 +12,6 @@ import (
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -168,15 +167,11 @@ func TestAChangeOfNodesPerWorkerThatHasNoRoomStopsNoRoute(t *testing.T) {
 	check(t, os.WriteFile(s.file(), []byte(text), 0o600))
 	machines[1].Kill()
 	check(t, machines[1].BeginAgain())
-	for limit := time.Now().Add(patience); time.Now().Before(limit) && front.group("route-1").Moves == 0; {
-		time.Sleep(time.Second)
-	}
-	time.Sleep(10 * time.Second) // twice what a route may take to come back
-	var err error
-	for _, r := range get[admin.Routes](front, "/v1/routes").Routes {
-		if !r.Serving {
-			err = fmt.Errorf("%s is down", r.Route)
+	eventually(t, "the change is refused", func() bool { return strings.Contains(machines[1].Output(), "they would need 65") })
+	check(t, machines[1].WaitReady(deadline(t)))
+	for n := range 12 {
+		if g := front.group(fmt.Sprint("route-", n+1)); g.Moves != 0 {
+			t.Errorf("%s has moved to crew %d", g.Name, g.Crew)
 		}
 	}
-	knownissue.Expect(t, "O20", "is down", err)
 }

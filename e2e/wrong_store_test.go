@@ -1,14 +1,12 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 )
 
@@ -28,13 +26,17 @@ func stoppedOriginal(t *testing.T) (c cluster, db *pgtest.Server, backup string)
 func TestATrialIsRefusedTheOriginalsDatabaseBehindAPooler(t *testing.T) {
 	t.Parallel()
 	c, db, backup := stoppedOriginal(t)
-	var taken error
-	if out, err := command(t, nil, "restore", backup, "--data", t.TempDir(), "--store", db.Pooler("").URL); !strings.Contains(out, "it is the very store") {
-		taken = fmt.Errorf("%v: %s", err, out)
-	}
-	knownissue.Expect(t, "Z80", "Restored and checked", taken)
-	c.restoreInPlace("--store", db.URL)
-	check(t, c.WaitReady(deadline(t)))
+	fails(t, "it is the very store", "restore", backup, "--data", t.TempDir(), "--store", db.Pooler("").URL)
+
+	t.Log("a copy of the server's files is taken once its database has a new name")
+	copied := pgtest.Reserve(t)
+	copied.Run("pg_basebackup", "--pgdata=data", "--checkpoint=fast", "--no-sync", "--dbname", db.URL)
+	copied.Start()
+	fails(t, "must first be given a new name", "restore", backup, "--data", t.TempDir(), "--store", copied.URL)
+	copied.Run("psql", copied.URLOf("template1"), "--command", "ALTER DATABASE postgres RENAME TO trial")
+	succeeds(t, "Restored and checked", "restore", backup, "--data", t.TempDir(), "--store", copied.URLOf("trial"))
+
+	check(t, c.Restart(deadline(t)))
 	c.seatIsTaken("route-1")
 }
 

@@ -82,6 +82,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [registry.md](registry.md) | no record rejoins until the catalog says that its group is live |
 | [predecessors.md](predecessors.md) | keeping what an accepted loss ends, and going back to it |
 | [trust-disks.md](trust-disks.md) | going on without a machine that died in a power cut |
+| [watchdog.md](watchdog.md) | restarting an `up` that hangs |
 | [safe-to-stop.md](safe-to-stop.md) | saying whether a machine or a disk can be spared |
 | [telling-an-outage.md](telling-an-outage.md) | paging without traffic; a status that names the cause |
 | [how-many-routes.md](how-many-routes.md) | refusing more routes than the machines can run |
@@ -129,7 +130,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare
-- [O20](attack-frames.md) On several machines, a change of `--nodes-per-worker` for which there is no room stops routes
 - [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [Z14](z14-a-keeper-that-loses-large-packets.md) A keeper whose machine loses large packets fences healthy workers
@@ -410,6 +410,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L13](l13-backlog-as-congestion.md) Calls that had been lost passed for congestion, and were repeated one at a time
 - [L20](l20-paused-workers-killed.md) With O8's first fix, a full launcher killed paused workers
 - [L28](l28-one-full-launcher.md) A keeper sent workers away though a launcher had room
+- [O20](o20-a-repacking-with-no-room.md) On several machines, a change of `--nodes-per-worker` for which there was no room stopped routes
+- [Z80](z80-the-original-behind-a-pooler.md) A trial restore took over the stopped original's database, through another pooler
 - [L32](l32-short-with-room-to-spare.md) With L27's fix, routes were kept to three workers though there was room for all
 - [L40](l40-a-rejoin-looked-too-seldom.md) A rejoin was up to 0.9 s late to see a term that it had asked for
 - [L41](l41-a-newcomer-missed-the-campaign.md) A worker that just missed a campaign waited a second for the next

@@ -1,6 +1,6 @@
 # A38. On several machines, routes stopped five seconds after most of their shards' `up`s hung
 
-**Fixed while one witness's `up` runs. Open if all hang.** It is what [A34](a34-a-lone-up-that-hangs.md)'s fix left.
+**Fixed while one witness's `up` runs. Open if all hang.** It is what [A34](a34-a-lone-up-that-hangs.md)'s fix left. [A watchdog](watchdog.md) now ends the hang after 20 s.
 
 **Showed.** With three `up`s of five stopped by SIGSTOP, no write was confirmed until they went on. Their shards and workers were well. Nothing was lost.
 

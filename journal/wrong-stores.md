@@ -25,7 +25,7 @@ So an instance's name inherits the lineage of the last, and seeds, shards and a 
 
 | accident | what happened | now |
 |---|---|---|
-| The stopped original's server restarts, and a trial spells its host otherwise | The trial took the database | Locations are compared by their addresses. Another pooler or port still hides it (Z80). The server's own identity would not do, since a physical copy shares it. |
+| The stopped original's server restarts, and a trial spells its host otherwise | The trial took the database | Locations are compared by their addresses. Another pooler or port still hid it, until [Z80](z80-the-original-behind-a-pooler.md) was fixed. |
 | A restore in place, on a table's copy from 5 s before the stop | It succeeded, every shard stayed down, and the original was another cluster's | It is refused first, and names both ways on. |
 | `up` is killed between a restored table's first entry and the witnesses' hearing of it | That shard stayed down for good | The entry names the new cluster only once it has counted. |
 | A founding waits for a bucket that was not copied | `mayfly status` passed, with 0 of 0 routes | It fails. |

@@ -72,7 +72,8 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	if err != nil {
 		return err
 	}
-	if err := c.checkRoom(packing.fit(&cr, c.Known(Pending, Live), missing)); err != nil {
+	before, after := packing.fit(&cr, c.Known(Pending, Live), missing)
+	if err := checkRoom(before, after, c.cfg.MaxWorkers); err != nil {
 		return err
 	}
 

@@ -51,6 +51,8 @@ type Config struct {
 	Placement *group.Placement `json:"-"`
 	// MaxWorkers, if not 0, is the most workers that Create lets the groups need.
 	MaxWorkers int `json:"-"`
+	// Room stands in for a MaxWorkers of 0 in Repack, which asks it only before it adds workers.
+	Room func(context.Context) int `json:"-"`
 	// ShardHosts and ShardZones say where each store shard is. Only Create needs them, and
 	// there need be no zones.
 	ShardHosts, ShardZones []string `json:"-"`

@@ -73,7 +73,7 @@ func (c *Client) Repack(ctx context.Context, p Packing) (moved int, _ error) {
 	}
 	groups := Groups(entries, Pending, Live)
 	crews := p.plan(stored, groups)
-	if err := c.checkRoomFor(crews, groups); err != nil {
+	if err := c.checkRoomFor(ctx, crews, groups); err != nil {
 		return 0, err
 	}
 	for len(crews) > 0 || stored != p {
@@ -96,7 +96,7 @@ func (c *Client) Repack(ctx context.Context, p Packing) (moved int, _ error) {
 }
 
 // checkRoomFor returns ErrFull if some groups would need more workers in new crews than they have, and than there is room for.
-func (c *Client) checkRoomFor(crews [][]group.Group, groups []group.Group) error {
+func (c *Client) checkRoomFor(ctx context.Context, crews [][]group.Group, groups []group.Group) error {
 	moving, after := map[group.Number]bool{}, 0
 	for _, crew := range crews {
 		after += crew[0].Size()
@@ -107,12 +107,17 @@ func (c *Client) checkRoomFor(crews [][]group.Group, groups []group.Group) error
 		}
 	}
 	after += workersOf(slices.DeleteFunc(slices.Clone(groups), func(g group.Group) bool { return moving[g.Number] }))
-	return c.checkRoom(workersOf(groups), after)
+	before, most := workersOf(groups), c.cfg.MaxWorkers
+	//guard:repacking-asks-launchers-for-room false
+	if most == 0 && c.cfg.Room != nil && after > before {
+		most = max(c.cfg.Room(ctx), 1)
+	}
+	return checkRoom(before, after, most)
 }
 
-// checkRoom returns ErrFull if a change adds workers beyond the limit.
-func (c *Client) checkRoom(before, after int) error {
-	if most := c.cfg.MaxWorkers; most > 0 && after > max(before, most) {
+// checkRoom returns ErrFull if a change adds workers beyond a limit that is not 0.
+func checkRoom(before, after, most int) error {
+	if most > 0 && after > max(before, most) {
 		return fmt.Errorf("%w: they would need %d, and it can run %d", ErrFull, after, most)
 	}
 	return nil

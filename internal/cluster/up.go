@@ -117,6 +117,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	tasks, life := errgroup.WithContext(ctx)
 	own, security := m.ports.bind(m.control()), m.links.control
 	tasks.Go(func() error { return httpjson.ServeFleet(life, own, security, mux) })
+	tasks.Go(m.watchdog(life, control))
 	tasks.Go(func() error {
 		for {
 			if err := m.join(life, member); err != nil {

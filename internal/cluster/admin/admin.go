@@ -72,8 +72,10 @@ type cluster struct {
 	topology.Topology
 	catalog *catalog.Client
 
-	packing sync.Mutex
-	packed  bool // see Pack
+	packing        sync.Mutex
+	packed         bool // see Pack
+	refusals       int  // likewise
+	lacksLaunchers bool // see room
 }
 
 // New returns the admin server of a cluster.
@@ -92,7 +94,10 @@ func (s *Server) SetTopology(t topology.Topology) {
 		Cluster: s.Cluster, MaxWorkers: s.MaxWorkers,
 		ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards,
 	}
-	s.cluster.Store(&cluster{Topology: t, catalog: catalog.NewClient(s.Courier, cfg)})
+	c := &cluster{Topology: t}
+	cfg.Room = func(ctx context.Context) int { return s.room(ctx, c) }
+	c.catalog = catalog.NewClient(s.Courier, cfg)
+	s.cluster.Store(c)
 }
 
 // Topology returns the cluster as it was last set.

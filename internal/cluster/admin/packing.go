@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // Pack has the catalog pack the routes onto workers as this machine's settings say. It does so once for each topology, since
@@ -25,6 +28,10 @@ func (s *Server) Pack(ctx context.Context) error {
 	}
 	moved, err := c.catalog.Repack(ctx, s.Packing(c.Topology, stored))
 	if errors.Is(err, catalog.ErrFull) {
+		if c.lacksLaunchers && c.refusals < launcherTries {
+			c.refusals++ // they may only be starting, and routes can be created meanwhile
+			return nil
+		}
 		slog.Error("the routes stay on their workers: raise --nodes-per-worker, or see --max-workers", "err", err)
 		err = nil
 	}
@@ -36,6 +43,26 @@ func (s *Server) Pack(ctx context.Context) error {
 		s.Packed()
 	}
 	return err
+}
+
+// launcherTries is how often Pack looks again, a second apart or more, for room that silent launchers may have.
+const launcherTries = 30
+
+// room returns how many workers the launchers that answer can run, beside the successors of some. The caller holds c.packing.
+func (s *Server) room(ctx context.Context, c *cluster) int {
+	launchers, capacity := s.askServers(ctx, newRoll(), topology.Launcher)[topology.Launcher], 0
+	if len(launchers) == 0 {
+		return math.MaxInt // functions do not say
+	}
+	c.lacksLaunchers = false
+	for _, l := range launchers {
+		if l.working {
+			capacity += l.capacity
+		} else {
+			c.lacksLaunchers = true
+		}
+	}
+	return capacity * group.MaxNodes / (group.MaxNodes + 1)
 }
 
 // KeepPacked calls Pack until ctx is done.

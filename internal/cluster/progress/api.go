@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"time"
@@ -31,6 +32,16 @@ const codeBehind = "behind"
 func isBehind(err error) bool {
 	problem, ok := errors.AsType[*httpjson.Problem](err)
 	return errors.Is(err, errBehind) || ok && problem.Code == codeBehind
+}
+
+// Probe asks the machine at an address what a shard would, and fails if it gets no answer. One that
+// has not joined its cluster refuses the call, which is an answer too.
+func Probe(ctx context.Context, c *httpjson.Client, addr string) error {
+	err := c.Do(ctx, http.MethodPost, addr, recallPath, report{0: nil}, nil)
+	if (reply[any]{err: err}).isUp() {
+		return nil
+	}
+	return err
 }
 
 // Handle adds the mirror's calls to mux. The caller guards them.

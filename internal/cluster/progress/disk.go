@@ -28,6 +28,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
+	"github.com/ferrybook/mayfly/store/postgres"
 )
 
 const (
@@ -53,6 +54,8 @@ type entry struct {
 	// Cluster is the one that wrote it. After a restore it changes with the first count, when the witnesses know of the run.
 	Cluster string `json:"cluster,omitempty"`
 	Lineage string `json:"lineage,omitempty"` // see group.LineageOf
+	// Database is the identity of the one that it was written to.
+	Database string `json:"database,omitempty"`
 }
 
 // nextRun returns the boot under which the store is to count. An outside store keeps its boot when
@@ -117,6 +120,7 @@ type disk struct {
 	reclaim  bool        // the next write needs a new claim
 	history  History
 	cluster  string  // see entry
+	database string  // likewise
 	stored   History // the latest that the store has confirmed, or else the one that the run began with
 	storedAt time.Time
 	counted  uint64          // the highest count that the store has confirmed
@@ -185,6 +189,9 @@ func (d *disk) admit(ctx context.Context) error {
 	//guard:copy-of-table-needs-restore false
 	if d.cfg.IsTable() && (d.rebooted || tried) && found.History.heldRecords() && !restored {
 		return errAnotherTable
+	}
+	if d.database, err = identityOf(ctx, d.Store); err != nil {
+		return err
 	}
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
 	if run := &d.history[len(d.history)-1]; run.Count == 0 {
@@ -492,7 +499,7 @@ func (d *disk) store(ctx context.Context) error {
 	if d.history.last().Count > 0 {
 		d.cluster = d.cfg.Cluster
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance)}, d.claim.Partition)
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance), d.database}, d.claim.Partition)
 	batch := store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}
 	warrant, isNew := d.nextWarrant()
 	if isNew {
@@ -592,7 +599,7 @@ var (
 )
 
 // CheckIdle returns ErrInUse if a shard is counting in an outside store. With wantCopy it returns
-// ErrOriginal if the store has the boot or the location under which one last did. A copy has neither.
+// ErrOriginal if the store has the boot, the location or the identity under which one last did. A copy has none of them.
 //
 // Two sets of workers on one store would fence each other. That gives no wrong answer, but
 // it stalls bookings, and makes a trial's real.
@@ -614,8 +621,25 @@ func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered
 		return ErrInUse
 	case wantCopy && (first.Boot == page.Boot || cfg.IsAt(ctx, first.Location)):
 		return ErrOriginal
+	//guard:database-is-known-however-it-is-reached true
+	case !wantCopy || first.Database == "":
+		return nil
 	}
-	return nil
+	id, err := identityOf(ctx, st)
+	if id == first.Database {
+		return errSameDatabase
+	}
+	return err
+}
+
+var errSameDatabase = fmt.Errorf("%w (a copy of its server's files must first be given a new name, with ALTER DATABASE)", ErrOriginal)
+
+// identityOf returns that of a store's database, if it is in one.
+func identityOf(ctx context.Context, st store.Store) (string, error) {
+	if db, ok := st.(postgres.Identified); ok {
+		return db.Identity(ctx)
+	}
+	return "", nil
 }
 
 // CheckNotBehind returns an error if a store lacks something that a machine remembers of its shard.

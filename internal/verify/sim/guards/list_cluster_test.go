@@ -114,7 +114,22 @@ var clusterGuards = []guard{
 	},
 	{
 		name:    "database-is-known-by-any-name-of-its-server",
-		test:    test{"e2e", "TestATrialIsRefusedTheOriginalsDatabaseUnderAnotherName"},
+		test:    test{"store/postgres", "TestALocationIsTheSameUnderAnyNameOfItsServer"},
+		symptom: `the original passes for a copy`,
+	},
+	{
+		name:    "watchdog-is-fed-only-while-up-answers",
+		test:    test{"internal/cluster/supervisor", "TestTheWatchdogIsFedOnlyWhileTheProbeIsAnswered"},
+		symptom: `a process that hangs is not restarted`,
+	},
+	{
+		name:    "repacking-asks-launchers-for-room",
+		test:    test{"internal/cluster/admin", "TestARepackingWaitsForLaunchersAndNeedsTheirRoom"},
+		symptom: `routes have moved to workers that cannot start`,
+	},
+	{
+		name:    "database-is-known-however-it-is-reached",
+		test:    test{"e2e", "TestATrialIsRefusedTheOriginalsDatabaseBehindAPooler"},
 		symptom: `<nil>; want "it is the very store"`,
 	},
 	{

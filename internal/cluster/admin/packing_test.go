@@ -1,0 +1,54 @@
+package admin
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+// Four routes need 25 workers at one node a worker, and each of two launchers has room for 15.
+func TestARepackingWaitsForLaunchersAndNeedsTheirRoom(t *testing.T) {
+	top := topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5, Launchers: 2}}})
+	var bothWork atomic.Bool
+	for n := range top.Servers[topology.Launcher] {
+		port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			httpjson.Answer(w, platform.Stats{Capacity: 18, Unusable: n == 1 && !bothWork.Load()})
+		}))
+		t.Cleanup(port.Close)
+		top.Servers[topology.Launcher][n].Address = port.Listener.Addr().String()
+	}
+	wanted := catalog.Packing{Most: 4}
+	s := New(Config{
+		Control: golden.Must(httpjson.NewClient(auth.Security{})), Courier: &slowCatalog{lateCatalog{values: map[string][]byte{}, reads: -1}}, Replicas: 5,
+		Packing: func(topology.Topology, catalog.Packing) catalog.Packing { return wanted },
+	}, top)
+	pack := func() catalog.Packing {
+		if err := s.Pack(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		return golden.Must(s.cluster.Load().catalog.Packing(t.Context()))
+	}
+	pack()
+	if err := s.Create(t.Context(), "", "a", "b", "c", "d"); err != nil {
+		t.Fatal(err)
+	}
+
+	wanted.Most = 1
+	if s.SetTopology(top); pack() == wanted {
+		t.Fatal("the routes have moved to workers that cannot start")
+	}
+	bothWork.Store(true)
+	for tries := 0; pack() != wanted; tries++ {
+		if tries == launcherTries {
+			t.Fatal("a launcher that was late has not been counted")
+		}
+	}
+}
