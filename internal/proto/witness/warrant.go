@@ -57,7 +57,7 @@ func (w Warrant) InPlaceOf(boot store.Boot, shards ...int) Trust {
 	}
 	trust := Alone
 	for _, shard := range shards {
-		//guard:warrant-covers-only-shards-that-it-names w.Without[shard] => Trust(2 * len(w.Without))
+		//guard:warrant-covers-only-shards-that-it-names w.Without[shard] => max(w.Without[shard], Alone)
 		trust = min(trust, w.Without[shard])
 	}
 	return trust
