@@ -28,7 +28,7 @@ var trustGuards = []guard{
 	},
 	{
 		name:    "warrants-of-two-boots-do-not-add-up",
-		test:    test{"internal/node/rejoin", "TestANewBootsWarrantKeepsNothingOfTheLast"},
+		test:    test{"internal/proto/witness", "TestANewBootsWarrantKeepsNothingOfTheLast"},
 		symptom: `has outlasted a restart`,
 	},
 	{
