@@ -64,6 +64,7 @@ func (g *Gateway) watch(ctx context.Context, c *call, w *response) error {
 	defer g.watchers.leave(&r.watchers)
 	if c.endpoint.Watched {
 		watcher := r.join(c)
+		watcher.to = w.to
 		defer watcher.leave()
 		return sendEvents(ctx, w, r, watcher.next)
 	}
@@ -160,7 +161,7 @@ type renderedPage struct {
 
 func (l *logWatcher) render(o state.Outcome) ([]byte, error) {
 	page, err := pageOf(l.route, o, nil)
-	out := Reply{status: http.StatusOK, json: make([]byte, 0, 2*len(o.Answer)+128*len(page.Decisions))}
+	out := Reply{status: http.StatusOK, json: make([]byte, 0, renderedSize(o, page))}
 	for i := range page.Decisions {
 		d := &page.Decisions[i]
 		if err := out.appendEvent(d.Index, func() error { return l.endpoint.Entry(&out, d) }); err != nil {

@@ -79,6 +79,8 @@ type sink interface {
 	io.Writer
 	begin(status int, header http.Header)
 	flush() error
+	// tryWrite writes and flushes, if that takes no waiting. Another goroutine may call it while the handler waits.
+	tryWrite([]byte) bool
 }
 
 func (w *response) Header() http.Header { return w.header }
@@ -120,6 +122,8 @@ func (s http1Sink) flush() error {
 	return http.NewResponseController(s.ResponseWriter).Flush()
 }
 
+func (http1Sink) tryWrite([]byte) bool { return false }
+
 func (s http1Sink) extend() { s.conn.SetWriteDeadline(time.Now().Add(listener.WriteTimeout)) }
 
 func (g *Gateway) handleHTTP1(x *exchange, body []byte, c *conn, w http.ResponseWriter, r *http.Request) error {
@@ -137,13 +141,14 @@ type http2Sink struct {
 }
 
 func (s http2Sink) begin(status int, header http.Header) {
-	fields := make([]h2.Field, 0, len(header))
+	fields := make([]h2.Field, 0, 8)
 	for name, values := range header {
 		switch name = strings.ToLower(name); name {
 		case "connection", "keep-alive", "transfer-encoding": // HTTP/2 forbids them
 		default:
 			for _, value := range values {
-				fields = append(fields, h2.Field{Name: name, Value: value})
+				numbered := value != "" && '0' <= value[0] && value[0] <= '9' // and so unlikely to repeat
+				fields = append(fields, h2.Field{Name: name, Value: value, Sensitive: numbered})
 			}
 		}
 	}
@@ -158,6 +163,8 @@ func (s http2Sink) Write(p []byte) (int, error) {
 }
 
 func (http2Sink) flush() error { return nil }
+
+func (s http2Sink) tryWrite(p []byte) bool { return !s.headOnly && s.TryWrite(p) }
 
 // handle runs on a goroutine of its own.
 func (x *streamed) handle() {
@@ -182,6 +189,15 @@ func (x *streamed) handle() {
 	} else {
 		refusal = x.gateway.runHandler(&x.exchange, s.Body, w, r.WithContext(ctx))
 	}
+}
+
+// growStack has the runtime give a new goroutine the stack that a handler needs, while there is next
+// to nothing on it. It would otherwise be moved twice from deep within, at a tenth of the gateway's time.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [4 << 10]byte
+	return frame[i]
 }
 
 // request returns the exchange as net/http would have it, but for its body.

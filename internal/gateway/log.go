@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -94,6 +95,7 @@ func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
 		if err != nil {
 			return nil // the client will meet it when it asks for more
 		}
+		l.out.json = slices.Grow(l.out.json, renderedSize(o, page))
 		if err := l.add(page); err != nil {
 			return err
 		}
@@ -152,6 +154,9 @@ func (l *listing) add(page state.Page) error {
 	l.next = max(l.next, page.Next)
 	return nil
 }
+
+// renderedSize returns a little more than a page is likely to take as JSON.
+func renderedSize(o state.Outcome, p state.Page) int { return len(o.Answer) + 192*len(p.Decisions) }
 
 // pageOf returns the stretch of a route's history that the courier has brought.
 func pageOf(r *route, o state.Outcome, err error) (state.Page, error) {

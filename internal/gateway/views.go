@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -23,9 +24,10 @@ const (
 // views are the reads of one route that are being watched.
 //
 // One goroutine follows the route's log, and marks the views of each scope that is written as stale. Each view
-// has another, which reads it again and renders it once. So what a route pays does not grow with its watchers.
+// has another, which reads it again, renders it once, and sends it to all who have room.
+// So what a route pays does not grow with its watchers.
 type views struct {
-	mu      sync.Mutex // guards each view's watchers, shown and fresh too
+	mu      sync.Mutex // guards each view's fields from watchers on, and its watchers' places, too
 	byScope map[string][]*view
 	stop    context.CancelFunc // of the following
 }
@@ -39,8 +41,10 @@ type view struct {
 	stop     context.CancelFunc
 
 	watchers int
-	shown    *sight
-	fresh    chan struct{} // closed once a read that has yet to begin is shown
+	shown    sight
+	showings int                   // so far
+	parked   map[*viewWatcher]bool // those who have had them all
+	fresh    chan struct{}         // closed once a read that has yet to begin is shown
 }
 
 // A sight is what a view has shown. Only the latest is kept, so a slow watcher skips some.
@@ -48,15 +52,19 @@ type sight struct {
 	tag    string
 	events []byte
 	err    error
-	past   chan struct{} // closed once there is a later one
 }
 
 // A viewWatcher is one client of a view.
 type viewWatcher struct {
 	views *views
 	view  *view
-	until <-chan struct{} // there is something that it has not seen
-	tag   string
+	to    sink            // if the view may send to it
+	first <-chan struct{} // the view's fresh, until that is closed
+	wake  chan struct{}   // it is no longer parked
+
+	// Its place.
+	showings int
+	tag      string
 }
 
 // join makes a call one of the watchers of its read. The first that it sees is as new as a plain read would be.
@@ -74,7 +82,7 @@ func (r *Route) join(c *call) *viewWatcher {
 		ctx, stop := context.WithCancel(context.Background())
 		v := &view{
 			endpoint: c.endpoint, query: c.command, render: c.render, stale: make(chan struct{}, 1), stop: stop,
-			shown: &sight{past: make(chan struct{})}, fresh: make(chan struct{}),
+			parked: map[*viewWatcher]bool{}, fresh: make(chan struct{}),
 		}
 		i, vs.byScope[scope] = len(vs.byScope[scope]), append(vs.byScope[scope], v)
 		go r.refresh(ctx, v)
@@ -82,8 +90,8 @@ func (r *Route) join(c *call) *viewWatcher {
 	v := vs.byScope[scope][i]
 	v.watchers++
 	v.mark()
-	w := &viewWatcher{views: vs, view: v, until: v.fresh}
-	//guard:watcher-begins-with-read-that-began-after-it insert if v.shown.tag != "" { now := make(chan struct{}); close(now); w.until = now }
+	w := &viewWatcher{views: vs, view: v, first: v.fresh, wake: make(chan struct{}, 1)}
+	//guard:watcher-begins-with-read-that-began-after-it insert if v.shown.tag != "" { now := make(chan struct{}); close(now); w.first = now }
 	return w
 }
 
@@ -91,6 +99,7 @@ func (w *viewWatcher) leave() {
 	vs, v, scope := w.views, w.view, w.view.query.Scope
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
+	delete(v.parked, w)
 	if v.watchers--; v.watchers > 0 {
 		return
 	}
@@ -103,21 +112,47 @@ func (w *viewWatcher) leave() {
 	}
 }
 
-// next needs no timer: the view shows something at each heartbeat.
+// next returns what the view could not send by itself. It needs no timer: the view shows something at each heartbeat.
 func (w *viewWatcher) next(ctx context.Context, _ time.Duration) ([]byte, error) {
-	select {
-	case <-w.until:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	mu, v, until := &w.views.mu, w.view, w.first
+	mu.Lock()
+	defer mu.Unlock()
+	if until == nil && w.showings == v.showings {
+		v.parked[w], until = true, w.wake
 	}
-	w.views.mu.Lock()
-	s := w.view.shown
-	w.views.mu.Unlock()
-	if w.until = s.past; s.err != nil || s.tag == w.tag {
-		return nil, s.err
+	if w.first = nil; until != nil {
+		mu.Unlock()
+		select {
+		case <-until:
+		case <-ctx.Done():
+		}
+		mu.Lock()
+		delete(v.parked, w)
+	}
+	s := v.shown
+	if w.showings = v.showings; ctx.Err() != nil || s.err != nil || s.tag == w.tag {
+		return nil, cmp.Or(ctx.Err(), s.err)
 	}
 	w.tag = s.tag
 	return s.events, nil
+}
+
+// show sends a sight to the parked watchers. To wake each one's goroutine would cost several times as much, so that is only for those who need to wait.
+func (v *view) show(s sight) {
+	v.shown = s
+	v.showings++
+	for w := range v.parked {
+		events := s.events
+		if s.tag == w.tag {
+			events = heartbeat
+		}
+		if s.err == nil && w.to != nil && w.to.tryWrite(events) {
+			w.showings, w.tag = v.showings, s.tag
+			continue
+		}
+		delete(v.parked, w)
+		w.wake <- struct{}{}
+	}
 }
 
 func (v *view) mark() {
@@ -166,9 +201,7 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 	show := func(s sight) {
 		vs.mu.Lock()
 		defer vs.mu.Unlock()
-		close(v.shown.past)
-		s.past = make(chan struct{})
-		v.shown = &s
+		v.show(s)
 		beat.Reset(heartbeatEvery)
 	}
 	for {
@@ -176,7 +209,7 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 		case <-ctx.Done():
 			return
 		case <-beat.C:
-			show(*v.shown)
+			show(v.shown)
 			continue
 		case <-v.stale:
 		case <-expiry.C:
@@ -194,8 +227,7 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 			show(s)
 		} else {
 			vs.mu.Lock()
-			s.past = v.shown.past
-			v.shown = &s // for newcomers: it has a later index
+			v.shown = s // for newcomers: it has a later index
 			vs.mu.Unlock()
 		}
 		close(fresh)

@@ -18,9 +18,7 @@ func (s *Stream) Begin(status int, header []Field) {
 		return
 	}
 	c.status(status)
-	for _, f := range header {
-		c.encoder.WriteField(f)
-	}
+	c.fields(header...)
 	c.sendHeaders(s, false)
 }
 
@@ -46,6 +44,20 @@ func (s *Stream) Write(piece []byte) (int, error) {
 		return 0, ErrGone
 	}
 	return len(piece), nil
+}
+
+// TryWrite is Write, if the client has room for all of the piece now. Otherwise it does nothing.
+// Any goroutine may call it between Begin and End, while no Write is under way.
+func (s *Stream) TryWrite(piece []byte) bool {
+	c := s.server
+	c.mu.Lock()
+	defer c.unlock()
+	if !c.has(s) || c.err != nil || len(c.out) >= maxFramed || len(piece) > min(maxFrame, c.window, s.window) {
+		return false
+	}
+	c.account(s, piece)
+	c.sendBody(s, piece)
+	return true
 }
 
 // End ends what Begin started, after the last Write. Unless the body is whole, the client is told that it is cut short.

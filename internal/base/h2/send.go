@@ -96,6 +96,20 @@ func (c *conn) nextBatch() (batch buffer, last bool) {
 // field adds a header to those that sendHeaders will send.
 func (c *conn) field(name, value string) { c.encoder.WriteField(Field{Name: name, Value: value}) }
 
+// fields adds several. A short one that is Sensitive goes as it is. The encoder would search both of its
+// tables and compress it, which takes a tenth of a small exchange's time at the two ends, to save a few bytes.
+func (c *conn) fields(header ...Field) {
+	const neverIndexed, short = 0x10, 127 // RFC 7541, 6.2.3; such a length takes one byte
+	for _, f := range header {
+		if !f.Sensitive || len(f.Name) >= short || len(f.Value) >= short || len(c.encoded) == 0 { // the encoder may have a table's size to say first
+			c.encoder.WriteField(f)
+			continue
+		}
+		c.encoded = append(append(c.encoded, neverIndexed, byte(len(f.Name))), f.Name...)
+		c.encoded = append(append(c.encoded, byte(len(f.Value))), f.Value...)
+	}
+}
+
 func (c *conn) sendHeaders(s *Stream, endsStream bool) {
 	first := c.encoded[:min(len(c.encoded), maxFrame)]
 	rest := c.encoded[len(first):]
@@ -110,9 +124,7 @@ func (c *conn) sendHeaders(s *Stream, endsStream bool) {
 
 // send sends a message, and keeps none of it: what must wait is copied.
 func (c *conn) send(s *Stream, header []Field, body []byte) {
-	for _, f := range header {
-		c.encoder.WriteField(f)
-	}
+	c.fields(header...)
 	c.sendHeaders(s, len(body) == 0)
 	if body = c.sendBody(s, body); len(body) == 0 {
 		c.end.sent(s)

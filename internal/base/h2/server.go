@@ -155,7 +155,7 @@ func (s *Stream) Respond(status int, header []Field, body []byte) {
 	c.account(s, body)
 	c.status(status)
 	if status != http.StatusNoContent && status != http.StatusNotModified {
-		c.encoder.WriteField(Field{Name: "content-length", Value: strconv.Itoa(len(body)), Sensitive: true})
+		c.fields(Field{Name: "content-length", Value: strconv.Itoa(len(body)), Sensitive: true})
 	}
 	if s.Get(":method") == http.MethodHead {
 		body = nil
