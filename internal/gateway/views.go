@@ -8,8 +8,10 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -19,6 +21,9 @@ const (
 	viewPace = 40 * time.Millisecond
 	// viewLasts is the longest, in case the clock leaps.
 	viewLasts = 10 * heartbeatEvery
+	// readWorth is about how many writes a gateway can be shown for the cost of one read. That is weighed once in weighEvery.
+	readWorth  = 2
+	weighEvery = time.Second
 )
 
 // views are the reads of one route that are being watched.
@@ -30,6 +35,7 @@ type views struct {
 	mu      sync.Mutex // guards each view's fields from watchers on, and its watchers' places, too
 	byScope map[string][]*view
 	stop    context.CancelFunc // of the following
+	index   atomic.Uint64      // that the latest read reflected
 }
 
 // A view is one read, kept up to date.
@@ -162,26 +168,67 @@ func (v *view) mark() {
 	}
 }
 
-// markStale follows the log until ctx is done. Each time that it finds the end afresh, any view may have changed.
+// markStale keeps the views' marks up until ctx is done.
 func (r *Route) markStale(ctx context.Context) {
-	vs := &r.views
-	for ; ctx.Err() == nil; pause(ctx, mostPause/4) {
-		end, err := r.Do(ctx, mail.Request{Verb: mail.History, From: math.MaxInt64, Limit: 1})
-		r.markAll()
-		for page := (state.Page{Next: end.Index + 1}); err == nil && end.Status == state.Decided; {
-			page, err = r.Tail(ctx, page.Next, heartbeatEvery)
-			vs.mu.Lock()
-			for i := range page.Decisions {
-				for _, v := range vs.byScope[page.Decisions[i].Scope] {
-					v.mark()
-				}
-			}
-			vs.mu.Unlock()
-		}
-		if ctx.Err() == nil {
+	for ctx.Err() == nil {
+		if t := r.markWritten(ctx); t.busy {
+			r.markBlindly(ctx, t)
+		} else if ctx.Err() == nil {
 			r.markAll() // so that their watchers hear of a route that is gone
+			pause(ctx, mostPause/4)
 		}
 	}
+}
+
+// markWritten follows the log, until that fails or is too busy to be worth it. It finds the end afresh, so any view may have changed.
+func (r *Route) markWritten(ctx context.Context) traffic {
+	vs := &r.views
+	end, err := r.Do(ctx, mail.Request{Verb: mail.History, From: math.MaxInt64, Limit: 1})
+	r.markAll()
+	t := traffic{since: time.Now(), index: end.Index}
+	for page := (state.Page{Next: end.Index + 1}); err == nil && end.Status == state.Decided; {
+		if t.weigh(vs, page.Next-1); t.busy {
+			break
+		}
+		page, err = r.Tail(ctx, page.Next, heartbeatEvery)
+		vs.mu.Lock()
+		for i := range page.Decisions {
+			for _, v := range vs.byScope[page.Decisions[i].Scope] {
+				v.mark()
+			}
+		}
+		vs.mu.Unlock()
+	}
+	return t
+}
+
+// markBlindly keeps every view stale, for as long as their reads show the log to be busy.
+func (r *Route) markBlindly(ctx context.Context, t traffic) {
+	for vs := &r.views; t.busy && clock.Sleep(ctx, viewPace/2); {
+		r.markAll()
+		t.weigh(vs, vs.index.Load())
+	}
+}
+
+// traffic is how fast a route's log grows.
+type traffic struct {
+	since time.Time
+	index uint64 // as of then
+	busy  bool   // it costs more to be shown each write than to read all the views at their pace
+}
+
+func (t *traffic) weigh(vs *views, index uint64) {
+	passed := time.Since(t.since)
+	if passed < weighEvery {
+		return
+	}
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	reads := 0
+	for _, all := range vs.byScope {
+		reads += len(all) * int(passed/viewPace)
+	}
+	*t = traffic{time.Now(), index, index > t.index+uint64(readWorth*reads)}
 }
 
 func (r *Route) markAll() {
@@ -243,6 +290,7 @@ func (r *Route) look(ctx context.Context, v *view) (s sight, lasts time.Duration
 	}
 	body := new(Reply)
 	if s.err == nil {
+		r.views.index.Store(o.Index)
 		s.err = r.gateway.render(&call{Request: Request{endpoint: v.endpoint}, to: r.route, render: v.render}, o, body)
 	}
 	if s.err == nil && body.status != http.StatusOK {

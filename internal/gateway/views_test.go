@@ -208,3 +208,87 @@ func TestAWatcherSeesAnExpiryOnTimeAfterASlowRead(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 	})
 }
+
+// Both are on one connection, and the slow one has room for less than two maps.
+func TestASlowWatcherOfASailingSkipsToTheNewestMap(t *testing.T) {
+	c := newCaller(t, New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{}), true)
+	c.Client.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 8 << 10}
+	c.Expect(`PUT sailings/s k {"seats":5000}`, 201, "")
+	slow, prompt := watching(t, c, "sailings/s"), watching(t, c, "sailings/s")
+	prompt()
+	const holds = 10
+	for n := 1; n <= holds; n++ {
+		c.Expect(fmt.Sprintf(`POST sailings/s/bookings k%d {"count":1,"customer":"c"}`, n), 201, "")
+		if _, data := prompt(); strings.Count(data, "H") != n {
+			t.Fatalf("hold %d is followed by %.100s", n, data)
+		}
+	}
+	for events, held := 1, -1; held < holds; events++ {
+		_, data := slow()
+		if strings.Count(data, "H") <= held || !strings.HasSuffix(data, `."}`) || events == holds {
+			t.Fatalf("the slow watcher's event %d, after %d holds, is %.100s", events, held, data)
+		}
+		held = strings.Count(data, "H")
+	}
+}
+
+// A ticking route takes a write every so often.
+type ticking struct {
+	index, tails atomic.Uint64
+}
+
+func (r *ticking) Do(_ context.Context, _ group.Group, request mail.Request) (state.Outcome, error) {
+	page := state.Page{Next: r.index.Load() + 1}
+	if request.Verb == mail.Tail {
+		r.tails.Add(1)
+		for until := time.Now().Add(request.Wait); r.index.Load() < request.From && time.Now().Before(until); {
+			time.Sleep(time.Millisecond)
+		}
+		for page.Next = request.From; page.Next <= r.index.Load(); page.Next++ {
+			page.Decisions = append(page.Decisions, state.Decision{Index: page.Next})
+		}
+	}
+	return state.Outcome{Status: state.Decided, Index: page.Next - 1, Answer: page.Encode()}, nil
+}
+
+func TestAViewKeepsUpWithoutTheLogWhileThatIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		route, backend := new(ticking), backendOf(ledgertest.New("r"))
+		backend.Courier = route
+		g := New(Bookings, backend, auth.Security{}, Limits{})
+		r, err := g.Route(t.Context(), "r", g.endpoints[0].Machine)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var shown, reads atomic.Uint64
+		w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, o state.Outcome) error {
+			shown.Store(o.Index)
+			reads.Add(1)
+			out.Bytes(200, "text/plain", fmt.Append(nil, o.Index))
+			return nil
+		}})
+		write := func(every time.Duration) {
+			for range 3 * time.Second / every {
+				index := route.index.Add(1)
+				time.AfterFunc(2*viewPace, func() {
+					if shown.Load() < index {
+						t.Errorf("write %d was shown late", index)
+					}
+				})
+				time.Sleep(every)
+			}
+		}
+		const busy, quiet = 5 * time.Millisecond, 300 * time.Millisecond
+		for _, every := range []time.Duration{busy, quiet, busy, quiet} {
+			write(every)
+			route.tails.Store(0)
+			reads.Store(0)
+			write(every)
+			if tails := route.tails.Load(); every == busy && tails > 0 || every == quiet && reads.Load() > 10 {
+				t.Errorf("with a write every %v: %d pages of the log, and %d reads", every, tails, reads.Load())
+			}
+		}
+		w.leave()
+		time.Sleep(time.Minute)
+	})
+}
