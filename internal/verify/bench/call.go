@@ -90,10 +90,22 @@ type call struct {
 	tries, refusals int
 	history.Try            // the last
 	booking         string // the name of a new one
+
+	// Its methods, bound once.
+	onSend   func() httpclient.Request
+	onAnswer httpclient.Answer
 }
 
+// spareCalls keeps collections rare, each of which takes every idle core from the cluster.
+var spareCalls = sync.Pool{New: func() any { return new(call) }}
+
 func (l *Load) newCall(ctx context.Context, r *route, o *workload.Order) *call {
-	return &call{load: l, ctx: ctx, route: r, order: o, http: o.HTTP(r.name)}
+	c := spareCalls.Get().(*call)
+	if c.onSend == nil {
+		c.onSend, c.onAnswer = c.request, c.answered
+	}
+	*c = call{load: l, ctx: ctx, route: r, order: o, http: o.HTTP(r.name), onSend: c.onSend, onAnswer: c.onAnswer}
+	return c
 }
 
 // launch starts an untimed call, and returns a channel that is closed at its end.
@@ -107,11 +119,11 @@ func (c *call) launch() <-chan struct{} {
 func (c *call) try() {
 	if c.times.Stream == series.Batch { // it is no part of the offered load, and so cannot be late
 		c.Start = c.load.clock.Now()
-		c.load.pool.StartBulk(c.lane+c.tries, c.http, c.answered)
+		c.load.pool.StartBulk(c.lane+c.tries, c.http, c.onAnswer)
 		return
 	}
 	l, timed, due := c.load, c.timed, c.tryDue // the answer may come before Start returns
-	transport := l.pool.Start(c.lane, c.request, c.answered)
+	transport := l.pool.Start(c.lane, c.onSend, c.onAnswer)
 	if timed {
 		l.series.Started(due, transport)
 	}
@@ -219,6 +231,8 @@ func (c *call) end() {
 	}
 	if c.done != nil {
 		close(c.done)
+	} else if c.timed && decided && c.tries == 1 { // a try that has failed may still be starting
+		spareCalls.Put(c)
 	}
 }
 

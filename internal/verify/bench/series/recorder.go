@@ -17,6 +17,7 @@ import (
 // catch up.
 type Recorder struct {
 	trays  [64]tray
+	nearby sync.Pool // of *tray: the one that a core used last, which is in its cache
 	closed chan struct{}
 
 	mu      sync.Mutex
@@ -141,10 +142,13 @@ func (r *Recorder) HoldGap(route string, since, now time.Duration) {
 }
 
 func (r *Recorder) leave(n note) {
-	t := &r.trays[rand.IntN(len(r.trays))]
-	t.mu.Lock()
+	t, _ := r.nearby.Get().(*tray)
+	for t == nil || !t.mu.TryLock() {
+		t = &r.trays[rand.IntN(len(r.trays))]
+	}
 	t.notes = append(t.notes, n)
 	t.mu.Unlock()
+	r.nearby.Put(t)
 }
 
 // file takes in the notes that have been left so far.
