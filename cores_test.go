@@ -17,7 +17,7 @@ var (
 	// The simulator replays the cores from a seed, so they may not reach the world.
 	cores = strings.Fields(`
 		./internal/node/... ./internal/worker ./internal/worker/crew ./internal/courier ./internal/keeper
-		./internal/keeper/provision ./internal/keeper/steward ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
+		./internal/keeper/provision ./internal/keeper/steward ./internal/keeper/planner ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
 		./ferrybook/ledger`)
 	// These files connect a core to the world, and the simulator takes their place.
 	edges = strings.Fields(`

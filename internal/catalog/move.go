@@ -49,6 +49,34 @@ func (e Entry) Erasable() []Leftover {
 	return e.Leftovers
 }
 
+// Needed counts the records on each shard whose loss would cost something. Those that only wait to be erased are left out.
+func Needed(entries []Entry) map[int]int {
+	counts := map[int]int{}
+	for _, e := range entries {
+		if !e.holdsName() {
+			continue
+		}
+		shards := slices.Clone(e.Shards)
+		if e.Coming.Node != 0 {
+			shards = append(shards, e.Coming.Shard)
+		}
+		for _, l := range e.Leftovers {
+			if l.Group == e.ID && l.Node == e.Joining {
+				shards = append(shards, l.Shard)
+			}
+		}
+		for _, p := range e.Predecessors {
+			if !p.Dropped {
+				shards = append(shards, p.Shards...)
+			}
+		}
+		for _, shard := range shards {
+			counts[shard]++
+		}
+	}
+	return counts
+}
+
 // PartitionOf returns the name of a leftover's partition.
 func (e Entry) PartitionOf(l Leftover) string {
 	g := e.With(l.Record)
@@ -81,7 +109,7 @@ func (e *Entry) cancelMove() {
 }
 
 // Own returns the catalog's entry for its own group, as far as the client knows it. It is in no list of entries, and
-// its records move like any others. Those that they leave behind are never listed or erased, since they point forward.
+// its records move like any others. Those that they leave behind are listed only until the move ends, and never erased, since they point forward.
 func (c *Client) Own() Entry {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -198,13 +226,13 @@ func (c change) move(kind op, number group.Number, id group.ID, record group.Rec
 		e.cancelMove()
 	//guard:cancelled-move-is-not-switched-to e.Coming == record => e.Record(record.Node) != record
 	case kind == opSwitchMove && live && e.Coming == record:
-		if !e.IsCatalog() {
-			e.leave(e.Record(record.Node))
-		}
+		e.leave(e.Record(record.Node))
 		e.Group, e.Coming, e.Joining = e.With(record), group.Record{}, record.Node
 		c.followMove(e)
 	case kind == opFinishMove && live && e.Joining == record.Node && e.Record(record.Node) == record:
-		e.Joining = 0
+		if e.Joining = 0; e.IsCatalog() {
+			e.Leftovers = nil
+		}
 	case kind == opForget && slices.Contains(e.Erasable(), left):
 		e.Leftovers = slices.DeleteFunc(e.Leftovers, func(l Leftover) bool { return l == left })
 	default:

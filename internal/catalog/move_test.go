@@ -100,7 +100,7 @@ func TestTheCopiesShowWhereTheCatalogHasMoved(t *testing.T) {
 	check(t, NewCopies(shards).Spread(t.Context(), c))
 	other := clientWithCopies(d, shards)
 	check(t, other.Recall(t.Context()))
-	if own := other.Own(); own.Shard(3) != 9 || own.Stage != Live || len(own.Leftovers) > 0 {
+	if own := other.Own(); own.Shard(3) != 9 || own.Stage != Live || len(own.Erasable()) > 0 {
 		t.Errorf("the catalog is said to be %+v", own)
 	}
 	if origin := NewCopies(shards).Origin(t.Context()); len(other.Entries()) != 1 || len(origin.Entries) != 1 {

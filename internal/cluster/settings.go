@@ -77,6 +77,7 @@ type Settings struct {
 	Stores                           []string
 	Retention                        time.Duration
 	TrustDisksAfter                  time.Duration
+	MoveAfter                        time.Duration
 	LogLevel                         slog.Level
 
 	Roles                     topology.Roles // of a lone machine
@@ -119,9 +120,10 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	// It is off because a saved write is then lost if two of its disks have also gone back unseen. Turn it on if disks
 	// are never reverted, and honour their syncs. See journal/trust-disks.md.
 	f.DurationVar(&s.TrustDisksAfter, "trust-disks-after", 0, "after a full stop, let a route go on without one shard that has been silent this `long`; see \"mayfly trust-disks\" for the risk (default: never)")
+	f.DurationVar(&s.MoveAfter, "move-after", 10*time.Minute, "rebuild on others the records of a shard that has been silent this long; with 0, only a drain moves records")
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
 
-	f.IntVar(&s.Roles.Shards, "shards", 0, fmt.Sprintf("store shards, which can be added but never removed; the data folder remembers it (default: one for every %d workers, and from %d to %d)", workersPerShard, fewestShards, mostShards))
+	f.IntVar(&s.Roles.Shards, "shards", 0, fmt.Sprintf("store shards, which can be added, and drained but not removed; the data folder remembers it (default: one for every %d workers, and from %d to %d)", workersPerShard, fewestShards, mostShards))
 	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers, and from 2 to %d)", workersPerMailbox, mostMailboxes))
 	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
 	f.IntVar(&s.Roles.Keepers, "keepers", 0, fmt.Sprintf("keepers (default: one for every %d routes)", routesPerKeeper))
@@ -390,6 +392,7 @@ func (s *Settings) check() error {
 	need(s.NodesPerWorker <= group.MaxNodesPerWorker, fmt.Sprintf("--nodes-per-worker must be at most %d, or a worker's report would not fit in a letter", group.MaxNodesPerWorker))
 	need(s.MaxWorkers > 0, "--max-workers must not be negative")
 	need(!repeatsAStore(s.Stores), "--store names the same store twice")
+	need(s.MoveAfter >= 0, "--move-after must not be negative")
 	need(s.Retention > 0, "--log-retention must be above zero")
 	need(1024 <= s.BasePort && s.BasePort <= 65536-topology.PortSpan, fmt.Sprintf("--base-port must be from 1024 to %d", 65536-topology.PortSpan))
 	need((s.CertFile == "") == (s.KeyFile == "") && (s.CertFile == "" || s.TLS), "--tls-cert and --tls-key go together, and with --tls")

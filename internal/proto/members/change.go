@@ -129,6 +129,15 @@ func (l *List) SetDead(host string, dead bool) {
 	}
 }
 
+// SetSilent notes that a shard has answered no keeper for long, or has answered one.
+func (l *List) SetSilent(shard int, silent bool) {
+	if i := slices.Index(l.Silent, shard); i < 0 && silent {
+		l.Silent = append(l.Silent, shard)
+	} else if i >= 0 && !silent {
+		l.Silent = slices.Delete(l.Silent, i, i+1)
+	}
+}
+
 // Remove has a machine leave, if it is draining and is no seed. The caller has seen that its shards hold no record.
 func (l *List) Remove(host string) {
 	if m := l.find(host); m != nil && m.Draining && !l.IsSeed(*m) {

@@ -25,6 +25,8 @@ type List struct {
 	Issued   map[Kind]int `json:"issued"`             // how many numbers have been given out
 	Draining []int        `json:"draining,omitempty"` // shards that are drained by themselves, and not with their machines
 
+	// Silent has the shards that no keeper has reached for --move-after. Their records are rebuilt on others.
+	Silent []int `json:"silent,omitempty"`
 	// Catalog is where the catalog's records are. Their machines are the seeds.
 	Catalog group.Placement `json:"catalog"`
 }
@@ -67,6 +69,7 @@ type Shard struct {
 	// Draining says that its records are to be moved off, and that it gets no new one. One that is Gone is Draining too.
 	Draining   bool
 	Dead, Gone bool // as its machine is
+	Silent     bool // see List
 }
 
 // Shards returns every shard that the cluster has had, by number.
@@ -74,7 +77,7 @@ func (l List) Shards() []Shard {
 	shards := slices.Repeat([]Shard{{Draining: true, Gone: true}}, l.Issued[Store])
 	for _, m := range l.Machines {
 		for _, n := range m.Servers[Store] {
-			shards[n] = Shard{m.Host, m.Zone, m.leaves() || slices.Contains(l.Draining, n), m.Dead, m.Gone}
+			shards[n] = Shard{m.Host, m.Zone, m.leaves() || slices.Contains(l.Draining, n), m.Dead, m.Gone, slices.Contains(l.Silent, n)}
 		}
 	}
 	return shards
@@ -117,6 +120,7 @@ func (l List) IsNewer(than List) bool {
 // Clone returns a list that shares nothing with l.
 func (l List) Clone() List {
 	l.Machines, l.Issued, l.Draining = slices.Clone(l.Machines), maps.Clone(l.Issued), slices.Clone(l.Draining)
+	l.Silent = slices.Clone(l.Silent)
 	for i, m := range l.Machines {
 		l.Machines[i].Servers = maps.Clone(m.Servers)
 		for k, numbers := range m.Servers {

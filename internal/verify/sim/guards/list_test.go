@@ -9,7 +9,7 @@ var guards = slices.Concat(
 	clusterGuards, machineGuards,
 	courierGuards,
 	diskstoreGuards,
-	keeperGuards, crewGuards, moveGuards,
+	healingGuards, keeperGuards, crewGuards, moveGuards,
 	nodeGuards,
 	progressGuards,
 	circleGuards,
