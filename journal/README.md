@@ -103,6 +103,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 |---|---|
 | [older-figures.md](older-figures.md) | the manual's figures from before frames |
 | [runs-on-one-machine.md](runs-on-one-machine.md) | the peak on 32 cores; PostgreSQL, etcd and Dragonboat under the same load |
+| [real-machines.md](real-machines.md) | frames on separate machines: power cuts, the peak in three zones, and growth |
 | [runs-on-many-machines.md](runs-on-many-machines.md) | 8 to 156 machines, with slow ones and a lost zone; their [results](results) |
 | [runs-of-recycling.md](runs-of-recycling.md) | what it costs to replace workers, with routes of 200 MB |
 | [runs-on-postgres.md](runs-on-postgres.md) | load and faults with PostgreSQL as the store |
