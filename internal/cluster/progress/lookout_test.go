@@ -21,6 +21,7 @@ type peer struct {
 	delay       atomic.Int64
 	knowsBetter atomic.Bool
 	deaf        atomic.Bool // its datagrams are dropped
+	down        atomic.Bool // it answers no datagram, and refuses calls
 	asked       atomic.Int64
 	called      atomic.Int64 // of those, by other means than a datagram
 	ahead       atomic.Int64 // its clock
@@ -49,7 +50,7 @@ func (fakePost) find(string) {}
 func (fakePost) close()      {}
 
 func (p fakePost) send(address string, q query) {
-	if p.byHost[address].deaf.Load() {
+	if p.byHost[address].deaf.Load() || p.byHost[address].down.Load() {
 		return
 	}
 	go func() {
@@ -103,6 +104,9 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 		post := fakePost{t.Context(), l.recall, make(chan response, 10_000), byHost}
 		l.post, l.recall = post, func(ctx context.Context, m topology.Machine, own Run) (sighting, error) {
 			byHost[m.Host].called.Add(1)
+			if byHost[m.Host].down.Load() {
+				return sighting{}, errors.New("connection refused")
+			}
 			return post.recall(ctx, m, own)
 		}
 		l.told.Store(&own)

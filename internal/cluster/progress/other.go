@@ -25,6 +25,7 @@ type other struct {
 	answered   time.Time // when it last sent one
 	tried      time.Time // when it was last called
 	calls      int       // that have got through since its last datagram
+	served     int       // those of them that were not refused
 
 	last   time.Duration // that its last question took
 	failed bool          // its last question did

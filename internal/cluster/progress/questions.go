@@ -86,7 +86,7 @@ func (l *lookout) collect() {
 		if age := l.asked - a.number; age < uint64(len(l.recent)) {
 			q := l.recent[len(l.recent)-1-int(age)]
 			l.settle(q, a.Time)
-			q.to.quietSince, q.to.answered, q.to.calls = time.Now(), time.Now(), 0
+			q.to.quietSince, q.to.answered, q.to.calls, q.to.served = time.Now(), time.Now(), 0, 0
 		}
 	}
 }
@@ -134,14 +134,16 @@ func (l *lookout) call(ctx context.Context, q *question, to topology.Machine, ow
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if o := q.to; ctx.Err() == nil && o.answered.Before(q.at) {
-		o.calls++
+		if o.calls++; err == nil {
+			o.served++
+		}
 	}
 	if err != nil {
 		l.fail(q)
 		return
 	}
 	l.weigh(known.recollection)
-	if l.settle(q, known.Time); q.to.calls > blockedAfter {
+	if l.settle(q, known.Time); q.to.served > blockedAfter {
 		sayBlocked.Do(func() {
 			go slog.Warn("store calls cost more than they need, because a machine answers no datagrams: open its base port for UDP too", "address", to.Control)
 		})
