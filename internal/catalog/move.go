@@ -143,7 +143,8 @@ func (c *Client) CancelMove(ctx context.Context, entries ...Entry) error {
 	return takeMoves(ctx, c, opCancelMove, entries, func(e Entry) moveStep { return e.step(e.Coming) })
 }
 
-// SwitchMove makes each entry's Coming its node's record, unless it has been cancelled. The caller has had it prepared: see package provision.
+// SwitchMove makes each entry's Coming its node's record, unless it has been cancelled, as it is if its shard is being drained.
+// The caller has had it prepared: see package provision.
 func (c *Client) SwitchMove(ctx context.Context, entries ...Entry) error {
 	return takeMoves(ctx, c, opSwitchMove, entries, func(e Entry) moveStep { return e.step(e.Coming) })
 }
@@ -222,7 +223,7 @@ func (c change) move(kind op, number group.Number, id group.ID, record group.Rec
 		if err := c.beginMove(&e, record); err != nil {
 			return err
 		}
-	case kind == opCancelMove && live && e.Coming == record:
+	case live && e.Coming == record && (kind == opCancelMove || kind == opSwitchMove && slices.Contains(closedShards(c.tx), record.Shard)):
 		e.cancelMove()
 	//guard:cancelled-move-is-not-switched-to e.Coming == record => e.Record(record.Node) != record
 	case kind == opSwitchMove && live && e.Coming == record:

@@ -51,6 +51,9 @@ type crew struct {
 	byID   map[group.ID]*crewGroup
 	slots  [group.MaxNodes]slot
 	moves  moveBackoff
+
+	lastShard      int // the highest that its workers must know
+	lastShardSince time.Duration
 	// See shortage.
 	chosen, aside bool
 	viableAt      time.Duration
@@ -74,6 +77,7 @@ func (c *crew) add(listed group.Group) {
 	g := &crewGroup{Group: listed}
 	c.groups = append(c.groups, g)
 	c.byID[g.ID] = g
+	c.needs(slices.Max(g.Shards))
 	for i := range g.Size() {
 		c.slots[i].size++
 		c.slots[i].unproven++
@@ -286,7 +290,7 @@ func (k *Keeper) whyRenew(s *slot, retires time.Duration) launchReason {
 		return relocation
 	case lacks && now >= s.launched+health.Stall:
 		return repair
-	case s.holder != nil && now >= s.notBefore && (now >= retires || s.holder.draining() || k.crowded(s)):
+	case s.holder != nil && now >= s.notBefore && (now >= retires || s.holder.draining() || k.crowded(s) || s.outgrown()):
 		return retirement
 	}
 	return nothing

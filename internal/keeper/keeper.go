@@ -131,6 +131,20 @@ func Start(opt Options) *Keeper {
 // SetGroups tells the keeper which groups may run. The list is in order of number.
 // A group that has moved leaves one crew and joins another.
 func (k *Keeper) SetGroups(groups []group.Group) {
+	var moved []*crew
+	groups = slices.Clone(groups)
+	for i, g := range groups {
+		switch known := k.byID[g.ID]; {
+		case g.Generation() < known.Generation(): // a worker has told of it
+			groups[i] = g.In(known.Placement())
+		case g.Generation() > known.Generation():
+			if c := k.place(g.ID, g.Placement()); c != nil {
+				moved = append(moved, c)
+			}
+		}
+	}
+	k.resettle(moved)
+
 	before, was := k.groups, k.byID
 	k.groups, k.listed = slices.Concat(k.groups[:1], groups), true
 	k.byID = make(map[group.ID]group.Group, len(k.groups))
@@ -201,6 +215,7 @@ func (k *Keeper) Receive(messages []mail.Message) {
 		case *mail.Report:
 			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {
+				k.followWorker(m)
 				k.heardReport(s, m)
 				k.reconcile(s.crew)
 			}

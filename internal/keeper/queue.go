@@ -249,8 +249,9 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 
 // readCounter reads the counter of one of a slot's nodes, and tells done if that is answered.
 func (k *Keeper) readCounter(s *slot, g *crewGroup, done func()) {
-	k.opt.Shards.Read(g.Shard(s.Node), store.Counter(g.Partition(s.Node)), func(p store.Page, err error) {
-		if err != nil {
+	read := g.Record(s.Node)
+	k.opt.Shards.Read(read.Shard, store.Counter(g.Partition(s.Node)), func(p store.Page, err error) {
+		if err != nil || read != g.Record(s.Node) {
 			return
 		}
 		// On a slow store every answer is too late for its own counterRead, but serves the next.

@@ -63,17 +63,25 @@ func (k *Keeper) readRegistry() {
 }
 
 func (k *Keeper) answerQueries(queries []registryQuery, live []group.Group) {
-	isLive := make(map[group.ID]bool, len(live))
-	for _, g := range live {
-		isLive[g.ID] = true
+	listed := make(map[group.ID]*group.Group, len(live))
+	for i := range live {
+		listed[live[i].ID] = &live[i]
 	}
 	for _, q := range queries {
-		a := &mail.RegistryAnswer{Number: q.Number}
+		a := &mail.RegistryAnswer{Number: q.Number, Moved: map[group.ID]*group.Placement{}}
 		for _, id := range q.Groups {
-			if isLive[id] {
-				a.Live = append(a.Live, id)
-			} else {
+			if len(a.Moved) == mail.MaxMoved {
+				k.out.Send(q.Slot.Address(), a)
+				a.Live, a.NotLive = nil, nil
+				clear(a.Moved)
+			}
+			g := listed[id]
+			if g == nil {
 				a.NotLive = append(a.NotLive, id)
+				continue
+			}
+			if a.Live = append(a.Live, id); g.Generation() != 0 {
+				a.Moved[id] = g.Placement()
 			}
 		}
 		k.out.Send(q.Slot.Address(), a)

@@ -90,7 +90,7 @@ func (s *slot) settle() {
 	}
 	for _, w := range s.workers {
 		for i := range w.Nodes {
-			if n := s.node(w.Nodes[i].Group); n != nil {
+			if n := s.node(w.Nodes[i].Group); n != nil && !s.runsOldRecord(&w.Nodes[i]) {
 				n.reported = max(n.reported, w.Nodes[i].Incarnation)
 				s.admit(n)
 			}
@@ -118,6 +118,14 @@ func (s *slot) credit(w *worker, r *mail.NodeReport) {
 	n := s.node(r.Group)
 	if n == nil || r.Incarnation != 0 && r.Incarnation < n.reported {
 		return
+	}
+	if s.runsOldRecord(r) {
+		if n.newcomer == nil {
+			return
+		}
+		r = new(*r) // it is about to be offered the new one, which cannot vote yet
+		//guard:old-record-is-not-shown-as-well skip
+		r.Role = mail.Recovering
 	}
 	w.has++
 	if r.Incarnation != 0 {

@@ -111,6 +111,7 @@ func (n *Node) load(again bool) {
 			if damaged {
 				r.Root, r.Entries = state.Root{}, nil
 			}
+			n.setGroup(n.cfg.Group.In(r.Placement)) // the orders may be older than the record
 			n.log = wal.Open(a, r, n.stored)
 			if damaged {
 				n.abandon(err)
@@ -121,6 +122,7 @@ func (n *Node) load(again bool) {
 			}
 			//guard:worker-remembers-what-its-record-held skip
 			n.checkAgainstMemory(r)
+			n.enter()
 			n.resume()
 		}
 	})
@@ -203,7 +205,7 @@ func (n *Node) resume() {
 	n.cfg.Crew.Recovering()
 	n.peerArrived = rejoin.Start(rejoin.Config{
 		Record: n.recordAccess, Log: n.log, Shelf: n.tables, Registry: n.cfg.Registry, NotBefore: n.rejoinAt,
-		Trouble: n.setTrouble, Reached: n.reached, Done: n.join,
+		Trouble: n.setTrouble, Reached: n.reached, Done: n.join, Moved: n.learn, Inherited: n.inherited, Remember: n.remember,
 		AdvanceTerm: func(to group.Node, term uint64) {
 			if to == n.cfg.Self {
 				n.advanceTerm(term)
@@ -281,7 +283,7 @@ const crashLoopWindow = 3 * health.Absence
 // reclaim starts over in the same worker. If the node has a successor by now,
 // the bid loses to it.
 func (n *Node) reclaim() {
-	if n.handingOver {
+	if n.handingOver || n.destination != nil {
 		n.stop() // its successor waits, and would bid the same
 		return
 	}
@@ -311,7 +313,12 @@ func (n *Node) drop() {
 	n.access, n.log, n.wakingUntil = nil, nil, 0
 }
 
+// stop ends the node's work on its record, and the node too unless it has another to go to.
 func (n *Node) stop() {
+	if n.destination != nil && !n.handingOver {
+		n.depart()
+		return
+	}
 	if n.phase != stopped {
 		n.drop()
 		n.phase = stopped

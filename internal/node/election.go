@@ -140,7 +140,9 @@ func (e *election) readTerms() {
 		e.reading[n] = true
 		wal.PeekHardState(m.job, n, func(v wal.View, err error) {
 			e.reading[n] = false
-			if err == nil && !v.Trusted() {
+			if v.Generation() > m.generation {
+				m.learn(v.Placement)
+			} else if err == nil && !v.Trusted() {
 				m.replica.AdvanceTerm(v.Term)
 			}
 		})

@@ -181,6 +181,10 @@ func (ri *readIndex) readTerms() {
 		//guard:suspect-record-proves-no-read !v.Trusted() => false
 		//guard:rolled-back-record-proves-no-read !v.Trusted() => v.Joined == 0
 		case err != nil || !v.Trusted():
+		//guard:later-placement-refutes-read false
+		case v.Generation() > g.Generation():
+			l.node.learn(v.Placement)
+			return
 		//guard:later-term-refutes-read-with-or-without-vote v.Term > l.term && v.Vote != 0
 		case v.Term > l.term:
 			l.replica.AdvanceTerm(v.Term)

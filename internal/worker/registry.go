@@ -29,7 +29,7 @@ type registry struct {
 type question struct {
 	first  uint64 // the number of the first query that leaves after it was asked
 	asker  *loop.Loop
-	answer func(live bool)
+	answer func(live bool, at *group.Placement)
 }
 
 func newRegistry(l *loop.Loop, out *mail.Outbox, slot group.Slot) *registry {
@@ -39,7 +39,7 @@ func newRegistry(l *loop.Loop, out *mail.Outbox, slot group.Slot) *registry {
 }
 
 // Ask implements [rejoin.Registry].
-func (r *registry) Ask(asker *loop.Loop, id group.ID, answer func(live bool)) {
+func (r *registry) Ask(asker *loop.Loop, id group.ID, answer func(live bool, at *group.Placement)) {
 	if r.number == 0 {
 		r.number = r.loop.Rand().Uint64()>>1 | 1
 	}
@@ -85,7 +85,7 @@ func (r *registry) receive(a *mail.RegistryAnswer) {
 			delete(r.questions, id)
 		}
 		if ok && !q.asker.Closed() {
-			q.answer(live)
+			q.answer(live, a.Moved[id])
 		}
 	}
 	for _, id := range a.Live {

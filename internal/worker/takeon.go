@@ -5,13 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/node"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // A running worker takes on the node of a group that has joined its crew, and gives up that of one which has
-// left. Such a node claims its record like any other, so the fence alone settles who runs it.
+// left. Such a node claims its record like any other, so the fence alone settles who runs it. A node that it
+// has already is offered again when its record has moved.
 //
 // A launch passes checks that a letter does not. The worker declines wherever those could matter, and its keeper then replaces it.
 
@@ -24,6 +26,11 @@ func (w *Worker) takeOn(offer *mail.TakeOn) {
 		return
 	}
 	for _, a := range offer.Assignments {
+		if n := w.byID[a.Group.ID]; n != nil && a.Check(w.cfg.Slot) == nil && w.reaches(a.Group) {
+			shard := a.Group.Shard(w.cfg.Slot.Node)
+			n.Move(node.Destination{Group: a.Group, Incarnation: a.Incarnation, Shard: &w.links.to(shard).writes, Queue: w.queue(shard)})
+			continue
+		}
 		if why := w.objection(a); why != "" {
 			w.cfg.Logger.Debug("the worker declines a node", "route", a.Group.Name, "because", why)
 			continue
@@ -50,15 +57,28 @@ func (w *Worker) objection(a invocation.Assignment) string {
 	//guard:no-node-is-taken-on-after-leap-of-clock false
 	case (w.wallOffset() - w.bornOffset).Abs() > greatLeap:
 		return "its clock has leapt"
-	// It may not know other shards. And a function goes directly to a table only on the word of a group's own.
 	//guard:node-is-taken-on-only-with-shards-of-launch false
-	case !slices.ContainsFunc(w.cfg.Assignments, func(own invocation.Assignment) bool { return slices.Equal(own.Group.Shards, g.Shards) }):
+	case !w.reaches(g):
 		return "it was launched for other shards"
 	//guard:node-is-taken-on-only-by-program-that-runs-it false
 	case !w.runs(g):
 		return "a newer worker may have a program that runs it"
 	}
 	return ""
+}
+
+// reaches reports whether the worker may call a group's shards. It may not have heard of a new one.
+// And a function goes directly to a table only on the word of a group's own.
+func (w *Worker) reaches(g group.Group) bool {
+	return slices.Max(g.Shards) < w.shardCount() ||
+		slices.ContainsFunc(w.cfg.Assignments, func(own invocation.Assignment) bool { return slices.Equal(own.Group.Shards, g.Shards) })
+}
+
+func (w *Worker) shardCount() int {
+	if w.cfg.ShardCount == nil {
+		return 0
+	}
+	return w.cfg.ShardCount()
 }
 
 func (w *Worker) runs(g group.Group) bool {

@@ -66,6 +66,9 @@ func condition(v wal.View, err error) Condition {
 		return Damaged
 	case err != nil:
 		return Unreachable
+	//guard:new-record-is-not-taken-for-loss false
+	case v.Replaces != nil && !v.Closed(): // what its node has promised is on the old shard
+		return Unreachable
 	case v.Abandoned():
 		return Damaged
 	case v.Closed() && v.Last > 0:

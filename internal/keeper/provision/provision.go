@@ -30,7 +30,8 @@ import (
 // A Provisioner is a pure core. Its methods must be called within a turn of Loop.
 type Provisioner struct {
 	Loop   *loop.Loop
-	Shards store.Shards // answers on Loop
+	Shards store.Shards      // answers on Loop
+	Pace   *record.Scheduler // shares a bandwidth among the calls of Prepare, for their reads and writes together; may be nil
 
 	gate       gate
 	takesTurns func(shard int) bool // where even the newest values are read through the gate; may be nil

@@ -50,8 +50,8 @@ func (b bed) withLogs(use func(as []*record.Access, logs []*wal.Log, done func()
 // allLive is a registry in which no group has ended.
 type allLive struct{}
 
-func (allLive) Ask(asker *loop.Loop, _ group.ID, answer func(bool)) {
-	asker.Defer(func() { answer(true) })
+func (allLive) Ask(asker *loop.Loop, _ group.ID, answer func(bool, *group.Placement)) {
+	asker.Defer(func() { answer(true, nil) })
 }
 
 // rejoin has every record that is not trusted rejoin. It gives up if one says why the group waits.

@@ -21,7 +21,7 @@ func (s *Shelf) Copy(root state.Root, from group.Node, done func(error)) (cancel
 	return s.copy(root, s.access.Group, s.peers(), from, done)
 }
 
-// CopyFrom is Copy from the partitions of another group. See also [IsGone].
+// CopyFrom is Copy from the partitions of another group, or of an earlier placement. See also [IsGone].
 func (s *Shelf) CopyFrom(g group.Group, root state.Root, from group.Node, done func(error)) (cancel func()) {
 	return s.copy(root, g, slices.Clone(g.Nodes()), from, done)
 }
@@ -31,7 +31,7 @@ func IsGone(err error) bool { return lacks(err) }
 
 func (s *Shelf) copy(root state.Root, g group.Group, sources []group.Node, from group.Node, done func(error)) (cancel func()) {
 	c := &copier{shelf: s, job: s.access.Job(), root: root, edition: s.begin(root), sources: sources, done: done}
-	if c.reader = c.job; g.ID != s.access.Group.ID {
+	if c.reader = c.job; g.ID != s.access.Group.ID || g.Born != s.access.Group.Born {
 		c.reader = c.job.Job()
 		c.reader.Group, c.reader.Self = g, 0
 	}

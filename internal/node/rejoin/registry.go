@@ -12,10 +12,12 @@ import (
 // under a new boot, so its record must rejoin, and this is where it is refused. The question may be
 // put at any time after the claim: if the group was live then, the closing is yet to come, and
 // either reaches this record, or finds its shard under a later boot, which has ended the claim.
+//
+// It also knows each group's newest placement. So a record that has forgotten a move never rejoins in the placement before it.
 type Registry interface {
 	// Ask calls answer with what has been true at some moment since. It does so again and again,
-	// until the group is found live or asker is closed.
-	Ask(asker *loop.Loop, id group.ID, answer func(live bool))
+	// until the group is found live or asker is closed. The placement is nil if it is the first.
+	Ask(asker *loop.Loop, id group.ID, answer func(live bool, at *group.Placement))
 }
 
 // What an operator is told while a rejoin waits for the registry.
@@ -39,7 +41,13 @@ func (r *rejoin) askRegistry() {
 		return
 	}
 	p.complain = r.Record.Loop.NewTimer(r.complain)
-	r.Registry.Ask(r.Record.Loop, r.Record.Group.ID, func(live bool) {
+	r.Registry.Ask(r.Record.Loop, r.Record.Group.ID, func(live bool, at *group.Placement) {
+		//guard:registry-sends-rejoin-to-newest-placement false
+		if at.Generation() > r.Record.Group.Generation() {
+			r.Reached("the registry tells a rejoin of a move")
+			r.Moved(at)
+			return
+		}
 		p.granted, p.refused = live, !live
 		switch {
 		case p.then == nil:

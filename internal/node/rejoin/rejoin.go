@@ -32,10 +32,13 @@
 //
 // A set may lack records only under a [witness.Warrant], by which an operator says that the other disks have not gone back.
 //
+// The witnesses are the records of one placement, and in step 3 have entered it. For a move's new record, see moves.go.
+//
 // A forgotten vote is dealt with elsewhere: see the ballot in package replica.
 package rejoin
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -81,6 +84,12 @@ type Config struct {
 	Reached func(path string)
 	// Done is told once the log in memory is trusted.
 	Done func()
+
+	// These are for moves, and each ends the rejoin. Moved is told of a later placement than Record's. Inherited is
+	// told once the log in memory has what the old record held. Remember is given a memo that it must store first.
+	Moved     func(*group.Placement)
+	Inherited func()
+	Remember  func(wal.Memo)
 }
 
 // views holds the latest read of each record, by node. Boot is 0 where there is none.
@@ -88,9 +97,10 @@ type views [group.MaxNodes + 1]wal.View
 
 type rejoin struct {
 	Config
-	permit permit
-	first  views  // step 1's
-	target uint64 // the term asked for
+	permit    permit
+	first     views         // step 1's
+	target    uint64        // the term asked for
+	gathering time.Duration // since when it has been looking for witnesses
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
 	polls    [group.MaxNodes + 1]poll
@@ -133,6 +143,11 @@ func (r *rejoin) begin() {
 		if r.trustedMajority(vs) && r.Record.Loop.Now() < r.NotBefore {
 			r.Reached("rejoin waits for its shard to stay up")
 			r.Record.Loop.After(lastPoll, r.begin)
+			return
+		}
+		if r.awaitsElection(vs) {
+			r.Reached("the catalog's new record waits for an election")
+			r.Record.Loop.After(health.Retry, r.begin)
 			return
 		}
 		r.whenLive(func() { r.raiseTerm(vs) })
@@ -260,12 +275,17 @@ func (r *rejoin) gather(done func(views)) {
 	)
 	//guard:rejoins-reads-are-critical skip
 	job.Critical = true
+	r.gathering = job.Loop.Now()
+	r.inheritLater(job)
 	read = func(n group.Node) {
 		wal.Peek(job, n, func(v wal.View, err error) {
 			if r.failed[n] = !r.usable(n, &v, err); !r.failed[n] {
 				vs[n] = v
 			}
-			r.Trouble(r.explain(vs))
+			if job.Loop.Closed() {
+				return
+			}
+			r.Trouble(cmp.Or(r.explain(vs), r.explainInheritance()))
 			switch p, again := &r.polls[n], func() { read(n) }; {
 			case r.suffice(vs):
 				job.Loop.Close()
@@ -297,6 +317,9 @@ func (r *rejoin) gather(done func(views)) {
 // the view of a closed record: what an eraser has left there could not be marked as lost.
 func (r *rejoin) usable(n group.Node, v *wal.View, err error) bool {
 	switch {
+	//guard:witness-of-later-placement-ends-rejoin false
+	case v.Generation() > r.Record.Group.Generation():
+		r.Moved(v.Placement)
 	//guard:closed-record-shows-every-term false
 	case v.Closed():
 		//guard:closed-record-offers-no-log skip
@@ -305,8 +328,10 @@ func (r *rejoin) usable(n group.Node, v *wal.View, err error) bool {
 	case errors.Is(err, codec.ErrDamaged):
 		r.Damaged(n)
 	case err != nil:
+	//guard:new-record-is-no-witness false
+	case v.Replaces != nil:
 	//guard:rejoin-waits-for-raised-term false
-	case v.Term < r.target:
+	case v.Term < r.target || r.mustEnter(v):
 		if r.Record.Loop.Now() >= r.askAgain[n] {
 			r.askForTerm(n)
 		}

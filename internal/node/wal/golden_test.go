@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
@@ -44,6 +45,11 @@ func TestFormatOfValues(t *testing.T) {
 		from: 1001, entries: []Entry{{Term: 298, Data: []byte("entry")}},
 	}})
 	items.Pin(g, "abandoned for want of a table", keyed{id{3, 4}, value{Head: Head{HardState: HardState{Term: 300, Repair: 0x1111}}, from: 1, missing: root.Manifest}})
+	placed := HardState{Term: 300, Placement: &group.Placement{{Node: 1, Shard: 7}, {Node: 2, Shard: 130, Born: 6}, {Node: 3, Shard: 4, Born: 5}}}
+	placed.Replaces = &group.Record{Node: 2, Shard: 9, Born: 3}
+	items.Pin(g, "the new record of a move", keyed{id{1, 1}, value{Head: Head{HardState: placed}, from: 1}})
+	placed.Joined, placed.Replaces = hardState.Joined, nil
+	items.Pin(g, "a record of a group that has had a move", keyed{id{2, 1}, value{Head: Head{HardState: placed}, from: 1}})
 
 	var epoch golden.Table
 	epoch.Add("under the boot 0xf00f", hardState.Epoch(0xf00f))

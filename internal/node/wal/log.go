@@ -175,7 +175,7 @@ func (l *Log) Rewrite() {
 // Join marks the record as rejoined in an epoch, at a term, with no vote cast.
 // Changes made in the same turn reach the store in the same write.
 func (l *Log) Join(epoch Epoch, term uint64) {
-	l.head.Joined, l.head.Term, l.head.Vote = epoch, term, 0
+	l.head.Joined, l.head.Term, l.head.Vote, l.head.Replaces = epoch, term, 0, nil
 	l.urgent = true
 	l.changed(untouched)
 }
@@ -231,6 +231,7 @@ func (l *Log) Lose() {
 func (l *Log) Abandon() {
 	//guard:each-loss-starts-new-epoch insert if old := l.head.Repair; old != 0 { defer func() { l.head.Repair = old }() }
 	l.head.Joined, l.head.Repair = 0, l.access.Loop.Rand().Uint64()|1
+	l.head.Replaces = nil
 	l.Reset(state.Root{}, nil)
 }
 

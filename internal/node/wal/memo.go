@@ -33,7 +33,7 @@ func (l *Log) Remember(m Mark, stored []Memo) {
 	if had == nil || had.head.Last == 0 {
 		return
 	}
-	if slices.ContainsFunc(stored, func(m Memo) bool { return m.Era == had.head.Era && m.IsUpToDate(had.head) }) {
+	if (Memo{Head: had.head}).IsAmong(stored) {
 		return
 	}
 	start := had.start // memory reaches back behind its snapshot, and the other disks may lack that too
@@ -52,6 +52,11 @@ func (l *Log) Remember(m Mark, stored []Memo) {
 	l.memo = &store.Batch{Puts: []store.Item{memo.item(l.access.Claim.Partition, at)}}
 	l.values = append(l.values, kept{id: at})
 	l.changed(untouched)
+}
+
+// IsAmong reports whether one of some memos makes this one needless.
+func (m Memo) IsAmong(others []Memo) bool {
+	return slices.ContainsFunc(others, func(other Memo) bool { return other.Era == m.Era && other.IsUpToDate(m.Head) })
 }
 
 func isMemo(it store.Item) bool {

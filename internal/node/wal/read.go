@@ -45,10 +45,11 @@ func Newest(partition string) store.Query {
 
 // Peek reads the head of n's record, once.
 func Peek(a *record.Access, n group.Node, done func(View, error)) {
+	partition := a.Group.Partition(n) // the record may have moved by the time of the answer
 	a.TryRead(n, store.Query{From: everyValue, Last: true}, func(p store.Page, err error) {
 		v := View{Boot: p.Boot, Incarnation: p.Incarnation}
 		if err == nil && len(p.Items) > 0 {
-			v.Head, err = DecodeHead(a.Group.Partition(n), p.Items[0])
+			v.Head, err = DecodeHead(partition, p.Items[0])
 		}
 		done(v, err)
 	})
@@ -56,11 +57,12 @@ func Peek(a *record.Access, n group.Node, done func(View, error)) {
 
 // PeekHardState is Peek for the HardState alone, which spares the store the newest entries.
 func PeekHardState(a *record.Access, n group.Node, done func(View, error)) {
+	partition := a.Group.Partition(n)
 	a.TryRead(n, store.Query{From: everyValue, Last: true, Prefix: maxHardState}, func(p store.Page, err error) {
 		v := View{Boot: p.Boot, Incarnation: p.Incarnation}
 		if err == nil && len(p.Items) > 0 {
 			r := codec.NewReader(p.Items[0].Value)
-			v.HardState, err = openHardState(&r, sealName(a.Group.Partition(n), p.Items[0].Key))
+			v.HardState, err = openHardState(&r, sealName(partition, p.Items[0].Key))
 		}
 		done(v, err)
 	})

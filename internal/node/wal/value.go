@@ -42,6 +42,12 @@ type HardState struct {
 	Joined Epoch  // in which the node last rejoined, or Provisioned; 0 if the record is lost
 	Repair uint64 // drawn anew each time the record is abandoned as damaged
 	Era    Era    // means nothing if the record is lost
+
+	// Placement is the one in which it is at that term, or nil in its group's first.
+	Placement *group.Placement
+	// Replaces is set in the new record of a move, for as long as its node's promises are all in the old one.
+	// It then has no log, like one that is lost, but is no witness at all.
+	Replaces *group.Record
 }
 
 // Epoch returns the record's epoch under a boot of its shard.
@@ -121,17 +127,33 @@ func sealName(partition string, key []byte) []byte {
 
 // A value starts with its standing, under a checksum of its own, so that the proof of a read
 // can fetch just that. maxHardState is the most bytes that this takes.
-const maxHardState = 1 + 3*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
+const (
+	maxHardState = maxUnmoved + (group.MaxNodes+1)*group.MaxRecordSize
+	maxUnmoved   = 1 + 3*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
+)
+
+func (s HardState) maxSize() int {
+	if s.Placement == nil {
+		return maxUnmoved
+	}
+	return maxHardState
+}
 
 func (s HardState) seal(w codec.Writer, name []byte) codec.Writer {
-	w = slices.Grow(w, maxHardState)
+	w = slices.Grow(w, s.maxSize())
 	body := w[len(w)+1 : len(w)+1] // just where it belongs, after its length
 	body.Uint(s.Term)
 	body.Byte(byte(s.Vote))
 	body.Fixed(uint64(s.Joined))
 	body.Uint(s.Repair)
-	if s.Era != 0 {
+	if s.Era != 0 || s.Placement != nil {
 		body.Uint(uint64(s.Era))
+	}
+	if s.Placement != nil {
+		s.Placement.Encode(&body)
+	}
+	if s.Replaces != nil {
+		s.Replaces.Encode(&body)
 	}
 	w.Bytes(codec.Seal(body, version, name))
 	return w
@@ -147,11 +169,17 @@ func openHardState(r *codec.Reader, name []byte) (HardState, error) {
 	if inner.Len() > 0 {
 		s.Era = Era(inner.Uint())
 	}
+	if inner.Len() > 0 {
+		s.Placement = group.DecodePlacement(&inner)
+	}
+	if inner.Len() > 0 {
+		s.Replaces = new(group.DecodeRecord(&inner))
+	}
 	return s, inner.Err()
 }
 
 func (v *value) item(partition string, at id) store.Item {
-	size := 112
+	size := 112 + v.maxSize() - maxUnmoved
 	for _, e := range v.entries {
 		size += len(e.Data) + 8
 	}
@@ -253,6 +281,7 @@ func markLost(partition string, newest store.Item, repair uint64, at id) (store.
 	base, _ := parseKey(newest.Key) // DecodeHead has checked it
 	//guard:record-that-is-behind-counts-as-lost head.Joined, head.Repair = 0, 0 => head.Repair = 0
 	head.Joined, head.Repair = 0, 0
+	head.Replaces = nil // it may have rejoined since
 	lost := value{Head: head, base: base}
 	return lost.item(partition, at), nil
 }

@@ -87,10 +87,14 @@ func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) e
 		called, _ := shards.(*remote.Client)
 		defer directory.Follow(post, orders.Slot.Crew, payload.Revision, func(d directory.Directory) { d.Apply(post, called) })()
 
+		var count func() int
+		if through, ok := shards.(*remote.Client); ok {
+			count = through.Count
+		}
 		process.Run(ctx, process.Config{
 			Orders: orders, Name: name, Host: lambdacontext.FunctionName, Deadline: deadline, Invoked: payload.Invoked,
 			Clock:   mail.HostOf(name), // it shares none with a gateway, and counts as a machine of its own
-			Program: program, Shards: shards, Post: post, Log: slog.With("worker", name),
+			Program: program, Shards: shards, ShardCount: count, Post: post, Log: slog.With("worker", name),
 		})
 		exit.Clean = ctx.Err() == nil
 		return nil

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -30,6 +31,8 @@ func (p *Placement) Generation() (latest Generation) {
 	}
 	return latest
 }
+
+func (p *Placement) String() string { return fmt.Sprint(*p) }
 
 // Generation returns that of the group's placement.
 func (g Group) Generation() Generation { return slices.Max(g.Born[:]) }

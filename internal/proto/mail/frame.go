@@ -26,6 +26,9 @@ type Peer struct {
 	Epoch       uint64          // with a vote: the voter's epoch
 	Root        state.Root      // from a leader: its snapshot
 	Table       state.TableID   // with SignalLacking
+
+	Generation group.Generation // of the sender's placement
+	Placement  *group.Placement // that one, unless it is the first; it is sent only with SignalAdvanceTerm and SignalPlacement
 	// Wall is the sender's clock, Sent its monotonic time, and Echo the latest
 	// Sent that it has had from the receiver. Echo bounds how stale Wall is.
 	Wall       int64
@@ -43,7 +46,7 @@ type Peer struct {
 	Committed Place // from a leader, as in a Reply
 }
 
-// A Signal says what a Peer message is for. Only SignalRaft, SignalAdvanceTerm, SignalBehind and
+// A Signal says what a Peer message is for. Only SignalRaft, SignalAdvanceTerm, SignalBehind, SignalPlacement and
 // SignalProved bear on safety: the rest are hints, which can cost an election at worst.
 type Signal uint8
 
@@ -63,7 +66,10 @@ const (
 	SignalProved             // the sender had not, and its claim has stood since
 	SignalAskTime            // from a leader, for its whole worker: what time is it?
 	SignalTime               // Wall says
+	SignalPlacement          // yours is not this one
 )
+
+func (s Signal) carriesPlacement() bool { return s == SignalAdvanceTerm || s == SignalPlacement }
 
 // Copy returns a message that shares only its entries' data with m.
 func (m *Peer) Copy() *Peer {
@@ -114,6 +120,7 @@ const (
 	flagStalled byte = 1 << iota
 	flagHurry
 	flagRoot
+	flagMoved
 )
 
 func (m *Peer) flags() (flags byte) {
@@ -125,6 +132,9 @@ func (m *Peer) flags() (flags byte) {
 	}
 	if m.Root != (state.Root{}) {
 		flags |= flagRoot
+	}
+	if m.Generation != 0 {
+		flags |= flagMoved
 	}
 	return flags
 }
@@ -141,6 +151,11 @@ func (m *Peer) encode(w *codec.Writer) {
 	w.Byte(flags)
 	if flags&flagRoot != 0 {
 		m.Root.Encode(w)
+	}
+	if flags&flagMoved != 0 {
+		if w.Uint(uint64(m.Generation)); m.Signal.carriesPlacement() {
+			m.Placement.Encode(w)
+		}
 	}
 	switch m.Signal {
 	case SignalRaft:
@@ -161,6 +176,11 @@ func (m *Peer) decode(r *codec.Reader, from sender, room *RaftRoom) {
 	m.Stalled, m.Hurry = flags&flagStalled != 0, flags&flagHurry != 0
 	if flags&flagRoot != 0 {
 		m.Root = state.DecodeRoot(r)
+	}
+	if flags&flagMoved != 0 {
+		if m.Generation = group.Generation(r.Uint()); m.Signal.carriesPlacement() {
+			m.Placement = group.DecodePlacement(r)
+		}
 	}
 	switch m.Signal {
 	case SignalRaft:

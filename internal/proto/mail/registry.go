@@ -13,11 +13,16 @@ type RegistryQuery struct {
 	Groups []group.ID `json:"groups"`
 }
 
+// MaxMoved keeps a RegistryAnswer within a letter. A query may have several answers.
+const MaxMoved = 128
+
 // A RegistryAnswer is from a linearizable read of the catalog that began after the query had come. Safety rests on that.
 type RegistryAnswer struct {
 	Number  uint64     `json:"number"`
 	Live    []group.ID `json:"live,omitempty"`
 	NotLive []group.ID `json:"not_live,omitempty"`
+	// Moved has the placements of those live groups whose records have moved, of at most MaxMoved.
+	Moved map[group.ID]*group.Placement `json:"moved,omitempty"`
 }
 
 func (*RegistryQuery) kind() kind  { return kindRegistryQuery }

@@ -88,6 +88,7 @@ func (c *catalogClient) call(method func(context.Context) error, then func(error
 // checkList demands that all clients know one list, and adds to the world the routes that
 // this client is the first to hear of.
 func (w *world) checkList(p *process, c *catalog.Client) {
+	w.followMoves(c)
 	for i, g := range c.Known(catalog.Pending, catalog.Live) {
 		if i == len(w.routes) && int(g.Number) == i+1 && !w.catalog.known[g.Name] {
 			r := w.newRoute(g, w.ledger())

@@ -84,7 +84,7 @@ func (w *world) agrees(r *route, g group.Group) bool {
 	if g.Moves < r.Moves {
 		g.Crew, g.Moves = r.Crew, r.Moves
 	}
-	return reflect.DeepEqual(g, r.Group)
+	return reflect.DeepEqual(g.In(r.Placement()), r.Group)
 }
 
 func (w *world) hasMovedSince(g group.Group) bool { return g.Moves < w.byID[g.ID].Moves }

@@ -96,7 +96,7 @@ func describeMessage(message mail.Message) string {
 			}
 			return s
 		}
-		return fmt.Sprintf("r%v %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking", "resigned", "behind", "prove", "proved", "ask time", "time"), m.Term)
+		return fmt.Sprintf("r%v %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking", "resigned", "behind", "prove", "proved", "ask time", "time", "placement"), m.Term)
 	case *mail.Request:
 		return fmt.Sprintf("r%v %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "find leader", "upgrade", "accept divergence", "follow", "tail", "remind"), m.Serial, m.Scope, m.ID)
 	case *mail.Reply:
@@ -138,8 +138,8 @@ func describeItem(partition string, it store.Item) string {
 	if err != nil {
 		return describeKey(it.Key)
 	}
-	return fmt.Sprintf("%s{term=%d vote=%d root=%d last=%d/t%d joined=%04x}",
-		describeKey(it.Key), h.Term, h.Vote, h.Root.LogIndex, h.Last, h.LastTerm, uint16(h.Joined))
+	return fmt.Sprintf("%s{placement=%d term=%d vote=%d root=%d last=%d/t%d joined=%04x}",
+		describeKey(it.Key), h.Generation(), h.Term, h.Vote, h.Root.LogIndex, h.Last, h.LastTerm, uint16(h.Joined))
 }
 
 func describeWrite(c store.Claim, b store.Batch) string {

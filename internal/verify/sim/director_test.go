@@ -140,12 +140,12 @@ func (s *stage) carry(l letter) {
 
 // answerQuery stands in for a keeper and the catalog.
 func (s *stage) answerQuery(asker *process, q *mail.RegistryQuery) {
-	a := &mail.RegistryAnswer{Number: q.Number}
+	a := &mail.RegistryAnswer{Number: q.Number, Moved: map[group.ID]*group.Placement{}}
 	for _, id := range q.Groups {
 		if s.byID[id].ended {
 			a.NotLive = append(a.NotLive, id)
 		} else {
-			a.Live = append(a.Live, id)
+			a.Live, a.Moved[id] = append(a.Live, id), s.byID[id].Placement()
 		}
 	}
 	l := letter{s.launchers[0], q.Slot.Address(), mail.Encode(a)}

@@ -161,7 +161,11 @@ func (w *world) strike(victim *instance) {
 
 // aimAt picks one of a worker's nodes.
 func (w *world) aimAt(victim *instance) target {
-	return target{worker: victim, member: w.memberOf(pick(w.dice, victim.Assignments...), victim)}
+	m := w.memberOf(pick(w.dice, victim.Assignments...), victim)
+	if m != m.current() && w.chance(0.8) {
+		m = m.current()
+	}
+	return target{worker: victim, member: m}
 }
 
 func (w *world) hit(k *strike, t target) {

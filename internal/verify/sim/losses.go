@@ -13,19 +13,9 @@ import (
 // at any time a minority of each group may have lost something and not yet
 // caught up, and as soon as one has caught up another may be hit.
 
-func (m *member) mayLose() bool {
-	lost := 0
-	for _, other := range m.route.members {
-		if other.lost || other == m {
-			lost++
-		}
-	}
-	return lost < m.route.Quorum()
-}
+func (m *member) mayLose() bool { return m.route.losses(m) < m.route.Quorum() }
 
-func (r *route) hasLost() bool {
-	return slices.ContainsFunc(r.members, func(m *member) bool { return m.lost })
-}
+func (r *route) hasLost() bool { return r.losses(nil) > 0 }
 
 // rollBack mostly loses the last few writes, which hold the promises that others
 // still rely on.
@@ -60,7 +50,7 @@ func (w *world) replaceDisk(s *shard, backup *version) {
 
 func (w *world) membersOn(s *shard) (members []*member) {
 	for _, r := range w.groups() {
-		for _, m := range r.members {
+		for _, m := range r.records() {
 			if m.shard == s {
 				members = append(members, m)
 			}

@@ -15,6 +15,7 @@ type plan struct {
 	sizes          []int // of each group
 	nodesPerWorker int
 	moves          bool // the routes change crews, and have the same shards so that running workers take them on
+	spareShards    int  // to which records move
 	noRiders       bool // as on PostgreSQL and DynamoDB
 	wary           bool // workers notice their long pauses, as real ones do; without it zombies do their worst
 	keepers        int

@@ -26,6 +26,7 @@ const (
 	ConfirmedLeader Check = "confirmed leader"   // no read is answered by a leader that was deposed before it
 	OneList         Check = "one list of routes" // all clients of the catalog agree, and none misses a route that exists
 	OneHistory      Check = "one history"        // no group answers or rejoins once its successor is live
+	OnePlacement    Check = "one placement"      // none can elect once a later one's new record has rejoined
 	WholeRecord     Check = "whole record"       // a record can always be recovered, snapshot included
 	LoggedTime      Check = "logged time"        // it follows real time while most clocks do
 )

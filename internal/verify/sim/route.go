@@ -18,6 +18,11 @@ type route struct {
 	group.Group
 	market
 	members []*member
+
+	past    []group.Group    // in its earlier placements
+	planned group.Generation // of its last move
+	coming  *member          // that one's record, until it is switched to
+
 	// ruined says that more records were destroyed than the route can bear. It
 	// may stay down for good, but must still give no wrong answer.
 	ruined bool
@@ -56,6 +61,10 @@ type member struct {
 	shard *shard
 	name  string // of its partition
 
+	born    group.Generation
+	former  *member // the record that it replaced
+	joining bool    // it has not been trusted since
+
 	owner store.Claim // the newest
 	head  wal.Head    // of the newest value that was written
 	votes map[ballot]vote
@@ -91,12 +100,8 @@ func (w *world) newRoute(g group.Group, machine state.Machine) *route {
 	r.models = []*model{{machine: machine, version: g.Version}}
 	r.log = []entry{{after: r.models[0]}}
 	for _, n := range g.Nodes() {
-		m := &member{
-			route: r, node: n, shard: w.shards[g.Shard(n)], name: g.Partition(n),
-			votes: map[ballot]vote{}, longest: map[uint64]uint64{},
-		}
-		r.members = append(r.members, m)
-		w.members[m.name] = m
+		delete(w.members, g.Partition(n))
+		r.members = append(r.members, w.recordOf(r, g.Record(n)))
 	}
 	w.byID[g.ID] = r
 	return r

@@ -10,7 +10,7 @@
 // A run has three acts. In the storm, clients book while faults strike (plan.go,
 // faults.go, strikes.go, losses.go). In half the runs they strike in step with the
 // protocol (nemesis.go, links.go, zombies.go), and in some the routes are created
-// meanwhile (catalog.go), or change crews (crews.go), or the workers' program changes (deployments.go).
+// meanwhile (catalog.go), or change crews (crews.go) or shards (moves.go), or the workers' program changes (deployments.go).
 // Then everything heals, and each route must
 // answer within five seconds. Then an audit reads it all back. Half the runs have a
 // fourth act, in which a minority's faults stay (linger.go). Either act with faults may have
@@ -66,6 +66,8 @@ type Options struct {
 	Crowd int
 	// Errands has half the calls set timers, delete ranges, and carry IDs that expire: see errands.go.
 	Errands bool
+	// Moves has records move in every seed: see moves.go.
+	Moves bool
 }
 
 // A world is one run.
@@ -148,6 +150,9 @@ func Run(seed uint64, opt Options) Result {
 	if seed%regroupedSeeds == 2 {
 		p.withMoves(d)
 	}
+	if opt.Moves || seed%movingSeeds == 0 {
+		p.withRecordMoves(d)
+	}
 	p.catalog = p.catalog && !opt.Successions
 	p.wary = opt.Wary || seed%4 == 3
 	p.errands = opt.Errands && !p.deployments
@@ -191,7 +196,7 @@ func newWorld(d dice, p plan, opt Options) *world {
 	for n := range w.nodeClocks {
 		w.nodeClocks[n].setRight()
 	}
-	for i := range group.MaxNodes {
+	for i := range group.MaxNodes + p.spareShards {
 		s := &shard{host: w.newHost("shard%d", i)}
 		s.restore(nil)
 		w.reboot(s)
@@ -341,7 +346,7 @@ func (w *world) readBack() {
 		w.await(patience, r.operations)
 		commit := uint64(len(r.log) - 1)
 		for _, m := range r.members {
-			if !w.runFor(patience, func() bool { return m.trusted() && m.head.Last >= commit }) {
+			if !w.runFor(patience, func() bool { m = m.current(); return m.trusted() && m.head.Last >= commit }) {
 				w.fail(Liveness, "%s has not caught up with position %d after %v: %+v", m, commit, patience, m.head)
 			}
 			w.checkRecord(m)

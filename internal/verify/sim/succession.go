@@ -67,6 +67,7 @@ func (s *succession) step(p provision.Provisioner, done func(error)) {
 func (s *succession) choose(source group.Source) {
 	w, g := s.w, s.route.Group
 	g.ID = 1<<32 + group.ID(len(w.byID))
+	clear(g.Born[:])
 	g.Floor = w.newFloor(source.Term)
 	s.next, s.source = w.newRoute(g, nil), source
 	s.next.log = s.route.log
@@ -88,11 +89,12 @@ func (s *succession) finish() {
 	old := new(*r)
 	old.succeeded, old.market, old.leaders = true, market{}, maps.Clone(r.leaders)
 	r.Group, r.members, r.ended, r.chosen, r.predecessor = s.next.Group, s.next.members, false, wal.Head{}, old
+	r.past, r.coming = nil, nil
 	r.term = min(r.term, s.source.Term)
 	maps.DeleteFunc(r.leaders, func(term uint64, _ *leadership) bool { return term > r.term })
 	for _, owner := range []*route{old, r} {
 		w.byID[owner.ID] = owner
-		for _, m := range owner.members {
+		for _, m := range owner.records() {
 			m.rereadHead()
 			m.route, m.lost = owner, m.head.Lost()
 		}
@@ -146,7 +148,7 @@ func (s *succession) keepAt(p *process) {
 
 // checkPredecessor is told of each write to the record of a group whose successor is live.
 func (w *world) checkPredecessor(m *member) {
-	if m.rereadHead(); m.trusted() {
+	if m.rereadHead(); m.trusted() && m == m.current() {
 		w.fail(OneHistory, "%s is trusted, and its group has been succeeded", m)
 	}
 }

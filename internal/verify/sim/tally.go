@@ -44,6 +44,9 @@ func NewTally() *Tally {
 	for _, name := range mishapNames {
 		t.Faults[name] = Count{}
 	}
+	for _, k := range moveStrikes {
+		t.Faults[k.name] = Count{}
+	}
 	t.Faults[catalogFails], t.Faults[routeMoved], t.Faults[routesPacked] = Count{}, Count{}, Count{}
 	for _, name := range lastingFaultNames() {
 		t.Faults[name] = Count{}

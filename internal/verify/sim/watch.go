@@ -69,6 +69,10 @@ func (w *world) written(c *call) {
 		w.checkPredecessor(m)
 		return
 	}
+	if m.head.Generation() > m.born {
+		w.follow(m.route, m.head.Placement) // of which a worker may have heard first
+	}
+	m.joining = m.joining && !m.trusted()
 	w.recovered(m, c.batch)
 	if w.pastGivenUp {
 		return
@@ -80,6 +84,7 @@ func (w *world) written(c *call) {
 	}
 	w.noteStored(m)
 	w.checkPromises(m.route)
+	w.checkPastPlacements(m.route)
 	if len(c.batch.Deletes) > 0 || m.head.Root != root {
 		w.checkRecord(m)
 	}
@@ -117,7 +122,7 @@ func (w *world) inspect(l letter) {
 		p, ok := message.(*mail.Peer)
 		switch {
 		case ok && p.Raft != nil:
-			w.inspectRaft(l.from, w.byID[p.Group].member(p.From), p)
+			w.inspectRaft(l.from, w.byID[p.Group].member(p.From).in(p.Generation), p)
 		case ok && p.Signal == mail.SignalAdvanceTerm:
 			w.tempt(l.from, atRaise)
 		}
@@ -155,7 +160,7 @@ func (w *world) checkSurvival(r *route) {
 	committed := wal.Head{Last: uint64(logIndex), LastTerm: r.log[logIndex].Term}
 	holders := 0
 	for _, m := range r.members {
-		if m.lost || m.head.IsUpToDate(committed) {
+		if m.answersFor(func(m *member) bool { return m.lost || m.head.IsUpToDate(committed) }) {
 			holders++
 		}
 	}

@@ -32,4 +32,89 @@ var moveGuards = []guard{
 		test:    test{"internal/catalog", "TestARestoredClusterUsesNoGenerationAgain"},
 		symptom: `from another history`,
 	},
+	{
+		name:    "record-enters-no-placement-that-lacks-it",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/old record hears of the move"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "node-hears-only-its-own-placement",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/old record does not hear of the move"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "placement-begins-with-new-term",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/old record wins the rejoin's term"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "witnesses-have-entered-placement",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/witnesses do not hear of the move"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "votes-and-reads-are-confirmed-in-present-placement",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/old record confirms a read"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "later-placement-refutes-read",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/witness enters at a lower term"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "registry-sends-rejoin-to-newest-placement",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/old disks found a second group"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "witness-of-later-placement-ends-rejoin",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/three retired seeds return from snapshots"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "new-record-is-no-witness",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/a move and two rollbacks"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "heir-takes-old-records-log",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/a move and two rollbacks"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "heir-of-lost-record-is-lost",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/a move and three empty disks"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "heir-is-given-old-records-memos",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/only the old record's memo has a sale"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "old-record-is-closed-before-it-is-inherited",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/old record goes on after it is inherited"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "catalogs-new-record-waits-for-election-in-its-placement",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/catalog's witness forgets the move"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "old-record-is-not-shown-as-well",
+		test:    test{"internal/keeper", "TestAReplacedRecordIsNotCountedAsAVoter"},
+		symptom: `5 nodes are said to vote`,
+	},
+	{
+		name:    "new-record-is-not-taken-for-loss",
+		test:    test{"internal/keeper/provision", "TestANewRecordIsNoLossUntilItsDiskIsBehind"},
+		symptom: `taken for two losses`,
+	},
+	{
+		name:    "new-record-on-disk-that-is-behind-is-lost",
+		test:    test{"internal/keeper/provision", "TestANewRecordIsNoLossUntilItsDiskIsBehind"},
+		symptom: `passes for new`,
+	},
 }

@@ -1,0 +1,142 @@
+package rejoin
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A move's new record is no witness, for itself or any other: its node's promises are still in the record that
+// it replaces. As a rule it rejoins from a trusted majority, and that record is never needed.
+//
+// With no such majority, as after a power cut, it inherits. It closes the old record, and takes that one's term
+// and log, or is lost if that one is. It is then a suspect like any other. So a move uses up none of the
+// losses that a group can bear, and waits for the old shard only when the group would have anyway.
+
+// inheritAfter is how long a new record looks for a trusted majority first, and then between its tries.
+const inheritAfter = health.Doubt
+
+// inheritLater has a new record inherit, unless the job of gathering witnesses ends first.
+func (r *rejoin) inheritLater(gathering *record.Access) {
+	old := r.Log.Head().Replaces
+	if old == nil {
+		return
+	}
+	gathering.Loop.After(inheritAfter, func() {
+		r.inheritLater(gathering)
+		if stored, _ := r.Log.Stored(); !r.permit.granted || stored < r.Log.Version() { // a memo may be on its way
+			return
+		}
+		from := gathering.Job()
+		from.Group = from.Group.With(*old)
+		closeAndLoad(from, func(estate wal.Record) {
+			wal.Load(gathering, from.Self, func(own wal.Record, err error) {
+				if err == nil {
+					gathering.Loop.Close()
+					r.inherit(from, estate, own.Memos)
+				}
+			})
+		})
+	})
+}
+
+// closeAndLoad reads a record that can promise no more, or does not call done. One that is damaged is given as empty.
+func closeAndLoad(a *record.Access, done func(wal.Record)) {
+	var load func(again bool)
+	load = func(again bool) {
+		wal.Load(a, a.Self, func(rec wal.Record, err error) {
+			switch damaged := errors.Is(err, codec.ErrDamaged); {
+			//guard:old-record-is-closed-before-it-is-inherited false
+			case !rec.Closed():
+			case damaged && !again:
+				load(true) // the damage may have happened on the way
+			case damaged:
+				done(wal.Record{})
+			case err == nil:
+				done(rec)
+			}
+		})
+	}
+	//guard:old-record-is-closed-before-it-is-inherited store.LastIncarnation => 1
+	bid := store.Bid{Partition: a.Group.Partition(a.Self), Incarnation: store.LastIncarnation}
+	a.Shards.Claim(a.Group.Shard(a.Self), bid, func(store.Claim, error) { load(false) })
+}
+
+// inherit takes what the old record held, given the new one's memos.
+func (r *rejoin) inherit(from *record.Access, estate wal.Record, memos []wal.Memo) {
+	for _, m := range estate.Memos {
+		//guard:heir-is-given-old-records-memos false
+		if !m.IsAmong(memos) {
+			r.Remember(m)
+			return
+		}
+	}
+	lost := estate.Lost()
+	for _, m := range memos {
+		if longer, ok := estate.Extended(m); ok && m.Era == estate.Era {
+			estate = longer
+		}
+		lost = lost || m.Era == estate.Era && !estate.IsUpToDate(m.Head) // so the memo stays
+	}
+	r.Shelf.CopyFrom(from.Group, estate.Root, from.Self, func(err error) {
+		switch {
+		case lsm.IsGone(err):
+			lost, estate.Root, estate.Entries = true, state.Root{}, nil
+		case err != nil:
+			r.later(r.begin)
+			return
+		}
+		r.Reached("a new record inherits the old one's log")
+		r.Log.Inherit(estate, lost)
+		r.Inherited()
+	})
+}
+
+// explainInheritance tells an operator why a new record waits, if it does.
+func (r *rejoin) explainInheritance() string {
+	old := r.Log.Head().Replaces
+	if old == nil || !r.permit.granted || r.Record.Loop.Now() < r.gathering+health.Absence {
+		return ""
+	}
+	return fmt.Sprintf("its record is being moved from store-%d, which does not answer, and too few of the others are trusted: "+
+		"bring the silent shards back, or see `mayfly trust-disks`", old.Shard)
+}
+
+// The catalog has no registry to ask. A witness that is rolled back just after it was read could rejoin in the old
+// placement, with the old record and those that had yet to be read. So the catalog's new record begins only once a
+// majority have stood in its placement at one moment. From then on, every witness set has one of them.
+
+// leadsCatalogOn reports whether this is the new record of a move of the catalog's.
+func (r *rejoin) leadsCatalogOn() bool {
+	g := r.Record.Group
+	born := g.Record(r.Record.Self).Born
+	//guard:catalogs-new-record-waits-for-election-in-its-placement born == 0 && born != 0
+	return g.IsCatalog() && born != 0 && born == g.Generation() && r.Log.Head().Joined <= wal.Provisioned
+}
+
+// awaitsElection reports whether step 1's witnesses, which have all entered the placement, do not show such a moment. An
+// election does, and so an entry of a record's present term. Suspects show it by being in the same epochs in step 3.
+func (r *rejoin) awaitsElection(vs views) bool {
+	if !r.leadsCatalogOn() || !r.trustedMajority(vs) {
+		return false
+	}
+	for _, v := range vs {
+		if v.Boot != 0 && v.Trusted() && v.LastTerm == v.Term {
+			return false
+		}
+	}
+	return true
+}
+
+// mustEnter reports whether a record is no witness until it has entered this one's placement.
+func (r *rejoin) mustEnter(v *wal.View) bool {
+	//guard:witnesses-have-entered-placement r.target != 0 => false
+	return v.Generation() < r.Record.Group.Generation() && (r.target != 0 || r.leadsCatalogOn())
+}
