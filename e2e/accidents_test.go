@@ -752,14 +752,14 @@ func TestAShardThatNeverExistedIsTakenOutAgain(t *testing.T) {
 	check(t, c.WaitReady(deadline(t)))
 	crowd := gather(t, c.client(c.URL(), machines[1].URL()), "route-1")
 	good := string(must(os.ReadFile(s.file())))
-	takeUp := func(text string, shards int) {
+	takeUp := func(text string, gateways int) {
 		check(t, os.WriteFile(s.file(), []byte(text), 0o600))
 		eventually(t, "every machine has read the file", func() bool {
-			return !slices.ContainsFunc(machines, func(m cluster) bool { return len(must(datadir.ReadCard(m.Dir)).ShardHosts) != shards })
+			return !slices.ContainsFunc(machines, func(m cluster) bool { return len(m.machine(s.host(2)).Servers) != 3+gateways })
 		})
 	}
-	takeUp(good+"[[machines]]\nhosts = ['"+s.host(8)+"']\nshards = 1\n", 6)
-	takeUp(good, 5)
+	takeUp(good+"[[machines]]\nhosts = ['"+s.host(8)+"']\nshards = 1\n[[machines]]\nhosts = ['"+s.host(2)+"']\ngateways = 1\n", 1)
+	takeUp(good, 0)
 	succeeds(t, "5 shards", "backup", "--data", c.Dir, filepath.Join(s.dir, "backup"))
 	for _, m := range machines[:3] {
 		m.Kill()

@@ -306,16 +306,11 @@ func TestAMachineIsAddedAndOutlastsEverySeed(t *testing.T) {
 	seeds := s.foundAll()
 	check(t, seeds[0].WaitReady(deadline(t)))
 
-	t.Log("a machine that the seeds do not list runs nothing, and says why")
+	t.Log("a new machine joins, though only its own file lists it")
 	grown := strings.ReplaceAll(text+"[[machines]]\nhosts = ['NET6']\nshards = 1\nlaunchers = 1\ngateways = 1\n", "NET", s.network)
 	own := site{t, s.network, t.TempDir()}
 	check(t, os.WriteFile(own.file(), []byte(grown), 0o600))
 	sixth := own.begin(5)
-	eventually(t, "its status says so", func() bool {
-		out, _ := command(t, nil, "status", "--admin", sixth.Admin)
-		return strings.Contains(out, "does not lead to this machine")
-	})
-	check(t, os.WriteFile(s.file(), []byte(grown), 0o600))
 	check(t, sixth.WaitReady(deadline(t)))
 	crowd := gather(t, sixth.client(), "route-1")
 

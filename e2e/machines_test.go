@@ -66,9 +66,9 @@ func TestAClusterOfSeveralMachines(t *testing.T) {
 	check(t, c.WaitReady(deadline(t)))
 	machines[1].Signal(syscall.SIGCONT)
 
-	t.Log("a file that would renumber the shards is ignored")
-	check(t, os.WriteFile(file, []byte(strings.Replace(text, "[1-5]", "[0-5]", 1)), 0o600))
-	eventually(t, "it is reported", func() bool { return strings.Contains(c.Output(), "without its records") })
+	t.Log("a file that would take a shard from a running machine is ignored")
+	check(t, os.WriteFile(file, []byte(strings.Replace(text, `[1-5]"`, `[1-4]", "`+network+`9"`, 1)), 0o600))
+	eventually(t, "it is reported", func() bool { return strings.Contains(c.Output(), "stop a machine before you replace it") })
 
 	t.Log("a machine is added")
 	check(t, os.WriteFile(file, fmt.Appendf(nil, "%s\n[[machines]]\nhosts = ['%s6']\nlaunchers = 1\n", text, network), 0o600))

@@ -32,10 +32,12 @@ func TestMailboxServersComeAndGoUnderTheSameWorkers(t *testing.T) {
 	change := func(machines ...int) {
 		gateway := c.process("gateway-0").PID
 		placeOn(machines...)
-		eventually(t, "the gateway has the new list", func() bool {
-			now := c.process("gateway-0").PID
-			return now != 0 && now != gateway && len(c.processes(admin.KindMailbox)) == len(machines)
+		eventually(t, "the mailbox servers are those of the file", func() bool {
+			return slices.EqualFunc(c.processes(admin.KindMailbox), machines, func(p admin.Process, i int) bool { return p.Host == s.host(i) })
 		})
+		if c.process("gateway-0").PID != gateway {
+			t.Error("the gateway has been restarted")
+		}
 		for _, crowd := range crowds {
 			crowd.progress()
 		}
@@ -58,12 +60,11 @@ func TestMailboxServersComeAndGoUnderTheSameWorkers(t *testing.T) {
 		c.settled(name)
 	}
 
-	t.Log("those that the first workers know may not all go")
-	placeOn(3, 4)
-	eventually(t, "it is refused", func() bool { return strings.Contains(c.Output(), "at most two mailbox servers") })
-
-	t.Log("one is removed, and the rest are renumbered")
+	t.Log("one is removed")
 	change(1, 2, 3, 4)
+
+	t.Log("the rest of those that the first workers were started with are removed")
+	change(3, 4)
 	for _, crowd := range crowds {
 		crowd.audit()
 	}

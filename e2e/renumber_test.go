@@ -7,12 +7,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 )
 
-// Routes remember their shards by number, and the numbers follow from the order of the cluster
-// file. These tests give a cluster files that would drop or move shards.
+// Routes remember their shards by number, which the order of the first cluster
+// file gave them. These tests give a cluster files that would drop or move shards.
 
 // A roster is a site whose machines with shards can be listed anew.
 type roster struct {
@@ -65,20 +64,16 @@ func TestARunningClusterIgnoresAFileThatDropsOrMovesShards(t *testing.T) {
 	for _, change := range []struct {
 		name     string
 		machines []int
-		left     []int // the shards that it would lose
+		says     string
 	}{
-		{"one is dropped", []int{0, 1, 2, 3, 4}, []int{5}},
-		{"two are swapped", []int{1, 0, 2, 3, 4, 5}, []int{0, 1}},
-		{"three are replaced", []int{0, 1, 6, 7, 8, 5}, []int{2, 3, 4}},
+		{"one is dropped", []int{0, 1, 2, 3, 4}, "no longer lists " + r.host(5)},
+		{"two are swapped, and another is dropped", []int{5, 1, 0, 2, 3}, "no longer lists " + r.host(4)},
+		{"three are replaced", []int{0, 1, 6, 7, 8, 5}, r.host(2) + " is running"},
 	} {
 		t.Log(change.name)
 		before := len(c.Output())
 		r.list(change.machines...)
-		eventually(t, "the file is ignored for the sake of a shard", func() bool {
-			return slices.ContainsFunc(change.left, func(shard int) bool {
-				return strings.Contains(c.Output()[before:], fmt.Sprintf("store-%d is running on %s", shard, r.host(shard)))
-			})
-		})
+		eventually(t, "it says: "+change.says, func() bool { return strings.Contains(c.Output()[before:], change.says) })
 		for _, m := range machines {
 			if now := must(datadir.ReadCard(m.Dir)).ShardHosts; !slices.Equal(now, hosts) {
 				t.Fatalf("the shards have moved from %v to %v", hosts, now)
@@ -88,36 +83,31 @@ func TestARunningClusterIgnoresAFileThatDropsOrMovesShards(t *testing.T) {
 	}
 }
 
-func TestAStoppedShardStaysInTheFileWhileItHasRecords(t *testing.T) {
+func TestAStoppedShardStaysInTheClusterWhateverTheFileSays(t *testing.T) {
 	t.Parallel()
 	r := newRoster(t)
 	machines, route := r.foundSix()
 	c := machines[0]
-	shards := func() int { return len(must(datadir.ReadCard(c.Dir)).ShardHosts) }
+	hosts := must(datadir.ReadCard(c.Dir)).ShardHosts
 
-	t.Log("a machine does not start with a file that swaps two running shards")
+	t.Log("a machine starts with a file that swaps two running shards, and drops a stopped one")
+	c.allSettled(route)
 	machines[4].Kill()
-	r.list(0, 1, 3, 2, 4, 5)
-	machines[4].refuses("it is running on "+r.host(2), "--cluster", r.file(), "--machine", r.host(4))
-
-	t.Log("two stopped ones are swapped, and then one is dropped")
 	machines[5].Kill()
+	r.list(0, 1, 3, 2, 4)
+	c.says("no longer lists " + r.host(5))
+	check(t, machines[4].Restart(deadline(t)))
+
+	t.Log("the stopped one starts with a file that gives it another's place")
 	r.list(0, 1, 2, 3, 5, 4)
-	c.says("and has records")
-	r.list(0, 1, 2, 3, 4)
-	c.says("store-5, which is on " + r.host(5) + " and has records")
-	machines[4].refuses("and has records", "--cluster", r.file(), "--machine", r.host(4))
-	if shards() != 6 {
-		t.Fatal("the file has been taken up")
+	check(t, machines[5].Restart(deadline(t)))
+	c.settled(route)
+	for _, m := range machines {
+		if now := must(datadir.ReadCard(m.Dir)).ShardHosts; !slices.Equal(now, hosts) {
+			t.Fatalf("the shards have moved from %v to %v", hosts, now)
+		}
 	}
 	c.seatIsTaken(route)
-
-	t.Log("it can go once it has none")
-	for _, listed := range get[admin.Routes](c, "/v1/routes").Routes {
-		check(t, c.admin("DELETE", "/v1/routes/"+listed.Route, nil, nil))
-	}
-	eventually(t, "the file is taken up", func() bool { return shards() == 5 })
-	check(t, machines[4].Restart(deadline(t)))
 }
 
 func TestAStartWithAFileThatDropsOrMovesShardsLosesNothing(t *testing.T) {
@@ -128,16 +118,16 @@ func TestAStartWithAFileThatDropsOrMovesShardsLosesNothing(t *testing.T) {
 	crowd.audit()
 	killAll(machines)
 
-	t.Log("two are swapped, and neither starts")
-	r.list(0, 1, 3, 2, 4, 5)
-	for _, i := range []int{2, 3} {
-		machines[i].refuses("this machine would not run it", "--cluster", r.file(), "--machine", r.host(i))
-	}
-
-	t.Log("one is dropped, and none starts")
-	r.list(0, 1, 2, 3, 4)
-	for i := range 5 {
-		machines[i].refuses("store-5, which is on "+r.host(5)+" and has records", "--cluster", r.file(), "--machine", r.host(i))
+	t.Log("two are swapped, and then one is dropped: each machine runs the shard that it had")
+	for _, listed := range [][]int{{0, 1, 3, 2, 4, 5}, {0, 1, 2, 3, 4}} {
+		r.list(listed...)
+		for _, m := range machines {
+			check(t, m.BeginAgain())
+		}
+		check(t, machines[0].WaitReady(deadline(t)))
+		machines[0].settled(route)
+		machines[0].seatIsTaken(route)
+		killAll(machines)
 	}
 
 	t.Log("three are replaced, and what they held waits for them")

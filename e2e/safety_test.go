@@ -63,7 +63,7 @@ func TestMachinesRestartBesideADeadOneWhenThatIsSafe(t *testing.T) {
 
 func TestWhatCannotBeSparedIsNotSafeToStop(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	s := newSite(t, fiveMachines(t, "routes = 1\nstand-in = false", "mailboxes = 1"))
 	c := s.foundAll()[4]
 	check(t, c.WaitReady(deadline(t)))
 	c.safeTo("stop", s.host(2), s.host(3))

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -91,30 +92,21 @@ func TestTwoMachinesThatAreAddedNeverRunOneShard(t *testing.T) {
 	const inOrder, swapped = "[[machines]]\nhosts = ['NET6', 'NET7']\nshards = 1\n", "[[machines]]\nhosts = ['NET7', 'NET6']\nshards = 1\n"
 	list(most, inOrder)
 	list(few, swapped)
-	eventually(t, "the seeds have read their files", func() bool {
-		return !slices.ContainsFunc(seeds, func(c cluster) bool { return len(shardHosts(c)) < 7 })
+	added := []cluster{most.begin(5), few.begin(6)}
+	eventually(t, "each runs a shard, and all agree on which", func() bool {
+		hosts := shardHosts(seeds[0])
+		return len(seeds[0].processes("store")) == 7 &&
+			!slices.ContainsFunc(slices.Concat(seeds, added), func(c cluster) bool { return !slices.Equal(shardHosts(c), hosts) })
 	})
-	sixth, seventh := most.begin(5), few.begin(6)
-	seventh.says("does not give store-5 to " + few.host(6))
-	seeds[1].says("cluster file differs")
-	eventually(t, "the sixth runs the shard", func() bool { return seeds[0].process("store-5").Host == most.host(5) })
-	if folders := must(filepath.Glob(filepath.Join(seventh.Dir, "store-*"))); len(folders) > 0 {
-		t.Errorf("the seventh has %v", folders)
+	for i, c := range added {
+		own := filepath.Join(c.Dir, fmt.Sprint("store-", slices.Index(shardHosts(c), most.host(5+i))))
+		if folders := must(filepath.Glob(filepath.Join(c.Dir, "store-*"))); slices.ContainsFunc(folders, func(f string) bool { return f != own }) {
+			t.Errorf("the machine of %s has %v", own, folders)
+		}
 	}
 
-	t.Log("the machines that were outvoted take the mended file")
-	list(few, inOrder)
-	seventh.Kill()
-	check(t, seventh.BeginAgain())
-	eventually(t, "all agree", func() bool {
-		return seeds[1].process("store-6").Host == few.host(6) && slices.Equal(shardHosts(seeds[1]), shardHosts(sixth))
-	})
-
 	t.Log("a running machine is given another shard")
-	const another = "[[machines]]\nhosts = ['NET7']\nshards = 1\n"
-	list(few, inOrder+another)
-	seventh.says("new shards wait for a majority")
-	list(most, inOrder+another)
+	list(few, swapped+"[[machines]]\nhosts = ['NET7']\nshards = 1\n")
 	eventually(t, "it runs it", func() bool { return seeds[0].process("store-7").Host == few.host(6) })
 }
 

@@ -59,7 +59,7 @@ If the command is cut short, run it again.`,
 				return err
 			}
 			next := "Start `mayfly up` there, which founds a new cluster."
-			if s.File != "" {
+			if !s.IsLone() {
 				next = "Once every machine is restored, start them, and run `mayfly init` to found a new cluster."
 			}
 			if inPlace {

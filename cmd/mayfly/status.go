@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -45,13 +46,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 			if err := port.call(ctx, http.MethodGet, path, nil, view); err != nil {
 				return err
 			}
-			if asJSON {
-				enc := text.NewJSONEncoder(cmd.OutOrStdout())
-				enc.SetIndent("", "  ")
-				err = enc.Encode(view)
-			} else {
-				err = view.WriteTable(cmd.OutOrStdout())
-			}
+			err = printView(cmd.OutOrStdout(), view, asJSON)
 			if err == nil && outage.Down != "" {
 				err = errors.New(outage.String())
 			}
@@ -63,6 +58,15 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 	// journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+func printView(w io.Writer, view admin.Table, asJSON bool) error {
+	if !asJSON {
+		return view.WriteTable(w)
+	}
+	enc := text.NewJSONEncoder(w)
+	enc.SetIndent("", "  ")
+	return enc.Encode(view)
 }
 
 // lastingOutage gives an election the time to end, since some route is often in one.

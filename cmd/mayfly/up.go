@@ -33,11 +33,14 @@ interrupted, and restart any that die. Started again on the same folder, it
 carries on. It founds no cluster unasked: a lone machine needs "mayfly init --data"
 first, and machines with a cluster file wait for "mayfly init".
 
+With --join and the cluster's --secret-file, an empty machine adds itself to a
+running cluster. Its folder then remembers the cluster, with or without the flags.
+
 With MAYFLY_TOKEN set, the booking API needs that bearer token, and with
 MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.
 MAYFLY_TOKEN_FILE and MAYFLY_ADMIN_TOKEN_FILE name files of tokens instead, one
 on each line. Those, and --tls-cert, are reloaded when they change.`,
-		Example: "  mayfly init --data data    # once\n  mayfly up --data data --routes 20\n  mayfly up --cluster cluster.toml",
+		Example: "  mayfly init --data data    # once\n  mayfly up --data data --routes 20\n  mayfly up --cluster cluster.toml\n  mayfly up --join db1:8081 --secret-file secret",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := s.Complete(cmd.Flags()); err != nil {

@@ -48,7 +48,7 @@ func workersThatFit() int {
 // clusterWorkers returns the most workers that the cluster's routes may need, or 0 if this machine
 // cannot tell. Of several machines each knows only its own size, so there the launchers refuse.
 func (s *Settings) clusterWorkers() int {
-	if s.File != "" || len(s.Functions) > 0 {
+	if !s.IsLone() || len(s.Functions) > 0 {
 		return 0
 	}
 	return s.MaxWorkers

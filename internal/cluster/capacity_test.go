@@ -47,7 +47,7 @@ func TestAMachinesLaunchersShareItsCapacity(t *testing.T) {
 		t.Fatal(err)
 	}
 	m := &machine{Settings: s}
-	if m.topology, m.self, err = s.survey(); err != nil {
+	if _, err = m.survey(); err != nil {
 		t.Fatal(err)
 	}
 	_, cfg := m.configure(m.topology.Servers[topology.Launcher][0])

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/keeper/steward"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // found is a machine's part in a founding. The one that drew the cluster's ID makes the catalog. Its card says
@@ -29,7 +30,7 @@ func (r *running) found(ctx context.Context, mirror *progress.Mirror) error {
 		}
 	}
 	if r.founding {
-		awaitShards(ctx, catalog.NewCopies(&r.shards).Down)
+		awaitShards(ctx, catalog.NewCopies(r.shards).Down)
 		records = func(ctx context.Context) error { return r.createCatalog(ctx, mirror) }
 	}
 	if !untilFounded(ctx, records) {
@@ -96,7 +97,7 @@ func awaitShards(ctx context.Context, findDown func(context.Context) []int) {
 func (r *running) createCatalog(ctx context.Context, mirror *progress.Mirror) error {
 	// A shard cannot list a DynamoDB table, and so counts as used from its first second.
 	onDynamoDB := func(n int) bool { return storeKind(r.storeURL(n)) == "dynamodb" }
-	telling := slices.DeleteFunc(slices.Clone(group.Catalog.Shards), onDynamoDB)
+	telling := slices.DeleteFunc(slices.Clone(r.catalog().Shards), onDynamoDB)
 	// The card may be an old one. Records that have existed and are gone are a loss. Restored
 	// shards are in use from the start, and there the copies of the list show whether it is over.
 	if r.origin.Cluster == "" && mirror.CountUsed(ctx, telling) >= group.Catalog.Quorum() {
@@ -107,7 +108,7 @@ func (r *running) createCatalog(ctx context.Context, mirror *progress.Mirror) er
 		}
 		return r.awaitCatalog(ctx)
 	}
-	return provision.Found(ctx, &r.shards, group.CatalogOf(r.cluster))
+	return provision.Found(ctx, r.shards, r.catalog())
 }
 
 func (r *running) awaitCatalog(ctx context.Context) error {
@@ -119,7 +120,7 @@ func (r *running) awaitCatalog(ctx context.Context) error {
 }
 
 func (r *running) inspectCatalog(ctx context.Context) (provision.Inventory, error) {
-	found, err := provision.Inspect(ctx, &r.shards, group.CatalogOf(r.cluster))
+	found, err := provision.Inspect(ctx, r.shards, r.catalog())
 	if err != nil {
 		return provision.Inventory{}, err
 	}
@@ -128,8 +129,20 @@ func (r *running) inspectCatalog(ctx context.Context) (provision.Inventory, erro
 
 // openCatalog gives the catalog the routes of the cluster's origin, if it has one, and lets it serve.
 func (r *running) openCatalog(ctx context.Context) error {
-	founding := steward.Founding{Cluster: r.cluster, From: r.origin.Cluster, After: uint64(r.restored)}
-	stopped, err := steward.Found(ctx, &r.shards, &r.courier, founding)
+	founding := steward.Founding{Cluster: r.cluster, From: r.origin.Cluster, After: uint64(r.restored), Placement: &r.topology.List.Catalog}
+	// A machine that had long been dead has no copy that the others lack, and is not waited for.
+	cfg := r.store(0)
+	for n, s := range r.topology.List.Shards() {
+		if s.Dead && !r.member.Answers(ctx, s.Host) {
+			cfg.Shards[n] = ""
+		}
+	}
+	shards, err := remote.Dial(cfg)
+	if err != nil {
+		return err
+	}
+	defer shards.Close()
+	stopped, err := steward.Found(ctx, shards, r.courier, founding)
 	if errors.Is(err, catalog.ErrNoCopy) {
 		return fmt.Errorf("%w: if its volumes were not mounted, stop `up`, mount them, and run `mayfly restore --in-place --cluster-id %s`", err, r.origin.Cluster)
 	}
@@ -137,4 +150,9 @@ func (r *running) openCatalog(ctx context.Context) error {
 		slog.Error("some routes were restored without most of their records: see `mayfly accept-loss`", "routes", stopped)
 	}
 	return err
+}
+
+// catalog returns the catalog's group, where the list of machines has it.
+func (m *machine) catalog() group.Group {
+	return group.CatalogOf(m.cluster).In(&m.topology.List.Catalog)
 }

@@ -20,8 +20,10 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
+	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
@@ -45,7 +47,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	case owner != m.ClusterID:
 		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, owner)
 	}
-	if card.Cluster == "" && m.File != "" {
+	if card.Cluster == "" && !m.IsLone() {
 		m.founding = false // the seeds decide
 	}
 	if card.Cluster == "" && card.Origin != (stamp.Origin{}) {
@@ -57,7 +59,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if err := m.checkStores(ctx, card); err != nil {
 		return err
 	}
-	if m.File == "" && m.cluster != "" && card.Cluster == "" && !m.stamped {
+	if m.IsLone() && m.cluster != "" && card.Cluster == "" && !m.stamped {
 		return fmt.Errorf("--cluster-id: %w", errNoStoreOf(m.cluster))
 	}
 	return nil
@@ -91,6 +93,10 @@ func (m *machine) checkStores(ctx context.Context, card datadir.Card) error {
 		}
 	}
 	m.stamped = slices.Contains(stamped, true)
+	if m.cluster == "" && m.origin == (stamp.Origin{}) && len(m.topology.Machines) > 1 { // the seeds will say which numbers it has
+		m.stamped = m.stamped || m.hasDisks()
+		return nil
+	}
 	return m.checkNoDiskIsLeft()
 }
 
@@ -159,9 +165,8 @@ func (m *machine) checkNoDiskIsLeft() error {
 	for _, s := range m.ownShards() {
 		own[m.configureShard(s).Dir] = true
 	}
-	dirs, _ := filepath.Glob(filepath.Join(m.Data, string(topology.Store)+"-*"))
-	for _, dir := range dirs {
-		if own[dir] || !topology.IsID(topology.Store, filepath.Base(dir)) {
+	for _, dir := range m.shardFolders() {
+		if own[dir] {
 			continue
 		}
 		found, err := stamp.ReadFolder(dir)
@@ -173,6 +178,20 @@ func (m *machine) checkNoDiskIsLeft() error {
 		}
 	}
 	return nil
+}
+
+// shardFolders returns all that the data folder has.
+func (m *machine) shardFolders() []string {
+	dirs, _ := filepath.Glob(filepath.Join(m.Data, string(topology.Store)+"-*"))
+	return slices.DeleteFunc(dirs, func(dir string) bool { return !topology.IsID(topology.Store, filepath.Base(dir)) })
+}
+
+// hasDisks reports whether any of those is in use.
+func (m *machine) hasDisks() bool {
+	return slices.ContainsFunc(m.shardFolders(), func(dir string) bool {
+		found, _ := stamp.ReadFolder(dir)
+		return found != stamp.Stamp{}
+	})
 }
 
 // identifyTable finds the boot of the DynamoDB table that this machine's keepers
@@ -188,13 +207,25 @@ func (m *machine) identifyTable(ctx context.Context) error {
 
 // newMember returns this machine's part in agreeing on the cluster and its instance.
 func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
-	return instance.New(instance.Config{
-		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance,
+	self, cache, at := m.self, m.cache, (&ports{basePort: m.ports.basePort}).of
+	var member *instance.Member
+	cfg := instance.Config{
+		Self: self, List: cache.Get().List, Control: control, Last: m.lastInstance,
+		Draw: func(l members.List) topology.Topology {
+			t := topology.Of(cache.Get().Edits.On(l), self)
+			t.Locate(at)
+			return t
+		},
+		Locate: func(host string) topology.Machine { return topology.Machine{Host: host, Control: at(host, 0)} },
+		Keep:   func(l members.List) { cache.Update(func(c *membership.Cache) { c.List = l }) },
 		State: instance.State{
 			Cluster: m.cluster, Stamped: m.stamped, Founding: m.founding, Origin: m.origin, Restored: m.restored,
 		},
 		Remember: func(ctx context.Context, s instance.State) error {
 			m.cluster, m.founding, m.origin, m.restored = s.Cluster, s.Founding, s.Origin, s.Restored
+			if err := m.goBy(member.List()); err != nil {
+				return err
+			}
 			if err := m.checkStores(ctx, datadir.Card{}); err != nil {
 				return err
 			}
@@ -206,7 +237,14 @@ func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Membe
 			}
 			return nil
 		},
-	})
+	}
+	if m.isNew() {
+		cfg.Apply = func(ctx context.Context, seed topology.Machine, nonce string) error {
+			return askAdmission(ctx, control, seed, application{cache.Get().Self, nonce})
+		}
+	}
+	member = instance.New(cfg)
+	return member
 }
 
 // writeCard brings the card up to date. A full disk must not keep the servers from starting, and
@@ -237,7 +275,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	switch {
 	case m.cluster != "":
 		err = m.writeCard()
-	case m.File == "":
+	case m.IsLone():
 		_, err = member.Found(ctx) // prepare has seen that it was told to
 	}
 	if err != nil {
@@ -280,7 +318,11 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 		return err
 	}
 	m.instance, m.links.control.Instance, m.restored = state.Instance, state.Instance, state.Restored
-	return nil
+	if err := m.goBy(member.List()); err != nil {
+		return err
+	}
+	m.pooled = len(m.topology.Servers[topology.Store])
+	return m.checkNoDiskIsLeft()
 }
 
 func (m *machine) ownShards() []topology.Server {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/mailbox"
@@ -37,20 +38,19 @@ func TestAChangeOfTheMailboxServersEndsNoCall(t *testing.T) {
 		}
 	})
 
-	var c latestCourier
-	if err := c.set(before); err != nil {
+	post, err := natsbox.Dial(before)
+	if err != nil {
 		t.Fatal(err)
 	}
-	defer c.close()
+	defer post.Close()
+	c := courier.NewClient(t.Context(), post)
 	ended := make(chan error, 1)
 	go func() {
 		_, err := c.Do(t.Context(), group.Catalog, mail.Request{Verb: mail.Write})
 		ended <- err
 	}()
 	<-asked
-	if err := c.set(after); err != nil {
-		t.Fatal(err)
-	}
+	post.SetServers(after.Servers)
 	for {
 		select {
 		case r := <-asked: // a repeat

@@ -2,11 +2,13 @@ package cluster
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
 // A worker runs on one core, and each further crew costs wake-ups. So unless --nodes-per-worker is a number,
@@ -69,7 +71,7 @@ func (s *Settings) autoPacking(machines, launchers, shards int) catalog.Packing 
 func (m *machine) packing(t topology.Topology, stored catalog.Packing) catalog.Packing {
 	s, n := &m.Settings, m.NodesPerWorker
 	//guard:machine-imposes-its-packing-only-once m.packed.Load() => false
-	if s.File != "" && (!s.packingGiven || m.packed.Load()) && stored != (catalog.Packing{}) {
+	if !s.IsLone() && (!s.packingGiven || m.packed.Load()) && stored != (catalog.Packing{}) {
 		if n = 0; stored.Crews == 0 {
 			n = stored.Most
 		}
@@ -77,7 +79,8 @@ func (m *machine) packing(t topology.Topology, stored catalog.Packing) catalog.P
 	if n > 0 {
 		return catalog.Packing{Most: n}
 	}
-	return s.autoPacking(len(t.Machines), len(t.Servers[topology.Launcher]), len(t.Servers[topology.Store]))
+	shards := slices.DeleteFunc(t.List.Shards(), func(s members.Shard) bool { return s.Dead || s.Gone })
+	return s.autoPacking(len(t.Machines), len(t.Servers[topology.Launcher]), len(shards))
 }
 
 // lonePacking is the packing of a machine that is a cluster by itself.

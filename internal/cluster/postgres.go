@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
@@ -82,9 +82,15 @@ func (m *machine) checkMinorities(ctx context.Context) (err error) {
 	if m.databases, err = m.describeDatabases(ctx); err != nil {
 		return err
 	}
-	shards := make([]int, len(m.topology.Servers[topology.Store]))
-	for n := range shards {
-		shards[n] = n
+	return m.checkMinoritiesOf(m.topology.List)
+}
+
+func (m *machine) checkMinoritiesOf(l members.List) error {
+	var shards []int
+	for n, s := range l.Shards() {
+		if !s.Gone {
+			shards = append(shards, n)
+		}
 	}
 	if server, held := m.mostOnAMinority(shards); held > m.Replicas/2 {
 		return fmt.Errorf("%s has %d shards, under one address or more, and failover=minority allows it %d, since a route has %d nodes", server, held, m.Replicas/2, m.Replicas)

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/port"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/platform/lambda"
 )
@@ -22,9 +23,18 @@ import (
 // prepare finds every mistake that can be found beforehand, and only then
 // touches the data folder.
 func (m *machine) prepare(ctx context.Context) (err error) {
-	if m.topology, m.self, err = m.survey(); err != nil {
+	cache, err := m.survey()
+	if err != nil {
 		return err
 	}
+	// It is checked with the roles that it will ask for, and starts with those that it has.
+	listed, wanted := m.topology.List, m.topology.List.Clone()
+	if wanted.SetDead(m.self, false); wanted.Has(m.self) {
+		if err := cache.Ask(&wanted); err != nil {
+			return err
+		}
+	}
+	m.topology = topology.Of(wanted, m.self)
 	if err := m.checkRoutes(); err != nil {
 		return err
 	}
@@ -35,7 +45,7 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	m.ports = ports{self: m.self, reserved: map[string]port.Reservation{}}
-	if m.File != "" {
+	if !m.IsLone() {
 		m.ports.basePort = m.BasePort
 	}
 	if err := patiently(m.takeFolderAndPorts); err != nil {
@@ -65,14 +75,18 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if err := m.awaitService(ctx, m.recallCluster); err != nil {
 		return err
 	}
-	if err := m.checkShardList(ctx); err != nil {
+	if err := m.checkNewcomer(wanted, cache.Self); err != nil {
 		return err
 	}
 	if err := m.awaitService(ctx, m.checkFunctions); err != nil {
 		return fmt.Errorf("--lambda: %w", err)
 	}
-	if m.File == "" && m.cluster == "" && !m.founding {
+	if m.IsLone() && m.cluster == "" && !m.founding {
 		return fmt.Errorf("%s holds no cluster. If it should, check --data and see that its volume is mounted. To found a new one, with an empty ledger, first run `mayfly init --data %[1]s`", m.Data)
+	}
+
+	if err := m.goBy(listed); err != nil {
+		return err
 	}
 
 	if m.folder == nil {
@@ -83,6 +97,7 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	m.cache = membership.NewStore(m.folder, cache)
 	if isNew {
 		if err := m.folder.Write(datadir.SecretFile, secret); err != nil {
 			return err
@@ -100,7 +115,7 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 }
 
 func (m *machine) findWorker() (err error) {
-	if m.program, err = os.Executable(); err != nil || !m.runs(topology.Launcher) {
+	if m.program, err = os.Executable(); err != nil {
 		return err
 	}
 	hint := "--worker"
@@ -111,7 +126,7 @@ func (m *machine) findWorker() (err error) {
 	if m.Worker, err = filepath.Abs(m.Worker); err == nil {
 		_, err = exec.LookPath(m.Worker)
 	}
-	if err != nil {
+	if err != nil && m.given().Launchers > 0 { // one that it may be given as a seed says so itself
 		return fmt.Errorf("%s: %w", hint, err)
 	}
 	return nil
@@ -167,7 +182,7 @@ func (m *machine) card() datadir.Card {
 		Cluster: m.cluster, Founding: m.founding, Origin: m.origin, AwaitsCatalog: m.awaitsCatalog, Restored: m.restored,
 		LastInstance: m.lastInstance, Path: m.Data, Listen: m.booking.address, Admin: m.admin.address,
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
-		ShardHosts: m.topology.Hosts(topology.Store), ShardZones: m.topology.Zones(topology.Store), Alone: len(m.topology.Machines) == 1,
+		ShardHosts: m.topology.Hosts(topology.Store), ShardZones: m.topology.Zones(topology.Store), Alone: len(m.topology.List.Machines) == 1,
 	}
 	card.SecretFile, _ = filepath.Abs(cmp.Or(m.SecretFile, filepath.Join(m.Data, datadir.SecretFile)))
 	for n, s := range m.topology.Servers[topology.Store] {
@@ -197,7 +212,7 @@ func (m *machine) checkCard() error {
 		return err
 	}
 	next := m.card()
-	if had, has := len(last.Stores), len(next.Stores); m.File == "" && has < had {
+	if had, has := len(last.Stores), len(next.Stores); m.IsLone() && has < had {
 		return fmt.Errorf("there were %d store shards and there would be %d: routes keep their records on all of them", had, has)
 	}
 	for n, kind := range last.Stores[:min(len(last.Stores), len(next.Stores))] {
@@ -210,7 +225,7 @@ func (m *machine) checkCard() error {
 
 // checkFunctions tries the Lambda functions that this machine's keepers invoke.
 func (m *machine) checkFunctions(ctx context.Context) error {
-	if len(m.Functions) == 0 || !m.runs(topology.Keeper) {
+	if len(m.Functions) == 0 || !m.runs(topology.Keeper) && !(m.StandIn && m.runs(topology.Store)) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)

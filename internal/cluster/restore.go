@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -33,9 +34,12 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b b
 	if s.ClusterID != "" && s.ClusterID != b.Cluster {
 		return b, fmt.Errorf("--cluster-id: the backup is of cluster %s", b.Cluster)
 	}
-	s.Roles.Shards = len(b.Shards)
+	s.Roles.Shards, s.cached = len(b.Shards), membership.Cache{}
+	for _, shard := range b.Shards {
+		s.restoredHosts = append(s.restoredHosts, shard.Host)
+	}
 	m := &machine{Settings: s, origin: b.Origin()}
-	if m.topology, m.self, err = m.survey(); err != nil {
+	if _, err = m.survey(); err != nil {
 		return b, err
 	}
 	target := backup.Target{Data: s.Data, Self: m.self}
@@ -56,7 +60,7 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b b
 // folders of its disks that are empty. It keeps what the machine has witnessed, so a disk that is behind stays so.
 func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []string, err error) {
 	m := &machine{Settings: s}
-	if m.topology, m.self, err = m.survey(); err != nil {
+	if _, err = m.survey(); err != nil {
 		return "", nil, err
 	}
 	if m.Data, err = filepath.Abs(m.Data); err != nil {
@@ -78,7 +82,7 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 
 	// The card comes first, so that the machine never runs in the old cluster with half of its stores.
 	card.Cluster, card.LastInstance, card.Store = "", "", remote.Config{}
-	card.Origin, card.Founding = m.origin, m.File == ""
+	card.Origin, card.Founding = m.origin, m.IsLone()
 	if err := m.folder.WriteCard(card); err != nil {
 		return "", nil, err
 	}
@@ -118,7 +122,7 @@ func (m *machine) checkInPlace(ctx context.Context, card datadir.Card, stores []
 	return m.checkNoTableIsBehind(ctx, stores)
 }
 
-// isRunning reports whether most of a cluster's first shards answer.
+// isRunning reports whether three of a cluster's shards answer.
 func isRunning(ctx context.Context, shards remote.Config) bool {
 	if len(shards.Shards) == 0 {
 		return false

@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
@@ -80,9 +81,15 @@ type Settings struct {
 	MoveAfter                        time.Duration
 	LogLevel                         slog.Level
 
-	Roles                     topology.Roles // of a lone machine
+	Roles                     topology.Roles // of a machine with no cluster file
 	File, Machine, SecretFile string
 	BasePort                  int
+	Join, JoinCA, Zone        string
+	StandIn                   bool
+
+	cached        membership.Cache    // from the data folder, or from the machine at Join
+	shared        map[string][]string // for machines that join by this one
+	restoredHosts []string            // of the shards in the backup that is being restored
 
 	TLS                     bool
 	CertFile, KeyFile       string
@@ -130,13 +137,17 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.Roles.Gateways, "gateways", 0, fmt.Sprintf("gateways, which share --listen; /v1/processes lists an address for each (default: one for every %d routes, and from 1 to %d)", routesPerGateway, mostGateways))
 
 	f.StringVar(&s.File, "cluster", "", "run this machine's part of the cluster in a TOML `file`")
-	f.StringVar(&s.Machine, "machine", "", "this machine's `host` in the cluster file (default: found by its name or address)")
+	f.StringVar(&s.Join, "join", "", "join the running cluster with this admin `address`, and take its settings; a new machine runs one shard and one launcher, and with --listen a gateway, unless flags say otherwise")
+	f.StringVar(&s.JoinCA, "ca", "", "with --join, the `file` of the authority that vouches for the cluster's --tls-cert")
+	f.StringVar(&s.Zone, "zone", "", "with --join, this machine's `zone`, if the cluster has zones")
+	f.StringVar(&s.Machine, "machine", "", "the `host` by which the other machines reach this one (default: found in the cluster file by its name or address; with --join, the address that it calls from)")
+	f.BoolVar(&s.StandIn, "stand-in", true, "as a seed, run a keeper, and a mailbox server or launcher in place of one that is dead or drained; off unless given, with --lambda")
 	f.StringVar(&s.SecretFile, "secret-file", "", "the `file` that all credentials derive from (default: one is made in the data folder)")
 	// With an ID, a missing data folder is never taken for the first day. That is safety, with no figure to measure.
 	// It is off because the first start makes the ID, and because it allows a takeover of that cluster's stores.
 	// Give it to a lone machine from its second start on. See journal/n2-folder-is-missing.md and journal/slips.md.
 	f.StringVar(&s.ClusterID, "cluster-id", "", "take over the stores of the cluster with this `ID`, whose data folder is lost or older than they are")
-	f.IntVar(&s.BasePort, "base-port", 12000, fmt.Sprintf("with a cluster file, the first of the %d ports that a machine may use", topology.PortSpan))
+	f.IntVar(&s.BasePort, "base-port", 12000, fmt.Sprintf("on several machines, the first of the %d ports that a machine may use", topology.PortSpan))
 
 	// TLS keeps tokens and bookings from whoever watches the network or takes a port. Its cost was not measured. It
 	// is off because the default is one machine on loopback, and every client must be given the authority. Turn it
@@ -208,12 +219,8 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 			}
 		}
 	}
-	if s.File != "" {
-		if err := s.readFile(f); err != nil {
-			return err
-		}
-	} else if f.Changed("machine") || f.Changed("base-port") {
-		return errors.New("--machine and --base-port go with --cluster")
+	if err := s.findCluster(f); err != nil {
+		return err
 	}
 	for _, list := range [][]string{s.Stores, s.NATS, s.Functions} {
 		for i := range list {
@@ -224,18 +231,19 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		return err
 	}
 	s.dropImitation(f)
+	s.shared = s.sharedSettings(f)
 	s.packingGiven = f.Changed("nodes-per-worker")
 	workers := s.workers()
-	if s.File == "" && !f.Changed("shards") && s.Roles.Shards == 0 {
+	if s.IsLone() && !f.Changed("shards") && s.Roles.Shards == 0 {
 		s.Roles.Shards = max(min(workers/workersPerShard, mostShards), fewestShards, len(s.Stores))
 	}
 	if len(s.NATS) == 0 && !f.Changed("mailboxes") {
 		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, s.Routes/routesPerMailbox, 2), mostMailboxes)
 	}
-	if s.File == "" && !f.Changed("gateways") {
+	if s.IsLone() && !f.Changed("gateways") {
 		s.Roles.Gateways = min(max(s.Routes/routesPerGateway, 1), mostGateways)
 	}
-	if s.File == "" && !f.Changed("keepers") {
+	if s.IsLone() && !f.Changed("keepers") {
 		s.Roles.Keepers = min(max(s.Routes-1, 0)/routesPerKeeper+1, topology.MaxPerKind)
 	}
 	if len(s.Functions) > 0 && !f.Changed("launchers") {
@@ -290,7 +298,7 @@ func (s *Settings) hasOutsideStore() bool {
 // --random-kills in a benchmark that is to match the main job (journal/main-job.md). They gain no speed, and
 // what turning them off gains was not measured by itself.
 func (s *Settings) dropImitation(f *pflag.FlagSet) {
-	if s.File == "" && !s.hasOutsideStore() {
+	if s.IsLone() && !s.hasOutsideStore() {
 		return
 	}
 	if !f.Changed("store-latency") {
@@ -331,7 +339,7 @@ func (s *Settings) recallShape(f *pflag.FlagSet) error {
 	} else if err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
-	if !f.Changed("shards") && s.File == "" {
+	if !f.Changed("shards") && s.IsLone() {
 		s.Roles.Shards = len(card.ShardHosts)
 	}
 	if !f.Changed("replicas") {
@@ -343,28 +351,70 @@ func (s *Settings) recallShape(f *pflag.FlagSet) error {
 	return nil
 }
 
+// IsLone reports whether the machine is a cluster by itself, which no other can reach.
+func (s *Settings) IsLone() bool { return s.File == "" && s.cached.Settings == nil }
+
+// findCluster takes the settings of the cluster file, or of the cluster that the machine joins or has joined.
+func (s *Settings) findCluster(f *pflag.FlagSet) (err error) {
+	// recallShape reports a folder that cannot be read.
+	if s.cached, err = membership.Read(s.Data); errors.Is(err, membership.ErrDamaged) {
+		if card, _ := datadir.ReadCard(s.Data); s.File+s.Join == "" && !card.Alone {
+			return fmt.Errorf("%w: start this machine with --join or --cluster", err)
+		}
+		slog.Warn("this machine must learn the list of machines again", "err", err)
+	}
+	joined := s.Join != "" || s.File == "" && s.cached.Settings != nil
+	switch {
+	case s.File != "" && joined:
+		return errors.New("give either --cluster or --join")
+	case joined:
+		return s.completeJoined(f)
+	case f.Changed("join"):
+		return errors.New("--join must be the host:port of a machine's admin API")
+	case f.Changed("zone") || f.Changed("ca"):
+		return errors.New("--zone and --ca go with --join")
+	case s.File != "":
+		return s.readFile(f)
+	case f.Changed("machine") || f.Changed("base-port"):
+		return errors.New("--machine and --base-port go with --cluster or --join")
+	}
+	return nil
+}
+
 func (s *Settings) readFile(f *pflag.FlagSet) error {
 	file, err := readFile(s.File)
 	if err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(file.Settings)) {
-		if f.Lookup(name) == nil || name == "cluster" || name == "machine" {
-			return fmt.Errorf("%s: unknown setting %q: [settings] takes the flags of `mayfly up`", s.File, name)
-		}
-		if f.Changed(name) {
-			continue
-		}
-		for _, value := range file.Settings[name] {
-			if err := f.Set(name, text.Trim(value)); err != nil {
-				return fmt.Errorf("%s: %w", s.File, err)
-			}
-		}
+	if err := s.takeSettings(f, file.Settings); err != nil {
+		return fmt.Errorf("%s: %w", s.File, err)
 	}
 	for _, name := range []string{"shards", "mailboxes", "launchers", "keepers", "gateways"} {
 		if f.Changed(name) {
 			return fmt.Errorf("with a cluster file, %s are counted in its [[machines]] tables", name)
 		}
+	}
+	return nil
+}
+
+// takeSettings gives a cluster's settings to the flags that the command line has not set.
+func (s *Settings) takeSettings(f *pflag.FlagSet, settings map[string][]string) error {
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		if f.Lookup(name) == nil || slices.Contains([]string{"cluster", "machine", "join", "zone", "ca"}, name) {
+			return fmt.Errorf("unknown setting %q: [settings] takes the flags of `mayfly up`", name)
+		}
+		if f.Changed(name) {
+			continue
+		}
+		for _, value := range settings[name] {
+			if err := f.Set(name, text.Trim(value)); err != nil {
+				return err
+			}
+		}
+	}
+	// A keeper must be allowed to invoke the functions, and a seed's machine may not be.
+	if len(s.Functions) > 0 && !f.Changed("stand-in") {
+		s.StandIn = false
 	}
 	// What is public faces the network if it has a token, and otherwise cannot.
 	if !f.Changed("listen") {

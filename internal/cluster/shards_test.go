@@ -18,11 +18,11 @@ func TestAChangeOfTheFileEndsNoCallToAShard(t *testing.T) {
 	}
 	defer shard.Close()
 	cfg := remote.Config{Shards: []string{shard.Addr().String()}, Security: auth.Security{Token: "token"}, Cluster: "c", Instance: "i"}
-	var shards latestShards
-	if err := shards.set(cfg); err != nil {
+	shards, err := remote.Dial(cfg)
+	if err != nil {
 		t.Fatal(err)
 	}
-	defer shards.close()
+	defer shards.Close()
 
 	ended := make(chan error, 1)
 	shards.Read(0, store.Counter("p"), func(_ store.Page, err error) { ended <- err })
@@ -30,9 +30,7 @@ func TestAChangeOfTheFileEndsNoCallToAShard(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := shards.set(cfg); err != nil {
-		t.Fatal(err)
-	}
+	shards.SetShards(append(cfg.Shards, ""))
 	conn.Close()
 	if err := <-ended; err == nil || strings.Contains(err.Error(), "client closed") {
 		t.Errorf("the call ended with %v", err)

@@ -2,7 +2,8 @@
 // machine on its own is a cluster of one.
 //
 // Machines agree only on which running cluster they are part of (package instance).
-// Each draws the same map from the cluster file (topology) and the same credentials
+// Each draws the same map from its copy of the catalog's list of machines (membership, topology),
+// and the same credentials
 // from the secret (keyring), keeps its own servers running (supervisor), and answers
 // for them (agent). It also remembers how far the shards have come (progress).
 package cluster
@@ -14,6 +15,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,15 +29,19 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
+	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // Events tell the caller of Up how it is going.
@@ -65,6 +71,8 @@ type machine struct {
 	program        string // this one
 	self           string
 	topology       topology.Topology
+	cache          *membership.Store
+	pooled         int // how many shards shared the databases when its servers started
 	folder         *datadir.Folder
 	ports          ports
 	booking, admin door
@@ -127,7 +135,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 			if err := r.run(life, &api, on); err != nil {
 				return err
 			}
-			*m = *r.machine // with any change to the cluster file
+			*m = *r.machine // with any change to the list
 		}
 	})
 	if err := tasks.Wait(); ctx.Err() == nil {
@@ -154,10 +162,12 @@ type running struct {
 	supervisor supervisor.Supervisor
 	agent      *agent.Agent
 	api        *admin.Server
-	shards     latestShards
-	courier    latestCourier
-	formerMail []formerMail
-	noCatalog  bool // the founding has yet to create its records
+	shards     *remote.Client
+	post       *natsbox.Post
+	courier    lazyCourier
+	sites      siteBoard
+	fileText   atomic.Pointer[[]byte] // of the cluster file, as it was last dealt with
+	noCatalog  bool                   // the founding has yet to create its records
 }
 
 // run runs the machine's servers until its instance ends, or ctx is done. Nothing
@@ -169,26 +179,27 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		return err
 	}
 	defer control.Close()
-	if err := r.courier.set(m.mail()); err != nil {
+	if r.post, err = natsbox.Dial(m.mail()); err != nil {
 		return err
 	}
-	defer r.courier.close()
+	defer r.post.Close()
 
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	tasks, ctx := errgroup.WithContext(ctx)
-	if err := r.shards.set(m.store(0)); err != nil {
+	r.courier = sync.OnceValue(func() *courier.Client { return courier.NewClient(ctx, r.post) })
+	if r.shards, err = remote.Dial(m.store(0)); err != nil {
 		return err
 	}
-	defer r.shards.close()
+	defer r.shards.Close()
 	r.agent = agent.New(&r.supervisor, control)
 	r.api = admin.New(admin.Config{
-		Control: control, Courier: &r.courier, Shards: &r.shards,
+		Control: control, Courier: r.courier, Shards: r.shards,
 		Cluster: m.cluster, Stores: m.storeURLs(),
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, MaxWorkers: m.clusterWorkers(),
 		Packing: m.packing, Packed: func() { m.packed.Store(true) },
 		MaxRoutes: m.routesThatFit(),
-		Restored:  m.restored,
+		Restored:  m.restored, Door: m.doorForOthers(),
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,
@@ -207,10 +218,13 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.HandleFunc("GET "+catalog.GroupsPath, r.api.ServeCopies)
 	inside.HandleFunc("PUT "+gateway.StreamGroupsPath, r.api.CreateStreamGroups)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
+	inside.Handle("GET "+sitePath, &r.sites)
+	inside.Handle("POST "+admitPath, r.admissions(m))
+	inside.HandleFunc("GET "+welcomePath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, welcome{m.shared, r.member.List()}) })
 	mirror.Handle(inside)
 	timecheck.Checker{Self: m.self, Topology: r.api.Topology, Control: control, Now: time.Now}.Handle(inside)
 	tasks.Go(func() error { mirror.Run(ctx); return nil })
-	if addr, link := m.ports.bind(m.control()), m.links.control; m.File != "" {
+	if addr, link := m.ports.bind(m.control()), m.links.control; !m.IsLone() {
 		tasks.Go(func() error { mirror.ServeDatagrams(ctx, addr, link); return nil })
 	}
 	controlAPI.Store(new(httpjson.Guard(m.links.control, inside)))
@@ -226,12 +240,20 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	links, door := m.links, m.admin
 	tasks.Go(func() error { return httpjson.ServeUnguarded(ctx, door.bind, links.admin, r.api.Handler(links.admin)) })
 	tasks.Go(func() error { r.agent.Sample(ctx); return nil })
-	if m.runs(topology.Keeper) {
+	tasks.Go(func() error { r.tend(ctx, m); return nil })
+	if !m.IsLone() {
+		tasks.Go(func() error { r.announce(ctx, m); return nil })
+	}
+	if m.File != "" {
+		tasks.Go(func() error { r.followFile(ctx, m); return nil })
+	}
+	given := m.cache.Get().Self.Roles
+	if given.Keepers > 0 || m.runs(topology.Keeper) {
 		tasks.Go(func() error { r.api.KeepPacked(ctx); return nil })
 		wait := m.TrustDisksAfter
 		tasks.Go(func() error { r.api.TrustDisksAfter(ctx, wait); return nil })
 	}
-	if creates := m.runs(topology.Keeper); creates || m.runs(topology.Gateway) {
+	if creates := given.Keepers > 0 || m.runs(topology.Keeper); creates || given.Gateways > 0 {
 		tasks.Go(func() error {
 			if open(ctx, r.api, creates) {
 				on.Ready(info)
@@ -246,8 +268,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		if err == nil && r.awaitsCatalog {
 			err = r.endRestore(ctx)
 		}
-		if err == nil && m.File != "" {
-			r.followFile(ctx)
+		if err == nil {
+			err = r.followList(ctx)
 		}
 		return err
 	})
@@ -277,6 +299,9 @@ func (r *running) apply() error {
 	if err := r.writeCard(); err != nil {
 		return err
 	}
+	site := r.site()
+	site.Apply(r.post, r.shards)
+	r.sites.set(site)
 	r.agent.SetChildren(children)
 	r.api.SetTopology(r.topology)
 	r.supervisor.Set(specs)
@@ -290,7 +315,10 @@ func open(ctx context.Context, api *admin.Server, create bool) bool {
 	for complain := time.Now().Add(complainEvery); ; {
 		var err error
 		if create {
-			if err = api.Pack(ctx); err == nil {
+			if err = api.HasMachines(ctx); err == nil {
+				err = api.Pack(ctx)
+			}
+			if err == nil {
 				err = api.CreateNew(ctx, "", api.Routes...)
 			}
 			create = err != nil
@@ -313,6 +341,12 @@ func open(ctx context.Context, api *admin.Server, create bool) bool {
 }
 
 func (m *machine) runs(k topology.Kind) bool { return slices.Contains(m.topology.Hosts(k), m.self) }
+
+// given returns the roles that an operator has given the machine.
+func (m *machine) given() topology.Roles {
+	own, _ := m.topology.List.Machine(m.self)
+	return own.Roles
+}
 
 // control returns the address of this machine's agent.
 func (m *machine) control() string {

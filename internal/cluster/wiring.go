@@ -22,7 +22,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/gateway"
-	"github.com/ferrybook/mayfly/internal/keeper"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/platform/lambda"
@@ -83,7 +82,9 @@ func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
 func (m *machine) mail() natsbox.Config {
 	cfg := natsbox.Config{Security: m.links.mail.Client()}
 	for _, s := range m.topology.Servers[topology.Mailbox] {
-		cfg.Servers = append(cfg.Servers, natsbox.Server{URL: s.Address, Host: s.Host, Zone: s.Zone})
+		if !s.Draining || !slices.ContainsFunc(m.topology.Servers[topology.Mailbox], func(s topology.Server) bool { return !s.Draining }) {
+			cfg.Servers = append(cfg.Servers, natsbox.Server{URL: s.Address, Host: s.Host, Zone: s.Zone})
+		}
 	}
 	if len(m.NATS) > 0 {
 		cfg = m.links.nats
@@ -139,7 +140,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	case topology.Launcher:
 		return child, launcher.Config{
 			Listen: listen, Security: l.control, Host: s.Host, Up: m.control(), UpSecurity: l.control.Client(),
-			Alone:  len(m.topology.Machines) == 1,
+			Alone:  len(m.topology.List.Machines) == 1,
 			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart, Capacity: m.launcherCapacity(),
 			Weather: platform.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
 		}
@@ -149,15 +150,9 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 			Name: s.ID(), Host: s.Host, Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
 			Store: m.store(m.Bandwidth), Table: m.table, Bucket: dynamo.BucketOf(m.storeURL(0)), Mail: m.mail(),
 			ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
-			Riders: !m.hasOutsideStore(), Restored: m.restored, ShardZones: m.topology.Zones(topology.Store),
+			Riders: !m.hasOutsideStore(), Restored: m.restored,
 		}
-		for _, s := range m.topology.Servers[topology.Launcher] {
-			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: s.Address, Host: s.Host, Zone: s.Zone})
-		}
-		for _, name := range m.Functions {
-			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: name, Host: name})
-		}
-		return child, keeperConfig{cfg, len(m.Functions) > 0}
+		return child, keeperConfig{cfg.At(keeperserver.Site{}), len(m.Functions) > 0, m.control()}
 
 	case topology.Gateway:
 		d, shared := m.booking, ""
@@ -166,10 +161,12 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 			m.ports.extend(d.bind)
 		}
 		child.Public = d.address
+		mail := m.mail()
+		mail.Servers = nil
 		return child, gateway.Config{
 			Listen: d.bind, Shared: shared, Security: l.booking, Internal: control, InternalSecurity: l.control,
 			Admin: m.control(), AdminSecurity: l.control.Client(),
-			Host: s.Host, Mail: m.mail(), Catalog: catalog.Config{Cluster: m.cluster},
+			Host: s.Host, Mail: mail, Catalog: catalog.Config{Cluster: m.cluster},
 		}
 	}
 	panic("unknown kind of server: " + s.Kind)
@@ -205,7 +202,7 @@ func Serve(ctx context.Context, kind topology.Kind, input io.Reader, endpoints [
 	case topology.Keeper:
 		return serve(ctx, input, runKeeper)
 	case topology.Gateway:
-		return serve(ctx, input, func(ctx context.Context, cfg gateway.Config) error { return gateway.Run(ctx, endpoints, cfg) })
+		return serve(ctx, input, func(ctx context.Context, cfg gateway.Config) error { return runGateway(ctx, endpoints, cfg) })
 	}
 	return fmt.Errorf("unknown kind of server %q", kind)
 }
@@ -219,12 +216,30 @@ func runShard(ctx context.Context, cfg shard.Config) error {
 	return shard.Run(ctx, cfg, progress.Gate(cfg, up))
 }
 
+func runGateway(ctx context.Context, endpoints []gateway.Endpoint, cfg gateway.Config) error {
+	feed, site, err := openSiteFeed(ctx, cfg.Admin, cfg.AdminSecurity)
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	cfg.Mail.Servers, cfg.FollowMail = site.Mailboxes, func(ctx context.Context, take func([]natsbox.Server)) {
+		feed.follow(ctx, func(s keeperserver.Site) { take(s.Mailboxes) })
+	}
+	return gateway.Run(ctx, endpoints, cfg)
+}
+
 type keeperConfig struct {
 	keeperserver.Config
-	Lambda bool `json:"lambda,omitempty"` // the launchers are functions
+	Lambda bool   `json:"lambda,omitempty"` // the launchers are functions
+	Sites  string `json:"sites"`            // the control port of its `up`
 }
 
 func runKeeper(ctx context.Context, cfg keeperConfig) error {
+	feed, site, err := openSiteFeed(ctx, cfg.Sites, cfg.LauncherSecurity)
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	cfg.Config = cfg.At(site)
+	cfg.Follow = feed.follow
 	if !cfg.Lambda {
 		return keeperserver.Run(ctx, cfg.Config)
 	}

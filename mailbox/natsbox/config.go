@@ -20,7 +20,7 @@ import (
 )
 
 // Config says how to reach the mailbox servers. Everyone who shares mail must
-// have the same Prefix, and lists of Servers that [Meet].
+// have the same Prefix, and lists of Servers that differ by two at most, or by a recent [Post.SetServers].
 type Config struct {
 	Servers []Server `json:"servers"`
 	// Prefix begins every subject, so that several installations can share a

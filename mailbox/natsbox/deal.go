@@ -117,21 +117,3 @@ func draw(seed uint64, lane mailbox.Lane) uint64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
 }
-
-// Meet reports whether the holders of two lists of servers hear each other on every lane.
-func Meet(a, b []Server) bool {
-	if slices.Equal(a, b) {
-		return len(a) > 0
-	}
-	ours, theirs := newDealer(a), newDealer(b)
-	for lane := range mailbox.Lane(dealtLanes) {
-		hand := ours.hand(lane)
-		shared := func(j int) bool {
-			return slices.ContainsFunc(hand, func(i int) bool { return ours.cards[i].name == theirs.cards[j].name })
-		}
-		if !slices.ContainsFunc(theirs.hand(lane), shared) {
-			return false
-		}
-	}
-	return true
-}

@@ -101,12 +101,30 @@ func TestListsMeetUnlessAWholeHandChanges(t *testing.T) {
 	for _, zones := range []int{0, 3} {
 		for n := 2; n < 12; n++ {
 			list := fleet(n+2, 1, zones)
-			if !Meet(list[:n], list) || !Meet(list, list[2:]) {
+			if !meet(list[:n], list) || !meet(list, list[2:]) {
 				t.Errorf("lists of %d and %d servers in %d zones do not meet", n, n+2, zones)
 			}
 		}
 	}
-	if list := fleet(6, 1, 0); Meet(list[:3], list) {
+	if list := fleet(6, 1, 0); meet(list[:3], list) {
 		t.Error("three new servers are some lane's whole hand, and yet the lists meet")
 	}
+}
+
+// meet reports whether the holders of two lists of servers hear each other on every lane.
+func meet(a, b []Server) bool {
+	if slices.Equal(a, b) {
+		return len(a) > 0
+	}
+	ours, theirs := newDealer(a), newDealer(b)
+	for lane := range mailbox.Lane(dealtLanes) {
+		hand := ours.hand(lane)
+		shared := func(j int) bool {
+			return slices.ContainsFunc(hand, func(i int) bool { return ours.cards[i].name == theirs.cards[j].name })
+		}
+		if !slices.ContainsFunc(theirs.hand(lane), shared) {
+			return false
+		}
+	}
+	return true
 }

@@ -46,6 +46,7 @@ type Config struct {
 	MaxWorkers int    // see catalog.Config
 	MaxRoutes  int    // 0 for no limit
 	Restored   int64  // see datadir.Card
+	Door       string // this machine's control port, unless it is a lone one
 }
 
 // A Server is safe for concurrent use.
@@ -63,6 +64,8 @@ type Server struct {
 	ready     view[error]
 	healthy   view[error]
 
+	lacksLaunchers atomic.Bool // see room
+
 	mu         sync.Mutex
 	lastTotals map[string]Totals // by machine
 }
@@ -72,10 +75,9 @@ type cluster struct {
 	topology.Topology
 	catalog *catalog.Client
 
-	packing        sync.Mutex
-	packed         bool // see Pack
-	refusals       int  // likewise
-	lacksLaunchers bool // see room
+	packing  sync.Mutex
+	packed   bool // see Pack
+	refusals int  // likewise
 }
 
 // New returns the admin server of a cluster.
@@ -90,15 +92,20 @@ func New(cfg Config, t topology.Topology) *Server {
 
 // SetTopology tells the server that the cluster has changed.
 func (s *Server) SetTopology(t topology.Topology) {
-	cfg := catalog.Config{
-		Cluster: s.Cluster, MaxWorkers: s.MaxWorkers,
-		ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards,
+	if last := s.cluster.Load(); last != nil {
+		s.cluster.Store(&cluster{Topology: t, catalog: last.catalog})
+		return
 	}
-	c := &cluster{Topology: t}
-	cfg.Room = func(ctx context.Context) int { return s.room(ctx, c) }
-	c.catalog = catalog.NewClient(s.Courier, cfg)
-	s.cluster.Store(c)
+	cfg := catalog.Config{
+		Cluster: s.Cluster, MaxWorkers: s.MaxWorkers, Placement: &t.List.Catalog,
+		ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards,
+		Room: s.room,
+	}
+	s.cluster.Store(&cluster{Topology: t, catalog: catalog.NewClient(s.Courier, cfg)})
 }
+
+// Catalog returns the machine's client of the catalog.
+func (s *Server) Catalog() *catalog.Client { return s.cluster.Load().catalog }
 
 // Topology returns the cluster as it was last set.
 func (s *Server) Topology() topology.Topology { return s.cluster.Load().Topology }
@@ -120,6 +127,8 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.HandleFunc("POST "+SafetyPath, s.postSafety)
 	api.HandleFunc("GET "+TrustPath, s.getTrust)
 	api.HandleFunc("POST "+TrustPath, s.postTrust)
+	api.HandleFunc("GET "+MachinesPath, s.getMachines)
+	api.HandleFunc("GET "+JoinPath, s.getDoor)
 	api.Handle("GET /v1/processes", &s.processes)
 	api.Handle("GET /v1/totals", &s.totals)
 	api.Handle("GET /metrics", s.metrics())

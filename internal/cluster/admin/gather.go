@@ -89,7 +89,9 @@ func (s *Server) machines() (peers []peer) {
 func (s *Server) servers(kinds ...topology.Kind) (peers []peer) {
 	for _, k := range kinds {
 		for _, server := range s.cluster.Load().Servers[k] {
-			peers = append(peers, peer{server.ID(), server.Control})
+			if !server.Gone() {
+				peers = append(peers, peer{server.ID(), server.Control})
+			}
 		}
 	}
 	return peers

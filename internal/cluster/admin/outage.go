@@ -118,7 +118,7 @@ func diagnose(routes []Route, servers serverStates) (o Outage) {
 			o.addRemedy(mendShards)
 		}
 		if last := slices.Max(r.shards); last >= len(servers[topology.Store]) {
-			o.addRemedy(servers.whyNot(last) + ": put its machine back in its place there")
+			o.addRemedy(servers.whyNot(last) + ": see that this machine reaches the seeds")
 		}
 		if r.Route == group.Catalog.Name && r.cause == keeper.Trouble {
 			o.addRemedy(mendCatalog)

@@ -28,7 +28,7 @@ func (s *Server) Pack(ctx context.Context) error {
 	}
 	moved, err := c.catalog.Repack(ctx, s.Packing(c.Topology, stored))
 	if errors.Is(err, catalog.ErrFull) {
-		if c.lacksLaunchers && c.refusals < launcherTries {
+		if s.lacksLaunchers.Load() && c.refusals < launcherTries {
 			c.refusals++ // they may only be starting, and routes can be created meanwhile
 			return nil
 		}
@@ -48,18 +48,18 @@ func (s *Server) Pack(ctx context.Context) error {
 // launcherTries is how often Pack looks again, a second apart or more, for room that silent launchers may have.
 const launcherTries = 30
 
-// room returns how many workers the launchers that answer can run, beside the successors of some. The caller holds c.packing.
-func (s *Server) room(ctx context.Context, c *cluster) int {
+// room returns how many workers the launchers that answer can run, beside the successors of some.
+func (s *Server) room(ctx context.Context) int {
 	launchers, capacity := s.askServers(ctx, newRoll(), topology.Launcher)[topology.Launcher], 0
 	if len(launchers) == 0 {
 		return math.MaxInt // functions do not say
 	}
-	c.lacksLaunchers = false
+	s.lacksLaunchers.Store(false)
 	for _, l := range launchers {
 		if l.working {
 			capacity += l.capacity
 		} else {
-			c.lacksLaunchers = true
+			s.lacksLaunchers.Store(true)
 		}
 	}
 	return capacity * group.MaxNodes / (group.MaxNodes + 1)

@@ -55,7 +55,10 @@ func (s *Server) askServers(ctx context.Context, roll *rollcall.Roll, kinds ...t
 
 // askServer returns an error if the server does not answer.
 func (s *Server) askServer(ctx context.Context, server topology.Server) (serverState, error) {
-	state := serverState{Server: server, answered: true, working: true}
+	state := serverState{Server: server, answered: true, working: !server.Gone()}
+	if server.Gone() {
+		return state, nil
+	}
 	var err error
 	switch server.Kind {
 	case topology.Store:
@@ -95,7 +98,7 @@ func (s *Server) askServer(ctx context.Context, server topology.Server) (serverS
 	return state, nil
 }
 
-// works reports whether a shard can take writes. One that the cluster file lacks cannot.
+// works reports whether a shard can take writes. One that this machine has yet to hear of cannot.
 func (states serverStates) works(shard int) bool {
 	return shard < len(states[topology.Store]) && states[topology.Store][shard].working
 }
@@ -104,9 +107,12 @@ func (states serverStates) works(shard int) bool {
 func (states serverStates) whyNot(shard int) string {
 	id := topology.ID(topology.Store, shard)
 	if shard >= len(states[topology.Store]) {
-		return id + " is not in this machine's cluster file"
+		return id + " is not on this machine's list"
 	}
 	state := states[topology.Store][shard]
+	if state.Gone() {
+		return id + " has left the cluster"
+	}
 	return cmp.Or(state.trouble, id+" on "+state.Host+" does not answer")
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -76,7 +75,8 @@ func (s *Server) freeBytes(ctx context.Context) map[int]int64 {
 	replies, _ := askAll(ctx, newRoll(), shards, call[shard.Counters](s.Control, "GET", shard.CountersPath, nil))
 	for _, r := range replies {
 		if r.value.FreeBytes != nil {
-			free[slices.IndexFunc(shards, func(p peer) bool { return p.name == r.from })] = *r.value.FreeBytes
+			server, _ := s.Topology().Find(r.from)
+			free[server.Number] = *r.value.FreeBytes
 		}
 	}
 	return free

@@ -57,7 +57,7 @@ type Manifest struct {
 
 // A Shard is one shard's part of a manifest.
 type Shard struct {
-	Host  string        `json:"host"`
+	Host  string        `json:"host"`           // empty for one that has left the cluster, which is Down too
 	Store string        `json:"store"`          // as in datadir.Card
 	Dump  *dump.Summary `json:"dump,omitempty"` // nil for an outside store
 	// Down says that it did not answer. It has no dump, and refills after a restore.
@@ -83,7 +83,7 @@ func (m Manifest) Outside() string {
 // Down names the shards that did not answer.
 func (m Manifest) Down() (ids []string) {
 	for n, s := range m.Shards {
-		if s.Down {
+		if s.Down && s.Host != "" {
 			ids = append(ids, topology.ID(topology.Store, n))
 		}
 	}

@@ -163,12 +163,17 @@ func (m Manifest) card(t Target) (datadir.Card, error) {
 }
 
 // checkHosts returns an error unless the shards can be put on hosts, by number. The
-// routes' records were placed so as to be on different machines, and never move.
+// routes' records were placed so as to be on different machines.
 func (m Manifest) checkHosts(hosts []string) error {
-	if len(hosts) < len(m.Shards) {
-		return fmt.Errorf("the backup has %d shards, and the cluster file only %d", len(m.Shards), len(hosts))
+	isGone := func(host string) bool { return host == "" }
+	had := slices.DeleteFunc(slices.Clone(m.Shards), func(s Shard) bool { return isGone(s.Host) })
+	if has := slices.DeleteFunc(slices.Clone(hosts), isGone); len(has) < len(had) {
+		return fmt.Errorf("the backup has %d shards, and the cluster file only %d", len(had), len(has))
 	}
 	for n, s := range m.Shards {
+		if isGone(s.Host) {
+			continue
+		}
 		first := slices.Index(hosts, hosts[n])
 		if m.Shards[first].Host != s.Host {
 			return fmt.Errorf("%s and %s were on different machines, and would both be on %s: give the machines the counts of shards that they had",

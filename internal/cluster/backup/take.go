@@ -73,7 +73,7 @@ func Take(ctx context.Context, data, into string, o Options) (m Manifest, err er
 
 	m = Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker, Restored: card.Restored}
 	for n, host := range card.ShardHosts {
-		m.Shards = append(m.Shards, Shard{Host: host, Store: card.Stores[n]})
+		m.Shards = append(m.Shards, Shard{Host: host, Store: card.Stores[n], Down: host == ""})
 	}
 	defer func() {
 		for n := 0; err != nil && n < len(m.Shards); n++ {
@@ -122,7 +122,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 
 	var sources []*source
 	for n, s := range m.Shards {
-		if s.isDumped() {
+		if s.isDumped() && !s.Down {
 			sources = append(sources, &source{shard: n})
 		}
 	}
@@ -196,7 +196,7 @@ func (m *Manifest) refuseLosses(o Options) error {
 // lost, or on shards that are left out. That spares a long copy. The dumps have the last word.
 //
 // It fails if a route has a record beyond the shards that are being copied. A machine's
-// cluster file may be behind those of the others.
+// list of machines may be behind those of the others.
 func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed []catalog.Entry) ([]group.Group, error) {
 	entries, err := m.listRoutes(ctx, shards)
 	if err != nil {
@@ -210,7 +210,7 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed
 	}
 	for _, g := range groups {
 		if last := slices.Max(g.Shards); last >= shards.Count() {
-			return nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
+			return nil, fmt.Errorf("%s has a record on %s, of which this machine has yet to hear", g.Name, topology.ID(topology.Store, last))
 		}
 	}
 	inventories, err := provision.Inspect(ctx, shards, groups...)

@@ -3,6 +3,7 @@
 //
 //	secret        the root of all credentials, unless --secret-file names another
 //	cluster.json  the Card: which cluster this is, its shape, and how to reach it
+//	machines.json the list of machines, as last heard
 //	ca.pem        with --tls, the authority that vouches for its ports
 //	progress      how far the cluster's shards have come
 //	progress.*    how far one has come since, if `up` was hanging
@@ -30,6 +31,7 @@ import (
 const (
 	SecretFile    = "secret"
 	CardFile      = "cluster.json"
+	MachinesFile  = "machines.json"
 	CAFile        = "ca.pem"
 	ProgressFile  = "progress"
 	NotePrefix    = ProgressFile + "."

@@ -3,6 +3,7 @@ package instance
 import (
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
@@ -11,6 +12,9 @@ func TestFormatOfQuestions(t *testing.T) {
 	g := golden.Open(t, "questions")
 	g.Pin("the paths", golden.Table{{statePath, noncePath}}.Bytes())
 	golden.JSON[question]().Pin(g, "a question", question{Host: "host-1", Nonce: "nonce", Shards: []int{0, 5}})
+	listed := edition{"cluster", members.Version{Generation: 2, Revision: 9}, 1<<63 + 1}
+	golden.JSON[question]().Pin(g, "a newcomer's question", question{Host: "host-1", List: listed, New: true})
+	golden.JSON[answer]().Pin(g, "a dispute", answer{State{Cluster: "cluster"}, listed, "why"})
 	golden.JSON[State]().Pin(g, "its answer", State{Cluster: "cluster", Stamped: true, Instance: "instance", Began: 1_800_000_000_000})
 	golden.JSON[State]().Pin(g, "an answer after a restore", State{Cluster: "cluster", Restored: 1_800_000_000_000})
 	golden.JSON[State]().Pin(g, "the answer of one that has run", State{Cluster: "cluster", Last: "instance"})

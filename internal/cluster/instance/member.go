@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	mathrand "math/rand/v2"
 	"net/http"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
 const (
@@ -34,29 +34,33 @@ const (
 	drawAfter = 2 * time.Second
 )
 
-const (
-	statePath    = "/v1/instance"
-	noncePath    = "/v1/instance/nonce"
-	foundPath    = "/v1/instance/found"
-	codeStranger = "stranger"
-	codeDisputed = "disputed_shard"
-)
-
 // newName draws the name of an instance, of 80 bits.
 func newName() string { return strings.ToLower(rand.Text()[:16]) }
 
 // Config is what a Member needs.
 type Config struct {
-	Self     string // this machine's host
-	Topology topology.Topology
-	State    State // with no instance
-	Control  *httpjson.Client
+	Self    string       // this machine's host
+	List    members.List // that it starts by
+	State   State        // with no instance
+	Control *httpjson.Client
 	// Last is the instance that the machine was last in, if any.
 	Last string
 	// Remember stores the machine's state, once its cluster's ID has been learned or drawn, or
 	// refuses that. Nobody hears of it from this machine before then.
 	Remember func(context.Context, State) error
+
+	// Draw maps a list, and Locate returns a host with its control address. Keep stores a list before anyone hears of it from this machine.
+	Draw   func(members.List) topology.Topology
+	Locate func(host string) topology.Machine
+	Keep   func(members.List)
+	// Apply asks a seed to put this machine on the list. It is nil unless the machine is a new one.
+	Apply func(ctx context.Context, seed topology.Machine, nonce string) error
 }
+
+// ErrRefused, from Config.Apply, means that it is no use asking again.
+var ErrRefused = errors.New("the cluster does not admit this machine")
+
+var errGone = errors.New("it has been drained, and has left the cluster: stop it, or give it an empty data folder to join as a new machine")
 
 // A Member is one machine's part in the agreement. Join and Watch take turns, and
 // its other methods are safe for concurrent use.
@@ -67,66 +71,36 @@ type Member struct {
 	naming      sync.Mutex // is held while the cluster's ID is learned or drawn, and taken before mu
 	sawFounding atomic.Bool
 
+	isNew atomic.Bool // it has never been in an instance
+
+	listing sync.Mutex   // is held while the list is replaced, and taken before mu
+	kept    members.List // from which the view is drawn
+	changed chan struct{}
+
 	mu       sync.Mutex
 	state    State
-	topology topology.Topology
-	shards   []int             // that this machine runs, or is about to
-	found    map[string]string // the nonce that was last found at each address
-	disputed map[string]string // the last objection that was logged, by host
-}
-
-// A question is what a machine sends to a seed.
-type question struct {
-	Host   string `json:"host"`
-	Nonce  string `json:"nonce"`
-	Shards []int  `json:"shards"`
+	view     view
+	found    map[string]string    // the nonce that was last found at each address
+	disputed map[string]string    // the last objection that was logged, by host
+	heard    map[string]time.Time // of each machine that is not dead
 }
 
 // New returns a member that is in no instance.
 func New(cfg Config) *Member {
 	cfg.State.Last = cfg.Last
-	return &Member{
-		cfg: cfg, nonce: rand.Text(), state: cfg.State, topology: cfg.Topology, shards: cfg.Topology.ShardsOn(cfg.Self),
+	m := &Member{
+		cfg: cfg, nonce: rand.Text(), state: cfg.State, kept: cfg.List, changed: make(chan struct{}, 1),
 		found: map[string]string{}, disputed: map[string]string{},
 	}
+	m.isNew.Store(cfg.Apply != nil)
+	m.setTopology(cfg.Draw(cfg.List))
+	return m
 }
 
-// SetTopology takes up a change to the cluster file. Any shards that it adds to this
-// machine wait for ConfirmShards.
-func (m *Member) SetTopology(t topology.Topology) {
+func (m *Member) snapshot() (State, view) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.topology = t
-}
-
-// ConfirmShards returns an error unless this machine may run all the shards that its
-// latest topology gives it. Other machines' files may have yet to be changed.
-func (m *Member) ConfirmShards(ctx context.Context) error {
-	_, t := m.snapshot()
-	wanted := t.ShardsOn(m.cfg.Self)
-	if slices.Equal(wanted, m.ownShards()) {
-		return nil
-	}
-	p := m.pollFor(ctx, t.Seeds(), wanted)
-	if err := p.confirmation(); err != nil {
-		return err
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.shards = wanted
-	return nil
-}
-
-func (m *Member) ownShards() []int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.shards
-}
-
-func (m *Member) snapshot() (State, topology.Topology) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.state, m.topology
+	return m.state, m.view
 }
 
 func (m *Member) update(change func(*State)) {
@@ -136,12 +110,13 @@ func (m *Member) update(change func(*State)) {
 }
 
 // Join waits until the machine is in an instance. Until then it tells waiting,
-// after each try, what is in the way. It fails only if ctx or Remember does.
+// after each try, what is in the way. It fails only if ctx or Remember does, or with ErrRefused.
 func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, error) {
 	quorateSince := time.Now() // since when a majority of the seeds has answered
-	for wait := joinEvery; ctx.Err() == nil; {
+	for wait, began := joinEvery, time.Now(); ctx.Err() == nil; {
 		own, t := m.snapshot()
 		if own.Instance != "" {
+			m.isNew.Store(false)
 			return own, nil
 		}
 		p := m.poll(ctx, t.Seeds())
@@ -149,13 +124,27 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 			quorateSince = time.Now()
 		}
 		p.impatient = time.Since(quorateSince) > drawAfter
+		if p.answered() < p.majority() && time.Since(began) > drawAfter {
+			p.sources = append(p.sources, m.pollAround(ctx).sources...)
+		}
 
-		var cause error
-		if p.own.Cluster != "" {
+		cause := m.catchUp(ctx, p)
+		switch {
+		case cause != nil:
+		// One seed is not enough: the file of a new cluster, or of a copy, may name it by mistake.
+		//guard:newcomer-applies-only-where-most-of-its-seeds-are p.majority() => 1
+		case len(p.unlisted) >= p.majority():
+			if cause = m.cfg.Apply(ctx, p.unlisted[mathrand.N(len(p.unlisted))], m.nonce); errors.Is(cause, ErrRefused) {
+				return State{}, cause
+			}
+			cause = cmp.Or(cause, errNewList)
+		case !t.List.Has(m.cfg.Self):
+			cause = errGone
+		case p.own.Cluster != "":
 			cause = m.settle(ctx, p)
-		} else {
+		default:
 			var seed State
-			seed, cause = p.cluster()
+			seed, cause = m.discover(ctx, p)
 			if err := m.learn(ctx, seed); err != nil {
 				return State{}, err
 			}
@@ -209,7 +198,7 @@ func (m *Member) EndFounding() {
 func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
 	_, t := m.snapshot()
 	seeds := m.poll(ctx, t.Seeds())
-	if err := seeds.evidence(); err != nil {
+	if err := cmp.Or(seeds.evidence(), m.catchUp(ctx, seeds)); err != nil {
 		return "", err
 	}
 	//guard:founding-needs-every-seed len(seeds.seeds) => seeds.majority()
@@ -253,17 +242,27 @@ func (m *Member) ServeFound(w http.ResponseWriter, r *http.Request) {
 // Watch returns when the machine is no longer in the instance that Join gave, or
 // ctx is done.
 func (m *Member) Watch(ctx context.Context) {
+	var patrol sync.WaitGroup
+	defer patrol.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patrol.Go(func() { m.patrol(ctx) })
 	joined, _ := m.snapshot()
-	for turn := 0; ctx.Err() == nil; turn++ {
-		clock.Sleep(ctx, m.watchPause())
+	for turn := 0; clock.Sleep(ctx, m.watchPause()); turn++ {
 		// As a rule one seed is enough to ask, which spares them in a large cluster.
 		_, t := m.snapshot()
 		seeds := t.Seeds()
-		answer, err := m.ask(ctx, seeds[turn%len(seeds)], m.ownShards())
-		if err == nil && answer.Instance == joined.Instance {
+		one := m.poll(ctx, seeds[turn%len(seeds):][:1])
+		m.catchUp(ctx, one)
+		if !m.List().Has(m.cfg.Self) {
+			m.update(func(s *State) { s.Instance, s.Began = "", 0 })
+			return
+		}
+		if a := one.answers[0]; a != nil && a.Instance == joined.Instance {
 			continue
 		}
-		m.settle(ctx, m.poll(ctx, seeds))
+		_, t = m.snapshot()
+		m.settle(ctx, m.poll(ctx, t.Seeds()))
 		if now, _ := m.snapshot(); now.Instance != joined.Instance {
 			return
 		}
@@ -272,7 +271,7 @@ func (m *Member) Watch(ctx context.Context) {
 
 func (m *Member) watchPause() time.Duration {
 	_, t := m.snapshot()
-	if own, _ := t.Machine(m.cfg.Self); circle.IsSmall(t) || own.Roles != (topology.Roles{Launchers: own.Launchers}) {
+	if own, _ := t.Machine(m.cfg.Self); circle.IsSmall(t.Topology) || own.Roles != (topology.Roles{Launchers: own.Launchers}) {
 		return watchEvery
 	}
 	return bystanderEvery - mathrand.N(bystanderEvery/2) // machines join together, and must not call the seeds together
@@ -281,12 +280,18 @@ func (m *Member) watchPause() time.Duration {
 // settle moves the machine to the instance that a poll calls for. If that is
 // none, it says why.
 func (m *Member) settle(ctx context.Context, p poll) (cause error) {
+	if err := m.catchUp(ctx, p); err != nil {
+		return err
+	}
 	fresh := p.own
 	fresh.Instance = group.WithLineageOf(p.last(), newName())
 	next, cause := p.instance(fresh)
 	draws := next.Instance == fresh.Instance
 	if draws {
-		survivor := m.survivor(ctx)
+		survivor, err := m.survivor(ctx)
+		if err != nil {
+			return err
+		}
 		fresh.Began = time.Now().UnixMilli()
 		next = cmp.Or(survivor, fresh)
 	}
@@ -304,39 +309,47 @@ func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 // survivor returns the state of a machine that is still in the instance that this seed was last
 // in, if there is one. To go back there spares every shard a restart. No other instance will
 // do: a restored cluster must not join a machine that the restore forgot.
-func (m *Member) survivor(ctx context.Context) State {
+//
+// It returns an error if any machine has a newer list. These seeds may all have been replaced.
+func (m *Member) survivor(ctx context.Context) (State, error) {
 	own, t := m.snapshot()
-	if m.cfg.Last == "" {
-		return State{}
+	if m.cfg.Last == "" && (own.Founding || m.SawFounding()) {
+		return State{}, nil
 	}
-	for _, a := range m.poll(ctx, t.Machines).answers {
-		if a != nil && a.Instance == m.cfg.Last && a.Cluster == own.Cluster {
-			return *a
+	all := m.poll(ctx, t.Machines)
+	//guard:seeds-ask-every-machine-before-they-start-the-cluster m.catchUp(ctx, all) => error(nil)
+	if err := m.catchUp(ctx, all); err != nil {
+		return State{}, err
+	}
+	for _, a := range all.answers {
+		if a != nil && a.Instance != "" && a.Instance == m.cfg.Last && a.Cluster == own.Cluster {
+			return *a, nil
 		}
 	}
-	return State{}
+	return State{}, nil
 }
 
 func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {
-	return m.pollFor(ctx, seeds, m.ownShards())
+	_, v := m.snapshot()
+	return m.pollAs(ctx, seeds, v)
 }
 
-// pollFor asks all the seeds at once, as a machine with some shards. One that is starting
+// pollAs asks all the seeds at once, as a machine with some view. One that is starting
 // stops at a majority with an offer, so that a seed that hangs does not hold it up. A seed
 // needs that majority besides itself, or must hear the rest out.
-func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards []int) poll {
+func (m *Member) pollAs(ctx context.Context, seeds []topology.Machine, v view) poll {
 	own, _ := m.snapshot()
 	type reply struct {
-		rank  int
-		state State
-		err   error
+		rank int
+		answer
+		err error
 	}
 	replies := make(chan reply, len(seeds))
-	p := poll{own: own, hasShards: len(shards) > 0, answers: make([]*State, len(seeds))}
+	p := poll{own: own, hasShards: len(v.ShardsOn(m.cfg.Self)) > 0, answers: make([]*State, len(seeds))}
 	for rank, seed := range seeds {
 		p.seeds = append(p.seeds, seed.Host)
 		go func() {
-			state, err := m.ask(ctx, seed, shards)
+			state, err := m.ask(ctx, seed, v)
 			replies <- reply{rank, state, err}
 		}()
 	}
@@ -347,16 +360,21 @@ func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards [
 		r := <-replies
 		problem, refused := errors.AsType[*httpjson.Problem](r.err)
 		_, differs := errors.AsType[*protocol.MismatchError](r.err)
+		if r.err == nil && seeds[r.rank].Host != m.cfg.Self {
+			p.sources = append(p.sources, source{seeds[r.rank], r.Cluster, r.List})
+		}
 		switch {
+		case r.err == nil && r.Dispute != "":
+			p.disputes = append(p.disputes, r.Dispute)
 		case r.err == nil:
-			p.answers[r.rank] = &r.state
-			offered = offered || r.state.Instance != "" && r.state.Cluster == own.Cluster
+			p.answers[r.rank] = &r.State
+			offered = offered || r.Instance != "" && r.Cluster == own.Cluster
 		case differs:
 			p.mismatch = fmt.Errorf("%s: %w", p.seeds[r.rank], r.err)
 		case refused && problem.Code == codeStranger:
 			p.disowned++
-		case refused && problem.Code == codeDisputed:
-			p.disputes = append(p.disputes, problem.Detail)
+		case refused && problem.Code == codeUnlisted:
+			p.disowned, p.unlisted = p.disowned+1, append(p.unlisted, seeds[r.rank])
 		}
 		if own.Instance == "" && offered && p.answered() >= p.majority()+min(p.rank+1, 1) {
 			break
@@ -365,102 +383,13 @@ func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards [
 	return p
 }
 
-func (m *Member) ask(ctx context.Context, seed topology.Machine, shards []int) (answer State, err error) {
+func (m *Member) ask(ctx context.Context, seed topology.Machine, v view) (a answer, err error) {
 	if seed.Host == m.cfg.Self {
-		answer, _ = m.snapshot()
-		return answer, nil
+		a.State, _ = m.snapshot()
+		return a, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, question{m.cfg.Self, m.nonce, shards}, &answer)
-	return answer, err
-}
-
-// Handle adds the calls that members make of each other to mux. The caller guards them.
-func (m *Member) Handle(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+noncePath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, m.nonce) })
-	mux.HandleFunc("POST "+statePath, m.answer)
-	mux.HandleFunc("POST "+foundPath, m.ServeFound)
-}
-
-func (m *Member) answer(w http.ResponseWriter, r *http.Request) {
-	var q question
-	if !httpjson.Decode(w, r, &q) {
-		return
-	}
-	known, err := m.callBack(r.Context(), q)
-	dispute := m.dispute(q)
-	switch {
-	case err != nil:
-		httpjson.Refuse(w, http.StatusServiceUnavailable, "unreachable", "cannot call you back: "+err.Error())
-	case !known:
-		httpjson.Refuse(w, http.StatusForbidden, codeStranger, "this machine's cluster file does not lead to you")
-	case dispute != "":
-		m.logDispute(q.Host, dispute)
-		httpjson.Refuse(w, http.StatusConflict, codeDisputed, dispute)
-	default:
-		state, _ := m.snapshot()
-		httpjson.Answer(w, state)
-	}
-}
-
-// dispute returns this machine's objection to the asker's shards, or "" if it has none.
-func (m *Member) dispute(q question) string {
-	_, t := m.snapshot()
-	given := t.ShardsOn(q.Host)
-	for _, n := range q.Shards {
-		if !slices.Contains(given, n) {
-			return fmt.Sprintf("the cluster file on %s does not give %s to %s", m.cfg.Self, topology.ID(topology.Store, n), q.Host)
-		}
-	}
-	return ""
-}
-
-// logDispute logs each objection once. If this seed is outvoted, nobody else says it.
-func (m *Member) logDispute(host, dispute string) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.disputed[host] != dispute {
-		m.disputed[host] = dispute
-		slog.Warn("another machine's cluster file differs from this one's", "cause", dispute)
-	}
-}
-
-// Nonce returns what tells this process from any other that has the same name.
-func (m *Member) Nonce() string { return m.nonce }
-
-// IsReplaced reports whether another process than the one with a nonce was last found at a host's address.
-// A majority of the seeds has called a machine back before it runs a shard, so they know.
-func (m *Member) IsReplaced(host, nonce string) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	machine, _ := m.topology.Machine(host)
-	last, found := m.found[machine.Control]
-	return found && last != nonce
-}
-
-// callBack reports whether the process that asks is the one that this machine's
-// cluster file means by its name.
-func (m *Member) callBack(ctx context.Context, q question) (bool, error) {
-	_, t := m.snapshot()
-	machine, listed := t.Machine(q.Host)
-	if !listed {
-		return false, nil
-	}
-	m.mu.Lock()
-	nonce, found := m.found[machine.Control]
-	m.mu.Unlock()
-	if found && nonce == q.Nonce {
-		return true, nil
-	}
-
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	if err := m.cfg.Control.Get(ctx, machine.Control, noncePath, &nonce); err != nil {
-		return false, err
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.found[machine.Control] = nonce
-	return nonce == q.Nonce, nil
+	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, m.question(v), &a)
+	return a, err
 }

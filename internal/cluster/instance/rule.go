@@ -8,13 +8,13 @@
 // is drawn when a stopped cluster starts, and passes between the memories of its machines.
 // All mail goes under that name, and a shard answers only callers that know it.
 //
-// The machines of the first five shards are the seeds. They draw both names, and
+// The machines of the catalog's records are the seeds. They draw both names, and
 // every machine asks them. A seed answers a machine only after calling it back at
-// the address in the seed's own cluster file. So an instance passes between two
-// machines only if each one's file leads to the other, and no mistake in a copy's
-// file can let it into the original.
+// the address in the seed's own list of machines. So an instance passes between two
+// machines only if each one's list leads to the other, and no mistake in a copy's
+// cluster file can let it into the original. The list itself passes the same way.
 //
-// A seed also refuses a machine that would run a shard which the seed's file gives to
+// A seed also refuses a machine that would run a shard which the seed's list gives to
 // another. A shard with two live disks would forget writes under one boot, as callers
 // went from one to the other. So a machine takes up a shard only once a majority of the
 // seeds has answered it, and no two machines have that at once.
@@ -29,6 +29,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
@@ -58,9 +59,12 @@ type poll struct {
 	rank    int      // this machine's place among the seeds, or -1
 	seeds   []string // their hosts
 	answers []*State // by rank; nil where there is none
-	// disowned counts the seeds whose files do not lead to this machine.
+	// disowned counts the seeds whose lists do not lead to this machine.
 	disowned int
-	// disputes has the objections of the seeds whose files give one of this machine's
+	// unlisted are those among them that could admit it.
+	unlisted []topology.Machine
+	sources  []source
+	// disputes has the objections of the seeds whose lists give one of this machine's
 	// shards to another.
 	disputes []string
 	// mismatch is the refusal of a seed whose program has another protocol number.
@@ -271,7 +275,7 @@ func (p poll) whyUnanswered() error {
 	case len(p.disputes) > 0:
 		return fmt.Errorf("%s: every cluster file must list the machines with shards in the same order", slices.Min(p.disputes))
 	case p.disowned > 0:
-		return fmt.Errorf("the cluster file on %d of %v does not lead to this machine: it does not list it, or another machine has its address", p.disowned, p.seeds)
+		return fmt.Errorf("the list of machines on %d of %v does not lead to this machine: it lacks it, or another machine has its address", p.disowned, p.seeds)
 	}
 	return p.errSilent()
 }

@@ -140,8 +140,8 @@ func (m *Mirror) listen(ctx context.Context, turn int) {
 	if !circle.IsSmall(t) {
 		//guard:bystander-fetches-counts skip
 		m.fetch(ctx, turn, len(t.Servers[topology.Store]))
-	} else if hosts := slices.Compact(t.Hosts(topology.Store)); len(hosts) > 0 && !slices.Contains(hosts, m.cfg.Self) {
-		other, _ := t.Machine(hosts[turn%len(hosts)])
+	} else if hosts := slices.DeleteFunc(slices.Clone(t.Machines), func(m topology.Machine) bool { return m.Shards == 0 }); len(hosts) > 0 && !isAmong(hosts, m.cfg.Self) {
+		other := hosts[turn%len(hosts)]
 		m.overhear(ask[report](ctx, m, []topology.Machine{other}, mirrorPath, report{})[0].answer)
 	}
 }

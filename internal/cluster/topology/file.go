@@ -62,7 +62,7 @@ func Parse(text []byte) (File, error) {
 				return File{}, fmt.Errorf("[[machines]] table %d: %s is already in the zone %q", i+1, host, m.Zone)
 			}
 			m.Zone = cmp.Or(m.Zone, table.Zone)
-			m.add(table.Roles)
+			m.Roles = m.Plus(table.Roles)
 		}
 		if len(f.Machines) > maxMachines {
 			return File{}, errTooMany
@@ -118,7 +118,7 @@ func expandAll(patterns []string) (hosts []string, err error) {
 func expand(hosts []string, pattern string) (_ []string, err error) {
 	m := firstRange.FindStringSubmatch(pattern)
 	if m == nil {
-		if ip, err := netip.ParseAddr(pattern); (err != nil || ip.Zone() != "") && !hostName.MatchString(pattern) {
+		if CheckHost(pattern) != nil {
 			return nil, errors.New("not a host name, an IP address, or one with ranges such as [1-20]")
 		}
 		if len(hosts) >= maxMachines {
@@ -135,4 +135,12 @@ func expand(hosts []string, pattern string) (_ []string, err error) {
 		hosts, err = expand(hosts, fmt.Sprintf("%s%0*d%s", m[1], len(m[2]), n, m[4]))
 	}
 	return hosts, err
+}
+
+// CheckHost returns an error unless a machine can have that name.
+func CheckHost(host string) error {
+	if ip, err := netip.ParseAddr(host); (err != nil || ip.Zone() != "") && !hostName.MatchString(host) {
+		return errors.New("it is not a host name or an IP address")
+	}
+	return nil
 }

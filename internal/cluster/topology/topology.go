@@ -1,6 +1,6 @@
 // Package topology turns a list of machines into the list of a cluster's
 // servers: what each is called, where it runs and which ports it has. It is
-// pure, so every machine that reads the same cluster file draws the same map.
+// pure, so every machine that has the same list draws the same map.
 package topology
 
 import (
@@ -10,52 +10,27 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
-// A Kind is a kind of server, as the admin API names it.
-type Kind string
+// These are as in package members.
+type (
+	Kind  = members.Kind
+	Roles = members.Roles
+)
 
 const (
-	Store    Kind = "store"
-	Mailbox  Kind = "mailbox"
-	Launcher Kind = "launcher"
-	Keeper   Kind = "keeper"
-	Gateway  Kind = "gateway"
+	Store    = members.Store
+	Mailbox  = members.Mailbox
+	Launcher = members.Launcher
+	Keeper   = members.Keeper
+	Gateway  = members.Gateway
+
+	MaxPerKind = members.MaxPerKind
 )
 
 // Kinds lists the kinds of server, each after those that it needs.
-var Kinds = []Kind{Store, Mailbox, Launcher, Keeper, Gateway}
-
-// Roles say how many servers of each kind a machine runs.
-type Roles struct {
-	Shards, Mailboxes, Launchers, Keepers, Gateways int
-}
-
-// MaxPerKind is the most servers of one kind on one machine.
-const MaxPerKind = 100
-
-// Count returns how many servers of a kind there are.
-func (r Roles) Count(k Kind) int {
-	return map[Kind]int{Store: r.Shards, Mailbox: r.Mailboxes, Launcher: r.Launchers, Keeper: r.Keepers, Gateway: r.Gateways}[k]
-}
-
-func (r *Roles) add(o Roles) {
-	*r = Roles{r.Shards + o.Shards, r.Mailboxes + o.Mailboxes, r.Launchers + o.Launchers, r.Keepers + o.Keepers, r.Gateways + o.Gateways}
-}
-
-// Check returns an error unless one machine can run that many.
-func (r Roles) Check() error {
-	for _, k := range Kinds {
-		if n := r.Count(k); n < 0 || n > MaxPerKind {
-			return fmt.Errorf("%d %s processes on a machine, where there may be 0 to %d", n, k, MaxPerKind)
-		}
-	}
-	if r == (Roles{}) {
-		return errors.New("there is nothing to run: give it shards, mailboxes, launchers, keepers or gateways")
-	}
-	return nil
-}
+var Kinds = members.Kinds
 
 // A Machine runs one `up`.
 type Machine struct {
@@ -67,11 +42,12 @@ type Machine struct {
 
 // A Server is one long-lived process.
 type Server struct {
-	Kind   Kind
-	Number int // among the cluster's servers of its kind, from 0
-	Host   string
-	Zone   string
-	Place  int // among its machine's servers of its kind, from 0
+	Kind     Kind
+	Number   int    // among the cluster's servers of its kind, from 0
+	Host     string // empty for a shard that is gone
+	Zone     string
+	Draining bool // its machine is
+	Place    int  // among its machine's servers of its kind, from 0
 
 	// Address is the host:port for the server's work, and Control the one for
 	// asking about it. See Topology.Locate.
@@ -79,54 +55,73 @@ type Server struct {
 }
 
 // ID returns the name of the server with a kind and number.
-func ID(k Kind, number int) string { return string(k) + "-" + strconv.Itoa(number) }
+func ID(k Kind, number int) string { return members.ID(k, number) }
 
 // ID returns the server's name.
 func (s Server) ID() string { return ID(s.Kind, s.Number) }
 
+// Gone reports whether a shard has left the cluster with its machine.
+func (s Server) Gone() bool { return s.Host == "" }
+
 // A Topology is the map of a cluster.
 type Topology struct {
+	List members.List // that it is drawn from
+	// Machines are those that are called and waited for: none that is gone, and of the dead only the seeds.
 	Machines []Machine
-	Servers  map[Kind][]Server // by number
+	// Servers has every shard that there has been, by number, and those of the other kinds that are in use.
+	Servers map[Kind][]Server
 }
 
-// New numbers the servers of a list of machines.
-//
-// The catalog's records are on shards 0 to 4, so those are the first shards of
-// the first five machines that have any, passing over a zone once it has two. All
-// other servers are numbered machine by machine. Hence a machine added at the end
-// changes no number.
-func New(machines []Machine) Topology {
-	t := Topology{slices.Clone(machines), map[Kind][]Server{}}
-	for _, k := range Kinds {
-		var first, rest []Server
-		for _, m := range machines {
-			for place := range m.Count(k) {
-				s := Server{Kind: k, Host: m.Host, Zone: m.Zone, Place: place}
-				if k == Store && place == 0 && len(first) < group.Catalog.Size() && hasRoom(first, m.Zone) {
-					first = append(first, s)
-				} else {
-					rest = append(rest, s)
+// Of returns the map by which a machine goes.
+func Of(l members.List, self string) Topology {
+	t := Topology{List: l, Servers: map[Kind][]Server{}}
+	for n := range l.Issued[Store] {
+		t.Servers[Store] = append(t.Servers[Store], Server{Kind: Store, Number: n})
+	}
+	scarce := map[Kind]bool{}
+	for _, need := range members.Needs {
+		scarce[need.Kind] = !l.Meets(need)
+	}
+	for _, m := range l.Machines {
+		if m.Gone && m.Host != self {
+			continue
+		}
+		//guard:dead-machine-is-not-waited-for true
+		//guard:dead-seed-is-still-waited-for l.IsSeed(m) => false
+		if !m.Dead || m.Host == self || l.IsSeed(m) {
+			t.Machines = append(t.Machines, Machine{Host: m.Host, Zone: m.Zone, Roles: m.Runs()})
+		}
+		for k, numbers := range m.Servers {
+			for place, n := range numbers {
+				switch s := (Server{Kind: k, Number: n, Host: m.Host, Zone: m.Zone, Draining: m.Draining, Place: place}); {
+				case k == Store:
+					t.Servers[k][n] = s
+				case !m.Dead || scarce[k]: // the catalog may need it, in order to hear that its machine is back
+					t.Servers[k] = append(t.Servers[k], s)
 				}
 			}
-		}
-		for number, s := range append(first, rest...) {
-			s.Number = number
-			t.Servers[k] = append(t.Servers[k], s)
 		}
 	}
 	return t
 }
 
-// hasRoom reports whether a zone can have one more of a group's five, and still be lost.
-func hasRoom(chosen []Server, zone string) bool {
-	there := 0
-	for _, s := range chosen {
-		if s.Zone == zone {
-			there++
-		}
+// Specs returns what a cluster file says of its machines.
+func Specs(machines []Machine) (specs []members.Spec) {
+	for _, m := range machines {
+		specs = append(specs, members.Spec{Host: m.Host, Zone: m.Zone, Roles: m.Roles})
 	}
-	return zone == "" || there < group.MaxNodes/2
+	return specs
+}
+
+// New returns the map of a new cluster whose machines run just what they are given.
+func New(machines []Machine) Topology {
+	specs := Specs(machines)
+	for i := range specs {
+		specs[i].Exact = true
+	}
+	t := Of(members.First(specs, nil), "")
+	t.Machines = slices.Clone(machines)
+	return t
 }
 
 // PortSpan is how many ports, from the base port on, a machine may use.
@@ -141,6 +136,9 @@ func (t Topology) Locate(at func(host string, offset int) string) {
 	for i, k := range Kinds {
 		for n := range t.Servers[k] {
 			s := &t.Servers[k][n]
+			if k == Store && s.Gone() {
+				continue
+			}
 			offset := 200 + 2*MaxPerKind*i + s.Place
 			s.Address = at(s.Host, offset)
 			s.Control = s.Address // a launcher or keeper has the one port
@@ -153,10 +151,11 @@ func (t Topology) Locate(at func(host string, offset int) string) {
 
 // Find returns the server with an ID.
 func (t Topology) Find(id string) (Server, bool) {
-	kind, number, _ := strings.Cut(id, "-")
-	servers := t.Servers[Kind(kind)]
-	if n, err := strconv.Atoi(number); err == nil && n >= 0 && n < len(servers) {
-		return servers[n], true
+	kind, _, _ := strings.Cut(id, "-")
+	for _, s := range t.Servers[Kind(kind)] {
+		if s.ID() == id && !s.Gone() {
+			return s, true
+		}
 	}
 	return Server{}, false
 }
@@ -177,10 +176,15 @@ func (t Topology) Machine(host string) (Machine, bool) {
 }
 
 // Seeds returns the machines that the others ask which cluster this is: those of
-// the first five shards. Adding machines does not change them.
+// the catalog's records.
 func (t Topology) Seeds() (seeds []Machine) {
-	hosts := t.Hosts(Store)
-	for _, host := range slices.Compact(hosts[:min(len(hosts), group.Catalog.Size())]) {
+	var hosts []string
+	for _, r := range t.List.Catalog {
+		if r.Node != 0 && r.Shard < len(t.Servers[Store]) {
+			hosts = append(hosts, t.Servers[Store][r.Shard].Host)
+		}
+	}
+	for _, host := range slices.Compact(hosts) {
 		machine, _ := t.Machine(host)
 		seeds = append(seeds, machine)
 	}
@@ -234,9 +238,10 @@ func (t Topology) Hosts(k Kind) (hosts []string) {
 // Zones returns the zone of each server of a kind, by number, or nil if there are no zones.
 func (t Topology) Zones(k Kind) (zones []string) {
 	for _, s := range t.Servers[k] {
-		if s.Zone != "" {
-			zones = append(zones, s.Zone)
-		}
+		zones = append(zones, s.Zone)
+	}
+	if strings.Join(zones, "") == "" {
+		return nil
 	}
 	return zones
 }
@@ -253,46 +258,32 @@ func (t Topology) Check(outside map[Kind]string) error {
 			return fmt.Errorf("only one of %s and %s has a zone: give one to every machine, or to none", first.Host, m.Host)
 		}
 	}
-	nodes := group.Catalog.Size()
-	needs := []struct {
-		kind          Kind
-		alone, spread int // processes on a lone machine; machines among several
-		what, why     string
-	}{
-		{Store, nodes, nodes, "shards", "a route's five records are kept apart"},
-		{Launcher, 1, nodes, "launchers", "a route's five workers are kept apart"},
-		{Keeper, 1, 2, "keepers", "they keep the nodes staffed"},
-		{Mailbox, 1, 2, "mailboxes", "they carry all messages, unless the setting nats names other servers"},
-	}
 	var errs []error
-	for _, need := range needs {
-		hosts := t.Hosts(need.kind)
+	for _, need := range members.Needs {
+		hosts := t.Hosts(need.Kind)
 		machines := len(slices.Compact(slices.Sorted(slices.Values(hosts))))
 		switch {
-		case outside[need.kind] != "":
+		case outside[need.Kind] != "":
 			if len(hosts) > 0 {
-				errs = append(errs, fmt.Errorf("there are %s, but the setting %s replaces them", need.what, outside[need.kind]))
+				errs = append(errs, fmt.Errorf("there are %s, but the setting %s replaces them", need.What, outside[need.Kind]))
 			}
-		case len(t.Machines) == 1 && len(hosts) < need.alone:
-			errs = append(errs, fmt.Errorf("%s: there are %d and there must be at least %d (%s)", need.what, len(hosts), need.alone, need.why))
-		case len(t.Machines) > 1 && machines < need.spread:
-			errs = append(errs, fmt.Errorf("%s: they are on %d machines and must be on at least %d (%s)", need.what, machines, need.spread, need.why))
-		case len(t.Machines) > 1 && t.spreadOverZones(need.kind, need.spread) < need.spread:
-			errs = append(errs, fmt.Errorf("%s: they must be on %d machines of which no zone has more than %d (%s)", need.what, need.spread, need.spread/2, need.why))
+		case len(t.Machines) == 1 && len(hosts) < need.Alone:
+			errs = append(errs, fmt.Errorf("%s: there are %d and there must be at least %d (%s)", need.What, len(hosts), need.Alone, need.Why))
+		case len(t.Machines) > 1 && machines < need.Spread:
+			errs = append(errs, fmt.Errorf("%s: they are on %d machines and must be on at least %d (%s)", need.What, machines, need.Spread, need.Why))
+		case len(t.Machines) > 1 && need.OverZones(t.zonesWith(need.Kind)) < need.Spread:
+			errs = append(errs, fmt.Errorf("%s: they must be on %d machines of which no zone has more than %d (%s)", need.What, need.Spread, need.Spread/2, need.Why))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-// spreadOverZones counts the machines with servers of a kind, but in no zone more than
-// half of those that are needed.
-func (t Topology) spreadOverZones(k Kind, needed int) (machines int) {
-	inZone := map[string]int{}
+// zonesWith returns the zone of each machine with servers of a kind.
+func (t Topology) zonesWith(k Kind) (zones []string) {
 	for _, m := range t.Machines {
-		if m.Count(k) > 0 && (m.Zone == "" || inZone[m.Zone] < needed/2) {
-			inZone[m.Zone]++
-			machines++
+		if m.Count(k) > 0 {
+			zones = append(zones, m.Zone)
 		}
 	}
-	return machines
+	return zones
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
 const thousand = `
@@ -66,7 +68,7 @@ func TestTheExampleFileIsSound(t *testing.T) {
 func TestNoTwoServersOfAMachineShareAPort(t *testing.T) {
 	n := MaxPerKind
 	taken := map[int]bool{}
-	New([]Machine{{Host: "a", Roles: Roles{n, n, n, n, n}}}).Locate(func(_ string, offset int) string {
+	New([]Machine{{Host: "a", Roles: Roles{Shards: n, Mailboxes: n, Launchers: n, Keepers: n, Gateways: n}}}).Locate(func(_ string, offset int) string {
 		if taken[offset] || offset >= PortSpan {
 			t.Fatalf("port %d is given twice, or out of the span", offset)
 		}
@@ -177,4 +179,31 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("%d machines", len(file.Machines))
 		}
 	})
+}
+
+func TestOfTheDeadOnlyASeedIsWaitedFor(t *testing.T) {
+	var specs []members.Spec
+	for _, host := range "abcdefgh" {
+		specs = append(specs, members.Spec{Host: string(host), Roles: Roles{Shards: 1, Launchers: 1, Mailboxes: 1}})
+	}
+	l := members.First(specs, nil)
+	if err := l.Drain("h", true); err != nil {
+		t.Fatal(err)
+	}
+	l.Remove("h")
+	l.SetDead("a", true)
+	l.SetDead("f", true)
+	top := Of(l, "b")
+	var hosts []string
+	for _, m := range top.Machines {
+		hosts = append(hosts, m.Host)
+	}
+	if strings.Join(hosts, "") != "abcdeg" {
+		t.Errorf("the machines are %v", hosts)
+	}
+	for k, want := range map[Kind]string{Store: "a b c d e f g ", Launcher: "b c d e g", Mailbox: "b c d e g"} {
+		if got := strings.Join(top.Hosts(k), " "); got != want {
+			t.Errorf("%s: got %q, want %q", k, got, want)
+		}
+	}
 }

@@ -119,6 +119,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 			Platform: loopPlatform{ctx, p.runner, invoker, payload, post}, Elastic: !machines,
 			Logger: logger,
 		})
+		p.keeper.Place(group.CatalogOf(cfg.Store.Cluster).In(cfg.catalog))
 		p.keeper.AddLaunchers(cfg.Launchers...)
 		p.steward = steward.Start(steward.Options{
 			Tasks: jobs, Keeper: p.keeper, Shards: shards, Courier: carrier, Logger: logger, Restored: cfg.Restored,
@@ -134,6 +135,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 			vouch()
 			p.runner.Post(func() {
 				p.keeper.SetShardZones(s.ShardZones)
+				p.keeper.Place(group.CatalogOf(cfg.Store.Cluster).In(&s.Catalog))
 				p.keeper.SetLaunchers(s.Launchers)
 			})
 		})

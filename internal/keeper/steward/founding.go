@@ -8,6 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/loop/task"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -16,6 +17,8 @@ type Founding struct {
 	Cluster string // its ID
 	From    string // the ID of the cluster that its disks were restored from, or "" if they are empty
 	After   uint64 // the latest time that is known of that cluster, in Unix milliseconds
+	// Placement is where the catalog's records have been created, if not on shards 0 to 4.
+	Placement *group.Placement
 }
 
 // Found opens a new cluster's catalog, and returns the routes that have lost most of their records.
@@ -24,7 +27,7 @@ type Founding struct {
 // After a restore the catalog is built from every shard's copy of the origin's list. It fails with [catalog.ErrNoCopy]
 // if there is none. It can be repeated after any error, and changes nothing once the catalog is open.
 func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, f Founding) (stopped []string, err error) {
-	c := catalog.NewClient(courier, catalog.Config{Cluster: f.Cluster})
+	c := catalog.NewClient(courier, catalog.Config{Cluster: f.Cluster, Placement: f.Placement})
 	origin := catalog.NewCopies(shards).Origin(ctx)
 	switch {
 	//guard:cluster-has-one-catalog false

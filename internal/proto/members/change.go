@@ -75,22 +75,35 @@ func (l *List) Admit(s Spec) error {
 	if err := s.Roles.Check(); err != nil {
 		return err
 	}
+	isNew := !l.Has(s.Host)
 	for _, m := range l.Machines {
 		switch {
 		case m.Gone:
 		case m.Host == s.Host && s.Roles.Shards < m.Roles.Shards:
 			return fmt.Errorf("%s has %d shards, and a shard leaves only with its machine: see `mayfly drain`", s.Host, m.Roles.Shards)
-		case !l.Has(s.Host) && (m.Zone == "") != (s.Zone == ""):
-			return fmt.Errorf("only one of %s and %s has a zone: give one to every machine, or to none", m.Host, s.Host)
+		case isNew && (m.Zone == "") != (s.Zone == ""):
+			return fmt.Errorf("only one of %s and %s has a zone: give one to every machine, or to none (see --zone)", m.Host, s.Host)
 		}
 	}
-	return l.ifSpared(func(l *List) {
+	if l.Issued[Store]+s.Roles.Shards > group.MaxShard {
+		return fmt.Errorf("a cluster can have had %d shards at most", group.MaxShard)
+	}
+	l.Respecify([]Spec{s})
+	return nil
+}
+
+// Respecify is Admit for many machines that have been checked, of which none loses a shard.
+func (l *List) Respecify(specs []Spec) {
+	for _, s := range specs {
 		if !l.Has(s.Host) {
 			l.Machines = slices.DeleteFunc(l.Machines, func(m Machine) bool { return m.Host == s.Host })
 			l.Machines = append(l.Machines, Machine{Spec: s, Servers: map[Kind][]int{}})
 		}
 		l.find(s.Host).Spec = s
-	})
+	}
+	if len(specs) > 0 {
+		l.settle()
+	}
 }
 
 // Drain begins to drain a machine, or with on false calls that off. It refuses one that the cluster cannot do without.
@@ -103,7 +116,7 @@ func (l *List) Drain(host string, on bool) error {
 	case m.Gone:
 		return nil
 	}
-	return l.ifSpared(func(l *List) { l.find(host).Draining = on })
+	return l.IfSpared(func(l *List) error { l.find(host).Draining = on; return nil })
 }
 
 // DrainShard is Drain for one shard. That goes on running, with no records, for as long as its machine does.
@@ -114,10 +127,11 @@ func (l *List) DrainShard(number int, on bool) error {
 	if on == slices.Contains(l.Draining, number) {
 		return nil
 	}
-	return l.ifSpared(func(l *List) {
+	return l.IfSpared(func(l *List) error {
 		if l.Draining = slices.DeleteFunc(l.Draining, func(n int) bool { return n == number }); on {
 			l.Draining = append(l.Draining, number)
 		}
+		return nil
 	})
 }
 
@@ -146,9 +160,14 @@ func (l *List) Remove(host string) {
 	}
 }
 
-// Rename gives a machine another host, unless that is listed.
+// CanRename reports whether Rename would change anything: one host is listed and stays, and the other has never been.
+func (l List) CanRename(from, to string) bool {
+	return l.Has(from) && !l.find(from).Draining && l.find(to) == nil
+}
+
+// Rename gives a machine another host.
 func (l *List) Rename(from, to string) {
-	if l.Has(from) && l.find(to) == nil {
+	if l.CanRename(from, to) {
 		l.find(from).Host = to
 	}
 }

@@ -6,6 +6,7 @@ package members
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -111,10 +112,47 @@ func (l List) IsSeed(m Machine) bool {
 	return slices.ContainsFunc(l.Catalog[:], func(r group.Record) bool { return r.Node != 0 && slices.Contains(m.Servers[Store], r.Shard) })
 }
 
-// IsNewer reports whether l overrules another list of its cluster. The catalog's moves count first: seeds that
-// were replaced, and have come back together from old snapshots, could change a list of their own many times.
-func (l List) IsNewer(than List) bool {
-	return cmp.Or(cmp.Compare(l.Catalog.Generation(), than.Catalog.Generation()), cmp.Compare(l.Revision, than.Revision)) > 0
+// A Version orders the lists of one cluster.
+type Version struct {
+	Generation group.Generation `json:"generation,omitempty"` // of the catalog's placement
+	Revision   uint64           `json:"revision,omitempty"`
+}
+
+// Version returns the list's.
+func (l List) Version() Version { return Version{l.Catalog.Generation(), l.Revision} }
+
+// After reports whether v overrules another. The catalog's moves count first: seeds that were
+// replaced, and have come back together from old snapshots, could change a list of their own many times.
+func (v Version) After(other Version) bool {
+	//guard:list-of-retired-seeds-overrules-nothing cmp.Compare(v.Generation, other.Generation) => 0
+	return cmp.Or(cmp.Compare(v.Generation, other.Generation), cmp.Compare(v.Revision, other.Revision)) > 0
+}
+
+// After returns a list that is drawn from flags or a file, as the successor of one that the catalog has held.
+func (l List) After(held List) List {
+	next := held.Clone()
+	l = l.Clone()
+	if held.Revision == 0 {
+		return l
+	}
+	next.Alone, next.Machines, next.Issued = l.Alone, l.Machines, l.Issued
+	next.settle()
+	return next
+}
+
+// Check returns an error if the list names a number that it has not given out.
+func (l List) Check() error {
+	if issued := l.Issued[Store]; issued < 0 || issued > group.MaxShard {
+		return fmt.Errorf("it has %d shards", issued)
+	}
+	for _, m := range l.Machines {
+		for k, numbers := range m.Servers {
+			if slices.ContainsFunc(numbers, func(n int) bool { return n < 0 || n >= l.Issued[k] }) {
+				return fmt.Errorf("%s has a %s whose number was never given out", m.Host, k)
+			}
+		}
+	}
+	return nil
 }
 
 // Clone returns a list that shares nothing with l.

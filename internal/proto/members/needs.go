@@ -2,6 +2,7 @@ package members
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -34,11 +35,17 @@ func (n Need) OverZones(zones []string) (machines int) {
 	return machines
 }
 
-// ifSpared makes a change, unless that would leave a need unmet, or further from being met.
-func (l *List) ifSpared(change func(*List)) error {
+// IfSpared makes a change, unless that would leave a need unmet, or further from being met.
+func (l *List) IfSpared(change func(*List) error) error {
 	next := l.Clone()
-	change(&next)
+	if err := change(&next); err != nil {
+		return err
+	}
 	next.settle()
+	had, _ := l.supply(Gateway, false)
+	if has, _ := next.supply(Gateway, false); had > 0 && has == 0 {
+		return errors.New("that would leave no gateway: add one first")
+	}
 	for _, need := range Needs {
 		for _, withDead := range []bool{true, false} {
 			had, hadZones := l.supply(need.Kind, withDead)
@@ -59,6 +66,12 @@ func (l *List) ifSpared(change func(*List)) error {
 	}
 	*l = next
 	return nil
+}
+
+// Meets reports whether enough machines that stay have the servers of a need.
+func (l List) Meets(n Need) bool {
+	_, zones := l.supply(n.Kind, false)
+	return len(zones) >= n.Spread
 }
 
 // supply counts the servers of a kind that are not draining, and returns the zone of each machine with any.

@@ -37,7 +37,17 @@ const MaxPerKind = 100
 
 // Count returns how many servers of a kind there are.
 func (r Roles) Count(k Kind) int {
-	return map[Kind]int{Store: r.Shards, Mailbox: r.Mailboxes, Launcher: r.Launchers, Keeper: r.Keepers, Gateway: r.Gateways}[k]
+	switch k {
+	case Store:
+		return r.Shards
+	case Mailbox:
+		return r.Mailboxes
+	case Launcher:
+		return r.Launchers
+	case Keeper:
+		return r.Keepers
+	}
+	return r.Gateways
 }
 
 // Plus returns the sum of two machines' roles.

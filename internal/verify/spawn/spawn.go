@@ -102,7 +102,7 @@ func (c *Cluster) fillDefaults() (err error) {
 // cluster file or an ID says whose it is.
 func (c *Cluster) initFolder() error {
 	entries, _ := os.ReadDir(c.Dir) // `init` says what is wrong with it
-	namesCluster := func(flag string) bool { return strings.HasPrefix(flag, "--cluster") }
+	namesCluster := func(flag string) bool { return strings.HasPrefix(flag, "--cluster") || flag == "--join" }
 	if c.NoInit || len(entries) > 0 || slices.ContainsFunc(c.Flags, namesCluster) {
 		return nil
 	}

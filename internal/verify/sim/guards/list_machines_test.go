@@ -12,4 +12,69 @@ var machineGuards = []guard{
 		test:    test{"internal/catalog", "TestADrainingShardGetsNoRecord"},
 		symptom: `has a record on the draining store-\d`,
 	},
+	{
+		name:    "first-list-is-that-of-most-seeds",
+		test:    test{"internal/cluster/membership", "TestTheFirstListIsThatOfMostSeeds"},
+		symptom: `has become the catalog's list`,
+	},
+	{
+		name:    "running-machine-is-not-renamed",
+		test:    test{"internal/cluster/membership", "TestAShardGoesToAnotherHostOnlyOnceThatRunsIt"},
+		symptom: `a running machine has lost its shard`,
+	},
+	{
+		name:    "machine-with-records-does-not-leave",
+		test:    test{"internal/cluster/membership", "TestAMachineLeavesOnlyOnceItHasNoRecord"},
+		symptom: `it has left with a record`,
+	},
+	{
+		name:    "machine-leaves-only-by-the-list-that-was-read",
+		test:    test{"internal/cluster/membership", "TestAMachineLeavesOnlyOnceItHasNoRecord"},
+		symptom: `it has left with a record`,
+	},
+	{
+		name:    "seeds-follow-the-catalog",
+		test:    test{"internal/cluster/membership", "TestTheSeedsFollowTheCatalog"},
+		symptom: `does not have the new seed`,
+	},
+	{
+		name:    "list-of-another-cluster-is-not-taken",
+		test:    test{"internal/cluster/instance", "TestAListOfAnotherClusterIsNotTaken"},
+		symptom: `another cluster's list`,
+	},
+	{
+		name:    "seed-that-is-cut-off-calls-nobody-dead",
+		test:    test{"internal/cluster/instance", "TestOnlyMostOfTheSeedsCallAMachineDead"},
+		symptom: `two seeds call .* dead`,
+	},
+	{
+		name:    "newcomer-applies-only-where-most-of-its-seeds-are",
+		test:    test{"internal/cluster/instance", "TestANewMachineAppliesOnlyWhereMostOfItsSeedsAre"},
+		symptom: `applied to the other cluster`,
+	},
+	{
+		name:    "seeds-ask-every-machine-before-they-start-the-cluster",
+		test:    test{"internal/cluster/instance", "TestRetiredSeedsFromOldSnapshotsStartNoClusterOfTheirOwn"},
+		symptom: `the retired seeds have started the cluster`,
+	},
+	{
+		name:    "list-of-retired-seeds-overrules-nothing",
+		test:    test{"internal/proto/members", "TestAMoveOfTheCatalogOverrulesAnyNumberOfChanges"},
+		symptom: `overrules the cluster's`,
+	},
+	{
+		name:    "dead-machine-is-not-waited-for",
+		test:    test{"internal/cluster/topology", "TestOfTheDeadOnlyASeedIsWaitedFor"},
+		symptom: `the machines are \[a b c d e f g\]`,
+	},
+	{
+		name:    "dead-seed-is-still-waited-for",
+		test:    test{"internal/cluster/topology", "TestOfTheDeadOnlyASeedIsWaitedFor"},
+		symptom: `the machines are \[b c d e g\]`,
+	},
+	{
+		name:    "copy-of-a-machine-is-not-admitted",
+		test:    test{"internal/cluster", "TestOnlyAMachineThatHasNeverRunAsksToBeAdmitted"},
+		symptom: `may ask to be admitted`,
+	},
 }

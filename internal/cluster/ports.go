@@ -1,94 +1,17 @@
 package cluster
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/port"
-	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
-
-func readFile(path string) (topology.File, error) {
-	data, err := text.ReadFile(path)
-	if err != nil {
-		return topology.File{}, err
-	}
-	file, err := topology.Parse(data)
-	if err != nil {
-		return file, fmt.Errorf("%s: %w", path, err)
-	}
-	return file, nil
-}
-
-// survey maps the cluster, and finds this machine in it. Without a cluster file
-// it is a cluster of one.
-func (s *Settings) survey() (t topology.Topology, self string, err error) {
-	hostname, _ := os.Hostname()
-	hostname = cmp.Or(hostname, "localhost")
-	if s.File == "" {
-		if err := s.Roles.Check(); err != nil {
-			return t, "", err
-		}
-		t = topology.New([]topology.Machine{{Host: hostname, Roles: s.Roles}})
-		return t, hostname, t.Check(s.outside())
-	}
-
-	file, err := readFile(s.File)
-	if err != nil {
-		return t, "", err
-	}
-	t = topology.New(file.Machines)
-	if err := t.Check(s.outside()); err != nil {
-		return t, "", fmt.Errorf("%s: %w", s.File, err)
-	}
-	if len(t.Machines) > 1 && s.SecretFile == "" {
-		return t, "", errors.New("machines must share a secret: make one with `mayfly secret FILE`, copy it to each, and name it with --secret-file")
-	}
-	names := []string{s.Machine}
-	if s.Machine == "" {
-		names = ownNames(hostname)
-	}
-	for _, name := range names {
-		if slices.ContainsFunc(t.Machines, func(m topology.Machine) bool { return m.Host == name }) {
-			return t, name, nil
-		}
-	}
-	return t, "", fmt.Errorf("%s has no host called %s: say which machine this is with --machine", s.File, strings.Join(names, " or "))
-}
-
-// outside returns the settings that replace a kind of server with a service.
-func (s *Settings) outside() map[topology.Kind]string {
-	settings := map[topology.Kind]string{}
-	if len(s.NATS) > 0 {
-		settings[topology.Mailbox] = "nats"
-	}
-	if len(s.Functions) > 0 {
-		settings[topology.Launcher] = "lambda"
-	}
-	return settings
-}
-
-// ownNames returns what a cluster file might call this machine.
-func ownNames(hostname string) []string {
-	short, _, _ := strings.Cut(hostname, ".")
-	names := slices.Compact([]string{hostname, short})
-	addrs, _ := net.InterfaceAddrs()
-	for _, a := range addrs {
-		if p, err := netip.ParsePrefix(a.String()); err == nil && p.Addr().IsGlobalUnicast() {
-			names = append(names, p.Addr().String())
-		}
-	}
-	return names
-}
 
 // ports are the ports that this machine's servers listen at.
 type ports struct {
@@ -97,10 +20,15 @@ type ports struct {
 	reserved map[string]port.Reservation
 }
 
+// of returns the address of a port on one of several machines.
+func (p *ports) of(host string, offset int) string {
+	return net.JoinHostPort(host, strconv.Itoa(p.basePort+offset))
+}
+
 // locate gives t its addresses, and reserves this machine's.
 func (p *ports) locate(t topology.Topology) (err error) {
 	t.Locate(func(host string, offset int) string {
-		addr := net.JoinHostPort(host, strconv.Itoa(p.basePort+offset))
+		addr := p.of(host, offset)
 		switch {
 		case host != p.self || err != nil:
 		case p.basePort == 0:

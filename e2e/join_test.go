@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+)
+
+func (c cluster) secretFile() string { return must(datadir.ReadCard(c.Dir)).SecretFile }
+
+// join starts one of the site's machines with no cluster file.
+func (s site) join(i int, by cluster, flags ...string) cluster {
+	host := s.host(i)
+	flags = append([]string{"--join", by.Admin, "--secret-file", by.secretFile(), "--machine", host, "--random-kills", "0"}, flags...)
+	return beginIn(s.t, s.data(i), spawn.Options{Listen: host + ":8080", Admin: host + ":8081", Flags: flags, Env: by.Env})
+}
+
+// machine returns the zero Machine if there is none with the host.
+func (c cluster) machine(host string) admin.Machine {
+	for _, m := range get[admin.Machines](c, admin.MachinesPath).Machines {
+		if m.Host == host {
+			return m
+		}
+	}
+	return admin.Machine{}
+}
+
+func (c cluster) awaitMachine(host, state string) {
+	c.t.Helper()
+	eventually(c.t, host+" is "+state, func() bool { return c.machine(host).State == state })
+}
+
+func TestAMachineJoinsWithNoFileAndRestartsNoServer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1\ntls = true", "mailboxes = 1"))
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+
+	t.Log("mistakes")
+	contact := machines[4]
+	contact.Kill()
+	contact.Env = []string{"MAYFLY_ADMIN_TOKEN=the-admins-token"}
+	check(t, contact.Restart(deadline(t)))
+	other := start(t, "--routes", "0")
+	join := []string{"--join", c.Admin, "--tls", "--machine", s.host(5), "--secret-file", c.secretFile()}
+	for want, flags := range map[string][]string{
+		"set MAYFLY_ADMIN_TOKEN":     {"--join", contact.Admin},
+		"--secret-file is the":       {"--secret-file", other.secretFile()},
+		"needs the cluster's secret": {"--secret-file", ""},
+		"needs --tls":                {"--tls=false"},
+		"no running cluster answers": {"--join", s.host(7) + ":8081"},
+		"without a cluster file":     {"--join", other.Admin, "--tls=false"},
+		"has a zone":                 {"--zone", "north"},
+		"--cluster-id is another":    {"--cluster-id", "another"},
+	} {
+		refusesToStart(t, s.data(5), want, slices.Concat(join, flags)...)
+	}
+	other.Kill()
+	other.refuses("belongs to cluster "+other.id(), join...)
+
+	t.Log("it joins")
+	servers := c.processes("store", "mailbox", "launcher", "keeper", "gateway")
+	sixth := s.join(5, contact, "--tls", "--mailboxes", "1")
+	check(t, sixth.WaitReady(deadline(t)))
+	c.awaitMachine(s.host(5), admin.MachineUp)
+	route := c.routeWith(func(shards []string) bool { return slices.Contains(shards, "store-5") })
+	sixth.seatIsFree(route)
+	for _, p := range servers {
+		if c.process(p.ID).PID != p.PID {
+			t.Errorf("%s has been restarted", p.ID)
+		}
+	}
+
+	t.Log("the join is repeated: by a folder that has lost all of it, and with no flags")
+	listed := c.machine(s.host(5)).Servers
+	sixth.Kill()
+	check(t, os.RemoveAll(sixth.Dir))
+	check(t, sixth.Restart(deadline(t)))
+	sixth.Kill()
+	sixth.Flags = []string{"--random-kills", "0"}
+	check(t, sixth.Restart(deadline(t)))
+	if now := sixth.machine(s.host(5)).Servers; !slices.Equal(now, listed) {
+		t.Errorf("it ran %v, and now %v", listed, now)
+	}
+	sixth.seatIsTaken(route)
+	succeeds(t, "6 up", "machines", "--admin", c.Admin, "--ca", filepath.Join(c.Dir, datadir.CAFile))
+	crowd.audit()
+}

@@ -1,0 +1,120 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/membership"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/members"
+)
+
+// This file has a running machine follow the list of machines, and its own cluster file.
+
+const (
+	// lookEvery, times the machines, is how long an unchanged cluster file is left alone, if that is over a second.
+	lookEvery = 5 * time.Millisecond
+	// askPatience is how long another machine has to answer.
+	askPatience = 3 * time.Second
+)
+
+// followList starts and stops servers as the list changes, until ctx is done.
+func (r *running) followList(ctx context.Context) error {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.member.Changed():
+		case <-retry:
+		}
+		next := *r.machine
+		list := r.member.List()
+		if !list.Has(r.self) {
+			continue // which ends its instance
+		}
+		if err := next.goBy(list); err != nil {
+			slog.Error("this machine cannot run what the list of machines gives it", "err", err)
+			retry = time.After(10 * time.Second)
+			continue
+		}
+		r.machine = &next
+		if err := r.apply(); err != nil {
+			return err
+		}
+	}
+}
+
+// goBy maps the cluster from a list, and reserves this machine's ports.
+func (m *machine) goBy(list members.List) error {
+	m.topology = topology.Of(list, m.self)
+	return m.takePorts()
+}
+
+// tend makes the machine's changes to the catalog's list, until ctx is done.
+func (r *running) tend(ctx context.Context, m *machine) {
+	hasWorkers := func(ctx context.Context, host string) bool {
+		ctx, cancel := context.WithTimeout(ctx, askPatience)
+		defer cancel()
+		var running admin.Processes
+		r.api.Control.Get(ctx, m.ports.of(host, 0), "/v1/processes", &running) // nobody can use the workers of a silent one
+		return slices.ContainsFunc(running.Processes, func(p admin.Process) bool { return p.Kind == admin.KindWorker })
+	}
+	t := membership.Tender{Catalog: r.api.Catalog(), Store: m.cache, Peers: r.member, DeadAfter: m.MoveAfter, HasWorkers: hasWorkers}
+	t.Run(ctx)
+}
+
+// followFile turns changes to the cluster file's machines into edits. A file with a mistake is reported, and leaves all as it was.
+func (r *running) followFile(ctx context.Context, m *machine) {
+	var seen, taken []byte
+	var complaint string
+	for wait := time.Duration(0); clock.Sleep(ctx, wait); {
+		text, err := os.ReadFile(m.File)
+		if wait = time.Second; bytes.Equal(text, taken) {
+			wait = max(wait, time.Duration(len(m.topology.Machines))*lookEvery)
+		}
+		steady := bytes.Equal(text, seen) // half a file can be a valid one
+		if seen = text; err != nil || !steady || bytes.Equal(text, taken) {
+			continue
+		}
+		switch err := r.takeFile(ctx, m); {
+		case err == nil:
+			taken, complaint = text, ""
+		case err.Error() != complaint:
+			taken, complaint = nil, err.Error()
+			slog.Error("ignoring a change to the cluster file", "err", err)
+		}
+		r.fileText.Store(&text)
+	}
+}
+
+func (r *running) takeFile(ctx context.Context, m *machine) error {
+	s := m.Settings
+	s.cached = m.cache.Get()
+	specs, err := s.fileSpecs()
+	if err != nil || slices.Equal(specs, s.cached.File) {
+		return err
+	}
+	edits, _ := membership.Diff(s.cached.File, specs)
+	for _, e := range edits {
+		if e.Rename.From != "" && r.member.Answers(ctx, e.Rename.From) {
+			return e.Rename.ErrRunning()
+		}
+	}
+	m.cache.Update(func(c *membership.Cache) { s.noteFile(c, specs) })
+	r.member.Redraw()
+	return nil
+}
+
+// hasReadFile reports whether followFile has dealt with the cluster file as it now is, if there is one.
+func (r *running) hasReadFile(m *machine) bool {
+	text, err := os.ReadFile(m.File)
+	read := r.fileText.Load()
+	return err != nil || read != nil && bytes.Equal(text, *read)
+}

@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/protocol"
+	"github.com/ferrybook/mayfly/internal/base/text"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/members"
+)
+
+// This file is `up --join`. A running machine stands in for the cluster file: it gives the settings and
+// the list of machines. Nothing changes in the cluster until the newcomer has checked itself: see admit.go.
+
+// completeJoined is readFile for a machine that has no cluster file.
+func (s *Settings) completeJoined(f *pflag.FlagSet) error {
+	c := &s.cached
+	host := cmp.Or(s.Machine, c.Self.Host)
+	if s.Join != "" {
+		switch seen, err := s.askContact(); {
+		case err == nil:
+			host = cmp.Or(host, seen)
+		case c.Settings != nil && errors.Is(err, errNoContact):
+			slog.Warn("this machine has joined before, and goes by what it remembers", "join", s.Join, "cause", err)
+		default:
+			return fmt.Errorf("--join %s: %w", s.Join, err)
+		}
+	}
+	if err := topology.CheckHost(host); err != nil {
+		return fmt.Errorf("--machine %.80q: %w", host, err)
+	}
+	if s.SecretFile != "" {
+		path, err := filepath.Abs(s.SecretFile)
+		if err != nil {
+			return err
+		}
+		c.Settings["secret-file"] = []string{path}
+	}
+	// `mayfly restore` has fewer flags.
+	known := maps.Clone(c.Settings)
+	maps.DeleteFunc(known, func(name string, _ []string) bool { return f.Lookup(name) == nil })
+	if err := s.takeSettings(f, known); err != nil {
+		return fmt.Errorf("the cluster's settings: %w", err)
+	}
+	if !f.Changed("routes") {
+		s.Routes = 0
+	}
+	c.Self = s.joinedSpec(f, host)
+	return nil
+}
+
+// joinedSpec returns the roles that the flags give, and for the rest those that the machine has, or the defaults.
+func (s *Settings) joinedSpec(f *pflag.FlagSet, host string) members.Spec {
+	spec := members.Spec{Host: host, Roles: topology.Roles{Shards: 1, Launchers: 1}}
+	if len(s.Functions) > 0 {
+		spec.Roles.Launchers = 0
+	}
+	if listed, _ := s.cached.List.Machine(host); s.cached.List.Has(host) {
+		spec = listed.Spec
+	} else if f.Changed("listen") {
+		spec.Roles.Gateways = 1
+	}
+	for name, role := range map[string]*int{
+		"shards": &spec.Roles.Shards, "mailboxes": &spec.Roles.Mailboxes, "launchers": &spec.Roles.Launchers,
+		"keepers": &spec.Roles.Keepers, "gateways": &spec.Roles.Gateways,
+	} {
+		if f.Changed(name) {
+			*role, _ = f.GetInt(name)
+		}
+	}
+	spec.Zone, spec.Exact = cmp.Or(s.Zone, spec.Zone), !s.StandIn
+	return spec
+}
+
+var errNoContact = errors.New("no running cluster answers there")
+
+// askContact puts what the machine at --join says into s.cached, and returns this machine's address as that one sees it.
+func (s *Settings) askContact() (seen string, _ error) {
+	address, https := strings.CutPrefix(strings.TrimSuffix(strings.TrimPrefix(text.Trim(s.Join), "http://"), "/"), "https://")
+	if !isAddress(address) {
+		return "", errors.New("it must be the host:port of a machine's admin API")
+	}
+	secret, err := keyring.ReadSecret(cmp.Or(s.SecretFile, strings.Join(s.cached.Settings["secret-file"], ""), filepath.Join(s.Data, datadir.SecretFile)))
+	if errors.Is(err, fs.ErrNotExist) && s.SecretFile == "" {
+		return "", errors.New("a machine needs the cluster's secret: copy it here, and name it with --secret-file")
+	} else if err != nil {
+		return "", err
+	}
+	keys := keyring.New(secret, s.TLS || https || s.JoinCA != "" || strings.Join(s.cached.Settings["tls"], "") == "true")
+	security, err := auth.FromEnv(EnvAdminToken)
+	if security.CA = keys.CA(); err == nil && s.JoinCA != "" {
+		var pem []byte
+		pem, err = text.ReadFile(s.JoinCA)
+		security.CA += string(pem)
+	}
+	if err != nil {
+		return "", err
+	}
+
+	var door admin.Door
+	if err := get(security, address, admin.JoinPath, &door); err != nil {
+		return "", explainContact(err, "set "+EnvAdminToken+" to the cluster's")
+	}
+	card, _ := datadir.ReadCard(s.Data) // recallShape reports a failure
+	switch {
+	case card.Cluster != "" && card.Cluster != door.Cluster:
+		return "", fmt.Errorf("that is cluster %s, and %s belongs to cluster %s: a machine joins with an empty data folder", door.Cluster, s.Data, card.Cluster)
+	case s.ClusterID != "" && s.ClusterID != door.Cluster:
+		return "", fmt.Errorf("that is cluster %s, and --cluster-id is %s", door.Cluster, s.ClusterID)
+	}
+	var w welcome
+	if err := get(keys.Link("control").Client(), door.Control, welcomePath, &w); err != nil {
+		return "", explainContact(err, "give --secret-file a copy of the cluster's secret")
+	}
+	if c := &s.cached; c.List.Cluster != w.List.Cluster || w.List.Version().After(c.List.Version()) {
+		c.List = w.List
+	}
+	s.cached.Settings = w.Settings
+	return door.Caller, nil
+}
+
+func get(s auth.Security, address, path string, answer any) error {
+	client, err := httpjson.NewFleetClient(s)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*askPatience)
+	defer cancel()
+	return client.Get(ctx, address, path, answer)
+}
+
+func explainContact(err error, ifUnauthorized string) error {
+	problem, refused := errors.AsType[*httpjson.Problem](err)
+	mismatch, differs := errors.AsType[*protocol.MismatchError](err)
+	_, unverified := errors.AsType[*tls.CertificateVerificationError](err)
+	switch {
+	case differs && mismatch.Theirs == 0:
+		return fmt.Errorf("%w. Or it is no admin port, or it needs --tls", err)
+	case refused && problem.Status == http.StatusUnauthorized:
+		return fmt.Errorf("%w: %s", err, ifUnauthorized)
+	case unverified:
+		return fmt.Errorf("%w: see that --secret-file is the cluster's, or give --ca the authority of its --tls-cert", err)
+	case errors.Is(err, http.ErrSchemeMismatch):
+		return fmt.Errorf("%w: the cluster runs without --tls", err)
+	case refused && problem.Status == http.StatusServiceUnavailable, errors.As(err, new(net.Error)):
+		return fmt.Errorf("%w: %w", errNoContact, err)
+	}
+	return err
+}
