@@ -95,6 +95,33 @@ func (e Entry) Silenced(closed []group.Node) bool {
 	return count >= e.Quorum()
 }
 
+// Before returns the group as it was before an unfinished move, with each of the old records that the new one may yet need.
+func (e Entry) Before() (earlier []group.Group) {
+	for _, l := range e.Leftovers {
+		if e.Stage == Live && l.Group == e.ID && l.Node == e.Joining {
+			earlier = append(earlier, e.With(l.Record))
+		}
+	}
+	return earlier
+}
+
+// Follow returns the entry in a later placement, as if the last move to that were unfinished. It is for a founding.
+func (e Entry) Follow(p *group.Placement) Entry {
+	if e.Leftovers = slices.Clone(e.Leftovers); !slices.Contains(p[:], e.Coming) {
+		e.cancelMove()
+	}
+	for _, r := range p[:e.Size()] {
+		if r != e.Record(r.Node) {
+			e.leave(e.Record(r.Node))
+		}
+		if r.Born == p.Generation() {
+			e.Joining = r.Node
+		}
+	}
+	e.Group, e.Coming, e.Planned = e.In(p), group.Record{}, max(e.Planned, p.Generation())
+	return e
+}
+
 // leave lists a record as left over.
 func (e *Entry) leave(r group.Record) {
 	e.Leftovers = append(e.Leftovers[max(len(e.Leftovers)+1-maxLeftovers, 0):], Leftover{e.ID, r})

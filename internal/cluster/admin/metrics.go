@@ -166,7 +166,7 @@ func (s *Server) gatherService(ctx context.Context) (own service) {
 	go func() { asked <- s.askServers(ctx, s.roll, topology.Store) }()
 	list := s.cluster.Load().catalog
 	err, shards := list.Refresh(ctx), <-asked
-	if err == nil && shards.canStore(group.Catalog.Shards) {
+	if err == nil && shards.canStore(list.Group().Shards) {
 		own.catalog = 1
 	}
 	for _, g := range list.Known(catalog.Pending, catalog.Live) {

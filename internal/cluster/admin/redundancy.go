@@ -32,13 +32,21 @@ func (s *Server) ServeRedundancy(w http.ResponseWriter, r *http.Request) {
 	httpjson.Answer(w, doubts.discount(redundancy(number, inventories), number, inventories))
 }
 
-// inspectShard reads the records of the groups that have one on a shard.
+// inspectShard reads the records of the groups that have one on a shard, or may yet need an old one there.
 func (s *Server) inspectShard(ctx context.Context, number int) ([]provision.Inventory, error) {
 	groups, _, err := s.liveGroups(ctx)
 	if err != nil {
 		return nil, err
 	}
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !slices.Contains(g.Shards, number) })
+	list := s.cluster.Load().catalog
+	for _, e := range append([]catalog.Entry{list.Own()}, list.Entries()...) {
+		for _, g := range e.Before() {
+			if g.Shard(e.Joining) == number {
+				groups = append(groups, g)
+			}
+		}
+	}
 	return provision.Inspect(ctx, s.Shards, groups...)
 }
 

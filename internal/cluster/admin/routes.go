@@ -53,7 +53,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	view.Routes, view.Unreachable = []Route{}, silent
 	list, ok := routes[group.Catalog.Number]
 	if !ok {
-		list = unstaffed(group.Catalog)
+		list = unstaffed(s.cluster.Load().catalog.Group())
 	}
 	if view.catalog = list; !list.Serving {
 		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
@@ -164,7 +164,7 @@ func (s *Server) findRoute(ctx context.Context, name string) (Route, error) {
 		return route, nil
 	}
 	if name == group.Catalog.Name { // which it does not list
-		return unstaffed(group.Catalog), nil
+		return unstaffed(s.cluster.Load().catalog.Group()), nil
 	}
 	list := s.cluster.Load().catalog
 	listing, cancel := context.WithTimeout(ctx, catalogPatience)

@@ -181,9 +181,9 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 	if err != nil {
 		return remainder{}, errors.New("the catalog does not answer, so nobody can say which routes there are: see `mayfly status`")
 	}
-	e := evidence{entries: entries}
+	e := evidence{entries: append([]catalog.Entry{rm.cluster.Load().catalog.Own()}, entries...)}
 	e.routes, _ = rm.askKeepers(ctx, newRoll(), "")
-	groups := append([]group.Group{rm.cluster.Load().catalog.Group()}, catalog.Groups(e.entries, catalog.Live)...)
+	groups := catalog.Groups(e.entries, catalog.Live)
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool {
 		return !rm.takesRecordOf(g) && !slices.ContainsFunc(e.routes[g.Number].Nodes, func(n Node) bool { return rm.hosts[n.Host] })
 	})
@@ -222,6 +222,11 @@ func (rm *removal) checkEntry(e catalog.Entry, servers serverStates) error {
 	waitsAnyway := slices.ContainsFunc(e.Shards, func(n int) bool { return !servers.works(n) })
 	if e.Stage == catalog.Pending && rm.takesRecordOf(e.Group) && !waitsAnyway {
 		return fmt.Errorf("the records of %s are being created, which takes all its shards", e.Name)
+	}
+	// Neither is one of the group's records, but until its move ends, to lose it is to lose that node's.
+	//guard:safe-to-destroy-no-record-of-move false
+	if rm.destroys && (slices.ContainsFunc(e.Before(), func(g group.Group) bool { return rm.shards[g.Shard(e.Joining)] }) || e.Coming.Node != 0 && rm.shards[e.Coming.Shard]) {
+		return fmt.Errorf("a record of %s is being moved from or to that disk", e.Name)
 	}
 	// A predecessor's records may all differ, and none is ever refilled.
 	for _, p := range e.Predecessors {

@@ -90,6 +90,10 @@ func TestWhatIsSafeToTakeAway(t *testing.T) {
 		"it has a predecessor, and only stops": {func(rm *removal, e evidence) {
 			rm.destroys, e.entries[0].Predecessors = false, []catalog.Predecessor{{Group: e.entries[0].Group}}
 		}, ""},
+		"it has the old record of a move": {func(_ *removal, e evidence) {
+			moving := &e.entries[0]
+			moving.Joining, moving.Leftovers = 1, []catalog.Leftover{{Group: moving.ID, Record: moving.Record(1)}}
+		}, "is being moved"},
 		"two nodes' workers crash": {func(_ *removal, e evidence) {
 			e.routes[1].Nodes[1].cause, e.routes[1].Nodes[2].cause = keeper.Crashing, keeper.Crashing
 		}, "left with 2"},

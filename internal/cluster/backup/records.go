@@ -30,8 +30,8 @@ func (all records) note(partition string, it store.Item) {
 }
 
 // liveGroups returns the catalog and the routes that it lists.
-func (m *Manifest) liveGroups(entries []catalog.Entry) []group.Group {
-	return append([]group.Group{group.CatalogOf(m.Cluster)}, catalog.Groups(entries, catalog.Live)...)
+func liveGroups(own group.Group, entries []catalog.Entry) []group.Group {
+	return append([]group.Group{own}, catalog.Groups(entries, catalog.Live)...)
 }
 
 // noteStopped adds to m.Lost the groups that might not come back from the dumps.

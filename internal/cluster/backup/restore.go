@@ -56,7 +56,8 @@ func (m *Manifest) judge(ctx context.Context, dir string) error {
 	if err != nil || len(m.allShards()) == 0 {
 		return err
 	}
-	m.noteStopped(m.liveGroups(catalog.InCopies(slices.Concat(copies...))), dumps)
+	items := slices.Concat(copies...)
+	m.noteStopped(liveGroups(catalog.OwnInCopies(m.Cluster, items), catalog.InCopies(items)), dumps)
 	return nil
 }
 

@@ -202,7 +202,11 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed
 	if err != nil {
 		return nil, err
 	}
-	groups := m.liveGroups(entries)
+	copied := catalog.NewClient(nil, catalog.Config{Cluster: m.Cluster, Shards: shards})
+	if err := copied.Recall(ctx); err != nil {
+		return nil, err
+	}
+	groups := liveGroups(copied.Group(), entries)
 	for _, g := range catalog.Groups(listed, catalog.Live) {
 		if !slices.ContainsFunc(groups, func(known group.Group) bool { return known.ID == g.ID }) {
 			groups = append(groups, g)

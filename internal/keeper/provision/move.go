@@ -109,9 +109,10 @@ func (p Provisioner) HasJoined(g group.Group, n group.Node, done func(bool, erro
 }
 
 // Latest returns the latest placement that the records show, or nil if that is their group's first.
+// A record that has only been prepared shows none, since its move may never have been switched to.
 func (inv Inventory) Latest() (latest *group.Placement) {
 	for _, r := range inv.Records {
-		if r.Generation() > latest.Generation() {
+		if r.Term > 0 && r.Generation() > latest.Generation() {
 			latest = r.Placement
 		}
 	}

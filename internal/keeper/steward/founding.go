@@ -38,6 +38,10 @@ func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, 
 	case origin.Doubt != nil:
 		return nil, origin.Doubt
 	}
+	//guard:founding-follows-moves-that-copies-lack origin.Entries) => nil)
+	if err := followRecords(ctx, shards, origin.Entries); err != nil {
+		return nil, err
+	}
 	groups := catalog.WithRecords(origin.Entries)
 	if used := shardsOf(groups); len(used) > 0 && used[len(used)-1] >= shards.Count() {
 		return nil, fmt.Errorf("a route has a record on store-%d, and this cluster has only %d shards", used[len(used)-1], shards.Count())
@@ -57,6 +61,39 @@ func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, 
 		return nil, fmt.Errorf("read how far the routes' indexes have come: %w", err)
 	}
 	return stopped, open(ctx, c, shards, origin, state.Floor(state.Date(task.Wall(ctx), append(earlier, latest)...)))
+}
+
+// followRecords takes each live entry to the latest placement that its records show. The copies may have been
+// dumped before a move, and the records after it. The new catalog would then give the group a second line of placements.
+func followRecords(ctx context.Context, shards catalog.Shards, entries []catalog.Entry) error {
+	for behind := true; behind; {
+		var groups []group.Group
+		var of []*catalog.Entry
+		look := func(e *catalog.Entry, g group.Group) {
+			if e.Stage == catalog.Live && slices.Max(g.Shards) < shards.Count() {
+				groups, of = append(groups, g), append(of, e)
+			}
+		}
+		for i, e := range entries {
+			if look(&entries[i], e.Group); e.Coming.Node != 0 {
+				look(&entries[i], e.With(e.Coming))
+			}
+		}
+		inventories, err := provision.Inspect(ctx, shards, groups...)
+		if err != nil {
+			return err
+		}
+		behind = false
+		for i, inv := range inventories {
+			if slices.ContainsFunc(inv.Records, func(r provision.Record) bool { return r.Boot == 0 }) {
+				return fmt.Errorf("%s: %w", inv.Group.Name, provision.ErrUnreachable)
+			}
+			if p := inv.Latest(); p.Generation() > of[i].Generation() {
+				*of[i], behind = of[i].Follow(p), true
+			}
+		}
+	}
+	return nil
 }
 
 // findStopped names the routes that have run, and lost most of their records.

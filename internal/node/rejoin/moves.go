@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -20,20 +21,25 @@ import (
 // and log, or is lost if that one is. It is then a suspect like any other. So a move uses up none of the
 // losses that a group can bear, and waits for the old shard only when the group would have anyway.
 
-// inheritAfter is how long a new record looks for a trusted majority first, and then between its tries.
+// inheritAfter is how long a new record waits for a trusted majority to answer, and then between its tries.
 const inheritAfter = health.Doubt
 
-// inheritLater has a new record inherit, unless the job of gathering witnesses ends first.
-func (r *rejoin) inheritLater(gathering *record.Access) {
+// inheritLater has a new record inherit, unless the job of gathering witnesses ends first. What it
+// returns is told of the witnesses so far, and ends the wait once too many of them are suspects.
+func (r *rejoin) inheritLater(gathering *record.Access) (read func(views)) {
 	old := r.Log.Head().Replaces
 	if old == nil {
-		return
+		return func(views) {}
 	}
-	gathering.Loop.After(inheritAfter, func() {
-		r.inheritLater(gathering)
+	var next *loop.Timer
+	tried := false
+	next = gathering.Loop.After(inheritAfter, func() {
 		if stored, _ := r.Log.Stored(); !r.permit.granted || stored < r.Log.Version() { // a memo may be on its way
+			next.Reset(health.Retry)
 			return
 		}
+		tried = true
+		next.Reset(inheritAfter + health.Calls(3, gathering.Latency.Typical()))
 		from := gathering.Job()
 		from.Group = from.Group.With(*old)
 		closeAndLoad(from, func(estate wal.Record) {
@@ -45,6 +51,17 @@ func (r *rejoin) inheritLater(gathering *record.Access) {
 			})
 		})
 	})
+	return func(vs views) {
+		possible := gathering.Group.Size() - 1
+		for _, v := range vs {
+			if v.Boot != 0 && !v.Trusted() {
+				possible--
+			}
+		}
+		if !tried && possible < gathering.Group.Quorum() {
+			next.Within(0)
+		}
+	}
 }
 
 // closeAndLoad reads a record that can promise no more, or does not call done. One that is damaged is given as empty.

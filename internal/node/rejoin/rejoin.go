@@ -276,7 +276,7 @@ func (r *rejoin) gather(done func(views)) {
 	//guard:rejoins-reads-are-critical skip
 	job.Critical = true
 	r.gathering = job.Loop.Now()
-	r.inheritLater(job)
+	mayInherit := r.inheritLater(job)
 	read = func(n group.Node) {
 		wal.Peek(job, n, func(v wal.View, err error) {
 			if r.failed[n] = !r.usable(n, &v, err); !r.failed[n] {
@@ -285,6 +285,7 @@ func (r *rejoin) gather(done func(views)) {
 			if job.Loop.Closed() {
 				return
 			}
+			mayInherit(vs)
 			r.Trouble(cmp.Or(r.explain(vs), r.explainInheritance()))
 			switch p, again := &r.polls[n], func() { read(n) }; {
 			case r.suffice(vs):

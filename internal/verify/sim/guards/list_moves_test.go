@@ -117,4 +117,14 @@ var moveGuards = []guard{
 		test:    test{"internal/keeper/provision", "TestANewRecordIsNoLossUntilItsDiskIsBehind"},
 		symptom: `passes for new`,
 	},
+	{
+		name:    "founding-follows-moves-that-copies-lack",
+		test:    test{"internal/keeper/steward", "TestAFoundingFollowsTheMovesThatTheCopiesLack"},
+		symptom: `is behind the records`,
+	},
+	{
+		name:    "safe-to-destroy-no-record-of-move",
+		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		symptom: `of a move: it is called safe`,
+	},
 }
