@@ -106,7 +106,7 @@ func (c *Client) markDown(ctx context.Context, sites []site) {
 	if c.cfg.Shards == nil {
 		return
 	}
-	down := NewCopies(c.cfg.Shards).Down(ctx)
+	down := NewCopies(c.cfg.Shards).down(ctx, c.KnownMembers().Shards())
 	for shard := range sites {
 		sites[shard].down = slices.Contains(down, shard)
 	}

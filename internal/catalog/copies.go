@@ -15,6 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -159,12 +160,18 @@ func (c *Copies) Exist(ctx context.Context) (bool, error) {
 
 // Down returns the shards that do not answer. A shard that refuses a call may be
 // starting, so each is given as long as a silent one.
-func (c *Copies) Down(ctx context.Context) (down []int) {
+func (c *Copies) Down(ctx context.Context) []int { return c.down(ctx, nil) }
+
+// down is Down, and does not wait for a shard that is listed as long silent.
+func (c *Copies) down(ctx context.Context, listed []members.Shard) (down []int) {
 	ctx, cancel := context.WithTimeout(ctx, store.Timeout)
 	defer cancel()
 	up := make([]bool, c.shards.Count())
 	var probes sync.WaitGroup
 	for shard := range up {
+		if shard < len(listed) && (listed[shard].Dead || listed[shard].Silent) {
+			continue
+		}
 		probes.Go(func() {
 			for {
 				err := readCopy(ctx, c.shards, shard, store.Counter(CopyPartition)).err

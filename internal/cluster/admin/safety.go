@@ -102,7 +102,7 @@ func (s *Server) newRemoval(q Question) (*removal, error) {
 	t := s.Topology()
 	rm := &removal{Server: s, destroys: q.Action == Destroy, hosts: map[string]bool{}, shards: map[int]bool{}}
 	for _, target := range q.Targets {
-		_, isMachine := t.Machine(target)
+		isMachine := t.List.Has(target)
 		server, isServer := t.Find(target)
 		isShard := isServer && server.Kind == topology.Store
 		if !isMachine && !isShard {

@@ -22,6 +22,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
@@ -181,7 +182,19 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return err
 	}
 	m.noteStopped(groups, dumps)
+	m.retireHealed(card, groups)
 	return m.refuseLosses(o)
+}
+
+// retireHealed counts a dead machine's shard as gone, if none of the groups has a record there. A restore then needs no machine for it.
+func (m *Manifest) retireHealed(card datadir.Card, groups []group.Group) {
+	cache, _ := membership.Read(card.Path) // without which it is only left out
+	for n, s := range cache.List.Shards() {
+		used := slices.ContainsFunc(groups, func(g group.Group) bool { return slices.Contains(g.Shards, n) })
+		if s.Dead && n < len(m.Shards) && m.Shards[n].Down && !used {
+			m.Shards[n].Host = ""
+		}
+	}
 }
 
 func (m *Manifest) refuseLosses(o Options) error {

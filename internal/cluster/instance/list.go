@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -51,14 +52,12 @@ func viewOf(t topology.Topology) view {
 
 // overrules reports whether a machine in some state is to give up its edition for e.
 func (e edition) overrules(held edition, own State) bool {
-	switch {
-	case e.Revision == 0:
-		return false
-	case own.Cluster == "": // machines that were restored in place go on from the newest of their origin's
-		return e.Cluster == held.Cluster && e.After(held.Version)
+	cluster := own.Cluster
+	if cluster == "" && own.Origin.Backup == "" { // machines that were restored in place go on from their origin's newest
+		cluster = own.Origin.Cluster
 	}
-	//guard:list-of-another-cluster-is-not-taken e.Cluster == own.Cluster => true
-	return e.Cluster == own.Cluster && (held.Cluster != own.Cluster || e.After(held.Version))
+	//guard:list-of-another-cluster-is-not-taken e.Cluster == cluster => true
+	return e.Revision > 0 && e.Cluster == cluster && (held.Cluster != cluster || e.After(held.Version))
 }
 
 // List returns the list that the machine goes by.
@@ -118,7 +117,7 @@ type source struct {
 // newest returns the source with the latest edition, of those that suit.
 func newest(sources []source, suits func(source) bool) (best *source) {
 	for _, s := range sources {
-		if suits(s) && (best == nil || s.edition.overrules(best.edition, State{Cluster: s.cluster})) {
+		if suits(s) && (best == nil || s.edition.overrules(best.edition, State{Cluster: cmp.Or(s.cluster, s.edition.Cluster)})) {
 			best = &s
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/members"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
@@ -179,5 +180,21 @@ func TestOnlyMostOfTheSeedsCallAMachineDead(t *testing.T) {
 	boxes[3].stop()
 	if silent := m.Silent(t.Context(), time.Nanosecond); silent != nil {
 		t.Errorf("two seeds call %v dead", silent)
+	}
+}
+
+// The seeds have lost their folders, and their file lacks a machine that had joined.
+func TestARestoreInPlaceGoesOnFromTheListOfAnyMachine(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	boxes[5].kept = listOf(boxes)
+	boxes[5].kept.Cluster, boxes[5].kept.Revision = "original", 2
+	for _, b := range boxes {
+		b.origin = stamp.Origin{Cluster: "original"}
+	}
+	bootAll(t, boxes[:6], boxes[:6])
+	eventually(t, boxes[0].found)
+	if !boxes[0].member.Load().List().Has("m6") {
+		t.Error("the new cluster lacks the machine that had joined")
 	}
 }

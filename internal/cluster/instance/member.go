@@ -216,6 +216,10 @@ func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
 	own, _ := m.snapshot()
 	heard := t.Machines
 	if own.awaitsFounding() {
+		//guard:restore-in-place-keeps-the-list-of-machines m.catchUp(ctx, m.poll(ctx, heard)) => error(nil)
+		if err := m.catchUp(ctx, m.poll(ctx, heard)); err != nil { // the seeds' folders may have been lost
+			return "", err
+		}
 		heard = t.Seeds()
 	}
 	p := m.poll(ctx, heard)
@@ -229,6 +233,9 @@ func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
 // ServeFound answers a call with the outcome of Found.
 func (m *Member) ServeFound(w http.ResponseWriter, r *http.Request) {
 	cluster, err := m.Found(r.Context())
+	if errors.Is(err, errNewList) {
+		cluster, err = m.Found(r.Context())
+	}
 	if problem, ok := errors.AsType[*httpjson.Problem](err); ok {
 		err = errors.New(problem.Detail)
 	}

@@ -172,13 +172,16 @@ func (c Cache) Ask(l *members.List) error {
 	if c.File != nil {
 		return l.Admit(c.Self)
 	}
+	if own, _ := l.Machine(c.Self.Host); own.Zone == "" && c.Self.Zone != "" {
+		return errors.New("--zone: the cluster has no zones")
+	}
 	return l.IfSpared(func(l *members.List) error { return l.Admit(c.Self) })
 }
 
 // survey returns a seed's change to a list that it has just read.
 func (t *Tender) survey(ctx context.Context, listed members.List) (func(*members.List), error) {
 	var silent, drained []string
-	if t.DeadAfter > 0 && !t.Catalog.Own().Moving() {
+	if t.DeadAfter > 0 {
 		silent = t.Peers.Silent(ctx, t.DeadAfter)
 	}
 	// These are read after the list. So no record that they lack can be on a shard that is draining there.

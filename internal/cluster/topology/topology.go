@@ -96,7 +96,7 @@ func Of(l members.List, self string) Topology {
 				switch s := (Server{Kind: k, Number: n, Host: m.Host, Zone: m.Zone, Draining: m.Draining, Place: place}); {
 				case k == Store:
 					t.Servers[k][n] = s
-				case !m.Dead || scarce[k]: // the catalog may need it, in order to hear that its machine is back
+				case !m.Dead || m.Host == self || scarce[k]: // the catalog may need it, in order to hear that its machine is back
 					t.Servers[k] = append(t.Servers[k], s)
 				}
 			}

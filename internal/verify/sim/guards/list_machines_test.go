@@ -3,6 +3,11 @@ package guards
 // The guards of the list of machines.
 var machineGuards = []guard{
 	{
+		name:    "restore-in-place-keeps-the-list-of-machines",
+		test:    test{"internal/cluster/instance", "TestARestoreInPlaceGoesOnFromTheListOfAnyMachine"},
+		symptom: `lacks the machine that had joined`,
+	},
+	{
 		name:    "late-change-to-machines-is-refused",
 		test:    test{"internal/catalog", "TestMachinesThatJoinAtOnceGetDifferentShards"},
 		symptom: `both have store-5`,
