@@ -67,7 +67,7 @@ func condition(v wal.View, err error) Condition {
 	case err != nil:
 		return Unreachable
 	//guard:new-record-is-not-taken-for-loss false
-	case v.Replaces != nil && !v.Closed(): // what its node has promised is on the old shard
+	case v.New() && !v.Closed(): // what its node has promised is on the old shard
 		return Unreachable
 	case v.Abandoned():
 		return Damaged

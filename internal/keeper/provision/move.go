@@ -88,9 +88,9 @@ func (p Provisioner) newestSnapshot(g group.Group, done func(Record)) {
 func mark(a *record.Access, old group.Record, end func(error)) {
 	wal.Peek(a, a.Self, func(v wal.View, err error) {
 		switch {
-		case errors.Is(err, codec.ErrDamaged), v.Replaces == nil && v.Head != (wal.Head{}):
+		case errors.Is(err, codec.ErrDamaged), !v.New() && v.Head != (wal.Head{}):
 			end(ErrSpoilt)
-		case err != nil, v.Replaces != nil:
+		case err != nil, v.New():
 			end(err)
 		default:
 			wal.Open(a, wal.Record{}, func() { end(nil) }).Replace(old, a.Group.Placement())

@@ -1,8 +1,10 @@
 package rejoin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/health"
@@ -10,6 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -28,7 +31,7 @@ const inheritAfter = health.Doubt
 // returns is told of the witnesses so far, and ends the wait once too many of them are suspects.
 func (r *rejoin) inheritLater(gathering *record.Access) (read func(views)) {
 	old := r.Log.Head().Replaces
-	if old == nil {
+	if !r.Log.Head().New() {
 		return func(views) {}
 	}
 	var next *loop.Timer
@@ -41,7 +44,7 @@ func (r *rejoin) inheritLater(gathering *record.Access) (read func(views)) {
 		tried = true
 		next.Reset(inheritAfter + health.Calls(3, gathering.Latency.Typical()))
 		from := gathering.Job()
-		from.Group = from.Group.With(*old)
+		from.Group = from.Group.With(old.Record)
 		closeAndLoad(from, func(estate wal.Record) {
 			wal.Load(gathering, from.Self, func(own wal.Record, err error) {
 				if err == nil {
@@ -116,10 +119,33 @@ func (r *rejoin) inherit(from *record.Access, estate wal.Record, memos []wal.Mem
 	})
 }
 
+// vouch lets a record that has inherited count as a trusted witness in its own rejoin, and then calls counted. The
+// old record must have been trusted when it was closed, and neither shard may have restarted since. The heir then has all
+// that its node ever promised. Without this, a move would stop a group that has just lost a minority of the others.
+func (r *rejoin) vouch(gathering *record.Access, vs *views, n group.Node, counted func()) {
+	own := vs[n]
+	//guard:old-record-vouches-for-no-heir-that-has-restarted own.Replaces.Since != own.Boot => false
+	if n != gathering.Self || own.Replaces == nil || own.Replaces.Since != own.Boot {
+		return
+	}
+	from := *gathering
+	from.Group = from.Group.With(own.Replaces.Record)
+	wal.Peek(&from, n, func(old wal.View, err error) {
+		//guard:old-record-vouches-only-if-it-was-trusted old.Joined != old.Epoch() => false
+		if err != nil || old.Joined != old.Epoch() || !old.Closed() || old.Term >= own.Term || !own.IsUpToDate(old.Head) {
+			return
+		}
+		if r.voucher = cmp.Or(r.voucher, old.Epoch()); r.voucher == old.Epoch() && vs[n] == own {
+			vs[n].Joined = own.Epoch()
+			counted()
+		}
+	})
+}
+
 // explainInheritance tells an operator why a new record waits, if it does.
 func (r *rejoin) explainInheritance() string {
 	old := r.Log.Head().Replaces
-	if old == nil || !r.permit.granted || r.Record.Loop.Now() < r.gathering+health.Absence {
+	if !r.Log.Head().New() || !r.permit.granted || r.Record.Loop.Now() < r.gathering+health.Absence {
 		return ""
 	}
 	return fmt.Sprintf("its record is being moved from store-%d, which does not answer, and too few of the others are trusted: "+
@@ -138,18 +164,29 @@ func (r *rejoin) leadsCatalogOn() bool {
 	return g.IsCatalog() && born != 0 && born == g.Generation() && r.Log.Head().Joined <= wal.Provisioned
 }
 
-// awaitsElection reports whether step 1's witnesses, which have all entered the placement, do not show such a moment. An
-// election does, and so an entry of a record's present term. Suspects show it by being in the same epochs in step 3.
+// awaitsElection reports whether step 1's witnesses, which have all entered the placement, could show such a moment by an
+// election, and do not yet. If they need this record for their majority, they show it by their epochs in step 3.
 func (r *rejoin) awaitsElection(vs views) bool {
-	if !r.leadsCatalogOn() || !r.trustedMajority(vs) {
+	vs[r.Record.Self] = wal.View{}
+	return r.leadsCatalogOn() && r.trustedMajority(vs) && !showElection(vs)
+}
+
+// showElection reports whether some trusted record has an entry of its present term, and so of its placement.
+func showElection(vs views) bool {
+	return slices.ContainsFunc(vs[:], func(v wal.View) bool { return v.Boot != 0 && v.Trusted() && v.LastTerm == v.Term })
+}
+
+// wavered reports whether the witnesses have to show that moment by their epochs, and too few are trusted in the same as in step 1.
+func (r *rejoin) wavered(vs views) bool {
+	if !r.leadsCatalogOn() || !r.trustedMajority(vs) || showElection(r.first) {
 		return false
 	}
-	for _, v := range vs {
-		if v.Boot != 0 && v.Trusted() && v.LastTerm == v.Term {
-			return false
+	for n, first := range r.first {
+		if first.Epoch() != vs[n].Epoch() {
+			vs[n] = wal.View{}
 		}
 	}
-	return true
+	return !r.trustedMajority(vs)
 }
 
 // mustEnter reports whether a record is no witness until it has entered this one's placement.

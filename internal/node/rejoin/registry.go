@@ -32,6 +32,9 @@ type permit struct {
 	refused  bool
 	then     func()      // waits for it
 	complain *loop.Timer // about that wait
+
+	// Which records have been found closed, and which of those before a question that has been answered.
+	closed, placed [group.MaxNodes + 1]bool
 }
 
 func (r *rejoin) askRegistry() {
@@ -41,6 +44,12 @@ func (r *rejoin) askRegistry() {
 		return
 	}
 	p.complain = r.Record.Loop.NewTimer(r.complain)
+	r.ask()
+}
+
+func (r *rejoin) ask() {
+	p := &r.permit
+	closed := p.closed
 	r.Registry.Ask(r.Record.Loop, r.Record.Group.ID, func(live bool, at *group.Placement) {
 		//guard:registry-sends-rejoin-to-newest-placement false
 		if at.Generation() > r.Record.Group.Generation() {
@@ -48,17 +57,29 @@ func (r *rejoin) askRegistry() {
 			r.Moved(at)
 			return
 		}
-		p.granted, p.refused = live, !live
+		p.granted, p.refused, p.placed = live, !live, closed
 		switch {
 		case p.then == nil:
 		case p.granted:
 			p.complain.Stop()
 			r.Trouble("")
-			p.then()
+			then := p.then
+			p.then = nil
+			then()
 		default:
 			r.complain()
 		}
 	})
+}
+
+// mayBeInherited reports whether a closed record may have been replaced since the registry last answered. It has then
+// lost nothing, and to count it as empty would make one loss too many. Nothing else closes a record of the catalog's.
+func (r *rejoin) mayBeInherited(n group.Node) bool {
+	if p := &r.permit; !p.closed[n] && !r.Record.Group.IsCatalog() {
+		p.closed[n] = true
+		r.ask()
+	}
+	return !r.permit.placed[n]
 }
 
 // whenLive goes on once the registry has said that the group is live.

@@ -100,6 +100,7 @@ type rejoin struct {
 	permit    permit
 	first     views         // step 1's
 	target    uint64        // the term asked for
+	voucher   wal.Epoch     // of the old record, once it has vouched
 	gathering time.Duration // since when it has been looking for witnesses
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
@@ -190,7 +191,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 		return
 	}
 	//guard:suspects-witness-only-in-unchanged-epochs false
-	if !r.trustedMajority(vs) && !r.sameEpochs(vs) {
+	if !r.trustedMajority(vs) && !r.sameEpochs(vs) || r.wavered(vs) {
 		r.Reached("rejoin starts again")
 		r.begin()
 		return
@@ -276,6 +277,12 @@ func (r *rejoin) gather(done func(views)) {
 	//guard:rejoins-reads-are-critical skip
 	job.Critical = true
 	r.gathering = job.Loop.Now()
+	check := func() {
+		if r.suffice(vs) {
+			job.Loop.Close()
+			done(vs)
+		}
+	}
 	mayInherit := r.inheritLater(job)
 	read = func(n group.Node) {
 		wal.Peek(job, n, func(v wal.View, err error) {
@@ -286,6 +293,7 @@ func (r *rejoin) gather(done func(views)) {
 				return
 			}
 			mayInherit(vs)
+			r.vouch(job, &vs, n, check)
 			r.Trouble(cmp.Or(r.explain(vs), r.explainInheritance()))
 			switch p, again := &r.polls[n], func() { read(n) }; {
 			case r.suffice(vs):
@@ -306,12 +314,7 @@ func (r *rejoin) gather(done func(views)) {
 		r.polls[n] = poll{next: firstPoll}
 		read(n)
 	}
-	r.seekWarrants(job, &vs, func() {
-		if r.suffice(vs) {
-			job.Loop.Close()
-			done(vs)
-		}
-	})
+	r.seekWarrants(job, &vs, check)
 }
 
 // usable reports whether a read can be a witness, and asks for the cure if not. It empties
@@ -321,6 +324,8 @@ func (r *rejoin) usable(n group.Node, v *wal.View, err error) bool {
 	//guard:witness-of-later-placement-ends-rejoin false
 	case v.Generation() > r.Record.Group.Generation():
 		r.Moved(v.Placement)
+	//guard:inherited-record-is-not-taken-for-empty false
+	case v.Closed() && r.mayBeInherited(n):
 	//guard:closed-record-shows-every-term false
 	case v.Closed():
 		//guard:closed-record-offers-no-log skip
@@ -330,7 +335,7 @@ func (r *rejoin) usable(n group.Node, v *wal.View, err error) bool {
 		r.Damaged(n)
 	case err != nil:
 	//guard:new-record-is-no-witness false
-	case v.Replaces != nil:
+	case v.New():
 	//guard:rejoin-waits-for-raised-term false
 	case v.Term < r.target || r.mustEnter(v):
 		if r.Record.Loop.Now() >= r.askAgain[n] {

@@ -222,7 +222,7 @@ func (l *Log) Mend(m Mark) bool {
 
 // Lose marks the record as lost, and keeps its log for an operator who accepts that.
 func (l *Log) Lose() {
-	l.head.Joined, l.head.Repair = 0, 0
+	l.head.Joined, l.head.Repair, l.head.Replaces = 0, 0, nil
 	l.changed(untouched)
 }
 

@@ -1,6 +1,20 @@
 package wal
 
-import "github.com/ferrybook/mayfly/internal/proto/group"
+import (
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Replacement is what the new record of a move knows of that.
+type Replacement struct {
+	group.Record // the old one
+	// Since is the boot under which the new one was marked. For as long as that lasts, it has never rejoined.
+	Since store.Boot
+}
+
+// New reports whether the record's node has its promises in the one that it replaces. It has
+// no log, like one that is lost, but is no witness at all.
+func (s HardState) New() bool { return s.Replaces != nil && s.Lost() }
 
 // Generation returns that of the record's placement.
 func (s HardState) Generation() group.Generation { return s.Placement.Generation() }
@@ -13,23 +27,26 @@ func (l *Log) Place(p *group.Placement) {
 
 // Replace marks an empty record as the one that takes the place of another.
 func (l *Log) Replace(old group.Record, in *group.Placement) {
-	l.head.Replaces = &old
+	l.head.Replaces = &Replacement{old, l.access.Claim.Boot}
 	l.Place(in)
 }
 
 // Inherit gives such a record all that the other has promised, or marks it as lost. Either way it has yet to rejoin.
 // If the other was new itself, this one now replaces the same as that did.
 func (l *Log) Inherit(old Record, lost bool) {
-	joined := Provisioned
-	//guard:heir-of-lost-record-is-lost lost && old.Replaces != nil
-	if lost {
-		joined = 0
+	joined, replaces := Provisioned, l.head.Replaces
+	switch {
+	case old.New():
+		joined, replaces = 0, &Replacement{Record: old.Replaces.Record}
+	//guard:heir-of-lost-record-is-lost false
+	case lost:
+		joined, replaces = 0, nil
 	}
 	//guard:heir-takes-old-records-log skip
 	l.Reset(old.Root, old.Entries)
 	l.SetEra(old.Era)
 	l.Join(joined, max(l.head.Term, old.Term, old.LastTerm)+1)
-	l.head.Replaces = old.Replaces
+	l.head.Replaces = replaces
 }
 
 // Elsewhere returns the mark for a record in another partition. That never lacks it, but is given it as a memo while it is lost.

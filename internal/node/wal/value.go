@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -45,9 +46,8 @@ type HardState struct {
 
 	// Placement is the one in which it is at that term, or nil in its group's first.
 	Placement *group.Placement
-	// Replaces is set in the new record of a move, for as long as its node's promises are all in the old one.
-	// It then has no log, like one that is lost, but is no witness at all.
-	Replaces *group.Record
+	// Replaces is set in the new record of a move, until that has rejoined or is known to be lost.
+	Replaces *Replacement
 }
 
 // Epoch returns the record's epoch under a boot of its shard.
@@ -128,7 +128,7 @@ func sealName(partition string, key []byte) []byte {
 // A value starts with its standing, under a checksum of its own, so that the proof of a read
 // can fetch just that. maxHardState is the most bytes that this takes.
 const (
-	maxHardState = maxUnmoved + (group.MaxNodes+1)*group.MaxRecordSize
+	maxHardState = maxUnmoved + (group.MaxNodes+1)*group.MaxRecordSize + 8
 	maxUnmoved   = 1 + 3*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
 )
 
@@ -154,8 +154,12 @@ func (s HardState) seal(w codec.Writer, name []byte) codec.Writer {
 	}
 	if s.Replaces != nil {
 		s.Replaces.Encode(&body)
+		body.Fixed(uint64(s.Replaces.Since))
 	}
-	w.Bytes(codec.Seal(body, version, name))
+	if body = codec.Seal(body, version, name); len(body) > math.MaxInt8 {
+		body = slices.Clone(body) // its length takes a second byte
+	}
+	w.Bytes(body)
 	return w
 }
 
@@ -173,7 +177,7 @@ func openHardState(r *codec.Reader, name []byte) (HardState, error) {
 		s.Placement = group.DecodePlacement(&inner)
 	}
 	if inner.Len() > 0 {
-		s.Replaces = new(group.DecodeRecord(&inner))
+		s.Replaces = &Replacement{group.DecodeRecord(&inner), store.Boot(inner.Fixed())}
 	}
 	return s, inner.Err()
 }

@@ -31,8 +31,13 @@ func (m *Model) stray(s *state, r uint8, t term) bool {
 
 // replace reboots a record's shard with another record in its place, if the promises allow that.
 func (m *Model) replace(s *state, r uint8, old record) bool {
-	if !m.tolerates(s, r, old) || !m.restart(s, r) {
+	if !m.tolerates(*s, r, old) || !m.restart(s, r) {
 		return false
+	}
+	if m.Catalog && s.records[r].closed && s.needed.has(r) { // it may now promise what its heir lacks
+		for heir := range s.joining.all {
+			s.records[heir].harmed = true
+		}
 	}
 	s.records[r] = old
 	return true
@@ -41,7 +46,8 @@ func (m *Model) replace(s *state, r uint8, old record) bool {
 // endEpoch makes a record suspect, and fences its worker.
 func (m *Model) endEpoch(s *state, r uint8) {
 	rec := &s.records[r]
-	rec.trusted, rec.vote, rec.rejoin = false, 0, rejoin{}
+	rec.whole = false
+	rec.trusted, rec.vote, rec.permit, rec.rejoin = false, 0, 0, rejoin{}
 	for i := range s.records {
 		s.records[i].rejoin.noteEpochEnded(s, r)
 	}
@@ -54,36 +60,17 @@ func (m *Model) endEpoch(s *state, r uint8) {
 
 // tolerates reports whether the promises still apply with another record in r's place: at most
 // a minority of the group's records are harmed, or else each of those is known to be lost.
-// Anything at all may happen to a record that the group has moved away from.
-func (m *Model) tolerates(s *state, r uint8, other record) bool {
-	harmed, unseen := 0, false
-	for i := range s.placements[s.newest].all {
-		rec := &s.records[i]
-		if i == r {
-			rec = &other
+// Anything at all may happen to a record that a route has finished moving away from.
+func (m *Model) tolerates(s state, r uint8, other record) bool {
+	s.records[r] = other
+	from := s.newest
+	if m.Catalog && m.has(RetiredSeedsCount) {
+		from = 0
+	}
+	for _, placement := range s.placements[from : s.newest+1] {
+		if harmed, unseen := s.harm(placement); harmed >= m.quorum() && unseen && m.has(OnlyAMinorityRollsBack) {
+			return false
 		}
-		if rec.harmed {
-			harmed++
-			unseen = unseen || !rec.lost
-		}
 	}
-	return harmed < m.quorum() || !unseen || !m.has(OnlyAMinorityRollsBack)
-}
-
-// move has the registry list a new, empty record in r's place. Nobody is told, least of all r.
-func (m *Model) move(s *state, r uint8) bool {
-	old := s.records[r]
-	fresh := record{node: old.node, born: s.newest + 1, lost: true, harmed: m.has(MoveCountsAsALoss)}
-	if !m.has(NewRecordRejoins) {
-		fresh = old
-		fresh.born, fresh.rejoin = s.newest+1, rejoin{}
-	}
-	if int(s.newest) == m.Moves || !s.placements[s.newest].has(r) || !m.tolerates(s, r, fresh) {
-		return false
-	}
-	next := maxNodes + uint8(s.newest)
-	s.records[next] = fresh
-	s.placements[fresh.born] = s.placements[s.newest].without(r).with(next)
-	s.newest = fresh.born
 	return true
 }

@@ -1,8 +1,7 @@
 // Package model is an abstract model of one group whose disks go back in time and whose
 // records move between shards, with two ways to search it.
 //
-// Elections, rejoining and the confirmation of reads are those of package node.
-// Moving is a design that has not been built: see journal/moves.md.
+// Elections, rejoining, moving and the confirmation of reads are those of package node.
 //
 // The model keeps only what the safety argument needs, and gives the adversary the rest:
 //
@@ -25,7 +24,7 @@ type Model struct {
 	Without Rule // the rules that are taken out; 0 for the real protocol
 
 	Nodes     int // 3 or 5
-	Terms     int // in each placement; at most 8
+	Terms     int // at most 50
 	Campaigns int // at most 4
 	Faults    int // restarts, rollbacks and losses
 	Moves     int // at most 5
@@ -34,6 +33,8 @@ type Model struct {
 	Strays bool
 	// Memos lets a rejoin take the log of any leader there has been, which is more than any memo could offer.
 	Memos bool
+	// Catalog says that the group has no registry to ask, since it is the registry.
+	Catalog bool
 }
 
 const (
@@ -67,14 +68,18 @@ const (
 
 	// The rules of moving.
 
-	TermNamesPlacement     // and a later placement's terms are above all of an earlier one's
-	OnlyPlacedRecordsCount // a record stores no term whose placement lacks it
-	ReadsUseTermsPlacement // and not the one in the worker's orders
-	NewRecordRejoins       // and is not trusted as a copy of the old one
-	RegistryIsAsked        // by every rejoin, whether its placement is still the newest
-	RegistryIsAlwaysAsked  // and not only by one that needs every record
-	RegistryIsAskedLast    // after the witnesses were read
-	MoveCountsAsALoss      // towards the minority, until the new record has rejoined
+	TermNamesPlacement         // so a record that has entered one takes part in no earlier one
+	PlacementRaisesTerm        // as a record enters it, so that logs can be compared without their generations
+	OnlyPlacedRecordsCount     // a record enters no placement that lacks it
+	ReadsUseTermsPlacement     // and not the one in the worker's orders
+	NewRecordRejoins           // and is not trusted as a copy of the old one
+	NewRecordIsNoWitness       // until it has inherited
+	OldRecordIsClosed          // before it is inherited
+	InheritedRecordIsNoWitness // though any other that is closed counts as empty
+	OnlyWholeRecordsVouch      // an heir is its own trusted witness only if it and the old record are whole
+	RegistryIsAsked            // by every rejoin, at any time in its record's epoch, whether its placement is the newest
+	CatalogElectsFirst         // or a majority is seen to stay in its placement, before its new record rejoins
+	RetiredSeedsCount          // towards the losses of the catalog's old placements; this one is assumed too
 
 	allRules    Rule = 1<<iota - 1
 	movingRules      = allRules &^ (TermNamesPlacement - 1)
@@ -87,10 +92,10 @@ func (m *Model) quorum() int { return m.Nodes/2 + 1 }
 // A generation numbers a group's placements, from 0.
 type generation uint8
 
-// A term's tens are the generation of its placement.
-type term uint8
+// A term's hundreds are the generation of its placement, and the rest is Raft's term: its count.
+type term uint16
 
-const termsPerGeneration = 10
+const termsPerGeneration = 100
 
 func (t term) generation() generation { return generation(t / termsPerGeneration) }
 func (t term) count() int             { return int(t % termsPerGeneration) }
@@ -100,7 +105,7 @@ func (g generation) firstTerm() term  { return term(g) * termsPerGeneration }
 // logs is the more up to date.
 type log uint64
 
-func (l log) with(t term) log   { return l | 1<<t }
+func (l log) with(t term) log   { return l | 1<<t.count() }
 func (l log) holds(t term) bool { return l.with(t) == l }
 
 // follow returns other, but with l's own entries up to the last that the two share.
@@ -126,15 +131,20 @@ func (s set) all(yield func(uint8) bool) {
 
 // A record is what one shard holds for one node, and how far its worker has come in rejoining.
 type record struct {
-	log     log
-	term    term
-	vote    set // of at most one node
-	node    uint8
-	born    generation
-	trusted bool
-	lost    bool // and known to be: empty, damaged or behind
-	harmed  bool // it has lost something, seen or unseen; no rule may look at this
-	rejoin  rejoin
+	log      log
+	term     term
+	vote     set // of at most one node
+	node     uint8
+	born     generation
+	replaces set  // of at most one record: see wal.HardState
+	permit   set  // of the generation that the registry has named, in this epoch
+	whole    bool // it was trusted when it was closed, or is a new record; and its shard has not restarted since
+	voucher  set  // the record that it has inherited from
+	closed   bool
+	trusted  bool
+	lost     bool // and known to be: empty, damaged or behind
+	harmed   bool // it has lost something, seen or unseen; no rule may look at this
+	rejoin   rejoin
 }
 
 func isTrusted(r *record) bool { return r.trusted }
@@ -148,6 +158,8 @@ type state struct {
 	// The registry lists the placements. It is linearizable, and never goes back.
 	placements [maxMoves + 1]set
 	newest     generation
+	joining    set // new records that have never been trusted
+	needed     set // the records that those have replaced
 
 	faults    uint8
 	violation Violation

@@ -9,21 +9,22 @@ import (
 var (
 	// -deep searches millions of schedules. It is off because it takes about 18 CPU-minutes, for a second. Use it
 	// after a change to the rules of rejoining. See journal/rejoin.md.
-	deep  = flag.Bool("deep", false, "search for minutes, and for the rare violations too")
-	first = flag.Uint64("first", 0, "the seed of the first schedule of the real protocol")
+	deep      = flag.Bool("deep", false, "search for minutes, and for the rare violations too")
+	schedules = flag.Int("schedules", 4000, "how many random schedules each model gets, without -deep")
+	first     = flag.Uint64("first", 0, "the seed of the first schedule of the real protocol")
 )
 
 // roomy returns the widest bounds that there are.
 func roomy(nodes, moves int) Model {
-	return Model{Nodes: nodes, Terms: 8, Campaigns: maxCampaigns, Faults: 12, Moves: moves}
+	return Model{Nodes: nodes, Terms: 8 + 4*moves, Campaigns: maxCampaigns, Faults: 12, Moves: moves}
 }
 
 func describe(m Model) string {
-	return fmt.Sprintf("nodes=%d,terms=%d,campaigns=%d,faults=%d,moves=%d,strays=%v,memos=%v", m.Nodes, m.Terms, m.Campaigns, m.Faults, m.Moves, m.Strays, m.Memos)
+	return fmt.Sprintf("nodes=%d,terms=%d,campaigns=%d,faults=%d,moves=%d,strays=%v,memos=%v,catalog=%v", m.Nodes, m.Terms, m.Campaigns, m.Faults, m.Moves, m.Strays, m.Memos, m.Catalog)
 }
 
 func TestRandomSchedulesBreakNoPromise(t *testing.T) {
-	schedules := 4000
+	schedules := *schedules
 	if *deep {
 		schedules = 4_000_000
 	}
@@ -35,6 +36,9 @@ func TestRandomSchedulesBreakNoPromise(t *testing.T) {
 		if withMemos := withStrays; m.Moves == 0 {
 			withMemos.Memos = true
 			models = append(models, withMemos)
+		} else {
+			m.Catalog = true
+			models = append(models, m)
 		}
 	}
 	for _, m := range models {
@@ -113,9 +117,13 @@ var removals = []struct {
 	{ReadsUseTermsPlacement, "reads use the term's placement", 5, false},
 	{NewRecordRejoins, "the new record rejoins", 5, false},
 	{RegistryIsAsked, "the registry is asked", 3, false},
-	{RegistryIsAlwaysAsked, "the registry is always asked", 3, true},
-	{RegistryIsAskedLast, "the registry is asked last", 3, true},
-	{MoveCountsAsALoss, "a move counts as a loss", 5, false},
+	{PlacementRaisesTerm, "a placement raises the term", 3, false},
+	{NewRecordIsNoWitness, "the new record is no witness", 3, false},
+	{OldRecordIsClosed, "the old record is closed", 3, false},
+	{OnlyWholeRecordsVouch, "only whole records vouch", 3, false},
+	{InheritedRecordIsNoWitness, "an inherited record is no witness", 3, false},
+	{CatalogElectsFirst, "the catalog elects first", 3, false},
+	{RetiredSeedsCount, "retired seeds count", 3, false},
 }
 
 func TestNoRuleCanBeRemoved(t *testing.T) {
@@ -130,6 +138,7 @@ func TestNoRuleCanBeRemoved(t *testing.T) {
 			if removal.rule&movingRules != 0 {
 				m.Moves = maxMoves
 			}
+			m.Catalog = removal.rule&(CatalogElectsFirst|InheritedRecordIsNoWitness|RetiredSeedsCount) != 0
 			m.Without, m.Strays = removal.rule, removal.rule&(LostLogsAreNotTaken|LostSnapshotsAreNotKept) != 0
 			found := m.Sample(0, 1_000_000)
 			t.Logf("%v after %d schedules: %v", found.Violation, found.Schedules, found.Story)

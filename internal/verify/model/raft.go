@@ -17,7 +17,11 @@ type campaign struct {
 
 // mayStore reports whether a record may go to a term, or stay in it.
 func (m *Model) mayStore(s *state, r uint8, t term) bool {
-	if t < s.records[r].term || t.generation() > s.newest {
+	was := s.records[r].term
+	if t < was || t.generation() > s.newest || s.records[r].closed {
+		return false
+	}
+	if t.generation() > was.generation() && t.count() <= was.count() && m.has(PlacementRaisesTerm) {
 		return false
 	}
 	return s.placements[t.generation()].has(r) || !m.has(OnlyPlacedRecordsCount) || !m.has(TermNamesPlacement)
@@ -126,7 +130,7 @@ func (m *Model) judge(s *state) {
 		for j := range s.campaigns {
 			switch late := &s.campaigns[j]; {
 			case i == j || !late.won || late.term < early.term:
-			case late.term == early.term:
+			case late.term.count() <= early.term.count():
 				s.violation = TwoLeaders
 			case early.committed && !late.log.holds(early.term):
 				s.violation = LostWrite

@@ -13,6 +13,10 @@ type rejoin struct {
 	lost      int8 // how many of those were
 	needsAll  bool // one of those was a suspect
 	disturbed bool // the two reads will not show every record in the same epoch
+
+	// These are for the catalog's new record.
+	elected bool // a witness of the first read had an entry of its present term
+	steady  set  // those witnesses that have stayed in their epochs
 }
 
 type phase uint8
@@ -21,20 +25,16 @@ const (
 	idle phase = iota
 	firstRead
 	secondRead
-	asking
 	joining
 )
 
 // begin starts a new worker on a suspect record, with a placement that may be stale.
 func (m *Model) begin(s *state, r uint8, g generation) bool {
 	rec := &s.records[r]
-	if rec.trusted || !s.placements[g].has(r) {
+	if rec.trusted || rec.closed || !s.placements[g].has(r) || rec.term.generation() > g || !m.enter(s, r, g) {
 		return false
 	}
-	if m.has(RegistryIsAsked) && !m.has(RegistryIsAskedLast) && g != s.newest {
-		return false
-	}
-	rec.rejoin = rejoin{phase: firstRead, placement: g, highest: max(rec.term, m.termIn(g.firstTerm()))}
+	rec.rejoin = rejoin{phase: firstRead, placement: g, highest: rec.term}
 	return true
 }
 
@@ -47,12 +47,23 @@ func (m *Model) witness(s *state, r, w uint8) bool {
 	if seen.term.generation() > j.placement {
 		return false // the worker has learned that its placement is stale, and can only begin again
 	}
-	if j.phase == secondRead && m.has(WitnessesShowTheTerm) && seen.term < j.target && !m.advance(s, w, j.target) {
+	second, first := j.phase == secondRead && m.has(WitnessesShowTheTerm), j.phase == firstRead && m.leadsCatalogOn(s, r)
+	switch {
+	case seen.closed && m.has(InheritedRecordIsNoWitness):
+		return false
+	case seen.closed:
+		seen = &record{lost: true}
+	case seen.replaces != 0 && m.has(NewRecordIsNoWitness),
+		(second || first) && !m.enter(s, w, j.placement),
+		second && seen.term < j.target && !m.advance(s, w, j.target):
 		return false
 	}
 	j.read = j.read.with(w)
-	j.highest = max(j.highest, seen.term)
-	j.needsAll = j.needsAll || !seen.trusted && m.has(WitnessesAreTrusted)
+	j.highest = max(j.highest, m.termIn(j.placement.firstTerm())+term(seen.term.count()))
+	if first {
+		j.elected, j.steady = j.elected || seen.log.holds(seen.term), j.steady.with(w)
+	}
+	j.needsAll = j.needsAll || !seen.trusted && !(w == r && m.vouched(s, r)) && m.has(WitnessesAreTrusted)
 	if seen.lost {
 		j.lost++
 	}
@@ -60,7 +71,12 @@ func (m *Model) witness(s *state, r, w uint8) bool {
 		j.best = max(j.best, seen.log)
 	}
 	if j.read.size() == m.Nodes || j.read.size() == m.quorum() && !j.needsAll {
-		*j = m.afterRead(*j)
+		next := m.afterRead(*j)
+		next.elected, next.steady = j.elected, j.steady
+		if j.phase == secondRead && m.leadsCatalogOn(s, r) && !j.needsAll && !j.elected && j.read&^j.steady != 0 {
+			next = rejoin{}
+		}
+		*j = next
 	}
 	return true
 }
@@ -77,11 +93,7 @@ func (m *Model) afterRead(j rejoin) rejoin {
 	case j.phase == secondRead && j.needsAll && j.disturbed && m.has(EpochsAreUnchanged):
 		return rejoin{}
 	case j.phase == secondRead:
-		next := asking
-		if !j.needsAll && !m.has(RegistryIsAlwaysAsked) {
-			next = joining
-		}
-		return rejoin{phase: next, placement: j.placement, best: j.best, highest: max(j.highest, j.target)}
+		return rejoin{phase: joining, placement: j.placement, best: j.best, highest: max(j.highest, j.target)}
 	}
 	target := j.highest
 	if m.has(TermIsRaised) {
@@ -95,6 +107,9 @@ func (m *Model) afterRead(j rejoin) rejoin {
 
 // noteEpochEnded tells a rejoin what it will find out when it compares the epochs of w.
 func (j *rejoin) noteEpochEnded(s *state, w uint8) {
+	if j.phase == firstRead || !j.read.has(w) {
+		j.steady = j.steady.without(w)
+	}
 	switch j.phase {
 	case firstRead:
 		j.disturbed = j.disturbed || j.read.has(w)
@@ -103,16 +118,17 @@ func (j *rejoin) noteEpochEnded(s *state, w uint8) {
 	}
 }
 
-// ask has the registry confirm that no move has overtaken the rejoin. So all its witnesses were
-// read while they were the group's records, and a record that has forgotten a move learns of it.
+// ask has the registry name the newest placement, so a record that has forgotten a move learns of it.
+// The answer may be out of date long before the rejoin ends, or even begins.
 func (m *Model) ask(s *state, r uint8) bool {
-	j := &s.records[r].rejoin
-	if j.phase != asking || j.placement != s.newest && m.has(RegistryIsAsked) && m.has(RegistryIsAskedLast) {
+	if !m.asks() || s.records[r].trusted {
 		return false
 	}
-	j.phase = joining
+	s.records[r].permit = set(0).with(uint8(s.newest))
 	return true
 }
+
+func (m *Model) asks() bool { return m.Moves > 0 && !m.Catalog && m.has(RegistryIsAsked) }
 
 // recall has a rejoin find a leader's log in a memo. That a memo may also stop the group is left out.
 func (m *Model) recall(s *state, r uint8, c campaign) bool {
@@ -128,7 +144,7 @@ func (m *Model) recall(s *state, r uint8, c campaign) bool {
 func (m *Model) join(s *state, r uint8) bool {
 	rec := &s.records[r]
 	j := rec.rejoin
-	if j.phase != joining {
+	if j.phase != joining || m.asks() && !rec.permit.has(uint8(j.placement)) {
 		return false
 	}
 	kept := rec.log
@@ -144,19 +160,29 @@ func (m *Model) join(s *state, r uint8) bool {
 		}
 	}
 	*rec = record{node: rec.node, born: rec.born, log: rec.log, term: max(rec.term, j.highest), trusted: true}
+	if s.joining.has(r) {
+		s.joining = s.joining.without(r)
+		s.needed = s.those(s.needed, func(old *record) bool { return old.node != rec.node })
+	}
 	return true
 }
 
 // recovers reports whether every record can rejoin once the faults stop. Raft does the rest.
 // Nothing is owed to a group that has lost a majority.
 func (m Model) recovers(s state) bool {
-	m.Terms++
+	m.Terms += 2 + maxMoves
+	for r := range s.joining.all {
+		for m.inherit(&s, r) {
+		}
+	}
 	placement := s.placements[s.newest]
 	trusted := s.those(placement, isTrusted)
 	lost := s.those(placement, isLost)
 	suspects, witnesses := placement&^trusted, placement
 	if trusted.size() >= m.quorum() {
-		witnesses = trusted
+		if witnesses = trusted; m.Catalog {
+			suspects &^= s.joining // which waits for an election
+		}
 	}
 	// They rejoin abreast, so that one more term is enough for all.
 	for r := range suspects.all {

@@ -160,13 +160,19 @@ func (w *walk) rejoining(r uint8, g generation) Story {
 	if trusted.size() >= w.quorum() && w.chance(0.8) {
 		witnesses, n = trusted, w.quorum()
 	}
-	plot := append(make(Story, 0, 2*n+3), Step{verb: begin, record: r, term: g.firstTerm()})
+	plot := make(Story, 0, 2*n+5)
+	if w.state.records[r].replaces != 0 && (n == w.Nodes || w.chance(0.1)) {
+		plot = append(plot, Step{verb: inherit, record: r})
+	}
+	if w.state.records[r].permit == 0 || w.chance(0.7) {
+		plot = append(plot, Step{verb: ask, record: r})
+	}
+	plot = append(plot, Step{verb: begin, record: r, term: g.firstTerm()})
 	for range 2 {
 		for _, other := range w.some(witnesses, n) {
 			plot = append(plot, Step{verb: witness, record: r, witness: other})
 		}
 	}
-	plot = append(plot, Step{verb: ask, record: r})
 	if w.Memos && w.chance(0.5) {
 		plot = append(plot, Step{verb: recall, record: r, campaign: uint8(w.dice.IntN(w.Campaigns))})
 	}

@@ -34,6 +34,7 @@ const (
 	stray
 	recall
 	move
+	inherit
 )
 
 // phrases has the words for each verb. Records are A to E, and then F to J as moves add them.
@@ -56,6 +57,7 @@ var phrases = [...]string{
 	stray:       "{record} strays from {term}",
 	recall:      "{record} recalls {campaign}",
 	move:        "{record} moves",
+	inherit:     "{record} inherits",
 }
 
 func (st Step) String() string {
@@ -83,7 +85,7 @@ func (m *Model) Steps() (steps []Step) {
 		steps = append(steps, Step{verb: win, campaign: c})
 	}
 	for r := range records.all {
-		for _, v := range []verb{ask, join, restart, rollBack, lose, move} {
+		for _, v := range []verb{ask, join, restart, rollBack, lose, move, inherit} {
 			steps = append(steps, Step{verb: v, record: r})
 		}
 		for w := range records.all {
@@ -150,6 +152,8 @@ func (m *Model) apply(s *state, st Step) bool {
 		return m.stray(s, r, st.term)
 	case recall:
 		return m.recall(s, r, *c)
+	case inherit:
+		return m.inherit(s, r)
 	default:
 		return m.move(s, r)
 	}

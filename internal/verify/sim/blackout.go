@@ -96,7 +96,7 @@ func (w *world) demandWithout(absent map[int]bool, most witnesses.Trust, stuck [
 }
 
 func (w *world) callFor(d time.Duration) {
-	for range 5 {
+	for i := 0; i < 5 && len(w.viable()) > 0; i++ { // a strike from the storm may still come
 		w.begin(w.invent(pick(w.dice, w.viable()...)), pick(w.dice, w.gateways...), func() {})
 		w.runFor(d/5, nil)
 	}

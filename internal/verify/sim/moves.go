@@ -9,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // In some runs records move between shards while faults last. Anything may befall a record that has been
@@ -228,7 +229,9 @@ func (w *world) checkPastPlacements(r *route) {
 	}
 	for _, past := range r.past {
 		g := past.Generation()
-		unaware := func(m *member) bool { return m.trusted() && m.head.Generation() <= g }
+		unaware := func(m *member) bool {
+			return m.trusted() && m.head.Generation() <= g && m.partition().fence.Incarnation != store.LastIncarnation
+		}
 		if g < youngest && r.count(g, unaware) >= r.Quorum() {
 			w.fail(OnePlacement, "a majority of placement %d of %s is trusted there, and a record of placement %d has rejoined", g, r.Name, youngest)
 		}

@@ -21,6 +21,11 @@ func TestStoriesOfMoves(t *testing.T) {
 		"old record confirms a read":                oldRecordConfirmsARead,
 		"witness enters at a lower term":            witnessEntersAtALowerTerm,
 		"old disks found a second group":            oldDisksFoundASecondGroup,
+		"two shards die in a move":                  twoShardsDieInAMove,
+		"old record is rolled back, and vouches":    oldRecordIsRolledBackAndVouches,
+		"heir forgets that it has rejoined":         heirForgetsThatItHasRejoined,
+		"two seeds die in a move":                   func(s *stage) { s.becomeCatalog(); twoShardsDieInAMove(s) },
+		"inheritance overtakes a rejoin":            inheritanceOvertakesARejoin,
 		"a move and two rollbacks":                  aMoveAndTwoRollbacks,
 		"a move and three empty disks":              aMoveAndThreeEmptyDisks,
 		"old record goes on after it is inherited":  oldRecordGoesOnAfterItIsInherited,
@@ -278,6 +283,59 @@ func aMoveAndTwoRollbacks(s *stage) {
 	s.must("all rejoin", s.trusted(A, B, C, D, E))
 }
 
+// B has had the registry's word before the move, and finds the old record closed.
+func inheritanceOvertakesARejoin(s *stage) {
+	s.openSailing()
+	disks := s.disks(B, C)
+	s.holdOnThree()
+	s.failOver(disks)
+	s.start(D)
+	s.start(E)
+	slow := s.bar(from(s.start(B), s.start(C)), s.reads(A))
+	s.wait(100 * ms)
+	s.move(A)
+	s.bar(from(s.start(A)), peer)
+	s.must("the new record inherits", func() bool { return !s.r.member(A).head.Lost() })
+	slow.lift()
+	s.try(s.trusted(B))
+}
+
+// withoutBAndC runs the other three, while those two's shards are silent.
+func (s *stage) withoutBAndC() {
+	s.bar(either(callsTo(s.r.member(B)), callsTo(s.r.member(C))))
+	s.startAll()
+	s.try(s.trusted(A))
+}
+
+func twoShardsDieInAMove(s *stage) {
+	s.openSailing()
+	s.holdOnThree()
+	s.move(A)
+	s.withoutBAndC()
+	s.reelect(A)
+	s.must("a seat is held", s.ask(0, "s1", hold))
+}
+
+func oldRecordIsRolledBackAndVouches(s *stage) {
+	s.openSailing()
+	disk := s.backup(A)
+	s.holdOnThree()
+	s.putBack(s.move(A), disk)
+	s.withoutBAndC()
+}
+
+func heirForgetsThatItHasRejoined(s *stage) {
+	s.openSailing().kill()
+	s.move(A)
+	disk := s.backup(A)
+	s.start(A)
+	s.must("the new record rejoins", s.trusted(A))
+	s.reelect(A)
+	s.holdOnThree()
+	s.putBack(s.r.member(A), disk)
+	s.withoutBAndC()
+}
+
 func aMoveAndThreeEmptyDisks(s *stage) {
 	s.openSailing()
 	s.holdOnThree()
@@ -335,20 +393,21 @@ func onlyTheOldRecordsMemoHasASale(s *stage) {
 	s.staff()
 }
 
-// B stores the new record's term and is read. It then goes back, and rejoins with those that have yet to hear of the move.
+// D stores the new record's term and is read. It then goes back, and rejoins with those that have yet to hear of the move.
 func catalogsWitnessForgetsTheMove(s *stage) {
 	s.becomeCatalog()
-	first, disk, old := s.r.Group, s.backup(B), s.current[A]
-	s.move(A)
+	first, disk, old := s.r.Group, s.backup(D), s.current[A]
+	record := s.move(A)
 	fresh := s.start(A)
-	s.bar(placements, either(not(from(fresh)), not(to(s.current[B], s.current[C], s.current[D]))))
-	late := s.bar(placements, to(s.current[C], s.current[D]))
-	s.must("B enters the placement", func() bool { return s.r.member(B).head.Generation() > 0 })
+	s.bar(from(fresh), callsTo(record))
+	s.bar(placements, either(not(from(fresh)), not(to(s.current[D], s.current[C], s.current[B]))))
+	late := s.bar(placements, to(s.current[C], s.current[B]))
+	s.must("D enters the placement", func() bool { return s.r.member(D).head.Generation() > 0 })
 	s.wait(time.Second)
-	s.current[B].kill()
-	s.putBack(s.r.member(B), disk)
-	s.startIn(first, B, old.launcher)
-	s.must("B rejoins", s.trusted(B))
+	s.current[D].kill()
+	s.putBack(s.r.member(D), disk)
+	s.startIn(first, D, old.launcher)
+	s.must("D rejoins", s.trusted(D))
 	late.lift()
 	s.try(s.trusted(A))
 }

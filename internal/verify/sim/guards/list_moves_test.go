@@ -127,4 +127,19 @@ var moveGuards = []guard{
 		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `of a move: it is called safe`,
 	},
+	{
+		name:    "old-record-vouches-for-no-heir-that-has-restarted",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/heir forgets that it has rejoined"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "old-record-vouches-only-if-it-was-trusted",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/old record is rolled back, and vouches"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "inherited-record-is-not-taken-for-empty",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/inheritance overtakes a rejoin"},
+		symptom: `UNSAFE`,
+	},
 }
