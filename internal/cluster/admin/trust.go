@@ -85,6 +85,9 @@ func (s *Server) TrustDisksAfter(ctx context.Context, wait time.Duration) {
 		if len(now.Absent) == 0 || now.isLike(settled) && time.Since(planned) < replanEvery {
 			continue
 		}
+		if len(now.Vigils) == 0 && s.Ready(ctx) == nil { // a look at every record would slow the bookings
+			continue
+		}
 		switch plan, complete, err := w.plan(ctx, now); {
 		case err == nil:
 			if err := w.carryOut(ctx, plan, "--trust-disks-after"); err != nil && ctx.Err() == nil {
@@ -123,22 +126,28 @@ func (c rollCall) isLike(other rollCall) bool {
 	return maps.Equal(c.Absent, other.Absent) && maps.Equal(c.boots, other.boots) && maps.EqualFunc(c.Vigils, other.Vigils, sameBoot)
 }
 
-// callRoll judges a shard by a store call, and by its own word that it is full or waits for a seed. Its `up` has no say.
+// callRoll asks every shard at once.
 func (w *watch) callRoll(ctx context.Context) rollCall {
-	c := rollCall{Look: trust.Look{Vigils: map[int]shard.Vigil{}}}
-	states := w.askServers(ctx, w.roll, topology.Store)[topology.Store]
-	var numbers, silent []int
-	for _, state := range states {
-		numbers = append(numbers, state.Number)
+	var (
+		c       = rollCall{Look: trust.Look{Vigils: map[int]shard.Vigil{}, Warrants: map[int]witness.Warrant{}}, boots: map[int]store.Boot{}}
+		servers []topology.Server
+		ids     []string
+		silent  []int
+	)
+	for _, server := range w.Topology().Servers[topology.Store] {
+		if server.Host != "" { // or else it has left the cluster
+			servers, ids = append(servers, server), append(ids, server.ID())
+		}
 	}
-	c.Warrants, c.boots = w.readWarrants(ctx, numbers)
-	for _, state := range states {
-		switch serves := c.boots[state.Number] != 0; {
-		case state.Host == "": // it has left the cluster
-		case state.vigil != nil && !serves:
-			c.Vigils[state.Number] = *state.vigil
-		case !serves || state.full:
-			silent = append(silent, state.Number)
+	for i, r := range rollcall.Ask(ctx, w.roll, ids, func(ctx context.Context, i int) (presence, error) { return w.probe(ctx, servers[i]) }) {
+		number, p := servers[i].Number, r.Value
+		if p.vigil != nil {
+			c.Vigils[number] = *p.vigil
+		} else if r.Err == nil {
+			c.Warrants[number], c.boots[number] = witness.WarrantIn(p.page), p.page.Boot
+		}
+		if r.Err != nil || p.full {
+			silent = append(silent, number)
 		}
 	}
 	w.silence.Note(time.Now(), silent)
@@ -146,24 +155,23 @@ func (w *watch) callRoll(ctx context.Context) rollCall {
 	return c
 }
 
-func (s *Server) readWarrants(ctx context.Context, shards []int) (map[int]witness.Warrant, map[int]store.Boot) {
-	var (
-		warrants, boots = map[int]witness.Warrant{}, map[int]store.Boot{}
-		mu              sync.Mutex
-		reading         sync.WaitGroup
-	)
-	for _, number := range shards {
-		reading.Go(func() {
-			page, err := store.Await(ctx, func(done func(store.Page, error)) { s.Shards.Read(number, witness.WarrantQuery(number), done) })
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				warrants[number], boots[number] = witness.WarrantIn(page), page.Boot
-			}
-		})
+// A presence is the answer of a shard that is not silent. It has either a page or a vigil.
+type presence struct {
+	page  store.Page // with its warrant
+	full  bool
+	vigil *shard.Vigil
+}
+
+// probe judges a shard by a store call, and by its own word that it is full or waits for a seed. Its `up` has no say.
+func (s *Server) probe(ctx context.Context, server topology.Server) (presence, error) {
+	page, err := store.Await(ctx, func(done func(store.Page, error)) {
+		s.Shards.Read(server.Number, witness.WarrantQuery(server.Number), done)
+	})
+	state, _ := s.askServer(ctx, server)
+	if err != nil && state.vigil != nil {
+		return presence{vigil: state.vigil}, nil
 	}
-	reading.Wait()
-	return warrants, boots
+	return presence{page: page, full: state.full}, err
 }
 
 // planPatiently is plan, once each silent shard has had its time. It may only be starting.
@@ -177,10 +185,12 @@ func (w *watch) planPatiently(ctx context.Context) (_ trust.Plan, complete bool,
 }
 
 // plan reads the records. complete says that the catalog itself has listed the groups.
-func (w *watch) plan(ctx context.Context, c rollCall) (_ trust.Plan, complete bool, _ error) {
-	groups, complete, err := w.liveGroups(ctx)
-	if err != nil {
-		groups = []group.Group{w.cluster.Load().catalog.Group()}
+func (w *watch) plan(ctx context.Context, c rollCall) (_ trust.Plan, complete bool, err error) {
+	groups := []group.Group{w.cluster.Load().catalog.Group()}
+	if len(c.boots) > 0 { // or else nobody can list the rest
+		if all, fresh, err := w.liveGroups(ctx); err == nil {
+			groups, complete = all, fresh
+		}
 	}
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool {
 		return !slices.ContainsFunc(g.Shards, func(number int) bool { return c.Absent[number] || c.boots[number] == 0 })
