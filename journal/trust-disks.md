@@ -30,8 +30,25 @@ The setting is the command on a timer, with less trust. Machines with a keeper m
 
 - **A warrant names the shards that it does without.** It lasts as long as the boot, and a route may rejoin much later, beside another silent shard of which the operator knew nothing.
 - **It counts only once the named shard's read has failed.** Otherwise four quick answers would beat a shard that is back, with the only copy.
+- **It does not cover a log that a move has inherited.** That came from another disk, which may have restarted since. We saw this only when moves arrived. The price is that a power cut in the instant of a drain's switch needs the command beside one dead machine, and beside two needs one of them back.
+  A record that is being rebuilt from an absent shard counts as absent itself.
 - **The command takes no `--yes`.** `accept-loss` gives up data for certain, and this gives up none unless a disk has gone back. `--dry-run` describes it first.
 - **It takes rounds.** While the shards wait for a seed, nobody can read a record or the list of routes. The first round judges the catalog alone, by what the shards say of their disks. So a route that cannot be helped is named only afterwards.
 - **No new alert.** `MayflyCatalogNotServing` and `MayflyRoutesNotServing` already page for both cases. The end-to-end tests check the first one's metric.
 
-**Test.** Nine stories in `sim/blackout_test.go`, and twelve guards. One seed in nine has a blackout, in which shards restart beside dead, full or cut-off ones, one disk may go back or be wiped, and warrants arrive late.
+## How long it takes
+
+These are single runs of five machines as processes, on two cores of a busy VM, with store calls of 10 ms (80 at p99). All five were killed, and four started again. Each time ends when `/readyz` passed. With all five back, 500 routes took 3.3 s.
+
+| routes | the dead machine | from the command | from the start, with a wait of 10 s |
+|--:|---|--:|--:|
+| 20 | refuses connections | 8.5 s | 14.1 s |
+| 20 | answers nothing | 16.3 s | 24.6 s |
+| 20 | the same, after the two changes below | 13.8 s | 21.0 s |
+| 500 | likewise | 14.1 s | not run |
+| 500 | two are dead, and refuse connections | 9.3 s | not run |
+
+A shard that timed out in the last roll call is no longer waited for in the next, and the list of routes is not asked for while no shard serves. Those were measured only together.
+Five of the command's seconds are given to a shard that may be starting. We did not trace the rest of the gap between the first row and the third.
+
+**Test.** Eleven stories in `sim/blackout_test.go`, and thirteen guards. One seed in nine has a blackout, in which shards restart beside dead, full or cut-off ones, one disk may go back or be wiped, and warrants arrive late.

@@ -84,7 +84,7 @@ func (s *Server) askServer(ctx context.Context, server topology.Server) (serverS
 		state.trouble = server.ID() + " stays down: " + problem.Detail
 		state.remedy = "give a shard that stays down the machines or the disk that it asks for, and never empty it (\"A shard stays down\" in the runbook)"
 		if vigil := new(shard.Vigil); s.Control.Get(ctx, server.Control, shard.VigilPath, vigil) == nil {
-			state.vigil, state.remedy = vigil, mendAwaited
+			state.vigil = vigil
 		}
 	case refused || errors.As(err, new(*protocol.MismatchError)):
 		state.trouble = fmt.Sprintf("%s on %s does not work with this machine: %v", server.ID(), server.Host, err)

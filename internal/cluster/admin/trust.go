@@ -193,7 +193,8 @@ func (w *watch) plan(ctx context.Context, c rollCall) (_ trust.Plan, complete bo
 		}
 	}
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool {
-		return !slices.ContainsFunc(g.Shards, func(number int) bool { return c.Absent[number] || c.boots[number] == 0 })
+		mayBeMoving := g.Generation() > 0 && len(c.Absent) > 0 // from a shard that it no longer lists
+		return !mayBeMoving && !slices.ContainsFunc(g.Shards, func(number int) bool { return c.Absent[number] || c.boots[number] == 0 })
 	})
 	if c.Inventories, err = provision.Inspect(ctx, answering{w.Shards, c.boots}, groups...); err != nil {
 		return trust.Plan{}, false, err

@@ -32,8 +32,8 @@ type Look struct {
 // A Plan is the least trust that lets as many groups go on as can.
 type Plan struct {
 	Warrants map[int]witness.Warrant // to be given, by shard
+	Without  []int                   // the shards that are absent
 	Trust    witness.Trust           // the most that any of them gives
-	Without  []int                   // the shards that they name
 	// GoOn has the groups that can then go on, whether or not they wait now. Stuck has those that would still wait for a shard.
 	GoOn, Stuck []group.Group
 }
@@ -64,8 +64,7 @@ func (l Look) Plan(most witness.Trust) (Plan, error) {
 	case len(p.Warrants) == 0 || slices.ContainsFunc(p.Stuck, group.Group.IsCatalog):
 		return Plan{GoOn: p.GoOn, Stuck: p.Stuck}, ErrCannotHelp
 	}
-	slices.Sort(p.Without)
-	p.Without = slices.Compact(p.Without)
+	p.Without = slices.Sorted(maps.Keys(l.Absent))
 	return p, nil
 }
 
@@ -78,7 +77,6 @@ func (p *Plan) help(l Look, inv provision.Inventory, most witness.Trust) bool {
 		}
 		for _, number := range slices.Sorted(maps.Keys(warrants)) {
 			p.Warrants[number] = p.Warrants[number].Add(warrants[number])
-			p.Without = append(p.Without, warrants[number].Shards()...)
 		}
 		p.Trust = max(p.Trust, trust)
 		return true
@@ -86,9 +84,24 @@ func (p *Plan) help(l Look, inv provision.Inventory, most witness.Trust) bool {
 	return false
 }
 
-// missing lists the shards that a group would do without.
-func (l Look) missing(inv provision.Inventory) []int {
-	return slices.DeleteFunc(slices.Clone(inv.Group.Shards), func(number int) bool { return !l.Absent[number] })
+// missing lists the shards of the records that a group would do without. One of those may be the new record of a
+// move, which cannot inherit from an absent shard.
+func (l Look) missing(inv provision.Inventory) (shards []int) {
+	for i, r := range inv.Records {
+		if number := inv.Group.Shards[i]; l.Absent[number] || r.Replaces != nil && l.Absent[r.Replaces.Shard] {
+			shards = append(shards, number)
+		}
+	}
+	return shards
+}
+
+// willInherit reports whether a record is the new one of a move, and both shards serve.
+func (l Look) willInherit(r provision.Record) bool {
+	if r.Replaces == nil || r.Closed() {
+		return false
+	}
+	_, waits := l.Vigils[r.Replaces.Shard]
+	return !waits && !l.Absent[r.Replaces.Shard]
 }
 
 // warrantsFor returns a warrant for each shard that has a suspect record of a group, or that would serve one if it had that.
@@ -122,9 +135,12 @@ func (l Look) goesOn(inv provision.Inventory, more map[int]witness.Warrant) bool
 		switch vigil, waits := l.Vigils[number]; {
 		case waits && isGiven: // nobody can read its record yet, so it is taken for a suspect
 			records[i] = witness.Record{Boot: vigil.Boot, Lost: vigil.Lost}
-		case waits || l.Absent[number] || r.Condition == provision.Unreachable:
+		case waits || l.Absent[number]:
+		case l.willInherit(r):
+			records[i] = witness.Record{Boot: r.Boot, Fresh: true}
+		case r.Condition == provision.Unreachable:
 		case r.Condition == provision.Intact:
-			records[i] = witness.Record{Boot: r.Boot, Trusted: r.Trusted()}
+			records[i] = witness.Record{Boot: r.Boot, Trusted: r.Trusted(), Fresh: r.Fresh()}
 		default:
 			records[i] = witness.Record{Boot: r.Boot, Lost: true}
 		}

@@ -21,7 +21,10 @@ func lookAt(shards string, groups ...group.Group) Look {
 	l := Look{Absent: map[int]bool{}, Vigils: map[int]shard.Vigil{}}
 	var seeds []int
 	for number, state := range shards {
-		if l.Absent[number] = state == 'D'; state == 'D' && number < 5 {
+		if state != 'D' {
+			continue
+		}
+		if l.Absent[number] = true; number < 5 {
 			seeds = append(seeds, number)
 		}
 	}
@@ -99,7 +102,7 @@ func TestNoDiskIsTrustedUnlessTheCatalogGoesOn(t *testing.T) {
 func TestARouteThatCannotBeHelpedHoldsUpNoOther(t *testing.T) {
 	route := group.Group{Name: "r", Shards: []int{2, 3, 4, 5, 6}}
 	p, err := lookAt("SSSSDDD", group.Catalog, route).Plan(witness.Alone)
-	if err != nil || len(p.GoOn) != 1 || len(p.Stuck) != 1 || !slices.Equal(p.Without, []int{4}) {
+	if err != nil || len(p.GoOn) != 1 || len(p.Stuck) != 1 || !slices.Equal(p.Warrants[0].Shards(), []int{4}) {
 		t.Errorf("%+v, %v", p, err)
 	}
 }

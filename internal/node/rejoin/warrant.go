@@ -18,7 +18,7 @@ func (r *rejoin) warranted(vs views) bool {
 	}
 	var records [group.MaxNodes]witness.Record
 	for i, v := range vs[1:] {
-		records[i] = witness.Record{Boot: v.Boot, Trusted: v.Trusted(), Lost: v.Lost(), Warrant: r.warrants[i+1]}
+		records[i] = witness.Record{Boot: v.Boot, Trusted: v.Trusted(), Lost: v.Lost(), Fresh: v.Fresh(), Warrant: r.warrants[i+1]}
 	}
 	return witness.Suffice(r.Record.Group, records[:])
 }

@@ -33,6 +33,9 @@ func (v View) Epoch() Epoch { return v.HardState.Epoch(v.Boot) }
 //guard:closed-record-proves-no-read !v.Closed() => true
 func (v View) Trusted() bool { return v.Joined == v.Epoch() && !v.Closed() }
 
+// Fresh reports whether the record has been given its log, and has never rejoined.
+func (v View) Fresh() bool { return v.Joined == Provisioned }
+
 // Closed reports whether the record's group has been deleted or succeeded, so that no node can claim it again.
 func (v View) Closed() bool { return v.Incarnation == store.LastIncarnation }
 

@@ -14,6 +14,7 @@ type Record struct {
 	Boot    store.Boot // of its shard; 0 if the record is missing, and then the rest means nothing
 	Trusted bool       // it has rejoined since it could last have lost anything
 	Lost    bool       // it is known to be empty, damaged or behind
+	Fresh   bool       // it has never rejoined
 	Warrant Warrant    // of its shard
 }
 
@@ -38,6 +39,10 @@ func speakFor(g group.Group, records []Record, quorum uint) bool {
 			without = append(without, shard)
 		case r.Trusted:
 			return true
+		// A move's new record has inherited its log from another disk, under a boot that nobody has vouched for.
+		//guard:warrant-does-not-cover-inherited-log false
+		case r.Fresh && g.Record(group.Node(i+1)).Born != 0:
+			whole = append(whole, Record{Boot: r.Boot})
 		//guard:warrant-does-not-cover-lost-record true
 		case !r.Lost:
 			whole = append(whole, r)

@@ -31,7 +31,9 @@ func (w *world) blackout() {
 	if slices.ContainsFunc(w.groups(), func(r *route) bool { return r.ruined || r.hasLost() }) || len(w.viable()) == 0 {
 		return
 	}
-	w.plan.budget, w.plan.mishaps[provisionerStops] = 0, 0 // calls and letters go wrong, but nothing else strikes
+	// Calls and letters may go wrong, but nothing else strikes, not even what is left of the storm.
+	w.plan.budget, w.plan.mishaps[provisionerStops] = 0, 0
+	w.plan.strikes = []*strike{{hit: func(*world, target) bool { return false }}}
 	w.stormy = w.chance(0.5)
 	r, most := pick(w.dice, w.viable()...), pick(w.dice, witnesses.InPairs, witnesses.Alone)
 	members := slices.Clone(r.members)
@@ -49,6 +51,9 @@ func (w *world) blackout() {
 	for _, m := range members[:min(1+w.IntN(int(most)), r.Size()/2)] {
 		absent[slices.Index(w.shards, m.shard)] = true
 		inflict(w, nil, absences, m.shard, m.shard.host.name)
+	}
+	if len(absent) > 0 && w.plan.spareShards > 0 && w.catalog == nil && w.chance(0.5) { // its record was being rebuilt
+		w.moveAtOnce(r, members[0].node, slices.DeleteFunc(w.Perm(len(w.shards)), func(shard int) bool { return slices.Contains(r.Shards, shard) })[0])
 	}
 	for number, s := range w.shards {
 		if !absent[number] && w.chance(0.85) {

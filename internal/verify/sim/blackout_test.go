@@ -193,6 +193,33 @@ func trustedDiskHasALostRecord(s *stage) {
 	s.restart(E)
 }
 
+// Only A, B and E have a booking. E has died, and its record is being rebuilt when the power is cut.
+func powerCutInARebuild(s *stage) {
+	s.holdWithout(C, D)
+	s.killWorkers()
+	dead := s.r.Shard(E)
+	s.bar(callsTo(s.move(E)))
+	s.restartAll(A, B, C, D, E)
+	s.trustDisks(map[int]bool{dead: true}, witnesses.InPairs, 0)
+	s.must("another seat is held", s.mayHold())
+}
+
+// Only A, B and E have a booking. A's disk is wiped, and E dies. B's record moves to a disk
+// that is trusted, from one that has since restarted and gone back.
+func trustedDiskInheritsAnOldLog(s *stage) {
+	old := s.holdWithout(C, D)
+	s.killWorkers()
+	s.putBack(s.move(B), old[B])
+	s.silent(E)
+	s.storeWarrant(s.r.Shard(B), witnesses.Warrant{Boot: s.r.member(B).shard.boot, Without: map[int]witnesses.Trust{s.r.Shard(E): witnesses.Alone}})
+	s.wipe(A)
+	for _, n := range []group.Node{B, C, D} {
+		s.start(n)
+	}
+	s.mayHold()
+	s.restart(E)
+}
+
 func TestSeedsInWhichDisksAreTrusted(t *testing.T) {
 	opt := options()
 	opt.Blackouts = 3

@@ -53,6 +53,8 @@ func TestStory(t *testing.T) {
 		{"another shard falls silent", anotherShardFallsSilent},
 		{"the absent shard is back", theAbsentShardIsBack},
 		{"trusted disk has a lost record", trustedDiskHasALostRecord},
+		{"power cut in a rebuild", powerCutInARebuild},
+		{"trusted disk inherits an old log", trustedDiskInheritsAnOldLog},
 
 		{"read sees an entry that is never committed", readSeesAnUncommittedEntry},
 		{"read sees a retirement that is never committed", readSeesAnUncommittedRetirement},

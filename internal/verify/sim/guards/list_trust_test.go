@@ -27,6 +27,10 @@ var trustGuards = []guard{
 		story: "trusted disk has a lost record",
 	},
 	{
+		name:  "warrant-does-not-cover-inherited-log",
+		story: "trusted disk inherits an old log",
+	},
+	{
 		name:    "warrants-of-two-boots-do-not-add-up",
 		test:    test{"internal/proto/witness", "TestANewBootsWarrantKeepsNothingOfTheLast"},
 		symptom: `has outlasted a restart`,
