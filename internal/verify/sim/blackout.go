@@ -77,7 +77,7 @@ func (w *world) blackout() {
 			w.upset(r)
 		}
 	}
-	if w.stormy = false; w.chance(0.7) {
+	if w.stormy, w.catalogDown = false, 0; w.chance(0.7) {
 		w.demandWithout(absent, most, stuck)
 	}
 	w.heal()
