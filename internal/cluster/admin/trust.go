@@ -176,13 +176,18 @@ func (s *Server) probe(ctx context.Context, server topology.Server) (presence, e
 
 // planPatiently is plan, once each silent shard has had its time. It may only be starting.
 func (w *watch) planPatiently(ctx context.Context) (_ trust.Plan, complete bool, _ error) {
-	limit := time.Now().Add(3 * w.wait) // for one that comes and goes
-	c := w.callRoll(ctx)
-	for !c.decided && time.Now().Before(limit) && clock.Sleep(ctx, trust.LookEvery) {
-		c = w.callRoll(ctx)
+	// The limit is for a shard that comes and goes.
+	for limit := time.Now().Add(warrantPatience / 2); ; clock.Sleep(ctx, trust.LookEvery) {
+		isLast := ctx.Err() != nil || time.Now().After(limit)
+		if c := w.callRoll(ctx); c.decided || isLast {
+			if plan, complete, err := w.plan(ctx, c); !errors.Is(err, errUnread) || isLast {
+				return plan, complete, err
+			}
+		}
 	}
-	return w.plan(ctx, c)
 }
+
+var errUnread = errors.New("a shard has stopped answering while its records were read")
 
 // plan reads the records. complete says that the catalog itself has listed the groups.
 func (w *watch) plan(ctx context.Context, c rollCall) (_ trust.Plan, complete bool, err error) {
@@ -198,6 +203,13 @@ func (w *watch) plan(ctx context.Context, c rollCall) (_ trust.Plan, complete bo
 	})
 	if c.Inventories, err = provision.Inspect(ctx, answering{w.Shards, c.boots}, groups...); err != nil {
 		return trust.Plan{}, false, err
+	}
+	for _, inv := range c.Inventories {
+		for i, r := range inv.Records {
+			if number := inv.Group.Shards[i]; r.Boot == 0 && r.Condition == provision.Unreachable && c.boots[number] != 0 && !c.Absent[number] {
+				return trust.Plan{}, false, errUnread
+			}
+		}
 	}
 	plan, err := c.Plan(w.most)
 	if errors.Is(err, trust.ErrCannotHelp) {
