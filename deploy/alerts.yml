@@ -171,3 +171,11 @@ groups:
         annotations:
           summary: "Routes hold {{ $value | humanize }} elections an hour each"
           description: "Starved machines and lost mail make healthy leaders look dead. See mayfly_workers_silent_total."
+
+      - alert: MayflyRecordsCannotMove
+        expr: mayfly_records_to_move > 0 and increase(mayfly_records_moved_total[15m]) == 0 and increase(mayfly_move_copied_bytes_total[15m]) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} records stay on shards that are silent or draining"
+          description: "`mayfly drain` says why. The cluster may need another shard, or more room."

@@ -61,6 +61,7 @@ func Needed(entries []Entry) map[int]int {
 			shards = append(shards, e.Coming.Shard)
 		}
 		for _, l := range e.Leftovers {
+			//guard:shard-is-not-empty-until-its-moves-have-finished false
 			if l.Group == e.ID && l.Node == e.Joining {
 				shards = append(shards, l.Shard)
 			}
@@ -258,6 +259,7 @@ func (c change) move(kind op, number group.Number, id group.ID, record group.Rec
 		e.Group, e.Coming, e.Joining = e.With(record), group.Record{}, record.Node
 		c.followMove(e)
 	case kind == opFinishMove && live && e.Joining == record.Node && e.Record(record.Node) == record:
+		//guard:catalogs-old-records-are-never-erased e.IsCatalog() => false
 		if e.Joining = 0; e.IsCatalog() {
 			e.Leftovers = nil
 		}

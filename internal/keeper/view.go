@@ -33,6 +33,8 @@ type Summary struct {
 
 	Avoided []Avoided `json:"avoided,omitempty"`
 
+	MoveWaits string `json:"move_waits,omitempty"` // why a record that must leave its shard cannot
+
 	Panicking int `json:"panicking"` // nodes in which a command has lately made the state machine panic
 
 	Nodes            map[mail.Role]int `json:"nodes"`
@@ -62,6 +64,8 @@ type Totals struct {
 	Silent  uint64 `json:"silent"`  // workers given up for their silence
 	Zombies uint64 `json:"zombies"` // those of them that woke, were fenced and left
 
+	MoveTotals
+
 	// From the workers' reports.
 	Elections         uint64 `json:"elections"`
 	Panics            uint64 `json:"panics"`
@@ -74,6 +78,13 @@ type Totals struct {
 	BytesLogged       uint64 `json:"bytes_logged"`
 	MostBytesToVote   uint64 `json:"most_bytes_to_vote"` // by any one node
 	MostBytesToAnswer uint64 `json:"most_bytes_to_answer"`
+}
+
+// MoveTotals count what the keeper's steward has done to move records between shards.
+type MoveTotals struct {
+	Moves          uint64 `json:"moves"`
+	MovesCancelled uint64 `json:"moves_cancelled"`
+	CopiedBytes    uint64 `json:"copied_bytes"`
 }
 
 func (t *Totals) launched(why launchReason) {

@@ -122,6 +122,7 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.HandleFunc("GET /v1/state-machines", s.getStateMachines)
 	api.HandleFunc("POST /v1/state-machines/upgrade", s.postUpgrade)
 	s.addLossCalls(api)
+	s.addShardCalls(api)
 	api.Handle("POST "+InitPath, Init(refuseInit))
 	api.HandleFunc("GET "+OutagePath, s.getOutage)
 	api.HandleFunc("POST "+SafetyPath, s.postSafety)

@@ -22,6 +22,8 @@ type Routes struct {
 	Avoided []keeper.Avoided `json:"avoided,omitempty"`
 	// Predecessors counts those of all routes. GET /v1/predecessors lists them.
 	Predecessors int `json:"predecessors,omitempty"`
+	// Moves sums up the moves of records. GET /v1/shards has more.
+	Moves Moves `json:"moves,omitzero"`
 	// Unreachable names the keepers that did not answer. Until others stand in
 	// for them, the nodes of their routes are shown as absent.
 	Unreachable []string `json:"unreachable,omitempty"`
@@ -194,5 +196,8 @@ const (
 	WorkersMoved        = "workers_moved"  // to another machine, for a dead link to a shard
 	Zombies             = "zombies"        // silent workers that woke, were fenced and left
 	LaunchesThrottled   = "launches_throttled"
+	Moved               = "records_moved"
+	MovesCancelled      = "moves_cancelled"
+	MoveCopiedBytes     = "move_copied_bytes"
 	ServerRestarts      = "server_restarts"
 )

@@ -28,6 +28,7 @@ import (
 func (s *Server) metrics() http.HandlerFunc {
 	relayed := &view[relay]{gather: s.gatherRelay}
 	counted := &view[unproven]{gather: s.gatherUnproven}
+	placed := &view[Shards]{gather: s.gatherShards}
 	served := &view[service]{gather: s.gatherService}
 	return func(w http.ResponseWriter, r *http.Request) {
 		var (
@@ -36,6 +37,7 @@ func (s *Server) metrics() http.HandlerFunc {
 			others    relay
 			doubted   unproven
 			own       service
+			shards    Shards
 			wg        sync.WaitGroup
 		)
 		wg.Go(func() { totals, _ = s.totals.get(r.Context()) })
@@ -43,11 +45,13 @@ func (s *Server) metrics() http.HandlerFunc {
 		wg.Go(func() { others, _ = relayed.get(r.Context()) })
 		wg.Go(func() { doubted, _ = counted.get(r.Context()) })
 		wg.Go(func() { own, _ = served.get(r.Context()) })
+		wg.Go(func() { shards, _ = placed.get(r.Context()) })
 		wg.Wait()
 
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) {
 			series(ch).totals(totals)
+			series(ch).shards(shards)
 			for id, up := range others.up {
 				series(ch).add("server_up", "Whether a shard or gateway answered.", up, "process", id)
 			}
@@ -78,6 +82,9 @@ var counterHelp = map[string]string{
 	WorkersSilent:     "Workers replaced for their silence.",
 	WorkersMoved:      "Workers replaced because they could not reach a healthy shard, or were slower than their crew.",
 	Zombies:           "Silent workers that woke, were fenced and left.",
+	Moved:             "Records that have been moved to another shard.",
+	MovesCancelled:    "Moves that were called off before their routes had switched.",
+	MoveCopiedBytes:   "Bytes that keepers have copied for moves.",
 	LaunchesThrottled: "Launches that the platform refused.",
 	ServerRestarts:    "Restarts of shards, mailbox servers, launchers, keepers and gateways.",
 }

@@ -37,6 +37,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 		aside sync.WaitGroup
 	)
 	aside.Go(func() { summaries, _ := s.summaries.get(ctx); view.Avoided = s.avoided(summaries) })
+	aside.Go(func() { view.Moves = s.gatherShards(ctx).Moves })
 	aside.Go(func() { view.ShardTroubles = s.askShards(ctx) })
 	asked := s.doubtsSoon(ctx)
 	routes, silent := s.askKeepers(ctx, s.roll, "")

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
@@ -41,7 +42,7 @@ func (s *Server) succeed(ctx context.Context, orders []succession) error {
 		}
 		surveys = append(surveys, o.from)
 	}
-	if err := steward.CheckRoom(surveys, s.freeBytes(ctx)); err != nil {
+	if err := steward.CheckRoom(surveys, s.freeBytes(ctx, newRoll())); err != nil {
 		return err
 	}
 	defer s.catalogChanged()
@@ -70,9 +71,9 @@ func checkAnswered(inv provision.Inventory) error {
 }
 
 // freeBytes returns the room on each shard that has a disk of its own.
-func (s *Server) freeBytes(ctx context.Context) map[int]int64 {
+func (s *Server) freeBytes(ctx context.Context, roll *rollcall.Roll) map[int]int64 {
 	shards, free := s.servers(topology.Store), map[int]int64{}
-	replies, _ := askAll(ctx, newRoll(), shards, call[shard.Counters](s.Control, "GET", shard.CountersPath, nil))
+	replies, _ := askAll(ctx, roll, shards, call[shard.Counters](s.Control, "GET", shard.CountersPath, nil))
 	for _, r := range replies {
 		if r.value.FreeBytes != nil {
 			server, _ := s.Topology().Find(r.from)

@@ -50,6 +50,7 @@ func (v Routes) WriteTable(w io.Writer) error {
 	}
 	down, warnings := v.troubles()
 	warnings = append(warnings, avoidedLines(v.Avoided)...)
+	warnings = append(warnings, v.Moves.lines()...)
 	if v.Predecessors > 0 {
 		warnings = append(warnings, fmt.Sprintf("records from before accepted losses are kept (%d): see `mayfly predecessors`", v.Predecessors))
 	}

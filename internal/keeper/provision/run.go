@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/loop/task"
+	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -92,21 +93,49 @@ func gated[In, Out any](do func(Provisioner, In, func(Out))) func(Provisioner, I
 	}
 }
 
-func each[In, Out any](ctx context.Context, shards store.Shards, inputs []In, do func(Provisioner, In, func(Out))) (_ []Out, err error) {
-	if len(inputs) == 0 {
-		return nil, nil
-	}
+func each[In, Out any](ctx context.Context, shards store.Shards, inputs []In, do func(Provisioner, In, func(Out))) ([]Out, error) {
 	outputs := make([]Out, len(inputs))
-	task.Run(ctx, func(ctx context.Context, on *task.Pool) {
-		p := Provisioner{Loop: on.Loop.Child(), Shards: loop.Posted(shards, on.Post)}
-		defer p.Loop.Close()
-		err = cmp.Or(task.Each(ctx, window, inputs, func(ctx context.Context, i int, input In) (err error) {
-			outputs[i], err = task.Await(ctx, func(done func(Out, error)) { do(p, input, func(out Out) { done(out, nil) }) })
-			return err
-		})...)
-	})
+	err := cmp.Or(task.Each(ctx, window, inputs, func(ctx context.Context, i int, input In) (err error) {
+		outputs[i], err = one(ctx, shards, func(p Provisioner, done func(Out, error)) { do(p, input, func(out Out) { done(out, nil) }) })
+		return err
+	})...)
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 	return outputs, nil
+}
+
+// Measure is [Provisioner.Measure].
+func Measure(ctx context.Context, shards store.Shards, g group.Group, earlier Extent) (Extent, error) {
+	return one(ctx, shards, func(p Provisioner, done func(Extent, error)) { p.Measure(g, earlier, done) })
+}
+
+// HasJoined is [Provisioner.HasJoined].
+func HasJoined(ctx context.Context, shards store.Shards, g group.Group, n group.Node) (bool, error) {
+	return one(ctx, shards, func(p Provisioner, done func(bool, error)) { p.HasJoined(g, n, done) })
+}
+
+// A Copier has the moves of one loop's tasks share a bandwidth.
+type Copier struct{ pace *record.Scheduler }
+
+// NewCopier takes the bytes a second that may be read and written, or 0 for a worker's usual.
+func NewCopier(l *loop.Loop, bandwidth float64) Copier {
+	return Copier{record.NewScheduler(l, bandwidth)}
+}
+
+// Prepare is [Provisioner.Prepare].
+func (c Copier) Prepare(ctx context.Context, shards store.Shards, g group.Group, coming group.Record, boot store.Boot) (int64, error) {
+	return one(ctx, shards, func(p Provisioner, done func(int64, error)) {
+		p.Pace = c.pace
+		p.Prepare(g, coming, boot, done)
+	})
+}
+
+func one[Out any](ctx context.Context, shards store.Shards, do func(Provisioner, func(Out, error))) (out Out, err error) {
+	task.Run(ctx, func(ctx context.Context, on *task.Pool) {
+		p := Provisioner{Loop: on.Loop.Child(), Shards: loop.Posted(shards, on.Post)}
+		defer p.Loop.Close()
+		out, err = task.Await(ctx, func(done func(Out, error)) { do(p, done) })
+	})
+	return out, err
 }

@@ -49,10 +49,13 @@ type Config struct {
 	Launchers        []keeper.Launcher `json:"launchers"`
 	LauncherSecurity auth.Security     `json:"launcher_security"`
 
-	ColdStart time.Duration `json:"cold_start"` // the launchers' median
-	Retention time.Duration `json:"retention"`  // of each group's history
-	Bandwidth float64       `json:"bandwidth"`  // of each worker, in bytes a second; 0 if not known
-	Riders    bool          `json:"riders"`     // see invocation.Orders
+	ColdStart time.Duration `json:"cold_start"`           // the launchers' median
+	Retention time.Duration `json:"retention"`            // of each group's history
+	Bandwidth float64       `json:"bandwidth"`            // of each worker, in bytes a second; 0 if not known
+	Riders    bool          `json:"riders"`               // see invocation.Orders
+	MoveAfter time.Duration `json:"move_after,omitempty"` // see steward.Options
+	Up        string        `json:"up,omitempty"`         // host:port that serves RoomPath, under LauncherSecurity
+
 	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
 	Restored int64 `json:"restored,omitempty"`
 
@@ -123,7 +126,8 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.keeper.AddLaunchers(cfg.Launchers...)
 		p.steward = steward.Start(steward.Options{
 			Tasks: jobs, Keeper: p.keeper, Shards: shards, Courier: carrier, Logger: logger, Restored: cfg.Restored,
-			Catalog: catalog.NewClient(carrier, catalog.Config{Cluster: cfg.Store.Cluster, Placement: cfg.catalog, Shards: shards}),
+			Catalog:   catalog.NewClient(carrier, catalog.Config{Cluster: cfg.Store.Cluster, Placement: cfg.catalog, Shards: shards}),
+			MoveAfter: cfg.MoveAfter, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom,
 		})
 	})
 	tasks.Go(func() error { p.runner.Run(ctx); jobs.Stop(); return nil })
@@ -189,6 +193,10 @@ func (p *process) routes() *http.ServeMux {
 func (p *process) summary() keeper.Summary {
 	summary := p.keeper.Summary()
 	summary.Listed += p.steward.Pending()
+	summary.Totals.MoveTotals = p.steward.Totals
+	if err := p.steward.Waiting(); err != nil {
+		summary.MoveWaits = err.Error()
+	}
 	for _, address := range p.post.Avoided() {
 		summary.Avoided = append(summary.Avoided, keeper.Avoided{Kind: keeper.AvoidedMailbox, Part: address})
 	}

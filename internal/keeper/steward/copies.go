@@ -14,11 +14,19 @@ import (
 // noteMoves is told of each list that the keeper is given.
 func (s *Steward) noteMoves(entries []catalog.Entry) {
 	for _, e := range entries {
-		if e.Moves > 0 {
+		if e.Moves > 0 || e.Joining != 0 && s.Keeper.Staffs(e.Crew) {
 			s.moved = max(s.moved, e.Revision)
 		}
 	}
 	s.spreadNow.Send()
+}
+
+// followOwn tells the keeper where the catalog's own records are.
+func (s *Steward) followOwn() {
+	own := s.Catalog.Own()
+	if s.Keeper.Place(own.Group); own.Joining != 0 {
+		s.noteMoves([]catalog.Entry{own})
+	}
 }
 
 // spreadMoves goes on trying until every shard has them.

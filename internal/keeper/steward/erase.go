@@ -78,6 +78,7 @@ func erasePredecessor(ctx context.Context, c *catalog.Client, shards store.Shard
 // What shows how far the indexes have come stays until the catalog has that, for the next group of the name.
 func eraseRoute(ctx context.Context, c *catalog.Client, shards store.Shards, e catalog.Entry) error {
 	done := eraseGroups(ctx, shards, e.Stage == catalog.Deleting, catalog.WithRecords([]catalog.Entry{e})...)
+	done.silenced = done.silenced && e.Silenced(done.closed[e.ID])
 	e.Floor = max(e.Floor, floorAfter(done.reached))
 	switch {
 	case done.err == nil && done.reached == 0:
@@ -95,18 +96,23 @@ func eraseRoute(ctx context.Context, c *catalog.Client, shards store.Shards, e c
 
 // An erasure is how far eraseGroups has come.
 type erasure struct {
-	silenced bool   // most of each group's records are done
+	silenced bool // most of each group's records are done
+	closed   map[group.ID][]group.Node
 	reached  uint64 // the latest date that they have kept
 	err      error  // of a record that is not done
 }
 
 func eraseGroups(ctx context.Context, shards store.Shards, keepDates bool, groups ...group.Group) erasure {
-	done := erasure{silenced: true}
+	done := erasure{silenced: true, closed: map[group.ID][]group.Node{}}
 	for _, g := range groups {
 		dates := make([]uint64, g.Size())
 		errs := task.Each(ctx, 0, g.Nodes(), func(ctx context.Context, i int, n group.Node) (err error) {
 			dates[i], err = eraseRecord(ctx, shards, g.Shard(n), g.Partition(n), keepDates)
-			return err
+			if err != nil && !errors.Is(err, store.ErrGone) { // a shard leaves only once nothing needs it
+				return err
+			}
+			done.closed[g.ID] = append(done.closed[g.ID], n)
+			return nil
 		})
 		left := slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 		done.silenced = done.silenced && g.Size()-len(left) >= g.Quorum()

@@ -1,7 +1,9 @@
 package steward
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,14 +27,17 @@ func shardsOf(groups []group.Group) (shards []int) {
 type seenShards struct {
 	store.Shards
 	boots map[int]store.Boot
+	gone  map[int]error // the answers for those that have left the cluster
 }
 
 func seeShards(ctx context.Context, shards store.Shards, which []int) seenShards {
-	seen := seenShards{shards, map[int]store.Boot{}}
+	seen := seenShards{shards, map[int]store.Boot{}, map[int]error{}}
 	task.Each(ctx, 0, which, func(ctx context.Context, _, shard int) error {
 		page, err := task.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, store.Counter(catalog.CopyPartition), done) })
 		if err == nil {
 			seen.boots[shard] = page.Boot
+		} else if errors.Is(err, store.ErrGone) {
+			seen.gone[shard] = err
 		}
 		return err
 	})
@@ -41,7 +46,7 @@ func seeShards(ctx context.Context, shards store.Shards, which []int) seenShards
 
 func (s seenShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
 	if s.boots[shard] == 0 {
-		done(store.Claim{}, errSilent(shard))
+		done(store.Claim{}, cmp.Or(s.gone[shard], errSilent(shard)))
 		return
 	}
 	//guard:eraser-closes-records-only-under-boots-that-it-saw skip

@@ -1,7 +1,7 @@
 // Package steward makes the disks agree with the catalog. It is the half of a keeper that does not deal with workers.
 //
 // It follows the catalog, and tells the keeper which groups may run. It creates new groups' records, finishes
-// successions, erases what has been deleted, and keeps the shards' copies of the catalog.
+// successions, moves records between shards, erases what is no longer needed, and keeps the shards' copies of the catalog.
 //
 // Each job compares entries with what it observes, and takes one step. It keeps nothing between steps, so any
 // steward can take the next, and several can take the same. The jobs are tasks on the keeper's loop: a
@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -25,6 +27,8 @@ import (
 type Keeper interface {
 	SetGroups([]group.Group)
 	Staffs(group.Crew) bool
+	Place(group.Group)
+	Reaches(g group.Group, shard int) bool
 }
 
 // Options are what a Steward needs.
@@ -35,6 +39,13 @@ type Options struct {
 	Courier catalog.Courier // it waits as a task does
 	Catalog *catalog.Client // over those two, and used by nobody else
 	Logger  *slog.Logger
+
+	// MoveAfter is how long a shard may be silent before its records are rebuilt on others. With 0, only a drain moves any.
+	MoveAfter time.Duration
+	// Room, if set, returns the free bytes of those shards that have a limit and say so. It waits as a task does.
+	Room func(context.Context) map[int]int64
+	// Bandwidth is the bytes a second that copies may read and write, or 0 for a worker's usual.
+	Bandwidth float64
 
 	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
 	Restored int64
@@ -53,6 +64,27 @@ type Steward struct {
 	provisioning, erasing backlog
 	inHand                map[group.ID]bool // the successors for which a step is being taken
 	moved, spread         catalog.Revision  // the highest of a group that has moved: as followed, and as every copy has been given
+
+	// See silence.go.
+	vigils          []vigil       // by shard
+	watched, sawAll time.Duration // when the last round of reads began, and the last to every shard, or 0
+
+	// See plan.go and weigh.go.
+	weights                map[group.ID]weighing
+	weighed, weighedBefore time.Duration
+	free                   map[int]int64
+	unready                map[group.ID]time.Duration // until when
+	paidUntil              time.Duration              // the moves that have begun take up the time until then
+	stuck                  error
+
+	// See moves.go.
+	prepareNow, switchNow task.Signal
+	copier                provision.Copier
+	arrivals              map[arrivalKey]*arrival
+	copying               int
+	finishing, sweeping   backlog
+
+	Totals keeper.MoveTotals
 }
 
 // Start starts the jobs. They end with their pool.
@@ -64,6 +96,13 @@ func Start(opt Options) *Steward {
 	s.repeat(&s.copyNow, "keeper cannot keep the shards' copies of the catalog", s.saveCopies)
 	//guard:keeper-gives-copies-the-moves-that-it-acts-on skip
 	s.repeat(&s.spreadNow, "keeper cannot tell the shards that routes have moved", s.spreadMoves)
+	s.free, s.unready, s.copier = map[int]int64{}, map[group.ID]time.Duration{}, provision.NewCopier(opt.Tasks.Loop, opt.Bandwidth)
+	s.repeat(new(task.Signal), "keeper cannot note which shards are silent", s.watch)
+	s.repeat(new(task.Signal), "keeper cannot begin to move a record", s.plan)
+	s.repeat(&s.prepareNow, "keeper cannot prepare a new record", s.prepare)
+	s.repeat(&s.switchNow, "keeper cannot switch a route to a new record", s.switchMoves)
+	s.repeat(new(task.Signal), "keeper cannot finish a move", s.finishMoves)
+	s.repeat(new(task.Signal), "keeper cannot erase a record that has been moved", s.sweep)
 	versions := &raiser{catalog: s.Catalog, courier: s.Courier, raised: map[group.ID]bool{}}
 	s.repeat(new(task.Signal), "keeper cannot give a route back its upgrade", func(ctx context.Context) error {
 		return versions.raise(ctx, s.own(s.waiting(versions.mayBeBehind)))
@@ -116,10 +155,14 @@ func (s *Steward) follow(ctx context.Context) error {
 	for i := range live {
 		live[i].Floor = max(live[i].Floor, state.Floor(uint64(s.Restored)))
 	}
-	if ctx.Err() != nil || err != nil && len(live) == 0 {
+	if ctx.Err() != nil {
 		return err
 	}
-	if s.followed == nil || !slices.EqualFunc(live, s.followed, func(a, b group.Group) bool { return a.ID == b.ID && a.Moves == b.Moves }) {
+	s.followOwn()
+	if err != nil && len(live) == 0 {
+		return err
+	}
+	if s.followed == nil || !slices.EqualFunc(live, s.followed, isSame) {
 		s.followed = append([]group.Group{}, live...)
 		s.Keeper.SetGroups(live)
 		s.copyNow.Send()
@@ -136,6 +179,8 @@ func (s *Steward) follow(ctx context.Context) error {
 	}
 	return err
 }
+
+func isSame(a, b group.Group) bool { return a.ID == b.ID && a.Moves == b.Moves && a.Born == b.Born }
 
 // own returns those of the groups that are in the keeper's buckets.
 func (s *Steward) own(groups []group.Group) []group.Group {

@@ -33,6 +33,7 @@ const (
 // Scenarios lists them, and the slow parts.
 var Scenarios = func() []string {
 	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall}
+	names = append(names, MoveScenarios...)
 	for _, p := range SlowParts {
 		names = append(names, p.Name)
 	}
@@ -124,6 +125,11 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	if fleet != nil {
 		fleet.print(cfg.Progress)
 	}
+	if slices.Contains(MoveScenarios, cfg.Scenario) && cfg.Part.first() {
+		if err := t.levelShards(ctx, cfg.Scenario); err != nil {
+			return nil, err
+		}
+	}
 	fmt.Fprintf(cfg.Progress, "seed %d: preparing %d routes and their past, through %d gateways\n", cfg.Seed, t.Routes, len(t.Gateways))
 	l, err := NewLoad(ctx, t, cfg.Workload, cfg.History)
 	if err != nil {
@@ -150,6 +156,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 
 	result, finishErr := l.Finish(ctx, cfg.Check, cfg.Progress)
 	result.Scenario, result.Phases, result.Sweeps, result.Fleet = cfg.Scenario, phases, sweeps, fleet
+	result.addMoving()
 	result.Summarize()
 	result.judgeSilences()
 	err = cmp.Or(err, finishErr)
@@ -188,6 +195,10 @@ func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() 
 			blow.enter = l.stall
 		}
 		return append([]step{before}, slices.Repeat([]step{blow}, max(cfg.Repeat, 1))...), undo, nil
+	case Drain, Grow, Comeback:
+		steps, err = l.planMoves(ctx, cfg.Scenario)
+		before.length = min(cfg.Duration, 15*time.Second)
+		return append([]step{before}, steps...), undo, err
 	case Machines:
 		steps, undo = l.planMachines(cfg)
 		return steps, undo, nil

@@ -24,6 +24,7 @@ type Target struct {
 	Fleet *spawn.Fleet // the cluster's machines, if this process started several
 
 	admin *httpjson.Client
+	own   bool // this process started it
 }
 
 // Connect fills in the defaults.
@@ -123,7 +124,7 @@ func (t *Target) Signal(ctx context.Context, signal admin.Signal, ids ...string)
 
 // Own returns the target for a cluster that this process started.
 func Own(ctx context.Context, c *spawn.Cluster) (*Target, error) {
-	t := &Target{Admin: c.Admin}
+	t := &Target{Admin: c.Admin, own: true}
 	if err := t.Secure(c.CA()); err != nil {
 		return nil, err
 	}

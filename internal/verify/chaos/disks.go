@@ -103,16 +103,27 @@ func wipeShards(t *trial) { t.forget(t.expendable(), empty) }
 
 func rollBackShards(t *trial) {
 	shards := t.expendable()
+	defer t.copyDisks(shards)()
+	t.forget(shards, rollBack)
+}
+
+// copyDisks makes the copies that rollBack goes back to, and returns what removes any that it has not.
+func (t *trial) copyDisks(shards []admin.Process) (remove func()) {
+	var copies []string
 	t.pause(ids(shards))
 	t.sleep(200 * time.Millisecond) // for system calls to finish
 	for _, s := range shards {
-		if t.err == nil {
-			defer os.RemoveAll(older(s.DataDir))
-		}
-		t.do(func() error { return os.CopyFS(older(s.DataDir), os.DirFS(s.DataDir)) })
+		t.do(func() error {
+			copies = append(copies, older(s.DataDir))
+			return os.CopyFS(older(s.DataDir), os.DirFS(s.DataDir))
+		})
 	}
 	t.heal()
-	t.forget(shards, rollBack)
+	return func() {
+		for _, dir := range copies {
+			os.RemoveAll(dir)
+		}
+	}
 }
 
 func older(dir string) string { return dir + ".older" }

@@ -19,6 +19,7 @@ type plan struct {
 	noRiders       bool // as on PostgreSQL and DynamoDB
 	wary           bool // workers notice their long pauses, as real ones do; without it zombies do their worst
 	keepers        int
+	healing        bool // see Options
 	catalog        bool // the routes are created through one, while faults last
 	raised         bool // routes run the ledger as it is released, and so never at version 1
 	errands        bool // see errands.go

@@ -132,7 +132,7 @@ func (w *world) startKeeper(i int, h *host) {
 			k.SetGroups(groups)
 		}
 		if w.catalog != nil {
-			registry = w.startSteward(i, setGroups).ReadRegistry
+			registry = w.startSteward(i, k, setGroups).ReadRegistry
 			return
 		}
 		p.relist = func() { setGroups(w.liveGroups()) }

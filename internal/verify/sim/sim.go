@@ -64,6 +64,8 @@ type Options struct {
 	Wary bool
 	// Crowd gives every worker so many nodes, so that its frames have many parts and its nodes tick in turn.
 	Crowd int
+	// Healing has the stewards choose moves too: see healing.go.
+	Healing bool
 	// Errands has half the calls set timers, delete ranges, and carry IDs that expire: see errands.go.
 	Errands bool
 	// Moves has records move in every seed: see moves.go.
@@ -137,6 +139,10 @@ type director interface {
 func Run(seed uint64, opt Options) Result {
 	d := newDice(seed)
 	p := newPlan(d)
+	for opt.Healing && !p.catalog {
+		p = newPlan(d)
+	}
+	p.healing = opt.Healing
 	p.noRiders = seed%2 == 1
 	if seed%16 == 11 {
 		p.stepTime = 13 * ms // so a turn has time for about two calls
@@ -150,7 +156,7 @@ func Run(seed uint64, opt Options) Result {
 	if seed%regroupedSeeds == 2 {
 		p.withMoves(d)
 	}
-	if opt.Moves || seed%movingSeeds == 0 {
+	if opt.Moves || opt.Healing || seed%movingSeeds == 0 {
 		p.withRecordMoves(d)
 	}
 	p.catalog = p.catalog && !opt.Successions
@@ -174,6 +180,9 @@ func Run(seed uint64, opt Options) Result {
 	}
 	if seed%rushedSeeds == 0 {
 		acts = slices.Insert(acts, len(acts)-1, w.rush)
+	}
+	if p.healing {
+		acts = []func(){w.weather, w.recover, w.audit, w.outlive}
 	}
 	for _, act := range acts {
 		if w.result.Failure == nil {
@@ -243,6 +252,9 @@ func (w *world) weather() {
 	}
 	if w.plan.moves {
 		w.moveRoutes()
+	}
+	if w.plan.healing {
+		w.drainSome()
 	}
 	if w.successions {
 		for range 3 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/keeper/steward"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -16,19 +17,20 @@ import (
 // A stewardship connects the real steward of one keeper to the world.
 type stewardship struct {
 	*process
+	keeper    *keeper.Keeper
 	number    int      // among the keepers
 	own       *gateway // its courier
 	client    *catalog.Client
 	setGroups func([]group.Group)
 }
 
-func (w *world) startSteward(i int, setGroups func([]group.Group)) *steward.Steward {
+func (w *world) startSteward(i int, k *keeper.Keeper, setGroups func([]group.Group)) *steward.Steward {
 	p := w.keepers[i]
-	s := &stewardship{process: p, number: i, own: w.startCourier(p.name+"'s", p.host), setGroups: setGroups}
+	s := &stewardship{process: p, keeper: k, number: i, own: w.startCourier(p.name+"'s", p.host), setGroups: setGroups}
 	s.client = catalog.NewClient(s, catalog.Config{Shards: s, Random: p.loop.Rand().Uint64})
 	tasks := task.NewPool(context.Background(), p.loop, p.post)
 	w.pools = append(w.pools, tasks)
-	return steward.Start(steward.Options{Tasks: tasks, Keeper: s, Shards: s, Courier: s, Catalog: s.client, Logger: p.log})
+	return steward.Start(steward.Options{Tasks: tasks, Keeper: s, Shards: s, Courier: s, Catalog: s.client, Logger: p.log, MoveAfter: moveAfter})
 }
 
 func (s *stewardship) SetGroups(groups []group.Group) {
@@ -41,6 +43,13 @@ func (s *stewardship) SetGroups(groups []group.Group) {
 
 // Staffs has every steward do every job, which real ones do only while their keepers disagree on the buckets.
 func (s *stewardship) Staffs(group.Crew) bool { return true }
+
+func (s *stewardship) Place(g group.Group) {
+	s.w.checkList(s.process, s.client)
+	s.keeper.Place(g)
+}
+
+func (s *stewardship) Reaches(g group.Group, shard int) bool { return s.keeper.Reaches(g, shard) }
 
 func (s *stewardship) Count() int { return len(s.w.shards) }
 

@@ -49,6 +49,10 @@ func (w *world) written(c *call) {
 	if *c.claim != m.owner || c.claim.Boot != m.shard.boot {
 		w.fail(NewestWriter, "%s writes %s as incarnation %d, after a newer claim or a restart", c.from, m, c.claim.Incarnation)
 	}
+	if c.claim.Incarnation == store.LastIncarnation {
+		w.erased(m)
+		return
+	}
 	_, values := m.items()
 	root, trusted := m.head.Root, m.trusted()
 	for _, it := range c.batch.Puts {

@@ -37,4 +37,64 @@ var healingGuards = []guard{
 		test:    test{"internal/keeper/planner", "TestLoadThatWaversMovesNothing"},
 		symptom: `it flaps`,
 	},
+	{
+		name:    "catalogs-old-records-are-never-erased",
+		test:    test{"internal/keeper/steward", "TestASilentShardsRecordsAreRebuiltAndErasedWhenItReturns"},
+		symptom: `the catalog's old record is erased`,
+	},
+	{
+		name:    "records-stay-until-move-after",
+		test:    test{"internal/keeper/steward", "TestASilentShardsRecordsAreRebuiltAndErasedWhenItReturns"},
+		symptom: `before its shard has had the time`,
+	},
+	{
+		name:    "shard-is-not-empty-until-its-moves-have-finished",
+		test:    test{"internal/keeper/steward", "TestAnOldRecordIsNeededUntilTheNewOneHasRejoined"},
+		symptom: `said to have 0 records`,
+	},
+	{
+		name:    "move-ends-only-when-its-record-has-rejoined",
+		test:    test{"internal/keeper/steward", "TestAnOldRecordIsNeededUntilTheNewOneHasRejoined"},
+		symptom: `erased too soon`,
+	},
+	{
+		name:    "keeper-that-is-cut-off-moves-nothing",
+		test:    test{"internal/keeper/steward", "TestAKeeperThatIsCutOffMovesNothing"},
+		symptom: `it gives up the shards`,
+	},
+	{
+		name:    "shard-that-any-keeper-reaches-is-not-silent",
+		test:    test{"internal/keeper/steward", "TestAShardThatAnotherKeeperReachesKeepsItsRecords"},
+		symptom: `moved off a shard that is well`,
+	},
+	{
+		name:    "move-is-cancelled-if-its-shard-returns",
+		test:    test{"internal/keeper/steward", "TestAMoveIsCancelledIfItsCauseEndsBeforeTheSwitch"},
+		symptom: `though its shard is back`,
+	},
+	{
+		name:    "move-begins-only-with-witnesses",
+		test:    test{"internal/keeper/steward", "TestNoMoveBeginsWithoutWitnesses"},
+		symptom: `could not end`,
+	},
+	{
+		name:    "move-is-switched-only-with-witnesses",
+		test:    test{"internal/keeper/steward", "TestNoMoveTakesARecordThatTheQuorumNeeds"},
+		symptom: `two trusted records`,
+	},
+	{
+		name:    "record-is-prepared-only-while-it-is-still-coming",
+		test:    test{"internal/keeper/steward", "TestAKeeperThatIsHeldUpPreparesNoRecordThatHasRejoined"},
+		symptom: `marked as new`,
+	},
+	{
+		name:    "old-record-is-erased-only-once-copies-have-its-move",
+		test:    test{"internal/keeper/steward", "TestAnOldRecordStaysWhileARestoreWouldLookForIt"},
+		symptom: `that has been erased`,
+	},
+	{
+		name:    "drain-that-cannot-end-is-refused",
+		test:    test{"internal/cluster/admin", "TestADrainThatCouldNeverEndIsRefused"},
+		symptom: `got 202`,
+	},
 }

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/text"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+)
+
+func drainCommand() *cobra.Command {
+	var port adminPort
+	var undo, detach bool
+	cmd := &cobra.Command{
+		Use:   "drain [SHARD | MACHINE]",
+		Short: "Move every record off a shard or a machine, dead or alive",
+		Long: `Moves the records to other shards while their routes serve, and shows the progress.
+Nothing new is put there. When it ends, the disks can be thrown away. A machine has
+then left the cluster. With no argument it lists the shards and their records.
+
+The cluster does the work, so this command can be interrupted, and repeated.
+The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
+		Example: "  mayfly drain store-7\n  mayfly drain 10.0.0.12 --admin 10.0.0.1:8081\n  mayfly drain store-7 --undo",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d := drain{adminPort: &port, out: cmd.OutOrStdout()}
+			switch {
+			case len(args) == 0 && (undo || detach):
+				return errors.New("name a shard, such as store-7, or a machine")
+			case len(args) == 0:
+				var view admin.Shards
+				if err := d.ask(cmd.Context(), http.MethodGet, admin.ShardsPath, &view); err != nil {
+					return err
+				}
+				return view.WriteTable(d.out)
+			}
+			if d.target = text.Trim(args[0]); undo {
+				return d.undo(cmd.Context())
+			}
+			if err := d.ask(cmd.Context(), http.MethodPut, d.path(), nil); err != nil {
+				return err
+			}
+			if detach {
+				_, err := fmt.Fprintf(d.out, "%s is draining. `mayfly drain` shows how far it has come.\n", d.target)
+				return err
+			}
+			return d.await(cmd.Context())
+		},
+	}
+	port.addFlags(cmd)
+	// These two choose what the command does. They have no gain to measure. See journal/healing.md.
+	cmd.Flags().BoolVar(&undo, "undo", false, "call the drain off, so that it is given records again")
+	cmd.Flags().BoolVar(&detach, "detach", false, "begin the drain, and do not wait for it")
+	return cmd
+}
+
+// A drain is one run of that command.
+type drain struct {
+	*adminPort
+	out    io.Writer
+	target string
+}
+
+func (d drain) ofShard() bool { return topology.IsID(topology.Store, d.target) }
+
+func (d drain) path() string {
+	if d.ofShard() {
+		return admin.ShardsPath + "/" + d.target + "/drain"
+	}
+	return "/v1/machines/" + url.PathEscape(d.target) + "/drain"
+}
+
+func (d drain) ask(ctx context.Context, method, path string, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	return d.call(ctx, method, path, nil, answer)
+}
+
+func (d drain) undo(ctx context.Context) error {
+	if err := d.ask(ctx, http.MethodDelete, d.path(), nil); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(d.out, "%s is not draining, and will be given its share of the records.\n", d.target)
+	return err
+}
+
+// await prints each change, until the target is empty.
+func (d drain) await(ctx context.Context) error {
+	const giveUpAfter = time.Minute // without an answer
+	began, heard, last := time.Now(), time.Now(), ""
+	for ; ctx.Err() == nil; clock.Sleep(ctx, time.Second) {
+		var view admin.Shards
+		if err := d.ask(ctx, http.MethodGet, admin.ShardsPath, &view); err != nil && time.Since(heard) > giveUpAfter {
+			return fmt.Errorf("the drain goes on, but its progress is not known: %w", err)
+		} else if err != nil {
+			continue
+		}
+		line, ended := d.progress(view)
+		if heard = time.Now(); line != last {
+			fmt.Fprintf(d.out, "%4.0fs  %s\n", time.Since(began).Seconds(), line)
+		}
+		if last = line; ended {
+			return d.outcome(view)
+		}
+	}
+	return fmt.Errorf("the drain goes on: `mayfly drain %s --undo` calls it off", d.target)
+}
+
+// shards returns the target's. A machine has none once it has left.
+func (d drain) shards(view admin.Shards) []admin.Shard {
+	return slices.DeleteFunc(slices.Clone(view.Shards), func(s admin.Shard) bool { return s.ID != d.target && (d.ofShard() || s.Host != d.target) })
+}
+
+func (d drain) outcome(view admin.Shards) error {
+	if slices.ContainsFunc(d.shards(view), func(s admin.Shard) bool { return !s.Draining }) {
+		return errors.New("someone has called the drain off")
+	}
+	return nil
+}
+
+func (d drain) progress(view admin.Shards) (line string, ended bool) {
+	left, shards := 0, d.shards(view)
+	for _, s := range shards {
+		left += s.Records
+	}
+	line = fmt.Sprintf("%s has %d records left", d.target, left)
+	switch {
+	case d.outcome(view) != nil:
+		return line, true
+	case left > 0 && view.Waiting != "":
+		return line + "; " + view.Waiting, false
+	case left > 0:
+		return line, false
+	case d.ofShard():
+		return d.target + " is empty, and its disk can be thrown away.", true
+	case len(shards) > 0:
+		return d.target + " is empty, and is leaving the cluster", false
+	}
+	return d.target + " has no records, and can be turned off for good.", true
+}

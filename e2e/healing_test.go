@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/bench"
+)
+
+func (c cluster) untilShards(what string, wanted func(admin.Shards) bool) {
+	c.t.Helper()
+	eventually(c.t, what, func() bool {
+		var view admin.Shards
+		return c.admin("GET", admin.ShardsPath, nil, &view) == nil && wanted(view)
+	})
+}
+
+func TestAShardIsDrainedAndALoneMachineGrows(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "5", "--shards", "6", "--nodes-per-worker", "5")
+	crowd := gather(t, c.client(), "route-1")
+	c.seatIsFree("route-2")
+	id := c.route("route-1").Nodes[0].StoreShard
+	dir := c.process(id).DataDir
+
+	succeeds(t, "can be thrown away", "drain", "--admin", c.Admin, id)
+	fails(t, "at least 5", "drain", "--admin", c.Admin, c.route("route-1").Nodes[1].StoreShard)
+	succeeds(t, "drained", "drain", "--admin", c.Admin)
+	crowd.audit()
+
+	c.Kill()
+	check(t, os.RemoveAll(dir))
+	c.Flags = append(c.Flags, "--shards", "8")
+	check(t, c.Restart(deadline(t)))
+	succeeds(t, "is not draining", "drain", "--admin", c.Admin, id, "--undo")
+	c.untilShards("the new shards take their share", bench.AreEven)
+	c.seatIsTaken("route-2")
+}
+
+// In the end most of each group's records, the catalog's too, are ones that were rebuilt.
+func TestDeadShardsAreReplacedOneAfterAnother(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "2", "--shards", "5", "--nodes-per-worker", "2", "--move-after", "5s")
+	c.seatIsFree("route-2")
+	c.Kill()
+	c.Flags = append(c.Flags, "--shards", "8")
+	check(t, c.Restart(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+
+	var revivals []func()
+	for _, id := range []string{"store-0", "store-1", "store-2"} {
+		revivals = append(revivals, c.keepDead(id))
+		c.untilShards(id+" is replaced", bench.AreEmpty(id))
+	}
+	c.seatIsTaken("route-2")
+	for _, revive := range revivals {
+		revive()
+	}
+	c.untilShards("they are heard again", func(view admin.Shards) bool {
+		return !slices.ContainsFunc(view.Shards, func(s admin.Shard) bool { return s.Silent })
+	})
+	c.seatIsTaken("route-2")
+	crowd.audit()
+}

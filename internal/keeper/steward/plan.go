@@ -1,0 +1,152 @@
+package steward
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper/planner"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// The keeper that staffs the catalog begins the moves that package planner asks for. Two that do so
+// at once only double the pace: the catalog lets a group have one move at a time.
+
+const (
+	// calmFor is how long every shard must have run before any are evened out. Until then machines may still be starting, or restarting in turn.
+	calmFor = 15 * time.Second
+	// unreadyFor is how long a group is passed over once it has been found unfit for a move.
+	unreadyFor = 5 * time.Second
+)
+
+// Waiting says why a record that must move cannot, if this keeper plans and knows of one.
+func (s *Steward) Waiting() error { return s.stuck }
+
+func (s *Steward) plan(ctx context.Context) error {
+	if !s.mayPlan() {
+		s.stuck = nil
+		return nil
+	}
+	if s.now() >= s.weighed+weighEvery(len(s.followed)) {
+		s.weigh(ctx)
+	}
+	if s.paidUntil >= s.now()+followEvery {
+		return nil
+	}
+	// Most plans are empty. Only the others need fresh weights, and to know the room.
+	var moves []planner.Move
+	if moves, s.stuck = planner.Plan(s.cluster(nil)); len(moves) == 0 {
+		return nil
+	}
+	s.weighAfresh(ctx)
+	if s.Room != nil {
+		maps.Copy(s.free, s.Room(ctx))
+	}
+	if _, err := s.Catalog.Members(ctx); err != nil || !s.mayPlan() {
+		return nil
+	}
+	moves, s.stuck = planner.Plan(s.cluster(s.free))
+	return s.begin(ctx, moves)
+}
+
+// mayPlan reports whether it is this keeper's job, and it has lately seen which shards answer.
+func (s *Steward) mayPlan() bool {
+	return s.plans() && s.sawAll != 0 && s.now()-s.sawAll < s.watchEvery()+3*store.Timeout
+}
+
+// live returns the entries whose records can move.
+func (s *Steward) live(entries []catalog.Entry) []catalog.Entry {
+	return slices.DeleteFunc(append([]catalog.Entry{s.Catalog.Own()}, entries...), func(e catalog.Entry) bool {
+		return e.Stage != catalog.Live || e.Crew == group.Catalog.Crew && !e.IsCatalog()
+	})
+}
+
+func (s *Steward) cluster(free map[int]int64) planner.Cluster {
+	now := s.now()
+	c := planner.Cluster{Even: s.MoveAfter > 0, Allowance: now + followEvery - max(s.paidUntil, now)}
+	for n, listed := range s.Catalog.KnownMembers().Shards() {
+		var v vigil
+		if n < len(s.vigils) {
+			v = s.vigils[n]
+		}
+		shard := planner.Shard{Shard: listed, Answers: v.boot != 0}
+		shard.Silent = listed.Silent && v.listed >= secondOpinion && s.MoveAfter > 0
+		if bytes, known := free[n]; known {
+			shard.Free = &bytes
+		}
+		c.Even = c.Even && (shard.Silent || shard.Draining || shard.Answers && now-v.since >= min(calmFor, s.MoveAfter))
+		c.Shards = append(c.Shards, shard)
+	}
+	maps.DeleteFunc(s.unready, func(_ group.ID, until time.Duration) bool { return until <= now })
+	for _, e := range s.live(s.Catalog.Entries()) {
+		c.Groups = append(c.Groups, planner.Group{Entry: e, Weight: s.weights[e.ID].Weight, Unready: s.unready[e.ID] != 0})
+	}
+	return c
+}
+
+// begin begins those of some moves that could be finished now.
+func (s *Steward) begin(ctx context.Context, moves []planner.Move) error {
+	var groups []group.Group
+	for _, m := range moves {
+		groups = append(groups, m.Entry.Group)
+	}
+	inventories, err := provision.Inspect(ctx, s.answering(), groups...)
+	var begun []catalog.Move
+	for i, inv := range inventories {
+		m := moves[i]
+		//guard:move-begins-only-with-witnesses !hasWitnesses(inv, m.Node) => false
+		if !hasWitnesses(inv, m.Node) || m.Cause == planner.Even && trusted(inv, 0) < inv.Group.Size() {
+			s.unready[inv.Group.ID] = s.now() + unreadyFor
+			continue
+		}
+		s.Logger.Info("a record begins to move", "route", m.Entry.Name, "node", m.Node, "from", m.Entry.Shard(m.Node), "to", m.Shard, "cause", m.Cause)
+		begun, s.paidUntil = append(begun, m.Move), max(s.paidUntil, s.now())+m.Takes
+	}
+	if len(begun) == 0 {
+		return err
+	}
+	defer s.prepareNow.Send()
+	return s.Catalog.BeginMove(ctx, begun...)
+}
+
+// hasWitnesses reports whether a new record of a node could rejoin from the other nodes' alone.
+func hasWitnesses(inv provision.Inventory, moving group.Node) bool {
+	return trusted(inv, moving) >= inv.Group.Quorum()
+}
+
+func trusted(inv provision.Inventory, except group.Node) (records int) {
+	for _, r := range inv.Records {
+		if r.Node != except && r.Condition == provision.Intact && r.Trusted() {
+			records++
+		}
+	}
+	return records
+}
+
+// answering returns the shards, but for those that are known not to answer. A call to one of those fails at once.
+func (s *Steward) answering() store.Shards {
+	silent := slices.Clone(s.Catalog.KnownMembers().Silent)
+	for n, v := range s.vigils {
+		if v.silent > 0 {
+			silent = append(silent, n)
+		}
+	}
+	return without{s.Shards, silent}
+}
+
+type without struct {
+	store.Shards
+	silent []int
+}
+
+func (w without) Read(shard int, q store.Query, done func(store.Page, error)) {
+	if slices.Contains(w.silent, shard) {
+		done(store.Page{}, errSilent(shard))
+		return
+	}
+	w.Shards.Read(shard, q, done)
+}
