@@ -171,27 +171,18 @@ func (f *feed) spread(d *state.Decision) error {
 	if len(d.Body) == 0 {
 		return errAbridged
 	}
-	ops, err := streams.DecodeOps(d.Body)
-	if err != nil {
-		return err
-	}
-	results, err := streams.DecodeResults(d.Answer)
-	if err != nil || len(results) != len(ops) {
-		return broken(f.group.name, err)
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for i := range ops {
-		op, r := &ops[i], &results[i]
+	err := streams.EachOp(d.Body, d.Answer, func(op *streams.Op, r *streams.Result) {
 		watchers, e := f.watchers[op.Path], event{index: d.Index}
 		switch {
 		case watchers == nil:
-			continue
+			return
 		case op.Verb == streams.Append && r.Verdict == streams.Done && op.Upload.Token == 0:
 			e = event{d.Index, r.ID, r.From, r.Tail, bytes.Clone(op.Data), r.Closed}
 		case op.Verb == streams.Append && r.Verdict == streams.Done, op.Verb == streams.Create, op.Verb == streams.Delete:
 		case r.ID != 0 && r.Verdict != streams.Gone: // else it has expired
-			continue
+			return
 		}
 		for w := range watchers {
 			if w.unread += len(e.data) + 64; w.unread > maxUnread {
@@ -201,6 +192,9 @@ func (f *feed) spread(d *state.Decision) error {
 			}
 			w.ring()
 		}
+	})
+	if err != nil {
+		return broken(f.group.name, err)
 	}
 	return nil
 }

@@ -1,6 +1,11 @@
 package streams
 
-import "github.com/ferrybook/mayfly/internal/base/codec"
+import (
+	"cmp"
+	"unsafe"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+)
 
 // A record is written as those of its fields that are not zero, each after its number, and then a 0. One
 // method lists the fields, for writing and reading alike. New fields go at the end of that list.
@@ -8,6 +13,7 @@ type coder struct {
 	w       codec.Writer
 	r       codec.Reader
 	reading bool
+	lending bool // texts are read in place
 	field   byte
 }
 
@@ -57,7 +63,12 @@ func (c *coder) text(v *string, limit int) {
 	switch {
 	case !c.next(*v != ""):
 	case c.reading:
-		if *v = c.r.String(); len(*v) > limit {
+		if b := c.r.Bytes(); c.lending {
+			*v = unsafe.String(unsafe.SliceData(b), len(b))
+		} else {
+			*v = string(b)
+		}
+		if len(*v) > limit {
 			c.r.Fail()
 		}
 	default:
@@ -247,6 +258,23 @@ func DecodeOps(command []byte) ([]Op, error) { return decodeAll(command, (*Op).f
 
 // DecodeResults returns what a command's answer says of each op.
 func DecodeResults(answer []byte) ([]Result, error) { return decodeAll(answer, (*Result).fields) }
+
+// EachOp lends visit a command's ops, each with its result. Their texts and bytes are part of the command and its answer.
+func EachOp(command, answer []byte, visit func(*Op, *Result)) error {
+	ops := coder{r: codec.NewReader(command), reading: true, lending: true}
+	results := coder{r: codec.NewReader(answer), reading: true, lending: true}
+	for op, result := new(Op), new(Result); ops.r.Len()+results.r.Len() > 0; visit(op, result) {
+		*op, *result = Op{}, Result{}
+		op.fields(&ops)
+		ops.end(0)
+		result.fields(&results)
+		results.end(0)
+		if err := cmp.Or(ops.r.Err(), results.r.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // Encode returns the query as the machine takes it.
 func (q Query) Encode() []byte { return encode(nil, &q, (*Query).fields) }
