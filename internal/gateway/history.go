@@ -26,28 +26,33 @@ const (
 	busyCalls = 8
 	busyPage  = 128 << 10
 	busyRate  = 8 << 20 // bytes a second
+	// A follower that has fallen behind needs that much, to outrun the writes. An export's bytes count once for each busyCalls in flight, up to so many times.
+	mostWeight = 4
 )
 
 // A historyLane is where the readers of old pages wait behind customers. See journal/fairness.md.
 type historyLane struct {
-	asked *semaphore.Weighted
-	pace  *rate.Limiter
+	asked              *semaphore.Weighted
+	followers, exports *rate.Limiter
 }
 
 func newHistoryLane() historyLane {
-	return historyLane{semaphore.NewWeighted(historyBytes), rate.NewLimiter(busyRate, busyPage)}
+	return historyLane{semaphore.NewWeighted(historyBytes), rate.NewLimiter(busyRate, busyPage), rate.NewLimiter(busyRate, busyPage)}
 }
 
-// readHistory carries a mail.History to a route, when its turn has come.
-func (g *Gateway) readHistory(ctx context.Context, r *route, request mail.Request) (state.Outcome, error) {
+// readHistory carries a mail.History to a route, when its turn has come. An export is a call that will not wait at the log's end.
+func (g *Gateway) readHistory(ctx context.Context, r *route, request mail.Request, export bool) (state.Outcome, error) {
 	if !g.pages.enter(&r.pages) {
 		return state.Outcome{}, errOverloaded
 	}
 	defer g.pages.leave(&r.pages)
-	busy := g.calls.inside.Load() >= busyCalls
+	pace, weight := g.history.exports, min(int(g.calls.inside.Load())/busyCalls, mostWeight)
+	if !export {
+		pace, weight = g.history.followers, min(weight, 1)
+	}
 	request.Bytes = min(max(historyBytes/int(g.pages.inside.Load()), leastPage), state.MaxHistory)
-	if busy {
-		request.Bytes = min(request.Bytes, busyPage)
+	if weight > 0 {
+		request.Bytes = min(request.Bytes, busyPage/weight)
 	}
 
 	turn, cancel := context.WithTimeout(ctx, historyWait)
@@ -60,8 +65,8 @@ func (g *Gateway) readHistory(ctx context.Context, r *route, request mail.Reques
 	silent := time.AfterFunc(health.Tick, release) // a route that is down must not keep the others out
 	o, err := g.backend.Courier.Do(ctx, r.Group, request)
 	silent.Stop()
-	if busy && len(o.Answer) > shortPage {
-		time.Sleep(g.history.pace.ReserveN(time.Now(), min(len(o.Answer), busyPage)).Delay())
+	if weight > 0 && len(o.Answer) > shortPage {
+		time.Sleep(pace.ReserveN(time.Now(), min(weight*len(o.Answer), busyPage)).Delay())
 	}
 	return o, err
 }

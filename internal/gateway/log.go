@@ -87,7 +87,7 @@ func (c *call) waiting(verb mail.Verb, from uint64) mail.Request {
 func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
 	r := c.to
 	for {
-		o, err := g.readHistory(ctx, r, mail.Request{Verb: mail.History, From: l.next, Limit: l.room})
+		o, err := g.readHistory(ctx, r, mail.Request{Verb: mail.History, From: l.next, Limit: l.room}, c.wait == 0)
 		page, err := pageOf(r, o, err)
 		if err != nil && l.room == c.limit {
 			return err

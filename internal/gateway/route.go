@@ -38,7 +38,7 @@ func (r *Route) Do(ctx context.Context, request mail.Request) (state.Outcome, er
 	g, c := r.gateway, call{start: time.Now(), to: r.route}
 	ctx = context.WithoutCancel(ctx)
 	if request.Verb == mail.History {
-		return g.readHistory(ctx, r.route, request)
+		return g.readHistory(ctx, r.route, request, false)
 	}
 	if err := g.screen(r.route); err != nil {
 		return state.Outcome{}, err
