@@ -20,6 +20,7 @@ import (
 const (
 	onSaleRoutes = 50
 	onSaleSeats  = 500
+	crowdWait    = 25 * time.Millisecond // about how long a call keeps its connection
 )
 
 // prepareOnSale opens the sailings, and returns what starts their customers.
@@ -35,6 +36,8 @@ func (l *Load) prepareOnSale(ctx context.Context, cfg Config) (start func(contex
 			return nil, err
 		}
 	}
+	// The crowd is connected before the sale opens, or the generator would fall behind while it dials.
+	l.pool.Connect(int((cfg.SaleRate + cfg.MapRate) * crowdWait.Seconds()))
 	return func(context.Context) error {
 		l.flows.Go(func() {
 			for i := range cfg.Watchers {

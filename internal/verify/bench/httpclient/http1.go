@@ -62,12 +62,38 @@ func (p *Pool) startHTTP1(s *server, request func() Request, answer Answer) bool
 		return true
 	}
 	defer b.mu.Unlock()
-	if b.dialling == maxDials || len(b.all)+b.dialling >= b.most {
+	if b.dialling >= maxDials || len(b.all)+b.dialling >= b.most {
 		return false
 	}
 	b.dialling++
 	go p.open(s, request, answer)
 	return true
+}
+
+// Connect opens about so many HTTP/1.1 connections ahead of need, within the pool's limit.
+func (p *Pool) Connect(connections int) {
+	if p.version == 2 {
+		return
+	}
+	var dialling sync.WaitGroup
+	servers := *p.servers.Load()
+	for _, s := range servers {
+		dialling.Go(func() {
+			b := &s.http1
+			for range connections / len(servers) {
+				b.mu.Lock()
+				if len(b.all)+b.dialling >= b.most {
+					b.mu.Unlock()
+					return
+				}
+				b.dialling++
+				b.mu.Unlock()
+				p.open(s, func() Request { return pingRequest }, func(int, []byte, error) {})
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	dialling.Wait()
 }
 
 // open makes a connection for an exchange.

@@ -233,10 +233,12 @@ func (p *Pool) choose(now time.Time) *server {
 	})]
 }
 
-// ping asks for a path that does not exist, which a gateway refuses without asking any route.
+// pingRequest asks for a path that does not exist, which a gateway refuses without asking any route.
+var pingRequest = Request{Method: "GET", Path: "/v1/"}
+
 func (p *Pool) ping(ctx context.Context, s *server) error {
 	answered := make(chan error, 1)
-	p.startHTTP2(s, &s.pings, Request{Method: "GET", Path: "/v1/"}, func(_ int, _ []byte, err error) { answered <- err })
+	p.startHTTP2(s, &s.pings, pingRequest, func(_ int, _ []byte, err error) { answered <- err })
 	select {
 	case err := <-answered:
 		return err
