@@ -150,6 +150,10 @@ func FuzzCommandsAndQueries(f *testing.F) {
 		if results, _ := DecodeResults(o.Answer); err == nil && len(results) != len(ops) {
 			t.Errorf("%d ops have %d results", len(ops), len(results))
 		}
+		var lent []Op
+		if wrong := EachOp(command, o.Answer, func(op *Op, _ *Result) { lent = append(lent, *op) }); (wrong == nil) != (err == nil) || err == nil && !reflect.DeepEqual(lent, ops) {
+			t.Errorf("the ops %+v are lent as %+v, %v", ops, lent, wrong)
+		}
 		for _, op := range ops {
 			once := op.AppendTo(nil)
 			if again, err := DecodeOps(once); err != nil || !bytes.Equal(again[0].AppendTo(nil), once) {
