@@ -84,13 +84,13 @@ func (p Provisioner) newestSnapshot(g group.Group, done func(Record)) {
 	}
 }
 
-// mark writes a new record's first value. Every keeper writes the same bytes.
+// mark writes a new record's first value. Under one boot, every keeper writes the same bytes.
 func mark(a *record.Access, old group.Record, end func(error)) {
 	wal.Peek(a, a.Self, func(v wal.View, err error) {
 		switch {
 		case errors.Is(err, codec.ErrDamaged), !v.New() && v.Head != (wal.Head{}):
 			end(ErrSpoilt)
-		case err != nil, v.New():
+		case err != nil, v.New() && v.Replaces.Since == a.Claim.Boot:
 			end(err)
 		default:
 			wal.Open(a, wal.Record{}, func() { end(nil) }).Replace(old, a.Group.Placement())

@@ -50,7 +50,12 @@ func (l *Log) Inherit(old Record, lost bool) {
 }
 
 // Elsewhere returns the mark for a record in another partition. That never lacks it, but is given it as a memo while it is lost.
-func (m Mark) Elsewhere() Mark { return Mark{head: m.head, log: m.log} }
+func (m Mark) Elsewhere() Mark {
+	if m.log != nil && m.log.start > m.head.Root.LogIndex {
+		return Mark{head: m.head} // its snapshot was never stored, so the memo would make a whole record seem behind
+	}
+	return Mark{head: m.head, log: m.log}
+}
 
 // Mark returns a mark of the memo's log, for a record in another partition.
 func (m Memo) Mark() Mark {

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
@@ -26,6 +28,7 @@ func TestStoriesOfMoves(t *testing.T) {
 		"heir forgets that it has rejoined":         heirForgetsThatItHasRejoined,
 		"two seeds die in a move":                   func(s *stage) { s.becomeCatalog(); twoShardsDieInAMove(s) },
 		"inheritance overtakes a rejoin":            inheritanceOvertakesARejoin,
+		"node moves while it stores a snapshot":     nodeMovesWhileItStoresASnapshot,
 		"a move and two rollbacks":                  aMoveAndTwoRollbacks,
 		"a move and three empty disks":              aMoveAndThreeEmptyDisks,
 		"old record goes on after it is inherited":  oldRecordGoesOnAfterItIsInherited,
@@ -298,6 +301,32 @@ func inheritanceOvertakesARejoin(s *stage) {
 	s.must("the new record inherits", func() bool { return !s.r.member(A).head.Lost() })
 	slow.lift()
 	s.try(s.trusted(B))
+}
+
+// What E's worker remembers does not join the log in E's record, which has lost nothing all the same.
+func nodeMovesWhileItStoresASnapshot(s *stage) {
+	e := s.current[E]
+	cut := s.bar(to(e), peer)
+	s.openSailing()
+	s.must("a seat is held", s.ask(0, "s1", hold))
+	s.wait(3 * time.Second)
+	root := s.bar(from(e), puts, func(p *packet) bool {
+		head, _ := wal.DecodeHead(p.call.claim.Partition, p.call.batch.Puts[0])
+		return head.Root.LogIndex > 0
+	})
+	cut.drop()
+	s.must("E has copied a snapshot", root.holds)
+	s.move(E)
+	for _, n := range []group.Node{B, C} {
+		s.current[n].kill()
+		s.putBack(s.r.member(n), nil)
+	}
+	offer := &mail.TakeOn{Worker: e.name, Assignments: []invocation.Assignment{{Group: s.r.Group, Incarnation: 2}}}
+	e.receive(letter{e.launcher, e.Slot.Address(), mail.Encode(offer)})
+	root.drop()
+	s.start(B)
+	s.start(C)
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
 }
 
 // withoutBAndC runs the other three, while those two's shards are silent.
