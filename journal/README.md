@@ -26,7 +26,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [catalog.md](catalog.md) | the list of routes: IDs, revisions, deletion, and placement by zone |
 | [crews.md](crews.md) | crews in the catalog; workers that take routes on; the default; kills of large workers |
 | [attack-frames.md](attack-frames.md) | an independent attack on frames and crews: no wrong answer, and two ways in which a repacking stopped routes |
-| [moves.md](moves.md) | moving a record to another shard: designed and modelled, **not built** |
+| [moves.md](moves.md) | moving a record to another shard: its peers are fenced, and the new record inherits only if it must |
 | [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |
 | [slips.md](slips.md) | the second round of mistakes: twin shards, copies with one ID, disks that turn up, and numbers that are used twice |
 | [expiry-ranges-timers.md](expiry-ranges-timers.md) | IDs with their deadline in their text; deleted ranges as marks on tables; timers as commands |

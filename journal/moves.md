@@ -1,94 +1,77 @@
 # Moving a record to another shard
 
-**This is designed and modelled. It is not built:** today a record stays on its first shard for ever.
+**Problem.** A dead machine's records were never rebuilt, new shards relieved no old route, and no shard could be retired. A move looks like a lost disk, which [rejoining](rejoin.md) repairs. But a lost disk is gone.
+After a move the old record is still there, trusted and writable, and a worker with old orders finds it in good health. Its shard may be paused, cut off, rolled back, or dead until next month.
 
-**Problem.** New shards relieve no old route, and an old shard cannot be retired. A move looks like a lost disk, which [rejoining](rejoin.md) already repairs. But a lost disk is
-gone, and its boot with it. After a move the old record is still there, trusted and writable, and a worker with old orders finds it in good health. That is two live records of one node.
-The old shard may be paused, cut off, rolled back, or dead until next month, and we must be able to go on without a word from it.
+[The manual](../docs/internals/moves.md) has the rules that were built. This entry says why those.
 
-A *placement* says which shard holds each of a group's records. Its *generation* rises with each move. The *registry* is whatever knows the newest one for certain.
+## Fence the record, or its peers
 
-## The designs
-
-All four are in commit `c93c27e` (`go test ./internal/verify/model -v -schedules 500000`). Each begins the new record empty, and lets it rejoin.
-A schedule has up to 5 moves, 12 restarts or rollbacks, 4 campaigns, and 8 terms in a placement. Any worker may be a zombie or have any older placement, and anything may happen to an old record.
+These four are in commit `c93c27e`, as models. A schedule had up to 5 moves, 12 restarts or rollbacks, and 4 campaigns. Any worker may be a zombie, or have any older placement.
 
 | design | three nodes | five nodes | |
 |---|---|---|---|
-| Seal the old record with a claim that no bid can beat, and then move. | lost write in schedule 1 | stale read in schedule 129 | The seal is on the old disk, and goes back with it. A stale worker then rejoins there. |
-| The same, and every rejoin asks the registry. | nothing in 500,000 | nothing in 500,000 | Safe, and the fewest rules. But it waits for the old shard, so one that is lost can never be drained. |
-| The same, but skip the seal if the shard is silent. | lost write in schedule 23 | lost write in schedule 29 | The shard comes back, and its record completes a majority with the two that the new one does not need. |
-| **Terms name placements, and every rejoin asks the registry.** | nothing in 500,000 | nothing in 500,000 | Chosen. It never calls the old shard. |
+| Seal the old record with a claim that no bid can beat, and then move. | lost write in schedule 1 | stale read in schedule 129 | The seal is on the old disk, and goes back with it. |
+| The same, and every rejoin asks the registry. | nothing in 500,000 | nothing in 500,000 | It waits for the old shard, so a dead one is never healed. |
+| The same, but skip the seal if the shard is silent. | lost write in schedule 23 | lost write in schedule 29 | The shard comes back, and completes a majority with the two that the new record does not need. |
+| **The peers leave the old placement, and every rejoin asks the registry.** | nothing in 500,000 | nothing in 500,000 | It never needs the old shard. |
 
-**Raft's own change of membership** was weighed by argument only. It keeps the membership in the log, which is what a rollback forgets, so a suspect would not know whose records are its witnesses, and
-would need the registry all the same. On top of that come a sixth node with a slot and a worker, and joint majorities in the ballot, the rejoin and the confirmation of reads, none of which the library does for us.
+Raft's own change of membership was weighed by argument only. It keeps the membership in the log, which is what a rollback forgets, so it would need the registry all the same. It would add a sixth worker, and joint majorities in the ballot, the rejoin and the reads.
 
-## The winner
+## What changed in the building
 
-The old record cannot be fenced, so its peers are. A rejoin already makes a majority store a higher term. If that term also says "the placement has changed", no majority is left for the old one.
+**The generation is not in the term.** The design put it in the high bits. But stored terms can be dates, from which indexes take their floors, and the admin port shows terms and tools subtract them. One move would have made a term of 17 trillion.
+So the generation is a field of its own, and a record adds one to its term as it enters a placement. A later placement's leaders then have higher terms, and logs compare as before. A group that has never moved stores and mails the same bytes as it did. One that has moved stores 16 more in each value.
 
-1. **A term names a placement.** Its high bits are the generation, so every term of a later placement is above every term of an earlier one.
-2. **A record stores no term whose placement lacks it.** So it neither votes nor acknowledges there. Mail can go on being addressed to nodes.
-3. **A worker reads the records of its term's placement,** and not those of its orders, when it confirms votes or reads.
-4. **The new record starts as lost, and rejoins** in the new placement's terms.
-5. **Every rejoin asks the registry, after its last read,** whether its placement is still the newest. If not, it starts again there, or stops if it has been moved.
+**The registry is asked once, at the start.** The first model needed the question last. That was because it counted a move as a loss, which an old record then hid. With the next rule, the model finds no harm in an answer from any time since the claim.
+So [rejoins still ask first](registry.md), and a power cut waits for one read of the catalog and not two.
 
-**Why it holds.** The new record's witnesses are three of the other four, or all four. That is a majority of the old placement too, and each has left its terms. It could return to them only by forgetting, which makes it suspect, and
-then the registry sends it forward. So the old placement can never again elect, take a new entry or confirm a read. The old record may still complete a majority for an entry that two others had stored before, but then a witness has that entry, and so has the new record.
-Moves that race need no rule of their own: the registry puts them in order, and one that is overtaken starts again.
+**A move is neither a loss nor a silence.** Three forms were weighed for the time between the switch and the rejoin.
 
-**We did not want the fifth rule,** since it makes a rejoin depend on something outside its group. The search refused each way round it. [The stories](../internal/verify/model/stories_test.go) keep these, with those that ended sealing.
+| the new record | a move and two rollbacks | a power cut | two other shards die |
+|---|---|---|---|
+| counts as lost | loses a write (model) | serves | stops |
+| is no witness | waits | stops until `trust-disks` | stops |
+| **is no witness, and inherits from the old one if it must** | serves, with nothing lost | serves | serves |
 
-| in its place | found, with three nodes, in schedule | story |
-|---|---|---|
-| Believe the witnesses: one of them will know of the move. | 21 | *The old disks found a second group.* Old records are beyond the promise that only a minority goes back. With two thrown away and one rolled back, all five of an old placement agree that nothing has moved. |
-| Ask only when every record is needed. | 82,759 | *A witness forgets the move.* It is rolled back just after it was read, and rejoins with the old record as one of its own witnesses. |
-| Ask when the worker starts. | 9,992 | *Moves overtake a rejoin.* An old record hides that a majority is now lost. We saw this only when moves and losses together had taken a majority. |
+While a shard is drained some move is nearly always in that state, so the second form would have made most power cuts an operator's job. To inherit is the sealing design, used only where the group would have needed the old shard anyway.
+The record itself says that it is new, by a mark. A flag in the orders would have been stale in both directions, and an empty disk would have passed for a new record.
 
-**What the search covered** (`go test ./internal/verify/model -deep -v`). Besides the promises, it checks that no earlier placement can elect once a new record is trusted, and that every record can rejoin when the faults stop.
-It fails without any one of the five rules, with either weaker form of the fifth, and if a move does not count as a loss.
+**The catalog waits for an election, and not a commit.** What matters is that a majority stood in the new placement at one moment. A record shows an election, by an entry of its present term. It does not show a commit.
 
-| search | bounds | result |
-|---|---|---|
-| random | three nodes; as above | nothing in 4 million schedules, of 290 million steps |
-| random | five nodes; as above | nothing in 4 million, of 384 million steps |
-| every state | three nodes; 1 move, 1 fault, 1 campaign, 1 term a placement | nothing in 10.8 million states |
-| every state | three nodes; 1 move, no fault, 2 campaigns, 2 terms a placement | nothing in 26.8 million |
-| every state | five nodes; 1 move, no fault, 1 campaign, 1 term a placement | nothing in 17.2 million |
+**A move does not change the crew.** Moving a crew's 500 records at once cannot be paced, and the peak's 20 workers do not divide over 16 shards. Giving moved routes a new crew costs a core, and a restart of all five nodes.
+A worker already had a queue for each shard, so its node simply takes up another record. Neither of the others was built.
 
-The exhaustive bounds are small, so two moves, and a move with a fault among five nodes, rest on the random schedules. That is evidence and not proof.
+**The keeper copies the tables.** A worker has one core for hundreds of routes, and may not live to the end of a copy. This too was reasoned, and not timed.
 
-## What it costs, and what is open
+## What went wrong
 
-- **A pause of one election.** A refill, which is the same steps, [held writes up for at most 263 ms](rejoin.md#what-was-built) in the simulator. The question to the registry comes while the other four serve.
-- **A move counts as one of the two losses that a group can bear,** from the registry's change until the new record has rejoined (story *a move and two rollbacks*). In a group of three it is the only one. So tables are copied beforehand, and a move begins only
-  when the other records are trusted. If a move and two seen losses do coincide, the group stops, and `accept-loss` should be able to use the old record's log.
-- **A rejoin needs the registry.** Trusted records do not, so no booking waits for it.
-- **A group of one cannot move this way,** having no witnesses. It needs its old shard, sealed and copied. That is not modelled.
-- **The model takes the registry to be linearizable, and never to go back.** That the one below is so is argued, not modelled. It fails if too many seeds' folders go back together, which is what [behind.md](behind.md) cannot see either. With a bare majority written, one is too many, so the seeds must pass it on to each other.
+- **The model** found that a rejoin in the old placement took the closed record for an empty one. With two rollbacks, that lost a write. It showed first for the catalog, in schedule 2,746. Such a rejoin now asks the registry again.
+- **Healing's seeds** found that a move stopped a route whose minority had just died. The heir had the whole log, and was a suspect all the same. The first mend that came to mind was to trust it at once. By argument that loses a write with one rollback, of the heir's own disk.
+  So the mark holds its shard's boot, and the old record is read again after the others have entered.
+- **Seed 1,687** stopped a route with two losses. A worker took along a memo whose snapshot it had never stored. The old log could not take it, so the heir called itself lost.
+- **Seed 1,177** was late, since an heir waited 300 ms for each of a row of unfinished moves. It now inherits as soon as it has read too many suspects.
+- We guessed that one move at a time was a rule of safety. The model finds nothing without it. It stays because an entry is simpler so.
 
-## The registry, and the catalog's own records
+## What it costs
 
-The catalog decides every move, its own included, as a change to an entry on condition of its revision. But it cannot vouch for itself, and routes must go on rejoining while it is down. So the seeds remember two things that only rise: the revision of the latest move,
-and the catalog's placement. They decide nothing, so they need no consensus. A move is *in force* once a majority of them have synced it, and no worker hears of it before that.
+In the simulator, with store calls of 10 ms at p50 and 80 at p99, and three seeds each (`TestAMoveCostsOneElectionAndNoWorker -short`):
 
-To ask is to read a majority of the seeds, write the highest back if they differ, and look the group up in a list that has reached that revision: the catalog's, or a shard's copy. One question serves all who were waiting when it began.
-Everyone starts from the seeds' placement of the catalog. One from a file, or shards 0 to 4, is a hint like any stale placement.
+| the move of | elections | launches | longest wait of a write |
+|---|---|---|---|
+| a follower | 1 | 0 | 57 to 73 ms |
+| a follower whose shard is dead | 1 | 0 | 51 to 57 ms |
+| the leader | a handover, and 1 | 0 | 94 to 114 ms |
 
-## What must change
+## Evidence
 
-| package | change |
-|---|---|
-| `proto/group` | `Group` gains a generation, and for each node the one in which its record was born. That goes into the partition's name, so a record that returns to a shard is a new one. `Catalog.Shards` becomes only the first placement. |
-| `proto/mail`, `proto/invocation` | `SignalAdvanceTerm` carries its term's placement. A node drops a message of a generation that it does not know, and asks the sender for it. Incarnations start again in a new partition, so they are compared together with the birth. A question to the keeper, and its answer, carry a random number. |
-| `node/wal` | The head holds its term's placement, in the same value. 44 bits of a term are left for the count, enough for the milliseconds that `accept-loss` uses. Views show the two parts apart. |
-| `node`, `node/record` | Rule 2, before Raft or `advanceTerm` sees a message. A node that finds itself moved claims the new record in place. `Access.Group` follows the stored term, which gives rule 3 to `replica/ballot.go` and `readindex.go`; a round of reads keeps the placement that it began with. |
-| `node/rejoin` | The target is above the placement's first term. A witness of a later generation makes it begin again. `finish` waits for the registry. |
-| `node/lsm` | Copies tables into the coming partition before the move, without writing a log there. |
-| `keeper/provision` | `AcceptLoss` stays in the newest generation, and `Inspect` can show the old record of an unfinished move. |
-| `catalog` | Commands to plan, begin and end a move, and to mark a shard as draining. One move at a time in a group, though one whose new shard has died may be aimed elsewhere. An entry for the catalog itself. `place.go` picks the target. `Reinstate` must never use a generation twice. |
-| `cluster/progress`, `cluster/instance` | The seeds' two values, synced to their folders. `topology`, `founding.go` and `shard/stamp` stop assuming that the catalog is on shards 0 to 4. |
-| `keeper`, `keeper/server` | Runs moves at a limited pace, from the entry alone, so any keeper can finish one: copy, hand over if the node leads, begin, tell the seeds, tell the worker, see the record trusted, end. It then erases the old record, only to free the space. It answers workers' questions. A deletion ends moves first. |
-| `shard`, `cluster/backup`, `cluster/admin` | `damage.go`, backups and `accept-loss` use the newest placement, and a restore sets the seeds' values. The calls that list and drain shards. |
-| `courier`, gateways | Nothing for safety. They address slots, and read no record. |
-| `verify/sim`, `verify/chaos` | Moves among the faults, with stale orders and old shards that return. The model's stories against the real code, and a guard for each rule. |
+[The model](../internal/verify/model/moves.go) has the rules as built, and lets moves overlap. It found nothing in 400,000 schedules of each of six kinds: three or five nodes, with stray disks, or as the catalog (`go test ./internal/verify/model -schedules 400000`).
+It fails without any one of its rules of moving. It has no tables, memos, deletions or warrants, and takes the registry to be right.
+
+A third of the simulator's seeds [move records](../internal/verify/sim/moves.go), with stale orders, zombies, power cuts and old disks. A check of its own demands that no earlier placement can elect. [The stories](../internal/verify/sim/moves_test.go) play the model's counterexamples against the code, and each rule has a guard.
+
+## What is open
+
+- **N6.** If a whole old placement of the catalog goes back, it founds a second one. Three retired seeds alone cannot, since the other two records send them forward. Nothing on five old disks can tell, and to ask other machines would make each restart wait for them.
+- If the new record's disk is lost before it has rejoined, that is one loss, though the old record is whole. With two more, `accept-loss` does not offer the old record's log.
+- A group of one node does not move. It could, by inheriting.

@@ -26,7 +26,7 @@ Both were built. This is the time from starting `up` on a stopped cluster until 
 With 100 routes and one node a worker, on seven cores, the median was 3.12 s with no registry and 3.15 s asking first.
 
 Asking last lets most of a rejoin overlap the catalog's own, and may be 0.2 s quicker, which is within the spread. Asking first won all the same. A rejoin that cannot finish then costs its
-route no election, and the rejoins of an ended group write no terms and copy no tables into records that an operator may want to go back to. If records come to be moved, that design must check whether it needs the later question.
+route no election, and the rejoins of an ended group write no terms and copy no tables into records that an operator may want to go back to. [Moves](moves.md) do not need the later question either.
 
 ## Through the keepers
 

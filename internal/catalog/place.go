@@ -73,7 +73,7 @@ func (h *head) pick(replicas int, sites []site) int {
 // A cost lists the reasons against a shard, the gravest first.
 type cost [7]int
 
-// cost weighs a shard as the crew's next. Records stay where they are put, so a group would
+// cost weighs a shard as the crew's next. A group would
 // rather wait for a shard that is down than depend on one zone or host for a majority.
 func (h *head) cost(shard, replicas int, sites []site) cost {
 	at := sites[shard]
