@@ -27,6 +27,7 @@ type call struct {
 type progress struct {
 	conn     *conn
 	request  wire.Call
+	landings []*landing // of its frames
 	answer   wire.Answer
 	held     int           // bytes of the budget
 	due      time.Duration // when to answer

@@ -111,21 +111,34 @@ func (l *loop) consume(c *conn, data []byte) (rest []byte, err error) {
 		if c.call = l.admit(c, size); c.call == nil {
 			wanted = min(size, binary.MaxVarintLen64) // enough for its number
 		}
-		c.header, c.body, c.skip = c.header[:0], make([]byte, 0, wanted), size-wanted
+		if c.header = c.header[:0]; c.call != nil && size <= len(data) && wire.OpOf(data[:size]) == wire.WriteFrames {
+			return data[size:], l.takeCall(c, data[:size], true)
+		}
+		c.body, c.skip = make([]byte, 0, wanted), size-wanted
 	}
 	if c.body, data = fill(c.body, data); len(c.body) < cap(c.body) {
 		return nil, nil
 	}
-	body, call := c.body, c.call
-	c.body = nil
-	if call == nil {
+	body := c.body
+	if c.body = nil; c.call == nil {
 		l.meter.shed.Add(1)
 		l.answer(c, &wire.Answer{Number: wire.NumberOf(body), Err: errBusy})
-	} else if err = call.request.Parse(body); err == nil {
-		c.call = nil
-		l.arrive(call)
+		return data, nil
 	}
-	return data, err
+	return data, l.takeCall(c, body, false)
+}
+
+// takeCall takes the whole body of the call that is being read. Only that of a call of frames may be
+// lent. Most of those are copies, whose bytes need not be kept.
+func (l *loop) takeCall(c *conn, body []byte, lent bool) error {
+	call := c.call
+	if err := call.request.Parse(body); err != nil {
+		return err
+	}
+	c.call = nil
+	l.arrive(call)
+	call.keepFrames(lent)
+	return nil
 }
 
 // fill moves bytes from src to dst until dst is full.

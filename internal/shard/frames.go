@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -22,6 +23,7 @@ type landing struct {
 	number uint64
 
 	mu       sync.Mutex
+	body     []byte // of its first copy, until it has ended
 	begun    bool
 	ended    bool
 	verdicts store.Verdicts
@@ -61,7 +63,31 @@ func (l *landing) end(verdicts store.Verdicts) {
 	for _, done := range l.waiting {
 		done(verdicts)
 	}
-	l.ended, l.verdicts, l.waiting = true, verdicts, nil
+	l.ended, l.verdicts, l.waiting, l.body = true, verdicts, nil, nil
+}
+
+// share returns the bytes that all the frame's copies have, or nil if none needs them any more.
+func (l *landing) share(body []byte, lent bool) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.ended || l.body != nil:
+	case lent:
+		l.body = bytes.Clone(body)
+	default:
+		l.body = body
+	}
+	return l.body
+}
+
+// keepFrames finds the landings of a call that has just arrived. It leaves the call none of the bytes that were lent.
+func (c *call) keepFrames(lent bool) {
+	c.landings = make([]*landing, len(c.request.Frames))
+	for i := range c.request.Frames {
+		f := &c.request.Frames[i]
+		c.landings[i] = c.conn.landingOf(f.Number)
+		f.Body = c.landings[i].share(f.Body, lent)
+	}
 }
 
 // startFrames hands a call's frames to the store, but for those that it has had.
@@ -70,7 +96,7 @@ func (c *call) startFrames() {
 	all := newGather(len(frames), func(verdicts []store.Verdicts) { c.finish(wire.Answer{Verdicts: verdicts}) })
 	for i, f := range frames {
 		// A disk's commits are in order. On any other store a copy may be the faster, which is what it is for.
-		landing := c.conn.landingOf(f.Number)
+		landing := c.landings[i]
 		if !landing.await(func(v store.Verdicts) { all.end(i, v) }, l.disk != nil) {
 			continue
 		}

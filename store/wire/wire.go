@@ -265,6 +265,13 @@ func NumberOf(start []byte) uint64 {
 	return r.Uint()
 }
 
+// OpOf returns what a call's body asks for.
+func OpOf(body []byte) Op {
+	r := codec.NewReader(body)
+	r.Uint()
+	return Op(r.Byte())
+}
+
 // Parse sets c from a message's body.
 func (c *Call) Parse(body []byte) error {
 	r := codec.NewReader(body)
