@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/collector"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	longLag = 10 * time.Millisecond
 
 	calmLooks = 60
+
+	heapSlack = 8 << 20 // see [collector.New]; the ballast comes on top
 )
 
 // fitCores keeps GOMAXPROCS fitted to the load until ctx is done, unless the
@@ -31,8 +35,10 @@ func fitCores(ctx context.Context) error {
 	defer probe.in.Close()
 	defer runtime.SetDefaultGOMAXPROCS()
 	cores := cores{now: 1, least: 1, most: runtime.GOMAXPROCS(0)}
+	garbage := collector.New(heapSlack)
 	for lagged := false; ctx.Err() == nil; {
 		runtime.GOMAXPROCS(cores.now)
+		garbage.Tend()
 		start, before := time.Now(), cpuTime()
 		time.Sleep(watchEvery)
 		lags := probe.lag() > longLag

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/collector"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/mailbox"
@@ -48,12 +49,16 @@ type Stats struct {
 	SlowListeners int64 `json:"slow_listeners"` // times that one fell too far behind
 }
 
+// heapSlack spaces out garbage collections. A busy server keeps a few megabytes, and allocates that many ten times a second.
+const heapSlack = 32 << 20
+
 // Run is the whole of a mailbox server's process. It serves until ctx is done.
 func Run(ctx context.Context, cfg Config) error {
 	// Passing a letter on is less work than waking a second core to do it, and more
 	// mail calls for more servers.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
+		go collector.New(heapSlack).Run(ctx)
 	}
 	s, err := Start(cfg)
 	if err != nil {
