@@ -17,6 +17,7 @@ type Loop struct {
 	*schedule
 	parent *Loop
 	closed bool
+	openAt uint64 // the count of closings at which it was last found open
 }
 
 type schedule struct {
@@ -26,6 +27,7 @@ type schedule struct {
 	timers   timers
 	armed    uint64 // breaks ties between timers, so that runs replay
 	deferred []deferred
+	closings uint64
 	chores
 }
 
@@ -44,10 +46,18 @@ func New(seed uint64) *Loop {
 func (l *Loop) Child() *Loop { return &Loop{schedule: l.schedule, parent: l} }
 
 // Close cancels all that was scheduled through l and its children.
-func (l *Loop) Close() { l.closed = true }
+func (l *Loop) Close() {
+	l.closed = true
+	l.closings++
+}
 
 // Closed reports whether l or an ancestor has been closed.
-func (l *Loop) Closed() bool { return l.closed || l.parent != nil && l.parent.Closed() }
+func (l *Loop) Closed() bool {
+	if !l.closed && l.openAt != l.closings { // its ancestors are cold memory
+		l.closed, l.openAt = l.parent != nil && l.parent.Closed(), l.closings
+	}
+	return l.closed
+}
 
 // Now returns the monotonic time at which this turn began.
 func (l *Loop) Now() time.Duration { return l.now }

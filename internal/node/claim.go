@@ -237,6 +237,7 @@ func (n *Node) join() {
 }
 
 func (n *Node) stored() {
+	n.prefetch()
 	version, head := n.log.Stored()
 	switch {
 	case n.phase == joined:
