@@ -1,0 +1,56 @@
+package mail
+
+import (
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A report is JSON but for its nodes. Hundreds of those would hold up their worker's bookings for milliseconds.
+
+func (m *Report) encode(w *codec.Writer) {
+	rest := *m
+	rest.Nodes = nil
+	encodeJSON(w, &rest)
+	w.Uint(uint64(len(m.Nodes)))
+	for i := range m.Nodes {
+		m.Nodes[i].encode(w)
+	}
+}
+
+func decodeReport(r *codec.Reader) *Report {
+	m := new(Report)
+	decodeJSON(r, m)
+	for left := r.Count(); left > 0 && r.Err() == nil; left-- {
+		m.Nodes = append(m.Nodes, decodeNodeReport(r))
+	}
+	return m
+}
+
+func (n *NodeReport) encode(w *codec.Writer) {
+	w.Fixed(uint64(n.Group))
+	w.Uint(uint64(n.Incarnation))
+	w.String(string(n.Role))
+	w.Uint(n.Term)
+	w.Uint(n.Commit)
+	w.Bool(n.Serving)
+	w.String(n.Trouble)
+	w.Bool(n.ShardSilent)
+	w.Bool(n.Suspect)
+	w.Uint(uint64(n.Version))
+	w.Uint(uint64(n.Newest))
+	w.Uint(n.Panics)
+	w.String(n.LastPanic)
+	for _, count := range [...]uint64{n.Reads, n.Writes, n.BytesRead, n.BytesWritten, n.BytesLogged, n.BytesToVote, n.BytesToAnswer} {
+		w.Uint(count)
+	}
+}
+
+func decodeNodeReport(r *codec.Reader) NodeReport {
+	return NodeReport{
+		Group: group.ID(r.Fixed()), Incarnation: store.Incarnation(r.Uint()), Role: Role(r.String()), Term: r.Uint(), Commit: r.Uint(),
+		Serving: r.Bool(), Trouble: r.String(), ShardSilent: r.Bool(), Suspect: r.Bool(),
+		Version: uint32(r.Uint()), Newest: uint32(r.Uint()), Panics: r.Uint(), LastPanic: r.String(),
+		Meter: Meter{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}, BytesToVote: r.Uint(), BytesToAnswer: r.Uint(),
+	}
+}
