@@ -17,7 +17,6 @@ type Loop struct {
 	*schedule
 	parent *Loop
 	closed bool
-	openAt uint64 // the count of closings at which it was last found open
 }
 
 type schedule struct {
@@ -27,7 +26,6 @@ type schedule struct {
 	timers   timers
 	armed    uint64 // breaks ties between timers, so that runs replay
 	deferred []deferred
-	closings uint64
 	chores
 }
 
@@ -46,18 +44,10 @@ func New(seed uint64) *Loop {
 func (l *Loop) Child() *Loop { return &Loop{schedule: l.schedule, parent: l} }
 
 // Close cancels all that was scheduled through l and its children.
-func (l *Loop) Close() {
-	l.closed = true
-	l.closings++
-}
+func (l *Loop) Close() { l.closed = true }
 
 // Closed reports whether l or an ancestor has been closed.
-func (l *Loop) Closed() bool {
-	if !l.closed && l.openAt != l.closings { // its ancestors are cold memory
-		l.closed, l.openAt = l.parent != nil && l.parent.Closed(), l.closings
-	}
-	return l.closed
-}
+func (l *Loop) Closed() bool { return l.closed || l.parent != nil && l.parent.Closed() }
 
 // Now returns the monotonic time at which this turn began.
 func (l *Loop) Now() time.Duration { return l.now }

@@ -237,7 +237,6 @@ func (n *Node) join() {
 }
 
 func (n *Node) stored() {
-	n.prefetch()
 	version, head := n.log.Stored()
 	switch {
 	case n.phase == joined:

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/prefetch"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/store"
@@ -318,7 +317,6 @@ func (q *Queue) ended(frames []*frame, verdicts []store.Verdicts) {
 			continue
 		}
 		f.answered = true
-		f.prefetch()
 		for n, p := range f.parts {
 			//guard:each-part-of-call-has-its-own-verdict verdicts[i].Of(n) => verdicts[i].Of(min(n, 0))
 			p.tell(verdicts[i].Of(n))
@@ -328,15 +326,6 @@ func (q *Queue) ended(frames []*frame, verdicts []store.Verdicts) {
 		q.arm() // the gap may have shrunk
 	} else {
 		q.awaitRepeats(q.cfg.Loop.Now())
-	}
-}
-
-// prefetch asks for the memory that telling the parts will need.
-func (f *frame) prefetch() {
-	for i := range f.parts {
-		if feed := f.parts[i].feed; feed != nil {
-			prefetch.All(feed.access.Loop)
-		}
 	}
 }
 

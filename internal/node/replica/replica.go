@@ -21,7 +21,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ferrybook/mayfly/internal/base/prefetch"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -97,9 +96,6 @@ func New(cfg Config) *Replica {
 	r.notified = r.Status
 	return r
 }
-
-// Prefetch asks for the memory that the next entry will need.
-func (r *Replica) Prefetch() { prefetch.End(r.held) }
 
 // boot starts Raft from the log, as after a crash that lost nothing.
 func (r *Replica) boot() {

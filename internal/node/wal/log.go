@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/base/prefetch"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -51,18 +50,6 @@ func Open(a *record.Access, r Record, stored func()) *Log {
 	l.replace(r.Root, r.Entries)
 	l.writer.open(l, a, r, stored)
 	return l
-}
-
-// Prefetch asks for the memory that the next change will need.
-func (l *Log) Prefetch() {
-	prefetch.All(l)
-	prefetch.End(l.entries)
-	prefetch.End(l.values)
-	prefetch.Start(l.values)
-	prefetch.End(l.issued)
-	prefetch.All(l.access)
-	prefetch.All(l.feed)
-	prefetch.All(l.resting)
 }
 
 // Head returns the head as it is in memory.
@@ -111,7 +98,6 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 	l.tail += weigh(e) - weigh(l.entries[keep:]...)
 	l.entries = append(l.entries[:keep], Entry{e.Term, bytes.Clone(e.Data)})
 	l.head.Last, l.head.LastTerm = logIndex, e.Term
-	prefetch.String(l.access.Claim.Partition) // for the write at the end of the turn
 	l.access.Meter.BytesLogged += uint64(len(e.Data))
 	l.changed(logIndex)
 }

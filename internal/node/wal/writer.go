@@ -241,7 +241,6 @@ func (w source) isNewest(t record.Ticket) bool {
 }
 
 func (w source) Ended(t record.Ticket, err error) {
-	w.log.Prefetch()
 	if t.Sequence == 0 {
 		w.tests--
 	} else {

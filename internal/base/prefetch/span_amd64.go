@@ -1,6 +1,0 @@
-package prefetch
-
-import "unsafe"
-
-//go:noescape
-func span(p unsafe.Pointer, size uintptr)
