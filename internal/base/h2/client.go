@@ -37,7 +37,11 @@ func NewClient(ctx context.Context, socket net.Conn, limits Limits) (*Client, er
 		c.finish()
 		return nil, c.err
 	}
-	go c.read()
+	if watched, ok := socket.(Watched); ok {
+		watched.Drive(c.read)
+	} else {
+		go c.read()
+	}
 	return client, nil
 }
 

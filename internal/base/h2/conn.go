@@ -14,6 +14,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -89,6 +90,8 @@ type conn struct {
 	reader reader        // the reader's
 	block  block         // under mu
 	hold   func(bytes int)
+
+	gathering atomic.Bool // see [Client.Gather]
 
 	mu      sync.Mutex
 	streams map[uint32]*Stream // that are open or half closed
@@ -170,7 +173,7 @@ func (c *conn) start(settings ...http2.Setting) {
 
 // unlock wakes the writer if it has work, and owns up to the memory held.
 func (c *conn) unlock() {
-	if len(c.out) > 0 {
+	if len(c.out) > 0 && !c.gathering.Load() {
 		c.work.Signal()
 	}
 	const grain = 16 << 10
