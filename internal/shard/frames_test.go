@@ -62,3 +62,24 @@ func TestOnAnOutsideStoreACopyMayOvertakeTheFirst(t *testing.T) {
 		t.Errorf("two calls are answered %d times", told)
 	}
 }
+
+// The loop reads every connection into one buffer.
+func TestACallKeepsNoneOfTheBytesThatWereLent(t *testing.T) {
+	var from conn
+	buffer := []byte("frame")
+	arrive := func() *call {
+		c := &call{progress: progress{conn: &from, request: wire.Call{Frames: []wire.WriteFrame{{Number: 7, Body: buffer}}}}}
+		c.keepFrames(true)
+		return c
+	}
+	first, second := arrive(), arrive()
+	clear(buffer)
+	a, b := first.request.Frames[0].Body, second.request.Frames[0].Body
+	if string(a) != "frame" || &a[0] != &b[0] {
+		t.Errorf("the copies have %q and %q, and must share the frame's bytes", a, b)
+	}
+	first.landings[0].end(nil)
+	if late := arrive().request.Frames[0].Body; late != nil {
+		t.Errorf("a copy of a frame that has landed keeps %q", late)
+	}
+}
