@@ -69,7 +69,7 @@ func (p *plan) refuge(r record, why Cause, open []*shard, mean measures) (best *
 	suits := func(s *shard) bool { return s.serves(r) && s.level[count]+1 <= most }
 	weight, unit := r.measures(), mean.unit()
 	for _, s := range open {
-		if best != nil && cmp.Or(first(suits(s), suits(best)), cmp.Compare(weight.strain(s.level, unit), weight.strain(best.level, unit))) >= 0 {
+		if best != nil && cmp.Or(first(!s.Shunned, !best.Shunned), first(suits(s), suits(best)), cmp.Compare(weight.strain(s.level, unit), weight.strain(best.level, unit))) >= 0 {
 			continue
 		}
 		if p.keepsApart(r, s, why) && p.hasRoom(r, s) {

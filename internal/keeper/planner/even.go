@@ -129,7 +129,7 @@ func (e evening) targets(m measure, from *shard, uneven func(from, to *shard) bo
 		}
 	}
 	slices.SortStableFunc(targets, func(a, b *shard) int {
-		return cmp.Or(first(partners[a], partners[b]), cmp.Compare(a.level[m], b.level[m]))
+		return cmp.Or(first(!a.Shunned, !b.Shunned), first(partners[a], partners[b]), cmp.Compare(a.level[m], b.level[m]))
 	})
 	hosts, inZone := map[string]bool{}, map[string]int{}
 	return slices.DeleteFunc(targets, func(to *shard) bool {

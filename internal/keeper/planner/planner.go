@@ -29,6 +29,7 @@ type Cluster struct {
 type Shard struct {
 	members.Shard
 	Answers bool
+	Shunned bool   // a move to it has lately failed
 	Free    *int64 // bytes on its disk, if there is a known limit
 }
 

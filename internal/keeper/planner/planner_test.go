@@ -238,3 +238,14 @@ func BenchmarkPlan(b *testing.B) {
 		})
 	}
 }
+
+func TestAShardThatHasFailedAMoveIsTheLastChoice(t *testing.T) {
+	c := newCluster(7, 1, 0, 1)
+	c.Shards[0].Draining, c.Shards[5].Shunned = true, true
+	for _, want := range []int{6, 5} {
+		if moves, _ := Plan(*c); len(moves) != 1 || moves[0].Shard != want {
+			t.Errorf("the moves are %+v, and not one to store-%d", moves, want)
+		}
+		c.Shards[6].Answers = false
+	}
+}

@@ -26,11 +26,13 @@ const (
 
 // An arrival is what a keeper remembers of a record that is coming. Without it, the keeper would only do more work.
 type arrival struct {
-	copying  bool
-	prepared time.Duration // when it last was, or 0
-	failing  time.Duration // since when, or 0
-	spoilt   bool
-	needed   bool // its old shard has been seen silent or draining
+	copying     bool
+	prepared    time.Duration // when it last was, or 0
+	failing     time.Duration // since when, or 0
+	boot        store.Boot    // of its shard then
+	spoilt      bool
+	unwitnessed bool // its group has been found without the records for a switch
+	needed      bool // its old shard has been seen silent or draining
 }
 
 type arrivalKey struct {
@@ -73,17 +75,12 @@ func (s *Steward) prepare(ctx context.Context) error {
 		a := s.arrival(e)
 		return s.copying < copiesAtOnce && !a.copying && !a.spoilt && !a.isFresh(s.now())
 	}
-	var targets group.Group
-	for _, e := range s.coming(s.Catalog.Entries()) {
-		if isDue(e) {
-			targets.Shards = append(targets.Shards, e.Coming.Shard)
-		}
-	}
-	if len(targets.Shards) == 0 {
+	targets := targetsOf(slices.DeleteFunc(s.coming(s.Catalog.Entries()), func(e catalog.Entry) bool { return !isDue(e) }))
+	if len(targets) == 0 {
 		return nil
 	}
 	// As in erase, the boots come before the catalog's word.
-	boots := seeShards(ctx, s.Shards, shardsOf([]group.Group{targets})).boots
+	boots := seeShards(ctx, s.Shards, targets).boots
 	//guard:record-is-prepared-only-while-it-is-still-coming s.Catalog.Confirmed(ctx) => s.Catalog.Entries(), ctx.Err()
 	entries, err := s.Catalog.Confirmed(ctx)
 	if err != nil {
@@ -91,7 +88,7 @@ func (s *Steward) prepare(ctx context.Context) error {
 	}
 	for _, e := range s.coming(entries) {
 		switch a := s.arrival(e); {
-		case !isDue(e) || !slices.Contains(targets.Shards, e.Coming.Shard):
+		case !isDue(e) || !slices.Contains(targets, e.Coming.Shard):
 		case boots[e.Coming.Shard] == 0:
 			a.failing = cmp.Or(a.failing, s.now())
 		default:
@@ -101,6 +98,13 @@ func (s *Steward) prepare(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func targetsOf(coming []catalog.Entry) (shards []int) {
+	for _, e := range coming {
+		shards = append(shards, e.Coming.Shard)
+	}
+	return distinct(shards)
 }
 
 func (a *arrival) isFresh(now time.Duration) bool {
@@ -116,7 +120,7 @@ func (s *Steward) copy(ctx context.Context, e catalog.Entry, a *arrival, boot st
 		a.failing = cmp.Or(a.failing, s.now())
 		return
 	}
-	a.prepared, a.failing = s.now(), 0
+	a.prepared, a.failing, a.boot = s.now(), 0, boot
 	s.switchNow.Send()
 	s.prepareNow.Send()
 }
@@ -131,7 +135,8 @@ func (s *Steward) switchMoves(ctx context.Context) error {
 		return nil // which follow reports
 	}
 	shards := list.Shards()
-	isLeaving := func(n int) bool { return n < len(shards) && (shards[n].Silent || shards[n].Draining) }
+	isSilent := func(n int) bool { return slices.Contains(list.Silent, n) }
+	isLeaving := func(n int) bool { return isSilent(n) || n < len(shards) && shards[n].Draining }
 	var cancelled, ready []catalog.Entry
 	for _, e := range s.coming(s.Catalog.Entries()) {
 		a, needed := s.arrival(e), isLeaving(e.Shard(e.Coming.Node))
@@ -139,6 +144,9 @@ func (s *Steward) switchMoves(ctx context.Context) error {
 		//guard:move-is-cancelled-if-its-shard-returns false
 		case a.needed && !needed:
 			cancelled = append(cancelled, e)
+		//guard:move-gives-way-to-a-rebuild false
+		case !isSilent(e.Shard(e.Coming.Node)) && slices.ContainsFunc(e.Shards, isSilent) && a.unwitnessed:
+			cancelled = append(cancelled, e) // it would keep the silent record from being rebuilt, and needs that first
 		case a.spoilt, isLeaving(e.Coming.Shard), a.failing != 0 && !a.copying && s.now()-a.failing > giveUpAfter:
 			cancelled = append(cancelled, e)
 		case s.Keeper.Reaches(e.Group, e.Coming.Shard) && a.isFresh(s.now()):
@@ -150,12 +158,19 @@ func (s *Steward) switchMoves(ctx context.Context) error {
 		return err
 	}
 	s.Totals.MovesCancelled += uint64(len(cancelled))
+	boots := seeShards(ctx, s.answering(), targetsOf(ready)).boots
+	ready = slices.DeleteFunc(ready, func(e catalog.Entry) bool { // such a record would rejoin only with every other
+		a := s.arrival(e)
+		return a == nil || a.boot != boots[e.Coming.Shard]
+	})
 	inventories, err := provision.Inspect(ctx, s.answering(), catalog.Groups(ready, catalog.Live)...)
 	var switching []catalog.Entry
 	for i, inv := range inventories {
 		//guard:move-is-switched-only-with-witnesses true
 		if hasWitnesses(inv, ready[i].Coming.Node) {
 			switching = append(switching, ready[i])
+		} else if a := s.arrival(ready[i]); a != nil {
+			a.unwitnessed = true
 		}
 	}
 	if len(switching) == 0 {
@@ -190,13 +205,13 @@ func (s *Steward) finishMoves(ctx context.Context) error {
 // The catalog's own are in none of these entries.
 func (s *Steward) sweep(ctx context.Context) error {
 	due := s.due(&s.sweeping, standInAfter, s.waiting(func(e catalog.Entry) bool { return len(e.Erasable()) > 0 }))
-	var littered group.Group
+	var littered []int
 	for _, e := range entriesOf(s.Catalog.Entries(), due) {
 		for _, l := range e.Erasable() {
-			littered.Shards = append(littered.Shards, l.Shard)
+			littered = append(littered, l.Shard)
 		}
 	}
-	seen, listed := seeShards(ctx, s.answering(), shardsOf([]group.Group{littered})), s.Catalog.KnownMembers().Shards()
+	seen, listed := seeShards(ctx, s.answering(), distinct(littered)), s.Catalog.KnownMembers().Shards()
 	isGone := func(n int) bool { return n < len(listed) && listed[n].Gone }
 	canGo := func(l catalog.Leftover) bool { return seen.boots[l.Shard] != 0 || isGone(l.Shard) }
 	canSweep := func(e catalog.Entry) bool { return slices.ContainsFunc(e.Erasable(), canGo) }

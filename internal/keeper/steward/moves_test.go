@@ -282,3 +282,16 @@ func TestAnOldRecordStaysWhileARestoreWouldLookForIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoveThatLacksWitnessesGivesWayToARebuild(t *testing.T) {
+	inWard(t, func(w *ward) {
+		w.check(w.client.BeginMove(w.ctx, catalog.Move{Entry: w.entry("route"), Node: 1, Shard: w.spare}))
+		for _, shard := range w.first.Shards[1:3] {
+			w.disks[shard].Store(nil)
+		}
+		w.start(&post{busy: true})
+		if e := w.after(2 * moveAfter); e.Joining != 2 && e.Joining != 3 {
+			w.Errorf("neither dead record is rebuilt: %+v", e)
+		}
+	})
+}

@@ -21,6 +21,8 @@ const (
 	calmFor = 15 * time.Second
 	// unreadyFor is how long a group is passed over once it has been found unfit for a move.
 	unreadyFor = 5 * time.Second
+	// shunnedFor is how long a shard is the last choice once a move to it has been cancelled.
+	shunnedFor = time.Minute
 )
 
 // Waiting says why a record that must move cannot, if this keeper plans and knows of one.
@@ -31,6 +33,7 @@ func (s *Steward) plan(ctx context.Context) error {
 		s.stuck = nil
 		return nil
 	}
+	s.noteCancellations()
 	if s.now() >= s.weighed+weighEvery(len(s.followed)) {
 		s.weigh(ctx)
 	}
@@ -53,6 +56,20 @@ func (s *Steward) plan(ctx context.Context) error {
 	return s.begin(ctx, moves)
 }
 
+// noteCancellations finds the shards that answer this keeper, but may take no writes, or not answer a group's own keeper.
+func (s *Steward) noteCancellations() {
+	expected := map[group.ID]group.Record{}
+	for _, e := range s.live(s.Catalog.Entries()) {
+		if was := s.expected[e.ID]; was.Born > e.Generation() && was != e.Coming {
+			s.shunned[was.Shard] = s.now() + shunnedFor
+		}
+		if e.Coming.Node != 0 {
+			expected[e.ID] = e.Coming
+		}
+	}
+	s.expected = expected
+}
+
 // mayPlan reports whether it is this keeper's job, and it has lately seen which shards answer.
 func (s *Steward) mayPlan() bool {
 	return s.plans() && s.sawAll != 0 && s.now()-s.sawAll < s.watchEvery()+3*store.Timeout
@@ -73,7 +90,7 @@ func (s *Steward) cluster(free map[int]int64) planner.Cluster {
 		if n < len(s.vigils) {
 			v = s.vigils[n]
 		}
-		shard := planner.Shard{Shard: listed, Answers: v.boot != 0}
+		shard := planner.Shard{Shard: listed, Answers: v.boot != 0, Shunned: now < s.shunned[n]}
 		shard.Silent = listed.Silent && v.listed >= secondOpinion && s.MoveAfter > 0
 		if bytes, known := free[n]; known {
 			shard.Free = &bytes

@@ -18,6 +18,10 @@ func shardsOf(groups []group.Group) (shards []int) {
 	for _, g := range groups {
 		shards = append(shards, g.Shards...)
 	}
+	return distinct(shards)
+}
+
+func distinct(shards []int) []int {
 	slices.Sort(shards)
 	return slices.Compact(shards)
 }

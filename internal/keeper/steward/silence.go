@@ -60,7 +60,7 @@ func (s *Steward) watch(ctx context.Context) error {
 		return nil
 	}
 	own := s.Catalog.Group()
-	boots := seeShards(ctx, s.Shards, shardsOf([]group.Group{own, {Shards: asked}})).boots
+	boots := seeShards(ctx, s.Shards, distinct(slices.Concat(own.Shards, asked))).boots
 	reached := slices.DeleteFunc(slices.Clone(own.Shards), func(n int) bool { return boots[n] == 0 })
 	//guard:keeper-that-is-cut-off-moves-nothing len(reached) < own.Quorum() => len(reached) < 0
 	if len(reached) < own.Quorum() {

@@ -74,6 +74,8 @@ type Steward struct {
 	weighed, weighedBefore time.Duration
 	free                   map[int]int64
 	unready                map[group.ID]time.Duration // until when
+	expected               map[group.ID]group.Record  // the records that were coming at the last plan
+	shunned                map[int]time.Duration      // until when
 	paidUntil              time.Duration              // the moves that have begun take up the time until then
 	stuck                  error
 
@@ -96,7 +98,8 @@ func Start(opt Options) *Steward {
 	s.repeat(&s.copyNow, "keeper cannot keep the shards' copies of the catalog", s.saveCopies)
 	//guard:keeper-gives-copies-the-moves-that-it-acts-on skip
 	s.repeat(&s.spreadNow, "keeper cannot tell the shards that routes have moved", s.spreadMoves)
-	s.free, s.unready, s.copier = map[int]int64{}, map[group.ID]time.Duration{}, provision.NewCopier(opt.Tasks.Loop, opt.Bandwidth)
+	s.free, s.unready, s.shunned = map[int]int64{}, map[group.ID]time.Duration{}, map[int]time.Duration{}
+	s.copier = provision.NewCopier(opt.Tasks.Loop, opt.Bandwidth)
 	s.repeat(new(task.Signal), "keeper cannot note which shards are silent", s.watch)
 	s.repeat(new(task.Signal), "keeper cannot begin to move a record", s.plan)
 	s.repeat(&s.prepareNow, "keeper cannot prepare a new record", s.prepare)

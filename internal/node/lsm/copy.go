@@ -21,6 +21,9 @@ func (s *Shelf) Copy(root state.Root, from group.Node, done func(error)) (cancel
 	return s.copy(root, s.access.Group, s.peers(), from, done)
 }
 
+// Hurry says whether the group lacks a quorum until the next Copy is done. That then goes before the worker's other copies.
+func (s *Shelf) Hurry(needed bool) { s.needed = needed }
+
 // CopyFrom is Copy from the partitions of another group, or of an earlier placement. See also [IsGone].
 func (s *Shelf) CopyFrom(g group.Group, root state.Root, from group.Node, done func(error)) (cancel func()) {
 	return s.copy(root, g, slices.Clone(g.Nodes()), from, done)
@@ -31,6 +34,7 @@ func IsGone(err error) bool { return lacks(err) }
 
 func (s *Shelf) copy(root state.Root, g group.Group, sources []group.Node, from group.Node, done func(error)) (cancel func()) {
 	c := &copier{shelf: s, job: s.access.Job(), root: root, edition: s.begin(root), sources: sources, done: done}
+	c.job.Needed, s.needed = s.needed, false
 	if c.reader = c.job; g.ID != s.access.Group.ID || g.Born != s.access.Group.Born {
 		c.reader = c.job.Job()
 		c.reader.Group, c.reader.Self = g, 0

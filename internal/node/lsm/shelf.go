@@ -83,6 +83,8 @@ type Shelf struct {
 	nextScan time.Duration // when Tidy looks for garbage, or never
 	reading  bool          // the unread manifest
 	hurried  bool          // the listing has named a lost table that may be garbage
+
+	needed bool // see Hurry
 }
 
 // stock is what the shelf knows of a table that is needed or may be present.

@@ -34,6 +34,7 @@ type Access struct {
 	Latency   *health.Latency // of its own shard; may be nil
 	Queue     *Queue          // the worker's, to that shard; if nil, a log gets one to itself
 	Critical  bool            // its reads are; see store.Query
+	Needed    bool            // its group has no quorum until its background work is done
 }
 
 // Job returns a copy whose calls and timers can be cancelled on their own, by

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
@@ -45,7 +47,8 @@ const (
 // writes queue with everything else, and the group stops. So the excess waits here,
 // where it can be put in order. Only reads of tables wait. Every other call goes at
 // once, and its bytes delay those reads. Recovery goes first, and calls and background
-// work then take equal shares, so that neither starves the other.
+// work then take equal shares, so that neither starves the other. Of the background
+// work, what a group needs for its quorum goes first.
 //
 // A nil Scheduler starts everything at once.
 type Scheduler struct {
@@ -59,16 +62,17 @@ type Scheduler struct {
 	ahead     int // by how many bytes calls have been served more than background work
 }
 
-// A queue holds the reads of one priority, oldest first.
+// A queue holds the reads of one priority: those that are needed and then the rest, each oldest first.
 type queue struct {
 	reads []queuedRead
 	bytes int
 }
 
 type queuedRead struct {
-	owner *loop.Loop
-	size  int
-	start func()
+	owner  *loop.Loop
+	size   int
+	start  func()
+	needed bool
 }
 
 // NewScheduler returns the scheduler of a worker that can move so many bytes a
@@ -100,12 +104,17 @@ func (a *Access) Fetch(p Priority, size int, n group.Node, q store.Query, starte
 			}
 		})
 	}
-	s.enqueue(p, queuedRead{a.Loop, size, start})
+	s.enqueue(p, queuedRead{a.Loop, size, start, a.Needed})
 }
 
 func (s *Scheduler) enqueue(p Priority, r queuedRead) {
 	q := &s.queues[p]
-	q.reads = append(q.reads, r)
+	at := len(q.reads)
+	//guard:copies-for-routes-without-a-quorum-go-first false
+	if r.needed {
+		at = sort.Search(at, func(i int) bool { return !q.reads[i].needed })
+	}
+	q.reads = slices.Insert(q.reads, at, r)
 	q.bytes += r.size
 	s.dispatch()
 }

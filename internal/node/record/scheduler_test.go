@@ -141,3 +141,16 @@ func TestNothingIsSpareWhileReadsQueueOrPileUp(t *testing.T) {
 		t.Error("there is bandwidth to spare with 800 KB on its way")
 	}
 }
+
+func TestACopyThatAQuorumNeedsPassesTheOthers(t *testing.T) {
+	r := newRig()
+	r.fetch(r.Access, Background, 2000, block)
+	needed, done := r.Job(), 0
+	needed.Needed = true
+	for range 100 {
+		needed.Fetch(Background, block, 1, store.Query{MaxBytes: block}, func() {}, func(store.Page, error) { done++ })
+	}
+	if r.pass(250 * time.Millisecond); done < 100 {
+		t.Errorf("only %d reads have passed the copies that nothing waits for", done)
+	}
+}

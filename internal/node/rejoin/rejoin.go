@@ -164,6 +164,7 @@ func (r *rejoin) raiseTerm(vs views) {
 	if r.Log.Reaches(root) {
 		root = state.Root{} // as a rule its own will do
 	}
+	r.Shelf.Hurry(!r.trustedMajority(vs))
 	r.copy(best, root, r.begin, func() {
 		//guard:rejoin-raises-term term+1 => term
 		r.first, r.target = vs, term+1

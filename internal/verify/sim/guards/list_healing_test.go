@@ -97,4 +97,14 @@ var healingGuards = []guard{
 		test:    test{"internal/cluster/admin", "TestADrainThatCouldNeverEndIsRefused"},
 		symptom: `got 202`,
 	},
+	{
+		name:    "copies-for-routes-without-a-quorum-go-first",
+		test:    test{"internal/node/record", "TestACopyThatAQuorumNeedsPassesTheOthers"},
+		symptom: `only 0 reads have passed`,
+	},
+	{
+		name:    "move-gives-way-to-a-rebuild",
+		test:    test{"internal/keeper/steward", "TestAMoveThatLacksWitnessesGivesWayToARebuild"},
+		symptom: `neither dead record is rebuilt`,
+	},
 }
