@@ -40,6 +40,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [shared-reads.md](shared-reads.md) | identical reads go as one, and what they wait for |
 | [following.md](following.md) | the leader holds a long poll; why even a page with entries is confirmed |
 | [watching.md](watching.md) | the leader pushes the log to one stream a gateway; watching a sailing; why the ETag is a hash |
+| [recovery-under-load.md](recovery-under-load.md) | a backlog waits in the gateway, behind a window for each worker |
 | [fairness.md](fairness.md) | exports and one caller's batch wait behind customers |
 | [front.md](front.md) | where the gateways, the mail and the generator spend their time; the roofline of a read |
 | [strangers.md](strangers.md) | the limits of every port; HTTP/2 floods |
@@ -147,7 +148,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A240](a240-a-restarting-shard-and-a-slow-network.md) A leader whose shard keeps restarting is replaced too late, if the network slows just then
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
-- [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [Z75](z75-late-seeds-with-no-known-cause.md) A few fresh seeds miss the five seconds for reasons that are not traced
@@ -402,6 +402,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [F9](f9-a-change-of-the-file-ended-calls.md) A change of the cluster file ended `up`'s calls to the shards
 - [G5](g5-many-dead-routes.md) Many dead routes took the room of the healthy ones
 - [G8](g8-a-stray-command.md) One stray library write made a route's log answer 500
+- [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten
 - [G30](g30-sent-away-for-too-long.md) After G10's fix, customers were told to stay away from a route that was back
 - [K2](k2-init-ignored-its-body.md) `POST /v1/init` ignored what it was given
 - [K10](k10-a-creation-got-404.md) A creation that a deletion overtook was told that there is no such route

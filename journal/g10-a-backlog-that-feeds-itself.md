@@ -1,6 +1,6 @@
 # G10. The backlog of a long outage kept a busy cluster refusing calls
 
-**Partly fixed.** What is left is a [known issue](../docs/limitations.md).
+**Partly fixed.** What is left is a [known issue](../docs/limitations.md). The turns below are gone: the backlog now [waits in line](recovery-under-load.md).
 
 **Showed.** First in the gateway's model, with the cost of a refusal that it has had since [O2](o2-the-backlog-of-an-outage.md). Workers that carry 2,800 calls a second get 2,000, from customers who heed `Retry-After` and never give up.
 The backlog of an outage of 10 s was gone within 50 s. That of 12 s, which is 24,000 calls, had grown to 96,000 after 80 s.
@@ -13,7 +13,7 @@ That gateway was built with room for 2,048 calls. With the usual 12,288 a larger
 **Cause.** The gateway refuses what it has no room for, and told everyone to come back in a second. Where it shares the workers' cores, those refusals take the capacity that was spare.
 Switching the shedding off did not help, and more room would only move the limit.
 
-**Fix.** The refused are given [turns](../internal/gateway/backoff.go), at the pace of the usual calls or 4,000 a second, and `Retry-After` is the time until the turn. It is at most a second more than the route had been silent,
+**Fix.** The refused are given turns, at the pace of the usual calls or 4,000 a second, and `Retry-After` is the time until the turn. It is at most a second more than the route had been silent,
 so a route that keeps answering still says one second, whatever the overload. [G30](g30-sent-away-for-too-long.md) bounds it further.
 
 The real backlog was then down to 500 after 20 s. In the model, with the Go client's jitter, that of 15 s drained in 75 s, and that of 30 s in five minutes.

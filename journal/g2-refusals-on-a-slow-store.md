@@ -1,6 +1,6 @@
 # G2. A slow store made the gateway refuse nine calls in ten
 
-**Partly fixed.** What is left is a [known issue](../docs/limitations.md).
+**Fixed,** in the end by [the workers' own word](recovery-under-load.md). This is what came before.
 
 **Showed.** At 1,000 holds a second, as the shards slowed, 87 to 92% of the calls were refused for all 17 s that it lasted. The admitted ones waited no less for it.
 

@@ -1,5 +1,7 @@
 # G30. After G10's fix, customers were told to stay away from a route that was back
 
+The turns have [since been removed](recovery-under-load.md), and `Retry-After` is always one second.
+
 **Showed.** With real processes: 20 routes, a gateway with room for 2,048 calls, 1,000 writes a second from clients that come back after 0.3 s whatever they are told, and the shards stopped for 32 s.
 `Retry-After` rose to 33 s, and stayed there while the backlog drained. That is more than the Go client's patience, so a call of its own that was refused would have had no further try, at that gateway or at any other.
 In the test, after an outage of ten minutes, the wait was 93 s, and still 45 s in an overload a minute later.

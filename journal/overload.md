@@ -1,5 +1,7 @@
 # Shedding by queue delay
 
+[Windows and lines](recovery-under-load.md) have replaced this design.
+
 **Problem.** At three times its load a cluster queued for seconds, and held needless elections. The first governor
 ([gateway.md](gateway.md#who-is-refused)) waited 400 ms, narrowed by an eighth at a time, and looked only at most answers of
 the whole cluster. So one overloaded worker could fill the gate, and everything admitted in the first second waited long.
@@ -11,7 +13,7 @@ fourteen stories in `healthy_test.go` failed.
 
 ## The design
 
-[adaptive.go](../internal/gateway/adaptive.go) runs once for each worker that leads, and once for the cluster. The courier says who leads.
+`adaptive.go` runs once for each worker that leads, and once for the cluster. The courier says who leads.
 
 - **A call is refused only for what its own route has in flight.** Under overload every route gets the same quota, chosen so that together they hold
   what is answered in 70 ms. What a route has beyond its quota, or while it answers nothing, is not counted. So no route can crowd out another.

@@ -11,6 +11,8 @@ most) flags="$peak --rate 30000 --duration 2m" ;;
 unfollowed) flags="$peak --duration 90s --follow=false" ;;
 storm) flags="$peak --duration 15s --scenario storm --repeat 3" ;;
 stall) flags="$peak --duration 15s --scenario stall --repeat 3" ;;
+restart-shards | restart-mailboxes | restart-all) flags="$peak --duration 30s --scenario $1 --repeat 3" ;;
+retries) flags="--routes 667 --gateways 6 --rate 10000 --duration 30s --scenario retries --multiple 6" ;;
 serial) flags="$peak --duration 1m --store-serial" ;;
 together) flags="$peak --duration 1m --store-together" ;;
 undelayed) flags="$peak --duration 1m --store-latency 0,0" ;;
@@ -20,7 +22,7 @@ on-sale) flags="$peak --rate 2000 --duration 30s --scenario on-sale --sale-rate 
 neighbours) flags="$peak --rate 20000 --duration 30s --scenario neighbours" ;;
 reads) flags="--routes 200 --rate 4000 --duration 1m --reads-per-write 20 --gateways 4" ;;
 *)
-	echo "usage: $0 peak|headroom|most|unfollowed|storm|stall|serial|together|undelayed|mailbox|overload|on-sale|neighbours|reads [bench flags]" >&2
+	echo "usage: $0 peak|headroom|most|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|retries|serial|together|undelayed|mailbox|overload|on-sale|neighbours|reads [bench flags]" >&2
 	exit 2
 	;;
 esac

@@ -82,7 +82,7 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 	flags.Float64Var(&cfg.MapRate, "map-rate", 250000, "reads of a seat map a second at an on-sale")
 	flags.IntVar(&cfg.Watchers, "watchers", 20000, "watchers of a seat map at an on-sale")
 	flags.Float64Var(&cfg.Multiple, "multiple", 2, "the overload, as a multiple of --rate")
-	flags.IntVar(&cfg.Repeat, "repeat", 1, "how many kills, storms or stalls in a row, each with a phase of its own")
+	flags.IntVar(&cfg.Repeat, "repeat", 1, "how many kills, storms, stalls or restarts in a row, each with a phase of its own")
 	flags.StringSliceVar(&cfg.Phases, "phases", []string{bench.Idle, bench.Steady}, "with --machines, in order: any `names` of "+strings.Join(bench.PhaseNames(), ", "))
 	flags.IntVar(&cfg.Victims, "victims", 1, "how many launchers' machines such a phase harms")
 	flags.IntVar(&cfg.Cores, "generator-cores", 0, "most cores for making the load (default: enough for the rate)")

@@ -27,6 +27,7 @@ func (c *Courier) address(d *destination) {
 	for _, n := range d.Nodes() {
 		d.slots = append(d.slots, d.Slot(n).Address())
 	}
+	c.aim(d)
 	if c.crews[d.Crew]++; c.Crowded != nil && group.Crowded(c.crews[d.Crew]) {
 		c.Crowded()
 	}

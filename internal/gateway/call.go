@@ -30,8 +30,7 @@ type call struct {
 	command state.Command
 	render  Renderer
 
-	to  *route       // nil until it has been looked up
-	via *destination // once it is in flight
+	to *route // nil until it has been looked up
 
 	ifNoneMatch string
 	watches     bool // its answer is server-sent events
@@ -46,6 +45,8 @@ type call struct {
 // direct reports whether the call is a write or read on a known route, as nearly all are.
 // Such a call waits for the courier and for nothing else.
 func (c *call) direct() bool { return c.to != nil && c.endpoint.Parse != nil && !c.watches }
+
+func (c *call) large() bool { return len(c.command.Body) > smallCall }
 
 // find sets the call's endpoint and route from a path that is still escaped.
 //

@@ -86,23 +86,10 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	return x.resume(x.lastEventID)
 }
 
-// conclude makes out the refusal, if there is one, and counts the answer. It returns how long that is to be kept back.
-func (g *Gateway) conclude(c *call, refusal error, out *Reply) (keep time.Duration) {
+// conclude makes out the refusal, if there is one, and counts the answer.
+func (g *Gateway) conclude(c *call, refusal error, out *Reply) {
 	if refusal != nil {
 		out.refuse(problemOf(refusal))
 	}
-	if out.status == http.StatusTooManyRequests {
-		out.wait = g.retryAfter(c.to, time.Now())
-		keep = g.backoff.keep(out, time.Since(c.start))
-	}
 	g.metrics.count(c.endpoint, out.status, time.Since(c.start))
-	return keep
-}
-
-// keepBack waits for as long as conclude has said.
-func (g *Gateway) keepBack(d time.Duration) {
-	if d > 0 {
-		time.Sleep(d)
-		g.backoff.sent()
-	}
 }

@@ -6,7 +6,7 @@
 // bytes from any gateway, and any number of them can run or die.
 //
 // A request passes through server.go (its connection), plain.go, http1.go or http2.go,
-// exchange.go (its token), call.go and its [Endpoint] (what it asks for), limiter.go and adaptive.go (whether
+// exchange.go (its token), call.go and its [Endpoint] (what it asks for), limiter.go (whether
 // there is room), gateway.go or log.go (the route's outcome) and reply.go.
 // One that takes several steps or stays open goes to handler.go, and from there to route.go and events.go.
 package gateway
@@ -34,6 +34,9 @@ import (
 // The contract allows 10 s.
 const patience = courier.Deadline + 200*time.Millisecond
 
+// A route that has owed an answer for so long is down.
+const silence = 2 * time.Second
+
 // A Catalog finds routes. *catalog.Client is one.
 type Catalog interface {
 	Lookup(ctx context.Context, name string) (group.Group, error)
@@ -55,9 +58,8 @@ type Backend struct {
 	// Without it, each such call takes a goroutine.
 	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
 
-	// Leader returns what says which node a group's calls go to, so that each worker's
-	// overload can be told apart. Without it, they are all taken to go to node 1.
-	Leader func(group.ID) func() group.Node
+	// Waiting, if set, returns how many calls the courier is holding back.
+	Waiting func() int
 }
 
 // A Gateway answers a list of endpoints. It is safe for concurrent use.
@@ -72,6 +74,7 @@ type Gateway struct {
 	lookups share    // calls that wait to learn whether their route exists
 
 	calls *limiter // writes and reads that wait on a route
+	large *limiter // those of them with over smallCall bytes
 	pages *limiter // pages of the history that are being read
 	waits *limiter // log calls that wait at the end
 
@@ -81,10 +84,6 @@ type Gateway struct {
 	history historyLane
 	memos   [64]memo
 
-	cluster *adaptiveLimit // of all writes and reads
-	workers sync.Map       // of *adaptiveLimit, by group.Slot: of those that wait on one worker
-	backoff backoff
-
 	connections *listener.Pool
 	http1       *http.Server
 }
@@ -92,19 +91,10 @@ type Gateway struct {
 // A route is a group, and what this gateway has outstanding with it.
 type route struct {
 	group.Group
-	calls, pages, waits, watchers share
-	rendered                      renderedPage
-	views                         views
-	nodes                         []destination
-	leader                        func() group.Node
-	owing                         atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
-	backlog                       backlog
-}
-
-// A destination is the worker of one of a route's nodes, and the route's share of it.
-type destination struct {
-	worker *adaptiveLimit
-	calls  share
+	calls, large, pages, waits, watchers share
+	rendered                             renderedPage
+	views                                views
+	owing                                atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
 }
 
 // New returns a gateway that admits the bearers of security's token.
@@ -112,11 +102,6 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 	if b.Dispatch == nil {
 		b.Dispatch = func(g group.Group, r mail.Request, done func(state.Outcome, error)) {
 			go func() { done(b.Courier.Do(context.Background(), g, r)) }()
-		}
-	}
-	if b.Leader == nil {
-		b.Leader = func(group.ID) func() group.Node {
-			return func() group.Node { return 1 }
 		}
 	}
 	g := &Gateway{
@@ -129,7 +114,7 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 		history:     newHistoryLane(),
 		watchers:    newLimiter(maxWatchers),
 		handlers:    newLimiter(maxHandlers),
-		cluster:     newAdaptiveLimit(nil),
+		large:       newLimiter(maxLargeCalls),
 		connections: listener.NewPool(limits.ofPort()),
 	}
 	g.metrics = newMetrics(g)
@@ -212,7 +197,7 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 	if err := g.checkMachine(found.Machine, machine); err != nil {
 		return nil, err
 	}
-	fresh := g.newRoute(found)
+	fresh := &route{Group: found}
 	known, _ := g.routes.LoadOrStore(found.Name, fresh)
 	if r := known.(*route); r.ID == found.ID {
 		return r, nil
@@ -220,41 +205,26 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 	return fresh, nil // the other is dropped at the next call
 }
 
-func (g *Gateway) newRoute(found group.Group) *route {
-	r := &route{Group: found, nodes: make([]destination, found.Size()), leader: g.backend.Leader(found.ID)}
-	for i, n := range found.Nodes() {
-		worker, _ := g.workers.LoadOrStore(found.Slot(n), newAdaptiveLimit(g.cluster))
-		r.nodes[i].worker = worker.(*adaptiveLimit)
-	}
-	return r
-}
-
-// screen refuses a write or read whose route has used up its quota, in the cluster or at
-// its worker. Under overload that is most calls, and they are not worth parsing first.
+// screen refuses a write or read for which there is no room. In a flood that is most calls, and they are not worth parsing first.
 func (g *Gateway) screen(r *route) error {
-	via := r.destination()
-	admitted := g.cluster.offer(&r.calls) && via.worker.offer(&via.calls)
-	if !admitted {
+	if g.calls.full(&r.calls) {
 		return errOverloaded
 	}
 	return nil
 }
-
-// destination returns the worker that is believed to lead.
-func (r *route) destination() *destination { return &r.nodes[r.leader()-1] }
 
 // enter counts a write or read as in flight, if there is room. It must then be ended by tell.
 func (g *Gateway) enter(c *call) error {
 	if g.crowds(c) || !g.calls.enter(&c.to.calls) {
 		return errOverloaded
 	}
+	if c.large() && !g.large.enter(&c.to.large) {
+		g.calls.leave(&c.to.calls)
+		return errOverloaded
+	}
 	if c.to.owing.Load() == nil {
 		c.to.owing.Store(new(c.start))
 	}
-	c.via = c.to.destination()
-	c.via.calls.inside.Add(1)
-	g.cluster.expire(c.start)
-	c.via.worker.expire(c.start)
 	return nil
 }
 
@@ -265,15 +235,15 @@ func (g *Gateway) crowds(c *call) bool {
 	return since != nil && c.start.Sub(*since) > silence && c.to.calls.inside.Load() > 0 && g.calls.inside.Load() > g.calls.limit/2
 }
 
-func (g *Gateway) leave(c *call) {
+// leave ends a call that has entered. err is the courier's.
+func (g *Gateway) leave(c *call, err error) {
 	g.calls.leave(&c.to.calls)
-	c.via.calls.inside.Add(-1)
-}
-
-func (g *Gateway) observe(c *call, answered time.Time) {
-	c.to.owing.Store(nil)
-	g.cluster.observe(&c.to.calls, c.start, answered)
-	c.via.worker.observe(&c.via.calls, c.start, answered)
+	if c.large() {
+		g.large.leave(&c.to.large)
+	}
+	if err == nil {
+		c.to.owing.Store(nil)
+	}
 }
 
 func (g *Gateway) ask(ctx context.Context, c *call, out *Reply) error {
@@ -295,11 +265,10 @@ func (g *Gateway) dispatch(c *call, done func(state.Outcome, error)) error {
 
 // tell ends a call that has entered, with what the courier brought.
 func (g *Gateway) tell(c *call, o state.Outcome, err error, out *Reply) error {
-	g.leave(c)
+	g.leave(c, err)
 	if err != nil {
 		return err
 	}
-	g.observe(c, time.Now())
 	if err = g.render(c, o, out); err == nil && c.ifNoneMatch != "" {
 		out.spare(c.ifNoneMatch, o)
 	}

@@ -62,7 +62,7 @@ func (g *Gateway) serveEndpoint(c *call, body []byte, w *response, r *http.Reque
 
 // Refuse answers with a problem document. An error that is no [*Problem] leaves the call undecided.
 func Refuse(w http.ResponseWriter, err error) {
-	out := Reply{wait: 1}
+	var out Reply
 	out.refuse(problemOf(err))
 	out.writeTo(w)
 }

@@ -1,26 +1,14 @@
 package gateway
 
 import (
-	"container/heap"
-	"math"
-	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// A world is the real limits on made-up time, in front of workers that have
-// room for every call. Only the route hot can have a limit, and the route dead no quorum.
+// In a world the workers have room for every call. Only the route hot can have a limit, and the route dead no quorum.
 // Nobody retries, so every refusal counted is a different customer's.
 type world struct {
-	*Gateway
-	dice   *rand.Rand
-	now    time.Duration
-	events events
-	routes []*route
+	*stage
 
 	store       func() time.Duration // the median wait
 	dead        bool                 // route 0 answers nothing
@@ -34,73 +22,50 @@ type world struct {
 }
 
 func newWorld(seed uint64, routes, workers int) *world {
-	w := &world{Gateway: New(Bookings, Backend{}, auth.Security{}, Limits{}), dice: rand.New(rand.NewPCG(seed, 0)), stalled: map[int]time.Duration{}}
+	w := &world{stage: newStage(seed, routes, workers), stalled: map[int]time.Duration{}}
 	w.steady(25 * time.Millisecond)
-	for i := range routes {
-		w.routes = append(w.routes, w.newRoute(group.Group{Shards: []int{0}, Crew: group.Crew(i % workers)}))
+	w.work = func(r *route) (end, lag time.Duration) {
+		if r == w.routes[0] && w.dead || r == w.routes[1] {
+			return never, 0
+		}
+		end = max(w.now, w.stalled[int(r.Crew)])
+		if r == w.routes[0] && w.hotCapacity > 0 {
+			w.hotFree = max(w.hotFree, end) + time.Duration(float64(time.Second)/w.hotCapacity)
+			end = w.hotFree
+		}
+		return end + w.about(w.store()), end - w.now
 	}
 	return w
 }
 
 func (w *world) steady(d time.Duration) { w.store = func() time.Duration { return d } }
 
-func (w *world) try(i int) {
-	r := w.routes[i]
-	c := &call{to: r}
-	err := w.screen(r)
-	if err == nil {
-		err = w.enter(c)
-	}
-	healthy := i > 1
+func (w *world) try(i int, healthy bool) {
 	if healthy {
 		w.offered++
 	}
-	if err != nil {
-		if healthy {
-			w.refused++
-			if w.refused == 1 {
-				w.first = w.now
-			}
-			w.last = w.now
+	w.call(w.routes[i], func(err error, _ time.Duration) {
+		if err == nil || !healthy {
+			return
 		}
-		return
-	}
-	start, end := w.now, max(w.now, w.stalled[int(r.Crew)])
-	if i == 0 && w.dead || i == 1 {
-		heap.Push(&w.events, event{start + courier.Deadline, func() { w.leave(c) }})
-		return
-	}
-	if i == 0 && w.hotCapacity > 0 {
-		w.hotFree = max(w.hotFree, end) + time.Duration(float64(time.Second)/w.hotCapacity)
-		end = w.hotFree
-	}
-	end += time.Duration(float64(w.store()) * math.Exp(0.3*w.dice.NormFloat64()))
-	heap.Push(&w.events, event{end, func() {
-		epoch := time.Unix(0, 0)
-		c.start = epoch.Add(start)
-		w.leave(c)
-		w.observe(c, epoch.Add(end))
-	}})
+		if w.refused++; w.refused == 1 {
+			w.first = w.now
+		}
+		w.last = w.now
+	})
 }
 
 // offer sends others calls a second to the healthy routes, and zero to route 0.
 func (w *world) offer(others, zero float64, length time.Duration) {
-	for until := w.now + length; w.now < until; {
-		next := w.now + time.Duration(w.dice.ExpFloat64()*float64(time.Second)/(others+zero))
-		for len(w.events) > 0 && w.events[0].at <= next {
-			e := heap.Pop(&w.events).(event)
-			w.now = e.at
-			e.f()
-		}
-		w.now = next
+	w.arrivals(others+zero, length, func() {
 		if w.dice.Float64()*(others+zero) < zero {
-			w.try(0)
+			w.try(0, false)
 		} else if w.dice.Float64() < w.shareOfDead {
-			w.try(1)
+			w.try(1, false)
 		} else {
-			w.try(2 + w.dice.IntN(len(w.routes)-2))
+			w.try(2+w.dice.IntN(len(w.routes)-2), true)
 		}
-	}
+	})
 }
 
 // begin forgets what has been counted so far.
@@ -115,7 +80,7 @@ func (w *world) demandNone(t *testing.T) {
 // peak returns one of Ferrybook's four gateways: 20,000 calls a second, 2,000 routes and 15 workers.
 func peak(seed uint64) *world {
 	w := newWorld(seed, 2000, 15)
-	w.offer(19_000, 1000, 15*time.Second)
+	w.offer(19_000, 1000, 3*time.Second)
 	w.begin()
 	return w
 }

@@ -18,6 +18,9 @@ type share struct{ inside atomic.Int64 }
 
 func newLimiter(limit int) *limiter { return &limiter{limit: int64(limit)} }
 
+// full reports whether a call would be refused just now.
+func (l *limiter) full(s *share) bool { return s.inside.Load() >= 2*(l.limit-l.inside.Load()) }
+
 // enter reports whether a call may go in. One that does must leave.
 func (l *limiter) enter(s *share) bool {
 	room := l.limit - l.inside.Add(1) + 1

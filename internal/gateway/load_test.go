@@ -114,54 +114,6 @@ func TestDeadRoutesLeaveRoomForOthers(t *testing.T) {
 	})
 }
 
-// The cluster here serves one queue at 5,000 calls a second.
-func TestOverloadIsShedAndForgotten(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it is slow")
-	}
-	synctest.Test(t, func(t *testing.T) {
-		var (
-			mu   sync.Mutex
-			free time.Time
-		)
-		g := troubledGateway(Limits{}, func(context.Context, group.Group) error {
-			mu.Lock()
-			free = time.Now().Add(max(time.Until(free), 0) + time.Second/5000)
-			wait := time.Until(free) + 10*time.Millisecond
-			mu.Unlock()
-			time.Sleep(wait)
-			return nil
-		})
-		var callers sync.WaitGroup
-		defer callers.Wait()
-		// offer returns how many of a second's calls were answered within 150 ms.
-		offer := func(rate int) *atomic.Int64 {
-			prompt := new(atomic.Int64)
-			for range rate {
-				time.Sleep(time.Second / time.Duration(rate))
-				callers.Go(func() {
-					start := time.Now()
-					if direct(g, "GET", "r/sailings", "", "").Code == 200 && time.Since(start) < 150*time.Millisecond {
-						prompt.Add(1)
-					}
-				})
-			}
-			return prompt
-		}
-		offer(1000)
-		for range 3 {
-			offer(10_000)
-		}
-		overloaded := offer(10_000)
-		offer(1000)
-		after := offer(4000)
-		callers.Wait()
-		if overloaded.Load() < 4500 || after.Load() != 4000 {
-			t.Errorf("prompt answers: %d a second under overload, then %d of 4000", overloaded.Load(), after.Load())
-		}
-	})
-}
-
 // The courier shares the calls that wait: see TestFollowersShareOneRequest there.
 func TestAWaitingCallAsksOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

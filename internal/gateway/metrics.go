@@ -46,22 +46,13 @@ func newMetrics(g *Gateway) *metrics {
 		func() float64 { return float64(g.calls.inside.Load()) })
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "watchers", Help: "Open streams of server-sent events."},
 		func() float64 { return float64(g.watchers.inside.Load()) })
-	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "route_quota", Help: "The calls that each route may have in flight while the cluster is overloaded, or 0."},
-		g.cluster.loadQuota)
-	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "overloaded_workers", Help: "Workers to which calls are being rationed."},
-		func() float64 { return float64(g.overloadedWorkers()) })
+	if waiting := g.backend.Waiting; waiting != nil {
+		add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_held_back", Help: "Writes and reads that wait in the gateway, because their workers are busy."},
+			func() float64 { return float64(waiting()) })
+	}
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "expelled_connections_total", Help: "Idle or slow connections closed to make room."},
 		func() float64 { return float64(g.connections.Expelled()) })
 	return m
-}
-
-func (g *Gateway) overloadedWorkers() (n int) {
-	for _, worker := range g.workers.Range {
-		if worker.(*adaptiveLimit).shedding() {
-			n++
-		}
-	}
-	return n
 }
 
 // count records an answer. e is nil if the request matched no endpoint.

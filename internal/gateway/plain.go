@@ -187,7 +187,7 @@ func (p *plainConn) serve(h plainHead) error {
 	default:
 		refusal = g.answer(&x.call, nil, out)
 	}
-	g.keepBack(g.conclude(&x.call, refusal, out))
+	g.conclude(&x.call, refusal, out)
 	x.call = call{}
 	err := p.send(out, unread != nil)
 	if err != nil {

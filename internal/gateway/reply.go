@@ -16,7 +16,6 @@ import (
 type Reply struct {
 	status int
 	allow  string
-	wait   int    // with 429: seconds
 	kind   string // the body's media type, unless it is JSON
 	extra  []h2.Field
 	tag    string // its ETag, if any
@@ -52,9 +51,7 @@ func (r *Reply) header() (name, value string) {
 		return "www-authenticate", "Bearer"
 	case http.StatusMethodNotAllowed:
 		return "allow", r.allow
-	case http.StatusTooManyRequests:
-		return "retry-after", strconv.Itoa(r.wait)
-	case http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		return "retry-after", "1"
 	}
 	return "", ""

@@ -35,7 +35,7 @@ func (g *Gateway) Backend() Backend { return g.backend }
 // Do carries a Write, Read or History to the group, if there is room for it. As with any
 // other call, it waits on when its client has left.
 func (r *Route) Do(ctx context.Context, request mail.Request) (state.Outcome, error) {
-	g, c := r.gateway, call{start: time.Now(), to: r.route}
+	g, c := r.gateway, call{start: time.Now(), to: r.route, command: request.Command}
 	ctx = context.WithoutCancel(ctx)
 	if request.Verb == mail.History {
 		return g.readHistory(ctx, r.route, request, false)
@@ -47,9 +47,7 @@ func (r *Route) Do(ctx context.Context, request mail.Request) (state.Outcome, er
 		return state.Outcome{}, err
 	}
 	o, err := g.backend.Courier.Do(ctx, r.Group, request)
-	if g.leave(&c); err == nil {
-		g.observe(&c, time.Now())
-	}
+	g.leave(&c, err)
 	return o, err
 }
 

@@ -57,7 +57,12 @@ type Limits struct {
 	TransferBytes int `json:"transfer_bytes,omitempty"` // bodies on their way in or out
 }
 
-const defaultCalls = 12288
+// A call that waits costs only memory, and one that is refused comes back. So there is room for the backlog of a long outage.
+const (
+	defaultCalls  = 1 << 17
+	maxLargeCalls = 1 << 13
+	smallCall     = 2 << 10
+)
 
 // ofPort returns the limits of the clients' port.
 func (l Limits) ofPort() listener.Limits {
@@ -136,7 +141,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	createStreams := func(ctx context.Context) error {
 		return admin.Do(ctx, http.MethodPut, cfg.Admin, StreamGroupsPath, nil, nil)
 	}
-	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Ready: ready, CreateStreams: createStreams, Final: routes.Final, Dispatch: carrier.Dispatch, Leader: carrier.Leader}, cfg.Security, cfg.Limits)
+	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Ready: ready, CreateStreams: createStreams, Final: routes.Final, Dispatch: carrier.Dispatch, Waiting: carrier.Waiting}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
 	go routes.Watch(ctx)

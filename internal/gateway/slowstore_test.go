@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // The workers here have room for every call, so a refusal makes no other call faster.
@@ -55,7 +53,7 @@ func TestASlowStoreIsNoLastingOverload(t *testing.T) {
 	}
 }
 
-// Until the gateway has tried shedding, a delay that keeps growing looks just like a queue.
+// Bug G2. But for the leader's word, a delay that keeps growing looks just like a queue.
 func TestAStoreThatKeepsSlowingOnlyMakesCallsWait(t *testing.T) {
 	t.Parallel()
 	w := newWorld(1, 2000, 15)
@@ -67,5 +65,7 @@ func TestAStoreThatKeepsSlowingOnlyMakesCallsWait(t *testing.T) {
 	if w.refused > 0 {
 		err = fmt.Errorf("%d calls that fit were refused, over %v", w.refused, w.last-w.first)
 	}
-	knownissue.Expect(t, "G2", "calls that fit were refused", err)
+	if err != nil {
+		t.Error(err)
+	}
 }

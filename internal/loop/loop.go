@@ -27,6 +27,9 @@ type schedule struct {
 	armed    uint64 // breaks ties between timers, so that runs replay
 	deferred []deferred
 	chores
+
+	late     time.Duration // this turn's first timer
+	caughtUp time.Duration // when a turn last began with no chore in line
 }
 
 type deferred struct {
@@ -51,6 +54,9 @@ func (l *Loop) Closed() bool { return l.closed || l.parent != nil && l.parent.Cl
 
 // Now returns the monotonic time at which this turn began.
 func (l *Loop) Now() time.Duration { return l.now }
+
+// Lag returns how far behind the loop is: how late this turn has come, or for how long chores have been waiting.
+func (l *Loop) Lag() time.Duration { return max(l.late, l.now-l.caughtUp) }
 
 // Wall returns this machine's opinion of the time, in Unix milliseconds.
 func (l *Loop) Wall() int64 { return l.wall }
@@ -77,6 +83,12 @@ func (l *Loop) After(d time.Duration, f func()) *Timer {
 // Turn is for drivers. It sets the clocks, then runs the events, the timers
 // that are due, the chores that wait, and what all those deferred.
 func (l *Loop) Turn(now time.Duration, wall int64, events ...func()) {
+	if l.late = 0; len(l.timers) > 0 {
+		l.late = now - max(l.timers[0].at, l.now)
+	}
+	if len(l.line) == 0 {
+		l.caughtUp = now
+	}
 	l.now, l.wall, l.begun = now, wall, false
 	for _, f := range events {
 		f()

@@ -31,7 +31,7 @@ func (n *Node) RelayReply(r *mail.Reply) {
 func (m *member) reply(request *mail.Request, r mail.Reply) {
 	//guard:request-is-for-group-and-not-its-number m.cfg.Group.ID => request.Group
 	r.Group, r.Serial, r.From = m.cfg.Group.ID, request.Serial, m.cfg.Self
-	r.Leader, r.Term = m.replica.Leader, m.replica.Term
+	r.Leader, r.Term, r.Lag = m.replica.Leader, m.replica.Term, m.job.Loop.Lag()
 	to := m.courierAddress(request.Courier)
 	switch {
 	case request.Via == mail.ViaKeeper:

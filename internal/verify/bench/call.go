@@ -146,6 +146,9 @@ func (c *call) answered(status int, body []byte, err error) {
 		return
 	}
 	wait := c.load.Profile.backoff(c.tries, c.Answer.Status == 429)
+	if c.Answer.Status == 429 && c.load.RetryEvery > 0 {
+		wait = c.load.RetryEvery
+	}
 	c.tryDue = c.End.Sub(c.load.start) + wait
 	if c.onlyRefused() {
 		c.times.Admitted = c.tryDue
@@ -191,7 +194,8 @@ func (c *call) record(status int, body []byte, err error) {
 		c.parse(status, body)
 	}
 	if c.timed && c.Answer.Status == 429 {
-		c.GaveUp = c.onlyRefused() && c.refusals == l.GiveUp
+		tired := l.RetryFor > 0 && c.End.Sub(l.start)-c.times.Due >= l.RetryFor
+		c.GaveUp = c.onlyRefused() && (c.refusals == l.GiveUp || tired)
 		l.series.Refusal(c.tryDue, c.End.Sub(l.start))
 	}
 	c.route.recorder.Try(&c.Try)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/bench/series"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -39,6 +40,17 @@ var MachineFaults = []MachineFault{
 	{"hung-launchers", "launchers' machines are stopped whole, and answer nothing", harm(lastMachines, freeze)},
 }
 
+// lastingFaults are phases only: with those above, any one machine can be dead, hung or slow.
+var lastingFaults = []MachineFault{
+	{"slow-launchers", "launchers' machines are stopped whole for 60 ms in every 80", harm(lastMachines, stutter)},
+	{"dead-seed", "a seed, which has a shard, is dead", harm(lastSeed, kill)},
+	{"hung-seed", "it is stopped whole", harm(lastSeed, freeze)},
+	{"slow-seed", "it is stopped whole for 60 ms in every 80", harm(lastSeed, stutter)},
+	{"dead-front", "a machine in front is dead", harm(lastFront, kill)},
+	{"hung-front", "it is stopped whole", harm(lastFront, freeze)},
+	{"slow-front", "it is stopped whole for 60 ms in every 80", harm(lastFront, stutter)},
+}
+
 func lastFront(f *spawn.Fleet, _ int) []*spawn.Cluster { return f.Ups[f.FirstLauncher()-1:][:1] }
 func lastSeed(f *spawn.Fleet, _ int) []*spawn.Cluster  { return f.Ups[group.MaxNodes-1:][:1] }
 
@@ -61,6 +73,25 @@ func pauseUp(up *spawn.Cluster) func() error {
 func freeze(up *spawn.Cluster) func() error {
 	up.Signal(syscall.SIGSTOP)
 	return func() error { up.Signal(syscall.SIGCONT); return nil }
+}
+
+func stutter(up *spawn.Cluster) func() error {
+	const stopped, running = 60 * time.Millisecond, 20 * time.Millisecond
+	return again(stopped, running, func() func() error { return freeze(up) })
+}
+
+// again strikes over and over, and heals each blow after a time.
+func again(harmed, well time.Duration, strike func() (heal func() error)) (heal func() error) {
+	lasting, end := context.WithCancel(context.Background())
+	var striking sync.WaitGroup
+	striking.Go(func() {
+		for ; lasting.Err() == nil; Sleep(lasting, well) {
+			wake := strike()
+			Sleep(lasting, harmed)
+			wake()
+		}
+	})
+	return func() error { end(); striking.Wait(); return nil }
 }
 
 func kill(up *spawn.Cluster) func() error {
@@ -91,32 +122,24 @@ func harm(choose func(*spawn.Fleet, int) []*spawn.Cluster, strike blow) func(*sp
 func inTurn(strike blow) func(*spawn.Fleet, int, *rand.Rand) (func() error, error) {
 	const stopped, every = 300 * time.Millisecond, time.Second
 	return func(f *spawn.Fleet, _ int, rng *rand.Rand) (func() error, error) {
-		lasting, end := context.WithCancel(context.Background())
-		var striking sync.WaitGroup
 		rng = rand.New(rand.NewPCG(rng.Uint64(), 0))
-		striking.Go(func() {
-			for ; lasting.Err() == nil; Sleep(lasting, every-stopped) {
-				wake := strike(f.Ups[rng.IntN(f.Machines)])
-				Sleep(lasting, stopped)
-				wake()
-			}
-		})
-		return func() error { end(); striking.Wait(); return nil }, nil
+		return again(stopped, every-stopped, func() func() error { return strike(f.Ups[rng.IntN(f.Machines)]) }), nil
 	}
 }
 
 func machineFaultNamed(name string) (f MachineFault, ok bool) {
-	i := slices.IndexFunc(MachineFaults, func(f MachineFault) bool { return f.Name == name })
+	all := slices.Concat(MachineFaults, lastingFaults)
+	i := slices.IndexFunc(all, func(f MachineFault) bool { return f.Name == name })
 	if i < 0 {
 		return f, false
 	}
-	return MachineFaults[i], true
+	return all[i], true
 }
 
 // PhaseNames lists the phases that a fleet can have.
 func PhaseNames() []string {
 	names := []string{Idle, Steady}
-	for _, f := range MachineFaults {
+	for _, f := range slices.Concat(MachineFaults, lastingFaults) {
 		names = append(names, f.Name)
 	}
 	return names
@@ -203,9 +226,13 @@ func (f *Fleet) print(w io.Writer) {
 func (r *Result) printMachines(w io.Writer) {
 	r.Fleet.print(w)
 	onset := ""
-	for _, p := range r.Phases {
+	for i, p := range r.Phases {
 		if !slices.Contains(PhaseNames(), p.Name) {
 			onset = fmt.Sprintf(" (%v at the onset)", p.Writes.P99)
+			if r.Seconds != nil && i+1 < len(r.Phases) {
+				both := series.Sum(r.Seconds, p.From, r.Phases[i+1].To)
+				onset = fmt.Sprintf(" (%v at the onset, %v with it)", p.Writes.P99, both.Streams[series.Writes].Quantile(0.99))
+			}
 			continue
 		}
 		flag := ""

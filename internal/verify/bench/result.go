@@ -68,7 +68,7 @@ func (r *Result) Summarize() {
 		r.Points = append(r.Points, Point{i, writes.Done + s.Streams[series.Sale].Done, reads.Done, writes.Refused + reads.Refused,
 			writes.Quantile(0.5), writes.Quantile(0.99), reads.Quantile(0.99), s.Gap.Length, s.Lag.Quantile(0.99)})
 	}
-	if r.Scenario == Overload && len(r.Phases) >= 3 {
+	if (r.Scenario == Overload || r.Scenario == Retries) && len(r.Phases) >= 3 {
 		r.Recovery = new(r.recovery(r.Phases[0], r.Phases[2]))
 	}
 	for i, p := range r.Phases {
@@ -81,9 +81,6 @@ func (r *Result) Summarize() {
 		r.Slowdown = r.Phases[2].Writes.P99 / r.Phases[0].Writes.P99
 	}
 }
-
-// isBlow reports whether a phase begins with a fault that is soon over.
-func isBlow(phase string) bool { return phase == KillLeader || phase == Storm || phase == Stall }
 
 // Compact drops each second's histograms, which are most of a result. It can then
 // still be shown and plotted, but neither merged nor given a window.
@@ -123,7 +120,7 @@ func (r *Result) judgeSilences() {
 		return
 	}
 	for _, p := range r.Phases {
-		killed := p.Name == KillLeader || p.Name == Storm
+		killed := kills[p.Name] != nil
 		if killed && r.Workload.Part.first() {
 			r.Check.Recoveries++
 		}

@@ -28,11 +28,18 @@ const (
 	KillLeader = "kill-leader" // the worker that leads route-1 is killed
 	Storm      = "storm"       // 30% of the workers are killed together
 	Stall      = "stall"       // every store shard is stopped for a second
+
+	Retries          = "retries"           // an overload whose customers try again every 0.1 s, for retriesLast
+	RestartShards    = "restart-shards"    // every store shard is killed
+	RestartMailboxes = "restart-mailboxes" // every mailbox server is
+	RestartAll       = "restart-all"       // every process is, but `up`
 )
+
+const retriesLast = 3 * time.Second
 
 // Scenarios lists them, and the slow parts.
 var Scenarios = func() []string {
-	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall}
+	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall, Retries, RestartShards, RestartMailboxes, RestartAll}
 	names = append(names, MoveScenarios...)
 	for _, p := range SlowParts {
 		names = append(names, p.Name)
@@ -85,6 +92,8 @@ func (c Config) mostTries() float64 {
 		tries += readerCores * 12_000
 	case Overload:
 		tries *= c.Multiple * float64(1+c.giveUp()) / 2
+	case Retries:
+		tries *= 2 * c.Multiple
 	}
 	if c.Follow {
 		tries += c.Rate / float64(max(c.Part.Of, 1)) / 4 // an event costs about a quarter as much
@@ -115,6 +124,9 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	}
 	cfg.Warmup, cfg.Duration = cfg.Warmup.Round(time.Second), cfg.Duration.Round(time.Second)
 	cfg.GiveUp = cfg.giveUp()
+	if cfg.Scenario == Retries {
+		cfg.RetryEvery, cfg.RetryFor = cmp.Or(cfg.RetryEvery, refusalBackoff), cmp.Or(cfg.RetryFor, retriesLast)
+	}
 	fleet := t.DescribeFleet()
 	if cfg.Scenario == Machines && slices.Contains(cfg.Phases, Idle) {
 		var err error
@@ -181,15 +193,15 @@ func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() 
 		var start func(context.Context) error
 		before.enter, start, err = l.prepareNeighbours()
 		return []step{before, {name: Neighbours, pace: 1, enter: start}}, undo, err
-	case Overload:
-		return []step{before, {name: Overload, pace: cfg.Multiple}, {name: "after", pace: 1}}, undo, nil
+	case Overload, Retries:
+		return []step{before, {name: cfg.Scenario, pace: cfg.Multiple}, {name: "after", pace: 1}}, undo, nil
 	case SlowShard, DeadShard:
 		if !l.Part.first() {
 			return []step{before, {name: cfg.Scenario, pace: 1}}, undo, nil
 		}
 		harm, undo, err := l.prepareShardFault(ctx, cfg)
 		return []step{before, {name: cfg.Scenario, pace: 1, enter: harm}}, undo, err
-	case KillLeader, Storm, Stall:
+	case KillLeader, Storm, Stall, RestartShards, RestartMailboxes, RestartAll:
 		blow := step{name: cfg.Scenario, pace: 1, enter: l.killer(cfg.Scenario)}
 		if cfg.Scenario == Stall {
 			blow.enter = l.stall
@@ -272,62 +284,6 @@ func (l *Load) strike(ctx context.Context, s admin.Signal, ids ...string) error 
 	if err == nil && len(reached) == 0 {
 		err = fmt.Errorf("the signal reached none of %v", ids)
 	}
-	return err
-}
-
-// killer returns the step that kills workers, and then asks every route for a new hold.
-func (l *Load) killer(scenario string) func(context.Context) error {
-	rng := l.dice(diceOfFaults)
-	choose := func(ctx context.Context) (ids []string, err error) {
-		if scenario == KillLeader {
-			leader, err := l.target.firstLeader(ctx)
-			return []string{leader.Worker}, err
-		}
-		workers, err := l.target.Processes(ctx, admin.KindWorker)
-		for _, i := range rng.Perm(len(workers))[:(3*len(workers)+9)/10] {
-			ids = append(ids, workers[i].ID)
-		}
-		return ids, err
-	}
-	return func(ctx context.Context) error {
-		if !l.Part.first() {
-			return nil
-		}
-		ids, err := choose(ctx)
-		if err != nil {
-			return err
-		}
-		struck := l.Elapsed()
-		if err := l.strike(ctx, admin.Signal{Signal: "KILL"}, ids...); err != nil {
-			return err
-		}
-		l.Mark(scenario, struck)
-		l.HoldEverywhere(struck)
-		return nil
-	}
-}
-
-// stall stops every shard for a second, and then asks every route for a new hold.
-func (l *Load) stall(ctx context.Context) error {
-	if !l.Part.first() {
-		return nil
-	}
-	shards, err := l.target.Processes(ctx, admin.KindStore)
-	if err != nil {
-		return err
-	}
-	var ids []string
-	for _, s := range shards {
-		ids = append(ids, s.ID)
-	}
-	// A signal that was given up on might arrive after the one that heals.
-	struck, always := l.Elapsed(), context.WithoutCancel(ctx)
-	if err = l.strike(always, admin.Signal{Signal: "STOP"}, ids...); err == nil {
-		err = Sleep(ctx, time.Second)
-	}
-	err = errors.Join(err, l.strike(always, admin.Signal{Signal: "CONT"}, ids...))
-	l.Mark(Stall, struck)
-	l.HoldEverywhere(l.Elapsed())
 	return err
 }
 

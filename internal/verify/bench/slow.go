@@ -20,7 +20,7 @@ import (
 type SlowPart struct {
 	Name, About string
 	signal      string
-	choose      func(context.Context, *Target, *rand.Rand) (ids []string, err error)
+	choose      choice
 	// contagious is set if processes that start later are made slow too.
 	contagious bool
 }

@@ -45,6 +45,9 @@ type Workload struct {
 	Follow bool `json:"follow"`
 	// GiveUp is how many refusals in a row make a customer give up. Zero is never.
 	GiveUp int `json:"give_up,omitempty"`
+	// RetryEvery, if set, is the pause after a refusal. RetryFor, if set, is for how long a customer who is only ever refused goes on.
+	RetryEvery time.Duration `json:"retry_every,omitempty"`
+	RetryFor   time.Duration `json:"retry_for,omitempty"`
 
 	// Past is how many bytes of bookings each of the first PastRoutes routes is given,
 	// through the API, before the load begins. If PastRoutes is zero, all are.
@@ -82,7 +85,7 @@ func (w Workload) Check() error {
 		return fmt.Errorf("the profile must be %s or %s", Heavy, Light)
 	case !(w.Rate >= 0 && w.OldRate >= 0 && w.Rate+w.OldRate > 0):
 		return errors.New("the rate or the rate of old calls must be positive, and neither negative")
-	case !(w.ReadsPerWrite >= 0 && w.Zipf >= 0) || min(w.GiveUp, w.Past, w.PastRoutes) < 0 || w.MaxLag < 0:
+	case !(w.ReadsPerWrite >= 0 && w.Zipf >= 0) || min(w.GiveUp, w.Past, w.PastRoutes) < 0 || min(w.MaxLag, w.RetryEvery, w.RetryFor) < 0:
 		return errors.New("no count or exponent may be negative")
 	case !isShare(w.OldShare) || !isShare(w.OldWrites) || !isShare(w.Echoes):
 		return errors.New("a share must be between 0 and 1")

@@ -132,7 +132,7 @@ func (c *Cluster) serveGateway(carrier *courier.Client) error {
 		return err
 	}
 	routes := catalog.NewClient(carrier, catalog.Config{Cluster: c.card.Cluster, ShardHosts: c.card.ShardHosts})
-	backend := gateway.Backend{Courier: carrier, Catalog: routes, Ready: routes.Refresh, Final: routes.Final, Dispatch: carrier.Dispatch, Leader: carrier.Leader}
+	backend := gateway.Backend{Courier: carrier, Catalog: routes, Ready: routes.Refresh, Final: routes.Final, Dispatch: carrier.Dispatch, Waiting: carrier.Waiting}
 	backend.CreateStreams = func(ctx context.Context) error {
 		return routes.Create(ctx, streams.Name, streams.GroupNames(), replicas)
 	}

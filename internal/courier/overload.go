@@ -1,0 +1,75 @@
+package courier
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// Only an overloaded worker's calls are refused. A refusal is not free: it comes back as a retry, on the cores that the
+// answers need. So a few are made soon. The rest wait for longer, and until their deadline if too little is being answered.
+const (
+	refuseSoon  = health.Retry
+	refusalPace = time.Second / 2000
+	refuseAfter = 2 * health.Doubt
+
+	overloadAfter = health.Tick
+	period        = overloadAfter / 4
+	// The usual rate of answers is that of about so many periods.
+	usualPeriods = 40
+	// These are shares of that rate.
+	starvedShare = 0.9
+	outageShare  = 1.0 / 3
+)
+
+// A trend compares the calls that come for a worker with those that it answers.
+type trend struct {
+	since         time.Duration // when this period began
+	came, answers int           // in it
+	recent, usual float64       // answers a second
+
+	growing    time.Duration // for how long more have come than were answered
+	excess     int           // how many more
+	overloaded bool          // those have passed what a burst or a pause makes
+	// starved says that less than usual has been answered since the backlog began. Its callers
+	// are then the usual ones, who will come back, or else refusing them has proved too dear.
+	starved bool
+}
+
+// advance ends a period, if it is time to.
+func (t *trend) advance(now time.Duration, backlog bool) {
+	if now < t.since+period {
+		return
+	}
+	rate := float64(t.answers) / (now - t.since).Seconds()
+	t.recent += (rate - t.recent) * float64(period) / float64(overloadAfter)
+	switch {
+	case t.came <= t.answers:
+		t.usual += (rate - t.usual) / usualPeriods
+		t.growing, t.excess, t.overloaded = 0, 0, false
+	case rate <= outageShare*t.usual: // an outage
+		t.growing, t.excess = 0, 0
+	default:
+		t.growing, t.excess = t.growing+period, t.excess+t.came-t.answers
+		t.overloaded = t.overloaded || t.growing > overloadAfter && float64(t.excess) > max(t.recent, t.usual)*overloadAfter.Seconds()/2
+	}
+	t.starved = backlog && (t.starved || t.recent < starvedShare*t.usual)
+	t.since, t.came, t.answers = now, 0, 0
+}
+
+// waited is told of a call that has been in line for refuseSoon, and then after each refuseAfter.
+func (c *Courier) waited(k *call) {
+	g, now := k.to.gate, c.loop.Now()
+	g.advance(now, true)
+	age := now - k.began
+	switch {
+	case g.overloaded && !k.line().silent(now) && (now >= c.refused || age >= refuseAfter && !g.starved || age >= Deadline):
+		c.refused = min(max(c.refused, now-refuseSoon)+refusalPace, now+refuseSoon)
+		c.finish(k, state.Outcome{}, ErrBusy)
+	case age >= Deadline:
+		c.finish(k, state.Outcome{}, ErrTimeout)
+	default:
+		k.timer.Reset(min(refuseAfter-age%refuseAfter, Deadline-age))
+	}
+}
