@@ -60,12 +60,18 @@ const movesAtOnce = 1000
 // new leader. Nothing moves while the packing stays the same, but for stored groups that have never had a crew.
 // After ErrFull nothing has changed.
 func (c *Client) Repack(ctx context.Context, p Packing) (moved int, _ error) {
-	if p.Most < 1 || p.Most > group.MaxNodesPerWorker || p.Crews < 0 {
-		return 0, fmt.Errorf("%w: %d nodes a worker", ErrInvalid, p.Most)
-	}
+	return c.RepackFunc(ctx, func(Packing) Packing { return p })
+}
+
+// RepackFunc is Repack for a packing that depends on the stored one. To choose that one undoes no rival's change.
+func (c *Client) RepackFunc(ctx context.Context, choose func(stored Packing) Packing) (moved int, _ error) {
 	stored, err := c.Packing(ctx)
 	if err != nil {
 		return 0, err
+	}
+	p := choose(stored)
+	if p.Most < 1 || p.Most > group.MaxNodesPerWorker || p.Crews < 0 {
+		return 0, fmt.Errorf("%w: %d nodes a worker", ErrInvalid, p.Most)
 	}
 	entries, err := c.Confirmed(ctx)
 	if err != nil {

@@ -22,11 +22,7 @@ func (s *Server) Pack(ctx context.Context) error {
 	if c.packed {
 		return nil
 	}
-	stored, err := c.catalog.Packing(ctx)
-	if err != nil {
-		return err
-	}
-	moved, err := c.catalog.Repack(ctx, s.Packing(c.Topology, stored))
+	moved, err := c.catalog.RepackFunc(ctx, func(stored catalog.Packing) catalog.Packing { return s.Packing(c.Topology, stored) })
 	if errors.Is(err, catalog.ErrFull) {
 		if s.lacksLaunchers.Load() && c.refusals < launcherTries {
 			c.refusals++ // they may only be starting, and routes can be created meanwhile

@@ -52,3 +52,20 @@ func TestARepackingWaitsForLaunchersAndNeedsTheirRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineThatKeepsThePackingUndoesNoRivalsChange(t *testing.T) {
+	top := topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}})
+	courier, given := &slowCatalog{lateCatalog{values: map[string][]byte{}, reads: -1}}, catalog.Packing{Most: 4}
+	rival := New(Config{Courier: courier}, top).cluster.Load().catalog
+	golden.Must(rival.Repack(t.Context(), catalog.Packing{Most: 1}))
+	s := New(Config{Courier: courier, Packing: func(_ topology.Topology, stored catalog.Packing) catalog.Packing {
+		golden.Must(rival.Repack(t.Context(), given))
+		return stored
+	}}, top)
+	if err := s.Pack(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if stored := golden.Must(rival.Packing(t.Context())); stored != given {
+		t.Errorf("the packing has gone back to %+v", stored)
+	}
+}
