@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 func TestABadStartIsExplainedAndChangesNothing(t *testing.T) {
@@ -75,17 +76,22 @@ func TestABadStartIsExplainedAndChangesNothing(t *testing.T) {
 func TestAFolderIsNotSharedOrShrunk(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--shards", "6")
+	list := func() []string {
+		names, _ := fs.Glob(os.DirFS(c.Dir), "*")
+		// A running cluster keeps replacing its own files.
+		return slices.DeleteFunc(names, func(name string) bool { return c.State() == "running" && strings.HasSuffix(name, stamp.Unfinished) })
+	}
 	refused := func(want string, flags ...string) {
 		t.Helper()
 		card, _ := os.ReadFile(filepath.Join(c.Dir, "cluster.json"))
-		names, _ := fs.Glob(os.DirFS(c.Dir), "*")
+		names := list()
 		out, err := command(t, nil, append([]string{"up", "--data", c.Dir, "--listen", c.Listen, "--admin", c.Admin}, flags...)...)
 		if err == nil || !strings.Contains(out, want) {
 			t.Errorf("%v; want %q in:\n%s", err, want, out)
 		}
 		cardNow, _ := os.ReadFile(filepath.Join(c.Dir, "cluster.json"))
-		if namesNow, _ := fs.Glob(os.DirFS(c.Dir), "*"); !slices.Equal(names, namesNow) || !slices.Equal(card, cardNow) {
-			t.Errorf("a refused start changed the folder")
+		if namesNow := list(); !slices.Equal(names, namesNow) || !slices.Equal(card, cardNow) {
+			t.Errorf("a refused start changed the folder, from %s and %s to %s and %s", names, card, namesNow, cardNow)
 		}
 	}
 	crowd := gather(t, c.client(), "route-1")
