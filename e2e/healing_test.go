@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"testing"
@@ -8,6 +9,16 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/verify/bench"
 )
+
+// choosesMoves reports whether a machine is to take its --move-after from its cluster. Most tests aim
+// their faults at where the records are, and so have none move unasked.
+func choosesMoves(flags []string) bool {
+	var file []byte
+	if i := slices.Index(flags, "--cluster"); i >= 0 {
+		file, _ = os.ReadFile(flags[i+1]) // `up` says what is wrong with it
+	}
+	return slices.Contains(flags, "--join") || bytes.Contains(file, []byte("move-after"))
+}
 
 func (c cluster) untilShards(what string, wanted func(admin.Shards) bool) {
 	c.t.Helper()
@@ -19,7 +30,7 @@ func (c cluster) untilShards(what string, wanted func(admin.Shards) bool) {
 
 func TestAShardIsDrainedAndALoneMachineGrows(t *testing.T) {
 	t.Parallel()
-	c := start(t, "--routes", "5", "--shards", "6", "--nodes-per-worker", "5")
+	c := start(t, "--routes", "5", "--shards", "6", "--nodes-per-worker", "5", "--move-after", "10m")
 	crowd := gather(t, c.client(), "route-1")
 	c.seatIsFree("route-2")
 	id := c.route("route-1").Nodes[0].StoreShard

@@ -115,6 +115,9 @@ func beginIn(t *testing.T, dir string, o spawn.Options) cluster {
 	if used, _ := os.ReadDir(dir); len(used) == 0 && !slices.Contains(o.Flags, "--cluster") {
 		o.Flags = append([]string{"--nodes-per-worker", packing(t)}, o.Flags...)
 	}
+	if o.Program == program("mayfly") && !choosesMoves(o.Flags) {
+		o.Flags = append([]string{"--move-after", "0"}, o.Flags...)
+	}
 	c, err := spawn.Begin(o)
 	check(t, err)
 	t.Cleanup(func() {

@@ -21,6 +21,7 @@ func moveFaults() []fault {
 		{"drain-shard", moveSets, "a shard is drained while zombies sleep, its disk is destroyed, and it is then used again", drainShard},
 		{"drain-in-mayhem", moveSets, "a shard is drained while workers, keepers and shards are killed and paused", drainInMayhem},
 		{"cut-a-drain", moveSets, "kill -9 of every process in the middle of a drain, and up again", cutADrain},
+		{"back-up-a-drain", moveSets, "a backup is taken in the middle of a drain, and restored beside the cluster", backUpADrain},
 		{"replace-shard", moveSets, "a shard is dead until its records have been rebuilt, and comes back with an older disk", replaceShard},
 		{"outlive-shard", moveSets, "a shard hangs until its records have been rebuilt, and wakes with its zombies", outliveShard},
 	}
@@ -93,6 +94,15 @@ func cutADrain(t *trial) {
 		t.awaitMoves()
 		t.sleep(time.Duration(t.rng.Int64N(int64(time.Second))))
 		killEverything(t)
+	})
+}
+
+func backUpADrain(t *trial) {
+	t.owned()
+	t.draining(func() {
+		t.awaitMoves()
+		t.sleep(time.Duration(t.rng.Int64N(int64(2 * time.Second))))
+		backUp(t)
 	})
 }
 

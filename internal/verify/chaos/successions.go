@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/check"
 )
@@ -82,9 +81,7 @@ func acceptByMistake(t *trial) {
 func (t *trial) stoppers(bears func(r admin.Route, lost int) bool) (shards []admin.Process) {
 	t.expendable()
 	var list admin.Route
-	for _, n := range group.Catalog.Shards {
-		list.Nodes = append(list.Nodes, admin.Node{StoreShard: topology.ID(topology.Store, n)})
-	}
+	t.do(func() error { return t.target.Ask(t.ctx, "GET", "/v1/routes/"+group.Catalog.Name, nil, &list) })
 	all := t.disks()
 	all = some(t.rng, all, len(all))
 	for _, victim := range some(t.rng, t.view, 1) { // its shards go first
