@@ -44,13 +44,23 @@ func (n *NodeReport) encode(w *codec.Writer) {
 	for _, count := range [...]uint64{n.Reads, n.Writes, n.BytesRead, n.BytesWritten, n.BytesLogged, n.BytesToVote, n.BytesToAnswer} {
 		w.Uint(count)
 	}
+	w.Uint(uint64(n.Born))
+	if w.Bool(n.Placement != nil); n.Placement != nil {
+		encodeJSON(w, n.Placement)
+	}
 }
 
 func decodeNodeReport(r *codec.Reader) NodeReport {
-	return NodeReport{
+	n := NodeReport{
 		Group: group.ID(r.Fixed()), Incarnation: store.Incarnation(r.Uint()), Role: Role(r.String()), Term: r.Uint(), Commit: r.Uint(),
 		Serving: r.Bool(), Trouble: r.String(), ShardSilent: r.Bool(), Suspect: r.Bool(),
 		Version: uint32(r.Uint()), Newest: uint32(r.Uint()), Panics: r.Uint(), LastPanic: r.String(),
 		Meter: Meter{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}, BytesToVote: r.Uint(), BytesToAnswer: r.Uint(),
+		Born: group.Generation(r.Uint()),
 	}
+	if r.Bool() {
+		n.Placement = new(group.Placement)
+		decodeJSON(r, n.Placement)
+	}
+	return n
 }
