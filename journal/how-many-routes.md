@@ -25,3 +25,6 @@ Making nodes cheaper would only move the limit, so the refusal is needed in any 
 
 **Reasoned, and not run.** A lone machine gets a keeper for every 6,000 routes, since an idle keeper of that many took 0.3 cores, and its core is one loop.
 With a cluster file, each machine with a launcher checks an even share of the nodes.
+
+**Checked again** after shared workers became the default. On two cores, 20,000 routes are refused within 30 ms at 1, 667 and 2,000 nodes a worker, and at `auto`. So are 100,000 in a cluster file with five launchers.
+There only the machines with launchers refuse. One without knows nothing of their size, and waits for the seeds.

@@ -74,7 +74,7 @@ func (c rollCall) whyStuck(g group.Group) string {
 		case waits && vigil.Lost:
 			lacks = append(lacks, id+" is empty or behind")
 		case waits:
-		case r.Replaces != nil:
+		case r.New():
 			lacks = append(lacks, fmt.Sprintf("its record on %s has yet to come from %s", id, topology.ID(topology.Store, r.Replaces.Shard)))
 		case c.Absent[number] || r.Condition == provision.Unreachable:
 			lacks = append(lacks, id+" is silent or full")

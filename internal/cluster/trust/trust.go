@@ -88,7 +88,7 @@ func (p *Plan) help(l Look, inv provision.Inventory, most witness.Trust) bool {
 // move, which cannot inherit from an absent shard.
 func (l Look) missing(inv provision.Inventory) (shards []int) {
 	for i, r := range inv.Records {
-		if number := inv.Group.Shards[i]; l.Absent[number] || r.Replaces != nil && l.Absent[r.Replaces.Shard] {
+		if number := inv.Group.Shards[i]; l.Absent[number] || r.New() && l.Absent[r.Replaces.Shard] {
 			shards = append(shards, number)
 		}
 	}
@@ -97,7 +97,7 @@ func (l Look) missing(inv provision.Inventory) (shards []int) {
 
 // willInherit reports whether a record is the new one of a move, and both shards serve.
 func (l Look) willInherit(r provision.Record) bool {
-	if r.Replaces == nil || r.Closed() {
+	if !r.New() || r.Closed() {
 		return false
 	}
 	_, waits := l.Vigils[r.Replaces.Shard]
