@@ -52,3 +52,4 @@ A shard that timed out in the last roll call is no longer waited for in the next
 Five of the command's seconds are given to a shard that may be starting. We did not trace the rest of the gap between the first row and the third.
 
 **Test.** Eleven stories in `sim/blackout_test.go`, and thirteen guards. One seed in nine has a blackout, in which shards restart beside dead, full or cut-off ones, one disk may go back or be wiped, and warrants arrive late.
+That act twice demanded too much. It left the catalog down while it waited for answers. And it expected the wait to suffice after a worker had found its own record behind, which rightly takes the command.

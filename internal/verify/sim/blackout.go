@@ -87,7 +87,8 @@ func (w *world) blackout() {
 // demandWithout demands that the routes answer which trust can help, while the absent shards stay away.
 func (w *world) demandWithout(absent map[int]bool, most witnesses.Trust, stuck []group.Group) {
 	w.runFor(time.Second, nil) // for the warrants that are on their way
-	if stuck = append(stuck, w.trustDisks(absent, most, 0).Stuck...); slices.ContainsFunc(stuck, group.Group.IsCatalog) {
+	plan := w.trustDisks(absent, most, 0)
+	if stuck = append(stuck, plan.Stuck...); slices.ContainsFunc(stuck, group.Group.IsCatalog) {
 		return
 	}
 	var calls []*operation
@@ -97,7 +98,12 @@ func (w *world) demandWithout(absent map[int]bool, most witnesses.Trust, stuck [
 			w.begin(calls[len(calls)-1], w.gateways[0], func() {})
 		}
 	}
-	w.await(patience, calls)
+	// A worker may yet find that its record has gone back. Beside a lost record the wait is not enough, and an operator steps in.
+	answered := func() bool { return !slices.ContainsFunc(calls, func(op *operation) bool { return !op.answered }) }
+	if !w.runFor(patience/2, answered) && len(w.planTrust(absent, most).Stuck) > len(plan.Stuck) {
+		w.trustDisks(absent, witnesses.Alone, 0)
+	}
+	w.await(patience/2, calls)
 }
 
 func (w *world) callFor(d time.Duration) {
@@ -110,6 +116,14 @@ func (w *world) callFor(d time.Duration) {
 // trustDisks does what `mayfly trust-disks` or --trust-disks-after would. Each warrant is stored
 // within some time, even if its shard has restarted by then.
 func (w *world) trustDisks(absent map[int]bool, most witnesses.Trust, within time.Duration) trust.Plan {
+	plan := w.planTrust(absent, most)
+	for _, number := range slices.Sorted(maps.Keys(plan.Warrants)) {
+		w.after(w.upto(within), func() { w.storeWarrant(number, w.warrantOf(number).Add(plan.Warrants[number])) })
+	}
+	return plan
+}
+
+func (w *world) planTrust(absent map[int]bool, most witnesses.Trust) trust.Plan {
 	look := trust.Look{Absent: absent, Warrants: map[int]witnesses.Warrant{}}
 	for number := range w.shards {
 		look.Warrants[number] = w.warrantOf(number)
@@ -120,9 +134,6 @@ func (w *world) trustDisks(absent map[int]bool, most witnesses.Trust, within tim
 		}
 	})
 	plan, _ := look.Plan(most)
-	for _, number := range slices.Sorted(maps.Keys(plan.Warrants)) {
-		w.after(w.upto(within), func() { w.storeWarrant(number, w.warrantOf(number).Add(plan.Warrants[number])) })
-	}
 	return plan
 }
 
