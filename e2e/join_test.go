@@ -93,3 +93,89 @@ func TestAMachineJoinsWithNoFileAndRestartsNoServer(t *testing.T) {
 	succeeds(t, "6 up", "machines", "--admin", c.Admin, "--ca", filepath.Join(c.Dir, datadir.CAFile))
 	crowd.audit()
 }
+
+// Only the first two machines are given a keeper or a mailbox server, and only the first five a launcher.
+func TestTheClusterOutlivesItsFirstSeedsAndAPowerCut(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1\nmove-after = '2s'", "mailboxes = 1"))
+	first := s.foundAll()
+	check(t, first[0].WaitReady(deadline(t)))
+	var joined []cluster
+	for i := 5; i < 10; i++ {
+		joined = append(joined, s.join(i, first[0], "--launchers", "0"))
+	}
+	for _, m := range joined {
+		check(t, m.WaitReady(deadline(t)))
+	}
+	c := joined[4]
+	crowd := gather(t, c.client(), "route-1")
+	first[0].copyTo(first[0].Dir + ".snapshot")
+
+	for i, m := range first {
+		m.Kill()
+		eventually(t, s.host(i)+" has been healed", func() bool {
+			now := c.machine(s.host(i))
+			return now.State == admin.MachineDead && now.Records == 0
+		})
+		crowd.progress()
+	}
+	c.seatIsFree("route-1")
+
+	t.Log("the power is cut")
+	killAll(joined)
+	for _, m := range joined {
+		check(t, m.BeginAgain())
+	}
+	check(t, c.WaitReady(deadline(t)))
+	crowd.progress()
+
+	t.Log("three of the first seeds come back, one with an older disk")
+	mountOver(t, first[0].Dir, first[0].Dir+".snapshot", first[0].Dir+".newer")
+	for _, m := range first[:3] {
+		check(t, m.BeginAgain())
+	}
+	for i := range 3 {
+		c.awaitMachine(s.host(i), admin.MachineUp)
+	}
+	first[0].seatIsTaken("route-1")
+	crowd.audit()
+}
+
+func TestAClusterWhoseFirstShardIsGoneIsRestored(t *testing.T) {
+	t.Parallel()
+	text := fiveMachines(t, "routes = 1", "mailboxes = 1")
+	s := newSite(t, text)
+	machines := s.foundAll()
+	c := machines[1]
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsFree("route-1")
+	machines = append(machines, s.join(5, c))
+	c.awaitMachine(s.host(5), admin.MachineUp)
+	succeeds(t, "", "drain", s.host(0), "--admin", c.Admin)
+	machines[0].says("has left the cluster")
+	machines[0].Kill()
+	backup := filepath.Join(s.dir, "backup")
+	succeeds(t, "Backed up", "backup", "--data", c.Dir, backup)
+
+	t.Log("in place")
+	killAll(machines[1:])
+	succeeds(t, "Restored in place", "restore", "--in-place", "--data", s.data(5))
+	for i := 1; i < 5; i++ {
+		succeeds(t, "Restored in place", machines[i].inPlace("--cluster", s.file(), "--machine", s.host(i))...)
+	}
+	for _, m := range machines[1:] {
+		check(t, m.BeginAgain())
+	}
+	c.found()
+	c.seatIsTaken("route-1")
+	killAll(machines[1:])
+
+	t.Log("from the backup, on five other machines")
+	s = newSite(t, text)
+	for i := range 5 {
+		succeeds(t, "Restored", "restore", backup, "--data", s.data(i), "--cluster", s.file(), "--machine", s.host(i))
+	}
+	c = s.foundAll()[0]
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken("route-1")
+}
