@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"os"
 	"slices"
@@ -128,7 +127,6 @@ func (r *running) admissions(m *machine) http.HandlerFunc {
 		case err != nil:
 			httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		default:
-			slog.Info("a machine has been admitted", "host", a.Host)
 			r.member.Offer(list)
 			w.WriteHeader(http.StatusNoContent)
 		}

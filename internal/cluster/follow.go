@@ -44,9 +44,30 @@ func (r *running) followList(ctx context.Context) error {
 			retry = time.After(10 * time.Second)
 			continue
 		}
+		if own, _ := list.Machine(r.self); list.IsSeed(own) {
+			logChanges(r.topology.List, list)
+		}
 		r.machine = &next
 		if err := r.apply(); err != nil {
 			return err
+		}
+	}
+}
+
+// logChanges says what has become of each machine.
+func logChanges(before, after members.List) {
+	for _, m := range after.Machines {
+		switch was, _ := before.Machine(m.Host); {
+		case !m.Gone && !before.Has(m.Host):
+			slog.Warn("a machine has joined", "host", m.Host)
+		case m.Gone && before.Has(m.Host):
+			slog.Warn("a machine has been drained, and has left", "host", m.Host)
+		case m.Dead && !was.Dead:
+			slog.Warn("a machine has been silent for --move-after, and counts as dead", "host", m.Host)
+		case was.Dead && !m.Dead:
+			slog.Warn("a machine that was dead is back", "host", m.Host)
+		case after.IsSeed(m) && !before.IsSeed(was):
+			slog.Warn("a machine has become a seed", "host", m.Host)
 		}
 	}
 }
