@@ -55,7 +55,7 @@ sleep 5
 for i in 1 2 3 4 5; do
 	signal "${SIGNAL:-KILL}" $i
 	until bin/mayfly machines --admin "$net.10:8081" | grep -qE "^$net.$i +dead +- +0 "; do
-		[ $SECONDS -lt "$seconds" ] || { echo "Seed $i was not healed in time."; exit 1; }
+		[ $SECONDS -lt "$seconds" ] || { echo "Seed $i was not healed in time."; kill $(jobs -p); exit 1; }
 		sleep 0.2
 	done
 	echo "Seed $i was healed at $SECONDS s."

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -98,6 +99,14 @@ func (s *Settings) askContact() (seen string, _ error) {
 	if !isAddress(address) {
 		return "", errors.New("it must be the host:port of a machine's admin API")
 	}
+	patience := 2 * askPatience
+	if s.cached.Settings != nil { // it has joined before, and a machine that is down must not hold up its restart
+		patience = time.Second
+		host, _, _ := net.SplitHostPort(address)
+		if m, _ := s.cached.List.Machine(host); m.Dead || m.Gone {
+			patience /= 5
+		}
+	}
 	secret, err := keyring.ReadSecret(cmp.Or(s.SecretFile, strings.Join(s.cached.Settings["secret-file"], ""), filepath.Join(s.Data, datadir.SecretFile)))
 	if errors.Is(err, fs.ErrNotExist) && s.SecretFile == "" {
 		return "", errors.New("a machine needs the cluster's secret: copy it here, and name it with --secret-file")
@@ -116,7 +125,7 @@ func (s *Settings) askContact() (seen string, _ error) {
 	}
 
 	var door admin.Door
-	if err := get(security, address, admin.JoinPath, &door); err != nil {
+	if err := get(patience, security, address, admin.JoinPath, &door); err != nil {
 		return "", explainContact(err, "set "+EnvAdminToken+" to the cluster's")
 	}
 	card, _ := datadir.ReadCard(s.Data) // recallShape reports a failure
@@ -127,7 +136,7 @@ func (s *Settings) askContact() (seen string, _ error) {
 		return "", fmt.Errorf("that is cluster %s, and --cluster-id is %s", door.Cluster, s.ClusterID)
 	}
 	var w welcome
-	if err := get(keys.Link("control").Client(), door.Control, welcomePath, &w); err != nil {
+	if err := get(patience, keys.Link("control").Client(), door.Control, welcomePath, &w); err != nil {
 		return "", explainContact(err, "give --secret-file a copy of the cluster's secret")
 	}
 	if c := &s.cached; c.List.Cluster != w.List.Cluster || w.List.Version().After(c.List.Version()) {
@@ -137,13 +146,13 @@ func (s *Settings) askContact() (seen string, _ error) {
 	return door.Caller, nil
 }
 
-func get(s auth.Security, address, path string, answer any) error {
+func get(patience time.Duration, s auth.Security, address, path string, answer any) error {
 	client, err := httpjson.NewFleetClient(s)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), 2*askPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	return client.Get(ctx, address, path, answer)
 }
