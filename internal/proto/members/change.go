@@ -80,7 +80,7 @@ func (l *List) Admit(s Spec) error {
 		switch {
 		case m.Gone:
 		case m.Host == s.Host && s.Roles.Shards < m.Roles.Shards:
-			return fmt.Errorf("%s has %d shards, and a shard leaves only with its machine: see `mayfly drain`", s.Host, m.Roles.Shards)
+			return fmt.Errorf("%s would go from %d shards to %d, and a shard leaves only with its machine: see `mayfly drain`", s.Host, m.Roles.Shards, s.Roles.Shards)
 		case isNew && (m.Zone == "") != (s.Zone == ""):
 			return fmt.Errorf("only one of %s and %s has a zone: give one to every machine, or to none (see --zone)", m.Host, s.Host)
 		}

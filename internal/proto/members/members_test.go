@@ -126,3 +126,12 @@ func TestAMoveOfTheCatalogOverrulesAnyNumberOfChanges(t *testing.T) {
 		t.Error("the list of retired seeds overrules the cluster's")
 	}
 }
+
+func TestEverySeedCanBeDrainedAtOnce(t *testing.T) {
+	l := machines(10)
+	for i := range 5 {
+		if err := l.Drain(fmt.Sprint("m", i), true); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

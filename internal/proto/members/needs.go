@@ -85,11 +85,12 @@ func (l List) supply(k Kind, withDead bool) (servers int, zones []string) {
 	return servers, zones
 }
 
-// keptUpTo is on how many machines the seeds keep mailbox servers and launchers, if operators have put them on that many.
-var keptUpTo = map[Kind]int{Mailbox: 3, Launcher: group.MaxNodes}
+// keptUpTo is on how many machines a kind of server is kept, if it has been on that many.
+var keptUpTo = map[Kind]int{Mailbox: 3, Launcher: group.MaxNodes, Keeper: 2}
 
 // settle gives each machine the servers of its Spec, and the seeds what more the catalog needs: a
 // keeper each, and mailbox servers and launchers in place of those that are dead or leaving.
+// If too few seeds stay, those go to other machines with shards, of which the next seeds will be.
 func (l *List) settle() {
 	for _, k := range Kinds {
 		standIns := l.standIns(k)
@@ -111,23 +112,31 @@ func (l *List) standIns(k Kind) (chosen []*Machine) {
 	var willing []*Machine
 	given, staying, inZone := 0, 0, map[string]int{}
 	for i := range l.Machines {
-		switch m := &l.Machines[i]; {
-		case m.Roles.Count(k) > 0:
+		m := &l.Machines[i]
+		asSeed := k == Keeper && m.Roles.Keepers == 0 && !m.Exact && l.IsSeed(*m)
+		if asSeed {
+			chosen = append(chosen, m)
+		}
+		switch {
+		case asSeed || m.Roles.Count(k) > 0:
 			if given++; m.stays() {
 				staying++
 				inZone[m.Zone]++
 			}
-		case m.Exact:
-		case k == Keeper && l.IsSeed(*m):
-			chosen = append(chosen, m)
-		case m.stays() && (l.IsSeed(*m) || len(m.Servers[k]) > 0):
+		case m.stays() && !m.Exact && m.Roles.Shards > 0:
 			willing = append(willing, m)
 		}
+	}
+	isNoSeed := func(m *Machine) int {
+		if l.IsSeed(*m) {
+			return 0
+		}
+		return 1
 	}
 	slices.Reverse(willing) // the youngest are the least likely to be replaced next
 	for ; staying < min(given, keptUpTo[k]) && len(willing) > 0; staying++ {
 		best := slices.MinFunc(willing, func(a, b *Machine) int {
-			return cmp.Or(len(b.Servers[k])-len(a.Servers[k]), inZone[a.Zone]-inZone[b.Zone])
+			return cmp.Or(len(b.Servers[k])-len(a.Servers[k]), isNoSeed(a)-isNoSeed(b), inZone[a.Zone]-inZone[b.Zone])
 		})
 		chosen, willing = append(chosen, best), slices.DeleteFunc(willing, func(m *Machine) bool { return m == best })
 		inZone[best.Zone]++
