@@ -23,6 +23,8 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [one-model.md](one-model.md) | one model of health, in place of a rule for each seed |
 | [slow-workers.md](slow-workers.md) | telling a slow leader from a slow world, and moving away from it |
 | [keeper.md](keeper.md) | staffing, staggering and rationing |
+| [steward.md](steward.md) | the keeper's jobs as coroutines on its loop |
+| [healing.md](healing.md) | when records move, where to, and how fast |
 | [catalog.md](catalog.md) | the list of routes: IDs, revisions, deletion, and placement by zone |
 | [crews.md](crews.md) | crews in the catalog; workers that take routes on; the default; kills of large workers |
 | [attack-frames.md](attack-frames.md) | an independent attack on frames and crews: no wrong answer, and two ways in which a repacking stopped routes |

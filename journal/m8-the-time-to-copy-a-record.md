@@ -24,6 +24,8 @@ The copy itself now runs at the bandwidth that it is given. It used to read 2 MB
 On a link of 75 MB/s, of which a worker uses 80% and every byte crosses twice, the limit is 30 MB/s. In simulated time, small tables went from 15.1 to 29.0 MB/s, and large ones from 23.0 to 28.9 (`rsm.TestACopyRunsNearItsBandwidth`).
 The story gains nothing, since its link was already full: its write waited 34.4 s before, and 36.6 s after. Nor is [L71](l71-a-leader-whose-copies-lagged.md) mended.
 
+A shared worker that refills many records now serves first the copies of rejoins that found no trusted majority. That does nothing for this story, which has one route.
+
 **Cost.** A copy may hold 4 MB, where it held 2.
 
 **Test.** `sim.TestARouteWritesWhileItsMajorityIsCopied`, which is expected to fail.

@@ -7,12 +7,13 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -94,57 +95,61 @@ func (d drain) undo(ctx context.Context) error {
 	return err
 }
 
-// await prints each change, until the target is empty.
+// await prints each change, until the drain has ended.
 func (d drain) await(ctx context.Context) error {
 	const giveUpAfter = time.Minute // without an answer
 	began, heard, last := time.Now(), time.Now(), ""
 	for ; ctx.Err() == nil; clock.Sleep(ctx, time.Second) {
-		var view admin.Shards
-		if err := d.ask(ctx, http.MethodGet, admin.ShardsPath, &view); err != nil && time.Since(heard) > giveUpAfter {
-			return fmt.Errorf("the drain goes on, but its progress is not known: %w", err)
-		} else if err != nil {
-			continue
+		line, ended, err := d.progress(ctx)
+		if p, ok := errors.AsType[*httpjson.Problem](err); ok && p.Code == admin.MachineGone && strings.HasPrefix(p.Detail, d.target+": ") {
+			line, ended, err = d.target+hasLeft, true, nil // it is the machine that was asked
 		}
-		line, ended := d.progress(view)
-		if heard = time.Now(); line != last {
+		switch {
+		case errors.Is(err, errCalledOff):
+			return err
+		case err != nil && time.Since(heard) > giveUpAfter:
+			return fmt.Errorf("the drain goes on, but its progress is not known: %w", err)
+		case err != nil:
+			continue
+		case line != last:
 			fmt.Fprintf(d.out, "%4.0fs  %s\n", time.Since(began).Seconds(), line)
 		}
-		if last = line; ended {
-			return d.outcome(view)
+		if heard, last = time.Now(), line; ended {
+			return nil
 		}
 	}
 	return fmt.Errorf("the drain goes on: `mayfly drain %s --undo` calls it off", d.target)
 }
 
-// shards returns the target's. A machine has none once it has left.
-func (d drain) shards(view admin.Shards) []admin.Shard {
-	return slices.DeleteFunc(slices.Clone(view.Shards), func(s admin.Shard) bool { return s.ID != d.target && (d.ofShard() || s.Host != d.target) })
-}
+const hasLeft = " has left the cluster, and can be turned off for good."
 
-func (d drain) outcome(view admin.Shards) error {
-	if slices.ContainsFunc(d.shards(view), func(s admin.Shard) bool { return !s.Draining }) {
-		return errors.New("someone has called the drain off")
-	}
-	return nil
-}
+var errCalledOff = errors.New("someone has called the drain off")
 
-func (d drain) progress(view admin.Shards) (line string, ended bool) {
-	left, shards := 0, d.shards(view)
-	for _, s := range shards {
-		left += s.Records
+func (d drain) progress(ctx context.Context) (line string, ended bool, _ error) {
+	var view admin.Shards
+	if err := d.ask(ctx, http.MethodGet, admin.ShardsPath, &view); err != nil {
+		return "", false, err
 	}
-	line = fmt.Sprintf("%s has %d records left", d.target, left)
+	left := 0
+	for _, s := range view.Shards {
+		if s.ID == d.target || !d.ofShard() && s.Host == d.target {
+			if left += s.Records; !s.Draining {
+				return "", false, errCalledOff
+			}
+		}
+	}
 	switch {
-	case d.outcome(view) != nil:
-		return line, true
-	case left > 0 && view.Waiting != "":
-		return line + "; " + view.Waiting, false
 	case left > 0:
-		return line, false
+		return strings.TrimSuffix(fmt.Sprintf("records left on %s: %d; %s", d.target, left, view.Waiting), "; "), false, nil
 	case d.ofShard():
-		return d.target + " is empty, and its disk can be thrown away.", true
-	case len(shards) > 0:
-		return d.target + " is empty, and is leaving the cluster", false
+		return d.target + " is empty, and its disk can be thrown away.", true, nil
 	}
-	return d.target + " has no records, and can be turned off for good.", true
+	var list admin.Machines
+	err := d.ask(ctx, http.MethodGet, admin.MachinesPath, &list)
+	for _, m := range list.Machines {
+		if m.Host == d.target && m.State != admin.MachineGone {
+			return fmt.Sprintf("%s has no records, and is %s; workers left: %d", d.target, m.State, m.Workers), false, nil
+		}
+	}
+	return d.target + hasLeft, true, err
 }

@@ -70,24 +70,26 @@ func (s Snapshot) items() (items []store.Item) {
 func (c *Copies) Save(ctx context.Context, s Snapshot) error { return c.save(ctx, s, difference) }
 
 // Spread gives every shard's copy the entries that the catalog has told a client of. It does not ask the
-// catalog, which may have stopped since. So it does not know the machines, and removes nothing.
+// catalog, which may have stopped since. So it does not know the machines, and removes nothing. It passes over the shards
+// that are listed as silent.
 func (c *Copies) Spread(ctx context.Context, from *Client) error {
 	s := from.lastConfirmed()
 	if len(s.Entries) == 0 && s.Own.Revision == 0 {
 		return nil // a copy would say that the catalog has served
 	}
-	return c.save(ctx, s, additions)
+	return c.save(ctx, s, additions, from.KnownMembers().Silent...)
 }
 
 // An edit returns the writes for a copy, given the items that it holds and those that are wanted.
 type edit func(held, wanted []store.Item) []store.Batch
 
-func (c *Copies) save(ctx context.Context, s Snapshot, e edit) error {
+func (c *Copies) save(ctx context.Context, s Snapshot, e edit, except ...int) error {
 	all := make([]int, c.shards.Count())
 	for shard := range all {
 		all[shard] = shard
 	}
 	errs := make([]error, len(all))
+	all = slices.DeleteFunc(all, func(shard int) bool { return slices.Contains(except, shard) })
 	for shard, err := range saveOn(ctx, c.shards, s, all, e) {
 		errs[shard] = err
 	}

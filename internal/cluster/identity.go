@@ -282,7 +282,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 		return err
 	}
 
-	var cause atomic.Value
+	var cause atomic.Pointer[error]
 	var answering sync.Mutex // so that `mayfly init` has its answer before this server makes way
 	explain := http.NewServeMux()
 	explain.Handle("POST "+admin.InitPath, admin.Guard(m.links.admin, admin.Init(func(w http.ResponseWriter, r *http.Request) {
@@ -294,7 +294,12 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	explain.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		detail := "this machine has not joined its cluster"
 		if httpjson.Authorized(m.links.admin, r) {
-			detail += ": " + cause.Load().(string)
+			why := *cause.Load()
+			if errors.Is(why, instance.ErrGone) {
+				httpjson.Refuse(w, http.StatusServiceUnavailable, admin.MachineGone, m.self+": "+why.Error())
+				return
+			}
+			detail += ": " + why.Error()
 		}
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", detail)
 	})
@@ -306,7 +311,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 
 	complain := time.Now().Add(complainAfter)
 	state, err := member.Join(ctx, func(why error) {
-		if earlier := cause.Swap(why.Error()); earlier == nil {
+		if earlier := cause.Swap(&why); earlier == nil {
 			serving.Go(func() { httpjson.ServeUnguarded(ctx, m.admin.bind, m.links.admin, explain) })
 		}
 		if time.Now().After(complain) {

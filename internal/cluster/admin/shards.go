@@ -48,7 +48,7 @@ type Shard struct {
 
 func (m Moves) lines() (lines []string) {
 	if m.Moving+m.ToMove > 0 {
-		lines = append(lines, fmt.Sprintf("%d records are moving between shards, and %d are on shards that are silent or draining: see `mayfly drain`", m.Moving, m.ToMove))
+		lines = append(lines, fmt.Sprintf("records that are moving between shards: %d; still on shards that are silent or draining: %d", m.Moving, m.ToMove))
 	}
 	if m.Waiting != "" {
 		lines = append(lines, m.Waiting)

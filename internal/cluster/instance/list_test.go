@@ -134,11 +134,11 @@ func TestADrainedMachineLeavesAndStaysOutWithAnOlderFolder(t *testing.T) {
 	for _, seed := range boxes[5:] {
 		seed.member.Load().Offer(next)
 	}
-	drained.staysOut(errGone.Error())
+	drained.staysOut(ErrGone.Error())
 	drained.stop()
 	drained.kept, drained.cause = first, nil
 	drained.start(boxes)
-	drained.staysOut(errGone.Error())
+	drained.staysOut(ErrGone.Error())
 }
 
 // A new cluster has the first one's secret, and its file names one of that one's machines.

@@ -60,7 +60,8 @@ type Config struct {
 // ErrRefused, from Config.Apply, means that it is no use asking again.
 var ErrRefused = errors.New("the cluster does not admit this machine")
 
-var errGone = errors.New("it has been drained, and has left the cluster: stop it, or give it an empty data folder to join as a new machine")
+// ErrGone is why a machine that has left does not join.
+var ErrGone = errors.New("it has been drained, and has left the cluster: stop it, or give it an empty data folder to join as a new machine")
 
 // A Member is one machine's part in the agreement. Join and Watch take turns, and
 // its other methods are safe for concurrent use.
@@ -139,7 +140,7 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 			}
 			cause = cmp.Or(cause, errNewList)
 		case !t.List.Has(m.cfg.Self):
-			cause = errGone
+			cause = ErrGone
 		case p.own.Cluster != "":
 			cause = m.settle(ctx, p)
 		default:

@@ -22,7 +22,7 @@ func (p *plan) evacuate() (pending bool) {
 			continue
 		}
 		why := Drain
-		if p.shards[r.Shard(r.node)].Silent {
+		if !p.shards[r.Shard(r.node)].Answers {
 			why = Rebuild
 		}
 		switch to := p.refuge(r, why, open, mean); {
@@ -65,7 +65,7 @@ func (p *plan) evacuees() (records []record) {
 
 // refuge returns the best shard for a record that must move, or nil if none may take it.
 func (p *plan) refuge(r record, why Cause, open []*shard, mean measures) (best *shard) {
-	_, most := mean.band()
+	_, most := mean.band(countBand)
 	suits := func(s *shard) bool { return s.serves(r) && s.level[count]+1 <= most }
 	weight, unit := r.measures(), mean.unit()
 	for _, s := range open {

@@ -27,6 +27,8 @@ func (w Weight) measures() measures { return measures{count: 1, size: float64(w.
 const (
 	// countBand is how far from the mean a shard's count may be.
 	countBand = 0.1
+	// firstBand is that for a cluster that has never moved a record. Its workers each write to one shard, which is worth something.
+	firstBand = 0.25
 	// A move for size or load must leave its target this far below what its source had, as a share of the mean.
 	margin = 0.15
 	// And its record must have this share, to be worth an election.
@@ -45,8 +47,8 @@ func (mean measures) unit() measures {
 }
 
 // band returns the fewest and the most records that a shard should have.
-func (mean measures) band() (fewest, most float64) {
-	return min(math.Floor(mean[count]), (1-countBand)*mean[count]), max(math.Ceil(mean[count]), (1+countBand)*mean[count])
+func (mean measures) band(width float64) (fewest, most float64) {
+	return min(math.Floor(mean[count]), (1-width)*mean[count]), max(math.Ceil(mean[count]), (1+width)*mean[count])
 }
 
 // strain returns how much a record adds to the sum of squares, on a shard of some level.
@@ -63,17 +65,19 @@ type evening struct {
 	open         []*shard
 	mean, unit   measures
 	fewest, most float64
+	tolerance    float64 // how far from the mean a size or a load may be
 	leastGap     float64 // between two shards' counts
 }
 
 func (p *plan) evenOut() {
-	e := evening{plan: p, leastGap: 2}
+	e := evening{plan: p, leastGap: 2, tolerance: margin}
 	e.open, e.mean = p.openShards()
 	e.unit = e.mean.unit()
-	e.fewest, e.most = e.mean.band()
+	e.fewest, e.most = e.mean.band(countBand)
 	// New groups are placed without regard to the catalog's records. That alone is no reason for a cluster's first move.
 	if !slices.ContainsFunc(p.Groups, func(g Group) bool { return g.Planned > 0 }) {
-		e.leastGap++
+		e.leastGap, e.tolerance = e.leastGap+1, firstBand+margin
+		e.fewest, e.most = e.mean.band(firstBand)
 	}
 	e.pass(count, func(from, to *shard) bool {
 		return e.countsDiffer(from, to) && from.level[count] > e.mean[count] && to.level[count] < e.mean[count]
@@ -83,7 +87,7 @@ func (p *plan) evenOut() {
 	}
 	for _, m := range []measure{size, load} {
 		e.pass(m, func(from, to *shard) bool {
-			return from.level[m]-to.level[m] > margin*e.unit[m] && max(from.level[m]-e.mean[m], e.mean[m]-to.level[m]) > margin*e.unit[m] &&
+			return from.level[m]-to.level[m] > margin*e.unit[m] && max(from.level[m]-e.mean[m], e.mean[m]-to.level[m]) > e.tolerance*e.unit[m] &&
 				from.level[count]-1 >= e.fewest && to.level[count]+1 <= e.most
 		})
 	}

@@ -126,9 +126,11 @@ func TestLoadThatWaversMovesNothing(t *testing.T) {
 	}
 }
 
-func TestASmallNewClusterIsLeftAlone(t *testing.T) {
-	if moves := newCluster(8, 1, 1, 1).settle(t); len(moves) > 0 {
-		t.Errorf("%d records move", len(moves))
+func TestANewClusterThatIsNearlyEvenIsLeftAlone(t *testing.T) {
+	for _, c := range []*Cluster{newCluster(8, 1, 1, 1), newCluster(12, 3, 2000, 6)} {
+		if moves := c.settle(t); len(moves) > 0 {
+			t.Errorf("%d records move among %d shards", len(moves), len(c.Shards))
+		}
 	}
 }
 

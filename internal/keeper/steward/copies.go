@@ -29,7 +29,7 @@ func (s *Steward) followOwn() {
 	}
 }
 
-// spreadMoves goes on trying until every shard has them.
+// spreadMoves goes on trying until every shard has them, but for those that have long been silent.
 func (s *Steward) spreadMoves(ctx context.Context) error {
 	moved := s.moved
 	if moved == s.spread {

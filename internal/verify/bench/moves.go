@@ -56,6 +56,7 @@ func AreEmpty(shards ...string) func(admin.Shards) bool {
 
 // AreEven reports whether nothing is moving, and each shard's records are within a fifth of the mean, or within one of it.
 func AreEven(view admin.Shards) bool {
+	view.Shards = slices.DeleteFunc(slices.Clone(view.Shards), func(s admin.Shard) bool { return s.Draining && s.Records == 0 })
 	mean := 0.0
 	for _, s := range view.Shards {
 		mean += float64(s.Records) / float64(len(view.Shards))
@@ -88,16 +89,24 @@ func (t *Target) levelShards(ctx context.Context, scenario string) error {
 	if len(view.Shards) <= group.MaxNodes {
 		return fmt.Errorf("the scenario %s needs more --shards", scenario)
 	}
-	used, later := len(view.Shards), []string(nil)
 	if scenario == Grow {
-		used, later = len(view.Shards)/2, laterShards(view)
+		if err := t.SetDraining(ctx, true, laterShards(view)...); err != nil {
+			return err
+		}
 	}
-	if err := t.SetDraining(ctx, true, later...); err != nil {
-		return err
+	return t.AwaitShards(ctx, AtRest())
+}
+
+// AtRest returns a test of whether records have stopped moving.
+func AtRest() func(admin.Shards) bool {
+	const ifEven, otherwise = 5 * time.Second, 25 * time.Second // which is longer than a keeper waits after a shard's start
+	lastMoved := time.Now()
+	return func(view admin.Shards) bool {
+		if view.Moving+view.ToMove > 0 {
+			lastMoved = time.Now()
+		}
+		return AreEven(view) && time.Since(lastMoved) > ifEven || time.Since(lastMoved) > otherwise
 	}
-	return t.AwaitShards(ctx, func(view admin.Shards) bool {
-		return AreEmpty(later...)(view) && AreEven(admin.Shards{Shards: view.Shards[:used], Moves: view.Moves})
-	})
 }
 
 func laterShards(view admin.Shards) (ids []string) {

@@ -68,16 +68,7 @@ func (t *trial) awaitMoves() {
 }
 
 // awaitRest waits until the shards have been evened out, since the next fault may aim at where the records are.
-func (t *trial) awaitRest() {
-	const rest = 25 * time.Second // longer than a keeper waits after a shard's start
-	lastMoved := time.Now()
-	t.awaitShards("records have stopped moving, within", func(view admin.Shards) bool {
-		if view.Moving > 0 {
-			lastMoved = time.Now()
-		}
-		return bench.AreEven(view) && time.Since(lastMoved) > 3*viewLag || time.Since(lastMoved) > rest
-	})
-}
+func (t *trial) awaitRest() { t.awaitShards("records have stopped moving, within", bench.AtRest()) }
 
 func drainShard(t *trial) {
 	t.draining(func() {
