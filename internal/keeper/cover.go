@@ -112,6 +112,10 @@ func (k *Keeper) alive() *mail.Alive {
 		}
 	}
 	a.Asking = c.asking && len(a.Shards)+len(a.Launchers) > 0
+	if a.Unheard = k.unheardSlots(); a.Unheard != nil {
+		a.RollCall = k.rollNumber()
+	}
+	a.Found, k.hearing.found, a.Abstains = k.hearing.found, nil, now < k.hearing.deafUntil
 	return a
 }
 
@@ -123,7 +127,7 @@ func (k *Keeper) unreached(s *launcherState) bool {
 
 // heardNeeds tries what another keeper does not reach, and covers for it if this one does.
 func (k *Keeper) heardNeeds(a *mail.Alive) {
-	c, now, reaches := &k.cover, k.loop.Now(), false
+	c, now, reaches := &k.cover, k.loop.Now(), a.Abstains
 	if a.Short {
 		k.shortage.othersUntil = now + aliveFor
 	}

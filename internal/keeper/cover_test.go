@@ -12,7 +12,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A walledOff platform is one that its keeper cannot reach, though others can.
@@ -205,7 +204,7 @@ func (p blackHole) ListWorkers(launcher string, done func([]platform.Process, er
 	p.fakeKeeper.ListWorkers(launcher, done)
 }
 
-// Known issue Z14. The keeper's machine loses large packets, so each connection to it works for a
+// Bug Z14. The keeper's machine loses large packets, so each connection to it works for a
 // moment, hangs, and is made again. It hears the other keepers, and small calls are answered.
 func TestAKeeperThatLosesLargePacketsLeavesEveryRouteAMajority(t *testing.T) {
 	t.Parallel()
@@ -236,5 +235,7 @@ func TestAKeeperThatLosesLargePacketsLeavesEveryRouteAMajority(t *testing.T) {
 			}
 		}
 	}
-	knownissue.Expect(t, "Z14", "on the keeper's own machine", err)
+	if err != nil {
+		t.Error(err)
+	}
 }

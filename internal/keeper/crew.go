@@ -88,8 +88,8 @@ func (c *crew) add(listed group.Group) {
 
 // reconcile brings a crew's launch reasons up to date with what is known and what time it is.
 func (k *Keeper) reconcile(c *crew) {
-	if !k.active() {
-		return // every crew is reconciled when it is active again
+	if !k.judges() {
+		return // see resume
 	}
 	for i := range c.slots {
 		k.sweep(&c.slots[i])
@@ -165,7 +165,7 @@ func (s *slot) empty() bool { return s.size > 0 && s.staff == 0 && !s.launching(
 func (k *Keeper) neededForQuorum(c *crew) (needed [group.MaxNodes]bool) {
 	var order, shardless [group.MaxNodes]int
 	for i := range c.slots {
-		order[i], shardless[i] = i, c.slots[i].shardlessNodes()
+		order[i], shardless[i] = i, max(c.slots[i].shardlessNodes(), c.slots[i].unread)
 	}
 	slices.SortStableFunc(order[:], func(a, b int) int { return cmp.Compare(shardless[a], shardless[b]) })
 	for _, g := range c.groups {

@@ -97,6 +97,7 @@ type Keeper struct {
 	membership membership
 	isolation  isolation
 	cover      cover
+	hearing    hearing
 	queue      queue
 	fleet      fleet
 	shortage   shortage
@@ -118,6 +119,7 @@ func Start(opt Options) *Keeper {
 		byID:       map[group.ID]group.Group{catalog.ID: catalog},
 		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}, tried: -time.Hour},
 		cover:      cover{keepers: map[string]time.Duration{}, shards: map[int]time.Duration{}},
+		hearing:    hearing{sought: map[group.Slot]time.Duration{}},
 		shards:     map[int]*prober{},
 		rollOrigin: opt.Loop.Rand().Uint64(),
 	}
@@ -213,6 +215,7 @@ func (k *Keeper) Receive(messages []mail.Message) {
 		case *mail.RegistryQuery:
 			k.heardQuery(m)
 		case *mail.Report:
+			k.noteHeard(m.Slot)
 			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {
 				k.followWorker(m)
@@ -229,8 +232,10 @@ func (k *Keeper) Receive(messages []mail.Message) {
 	}
 }
 
-// Staffs reports whether a crew is in one of this keeper's buckets.
-func (k *Keeper) Staffs(id group.Crew) bool { return k.membership.buckets[id.Bucket()].loop != nil }
+// Staffs reports whether a crew is in one of this keeper's buckets, and not left to the others.
+func (k *Keeper) Staffs(id group.Crew) bool {
+	return k.membership.buckets[id.Bucket()].loop != nil && !k.hearing.abstaining
+}
 
 // crew returns nil for a crew that is in another keeper's bucket. Workers may be
 // heard before their groups are listed, so a crew can be empty.

@@ -42,10 +42,11 @@ type membership struct {
 
 // A crewBucket is one share of the crews. Its loop is nil unless this keeper has it.
 type crewBucket struct {
-	loop  *loop.Loop
-	stop  func()
-	taken time.Duration
-	crews []*crew
+	loop        *loop.Loop
+	stop        func()
+	taken       time.Duration
+	soughtUntil time.Duration // see seek
+	crews       []*crew
 }
 
 func (k *Keeper) startMembership() {
@@ -69,6 +70,7 @@ func (k *Keeper) tick() {
 			return name != k.opt.Name && k.loop.Now()-max(heard, m.since) > aliveFor
 		})
 		k.share()
+		k.checkHearing()
 	} else if k.standingBack() && !k.isolated() {
 		k.comeHome()
 	}
@@ -124,6 +126,9 @@ func (k *Keeper) active() bool {
 	return m.active && k.loop.Now()-min(m.ticked, m.keepers[k.opt.Name]) <= aliveFor
 }
 
+// judges reports whether the keeper may act on what it knows of its crews.
+func (k *Keeper) judges() bool { return k.active() && !k.hearing.abstaining }
+
 // deaf reports whether the keeper has stopped hearing its own letters, or all others. Its own
 // may still reach the other keepers, who must not leave it any buckets.
 func (k *Keeper) deaf() bool {
@@ -165,17 +170,35 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 		}
 		if active {
 			k.heardNeeds(a)
+			k.seek(a)
+			k.heardFound(a)
 		}
 	case !active && !k.standingBack():
-		m.active, m.since, m.ticked = true, k.loop.Now(), k.loop.Now()
-		// The first share waits for the next tick, by when the others have answered.
-		for i := range m.buckets {
-			for _, c := range m.buckets[i].crews {
-				k.reconcile(c)
-			}
-		}
-		k.kick()
+		m.active, m.ticked = true, k.loop.Now()
+		k.resume() // the first share waits for the next tick, by when the others have answered
 	}
+}
+
+// resume has the keeper judge its crews again, and count no silence from before.
+func (k *Keeper) resume() {
+	m := &k.membership
+	m.since = k.loop.Now()
+	for i := range m.buckets {
+		for _, c := range m.buckets[i].crews {
+			k.reconcile(c)
+		}
+	}
+	k.kick()
+}
+
+// sharers returns this keeper, and the others that are alive and need no cover.
+func (k *Keeper) sharers() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(k.membership.keepers)), func(name string) bool { return k.loop.Now() < k.cover.keepers[name] })
+}
+
+// listenTo listens to all the crews of one's bucket.
+func (k *Keeper) listenTo(c group.Crew) (stop func()) {
+	return k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: c.Keeper().Name})
 }
 
 // share takes the buckets that fall to this keeper, and drops the rest. Keepers
@@ -183,7 +206,7 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 // except buckets of one that has died in the last aliveFor.
 func (k *Keeper) share() {
 	m := &k.membership
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(m.keepers)), func(name string) bool { return k.loop.Now() < k.cover.keepers[name] })
+	names := k.sharers()
 	if slices.Equal(names, m.shared) {
 		return
 	}
@@ -193,9 +216,10 @@ func (k *Keeper) share() {
 		b, mine := &m.buckets[i], owner(i, names) == k.opt.Name
 		switch {
 		case mine && b.loop == nil:
-			at := group.Crew(i).Keeper()
-			at.Lane = mailbox.AnyLane
-			*b = crewBucket{loop: k.loop.Child(), stop: k.opt.Listen(at), taken: k.loop.Now()}
+			if b.stop == nil {
+				b.stop = k.listenTo(group.Crew(i))
+			}
+			*b = crewBucket{loop: k.loop.Child(), stop: b.stop, taken: k.loop.Now()}
 		case !mine && b.loop != nil:
 			k.drop(b)
 		}
@@ -216,7 +240,11 @@ func (k *Keeper) resign() {
 			k.drop(b)
 		}
 	}
-	// The hosts that it has blamed were only out of its own reach.
+	k.forgive()
+}
+
+// forgive is for a keeper that has blamed hosts which were only out of its own reach.
+func (k *Keeper) forgive() {
 	for _, h := range k.fleet.hosts {
 		*h = hostState{}
 	}

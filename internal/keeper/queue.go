@@ -157,7 +157,7 @@ func (k *Keeper) kick() {
 }
 
 func (k *Keeper) dispatch() {
-	if !k.active() || k.isolated() {
+	if !k.judges() || k.isolated() {
 		return
 	}
 	q := &k.queue
@@ -224,8 +224,17 @@ func (k *Keeper) beginCounterRead(s *slot) {
 		}
 	}
 	k.transition(s, reading, s.launch.reason)
-	v.loop.After(health.Doubt, func() { k.transition(s, ready, s.launch.reason) })
+	v.loop.After(health.Doubt, func() { k.endCounterRead(s) })
 	k.read(s, v, firstRepeat)
+}
+
+// endCounterRead notes how many counters are missing. That is the first sign of a dead shard, and a slot with fewer serves a quorum better.
+func (k *Keeper) endCounterRead(s *slot) {
+	was := s.unread
+	s.unread = s.launch.counters.left
+	if k.transition(s, ready, s.launch.reason); s.unread != was {
+		k.reconcile(s.crew)
+	}
 }
 
 func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
@@ -240,7 +249,7 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 			v.answered[i] = true
 			v.left--
 			if v.left == 0 {
-				k.transition(s, ready, s.launch.reason)
+				k.endCounterRead(s)
 			}
 		})
 	}

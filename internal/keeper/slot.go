@@ -52,6 +52,8 @@ type slot struct {
 	rollCall    rollCall      // asks whether it has staff after all
 	spoke       time.Duration // when a worker that was given up spoke again, or 0; see awaitReturn
 	listed      bool          // a launcher runs a worker for it, and none has been heard
+	heard       time.Duration // when any of its workers last reported
+	unread      int           // counters, when they were last asked for
 	lacksSince  time.Duration // 0 unless it is lacking
 
 	state  slotState

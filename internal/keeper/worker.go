@@ -61,6 +61,7 @@ func (s *slot) worker(name string) *worker {
 
 func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	now := k.loop.Now()
+	s.heard = now
 	w := s.worker(r.Worker)
 	switch {
 	case w == nil:

@@ -84,7 +84,7 @@ func TestTheKeeperGoesOnRelayingForAGatewayThatReachesNoWorker(t *testing.T) {
 }
 
 // The route's keeper has lost the workers too, as one on the gateway's machine would. It still hears
-// another keeper, which reaches everybody, so it keeps its crews.
+// another keeper, which reaches everybody, and which must take over.
 func TestARouteIsAnsweredIfOnlyAnotherKeeperHearsItsWorkers(t *testing.T) {
 	t.Parallel()
 	err := oneRoute.play(t, func(s *service) {
@@ -97,7 +97,9 @@ func TestARouteIsAnsweredIfOnlyAnotherKeeperHearsItsWorkers(t *testing.T) {
 		}
 		s.call(hold, recovery)
 	})
-	knownissue.Expect(t, "A130", "has no answer after 5s", err)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // Four shards restart, so most records must rejoin, just as the machine of one of their workers loses all its mail.

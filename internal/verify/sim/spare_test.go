@@ -46,7 +46,7 @@ func TestNoWorkerThatAloneKnowsOfAWriteMakesRoom(t *testing.T) {
 }
 
 // Bug L31. A crew has two routes, and the dead shard a different node of each. The right three workers would do,
-// but the keeper starts the first three before it knows of the shard.
+// but the keeper started the first three before it knew of the shard.
 func TestCrewsOfTwoRoutesFitBesideADeadShard(t *testing.T) {
 	var err error
 	fleet{routes: 8, nodesPerWorker: 2, lifetime: time.Hour, seeds: 1}.serve(t, func(s *service) {
@@ -63,7 +63,9 @@ func TestCrewsOfTwoRoutesFitBesideADeadShard(t *testing.T) {
 		}
 		s.mostWorkers = 0
 	})
-	knownissue.Expect(t, "L31", "routes are down", err)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // Bug A120. It is L60's story, beside another route that lacks one place. The shard of the worker
