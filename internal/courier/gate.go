@@ -10,6 +10,8 @@ import (
 const (
 	// batch is how many calls a group sends in its turn. They share an entry, so a backlog is cheaper than the usual load.
 	batch = 8
+	// See open.
+	rounds = 3
 	// Once a group's oldest call has waited so long at a gate whose lines grow, its newest go first.
 	standingAfter = 4 * targetLag
 )
@@ -27,6 +29,9 @@ type gate struct {
 	pump     func()
 	deferred bool
 }
+
+// open reports whether a call may pass. However narrow the window, each line has its turn within a few rounds.
+func (g *gate) open() bool { return float64(g.inFlight) < g.size+float64(len(g.turns))/rounds }
 
 // gated reports whether a call waits for a window. The others are few, or are paced by their callers.
 func (k *call) gated() bool { return k.Verb == mail.Write || k.Verb == mail.Read }

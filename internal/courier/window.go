@@ -29,8 +29,6 @@ type window struct {
 	inFlight int
 }
 
-func (w *window) open() bool { return float64(w.inFlight) < w.size }
-
 // answered takes note of a call's wait, and of the lag that its reply names.
 func (w *window) answered(wait, lag time.Duration) {
 	excess := float64(max(min(lag, wait), wait-longestWait) - targetLag)
