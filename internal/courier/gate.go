@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -39,9 +40,10 @@ func (k *call) gated() bool { return k.Verb == mail.Write || k.Verb == mail.Read
 // A line is one group's writes, or its reads, that wait at a gate. Reads can go on while no write does.
 type line struct {
 	queue
-	turn  *gate         // at which it has one, if any
-	late  int           // calls that have left it, and are overdue
-	heard time.Duration // when one was last answered
+	turn   *gate         // at which it has one, if any
+	late   int           // calls that have left it, and are overdue
+	heard  time.Duration // when one was last answered
+	passed time.Duration // and when one last left
 }
 
 // silent reports whether enough of the line's calls go unanswered. More would only be worked on when their callers have gone.
@@ -92,7 +94,11 @@ func (c *Courier) offer(k *call) {
 
 func (c *Courier) awaitTurn(l *line, g *gate) {
 	if l.turn != g && l.first != nil && !l.silent(c.loop.Now()) {
-		l.turn, g.turns = g, append(g.turns, l)
+		at := len(g.turns)
+		if l.first.Verb == mail.Write && l.passed < l.first.to.elected {
+			at = 0 // its group has been down, and writes again before any backlog is served
+		}
+		l.turn, g.turns = g, slices.Insert(g.turns, at, l)
 		c.wake(g)
 	}
 }
@@ -102,6 +108,7 @@ func (c *Courier) pass(k *call) {
 	g := k.to.gate
 	k.queue, k.passed, k.counted, k.sent = &k.to.owed, g, true, c.loop.Now()
 	k.queue.push(k)
+	k.line().passed = k.sent
 	g.inFlight++
 	k.timer.Reset(min(k.wait, k.began+Deadline-k.sent))
 	c.ask(k)

@@ -259,6 +259,9 @@ func (n *Node) stored() {
 func (n *Node) fenced(err error) {
 	if errors.Is(err, store.ErrRestarted) {
 		n.access.Logger.Info("the shard has restarted: claiming again")
+		if n.cfg.Restarted != nil {
+			n.cfg.Restarted(n.access.Claim.Boot)
+		}
 		n.noteRestart()
 		n.reclaim()
 		return

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // A tick of hundreds of nodes, and the answers to their heartbeats, would hold up every booking behind them.
@@ -32,4 +33,17 @@ func (w *Worker) tickNodes(beat int) {
 			w.tickNodes(next)
 		})
 	}
+}
+
+// restarted lets all nodes find out what one has. At their own beats, the last would begin to rejoin up to two seconds later.
+func (w *Worker) restarted(boot store.Boot) {
+	if boot == w.ended {
+		return
+	}
+	w.ended = boot
+	w.loop.Defer(func() {
+		for _, n := range w.nodes {
+			n.Doubt(boot)
+		}
+	})
 }
