@@ -133,10 +133,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
-- [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare
-- [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
-- [Z14](z14-a-keeper-that-loses-large-packets.md) A keeper whose machine loses large packets fences healthy workers
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
@@ -276,6 +273,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: hangs
 
+- [Z14](z14-a-keeper-that-loses-large-packets.md) A keeper whose machine loses large packets fences healthy workers
+- [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
+- [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare
 - [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 - [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
 - [Z58](z58-an-older-program-starts-a-restore.md) A restored cluster waits for an operator if an older program starts it

@@ -1,4 +1,4 @@
-# A130. A gateway that reached no worker of a route could not call it (open, fixed in part)
+# A130. A gateway that reached no worker of a route could not call it
 
 **Showed.** In the simulator. All five workers were on one machine, which lost its mail with both gateways and with nobody else. Nothing was slow. A write had no answer after two minutes.
 With one gateway cut off, it was answered after 10 to 29 s. With lives of 30 s, it was answered after 4.8 s, in one run.
@@ -22,11 +22,12 @@ So routes take turns, at most five a second, unless a keeper has just been of us
 
 On the real machines all nine routes then answered. The first write took up to 6.4 s, in two runs on busy cores, the next 1.3 s, and the rest under 0.3 s.
 
-**What is left.** The route's keeper may have lost the workers too, as one on the gateway's machine has. It still hears the other keepers, so it keeps its crews, and replaces their workers again and again.
+**What was left.** The route's keeper may have lost the workers too, as one on the gateway's machine has. It still hears the other keepers, so it keeps its crews, and replaces their workers again and again.
 With a keeper on each gateway's machine, two routes of nine stayed without an answer at that gateway. At another, no write waited over 0.8 s.
 
 We tried having a keeper call itself deaf unless it hears workers or launchers, whatever it hears of other keepers. The story was then answered in 2.8 to 3.2 s, in ten seeds.
 But a keeper whose crews are few or silent then passes for deaf too. With three keepers and no fault, each share of the crews had two keepers on average. With the workers unheard every crew had all three, each to launch its own successors. So it was not kept.
+Now such a keeper [learns from the others](z14-a-keeper-that-loses-large-packets.md) that it is deaf, and one that hears the workers takes the crew and relays.
 
 And the first answer waits until the mail has left the dead links. If those drop packets in silence, that can take over five seconds.
 
@@ -34,4 +35,4 @@ And the first answer waits until the mail has left the dead links. If those drop
 A request's `Via` may be 255. An older keeper drops such a request, and an older worker replies straight to the gateway, so with either the bug is as it was.
 
 **Test.** `sim.TestARouteWhoseWorkersOnlyTheKeeperHearsIsAnswered`, `sim.TestTheKeeperGoesOnRelayingForAGatewayThatReachesNoWorker`, `courier.TestTheKeeperRelaysCallsOnlyWhileNoNodeIsHeard`, `courier.TestSilentGroupsTakeTurnsAtAskingTheKeeper` and `keeper.TestAKeeperRelaysOnlySoManyCalls`.
-For what is left, `sim.TestARouteIsAnsweredIfOnlyAnotherKeeperHearsItsWorkers` is expected to fail.
+For what was left, `sim.TestARouteIsAnsweredIfOnlyAnotherKeeperHearsItsWorkers`.

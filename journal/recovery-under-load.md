@@ -40,6 +40,17 @@ None of these is in the history. The model is that of `gateway/overload_test.go`
 
 **A wrong guess** was that a worker would need to put recovery before calls within its turn. With the backlog outside, its turns are short, and the order hardly matters.
 
+## Restarts
+
+We timed each step of 2,505 nodes after a kill of every shard, with 500 routes at 3,500 writes a second on three busy cores. Each is one run, in seconds after the kill.
+
+| | nine in ten had claimed again | had rejoined | nine leaders in ten were ready | longest wait for a hold |
+|---|--:|--:|--:|--:|
+| each node finds the restart at its own tick | 2.4 | 3.4 | 4.9 | 6.2 |
+| one node tells the rest, and a route that was down writes first | 1.3 | 2.5 | 3.4 | 4.8 |
+
+After a kill of everything, the catalog's workers started at 1.1 s and the routes' at 2.0, because a new keeper gave the catalog a second before it read the copies. It now gives it a quarter.
+
 ## What it costs
 
 - In an overload a 429 takes 0.1 to 0.6 s, where it came at once. Customers who try three times are therefore gone later: in the model, refusals go on for some seconds after the overload, where they ended within one.

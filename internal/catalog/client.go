@@ -421,7 +421,11 @@ func (c *Client) recall(ctx context.Context, since Revision) error {
 }
 
 func (c *Client) recallWhileSlow(ctx context.Context) {
-	for task.Sleep(ctx, fallbackAfter) {
+	wait := fallbackAfter
+	if c.cfg.Shards != nil && c.lastRecalled() == 0 {
+		wait /= 4 // after a restart of everything, no route gets a worker until its keeper has a list
+	}
+	for ; task.Sleep(ctx, wait); wait = min(2*wait, fallbackAfter) {
 		c.recall(ctx, c.lastRecalled()) // those who wait are told that the catalog is silent
 	}
 }
