@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
@@ -90,7 +91,10 @@ func TestAMachineJoinsWithNoFileAndRestartsNoServer(t *testing.T) {
 		t.Errorf("it ran %v, and now %v", listed, now)
 	}
 	sixth.seatIsTaken(route)
-	succeeds(t, "6 up", "machines", "--admin", c.Admin, "--ca", filepath.Join(c.Dir, datadir.CAFile))
+	eventually(t, "`mayfly machines` shows it", func() bool {
+		out, _ := command(t, nil, "machines", "--admin", c.Admin, "--ca", filepath.Join(c.Dir, datadir.CAFile))
+		return strings.Contains(out, "6 up")
+	})
 	crowd.audit()
 }
 

@@ -144,7 +144,7 @@ func (m *Member) CallBack(ctx context.Context, host, theirs string) (bool, error
 		return true, nil
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.patience)
 	defer cancel()
 	if err := m.cfg.Control.Get(ctx, address, noncePath, &nonce); err != nil {
 		return false, err

@@ -177,7 +177,9 @@ func (b *box) boot(file []*box, control *httpjson.Client) *Member {
 	if b.kept.Revision > 0 {
 		cfg.List = b.kept
 	}
-	return New(cfg)
+	m := New(cfg)
+	m.patience = time.Minute // no box hangs, and one that is down refuses at once
+	return m
 }
 
 // edit gives a running box another cluster file.

@@ -21,12 +21,8 @@ import (
 // This file passes the list of machines on. Each answer names the edition that its sender goes by, and the asker
 // fetches one that is newer. So a list, like an instance, passes only between two machines that each lead to the other.
 
-const (
-	// fetchTimeout allows for a list of thousands.
-	fetchTimeout = 5 * askTimeout
-	// askAround is how many other machines one asks at a time, while most of its seeds are silent.
-	askAround = 3
-)
+// askAround is how many other machines one asks at a time, while most of its seeds are silent.
+const askAround = 3
 
 var errNewList = errors.New("the list of machines has changed")
 
@@ -131,7 +127,7 @@ func (m *Member) fetch(ctx context.Context, from source) (l members.List, _ erro
 		l.Cluster, l.Revision = from.edition.Cluster, from.edition.Revision
 		return l, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 5*m.patience) // for a list of thousands
 	defer cancel()
 	err := m.cfg.Control.Do(ctx, http.MethodPost, from.Control, listPath, m.question(v), &l)
 	return l, err

@@ -66,8 +66,9 @@ var ErrGone = errors.New("it has been drained, and has left the cluster: stop it
 // A Member is one machine's part in the agreement. Join and Watch take turns, and
 // its other methods are safe for concurrent use.
 type Member struct {
-	cfg   Config
-	nonce string // tells this process from any other that has the same name
+	cfg      Config
+	patience time.Duration // with each question
+	nonce    string        // tells this process from any other that has the same name
 
 	naming      sync.Mutex // is held while the cluster's ID is learned or drawn, and taken before mu
 	sawFounding atomic.Bool
@@ -90,7 +91,7 @@ type Member struct {
 func New(cfg Config) *Member {
 	cfg.State.Last = cfg.Last
 	m := &Member{
-		cfg: cfg, nonce: rand.Text(), state: cfg.State, kept: cfg.List, changed: make(chan struct{}, 1),
+		cfg: cfg, patience: askTimeout, nonce: rand.Text(), state: cfg.State, kept: cfg.List, changed: make(chan struct{}, 1),
 		found: map[string]string{}, disputed: map[string]string{},
 	}
 	m.isNew.Store(cfg.Apply != nil)
@@ -396,7 +397,7 @@ func (m *Member) ask(ctx context.Context, seed topology.Machine, v view) (a answ
 		a.State, _ = m.snapshot()
 		return a, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.patience)
 	defer cancel()
 	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, m.question(v), &a)
 	return a, err

@@ -73,7 +73,7 @@ func (m *Member) Silent(ctx context.Context, since time.Duration) []string {
 	if len(silent) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 3*askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 3*m.patience)
 	defer cancel()
 	_, v := m.snapshot()
 	seeds, suspects := v.Seeds(), slices.Clone(silent)

@@ -85,7 +85,7 @@ func (l List) supply(k Kind, withDead bool) (servers int, zones []string) {
 	return servers, zones
 }
 
-// keptUpTo is on how many machines a kind of server is kept, if it has been on that many.
+// keptUpTo is on how many machines a kind of server is kept, if it has been on that many. It is never kept on just one.
 var keptUpTo = map[Kind]int{Mailbox: 3, Launcher: group.MaxNodes, Keeper: 2}
 
 // settle gives each machine the servers of its Spec, and the seeds what more the catalog needs: a
@@ -134,7 +134,7 @@ func (l *List) standIns(k Kind) (chosen []*Machine) {
 		return 1
 	}
 	slices.Reverse(willing) // the youngest are the least likely to be replaced next
-	for ; staying < min(given, keptUpTo[k]) && len(willing) > 0; staying++ {
+	for ; given > 0 && staying < min(max(given, 2), keptUpTo[k]) && len(willing) > 0; staying++ {
 		best := slices.MinFunc(willing, func(a, b *Machine) int {
 			return cmp.Or(len(b.Servers[k])-len(a.Servers[k]), isNoSeed(a)-isNoSeed(b), inZone[a.Zone]-inZone[b.Zone])
 		})
