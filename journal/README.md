@@ -69,6 +69,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [soak.md](soak.md) | what millions of seeds found with faults that stay |
 | [load-generator.md](load-generator.md) | open-loop load and the checker; how they flattered, and a heavier day |
 | [wrong-stores.md](wrong-stores.md) | accidents around restores on PostgreSQL and DynamoDB: a check changes no database, and a stored lineage is kept |
+| [machines-in-the-catalog.md](machines-in-the-catalog.md) | the list of machines: joins, edits of a file, dead machines, and seeds that are replaced and come back |
 | [new-cluster.md](new-cluster.md) | only `init` founds a cluster, and every restore makes a new one |
 | [catalog-only-advances.md](catalog-only-advances.md) | why nobody's memory of the catalog is ever written back |
 | [one-protocol.md](one-protocol.md) | one protocol number, in place of allowances for older programs |
