@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -115,10 +116,15 @@ func TestAKeeperThatIsSilentDoesNotFailTheHealthCheck(t *testing.T) {
 }
 
 // A slowCatalog takes as long over each call as a real one on an ordinary store.
-type slowCatalog struct{ lateCatalog }
+type slowCatalog struct {
+	lateCatalog
+	mu sync.Mutex
+}
 
 func (c *slowCatalog) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	time.Sleep(15 * time.Millisecond)
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if r.Verb == mail.Write {
 		c.scope = r.Scope
 		return state.Outcome{Status: state.Decided, Answer: catalog.Machine{}.Apply(c, r.Body)}, nil
@@ -134,7 +140,7 @@ func TestDeletedRoutesDoNotFailTheChecks(t *testing.T) {
 		for i := range routes {
 			routes[i] = fmt.Sprint("route-", i+1)
 		}
-		c := &slowCatalog{lateCatalog{values: map[string][]byte{}, reads: -1}}
+		c := &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}
 		s := New(Config{Courier: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
 			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets, Serving: 1}}}

@@ -31,7 +31,7 @@ func (c *raidedCatalog) Do(ctx context.Context, g group.Group, r mail.Request) (
 // A 404 would say that the call had done nothing.
 func TestACreationThatADeletionOvertakesCanBeRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &raidedCatalog{slowCatalog{lateCatalog{values: map[string][]byte{}, reads: -1}}}
+		c := &raidedCatalog{slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}}
 		s := New(Config{Courier: c, Replicas: 5}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		w := httptest.NewRecorder()
 		s.Handler(auth.Security{}).ServeHTTP(w, httptest.NewRequest("PUT", "http://localhost/v1/routes/isles", nil))
@@ -42,7 +42,7 @@ func TestACreationThatADeletionOvertakesCanBeRepeated(t *testing.T) {
 }
 
 func TestARouteBeyondTheLimitIsRefused(t *testing.T) {
-	list := &slowCatalog{lateCatalog{values: map[string][]byte{}, reads: -1}}
+	list := &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}
 	s := New(Config{Courier: list, Replicas: 5, MaxRoutes: 2}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 	for _, name := range []string{"a", "b", "b", "c"} {
 		if err := s.Create(t.Context(), "", name); name == "c" && err != TooManyRoutes(2) || name != "c" && err != nil {
