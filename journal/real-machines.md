@@ -8,7 +8,7 @@ One host cannot answer these questions. They were written down before the runs.
 4. Added after the long run: **does `4c88dfd4`, whose gateways keep a backlog, recover sooner?** And does it survive a power cut of all 42 machines, at the peak?
 
 **Nothing was lost, and no answer was wrong. The goal of 50 ms is missed, and with it the one for growth.** [The manual](../docs/reference/performance.md#separate-machines) has the main figures.
-Each is from one run. `mayfly bench report` shows the [results](results/real) again. The runs took 155 core-hours. A run marked † is invalid, since a generator was late.
+Each is from one run. `mayfly bench report` shows the [results](results/real) again. The runs took 156 core-hours. A run marked † is invalid, since a generator was late.
 
 ## Power cuts
 
