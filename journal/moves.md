@@ -51,6 +51,7 @@ A worker already had a queue for each shard, so its node simply takes up another
   So the mark holds its shard's boot, and the old record is read again after the others have entered.
 - **Seed 1,687** stopped a route with two losses. A worker took along a memo whose snapshot it had never stored. The old log could not take it, so the heir called itself lost.
 - **Seed 1,177** was late, since an heir waited 300 ms for each of a row of unfinished moves. It now inherits as soon as it has read too many suspects.
+- **Seeds with both moves and accepted losses** lost a write. The admin port refuses a group whose record is new, but a switch can come between its look and the acceptance. The successor then took no account of the old record. It now closes and reads that too.
 - We guessed that one move at a time was a rule of safety. The model finds nothing without it. It stays because an entry is simpler so.
 
 ## What it costs

@@ -40,10 +40,10 @@ var (
 // Moving reports whether a move has begun, and has been neither finished nor cancelled.
 func (e Entry) Moving() bool { return e.Stage == Live && (e.Coming.Node != 0 || e.Joining != 0) }
 
-// Erasable returns the leftovers that nothing needs. Until a new record has rejoined, it may need the old one.
+// Erasable returns the leftovers that nothing needs. Until a new record has rejoined, it may need the old one. So may a successor.
 func (e Entry) Erasable() []Leftover {
 	//guard:old-record-is-kept-until-new-one-has-rejoined false
-	if e.Stage == Live && e.Joining != 0 {
+	if e.Stage == Live && e.Joining != 0 || e.Succeeding() {
 		return nil
 	}
 	return e.Leftovers
@@ -62,7 +62,7 @@ func Needed(entries []Entry) map[int]int {
 		}
 		for _, l := range e.Leftovers {
 			//guard:shard-is-not-empty-until-its-moves-have-finished false
-			if l.Group == e.ID && l.Node == e.Joining {
+			if l.Group == e.ID && l.Node == e.Joining || l.Group == e.From && e.Succeeding() {
 				shards = append(shards, l.Shard)
 			}
 		}

@@ -81,6 +81,9 @@ func TestASuccessionOrADeletionEndsAMove(t *testing.T) {
 	r := newWideRoute(t, 5)
 	moved := r.switchTo(1, 7)
 	check(t, r.begin(1, 8))
+	if check(t, r.Succeed(t.Context(), moved.Group, 0, LogEnd{})); len(r.entry().Erasable()) > 0 {
+		t.Error("the old record may be erased before the successor has its log")
+	}
 	e := r.succeed(0)
 	if e.Moving() || e.Generation() != 0 || e.Ended().Partition(1) != moved.Partition(1) || !slices.Equal(e.Shards, moved.Shards) {
 		t.Fatalf("the successor is %+v", e)

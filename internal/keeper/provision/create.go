@@ -31,6 +31,16 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
+	p.withOldRecords(inv.From, func(from group.Group, err error) {
+		if inv.From = from; err != nil {
+			done(ErrUnreachable)
+			return
+		}
+		p.copySource(inv, done)
+	})
+}
+
+func (p Provisioner) copySource(inv Inventory, done func(error)) {
 	p.findSource(inv.From, inv.Source, func(log wal.Record, err error) {
 		if err != nil {
 			done(err)

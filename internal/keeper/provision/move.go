@@ -118,3 +118,30 @@ func (inv Inventory) Latest() (latest *group.Placement) {
 	}
 	return latest
 }
+
+// withOldRecords gives done a group in which each new record has given way to the one that still has its node's promises.
+func (p Provisioner) withOldRecords(g group.Group, done func(group.Group, error)) {
+	a, earlier := p.access(g, 0), g
+	sideBySide(p.Loop, g.Nodes(), func(n group.Node, done func(error)) {
+		if g.Record(n).Born == 0 {
+			done(nil)
+			return
+		}
+		wal.PeekHardState(a, n, func(v wal.View, err error) {
+			//guard:successor-draws-on-old-record-of-unfinished-move false
+			if v.New() {
+				earlier = earlier.With(v.Replaces.Record)
+			}
+			if !isUnanswered(err) {
+				err = nil
+			}
+			done(err)
+		})
+	}, func(err error) {
+		if a.Loop.Close(); err != nil || earlier.Born == g.Born {
+			done(g, err)
+			return
+		}
+		p.withOldRecords(earlier, done)
+	})
+}

@@ -40,7 +40,7 @@ func Choose(ctx context.Context, shards store.Shards, successions ...Succession)
 
 // Foresee returns the logs that Choose would now take from some groups, and changes nothing.
 func Foresee(ctx context.Context, shards store.Shards, groups ...group.Group) ([]Choice, error) {
-	return each(ctx, shards, groups, gated(Provisioner.choose))
+	return each(ctx, shards, groups, gated(Provisioner.foresee))
 }
 
 func inspectAll(ctx context.Context, shards store.Shards, groups []group.Group, inspect func(Provisioner, group.Group, func(Inventory))) ([]Inventory, error) {

@@ -39,7 +39,16 @@ func (p Provisioner) Choose(s Succession, done func(Choice)) {
 			done(Choice{Err: fmt.Errorf("%w: %w", ErrUnreachable, err)})
 			return
 		}
-		p.choose(s.From, done)
+		p.withOldRecords(s.From, func(from group.Group, err error) {
+			switch {
+			case err != nil:
+				done(Choice{Err: ErrUnreachable})
+			case from.Born != s.From.Born: // those must be closed too
+				p.Choose(Succession{Ended: from, From: from}, done)
+			default:
+				p.choose(from, done)
+			}
+		})
 	})
 }
 
@@ -60,6 +69,17 @@ func (p Provisioner) close(g group.Group, done func(error)) {
 			p.Shards.Claim(g.Shard(n), bid, func(_ store.Claim, err error) { done(err) })
 		})
 	}, done)
+}
+
+// foresee is Choose, but closes nothing.
+func (p Provisioner) foresee(g group.Group, done func(Choice)) {
+	p.withOldRecords(g, func(g group.Group, err error) {
+		if err != nil {
+			done(Choice{Err: ErrUnreachable})
+			return
+		}
+		p.choose(g, done)
+	})
 }
 
 // wholeCensus is time enough to look for every table. A log that could not be copied would otherwise be chosen again and again.

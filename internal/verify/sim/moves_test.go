@@ -29,6 +29,7 @@ func TestStoriesOfMoves(t *testing.T) {
 		"two seeds die in a move":                   func(s *stage) { s.becomeCatalog(); twoShardsDieInAMove(s) },
 		"inheritance overtakes a rejoin":            inheritanceOvertakesARejoin,
 		"node moves while it stores a snapshot":     nodeMovesWhileItStoresASnapshot,
+		"loss is accepted in a move":                lossIsAcceptedInAMove,
 		"a move and two rollbacks":                  aMoveAndTwoRollbacks,
 		"a move and three empty disks":              aMoveAndThreeEmptyDisks,
 		"old record goes on after it is inherited":  oldRecordGoesOnAfterItIsInherited,
@@ -327,6 +328,17 @@ func nodeMovesWhileItStoresASnapshot(s *stage) {
 	s.start(B)
 	s.start(C)
 	s.must("all rejoin", s.trusted(A, B, C, D, E))
+}
+
+func lossIsAcceptedInAMove(s *stage) {
+	s.openSailing()
+	s.holdOnThree()
+	s.move(A)
+	s.move(A)
+	s.putBack(s.r.member(B), nil)
+	s.putBack(s.r.member(C), nil)
+	s.end(s.r, s.r.Group).finishAtOnce()
+	s.staff()
 }
 
 // withoutBAndC runs the other three, while those two's shards are silent.

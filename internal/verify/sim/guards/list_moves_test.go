@@ -142,4 +142,9 @@ var moveGuards = []guard{
 		test:    test{"internal/verify/sim", "TestStoriesOfMoves/inheritance overtakes a rejoin"},
 		symptom: `UNSAFE`,
 	},
+	{
+		name:    "successor-draws-on-old-record-of-unfinished-move",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/loss is accepted in a move"},
+		symptom: `UNSAFE`,
+	},
 }
