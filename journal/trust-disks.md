@@ -30,8 +30,8 @@ The setting is the command on a timer, with less trust. Machines with a keeper m
 
 - **A warrant names the shards that it does without.** It lasts as long as the boot, and a route may rejoin much later, beside another silent shard of which the operator knew nothing.
 - **It counts only once the named shard's read has failed.** Otherwise four quick answers would beat a shard that is back, with the only copy.
-- **It does not cover a log that a move has inherited.** That came from another disk, which may have restarted since. We saw this only when moves arrived. The price is that a power cut in the instant of a drain's switch needs the command beside one dead machine, and beside two needs one of them back.
-  A record that is being rebuilt from an absent shard counts as absent itself.
+- **A log that a move has inherited needs the warrants of both its disks.** The old one may have restarted since. At first such a log was not covered at all, which [stopped routes](attack-on-moves.md).
+  A record that is being rebuilt from an absent shard is done without under that shard's name.
 - **The command takes no `--yes`.** `accept-loss` gives up data for certain, and this gives up none unless a disk has gone back. `--dry-run` describes it first.
 - **It takes rounds.** While the shards wait for a seed, nobody can read a record or the list of routes. The first round judges the catalog alone, by what the shards say of their disks. So a route that cannot be helped is named only afterwards.
 - **No new alert.** `MayflyCatalogNotServing` and `MayflyRoutesNotServing` already page for both cases. The end-to-end tests check the first one's metric.

@@ -204,7 +204,10 @@ func (w *watch) plan(ctx context.Context, c rollCall) (_ trust.Plan, complete bo
 	if c.Inventories, err = provision.Inspect(ctx, answering{w.Shards, c.boots}, groups...); err != nil {
 		return trust.Plan{}, false, err
 	}
-	for _, inv := range c.Inventories {
+	if c.Earlier, err = provision.Inspect(ctx, answering{w.Shards, c.boots}, c.BeforeMoves()...); err != nil {
+		return trust.Plan{}, false, err
+	}
+	for _, inv := range slices.Concat(c.Inventories, c.Earlier) {
 		for i, r := range inv.Records {
 			if number := inv.Group.Shards[i]; r.Boot == 0 && r.Condition == provision.Unreachable && c.boots[number] != 0 && !c.Absent[number] {
 				return trust.Plan{}, false, errUnread

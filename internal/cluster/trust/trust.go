@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/witness"
 	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // A Look is what has been found of a cluster. Its maps are by shard.
@@ -27,6 +28,20 @@ type Look struct {
 	// Warrants has what each shard that answers has stored.
 	Warrants    map[int]witness.Warrant
 	Inventories []provision.Inventory
+	// Earlier has those of the groups that BeforeMoves returns.
+	Earlier []provision.Inventory
+}
+
+// BeforeMoves returns each group whose inventory shows an unfinished move, with the old record in the new one's place.
+func (l Look) BeforeMoves() (groups []group.Group) {
+	for _, inv := range l.Inventories {
+		for _, r := range inv.Records {
+			if r.Replaces != nil {
+				groups = append(groups, inv.Group.With(r.Replaces.Record))
+			}
+		}
+	}
+	return groups
 }
 
 // A Plan is the least trust that lets as many groups go on as can.
@@ -84,37 +99,46 @@ func (p *Plan) help(l Look, inv provision.Inventory, most witness.Trust) bool {
 	return false
 }
 
-// missing lists the shards of the records that a group would do without. One of those may be the new record of a
-// move, which cannot inherit from an absent shard.
+// missing lists the shards that a group would do without. For a move's new record that is the old one's,
+// if it cannot inherit from there. A warrant holds for every group, so it must name no shard that answers.
 func (l Look) missing(inv provision.Inventory) (shards []int) {
 	for i, r := range inv.Records {
-		if number := inv.Group.Shards[i]; l.Absent[number] || r.New() && l.Absent[r.Replaces.Shard] {
+		if number := inv.Group.Shards[i]; l.Absent[number] {
 			shards = append(shards, number)
+		} else if r.New() && l.Absent[r.Replaces.Shard] {
+			//guard:warrant-names-no-shard-that-answers r.Replaces.Shard => number
+			shards = append(shards, r.Replaces.Shard)
 		}
 	}
 	return shards
 }
 
-// willInherit reports whether a record is the new one of a move, and both shards serve.
-func (l Look) willInherit(r provision.Record) bool {
-	if !r.New() || r.Closed() {
-		return false
+// old returns the record that a move's new one inherits from, or has inherited from, unless its shard is absent.
+func (l Look) old(g group.Group, r provision.Record) (_ provision.Record, ok bool) {
+	if r.Replaces == nil || r.Closed() || l.Absent[r.Replaces.Shard] {
+		return provision.Record{}, false
 	}
-	_, waits := l.Vigils[r.Replaces.Shard]
-	return !waits && !l.Absent[r.Replaces.Shard]
+	n := r.Replaces.Node
+	for _, inv := range l.Earlier {
+		if inv.Group.ID == g.ID && inv.Group.Record(n) == r.Replaces.Record {
+			return inv.Records[n-1], true
+		}
+	}
+	return provision.Record{}, false
 }
 
 // warrantsFor returns a warrant for each shard that has a suspect record of a group, or that would serve one if it had that.
+// Both ends of an unfinished move get one.
 func (l Look) warrantsFor(inv provision.Inventory, trust witness.Trust) map[int]witness.Warrant {
 	warrants := map[int]witness.Warrant{}
-	for i, r := range inv.Records {
-		number, w, without := inv.Group.Shards[i], witness.Warrant{Boot: r.Boot, Without: map[int]witness.Trust{}}, l.missing(inv)
+	give := func(number int, boot store.Boot, suspect bool) {
+		w, without := witness.Warrant{Boot: boot, Without: map[int]witness.Trust{}}, l.missing(inv)
 		switch vigil, waits := l.Vigils[number]; {
 		//guard:seed-is-waited-for-until-it-is-absent !l.Absent[seed] => false
 		case waits && !slices.ContainsFunc(vigil.Shards, func(seed int) bool { return !l.Absent[seed] }):
 			w.Boot, without = vigil.Boot, append(without, vigil.Shards...)
-		case waits || l.Absent[number] || r.Condition != provision.Intact || r.Trusted():
-			continue
+		case waits || l.Absent[number] || !suspect:
+			return
 		}
 		for _, absent := range without {
 			w.Without[absent] = trust
@@ -123,30 +147,59 @@ func (l Look) warrantsFor(inv provision.Inventory, trust witness.Trust) map[int]
 			warrants[number] = w
 		}
 	}
+	for i, r := range inv.Records {
+		old, moving := l.old(inv.Group, r)
+		if give(inv.Group.Shards[i], r.Boot, moving || r.Condition == provision.Intact && !r.Trusted()); moving {
+			give(r.Replaces.Shard, old.Boot, old.Boot != 0)
+		}
+	}
 	return warrants
 }
 
 // goesOn reports whether a group's records can rejoin, once their shards have some more warrants.
 func (l Look) goesOn(inv provision.Inventory, more map[int]witness.Warrant) bool {
+	warrantOf := func(number int) witness.Warrant {
+		if given, isGiven := more[number]; isGiven {
+			return l.Warrants[number].Add(given)
+		}
+		return l.Warrants[number]
+	}
 	records := make([]witness.Record, len(inv.Records))
 	for i, r := range inv.Records {
 		number := inv.Group.Shards[i]
-		given, isGiven := more[number]
+		_, isGiven := more[number]
+		old, moving := l.old(inv.Group, r)
 		switch vigil, waits := l.Vigils[number]; {
 		case waits && isGiven: // nobody can read its record yet, so it is taken for a suspect
 			records[i] = witness.Record{Boot: vigil.Boot, Lost: vigil.Lost}
 		case waits || l.Absent[number]:
-		case l.willInherit(r):
-			records[i] = witness.Record{Boot: r.Boot, Fresh: true}
+		case moving:
+			records[i] = l.heir(r, old, warrantOf(r.Replaces.Shard))
 		case r.Condition == provision.Unreachable:
+			records[i].Awaits = r.Awaits()
 		case r.Condition == provision.Intact:
 			records[i] = witness.Record{Boot: r.Boot, Trusted: r.Trusted(), Fresh: r.Fresh()}
 		default:
 			records[i] = witness.Record{Boot: r.Boot, Lost: true}
 		}
-		if records[i].Warrant = l.Warrants[number]; isGiven {
-			records[i].Warrant = l.Warrants[number].Add(given)
-		}
+		records[i].Warrant = warrantOf(number)
 	}
 	return !inv.Stopped() && witness.Suffice(inv.Group, records)
+}
+
+// heir returns what a move's new record is once it has inherited, given the warrant of the old one's shard.
+func (l Look) heir(r, old provision.Record, warrant witness.Warrant) witness.Record {
+	boot, lost, whole := old.Boot, old.Lost(), r.HasInherited(old.View) || r.New() && !old.Fresh()
+	if vigil, waits := l.Vigils[r.Replaces.Shard]; waits && warrant.Boot == vigil.Boot {
+		boot, lost, whole = vigil.Boot, vigil.Lost, !vigil.Lost
+	}
+	switch {
+	case r.New() && boot == 0:
+		return witness.Record{Awaits: r.Awaits()}
+	case r.New() && lost:
+		return witness.Record{Boot: r.Boot, Lost: true}
+	case !whole:
+		return witness.Record{Boot: r.Boot, Fresh: true}
+	}
+	return witness.Record{Boot: r.Boot, Fresh: true, Old: &witness.Record{Boot: boot, Warrant: warrant}}
 }

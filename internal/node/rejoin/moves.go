@@ -128,16 +128,25 @@ func (r *rejoin) vouch(gathering *record.Access, vs *views, n group.Node, counte
 	if n != gathering.Self || own.Replaces == nil || own.Replaces.Since != own.Boot {
 		return
 	}
-	from := *gathering
-	from.Group = from.Group.With(own.Replaces.Record)
-	wal.Peek(&from, n, func(old wal.View, err error) {
+	peekOld(gathering, own.Replaces.Record, func(old wal.View) {
 		//guard:old-record-vouches-only-if-it-was-trusted old.Joined != old.Epoch() => false
-		if err != nil || old.Joined != old.Epoch() || !old.Closed() || old.Term >= own.Term || !own.IsUpToDate(old.Head) {
+		if old.Joined != old.Epoch() || !own.HasInherited(old) {
 			return
 		}
 		if r.voucher = cmp.Or(r.voucher, old.Epoch()); r.voucher == old.Epoch() && vs[n] == own {
 			vs[n].Joined = own.Epoch()
 			counted()
+		}
+	})
+}
+
+// peekOld reads the head of a record that has been replaced, or does not call done.
+func peekOld(a *record.Access, old group.Record, done func(wal.View)) {
+	from := *a
+	from.Group = from.Group.With(old)
+	wal.Peek(&from, old.Node, func(v wal.View, err error) {
+		if err == nil {
+			done(v)
 		}
 	})
 }

@@ -105,8 +105,10 @@ type rejoin struct {
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
 	polls    [group.MaxNodes + 1]poll
-	failed   [group.MaxNodes + 1]bool // the last read of it gave no witness
-	warrants [group.MaxNodes + 1]witness.Warrant
+	failed   [group.MaxNodes + 1]bool          // the last read of it gave no witness
+	awaits   [group.MaxNodes + 1]*group.Record // as that read showed: see [witness.Record]
+	warrants map[int]witness.Warrant           // by shard
+	replaced map[group.Record]wal.View         // the records from which witnesses have inherited
 
 	// Since step 1: which lost records have been searched for memos, and what was found.
 	searched [group.MaxNodes + 1]bool
@@ -123,7 +125,7 @@ type poll struct {
 // Start begins to rejoin. Closing cfg.Record.Loop cancels it. arrived is to be told when
 // a node's worker says that it has started or rejoins, and only makes the rejoin quicker.
 func Start(cfg Config) (arrived func(group.Node)) {
-	r := &rejoin{Config: cfg}
+	r := &rejoin{Config: cfg, warrants: map[int]witness.Warrant{}, replaced: map[group.Record]wal.View{}}
 	r.askRegistry()
 	r.begin()
 	return r.arrived
@@ -287,6 +289,7 @@ func (r *rejoin) gather(done func(views)) {
 	mayInherit := r.inheritLater(job)
 	read = func(n group.Node) {
 		wal.Peek(job, n, func(v wal.View, err error) {
+			r.awaits[n] = v.Awaits()
 			if r.failed[n] = !r.usable(n, &v, err); !r.failed[n] {
 				vs[n] = v
 			}

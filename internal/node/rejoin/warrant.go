@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/witness"
 	"github.com/ferrybook/mayfly/store"
@@ -17,8 +18,12 @@ func (r *rejoin) warranted(vs views) bool {
 		return false
 	}
 	var records [group.MaxNodes]witness.Record
-	for i, v := range vs[1:] {
-		records[i] = witness.Record{Boot: v.Boot, Trusted: v.Trusted(), Lost: v.Lost(), Fresh: v.Fresh(), Warrant: r.warrants[i+1]}
+	for i, shard := range r.Record.Group.Shards {
+		v := vs[i+1]
+		records[i] = witness.Record{Boot: v.Boot, Trusted: v.Trusted(), Lost: v.Lost(), Fresh: v.Fresh(), Warrant: r.warrants[shard], Awaits: r.awaits[i+1]}
+		if old := v.Replaces; old != nil && v.HasInherited(r.replaced[old.Record]) {
+			records[i].Old = &witness.Record{Boot: r.replaced[old.Record].Boot, Warrant: r.warrants[old.Shard]}
+		}
 	}
 	return witness.Suffice(r.Record.Group, records[:])
 }
@@ -53,12 +58,11 @@ const PathWarranted = "rejoin goes on without a shard, under a warrant"
 // Every node of every group may wait so for hours. So a node asks only its own shard until that has one. A node
 // without one loses nothing by that: those with one rejoin first, and are then trusted witnesses.
 func (r *rejoin) seekWarrants(job *record.Access, vs *views, found func()) {
-	read := func(n group.Node, then func()) {
-		shard := job.Group.Shard(n)
+	read := func(shard int, then func()) {
 		job.Meter.Reads++
 		job.Shards.Read(shard, witness.WarrantQuery(shard), func(p store.Page, err error) {
 			if w := witness.WarrantIn(p); err == nil && !job.Loop.Closed() && w.InPlaceOf(p.Boot) > 0 {
-				r.warrants[n] = w
+				r.warrants[shard] = w
 				then()
 			}
 		})
@@ -68,10 +72,16 @@ func (r *rejoin) seekWarrants(job *record.Access, vs *views, found func()) {
 		if !r.mayNeedWarrants(*vs) {
 			return
 		}
-		read(job.Self, func() {
+		read(job.Group.Shard(job.Self), func() {
 			for _, n := range job.Group.Nodes() {
 				if vs[n].Boot != 0 {
-					read(n, found)
+					read(job.Group.Shard(n), found)
+				}
+				if old := vs[n].Replaces; old != nil {
+					peekOld(job, old.Record, func(v wal.View) {
+						r.replaced[old.Record] = v
+						read(old.Shard, found)
+					})
 				}
 			}
 		})

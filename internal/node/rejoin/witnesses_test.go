@@ -20,12 +20,12 @@ func TestWhichRecordsMakeAWitnessSet(t *testing.T) {
 			warrant := witness.Warrant{Boot: boot, Without: map[int]witness.Trust{0: trust, 1: trust, 2: trust, 3: trust, 4: trust}}
 			for states := range 1 << (2 * size) {
 				var in [4]uint // the nodes in each state
-				r, vs, records := rejoin{Config: Config{Record: &record.Access{Group: g}}}, views{}, make([]witness.Record, size)
+				r, vs, records := rejoin{Config: Config{Record: &record.Access{Group: g}}, warrants: map[int]witness.Warrant{}}, views{}, make([]witness.Record, size)
 				for i, n := range g.Nodes() {
 					state := states >> (2 * i) & 3
 					in[state] |= 1 << i
 					if r.failed[n] = state == silent; state != silent {
-						vs[n].Boot, r.warrants[n] = boot, warrant
+						vs[n].Boot, r.warrants[g.Shard(n)] = boot, warrant
 						vs[n].Joined = [...]wal.Epoch{suspect: boot + 1, trusted: boot}[state]
 						records[i] = witness.Record{Boot: boot, Trusted: state == trusted, Lost: state == lost, Warrant: warrant}
 					}

@@ -16,6 +16,19 @@ type Replacement struct {
 // no log, like one that is lost, but is no witness at all.
 func (s HardState) New() bool { return s.Replaces != nil && s.Lost() }
 
+// Awaits returns the record that a new one has yet to inherit from, or nil.
+func (s HardState) Awaits() *group.Record {
+	if !s.New() {
+		return nil
+	}
+	return &s.Replaces.Record
+}
+
+// HasInherited reports whether the record has all that the one which it replaces will ever hold.
+func (h Head) HasInherited(old View) bool {
+	return old.Closed() && old.Joined > Provisioned && old.Term < h.Term && h.IsUpToDate(old.Head)
+}
+
 // Generation returns that of the record's placement.
 func (s HardState) Generation() group.Generation { return s.Placement.Generation() }
 

@@ -133,6 +133,11 @@ func (w *world) planTrust(absent map[int]bool, most witnesses.Trust) trust.Plan 
 			p.Inspect(r.Group, func(inv provision.Inventory) { look.Inventories = append(look.Inventories, inv) })
 		}
 	})
+	for _, g := range look.BeforeMoves() {
+		w.withProvisioner(func(p provision.Provisioner) {
+			p.Inspect(g, func(inv provision.Inventory) { look.Earlier = append(look.Earlier, inv) })
+		})
+	}
 	plan, _ := look.Plan(most)
 	return plan
 }

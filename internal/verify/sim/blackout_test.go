@@ -2,6 +2,7 @@ package sim
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,8 +143,14 @@ func warrantOfAnEarlierBoot(s *stage) {
 	s.restart(E)
 }
 
-// trustTwoOldDisks leaves a booking with E alone, and no worker. The disks are trusted without one node's.
+// trustTwoOldDisks leaves a booking with E. The disks are trusted without one node's.
 func (s *stage) trustTwoOldDisks(without group.Node) {
+	s.leaveABookingWithE()
+	s.trustWithout(witnesses.Alone, without)
+}
+
+// leaveABookingWithE cuts the power, and has the other two disks that hold it go back.
+func (s *stage) leaveABookingWithE() {
 	old := s.holdWithout(C, D)
 	s.killWorkersOf(A, B, E)
 	for _, m := range s.r.members {
@@ -151,7 +158,6 @@ func (s *stage) trustTwoOldDisks(without group.Node) {
 	}
 	s.restore(s.r.member(A).shard, old[A])
 	s.restore(s.r.member(B).shard, old[B])
-	s.trustWithout(witnesses.Alone, without)
 }
 
 // The disks are trusted without D. Before any record rejoins, D is back and E is gone.
@@ -218,6 +224,38 @@ func trustedDiskInheritsAnOldLog(s *stage) {
 	}
 	s.mayHold()
 	s.restart(E)
+}
+
+// Only A, D and E have a booking. A's record is being moved from a healthy shard when the power is cut, and some do not come back.
+func powerCutInADrain(s *stage, most witnesses.Trust, dead ...group.Node) {
+	s.holdWithout(B, C)
+	s.killWorkers()
+	s.reboot(s.move(A).shard)
+	s.silent(dead...)
+	s.restartAll(A, B, C, D, E)
+	s.trustWithout(most, dead...)
+	s.must("another seat is held", s.mayHold())
+}
+
+// Another route's record is being rebuilt on E's shard when the power is cut, and the disks are trusted without the dead one
+// that it comes from. This route has nothing there. Only A, B and E have a booking, A and B go back, and E's worker is late.
+func anotherRoutesRebuildIsDoneWithout(s *stage) {
+	other := s.r.Group
+	other.ID, other.Name, other.Number, other.Shards = 99, "other", 99, append(slices.Clone(other.Shards[:4]), s.addShard())
+	dead, r := other.Shard(E), s.newRoute(other, s.ledger())
+	s.provision(r)
+	s.moveAtOnce(r, E, s.r.Shard(E))
+
+	s.leaveABookingWithE()
+	s.routes = append(s.routes, r)
+	s.trustDisks(map[int]bool{dead: true}, witnesses.InPairs, 0)
+	s.routes = s.routes[:1]
+	s.must("the disks are trusted", func() bool { return s.warrantOf(s.r.Shard(A)).Boot != 0 })
+	for _, n := range []group.Node{A, B, C, D} {
+		s.start(n)
+	}
+	s.mayHold()
+	s.start(E)
 }
 
 func TestSeedsInWhichDisksAreTrusted(t *testing.T) {

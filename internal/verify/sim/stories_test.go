@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	witnesses "github.com/ferrybook/mayfly/internal/proto/witness"
 )
 
 // Stories are schedules that chance finds seldom or never. Each leads the real
@@ -55,6 +56,9 @@ func TestStory(t *testing.T) {
 		{"trusted disk has a lost record", trustedDiskHasALostRecord},
 		{"power cut in a rebuild", powerCutInARebuild},
 		{"trusted disk inherits an old log", trustedDiskInheritsAnOldLog},
+		{"one dies in a power cut in a drain", func(s *stage) { powerCutInADrain(s, witnesses.InPairs, E) }},
+		{"two die in a power cut in a drain", func(s *stage) { powerCutInADrain(s, witnesses.Alone, D, E) }},
+		{"another route's rebuild is done without", anotherRoutesRebuildIsDoneWithout},
 
 		{"read sees an entry that is never committed", readSeesAnUncommittedEntry},
 		{"read sees a retirement that is never committed", readSeesAnUncommittedRetirement},

@@ -31,6 +31,10 @@ var trustGuards = []guard{
 		story: "trusted disk inherits an old log",
 	},
 	{
+		name:  "warrant-names-no-shard-that-answers",
+		story: "another route's rebuild is done without",
+	},
+	{
 		name:    "warrants-of-two-boots-do-not-add-up",
 		test:    test{"internal/proto/witness", "TestANewBootsWarrantKeepsNothingOfTheLast"},
 		symptom: `has outlasted a restart`,
