@@ -21,6 +21,7 @@ const (
 	// These are shares of that rate.
 	starvedShare = 0.9
 	outageShare  = 1.0 / 3
+	bestShare    = 0.75
 )
 
 // A trend compares the calls that come for a worker with those that it answers.
@@ -28,11 +29,12 @@ type trend struct {
 	since         time.Duration // when this period began
 	came, answers int           // in it
 	recent, usual float64       // answers a second
+	best          float64       // the most that recent has been, in this backlog
 
 	growing    time.Duration // for how long more have come than were answered
 	excess     int           // how many more
 	overloaded bool          // those have passed what a burst or a pause makes
-	// starved says that less than usual has been answered since the backlog began. Its callers
+	// starved says that the answers have fallen below the usual, or far below the best, since the backlog began. Its callers
 	// are then the usual ones, who will come back, or else refusing them has proved too dear.
 	starved bool
 }
@@ -47,14 +49,17 @@ func (t *trend) advance(now time.Duration, backlog bool) {
 	switch {
 	case t.came <= t.answers:
 		t.usual += (rate - t.usual) / usualPeriods
-		t.growing, t.excess, t.overloaded = 0, 0, false
+		t.growing, t.excess, t.overloaded = 0, 0, t.overloaded && backlog
 	case rate <= outageShare*t.usual: // an outage
 		t.growing, t.excess = 0, 0
 	default:
 		t.growing, t.excess = t.growing+period, t.excess+t.came-t.answers
 		t.overloaded = t.overloaded || t.growing > overloadAfter && float64(t.excess) > max(t.recent, t.usual)*overloadAfter.Seconds()/2
 	}
-	t.starved = backlog && (t.starved || t.recent < starvedShare*t.usual)
+	if t.best = max(t.best, t.recent); !backlog {
+		t.best = 0
+	}
+	t.starved = backlog && (t.starved || t.recent < max(starvedShare*t.usual, bestShare*t.best))
 	t.since, t.came, t.answers = now, 0, 0
 }
 
@@ -63,8 +68,8 @@ func (c *Courier) waited(k *call) {
 	g, now := k.to.gate, c.loop.Now()
 	g.advance(now, true)
 	age := now - k.began
-	switch {
-	case g.overloaded && !k.line().silent(now) && (now >= c.refused || age >= refuseAfter && !g.starved || age >= Deadline):
+	switch silent := k.line().silent(now); {
+	case !silent && (age >= Deadline && g.heard > k.began || g.overloaded && (now >= c.refused || age >= refuseAfter && !g.starved)):
 		c.refused = min(max(c.refused, now-refuseSoon)+refusalPace, now+refuseSoon)
 		c.finish(k, state.Outcome{}, ErrBusy)
 	case age >= Deadline:
