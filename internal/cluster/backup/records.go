@@ -1,19 +1,24 @@
 package backup
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/store"
 )
 
 // A record is what a dump has shown of one partition. The running cluster cannot say that: a
 // record may have refilled since the dump's moment, and a read of its head shows no lost value.
 type record struct {
-	intactHead bool // its newest value reads back, and does not say that the record is lost
-	lostValue  bool // of its log, or of a table
+	intactHead bool          // its newest value reads back, and does not say that the record is lost
+	lostValue  bool          // of its log, or of a table
+	awaits     *group.Record // the one that it has yet to inherit from, in a move
+	items      []store.Item  // only of the catalog's copy
 }
 
 // records are those of one dump, by partition.
@@ -24,9 +29,47 @@ func (all records) note(partition string, it store.Item) {
 	r := all[partition]
 	r.lostValue = r.lostValue || string(it.Value) == store.LostValue
 	if ofLog, intact := provision.JudgeItem(partition, it); ofLog {
-		r.intactHead = intact
+		head, _ := wal.DecodeHead(partition, it)
+		r.intactHead, r.awaits = intact, head.Awaits()
+	}
+	if partition == catalog.CopyPartition {
+		r.items = append(r.items, store.Item{Key: bytes.Clone(it.Key), Value: bytes.Clone(it.Value)})
 	}
 	all[partition] = r
+}
+
+// listedIn returns the catalog and its entries, as the copies in some dumps have them.
+func (m *Manifest) listedIn(dumps []records) (own group.Group, _ []catalog.Entry) {
+	var items []store.Item
+	for _, d := range dumps {
+		items = append(items, d[catalog.CopyPartition].items...)
+	}
+	return catalog.OwnInCopies(m.Cluster, items), catalog.InCopies(items)
+}
+
+// retireHealed counts a dead machine's shard as gone, if nothing needs it. A restore then needs no machine for it.
+//
+// The groups were listed after the dumps' moment, and much may have been healed in between. So the dumps have a say too.
+func (m *Manifest) retireHealed(listed []members.Shard, groups []group.Group, dumps []records) {
+	_, entries := m.listedIn(dumps)
+	for i := range entries {
+		entries[i].Leftovers = nil // the copies hear late that a move has ended, and the records know better
+	}
+	//guard:backup-retires-no-shard-that-its-dumps-need entries => nil
+	needed := catalog.Needed(entries)
+	for _, d := range dumps {
+		for _, r := range d {
+			if r.awaits != nil {
+				needed[r.awaits.Shard]++
+			}
+		}
+	}
+	for n, s := range listed {
+		used := needed[n] > 0 || slices.ContainsFunc(groups, func(g group.Group) bool { return slices.Contains(g.Shards, n) })
+		if s.Dead && n < len(m.Shards) && m.Shards[n].Down && !used {
+			m.Shards[n].Host = ""
+		}
+	}
 }
 
 // liveGroups returns the catalog and the routes that it lists.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,9 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
@@ -135,4 +138,42 @@ func TestEveryShardThatIsCopiedIsAskedForItsRoutes(t *testing.T) {
 			t.Errorf("with a shard that is left out: %v", err)
 		}
 	})
+}
+
+// A dead machine holds up a backup for ten seconds after the other dumps have begun, and the healing may end meanwhile.
+func TestADeadShardIsRetiredOnlyIfTheDumpsDoWithoutIt(t *testing.T) {
+	before, coming := group.Group{Name: "g", ID: 1, Number: 1, Shards: []int{1, 2, 3, 4, 5}}, group.Record{Node: 5, Shard: 0, Born: 1}
+	after, listed := before.With(coming), []members.Shard{5: {Dead: true}}
+	for _, c := range []struct {
+		dumped            string
+		in                group.Group
+		prepared, retired bool
+	}{{"before the move", before, false, false}, {"before the rejoin", after, true, false}, {"afterwards", after, false, true}} {
+		m, dumps, shards := manifestOf("a b c d e f"), make([]records, 6), memstore.NewShards(6)
+		read := func(shard int, partition string) store.Page {
+			page, err := shards[shard].Load().Read(t.Context(), store.Query{Partition: partition})
+			must(t, err)
+			return page
+		}
+		inventories, _ := provision.Inspect(t.Context(), shards, before)
+		provision.Create(t.Context(), shards, inventories...)
+		if c.prepared {
+			task.Run(t.Context(), func(ctx context.Context, p *task.Pool) {
+				if _, err := provision.NewCopier(p.Loop, 0).Prepare(ctx, shards, before, coming, read(0, "any").Boot); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		entry := catalog.Entry{Group: c.in, Stage: catalog.Live, Revision: 1, Planned: 1}
+		must(t, catalog.NewCopies(shards).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, Entries: []catalog.Entry{entry}}))
+		dumps[0], m.Shards[5].Down = records{}, true
+		for _, partition := range []string{catalog.CopyPartition, after.Partition(5)} {
+			for _, it := range read(0, partition).Items {
+				dumps[0].note(partition, it)
+			}
+		}
+		if m.retireHealed(listed, []group.Group{after}, dumps); (m.Shards[5].Host == "") != c.retired {
+			t.Errorf("with dumps from %s, the dead shard's host is %q", c.dumped, m.Shards[5].Host)
+		}
+	}
 }

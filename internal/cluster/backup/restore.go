@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
@@ -40,24 +38,18 @@ func Check(ctx context.Context, dir string) (Manifest, error) {
 
 // judge reads every dump, and adds to m.Lost. A stored manifest may call a backup whole that is not.
 func (m *Manifest) judge(ctx context.Context, dir string) error {
-	dumps, copies := make([]records, len(m.Shards)), make([][]store.Item, len(m.Shards))
+	dumps := make([]records, len(m.Shards))
 	err := eachShard(ctx, m.allShards(), func(ctx context.Context, n int) error {
 		dumps[n] = records{}
 		return m.readDump(dir, n, func(r io.Reader) (dump.Summary, error) {
-			return dump.Scan(untilDone{ctx, r}, func(partition string, it store.Item) {
-				dumps[n].note(partition, it)
-				if partition == catalog.CopyPartition {
-					copies[n] = append(copies[n], store.Item{Key: bytes.Clone(it.Key), Value: bytes.Clone(it.Value)})
-				}
-			})
+			return dump.Scan(untilDone{ctx, r}, dumps[n].note)
 		})
 	})
 	//guard:backup-that-is-checked-is-judged-by-its-dumps true
 	if err != nil || len(m.allShards()) == 0 {
 		return err
 	}
-	items := slices.Concat(copies...)
-	m.noteStopped(liveGroups(catalog.OwnInCopies(m.Cluster, items), catalog.InCopies(items)), dumps)
+	m.noteStopped(liveGroups(m.listedIn(dumps)), dumps)
 	return nil
 }
 

@@ -182,19 +182,9 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return err
 	}
 	m.noteStopped(groups, dumps)
-	m.retireHealed(card, groups)
+	cache, _ := membership.Read(card.Path) // without which a dead shard is only left out
+	m.retireHealed(cache.List.Shards(), groups, dumps)
 	return m.refuseLosses(o)
-}
-
-// retireHealed counts a dead machine's shard as gone, if none of the groups has a record there. A restore then needs no machine for it.
-func (m *Manifest) retireHealed(card datadir.Card, groups []group.Group) {
-	cache, _ := membership.Read(card.Path) // without which it is only left out
-	for n, s := range cache.List.Shards() {
-		used := slices.ContainsFunc(groups, func(g group.Group) bool { return slices.Contains(g.Shards, n) })
-		if s.Dead && n < len(m.Shards) && m.Shards[n].Down && !used {
-			m.Shards[n].Host = ""
-		}
-	}
 }
 
 func (m *Manifest) refuseLosses(o Options) error {
