@@ -86,11 +86,11 @@ func (e Entry) PartitionOf(l Leftover) string {
 }
 
 // Silenced reports whether the group can answer no more, once the records of some nodes are closed. One that
-// has yet to rejoin does not count, since the record that it replaces may still complete a majority.
+// has yet to rejoin does not count until the record that it replaces is erased, since that may still complete a majority.
 func (e Entry) Silenced(closed []group.Node) bool {
-	count := len(closed)
-	//guard:closing-new-record-does-not-silence-old-one false
-	if slices.Contains(closed, e.Joining) {
+	count, isOld := len(closed), func(l Leftover) bool { return l.Group == e.ID && l.Node == e.Joining }
+	//guard:closing-new-record-does-not-silence-old-one slices.Contains(closed, e.Joining) => false
+	if slices.Contains(closed, e.Joining) && slices.ContainsFunc(e.Leftovers, isOld) {
 		count--
 	}
 	return count >= e.Quorum()

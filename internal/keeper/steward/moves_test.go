@@ -295,3 +295,20 @@ func TestAMoveThatLacksWitnessesGivesWayToARebuild(t *testing.T) {
 		}
 	})
 }
+
+func TestARouteIsDeletedInAMoveBesideTwoDeadShards(t *testing.T) {
+	inWard(t, func(w *ward) {
+		w.drain(w.first.Shard(1), true)
+		w.start(&post{busy: true})
+		e := w.after(time.Minute)
+		if e.Joining != 1 {
+			w.Fatalf("the record has not moved: %+v", e)
+		}
+		w.disks[e.Shard(2)].Store(nil)
+		w.disks[e.Shard(3)].Store(nil)
+		w.check(w.client.Advance(w.ctx, catalog.Deleting, e.Group))
+		if e := w.after(time.Minute); e.Stage == catalog.Deleting {
+			w.Errorf("the route holds its name for good: %+v", e)
+		}
+	})
+}
