@@ -149,7 +149,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		cfg := keeperserver.Config{
 			Name: s.ID(), Host: s.Host, Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
 			Store: m.store(m.Bandwidth), Table: m.table, Bucket: dynamo.BucketOf(m.storeURL(0)), Mail: m.mail(),
-			MoveAfter: m.MoveAfter, Up: m.control(),
+			MoveAfter: m.MoveAfter, Databases: len(m.Stores), Up: m.control(),
 			ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
 			Riders: !m.hasOutsideStore(), Restored: m.restored,
 		}

@@ -80,7 +80,7 @@ func (s *Server) drain(w http.ResponseWriter, r *http.Request, change func(*memb
 			return drainRefusal{err}
 		}
 		//guard:drain-that-cannot-end-is-refused err != nil => err != nil && false
-		if err := checkDrain(before, *l, s.allEntries()); err != nil {
+		if err := checkDrain(before, *l, s.allEntries(), len(s.Stores)); err != nil {
 			return drainRefusal{err}
 		}
 		return nil
@@ -104,8 +104,8 @@ func checkListed(l members.List) error {
 }
 
 // checkDrain returns an error if a shard that a list has just marked as draining could never be emptied.
-func checkDrain(before []members.Shard, l members.List, entries []catalog.Entry) error {
-	var c planner.Cluster
+func checkDrain(before []members.Shard, l members.List, entries []catalog.Entry, databases int) error {
+	c := planner.Cluster{Databases: databases}
 	var marked []int
 	for n, shard := range l.Shards() {
 		c.Shards = append(c.Shards, planner.Shard{Shard: shard, Answers: !shard.Dead})

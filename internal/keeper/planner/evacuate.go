@@ -81,7 +81,7 @@ func (p *plan) refuge(r record, why Cause, open []*shard, mean measures) (best *
 
 // noteWait says why a record stays where it must not, unless that is only because its group is being moved.
 func (p *plan) noteWait(r record) {
-	if p.waiting != nil || r.Moving() || p.planned[r.ID] {
+	if p.waiting != nil || r.Moving() && !p.free(r) || p.planned[r.ID] {
 		return
 	}
 	why := "no other shard answers that is not draining, and would keep the route's records apart"

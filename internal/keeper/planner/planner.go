@@ -18,6 +18,8 @@ import (
 type Cluster struct {
 	Shards []Shard // by number
 	Groups []Group // those that are live, and the catalog
+	// Databases is how many --store URLs the shards are dealt over, in turn.
+	Databases int
 
 	// Even has the shards evened out, once nothing is left to rebuild or drain.
 	Even bool
@@ -188,10 +190,14 @@ func (p *plan) hasRoom(r record, to *shard) bool {
 	return to.Free == nil || *to.Free >= 2*(p.promised[to.Host]+r.Bytes)+spareBytes
 }
 
-// keepsApart reports whether a group could still lose any machine and any zone that it can now, with a record on another
+// keepsApart reports whether a group could still lose any machine, zone and database that it can now, with a record on another
 // shard. A move that is not needed puts no more records together at all.
 func (p *plan) keepsApart(r record, to *shard, why Cause) bool {
 	if slices.Contains(r.Shards, to.number) {
+		return false
+	}
+	//guard:move-respects-databases false
+	if p.Databases > 1 && p.mostInOneDatabase(r.With(group.Record{Node: r.node, Shard: to.number})) > p.mostInOneDatabase(r.Entry.Group) {
 		return false
 	}
 	wasOnHost, mayInZone := p.company(r, &p.shards[r.Shard(r.node)])
@@ -202,6 +208,14 @@ func (p *plan) keepsApart(r record, to *shard, why Cause) bool {
 	//guard:move-respects-machines onHost <= wasOnHost => onHost <= wasOnHost+1
 	//guard:move-respects-zones inZone <= mayInZone => inZone <= mayInZone+1
 	return onHost <= wasOnHost && inZone <= mayInZone
+}
+
+func (p *plan) mostInOneDatabase(g group.Group) int {
+	records := make([]int, p.Databases)
+	for _, shard := range g.Shards {
+		records[shard%p.Databases]++
+	}
+	return slices.Max(records)
 }
 
 // company returns how many of a group's records a shard's machine and zone have, if that shard has one of them.

@@ -166,6 +166,30 @@ func TestNoMovePutsTooManyRecordsTogether(t *testing.T) {
 	}
 }
 
+func TestNoMovePutsTwoRecordsInOneDatabase(t *testing.T) {
+	c := newCluster(5, 1, 20, 4)
+	c.grow(10, 1)
+	c.Databases, c.Shards[2].Silent = 5, true
+	c.settle(t)
+	for _, g := range c.Groups {
+		databases := map[int]bool{}
+		for _, shard := range g.Shards {
+			databases[shard%5] = true
+		}
+		if len(databases) < 5 || slices.Contains(g.Shards, 2) {
+			t.Errorf("%s is in %d databases, on shards %v", g.Name, len(databases), g.Shards)
+		}
+	}
+}
+
+func TestANewRecordWithNowhereToGoIsReported(t *testing.T) {
+	c := newCluster(6, 1, 0, 1)
+	c.Groups[0].Joining, c.Shards[1].Silent, c.Shards[5].Draining = 2, true, true
+	if _, waiting := Plan(*c); !strings.Contains(fmt.Sprint(waiting), "cannot leave store-1") {
+		t.Errorf("a drain waits for good, and it says %v", waiting)
+	}
+}
+
 func TestAShardGetsNoRecordThatItHasNoRoomFor(t *testing.T) {
 	c := newCluster(5, 1, 3, 1)
 	c.grow(6, 1)

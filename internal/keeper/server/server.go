@@ -54,6 +54,7 @@ type Config struct {
 	Bandwidth float64       `json:"bandwidth"`            // of each worker, in bytes a second; 0 if not known
 	Riders    bool          `json:"riders"`               // see invocation.Orders
 	MoveAfter time.Duration `json:"move_after,omitempty"` // see steward.Options
+	Databases int           `json:"databases,omitempty"`  // likewise
 	Up        string        `json:"up,omitempty"`         // host:port that serves RoomPath, under LauncherSecurity
 
 	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
@@ -127,7 +128,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.steward = steward.Start(steward.Options{
 			Tasks: jobs, Keeper: p.keeper, Shards: shards, Courier: carrier, Logger: logger, Restored: cfg.Restored,
 			Catalog:   catalog.NewClient(carrier, catalog.Config{Cluster: cfg.Store.Cluster, Placement: cfg.catalog, Shards: shards}),
-			MoveAfter: cfg.MoveAfter, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom,
+			MoveAfter: cfg.MoveAfter, Databases: cfg.Databases, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom,
 		})
 	})
 	tasks.Go(func() error { p.runner.Run(ctx); jobs.Stop(); return nil })

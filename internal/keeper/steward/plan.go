@@ -84,7 +84,7 @@ func (s *Steward) live(entries []catalog.Entry) []catalog.Entry {
 
 func (s *Steward) cluster(free map[int]int64) planner.Cluster {
 	now := s.now()
-	c := planner.Cluster{Even: s.MoveAfter > 0, Allowance: now + followEvery - max(s.paidUntil, now)}
+	c := planner.Cluster{Databases: s.Databases, Even: s.MoveAfter > 0, Allowance: now + followEvery - max(s.paidUntil, now)}
 	for n, listed := range s.Catalog.KnownMembers().Shards() {
 		var v vigil
 		if n < len(s.vigils) {

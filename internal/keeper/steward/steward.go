@@ -42,6 +42,8 @@ type Options struct {
 
 	// MoveAfter is how long a shard may be silent before its records are rebuilt on others. With 0, only a drain moves any.
 	MoveAfter time.Duration
+	// Databases is as in [planner.Cluster].
+	Databases int
 	// Room, if set, returns the free bytes of those shards that have a limit and say so. It waits as a task does.
 	Room func(context.Context) map[int]int64
 	// Bandwidth is the bytes a second that copies may read and write, or 0 for a worker's usual.

@@ -18,6 +18,16 @@ var healingGuards = []guard{
 		symptom: `has 2 records on one machine`,
 	},
 	{
+		name:    "move-respects-databases",
+		test:    test{"internal/keeper/planner", "TestNoMovePutsTwoRecordsInOneDatabase"},
+		symptom: `is in [1-4] databases`,
+	},
+	{
+		name:    "backup-retires-no-shard-that-its-dumps-need",
+		test:    test{"internal/cluster/backup", "TestADeadShardIsRetiredOnlyIfTheDumpsDoWithoutIt"},
+		symptom: `before the move, the dead shard's host is ""`,
+	},
+	{
 		name:    "move-respects-zones",
 		test:    test{"internal/keeper/planner", "TestNoMovePutsTooManyRecordsTogether"},
 		symptom: `and 3 in one zone`,
