@@ -73,6 +73,7 @@ func (s *tailWeight) weigh(log *wal.Log) int {
 func (c *copier) follow(p *mail.Peer) {
 	m := c.member
 	c.leaderRoot = p.Root
+	c.tail.weigh(m.log) // while the new entries are in the processor's cache
 	if p.Raft.GetType() == raftpb.MsgHeartbeat {
 		c.failed = state.Root{}
 		if own := m.log.Head().Root; p.Raft.GetCommit() < p.Root.LogIndex && p.Root.LogIndex <= own.LogIndex {
