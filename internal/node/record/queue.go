@@ -18,15 +18,13 @@ const (
 	partOverhead = 48 // about what a part's claim and framing take
 
 	// Each call has a delay of its own, so the fastest of a few copies cuts the store's tail. A frame
-	// rides in some calls that leave anyway, and in more while the worker has bandwidth that nothing wants.
-	// If it is still unanswered, it goes again at growing intervals.
-	leastRides    = 3
-	mostRides     = 6
+	// rides in this many calls that leave anyway. If it is still unanswered, it goes again at growing intervals.
+	maxRides      = 3
 	firstRepeat   = 18 * time.Millisecond
 	hurriedRepeat = 12 * time.Millisecond // in place of that
 	lastRepeat    = 400 * time.Millisecond
 	// These bound the copies of one frame that are under way.
-	maxCopies    = 6 // besides those further rides
+	maxCopies    = 6
 	maxCopyBytes = 1 << 20
 
 	// While a shard is slow or silent, calls are spaced so that about this many are under way.
@@ -78,7 +76,6 @@ type frame struct {
 
 	urgent, answered bool
 	copies, out      int // that have been sent, and that are under way
-	further          int // of those that have been sent, the rides beyond the least
 	due, patience    time.Duration
 }
 
@@ -230,7 +227,7 @@ func (q *Queue) board(f *frame, mayCall bool) (boarded, called bool) {
 		}
 	}
 	if mayCall {
-		q.calls = append(q.calls, call{append(make([]*frame, 0, 2+min(len(q.unanswered), mostRides)), f), f.size})
+		q.calls = append(q.calls, call{append(make([]*frame, 0, 2+min(len(q.unanswered), maxRides)), f), f.size})
 	}
 	return mayCall, mayCall
 }
@@ -245,17 +242,14 @@ func (q *Queue) addCopies(now time.Duration) {
 			q.unanswered[i] = nil
 			continue
 		}
-		room = room && f.out < maxCopies+f.further && f.out*f.size < maxCopyBytes
+		room = room && f.out < maxCopies && f.out*f.size < maxCopyBytes
 		overdue := now >= f.due
-		rides := f.copies <= leastRides || f.copies <= mostRides && q.cfg.Scheduler.Idle()
-		if room && (overdue || q.cfg.Riders && f.kind == logs && rides) {
+		if room && (overdue || q.cfg.Riders && f.kind == logs && f.copies <= maxRides) {
 			boarded, called := q.board(f, overdue && mayCall)
 			if mayCall = mayCall && !called; !boarded {
 				continue
 			}
-			if q.chargeCopy(f, overdue); !overdue && f.copies > leastRides {
-				f.further++
-			}
+			q.chargeCopy(f, overdue)
 		}
 		if overdue {
 			f.patience = min(2*f.patience, q.cfg.Latency.HedgeAfter(lastRepeat))

@@ -109,19 +109,6 @@ func TestAFrameRidesUntilItIsAnswered(t *testing.T) {
 	}
 }
 
-func TestAFrameRidesFurtherOnlyOnAnIdleLink(t *testing.T) {
-	c := newCounter(t, true)
-	link := NewScheduler(c.loop, 0)
-	c.queue.cfg.Scheduler = link
-	want := []string{"a", "a b", "a b c", "a b c d", "a b c d e", "a b c d e f", "a b c d e f g", "b c d e f g h"}
-	for i, name := range "abcdefgh" {
-		c.turn(time.Duration(i), logsOf(c.log(string(name))), want[i])
-	}
-	link.Charge(1 << 20)
-	c.turn(8, logsOf(c.log("i")), "f g h i")
-	c.turn(18, nil, "a") // its rides have not used up its repeats
-}
-
 func TestOneFencedNodeDoesNotStopItsFrame(t *testing.T) {
 	c := newCounter(t, true)
 	c.turn(0, logsOf(c.log("a"), c.log("b"), c.log("c")), "abc")

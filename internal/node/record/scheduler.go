@@ -31,7 +31,6 @@ const (
 
 	// These are amounts of data, each given as the time that it takes to move.
 	burst      = 20 * time.Millisecond  // may be asked for ahead of the rate
-	idleLimit  = time.Millisecond       // may be waiting to move on a link that counts as idle
 	maxDebt    = 250 * time.Millisecond // is remembered of calls that did not wait their turn
 	hedgeLimit = 35 * time.Millisecond  // may be on its way when a slow read is repeated
 	nodeLimit  = 70 * time.Millisecond  // may be awaited by one node's calls
@@ -198,9 +197,6 @@ func (s *Scheduler) bytesIn(d time.Duration) int { return int(s.rate * d.Seconds
 func (s *Scheduler) Spare() bool {
 	return s == nil || s.busyUntil-s.loop.Now() < burst/2 && s.reading < s.bytesIn(hedgeLimit)
 }
-
-// Idle reports whether there is bandwidth that nothing is waiting for.
-func (s *Scheduler) Idle() bool { return s != nil && s.busyUntil-s.loop.Now() < idleLimit }
 
 // Allowance returns how many bytes one node's calls may be waiting for. A call that
 // wants more would only lengthen the queue, and is better refused.
