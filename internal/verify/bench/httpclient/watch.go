@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -103,7 +104,7 @@ func (ws *watchers) close() {
 func (w *watcher) run() {
 	events, ready, buffer := make([]unix.EpollEvent, 256), []*socket(nil), make([]byte, readSize)
 	for {
-		n, _ := unix.EpollWait(w.epoll, events, 1000)
+		n := w.wait(events)
 		began := time.Now()
 		w.mu.Lock()
 		if w.closing && len(w.sockets) == 0 {
@@ -126,6 +127,16 @@ func (w *watcher) run() {
 			Nap(watchNap - time.Since(began))
 		}
 	}
+}
+
+// wait looks first without telling the runtime, whose monitor would take a busy watcher's processor and wake another thread for it.
+func (w *watcher) wait(events []unix.EpollEvent) int {
+	ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno == 0 && ready > 0 {
+		return int(ready)
+	}
+	n, _ := unix.EpollWait(w.epoll, events, 1000)
+	return n
 }
 
 func (s *socket) join() error {
