@@ -33,6 +33,9 @@ Only the last is in time, and its pauses would themselves use up the five second
 Since [M10](m10-two-frozen-machines.md), a call on several machines takes four more letters, so the same servers have less room to spare: [U50](u50-asking-the-time-in-slow-mail.md) has the figures.
 On one machine with 705 workers, a later kill of the servers took **7.6 s** beside other tests. At `c935744` a kill took 2.2 s and a stop **6.5 s**, in [one run each](o7-restart-of-a-busy-machine.md).
 
+[Windows](recovery-under-load.md) do not help the test, whose routes have few calls each. As a bound on what a gateway could do, we then had nine routes in ten repeat and search nothing while no reply at all came.
+The mail was 0.25 s behind at the limit, where it had been 2.4 s, but the elections had only begun. So that is not in either. With shared workers, a kill of the mailbox servers stopped 300 routes on three cores for 0.7 s, at 5,000 writes a second.
+
 **Cost.** Delay only.
 
 **Test.** `sim.TestABusyClusterComesBackInTimeFromALongStopOfItsMail`, which is expected to fail. For what was removed, `sim.TestNodesThatHearNobodyCampaignSeldom`.

@@ -25,6 +25,18 @@ There is a third place. A call that waits in the gateway costs only memory, and 
 It is in the courier, so it runs in the simulator, and in the library's clients. `gateway/adaptive.go` and `gateway/backoff.go` are gone, with their surges, aims, light loads, futility, outages, storms and turns.
 Holding a call back by mistake costs some milliseconds, where refusing it cost a retry. That is why the rules could be few.
 
+## What it gained
+
+These are storms on three cores, generator included, with 300 routes at 5,000 writes a second and the same seed. Each is one run, of the first form, which went by the trip. The second of the three storms killed no leader.
+
+| | longest wait for a hold, ms | write p99 of those 8 s | refusals |
+|---|---|---|--:|
+| shedding | 757, 545 | 1,245, 1,606 | 57,330 |
+| windows | 236, 307 | 114, 174 | 0 |
+
+At the peak on 20 cores, the old design decided about 23,000 writes a second, and routes waited 7.2 and 10.3 s. The new one decided about 41,000, and they waited 2.4 and 3.2 s.
+Those were quiet routes, probably behind 200 other lines at the narrowest window. So a window now also has a place for every third line.
+
 ## What lost
 
 None of these is in the history. The model is that of `gateway/overload_test.go`.
@@ -38,7 +50,7 @@ None of these is in the history. The model is that of `gateway/overload_test.go`
 | Refuse only while a tenth more than usual is answered, or 16 calls for each answer above the usual. | The refusals used up all that was spare, and a backlog of 5,600 was still there after 20 s in some seeds. Now, once less than usual has been answered, only 2,000 a second are refused until the backlog has gone. |
 | Keep the room of 12,288 calls, and the turns for the rest. | The backlog of 15 s grew. A refusal that is kept back holds a call open anyway, so it may as well wait for an answer. |
 
-**A wrong guess** was that a worker would need to put recovery before calls within its turn. With the backlog outside, its turns are short, and the order hardly matters.
+We did not build a worker that puts recovery before calls within its turn. With the backlog outside, its turns are short, so the order should hardly matter.
 
 ## Restarts
 
@@ -56,5 +68,9 @@ After a kill of everything, the catalog's workers started at 1.1 s and the route
 - In an overload a 429 takes 0.1 to 0.6 s, where it came at once. Customers who try three times are therefore gone later: in the model, refusals go on for some seconds after the overload, where they ended within one.
 - A shard or mailbox server that is overloaded by itself, beside workers with cores to spare, narrows no window until waits pass 1.3 s.
 - A gateway may hold 131,072 calls, where it held 12,288 and as many refusals.
+
+**A flood is not mended where the gateway shares the workers' cores.** One core carried at least 4,250 writes a second. Offered 9,000 by customers who try three times, it decided 2,070, and the old design 1,316.
+Offered 10,000 by customers who retry every 0.1 s, it decided 1,435. Ending the bulk of the refusals once they cost a quarter of the answers made that 2,195. None of these runs was normal again when it ended, 7 to 9 s later.
+A refusal costs about a quarter of an answer, and the profile is flat. So at three times the load, even one refusal for each customer would leave only two thirds.
 
 [G10](g10-a-backlog-that-feeds-itself.md) stays open. A gateway must end each call within 10 s, so the model's 90,000 customers cost 8,400 answers a second, or 0.59 cores, and it has 0.57 to spare.
