@@ -14,6 +14,26 @@ So few writes do not count as busy, and the gateway then gives the readers a who
 
 Bounding entries in place of bytes would have needed no change to the leader, but an entry may have 128 KB. A page on a route that is down gives up its share after a second, or a few such routes would stop all reading.
 
+## How much the exports get
+
+At half the peak, the neighbours took the customers' p99 to 1.65 and 1.9 times its usual. To see which of them did, one run on a quiet 32-core VM changed the settings every 6 s, with no bursts or kills:
+
+| beside the customers | write p50, p99 | p99 on the batch's route | cores: gateways, workers, generator |
+|---|---|--:|---|
+| nobody | 15.4, 25.3 | 25.1 | 3.1, 6.3, 2.3 |
+| the batch | 15.0, 25.2 | 28.5 | 3.1, 6.5, 2.3 |
+| exports, at 8 MB/s for each gateway | 17.4, 34.8 | 41.7 | 4.0, 6.9, 3.2 |
+| exports, at 2 MB/s in pages of 32 KB | 15.6, 26.9 | 27.9 | 3.3, 6.3, 2.5 |
+| **those and the batch** | 15.6, 27.1 | 26.9 | 3.4, 6.5, 2.6 |
+| the same at 1 MB/s | 15.0, 23.9 | 26.0 | 3.2, 6.3, 2.4 |
+| nobody again; invalid, since the generator was 14 ms late | 15.3, 48.4 | 37.9 | 3.2, 6.4, 2.6 |
+
+So the batch was harmless, and the exports had too much. The last row shows how far one hiccup moves so short a phase.
+
+An export now gets 8 MB/s beside 8 calls in flight, falling to 2 beside 32. **The price is that exports take four times as long at a busy gateway.**
+A follower that has fallen behind must outrun the writes, which are 4 MB/s on a route at a sale. So calls that will wait at the log's end keep 8 MB/s, under a limiter of their own, and an export that is made by following gets that much too.
+We thought of telling the two apart by a page's age, but a follower that was once far behind would then never catch up.
+
 ## One caller's batch
 
     mayfly bench --routes 100 --past 50000 --rate 2000 --duration 6s --scenario neighbours

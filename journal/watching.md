@@ -42,4 +42,4 @@ The route is read either way, which is what makes a 304 linearizable. It saves b
 
 ## Figures
 
-They are in [front.md](front.md), with the roofline of a read.
+They are in [on-sale.md](on-sale.md), which also says why a view now sends to its watchers by itself, and follows no busy log.
