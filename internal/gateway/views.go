@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -121,6 +122,11 @@ func (w *viewWatcher) leave() {
 // next returns what the view could not send by itself. It needs no timer: the view shows something at each heartbeat.
 func (w *viewWatcher) next(ctx context.Context, _ time.Duration) ([]byte, error) {
 	mu, v, until := &w.views.mu, w.view, w.first
+	if until != nil { // it may have to wait for two reads, and is owed an answer in the time of one
+		var cancel func()
+		ctx, cancel = context.WithTimeoutCause(ctx, patience, courier.ErrTimeout)
+		defer cancel()
+	}
 	mu.Lock()
 	defer mu.Unlock()
 	if until == nil && w.showings == v.showings {
@@ -137,7 +143,7 @@ func (w *viewWatcher) next(ctx context.Context, _ time.Duration) ([]byte, error)
 	}
 	s := v.shown
 	if w.showings = v.showings; ctx.Err() != nil || s.err != nil || s.tag == w.tag {
-		return nil, cmp.Or(ctx.Err(), s.err)
+		return nil, cmp.Or(context.Cause(ctx), s.err)
 	}
 	w.tag = s.tag
 	return s.events, nil

@@ -292,3 +292,26 @@ func TestAViewKeepsUpWithoutTheLogWhileThatIsBusy(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestAWatcherThatJoinsDuringASlowReadIsAnsweredInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := tappedGateway(ledgertest.New("r"), func(mail.Request, *state.Outcome) { time.Sleep(patience - time.Second) })
+		r, err := g.Route(t.Context(), "r", g.endpoints[0].Machine)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c := &call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, _ state.Outcome) error {
+			out.Bytes(200, "text/plain", []byte("a map"))
+			return nil
+		}}
+		first := r.join(c)
+		time.Sleep(time.Second)
+		second, began := r.join(c), time.Now()
+		if _, err := second.next(t.Context(), 0); time.Since(began) > patience || err == nil || problemOf(err).Status != http.StatusGatewayTimeout {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		first.leave()
+		second.leave()
+		time.Sleep(time.Minute)
+	})
+}
