@@ -23,8 +23,9 @@ const (
 	// quick is how soon a shard must answer, for its calls to need no store.Grace.
 	quick      = store.Timeout / 2
 	readBuffer = 16 << 10
-	// maxKept is the largest write buffer that is kept for reuse. A multi-call fits.
-	maxKept = 128 << 10
+	// maxKept is the largest write buffer that is kept for reuse, unless it was needed within largeKept. A multi-call fits.
+	maxKept   = 128 << 10
+	largeKept = time.Second
 )
 
 // A conn is one connection to a shard. Once it has failed it is never used
@@ -102,6 +103,7 @@ func (c *conn) run() {
 	}
 	go func() { c.fail(c.receive(socket)) }()
 	var out []byte
+	var lastLarge time.Time
 	for range c.wake {
 		c.mu.Lock()
 		out, c.unsent = c.unsent, out[:0]
@@ -114,7 +116,9 @@ func (c *conn) run() {
 		if _, err := socket.Write(out); err != nil {
 			c.fail(err)
 		}
-		if cap(out) > maxKept {
+		if len(out) > maxKept && cap(out) <= store.MaxBatch {
+			lastLarge = time.Now()
+		} else if cap(out) > store.MaxBatch || cap(out) > maxKept && time.Since(lastLarge) > largeKept {
 			out = nil
 		}
 	}
