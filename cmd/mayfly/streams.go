@@ -60,9 +60,12 @@ func (f *loadFlags) benchStreams(cmd *cobra.Command, cfg bench.Config) error {
 	}
 	f.streams.Warmup, f.streams.Cores = cfg.Warmup, cfg.Cores
 	if cfg.Cores == 0 {
-		f.streams.Cores = min(runtime.GOMAXPROCS(0), 2+int(f.streams.Rate/appendsPerCore))
+		f.streams.Cores = min(runtime.GOMAXPROCS(0), napThreads+int(f.streams.Rate/appendsPerCore))
 	}
 	return f.with(cmd, func(*bench.Target, *spawn.Cluster) (bool, error) {
 		return false, bench.Sleep(cmd.Context(), max(cfg.Duration, time.Second))
 	})
 }
+
+// napThreads is how many of the generator's threads may be napping or watching sockets, and so start no append.
+const napThreads = 8

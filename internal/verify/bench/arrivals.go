@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -99,39 +100,53 @@ const (
 func (l *Load) flowOn(lane int, rng *rand.Rand, from time.Duration, rate func(at time.Duration) float64, arrive func(due time.Duration)) {
 	const glance = 20 * time.Millisecond // the longest that a change of rate goes unnoticed
 	l.flows.Go(func() {
-		var gathering httpclient.Gathering
-		for due, gathered := from, 0; ; {
+		s := starter{pool: l.pool, lane: lane}
+		for due := from; ; {
 			// Arrivals have no memory, so a long gap can be cut short and drawn again.
 			gap := min(rng.ExpFloat64()/(rate(due)*l.pace.at(due)), glance.Seconds())
 			due += time.Duration(gap * float64(time.Second))
-			early := due - l.Elapsed()
-			if early > 0 || gathered == mostGathered {
-				gathering.Flush()
-				gathered = 0
-			}
-			if early > 0 && l.await(early) != nil {
+			if s.await(l.arriving, due-l.Elapsed()) != nil {
 				return
 			}
 			if gap < glance.Seconds() {
-				if gathered++; gathered == 1 && lane != noLane {
-					gathering.Begin(l.pool, lane)
-				}
+				s.gather()
 				arrive(due)
 			}
 		}
 	})
 }
 
+// A starter keeps one flow's time, and has the calls that are due together share their writes.
+type starter struct {
+	pool           *httpclient.Pool
+	lane, gathered int
+	httpclient.Gathering
+}
+
+// gather comes before each call.
+func (s *starter) gather() {
+	if s.gathered++; s.gathered == 1 && s.lane != noLane {
+		s.Begin(s.pool, s.lane)
+	}
+}
+
 // flowNap is the least that a busy flow sleeps. The calls that fall due meanwhile are charged for it.
 const flowNap = 600 * time.Microsecond
 
 // await waits for the next arrival. The runtime would make a short sleep a millisecond long, or else wake a core for each call.
-func (l *Load) await(early time.Duration) error {
-	if early > flowNap {
-		return Sleep(l.arriving, early)
+func (s *starter) await(ctx context.Context, early time.Duration) error {
+	if early > 0 || s.gathered == mostGathered {
+		s.Flush()
+		s.gathered = 0
+	}
+	switch {
+	case early <= 0:
+		return nil
+	case early > flowNap:
+		return Sleep(ctx, early)
 	}
 	httpclient.Nap(flowNap)
-	return l.arriving.Err()
+	return ctx.Err()
 }
 
 // A heavy day has a burst in every half minute. The times are fixed, so that all the
