@@ -47,6 +47,31 @@ All are for [bulk trees](../internal/node/lsm/bulk.go), which only the streams h
 
 **What is left** is mostly the log. Each of its values carries all that is unconfirmed, which cuts the store's tail, and so an entry is written almost three times.
 
+## At the real rates
+
+On a quiet 32-core VM both rates are carried, and one stream's p99 was 43 ms. So its seconds on four cores were not the design's. At 100,000 a second over 10,000 streams, p99 stays near 58 ms, for a goal of 50.
+Each figure is one run of 8 to 12 s. VMs differ, so compare within a column. The switches are not in the history, and none was kept.
+
+| p50, p99 in ms | VM A | VM B | VM C | disk, MB/s |
+|---|---|---|---|--:|
+| as it is | 36, 88, with 0.8 cores stolen | 34, 61, with 1.1 stolen | 33, 59; 33, 58 | 700 |
+| the data in memory | 31, 55 | | | |
+| followers copy a checkpoint 25 ms after each other | | 30, 53 | 34, 64 | 690 |
+| and background reads get no burst | | 32, 58 | | 670 |
+| entries 14 ms apart, in place of 10 | | 34, 59 | | 600 |
+| entries 6 ms apart, and batches 1 ms | | | 31, 59 | 850 |
+| twelve gateways | | | 38, 63, with 0.8 stolen | 730 |
+
+**The worker's link.** A value of the log is about 100 KB here, since it carries all that is unconfirmed. So it queues behind tables of 1 MB, which take 13 ms each, and all four followers copy those at the same time.
+With one group on three busy cores, lifting the cap on bandwidth took p99 from 50 to 40 ms, though other runs of the same code ranged from 47 to 62. Copying in turn should have cured that, and showed no steady gain.
+
+**The pace of entries** trades waiting for bytes, and the two cancel out at p99. Rarer collections in the workers gained nothing on those three cores.
+
+**Where the 17 cores go.** Workers take 6.6, of which the state machine is a fifth, and encoding store calls an eighth. Gateways take 6.3: 30% in handlers, 19% in reading HTTP/2 and 11% in writes. Shards take 3.0, and mail 1.2.
+Handlers now get their stack at once, which took its growth from 11% of a gateway to 4%. A feed decodes without allocating, and a worker keeps a large write buffer while it uses it. Neither of those was measured alone.
+
+**Not built:** writing each entry of the log once, under a key of its own, with a shard that skips what it already has. That would take an append from 7.1 kB to about 4.3 on disk, but not on the link.
+
 ## A body that is too long, over HTTP/2
 
 Beyond 16 MiB it is now answered without waiting for its end. We first sent a reset with no error after the answer, as the RFC allows. Go's client took that well, but curl 7.88 reported only the reset. So the stream is left for the client to end.

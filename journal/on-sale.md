@@ -26,7 +26,7 @@ These four were measured only together, so the runs do not say what each gained.
 | 2 | 14 | 47 | 50 | 60 | 8.0, 6.1, 7.1, 25.3 |
 | 2 | **8** | 35 | 38 | 54 | 6.2, 6.3, 7.1, 24.0 |
 
-The second and third were invalid only while the crowd came, and the generator dialled thousands of connections. It now dials them before the sale opens.
+The second and third were invalid only while the crowd came, and the generator dialled thousands of connections. It now dials them before the sale opens, but no run with both versions has been valid yet.
 
 **Two wrong guesses.** We thought that the generator's threads waited behind the gateways that they had woken, but cores of its own changed little.
 And we had added gateways to carry more reads. Each sends every map's read 125 times a second, however many share it, so fewer gateways share more and cost less.
@@ -45,3 +45,13 @@ And we had added gateways to carry more reads. Each sends every map's read 125 t
 
 No function of ours has over 3% by itself. With both versions, HTTP/1.1 is 41% of the gateways, or 29 µs a call, and system calls are 36% of the gateways and 43% of the generator.
 So that half is at its roofline, and fills the machine.
+
+## Still missed: half of the calls by HTTP/1.1
+
+| tried, at `4c88dfd4` | write, read and watchers' p99 | the generator's lateness | cores that the host took away |
+|---|---|--:|--:|
+| ten gateways† | 121, 123, 141 | 20 | 0.6 |
+| and a read shared for 12 ms in place of 8, with the generator's naps twice as long or more† | 75, 78, 87 | 14 | 0.1 |
+
+The second saved no cores, and its gain may be the host's, so it was not kept. What is left to try is a generator on another machine, which would free eight cores.
+[Performance](../docs/reference/performance.md#an-on-sale) has the runs by HTTP/2. Those also have gateways that collect their garbage on lent cores.

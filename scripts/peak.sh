@@ -18,11 +18,12 @@ together) flags="$peak --duration 1m --store-together" ;;
 undelayed) flags="$peak --duration 1m --store-latency 0,0" ;;
 mailbox) flags="$peak --duration 1m --mailbox-latency 5ms,20ms" ;;
 overload) flags="--routes 667 --gateways 6 --rate 10000 --duration 30s --scenario overload --multiple 3" ;;
-on-sale) flags="$peak --rate 2000 --duration 30s --scenario on-sale --sale-rate 10000 --gateways 14" ;;
+on-sale) flags="$peak --rate 2000 --duration 30s --scenario on-sale --sale-rate 10000 --gateways 10" ;;
+on-sale-http2) flags="$peak --rate 2000 --duration 30s --scenario on-sale --sale-rate 10000 --gateways 8 --http 2" ;;
 neighbours) flags="$peak --rate 20000 --duration 30s --scenario neighbours" ;;
 reads) flags="--routes 200 --rate 4000 --duration 1m --reads-per-write 20 --gateways 4" ;;
 *)
-	echo "usage: $0 peak|headroom|most|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|retries|serial|together|undelayed|mailbox|overload|on-sale|neighbours|reads [bench flags]" >&2
+	echo "usage: $0 peak|headroom|most|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|retries|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|reads [bench flags]" >&2
 	exit 2
 	;;
 esac
