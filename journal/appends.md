@@ -70,6 +70,9 @@ With one group on three busy cores, lifting the cap on bandwidth took p99 from 5
 **Where the 17 cores go.** Workers take 6.6, of which the state machine is a fifth, and encoding store calls an eighth. Gateways take 6.3: 30% in handlers, 19% in reading HTTP/2 and 11% in writes. Shards take 3.0, and mail 1.2.
 Handlers now get their stack at once, which took its growth from 11% of a gateway to 4%. A feed decodes without allocating, and a worker keeps a large write buffer while it uses it. Neither of those was measured alone.
 
+**The generator** was 4 ms late at p99 on VM C, and 17 ms with one stream, where it had been 1.5. We think that its timers shared threads with the watchers of its sockets, which nap.
+It now starts appends as it does bookings, on more threads. That has not been run on 32 cores.
+
 **Not built:** writing each entry of the log once, under a key of its own, with a shard that skips what it already has. That would take an append from 7.1 kB to about 4.3 on disk, but not on the link.
 
 ## A body that is too long, over HTTP/2
