@@ -58,4 +58,4 @@ A machine was ready 0.2 to 0.8 s after `up --join` began. A seed was healed 13 t
 - **A restore in place forgot the machines that had joined,** if the seeds had lost their folders, which is just when it is needed. The founder now takes the newest list that any machine has of its origin.
 - **A restored catalog was founded on shards 0 to 4,** which may all be gone. It is now founded in the placement that the list gives, as if it had moved there.
 - **Only seeds stood in at first.** So the fourth of five seeds could not be drained while the others drained, nor a machine that held the whole catalog.
-- **This was meant to shrink `up`.** The checks of files and mail are gone, but joining, the cache and the edits are some 1,500 lines more.
+- **This was meant to shrink `up`.** The checks of files and mail are gone, but the first four commits added about 3,800 lines outside tests, and removed 1,000.
