@@ -30,7 +30,10 @@ func (r *running) found(ctx context.Context, mirror *progress.Mirror) error {
 		}
 	}
 	if r.founding {
-		awaitShards(ctx, catalog.NewCopies(r.shards).Down)
+		listed := r.topology.List.Shards()
+		awaitShards(ctx, func(ctx context.Context) []int {
+			return slices.DeleteFunc(catalog.NewCopies(r.shards).Down(ctx), func(n int) bool { return listed[n].Gone || listed[n].Dead })
+		})
 		records = func(ctx context.Context) error { return r.createCatalog(ctx, mirror) }
 	}
 	if !untilFounded(ctx, records) {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -180,6 +181,8 @@ func (m *Member) patrol(ctx context.Context) {
 		_, v := m.snapshot()
 		if own, _ := v.List.Machine(m.cfg.Self); v.List.IsSeed(own) {
 			m.catchUp(ctx, m.poll(ctx, []topology.Machine{v.Machines[turn%uint(len(v.Machines))]}))
+		} else if own.Roles.Shards == 0 { // as most of a large cluster, which cannot afford to wake
+			clock.Sleep(ctx, time.Minute)
 		}
 	}
 }

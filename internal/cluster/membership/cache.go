@@ -53,11 +53,12 @@ type Store struct {
 	cache   Cache
 	saved   []byte
 	failing bool
+	updated chan struct{} // has a value after each Update
 }
 
 // NewStore returns a store, which has saved the cache.
 func NewStore(folder *datadir.Folder, c Cache) *Store {
-	s := &Store{folder: folder, cache: c}
+	s := &Store{folder: folder, cache: c, updated: make(chan struct{}, 1)}
 	s.save()
 	return s
 }
@@ -75,15 +76,20 @@ func (s *Store) Update(change func(*Cache)) {
 	defer s.mu.Unlock()
 	change(&s.cache)
 	s.save()
+	select {
+	case s.updated <- struct{}{}:
+	default:
+	}
 }
 
-// Retry saves the cache, if the last try has failed.
-func (s *Store) Retry() {
+// retry saves the cache if the last try has failed, and reports whether it is saved.
+func (s *Store) retry() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failing {
 		s.save()
 	}
+	return !s.failing
 }
 
 // save only logs a failure. A full disk must not stop a machine, and an old list leads to those that have the new one.

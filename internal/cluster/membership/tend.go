@@ -55,17 +55,28 @@ var errDisagreed = errors.New("the catalog waits for its list of machines until 
 // Run takes steps until ctx is done.
 func (t *Tender) Run(ctx context.Context) {
 	t.refusals.Interval = time.Minute
-	for began := time.Now(); ; {
+	for began := time.Now(); ctx.Err() == nil; {
 		wait := tendEvery
 		if err := t.Step(ctx); errors.Is(err, errDisagreed) && time.Since(began) > 10*tendEvery {
 			t.refusals.Do(func() { slog.Warn(err.Error()) }) // a catalog that does not answer is reported elsewhere
 		} else if t.isSeed() && (t.Catalog.KnownMembers().Revision == 0 || t.Catalog.Own().Moving()) {
 			wait = hurryEvery
 		}
-		if t.Store.Retry(); !clock.Sleep(ctx, wait) {
-			return
+		if saved := t.Store.retry(); !saved || t.hasWork() {
+			clock.Sleep(ctx, wait)
+			continue
+		}
+		select { // a thousand machines cannot each afford a ticker
+		case <-ctx.Done():
+		case <-t.Store.updated:
 		}
 	}
+}
+
+func (t *Tender) hasWork() bool {
+	c := t.Store.Get()
+	own, _ := c.List.Machine(c.Self.Host)
+	return len(c.Edits) > 0 || own.Spec != c.Self || own.Dead || t.isSeed()
 }
 
 func (t *Tender) isSeed() bool {
@@ -78,7 +89,7 @@ func (t *Tender) isSeed() bool {
 // Step makes all the changes that are due. Only a seed asks the catalog if there are none.
 func (t *Tender) Step(ctx context.Context) error {
 	c, seed := t.Store.Get(), t.isSeed()
-	if own, _ := c.List.Machine(c.Self.Host); !seed && len(c.Edits) == 0 && own.Spec == c.Self && !own.Dead {
+	if !t.hasWork() {
 		return nil
 	}
 	listed, err := t.Catalog.Members(ctx)
