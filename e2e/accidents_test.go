@@ -867,7 +867,9 @@ func TestTheSeedsReturnWhileAMachineIsDead(t *testing.T) {
 		others = append(others, s.begin(i))
 	}
 	c := seeds[0]
-	check(t, c.WaitReady(deadline(t)))
+	for _, m := range append(others, c) { // a route that is created sooner shuns their shards
+		check(t, m.WaitReady(deadline(t)))
+	}
 
 	// The route has a majority on the machines that run on, and a record on the dead one.
 	route := c.routeWith(func(shards []string) bool {
