@@ -64,15 +64,29 @@ In the simulator, with store calls of 10 ms at p50 and 80 at p99, and three seed
 | a follower whose shard is dead | 1 | 0 | 51 to 57 ms |
 | the leader | a handover, and 1 | 0 | 94 to 114 ms |
 
+One crew of 100 routes at 1,000 writes a second, on the same store, with one seed. The simulator does not count processor time.
+
+| | write p50, p99, longest (ms) |
+|---|---|
+| each worker has one shard | 11.4, 16.3, 20 |
+| three routes move each second | 11.5, 16.2, 49 |
+| each worker's records are half on one shard, and half on another | 12.3, 18.5, 25 |
+
+So moves disturb no other route there. A split costs about 2 ms at p99, presumably since a frame has fewer calls to ride in. It has not been timed at the peak.
+
+On real processes, one crew of 500 routes went from 5 shards to 10 in 82 s at 400 writes a second, by 1,164 moves. That was on four shared cores of an overloaded machine. Two other such runs, at 800 and 2,500 a second, had not ended after 170 and 100 s.
+In all three, write p99 was two to three times what it had been before, and no route waited for over 0.43 s. We did not find out how much of that was the want of cores.
+
 ## Evidence
 
 [The model](../internal/verify/model/moves.go) has the rules as built, and lets moves overlap. It found nothing in 400,000 schedules of each of six kinds: three or five nodes, with stray disks, or as the catalog (`go test ./internal/verify/model -schedules 400000`).
 It fails without any one of its rules of moving. It has no tables, memos, deletions or warrants, and takes the registry to be right.
 
 A third of the simulator's seeds [move records](../internal/verify/sim/moves.go), with stale orders, zombies, power cuts and old disks. A check of its own demands that no earlier placement can elect. [The stories](../internal/verify/sim/moves_test.go) play the model's counterexamples against the code, and each rule has a guard.
+With moves in every seed, 4,000 seeds passed before the last two mends, and 1,000 with accepted losses as well passed after them.
 
 ## What is open
 
 - **N6.** If a whole old placement of the catalog goes back, it founds a second one. Three retired seeds alone cannot, since the other two records send them forward. Nothing on five old disks can tell, and to ask other machines would make each restart wait for them.
-- If the new record's disk is lost before it has rejoined, that is one loss, though the old record is whole. With two more, `accept-loss` does not offer the old record's log.
+- If the new record's disk is lost before it has rejoined, that is one loss, though the old record is whole. With two more, `accept-loss` does not then offer the old record's log.
 - A group of one node does not move. It could, by inheriting.
