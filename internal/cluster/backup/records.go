@@ -6,7 +6,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
-	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/store"
@@ -29,8 +28,7 @@ func (all records) note(partition string, it store.Item) {
 	r := all[partition]
 	r.lostValue = r.lostValue || string(it.Value) == store.LostValue
 	if ofLog, intact := provision.JudgeItem(partition, it); ofLog {
-		head, _ := wal.DecodeHead(partition, it)
-		r.intactHead, r.awaits = intact, head.Awaits()
+		r.intactHead, r.awaits = intact, provision.Awaited(partition, it)
 	}
 	if partition == catalog.CopyPartition {
 		r.items = append(r.items, store.Item{Key: bytes.Clone(it.Key), Value: bytes.Clone(it.Value)})

@@ -108,6 +108,12 @@ func (p Provisioner) HasJoined(g group.Group, n group.Node, done func(bool, erro
 	})
 }
 
+// Awaited returns the record that a new one has yet to inherit from, given its newest value. For any other it is nil.
+func Awaited(partition string, newest store.Item) *group.Record {
+	head, _ := wal.DecodeHead(partition, newest)
+	return head.Awaits()
+}
+
 // Latest returns the latest placement that the records show, or nil if that is their group's first.
 // A record that has only been prepared shows none, since its move may never have been switched to.
 func (inv Inventory) Latest() (latest *group.Placement) {
