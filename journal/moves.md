@@ -83,7 +83,7 @@ In all three, write p99 was two to three times what it had been before, and no r
 It fails without any one of its rules of moving. It has no tables, memos, deletions or warrants, and takes the registry to be right.
 
 A third of the simulator's seeds [move records](../internal/verify/sim/moves.go), with stale orders, zombies, power cuts and old disks. A check of its own demands that no earlier placement can elect. [The stories](../internal/verify/sim/moves_test.go) play the model's counterexamples against the code, and each rule has a guard.
-With moves in every seed, 4,000 seeds passed before the last two mends, and 1,000 with accepted losses as well passed after them.
+After the last mend, 3,000 fresh seeds passed with moves in each, and so did 1,000 with accepted losses as well.
 
 ## What is open
 
