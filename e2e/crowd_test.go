@@ -14,6 +14,9 @@ import (
 
 const seats = 5000
 
+// A customer has all but lastSeats after 45 s at the soonest. It takes those slowly, so that a long test still sees progress.
+const lastSeats = 200
+
 // A crowd keeps holding seats on one sailing, and remembers what it was told.
 type crowd struct {
 	t       *testing.T
@@ -37,6 +40,9 @@ func gather(t *testing.T, api *client.Client, route string) *crowd {
 			for n := 0; ctx.Err() == nil && n < seats/3; n++ {
 				c.book(fmt.Sprintf("c%d-%d", customer, n))
 				time.Sleep(30 * time.Millisecond)
+				if n >= seats/3-lastSeats {
+					time.Sleep(600 * time.Millisecond)
+				}
 			}
 		})
 	}

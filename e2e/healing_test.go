@@ -58,6 +58,7 @@ func TestDeadShardsAreReplacedOneAfterAnother(t *testing.T) {
 	c.Kill()
 	c.Flags = append(c.Flags, "--shards", "8")
 	check(t, c.Restart(deadline(t)))
+	c.allSettled("route-1", "route-2") // a bare majority would not outlive the first shard
 	crowd := gather(t, c.client(), "route-1")
 
 	var revivals []func()

@@ -36,6 +36,13 @@ func (c cluster) awaitMachine(host, state string) {
 	eventually(c.t, host+" is "+state, func() bool { return c.machine(host).State == state })
 }
 
+// pidOf waits until a server is listed, which it is not while its machine is slow to answer.
+func (c cluster) pidOf(id string) (pid int) {
+	c.t.Helper()
+	eventually(c.t, id+" is listed", func() bool { pid = c.process(id).PID; return pid != 0 })
+	return pid
+}
+
 func TestAMachineJoinsWithNoFileAndRestartsNoServer(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, fiveMachines(t, "routes = 1\ntls = true", "mailboxes = 1"))
@@ -74,7 +81,7 @@ func TestAMachineJoinsWithNoFileAndRestartsNoServer(t *testing.T) {
 	route := c.routeWith(func(shards []string) bool { return slices.Contains(shards, "store-5") })
 	sixth.seatIsFree(route)
 	for _, p := range servers {
-		if c.process(p.ID).PID != p.PID {
+		if c.pidOf(p.ID) != p.PID {
 			t.Errorf("%s has been restarted", p.ID)
 		}
 	}
@@ -112,6 +119,7 @@ func TestTheClusterOutlivesItsFirstSeedsAndAPowerCut(t *testing.T) {
 		check(t, m.WaitReady(deadline(t)))
 	}
 	c := joined[4]
+	c.allSettled("route-1")
 	crowd := gather(t, c.client(), "route-1")
 	first[0].copyTo(first[0].Dir + ".snapshot")
 
@@ -158,6 +166,9 @@ func TestAClusterWhoseFirstShardIsGoneIsRestored(t *testing.T) {
 	succeeds(t, "", "drain", s.host(0), "--admin", c.Admin)
 	machines[0].says("has left the cluster")
 	machines[0].Kill()
+	for _, m := range machines[1:] {
+		m.awaitMachine(s.host(0), admin.MachineGone)
+	}
 	backup := filepath.Join(s.dir, "backup")
 	succeeds(t, "Backed up", "backup", "--data", c.Dir, backup)
 

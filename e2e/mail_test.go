@@ -30,12 +30,12 @@ func TestMailboxServersComeAndGoUnderTheSameWorkers(t *testing.T) {
 		crowds = append(crowds, gather(t, c.client(), fmt.Sprint("route-", i+1)))
 	}
 	change := func(machines ...int) {
-		gateway := c.process("gateway-0").PID
+		gateway := c.pidOf("gateway-0")
 		placeOn(machines...)
 		eventually(t, "the mailbox servers are those of the file", func() bool {
 			return slices.EqualFunc(c.processes(admin.KindMailbox), machines, func(p admin.Process, i int) bool { return p.Host == s.host(i) })
 		})
-		if c.process("gateway-0").PID != gateway {
+		if c.pidOf("gateway-0") != gateway {
 			t.Error("the gateway has been restarted")
 		}
 		for _, crowd := range crowds {

@@ -11,4 +11,4 @@ On DynamoDB the read failed for ever if the bucket had lost the value's object.
 
 **Cost.** While most of its disks had no room even then, the route's name stayed taken. That was [Y2](y2-no-room-for-a-date.md).
 
-**Test.** `server.TestADeletionMakesRoomForItsDateOnAFullDisk` and `server.TestARecordWhoseObjectIsGoneCanBeErased`.
+**Test.** `server.TestADeletionMakesRoomForItsDateOnAFullDisk` and `steward.TestARecordWhoseObjectIsGoneCanBeErased`.

@@ -17,7 +17,7 @@ Two bugs stopped routes, and both are mended. The real runs had six cores of a v
 
 All 100 now answered within 2.4 s, in six tries of six. By reasoning, a gateway can still be the only one to have heard: that is in [the limitations](../docs/limitations.md#limits-of-the-design).
 
-**Test.** `server.TestAMoveReachesTheCopiesThoughTheCatalogStops`.
+**Test.** `steward.TestAMoveReachesTheCopiesThoughTheCatalogStops`.
 
 ## A packing that was imposed again and again
 

@@ -12,4 +12,4 @@ even while its group is up, so one that can read the counter [covers](l1-keeper-
 
 **Cost.** Such a route is ready five seconds late. If no keeper reaches the shard the node waits, which is [L10](l10-no-keeper.md).
 
-**Test.** `server.TestAnyKeeperTakesOnAGroupThatHasWaitedLong`, `keeper.TestKeepersThatCannotReadACounterLeaveTheBidToOneThatCan`.
+**Test.** `steward.TestAnyKeeperTakesOnAGroupThatHasWaitedLong`, `keeper.TestKeepersThatCannotReadACounterLeaveTheBidToOneThatCan`.

@@ -27,11 +27,11 @@ Older entries still name them.
 
 | The scenario | Where it is now |
 |---|---|
-| A catalog goes back, and forgets a deletion or an upgrade | `server.TestAnEraserThatIsHeldUpSparesAGroupThatOutlivesItsCatalog`, `server.TestASuccessorIsGivenBackAnUpgradeThatWasLost`, `e2e.TestOneDiskThatRemembersALostDeletionStopsNoRoute` |
-| The list is rebuilt from copies, or from a keeper's memory | `catalog.TestAFoundingNeedsEveryShardAndSomeCopy`, `catalog.TestNoCatalogIsFoundedOnDisksOfTwoHistories`, `server.TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks` |
+| A catalog goes back, and forgets a deletion or an upgrade | `steward.TestAnEraserThatIsHeldUpSparesAGroupThatOutlivesItsCatalog`, `steward.TestASuccessorIsGivenBackAnUpgradeThatWasLost`, `e2e.TestOneDiskThatRemembersALostDeletionStopsNoRoute` |
+| The list is rebuilt from copies, or from a keeper's memory | `catalog.TestAFoundingNeedsEveryShardAndSomeCopy`, `catalog.TestNoCatalogIsFoundedOnDisksOfTwoHistories`, `steward.TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks` |
 | A loss is accepted, in part or twice, and the real disks return | `provision.TestEveryRecordOfASuccessorHasTheBestLog`, `e2e.TestAnAcceptanceThatIsInterruptedAtAnyStepIsFinished`, `e2e.TestRealDisksThatReturnAfterAMistakenAcceptanceKeepTheirSale` |
 | Restored machines meet their original, or miss a restore | `instance.TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster`, `e2e.TestAMachineThatASecondRestoreForgetsStaysOut` |
-| A restore or a second life is dated | `server.TestAFoundingIsDatedAfterEarlierEvents`, `server.TestARouteThatIsErasedFromDisksWithNoRoomKeepsItsDate` |
+| A restore or a second life is dated | `steward.TestAFoundingIsDatedAfterEarlierEvents`, `steward.TestARouteThatIsErasedFromDisksWithNoRoomKeepsItsDate` |
 | An older program runs beside a newer one | `e2e.TestProgramsOfTwoProtocolsRefuseEachOther` |
 | A write rides in the next call | `record.TestAFrameRidesUntilItIsAnswered` |
 

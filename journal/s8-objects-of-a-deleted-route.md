@@ -13,4 +13,4 @@ What a worker leaves that dies between such a late upload and its write is [S11]
 
 **Cost.** A deletion waits for S3, and does not end while that refuses to delete.
 
-**Test.** `dynamo.TestAnErasedRecordLeavesNoObjects` and `server.TestAnErasedRecordLeavesNothingInS3`.
+**Test.** `dynamo.TestAnErasedRecordLeavesNoObjects` and `steward.TestAnErasedRecordLeavesNothingInS3`.

@@ -17,4 +17,4 @@ To leave the head in place and count the record as erased would not be safe: an 
 
 **Cost.** One more read of each closed record whose date is wanted. `restore` does not date itself after such a counter in a dump, but it keeps the counter, and the name's next life reads it.
 
-**Test.** `server.TestARouteIsDeletedFromDisksWithNoRoomAtAll`, `server.TestARecordThatIsErasedFromADiskWithNoRoomKeepsItsDate`, and a guard.
+**Test.** `steward.TestARouteIsDeletedFromDisksWithNoRoomAtAll`, `server.TestARecordThatIsErasedFromADiskWithNoRoomKeepsItsDate`, and a guard.

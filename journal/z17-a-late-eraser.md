@@ -15,4 +15,4 @@ The report goes as a reinstatement, one revision above the entry that was read. 
 **Cost.** Nothing is erased while the catalog does not serve. Each round of up to 256 deletions takes a read of each shard and one of the catalog. An older keeper still has the bug.
 [Z45](z45-a-late-bid-on-the-same-boot.md) is left.
 
-**Test.** `server.TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn` takes the disks back before each of the eraser's calls in turn. Also `TestAnEraserThatIsHeldUpSparesAGroupWhoseShardsRanOn` and `remote.TestABidForOneBootReachesNoOther`.
+**Test.** `steward.TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn` takes the disks back before each of the eraser's calls in turn. Also `TestAnEraserThatIsHeldUpSparesAGroupWhoseShardsRanOn` and `remote.TestABidForOneBootReachesNoOther`.

@@ -16,4 +16,4 @@ and the arrival of its bids. Meanwhile the catalog's disks go back, and their lo
 
 **Test.** `server.TestABidThatIsHeldUpSparesAGroupWhoseShardsRanOn` is expected to fail.
 
-**Closed** by [a catalog that only advances](catalog-only-advances.md). A catalog no longer forgets a deletion. It goes back only in a new cluster, all of whose shards have new boots, and the eraser's bids name the old ones. `server.TestAnEraserThatIsHeldUpSparesAGroupThatOutlivesItsCatalog` holds the eraser up before each of its calls.
+**Closed** by [a catalog that only advances](catalog-only-advances.md). A catalog no longer forgets a deletion. It goes back only in a new cluster, all of whose shards have new boots, and the eraser's bids name the old ones. `steward.TestAnEraserThatIsHeldUpSparesAGroupThatOutlivesItsCatalog` holds the eraser up before each of its calls.

@@ -141,6 +141,9 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.JoinCA, "ca", "", "with --join, the `file` of the authority that vouches for the cluster's --tls-cert")
 	f.StringVar(&s.Zone, "zone", "", "with --join, this machine's `zone`, if the cluster has zones")
 	f.StringVar(&s.Machine, "machine", "", "the `host` by which the other machines reach this one (default: found in the cluster file by its name or address; with --join, the address that it calls from)")
+	// With it, the cluster outlives the machines that were given its keepers, launchers and mailbox servers. It is off
+	// with --lambda, where a keeper needs permission to invoke the functions. Turn it on there if every machine with a
+	// shard has that. See journal/machines-in-the-catalog.md.
 	f.BoolVar(&s.StandIn, "stand-in", true, "as a seed, run a keeper, and a mailbox server or launcher in place of one that is dead or drained; off unless given, with --lambda")
 	f.StringVar(&s.SecretFile, "secret-file", "", "the `file` that all credentials derive from (default: one is made in the data folder)")
 	// With an ID, a missing data folder is never taken for the first day. That is safety, with no figure to measure.

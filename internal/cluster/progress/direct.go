@@ -84,7 +84,7 @@ func (m *Mirror) serveDirect(w http.ResponseWriter, r *http.Request) {
 	//guard:shard-whose-up-hangs-stops-once-it-is-replaced m.cfg.IsReplaced(from.Host, from.Nonce) => false
 	//guard:shard-whose-up-hangs-stops-once-file-gives-it-to-another !slices.Contains => false && !slices.Contains
 	case !slices.Contains(m.cfg.Topology().ShardsOn(from.Host), number), m.cfg.IsReplaced(from.Host, from.Nonce):
-		httpjson.Refuse(w, http.StatusForbidden, codeDisowned, "its cluster file leads to another machine for that shard")
+		httpjson.Refuse(w, http.StatusForbidden, codeDisowned, "its list of machines gives that shard to another")
 	default:
 		answer(w, struct{}{}, m.remember(count.Report))
 	}
