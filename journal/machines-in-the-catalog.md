@@ -51,11 +51,18 @@ Such seeds could raise their own revision past the cluster's, for instance by ma
 
 A machine was ready 0.2 to 0.8 s after `up --join` began. A seed was healed 13 to 22 s after its death. Twenty-one machines that joined at once were all up in 3 s.
 
+At 10,000 writes a second on 32 cores, with 200 routes of which two had 200 MB, four stopped seeds were healed in 27 to 38 s each. We had given the run too little time for the fifth, so it has no power cut and no verdict on its answers.
+
+1,000 machines were ready in 41.5 s, where they had taken 10 to 18, and idled on 5.2 cores, for 3.6. That is one run, in which the VM's host took about ten cores away. Write p99 was 48 ms.
+Two new tickers woke every machine each second, and are gone since. 150 machines' `up`s then idled on 0.52 cores, and on 0.53 before the list. Their start was too noisy to compare, and the 1,000 have not run again.
+A machine spends some 10 ms on drawing a list of 1,000, which does not explain the start.
+
 ## What failed
 
 - **A restart waited six seconds for the machine in `--join`,** once that was silent. Killed processes refuse connections, so only the run with stopped ones showed it. A machine that has joined now gives it a second, or 0.2 s if it is listed as dead.
 - **Three runs with stopped seeds had gaps of 10 s and more, and two never healed the fifth.** We blamed the mail. In those two, workers' reports had lost a field, so the keeper replaced every moved node's worker without end. That was mended in `42d8eb56`. The first run's cause was not traced, and it has not come again.
 - **A restore in place forgot the machines that had joined,** if the seeds had lost their folders, which is just when it is needed. The founder now takes the newest list that any machine has of its origin.
 - **A restored catalog was founded on shards 0 to 4,** which may all be gone. It is now founded in the placement that the list gives, as if it had moved there.
+- **A restored cluster's founding polled for ten seconds for a shard that was gone.** That showed when five copies of the tests on real processes shared three cores with other work, and four of fifteen timed out in the same starved minute. After the mend, three copies passed.
 - **Only seeds stood in at first.** So the fourth of five seeds could not be drained while the others drained, nor a machine that held the whole catalog.
 - **This was meant to shrink `up`.** The checks of files and mail are gone, but the first four commits added about 3,800 lines outside tests, and removed 1,000.
