@@ -104,6 +104,10 @@ func (r *running) admissions(m *machine) http.HandlerFunc {
 			httpjson.Refuse(w, http.StatusServiceUnavailable, "unreachable", fmt.Sprintf("%s does not reach this machine at %s: check --machine and the firewall", m.self, m.ports.of(a.Host, 0)))
 			return
 		}
+		if other := r.member.OtherName(req.Context(), a.Host, a.Nonce); other != "" {
+			httpjson.Refuse(w, http.StatusConflict, codeRefused, fmt.Sprintf("its address is that of %s: to take that machine's place, give --machine %[1]s. Otherwise run `mayfly drain %[1]s` first", other))
+			return
+		}
 		turn.Lock()
 		defer turn.Unlock()
 		var refusal error

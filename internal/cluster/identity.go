@@ -218,6 +218,7 @@ func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Membe
 		},
 		Locate: func(host string) topology.Machine { return topology.Machine{Host: host, Control: at(host, 0)} },
 		Keep:   func(l members.List) { cache.Update(func(c *membership.Cache) { c.List = l }) },
+		File:   func() []members.Spec { return cache.Get().File },
 		State: instance.State{
 			Cluster: m.cluster, Stamped: m.stamped, Founding: m.founding, Origin: m.origin, Restored: m.restored,
 		},

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -35,11 +36,17 @@ import (
 func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 	c := &s.cached
 	host := cmp.Or(s.Machine, c.Self.Host)
+	s.SecretFile = cmp.Or(s.SecretFile, strings.Join(c.Settings["secret-file"], ""))
 	if s.Join != "" {
-		switch seen, err := s.askContact(); {
+		contact, err := s.newContact()
+		if err != nil {
+			return fmt.Errorf("--join %s: %w", s.Join, err)
+		}
+		switch name, err := s.askContact(contact, host, f.Changed("base-port")); {
 		case err == nil:
-			host = cmp.Or(host, seen)
-		case c.Settings != nil && errors.Is(err, errNoContact):
+			host = name
+		// That machine may have left long ago, and anything may have its address now.
+		case c.Settings != nil && (errors.Is(err, errNoContact) || c.Contact == s.Join && host == c.Self.Host):
 			slog.Warn("this machine has joined before, and goes by what it remembers", "join", s.Join, "cause", err)
 		default:
 			return fmt.Errorf("--join %s: %w", s.Join, err)
@@ -93,11 +100,17 @@ func (s *Settings) joinedSpec(f *pflag.FlagSet, host string) members.Spec {
 
 var errNoContact = errors.New("no running cluster answers there")
 
-// askContact puts what the machine at --join says into s.cached, and returns this machine's address as that one sees it.
-func (s *Settings) askContact() (seen string, _ error) {
+// A contact is the machine at --join.
+type contact struct {
+	address        string
+	patience       time.Duration
+	admin, control auth.Security
+}
+
+func (s *Settings) newContact() (contact, error) {
 	address, https := strings.CutPrefix(strings.TrimSuffix(strings.TrimPrefix(text.Trim(s.Join), "http://"), "/"), "https://")
 	if !isAddress(address) {
-		return "", errors.New("it must be the host:port of a machine's admin API")
+		return contact{}, errors.New("it must be the host:port of a machine's admin API")
 	}
 	patience := 2 * askPatience
 	if s.cached.Settings != nil { // it has joined before, and a machine that is down must not hold up its restart
@@ -107,11 +120,11 @@ func (s *Settings) askContact() (seen string, _ error) {
 			patience /= 5
 		}
 	}
-	secret, err := keyring.ReadSecret(cmp.Or(s.SecretFile, strings.Join(s.cached.Settings["secret-file"], ""), filepath.Join(s.Data, datadir.SecretFile)))
+	secret, err := keyring.ReadSecret(cmp.Or(s.SecretFile, filepath.Join(s.Data, datadir.SecretFile)))
 	if errors.Is(err, fs.ErrNotExist) && s.SecretFile == "" {
-		return "", errors.New("a machine needs the cluster's secret: copy it here, and name it with --secret-file")
+		return contact{}, errors.New("a machine needs the cluster's secret: copy it here, and name it with --secret-file")
 	} else if err != nil {
-		return "", err
+		return contact{}, err
 	}
 	keys := keyring.New(secret, s.TLS || https || s.JoinCA != "" || strings.Join(s.cached.Settings["tls"], "") == "true")
 	security, err := auth.FromEnv(EnvAdminToken)
@@ -120,30 +133,51 @@ func (s *Settings) askContact() (seen string, _ error) {
 		pem, err = text.ReadFile(s.JoinCA)
 		security.CA += string(pem)
 	}
-	if err != nil {
-		return "", err
-	}
+	return contact{address, max(patience, s.joinPatience), security, keys.Link("control").Client()}, err
+}
 
+// askContact puts what the contact says into s.cached. It returns host, or if that is empty, this machine's address as the contact sees it.
+func (s *Settings) askContact(to contact, host string, hasBasePort bool) (string, error) {
 	var door admin.Door
-	if err := get(patience, security, address, admin.JoinPath, &door); err != nil {
+	if err := get(to.patience, to.admin, to.address, admin.JoinPath, &door); err != nil {
 		return "", explainContact(err, "set "+EnvAdminToken+" to the cluster's")
 	}
 	card, _ := datadir.ReadCard(s.Data) // recallShape reports a failure
+	_, basePort, _ := net.SplitHostPort(door.Control)
 	switch {
 	case card.Cluster != "" && card.Cluster != door.Cluster:
 		return "", fmt.Errorf("that is cluster %s, and %s belongs to cluster %s: a machine joins with an empty data folder", door.Cluster, s.Data, card.Cluster)
 	case s.ClusterID != "" && s.ClusterID != door.Cluster:
 		return "", fmt.Errorf("that is cluster %s, and --cluster-id is %s", door.Cluster, s.ClusterID)
+	case hasBasePort && strconv.Itoa(s.BasePort) != basePort:
+		return "", fmt.Errorf("every machine needs the same --base-port, and the cluster's is %s", basePort)
 	}
 	var w welcome
-	if err := get(patience, keys.Link("control").Client(), door.Control, welcomePath, &w); err != nil {
+	if err := get(to.patience, to.control, door.Control, welcomePath, &w); err != nil {
 		return "", explainContact(err, "give --secret-file a copy of the cluster's secret")
+	}
+	if host = cmp.Or(host, door.Caller); host != s.cached.Self.Host && topology.CheckHost(host) == nil {
+		if err := to.checkNewName(host, basePort); err != nil {
+			return "", fmt.Errorf("--machine %s: %w", host, err)
+		}
 	}
 	if c := &s.cached; c.List.Cluster != w.List.Cluster || w.List.Version().After(c.List.Version()) {
 		c.List = w.List
 	}
-	s.cached.Settings = w.Settings
-	return door.Caller, nil
+	s.cached.Settings, s.cached.Contact = w.Settings, s.Join
+	return host, nil
+}
+
+// checkNewName refuses a name that leads nowhere, or to a machine that runs. This one does not listen yet.
+func (c contact) checkNewName(host, basePort string) error {
+	err := get(c.patience/6, c.control, net.JoinHostPort(host, basePort), welcomePath, new(welcome))
+	if err == nil {
+		return errors.New("a machine of that name is running")
+	}
+	if unknown, ok := errors.AsType[*net.DNSError](err); ok && unknown.IsNotFound {
+		return unknown
+	}
+	return nil
 }
 
 func get(patience time.Duration, s auth.Security, address, path string, answer any) error {

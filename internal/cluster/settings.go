@@ -88,6 +88,7 @@ type Settings struct {
 	StandIn                   bool
 
 	cached        membership.Cache    // from the data folder, or from the machine at Join
+	joinPatience  time.Duration       // the least that any call of a join is given; only tests set it
 	shared        map[string][]string // for machines that join by this one
 	restoredHosts []string            // of the shards in the backup that is being restored
 

@@ -65,7 +65,7 @@ func (s *Settings) surveyFile(c *membership.Cache, hostname string) error {
 		for i := range first {
 			first[i].Exact = !s.StandIn
 		}
-		list := members.First(first, s.retiredShards())
+		list := members.Restored(first, s.originHosts())
 		list.SetCatalog(&c.List.Catalog)
 		*c = membership.Cache{List: list}
 	}
@@ -149,18 +149,12 @@ func (s *Settings) noteFile(c *membership.Cache, specs []members.Spec) {
 	c.Self.Exact = !s.StandIn
 }
 
-// retiredShards returns the numbers that a restored cluster's origin had given up.
-func (s *Settings) retiredShards() (retired []int) {
-	hosts := s.restoredHosts
-	if card, _ := datadir.ReadCard(s.Data); hosts == nil && card.Origin.Cluster != "" { // checkCard reports a failure
-		hosts = card.ShardHosts
+// originHosts returns the machine of each shard, if the cluster is a restored one.
+func (s *Settings) originHosts() []string {
+	if card, _ := datadir.ReadCard(s.Data); s.restoredHosts == nil && card.Origin.Cluster != "" { // checkCard reports a failure
+		return card.ShardHosts
 	}
-	for n, host := range hosts {
-		if host == "" {
-			retired = append(retired, n)
-		}
-	}
-	return retired
+	return s.restoredHosts
 }
 
 func readFile(path string) (topology.File, error) {

@@ -27,6 +27,7 @@ const (
 // A question is what a machine sends to a seed.
 type question struct {
 	Host   string  `json:"host"`
+	To     string  `json:"to,omitempty"` // the host that it is meant for
 	Nonce  string  `json:"nonce"`
 	Shards []int   `json:"shards"`
 	List   edition `json:"list,omitzero"`
@@ -40,8 +41,8 @@ type answer struct {
 	Dispute string  `json:"dispute,omitempty"`
 }
 
-func (m *Member) question(v view) question {
-	return question{m.cfg.Self, m.nonce, v.ShardsOn(m.cfg.Self), v.edition, m.isNew.Load()}
+func (m *Member) question(to string, v view) question {
+	return question{m.cfg.Self, to, m.nonce, v.ShardsOn(m.cfg.Self), v.edition, m.isNew.Load()}
 }
 
 // Handle adds the calls that members make of each other to mux. The caller guards them.
@@ -74,6 +75,13 @@ func (m *Member) screen(w http.ResponseWriter, r *http.Request) (q question, ok 
 	if !httpjson.Decode(w, r, &q) {
 		return q, false
 	}
+	//guard:machine-answers-under-one-name false
+	if q.To != m.cfg.Self {
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "another_machine", "this is "+m.cfg.Self)
+		return q, false
+	}
+	//guard:outsider-that-calls-is-asked skip
+	m.noteCaller(q)
 	own, v := m.snapshot()
 	var err error
 	if _, listed := v.List.Machine(q.Host); listed && (!q.New || v.List.Has(q.Host)) {

@@ -168,6 +168,12 @@ func (b *box) boot(file []*box, control *httpjson.Client) *Member {
 		Self: b.host, List: listOf(file), State: State{Cluster: b.cluster, Origin: b.origin}, Last: b.last, Control: control,
 		Remember: func(_ context.Context, s State) error { b.cluster, b.origin = s.Cluster, s.Origin; return nil },
 		Locate:   locate, Keep: func(l members.List) { b.kept = l }, Apply: b.apply,
+		File: func() (specs []members.Spec) {
+			for _, other := range *b.file.Load() {
+				specs = append(specs, other.spec())
+			}
+			return specs
+		},
 		Draw: func(l members.List) topology.Topology {
 			t := topology.Of(l, b.host)
 			t.Locate(func(host string, _ int) string { return locate(host).Control })

@@ -53,6 +53,8 @@ type Config struct {
 	Draw   func(members.List) topology.Topology
 	Locate func(host string) topology.Machine
 	Keep   func(members.List)
+	// File returns the machines of the cluster file, if there is one.
+	File func() []members.Spec
 	// Apply asks a seed to put this machine on the list. It is nil unless the machine is a new one.
 	Apply func(ctx context.Context, seed topology.Machine, nonce string) error
 }
@@ -78,6 +80,7 @@ type Member struct {
 	listing sync.Mutex   // is held while the list is replaced, and taken before mu
 	kept    members.List // from which the view is drawn
 	changed chan struct{}
+	callers chan topology.Machine // see noteCaller
 
 	mu       sync.Mutex
 	state    State
@@ -92,7 +95,7 @@ func New(cfg Config) *Member {
 	cfg.State.Last = cfg.Last
 	m := &Member{
 		cfg: cfg, patience: askTimeout, nonce: rand.Text(), state: cfg.State, kept: cfg.List, changed: make(chan struct{}, 1),
-		found: map[string]string{}, disputed: map[string]string{},
+		found: map[string]string{}, disputed: map[string]string{}, callers: make(chan topology.Machine, 1),
 	}
 	m.isNew.Store(cfg.Apply != nil)
 	m.setTopology(cfg.Draw(cfg.List))
@@ -116,6 +119,7 @@ func (m *Member) update(change func(*State)) {
 func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, error) {
 	quorateSince := time.Now() // since when a majority of the seeds has answered
 	for wait, began := joinEvery, time.Now(); ctx.Err() == nil; {
+		m.hearOutsiders(ctx, m.poll(ctx, m.takeCaller()))
 		own, t := m.snapshot()
 		if own.Instance != "" {
 			m.isNew.Store(false)
@@ -252,10 +256,19 @@ func (m *Member) ServeFound(w http.ResponseWriter, r *http.Request) {
 // ctx is done.
 func (m *Member) Watch(ctx context.Context) {
 	var patrol sync.WaitGroup
-	defer patrol.Wait()
+	var outdated bool
+	defer func() {
+		if patrol.Wait(); outdated {
+			m.leave()
+		}
+	}()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patrol.Go(func() { m.patrol(ctx) })
+	patrol.Go(func() {
+		outdated = m.callBackOutsiders(ctx)
+		cancel()
+	})
 	joined, _ := m.snapshot()
 	for turn := 0; clock.Sleep(ctx, m.watchPause()); turn++ {
 		// As a rule one seed is enough to ask, which spares them in a large cluster.
@@ -264,7 +277,7 @@ func (m *Member) Watch(ctx context.Context) {
 		one := m.poll(ctx, seeds[turn%len(seeds):][:1])
 		m.catchUp(ctx, one)
 		if !m.List().Has(m.cfg.Self) {
-			m.update(func(s *State) { s.Instance, s.Began = "", 0 })
+			m.leave()
 			return
 		}
 		if a := one.answers[0]; a != nil && a.Instance == joined.Instance {
@@ -277,6 +290,8 @@ func (m *Member) Watch(ctx context.Context) {
 		}
 	}
 }
+
+func (m *Member) leave() { m.update(func(s *State) { s.Instance, s.Began = "", 0 }) }
 
 func (m *Member) watchPause() time.Duration {
 	_, t := m.snapshot()
@@ -330,6 +345,10 @@ func (m *Member) survivor(ctx context.Context) (State, error) {
 	if err := m.catchUp(ctx, all); err != nil {
 		return State{}, err
 	}
+	//guard:seeds-ask-outsiders-before-they-start-the-cluster m.askOutsiders(ctx) => error(nil)
+	if err := m.askOutsiders(ctx); err != nil {
+		return State{}, err
+	}
 	for _, a := range all.answers {
 		if a != nil && a.Instance != "" && a.Instance == m.cfg.Last && a.Cluster == own.Cluster {
 			return *a, nil
@@ -370,7 +389,7 @@ func (m *Member) pollAs(ctx context.Context, seeds []topology.Machine, v view) p
 		problem, refused := errors.AsType[*httpjson.Problem](r.err)
 		_, differs := errors.AsType[*protocol.MismatchError](r.err)
 		if r.err == nil && seeds[r.rank].Host != m.cfg.Self {
-			p.sources = append(p.sources, source{seeds[r.rank], r.Cluster, r.List})
+			p.sources = append(p.sources, source{seeds[r.rank], r.State, r.List})
 		}
 		switch {
 		case r.err == nil && r.Dispute != "":
@@ -399,6 +418,6 @@ func (m *Member) ask(ctx context.Context, seed topology.Machine, v view) (a answ
 	}
 	ctx, cancel := context.WithTimeout(ctx, m.patience)
 	defer cancel()
-	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, m.question(v), &a)
+	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, m.question(seed.Host, v), &a)
 	return a, err
 }

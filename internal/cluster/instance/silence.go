@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
@@ -41,6 +43,29 @@ func (m *Member) Answers(ctx context.Context, host string) bool {
 	own, v := m.snapshot()
 	a, err := m.ask(ctx, m.cfg.Locate(host), v)
 	return err == nil && a.Instance != "" && a.Instance == own.Instance
+}
+
+// OtherName returns a listed host whose address leads to a process that is not listed yet, or "" if there is none.
+// A large cluster tries only those that it has not heard lately.
+func (m *Member) OtherName(ctx context.Context, host, nonce string) string {
+	const lately = 6 * bystanderEvery // in which every machine has asked each seed
+	_, v := m.snapshot()
+	m.mu.Lock()
+	heard := maps.Clone(m.heard)
+	m.mu.Unlock()
+	names := make([]string, len(v.List.Machines))
+	var calls sync.WaitGroup
+	for i, other := range v.List.Machines {
+		if !other.Gone && other.Host != host && (circle.IsSmall(v.Topology) || time.Since(heard[other.Host]) > lately) {
+			calls.Go(func() {
+				if same, _ := m.CallBack(ctx, other.Host, nonce); same {
+					names[i] = other.Host
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return cmp.Or(names...)
 }
 
 // unheard returns the machines that have not asked this one anything for so long, and do not answer now.

@@ -26,6 +26,8 @@ type Cache struct {
 	Edits Edits          `json:"edits,omitempty"`
 	// Settings has the flags that it was given when it joined, if it has no cluster file.
 	Settings map[string][]string `json:"settings,omitempty"`
+	// Contact is the --join that gave them.
+	Contact string `json:"contact,omitempty"`
 }
 
 // Read returns the cache in a data folder, or the zero Cache if there is none.

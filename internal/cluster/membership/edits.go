@@ -6,7 +6,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
-// An Edit is one change that an operator has made to a cluster file. One of its fields is set.
+// An Edit is one change that an operator has made to a cluster file. It has one of Rename, Set and Drop.
 //
 // A file is compared only with itself as it was, and never with the list. So one that is out of date undoes nothing.
 type Edit struct {
@@ -14,6 +14,8 @@ type Edit struct {
 	Rename Rename `json:"rename,omitzero"`
 	// Set gives a machine other roles or another zone. It adds one only if that has no shards. Those are for a machine itself to ask for.
 	Set members.Spec `json:"set,omitzero"`
+	// Stayed goes with Set, if the file had the machine before. One that has been drained is then not added again.
+	Stayed bool `json:"stayed,omitempty"`
 	// Drop drains a machine that has no shards.
 	Drop string `json:"drop,omitempty"`
 }
@@ -39,7 +41,7 @@ func Diff(before, after []members.Spec) (edits Edits, omitted []string) {
 	}
 	for _, s := range after {
 		if s != was[s.Host] {
-			edits = append(edits, Edit{Set: s})
+			edits = append(edits, Edit{Set: s, Stayed: was[s.Host].Host != ""})
 		}
 	}
 	for _, s := range before {
@@ -96,6 +98,7 @@ func (edits Edits) On(l members.List) members.List {
 		case s.Host != "" && l.Has(s.Host):
 			s.Roles.Shards, s.Exact = listed.Roles.Shards, listed.Exact
 			specs = append(specs, s)
+		case e.Stayed && listed.Gone:
 		case s.Host != "" && s.Roles.Shards == 0:
 			specs = append(specs, s)
 		case e.Drop != "" && listed.Roles.Shards == 0:

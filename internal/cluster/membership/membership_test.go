@@ -60,6 +60,19 @@ func TestWhatAnEditOfTheFileDoes(t *testing.T) {
 	}
 }
 
+func TestAnEditOfItsRolesDoesNotBringADrainedMachineBack(t *testing.T) {
+	l, edited := members.First(file("ABCDEx"), nil), file("ABCDEx")
+	l.Drain("x", true)
+	l.Remove("x")
+	edited[5].Roles.Launchers++
+	if edits, _ := Diff(file("ABCDEx"), edited); edits.On(l).Has("x") {
+		t.Error("a file that was out of date has undone the drain")
+	}
+	if edits, _ := Diff(file("ABCDE"), edited); !edits.On(l).Has("x") {
+		t.Error("it cannot be added to the file again")
+	}
+}
+
 // A world is a catalog, and the other machines as a seed sees them.
 type world struct {
 	state.Tx
@@ -226,8 +239,8 @@ func TestADamagedCacheIsNoticed(t *testing.T) {
 func TestFormatOfTheCache(t *testing.T) {
 	spec := members.Spec{Host: "db1", Zone: "north", Roles: members.Roles{Shards: 1, Mailboxes: 2, Launchers: 3, Keepers: 4, Gateways: 5}, Exact: true}
 	golden.JSON[Cache]().Pin(golden.Open(t, "cache"), datadir.MachinesFile, Cache{
-		Self: spec, File: []members.Spec{spec}, Settings: map[string][]string{"tls": {"true"}},
-		Edits: Edits{{Rename: Rename{"db1", "db9"}}, {Set: spec}, {Drop: "w1"}},
+		Self: spec, File: []members.Spec{spec}, Settings: map[string][]string{"tls": {"true"}}, Contact: "db2:8081",
+		Edits: Edits{{Rename: Rename{"db1", "db9"}}, {Set: spec, Stayed: true}, {Drop: "w1"}},
 		List: members.List{
 			Cluster: "cluster", Revision: 7, Alone: true, Issued: map[members.Kind]int{members.Store: 2}, Draining: []int{1}, Silent: []int{0},
 			Machines: []members.Machine{{Spec: spec, Servers: map[members.Kind][]int{members.Store: {1}}, Dead: true, Draining: true, Gone: true}},

@@ -140,6 +140,17 @@ func (l List) After(held List) List {
 	return next
 }
 
+// Continues reports whether no shard of an earlier list has been given to another host.
+func (l List) Continues(earlier List) bool {
+	now := l.Shards()
+	for n, was := range earlier.Shards() {
+		if n >= len(now) || now[n].Host != "" && now[n].Host != was.Host {
+			return false
+		}
+	}
+	return true
+}
+
 // Check returns an error if the list names a number that it has not given out.
 func (l List) Check() error {
 	if issued := l.Issued[Store]; issued < 0 || issued > group.MaxShard {

@@ -3,6 +3,31 @@ package guards
 // The guards of the list of machines.
 var machineGuards = []guard{
 	{
+		name:    "seeds-ask-outsiders-before-they-start-the-cluster",
+		test:    test{"internal/cluster/instance", "TestSeedsThatHaveGoneBackHearOfAMachineThatTheirListLeavesOut"},
+		symptom: `without a machine that was dead`,
+	},
+	{
+		name:    "outsider-that-calls-is-asked",
+		test:    test{"internal/cluster/instance", "TestSeedsThatHaveGoneBackHearOfAMachineThatTheirListLeavesOut"},
+		symptom: `without a machine that has called`,
+	},
+	{
+		name:    "outsider-from-a-copy-is-not-heard",
+		test:    test{"internal/cluster/instance", "TestACopyThatCallsIsNotHeard"},
+		symptom: `goes by the copy's list`,
+	},
+	{
+		name:    "machine-answers-under-one-name",
+		test:    test{"internal/cluster/instance", "TestAMachineDoesNotPassForAnotherThatHadItsAddress"},
+		symptom: `has answered for the seed`,
+	},
+	{
+		name:    "edit-of-one-file-does-not-spread",
+		test:    test{"internal/cluster/instance", "TestAnEditOfOneFileDoesNotSpreadWithTheList"},
+		symptom: `has taken the edit`,
+	},
+	{
 		name:    "restore-in-place-keeps-the-list-of-machines",
 		test:    test{"internal/cluster/instance", "TestARestoreInPlaceGoesOnFromTheListOfAnyMachine"},
 		symptom: `lacks the machine that had joined`,

@@ -1,0 +1,101 @@
+package instance
+
+import (
+	"context"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+)
+
+// A list goes back in time with its data folder. The machine that knows better may then be an outsider: one that
+// the old list calls dead, or lacks because it joined later. No shard asks such a machine about its disk. So the
+// seeds take its list, and it is a witness again.
+
+// outsiders returns those that this machine can name.
+func (m *Member) outsiders(v view) (found []topology.Machine) {
+	seen := map[string]bool{}
+	for _, machine := range v.Machines {
+		seen[machine.Host] = true
+	}
+	add := func(host string) {
+		if !seen[host] {
+			seen[host], found = true, append(found, m.cfg.Locate(host))
+		}
+	}
+	for _, machine := range v.List.Machines {
+		if machine.Dead {
+			add(machine.Host)
+		}
+	}
+	for _, spec := range m.cfg.File() {
+		add(spec.Host)
+	}
+	return found
+}
+
+// noteCaller remembers an outsider that has named a newer list in a question.
+func (m *Member) noteCaller(q question) {
+	own, v := m.snapshot()
+	if !q.List.overrules(v.edition, own) || own.Cluster == "" {
+		return
+	}
+	if _, isAsked := v.Machine(q.Host); !isAsked {
+		select {
+		case m.callers <- m.cfg.Locate(q.Host):
+		default:
+		}
+	}
+}
+
+// takeCaller returns that machine, if there is one.
+func (m *Member) takeCaller() []topology.Machine {
+	select {
+	case caller := <-m.callers:
+		return []topology.Machine{caller}
+	default:
+		return nil
+	}
+}
+
+// askOutsiders is catchUp with all of them. As a rule they are dead, so they get little time.
+func (m *Member) askOutsiders(ctx context.Context) error {
+	_, v := m.snapshot()
+	brief, cancel := context.WithTimeout(ctx, m.patience/4)
+	defer cancel()
+	if m.hearOutsiders(ctx, m.poll(brief, append(m.outsiders(v), m.takeCaller()...))) != nil {
+		return errNewList
+	}
+	return nil
+}
+
+// callBackOutsiders has a running machine ask each that has called. It returns false when ctx is done, and true
+// once it has a newer list from another instance. Its shards were then judged without a machine that may know better.
+func (m *Member) callBackOutsiders(ctx context.Context) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case caller := <-m.callers:
+			informant := m.hearOutsiders(ctx, m.poll(ctx, []topology.Machine{caller}))
+			if own, _ := m.snapshot(); informant != nil && informant.Last != "" && informant.Last != own.Instance {
+				return true
+			}
+		}
+	}
+}
+
+// hearOutsiders takes up the newest list that a poll of outsiders has shown. It returns the state of its source, or nil if there is none.
+func (m *Member) hearOutsiders(ctx context.Context, p poll) (informant *State) {
+	for _, from := range p.sources {
+		own, v := m.snapshot()
+		if !from.edition.overrules(v.edition, own) {
+			continue
+		}
+		// A hand-made copy of the cluster may list this machine too. But it has put its own hosts in the place of others.
+		//guard:outsider-from-a-copy-is-not-heard l.Continues(v.List) => true
+		if l, err := m.fetch(ctx, from); err == nil && l.Continues(v.List) {
+			m.Offer(l)
+			informant = &from.state
+		}
+	}
+	return informant
+}
