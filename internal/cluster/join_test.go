@@ -88,3 +88,14 @@ func TestAMachineThatHasJoinedRestartsByWhatItRemembers(t *testing.T) {
 		t.Errorf("a stranger at the contact's address keeps it down: %v", err)
 	}
 }
+
+func TestOneOfSeveralMachinesDoesNotRunAloneWhenItsFileIsLeftOut(t *testing.T) {
+	specs := []members.Spec{{Host: "db1", Roles: members.Roles{Shards: 1}}, {Host: "db2", Roles: members.Roles{Shards: 4}}}
+	m := machine{Settings: Settings{
+		Data: t.TempDir(), Roles: members.Roles{Shards: 5, Mailboxes: 1, Launchers: 1, Keepers: 1},
+		cached: membership.Cache{Self: specs[0], File: specs, List: members.First(specs, nil)},
+	}}
+	if _, err := m.survey(); err == nil || !strings.Contains(err.Error(), "give --cluster") {
+		t.Errorf("it would run alone: %v", err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -27,6 +28,8 @@ func (m *machine) survey() (c membership.Cache, err error) {
 	switch {
 	case m.File != "":
 		err = m.surveyFile(&c, hostname)
+	case m.IsLone() && m.lacksOthersDisks():
+		return c, fmt.Errorf("%s is the folder of %s, which is one of several machines: give --cluster or --join", m.Data, c.Self.Host)
 	case m.IsLone():
 		self := members.Spec{Host: hostname, Roles: m.Roles, Exact: true}
 		if err := m.checkSpecs([]members.Spec{self}); err != nil {
@@ -50,6 +53,18 @@ func (m *machine) survey() (c membership.Cache, err error) {
 	}
 	m.self, m.topology = c.Self.Host, topology.Of(list, c.Self.Host)
 	return c, nil
+}
+
+// lacksOthersDisks reports whether the machine, on its own, would run empty disks in the place of other machines' shards.
+// Its own disk would then have run in a copy of the cluster, and be refused ever after.
+func (m *machine) lacksOthersDisks() bool {
+	for n, s := range m.cached.List.Shards() {
+		_, err := os.Stat(filepath.Join(m.Data, topology.ID(topology.Store, n)))
+		if err != nil && !s.Gone && s.Host != m.cached.Self.Host && storeKind(m.storeURL(n)) == "disk" {
+			return m.ClusterID == ""
+		}
+	}
+	return false
 }
 
 func (s *Settings) surveyFile(c *membership.Cache, hostname string) error {
