@@ -62,6 +62,7 @@ func TestAMachineJoinsWithNoFileAndRestartsNoServer(t *testing.T) {
 		"set MAYFLY_ADMIN_TOKEN":     {"--join", contact.Admin},
 		"--secret-file is the":       {"--secret-file", other.secretFile()},
 		"needs the cluster's secret": {"--secret-file", ""},
+		"every machine needs --tls":  {"--join", "https://" + c.Admin, "--tls=false"},
 		"needs --tls":                {"--tls=false"},
 		"no running cluster answers": {"--join", s.host(7) + ":8081"},
 		"without a cluster file":     {"--join", other.Admin, "--tls=false"},

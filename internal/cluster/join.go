@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,7 +43,7 @@ func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 		if err != nil {
 			return fmt.Errorf("--join %s: %w", s.Join, err)
 		}
-		switch name, err := s.askContact(contact, host, f.Changed("base-port")); {
+		switch name, err := s.askContact(contact, host, f); {
 		case err == nil:
 			host = name
 		// That machine may have left long ago, and anything may have its address now.
@@ -130,14 +131,16 @@ func (s *Settings) newContact() (contact, error) {
 	security, err := auth.FromEnv(EnvAdminToken)
 	if security.CA = keys.CA(); err == nil && s.JoinCA != "" {
 		var pem []byte
-		pem, err = text.ReadFile(s.JoinCA)
+		if pem, err = text.ReadFile(s.JoinCA); err == nil && !x509.NewCertPool().AppendCertsFromPEM(pem) {
+			err = fmt.Errorf("--ca %s holds no certificate", s.JoinCA)
+		}
 		security.CA += string(pem)
 	}
 	return contact{address, max(patience, s.joinPatience), security, keys.Link("control").Client()}, err
 }
 
 // askContact puts what the contact says into s.cached. It returns host, or if that is empty, this machine's address as the contact sees it.
-func (s *Settings) askContact(to contact, host string, hasBasePort bool) (string, error) {
+func (s *Settings) askContact(to contact, host string, f *pflag.FlagSet) (string, error) {
 	var door admin.Door
 	if err := get(to.patience, to.admin, to.address, admin.JoinPath, &door); err != nil {
 		return "", explainContact(err, "set "+EnvAdminToken+" to the cluster's")
@@ -149,12 +152,15 @@ func (s *Settings) askContact(to contact, host string, hasBasePort bool) (string
 		return "", fmt.Errorf("that is cluster %s, and %s belongs to cluster %s: a machine joins with an empty data folder", door.Cluster, s.Data, card.Cluster)
 	case s.ClusterID != "" && s.ClusterID != door.Cluster:
 		return "", fmt.Errorf("that is cluster %s, and --cluster-id is %s", door.Cluster, s.ClusterID)
-	case hasBasePort && strconv.Itoa(s.BasePort) != basePort:
+	case f.Changed("base-port") && strconv.Itoa(s.BasePort) != basePort:
 		return "", fmt.Errorf("every machine needs the same --base-port, and the cluster's is %s", basePort)
 	}
 	var w welcome
 	if err := get(to.patience, to.control, door.Control, welcomePath, &w); err != nil {
 		return "", explainContact(err, "give --secret-file a copy of the cluster's secret")
+	}
+	if f.Changed("tls") && !s.TLS && strings.Join(w.Settings["tls"], "") == "true" {
+		return "", errors.New("the cluster has TLS, so every machine needs --tls")
 	}
 	if host = cmp.Or(host, door.Caller); host != s.cached.Self.Host && topology.CheckHost(host) == nil {
 		if err := to.checkNewName(host, basePort); err != nil {

@@ -69,6 +69,7 @@ func TestAJoinThatCouldNeverEndIsRefused(t *testing.T) {
 	for flag, want := range map[string]string{
 		"--machine=127.0.0.1": "a machine of that name is running",
 		"--machine=db..6":     "no such host",
+		"--ca=" + j.secret:    "holds no certificate",
 		"--base-port=1024":    "the same --base-port",
 	} {
 		if _, err := j.complete("--secret-file", j.secret, flag); err == nil || !strings.Contains(err.Error(), want) {

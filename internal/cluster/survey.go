@@ -48,8 +48,9 @@ func (m *machine) survey() (c membership.Cache, err error) {
 	}
 	list := c.Edits.On(c.List)
 	if _, listed := list.Machine(c.Self.Host); !listed {
+		last, _ := membership.Read(m.Data)
 		return c, fmt.Errorf("the cluster has no machine called %s, and %s has been %s's: check --machine, or give a new machine an empty folder",
-			c.Self.Host, m.Data, cmp.Or(m.cached.Self.Host, "another"))
+			c.Self.Host, m.Data, cmp.Or(last.Self.Host, "another"))
 	}
 	m.self, m.topology = c.Self.Host, topology.Of(list, c.Self.Host)
 	return c, nil

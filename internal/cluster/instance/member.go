@@ -70,7 +70,8 @@ var ErrGone = errors.New("it has been drained, and has left the cluster: stop it
 type Member struct {
 	cfg      Config
 	patience time.Duration // with each question
-	nonce    string        // tells this process from any other that has the same name
+	started  time.Time
+	nonce    string // tells this process from any other that has the same name
 
 	naming      sync.Mutex // is held while the cluster's ID is learned or drawn, and taken before mu
 	sawFounding atomic.Bool
@@ -94,7 +95,7 @@ type Member struct {
 func New(cfg Config) *Member {
 	cfg.State.Last = cfg.Last
 	m := &Member{
-		cfg: cfg, patience: askTimeout, nonce: rand.Text(), state: cfg.State, kept: cfg.List, changed: make(chan struct{}, 1),
+		cfg: cfg, patience: askTimeout, started: time.Now(), nonce: rand.Text(), state: cfg.State, kept: cfg.List, changed: make(chan struct{}, 1),
 		found: map[string]string{}, disputed: map[string]string{}, callers: make(chan topology.Machine, 1),
 	}
 	m.isNew.Store(cfg.Apply != nil)
@@ -159,7 +160,7 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 			waiting(cause)
 			clock.Sleep(ctx, wait)
 			if p.rank < 0 {
-				wait = min(wait*5/4, watchEvery)
+				wait = min(wait*5/4, watchEvery, m.callPause())
 			}
 		}
 	}
@@ -270,7 +271,8 @@ func (m *Member) Watch(ctx context.Context) {
 		cancel()
 	})
 	joined, _ := m.snapshot()
-	for turn := 0; clock.Sleep(ctx, m.watchPause()); turn++ {
+	for turn, pause := 0, m.watchPause; clock.Sleep(ctx, pause()); turn++ {
+		pause = m.watchPause
 		// As a rule one seed is enough to ask, which spares them in a large cluster.
 		_, t := m.snapshot()
 		seeds := t.Seeds()
@@ -284,7 +286,10 @@ func (m *Member) Watch(ctx context.Context) {
 			continue
 		}
 		_, t = m.snapshot()
-		m.settle(ctx, m.poll(ctx, t.Seeds()))
+		all := m.poll(ctx, t.Seeds())
+		if m.settle(ctx, all); all.answered() < all.majority() {
+			pause = m.callPause
+		}
 		if now, _ := m.snapshot(); now.Instance != joined.Instance {
 			return
 		}
@@ -345,16 +350,13 @@ func (m *Member) survivor(ctx context.Context) (State, error) {
 	if err := m.catchUp(ctx, all); err != nil {
 		return State{}, err
 	}
-	//guard:seeds-ask-outsiders-before-they-start-the-cluster m.askOutsiders(ctx) => error(nil)
-	if err := m.askOutsiders(ctx); err != nil {
-		return State{}, err
-	}
 	for _, a := range all.answers {
 		if a != nil && a.Instance != "" && a.Instance == m.cfg.Last && a.Cluster == own.Cluster {
 			return *a, nil
 		}
 	}
-	return State{}, nil
+	//guard:seeds-ask-outsiders-before-they-start-the-cluster m.askOutsiders(ctx) => error(nil)
+	return State{}, m.askOutsiders(ctx)
 }
 
 func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {

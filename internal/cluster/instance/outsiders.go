@@ -2,13 +2,32 @@ package instance
 
 import (
 	"context"
+	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 
 // A list goes back in time with its data folder. The machine that knows better may then be an outsider: one that
 // the old list calls dead, or lacks because it joined later. No shard asks such a machine about its disk. So the
 // seeds take its list, and it is a witness again.
+
+const (
+	// callEvery is how often a machine calls its seeds while they are away. In a large cluster only witnesses are so eager.
+	callEvery = 200 * time.Millisecond
+	// listenFor is how long a seed has run at least, before it starts the cluster again.
+	listenFor = 3 * callEvery
+)
+
+// callPause returns the longest that this machine leaves seeds alone that are away.
+func (m *Member) callPause() time.Duration {
+	_, v := m.snapshot()
+	if own, _ := v.Machine(m.cfg.Self); v.List.Has(m.cfg.Self) && (circle.IsSmall(v.Topology) || own.Keepers+own.Gateways > 0) {
+		return callEvery
+	}
+	return m.watchPause()
+}
 
 // outsiders returns those that this machine can name.
 func (m *Member) outsiders(v view) (found []topology.Machine) {
@@ -56,12 +75,20 @@ func (m *Member) takeCaller() []topology.Machine {
 	}
 }
 
-// askOutsiders is catchUp with all of them. As a rule they are dead, so they get little time.
+// askOutsiders is catchUp with all of them, for a seed that is about to start the cluster. Later may be too late: once an
+// old disk has run again, whoever remembers otherwise looks like a copy.
 func (m *Member) askOutsiders(ctx context.Context) error {
 	_, v := m.snapshot()
-	brief, cancel := context.WithTimeout(ctx, m.patience/4)
+	brief, cancel := context.WithTimeout(ctx, m.patience/2) // as a rule they are dead
 	defer cancel()
-	if m.hearOutsiders(ctx, m.poll(brief, append(m.outsiders(v), m.takeCaller()...))) != nil {
+	if m.hearOutsiders(ctx, m.poll(brief, m.outsiders(v))) != nil {
+		return errNewList
+	}
+	//guard:seeds-listen-for-outsiders-before-they-start-the-cluster false
+	if m.cfg.Last != "" && !v.List.Alone {
+		clock.Sleep(ctx, listenFor-time.Since(m.started))
+	}
+	if m.hearOutsiders(ctx, m.poll(ctx, m.takeCaller())) != nil {
 		return errNewList
 	}
 	return nil

@@ -3,6 +3,8 @@ package instance
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/members"
@@ -44,6 +46,17 @@ func TestSeedsThatHaveGoneBackHearOfAMachineThatTheirListLeavesOut(t *testing.T)
 			t.Errorf("the seeds have started without a machine that %s", how)
 		}
 	}
+}
+
+func TestSeedsThatRestartGiveSuchAMachineTimeToCall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := &box{t: t, host: "m0", last: "earlier"}
+		began := time.Now()
+		if b.boot([]*box{b}, nil).askOutsiders(t.Context()); time.Since(began) <= callEvery {
+			t.Error("the seed has not listened")
+		}
+	})
 }
 
 func TestASeedThatHearsOfSuchAMachineLateHasItsShardsJudgedAgain(t *testing.T) {

@@ -3,6 +3,11 @@ package guards
 // The guards of the list of machines.
 var machineGuards = []guard{
 	{
+		name:    "seeds-listen-for-outsiders-before-they-start-the-cluster",
+		test:    test{"internal/cluster/instance", "TestSeedsThatRestartGiveSuchAMachineTimeToCall"},
+		symptom: `has not listened`,
+	},
+	{
 		name:    "seeds-ask-outsiders-before-they-start-the-cluster",
 		test:    test{"internal/cluster/instance", "TestSeedsThatHaveGoneBackHearOfAMachineThatTheirListLeavesOut"},
 		symptom: `without a machine that was dead`,
