@@ -266,12 +266,7 @@ func (m *Mirror) tellOthers(ctx context.Context, r report) (replies []reply[repo
 	return replies, err
 }
 
-// isOwnWitness reports whether the machine's own folder is enough to keep its shards' leases. With
-// fewer than three seeds it may have most of a route's records, and another's death must not stop those.
+// isOwnWitness reports whether the machine's own folder is enough to keep its shards' leases.
 func (m *Mirror) isOwnWitness() bool {
-	seeds := map[string]bool{} // of so few machines, some are listed twice
-	for _, seed := range m.cfg.Topology().Seeds() {
-		seeds[seed.Host] = true
-	}
-	return len(seeds) < 3 && seeds[m.cfg.Self]
+	return slices.Contains(m.cfg.Topology().FewSeeds(), m.cfg.Self)
 }

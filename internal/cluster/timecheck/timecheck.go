@@ -135,6 +135,10 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 		}
 		return ahead, nil
 	}
+	// A single machine that others have joined may have no third clock to ask. It is believed as before, unless one contradicts it.
+	if few := c.Topology().FewSeeds(); few != nil && agreeing == len(leads) && (agreeing > 1 || slices.Contains(few, c.Self)) {
+		return 0, nil
+	}
 	// No verdict stops only a machine that has just started or whose clock has leapt. That would miss two
 	// that drift off together, so a tie that may have come so goes against both sides.
 	//guard:two-machines-do-not-vouch-for-each-other quorum => 2

@@ -191,6 +191,20 @@ func (t Topology) Seeds() (seeds []Machine) {
 	return seeds
 }
 
+// FewSeeds returns the seeds' hosts if there are under three, as when others have joined a single machine. Otherwise it is nil.
+// One may then have most of a route's records, and another's death must not stop those.
+func (t Topology) FewSeeds() (hosts []string) {
+	for _, seed := range t.Seeds() {
+		if !slices.Contains(hosts, seed.Host) { // of so few machines, some are listed twice
+			hosts = append(hosts, seed.Host)
+		}
+	}
+	if len(hosts) >= 3 {
+		return nil
+	}
+	return hosts
+}
+
 // Witnesses returns the machines whose word on how far a shard has come is relied on: the seeds, and those with
 // a keeper or a gateway. The seeds alone would not do, since they go back in time with their own shards.
 func (t Topology) Witnesses() (witnesses []Machine) {
