@@ -65,7 +65,10 @@ After a kill of everything, the catalog's workers started at 1.1 s and the route
 
 ## What it costs
 
-- In an overload a 429 takes 0.1 to 0.6 s, where it came at once. Customers who try three times are therefore gone later: in the model, refusals go on for some seconds after the overload, where they ended within one.
+- In an overload a 429 takes 0.1 s, where it came at once. If the gateway's own turns are late, most take 0.6 s or more. When all but 2,000 a second waited so long, the model's refusals went on for seconds after an overload.
+  But with eight quick refusals for each answer whatever the gateway's lag, two storms at 7,500 writes a second on three cores had gaps of 2.5 and 16 s, against 1.4 s in a run without, and the flood below fell to 1,375.
+  In the run with 16 s the cluster was behind from its first second, on a very busy machine, and came to decide almost nothing. We did not trace that.
+  With the test of the gateway's lag, the gaps were 1.9 s and the flood decided 3,090, in one run each. That load no longer fitted even before the kills, and the cores' speed varied, so these runs rank little.
 - A shard or mailbox server that is overloaded by itself, beside workers with cores to spare, narrows no window until waits pass 1.3 s.
 - A gateway may hold 131,072 calls, where it held 12,288 and as many refusals.
 

@@ -8,11 +8,13 @@ import (
 )
 
 // Only an overloaded worker's calls are refused. A refusal is not free: it comes back as a retry, on the cores that the
-// answers need. So a few are made soon. The rest wait for longer, and until their deadline if too little is being answered.
+// answers need. So only so many are made soon. The rest wait for longer, and until their deadline if too little is being answered.
 const (
-	refuseSoon  = health.Retry
-	refusalPace = time.Second / 2000
-	refuseAfter = 2 * health.Doubt
+	refuseSoon        = health.Retry
+	refusalPace       = time.Second / 2000
+	refusalsPerAnswer = 8 // are made soon too, unless the worker is starved, or the courier has lately had busyLag
+	busyLag           = targetLag / 3
+	refuseAfter       = 2 * health.Doubt
 
 	overloadAfter = health.Tick
 	period        = overloadAfter / 4
@@ -28,6 +30,7 @@ const (
 type trend struct {
 	since         time.Duration // when this period began
 	came, answers int           // in it
+	affordable    int           // refusals that it has left
 	recent, usual float64       // answers a second
 	best          float64       // the most that recent has been, in this backlog
 
@@ -60,6 +63,7 @@ func (t *trend) advance(now time.Duration, backlog bool) {
 		t.best = 0
 	}
 	t.starved = backlog && (t.starved || t.recent < max(starvedShare*t.usual, bestShare*t.best))
+	t.affordable = refusalsPerAnswer * t.answers
 	t.since, t.came, t.answers = now, 0, 0
 }
 
@@ -68,9 +72,13 @@ func (c *Courier) waited(k *call) {
 	g, now := k.to.gate, c.loop.Now()
 	g.advance(now, true)
 	age := now - k.began
+	if c.loop.Lag() > busyLag {
+		c.busyUntil = now + overloadAfter
+	}
 	switch silent := k.line().silent(now); {
-	case !silent && (age >= Deadline && g.heard > k.began || g.overloaded && (now >= c.refused || age >= refuseAfter && !g.starved)):
+	case !silent && (age >= Deadline && g.heard > k.began || g.overloaded && (now >= c.refused || !g.starved && (g.affordable > 0 && now >= c.busyUntil || age >= refuseAfter))):
 		c.refused = min(max(c.refused, now-refuseSoon)+refusalPace, now+refuseSoon)
+		g.affordable--
 		c.finish(k, state.Outcome{}, ErrBusy)
 	case age >= Deadline:
 		c.finish(k, state.Outcome{}, ErrTimeout)

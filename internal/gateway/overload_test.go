@@ -91,7 +91,7 @@ func TestThreeTimesTheLoadEveryTime(t *testing.T) {
 		if len(over.waits) < 30*5600*95/100 || over.p99() > 200*time.Millisecond {
 			t.Errorf("%d answers a second of 5600, at p99 %v", len(over.waits)/30, over.p99())
 		}
-		m.offer(4000, 5*time.Second)
+		m.offer(4000, time.Second)
 		if after := m.offer(4000, 5*time.Second); after.refused() || after.p99() > 50*time.Millisecond {
 			t.Errorf("afterwards: refusals %v, p99 %v", after.refusals, after.p99())
 		}
@@ -137,9 +137,9 @@ func TestPausesAfterAnOverloadAreNotRefused(t *testing.T) {
 	m := newModel(1, 1400, 1400, 1400, 1400)
 	m.offer(4000, 10*time.Second)
 	m.offer(12_000, 5*time.Second)
-	for second := range 10 {
+	for second := range 8 {
 		m.free[0] = max(m.free[0], m.now+120*time.Millisecond)
-		if r := m.offer(4000, time.Second); second >= 5 && r.refused() {
+		if r := m.offer(4000, time.Second); second >= 3 && r.refused() {
 			t.Errorf("refusals %v, %d s after the overload", r.refusals, second)
 		}
 	}
