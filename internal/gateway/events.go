@@ -53,6 +53,7 @@ func (c *call) resume(lastEventID string) error {
 
 // watch answers a call with server-sent events. It returns a refusal only if it has sent nothing.
 func (g *Gateway) watch(ctx context.Context, c *call, w *response) error {
+	due := time.Now().Add(patience)
 	r, err := g.Route(ctx, c.route, c.endpoint.Machine)
 	if err != nil {
 		return err
@@ -66,15 +67,15 @@ func (g *Gateway) watch(ctx context.Context, c *call, w *response) error {
 		watcher := r.join(c)
 		watcher.to = w.to
 		defer watcher.leave()
-		return sendEvents(ctx, w, r, watcher.next)
+		return sendEvents(ctx, w, r, due, watcher.next)
 	}
-	return sendEvents(ctx, w, r, (&logWatcher{Route: r, endpoint: c.endpoint, from: c.from}).next)
+	return sendEvents(ctx, w, r, due, (&logWatcher{Route: r, endpoint: c.endpoint, from: c.from}).next)
 }
 
 // sendEvents sends what next returns, until that fails or the client leaves. next waits for so long at most, and its
 // bytes may be shared. It is not called while the client has yet to take the last, so a slow client only falls behind.
-func sendEvents(ctx context.Context, w *response, r *Route, next func(context.Context, time.Duration) ([]byte, error)) error {
-	events, err := next(ctx, 0)
+func sendEvents(ctx context.Context, w *response, r *Route, due time.Time, next func(context.Context, time.Duration) ([]byte, error)) error {
+	events, err := firstEvents(ctx, due, next)
 	if err != nil && problemOf(err) != errOverloaded {
 		return err
 	}
@@ -103,6 +104,28 @@ func sendEvents(ctx context.Context, w *response, r *Route, next func(context.Co
 		}
 	}
 	return nil
+}
+
+// firstEvents calls next for the first time, and waits for it only until an answer is due. The lookup of the route may have taken most of that time.
+func firstEvents(ctx context.Context, due time.Time, next func(context.Context, time.Duration) ([]byte, error)) ([]byte, error) {
+	var (
+		events []byte
+		err    error
+		ended  = make(chan any, 1)
+	)
+	go func() {
+		defer func() { ended <- recover() }()
+		events, err = next(ctx, 0)
+	}()
+	select {
+	case v := <-ended:
+		if v != nil {
+			panic(v) // for the handler to catch
+		}
+		return events, err
+	case <-time.After(time.Until(due)):
+		return nil, errTimeout
+	}
 }
 
 // appendEvent appends an event, whose data is a JSON value that render appends.

@@ -315,3 +315,36 @@ func TestAWatcherThatJoinsDuringASlowReadIsAnsweredInTime(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// A slowCatalog is one that is just coming back, as after a power cut.
+type slowCatalog struct {
+	Catalog
+	back atomic.Bool
+}
+
+func (c *slowCatalog) Cached(name string) (group.Group, bool) {
+	g, ok := c.Catalog.Cached(name)
+	return g, ok && c.back.Load()
+}
+
+func (c *slowCatalog) Lookup(ctx context.Context, name string) (group.Group, error) {
+	time.Sleep(patience / 2)
+	c.back.Store(true)
+	return c.Catalog.Lookup(ctx, name)
+}
+
+func TestAWatchersTimeIncludesTheLookupOfItsRoute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := tappedGateway(ledgertest.New("r"), func(mail.Request, *state.Outcome) { time.Sleep(patience - time.Second) })
+		g.backend.Catalog = &slowCatalog{Catalog: g.backend.Catalog}
+		watched := *g.endpoints[0]
+		watched.Watched = true
+		c := &call{Request: Request{endpoint: &watched}, render: func(*Reply, state.Outcome) error { return errTimeout }}
+		c.route = "r"
+		began := time.Now()
+		if err := g.watch(t.Context(), c, new(response)); time.Since(began) > patience || problemOf(err) != errTimeout {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
