@@ -45,7 +45,9 @@ No answer was wrong in any of these, each run once.
 - Three joins at once, killed six times at growing delays. A copy of a joined folder on another machine.
 - Drained machines that came back older, then empty, and then older again.
 - Two seeds of seven machines cut off until they were healed, a power cut on each side, and their return.
-- Power cuts while all five seeds were drained, each time with an old list on four machines of ten.
+- All five first seeds, back from copies that were older than any machine that is left.
+- A restart, a join and a replacement while three seeds were down, and then a drain and a restore in place.
+- Nine power cuts just after records had moved, while all five seeds were drained, each time with an old list on four machines of ten.
 - Six machines' folders put back among thirteen machines, after a seed had been replaced. The routes stopped.
 - Five machines that `cb00b65` wrote, upgraded, healed, cut and drained.
 - Over 30 mistakes in `up --join`, `drain` and `machines`. A name that does not resolve or is a running machine's, another `--base-port`, `--tls=false` and a `--ca` with no certificate are now refused at once.

@@ -150,10 +150,10 @@ func TestANewMachineAppliesOnlyWhereMostOfItsSeedsAre(t *testing.T) {
 	newcomer := boxes[5]
 	newcomer.apply = func(context.Context, topology.Machine, string) error {
 		applied.Store(true)
-		return errors.New("it has applied, although the list does not lead to this machine")
+		return errors.New("it has applied, although the list does not lead to this machine yet")
 	}
 	newcomer.start(slices.Concat(boxes[:1], newBoxes(t)[1:5], boxes[5:6]))
-	if newcomer.staysOut("does not lead to this machine"); applied.Load() {
+	if newcomer.staysOut("does not lead to this machine yet"); applied.Load() {
 		t.Fatal("it has applied to the other cluster")
 	}
 	newcomer.start(boxes[:6])

@@ -274,6 +274,8 @@ func (p poll) whyUnanswered() error {
 		return p.mismatch
 	case len(p.disputes) > 0:
 		return fmt.Errorf("%s: every cluster file must list the machines with shards in the same order", slices.Min(p.disputes))
+	case len(p.unlisted) > 0:
+		return fmt.Errorf("the list of machines does not lead to this machine yet: it can be admitted once most of %v run, and only %d have answered", p.seeds, len(p.unlisted))
 	case p.disowned > 0:
 		return fmt.Errorf("the list of machines on %d of %v does not lead to this machine: it lacks it, or another machine has its address", p.disowned, p.seeds)
 	}
