@@ -35,6 +35,46 @@ Older entries still name them.
 | An older program runs beside a newer one | `e2e.TestProgramsOfTwoProtocolsRefuseEachOther` |
 | A write rides in the next call | `record.TestAFrameRidesUntilItIsAnswered` |
 
+## Since moves, joins and the courier's gate
+
+A second reviewer, also a model that had written none of the code, read every change since `0126e621` to a test, a guard, the simulator, the model or a benchmark. No guard had gone, and no sample of a released format had changed.
+
+| What had become weaker | Now |
+|---|---|
+| A new `keeper/placement_test.go` overwrote the old one, with four tests of zones and slow workers. Nothing failed, so nobody saw it | They are back, and pass unchanged. Comparing the names of all tests at two commits finds this |
+| Two tests gave the gateway 5 s to stop refusing after an overload, for 1 and 3. It needed 3 and 4 | The limits are back, and [the courier](recovery-under-load.md) was changed to meet them |
+
+These changed with the behaviour, and keep their faults and their checks of safety:
+
+| Change | Why it is as strict |
+|---|---|
+| A file that drops, swaps or adds shards is no longer refused (`e2e/renumber_test.go` and three others) | The same files are given. Every shard must stay on its machine, no two machines may run one, and the seat stays taken |
+| An empty machine that the seeds do not list joins | One that has ever run may not: `cluster.TestOnlyAMachineThatHasNeverRunAsksToBeAdmitted` |
+| `instance.TestNoTwoMachinesAreGivenOneShard` lost its step for a running machine | That takes no shard from its file now. `e2e.TestARunningClusterIgnoresAFileThatDropsOrMovesShards` swaps two under it |
+| A question in `instance`'s tests may take a minute, for a second | None of their machines hangs, and none of them times an answer |
+| Five tests of long `Retry-After`s are gone | It is always one second. The two tests of a long outage's backlog stay |
+| The gateway's models warm up for 3 s, for 15, and more of them run without the race detector | Their loads and limits are the same, and each runs on one goroutine |
+| The model has no rules "the registry is always asked" and "asked last", and a move is no loss | The adversary may now do more. The three stories still break a promise without their new rule |
+| The simulator counts an unfinished move's old record for its node, and exempts the copies of the list | Without moves the checks are the same. It now also fails if a record is erased while it is needed |
+| Two guards name unit tests | One's symptom depended on a race, and a newer rule hides the other's. Their old tests still run |
+| Four end-to-end tests and one of the launcher wait for something else | Each had a race in its set-up or in how it looked. No fault or verdict changed |
+
+Two things are not the same, and stay so:
+
+- **Most end-to-end tests run with `--move-after 0`,** since they aim at where the records are. So only the simulator, `mayfly chaos --faults moves` and the tests of healing and joining meet moves that nobody asked for.
+- **The on-sale benchmark has 10 gateways, for 14, and dials its crowd's connections before the sale opens.** It no longer shows what a rush of new connections costs, and its figures cannot be compared with older ones.
+
+### Races in the new tests
+
+These were found by reading, and none had been seen to fail.
+
+| Race | Mend |
+|---|---|
+| A crowd runs out of seats after 50 s at the soonest, and then shows no progress. The new tests took up to 80 s on starved cores | Each customer takes its last 200 seats slowly |
+| A shard was killed as soon as a restarted cluster was ready, which a bare majority is. That stops the route for good (L3) | The test first waits for every node |
+| A server that was not listed, since its machine answered late, passed for restarted | The test waits until it is listed, and then compares |
+| Machines were stopped before all had heard that a drained one was gone | The test waits for each |
+
 ## Left as it is
 
 The mailbox server [gives NATS its listener](../mailbox/mailserver/port.go) through a private field, as it did before `cb00b65`. That is what limits strangers on its port.
