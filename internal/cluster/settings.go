@@ -43,10 +43,9 @@ const maxRoutes = 1_000_000
 
 // A mailbox server has one core, and a storm adds the connections of a third of its
 // workers to its usual work. With 500 workers each, elections waited for their mail.
-// With shared workers, a busy day on 666 routes takes two thirds of that core.
+// With shared workers, a full crew's busy day takes two thirds of that core, so no two share a server.
 const (
 	workersPerMailbox = 160
-	routesPerMailbox  = 666
 	mostMailboxes     = 16
 )
 
@@ -132,7 +131,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
 
 	f.IntVar(&s.Roles.Shards, "shards", 0, fmt.Sprintf("store shards, which can be added, and drained but not removed; the data folder remembers it (default: one for every %d workers, and from %d to %d)", workersPerShard, fewestShards, mostShards))
-	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers, and from 2 to %d)", workersPerMailbox, mostMailboxes))
+	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers or %d routes, and from 2 to %d)", workersPerMailbox, routesPerCrew, mostMailboxes))
 	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
 	f.IntVar(&s.Roles.Keepers, "keepers", 0, fmt.Sprintf("keepers (default: one for every %d routes)", routesPerKeeper))
 	f.IntVar(&s.Roles.Gateways, "gateways", 0, fmt.Sprintf("gateways, which share --listen; /v1/processes lists an address for each (default: one for every %d routes, and from 1 to %d)", routesPerGateway, mostGateways))
@@ -242,7 +241,7 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		s.Roles.Shards = max(min(workers/workersPerShard, mostShards), fewestShards, len(s.Stores))
 	}
 	if len(s.NATS) == 0 && !f.Changed("mailboxes") {
-		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, s.Routes/routesPerMailbox, 2), mostMailboxes)
+		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, (s.Routes+routesPerCrew-1)/routesPerCrew, 2), mostMailboxes)
 	}
 	if s.IsLone() && !f.Changed("gateways") {
 		s.Roles.Gateways = min(max(s.Routes/routesPerGateway, 1), mostGateways)
