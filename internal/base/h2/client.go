@@ -37,11 +37,7 @@ func NewClient(ctx context.Context, socket net.Conn, limits Limits) (*Client, er
 		c.finish()
 		return nil, c.err
 	}
-	if watched, ok := socket.(Watched); ok {
-		watched.Drive(c.read)
-	} else {
-		go c.read()
-	}
+	go c.read()
 	return client, nil
 }
 

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -90,8 +89,6 @@ type conn struct {
 	reader reader        // the reader's
 	block  block         // under mu
 	hold   func(bytes int)
-
-	gathering atomic.Bool // see [Client.Gather]
 
 	mu      sync.Mutex
 	streams map[uint32]*Stream // that are open or half closed
@@ -173,7 +170,7 @@ func (c *conn) start(settings ...http2.Setting) {
 
 // unlock wakes the writer if it has work, and owns up to the memory held.
 func (c *conn) unlock() {
-	if len(c.out) > 0 && !c.gathering.Load() {
+	if len(c.out) > 0 {
 		c.work.Signal()
 	}
 	const grain = 16 << 10

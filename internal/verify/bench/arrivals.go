@@ -1,8 +1,8 @@
 package bench
 
 import (
-	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -59,7 +59,7 @@ func (l *Load) dice(number int) *rand.Rand {
 func (l *Load) flowOfCustomers(lane int, calls float64) {
 	rng := l.dice(diceOfCustomers + lane)
 	rate := func(at time.Duration) float64 { return calls * l.Profile.burst(at) }
-	l.flowOn(lane, rng, 0, rate, func(due time.Duration) {
+	l.flow(rng, 0, rate, func(due time.Duration) {
 		stream := series.Reads
 		if rng.Float64()*(1+l.ReadsPerWrite) < 1 {
 			stream = series.Writes
@@ -88,65 +88,33 @@ func (l *Load) flowOfOldCalls() {
 // gets round to it, and the flow stops only when it is not late. So a generator that
 // falls behind still counts every call that it should have sent.
 func (l *Load) flow(rng *rand.Rand, from time.Duration, rate func(at time.Duration) float64, arrive func(due time.Duration)) {
-	l.flowOn(noLane, rng, from, rate, arrive)
-}
-
-const (
-	noLane       = -1
-	mostGathered = 32
-)
-
-// flowOn is flow for calls that all take one lane. Those that are due together share their writes.
-func (l *Load) flowOn(lane int, rng *rand.Rand, from time.Duration, rate func(at time.Duration) float64, arrive func(due time.Duration)) {
 	const glance = 20 * time.Millisecond // the longest that a change of rate goes unnoticed
 	l.flows.Go(func() {
-		s := starter{pool: l.pool, lane: lane}
 		for due := from; ; {
 			// Arrivals have no memory, so a long gap can be cut short and drawn again.
 			gap := min(rng.ExpFloat64()/(rate(due)*l.pace.at(due)), glance.Seconds())
 			due += time.Duration(gap * float64(time.Second))
-			if s.await(l.arriving, due-l.Elapsed()) != nil {
+			if early := due - l.Elapsed(); early > 0 && l.await(early) != nil {
 				return
 			}
 			if gap < glance.Seconds() {
-				s.gather()
 				arrive(due)
 			}
 		}
 	})
 }
 
-// A starter keeps one flow's time, and has the calls that are due together share their writes.
-type starter struct {
-	pool           *httpclient.Pool
-	lane, gathered int
-	httpclient.Gathering
-}
-
-// gather comes before each call.
-func (s *starter) gather() {
-	if s.gathered++; s.gathered == 1 && s.lane != noLane {
-		s.Begin(s.pool, s.lane)
-	}
-}
-
 // flowNap is the least that a busy flow sleeps. The calls that fall due meanwhile are charged for it.
 const flowNap = 600 * time.Microsecond
 
 // await waits for the next arrival. The runtime would make a short sleep a millisecond long, or else wake a core for each call.
-func (s *starter) await(ctx context.Context, early time.Duration) error {
-	if early > 0 || s.gathered == mostGathered {
-		s.Flush()
-		s.gathered = 0
+func (l *Load) await(early time.Duration) error {
+	if early > flowNap {
+		return Sleep(l.arriving, early)
 	}
-	switch {
-	case early <= 0:
-		return nil
-	case early > flowNap:
-		return Sleep(ctx, early)
-	}
+	runtime.Gosched() // the writers that it has woken need not wait for another core
 	httpclient.Nap(flowNap)
-	return ctx.Err()
+	return l.arriving.Err()
 }
 
 // A heavy day has a burst in every half minute. The times are fixed, so that all the

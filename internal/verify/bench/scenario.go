@@ -104,7 +104,7 @@ func (c Config) mostTries() float64 {
 // EnoughCores returns how many threads the generator needs, of which most nap half of the time. Given more, Go's
 // scheduler spends them on looking for work, at the cluster's expense.
 func (c Config) EnoughCores() int {
-	perCore := map[httpclient.Version]float64{1: 9000, httpclient.Either: 9000, 2: 13_000}[c.HTTP]
+	perCore := map[httpclient.Version]float64{1: 12_000, httpclient.Either: 11_000, 2: 16_000}[c.HTTP]
 	return min(runtime.GOMAXPROCS(0), 2+int(c.mostTries()/perCore))
 }
 

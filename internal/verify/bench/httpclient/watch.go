@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -20,22 +19,15 @@ const watchNap = 500 * time.Microsecond
 
 // Nap is a short sleep. A generator with threads to spare keeps this one meanwhile. Otherwise the runtime's
 // monitor would watch for its chance to hand it on, which takes a tenth of the generator's time.
-func Nap(d time.Duration) {
-	defer napping.Add(-1)
-	threads := runtime.GOMAXPROCS(0)
-	rawio.Nap(d, int(napping.Add(1)) <= threads*2/3 && threads >= 8)
-}
+func Nap(d time.Duration) { rawio.Nap(d, runtime.GOMAXPROCS(0) >= 8) }
 
-var napping atomic.Int32
-
-// watchers read the plain sockets, which Go's scheduler then never hears of. With a goroutine for each,
+// watchers read the plain HTTP/1.1 sockets, which Go's scheduler then never hears of. With a goroutine for each,
 // it wakes an idle core for nearly every answer (journal/front.md).
 type watchers struct {
 	once sync.Once
 	all  []*watcher
 	err  error
-
-	lines, trunks atomic.Uint64 // that have been dealt out
+	turn atomic.Uint64
 }
 
 type watcher struct {
@@ -48,8 +40,8 @@ type watcher struct {
 // A socket is a descriptor that is never used once it is closed, since its number is then another's.
 type socket struct {
 	watcher *watcher
-	read    func(buffer []byte) // on the watcher, whose buffer it may use
-	mu      sync.RWMutex
+	line    *line
+	mu      sync.Mutex
 	fd      int // or -1
 }
 
@@ -59,8 +51,14 @@ func (p *Pool) watch(c net.Conn, l *line) (_ io.WriteCloser, begin func(), err e
 	if !plain {
 		return c, func() { go readLine(c, l) }, nil
 	}
-	var s *socket
-	s, err = p.watchers.adopt(tcp, &p.watchers.lines, func(buffer []byte) { s.readLine(l, buffer) })
+	defer c.Close()
+	ws := &p.watchers
+	if ws.once.Do(ws.start); ws.err != nil {
+		return nil, nil, ws.err
+	}
+	s := &socket{watcher: ws.all[ws.turn.Add(1)%uint64(len(ws.all))], line: l}
+	raw, _ := tcp.SyscallConn()
+	raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	return s, func() {
 		if err := s.join(); err != nil {
 			l.end(err)
@@ -68,20 +66,8 @@ func (p *Pool) watch(c net.Conn, l *line) (_ io.WriteCloser, begin func(), err e
 	}, err
 }
 
-// adopt takes a connection away from the runtime. Once the socket has joined its watcher, read is told when it has something.
-func (ws *watchers) adopt(c *net.TCPConn, dealt *atomic.Uint64, read func(buffer []byte)) (_ *socket, err error) {
-	defer c.Close()
-	if ws.once.Do(ws.start); ws.err != nil {
-		return nil, ws.err
-	}
-	s := &socket{watcher: ws.all[dealt.Add(1)%uint64(len(ws.all))], read: read}
-	raw, _ := c.SyscallConn()
-	raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return s, err
-}
-
 func (ws *watchers) start() {
-	for range (runtime.GOMAXPROCS(0) + 2) / 3 {
+	for range (runtime.GOMAXPROCS(0) + 4) / 5 {
 		w := &watcher{sockets: map[int32]*socket{}}
 		if w.epoll, ws.err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); ws.err != nil {
 			return
@@ -104,7 +90,7 @@ func (ws *watchers) close() {
 func (w *watcher) run() {
 	events, ready, buffer := make([]unix.EpollEvent, 256), []*socket(nil), make([]byte, readSize)
 	for {
-		n := w.wait(events)
+		n, _ := unix.EpollWait(w.epoll, events, 1000)
 		began := time.Now()
 		w.mu.Lock()
 		if w.closing && len(w.sockets) == 0 {
@@ -129,16 +115,6 @@ func (w *watcher) run() {
 	}
 }
 
-// wait looks first without telling the runtime, whose monitor would take a busy watcher's processor and wake another thread for it.
-func (w *watcher) wait(events []unix.EpollEvent) int {
-	ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-	if errno == 0 && ready > 0 {
-		return int(ready)
-	}
-	n, _ := unix.EpollWait(w.epoll, events, 1000)
-	return n
-}
-
 func (s *socket) join() error {
 	w := s.watcher
 	s.mu.Lock()
@@ -152,38 +128,24 @@ func (s *socket) join() error {
 	return os.NewSyscallError("epoll_ctl", err)
 }
 
-// transfer makes one read or write, which never waits.
-func (s *socket) transfer(call func(fd int, p []byte) (int, error), p []byte) (int, error) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return call(s.fd, p)
-}
-
-func mustWait(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }
-
-// await waits a moment for an event. If the socket is closed meanwhile, it may be another's, which does no harm.
-func (s *socket) await(event int16) {
-	const millis = 20
-	s.mu.RLock()
-	fd := s.fd
-	s.mu.RUnlock()
-	unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, millis)
-}
-
-func (s *socket) readLine(l *line, buffer []byte) {
-	n, err := s.transfer(rawio.Read, buffer)
+func (s *socket) read(buffer []byte) {
+	s.mu.Lock()
+	n, err := rawio.Read(s.fd, buffer)
+	s.mu.Unlock()
 	switch {
-	case mustWait(err):
+	case err == unix.EAGAIN || err == unix.EINTR:
 	case n == 0 && err == nil:
-		l.take(nil, io.EOF)
+		s.line.take(nil, io.EOF)
 	default:
-		l.take(buffer[:n], os.NewSyscallError("read", err))
+		s.line.take(buffer[:n], os.NewSyscallError("read", err))
 	}
 }
 
 // Write never waits. A request always fits in the socket, which has nothing else to send.
 func (s *socket) Write(p []byte) (int, error) {
-	n, err := s.transfer(rawio.Write, p)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n, err := rawio.Write(s.fd, p)
 	if err == nil && n < len(p) {
 		return n, io.ErrShortWrite
 	}
