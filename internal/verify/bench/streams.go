@@ -208,7 +208,7 @@ func (l *StreamLoad) Elapsed() time.Duration { return time.Since(l.start) }
 // Begin starts the arrivals.
 func (l *StreamLoad) Begin() {
 	l.start = time.Now()
-	l.lanes = make([][]*[appendsAtOnce]appended, min(httpclient.Lanes, 1+int(l.Rate/callsPerLane)))
+	l.lanes = make([][]*[appendsAtOnce]appended, min(httpclient.Lanes, 1+int(l.Rate/8000)))
 	for lane := range l.lanes {
 		l.flows.Go(func() { l.flow(lane) })
 	}
@@ -239,11 +239,9 @@ func (l *StreamLoad) rediscover() {
 
 func (l *StreamLoad) flow(lane int) {
 	rate := l.Rate / float64(len(l.lanes))
-	starts := starter{pool: l.pool, lane: lane}
-	defer starts.Flush()
 	for n, due := 0, time.Duration(0); ; n++ {
 		due += time.Duration(rand.ExpFloat64() / rate * float64(time.Second))
-		if starts.await(l.arriving, due-l.Elapsed()) != nil || n%appendsAtOnce == 0 && l.arriving.Err() != nil {
+		if early := due - l.Elapsed(); early > 0 && Sleep(l.arriving, early) != nil || n%appendsAtOnce == 0 && l.arriving.Err() != nil {
 			return
 		}
 		if n%appendsAtOnce == 0 {
@@ -257,7 +255,6 @@ func (l *StreamLoad) flow(lane int) {
 		}
 		l.waiting.Add(1)
 		l.calls.Add(1)
-		starts.gather()
 		record.began = l.Elapsed()
 		c := &appendCall{load: l, stream: s, record: record, lane: lane, serial: l.serial(lane, n), producer: s.takeProducer()}
 		if c.send(); n%readEvery == 0 {
