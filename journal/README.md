@@ -114,7 +114,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [runs-on-many-machines.md](runs-on-many-machines.md) | 8 to 156 machines, with slow ones and a lost zone; their [results](results) |
 | [runs-of-recycling.md](runs-of-recycling.md) | what it costs to replace workers, with routes of 200 MB |
 | [runs-on-postgres.md](runs-on-postgres.md) | load and faults with PostgreSQL as the store |
-| [independent-check.md](independent-check.md) | an independent check of frames, crews, circles, successions, watchers and upgrades, on real processes |
+| [independent-check.md](independent-check.md) | an independent check of frames, crews, circles, successions, watchers, upgrades, moves, joins and floods, on real processes |
 | [earlier-checks.md](earlier-checks.md), [soak.txt](soak.txt) | the tallies of soaks and independent checks |
 | [promise-list.md](promise-list.md) | every promise of `52f117e`, with what an independent check found |
 

@@ -64,3 +64,59 @@ The checker was wrong twice. It took terms that recur after a restore for two le
 
 At `15470f9a` eleven runs went side by side on 22 cores, which were up to 79% busy. They kept every promise, through 229 faults and 1.2 million tries. The slowest recovery took 4.7 s, after power cuts on sixteen machines.
 A soak of 25,214 fresh seeds on that commit broke no check of safety. Two seeds were late. They are not traced, and are listed under Z75.
+
+## A cluster that changes
+
+The checker was then widened to moves, healing, drains, joins, trusted disks, the courier's backlog and the gateway's views.
+
+**Eleven runs had about 1.9 million tries and events, 200 faults and 780 moves. None lost a write or gave a wrong answer. Seven of the runs failed a check of time or of healing,** as the list below says.
+They were of `f3ebea88`, `a47f8f8b` and `74414947`, and shared five cores, which were mostly over 85% busy.
+
+| promise | how |
+|---|---|
+| A dead shard's records are rebuilt, and a dead seed is replaced, with no operator | `--move-after` was 3 to 5 s, so pauses and partitions began moves too. The first keepers and mailbox servers died with the seeds. |
+| A machine may come back as it was, older or empty. One that is gone runs nothing | Each of those, after a rebuild or a drain. |
+| At 0 records, a drained disk can be thrown away | It was destroyed at once. |
+| A machine joins with no file, and takes its share | From seven machines, and from twelve to more. |
+| A move uses up none of the losses that a route can bear | Short random faults fell among the moves: kills, pauses, zombies, partitions, power cuts, and two old or empty disks. |
+| Trusted disks lose nothing, if none has gone back | Machines died in a power cut, and later came back as they were or empty. The command ran five times, and the setting once. |
+| Dead routes cost healthy ones nothing, and a call ends in 10 s | Three of a crew's shards or workers were paused for 13 s, under 1,000 or 3,000 new calls a second, with retries. Floods also met failovers. |
+| A slow watcher only falls behind, and a stalled one is cut off | 66 watchers of a sailing with about 200 writes a second, through failovers. They were prompt, slow, stalled or reset, most on shared HTTP/2 connections with small windows. Three were curl and Node. |
+
+It did not reach moves with zones, TLS, three nodes or PostgreSQL, nor a flood that fills the gateway's 131,072 places.
+
+### Five seeds die
+
+Of ten machines, the five first seeds were killed for good, each after the last had healed. Then the power was cut. Nobody acted, and nothing was lost.
+
+| load | a healing took | longest silence of a route | every route wrote after the cut in |
+|---|---|---|---|
+| 40 routes; 1,800 calls a second, of which 1,000 were writes; two routes with 70,000 holds of a kilobyte | 17 to 37 s | 1.7 s | 3.1 s |
+| 12 routes; 100 customers a second | 11 to 13 s | 1.0 s | 3.5 s |
+
+That is a tenth of the rate that the goal names, and about a third of the size.
+
+### What it found
+
+- **Five restarts of several machines missed the five seconds:** 8.9, 8.7, 6.2, 5.8 and 5.3 s. The cores were 95% busy or more, but for the last, at 74%.
+  In that one, a machine first joined another instance of the cluster, and restarted its servers 1.7 s later. We did not trace why.
+- **`mayfly trust-disks` was slow.** From the restart to its end took 14, 19, 27, 31 and 40 s. Beside a dead seed it took two rounds, since shards without a record of the catalog got their warrants only in the second.
+- **A route that was created 0.4 s before one of its shards died was never healed.** Its `PUT` had answered 200, and it first served when the machine came back, empty, 106 s later. That is by design, and the manual now says so.
+- **In two of four runs with floods, thousands of calls took over 11 s by the checker's clock.** In the first, with four clusters on the five cores, healthy routes took up to 14 s too, and one watcher fell behind. Both times the checker itself stalled for up to 2 s.
+  So curl then timed 24 calls in a flood of 3,000 a second: 9.52 s at most. But the checker did not stall in that run and saw no late call either, so the cause is likely and not proved.
+  In the two runs without stalls, healthy routes answered within 79 ms. No gateway took over 143 MB.
+- **One watcher's refusal took 13 s** to come through curl or Node, just after a restart on full cores. This was not traced.
+- **Every route once stopped for 46 s with no fault.** Other work had stalled the host's disk, and all ten shards' leases lapsed. Calls still ended in time.
+
+### Whether the new parts can fail
+
+| planted in Mayfly | result |
+|---|---|
+| a view drops an event that a watcher has no room for | Watchers lacked the last write. |
+| all workers share one window, and a late call keeps its place | 194 of 220 calls on healthy routes failed. |
+| a shard's count leaves out the routes' records | A shard with 0 records still had a node, and the counts did not add up. |
+
+**At first the last passed,** because the checker believed the counts, and small routes moved before it looked. It now looks sooner, and adds the counts up. Even so, only one of five drains showed it.
+It also noticed three new ways of spoiling a record. No bug that loses a write was planted in a move, so we do not know how often this mix would hit such a window.
+
+The checker was wrong twice. It took two paused machines beside a dead one for a minority, and called a gap of 6 s late. And it kept the route that had never served, where it now deletes one.
