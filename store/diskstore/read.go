@@ -68,11 +68,15 @@ type lookup struct {
 func (s *Store) scanInTurn(q store.Query) (store.Page, error) {
 	select {
 	case s.scanners <- struct{}{}:
-		defer func() { <-s.scanners }()
-		return s.scan(q)
-	case <-time.After(maxWait):
-		return store.Page{}, errBehind
+	default: // with a timer from the start, a pause of the process could refuse a read that has room
+		select {
+		case s.scanners <- struct{}{}:
+		case <-time.After(maxWait):
+			return store.Page{}, errBehind
+		}
 	}
+	defer func() { <-s.scanners }()
+	return s.scan(q)
 }
 
 func (s *Store) scan(q store.Query) (store.Page, error) {
