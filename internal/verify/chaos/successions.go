@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,6 +58,7 @@ func acceptByMistake(t *trial) {
 	t.acceptLosses()
 	for one := range slices.Chunk(shards, 1) {
 		t.settle()
+		t.awaitSafety(ids(one))
 		t.offline(one, mount)
 		t.do(func() error { return t.resume(t.ctx, ids(one)) })
 	}
@@ -74,6 +76,16 @@ func acceptByMistake(t *trial) {
 	t.count("routes that went back to their real disks", reverted)
 	t.recovers(0)
 	t.dropPredecessors()
+}
+
+// awaitSafety waits until the routes can spare some shards. A view may not yet show that an idle node's record is lost.
+func (t *trial) awaitSafety(shards []string) {
+	var answer admin.Safety
+	if !t.until(rebuild, func(ctx context.Context) bool {
+		return t.target.Ask(ctx, "POST", admin.SafetyPath, admin.Question{Action: admin.Stop, Targets: shards}, &answer) == nil && answer.Safe
+	}) {
+		t.do(func() error { return fmt.Errorf("%w: %s", errBroken, answer.Reason) })
+	}
 }
 
 // stoppers returns as many shards as it can of which the catalog bears the loss, and each route the loss
