@@ -95,6 +95,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [how-many-routes.md](how-many-routes.md) | refusing more routes than the machines can run |
 | [guards.md](guards.md) | guards that let code move |
 | [quick-tests.md](quick-tests.md) | `make quick`, and CI in parts |
+| [flaky-tests.md](flaky-tests.md) | Tests that fail now and then, and their causes |
 | [accidents-around-restores.md](accidents-around-restores.md) | what new accidents found in restores and accepted losses |
 | [manual.md](manual.md) | a page for each task; what following them found |
 | [a-new-users-trial.md](a-new-users-trial.md) | what a new user found in the manual, streams and own machines, and what held under faults |

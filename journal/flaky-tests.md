@@ -1,0 +1,28 @@
+# Tests that fail now and then
+
+**Problem.** Six runs of CI in a row failed, and the last three each in other tests that usually pass. With some 4,000 tests and guards, a rare failure of each is a likely failure of the whole.
+
+| option | verdict |
+|---|---|
+| Repeat a test that fails | No. It would have hidden the two bugs below. |
+| Lengthen the tests' limits | No. None of the causes was a limit. |
+| Repeat each part on a third of its usual cores, and trace every failure | Done. |
+| Starve the tests less | Done. The simulator now gives way, and a third as many packages run at once. `e2e` sets CI's length either way. |
+
+## What the repeats found
+
+| test | cause | at fault |
+|---|---|---|
+| `TestALaterEditOfTheClusterFileMovesNoRoute` | A machine that meant to keep the stored packing read it twice, and undid another's change in between. | Mayfly |
+| `TestPowerCutsAmidCleaning` | A read set a timer and then chose between it and a free place. After a pause of 0.5 s both were ready. | Mayfly |
+| `TestACustomersDetailsAreErasedAfterARetirement` | It waited for a read's index to be trimmed. A slow proof logs an entry that has an index, and is never listed or trimmed. | the test |
+| the guard `launcher-checks-its-clock-when-worker-asks` | A pause between two readings of the clock made an old word look new. | the test |
+| `TestAFolderIsNotSharedOrShrunk` | It listed a running cluster's unfinished file. | the test |
+| `TestTheSeedsReturnWhileAMachineIsDead` | It placed its route before all machines were up, and then drew lots for a minute. | the test |
+| `chaos`, `mistaken-loss` | It went by a view that lags, and took a second disk of three before the first had refilled. | the test |
+
+Only the first was then staged on purpose. The others' causes are read from their logs and the code.
+
+With 16 clusters on five cores, or a disk that stalled for 40 s, a dozen more tests ran out of time. We changed none of those. So that much starvation tells little.
+
+**Wrong guess.** We blamed the first on a restarted keeper that would not know the old crews. It does. Two machines had each logged a repacking, half a second apart.
