@@ -1,6 +1,6 @@
 # Older figures
 
-These stood in the manual until [frames](frames.md) changed the write path. They do not describe today's code, whose figures are in [the manual](../docs/reference/performance.md).
+These once stood in the manual: the first three sections until [frames](frames.md) changed the write path. They do not describe today's code, whose figures are in [the manual](../docs/reference/performance.md).
 The goals are those of their time, and † marks a run in which the generator fell behind.
 
 ## The peak on one machine
@@ -35,3 +35,25 @@ At `1206f33`, with 4,000 writes a second and no reads, Mayfly's write p99 was 35
 
 That lead comes from a slow store whose calls overlap, while those systems sync one call at a time. Held to their rule, Mayfly had 133 ms. On a fast local disk, we would not expect a lead.
 And Mayfly costs much more: PostgreSQL took 40,000 writes a second on 1.9 cores, and Mayfly on 13.3.
+
+## Faults at the peak, at `4c88dfd4`
+
+    scripts/peak.sh storm --past 20000 --duration 10s --repeat 2      # or stall, restart-shards, restart-mailboxes, restart-all
+
+The goals ask for three valid runs of each. **Each row is one short run, and all were invalid before their first fault.** None had a wrong answer.
+Waits count as normal from the first second with a write p99 under 100 ms.
+
+| fault | at | cores that the host took away | longest wait of a route for a new hold | its goal | normal after, for a goal of 5 s |
+|---|---|--:|---|--:|---|
+| 30% of the workers killed† | `4c88dfd4` | 2.3 | **1.5**, 0.7 s | 1 s | **6**, 3 s |
+| the same, with everything on 20 cores† | `4c88dfd4` | 0 | **2.4, 3.2 s** | 1 s | **never**, nor before |
+| every shard stalled for 1 s† | `4c88dfd4` | 1.1 | 1.7, 1.7 s | | 3, 3 s |
+| every shard killed† | `4c88dfd4` | 1.3 | 4.2 s | 5 s | **8 s** |
+| everything but `up` killed† | `4c88dfd4` | 4.1 | **6.9 s**, which breaks promise 5 | 5 s | **not in 13 s** |
+
+## Half as much again, at `f2e49f8e`
+
+    scripts/peak.sh headroom --duration 20s
+
+The goal is 60,000 writes a second for two minutes, at a p99 of 60 ms. It is **missed**: one run† of 20 s at `f2e49f8e` decided 52,800 a second, at a p50 of 3.5 s and a p99 of 5.3, on 20.8 cores.
+The generator was itself 5.2 s late. No answer was wrong, and the host took no cores away.
