@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,12 @@ func TestAgainstACluster(t *testing.T) {
 	for i, scenario := range Scenarios {
 		t.Run(scenario, func(t *testing.T) {
 			r, err := Run(t.Context(), target, config(scenario))
+			if slices.Contains(MoveScenarios, scenario) { // see TestTheScenariosThatMoveRecords
+				if err == nil || !strings.Contains(err.Error(), "needs more --shards") {
+					t.Errorf("with no spare shard: %v", err)
+				}
+				return
+			}
 			if err != nil {
 				t.Fatal(err)
 			}
