@@ -23,6 +23,6 @@
 
 Only the first was then staged on purpose. The others' causes are read from their logs and the code.
 
-With 16 clusters on five cores, or a disk that stalled for 40 s, a dozen more tests ran out of time. We changed none of those. So that much starvation tells little.
+With 16 clusters on five cores, or a disk that stalled for 40 s, ten more tests ran out of time. We changed none of those. So that much starvation tells little.
 
 **Wrong guess.** We blamed the first on a restarted keeper that would not know the old crews. It does. Two machines had each logged a repacking, half a second apart.

@@ -16,3 +16,5 @@ another machine's clock. The rejoin deposes the first before then, and the secon
 **Test.** `sim.TestSeedsThatASoakFoundLateAreInTime` is expected to fail. The [registry](registry.md) gave every seed another story, so the two of `dcd26a5` no longer show this, which is no fix.
 A soak of 23,716 seeds at `41a46506` broke no check of safety, and found one that is late, which the test now plays. In seed 5002176 every host is slow, two shards of three restart, and a worker's life
 ends 1.4 s after its rejoin began, and its successor then loses the claim. The registry answers each time in about 0.1 s.
+
+With moves among the faults, a soak of 24,542 seeds at `f5c069a5` broke no check of safety. One was late, 2278211528185286. It is not traced, and is the one that the test plays.
