@@ -53,7 +53,7 @@ A backoff would have been simpler, but would not notice at once that the server 
 
 ## At 1,000 machines
 
-[The figures](../docs/reference/performance.md#more-machines) meet the goals for the start and for idling, and miss that for p99: 50 to 58 ms, for 40. A fourth run had 38. `52f117e` had 39 on 19 cores, in one run with followers.
+[The figures](older-figures.md#1000-machines-at-82fe275e) meet the goals for the start and for idling, and miss that for p99: 50 to 58 ms, for 40. A fourth run had 38. `52f117e` had 39 on 19 cores, in one run with followers.
 Under load the `up`s take 2.6 cores more than when idle, nearly all to answer questions. In a profile of 120 machines, the lookout was a fifth of a shard's time, and Go's scheduler cost the `up`s as much as the answers did.
 The host is two-thirds full with 2,000 processes, so we suppose that the tail is their wait for a core. That is not proved.
 

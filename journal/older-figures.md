@@ -57,3 +57,40 @@ Waits count as normal from the first second with a write p99 under 100 ms.
 
 The goal is 60,000 writes a second for two minutes, at a p99 of 60 ms. It is **missed**: one run† of 20 s at `f2e49f8e` decided 52,800 a second, at a p50 of 3.5 s and a p99 of 5.3, on 20.8 cores.
 The generator was itself 5.2 s late. No answer was wrong, and the host took no cores away.
+
+## The peak, at `f2e49f8e`
+
+    scripts/peak.sh peak --duration 130s
+
+That is the whole peak with its bursts, default settings, a reader following every route's log, and two-minute lives, so that every worker is replaced.
+These three runs are at `f2e49f8e`. **The goal asks for three valid runs of ten minutes. These lasted 130 s, and two were valid.** Every call was answered, none wrongly, and the VM's host took no cores away.
+
+| | goal | run 1† | run 2 | run 3 | |
+|---|--:|--:|--:|--:|---|
+| write p50, ms | 16 | 22.8 | 22.3 | 22.0 | **missed** |
+| write p99 | 35 | 62.0 | 49.2 | 47.4 | **missed** |
+| write p99.9 | 100 | 95.2 | 74.2 | 70.7 | met |
+| read p50 | 16 | 22.8 | 22.1 | 22.0 | **missed** |
+| read p99 | 35 | 62.0 | 49.4 | 47.6 | **missed** |
+| read p99.9 | 100 | 95.2 | 74.2 | 70.1 | met |
+| followers' p99 | 10 | 17.4 | 15.4 | 15.1 | **missed** |
+| cores | 16 | 21.3 | 21.2 | 21.2 | **missed** |
+| GB at most | 6 | 6.7 | 6.5 | 6.4 | **missed** |
+| the generator's lateness at p99 | 10, to be valid | 13.5 | 9.4 | 9.3 | |
+
+Workers took 10.4 cores, gateways 5.1, shards 3.2 and mailbox servers 2.3. A trial of 76 s on another VM had a p99 of 36 ms, which these runs did not repeat. [The journal](the-peak.md) has it, and where the time goes.
+
+The previous release, `cb00b65`, ran in turn with these, for only 20 s each. Its write p99 was 725†, 150† and 274† ms, and its p50 66, 37 and 54, on 21.4 to 21.6 cores.
+
+## 1,000 machines, at `82fe275e`
+
+With `--machines 1000 --shard-machines 50 --front-machines 12 --phases idle,steady,dead-launchers --victims 10`, at `82fe275e`, in three valid runs. The VM's host took 3 cores away in the first.
+
+| 1,000 machines | goal | measured |
+|---|---|---|
+| ready | 30 s | 17.6, 10.8, 10.2 s |
+| idle | 5 cores | 3.9, 3.6, 3.4, and 21 GB |
+| write p99 | 40 ms | **missed**: 58, 51, 50 ms |
+| with ten launchers' machines dead | 40 ms | **missed**: 51, 41, 49 ms |
+
+The load takes 22 of the host's 32 cores: 5.7 for the workers, 5.6 for the shards, 5.1 for the `up`s, 3.4 for the mailbox servers and 1.8 for the gateways. [The journal](circle.md#at-1000-machines) has more.
