@@ -33,10 +33,14 @@ func readEntry(entries []byte) (key []byte, at location, rest []byte) {
 
 func (l leaf) lastKey() []byte { return l.entries[l.lastAt+1 : len(l.entries)-16] }
 
-// push adds a key that is above all others. A new leaf gets room for so many bytes.
+// push adds a key that is above all others. No leaf grows beyond so many bytes. The first
+// takes them only as it needs them, since a shard may have 100,000 partitions of a few keys.
 func (x *index) push(key []byte, at location, room int) {
 	last := len(*x) - 1
-	if last < 0 || len((*x)[last].entries)+entryOverhead+len(key) > cap((*x)[last].entries) {
+	if last < 0 || len((*x)[last].entries)+entryOverhead+len(key) > room {
+		if last < 0 && room == maxLeaf {
+			room = 0
+		}
 		*x = append(*x, leaf{entries: make([]byte, 0, room)})
 		last++
 	}

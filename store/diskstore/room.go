@@ -33,14 +33,21 @@ type room struct {
 // needed returns the room that cleaning needs.
 func (s *Store) needed() int64 { return s.room.checkpoint.Load() + s.sizes.reserve }
 
+// measuredEachTick bounds the partitions that measureCheckpoint looks at in an average tick.
+const measuredEachTick = 8192
+
 // measureCheckpoint counts on a key taking no more room in a checkpoint than in its leaf.
 // The caller holds mu.
 func (s *Store) measureCheckpoint() {
-	leaves := 0
-	for _, p := range s.partitions {
-		leaves += len(p.index)
+	size := 0
+	for name, p := range s.partitions {
+		if len(p.index) == 1 {
+			size += min(2*(len(p.index[0].entries)+len(name))+64, maxLeaf)
+		} else {
+			size += len(p.index) * maxLeaf
+		}
 	}
-	s.room.checkpoint.Store(int64(leaves) * maxLeaf)
+	s.room.checkpoint.Store(int64(size))
 }
 
 // look returns the free room, and decides whether the disk is full. It must gain some room before

@@ -87,7 +87,7 @@ func (s *Store) walk(p frozen, v store.Visitor) error {
 
 // sortedNames returns the names of the partitions.
 func (s *Store) sortedNames() []string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Sorted(maps.Keys(s.partitions))
+	names, _ := s.Partitions(context.Background())
+	slices.Sort(names) // which takes too long to hold up commits for
+	return names
 }
