@@ -27,6 +27,12 @@ var ErrDeleting = errors.New("it is being deleted, which takes a keeper and most
 // ErrFull means that new groups would need more workers than Config.MaxWorkers.
 var ErrFull = errors.New("the machine cannot run the workers of more routes")
 
+// MaxRoutes is how many routes a cluster can have. Creators that race may take it past that by what each creates.
+const MaxRoutes = 250_000
+
+// ErrTooMany means that new groups would take the cluster past MaxRoutes.
+var ErrTooMany = fmt.Errorf("%w: a cluster can have %d routes, so delete some or start another cluster", ErrInvalid, MaxRoutes)
+
 // Create makes a group of replicas nodes for each name that has none. They run the named
 // state machine, or with an empty name the cluster's first. After ErrInvalid or
 // ErrDeleting nothing has changed, unless a rival took one name while the others were being created.
@@ -59,6 +65,9 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	if len(missing) == 0 {
 		return nil
 	}
+	if !group.BuiltIn(machine) && c.Listed().Routes()+len(missing) > MaxRoutes {
+		return ErrTooMany
+	}
 	for _, g := range c.Known(Deleting) {
 		if slices.Contains(missing, g.Name) {
 			return fmt.Errorf("%s: %w", g.Name, ErrDeleting)
@@ -72,7 +81,7 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	if err != nil {
 		return err
 	}
-	before, after := packing.fit(&cr, c.Known(Pending, Live), missing)
+	before, after := packing.fit(&cr, c.Listed(), missing)
 	if err := checkRoom(before, after, c.cfg.MaxWorkers); err != nil {
 		return err
 	}
@@ -84,7 +93,7 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	if _, err := c.Members(ctx); err != nil {
 		return err
 	}
-	cr.after, cr.sites = c.lastNumber(), c.sites()
+	cr.after, cr.sites = c.Listed().last(), c.sites()
 	c.markDown(ctx, cr.sites)
 	for batch := range slices.Chunk(missing, batchSize) {
 		cr.names, cr.seed = batch, c.cfg.Random()
@@ -114,26 +123,17 @@ func (c *Client) markDown(ctx context.Context, sites []site) {
 
 func (c *Client) missing(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		_, ok := c.Cached(name)
-		return ok
+		e, ok := c.Entry(name)
+		return ok && e.Stage != Deleting
 	})
 }
 
 // Unused returns those of some names that no group has ever had, as far as the client knows.
 func (c *Client) Unused(names []string) []string {
-	used := map[string]bool{}
-	for _, e := range c.Entries() {
-		used[e.Name] = true
-	}
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return used[name] })
-}
-
-func (c *Client) lastNumber() group.Number {
-	entries := c.Entries()
-	if len(entries) == 0 {
-		return 0
-	}
-	return entries[len(entries)-1].Number
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, used := c.Latest(name)
+		return used
+	})
 }
 
 // Delete deletes the group with a name, and returns once that can answer no more. A keeper

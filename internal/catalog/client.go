@@ -40,8 +40,8 @@ type Courier interface {
 // A Source knows of groups without asking the catalog. It need not know of all, so it
 // can never say that a group does not exist.
 type Source interface {
-	// Load is [Copies.Load].
-	Load(ctx context.Context, since Revision) ([]Entry, error)
+	// Since is [Copies.Since].
+	Since(ctx context.Context, since Revision) (*List, error)
 }
 
 // Config is the shape of the cluster.
@@ -78,14 +78,14 @@ type Client struct {
 	leapt   atomic.Bool // see HasLeapt
 
 	mu        sync.RWMutex
-	confirmed list          // what the catalog itself has said
-	listed    Revision      // confirmed has all the catalog's changes up to here
-	list      list          // confirmed itself, or a clone with what the copies have added
-	hints     int           // how often they have added something; 0 if list is confirmed
-	recalled  Revision      // the highest that they have added
-	sorted    []Entry       // the list's entries, or nil since it changed
-	changed   chan struct{} // closed, and replaced, when the list changes
-	members   members.List  // the newest that the catalog has given
+	confirmed *merger                // what the catalog itself has said
+	listed    Revision               // confirmed has all the catalog's changes up to here
+	list      *merger                // confirmed itself, or a clone with what the copies have added
+	hints     int                    // how often they have added something; 0 if list is confirmed
+	recalled  Revision               // the highest that they have added
+	recent    map[string]group.Group // some answers of Cached since the list changed
+	changed   chan struct{}          // closed, and replaced, when the list changes
+	members   members.List           // the newest that the catalog has given
 	reading   bool
 	next      *refresh // wanted, and not yet begun
 }
@@ -107,8 +107,8 @@ func NewClient(c Courier, cfg Config) *Client {
 	if cfg.Shards != nil {
 		cfg.Fallback = &Copies{shards: cfg.Shards, only: g.ID}
 	}
-	l := newList()
-	return &Client{courier: c, cfg: cfg, group: g, confirmed: l, list: l, changed: make(chan struct{})}
+	l := newMerger()
+	return &Client{courier: c, cfg: cfg, group: g, confirmed: l, list: l, recent: map[string]group.Group{}, changed: make(chan struct{})}
 }
 
 // Group returns the catalog's own group, in the latest placement that the client knows.
@@ -116,50 +116,54 @@ func (c *Client) Group() group.Group { return c.Own().Group }
 
 // Entry returns the entry that holds a name, without asking anyone.
 func (c *Client) Entry(name string) (Entry, bool) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	e, ok := c.list.byName[name]
-	return e, ok
+	if e := c.named(name); e.holdsName() {
+		return e, true
+	}
+	return Entry{}, false
 }
 
-func (c *Client) numbered(n group.Number) Entry {
+func (c *Client) named(name string) Entry {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.list.byNumber[n]
+	return c.list.named(name)
 }
+
+func (c *Client) numbered(n group.Number) Entry { return c.Listed().Get(n) }
+
+// maxRecent bounds the groups that a client keeps decoded. A gateway asks for one at every call.
+const maxRecent = 1 << 14
 
 // Cached returns the group with a name, if the client knows of one. It may have been deleted since.
 func (c *Client) Cached(name string) (group.Group, bool) {
 	c.mu.RLock()
-	defer c.mu.RUnlock()
-	e, ok := c.list.byName[name]
-	if !ok || e.Stage == Deleting {
+	g, ok := c.recent[name]
+	c.mu.RUnlock()
+	if ok {
+		return g, true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.list.named(name)
+	if e.Stage != Pending && e.Stage != Live {
 		return group.Group{}, false
 	}
+	if len(c.recent) == maxRecent {
+		clear(c.recent)
+	}
+	c.recent[e.Name] = e.Group
 	return e.Group, true
 }
 
 // Final reports whether this client knows a route, and of no predecessor to which it could be reverted.
 func (c *Client) Final(name string) bool {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	e, ok := c.list.byName[name]
+	e, ok := c.Entry(name)
 	return ok && !slices.ContainsFunc(e.Predecessors, func(p Predecessor) bool { return !p.Dropped })
 }
 
 // Latest returns the group that has a name, or else one that has had it.
 func (c *Client) Latest(name string) (group.Group, bool) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if e, ok := c.list.byName[name]; ok {
-		return e.Group, true
-	}
-	for _, e := range c.list.byNumber {
-		if e.Name == name {
-			return e.Group, true
-		}
-	}
-	return group.Group{}, false
+	e := c.named(name)
+	return e.Group, e.Stage != 0
 }
 
 // Lookup returns the group with a name. It waits only if that is not Cached. Any error
@@ -216,25 +220,21 @@ func (c *Client) List(ctx context.Context) ([]group.Group, error) {
 
 // Known returns the groups at any of some stages, in order of number, without asking anyone.
 // Each was at its stage when the last Refresh that succeeded began, or later.
-func (c *Client) Known(stages ...Stage) []group.Group { return Groups(c.Entries(), stages...) }
+func (c *Client) Known(stages ...Stage) []group.Group { return c.Listed().Groups(stages...) }
 
-// Entries returns all that the client knows, in order of number. The caller must not change it.
-func (c *Client) Entries() []Entry {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.entries()
-}
+// Entries decodes all that the client knows, in order of number.
+func (c *Client) Entries() []Entry { return slices.Collect(c.Listed().All()) }
 
-func (c *Client) entries() []Entry {
-	if c.sorted == nil {
-		c.sorted = c.list.entries()
-	}
-	return c.sorted
+// Listed returns all that the client knows, without asking anyone. It is the same list until something has changed.
+func (c *Client) Listed() *List {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.list.last
 }
 
 // Confirmed reads the catalog, and returns its entries as they were at some moment during the call,
-// with nothing from the copies. Whoever changes a disk goes by these. The caller must not change them.
-func (c *Client) Confirmed(ctx context.Context) ([]Entry, error) {
+// with nothing from the copies. Whoever changes a disk goes by these.
+func (c *Client) Confirmed(ctx context.Context) (*List, error) {
 	if err := c.Refresh(ctx); err != nil {
 		return nil, err
 	}
@@ -242,9 +242,9 @@ func (c *Client) Confirmed(ctx context.Context) ([]Entry, error) {
 	defer c.mu.Unlock()
 	//guard:disks-change-only-on-catalogs-word false
 	if c.hints > 0 {
-		return c.confirmed.entries(), nil
+		return c.confirmed.last, nil
 	}
-	return c.entries(), nil
+	return c.list.last, nil
 }
 
 // HasLeapt reports whether the catalog's own index has leapt. A stored catalog of version 1 may have
@@ -262,48 +262,59 @@ func (c *Client) Stage(g group.Group) Stage {
 
 // confirm takes in the catalog's answer to a read. The answer overrules the hints that came before
 // the read began, of which there were so many.
-func (c *Client) confirm(changes []Entry, hints int) {
+func (c *Client) confirm(answers [][]byte, hints int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.listed = max(c.listed, highestRevision(changes))
-	for _, e := range changes {
-		c.confirmed.merge(e)
-		c.list.merge(e)
-		c.reportGone(e)
-		c.reportMove(e)
+	for _, answer := range answers {
+		changes, _ := decodeEntries(answer) // as readSince has
+		c.listed = max(c.listed, highestRevision(changes))
+		if c.confirmed.merge(changes...); c.list != c.confirmed {
+			c.list.merge(changes...)
+		}
+		for _, e := range changes {
+			c.reportGone(e)
+			c.reportMove(e)
+		}
 	}
 	//guard:catalog-overrules-copies false
 	overruled := hints > 0 && hints == c.hints
 	if overruled {
 		c.list, c.hints, c.recalled = c.confirmed, 0, 0
 	}
-	if overruled || len(changes) > 0 {
+	if overruled || len(answers) > 0 {
 		c.announce()
 	}
 }
 
 // hint takes in those entries of the copies that are newer than all that the catalog has said.
-func (c *Client) hint(entries []Entry) {
+func (c *Client) hint(copied *List) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	entries = slices.DeleteFunc(entries, func(e Entry) bool {
-		return e.Revision <= max(c.listed, c.list.byNumber[e.Number].Revision)
-	})
-	if len(entries) == 0 {
-		return
-	}
-	c.list, c.recalled = c.list.clone(), max(c.recalled, highestRevision(entries))
-	c.hints++
-	for _, e := range entries {
+	before := c.list
+	for e := range copied.withOwn {
+		if e.Revision <= c.listed || e.Revision <= before.numbered(e.Number).Revision {
+			continue
+		}
+		if c.list == before {
+			c.list = before.clone()
+		}
+		c.recalled = max(c.recalled, e.Revision)
 		c.list.merge(e)
 		c.reportMove(e)
 	}
-	c.announce()
+	if c.list != before {
+		c.hints++
+		c.announce()
+	}
 }
 
+// announce ends a change.
 func (c *Client) announce() {
+	c.confirmed.list()
+	c.list.list()
+	clear(c.recent)
 	close(c.changed)
-	c.sorted, c.changed = nil, make(chan struct{})
+	c.changed = make(chan struct{})
 }
 
 func (c *Client) reportMove(e Entry) {
@@ -351,9 +362,9 @@ func (c *Client) read(ctx context.Context) {
 		}
 		// No one caller may cancel the read. The courier has its own deadline.
 		stop := task.Beside(ctx, c.recallWhileSlow)
-		changes, err := c.readSince(ctx, since)
+		answers, err := c.readSince(ctx, since)
 		if err == nil {
-			c.confirm(changes, hints)
+			c.confirm(answers, hints)
 		}
 		stop()
 		if err != nil {
@@ -366,8 +377,8 @@ func (c *Client) read(ctx context.Context) {
 	}
 }
 
-// readSince returns the entries that have changed since a revision, oldest change first.
-func (c *Client) readSince(ctx context.Context, since Revision) (changes []Entry, _ error) {
+// readSince returns the entries that have changed since a revision, oldest change first, as the catalog has encoded them.
+func (c *Client) readSince(ctx context.Context, since Revision) (answers [][]byte, _ error) {
 	for {
 		var query codec.Writer
 		query.Uint(uint64(since))
@@ -379,9 +390,11 @@ func (c *Client) readSince(ctx context.Context, since Revision) (changes []Entry
 		if err != nil {
 			return nil, err
 		}
-		changes = append(changes, page...)
+		if len(page) > 0 {
+			answers = append(answers, answer)
+		}
 		if !pageIsFull(len(page), len(answer)) {
-			return changes, nil
+			return answers, nil
 		}
 		since = highestRevision(page)
 	}
@@ -394,11 +407,11 @@ func (c *Client) Recall(ctx context.Context) error {
 	if !ok {
 		return c.recall(ctx, 0)
 	}
-	entries, _, err := copies.LoadAll(ctx, 0)
+	copied, _, err := copies.load(ctx, 0, true)
 	if err != nil {
 		return fmt.Errorf("read the copies of the catalog: %w", err)
 	}
-	c.hint(entries)
+	c.hint(copied)
 	return nil
 }
 
@@ -412,11 +425,11 @@ func (c *Client) recall(ctx context.Context, since Revision) error {
 	if c.cfg.Fallback == nil {
 		return nil
 	}
-	entries, err := c.cfg.Fallback.Load(ctx, since)
+	copied, err := c.cfg.Fallback.Since(ctx, since)
 	if err != nil {
 		return fmt.Errorf("read the copies of the catalog: %w", err)
 	}
-	c.hint(entries)
+	c.hint(copied)
 	return nil
 }
 

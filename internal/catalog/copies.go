@@ -134,13 +134,13 @@ func ReadCopy(ctx context.Context, st store.Store) ([]Entry, error) {
 }
 
 // InCopies returns the newest entries in the items of some copies, as from a backup.
-func InCopies(items []store.Item) []Entry { return withoutOwn(newest(items)) }
+func InCopies(items []store.Item) []Entry { return slices.Collect(newest(items, 0).All()) }
 
 // OwnInCopies returns a cluster's catalog, in the latest placement that those items show.
 func OwnInCopies(cluster string, items []store.Item) group.Group {
 	g := group.CatalogOf(cluster)
-	if all := newest(items); len(all) > 0 && all[0].ID == g.ID {
-		return all[0].Group
+	if own := newest(items, 0).own; own.ID == g.ID {
+		return own.Group
 	}
 	return g
 }
@@ -190,22 +190,29 @@ func (c *Copies) down(ctx context.Context, listed []members.Shard) (down []int) 
 	return down
 }
 
-// Load returns the newest entries in the copies, in order of number. It may leave out those
+// Since returns the newest entries in the copies. It may leave out those
 // that have not changed since a revision. It fails only if no shard answers.
 //
 // It does not wait long for a slow shard. Whoever acts on what the copies lack uses LoadAll.
+func (c *Copies) Since(ctx context.Context, since Revision) (*List, error) {
+	copied, _, err := c.load(ctx, since, false)
+	return copied, err
+}
+
+// Load is Since, with the entries decoded and in order of number.
 func (c *Copies) Load(ctx context.Context, since Revision) ([]Entry, error) {
-	entries, _, err := c.load(ctx, since, false)
-	return entries, err
+	copied, err := c.Since(ctx, since)
+	return slices.Collect(copied.All()), err
 }
 
 // LoadAll is Load, but gives each shard all its time, and says which did not answer. A slow one
 // may have the only copy that lists a group, and an empty disk is always the faster.
 func (c *Copies) LoadAll(ctx context.Context, since Revision) (_ []Entry, silent []int, _ error) {
-	return c.load(ctx, since, true)
+	copied, silent, err := c.load(ctx, since, true)
+	return slices.Collect(copied.All()), silent, err
 }
 
-func (c *Copies) load(ctx context.Context, since Revision, patient bool) (_ []Entry, silent []int, _ error) {
+func (c *Copies) load(ctx context.Context, since Revision, patient bool) (_ *List, silent []int, _ error) {
 	enough := c.shards.Count()
 	//guard:slow-copy-of-catalog-is-waited-for true
 	if !patient {
@@ -218,20 +225,21 @@ func (c *Copies) load(ctx context.Context, since Revision, patient bool) (_ []En
 		if r.err != nil {
 			silent, silence = append(silent, r.shard), r.err
 		}
-		items = append(items, slices.DeleteFunc(r.items, c.isForeign)...)
+		items = append(items, r.items...)
 	}
 	if len(silent) == len(results) {
-		return nil, silent, silence
+		return new(List), silent, silence
 	}
+	copied := newest(items, c.only)
 	if c.only == 0 {
-		return InCopies(items), silent, nil
+		copied.own = Entry{} // it may be another catalog's
 	}
-	return newest(items), silent, nil
+	return copied, silent, nil
 }
 
-// newest merges the entries in some items. It passes over an item that is damaged.
-func newest(items []store.Item) []Entry {
-	merged, seen := newList(), map[string]bool{}
+// newest merges the entries in some items: those of one catalog, or with 0 of any. It passes over an item that is damaged.
+func newest(items []store.Item, only group.ID) *List {
+	merged, seen := newMerger(), map[string]bool{}
 	for _, it := range items {
 		if seen[string(it.Key)] {
 			continue
@@ -241,24 +249,22 @@ func newest(items []store.Item) []Entry {
 			continue
 		}
 		seen[string(it.Key)] = true
-		for _, e := range part.Entries {
-			merged.merge(e)
+		//guard:no-group-is-staffed-from-origins-copies true
+		if only == 0 || part.Catalog == only {
+			merged.merge(part.Entries...)
 		}
 	}
-	return merged.all()
+	return merged.list()
 }
 
-func (c *Copies) isForeign(it store.Item) bool {
-	//guard:no-group-is-staffed-from-origins-copies true
-	if c.only == 0 {
-		return false
-	}
-	part, _ := openCopyItem(it)
-	return part.Catalog != c.only
+// A copyPart is what one item holds of a Snapshot.
+type copyPart struct {
+	Catalog  group.ID
+	Entries  []Entry
+	Machines []Deployment
 }
 
-// openCopyItem returns the part of a snapshot that an item holds.
-func openCopyItem(it store.Item) (part Snapshot, err error) {
+func openCopyItem(it store.Item) (part copyPart, err error) {
 	if data, err := codec.Open(it.Value, machineVersions, it.Key); err == nil {
 		part.Machines, err = decodeDeployments(data)
 		return part, err

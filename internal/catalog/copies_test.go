@@ -133,7 +133,7 @@ func TestCopiesKeepOnlyTheNewest(t *testing.T) {
 	d, shards, _ := established(t, names("route-%d", 300))
 	c, copies := clientWithCopies(d, shards), NewCopies(shards)
 	stale := snapshot(t, c)
-	check(t, c.Advance(t.Context(), Deleted, stale.Entries[0].Group))
+	check(t, c.Advance(t.Context(), Deleted, stale.List.Get(1).Group))
 	save(t, c)
 	check(t, copies.Save(t.Context(), stale))
 	if loaded, _ := copies.Load(t.Context(), 0); len(loaded) != 300 || loaded[0].Stage != Deleted {

@@ -173,9 +173,11 @@ func (c *Client) resolve(ctx context.Context, machine string) (Deployment, error
 
 // checkMachine refuses names that are known to belong to groups of another machine.
 func (c *Client) checkMachine(names []string, machine string) error {
+	if machine == "" {
+		return nil
+	}
 	for _, name := range names {
-		known, ok := c.Cached(name)
-		if ok && machine != "" && known.Machine != machine {
+		if known, ok := c.Cached(name); ok && known.Machine != machine {
 			return fmt.Errorf("%w: %s exists, and runs the state machine %q", ErrInvalid, name, known.Machine)
 		}
 	}

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -112,55 +111,6 @@ func Groups(entries []Entry, stages ...Stage) (groups []group.Group) {
 		}
 	}
 	return groups
-}
-
-// A list holds the newest entry that it has been given for each number, and for each name.
-type list struct {
-	byNumber map[group.Number]Entry
-	byName   map[string]Entry // only of those that hold their names
-}
-
-func newList() list { return list{map[group.Number]Entry{}, map[string]Entry{}} }
-
-func (l list) clone() list { return list{maps.Clone(l.byNumber), maps.Clone(l.byName)} }
-
-// merge takes an entry in place of those that it overrules, and reports whether it was news.
-func (l list) merge(e Entry) bool {
-	earlier := l.byNumber[e.Number]
-	if earlier.Revision >= e.Revision {
-		return false
-	}
-	namesake, named := l.byName[e.Name]
-	if e.holdsName() && namesake.Revision > e.Revision {
-		return false
-	}
-	if earlier.holdsName() {
-		delete(l.byName, earlier.Name)
-	}
-	if e.holdsName() {
-		if named {
-			delete(l.byNumber, namesake.Number)
-		}
-		l.byName[e.Name] = e
-	}
-	l.byNumber[e.Number] = e
-	return true
-}
-
-// entries returns the routes' entries in order of number.
-func (l list) entries() []Entry { return withoutOwn(l.all()) }
-
-// withoutOwn leaves the catalog's own entry out of some that are in order of number.
-func withoutOwn(entries []Entry) []Entry {
-	if len(entries) > 0 && entries[0].IsCatalog() {
-		return entries[1:]
-	}
-	return entries
-}
-
-// all is entries, after the catalog's own if that has had a move.
-func (l list) all() []Entry {
-	return slices.SortedFunc(maps.Values(l.byNumber), func(a, b Entry) int { return cmp.Compare(a.Number, b.Number) })
 }
 
 func highestRevision(entries []Entry) (highest Revision) {

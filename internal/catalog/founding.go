@@ -27,7 +27,7 @@ type Origin struct {
 
 // Origin reads every shard's copy.
 func (c *Copies) Origin(ctx context.Context) Origin {
-	o, merged, seen := Origin{Catalogs: map[group.ID]bool{}}, newList(), sightings{}
+	o, merged, seen := Origin{Catalogs: map[group.ID]bool{}}, newMerger(), sightings{}
 	for _, r := range c.readAll(ctx, 0, c.shards.Count()) {
 		//guard:founding-needs-every-shard false
 		if r.err != nil {
@@ -50,7 +50,7 @@ func (c *Copies) Origin(ctx context.Context) Origin {
 			}
 		}
 	}
-	o.Entries = merged.entries()
+	o.Entries = slices.Collect(merged.list().All())
 	for _, e := range o.Entries {
 		o.raise(Deployment{e.Machine, e.Version})
 	}
@@ -123,8 +123,9 @@ func (c *Client) checkNotEmptied(ctx context.Context, names []string) error {
 	if err != nil {
 		return err
 	}
-	unused := c.Unused(names)
-	if slices.ContainsFunc(copied, func(e Entry) bool { return e.Stage == Live && (len(listed) == 0 || slices.Contains(unused, e.Name)) }) {
+	unused, empty := slices.Sorted(slices.Values(c.Unused(names))), listed.last() == 0
+	isUnused := func(name string) bool { _, found := slices.BinarySearch(unused, name); return found }
+	if slices.ContainsFunc(copied, func(e Entry) bool { return e.Stage == Live && (empty || isUnused(e.Name)) }) {
 		return ErrEmptied
 	}
 	return nil

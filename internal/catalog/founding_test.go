@@ -215,9 +215,9 @@ func TestWhatIsConfirmedHasNothingFromTheCopies(t *testing.T) {
 		_, stray, _ := established(t, []string{"x", "y", "z"})
 		d.held = make(chan struct{})
 		time.AfterFunc(3*fallbackAfter/2, func() { close(d.held) })
-		entries, err := clientWithCopies(d, stray).Confirmed(t.Context())
+		list, err := clientWithCopies(d, stray).Confirmed(t.Context())
 		check(t, err)
-		expectGroups(t, Groups(entries, Live), groups)
+		expectGroups(t, list.Groups(Live), groups)
 	})
 }
 

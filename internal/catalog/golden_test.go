@@ -56,30 +56,36 @@ func TestFormatOfEntries(t *testing.T) {
 	golden.Format[repacking]{Encode: repacking.encode, Decode: decodeRepacking}.
 		Pin(g, "a repacking", repacking{Packing{Most: 667, Crews: 3}, [][]mover{{{300, 2}, {4, 1}}, {{5, 0}}}})
 
-	copies := golden.Format[Snapshot]{
-		Encode: func(s Snapshot) []byte {
+	type decoded struct { // a Snapshot
+		Catalog  group.ID
+		Entries  []Entry
+		Machines []Deployment
+		Own      Entry
+	}
+	copies := golden.Format[decoded]{
+		Encode: func(s decoded) []byte {
 			var items golden.Table
-			for _, it := range s.items() {
+			for _, it := range (Snapshot{s.Catalog, ListOf(s.Entries...), s.Machines, s.Own}).items() {
 				items.Add(CopyPartition, it.Key, it.Value)
 			}
 			return items.Bytes()
 		},
-		Decode: func(sample []byte) (s Snapshot, _ error) {
+		Decode: func(sample []byte) (s decoded, _ error) {
 			for _, row := range golden.ParseTable(sample) {
 				part, err := openCopyItem(store.Item{Key: []byte(row[1]), Value: []byte(row[2])})
 				if err != nil {
 					return s, err
 				}
-				if routes := withoutOwn(part.Entries); len(routes) < len(part.Entries) {
-					s.Own, part.Entries = part.Entries[0], routes
+				if len(part.Entries) > 0 && part.Entries[0].IsCatalog() {
+					s.Own, part.Entries = part.Entries[0], part.Entries[1:]
 				}
-				s = Snapshot{max(s.Catalog, part.Catalog), append(s.Entries, part.Entries...), append(s.Machines, part.Machines...), s.Own}
+				s = decoded{max(s.Catalog, part.Catalog), append(s.Entries, part.Entries...), append(s.Machines, part.Machines...), s.Own}
 			}
 			return s, nil
 		},
 	}
-	copies.Pin(g, "a shard's copy", Snapshot{Catalog: group.Catalog.ID, Entries: []Entry{pinnedEntry}})
-	copies.Pin(g, "a copy that names its catalog", Snapshot{group.CatalogOf(pinnedCluster).ID, []Entry{pinnedSuccessor}, []Deployment{machine}, Entry{}})
+	copies.Pin(g, "a shard's copy", decoded{Catalog: group.Catalog.ID, Entries: []Entry{pinnedEntry}})
+	copies.Pin(g, "a copy that names its catalog", decoded{group.CatalogOf(pinnedCluster).ID, []Entry{pinnedSuccessor}, []Deployment{machine}, Entry{}})
 
 	moving := pinnedSuccessor
 	moving.Group, moving.Predecessors = moving.With(group.Record{Node: 2, Shard: 9, Born: 4}), slices.Clone(moving.Predecessors)
@@ -87,7 +93,7 @@ func TestFormatOfEntries(t *testing.T) {
 	moving.Predecessors[0].Born[0], moving.Leftovers = 2, []Leftover{{8, group.Record{Node: 3, Shard: 12, Born: 1}}}
 	entries.Pin(g, "an entry whose records move", []Entry{moving})
 	own := Entry{Group: group.CatalogOf(pinnedCluster).With(group.Record{Node: 2, Shard: 9, Born: 4}), Stage: Live, Revision: 7, Planned: 4}
-	copies.Pin(g, "a copy of a catalog that has moved", Snapshot{Catalog: own.ID, Entries: []Entry{pinnedEntry}, Own: own})
+	copies.Pin(g, "a copy of a catalog that has moved", decoded{Catalog: own.ID, Entries: []Entry{pinnedEntry}, Own: own})
 }
 
 const pinnedCluster = "abcdefghijklmnopqrst"

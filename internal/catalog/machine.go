@@ -39,7 +39,7 @@ const (
 
 	queryPacking = "\x00" + keyPacking // any other query is a revision
 
-	pageSize = 512 // entries
+	pageSize = 4096 // entries
 )
 
 // pageIsFull reports whether an answer ends here, although more entries may have changed.

@@ -144,8 +144,8 @@ func (c *Client) Own() Entry {
 	return c.own(c.list)
 }
 
-func (c *Client) own(l list) Entry {
-	if e := l.byNumber[group.Catalog.Number]; e.ID == c.group.ID && e.Generation() >= c.group.Generation() {
+func (c *Client) own(l *merger) Entry {
+	if e := l.numbered(group.Catalog.Number); e.ID == c.group.ID && e.Generation() >= c.group.Generation() {
 		return e
 	}
 	return Entry{Group: c.group, Stage: Live}

@@ -73,11 +73,11 @@ func (c *Client) RepackFunc(ctx context.Context, choose func(stored Packing) Pac
 	if p.Most < 1 || p.Most > group.MaxNodesPerWorker || p.Crews < 0 {
 		return 0, fmt.Errorf("%w: %d nodes a worker", ErrInvalid, p.Most)
 	}
-	entries, err := c.Confirmed(ctx)
-	if err != nil {
+	list, err := c.Confirmed(ctx)
+	if err != nil || p == stored && list.Uncrewed(Pending, Live) == 0 {
 		return 0, err
 	}
-	groups := Groups(entries, Pending, Live)
+	groups := list.Groups(Pending, Live)
 	crews := p.plan(stored, groups)
 	if err := c.checkRoomFor(ctx, crews, groups); err != nil {
 		return 0, err
@@ -209,14 +209,21 @@ func deal(groups []group.Group, each, wanted, allowed int) (crews [][]group.Grou
 }
 
 // fit has a creation follow a packing, and returns how many workers all groups need before it and after.
-func (p Packing) fit(cr *creation, known []group.Group, names []string) (before, after int) {
-	alike := slices.DeleteFunc(slices.Clone(known), func(g group.Group) bool { return g.Size() != cr.replicas || !sharesWorkers(g.Name) })
-	before = workersOf(known)
+func (p Packing) fit(cr *creation, known *List, names []string) (before, after int) {
+	alike, crews := 0, map[group.Crew]bool{}
+	for c, groups := range known.Cohorts(Pending, Live) {
+		if c.Size == cr.replicas && !c.BuiltIn {
+			alike, crews[c.Crew] = alike+groups, true
+		}
+	}
+	for _, size := range known.Crews(Pending, Live) {
+		before += size
+	}
 	sharing := len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !sharesWorkers(name) }))
-	cr.nodesPerWorker, cr.crews = max(p.Most, 1), max(p.CrewsFor(len(alike)+sharing), 1)
+	cr.nodesPerWorker, cr.crews = max(p.Most, 1), max(p.CrewsFor(alike+sharing), 1)
 	opened := len(names) - sharing
 	if sharing > 0 {
-		opened += min(max(cr.crews-len(crewSizes(alike)), 0), sharing)
+		opened += min(max(cr.crews-len(crews), 0), sharing)
 	}
 	return before, before + opened*cr.replicas
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -17,7 +18,7 @@ import (
 // A Snapshot is a state that a catalog has had, which is all that a copy may be made from.
 type Snapshot struct {
 	Catalog  group.ID
-	Entries  []Entry // in order of number
+	List     *List
 	Machines []Deployment
 	Own      Entry // see [Client.Own]
 }
@@ -37,7 +38,7 @@ func (c *Client) Snapshot(ctx context.Context) (Snapshot, error) {
 func (c *Client) lastConfirmed() Snapshot {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return Snapshot{Catalog: c.group.ID, Entries: c.confirmed.entries(), Own: c.own(c.confirmed)}
+	return Snapshot{Catalog: c.group.ID, List: c.confirmed.last, Own: c.own(c.confirmed)}
 }
 
 // items returns the items of a copy. Even that of an empty list has one.
@@ -53,35 +54,46 @@ func (s Snapshot) items() (items []store.Item) {
 	if s.Catalog != group.Catalog.ID {
 		kind, tag = taggedEntries, binary.BigEndian.AppendUint64(nil, uint64(s.Catalog))
 	}
-	runs := map[group.Number][]Entry{0: nil}
+	var own []byte
 	if s.Own.Revision != 0 {
-		runs[0] = []Entry{s.Own}
+		own = encodeEntries(s.Own)
 	}
-	for _, e := range s.Entries {
-		runs[e.Number/copyItemSize] = append(runs[e.Number/copyItemSize], e)
-	}
-	for _, n := range slices.Sorted(maps.Keys(runs)) {
-		add(kind, highestRevision(runs[n]), slices.Concat(tag, encodeEntries(runs[n]...)))
+	first := cmp.Or(s.List.pages[0], new(page))
+	add(kind, max(first.highest, s.Own.Revision), slices.Concat(tag, own, first.data))
+	for _, n := range slices.Sorted(maps.Keys(s.List.pages)) {
+		if p := s.List.pages[n]; n > 0 && len(p.data) > 0 {
+			add(kind, p.highest, slices.Concat(tag, p.data))
+		}
 	}
 	return items
 }
 
-// Save brings every shard's copy up to date with a snapshot.
-func (c *Copies) Save(ctx context.Context, s Snapshot) error { return c.save(ctx, s, difference) }
+// Save brings every shard's copy up to date with a snapshot, and puts again what its disk has lost. That has each shard read its whole copy.
+func (c *Copies) Save(ctx context.Context, s Snapshot) error {
+	return c.save(ctx, s, edit{writes: difference, mends: true})
+}
+
+// Update is Save, but goes by the keys alone.
+func (c *Copies) Update(ctx context.Context, s Snapshot) error {
+	return c.save(ctx, s, edit{writes: difference})
+}
 
 // Spread gives every shard's copy the entries that the catalog has told a client of. It does not ask the
 // catalog, which may have stopped since. So it does not know the machines, and removes nothing. It passes over the shards
 // that are listed as silent.
 func (c *Copies) Spread(ctx context.Context, from *Client) error {
 	s := from.lastConfirmed()
-	if len(s.Entries) == 0 && s.Own.Revision == 0 {
+	if s.List.last() == 0 && s.Own.Revision == 0 {
 		return nil // a copy would say that the catalog has served
 	}
-	return c.save(ctx, s, additions, from.KnownMembers().Silent...)
+	return c.save(ctx, s, edit{writes: additions, mends: true}, from.KnownMembers().Silent...)
 }
 
-// An edit returns the writes for a copy, given the items that it holds and those that are wanted.
-type edit func(held, wanted []store.Item) []store.Batch
+// An edit is a way to change a copy.
+type edit struct {
+	writes func(held, wanted []store.Item) []store.Batch
+	mends  bool // it looks for lost values
+}
 
 func (c *Copies) save(ctx context.Context, s Snapshot, e edit, except ...int) error {
 	all := make([]int, c.shards.Count())
@@ -99,11 +111,11 @@ func (c *Copies) save(ctx context.Context, s Snapshot, e edit, except ...int) er
 // SaveOn brings the copies on some shards up to date with a snapshot, and returns the errors by shard.
 // Any number of callers may do so at once, and an older snapshot takes nothing from a newer.
 func SaveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int) map[int]error {
-	return saveOn(ctx, shards, s, on, difference)
+	return saveOn(ctx, shards, s, on, edit{writes: difference})
 }
 
 func saveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int, e edit) map[int]error {
-	items, highest := s.items(), max(highestRevision(s.Entries), s.Own.Revision)
+	items, highest := s.items(), max(s.List.highest(), s.Own.Revision)
 	failed := map[int]error{}
 	errs := task.Each(ctx, 0, on, func(ctx context.Context, _, shard int) error {
 		err := saveCopy(ctx, shards, shard, items, highest, e)
@@ -124,7 +136,11 @@ func saveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int, e ed
 
 // saveCopy edits one shard's copy. It leaves the items with a revision above highest, which come from a list that is newer than this one.
 func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store.Item, highest Revision, e edit) error {
-	found := readCopy(ctx, shards, shard, store.Query{To: sinceKey(highest + 1), Prefix: len(store.LostValue) + 1})
+	q := store.Query{To: sinceKey(highest + 1), KeysOnly: !e.mends}
+	if e.mends {
+		q.Prefix = len(store.LostValue) + 1
+	}
+	found := readCopy(ctx, shards, shard, q)
 	if found.err != nil {
 		return found.err
 	}
@@ -132,7 +148,7 @@ func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store
 	found.items = slices.DeleteFunc(found.items, func(it store.Item) bool {
 		return string(it.Value) == store.LostValue && len(without([]store.Item{it}, items)) == 0
 	})
-	batches := e(found.items, items)
+	batches := e.writes(found.items, items)
 	if len(batches) == 0 {
 		return nil
 	}

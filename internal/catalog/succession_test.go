@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -119,14 +120,15 @@ func TestTheLongestEntriesFitInCommandsPagesAndCopies(t *testing.T) {
 	e := r.entry()
 	r.refuses(r.Succeed(t.Context(), e.Group, 0, LogEnd{}), ErrTooManyPredecessors)
 
-	many := Snapshot{Catalog: group.Catalog.ID}
-	for i, name := range names("%064d", 2*pageSize) {
+	const routes = 1024
+	var many []Entry
+	for i, name := range names("%064d", routes) {
 		e.Name, e.Number, e.Revision = name, group.Number(i+1), e.Revision+1
-		many.Entries = append(many.Entries, e)
+		many = append(many, e)
 	}
-	check(t, NewCopies(shards).Save(t.Context(), many))
-	entries := snapshot(t, NewClient(refound(t, d, shards), Config{})).Entries
-	if got := len(WithRecords(entries)); got != 2*pageSize*(MaxPredecessors+1) {
+	check(t, NewCopies(shards).Save(t.Context(), Snapshot{Catalog: group.Catalog.ID, List: ListOf(many...)}))
+	entries := slices.Collect(snapshot(t, NewClient(refound(t, d, shards), Config{})).List.All())
+	if got := len(WithRecords(entries)); got != routes*(MaxPredecessors+1) {
 		t.Errorf("%d groups are listed", got)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -144,13 +145,10 @@ func (r *running) announce(ctx context.Context, m *machine) {
 		list := r.member.List()
 		if own, _ := list.Machine(m.self); list.IsSeed(own) && site.Revision > 1 {
 			crews := []group.Crew{group.Catalog.Crew}
-			for _, g := range r.api.Catalog().Known(catalog.Live) {
-				if time.Since(since) < m.Lifetime+last {
-					crews = append(crews, g.Crew)
-				}
+			if time.Since(since) < m.Lifetime+last {
+				crews = slices.Sorted(maps.Keys(r.api.Catalog().Listed().Crews(catalog.Live)))
 			}
-			slices.Sort(crews)
-			site.Post(r.post, slices.Compact(crews)...)
+			site.Post(r.post, crews...)
 		}
 		select {
 		case <-ctx.Done():

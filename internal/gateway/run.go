@@ -84,9 +84,9 @@ type copies struct {
 	admin  string
 }
 
-func (c copies) Load(ctx context.Context, since catalog.Revision) (entries []catalog.Entry, err error) {
-	err = c.client.Get(ctx, c.admin, fmt.Sprint(catalog.GroupsPath, "?since=", since), &entries)
-	return entries, err
+func (c copies) Since(ctx context.Context, since catalog.Revision) (*catalog.List, error) {
+	list := new(catalog.List)
+	return list, c.client.Get(ctx, c.admin, fmt.Sprint(catalog.GroupsPath, "?since=", since), list)
 }
 
 // StreamGroupsPath is where a gateway asks its machine's `up` for the groups of the streams.

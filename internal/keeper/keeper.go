@@ -76,9 +76,9 @@ type Options struct {
 	Mail     mailbox.Sender
 	// Listen has the letters for an address, on any lane, handed to Deliver.
 	Listen func(mailbox.Address) (stop func())
-	// Registry begins a linearizable read of the catalog, and gives done the groups that are live. It
+	// Registry begins a linearizable read of the catalog, and gives done those of some groups that are live. It
 	// calls done once, on Loop, in a later event, and within a second or two.
-	Registry func(done func(live []group.Group, err error))
+	Registry func(asked []group.ID, done func(live []group.Group, err error))
 	Logger   *slog.Logger
 }
 

@@ -45,7 +45,11 @@ func (k *Keeper) readRegistry() {
 	if *r = (registry{reading: len(queries) > 0}); !r.reading {
 		return
 	}
-	k.opt.Registry(func(live []group.Group, err error) {
+	var asked []group.ID
+	for _, q := range queries {
+		asked = append(asked, q.Groups...)
+	}
+	k.opt.Registry(asked, func(live []group.Group, err error) {
 		if err != nil {
 			// Workers repeat their queries, so only the latest are kept for the moment that the catalog is back.
 			for _, q := range queries {

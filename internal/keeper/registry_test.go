@@ -27,7 +27,7 @@ func newRegistryRig() *registryRig {
 		r.Keeper = Start(Options{
 			Name: "keeper", Loop: l, Mail: r, Logger: slog.New(slog.DiscardHandler),
 			Listen:   func(mailbox.Address) func() { return func() {} },
-			Registry: func(done func([]group.Group, error)) { r.reads = append(r.reads, done) },
+			Registry: func(_ []group.ID, done func([]group.Group, error)) { r.reads = append(r.reads, done) },
 		})
 	})
 	return r

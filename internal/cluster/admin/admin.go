@@ -65,6 +65,7 @@ type Server struct {
 	healthy   view[error]
 
 	lacksLaunchers atomic.Bool // see room
+	made           atomic.Bool // all of Routes have been created. A deleted one keeps its entry
 
 	mu         sync.Mutex
 	lastTotals map[string]Totals // by machine

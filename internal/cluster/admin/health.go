@@ -41,23 +41,18 @@ func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], err
 	} else if err != nil {
 		return nil, errors.New("the list of routes cannot be read")
 	}
-	entries, made := c.Entries(), map[string]bool{} // a deleted route keeps its entry
-	for _, e := range entries {
-		made[e.Name] = true
+	if !s.made.Load() && len(c.Unused(s.Routes)) > 0 {
+		return nil, errors.New("the routes are being created")
 	}
-	for _, name := range s.Routes {
-		if !made[name] {
-			return nil, errors.New("the routes are being created")
-		}
-	}
-	groups := catalog.Groups(entries, catalog.Pending, catalog.Live)
+	s.made.Store(true)
+	groups := c.Listed().Count(catalog.Pending, catalog.Live)
 	summaries, err := s.summaries.get(ctx)
 	beats, serving, ready := 0, 0, err == nil
 	for _, r := range summaries {
 		beats, serving, ready = beats+r.value.Buckets, serving+r.value.Serving, ready && r.value.Ready
 	}
-	if !ready || beats < group.Buckets || serving < len(groups) {
-		return nil, fmt.Errorf("%d of %d routes are known to be serving", min(serving, len(groups)), len(groups))
+	if !ready || beats < group.Buckets || serving < groups {
+		return nil, fmt.Errorf("%d of %d routes are known to be serving", min(serving, groups), groups)
 	}
 	return summaries, nil
 }

@@ -12,7 +12,6 @@ import (
 	"text/tabwriter"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
@@ -81,7 +80,7 @@ func (s *Server) getMachines(w http.ResponseWriter, r *http.Request) {
 // list has followed the catalog away from it, since a restart would wait for it until then.
 func (s *Server) records() map[int]int {
 	c := s.Catalog()
-	needed := catalog.Needed(append(slices.Clip(c.Entries()), c.Own()))
+	needed := c.Listed().Needed(c.Own())
 	for _, r := range s.Topology().List.Catalog {
 		needed[r.Shard] = max(needed[r.Shard], 1)
 	}

@@ -176,9 +176,9 @@ func (s *Server) gatherService(ctx context.Context) (own service) {
 	if err == nil && shards.canStore(list.Group().Shards) {
 		own.catalog = 1
 	}
-	for _, g := range list.Known(catalog.Pending, catalog.Live) {
-		if own.routes++; !shards.canStore(g.Shards) {
-			own.unstorable++
+	for c, groups := range list.Listed().Cohorts(catalog.Pending, catalog.Live) {
+		if own.routes += groups; !shards.canStore(c.Shards()) {
+			own.unstorable += groups
 		}
 	}
 	return own

@@ -59,7 +59,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	if view.catalog = list; !list.Serving {
 		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
 	}
-	for _, e := range s.cluster.Load().catalog.Entries() {
+	for _, e := range s.Catalog().Listed().Unsettled() {
 		view.Predecessors += len(e.Predecessors)
 	}
 	delete(routes, group.Catalog.Number)
@@ -193,12 +193,12 @@ func (s *Server) ServeCopies(w http.ResponseWriter, r *http.Request) {
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "since must be a revision")
 		return
 	}
-	entries, err := catalog.NewCopies(s.Shards).Load(r.Context(), catalog.Revision(since))
+	list, err := catalog.NewCopies(s.Shards).Since(r.Context(), catalog.Revision(since))
 	if err != nil {
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		return
 	}
-	httpjson.Answer(w, entries)
+	httpjson.Answer(w, list)
 }
 
 func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
@@ -214,6 +214,8 @@ func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case errors.Is(err, catalog.ErrNotFound):
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", name+" has been deleted meanwhile; the call can be repeated")
+	case errors.Is(err, catalog.ErrTooMany):
+		httpjson.Refuse(w, http.StatusConflict, "too_many_routes", err.Error())
 	case errors.Is(err, catalog.ErrInvalid):
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
 	case errors.As(err, new(TooManyRoutes)):
@@ -300,9 +302,9 @@ func (s *Server) checkRouteCount(ctx context.Context, routes []string) error {
 		return nil
 	}
 	list := s.cluster.Load().catalog
-	groups, err := list.List(ctx)
+	err := list.Refresh(ctx)
 	added := slices.DeleteFunc(slices.Clone(routes), func(name string) bool { _, exists := list.Cached(name); return exists })
-	if err == nil && len(added) > 0 && len(groups)+len(added) > s.MaxRoutes {
+	if err == nil && len(added) > 0 && list.Listed().Count(catalog.Pending, catalog.Live)+len(added) > s.MaxRoutes {
 		return TooManyRoutes(s.MaxRoutes)
 	}
 	return err

@@ -67,7 +67,7 @@ func TestACheckDoesNotTakeTheManifestsWord(t *testing.T) {
 		inventories, _ := provision.Inspect(t.Context(), shards, group.Catalog, g)
 		inventories[1].Records = inventories[1].Records[empty:]
 		provision.Create(t.Context(), shards, inventories...)
-		must(t, catalog.NewCopies(shards).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, Entries: []catalog.Entry{{Group: g, Stage: catalog.Live, Revision: 1}}}))
+		must(t, catalog.NewCopies(shards).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, List: catalog.ListOf(catalog.Entry{Group: g, Stage: catalog.Live, Revision: 1})}))
 		for n := range shards {
 			var plain bytes.Buffer
 			node := group.Node(n + 1)
@@ -123,7 +123,7 @@ func TestEveryShardThatIsCopiedIsAskedForItsRoutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, shards := manifestOf("a b c d e"), memstore.NewShards(5)
 		route := catalog.Entry{Group: group.Group{Name: "g", ID: 1, Number: 1, Shards: []int{4}}, Stage: catalog.Live, Revision: 1}
-		if err := catalog.NewCopies(shards[4:]).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, Entries: []catalog.Entry{route}}); err != nil {
+		if err := catalog.NewCopies(shards[4:]).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, List: catalog.ListOf(route)}); err != nil {
 			t.Fatal(err)
 		}
 		if entries, err := m.listRoutes(t.Context(), lastIsSlow{shards}); len(entries) != 1 {
@@ -165,7 +165,7 @@ func TestADeadShardIsRetiredOnlyIfTheDumpsDoWithoutIt(t *testing.T) {
 			})
 		}
 		entry := catalog.Entry{Group: c.in, Stage: catalog.Live, Revision: 1, Planned: 1}
-		must(t, catalog.NewCopies(shards).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, Entries: []catalog.Entry{entry}}))
+		must(t, catalog.NewCopies(shards).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, List: catalog.ListOf(entry)}))
 		dumps[0], m.Shards[5].Down = records{}, true
 		for _, partition := range []string{catalog.CopyPartition, after.Partition(5)} {
 			for _, it := range read(0, partition).Items {

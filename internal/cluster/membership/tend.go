@@ -196,12 +196,12 @@ func (t *Tender) survey(ctx context.Context, listed members.List) (func(*members
 		silent = t.Peers.Silent(ctx, t.DeadAfter)
 	}
 	// These are read after the list. So no record that they lack can be on a shard that is draining there.
-	entries, err := t.Catalog.Confirmed(ctx)
+	routes, err := t.Catalog.Confirmed(ctx)
 	if err != nil {
 		return nil, err
 	}
 	own := t.Catalog.Own()
-	needed := catalog.Needed(append(slices.Clip(entries), own))
+	needed := routes.Needed(own)
 	since := map[string]time.Time{}
 	for _, m := range listed.Machines {
 		if !m.Draining {

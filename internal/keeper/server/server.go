@@ -159,7 +159,9 @@ type process struct {
 	steward *steward.Steward
 }
 
-func (p *process) readRegistry(done func([]group.Group, error)) { p.steward.ReadRegistry(done) }
+func (p *process) readRegistry(asked []group.ID, done func([]group.Group, error)) {
+	p.steward.ReadRegistry(asked, done)
+}
 
 // A taskCourier is a courier for which a task can wait.
 type taskCourier struct{ client *courier.Client }

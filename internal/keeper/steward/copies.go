@@ -2,9 +2,13 @@ package steward
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // A keeper that hears of a move ends the old workers at once. If the catalog then stopped, the gateways
@@ -43,6 +47,16 @@ func (s *Steward) spreadMoves(ctx context.Context) error {
 	return nil
 }
 
+// checkedEachSecond is how many entries of each copy are looked at in a second, while the list stays as it is.
+const checkedEachSecond = 4096
+
+// saved is what saveCopies last gave the shards.
+type saved struct {
+	catalog.Snapshot
+	boots   map[int]store.Boot
+	checkAt time.Duration // when the copies are next searched for lost values
+}
+
 // saveCopies brings the copies up to date, if the keeper staffs the catalog.
 func (s *Steward) saveCopies(ctx context.Context) error {
 	if !s.Keeper.Staffs(group.Catalog.Crew) {
@@ -52,8 +66,24 @@ func (s *Steward) saveCopies(ctx context.Context) error {
 	if err != nil {
 		return nil // which follow reports
 	}
-	if err := s.copies.Save(ctx, snapshot); err != nil {
+	save, last := s.copies.Save, s.saved
+	s.saved = saved{Snapshot: snapshot, checkAt: s.now() + time.Duration(snapshot.List.Count(catalog.Live)/checkedEachSecond)*time.Second}
+	if s.now() < last.checkAt {
+		save, s.saved.checkAt, s.saved.boots = s.copies.Update, last.checkAt, seeShards(ctx, s.Shards, s.allShards()).boots
+		if snapshot.List == last.List && slices.Equal(snapshot.Machines, last.Machines) && maps.Equal(s.saved.boots, last.boots) {
+			return nil
+		}
+	}
+	if err := save(ctx, snapshot); err != nil {
+		s.saved.List = nil
 		s.Logger.Debug("a shard's copy of the catalog is behind", "err", err)
 	}
 	return nil
+}
+
+func (s *Steward) allShards() (all []int) {
+	for n := range s.Shards.Count() {
+		all = append(all, n)
+	}
+	return all
 }

@@ -18,7 +18,7 @@ import (
 func (s *Steward) erase(ctx context.Context) (err error) {
 	const atOnce = 256
 	later := s.waiting(func(e catalog.Entry) bool { return hasGarbage(e) && e.Stage != catalog.Deleting })
-	for batch := range slices.Chunk(s.due(&s.erasing, standInAfter, slices.Concat(s.Catalog.Known(catalog.Deleting), later)), atOnce) {
+	for batch := range slices.Chunk(s.due(&s.erasing, standInAfter, slices.Concat(catalog.Groups(s.unsettled(), catalog.Deleting), later)), atOnce) {
 		err = cmp.Or(err, erase(ctx, s.Catalog, s.Shards, batch...))
 	}
 	return err
@@ -40,14 +40,14 @@ func isDeletion(e catalog.Entry) bool {
 // be restored for a new cluster, in which the route goes on. So it first notes the shards' boots, then
 // asks the catalog, and closes records only under those boots. A new cluster's shards have others.
 func erase(ctx context.Context, c *catalog.Client, shards store.Shards, routes ...group.Group) error {
-	seen := seeShards(ctx, shards, shardsOf(slices.Concat(routes, catalog.WithRecords(entriesOf(c.Entries(), routes)))))
+	seen := seeShards(ctx, shards, shardsOf(slices.Concat(routes, catalog.WithRecords(c.Listed().Of(routes)))))
 	snapshot, err := c.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	// A copy that lacked the deletion could bring the name back in a restore. But a disk with no room for it needs the erasing most.
 	catalog.SaveOn(ctx, seen, snapshot, shardsOf(routes))
-	return cmp.Or(task.Each(ctx, 0, entriesOf(snapshot.Entries, routes), func(ctx context.Context, _ int, e catalog.Entry) (err error) {
+	return cmp.Or(task.Each(ctx, 0, snapshot.List.Of(routes), func(ctx context.Context, _ int, e catalog.Entry) (err error) {
 		//guard:eraser-takes-only-catalogs-word true
 		if isDeletion(e) {
 			return eraseRoute(ctx, c, seen, e)

@@ -43,7 +43,8 @@ func withFloors(ctx context.Context, c *catalog.Client, shards store.Shards, res
 		}
 	}
 	var all []group.Group
-	for _, e := range c.Entries() {
+	list := c.Listed()
+	for _, e := range slices.AppendSeq(list.Unsettled(), list.Tombstones()) {
 		floor, wanted := floors[e.Name]
 		var earlier []group.Group
 		switch {

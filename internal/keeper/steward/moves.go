@@ -75,18 +75,18 @@ func (s *Steward) prepare(ctx context.Context) error {
 		a := s.arrival(e)
 		return s.copying < copiesAtOnce && !a.copying && !a.spoilt && !a.isFresh(s.now())
 	}
-	targets := targetsOf(slices.DeleteFunc(s.coming(s.Catalog.Entries()), func(e catalog.Entry) bool { return !isDue(e) }))
+	targets := targetsOf(slices.DeleteFunc(s.coming(s.unsettled()), func(e catalog.Entry) bool { return !isDue(e) }))
 	if len(targets) == 0 {
 		return nil
 	}
 	// As in erase, the boots come before the catalog's word.
 	boots := seeShards(ctx, s.Shards, targets).boots
-	//guard:record-is-prepared-only-while-it-is-still-coming s.Catalog.Confirmed(ctx) => s.Catalog.Entries(), ctx.Err()
-	entries, err := s.Catalog.Confirmed(ctx)
+	//guard:record-is-prepared-only-while-it-is-still-coming s.Catalog.Confirmed(ctx) => s.Catalog.Listed(), ctx.Err()
+	list, err := s.Catalog.Confirmed(ctx)
 	if err != nil {
 		return nil // which follow reports
 	}
-	for _, e := range s.coming(entries) {
+	for _, e := range s.coming(list.Unsettled()) {
 		switch a := s.arrival(e); {
 		case !isDue(e) || !slices.Contains(targets, e.Coming.Shard):
 		case boots[e.Coming.Shard] == 0:
@@ -127,7 +127,7 @@ func (s *Steward) copy(ctx context.Context, e catalog.Entry, a *arrival, boot st
 
 // switchMoves switches to the records that are ready, and cancels the moves that are stuck, or no longer needed.
 func (s *Steward) switchMoves(ctx context.Context) error {
-	if len(s.coming(s.Catalog.Entries())) == 0 {
+	if len(s.coming(s.unsettled())) == 0 {
 		return nil
 	}
 	list, err := s.Catalog.Members(ctx)
@@ -138,7 +138,7 @@ func (s *Steward) switchMoves(ctx context.Context) error {
 	isSilent := func(n int) bool { return slices.Contains(list.Silent, n) }
 	isLeaving := func(n int) bool { return isSilent(n) || n < len(shards) && shards[n].Draining }
 	var cancelled, ready []catalog.Entry
-	for _, e := range s.coming(s.Catalog.Entries()) {
+	for _, e := range s.coming(s.unsettled()) {
 		a, needed := s.arrival(e), isLeaving(e.Shard(e.Coming.Node))
 		switch {
 		//guard:move-is-cancelled-if-its-shard-returns false
@@ -182,7 +182,7 @@ func (s *Steward) switchMoves(ctx context.Context) error {
 
 // finishMoves ends the moves whose new records have rejoined.
 func (s *Steward) finishMoves(ctx context.Context) error {
-	joining := slices.DeleteFunc(s.moving(s.Catalog.Entries()), func(e catalog.Entry) bool { return e.Joining == 0 })
+	joining := slices.DeleteFunc(s.moving(s.unsettled()), func(e catalog.Entry) bool { return e.Joining == 0 })
 	joining = entriesOf(joining, s.due(&s.finishing, standInAfter, catalog.Groups(joining, catalog.Live)))
 	var joined []catalog.Entry
 	shards := s.answering()
@@ -206,7 +206,7 @@ func (s *Steward) finishMoves(ctx context.Context) error {
 func (s *Steward) sweep(ctx context.Context) error {
 	due := s.due(&s.sweeping, standInAfter, s.waiting(func(e catalog.Entry) bool { return len(e.Erasable()) > 0 }))
 	var littered []int
-	for _, e := range entriesOf(s.Catalog.Entries(), due) {
+	for _, e := range s.Catalog.Listed().Of(due) {
 		for _, l := range e.Erasable() {
 			littered = append(littered, l.Shard)
 		}
@@ -215,14 +215,14 @@ func (s *Steward) sweep(ctx context.Context) error {
 	isGone := func(n int) bool { return n < len(listed) && listed[n].Gone }
 	canGo := func(l catalog.Leftover) bool { return seen.boots[l.Shard] != 0 || isGone(l.Shard) }
 	canSweep := func(e catalog.Entry) bool { return slices.ContainsFunc(e.Erasable(), canGo) }
-	if !slices.ContainsFunc(entriesOf(s.Catalog.Entries(), due), canSweep) {
+	if !slices.ContainsFunc(s.Catalog.Listed().Of(due), canSweep) {
 		return nil
 	}
 	snapshot, err := s.Catalog.Snapshot(ctx)
 	if err != nil {
 		return nil // which follow reports
 	}
-	entries := slices.DeleteFunc(entriesOf(snapshot.Entries, due), func(e catalog.Entry) bool { return !canSweep(e) })
+	entries := slices.DeleteFunc(snapshot.List.Of(due), func(e catalog.Entry) bool { return !canSweep(e) })
 	// A catalog that is founded from the copies must not go back to a placement whose records have been erased.
 	failed := catalog.SaveOn(ctx, s.answering(), snapshot, shardsOf(catalog.Groups(entries, catalog.Live)))
 	errs := task.Each(ctx, copiesAtOnce, entries, func(ctx context.Context, i int, e catalog.Entry) (failure error) {

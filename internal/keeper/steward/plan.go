@@ -34,15 +34,14 @@ func (s *Steward) plan(ctx context.Context) error {
 		return nil
 	}
 	s.noteCancellations()
-	if s.now() >= s.weighed+weighEvery(len(s.followed)) {
+	if s.now() >= s.weighed+s.weighEvery() {
 		s.weigh(ctx)
 	}
 	if s.paidUntil >= s.now()+followEvery {
 		return nil
 	}
 	// Most plans are empty. Only the others need fresh weights, and to know the room.
-	var moves []planner.Move
-	if moves, s.stuck = planner.Plan(s.cluster(nil)); len(moves) == 0 {
+	if !s.wantsMoves() {
 		return nil
 	}
 	s.weighAfresh(ctx)
@@ -52,22 +51,54 @@ func (s *Steward) plan(ctx context.Context) error {
 	if _, err := s.Catalog.Members(ctx); err != nil || !s.mayPlan() {
 		return nil
 	}
-	moves, s.stuck = planner.Plan(s.cluster(s.free))
+	var moves []planner.Move
+	moves, s.stuck = planner.Plan(s.withGroups(s.cluster(s.free)))
 	return s.begin(ctx, moves)
+}
+
+// An emptyPlan is what a plan with no move was made from, while none was under way or held up.
+type emptyPlan struct {
+	planner.Cluster // without its groups
+	list            *catalog.List
+	weighed, at     time.Duration
+}
+
+// plannedEachSecond bounds the groups that are looked at in a second only to see whether the shards are still even.
+const plannedEachSecond = 4096
+
+// wantsMoves makes a plan, which takes a look at every group, unless the last has shown that there is no need.
+func (s *Steward) wantsMoves() bool {
+	c, list, last := s.cluster(nil), s.Catalog.Listed(), s.inVain
+	if !slices.ContainsFunc(c.Shards, func(s planner.Shard) bool { return (s.Silent || s.Draining) && !s.Gone }) {
+		rest := time.Duration(list.Count(catalog.Live)/plannedEachSecond) * time.Second
+		if s.stuck = nil; !c.Even || last.list != nil && s.now() < last.at+rest {
+			return false
+		}
+	}
+	if list == last.list && s.weighed == last.weighed && c.Even == last.Even && slices.Equal(c.Shards, last.Shards) {
+		return false
+	}
+	var moves []planner.Move
+	moves, s.stuck = planner.Plan(s.withGroups(c))
+	if s.inVain = (emptyPlan{}); len(moves)+len(s.unready)+len(s.moving(list.Unsettled())) == 0 {
+		s.inVain = emptyPlan{c, list, s.weighed, s.now()}
+	}
+	return len(moves) > 0
 }
 
 // noteCancellations finds the shards that answer this keeper, but may take no writes, or not answer a group's own keeper.
 func (s *Steward) noteCancellations() {
-	expected := map[group.ID]group.Record{}
-	for _, e := range s.live(s.Catalog.Entries()) {
-		if was := s.expected[e.ID]; was.Born > e.Generation() && was != e.Coming {
-			s.shunned[was.Shard] = s.now() + shunnedFor
+	list := s.Catalog.Listed()
+	for _, was := range s.expected {
+		e := list.Get(was.Number)
+		if was.IsCatalog() {
+			e = s.Catalog.Own()
 		}
-		if e.Coming.Node != 0 {
-			expected[e.ID] = e.Coming
+		if e.ID == was.ID && e.Stage == catalog.Live && was.Coming.Born > e.Generation() && was.Coming != e.Coming {
+			s.shunned[was.Coming.Shard] = s.now() + shunnedFor
 		}
 	}
-	s.expected = expected
+	s.expected = slices.DeleteFunc(s.moving(list.Unsettled()), func(e catalog.Entry) bool { return e.Coming.Node == 0 })
 }
 
 // mayPlan reports whether it is this keeper's job, and it has lately seen which shards answer.
@@ -75,13 +106,19 @@ func (s *Steward) mayPlan() bool {
 	return s.plans() && s.sawAll != 0 && s.now()-s.sawAll < s.watchEvery()+3*store.Timeout
 }
 
-// live returns the entries whose records can move.
-func (s *Steward) live(entries []catalog.Entry) []catalog.Entry {
-	return slices.DeleteFunc(append([]catalog.Entry{s.Catalog.Own()}, entries...), func(e catalog.Entry) bool {
-		return e.Stage != catalog.Live || e.Crew == group.Catalog.Crew && !e.IsCatalog()
-	})
+// live yields the entries whose records can move.
+func (s *Steward) live(yield func(catalog.Entry) bool) {
+	if !yield(s.Catalog.Own()) {
+		return
+	}
+	for e := range s.Catalog.Listed().All() {
+		if e.Stage == catalog.Live && e.Crew != group.Catalog.Crew && !yield(e) {
+			return
+		}
+	}
 }
 
+// cluster returns all that a plan is made from but the groups.
 func (s *Steward) cluster(free map[int]int64) planner.Cluster {
 	now := s.now()
 	c := planner.Cluster{Databases: s.Databases, Even: s.MoveAfter > 0, Allowance: now + followEvery - max(s.paidUntil, now)}
@@ -98,8 +135,13 @@ func (s *Steward) cluster(free map[int]int64) planner.Cluster {
 		c.Even = c.Even && (shard.Silent || shard.Draining || shard.Answers && now-v.since >= min(calmFor, s.MoveAfter))
 		c.Shards = append(c.Shards, shard)
 	}
-	maps.DeleteFunc(s.unready, func(_ group.ID, until time.Duration) bool { return until <= now })
-	for _, e := range s.live(s.Catalog.Entries()) {
+	return c
+}
+
+func (s *Steward) withGroups(c planner.Cluster) planner.Cluster {
+	maps.DeleteFunc(s.unready, func(_ group.ID, until time.Duration) bool { return until <= s.now() })
+	c.Groups = make([]planner.Group, 0, s.Catalog.Listed().Count(catalog.Live)+1)
+	for e := range s.live {
 		c.Groups = append(c.Groups, planner.Group{Entry: e, Weight: s.weights[e.ID].Weight, Unready: s.unready[e.ID] != 0})
 	}
 	return c

@@ -14,15 +14,18 @@ import (
 )
 
 // provision creates the records of the pending groups that are due.
-func (s *Steward) provision(ctx context.Context) error {
+func (s *Steward) provision(ctx context.Context) (err error) {
+	const atOnce = 4096
 	isNew := func(e catalog.Entry) bool { return e.Stage == catalog.Pending && !e.Succeeding() }
-	pending := s.due(&s.provisioning, standInAfter, s.waiting(isNew))
-	if len(pending) == 0 {
-		return nil
-	}
-	created, err := provide(ctx, s.Catalog, s.Shards, withFloors(ctx, s.Catalog, s.Shards, s.Restored, pending))
-	if created > 0 {
-		s.Poke()
+	for batch := range slices.Chunk(s.due(&s.provisioning, standInAfter, s.waiting(isNew)), atOnce) {
+		batch = slices.DeleteFunc(batch, func(g group.Group) bool { return s.Catalog.Stage(g) != catalog.Pending })
+		if len(batch) == 0 {
+			continue
+		}
+		created, failure := provide(ctx, s.Catalog, s.Shards, withFloors(ctx, s.Catalog, s.Shards, s.Restored, batch))
+		if err = cmp.Or(err, failure); created > 0 {
+			s.Poke()
+		}
 	}
 	return err
 }
@@ -85,12 +88,12 @@ func provide(ctx context.Context, c *catalog.Client, shards store.Shards, pendin
 	}
 
 	// The catalog is asked again now that the disks have been inspected.
-	entries, err := c.Confirmed(ctx)
+	list, err := c.Confirmed(ctx)
 	if err != nil {
 		return 0, err
 	}
 	listed := map[group.ID]catalog.Entry{}
-	for _, e := range entriesOf(entries, pending) {
+	for _, e := range list.Of(pending) {
 		listed[e.ID] = e
 	}
 	var inventories []provision.Inventory

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/store"
@@ -35,7 +36,12 @@ func (s *Steward) plans() bool { return s.Keeper.Staffs(group.Catalog.Crew) }
 
 // hasSpareShard reports whether any record has another shard to go to.
 func (s *Steward) hasSpareShard() bool {
-	return s.Shards.Count() > group.MaxNodes || slices.ContainsFunc(s.followed, func(g group.Group) bool { return g.Size() < group.MaxNodes })
+	for c := range s.Catalog.Listed().Cohorts(catalog.Live) {
+		if c.Size < group.MaxNodes {
+			return true
+		}
+	}
+	return s.Shards.Count() > group.MaxNodes
 }
 
 func (s *Steward) watch(ctx context.Context) error {

@@ -61,7 +61,9 @@ type Steward struct {
 	followNow, provisionNow, eraseNow, copyNow, spreadNow task.Signal
 	succeedNow                                            [2]task.Signal // two, since one job may be copying for minutes
 
-	followed              []group.Group // what the keeper was last told, or nil
+	followed              *catalog.List // what the keeper was last told of, or nil
+	numbers               numbers       // for the registry
+	saved                 saved
 	pending               int
 	provisioning, erasing backlog
 	inHand                map[group.ID]bool // the successors for which a step is being taken
@@ -76,9 +78,10 @@ type Steward struct {
 	weighed, weighedBefore time.Duration
 	free                   map[int]int64
 	unready                map[group.ID]time.Duration // until when
-	expected               map[group.ID]group.Record  // the records that were coming at the last plan
+	expected               []catalog.Entry            // those with a record coming at the last plan
 	shunned                map[int]time.Duration      // until when
 	paidUntil              time.Duration              // the moves that have begun take up the time until then
+	inVain                 emptyPlan
 	stuck                  error
 
 	// See moves.go.
@@ -154,26 +157,18 @@ func (s *Steward) repeat(prompt *task.Signal, failure string, step func(context.
 // answer, those are the ones in the shards' copies.
 func (s *Steward) follow(ctx context.Context) error {
 	_, err := task.Within(ctx, 3*followEvery/2, s.Catalog.Confirmed)
-	entries := s.Catalog.Entries()
-	live := slices.DeleteFunc(catalog.Groups(entries, catalog.Live), func(g group.Group) bool { return g.Crew == group.Catalog.Crew })
-	s.pending = len(catalog.Groups(entries, catalog.Pending, catalog.Live)) - len(live)
-	for i := range live {
-		live[i].Floor = max(live[i].Floor, state.Floor(uint64(s.Restored)))
-	}
+	list := s.Catalog.Listed()
+	uncrewed := list.Uncrewed(catalog.Live)
+	s.pending = list.Count(catalog.Pending) + uncrewed
 	if ctx.Err() != nil {
 		return err
 	}
 	s.followOwn()
-	if err != nil && len(live) == 0 {
+	if err != nil && list.Count(catalog.Live) == uncrewed {
 		return err
 	}
-	if s.followed == nil || !slices.EqualFunc(live, s.followed, isSame) {
-		s.followed = append([]group.Group{}, live...)
-		s.Keeper.SetGroups(live)
-		s.copyNow.Send()
-		s.noteMoves(entries)
-	}
-	if err == nil && len(s.Catalog.Known(catalog.Pending)) > 0 {
+	s.tellKeeper(list)
+	if err == nil && s.pending > uncrewed {
 		s.provisionNow.Send()
 		for i := range s.succeedNow {
 			s.succeedNow[i].Send()
@@ -184,6 +179,44 @@ func (s *Steward) follow(ctx context.Context) error {
 	}
 	return err
 }
+
+// tellKeeper passes on what has changed about the groups that may run.
+func (s *Steward) tellKeeper(list *catalog.List) {
+	news := s.followed == nil
+	var moved catalog.Revision
+	for was, e := range list.Changes(cmp.Or(s.followed, new(catalog.List))) {
+		if !isSame(s.runnable(was), s.runnable(e)) {
+			if news = true; e.Moves > 0 {
+				moved = max(moved, e.Revision)
+			}
+		}
+	}
+	if s.followed = list; !news {
+		return
+	}
+	live := make([]group.Group, 0, list.Count(catalog.Live))
+	for e := range list.All() {
+		if g := s.runnable(e); g.ID != 0 {
+			live = append(live, g)
+		}
+	}
+	s.Keeper.SetGroups(live)
+	s.copyNow.Send()
+	s.moved = max(s.moved, moved)
+	s.noteMoves(list.Unsettled())
+}
+
+// runnable returns an entry's group as workers are to run it, or the zero Group if none may.
+func (s *Steward) runnable(e catalog.Entry) group.Group {
+	if e.Stage != catalog.Live || e.Crew == group.Catalog.Crew {
+		return group.Group{}
+	}
+	e.Floor = max(e.Floor, state.Floor(uint64(s.Restored)))
+	return e.Group
+}
+
+// unsettled returns the only entries that a job may look at in each of its steps.
+func (s *Steward) unsettled() []catalog.Entry { return s.Catalog.Listed().Unsettled() }
 
 func isSame(a, b group.Group) bool { return a.ID == b.ID && a.Moves == b.Moves && a.Born == b.Born }
 
@@ -201,7 +234,7 @@ const standInForCopyAfter = 20 * time.Second
 
 // waiting returns the groups whose entries call for a job.
 func (s *Steward) waiting(calls func(catalog.Entry) bool) (groups []group.Group) {
-	for _, e := range s.Catalog.Entries() {
+	for _, e := range s.unsettled() {
 		if calls(e) {
 			groups = append(groups, e.Group)
 		}

@@ -38,12 +38,12 @@ func CheckRoom(surveys []provision.Inventory, free map[int]int64) error {
 // StepSuccessions takes one step for each of some pending successors, whichever its entry calls for. A keeper keeps
 // nothing between steps, so any keeper can take the next, and several can take the same. restored is as in Options.
 func StepSuccessions(ctx context.Context, c *catalog.Client, shards store.Shards, restored int64, successors []group.Group) error {
-	seen := seeShards(ctx, shards, shardsOf(catalog.WithRecords(entriesOf(c.Entries(), successors)))) // as in erase
+	seen := seeShards(ctx, shards, shardsOf(catalog.WithRecords(c.Listed().Of(successors)))) // as in erase
 	snapshot, err := c.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	entries := slices.DeleteFunc(entriesOf(snapshot.Entries, successors), func(e catalog.Entry) bool { return !e.Succeeding() })
+	entries := slices.DeleteFunc(snapshot.List.Of(successors), func(e catalog.Entry) bool { return !e.Succeeding() })
 
 	// Each shard's copy hears of a step before that shard's records do. A catalog that is founded from the same disks, or from
 	// a backup of them, then takes no closed group for live, and chooses no second log for a successor that has begun with one.

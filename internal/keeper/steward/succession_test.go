@@ -252,17 +252,17 @@ func TestTheRegistryGivesOnlyTheCatalogsPresentWord(t *testing.T) {
 	l := newLateKeeper(t)
 	s := &Steward{Options: Options{Catalog: catalog.NewClient(l.listing, catalog.Config{Shards: l.shards})}}
 	l.check(s.Catalog.Refresh(t.Context()))
-	if live, err := s.liveGroups(t.Context()); err != nil || len(live) != 1 {
+	if live, err := s.liveGroups(t.Context(), l.g.ID); err != nil || len(live) != 1 {
 		t.Fatalf("%v are live: %v", live, err)
 	}
 	l.check(l.client.Succeed(t.Context(), l.g, 0, catalog.LogEnd{}))
 	values := l.listing.values
 	l.listing.stop()
-	if live, err := s.liveGroups(t.Context()); err == nil {
+	if live, err := s.liveGroups(t.Context(), l.g.ID); err == nil {
 		t.Errorf("with no catalog, a group that has ended is called live: %v", live)
 	}
 	l.listing.values = values
-	if live, err := s.liveGroups(t.Context()); err != nil || len(live) > 0 {
+	if live, err := s.liveGroups(t.Context(), l.g.ID); err != nil || len(live) > 0 {
 		t.Errorf("a group that has ended is called live: %v, %v", live, err)
 	}
 }

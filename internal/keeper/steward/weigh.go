@@ -3,6 +3,7 @@ package steward
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -22,9 +23,9 @@ const (
 	weighsAtOnce = 64
 )
 
-// weighEvery is how often so many groups are weighed while nothing moves.
-func weighEvery(groups int) time.Duration {
-	return max(time.Minute, time.Duration(groups)*50*time.Millisecond)
+// weighEvery is how often the groups are weighed while nothing moves.
+func (s *Steward) weighEvery() time.Duration {
+	return max(time.Minute, time.Duration(s.Catalog.Listed().Count(catalog.Live))*50*time.Millisecond)
 }
 
 type weighing struct {
@@ -35,7 +36,7 @@ type weighing struct {
 
 func (s *Steward) weigh(ctx context.Context) {
 	shards, weights := s.answering(), map[group.ID]weighing{}
-	task.Each(ctx, weighsAtOnce, s.live(s.Catalog.Entries()), func(ctx context.Context, _ int, e catalog.Entry) error {
+	task.Each(ctx, weighsAtOnce, slices.Collect(s.live), func(ctx context.Context, _ int, e catalog.Entry) error {
 		w := s.weights[e.ID]
 		extent, err := provision.Measure(ctx, shards, e.Group, w.Extent)
 		if err == nil {
@@ -57,7 +58,7 @@ func (w *weighing) note(e provision.Extent, now time.Duration) {
 
 // weighAfresh sees to it that the last two weighings are both recent.
 func (s *Steward) weighAfresh(ctx context.Context) {
-	fresh := weighEvery(len(s.followed)) / 12
+	fresh := s.weighEvery() / 12
 	if s.weighed == 0 || s.now()-s.weighed > 2*fresh {
 		s.weigh(ctx)
 	}

@@ -115,7 +115,7 @@ func (w *world) startKeeper(i int, h *host) {
 		k := keeper.Start(keeper.Options{
 			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,
 			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log,
-			ShardZones: w.shardZones(), Registry: func(done func([]group.Group, error)) { registry(done) },
+			ShardZones: w.shardZones(), Registry: func(asked []group.ID, done func([]group.Group, error)) { registry(asked, done) },
 		})
 		p.deliver = k.Deliver
 		for i, l := range w.launchers {

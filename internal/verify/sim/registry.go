@@ -10,8 +10,8 @@ import (
 const catalogFails = "the catalog is down when a rejoin asks it"
 
 // registryOf returns a keeper's way to read the catalog in a run without one. The world stands in for it, and now and then is down.
-func (w *world) registryOf(p *process) func(done func([]group.Group, error)) {
-	return func(done func([]group.Group, error)) {
+func (w *world) registryOf(p *process) func(asked []group.ID, done func([]group.Group, error)) {
+	return func(_ []group.ID, done func([]group.Group, error)) {
 		if w.stormy && w.chance(0.02) {
 			w.catalogDown = w.now + w.trouble()
 			w.result.Faults[catalogFails]++
