@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -22,6 +24,11 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/bench"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
+
+// loadCommands are those that put load on a cluster.
+func loadCommands() []*cobra.Command {
+	return []*cobra.Command{benchCommand(), chaosCommand(), mistakenWorkerCommand()}
+}
 
 // inMemory is where many machines keep their data, since one disk would have to take the syncs of all.
 const inMemory = "/dev/shm"

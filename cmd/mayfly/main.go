@@ -51,7 +51,9 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(streamcli.Commands()...)
 
 	// Loading and testing.
-	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), mistakenWorkerCommand())
+	root.AddCommand(append(loadCommands(), checkCommand())...)
+
+	addVersion(root)
 
 	allowDays(root)
 	return root

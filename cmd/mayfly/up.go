@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/ferrybook/api"
+	"github.com/ferrybook/mayfly/internal/base/linux"
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/cluster"
@@ -43,6 +44,9 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 		Example: "  mayfly init --data data    # once\n  mayfly up --data data --routes 20\n  mayfly up --cluster cluster.toml\n  mayfly up --join db1:8081 --secret-file secret",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := linux.Require(); err != nil {
+				return err
+			}
 			if err := s.Complete(cmd.Flags()); err != nil {
 				return err
 			}

@@ -6,8 +6,7 @@ import (
 	"runtime"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/ferrybook/mayfly/internal/base/linux"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -35,9 +34,8 @@ func cores() int {
 // workersThatFit returns the default of --max-workers.
 func workersThatFit() int {
 	most := cores() * workersPerCore
-	var machine unix.Sysinfo_t
-	if unix.Sysinfo(&machine) == nil {
-		most = min(most, int(uint64(machine.Totalram)*uint64(machine.Unit)/bytesPerWorker))
+	if memory, err := linux.Memory(); err == nil {
+		most = min(most, int(memory/bytesPerWorker))
 	}
 	for _, allowed := range workersWithinLimits(os.DirFS("/")) {
 		most = min(most, allowed)

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrybook/mayfly/internal/base/linux"
 )
 
 // A Reservation is a port that the kernel hands to nobody who asks for just any
@@ -164,7 +166,7 @@ func bind(ip net.IP, number, option int) (fd, bound int, err error) {
 	if ip := ip.To4(); ip != nil {
 		family, sa = syscall.AF_INET, &syscall.SockaddrInet4{Port: number, Addr: [4]byte(ip)}
 	}
-	if fd, err = syscall.Socket(family, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0); err != nil {
+	if fd, err = syscall.Socket(family, syscall.SOCK_STREAM|linux.SocketCloseOnExec, 0); err != nil {
 		return -1, 0, err
 	}
 	err = errors.Join(syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, option, 1), syscall.Bind(fd, sa))

@@ -8,9 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"github.com/ferrybook/mayfly/internal/base/linux"
 )
 
 // AsService has the process outlive SIGHUP and the reader of its output, and do the
@@ -35,10 +34,7 @@ func AsService(ctx context.Context) context.Context {
 // AsChild lets a server, and the workers that inherit this from it, outlive a SIGHUP to the whole group.
 func AsChild() { signal.Ignore(syscall.SIGHUP) }
 
-func hasTerminal() bool {
-	_, err := unix.IoctlGetTermios(syscall.Stderr, unix.TCGETS)
-	return err == nil
-}
+func hasTerminal() bool { return linux.IsTerminal(syscall.Stderr) }
 
 // awaited holds the children that a supervisor will wait for. It is locked while one is started.
 var awaited = struct {
@@ -50,14 +46,7 @@ var awaited = struct {
 // died. Each would otherwise keep one of the container's process IDs for good.
 func reapOrphans() {
 	for {
-		var info unix.Siginfo
-		err := unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT, nil)
-		// The child's ID comes first in the part of Siginfo that has no names.
-		pid := int((*struct {
-			_   [3]int32
-			_   [0]uintptr
-			pid int32
-		})(unsafe.Pointer(&info)).pid)
+		pid, err := linux.Peek(0, syscall.WEXITED)
 		awaited.Lock()
 		orphan := err == nil && !awaited.pids[pid]
 		if orphan {

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/linux"
 	"github.com/ferrybook/mayfly/internal/base/logs"
 )
 
@@ -185,7 +186,7 @@ func (c *child) launch() (*exec.Cmd, error) {
 		defer out.Close()
 		cmd.Stdout, cmd.Stderr, c.flush = out, out, flush
 	}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = linux.Tied(nil)
 	awaited.Lock()
 	defer awaited.Unlock()
 	if err := cmd.Start(); err != nil {

@@ -4,17 +4,16 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/linux"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
@@ -58,18 +57,16 @@ func (l *launcher) askUpOfClock() error {
 }
 
 // makeBoard makes the board that each worker inherits.
-func (l *launcher) makeBoard() (*vouch.Board, error) {
-	fd, err := unix.MemfdCreate("board", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
-	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
+func (l *launcher) makeBoard() (_ *vouch.Board, err error) {
+	if l.nursery.board, err = linux.MemoryFile("board"); err != nil {
+		return nil, err
 	}
-	l.nursery.board = os.NewFile(uintptr(fd), "board")
 	board, err := vouch.Create(l.nursery.board)
 	if err != nil {
 		return nil, err
 	}
 	// From here on only the launcher's own mapping can change it, or one worker could vouch for a clock to all.
-	if _, err := unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_FUTURE_WRITE|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL); err != nil {
+	if err := linux.Seal(l.nursery.board); err != nil {
 		slog.Warn("this kernel cannot keep workers from changing the launcher's word on the clock", "err", err)
 	}
 	return board, nil

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrybook/mayfly/internal/base/linux"
 	"github.com/ferrybook/mayfly/internal/platform/launcher/sandbox"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
@@ -67,11 +68,9 @@ type process struct {
 }
 
 func (p *process) fork(program string, stdin []byte, output *os.File, env []string, board *os.File) (err error) {
-	fd, err := unix.MemfdCreate("payload", unix.MFD_CLOEXEC)
-	if err != nil {
-		return os.NewSyscallError("memfd_create", err)
+	if p.input, err = linux.MemoryFile("payload"); err != nil {
+		return err
 	}
-	p.input = os.NewFile(uintptr(fd), "payload")
 	defer func() {
 		if err != nil {
 			p.input.Close()
@@ -80,7 +79,7 @@ func (p *process) fork(program string, stdin []byte, output *os.File, env []stri
 	if _, err := p.input.WriteAt(stdin, 0); err != nil {
 		return err
 	}
-	files := []uintptr{uintptr(fd), uintptr(syscall.Stderr), uintptr(syscall.Stderr)}
+	files := []uintptr{p.input.Fd(), uintptr(syscall.Stderr), uintptr(syscall.Stderr)}
 	if output != nil {
 		files[1], files[2] = output.Fd(), output.Fd()
 	}
@@ -90,7 +89,7 @@ func (p *process) fork(program string, stdin []byte, output *os.File, env []stri
 	p.pid, err = syscall.ForkExec(program, []string{program}, &syscall.ProcAttr{
 		Env:   env,
 		Files: files,
-		Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, PidFD: &p.pidfd},
+		Sys:   linux.Tied(&p.pidfd),
 	})
 	return os.NewSyscallError("fork/exec "+program, err)
 }
@@ -113,8 +112,11 @@ func (p *process) readInput() bool { return !p.ignoresInput() && p.read.Load() }
 func (p *process) stopped() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var info unix.Siginfo
-	return !p.reaped && unix.Waitid(unix.P_PID, p.pid, &info, unix.WSTOPPED|unix.WNOWAIT|unix.WNOHANG, nil) == nil && info.Signo != 0
+	if p.reaped {
+		return false
+	}
+	pid, _ := linux.Peek(p.pid, unix.WSTOPPED|unix.WNOHANG)
+	return pid != 0
 }
 
 // signal reports whether the process was still there.
@@ -127,9 +129,8 @@ func (p *process) signal(s syscall.Signal) bool {
 // wait returns how the process ended, and the CPU time that it used.
 func (p *process) wait() (status syscall.WaitStatus, cpu time.Duration) {
 	ended := func(options int) bool {
-		var info unix.Siginfo
-		err := unix.Waitid(unix.P_PID, p.pid, &info, unix.WEXITED|unix.WNOWAIT|options, nil)
-		return !errors.Is(err, unix.EINTR) && (err != nil || info.Signo != 0)
+		pid, err := linux.Peek(p.pid, unix.WEXITED|options)
+		return !errors.Is(err, unix.EINTR) && (err != nil || pid != 0)
 	}
 	// A pidfd becomes readable when its process ends, so Go's poller can wait.
 	if p.pidfd >= 0 {

@@ -7,12 +7,7 @@
 // instruction, and its start costs no more for it.
 package sandbox
 
-import (
-	"runtime"
-	"strings"
-
-	"golang.org/x/sys/unix"
-)
+import "strings"
 
 // Enforced says which of the two mechanisms the kernel accepted.
 type Enforced struct {
@@ -32,30 +27,4 @@ func (e Enforced) String() string {
 		return "none"
 	}
 	return strings.Join(names, "+")
-}
-
-// Go runs f on a new confined thread, which ends when f returns. Only that
-// thread is confined: goroutines that f starts are not, but processes are.
-func Go(f func()) Enforced {
-	enforced := make(chan Enforced)
-	go func() {
-		runtime.LockOSThread()
-		if unix.Gettid() != unix.Getpid() {
-			enforced <- confine()
-			f()
-			return // still locked, so the runtime retires the thread
-		}
-		// The main thread stands for the whole process, and never ends. Keep it
-		// out of the way until another has been locked.
-		defer runtime.UnlockOSThread()
-		enforced <- Go(f)
-	}()
-	return <-enforced
-}
-
-func confine() Enforced {
-	if unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != nil {
-		return Enforced{}
-	}
-	return Enforced{Landlock: landlock() == nil, Seccomp: seccomp() == nil}
 }

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package sandbox
+
+import "github.com/ferrybook/mayfly/internal/base/linux"
+
+// Go is never reached, since `up` refuses to start.
+func Go(func()) Enforced { panic(linux.ErrOnly) }
