@@ -70,8 +70,9 @@ type Gateway struct {
 	metrics   *metrics
 	readiness readiness
 
-	routes  sync.Map // of *route, by name
-	lookups share    // calls that wait to learn whether their route exists
+	routes     sync.Map // of *route, by name
+	forgetting forgetting
+	lookups    share // calls that wait to learn whether their route exists
 
 	calls *limiter // writes and reads that wait on a route
 	large *limiter // those of them with over smallCall bytes
@@ -95,6 +96,7 @@ type route struct {
 	rendered                             renderedPage
 	views                                views
 	owing                                atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
+	unused                               atomic.Bool               // see forgetIdle
 }
 
 // New returns a gateway that admits the bearers of security's token.
@@ -179,6 +181,7 @@ func (g *Gateway) known(name, machine string) *route {
 	if g.checkMachine(r.Machine, machine) != nil {
 		return nil
 	}
+	r.use()
 	return r
 }
 
@@ -197,6 +200,7 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 	if err := g.checkMachine(found.Machine, machine); err != nil {
 		return nil, err
 	}
+	g.forgetIdle()
 	fresh := &route{Group: found}
 	known, _ := g.routes.LoadOrStore(found.Name, fresh)
 	if r := known.(*route); r.ID == found.ID {
