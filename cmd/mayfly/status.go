@@ -27,6 +27,7 @@ func statusCommand() *cobra.Command {
 		Short: "Show routes, leaders, terms, incarnations and worker ages",
 		Long: `Show every route of a running cluster, or one route's nodes in detail. If a route
 or the catalog cannot be served, it says why and what to do, and exits with 1.
+Without --json, routes that sleep are only counted, and so are any beyond 5,000.
 The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		Example: "  mayfly status\n  mayfly status route-1\n  mayfly status --admin keeper1:8081 --json",
 		Args:    cobra.MaximumNArgs(1),
@@ -36,6 +37,8 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 			if len(args) == 1 {
 				view, path = new(admin.Route), path+"/"+url.PathEscape(args[0])
 				outagePath += "?route=" + url.QueryEscape(args[0])
+			} else if !asJSON {
+				path = admin.StatusPath
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), 30*time.Second)
 			defer cancel()

@@ -117,12 +117,12 @@ func applyUpgrade(tx state.Tx, command []byte) error {
 
 // Deployments lists the state machines of the cluster's groups, the first one first.
 func (c *Client) Deployments(ctx context.Context) ([]Deployment, error) {
-	deployed, _, err := c.deployments(ctx)
+	deployed, _, err := c.DeploymentsAndProgram(ctx)
 	return deployed, err
 }
 
-// deployments returns the catalog's list and the worker program's. It first raises any that is below its machine's least version.
-func (c *Client) deployments(ctx context.Context) (deployed, program []Deployment, err error) {
+// DeploymentsAndProgram returns the catalog's list and the worker program's. It first raises any that is below its machine's least version.
+func (c *Client) DeploymentsAndProgram(ctx context.Context) (deployed, program []Deployment, err error) {
 	if deployed, err = c.readDeployments(ctx, scope); err != nil {
 		return nil, nil, err
 	}
@@ -159,7 +159,7 @@ func (c *Client) Upgrade(ctx context.Context, d Deployment) error {
 // say only about a machine that no group runs yet, so starting the wrong one changes
 // nothing here.
 func (c *Client) resolve(ctx context.Context, machine string) (Deployment, error) {
-	deployed, program, err := c.deployments(ctx)
+	deployed, program, err := c.DeploymentsAndProgram(ctx)
 	if err != nil {
 		return Deployment{}, err
 	}

@@ -167,6 +167,18 @@ func (l *List) Groups(stages ...Stage) (groups []group.Group) {
 	return groups
 }
 
+// Existing yields the numbers of the groups that are Pending or Live, in order. It decodes none that is at rest.
+func (l *List) Existing(yield func(group.Number) bool) {
+	for _, first := range slices.Sorted(maps.Keys(l.pages)) {
+		p := l.pages[first]
+		for i := range group.Number(copyItemSize) {
+			if (p.kinds[i] == atRest || p.kinds[i] == unsettled && p.entry(i).Stage <= Live) && !yield(first+i) {
+				return
+			}
+		}
+	}
+}
+
 // Tombstones yields the entries that are Erased, and not [List.Unsettled].
 func (l *List) Tombstones() iter.Seq[Entry] { return l.ofKind(tombstone) }
 

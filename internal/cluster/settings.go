@@ -17,6 +17,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/base/text"
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -37,9 +38,6 @@ const (
 	envNATSUser     = "MAYFLY_NATS_USER"
 	envNATSPassword = "MAYFLY_NATS_PASSWORD"
 )
-
-// maxRoutes bounds what a slip of the finger can start.
-const maxRoutes = 1_000_000
 
 // A mailbox server has one core, and a storm adds the connections of a third of its
 // workers to its usual work. With 500 workers each, elections waited for their mail.
@@ -440,7 +438,7 @@ func (s *Settings) check() error {
 	need(isAddress(s.Listen), "--listen must be host:port")
 	need(isAddress(s.Admin), "--admin must be host:port")
 	need(s.Listen != s.Admin || strings.HasSuffix(s.Admin, ":0"), "--listen and --admin must differ")
-	need(0 <= s.Routes && s.Routes <= maxRoutes, fmt.Sprintf("--routes must be from 0 to %d", maxRoutes))
+	need(0 <= s.Routes && s.Routes <= catalog.MaxRoutes, fmt.Sprintf("--routes must be from 0 to %d", catalog.MaxRoutes))
 	need(s.Replicas == 1 || s.Replicas == 3 || s.Replicas == 5, "--replicas must be 1, 3 or 5")
 	need(s.NodesPerWorker <= group.MaxNodesPerWorker, fmt.Sprintf("--nodes-per-worker must be at most %d, or a worker's report would not fit in a letter", group.MaxNodesPerWorker))
 	need(s.MaxWorkers > 0, "--max-workers must not be negative")

@@ -97,9 +97,10 @@ func (t *Totals) launched(why launchReason) {
 
 // A View is all that a keeper knows of its share of the cluster.
 type View struct {
-	Summary Summary      `json:"summary"`
-	Groups  []GroupView  `json:"groups"` // in order of number; the catalog is number 0
-	Workers []WorkerView `json:"workers"`
+	Summary Summary       `json:"summary"`
+	Groups  []GroupView   `json:"groups"` // in order of number; the catalog is number 0
+	Workers []WorkerView  `json:"workers"`
+	Asleep  group.Numbers `json:"asleep,omitempty"` // these are not among the Groups
 }
 
 // A GroupView describes one group.

@@ -115,7 +115,7 @@ func (s *Server) Topology() topology.Topology { return s.cluster.Load().Topology
 // without security's token.
 func (s *Server) Handler(security auth.Security) http.Handler {
 	api := http.NewServeMux()
-	api.Handle("GET /v1/routes", &s.routes)
+	api.HandleFunc("GET /v1/routes", s.getRoutes)
 	api.HandleFunc("GET /v1/routes/{route}", s.getRoute)
 	api.HandleFunc("PUT /v1/routes/{route}", s.putRoute)
 	api.HandleFunc("DELETE /v1/routes/{route}", s.deleteRoute)
@@ -226,10 +226,11 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 
 // parameters lists the query parameters of the calls that take any.
 var parameters = map[string][]string{
-	"PUT /v1/routes/{route}":                          {"machine"},
-	"GET " + OutagePath:                               {repeatable},
-	"GET /v1/predecessors":                            {repeatable},
-	"GET /v1/losses":                                  {repeatable},
+	"GET /v1/routes":         {"limit"},
+	"PUT /v1/routes/{route}": {"machine"},
+	"GET " + OutagePath:      {repeatable},
+	"GET /v1/predecessors":   {repeatable},
+	"GET /v1/losses":         {repeatable},
 	"GET /v1/processes/{id}/debug/pprof/{profile...}": {"seconds", "debug", "gc"},
 	"GET /v1/live/routes/{route}/sailings":            {"from", "limit"},
 }

@@ -4,6 +4,7 @@ import (
 	"syscall"
 
 	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // The words of the admin API. Times are Unix milliseconds.
@@ -11,6 +12,8 @@ import (
 // Routes answers GET /v1/routes.
 type Routes struct {
 	Routes []Route `json:"routes"`
+	// Counts are of all the routes, though the parameter "limit" has left some out.
+	Counts Counts `json:"counts"`
 	// StreamGroups hold the streams, once there has been one. They are no routes, but run as those do.
 	StreamGroups []Route `json:"stream_groups,omitempty"`
 	// Trouble says why the catalog, which lists the routes, does not serve. The
@@ -29,6 +32,15 @@ type Routes struct {
 	Unreachable []string `json:"unreachable,omitempty"`
 
 	catalog Route
+	leftOut leftOut
+}
+
+// Counts sum up the routes.
+type Counts struct {
+	Routes   int `json:"routes"`
+	Serving  int `json:"serving"`
+	Asleep   int `json:"asleep"`   // they count as serving
+	Troubled int `json:"troubled"` // they are awake and serve, but a node has a trouble
 }
 
 // A Route is one group, as its keeper last heard of it. It answers GET and PUT
@@ -41,17 +53,23 @@ type Route struct {
 	Term    uint64 `json:"term"`
 	Leader  int    `json:"leader"`            // 0 when there is none
 	Serving bool   `json:"serving"`           // the leader has committed in its term, and its writes land
+	Asleep  bool   `json:"asleep,omitempty"`  // it has no worker until its next call. It counts as serving, and its term is not known
 	Trouble string `json:"trouble,omitempty"` // why the route is not serving
 	Nodes   []Node `json:"nodes"`
 
+	number group.Number
+	others int // for which it stands in
 	cause  keeper.Cause
 	shards []int
 	// waits says that most of its nodes are up, and too few of those have caught up.
 	waits bool
 }
 
-// Absent is the role of a node that no worker runs. The others are mail.Role's.
-const Absent = "absent"
+// The roles of a node that no worker runs. The others are mail.Role's.
+const (
+	Absent = "absent"
+	Asleep = "asleep"
+)
 
 // A Node is one of a route's nodes.
 type Node struct {

@@ -78,7 +78,7 @@ func (d doubts) mark(r Route) {
 			continue
 		}
 		n.Trouble = cmp.Or(n.Trouble, trouble)
-		if n.Role != Absent && n.Role != string(mail.Leader) {
+		if n.Role != Absent && n.Role != Asleep && n.Role != string(mail.Leader) {
 			n.Role = string(mail.Recovering)
 		}
 	}
@@ -107,7 +107,13 @@ func (s *Server) gatherUnproven(ctx context.Context) (u unproven) {
 	listing, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
 	stale := list.Refresh(listing) != nil
-	u = unproven{count(list.Known(catalog.Live)...), count(list.Group())}
+	if u.ofCatalog = count(list.Group()); len(d.unchecked)+len(d.damaged) > 0 {
+		u.ofRoutes = count(list.Known(catalog.Live)...)
+	} else { // a shard may be silent for long, and then a group's shards say all
+		for c, groups := range list.Listed().Cohorts(catalog.Live) {
+			u.ofRoutes += groups * count(group.Group{Shards: c.Shards()})
+		}
+	}
 	if stale {
 		u.ofRoutes = max(u.ofRoutes, 1)
 	}

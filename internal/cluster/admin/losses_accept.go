@@ -81,7 +81,7 @@ func (s *Server) inspect(ctx context.Context, names []string) (inspection, error
 		return inspection{}, err
 	}
 	groups := append([]group.Group{s.cluster.Load().catalog.Group()}, catalog.Groups(entries, catalog.Live)...)
-	routes, _ := s.askKeepers(ctx, newRoll(), "")
+	routes, _, _ := s.askKeepers(ctx, newRoll(), "")
 	inventories, err := provision.Inspect(ctx, s.Shards, groups...)
 	if err == nil {
 		err = s.surveyStopped(ctx, inventories)

@@ -74,9 +74,17 @@ func (s *Server) getOutage(w http.ResponseWriter, r *http.Request) {
 	routes := append([]Route{view.catalog}, view.groups()...)
 	if names := r.URL.Query()[repeatable]; names != nil {
 		named := slices.DeleteFunc(slices.Clone(routes), func(r Route) bool { return !slices.Contains(names, r.Route) })
+		for _, name := range names {
+			g, listed := s.Catalog().Cached(name)
+			if _, left := slices.BinarySearch(view.leftOut.numbers, g.Number); listed && left {
+				named = append(named, view.leftOut.describe(g.Number))
+			}
+		}
 		if routes = routes[:1]; len(named) > 0 { // otherwise only the catalog can say whether they exist
 			routes = named
 		}
+	} else {
+		routes = append(routes, view.leftOut.standIns()...)
 	}
 	servers := <-asked
 	o := diagnose(routes, servers)
@@ -135,6 +143,12 @@ func diagnose(routes []Route, servers serverStates) (o Outage) {
 // countDown returns a clause for the catalog and one for the routes, if they are down.
 func countDown(down, all []Route) (clauses []string) {
 	isCatalog := func(routes []Route) bool { return len(routes) > 0 && routes[0].Route == group.Catalog.Name }
+	count := func(routes []Route) (n int) {
+		for _, r := range routes {
+			n += 1 + r.others
+		}
+		return n
+	}
 	if isCatalog(all) {
 		all = all[1:]
 	}
@@ -142,7 +156,7 @@ func countDown(down, all []Route) (clauses []string) {
 		down, clauses = down[1:], append(clauses, "the catalog of routes cannot be served")
 	}
 	if len(down) > 0 {
-		clauses = append(clauses, fmt.Sprintf("%d of %d routes cannot be served", len(down), len(all)))
+		clauses = append(clauses, fmt.Sprintf("%d of %d routes cannot be served", count(down), count(all)))
 	}
 	return clauses
 }

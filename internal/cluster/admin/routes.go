@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -18,6 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/streams"
 )
 
 // catalogPatience is how long the list of routes waits for the catalog. The
@@ -25,12 +25,12 @@ import (
 const catalogPatience = 150 * time.Millisecond
 
 func (s *Server) gatherRoutes(ctx context.Context) Routes {
-	listed := make(chan []group.Group)
+	listed := make(chan *catalog.List)
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
-		groups, _ := s.cluster.Load().catalog.List(ctx)
-		listed <- groups
+		s.Catalog().Refresh(ctx)
+		listed <- s.Catalog().Listed()
 	}()
 	var (
 		view  Routes
@@ -40,14 +40,15 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	aside.Go(func() { view.Moves = s.gatherShards(ctx).Moves })
 	aside.Go(func() { view.ShardTroubles = s.askShards(ctx) })
 	asked := s.doubtsSoon(ctx)
-	routes, silent := s.askKeepers(ctx, s.roll, "")
+	routes, asleep, silent := s.askKeepers(ctx, s.roll, "")
 	doubts := <-asked
 	for _, r := range routes {
 		doubts.mark(r)
 	}
-	for _, g := range <-listed {
-		if _, ok := routes[g.Number]; !ok {
-			routes[g.Number] = s.describeListed(g)
+	view.leftOut = leftOut{list: <-listed, asleep: asleep, doubts: doubts}
+	for _, name := range streams.GroupNames() {
+		if g, ok := s.Catalog().Cached(name); ok && routes[g.Number].Nodes == nil && view.leftOut.list.Get(g.Number).ID == g.ID {
+			routes[g.Number] = view.leftOut.describe(g.Number)
 		}
 	}
 	aside.Wait()
@@ -63,9 +64,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 		view.Predecessors += len(e.Predecessors)
 	}
 	delete(routes, group.Catalog.Number)
-	for _, n := range slices.Sorted(maps.Keys(routes)) {
-		view.add(routes[n])
-	}
+	view.addAll(routes)
 	return view
 }
 
@@ -82,13 +81,14 @@ func (s *Server) askShards(ctx context.Context) (troubles []string) {
 	return troubles
 }
 
-// askKeepers describes the group with a name, or all if it is empty.
-func (s *Server) askKeepers(ctx context.Context, roll *rollcall.Roll, name string) (routes map[group.Number]Route, silent []string) {
+// askKeepers describes the group with a name, or all if it is empty. Of those that sleep it gives only the numbers.
+func (s *Server) askKeepers(ctx context.Context, roll *rollcall.Roll, name string) (routes map[group.Number]Route, asleep group.Numbers, silent []string) {
 	views, silent := askAll(ctx, roll, s.servers(topology.Keeper), func(ctx context.Context, addr string) (keeper.View, error) {
 		return s.keepers.View(ctx, addr, name)
 	})
 	routes = map[group.Number]Route{}
 	for _, v := range views {
+		asleep.Join(v.value.Asleep)
 		hosts := map[string]string{}
 		for _, w := range v.value.Workers {
 			hosts[w.Name] = w.Host
@@ -100,11 +100,11 @@ func (s *Server) askKeepers(ctx context.Context, roll *rollcall.Roll, name strin
 			}
 		}
 	}
-	return routes, silent
+	return routes, asleep, silent
 }
 
 func describe(g keeper.GroupView, hosts map[string]string) Route {
-	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g), cause: g.Cause, shards: g.Shards, waits: waitsForEveryShard(g)}
+	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g), number: g.Number, cause: g.Cause, shards: g.Shards, waits: waitsForEveryShard(g)}
 	for _, n := range g.Nodes {
 		var trouble string
 		if !g.Serving || n.Cause.Abnormal() {
@@ -123,9 +123,9 @@ func describe(g keeper.GroupView, hosts map[string]string) Route {
 }
 
 // describeListed describes a group that only the catalog knows of.
-func (s *Server) describeListed(g group.Group) Route {
-	r := unstaffed(g)
-	switch e, _ := s.cluster.Load().catalog.Entry(g.Name); {
+func describeListed(e catalog.Entry) Route {
+	r := unstaffed(e.Group)
+	switch {
 	case e.Succeeding():
 		r.Trouble = "its log is being copied to a new group, which takes a keeper, and all its shards with room for the copy. If that log has left the disks since, `mayfly accept-loss` says so"
 	case e.Stage == catalog.Pending:
@@ -136,7 +136,7 @@ func (s *Server) describeListed(g group.Group) Route {
 
 // unstaffed describes a group that no keeper has spoken for.
 func unstaffed(g group.Group) Route {
-	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Trouble: unreported, shards: g.Shards}
+	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Trouble: unreported, number: g.Number, shards: g.Shards}
 	for _, n := range g.Nodes() {
 		r.Nodes = append(r.Nodes, Node{Node: int(n), Role: Absent, StoreShard: topology.ID(topology.Store, g.Shard(n))})
 	}
@@ -160,7 +160,7 @@ func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 
 // findRoute describes the catalog too, under its name.
 func (s *Server) findRoute(ctx context.Context, name string) (Route, error) {
-	routes, _ := s.askKeepers(ctx, s.roll, name)
+	routes, asleep, _ := s.askKeepers(ctx, s.roll, name)
 	for _, route := range routes {
 		return route, nil
 	}
@@ -175,7 +175,7 @@ func (s *Server) findRoute(ctx context.Context, name string) (Route, error) {
 	if err != nil {
 		return Route{}, err
 	}
-	return s.describeListed(g), nil
+	return leftOut{list: list.Listed(), asleep: asleep}.describe(g.Number), nil
 }
 
 // Entries returns the catalog's entries as of now.

@@ -182,8 +182,14 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 		return remainder{}, errors.New("the catalog does not answer, so nobody can say which routes there are: see `mayfly status`")
 	}
 	e := evidence{entries: append([]catalog.Entry{rm.cluster.Load().catalog.Own()}, entries...)}
-	e.routes, _ = rm.askKeepers(ctx, newRoll(), "")
+	var asleep group.Numbers
+	e.routes, asleep, _ = rm.askKeepers(ctx, newRoll(), "")
 	groups := catalog.Groups(e.entries, catalog.Live)
+	for _, g := range groups {
+		if _, awake := e.routes[g.Number]; !awake && asleep.Has(g.Number) {
+			e.routes[g.Number] = sleeper(g) // which is judged by its records alone
+		}
+	}
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool {
 		return !rm.takesRecordOf(g) && !slices.ContainsFunc(e.routes[g.Number].Nodes, func(n Node) bool { return rm.hosts[n.Host] })
 	})

@@ -117,8 +117,19 @@ func (s *Server) allEntries() []catalog.Entry {
 	return append([]catalog.Entry{list.Own()}, list.Entries()...)
 }
 
+// notableEntries returns those that may be moving, or unable to.
+func (s *Server) notableEntries() []catalog.Entry {
+	list := s.Catalog().Listed()
+	for c := range list.Cohorts(catalog.Live) {
+		if c.Size == 1 {
+			return s.allEntries()
+		}
+	}
+	return append(list.Unsettled(), s.Catalog().Own())
+}
+
 func (s *Server) countRecords(listed members.List) Shards {
-	view, records, entries := Shards{Shards: []Shard{}}, s.records(), s.allEntries()
+	view, records, entries := Shards{Shards: []Shard{}}, s.records(), s.notableEntries()
 	var leaving []int
 	for n, shard := range listed.Shards() {
 		if !shard.Gone {

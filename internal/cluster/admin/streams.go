@@ -29,10 +29,11 @@ func (v *Routes) add(r Route) {
 		v.StreamGroups = append(v.StreamGroups, r)
 	} else {
 		v.Routes = append(v.Routes, r)
+		v.Counts.add(r)
 	}
 }
 
-// groups returns all but the catalog.
+// groups returns all that the view has described but the catalog.
 func (v Routes) groups() []Route { return slices.Concat(v.Routes, v.StreamGroups) }
 
 func countServing(routes []Route) (n int) {

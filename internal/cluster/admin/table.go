@@ -41,7 +41,13 @@ func (v Routes) WriteTable(w io.Writer) error {
 		}
 		fmt.Fprintln(t)
 	}
-	fmt.Fprintf(t, "\n%d of %d routes are serving.\n", countServing(v.Routes), len(v.Routes))
+	fmt.Fprintf(t, "\n%d of %d routes are serving.\n", max(v.Counts.Serving, countServing(v.Routes)), max(v.Counts.Routes, len(v.Routes)))
+	if v.Counts.Asleep > 0 {
+		fmt.Fprintf(t, "%d of them are asleep until their next calls.\n", v.Counts.Asleep)
+	}
+	if len(v.Routes) < v.Counts.Routes {
+		fmt.Fprintf(t, "%d are not listed here: name one, or see --json for all.\n", v.Counts.Routes-len(v.Routes))
+	}
 	if len(v.StreamGroups) > 0 {
 		fmt.Fprintf(t, "%d of %d groups of streams are serving.\n", countServing(v.StreamGroups), len(v.StreamGroups))
 	}

@@ -30,9 +30,11 @@ type StateMachine struct {
 	Name    string `json:"name"`
 	Version uint32 `json:"version"` // at which a new route starts
 	Routes  int    `json:"routes"`
-	Behind  int    `json:"behind"` // routes that are not known to have reached Version
+	Behind  int    `json:"behind"`           // routes that are not known to have reached Version
+	Asleep  int    `json:"asleep,omitempty"` // their versions are not known, and they do not count as Behind
 	// Possible is the highest version that every running worker of its routes has. It is
 	// 0 if one of them lacks the machine, or if a route has no worker that has said.
+	// The catalog's leader speaks for the routes that sleep.
 	Possible uint32 `json:"possible"`
 }
 
@@ -61,11 +63,17 @@ func (v StateMachines) WriteTable(w io.Writer) error {
 }
 
 func (s *Server) stateMachines(ctx context.Context) (StateMachines, error) {
-	deployments, err := s.cluster.Load().catalog.Deployments(ctx)
+	deployments, program, err := s.Catalog().DeploymentsAndProgram(ctx)
 	if err != nil {
 		return StateMachines{}, err
 	}
-	routes := s.gatherRoutes(ctx).groups()
+	all := s.gatherRoutes(ctx)
+	routes := append(all.groups(), all.leftOut.standIns()...)
+	for _, r := range routes {
+		if i := slices.IndexFunc(program, func(d catalog.Deployment) bool { return d.Name == r.Machine }); r.Asleep && i >= 0 {
+			r.Nodes[0].Newest = program[i].Version
+		}
+	}
 	view := StateMachines{StateMachines: []StateMachine{}}
 	for _, d := range deployments {
 		view.StateMachines = append(view.StateMachines, summarize(d, routes))
@@ -80,9 +88,10 @@ func summarize(d catalog.Deployment, routes []Route) StateMachine {
 		if r.Machine != d.Name {
 			continue
 		}
-		m.Routes++
-		if r.Version < d.Version {
-			m.Behind++
+		if m.Routes += 1 + r.others; r.Asleep {
+			m.Asleep += 1 + r.others
+		} else if r.Version < d.Version {
+			m.Behind += 1 + r.others
 		}
 		possible = append(possible, r.possible())
 	}
@@ -97,7 +106,7 @@ func summarize(d catalog.Deployment, routes []Route) StateMachine {
 func (r Route) possible() uint32 {
 	var newest []uint32
 	for _, n := range r.Nodes {
-		if n.Newest != 0 || n.Role != Absent && n.Role != string(mail.Recovering) {
+		if n.Newest != 0 || n.Role != Absent && n.Role != Asleep && n.Role != string(mail.Recovering) {
 			newest = append(newest, n.Newest)
 		}
 	}
