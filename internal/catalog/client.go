@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
-	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -265,10 +264,12 @@ func (c *Client) Stage(g group.Group) Stage {
 func (c *Client) confirm(answers [][]byte, hints int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	//guard:catalog-overrules-copies false
+	overruled := hints > 0 && hints == c.hints
 	for _, answer := range answers {
 		changes, _ := decodeEntries(answer) // as readSince has
 		c.listed = max(c.listed, highestRevision(changes))
-		if c.confirmed.merge(changes...); c.list != c.confirmed {
+		if c.confirmed.merge(changes...); c.list != c.confirmed && !overruled {
 			c.list.merge(changes...)
 		}
 		for _, e := range changes {
@@ -276,8 +277,6 @@ func (c *Client) confirm(answers [][]byte, hints int) {
 			c.reportMove(e)
 		}
 	}
-	//guard:catalog-overrules-copies false
-	overruled := hints > 0 && hints == c.hints
 	if overruled {
 		c.list, c.hints, c.recalled = c.confirmed, 0, 0
 	}
@@ -374,29 +373,6 @@ func (c *Client) read(ctx context.Context) {
 		for _, then := range r.then {
 			then(r.err)
 		}
-	}
-}
-
-// readSince returns the entries that have changed since a revision, oldest change first, as the catalog has encoded them.
-func (c *Client) readSince(ctx context.Context, since Revision) (answers [][]byte, _ error) {
-	for {
-		var query codec.Writer
-		query.Uint(uint64(since))
-		answer, err := c.call(ctx, mail.Read, state.Command{Scope: scope, Body: query})
-		if err != nil {
-			return nil, err
-		}
-		page, err := decodeEntries(answer)
-		if err != nil {
-			return nil, err
-		}
-		if len(page) > 0 {
-			answers = append(answers, answer)
-		}
-		if !pageIsFull(len(page), len(answer)) {
-			return answers, nil
-		}
-		since = highestRevision(page)
 	}
 }
 

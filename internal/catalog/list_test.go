@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,9 +9,14 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 func randomEntry(rng *rand.Rand, revision Revision) Entry {
@@ -72,6 +78,58 @@ func TestAListAgreesWithItsEntries(t *testing.T) {
 		sent := new(List)
 		check(t, json.Unmarshal(text, sent))
 		same("sent", slices.Collect(sent.All()), all)
+	}
+}
+
+// A meddler is a catalog that is changed before each read.
+type meddler struct {
+	*direct
+	turn   sync.Mutex
+	meddle func()
+}
+
+func (m *meddler) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	m.meddle()
+	return m.direct.Do(ctx, g, r)
+}
+
+func TestALongListIsReadWholeWhileItChanges(t *testing.T) {
+	d := newDirect()
+	writer := NewClient(d, Config{ShardHosts: names("host-%d", 5)})
+	var groups []group.Group
+	for i, gap := range []int64{1, 1e10, 5} { // revisions lie in clumps
+		d.now += gap
+		groups = create(t, writer, names(fmt.Sprint(i, "-%060d"), 3000), 5)
+	}
+	reader := NewClient(&meddler{direct: d, meddle: func() {
+		i := len(groups) * 61 / 100
+		check(t, writer.Advance(t.Context(), Live, groups[i]))
+		groups = slices.Concat(groups[i+1:], groups[:i])
+	}}, Config{})
+	check(t, errors.Join(reader.Refresh(t.Context()), writer.Refresh(t.Context())))
+	if got := reader.Entries(); len(got) != 9000 || !reflect.DeepEqual(got, writer.Entries()) {
+		t.Errorf("it has read %d entries, which are not those of the catalog", len(got))
+	}
+}
+
+func TestNamesWithOneHashAreToldApart(t *testing.T) {
+	seen := map[uint32]string{}
+	for i := 0; ; i++ {
+		name := fmt.Sprint("r", i)
+		hash := uint32(xxhash.Sum64String(name))
+		if seen[hash] == "" {
+			seen[hash] = name
+			continue
+		}
+		c := NewClient(newDirect(), Config{ShardHosts: names("host-%d", 5)})
+		create(t, c, []string{seen[hash]}, 5)
+		groups := create(t, c, []string{name}, 5)
+		first, _ := c.Cached(seen[hash])
+		second, _ := c.Cached(name)
+		expectGroups(t, []group.Group{first, second}, groups)
+		return
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -37,7 +38,8 @@ const (
 	prefixNumber   = "number/"   // the key of each group's entry
 	prefixRevision = "revision/" // the entries, in the order of their last change, after all other keys
 
-	queryPacking = "\x00" + keyPacking // any other query is a revision
+	queryPacking = "\x00" + keyPacking // any other query is a stretch
+	queryHead    = "\x00" + keyHead
 
 	pageSize = 4096 // entries
 )
@@ -319,7 +321,7 @@ func (c change) replace(old, e Entry) {
 	c.tx.Put(key, encodeEntries(e))
 }
 
-// Query answers with a page of the entries that have changed since the revision in the query,
+// Query answers with a page of the entries that have changed since the revision in the query, and up to any second one,
 // oldest change first. Only the last page is not full. An empty query asks for
 // the Deployments.
 func (m Machine) Query(tx state.Tx, query []byte) []byte {
@@ -337,14 +339,20 @@ func (m Machine) Query(tx state.Tx, query []byte) []byte {
 	if known, ok := bytes.CutPrefix(query, []byte(queryMembers)); ok {
 		return answerMembers(tx, known)
 	}
-	if string(query) == queryPacking {
-		stored, _ := tx.Get(keyPacking)
+	if string(query) == queryPacking || string(query) == queryHead {
+		stored, _ := tx.Get(string(query[1:]))
 		return stored
 	}
 	r := codec.NewReader(query)
 	var page []byte
-	entries := 0
-	for _, stored := range tx.Scan(revisionKey(Revision(r.Uint()) + 1)) {
+	entries, first, last := 0, revisionKey(Revision(r.Uint())+1), revisionKey(math.MaxUint64)
+	if r.Len() > 0 {
+		last = revisionKey(Revision(r.Uint()))
+	}
+	for key, stored := range tx.Scan(first) {
+		if key > last {
+			break
+		}
 		page = append(page, stored...)
 		entries++
 		if pageIsFull(entries, len(page)) {

@@ -3,6 +3,8 @@ package catalog
 import (
 	"maps"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
@@ -10,14 +12,14 @@ import (
 type merger struct {
 	last    *List
 	changes map[group.Number]Entry // since then
-	// numbers has the group that holds each name, or else one that has had it.
-	numbers map[string]group.Number
+	// numbers has the group that holds each name, or else one that has had it. A name's key is its hash, or the next that was free.
+	numbers map[uint32]group.Number
 }
 
 // maxChanges bounds the entries that a merger holds decoded.
 const maxChanges = 4096
 
-func newMerger() *merger { return &merger{last: new(List), numbers: map[string]group.Number{}} }
+func newMerger() *merger { return &merger{last: new(List), numbers: map[uint32]group.Number{}} }
 
 func (m *merger) clone() *merger { return &merger{last: m.list(), numbers: maps.Clone(m.numbers)} }
 
@@ -38,12 +40,20 @@ func (m *merger) numbered(n group.Number) Entry {
 
 // named returns the entry that holds a name, or else one that has had it, or else the zero Entry.
 func (m *merger) named(name string) Entry {
-	if n, ok := m.numbers[name]; ok {
+	_, e := m.find(name)
+	return e
+}
+
+func (m *merger) find(name string) (key uint32, _ Entry) {
+	for key = uint32(xxhash.Sum64String(name)); ; key++ {
+		n, taken := m.numbers[key]
+		if !taken {
+			return key, Entry{}
+		}
 		if e := m.numbered(n); e.Name == name {
-			return e
+			return key, e
 		}
 	}
-	return Entry{}
 }
 
 // merge takes each entry in place of those that it overrules.
@@ -52,7 +62,7 @@ func (m *merger) merge(entries ...Entry) {
 		if m.numbered(e.Number).Revision >= e.Revision {
 			continue
 		}
-		namesake := m.named(e.Name)
+		key, namesake := m.find(e.Name)
 		rivals := e.holdsName() && namesake.holdsName()
 		if rivals && namesake.Revision > e.Revision {
 			continue
@@ -64,7 +74,7 @@ func (m *merger) merge(entries ...Entry) {
 			m.changes[namesake.Number] = Entry{}
 		}
 		if m.changes[e.Number] = e; e.holdsName() || !namesake.holdsName() {
-			m.numbers[e.Name] = e.Number
+			m.numbers[key] = e.Number
 		}
 		if len(m.changes) >= maxChanges {
 			m.list()
