@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/collector"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -255,6 +256,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		tasks.Go(func() error { r.api.TrustDisksAfter(ctx, wait); return nil })
 	}
 	if creates := given.Keepers > 0 || m.runs(topology.Keeper); creates || given.Gateways > 0 {
+		tasks.Go(func() error { collector.ReleaseWhenIdle(ctx); return nil }) // it holds the list of routes
 		tasks.Go(func() error {
 			if open(ctx, r.api, creates) {
 				on.Ready(info)

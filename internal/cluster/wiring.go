@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/collector"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -193,6 +194,9 @@ func (m *machine) configureShard(s topology.Server) shard.Config {
 // Serve runs one server, whose Config it reads from input, until ctx is done.
 // It is what `up` starts each of its children to do.
 func Serve(ctx context.Context, kind topology.Kind, input io.Reader, endpoints []gateway.Endpoint) error {
+	if kind != topology.Launcher {
+		go collector.ReleaseWhenIdle(ctx)
+	}
 	switch kind {
 	case topology.Store:
 		return serve(ctx, input, runShard)
