@@ -45,6 +45,9 @@ type Group struct {
 	catalog.Entry
 	Weight
 	Unready bool // its records have just been found unfit for a move
+	// Alike is how many more groups, with its crew and shards and no load, are left out of the plan. They count, but do not move.
+	Alike      int
+	AlikeBytes int64
 }
 
 // A Weight is what each of a group's records costs its shard.
@@ -146,6 +149,7 @@ func newPlan(c Cluster) *plan {
 			}
 			at.records = append(at.records, r)
 			at.add(r, +1)
+			at.level[count], at.level[size] = at.level[count]+float64(g.Alike), at.level[size]+float64(g.AlikeBytes)
 		}
 	}
 	return p

@@ -67,9 +67,13 @@ func (s *Steward) saveCopies(ctx context.Context) error {
 		return nil // which follow reports
 	}
 	save, last := s.copies.Save, s.saved
-	s.saved = saved{Snapshot: snapshot, checkAt: s.now() + time.Duration(snapshot.List.Count(catalog.Live)/checkedEachSecond)*time.Second}
+	s.saved = saved{Snapshot: snapshot}
+	if skipped := snapshot.List.Count(catalog.Live) / checkedEachSecond; skipped > 0 {
+		s.saved.checkAt = s.now() + time.Duration(skipped)*followEvery + followEvery/2
+		s.saved.boots = seeShards(ctx, s.Shards, s.allShards()).boots
+	}
 	if s.now() < last.checkAt {
-		save, s.saved.checkAt, s.saved.boots = s.copies.Update, last.checkAt, seeShards(ctx, s.Shards, s.allShards()).boots
+		save, s.saved.checkAt = s.copies.Update, last.checkAt
 		if snapshot.List == last.List && slices.Equal(snapshot.Machines, last.Machines) && maps.Equal(s.saved.boots, last.boots) {
 			return nil
 		}

@@ -35,7 +35,7 @@ func (s *Steward) plan(ctx context.Context) error {
 	}
 	s.noteCancellations()
 	if s.now() >= s.weighed+s.weighEvery() {
-		s.weigh(ctx)
+		s.weigh(ctx, false)
 	}
 	if s.paidUntil >= s.now()+followEvery {
 		return nil
@@ -60,7 +60,8 @@ func (s *Steward) plan(ctx context.Context) error {
 type emptyPlan struct {
 	planner.Cluster // without its groups
 	list            *catalog.List
-	weighed, at     time.Duration
+	reweighed       int
+	at              time.Duration
 }
 
 // plannedEachSecond bounds the groups that are looked at in a second only to see whether the shards are still even.
@@ -75,13 +76,13 @@ func (s *Steward) wantsMoves() bool {
 			return false
 		}
 	}
-	if list == last.list && s.weighed == last.weighed && c.Even == last.Even && slices.Equal(c.Shards, last.Shards) {
+	if list == last.list && s.reweighed == last.reweighed && c.Even == last.Even && slices.Equal(c.Shards, last.Shards) {
 		return false
 	}
 	var moves []planner.Move
 	moves, s.stuck = planner.Plan(s.withGroups(c))
 	if s.inVain = (emptyPlan{}); len(moves)+len(s.unready)+len(s.moving(list.Unsettled())) == 0 {
-		s.inVain = emptyPlan{c, list, s.weighed, s.now()}
+		s.inVain = emptyPlan{c, list, s.reweighed, s.now()}
 	}
 	return len(moves) > 0
 }
@@ -138,11 +139,30 @@ func (s *Steward) cluster(free map[int]int64) planner.Cluster {
 	return c
 }
 
+// plannedOfEach is how many idle groups with one crew and placement a plan may choose from, beyond its first plannedEachSecond.
+const plannedOfEach = 16
+
 func (s *Steward) withGroups(c planner.Cluster) planner.Cluster {
 	maps.DeleteFunc(s.unready, func(_ group.ID, until time.Duration) bool { return until <= s.now() })
-	c.Groups = make([]planner.Group, 0, s.Catalog.Listed().Count(catalog.Live)+1)
+	type likeness struct {
+		crew   group.Crew
+		shards [group.MaxNodes]int
+		moved  bool
+	}
+	places := map[likeness][]int{}
 	for e := range s.live {
-		c.Groups = append(c.Groups, planner.Group{Entry: e, Weight: s.weights[e.ID].Weight, Unready: s.unready[e.ID] != 0})
+		g := planner.Group{Entry: e, Weight: s.weights[e.ID].Weight, Unready: s.unready[e.ID] != 0}
+		if len(c.Groups) >= plannedEachSecond && g.Recent == 0 && !g.Unready && !e.Moving() {
+			like := likeness{crew: e.Crew, moved: e.Planned > 0}
+			copy(like.shards[:], e.Shards)
+			if at := places[like]; len(at) == plannedOfEach {
+				c.Groups[at[0]].Alike++
+				c.Groups[at[0]].AlikeBytes += g.Bytes
+				continue
+			}
+			places[like] = append(places[like], len(c.Groups))
+		}
+		c.Groups = append(c.Groups, g)
 	}
 	return c
 }

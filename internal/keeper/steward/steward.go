@@ -42,6 +42,8 @@ type Options struct {
 
 	// MoveAfter is how long a shard may be silent before its records are rebuilt on others. With 0, only a drain moves any.
 	MoveAfter time.Duration
+	// Awake, if set, returns the groups that are, and whether the keeper knows that the others sleep.
+	Awake func() ([]group.Group, bool)
 	// Databases is as in [planner.Cluster].
 	Databases int
 	// Room, if set, returns the free bytes of those shards that have a limit and say so. It waits as a task does.
@@ -76,6 +78,10 @@ type Steward struct {
 	// See plan.go and weigh.go.
 	weights                map[group.ID]weighing
 	weighed, weighedBefore time.Duration
+	awake                  int           // groups, at the last weighing
+	unweighed              bool          // it has left out a sleeper of unknown size
+	loaded                 []group.Group // those that had a load then
+	reweighed              int           // counts the changes to weights
 	free                   map[int]int64
 	unready                map[group.ID]time.Duration // until when
 	expected               []catalog.Entry            // those with a record coming at the last plan
@@ -104,6 +110,7 @@ func Start(opt Options) *Steward {
 	//guard:keeper-gives-copies-the-moves-that-it-acts-on skip
 	s.repeat(&s.spreadNow, "keeper cannot tell the shards that routes have moved", s.spreadMoves)
 	s.free, s.unready, s.shunned = map[int]int64{}, map[group.ID]time.Duration{}, map[int]time.Duration{}
+	s.weights = map[group.ID]weighing{}
 	s.copier = provision.NewCopier(opt.Tasks.Loop, opt.Bandwidth)
 	s.repeat(new(task.Signal), "keeper cannot note which shards are silent", s.watch)
 	s.repeat(new(task.Signal), "keeper cannot begin to move a record", s.plan)

@@ -25,7 +25,7 @@ const (
 
 // weighEvery is how often the groups are weighed while nothing moves.
 func (s *Steward) weighEvery() time.Duration {
-	return max(time.Minute, time.Duration(s.Catalog.Listed().Count(catalog.Live))*50*time.Millisecond)
+	return max(time.Minute, time.Duration(s.awake)*50*time.Millisecond)
 }
 
 type weighing struct {
@@ -34,18 +34,45 @@ type weighing struct {
 	first, at time.Duration
 }
 
-func (s *Steward) weigh(ctx context.Context) {
-	shards, weights := s.answering(), map[group.ID]weighing{}
-	task.Each(ctx, weighsAtOnce, slices.Collect(s.live), func(ctx context.Context, _ int, e catalog.Entry) error {
+// weigh weighs the groups that are awake, or had a load the last time. Other sleepers keep their sizes. With all, those are read that are not known.
+func (s *Steward) weigh(ctx context.Context, all bool) {
+	var due []group.Group
+	sleeps := false
+	if s.Awake != nil {
+		due, sleeps = s.Awake()
+	}
+	due = append(due, s.loaded...)
+	if s.awake = len(due); !sleeps || all {
+		kept := map[group.ID]weighing{}
+		for e := range s.live {
+			if kept[e.ID] = s.weights[e.ID]; !sleeps || kept[e.ID].at == 0 {
+				due = append(due, e.Group)
+			}
+		}
+		if s.weights = kept; !sleeps {
+			s.awake = len(kept)
+		}
+	}
+	entries, shards := append([]catalog.Entry{s.Catalog.Own()}, s.Catalog.Listed().Of(slices.DeleteFunc(due, group.Group.IsCatalog))...), s.answering()
+	s.loaded, s.unweighed = nil, sleeps && !all
+	task.Each(ctx, weighsAtOnce, entries, func(ctx context.Context, _ int, e catalog.Entry) error {
 		w := s.weights[e.ID]
 		extent, err := provision.Measure(ctx, shards, e.Group, w.Extent)
 		if err == nil {
 			w.note(extent, s.now())
 		}
-		weights[e.ID] = w
+		if w.Recent > 0 {
+			s.loaded = append(s.loaded, e.Group)
+		} else if sleeps {
+			w.Load = 0
+		}
+		if w.Weight != s.weights[e.ID].Weight {
+			s.reweighed++
+		}
+		s.weights[e.ID] = w
 		return err
 	})
-	s.weights, s.weighed, s.weighedBefore = weights, s.now(), s.weighed
+	s.weighed, s.weighedBefore = s.now(), s.weighed
 }
 
 func (w *weighing) note(e provision.Extent, now time.Duration) {
@@ -56,14 +83,14 @@ func (w *weighing) note(e provision.Extent, now time.Duration) {
 	w.Extent, w.Bytes, w.first, w.at = e, e.Size, cmp.Or(w.first, now), now
 }
 
-// weighAfresh sees to it that the last two weighings are both recent.
+// weighAfresh sees to it that the last two weighings are both recent, and that the sleepers have had one.
 func (s *Steward) weighAfresh(ctx context.Context) {
 	fresh := s.weighEvery() / 12
-	if s.weighed == 0 || s.now()-s.weighed > 2*fresh {
-		s.weigh(ctx)
+	if s.weighed == 0 || s.now()-s.weighed > 2*fresh || s.unweighed {
+		s.weigh(ctx, true)
 	}
 	if s.weighedBefore == 0 || s.now()-s.weighedBefore > 3*fresh || s.now()-s.weighed > fresh {
 		task.Sleep(ctx, s.weighed+time.Second-s.now())
-		s.weigh(ctx)
+		s.weigh(ctx, true)
 	}
 }
