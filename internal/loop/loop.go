@@ -7,7 +7,6 @@
 package loop
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 )
@@ -94,11 +93,16 @@ func (l *Loop) Turn(now time.Duration, wall int64, events ...func()) {
 		f()
 	}
 	for len(l.timers) > 0 && l.timers[0].at <= now {
-		if t := heap.Pop(&l.timers).(*Timer); !t.owner.Closed() {
+		if t := l.timers.remove(0); !t.owner.Closed() {
 			t.f()
 		}
 	}
 	l.resumeChores()
+	l.RunDeferred()
+}
+
+// RunDeferred is for drivers. It runs what has been deferred so far, which then does not wait for the turn's other events.
+func (l *Loop) RunDeferred() {
 	for i := 0; i < len(l.deferred); i++ {
 		if d := l.deferred[i]; !d.owner.Closed() {
 			d.f()
@@ -117,71 +121,4 @@ func (l *Loop) Next() (at time.Duration, ok bool) {
 		return 0, false
 	}
 	return l.timers[0].at, true
-}
-
-// A Timer runs one callback each time it is set.
-type Timer struct {
-	owner *Loop
-	f     func()
-	at    time.Duration
-	order uint64
-	index int // in the heap, or -1
-}
-
-// NewTimer returns a timer that is not yet set.
-func (l *Loop) NewTimer(f func()) *Timer { return &Timer{owner: l, f: f, index: -1} }
-
-// Active reports whether the timer is set.
-func (t *Timer) Active() bool { return t.index >= 0 }
-
-// Reset sets the timer to run after d, in place of any earlier setting.
-func (t *Timer) Reset(d time.Duration) {
-	s := t.owner.schedule
-	s.armed++
-	t.at, t.order = s.now+d, s.armed
-	if t.Active() {
-		heap.Fix(&s.timers, t.index)
-	} else {
-		heap.Push(&s.timers, t)
-	}
-}
-
-// Within sets the timer to run after d, unless it is set to run sooner.
-func (t *Timer) Within(d time.Duration) {
-	if !t.Active() || t.at > t.owner.now+d {
-		t.Reset(d)
-	}
-}
-
-// Stop unsets the timer.
-func (t *Timer) Stop() {
-	if t.Active() {
-		heap.Remove(&t.owner.timers, t.index)
-	}
-}
-
-type timers []*Timer
-
-func (h timers) Len() int { return len(h) }
-
-func (h timers) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
-}
-
-func (h timers) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *timers) Push(x any) {
-	t := x.(*Timer)
-	t.index = len(*h)
-	*h = append(*h, t)
-}
-
-func (h *timers) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h, t.index = nil, (*h)[:last], -1
-	return t
 }
