@@ -3,9 +3,12 @@ package gateway
 import (
 	"bytes"
 	"io"
+	"net"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -113,43 +117,41 @@ type plainConn struct {
 	*conn
 	exchange
 	renewed time.Time // the deadlines
+	spent   bool      // an answer was the last, or could not be sent
 
-	// What the courier brings, and the sign that it has.
-	outcome state.Outcome
-	err     error
-	decided chan struct{}
-	decide  func(state.Outcome, error)
+	// The connection's goroutine does not wait for a write or read, but goes on to the next request. So it is woken once for each.
+	owed   sync.WaitGroup             // an answer, until which all of the above is the answerer's
+	socket rawio.TryWriter            // nil with TLS
+	decide func(state.Outcome, error) // the method, bound once
 }
 
 // servePlain answers requests for as long as they are plain, beginning with what the
 // connection has read ahead. It reports whether there is another kind for net/http to go
 // on with, which is then all still to be read from c.
 func (g *Gateway) servePlain(c *conn) (more bool) {
-	p := &plainConn{conn: c, decided: make(chan struct{}, 1)}
-	p.decide = func(o state.Outcome, err error) {
-		p.outcome, p.err = o, err
-		p.decided <- struct{}{}
-	}
-	buffer := c.ahead[:cap(c.ahead)]
-	for {
-		if len(c.ahead) == 0 {
-			n, _ := c.Conn.Read(buffer)
-			c.ahead = buffer[:n]
-		}
-		if len(c.ahead) == 0 {
-			return false
-		}
+	p := &plainConn{conn: c}
+	p.socket, _ = c.Conn.(rawio.TryWriter)
+	p.decide = p.decided
+	for buffer := c.ahead[:cap(c.ahead)]; p.awaitRequest(buffer); {
 		head, plain := parsePlain(c.ahead)
 		if !plain || !c.authorize(head.authorization) || !p.locate(head) {
 			c.SetWriteDeadline(time.Time{}) // the last answer's may have passed
 			return true
 		}
 		c.ahead = c.ahead[head.size:]
-		err := p.serve(head)
-		if err != nil {
-			return false
-		}
+		p.serve(head)
 	}
+	return false
+}
+
+// awaitRequest waits until the last request has its answer, and reports whether another has begun to come.
+func (p *plainConn) awaitRequest(buffer []byte) bool {
+	if len(p.ahead) == 0 {
+		n, _ := p.Conn.Read(buffer)
+		p.ahead = buffer[:n]
+	}
+	p.owed.Wait()
+	return len(p.ahead) > 0 && !p.spent
 }
 
 // locate finds a request's endpoint, and reports whether it can do without net/http.
@@ -164,36 +166,44 @@ func (p *plainConn) locate(h plainHead) bool {
 	return x.endpoint == nil || x.endpoint.Serve == nil
 }
 
-// serve answers one request. It fails if the connection is of no more use.
-func (p *plainConn) serve(h plainHead) error {
+// serve sees to it that one request is answered.
+func (p *plainConn) serve(h plainHead) {
 	g, x := p.gateway, &p.exchange
 	body, unread := p.readBody(h.bodySize)
 	refusal := g.understand(x, body, unread)
-	direct := refusal == nil && x.direct()
-	if direct {
-		refusal = g.dispatch(&x.call, p.decide)
+	p.spent = unread != nil
+	p.owed.Add(1)
+	if refusal == nil && x.direct() {
+		p.renewDeadlines(x.start)
+		if refusal = g.dispatch(&x.call, p.decide); refusal == nil {
+			return
+		}
 	}
-	if direct && refusal == nil {
-		<-p.decided
-	}
-
 	out := spareReplies.Get().(*Reply)
-	defer out.release()
-	switch {
-	case refusal != nil:
-	case direct:
-		refusal = g.tell(&x.call, p.outcome, p.err, out)
-		p.outcome = state.Outcome{} // it points into a whole letter
-	default:
-		refusal = g.answer(&x.call, nil, out)
+	g.respond(&x.call, refusal, nil, out)
+	p.send(out)
+}
+
+// decided runs on the courier's loop. It answers there, unless there are other cores to do that.
+func (p *plainConn) decided(o state.Outcome, err error) {
+	if runtime.GOMAXPROCS(0) == 1 {
+		p.answer(o, err)
+	} else {
+		go p.answer(o, err)
 	}
-	g.conclude(&x.call, refusal, out)
-	x.call = call{}
-	err := p.send(out, unread != nil)
-	if err != nil {
-		return err
-	}
-	return unread
+}
+
+func (p *plainConn) answer(o state.Outcome, err error) {
+	out, rendered := spareReplies.Get().(*Reply), false
+	defer func() {
+		if !rendered {
+			p.sent(out, errInternal)
+		}
+	}()
+	defer p.survive()
+	p.gateway.conclude(&p.call, p.gateway.tell(&p.call, o, err, out), out)
+	rendered = true
+	p.send(out)
 }
 
 func (p *plainConn) readBody(size int) ([]byte, error) {
@@ -207,25 +217,48 @@ func (p *plainConn) readBody(size int) ([]byte, error) {
 	return p.receive(io.LimitReader(p.conn, int64(size)), int64(size), maxBody)
 }
 
-func (p *plainConn) send(r *Reply, last bool) error {
-	now := time.Now()
+func (p *plainConn) renewDeadlines(now time.Time) {
 	if now.Sub(p.renewed) > renewEvery {
 		p.renewed = now
 		p.SetWriteDeadline(now.Add(listener.WriteTimeout))
 		p.SetReadDeadline(now.Add(listener.IdleTimeout))
 	}
-	r.wire = r.appendHead(r.wire[:0], now, last)
-	if len(r.json) <= smallBody {
-		r.wire = append(r.wire, r.json...)
-		_, err := p.Conn.Write(r.wire)
-		return err
+}
+
+// send never waits. What the socket has no room for is left to a goroutine.
+func (p *plainConn) send(r *Reply) {
+	now, body := time.Now(), r.json
+	p.call = call{}
+	p.renewDeadlines(now)
+	r.wire = r.appendHead(r.wire[:0], now, p.spent)
+	if len(body) <= smallBody {
+		r.wire, body = append(r.wire, body...), nil
 	}
-	defer p.holdAnswer(len(r.json))()
-	_, err := p.Conn.Write(r.wire)
-	if err == nil {
-		_, err = p.Conn.Write(r.json)
+	rest := r.wire
+	if p.socket != nil {
+		rest = rest[p.socket.TryWrite(rest):]
 	}
-	return err
+	if len(rest)+len(body) > 0 {
+		go p.sendRest(r, rest, body)
+		return
+	}
+	p.sent(r, nil)
+}
+
+func (p *plainConn) sendRest(r *Reply, head, body []byte) {
+	release := p.holdAnswer(len(body))
+	_, err := (&net.Buffers{head, body}).WriteTo(p.Conn)
+	release()
+	p.sent(r, err)
+}
+
+// sent lets the next request be served, or else ends the connection.
+func (p *plainConn) sent(r *Reply, err error) {
+	r.release()
+	if p.spent = p.spent || err != nil; p.spent {
+		p.SetReadDeadline(time.Now())
+	}
+	p.owed.Done()
 }
 
 // appendHead appends the answer's head, in HTTP/1.1.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -118,4 +119,47 @@ func TestExpectContinueAfterIdling(t *testing.T) {
 			t.Error(got)
 		}
 	})
+}
+
+// The client has hung up its half before the last is decided.
+func TestPipelinedRequestsAreAllAnsweredInOrder(t *testing.T) {
+	c := newCaller(t, New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{}), false)
+	const sailings, reads = 3, 3000
+	for n := range sailings {
+		c.Expect(fmt.Sprintf(`PUT sailings/s%d k {"seats":%d}`, n, 4000+n), 201, "")
+	}
+	conn, err := net.Dial("tcp", strings.TrimPrefix(c.Base, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	go func() {
+		for n := range reads {
+			fmt.Fprintf(conn, "GET /v1/routes/r/sailings/s%d HTTP/1.1\r\nHost: %015d\r\n\r\n", n%sailings, 0) // 64 bytes, so that no read ends within one
+		}
+		conn.(*net.TCPConn).CloseWrite()
+	}()
+	answers := strings.Split(transcript(conn), "\n\n")
+	for n := range reads {
+		if !strings.Contains(answers[n], fmt.Sprintf(`"seats":%d`, 4000+n%sailings)) {
+			t.Fatalf("answer %d is %.200q", n, answers[n])
+		}
+	}
+}
+
+// A narrow socket takes only a few bytes without waiting.
+type narrow struct{ *tape }
+
+func (n narrow) TryWrite(b []byte) int {
+	written, _ := n.Write(b[:7])
+	return written
+}
+
+func TestAnAnswerThatTheSocketHasNoRoomForIsSentWhole(t *testing.T) {
+	sent := get + put + five + get + "GET /openapi.json HTTP/1.1\r\nHost: h\r\n\r\n" + get
+	g, socket := New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{}), narrow{&tape{in: strings.NewReader(sent)}}
+	g.serveConn(t.Context(), g.newConn(socket, g.connections.Admit(socket)))
+	if got, want := transcript(&socket.out), transcript(playPieces(auth.Security{}, sent)); got != want || !strings.Contains(got, "\n201 ") {
+		t.Errorf("got  %.900s\nwant %.900s", got, want)
+	}
 }

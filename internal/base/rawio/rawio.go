@@ -39,6 +39,7 @@ type errand struct {
 	buffer []byte
 	n      int
 	err    error
+	hasty  bool // it does not wait
 	step   func(fd uintptr) (done bool)
 }
 
@@ -51,7 +52,7 @@ func (e *errand) write(fd uintptr) bool {
 	for e.n < len(e.buffer) && e.err == nil {
 		n, err := Write(int(fd), e.buffer[e.n:])
 		if err == syscall.EAGAIN {
-			return false
+			return e.hasty
 		}
 		e.n, e.err = e.n+n, err
 	}
@@ -73,11 +74,24 @@ func (c *conn) Read(b []byte) (int, error) {
 	return e.n, os.NewSyscallError("read", e.err)
 }
 
-func (c *conn) Write(b []byte) (int, error) {
+func (c *conn) Write(b []byte) (int, error) { return c.write(b, false) }
+
+// A TryWriter is what [Conn] makes of a plain socket.
+type TryWriter interface {
+	// TryWrite writes as much as takes no waiting. A failure is left for the next Write to meet.
+	TryWrite(b []byte) (n int)
+}
+
+func (c *conn) TryWrite(b []byte) int {
+	n, _ := c.write(b, true)
+	return n
+}
+
+func (c *conn) write(b []byte, hasty bool) (int, error) {
 	e := &c.out
 	e.Lock()
 	defer e.Unlock()
-	e.buffer, e.n, e.err = b, 0, nil
+	e.buffer, e.n, e.err, e.hasty = b, 0, nil, hasty
 	waitErr := c.raw.Write(e.step)
 	if e.buffer = nil; waitErr != nil {
 		return e.n, waitErr

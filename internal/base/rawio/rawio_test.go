@@ -43,3 +43,20 @@ func TestConnBehavesLikeAnyOther(t *testing.T) {
 		t.Error("a write to a closed peer succeeded")
 	}
 }
+
+func TestTryWriteDoesNotWait(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	unread, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unread.Close()
+	data := make([]byte, 64<<20)
+	if n := Conn(unread).(TryWriter).TryWrite(data); n == 0 || n == len(data) {
+		t.Errorf("it wrote %d bytes", n)
+	}
+}
