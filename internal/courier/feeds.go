@@ -34,6 +34,7 @@ type waiter struct {
 
 	until time.Duration
 	timer *loop.Timer
+	take  func(state.Outcome) bool // see mail.Request
 	done  func(state.Outcome, error)
 }
 
@@ -57,7 +58,7 @@ func (w *waiter) expired() bool { return w.done == nil }
 
 // follow has a call wait for decisions from r.From on, for r.Wait.
 func (c *Courier) follow(d *destination, r mail.Request, done func(state.Outcome, error)) {
-	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, done: done}
+	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, take: r.Take, done: done}
 	w.timer = c.loop.After(min(max(r.Wait, 0), Deadline), w.expire)
 	if r.Verb == mail.Tail {
 		c.tail(d, w)

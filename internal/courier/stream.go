@@ -21,7 +21,7 @@ const (
 )
 
 // A stream is the end of one group's history, as its leader pushes it. It serves all the calls of
-// mail.Tail, which take one page each. It keeps the latest pages for the callers that were between
+// mail.Tail, which end with a page, or take many. It keeps the latest pages for the callers that were between
 // two calls, and nothing for a slower one, who is told state.Behind and reads the history by itself.
 //
 // Each page says where it starts. So one that is lost, late or repeated shows, whichever leader sent it.
@@ -172,12 +172,16 @@ func (c *Courier) takePage(s *stream, start uint64, encoded []byte) {
 			at = w.from
 			o, ready = s.from(at)
 		}
-		if s.wanted = now; ready {
+		switch s.wanted = now; {
+		case !ready:
+		case w.take != nil && w.take(o):
+			w.from = state.NextOfPage(o.Answer)
+		default:
 			w.finish(o, nil)
-		} else {
-			w.atEnd = true
-			s.waiters = append(s.waiters, w)
+			continue
 		}
+		w.atEnd = true
+		s.waiters = append(s.waiters, w)
 	}
 }
 

@@ -117,3 +117,29 @@ func TestAStreamEndsWithItsCallers(t *testing.T) {
 		t.Errorf("it goes on, after %v", f.verbs())
 	}
 }
+
+func TestATailGoesOnWhileItsCallerTakesThePages(t *testing.T) {
+	f := newFollowed()
+	var taken, ended []uint64
+	take := func(o state.Outcome) bool {
+		if len(taken) < 2 {
+			taken = append(taken, state.NextOfPage(o.Answer))
+			return true
+		}
+		return false
+	}
+	f.loop.Turn(f.loop.Now(), 0, func() {
+		f.Do(three, mail.Request{Verb: mail.Tail, From: 5, Wait: time.Minute, Take: take}, func(o state.Outcome, _ error) {
+			page, _ := state.DecodePage(o.Answer)
+			for _, d := range page.Decisions {
+				ended = append(ended, d.Index)
+			}
+		})
+	})
+	for _, p := range [][2]uint64{{5, 6}, {5, 6}, {5, 8}, {8, 10}, {10, 11}} {
+		f.reply(pageFrom(p[0], p[1], 0))
+	}
+	if !slices.Equal(taken, []uint64{6, 8}) || !slices.Equal(ended, []uint64{8, 9}) {
+		t.Errorf("it took pages that end before %v, and ended with %v", taken, ended)
+	}
+}

@@ -69,7 +69,7 @@ func (g *Gateway) watch(ctx context.Context, c *call, w *response) error {
 		defer watcher.leave()
 		return sendEvents(ctx, w, r, due, watcher.next)
 	}
-	return sendEvents(ctx, w, r, due, (&logWatcher{Route: r, endpoint: c.endpoint, from: c.from}).next)
+	return sendEvents(ctx, w, r, due, (&logWatcher{Route: r, endpoint: c.endpoint, from: c.from, to: w}).next)
 }
 
 // sendEvents sends what next returns, until that fails or the client leaves. next waits for so long at most, and its
@@ -145,10 +145,15 @@ type logWatcher struct {
 	*Route
 	endpoint *Endpoint
 	from     uint64
+	to       *response
 }
 
 func (l *logWatcher) next(ctx context.Context, wait time.Duration) ([]byte, error) {
-	o, err := l.tail(ctx, l.from, wait)
+	var take func(state.Outcome) bool
+	if _, http2 := l.to.to.(http2Sink); http2 && wait > 0 { // so the answer has begun
+		take = l.take
+	}
+	o, err := l.tail(ctx, l.from, wait, take)
 	if err != nil || o.Status != state.Decided {
 		_, err = pageOf(l.route, o, err)
 		return nil, err
@@ -157,6 +162,24 @@ func (l *logWatcher) next(ctx context.Context, wait time.Duration) ([]byte, erro
 	if state.IsEmptyPage(o.Answer) {
 		return nil, nil
 	}
+	return l.events(o)
+}
+
+// take sends a short page from the courier's loop, if the client has room for it. To wake the watcher's
+// goroutine, which would then ask for the next, costs twice as much. Whatever fails here is left to that.
+func (l *logWatcher) take(o state.Outcome) (sent bool) {
+	defer func() { _ = recover() }()
+	if len(o.Answer) > shortPage {
+		return false
+	}
+	if events, err := l.events(o); err != nil || !l.to.to.tryWrite(events) {
+		return false
+	}
+	l.from = state.NextOfPage(o.Answer)
+	return true
+}
+
+func (l *logWatcher) events(o state.Outcome) ([]byte, error) {
 	if l.watchers.inside.Load() == 1 || len(o.Answer) > sharedPage {
 		return l.render(o)
 	}

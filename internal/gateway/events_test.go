@@ -6,12 +6,16 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ferrybook/mayfly/ferrybook/api/apitest"
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/sse"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 func inBothVersions(t *testing.T, test func(t *testing.T, http2 bool)) {
@@ -158,4 +162,41 @@ func TestAHandlerAnswersByItself(t *testing.T) {
 		send(t, c, "GET", "/v1/wait", "").Body.Close()
 		<-left
 	})
+}
+
+// The watcher reads nothing until the end, so it has no room for most of what it is offered.
+func TestAWatcherGoesOnAfterThePagesThatItHasTaken(t *testing.T) {
+	b := backendOf(ledgertest.New("r"))
+	var taken, declined atomic.Int64
+	b.Dispatch = func(g group.Group, r mail.Request, done func(state.Outcome, error)) {
+		go func() {
+			for r.Limit = 1; ; taken.Add(1) {
+				o, err := b.Courier.Do(t.Context(), g, r)
+				if r.Take == nil || err != nil || state.IsEmptyPage(o.Answer) {
+					done(o, err)
+					return
+				}
+				if !r.Take(o) {
+					declined.Add(1)
+					done(state.Outcome{Status: state.Behind}, nil)
+					return
+				}
+				r.From = state.NextOfPage(o.Answer)
+			}
+		}()
+	}
+	c := newCaller(t, New(Bookings, b, auth.Security{}, Limits{}), true)
+	c.Client.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 4 << 10}
+	next, writes := watching(t, c, "log"), 0
+	for ; writes < 100 || declined.Load() == 0; writes++ {
+		c.Expect(fmt.Sprintf(`PUT sailings/s%d k {"seats":5}`, writes), 201, "")
+	}
+	for n := range writes {
+		if id, _ := next(); id != fmt.Sprint(n+1) {
+			t.Fatalf("event %d is %q", n+1, id)
+		}
+	}
+	if taken.Load() == 0 {
+		t.Error("no page was taken")
+	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -57,14 +58,15 @@ func (r *Route) Do(ctx context.Context, request mail.Request) (state.Outcome, er
 // All callers near the log's end share what the leader pushes to this gateway. One that is further back reads the history.
 // Either way a page has only what is committed, but nothing proves that it has all of that.
 func (r *Route) Tail(ctx context.Context, from uint64, wait time.Duration) (state.Page, error) {
-	o, err := r.tail(ctx, from, wait)
+	o, err := r.tail(ctx, from, wait, nil)
 	return pageOf(r.route, o, err)
 }
 
-func (r *Route) tail(ctx context.Context, from uint64, wait time.Duration) (state.Outcome, error) {
+// tail is Tail. While it waits, the courier's loop offers each page to take, if that is set. It returns what follows those that were taken.
+func (r *Route) tail(ctx context.Context, from uint64, wait time.Duration, take func(state.Outcome) bool) (state.Outcome, error) {
 	for until := time.Now().Add(wait); ; wait = time.Until(until) {
-		o, err := r.pushed(ctx, from, wait)
-		if err == nil && o.Status == state.Decided && !state.IsEmptyPage(o.Answer) {
+		o, start, err := r.pushed(ctx, from, wait, take)
+		if from = start; err == nil && o.Status == state.Decided && !state.IsEmptyPage(o.Answer) {
 			return o, nil
 		}
 		if err == nil {
@@ -85,9 +87,29 @@ func (r *Route) tail(ctx context.Context, from uint64, wait time.Duration) (stat
 	}
 }
 
-// pushed waits for a page of the courier's stream.
-func (r *Route) pushed(ctx context.Context, from uint64, wait time.Duration) (state.Outcome, error) {
-	return r.gateway.awaitPage(r.route, mail.Request{Verb: mail.Tail, From: from, Limit: defaultLogLimit, Wait: wait}, ctx.Done())
+// pushed waits for a page of the courier's stream that take does not want. It returns where that starts too.
+func (r *Route) pushed(ctx context.Context, from uint64, wait time.Duration, take func(state.Outcome) bool) (_ state.Outcome, start uint64, _ error) {
+	var (
+		request = mail.Request{Verb: mail.Tail, From: from, Limit: defaultLogLimit, Wait: wait}
+		mu      sync.Mutex
+		left    bool // the courier waits on for a caller that has
+	)
+	if take != nil {
+		request.Take = func(o state.Outcome) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if left || !take(o) {
+				return false
+			}
+			from = state.NextOfPage(o.Answer)
+			return true
+		}
+	}
+	o, err := r.gateway.awaitPage(r.route, request, ctx.Done())
+	mu.Lock()
+	defer mu.Unlock()
+	left = true
+	return o, from, err
 }
 
 // stillListed fails once the route is deleted, or has passed to another group or crew.
