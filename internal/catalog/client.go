@@ -410,11 +410,13 @@ func (c *Client) recall(ctx context.Context, since Revision) error {
 }
 
 func (c *Client) recallWhileSlow(ctx context.Context) {
-	wait := fallbackAfter
-	if c.cfg.Shards != nil && c.lastRecalled() == 0 {
-		wait /= 4 // after a restart of everything, no route gets a worker until its keeper has a list
+	wait := func() time.Duration {
+		if c.cfg.Shards != nil && c.lastRecalled() == 0 {
+			return fallbackAfter / 5 // after a restart of everything, no route gets a worker until its keeper has a list
+		}
+		return fallbackAfter
 	}
-	for ; task.Sleep(ctx, wait); wait = min(2*wait, fallbackAfter) {
+	for task.Sleep(ctx, wait()) {
 		c.recall(ctx, c.lastRecalled()) // those who wait are told that the catalog is silent
 	}
 }

@@ -210,6 +210,10 @@ func (k *Keeper) checkVacancy(s *slot, hurry bool) {
 		s.knownVacant = true // a new group
 		return
 	}
+	if len(s.workers) == 0 && k.nothingRuns() {
+		s.knownVacant = true
+		return
+	}
 	k.callRoll(s, &s.rollCall)
 	timeout := health.Silence
 	if hurry {

@@ -59,6 +59,7 @@ type launcherState struct {
 	listing bool // a listing is under way, or just over
 
 	calls                health.Debt   // launches and listings
+	idle                 bool          // its latest listing had no worker
 	unlisted             bool          // it cannot list its workers
 	answeredAt, failedAt time.Duration // its latest listing, and its latest failure of any kind
 }
@@ -314,7 +315,7 @@ func (k *Keeper) listWorkers(s *launcherState) {
 			return
 		}
 		s.calls.Pay()
-		s.answeredAt, s.unlisted = k.loop.Now(), err != nil
+		s.answeredAt, s.unlisted, s.idle = k.loop.Now(), err != nil, err == nil && len(listed) == 0
 		if s.failing {
 			s.failing = false
 			k.fleet.failing--

@@ -175,6 +175,7 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 		}
 	case !active && !k.standingBack():
 		m.active, m.ticked = true, k.loop.Now()
+		k.lookForRestart()
 		k.resume() // the first share waits for the next tick, by when the others have answered
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -211,6 +212,8 @@ func (k *Keeper) heldUntil(s *slot) time.Duration {
 		return s.launch.wanted + health.Absence + k.allowance()
 	case k.queue.pressing > 0:
 		return latest
+	case group.Crowded(s.size):
+		return 0 // such workers are few, and share the reading of the logs that a quorum waits for
 	}
 	return min(k.queue.lastDeath+health.Retry, latest)
 }
@@ -232,7 +235,11 @@ func (k *Keeper) beginCounterRead(s *slot) {
 func (k *Keeper) endCounterRead(s *slot) {
 	was := s.unread
 	s.unread = s.launch.counters.left
-	if k.transition(s, ready, s.launch.reason); s.unread != was {
+	next := ready
+	if k.awaitsShard(s) {
+		next = unread
+	}
+	if k.transition(s, next, s.launch.reason); s.unread != was {
 		k.reconcile(s.crew)
 	}
 }

@@ -104,6 +104,7 @@ type Steward struct {
 func Start(opt Options) *Steward {
 	s := &Steward{Options: opt, copies: catalog.NewCopies(opt.Shards), inHand: map[group.ID]bool{}}
 	s.repeat(&s.followNow, "keeper cannot look for new groups", s.follow)
+	s.Tasks.Go(s.takeFirstList)
 	s.repeat(&s.provisionNow, "keeper cannot create a new group's records", s.provision)
 	s.repeat(&s.eraseNow, "keeper cannot erase a deleted group's records", s.erase)
 	s.repeat(&s.copyNow, "keeper cannot keep the shards' copies of the catalog", s.saveCopies)
@@ -164,18 +165,10 @@ func (s *Steward) repeat(prompt *task.Signal, failure string, step func(context.
 // answer, those are the ones in the shards' copies.
 func (s *Steward) follow(ctx context.Context) error {
 	_, err := task.Within(ctx, 3*followEvery/2, s.Catalog.Confirmed)
-	list := s.Catalog.Listed()
-	uncrewed := list.Uncrewed(catalog.Live)
-	s.pending = list.Count(catalog.Pending) + uncrewed
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || !s.takeList(err == nil) {
 		return err
 	}
-	s.followOwn()
-	if err != nil && list.Count(catalog.Live) == uncrewed {
-		return err
-	}
-	s.tellKeeper(list)
-	if err == nil && s.pending > uncrewed {
+	if err == nil && s.followed.Count(catalog.Pending) > 0 {
 		s.provisionNow.Send()
 		for i := range s.succeedNow {
 			s.succeedNow[i].Send()
@@ -185,6 +178,26 @@ func (s *Steward) follow(ctx context.Context) error {
 		s.eraseNow.Send()
 	}
 	return err
+}
+
+// takeFirstList does not wait for follow to give up on the catalog. After a restart of everything, the
+// routes' workers should start beside the catalog's, and none does until its keeper has a list.
+func (s *Steward) takeFirstList(ctx context.Context) {
+	for task.Sleep(ctx, followEvery/20) && s.followed == nil {
+		s.takeList(false)
+	}
+}
+
+// takeList acts on what the client knows, and reports whether that was anything. Only the catalog can say that there are no groups.
+func (s *Steward) takeList(confirmed bool) bool {
+	list := s.Catalog.Listed()
+	uncrewed := list.Uncrewed(catalog.Live)
+	s.pending = list.Count(catalog.Pending) + uncrewed
+	if s.followOwn(); !confirmed && list.Count(catalog.Live) == uncrewed {
+		return false
+	}
+	s.tellKeeper(list)
+	return true
 }
 
 // tellKeeper passes on what has changed about the groups that may run.
