@@ -234,7 +234,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 		})
 	default:
 		// The whole record is a newer view of it, and takes the older one's place.
-		wal.Load(r.Record, best, func(rec wal.Record, err error) {
+		r.Log.LoadAhead(r.Record, best, vs[best].Head, func(rec wal.Record, err error) {
 			if !r.usable(best, &rec.View, err) {
 				r.later(r.witness)
 				return

@@ -232,6 +232,11 @@ func (l *loader) part(from, to []byte) {
 // the newest and follows bases until it has every entry after the snapshot.
 // Values off that chain are garbage, and need not even be intact.
 func Assemble(partition string, items []store.Item) (Record, error) {
+	return assembleFrom(partition, items, 0)
+}
+
+// assembleFrom is Assemble without the entries before a log index.
+func assembleFrom(partition string, items []store.Item, first uint64) (Record, error) {
 	var r Record
 	if len(items) == 0 {
 		return r, nil
@@ -254,7 +259,7 @@ func Assemble(partition string, items []store.Item) (Record, error) {
 		backward []Entry
 		want     = v.Last // the highest log index still missing
 	)
-	for want > r.Root.LogIndex {
+	for want > r.Root.LogIndex && want >= first {
 		if want > v.Last {
 			return r, fmt.Errorf("no entry at position %d: %w", want, codec.ErrDamaged)
 		}

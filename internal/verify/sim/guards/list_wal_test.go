@@ -29,6 +29,16 @@ var walGuards = []guard{
 		symptom: `1\|12 after 113\|3: true`,
 	},
 	{
+		name:    "lost-log-completes-no-other",
+		test:    test{"internal/node/wal", "TestLoadAheadGivesWhatLoadDoes"},
+		symptom: `lost: it gives another log`,
+	},
+	{
+		name:    "log-completes-another-only-if-they-share-its-last-entry",
+		test:    test{"internal/node/wal", "TestLoadAheadGivesWhatLoadDoes"},
+		symptom: `another ending: it gives another log`,
+	},
+	{
 		name:    "suspect-keeps-its-snapshot-only-if-others-log-has-end-of-that",
 		test:    test{"internal/node/wal", "TestALogFollowsOnlyOneThatItMeets"},
 		symptom: `112\| after 1\|133: true`,
