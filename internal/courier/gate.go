@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -11,6 +10,8 @@ import (
 const (
 	// batch is how many calls a group sends in its turn. They share an entry, so a backlog is cheaper than the usual load.
 	batch = 8
+	// See greet.
+	greeting = 3
 	// See open.
 	rounds = 3
 	// Once a group's oldest call has waited so long at a gate whose lines grow, its newest go first.
@@ -40,10 +41,9 @@ func (k *call) gated() bool { return k.Verb == mail.Write || k.Verb == mail.Read
 // A line is one group's writes, or its reads, that wait at a gate. Reads can go on while no write does.
 type line struct {
 	queue
-	turn   *gate         // at which it has one, if any
-	late   int           // calls that have left it, and are overdue
-	heard  time.Duration // when one was last answered
-	passed time.Duration // and when one last left
+	turn  *gate         // at which it has one, if any
+	late  int           // calls that have left it, and are overdue
+	heard time.Duration // when one was last answered
 }
 
 // silent reports whether enough of the line's calls go unanswered. More would only be worked on when their callers have gone.
@@ -94,12 +94,18 @@ func (c *Courier) offer(k *call) {
 
 func (c *Courier) awaitTurn(l *line, g *gate) {
 	if l.turn != g && l.first != nil && !l.silent(c.loop.Now()) {
-		at := len(g.turns)
-		if l.first.Verb == mail.Write && l.passed < l.first.to.elected {
-			at = 0 // its group has been down, and writes again before any backlog is served
-		}
-		l.turn, g.turns = g, slices.Insert(g.turns, at, l)
+		l.turn, g.turns = g, append(g.turns, l)
 		c.wake(g)
+	}
+}
+
+// greet sends a new leader the newest few writes that wait, however narrow its window. So a group that has been down
+// writes again before any backlog is served, and those writes' fetches overlap the leader's replay.
+func (c *Courier) greet(d *destination) {
+	for n, l := 0, &d.lines[0]; n < greeting && l.last != nil; n++ {
+		k := l.last
+		c.unqueue(k)
+		c.pass(k)
 	}
 }
 
@@ -108,7 +114,6 @@ func (c *Courier) pass(k *call) {
 	g := k.to.gate
 	k.queue, k.passed, k.counted, k.sent = &k.to.owed, g, true, c.loop.Now()
 	k.queue.push(k)
-	k.line().passed = k.sent
 	g.inFlight++
 	k.timer.Reset(min(k.wait, k.began+Deadline-k.sent))
 	c.ask(k)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -40,5 +41,28 @@ func TestAQuietGroupDoesNotWaitForItsNeighboursBacklog(t *testing.T) {
 	}
 	if r.groups[quiet.ID].owed.first == nil {
 		t.Error("its call has not been sent")
+	}
+}
+
+func TestEachGroupWritesAtOnceWhenItHasALeaderAgain(t *testing.T) {
+	r := newRig()
+	for id := range group.ID(300) {
+		g := three
+		g.ID += id
+		r.loop.Turn(0, 0, func() {
+			for range 50 {
+				r.Do(g, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {})
+			}
+		})
+	}
+	r.wait(3 * time.Second)
+	for id := three.ID; id < three.ID+300; id++ {
+		r.asked = nil
+		if r.hear(mail.Reply{Group: id, Verdict: mail.NotLeader, Leader: 2, Term: 2}); len(r.asked) == 0 || r.group != id {
+			t.Fatalf("the new leader of group %d is sent nothing", id)
+		}
+	}
+	if sent := 300*50 - r.Waiting(); sent > 2*firstWindow+300*(greeting+batch/2) {
+		t.Errorf("%d calls are on their way to one worker", sent)
 	}
 }
