@@ -45,6 +45,9 @@ func events[T any](ctx context.Context, c *Client, path string) iter.Seq[*T] {
 				if !yield(event) {
 					return
 				}
+				if !c.balancer.Keeps(gateway) {
+					break
+				}
 			}
 		}
 		select { // a stream that keeps failing is not asked for in a tight loop

@@ -35,6 +35,7 @@ type Balancer struct {
 	close    context.CancelFunc
 	pickedAt atomic.Int64 // since start
 	inUse    atomic.Pointer[[]int]
+	forsaken atomic.Pointer[[]int]
 	watching atomic.Int64 // how many servers are being pinged
 
 	mu      sync.Mutex
@@ -55,7 +56,7 @@ func New(n int, ping Ping) *Balancer {
 	for i := range b.servers {
 		b.servers[i].renew()
 	}
-	b.inUse.Store(new(b.judge.review(0)))
+	b.review(0)
 	return b
 }
 
@@ -71,10 +72,7 @@ func (b *Balancer) sincePick() time.Duration { return b.now() - time.Duration(b.
 // Pick returns the less busy of two servers, drawn from those that are not avoided.
 // The draw keeps callers from herding.
 func (b *Balancer) Pick(busy func(server int) int64) int {
-	b.pickedAt.Store(int64(b.now()))
-	if n := len(b.servers); n > 1 && b.watching.Load() < int64(n) {
-		b.watchAll()
-	}
+	b.use(b.now())
 	inUse := *b.inUse.Load()
 	n := len(inUse)
 	if n == 1 {
@@ -86,6 +84,27 @@ func (b *Balancer) Pick(busy func(server int) int64) int {
 		return second
 	}
 	return first
+}
+
+// Keeps reports whether a stream should stay on a server. Asking keeps the pings going, at their slowest.
+func (b *Balancer) Keeps(server int) bool {
+	if b.sincePick() > 2*health.Tick {
+		b.use(b.now() - health.Tick)
+	}
+	return !slices.Contains(*b.forsaken.Load(), server)
+}
+
+func (b *Balancer) use(at time.Duration) {
+	b.pickedAt.Store(int64(at))
+	if n := len(b.servers); n > 1 && b.watching.Load() < int64(n) {
+		b.watchAll()
+	}
+}
+
+func (b *Balancer) review(now time.Duration) {
+	inUse := b.judge.review(now)
+	b.inUse.Store(&inUse)
+	b.forsaken.Store(new(b.judge.forsaken(now, inUse)))
 }
 
 // Avoids reports whether a server is being passed over.
@@ -156,7 +175,7 @@ func (b *Balancer) measure(server int) {
 	if err == nil {
 		b.judge.answered(server, took)
 	}
-	b.inUse.Store(new(b.judge.review(b.now())))
+	b.review(b.now())
 	// A server that refuses the ping may be shutting down, and still finish its calls.
 	if err != nil && took >= health.Stall && b.Avoids(server) {
 		b.servers[server].abandon(ErrVanished)

@@ -16,6 +16,8 @@ const (
 	probation = 2 * health.Tick
 	// truce is long enough for every measurement to be made afresh.
 	truce = 4 * health.Tick
+	// lasting is how long a server is avoided before its streams leave it. They do not come back, so one hiccup must not do.
+	lasting = 2 * probation
 )
 
 // A judge decides from pings which servers to use. It has no clock.
@@ -28,6 +30,7 @@ type record struct {
 	health.Gauge
 	answers   int
 	slowUntil time.Duration
+	avoided   time.Duration // since when it has been, or 0
 }
 
 func (j *judge) answered(server int, took time.Duration) {
@@ -77,4 +80,19 @@ func (j *judge) review(now time.Duration) []int {
 		return answering
 	}
 	return quick
+}
+
+// forsaken is told of each review, and returns the servers that have long been avoided.
+func (j *judge) forsaken(now time.Duration, inUse []int) (servers []int) {
+	for i := range j.servers {
+		switch s := &j.servers[i]; {
+		case slices.Contains(inUse, i):
+			s.avoided = 0
+		case s.avoided == 0:
+			s.avoided = now
+		case now >= s.avoided+lasting:
+			servers = append(servers, i)
+		}
+	}
+	return servers
 }

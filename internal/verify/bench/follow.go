@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"sync"
 	"time"
@@ -16,8 +17,8 @@ import (
 // restFor is how often a follower that has nothing to wait for looks again.
 const restFor = 20 * time.Millisecond
 
-// A follower reads one route's log as it grows, as server-sent events. Like a
-// consumer with a connection of its own, it stays with one gateway until its stream fails.
+// A follower reads one route's log as it grows, as server-sent events. Like the
+// Go client, it stays with one gateway until its stream fails or that gateway has long been slow.
 type follower struct {
 	load  *Load
 	route *route
@@ -97,7 +98,7 @@ func (f *follower) take(piece []byte) bool {
 	if f.wrong, f.stopped = err, err != nil; err == nil && len(f.entries) > 0 {
 		f.see(f.entries)
 	}
-	return !f.stopped && !f.resting()
+	return !f.stopped && !f.resting() && f.load.pool.Keeps(f.gateway)
 }
 
 // read sets f.entries to those of the whole events in a piece.
@@ -128,6 +129,8 @@ func (f *follower) ended(status int, body []byte) time.Duration {
 	defer f.mu.Unlock()
 	switch {
 	case f.stopped, f.resting():
+	case status == 200 && !f.load.pool.Keeps(f.gateway):
+		f.gateway = rand.IntN(1 << 30)
 	case status == 200, history.Answer{Status: uint16(status)}.Undecided():
 		f.gateway++
 		f.failures++

@@ -209,6 +209,12 @@ func (p *Pool) StartPoll(nth int, request Request, answer Answer) {
 	p.startHTTP2(s, &s.polls, request, answer)
 }
 
+// Keeps reports whether the Go client would leave a stream on the nth server, counting round.
+func (p *Pool) Keeps(nth int) bool {
+	servers := *p.servers.Load()
+	return servers[0].balancer.Keeps(nth % len(servers))
+}
+
 // StartBulk is StartPoll for a batch job or an export, which have other connections again.
 func (p *Pool) StartBulk(nth int, request Request, answer Answer) {
 	servers := *p.servers.Load()
