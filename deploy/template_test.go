@@ -23,7 +23,7 @@ import (
 // A template is what the tests need of aws/template.yaml. "!Ref X" reads as "X".
 type template struct {
 	Parameters map[string]struct {
-		Default string `yaml:"Default"`
+		Default *string `yaml:"Default"`
 	} `yaml:"Parameters"`
 	Resources map[string]struct {
 		Type       string `yaml:"Type"`
@@ -76,12 +76,48 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// choose settles the template's conditions, of which only one holds. It returns nil for what is left out.
+func choose(n *yaml.Node, holds string) *yaml.Node {
+	switch {
+	case n.Tag == "!If" && n.Content[0].Value == holds:
+		return choose(n.Content[1], holds)
+	case n.Tag == "!If":
+		return choose(n.Content[2], holds)
+	case n.Value == "AWS::NoValue":
+		return nil
+	}
+	width := 1
+	if n.Kind == yaml.MappingNode {
+		width = 2
+	}
+	var kept []*yaml.Node
+	for part := range slices.Chunk(n.Content, width) {
+		value := choose(part[width-1], holds)
+		if width == 2 && part[0].Value == "Condition" && value.Kind == yaml.ScalarNode && value.Value != holds {
+			return nil
+		}
+		if value != nil {
+			kept = append(append(kept, part[:width-1]...), value)
+		}
+	}
+	n.Content = kept
+	return n
+}
+
+// eachStore runs a test of the stack with each kind of store.
+func eachStore(t *testing.T, test func(t *testing.T, disks bool)) {
+	t.Run("disks", func(t *testing.T) { test(t, true) })
+	t.Run("DynamoDB", func(t *testing.T) { test(t, false) })
+}
+
 // deployment returns the template, its guide, and the settings that `up` has with
 // the guide's cluster file.
-func deployment(t *testing.T) (tp template, guide string, s cluster.Settings) {
+func deployment(t *testing.T, disks bool) (tp template, guide string, s cluster.Settings) {
 	text, err := os.ReadFile("aws/template.yaml")
 	check(t, err)
-	check(t, yaml.Unmarshal(text, &tp))
+	var root yaml.Node
+	check(t, yaml.Unmarshal(text, &root))
+	check(t, choose(&root, map[bool]string{true: "OnDisks", false: "OnDynamo"}[disks]).Decode(&tp))
 	text, err = os.ReadFile("../docs/operate/aws.md")
 	check(t, err)
 
@@ -104,21 +140,27 @@ func portOf(address string) int {
 	return n
 }
 
-func TestTheTemplateOpensThePortsThatUpUsesAndNoOthers(t *testing.T) {
-	tp, _, s := deployment(t)
-	fullest := topology.New([]topology.Machine{{Roles: topology.Roles{Mailboxes: topology.MaxPerKind}}})
+func TestTheTemplateOpensThePortsThatUpUsesAndNoOthers(t *testing.T) { eachStore(t, testPorts) }
+
+func testPorts(t *testing.T, disks bool) {
+	tp, _, s := deployment(t, disks)
+	fullest := topology.New([]topology.Machine{{Host: "server", Roles: topology.Roles{Shards: topology.MaxPerKind, Mailboxes: topology.MaxPerKind}}})
 	fullest.Locate(func(_ string, offset int) string { return fmt.Sprint(":", s.BasePort+offset) })
-	var mailboxes, egress []int
-	for _, server := range fullest.Servers[topology.Mailbox] {
-		mailboxes = append(mailboxes, portOf(server.Address))
+	servers := fullest.Servers[topology.Mailbox]
+	if disks {
+		servers = slices.Concat(fullest.Servers[topology.Store], servers)
+	}
+	var needed, egress []int
+	for _, server := range servers {
+		needed = append(needed, portOf(server.Address))
 	}
 	for _, r := range tp.Resources["Workers"].Properties.Egress {
 		if r.Destination == "Servers" {
 			egress = append(egress, r.ports()...)
 		}
 	}
-	if !slices.Equal(egress, mailboxes) || !slices.Equal(tp.admitted("Workers"), mailboxes) {
-		t.Errorf("workers must reach the ports from %d to %d, and no others", mailboxes[0], slices.Max(mailboxes))
+	if slices.Sort(egress); !slices.Equal(egress, needed) || !slices.Equal(tp.admitted("Workers"), needed) {
+		t.Errorf("workers must reach the ports %v, and no others", needed)
 	}
 
 	span := rule{From: s.BasePort, To: s.BasePort + topology.PortSpan - 1}
@@ -128,32 +170,46 @@ func TestTheTemplateOpensThePortsThatUpUsesAndNoOthers(t *testing.T) {
 	}
 }
 
-func TestTheTemplatesFunctionSuitsTheDefaults(t *testing.T) {
-	tp, guide, s := deployment(t)
+func TestTheTemplatesFunctionSuitsTheDefaults(t *testing.T) { eachStore(t, testFunction) }
+
+func testFunction(t *testing.T, disks bool) {
+	tp, guide, s := deployment(t, disks)
 	worker := tp.Resources["Worker"].Properties
 	if worker.Timeout != s.Lifetime.Seconds() {
 		t.Errorf("a function lives for %v s, and a worker for %v", worker.Timeout, s.Lifetime)
 	}
 	workers := s.Routes*s.Replicas + group.Catalog.Size() // even at one node a worker
-	if n, _ := strconv.Atoi(tp.Parameters["Concurrency"].Default); n < workers*4/3 {
+	if n, _ := strconv.Atoi(*tp.Parameters["Concurrency"].Default); n < workers*4/3 {
 		t.Errorf("a concurrency of %d leaves %d workers too little room for handovers", n, workers)
 	}
-	if url := worker.Environment.Variables[lambda.EnvStore]; url == "" || url != tp.Outputs["Store"].Value {
+	if url := worker.Environment.Variables[lambda.EnvStore]; (url == "") != disks || url != tp.Outputs["Store"].Value {
 		t.Errorf("the function's %s is %q, which is not the servers' store", lambda.EnvStore, url)
 	}
 	if !strings.Contains(guide, "GOARCH="+worker.Architectures[0]+" ") {
 		t.Errorf("the guide does not build for %s", worker.Architectures[0])
 	}
 	for name, parameter := range tp.Parameters {
-		if parameter.Default == "" && !strings.Contains(guide, " "+name+"=") {
+		if (parameter.Default == nil || *parameter.Default == "") && !strings.Contains(guide, " "+name+"=") {
 			t.Errorf("the guide gives the parameter %s no value", name)
+		}
+	}
+}
+
+func TestTheGuidesStackKeepsItsRecordsOnDisks(t *testing.T) {
+	tp, _, s := deployment(t, true)
+	if list := tp.Parameters["DynamoPrefixList"].Default; list == nil || *list != "" || len(s.Stores) > 0 || s.NodesPerWorker != 0 {
+		t.Error("the default is not shared workers, with shards on disks")
+	}
+	for name, resource := range tp.Resources {
+		if strings.Contains(resource.Type, "DynamoDB") || strings.Contains(resource.Type, "S3") || len(resource.Properties.Policies) > 0 {
+			t.Errorf("%s is of no use without a table", name)
 		}
 	}
 }
 
 // Servers write to the store as workers do: they provision each new route.
 func TestEveryRoleInTheTemplateMayUseTheStore(t *testing.T) {
-	tp, _, _ := deployment(t)
+	tp, _, _ := deployment(t, false)
 	for name, resource := range tp.Resources {
 		if resource.Type == "AWS::IAM::Role" && !slices.Contains(resource.Properties.Policies, "StoreAccess") {
 			t.Errorf("%s may not", name)

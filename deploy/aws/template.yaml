@@ -1,7 +1,8 @@
 AWSTemplateFormatVersion: "2010-09-09"
 Description: >-
-  Mayfly's store and its worker function, and what its servers need to reach
-  them. See docs/operate/aws.md. This template has been linted, and never deployed.
+  Mayfly's worker function, and what it and the servers need to reach each other. The records
+  are on the servers' disks, unless DynamoPrefixList is given.
+  See docs/operate/aws.md. This template has been linted, and never deployed.
 
 Parameters:
   CodeBucket:
@@ -14,13 +15,17 @@ Parameters:
     Type: AWS::EC2::VPC::Id
   Subnets:
     Type: List<AWS::EC2::Subnet::Id>
-    Description: Where workers run. They need gateway endpoints for DynamoDB and S3, and no way to the internet.
+    Description: Where workers run. They need no way to the internet.
+  # A table spares you the shards' disks. It is off because it costs over ten times as much under load, and is
+  # slower. It may suit a cluster with few writes. See journal/dynamodb.md.
   DynamoPrefixList:
     Type: String
-    Description: The id of the managed prefix list com.amazonaws.REGION.dynamodb.
+    Default: ""
+    Description: To keep the records in DynamoDB, the id of the managed prefix list com.amazonaws.REGION.dynamodb.
   S3PrefixList:
     Type: String
-    Description: The id of the managed prefix list com.amazonaws.REGION.s3.
+    Default: ""
+    Description: With that, the id of com.amazonaws.REGION.s3.
   MemorySize:
     Type: Number
     Default: 512
@@ -31,9 +36,22 @@ Parameters:
     Default: 150
     Description: Five for each crew, the catalog's included, and a third more for handovers.
 
+Rules:
+  BothPrefixLists:
+    Assertions:
+      - AssertDescription: Give both DynamoPrefixList and S3PrefixList, or neither.
+        Assert: !Or
+          - !And [!Equals [!Ref DynamoPrefixList, ""], !Equals [!Ref S3PrefixList, ""]]
+          - !And [!Not [!Equals [!Ref DynamoPrefixList, ""]], !Not [!Equals [!Ref S3PrefixList, ""]]]
+
+Conditions:
+  OnDisks: !Equals [!Ref DynamoPrefixList, ""]
+  OnDynamo: !Not [!Condition OnDisks]
+
 Resources:
   Table:
     Type: AWS::DynamoDB::Table
+    Condition: OnDynamo
     DeletionPolicy: Retain
     UpdateReplacePolicy: Retain
     Properties:
@@ -49,6 +67,7 @@ Resources:
 
   Bucket:
     Type: AWS::S3::Bucket
+    Condition: OnDynamo
     DeletionPolicy: Retain
     UpdateReplacePolicy: Retain
     Properties:
@@ -70,6 +89,7 @@ Resources:
 
   StoreAccess:
     Type: AWS::IAM::ManagedPolicy
+    Condition: OnDynamo
     Properties:
       PolicyDocument:
         Version: "2012-10-17"
@@ -98,7 +118,7 @@ Resources:
         Version: "2012-10-17"
         Statement:
           - {Effect: Allow, Principal: {Service: lambda.amazonaws.com}, Action: sts:AssumeRole}
-      ManagedPolicyArns: [!Ref StoreAccess]
+      ManagedPolicyArns: [!If [OnDynamo, !Ref StoreAccess, !Ref "AWS::NoValue"]]
       Policies:
         - PolicyName: worker
           PolicyDocument:
@@ -136,9 +156,11 @@ Resources:
       ReservedConcurrentExecutions: !Ref Concurrency
       LoggingConfig: {LogGroup: !Ref Logs, LogFormat: JSON, ApplicationLogLevel: WARN}
       VpcConfig: {SubnetIds: !Ref Subnets, SecurityGroupIds: [!Ref Workers]}
-      Environment:
-        Variables:
-          MAYFLY_STORE: !Sub dynamodb://${Table}?bucket=${Bucket}
+      Environment: !If
+        - OnDynamo
+        - Variables:
+            MAYFLY_STORE: !Sub dynamodb://${Table}?bucket=${Bucket}
+        - !Ref AWS::NoValue
 
   # The keeper replaces a worker in seconds. A launch that Lambda repeated minutes
   # later would only lose its bid.
@@ -150,7 +172,7 @@ Resources:
       MaximumRetryAttempts: 0
       MaximumEventAgeInSeconds: 60
 
-  # Servers invoke workers. They also stamp the table, give each new route its first
+  # Servers invoke workers. On DynamoDB they also stamp the table, give each new route its first
   # records, and keep copies of the list of routes.
   ServerRole:
     Type: AWS::IAM::Role
@@ -159,7 +181,7 @@ Resources:
         Version: "2012-10-17"
         Statement:
           - {Effect: Allow, Principal: {Service: ec2.amazonaws.com}, Action: sts:AssumeRole}
-      ManagedPolicyArns: [!Ref StoreAccess]
+      ManagedPolicyArns: [!If [OnDynamo, !Ref StoreAccess, !Ref "AWS::NoValue"]]
       Policies:
         - PolicyName: server
           PolicyDocument:
@@ -189,12 +211,23 @@ Resources:
       VpcId: !Ref Vpc
       SecurityGroupEgress:
         - {Description: mailboxes, IpProtocol: tcp, FromPort: 12400, ToPort: 12499, DestinationSecurityGroupId: !Ref Servers}
-        - {Description: DynamoDB, IpProtocol: tcp, FromPort: 443, ToPort: 443, DestinationPrefixListId: !Ref DynamoPrefixList}
-        - {Description: S3, IpProtocol: tcp, FromPort: 443, ToPort: 443, DestinationPrefixListId: !Ref S3PrefixList}
+        - !If
+          - OnDynamo
+          - {Description: DynamoDB, IpProtocol: tcp, FromPort: 443, ToPort: 443, DestinationPrefixListId: !Ref DynamoPrefixList}
+          - {Description: shards, IpProtocol: tcp, FromPort: 12200, ToPort: 12299, DestinationSecurityGroupId: !Ref Servers}
+        - !If
+          - OnDynamo
+          - {Description: S3, IpProtocol: tcp, FromPort: 443, ToPort: 443, DestinationPrefixListId: !Ref S3PrefixList}
+          - !Ref AWS::NoValue
 
   MailFromWorkers:
     Type: AWS::EC2::SecurityGroupIngress
     Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 12400, ToPort: 12499, SourceSecurityGroupId: !Ref Workers}
+
+  RecordsFromWorkers:
+    Type: AWS::EC2::SecurityGroupIngress
+    Condition: OnDisks
+    Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 12200, ToPort: 12299, SourceSecurityGroupId: !Ref Workers}
 
   ServersAmongThemselves:
     Type: AWS::EC2::SecurityGroupIngress
@@ -204,13 +237,14 @@ Resources:
     Type: AWS::EC2::SecurityGroupIngress
     Properties: {GroupId: !Ref Servers, IpProtocol: udp, FromPort: 12000, ToPort: 12000, SourceSecurityGroupId: !Ref Servers}
 
-  # The live page of a machine with no gateway books through another machine's.
+  # The live page of a machine with no gateway reads seat maps through another machine's.
   BookingsFromServers:
     Type: AWS::EC2::SecurityGroupIngress
     Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 8080, ToPort: 8080, SourceSecurityGroupId: !Ref Servers}
 
 Outputs:
   Store:
+    Condition: OnDynamo
     Description: The setting store.
     Value: !Sub dynamodb://${Table}?bucket=${Bucket}
   Function:
