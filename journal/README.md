@@ -89,6 +89,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [trust-disks.md](trust-disks.md) | going on without a machine that died in a power cut |
 | [attack-on-joins.md](attack-on-joins.md) | what an attack on joining and leaving found: old lists that hid a witness, and five ways to stop |
 | [attack-on-moves.md](attack-on-moves.md) | what an attack on moves, healing and trusted disks found |
+| [shipping.md](shipping.md) | archives, an image, macOS, and the bill on AWS |
 | [watchdog.md](watchdog.md) | restarting an `up` that hangs |
 | [safe-to-stop.md](safe-to-stop.md) | saying whether a machine or a disk can be spared |
 | [telling-an-outage.md](telling-an-outage.md) | paging without traffic; a status that names the cause |

@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/base/protocol"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+)
+
+// It runs alone, since its build takes every core.
+func TestAnArchiveThatIsInstalledAsTheManualSaysSellsASeat(t *testing.T) {
+	dist, installed := t.TempDir(), t.TempDir()
+	release := func() ([]byte, error) {
+		return exec.CommandContext(t.Context(), "../scripts/release.sh", dist, "linux/"+runtime.GOARCH).CombinedOutput()
+	}
+	if out, err := release(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	if out, err := release(); err == nil || !strings.Contains(string(out), "not empty") {
+		t.Fatalf("a second release in that folder: %v\n%s", err, out)
+	}
+
+	steps := regexp.MustCompile(`(?s)    tar -xzf.*?\n\n`).Find(must(os.ReadFile("../docs/operate/install.md")))
+	shell := exec.CommandContext(t.Context(), "bash", "-ec", "sha256sum -c SHA256SUMS\n"+strings.NewReplacer("amd64", runtime.GOARCH, "/usr/local/bin", installed).Replace(string(steps)))
+	shell.Dir, shell.Env = dist, append(os.Environ(), "PATH="+installed+":"+os.Getenv("PATH"))
+	if out, err := shell.CombinedOutput(); err != nil || !strings.Contains(string(out), fmt.Sprintf("(protocol %d, ", protocol.Number)) {
+		t.Fatalf("%v\n%s", err, out)
+	}
+
+	check(t, os.RemoveAll(dist))
+	c := startWith(t, spawn.Options{Program: filepath.Join(installed, "mayfly"), Flags: []string{"--demo"}})
+	morning := c.client().Route("route-1").Sailing("morning")
+	eventually(t, "a seat is sold", func() bool {
+		sailing, err := morning.Seats(deadline(t))
+		return err == nil && strings.Contains(sailing.Map, "S")
+	})
+}
