@@ -5,11 +5,11 @@
 #
 #   scrape_configs:
 #     - job_name: mayfly
-#       authorization: {credentials_file: /etc/prometheus/mayfly-admin-token}
+#       authorization: {credentials_file: /etc/prometheus/mayfly-token}
 #       static_configs: [{targets: ["mayfly.example.com:8081"]}]
 #
-# That is the whole admin token: it can also kill any process and delete any route.
-# Guard the file as you would a root password, and scrape over TLS.
+# That file has a secret whose line in MAYFLY_ADMIN_TOKEN_FILE is
+# `name=prometheus allow=monitor token=SECRET`, so it can change nothing.
 #
 # Workers die all the time, and leaders move with them. Neither is an alert.
 groups:

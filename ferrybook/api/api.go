@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/api/openapi"
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/rawapi"
@@ -19,24 +20,24 @@ func Served() []gateway.Endpoint {
 
 // Endpoints lists the calls, the commonest first.
 var Endpoints = []gateway.Endpoint{
-	endpoint(ledger.ReadSeats, "GET", "/{sailing}"),
-	endpoint(ledger.Hold, "POST", "/{sailing}/bookings"),
-	endpoint(ledger.ReadBooking, "GET", "/{sailing}/bookings/{booking}"),
-	endpoint(ledger.Sell, "POST", "/{sailing}/bookings/{booking}/sell"),
-	endpoint(ledger.Release, "POST", "/{sailing}/bookings/{booking}/release"),
-	endpoint(ledger.Refund, "POST", "/{sailing}/bookings/{booking}/refund"),
-	endpoint(ledger.Extend, "POST", "/{sailing}/bookings/{booking}/extend"),
-	endpoint(ledger.Open, "PUT", "/{sailing}"),
-	endpoint(ledger.Retire, "DELETE", "/{sailing}"),
-	endpoint(ledger.ListSailings, "GET", "", "from", "limit"),
-	{Name: "read_log", Method: "GET", Path: "/v1/routes/{route}/log", Machine: ledger.Name, Entry: renderEntry},
+	endpoint(ledger.ReadSeats, auth.Seats, "GET", "/{sailing}"),
+	endpoint(ledger.Hold, auth.Sell, "POST", "/{sailing}/bookings"),
+	endpoint(ledger.ReadBooking, auth.Sell, "GET", "/{sailing}/bookings/{booking}"),
+	endpoint(ledger.Sell, auth.Sell, "POST", "/{sailing}/bookings/{booking}/sell"),
+	endpoint(ledger.Release, auth.Sell, "POST", "/{sailing}/bookings/{booking}/release"),
+	endpoint(ledger.Refund, auth.Sell, "POST", "/{sailing}/bookings/{booking}/refund"),
+	endpoint(ledger.Extend, auth.Sell, "POST", "/{sailing}/bookings/{booking}/extend"),
+	endpoint(ledger.Open, auth.Schedule, "PUT", "/{sailing}"),
+	endpoint(ledger.Retire, auth.Schedule, "DELETE", "/{sailing}"),
+	endpoint(ledger.ListSailings, auth.Seats, "GET", "", "from", "limit"),
+	{Name: "read_log", Method: "GET", Path: "/v1/routes/{route}/log", Machine: ledger.Name, Needs: auth.Log, Entry: renderEntry},
 	{Name: "openapi", Method: "GET", Path: "/openapi.json", Document: openapi.JSON},
 }
 
-func endpoint(op ledger.Op, method, path string, parameters ...string) gateway.Endpoint {
+func endpoint(op ledger.Op, needs auth.Right, method, path string, parameters ...string) gateway.Endpoint {
 	return gateway.Endpoint{
 		Name: op.String(), Method: method, Path: "/v1/routes/{route}/sailings" + path, Machine: ledger.Name,
-		Parameters: parameters, Watched: op == ledger.ReadSeats || op == ledger.ReadBooking,
+		Needs: needs, Parameters: parameters, Watched: op == ledger.ReadSeats || op == ledger.ReadBooking,
 		Parse: func(r *gateway.Request) (state.Command, gateway.Renderer, error) {
 			scope, c, err := parse(op, r)
 			if err != nil {

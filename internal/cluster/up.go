@@ -293,7 +293,7 @@ func (r *running) apply() error {
 			return err
 		}
 		children = append(children, child)
-		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID(), fmt.Sprint("--protocol=", protocol.Number)}, Input: input}
+		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID(), fmt.Sprint("--protocol=", protocol.Number)}, Input: input, Renew: renewTokens(cfg)}
 		if s.Kind == topology.Mailbox {
 			spec.Env = mailserver.Env()
 		}

@@ -59,7 +59,7 @@ func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
 		err = cmp.Or(err, unread)
 		host, _, _ := net.SplitHostPort(d.address)
 		s := k.Public(tokens.Token, slices.Compact([]string{host, m.self, "localhost", "127.0.0.1"})...)
-		s.OtherTokens, s.TokenFile = tokens.OtherTokens, tokens.TokenFile
+		s.Tokens, s.TokenFile = tokens.Tokens, tokens.TokenFile
 		if m.CertFile != "" {
 			s.Cert, s.Key, s.CertFile, s.KeyFile = read(m.CertFile), read(m.KeyFile), m.CertFile, m.KeyFile
 		}
@@ -172,6 +172,20 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		}
 	}
 	panic("unknown kind of server: " + s.Kind)
+}
+
+// renewTokens returns a gateway's supervisor.Spec.Renew, which gives it the last good tokens.
+func renewTokens(cfg any) func() []byte {
+	g, ok := cfg.(gateway.Config)
+	if !ok {
+		return nil
+	}
+	return func() []byte {
+		g := g
+		g.Security = g.Security.Current()
+		input, _ := json.Marshal(g) // as has been done once already
+		return input
+	}
 }
 
 func (m *machine) runsSeveralGateways() bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -25,6 +26,10 @@ type Endpoint struct {
 	Path    string
 	Machine string // the state machine that the group must run; if empty, any that no other endpoint names
 
+	// Needs is the right that a token must have over the path's {route}, or else its {name...}. Without it, only a token that has every right may call.
+	Needs auth.Right
+	Lists bool // the path has neither, and Serve sees to it that the caller is shown only what it has that right over
+
 	// Parameters lists what the query may have. Parse is not called for any other.
 	Parameters []string
 	// Parse returns the scope and body of a request's command or query, and how to answer it. Its error is told to the client, in a 400.
@@ -37,7 +42,7 @@ type Endpoint struct {
 	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision.
 	Entry func(*Reply, *state.Decision) error
 
-	// Serve answers the request by itself, on a goroutine, for what takes more than one call or is no JSON. Only the token and
+	// Serve answers the request by itself, on a goroutine, for what takes more than one call or is no JSON. Only the token, its right and
 	// the body's size have been checked. Its Path may end in {name...}, and needs no {route}. The request's context ends when the
 	// client leaves. The answer may be flushed in parts, and a write fails if the client has not taken it within 10 s.
 	Serve func(*Gateway, http.ResponseWriter, *http.Request)
@@ -122,8 +127,17 @@ func (r *Request) PathValue(name string) string {
 		}
 	}
 	if e := r.endpoint; e.rest && e.segments[len(e.segments)-1] == "{"+name+"...}" {
-		value, _ := url.PathUnescape(strings.SplitN(r.escaped, "/", len(e.segments))[len(e.segments)-1])
-		return value
+		return r.restOfPath()
 	}
 	return ""
+}
+
+// restOfPath returns what the path has for its {name...}.
+func (r *Request) restOfPath() string {
+	rest := r.escaped
+	for range len(r.endpoint.segments) - 1 {
+		_, rest, _ = strings.Cut(rest, "/")
+	}
+	value, _ := url.PathUnescape(rest)
+	return value
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 )
 
@@ -15,11 +16,11 @@ const smallBody = 8 << 10
 // A head is the parts of an HTTP request's head that matter, whatever its version.
 type head struct {
 	method      string
-	path, query string   // still escaped
-	authorized  bool     // it bears the token
-	keys        []string // the values of Idempotency-Key
-	conditional bool     // see isCondition
-	events      bool     // see acceptsEvents
+	path, query string      // still escaped
+	grant       *auth.Grant // nil unless it bears a token
+	keys        []string    // the values of Idempotency-Key
+	conditional bool        // see isCondition
+	events      bool        // see acceptsEvents
 	lastEventID string
 	tags        string // the values of If-None-Match
 }
@@ -46,7 +47,7 @@ func (g *Gateway) locate(x *exchange) {
 
 // maxBody returns the limit on the body of an exchange that has been located.
 func (x *exchange) maxBody() int {
-	if x.endpoint == nil || !x.authorized {
+	if x.endpoint == nil || x.grant == nil {
 		return maxBody
 	}
 	return x.endpoint.MaxBody
@@ -58,12 +59,15 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	x.start = time.Now()
 	wrong := x.misdirected
 	switch public := x.endpoint != nil && x.endpoint.public(); {
-	case !public && !x.authorized && (x.endpoint == nil || !x.endpoint.Open):
+	case !public && x.grant == nil && (x.endpoint == nil || !x.endpoint.Open):
 		return errUnauthorized
 	case wrong != nil || unread != nil:
 		return cmp.Or(wrong, unread)
 	case public:
 		return badRequest(strict.NoBody(body))
+	//guard:call-needs-its-right false
+	case !x.permitted():
+		return Forbidden(x.grant, cmp.Or(x.endpoint.Needs, auth.All), "this call")
 	case x.endpoint.Serve != nil:
 		return nil
 	case x.conditional:

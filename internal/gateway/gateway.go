@@ -16,7 +16,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,6 +66,7 @@ type Gateway struct {
 	endpoints []*Endpoint
 	backend   Backend
 	security  auth.Security
+	gate      auth.Gate
 	metrics   *metrics
 	readiness readiness
 
@@ -110,6 +110,7 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 		endpoints:   compile(endpoints),
 		backend:     b,
 		security:    security,
+		gate:        security.Gate(),
 		calls:       newLimiter(cmp.Or(limits.Calls, defaultCalls)),
 		pages:       newLimiter(maxPages),
 		waits:       newLimiter(maxWaits),
@@ -122,15 +123,6 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 	g.metrics = newMetrics(g)
 	g.http1 = g.newHTTP1()
 	return g
-}
-
-// Guarded reports whether callers need a token.
-func (g *Gateway) Guarded() bool { return g.security.Token != "" }
-
-// admits reports whether an Authorization header bears the token.
-func (g *Gateway) admits(authorization string) bool {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	return g.security.Token == "" || strings.EqualFold(scheme, "Bearer") && g.security.Admits(token)
 }
 
 // answer carries out a valid call. gone is closed if the client leaves.

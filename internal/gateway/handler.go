@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 )
@@ -30,6 +31,13 @@ func (x *exchange) handled() bool { return x.endpoint.Serve != nil || x.watches 
 
 // runHandler has an exchange's handler answer it, or else returns the refusal.
 func (g *Gateway) runHandler(x *exchange, body []byte, w *response, r *http.Request) (refusal error) {
+	if w.grant = x.grant; x.method == http.MethodGet { // it may stay open for days
+		ctx, cancel := x.grant.Bound(r.Context())
+		defer cancel()
+		if ctx != r.Context() {
+			r = r.WithContext(ctx)
+		}
+	}
 	if x.watches {
 		refusal = g.watch(r.Context(), &x.call, w)
 	} else {
@@ -72,6 +80,7 @@ type response struct {
 	header http.Header
 	status int
 	to     sink
+	grant  *auth.Grant
 }
 
 // A sink takes an answer. Its Write waits for a slow client, but only so long.

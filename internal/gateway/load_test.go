@@ -58,7 +58,7 @@ func direct(g *Gateway, method, path, key, body string) *httptest.ResponseRecord
 
 func record(g *Gateway, req *http.Request, body string) *httptest.ResponseRecorder {
 	x := exchange{head: head{method: req.Method, path: req.URL.EscapedPath(), query: req.URL.RawQuery, keys: req.Header["Idempotency-Key"]}}
-	x.authorized = g.admits("")
+	x.grant = g.admit("")
 	var out Reply
 	g.locate(&x)
 	g.respond(&x.call, g.understand(&x, []byte(body), nil), nil, &out)

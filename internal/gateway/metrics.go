@@ -62,7 +62,7 @@ func (m *metrics) count(e *Endpoint, status int, took time.Duration) {
 	}
 	m.counter(answerKind{e, status}).Inc()
 	switch {
-	case e.Parse == nil, status == 400, status == 401, status == 413, status == 429:
+	case e.Parse == nil, status == 400, status == 401, status == 403, status == 413, status == 429:
 		// Instant refusals would flatter the histogram, and waits for the log spoil it.
 	case e.writes():
 		m.writes.Observe(took.Seconds())

@@ -134,7 +134,7 @@ func (g *Gateway) servePlain(c *conn) (more bool) {
 	p.decide = p.decided
 	for buffer := c.ahead[:cap(c.ahead)]; p.awaitRequest(buffer); {
 		head, plain := parsePlain(c.ahead)
-		if !plain || !c.authorize(head.authorization) || !p.locate(head) {
+		if !plain || !p.locate(head) {
 			c.SetWriteDeadline(time.Time{}) // the last answer's may have passed
 			return true
 		}
@@ -157,13 +157,13 @@ func (p *plainConn) awaitRequest(buffer []byte) bool {
 // locate finds a request's endpoint, and reports whether it can do without net/http.
 func (p *plainConn) locate(h plainHead) bool {
 	x := &p.exchange
-	x.head = head{method: h.method, authorized: true, keys: x.keys[:0], tags: h.tags}
+	x.head = head{method: h.method, grant: p.authorize(h.authorization), keys: x.keys[:0], tags: h.tags}
 	x.path, x.query, _ = strings.Cut(h.target, "?")
 	if h.key != "" {
 		x.keys = append(x.keys, h.key)
 	}
 	p.gateway.locate(x)
-	return x.endpoint == nil || x.endpoint.Serve == nil
+	return x.grant != nil && (x.endpoint == nil || x.endpoint.Serve == nil)
 }
 
 // serve sees to it that one request is answered.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
 )
@@ -108,14 +109,13 @@ func (c *conn) greet() error {
 	return err
 }
 
-// authorize reports whether an Authorization header bears the token, and if so
-// trusts the connection.
-func (c *conn) authorize(authorization string) bool {
-	if !c.gateway.admits(authorization) {
-		return false
+// authorize is Gateway.admit, and trusts a connection that has shown a token.
+func (c *conn) authorize(authorization string) *auth.Grant {
+	grant := c.gateway.admit(authorization)
+	if grant != nil {
+		c.ticket.Trust()
 	}
-	c.ticket.Trust()
-	return true
+	return grant
 }
 
 func (c *conn) Read(p []byte) (int, error) {

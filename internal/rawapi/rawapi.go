@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -20,10 +21,10 @@ const scopePath = "/v1/routes/{route}/scopes/{scope}"
 
 // Endpoints lists the calls. They name no machine, so they reach each that has no endpoints of its own.
 var Endpoints = []gateway.Endpoint{
-	{Name: "command", Method: "POST", Path: scopePath + "/commands", MaxBody: state.MaxBody, Parse: parseCommand},
-	{Name: "query", Method: "POST", Path: scopePath + "/queries", MaxBody: state.MaxBody, Parse: parseQuery, Reads: true},
-	{Name: "query_by_url", Method: "GET", Path: scopePath, Parameters: []string{"query"}, Parse: parseQueryInURL},
-	{Name: "read_history", Method: "GET", Path: "/v1/routes/{route}/history", Entry: renderDecision},
+	{Name: "command", Method: "POST", Path: scopePath + "/commands", Needs: auth.Command, MaxBody: state.MaxBody, Parse: parseCommand},
+	{Name: "query", Method: "POST", Path: scopePath + "/queries", Needs: auth.Query, MaxBody: state.MaxBody, Parse: parseQuery, Reads: true},
+	{Name: "query_by_url", Method: "GET", Path: scopePath, Needs: auth.Query, Parameters: []string{"query"}, Parse: parseQueryInURL},
+	{Name: "read_history", Method: "GET", Path: "/v1/routes/{route}/history", Needs: auth.History, Entry: renderDecision},
 }
 
 func parseCommand(r *gateway.Request) (state.Command, gateway.Renderer, error) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -17,11 +18,16 @@ func Endpoints() (endpoints []gateway.Endpoint) {
 	var s *server
 	var once sync.Once
 	for _, c := range calls {
+		needs := auth.StreamWrite
+		if c.method == http.MethodGet || c.method == http.MethodHead {
+			needs = auth.StreamRead
+		}
 		endpoints = append(endpoints, gateway.Endpoint{
 			Name: c.name, Method: c.method, Path: c.path, Machine: streams.Name, Open: c.method == http.MethodOptions,
+			Needs: needs, Lists: c.path == ListPath,
 			Serve: func(g *gateway.Gateway, w http.ResponseWriter, r *http.Request) {
 				once.Do(func() { s = newServer(behind{g}, g.Guarded()) })
-				s.serve(c.serve, w, r)
+				s.serve(c.serve, gateway.GrantOf(w), w, r)
 			},
 		})
 		if c.method == http.MethodPost || c.method == http.MethodPut {

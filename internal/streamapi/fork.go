@@ -6,12 +6,17 @@ import (
 	"context"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
 // fork makes a fork in the three steps that package streams describes.
 func (x exchange) fork(op streams.Op) (streams.Result, error) {
+	//guard:fork-needs-right-to-read-its-source false
+	if !x.grant.Allows(auth.StreamRead, op.Origin.Source) {
+		return streams.Result{}, gateway.Forbidden(x.grant, auth.StreamRead, "the fork's source")
+	}
 	ctx, cancel := x.context()
 	defer cancel()
 	own := x.groupOf(op.Path)

@@ -11,6 +11,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
@@ -62,6 +64,10 @@ func (x exchange) list() error {
 	q, err := x.parseList()
 	if err != nil {
 		return err
+	}
+	//guard:listing-stays-within-tokens-prefix false
+	if !x.grant.AllowsUnder(auth.StreamRead, q.Path) {
+		return gateway.Forbidden(x.grant, auth.StreamRead, "all of this list: give a prefix that it may read")
 	}
 	ctx, cancel := x.context()
 	defer cancel()

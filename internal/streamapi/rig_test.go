@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -34,8 +35,9 @@ func (m counting) Query(tx state.Tx, query []byte) []byte {
 
 // A rig is a server on the real machine and Tx, with no replication, in simulated time.
 type rig struct {
-	t   *testing.T
-	mux *http.ServeMux
+	t     *testing.T
+	mux   *http.ServeMux
+	grant *auth.Grant // of every caller
 
 	mu      sync.Mutex
 	groups  map[string]*testGroup
@@ -56,7 +58,7 @@ type testGroup struct {
 // inRig runs a test, and then lets what it began come to its end.
 func inRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{t: t, changed: make(chan struct{})}
+		r := &rig{t: t, grant: auth.Anyone, changed: make(chan struct{})}
 		r.mux = r.newGateway(false)
 		defer time.Sleep(2 * eventsLast)
 		test(r)
@@ -66,7 +68,7 @@ func inRig(t *testing.T, test func(*rig)) {
 func (r *rig) newGateway(guarded bool) *http.ServeMux {
 	s, mux := newServer(r, guarded), http.NewServeMux()
 	for _, c := range calls {
-		mux.HandleFunc(c.method+" "+c.path, func(w http.ResponseWriter, req *http.Request) { s.serve(c.serve, w, req) })
+		mux.HandleFunc(c.method+" "+c.path, func(w http.ResponseWriter, req *http.Request) { s.serve(c.serve, r.grant, w, req) })
 	}
 	return mux
 }

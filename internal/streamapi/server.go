@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -64,6 +65,7 @@ type exchange struct {
 	w     http.ResponseWriter
 	r     *http.Request
 	path  string
+	grant *auth.Grant  // the gateway has checked it for path
 	holds **longAppend // see complete
 }
 
@@ -85,8 +87,8 @@ var calls = []struct {
 
 const streamPath = Prefix + "{path...}"
 
-func (s *server) serve(call func(exchange) error, w http.ResponseWriter, r *http.Request) {
-	x := exchange{s, w, r, r.PathValue("path"), new(*longAppend)}
+func (s *server) serve(call func(exchange) error, grant *auth.Grant, w http.ResponseWriter, r *http.Request) {
+	x := exchange{s, w, r, r.PathValue("path"), grant, new(*longAppend)}
 	defer x.letGo()
 	w.Header()["X-Content-Type-Options"] = noSniff
 	err := x.checkOrigin()

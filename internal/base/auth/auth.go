@@ -8,16 +8,12 @@ package auth
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -31,8 +27,8 @@ import (
 // the clear, which a server accepts on loopback only.
 type Security struct {
 	Token string `json:"token,omitempty"` // what a client must present
-	// OtherTokens, one on each line, are admitted too, so that clients can change over one by one.
-	OtherTokens string `json:"other_tokens,omitempty"`
+	// Tokens, if set, has a line for each token that a server admits, with its rights. Otherwise Token has them all.
+	Tokens string `json:"tokens,omitempty"`
 
 	// TLS is on for a client that has CA and a server that has Cert. All PEM.
 	CA   string `json:"ca,omitempty"`
@@ -55,7 +51,7 @@ type Security struct {
 
 // Client returns the part that a client needs: everything but the server's key.
 func (s Security) Client() Security {
-	s.Cert, s.Key, s.OtherTokens = "", "", ""
+	s.Cert, s.Key = "", ""
 	return s
 }
 
@@ -64,22 +60,8 @@ func (s Security) String() string {
 	return fmt.Sprintf("auth.Security{token: %t, tls: %t}", s.Token != "", s.CA != "" || s.Cert != "")
 }
 
-// Admits reports whether a client that presents token may come in. Its running
-// time reveals nothing about the right token, not even its length.
-func (s Security) Admits(token string) bool {
-	if s.Token == "" {
-		return true
-	}
-	got := sha256.Sum256([]byte(strings.TrimLeft(token, " ")))
-	is := func(token string) bool {
-		want := sha256.Sum256([]byte(token))
-		return subtle.ConstantTimeCompare(want[:], got[:]) == 1
-	}
-	if s.OtherTokens == "" && s.TokenFile == "" {
-		return is(s.Token)
-	}
-	return slices.ContainsFunc(s.tokens(), is)
-}
+// Admits reports whether a client that presents token may come in, with whatever rights.
+func (s Security) Admits(token string) bool { return s.Gate().Admit(token) != nil }
 
 // ClientTLS returns a client's configuration, or nil if the link is in the clear.
 func (s Security) ClientTLS() (*tls.Config, error) {

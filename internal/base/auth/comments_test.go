@@ -14,7 +14,7 @@ func TestACommentInATokenFileIsNoToken(t *testing.T) {
 	}
 	t.Setenv("TOKEN_FILE", file)
 	s, err := FromEnv("TOKEN")
-	if err != nil || s.Token != "first#1" || !slices.Equal(s.tokens(), []string{"first#1", "second"}) {
-		t.Errorf("it presents %q, and admits %q: %v", s.Token, s.tokens(), err)
+	if err != nil || s.Token != "first#1" || !slices.Equal(s.Gate().list.Load().tokens, []string{"first#1", "second"}) {
+		t.Errorf("it presents %q, and admits %q: %v", s.Token, s.Gate().list.Load().tokens, err)
 	}
 }

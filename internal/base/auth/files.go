@@ -3,17 +3,14 @@ package auth
 import (
 	"bytes"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unicode"
 
 	"github.com/ferrybook/mayfly/internal/base/text"
 )
@@ -22,7 +19,7 @@ import (
 // There is one on each line, but for a file's lines that begin with #. A client presents the first, and a server admits them all.
 func FromEnv(name string) (Security, error) {
 	lines, file := []byte(os.Getenv(name)), os.Getenv(name+"_FILE")
-	parse := parseTokens
+	var list *tokenList
 	var err error
 	switch {
 	case file == "" && len(lines) == 0:
@@ -30,61 +27,38 @@ func FromEnv(name string) (Security, error) {
 	case file != "" && len(lines) > 0:
 		return Security{}, fmt.Errorf("set %s or %[1]s_FILE, but not both", name)
 	case file != "":
-		name, parse = name+"_FILE", parseTokenFile
-		if lines, err = text.ReadFile(file); err != nil {
-			return Security{}, fmt.Errorf("%s: %w", name, err)
+		name += "_FILE"
+		if lines, err = text.ReadFile(file); err == nil {
+			list, err = parseTokenFile(lines)
 		}
+	case bytes.ContainsRune(bytes.TrimSpace(lines), '\n'): // it may be a file's text
+		list, err = parseTokenFile(lines)
+	default:
+		list, err = parseTokens(string(lines))
 	}
-	tokens, err := parse(lines)
 	if err != nil {
 		return Security{}, fmt.Errorf("%s: %w", name, err)
 	}
-	return Security{Token: tokens[0], OtherTokens: strings.Join(tokens[1:], "\n"), TokenFile: file}, nil
+	return Security{Token: list.tokens[0], Tokens: list.text, TokenFile: file}, nil
 }
 
-var comment = regexp.MustCompile(`(?m)^[\s\pZ\x{feff}]*#.*`)
-
-// parseTokenFile admits no comment as a token, since anyone could guess that.
-func parseTokenFile(file ...[]byte) ([]string, error) {
-	tokens, err := parseTokens(comment.ReplaceAll(file[0], nil))
-	if err != nil && comment.Match(file[0]) {
-		err = fmt.Errorf("%w (a line that begins with # is a comment)", err)
+// Current returns s with the last good tokens of its TokenFile. A server that starts while the file
+// is bad falls back on those, and so on none that has been revoked.
+func (s Security) Current() Security {
+	if s.TokenFile != "" {
+		l := s.Gate().list.Load()
+		s.Token, s.Tokens = l.tokens[0], l.text
 	}
-	return tokens, err
+	return s
 }
-
-func parseTokens(file ...[]byte) (tokens []string, _ error) {
-	for line := range strings.Lines(string(file[0])) {
-		token := text.Trim(line)
-		if strings.ContainsFunc(token, unicode.IsControl) {
-			return nil, errors.New("a token has a control character, which no request can carry")
-		}
-		if token != "" {
-			tokens = append(tokens, token)
-		}
-	}
-	if len(tokens) == 0 {
-		return nil, errors.New("the token is blank")
-	}
-	return tokens, nil
-}
-
-// tokens returns those that a server admits now.
-func (s Security) tokens() []string {
-	given := func() []string { return strings.Split(strings.TrimSuffix(s.Token+"\n"+s.OtherTokens, "\n"), "\n") }
-	if s.TokenFile == "" {
-		return given()
-	}
-	return follow(given, parseTokenFile, s.TokenFile)
-}
-
-// CurrentToken is Token, or what has since taken its place in TokenFile.
-func (s Security) CurrentToken() string { return s.tokens()[0] }
 
 // certificate returns what CertFile and KeyFile hold now, or else given.
 func (s Security) certificate(given tls.Certificate) *tls.Certificate {
-	parse := func(files ...[]byte) (tls.Certificate, error) { return tls.X509KeyPair(files[0], files[1]) }
-	return new(follow(func() tls.Certificate { return given }, parse, s.CertFile, s.KeyFile))
+	parse := func(_ *tls.Certificate, files ...[]byte) (*tls.Certificate, error) {
+		pair, err := tls.X509KeyPair(files[0], files[1])
+		return &pair, err
+	}
+	return follow(func() *tls.Certificate { return &given }, parse, s.CertFile, s.KeyFile).Load()
 }
 
 const readEvery = 500 * time.Millisecond
@@ -95,24 +69,24 @@ var followed sync.Map
 // follow returns the last good value of some files, or given() if they have never had one.
 // After the first call they are read in the background for as long as the process
 // lasts, so that no request waits for a disk.
-func follow[T any](given func() T, parse func(...[]byte) (T, error), paths ...string) T {
+func follow[T any](given func() *T, parse func(last *T, files ...[]byte) (*T, error), paths ...string) *atomic.Pointer[T] {
 	key := strings.Join(paths, ", ")
 	current, ok := followed.Load(key)
 	if !ok {
 		current, _ = followed.LoadOrStore(key, sync.OnceValue(func() *follower[T] {
 			f := &follower[T]{paths: paths, parse: parse}
-			f.value.Store(new(given()))
+			f.value.Store(given())
 			f.take(f.read())
 			go f.run()
 			return f
 		}))
 	}
-	return *current.(func() *follower[T])().value.Load()
+	return &current.(func() *follower[T])().value
 }
 
 type follower[T any] struct {
 	paths []string
-	parse func(...[]byte) (T, error)
+	parse func(last *T, files ...[]byte) (*T, error)
 	taken [][]byte
 	value atomic.Pointer[T]
 }
@@ -141,14 +115,14 @@ func (f *follower[T]) read() (files [][]byte, _ error) {
 
 func (f *follower[T]) take(files [][]byte, err error) {
 	f.taken = files
-	var value T
+	var value *T
 	if err == nil {
-		value, err = f.parse(files...)
+		value, err = f.parse(f.value.Load(), files...)
 	}
 	if err != nil {
 		slog.Error("ignoring a change to credentials, and keeping the last good ones", "files", f.paths, "err", err)
 		return
 	}
-	f.value.Store(&value)
+	f.value.Store(value)
 	slog.Info("loaded credentials", "files", f.paths)
 }

@@ -114,6 +114,7 @@ type Stream struct {
 	Err    error // ErrHeaderTooLarge or ErrBodyTooLarge, if either is cut short
 
 	Wanted bool // see Server.Wants
+	Note   any  // what Wants leaves for Handle
 
 	id       uint32
 	since    int  // the tick at which it began to wait on the peer

@@ -84,12 +84,21 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, parse func([]
 }
 
 // Authorized reports whether a request bears the link's token, if it has one.
-func Authorized(s auth.Security, r *http.Request) bool {
+func Authorized(s auth.Security, r *http.Request) bool { return s.Admits(Bearer(r)) }
+
+// Bearer returns a request's token.
+func Bearer(r *http.Request) string {
 	token := r.Header.Get("Authorization")
 	if scheme, rest, _ := strings.Cut(token, " "); strings.EqualFold(scheme, "Bearer") {
 		token = rest
 	}
-	return s.Admits(token)
+	return token
+}
+
+// RefuseToken answers a request that is not authorized.
+func RefuseToken(w http.ResponseWriter) {
+	w.Header().Set("WWW-Authenticate", "Bearer")
+	Refuse(w, http.StatusUnauthorized, "unauthorized", "the bearer token is missing or wrong")
 }
 
 const instanceHeader = "Mayfly-Instance"
@@ -99,8 +108,7 @@ const instanceHeader = "Mayfly-Instance"
 func Guard(s auth.Security, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !Authorized(s, r) {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			Refuse(w, http.StatusUnauthorized, "unauthorized", "the bearer token is missing or wrong")
+			RefuseToken(w)
 			return
 		}
 		// People's tools name no protocol.

@@ -149,16 +149,8 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	live.AddPage(mux)
 	mux.Handle("GET /readyz", strictly(verdict(&s.ready, "ready", nil)))
 	mux.Handle("GET /healthz", strictly(verdict(&s.healthy, "healthy", s.reasonsFor(security))))
-	mux.Handle("/", Guard(security, withProblems(api)))
+	mux.Handle("/", guard(security, api, withProblems(api)))
 	return mux
-}
-
-// Guard lets through the operator's calls: those with the token, or without one, those from this machine.
-func Guard(security auth.Security, next http.Handler) http.Handler {
-	if security.Token == "" {
-		return localOnly(next)
-	}
-	return httpjson.Guard(security, next)
 }
 
 // InitPath is where `mayfly init` is posted. A machine that waits for it has no Server yet.

@@ -82,10 +82,10 @@ func (s *Server) checkHealth(ctx context.Context) error {
 const maxReasons = 3
 
 // reasonsFor returns what /healthz adds to a failure. Reasons name routes and
-// may quote a request's ID, so only a caller who could read /v1/routes gets them.
+// may quote a request's ID, so only an administrator gets them.
 func (s *Server) reasonsFor(security auth.Security) func(*http.Request) string {
 	return func(r *http.Request) string {
-		if !httpjson.Authorized(security, r) || security.Token == "" && checkLocal(r) != nil {
+		if !security.Gate().Admit(httpjson.Bearer(r)).Has(auth.Admin) || security.Token == "" && checkLocal(r) != nil {
 			return ""
 		}
 		routes, _ := s.routes.get(r.Context())

@@ -32,6 +32,8 @@ type Spec struct {
 	Env  []string // added to this process's environment
 	// Input is the child's standard input, where secrets are safe from ps.
 	Input []byte
+	// Renew, if set, returns what takes the place of Input at each start. A change in that restarts nothing.
+	Renew func() []byte
 }
 
 // A Status describes a child.
@@ -178,6 +180,9 @@ func (c *child) launch() (*exec.Cmd, error) {
 	cmd := exec.Command(c.spec.Args[0], c.spec.Args[1:]...)
 	cmd.Env = append(os.Environ(), c.spec.Env...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(c.spec.Input), os.Stderr, os.Stderr
+	if c.spec.Renew != nil {
+		cmd.Stdin = bytes.NewReader(c.spec.Renew())
+	}
 	if !logs.IsFile() {
 		out, flush, err := logs.ForChild()
 		if err != nil {

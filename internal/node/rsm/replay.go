@@ -72,7 +72,7 @@ func (s *State) noteDivergence(b state.Batch) {
 // divergence describes the entry b, all of whose commands have been run.
 func (s *State) divergence(b state.Batch) error {
 	n := len(b.Commands)
-	first := fmt.Sprintf("the command with ID %q in scope %q, at index %d", b.Commands[0].ID, b.Commands[0].Scope, s.applied.Index+1-uint64(n))
+	first := state.DescribeCall(b.Commands[0].Scope, b.Commands[0].ID, s.applied.Index+1-uint64(n))
 	if n == 1 {
 		return fmt.Errorf("%w, for %s", ErrDiverged, first)
 	}

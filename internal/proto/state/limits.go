@@ -57,9 +57,17 @@ type Panic struct {
 }
 
 func (p *Panic) Error() string {
-	call := "a query"
-	if p.ID != "" {
-		call = fmt.Sprintf("the command with ID %q", p.ID)
-	}
-	return fmt.Sprintf("the state machine panicked on %s in scope %q, at index %d: %s", call, p.Scope, p.Index, p.Cause)
+	return fmt.Sprintf("the state machine panicked on %s: %s", DescribeCall(p.Scope, p.ID, p.Index), p.Cause)
 }
+
+// DescribeCall names a command, or with no ID a query, in a sentence for operators.
+func DescribeCall(scope, id string, index uint64) string {
+	call := "a query"
+	if id != "" {
+		call = fmt.Sprintf("the command with ID %q", id)
+	}
+	return fmt.Sprintf("%s in scope %q, at index %d", call, scope, index)
+}
+
+// DescribedCall is a regular expression for the start of that. From there on, a sentence may have a customer's data.
+const DescribedCall = `(?:a query in scope|the command with ID) `

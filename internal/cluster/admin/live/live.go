@@ -77,6 +77,9 @@ type Gateway struct {
 	Security auth.Security
 }
 
+// needs has the right on the booking port for each of the page's calls.
+var needs = map[string]auth.Right{http.MethodGet: auth.Seats, http.MethodPut: auth.Schedule, http.MethodPost: auth.Sell}
+
 // AddBooking has mux pass on, under /v1/live/routes/, as much of the booking API
 // as the page needs. The admin token is not the booking token: it opens seat
 // maps, which name no customer, and the page's own sailings.
@@ -94,7 +97,7 @@ func AddBooking(mux *http.ServeMux, g Gateway) {
 				u.Scheme = "https"
 			}
 			u.Path, u.RawPath = "/v1"+strings.TrimPrefix(u.Path, "/v1/live"), ""
-			r.Out.Header.Set("Authorization", "Bearer "+g.Security.CurrentToken())
+			r.Out.Header.Set("Authorization", "Bearer "+g.Security.Gate().TokenFor(needs[r.In.Method], r.In.PathValue("route")))
 		},
 	}
 	pass := func(w http.ResponseWriter, r *http.Request) {

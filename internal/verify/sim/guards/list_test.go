@@ -21,6 +21,7 @@ var guards = slices.Concat(
 	storeGuards,
 	streamGuards,
 	timedGuards,
+	tokenGuards,
 	trustGuards,
 	walGuards,
 )

@@ -1,0 +1,208 @@
+package auth
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"unicode"
+
+	"github.com/ferrybook/mayfly/internal/base/text"
+)
+
+// A Gate knows the tokens that a server admits now. It is safe for concurrent use.
+type Gate struct {
+	list *atomic.Pointer[tokenList] // nil if there is no token
+}
+
+// Gate returns the server's gate. Whoever checks many calls keeps it.
+func (s Security) Gate() Gate {
+	given := func() *tokenList {
+		if s.Tokens == "" {
+			return &tokenList{tokens: []string{s.Token}, grants: map[digest]*Grant{digestOf(s.Token): unnamed()}}
+		}
+		l, _ := parseTokens(s.Tokens) // FromEnv has checked them, and a bad list admits nobody
+		return l
+	}
+	switch {
+	case s.Token == "":
+		return Gate{}
+	case s.TokenFile != "":
+		return Gate{follow(func() *tokenList { return given().succeed(new(tokenList)) }, reloadTokens, s.TokenFile)}
+	}
+	g := Gate{new(atomic.Pointer[tokenList])}
+	g.list.Store(given())
+	return g
+}
+
+// Admit returns what the bearer of a token may do, or nil. It goes by the token's
+// digest, so its running time reveals nothing about a right token, not even its length.
+func (g Gate) Admit(token string) *Grant {
+	if g.list == nil {
+		return Anyone
+	}
+	return g.list.Load().grants[digestOf(strings.TrimLeft(token, " "))]
+}
+
+// TokenFor returns the first token that has a right over a route or stream, or else the first of all.
+func (g Gate) TokenFor(r Right, name string) string {
+	if g.list == nil {
+		return ""
+	}
+	l := g.list.Load()
+	return l.tokens[max(0, slices.IndexFunc(l.tokens, func(t string) bool { return l.grants[digestOf(t)].Allows(r, name) }))]
+}
+
+type digest = [sha256.Size]byte
+
+func digestOf(token string) digest { return sha256.Sum256(append(make([]byte, 0, 128), token...)) }
+
+// A tokenList is never changed once a Gate has it.
+type tokenList struct {
+	tokens []string // in the order of their lines
+	grants map[digest]*Grant
+	text   string // that it was made from
+}
+
+func unnamed() *Grant { return &Grant{Name: "(unnamed)", permits: everything} }
+
+// succeed has l take the place of another list. It takes over the grants that are the same in both, and revokes the rest.
+func (l *tokenList) succeed(last *tokenList) *tokenList {
+	for d, g := range l.grants {
+		if was := last.grants[d]; was != nil && was.Name == g.Name && slices.Equal(was.permits, g.permits) {
+			l.grants[d] = was
+		} else {
+			g.life, g.revoke = context.WithCancel(context.Background())
+		}
+	}
+	for d, was := range last.grants {
+		if l.grants[d] != was {
+			//guard:revoked-token-ends-its-watches skip
+			was.revoke()
+		}
+	}
+	return l
+}
+
+func reloadTokens(last *tokenList, file ...[]byte) (*tokenList, error) {
+	l, err := parseTokenFile(file[0])
+	if err != nil {
+		return nil, err
+	}
+	return l.succeed(last), nil
+}
+
+var comment = regexp.MustCompile(`(?m)(^|\r)[\t\pZ\x{feff}\x{200b}]*#[^\r\n]*`)
+
+// parseTokenFile admits no comment or title as a token, nor one with a remark beside it, since anyone could guess that.
+func parseTokenFile(file []byte) (*tokenList, error) {
+	l, err := parseTokens(string(comment.ReplaceAll(file, []byte("$1"))))
+	if err == errBlank && comment.Match(file) {
+		err = fmt.Errorf("%w (a line that begins with # is a comment)", err)
+	}
+	for i, line := range strings.Split(l.text, "\n") {
+		if line = text.Trim(line); l.grants[digestOf(line)] != nil && strings.ContainsFunc(line, unicode.IsSpace) {
+			return l, fmt.Errorf("line %d has several words: begin a comment with #, or else write name=NAME allow=RIGHT,RIGHT token=\"SECRET\"", i+1)
+		}
+	}
+	return l, err
+}
+
+var errBlank = errors.New("the token is blank")
+
+// parseTokens reads a token from each line. Its errors quote nothing, since any word may be a secret.
+func parseTokens(lines string) (*tokenList, error) {
+	l := &tokenList{grants: map[digest]*Grant{}, text: lines}
+	for i, line := range strings.Split(lines, "\n") {
+		if line = text.Trim(line); line == "" {
+			continue
+		}
+		token, g, err := parseLine(line)
+		if earlier := l.grants[digestOf(token)]; err == nil && earlier != nil && (earlier.Name != g.Name || !slices.Equal(earlier.permits, g.permits)) {
+			err = errors.New("an earlier line has the same token, with another name or other rights")
+		}
+		if err != nil {
+			return new(tokenList), fmt.Errorf("line %d: %w", i+1, err)
+		}
+		l.tokens, l.grants[digestOf(token)] = append(l.tokens, token), g
+	}
+	if len(l.tokens) == 0 {
+		return l, errBlank
+	}
+	return l, nil
+}
+
+var (
+	// meantAsGrant is loose, because a line that is taken for a bare token has every right.
+	meantAsGrant = regexp.MustCompile(`(?i)(^|[\s\pZ,;"'{])(name|allow|token)(["']?[\s\pZ]*=|["']:|:[\s\pZ])`)
+	field        = regexp.MustCompile(`^(?i)(name|allow|token)[\s\pZ]*=[\s\pZ]*(?:"([^"]*)"|'([^']*)'|((?:,[\s\pZ]*|[^\s\pZ"'“‘])+))(?:[\s\pZ]+(?:#.*)?|$)`)
+	tokenName    = regexp.MustCompile(`^[\pL\pM\pN_.@-]{1,64}$`)
+	routeName    = regexp.MustCompile(`^[A-Za-z0-9_-]*$`)
+
+	errForm = errors.New("a token with rights is written on one line, as name=NAME allow=RIGHT,RIGHT token=SECRET, with each of the three once")
+)
+
+func parseLine(line string) (token string, g *Grant, err error) {
+	//guard:mistyped-grant-is-no-token meantAsGrant.MatchString(line) => strings.HasPrefix(line, "name=") && strings.Contains(line, " token=")
+	isGrant := meantAsGrant.MatchString(line)
+	if isGrant {
+		line = strings.ReplaceAll(line, "\t", " ")
+	}
+	if strings.ContainsFunc(line, unicode.IsControl) {
+		return "", nil, errors.New("a token has a control character, which no request can carry (lines must end in LF or CRLF, and UTF-16 needs its byte-order mark)")
+	}
+	if !isGrant {
+		return line, unnamed(), nil
+	}
+	fields := map[string]string{}
+	for line != "" {
+		m := field.FindStringSubmatch(line)
+		if m == nil || fields[strings.ToLower(m[1])] != "" {
+			return "", nil, errForm
+		}
+		fields[strings.ToLower(m[1])], line = text.Trim(m[2]+m[3]+m[4]), line[len(m[0]):]
+	}
+	if fields["name"] == "" || fields["allow"] == "" || fields["token"] == "" {
+		return "", nil, errForm
+	}
+	if !tokenName.MatchString(fields["name"]) || fields["name"] == fields["token"] {
+		return "", nil, errors.New("a name has up to 64 letters, digits and _.@- in UTF-8, and is logged, so it must not be the token")
+	}
+	g = &Grant{Name: fields["name"]}
+	for i, word := range strings.Split(fields["allow"], ",") {
+		p, err := parsePermit(text.Trim(word))
+		if err != nil {
+			return "", nil, fmt.Errorf("right %d of allow=: %w", i+1, err)
+		}
+		if g.permits = append(g.permits, p); includes[p.right] != "" {
+			g.permits = append(g.permits, permit{includes[p.right], p.name, p.exact})
+		}
+	}
+	return fields["token"], g, nil
+}
+
+// parsePermit reads RIGHT, RIGHT:NAME or RIGHT:PREFIX*.
+func parsePermit(word string) (permit, error) {
+	right, pattern, limited := strings.Cut(word, ":")
+	escaped, starred := strings.CutSuffix(pattern, "*")
+	name, err := url.PathUnescape(escaped)
+	p := permit{Right(strings.ToLower(right)), name, limited && !starred && !strings.HasSuffix(name, "/")}
+	switch ofStreams := p.right == StreamRead || p.right == StreamWrite; {
+	case !slices.Contains(rights, p.right):
+		return p, fmt.Errorf("it is none of %v", rights)
+	case limited && (p.right == All || p.right == Monitor || p.right == Admin):
+		return p, fmt.Errorf("%s cannot be limited to some names", p.right)
+	case limited && pattern == "", strings.Contains(escaped, "*"):
+		return p, errors.New("after the colon comes a name, or a prefix and then *")
+	case ofStreams && (err != nil || strings.HasPrefix(name, "/")):
+		return p, errors.New("a stream's path is written as it is in a URL after /v1/stream/, such as orders/*")
+	case !ofStreams && !routeName.MatchString(escaped):
+		return p, errors.New("a route's name has only letters, digits, _ and -")
+	}
+	return p, nil
+}

@@ -1,0 +1,40 @@
+package guards
+
+// The guards of tokens' rights.
+var tokenGuards = []guard{
+	{
+		name:    "mistyped-grant-is-no-token",
+		test:    test{"internal/base/auth", "TestABadTokenFileIsRefusedAndNotQuoted"},
+		symptom: `is accepted`,
+	},
+	{
+		name:    "revoked-token-ends-its-watches",
+		test:    test{"internal/base/auth", "TestAReloadRevokesOnlyWhatHasChanged"},
+		symptom: `gone has ended: false`,
+	},
+	{
+		name:    "call-needs-its-right",
+		test:    test{"internal/gateway", "TestATokenMakesOnlyTheCallsThatItMay"},
+		symptom: `is forbidden: false`,
+	},
+	{
+		name:    "fork-needs-right-to-read-its-source",
+		test:    test{"internal/streamapi", "TestNoForkOrListReachesPastATokensPrefix"},
+		symptom: `got 201, want 403`,
+	},
+	{
+		name:    "listing-stays-within-tokens-prefix",
+		test:    test{"internal/streamapi", "TestNoForkOrListReachesPastATokensPrefix"},
+		symptom: `got 200, want 403`,
+	},
+	{
+		name:    "monitor-makes-only-listed-calls",
+		test:    test{"internal/cluster/admin", "TestACallThatIsNotListedNeedsTheAdminRight"},
+		symptom: `a monitor has made`,
+	},
+	{
+		name:    "monitor-sees-no-call-that-panicked",
+		test:    test{"internal/cluster/admin", "TestAMonitorIsNotShownACustomersCall"},
+		symptom: `look is shown`,
+	},
+}
