@@ -48,9 +48,9 @@ for i in 6 7 8 9 10; do ready $i; done
 grep -h "^Ready" "${LOGS:-$dir}"/{6,7,8,9,10}.log | cut -d' ' -f3 | xargs echo "Seconds to join:"
 bench "$@" --duration 1s >/dev/null # which gives the routes their past
 
-bench "$@" --past 0 --duration $((seconds + 25))s >"$dir/whole" &
+bench "$@" --past 0 --duration $((seconds + 30))s >"$dir/whole" &
 bench --rate 300 --zipf 0 --past 0 --follow=false --duration "${seconds}s" >"$dir/before" &
-light=$! SECONDS=0
+SECONDS=0
 sleep 5
 for i in 1 2 3 4 5; do
 	signal "${SIGNAL:-KILL}" $i
@@ -60,7 +60,7 @@ for i in 1 2 3 4 5; do
 	done
 	echo "Seed $i was healed at $SECONDS s."
 done
-wait $light
+sleep $((seconds + 10 - SECONDS)) # the light load has ended by then, and the heavy one has not
 signal KILL {6..10}
 echo "The power was cut at $SECONDS s."
 for i in 6 7 8 9 10; do start $i; done
