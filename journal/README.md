@@ -90,6 +90,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [attack-on-joins.md](attack-on-joins.md) | what an attack on joining and leaving found: old lists that hid a witness, and five ways to stop |
 | [attack-on-moves.md](attack-on-moves.md) | what an attack on moves, healing and trusted disks found |
 | [shipping.md](shipping.md) | archives, an image, macOS, and the bill on AWS |
+| [live-page.md](live-page.md) | the live page names dead machines, and books nothing on a real cluster |
 | [watchdog.md](watchdog.md) | restarting an `up` that hangs |
 | [safe-to-stop.md](safe-to-stop.md) | saying whether a machine or a disk can be spared |
 | [telling-an-outage.md](telling-an-outage.md) | paging without traffic; a status that names the cause |

@@ -25,7 +25,6 @@ import (
 
 func upCommand() *cobra.Command {
 	var s cluster.Settings
-	var demo bool
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a cluster, or this machine's part of one",
@@ -60,7 +59,7 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 				Founded: func(id string, from stamp.Origin) { announceFounding(out, id, from) },
 				Ready: func(info cluster.Info) {
 					fmt.Fprintf(out, "Ready after %.1f s: every route can be served.\n", time.Since(began).Seconds())
-					if demo {
+					if s.Demo {
 						if err := bookFirstSeat(cmd.Context(), out, info); err != nil {
 							cmd.PrintErrln("mayfly: the first booking failed:", err)
 						}
@@ -71,8 +70,8 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 	}
 	s.Bind(cmd.Flags())
 	// --demo gives a first try something to look at; there is no gain to measure, and no journal entry. It is off
-	// because it books a real seat. `make run` turns it on.
-	cmd.Flags().BoolVar(&demo, "demo", false, "once ready, open a sailing and book a first seat on it")
+	// because it books real seats. `make run` turns it on.
+	cmd.Flags().BoolVar(&s.Demo, "demo", false, "once ready, open a sailing and book a first seat on it, and let the live page book more")
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagFilename("cluster", "toml")
 	return cmd

@@ -71,6 +71,7 @@ type Settings struct {
 	MaxWorkers                       int
 	estimated                        bool // MaxWorkers is, and was not given
 	Worker                           string
+	Demo                             bool
 	Functions                        []string
 	Stores                           []string
 	Retention                        time.Duration

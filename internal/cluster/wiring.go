@@ -109,7 +109,7 @@ func (m *machine) store(bandwidth float64) remote.Config {
 // gateway returns how this machine reaches the booking API: through its own
 // gateway, or else the cluster's first.
 func (m *machine) gateway() live.Gateway {
-	g := live.Gateway{Address: m.booking.address, Security: m.links.booking.Client()}
+	g := live.Gateway{Address: m.booking.address, Security: m.links.booking.Client(), Demo: m.Demo}
 	if all := m.topology.Servers[topology.Gateway]; len(all) > 0 && !m.runs(topology.Gateway) {
 		_, port, _ := net.SplitHostPort(m.Listen)
 		g.Address = net.JoinHostPort(all[0].Host, port)

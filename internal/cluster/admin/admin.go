@@ -45,6 +45,7 @@ type Config struct {
 	Packed     func() // if set, is told each time that the catalog has been given that
 	MaxWorkers int    // see catalog.Config
 	MaxRoutes  int    // 0 for no limit
+	Sleepy     bool   // routes with no calls sleep
 	Restored   int64  // see datadir.Card
 	Door       string // this machine's control port, unless it is a lone one
 }

@@ -16,19 +16,28 @@ import (
 // gatherPulse boils the other views down to what the live page draws.
 func (s *Server) gatherPulse(ctx context.Context) live.Pulse {
 	p := live.Pulse{
-		At: time.Now().UnixMilli(), StandIn: len(s.servers(topology.Launcher)) > 0,
+		At: time.Now().UnixMilli(), StandIn: len(s.servers(topology.Launcher)) > 0, Demo: s.Gateway.Demo, Sleepy: s.Sleepy,
 		Routes: []live.Route{}, Gateways: map[string]map[string][]live.Bucket{},
 	}
-	var wg sync.WaitGroup
+	var (
+		wg     sync.WaitGroup
+		silent []string
+		disks  map[string][]live.Disk
+	)
+	wg.Go(func() { disks = s.disks(ctx) })
 	wg.Go(func() {
 		routes, _ := s.routes.get(context.WithoutCancel(ctx))
-		p.Trouble = routes.Trouble
-		for _, r := range routes.Routes {
+		c := routes.Counts
+		p.Total, p.Down, p.Asleep, p.Troubled = c.Routes, c.Routes-c.Serving, c.Asleep, c.Troubled
+		p.StreamsDown = len(routes.StreamGroups) - countServing(routes.StreamGroups)
+		p.Trouble, p.Moving, p.Notes = routes.Trouble, routes.Moves.Moving, slices.Concat(routes.ShardTroubles, routes.notes())
+		for _, r := range routes.Head(live.MostRoutes).Routes {
 			p.Routes = append(p.Routes, glance(r))
 		}
 	})
 	wg.Go(func() {
 		totals, _ := s.totals.get(context.WithoutCancel(ctx))
+		silent = totals.Unreachable
 		p.Workers, p.Counters = totals.Kinds[KindWorker].Processes, totals.Counters
 	})
 	gateways, _ := askAll(ctx, s.roll, s.servers(topology.Gateway), s.scrape)
@@ -36,7 +45,24 @@ func (s *Server) gatherPulse(ctx context.Context) live.Pulse {
 		p.Gateways[g.from] = durations(g.value["mayfly_gateway_request_duration_seconds"])
 	}
 	wg.Wait()
+	for _, m := range s.Topology().List.Machines {
+		if !m.Gone {
+			p.Machines = append(p.Machines, live.Machine{Host: m.Host, Zone: m.Zone, State: stateOf(m, silent), Disks: disks[m.Host]})
+		}
+	}
 	return p
+}
+
+// disks returns each machine's shards.
+func (s *Server) disks(ctx context.Context) map[string][]live.Disk {
+	counters, records, disks := s.shardCounters(ctx, s.roll), s.records(), map[string][]live.Disk{}
+	for n, shard := range s.Topology().List.Shards() {
+		if c, answers := counters[n]; !shard.Gone {
+			disk := live.Disk{ID: topology.ID(topology.Store, n), Records: records[n], Free: c.FreeBytes, Silent: !answers, Draining: shard.Draining}
+			disks[shard.Host] = append(disks[shard.Host], disk)
+		}
+	}
+	return disks
 }
 
 func glance(r Route) live.Route {

@@ -72,15 +72,24 @@ func checkAnswered(inv provision.Inventory) error {
 
 // freeBytes returns the room on each shard that has a disk of its own.
 func (s *Server) freeBytes(ctx context.Context, roll *rollcall.Roll) map[int]int64 {
-	shards, free := s.servers(topology.Store), map[int]int64{}
-	replies, _ := askAll(ctx, roll, shards, call[shard.Counters](s.Control, "GET", shard.CountersPath, nil))
-	for _, r := range replies {
-		if r.value.FreeBytes != nil {
-			server, _ := s.Topology().Find(r.from)
-			free[server.Number] = *r.value.FreeBytes
+	free := map[int]int64{}
+	for n, c := range s.shardCounters(ctx, roll) {
+		if c.FreeBytes != nil {
+			free[n] = *c.FreeBytes
 		}
 	}
 	return free
+}
+
+// shardCounters returns those of each shard that answers, by number.
+func (s *Server) shardCounters(ctx context.Context, roll *rollcall.Roll) map[int]shard.Counters {
+	counters := map[int]shard.Counters{}
+	replies, _ := askAll(ctx, roll, s.servers(topology.Store), call[shard.Counters](s.Control, "GET", shard.CountersPath, nil))
+	for _, r := range replies {
+		server, _ := s.Topology().Find(r.from)
+		counters[server.Number] = r.value
+	}
+	return counters
 }
 
 // awaitSuccessors waits until none of some routes is between two groups.

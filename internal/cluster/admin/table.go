@@ -55,15 +55,20 @@ func (v Routes) WriteTable(w io.Writer) error {
 		return err
 	}
 	down, warnings := v.troubles()
-	warnings = append(warnings, avoidedLines(v.Avoided)...)
-	warnings = append(warnings, v.Moves.lines()...)
+	return writeLines(w, slices.Concat(down, warnings, v.notes()))
+}
+
+// notes says what an operator should know of the cluster as a whole.
+func (v Routes) notes() (lines []string) {
+	lines = append(lines, avoidedLines(v.Avoided)...)
+	lines = append(lines, v.Moves.lines()...)
 	if v.Predecessors > 0 {
-		warnings = append(warnings, fmt.Sprintf("records from before accepted losses are kept (%d): see `mayfly predecessors`", v.Predecessors))
+		lines = append(lines, fmt.Sprintf("records from before accepted losses are kept (%d): see `mayfly predecessors`", v.Predecessors))
 	}
 	if len(v.Unreachable) > 0 {
-		warnings = append(warnings, "no answer from "+strings.Join(v.Unreachable, ", "))
+		lines = append(lines, "no answer from "+strings.Join(v.Unreachable, ", "))
 	}
-	return writeLines(w, append(down, warnings...))
+	return lines
 }
 
 // writeLines prints a paragraph of lines, if there are any. A node's words may

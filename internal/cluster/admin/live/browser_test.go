@@ -130,7 +130,7 @@ func TestANewcomersFirstMinute(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster, err := spawn.Start(t.Context(), spawn.Options{
-		Program: program, Dir: t.TempDir(), Flags: []string{"--routes", "20", "--random-kills", "0"},
+		Program: program, Dir: t.TempDir(), Flags: []string{"--routes", "20", "--random-kills", "0", "--demo"},
 		Env: []string{"MAYFLY_TOKEN=booking", "MAYFLY_ADMIN_TOKEN=admin"},
 	})
 	if err != nil {
@@ -194,6 +194,8 @@ func TestManyRoutes(t *testing.T) {
 		b.awaitText("#status", fmt.Sprintf("%d of", routes/100))
 		b.await(fmt.Sprintf(`$$("#routes button").length == %d && $$("#routes .key-down").length == %d`, routes, routes/100))
 		b.await(`$("#routes .key-busy") && $("#p99").textContent == "40 ms" && $("#mischief").hidden`)
+		b.awaitText("#status", "<b>m77 is dead")
+		b.await(`$$("#hosts article").length == 1 && $$("#hosts i").length >= 100 && !$("#hosts b")`)
 		if routes <= 2000 {
 			b.await(`$("#latency").getBoundingClientRect().bottom <= innerHeight`) // all at a glance
 		}
@@ -207,7 +209,11 @@ func TestManyRoutes(t *testing.T) {
 // invent returns a cluster's nth pulse, in which one route in a hundred is down.
 func invent(routes int, n uint64) live.Pulse {
 	calls := []live.Bucket{{MS: 20, Calls: 30_000 * n}, {MS: 40, Calls: 39_600 * n}, {MS: 100, Calls: 40_000 * n}}
-	p := live.Pulse{At: int64(n) * 1000, Workers: 5 * routes, Gateways: map[string]map[string][]live.Bucket{"gateway-0": {"write": calls}}}
+	p := live.Pulse{At: int64(n) * 1000, Total: routes, Down: routes / 100, Workers: 5 * routes, Gateways: map[string]map[string][]live.Bucket{"gateway-0": {"write": calls}}}
+	for i := range min(routes/2, 1000) {
+		p.Machines = append(p.Machines, live.Machine{Host: fmt.Sprint("m", i), State: admin.MachineUp})
+	}
+	p.Machines[77] = live.Machine{Host: "<b>m77", State: admin.MachineDead, Disks: []live.Disk{{ID: "store-3", Records: 12, Silent: true}}}
 	for i := 1; i <= routes; i++ {
 		r := live.Route{Name: fmt.Sprint("route-", i), Roles: "lffff", Serving: i*37%100 != 0}
 		if i%71 == 0 {

@@ -21,15 +21,46 @@ import (
 // A Pulse is all that the page asks for each second. It keeps the history
 // itself, so a cluster that nobody watches keeps none.
 type Pulse struct {
-	At       int64             `json:"at"`       // Unix milliseconds
-	StandIn  bool              `json:"stand_in"` // workers can be signalled
-	Routes   []Route           `json:"routes"`
-	Trouble  string            `json:"trouble,omitempty"` // the catalog's
-	Workers  int               `json:"workers"`
-	Counters map[string]uint64 `json:"counters"` // as in GET /v1/totals
+	At      int64 `json:"at"`       // Unix milliseconds
+	StandIn bool  `json:"stand_in"` // workers can be signalled
+	Demo    bool  `json:"demo"`     // the page may book seats
+	Sleepy  bool  `json:"sleepy"`   // routes with no calls sleep
+	// Routes has at most MostRoutes of those that are awake, and the worst off first of all. The counts are of all.
+	Routes      []Route           `json:"routes"`
+	Total       int               `json:"total"`
+	Down        int               `json:"down"`
+	Asleep      int               `json:"asleep"`
+	Troubled    int               `json:"troubled"`
+	StreamsDown int               `json:"streams_down"` // groups
+	Machines    []Machine         `json:"machines"`
+	Moving      int               `json:"moving"`            // records
+	Notes       []string          `json:"notes,omitempty"`   // as `mayfly status` has them
+	Trouble     string            `json:"trouble,omitempty"` // the catalog's
+	Workers     int               `json:"workers"`
+	Counters    map[string]uint64 `json:"counters"` // as in GET /v1/totals
 	// Gateways holds, for each gateway that answered, the times of all its
 	// "write" and "read" calls since it started.
 	Gateways map[string]map[string][]Bucket `json:"gateways"`
+}
+
+// MostRoutes is as many as the page draws.
+const MostRoutes = 5000
+
+// A Machine is a machine at a glance. Its State is as in GET /v1/machines.
+type Machine struct {
+	Host  string `json:"host"`
+	Zone  string `json:"zone,omitempty"`
+	State string `json:"state"`
+	Disks []Disk `json:"disks,omitempty"`
+}
+
+// A Disk is a shard at a glance.
+type Disk struct {
+	ID       string `json:"id"`
+	Records  int    `json:"records"`
+	Free     *int64 `json:"free,omitempty"`   // bytes, if it answers and is no outside store
+	Silent   bool   `json:"silent,omitempty"` // it does not answer now
+	Draining bool   `json:"draining,omitempty"`
 }
 
 // A Route is a route at a glance.
@@ -75,6 +106,7 @@ const DemoPrefix = "live-demo-"
 type Gateway struct {
 	Address  string // host:port
 	Security auth.Security
+	Demo     bool // the cluster is only for trying Mayfly, so the page may book on it
 }
 
 // needs has the right on the booking port for each of the page's calls.
@@ -82,7 +114,7 @@ var needs = map[string]auth.Right{http.MethodGet: auth.Seats, http.MethodPut: au
 
 // AddBooking has mux pass on, under /v1/live/routes/, as much of the booking API
 // as the page needs. The admin token is not the booking token: it opens seat
-// maps, which name no customer, and the page's own sailings.
+// maps, which name no customer, and in a demonstration the page's own sailings.
 func AddBooking(mux *http.ServeMux, g Gateway) {
 	tls, err := g.Security.ClientTLS()
 	unavailable := func(w http.ResponseWriter, _ *http.Request, err error) {
@@ -106,6 +138,8 @@ func AddBooking(mux *http.ServeMux, g Gateway) {
 			unavailable(w, r, err)
 		case r.URL.RawPath != "": // an escaped slash could lead to another call
 			httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "names need no escapes")
+		case r.Method != http.MethodGet && !g.Demo:
+			httpjson.Refuse(w, http.StatusForbidden, "forbidden", "the admin port books seats only under `mayfly up --demo`")
 		case r.Method != http.MethodGet && !strings.HasPrefix(r.PathValue("sailing"), DemoPrefix):
 			httpjson.Refuse(w, http.StatusForbidden, "forbidden", "the admin port writes only to sailings named "+DemoPrefix+"*")
 		default:

@@ -17,7 +17,7 @@ func TestTheAdminTokenReachesNoCustomer(t *testing.T) {
 	}))
 	defer gateway.Close()
 	mux := http.NewServeMux()
-	live.AddBooking(mux, live.Gateway{Address: gateway.Listener.Addr().String(), Security: auth.Security{Token: "booking"}})
+	live.AddBooking(mux, live.Gateway{Address: gateway.Listener.Addr().String(), Security: auth.Security{Token: "booking"}, Demo: true})
 
 	for call, allowed := range map[string]bool{
 		"GET /r/sailings":                                           true,
@@ -39,6 +39,20 @@ func TestTheAdminTokenReachesNoCustomer(t *testing.T) {
 		got := w.Body.String()
 		if allowed && got != "passed "+method+" /v1/routes"+path+" Bearer booking" || !allowed && strings.HasPrefix(got, "passed") {
 			t.Errorf("%s: %s", call, got)
+		}
+	}
+}
+
+func TestThePageBooksNothingOnARealCluster(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a write was passed on") }))
+	defer gateway.Close()
+	mux := http.NewServeMux()
+	live.AddBooking(mux, live.Gateway{Address: gateway.Listener.Addr().String()})
+	for path, method := range map[string]string{"": "PUT", "/bookings": "POST", "/bookings/b/sell": "POST"} {
+		w := httptest.NewRecorder()
+		mux.ServeHTTP(w, httptest.NewRequest(method, "/v1/live/routes/r/sailings/live-demo-1"+path, nil))
+		if w.Code != http.StatusForbidden || !strings.Contains(w.Body.String(), "--demo") {
+			t.Errorf("%s %s: %d %s", method, path, w.Code, w.Body)
 		}
 	}
 }

@@ -9,7 +9,7 @@ export function drawNodes(route) {
   $("route-name").textContent = route.route;
   const position = Math.max(...route.nodes.map((n) => n.commit ?? 0));
   const state = route.serving ? `node ${route.leader} leads` : route.leader ? `node ${route.leader} is not serving yet` : "no leader";
-  $("route-state").textContent = `${state} · term ${route.term} · ${count(position)} entries committed`;
+  $("route-state").textContent = route.asleep ? "asleep until its next call" : `${state} · term ${route.term} · ${count(position)} entries committed`;
   const troubled = route.nodes.filter((n) => n.trouble).map((n) => `node ${n.node}: ${n.trouble}`);
   $("route-trouble").textContent = route.trouble ?? troubled.join("; ");
 

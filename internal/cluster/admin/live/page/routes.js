@@ -1,15 +1,17 @@
 // Every route at a glance. The chosen one is kept in the address, so it can be linked to.
 
-import { $, make, resize } from "./dom.js";
+import { $, count, make, resize } from "./dom.js";
 
 const roleNames = { l: "leader", f: "follower", c: "candidate", r: "recovering", a: "absent", o: "silent" };
 
 let routes = [];
 let before = new Map(); // commit positions a pulse ago, by name
 
+const isName = (text) => /^[\w-]{1,64}$/.test(text);
+
 export function chosen() {
   const name = location.hash.slice(1);
-  return /^[\w-]{1,64}$/.test(name) ? name : routes[0]?.name;
+  return isName(name) ? name : routes[0]?.name;
 }
 
 function health({ name, serving, roles, commit, trouble }) {
@@ -18,7 +20,10 @@ function health({ name, serving, roles, commit, trouble }) {
   return commit > before.get(name) ? "key-busy" : "key-well";
 }
 
-export function drawRoutes(latest) {
+export function drawRoutes({ routes: latest, total, asleep }) {
+  const others = total - asleep - latest.length;
+  const left = [asleep > 0 && `${count(asleep)} asleep`, others > 0 && `${count(others)} more not drawn`].filter(Boolean);
+  $("routes-note").textContent = left.length > 0 ? `${left.join(", and ")}. To see one, type its name and press Enter.` : "";
   before = new Map(routes.map((r) => [r.name, r.commit]));
   // The catalog deals routes over shared workers, so its order is not their names'.
   const { compare } = new Intl.Collator("en", { numeric: true });
@@ -53,5 +58,8 @@ $("routes").onclick = ({ target }) => {
 $("find").oninput = ({ target }) => {
   if (routes.some((r) => r.name === target.value.trim())) location.hash = target.value.trim();
   paint();
+};
+$("find").onkeydown = ({ key, target }) => {
+  if (key === "Enter" && isName(target.value.trim())) location.hash = target.value.trim();
 };
 addEventListener("hashchange", paint);

@@ -11,6 +11,8 @@ const sailings = (route) => `live/routes/${route}/sailings`;
 const random = (n) => Math.floor(Math.random() * n);
 
 let listed = {}; // which route the menu is of, and when it was read
+let sleepy = true; // routes here may sleep, so their seats are read only when that is asked for
+let asked; // the route whose seats were
 let demo; // the customers, while they are booking
 
 async function listSailings(route) {
@@ -28,6 +30,13 @@ async function listSailings(route) {
 export async function drawSeats() {
   const route = chosen();
   if (!sellsSeats(route)) return;
+  $("look").hidden = !sleepy || asked === route || demo?.route === route;
+  if (!$("look").hidden) {
+    $("seats").replaceChildren();
+    $("sailing").hidden = true;
+    $("seats-note").textContent = "Showing its seats keeps a route awake.";
+    return;
+  }
   if (listed.route !== route || Date.now() - listed.at > 3000) await listSailings(route);
   const sailing = $("sailing").value;
   const { map = "", free, index } = sailing ? await call(`${sailings(route)}/${sailing}`) : {};
@@ -38,8 +47,15 @@ export async function drawSeats() {
   });
   $("seats-note").textContent = sailing
     ? `${count(free)} of ${count(map.length)} free, as of index ${count(index)}.`
-    : `${route} has no sailing yet. “Book seats” opens one.`;
+    : `${route} has no sailing yet.${$("book").hidden ? "" : " “Book seats” opens one."}`;
 }
+
+export function allowSeats(pulse) {
+  sleepy = pulse.sleepy;
+  $("book").hidden = !pulse.demo;
+}
+
+$("look").onclick = () => (asked = chosen());
 
 // write repeats a call under one key until it is decided, as any client should.
 async function write(customers, path, method, body) {
