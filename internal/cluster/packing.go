@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -93,3 +94,10 @@ func (s *Settings) lonePacking() catalog.Packing {
 
 // workers returns how many workers --routes needs on a lone machine or on functions, apart from the catalog's.
 func (s *Settings) workers() int { return s.lonePacking().CrewsFor(s.Routes) * s.Replicas }
+
+// shiftLimits returns how many routes that are awake may share workers, and how many calls a second.
+func (s *Settings) shiftLimits() (routes int, calls float64) {
+	const callsPerRoute = 24 // on a busy day
+	usual := s.autoPacking(1, 1, 1).Most
+	return cmp.Or(s.NodesPerWorker, usual), float64(usual * callsPerRoute)
+}

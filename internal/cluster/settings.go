@@ -76,6 +76,7 @@ type Settings struct {
 	Stores                           []string
 	Retention                        time.Duration
 	TrustDisksAfter                  time.Duration
+	IdleAfter                        time.Duration
 	MoveAfter                        time.Duration
 	LogLevel                         slog.Level
 
@@ -126,6 +127,9 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	// It is off because a saved write is then lost if two of its disks have also gone back unseen. Turn it on if disks
 	// are never reverted, and honour their syncs. See journal/trust-disks.md.
 	f.DurationVar(&s.TrustDisksAfter, "trust-disks-after", 0, "after a full stop, let a route go on without one shard that has been silent this `long`; see \"mayfly trust-disks\" for the risk (default: never)")
+	// Sleep saves every idle route's workers. It is off because a sleeper's first call takes some tenths of a second, and no worker's
+	// memory guards a sleeper against rollbacks. Turn it on when most routes are idle for most of the day. See journal/sleep.md.
+	f.DurationVar(&s.IdleAfter, "idle-after", 0, "let a route that has had no call for this long sleep, with no worker until its next call; with 0, none does")
 	f.DurationVar(&s.MoveAfter, "move-after", 10*time.Minute, "rebuild on others the records of a shard that has been silent this long; with 0, only a drain moves records")
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
 
@@ -444,6 +448,7 @@ func (s *Settings) check() error {
 	need(s.NodesPerWorker <= group.MaxNodesPerWorker, fmt.Sprintf("--nodes-per-worker must be at most %d, or a worker's report would not fit in a letter", group.MaxNodesPerWorker))
 	need(s.MaxWorkers > 0, "--max-workers must not be negative")
 	need(!repeatsAStore(s.Stores), "--store names the same store twice")
+	need(s.IdleAfter == 0 || s.IdleAfter >= time.Millisecond, "--idle-after must be 0, or a duration such as 5m")
 	need(s.MoveAfter >= 0, "--move-after must not be negative")
 	need(s.Retention > 0, "--log-retention must be above zero")
 	need(1024 <= s.BasePort && s.BasePort <= 65536-topology.PortSpan, fmt.Sprintf("--base-port must be from 1024 to %d", 65536-topology.PortSpan))

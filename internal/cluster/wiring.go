@@ -154,6 +154,10 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 			ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
 			Riders: !m.hasOutsideStore(), Restored: m.restored,
 		}
+		if m.IdleAfter > 0 {
+			cfg.IdleAfter = m.IdleAfter
+			cfg.CrewSize, cfg.CrewCalls = m.shiftLimits()
+		}
 		return child, keeperConfig{cfg.At(keeperserver.Site{}), len(m.Functions) > 0, m.control()}
 
 	case topology.Gateway:

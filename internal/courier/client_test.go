@@ -33,7 +33,10 @@ func (s *stage) Send(to mailbox.Address, letter []byte) {
 	defer s.mu.Unlock()
 	messages, _ := mail.Decode(letter)
 	for _, m := range messages {
-		r := m.(*mail.Request)
+		r, ok := m.(*mail.Request)
+		if !ok {
+			continue
+		}
 		if r.Verb == mail.Write || r.Verb == mail.Read {
 			s.last = time.Now()
 		}

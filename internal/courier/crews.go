@@ -14,8 +14,13 @@ func (c *Courier) move(d *destination, g *group.Group) {
 	if g.Moves <= d.Moves {
 		return
 	}
+	d.Moves = g.Moves
+	c.moveTo(d, g.Crew)
+}
+
+func (c *Courier) moveTo(d *destination, crew group.Crew) {
 	c.crews[d.Crew]--
-	d.Crew, d.Moves, d.relay = g.Crew, g.Moves, 0
+	d.Crew, d.relay = crew, 0
 	c.address(d)
 	c.askAll(d)
 	c.askWhoLeads(d, d.slots...)

@@ -36,6 +36,7 @@ func (c *Courier) remind() {
 
 // Forget ends the reminders to a group that has been deleted or succeeded. No such group serves again.
 func (c *Courier) Forget(g group.ID) {
+	delete(c.remembered, g)
 	if d := c.groups[g]; d != nil {
 		d.deleted = true
 	}

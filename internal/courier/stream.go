@@ -63,7 +63,7 @@ func (c *Courier) tail(d *destination, w *waiter) {
 		c.loop.Defer(func() { w.finish(o, nil) })
 		return
 	}
-	w.atEnd = w.atEnd || s.placed && now-s.heard <= mail.Hold+lastRetry
+	w.atEnd = w.atEnd || s.placed && now-s.heard <= mail.Hold+lastRetry || c.asleep(d) && w.from >= d.endFrom
 	s.waiters = append(s.waiters, w)
 }
 

@@ -257,7 +257,9 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 		v.show(s)
 		beat.Reset(heartbeatEvery)
 	}
+	var changes time.Time // by time alone, or zero if it never does
 	for {
+		recheck := false
 		select {
 		case <-ctx.Done():
 			return
@@ -266,14 +268,27 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 			continue
 		case <-v.stale:
 		case <-expiry.C:
+			recheck = changes.IsZero() || time.Until(changes) > time.Second
 		}
 		vs.mu.Lock()
 		fresh := v.fresh
 		v.fresh = make(chan struct{})
+		recheck = recheck && len(v.stale) == 0 // a newcomer is owed a read
 		vs.mu.Unlock()
 
 		began := time.Now()
-		s, lasts := r.look(ctx, v)
+		s, lasts := r.look(ctx, v, recheck)
+		switch {
+		case s.err == courier.ErrAsleep:
+			s = v.shown
+		case lasts == 0:
+			changes = time.Time{}
+		default:
+			changes = began.Add(lasts)
+		}
+		if lasts = viewLasts; !changes.IsZero() {
+			lasts = min(lasts, changes.Sub(began))
+		}
 		// The leader may have worked that out at any time since. Up to one pace is let pass, which spares a read just before each expiry.
 		expiry.Reset(lasts - max(time.Since(began)-viewPace, 0))
 		if s.err != nil || s.tag != v.shown.tag {
@@ -288,11 +303,11 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 	}
 }
 
-// look reads a view, and returns when it must be read again if nothing is written.
-func (r *Route) look(ctx context.Context, v *view) (s sight, lasts time.Duration) {
+// look reads a view, and returns when it must be read again if nothing is written, or 0 for never.
+func (r *Route) look(ctx context.Context, v *view, recheck bool) (s sight, lasts time.Duration) {
 	var o state.Outcome
 	if s.err = r.stillListed(); s.err == nil {
-		o, s.err = r.Do(ctx, mail.Request{Verb: mail.Read, Command: v.query})
+		o, s.err = r.Do(ctx, mail.Request{Verb: mail.Read, Command: v.query, Recheck: recheck})
 	}
 	body := new(Reply)
 	if s.err == nil {
@@ -308,8 +323,5 @@ func (r *Route) look(ctx context.Context, v *view) (s sight, lasts time.Duration
 	var out Reply
 	out.appendEvent(o.Index, func() error { out.json = append(out.json, bytes.TrimSpace(body.json)...); return nil })
 	s.tag, s.events = body.tag, out.json
-	if o.Lasts > 0 {
-		return s, min(o.Lasts, viewLasts)
-	}
-	return s, viewLasts
+	return s, o.Lasts
 }

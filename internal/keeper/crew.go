@@ -51,6 +51,7 @@ type crew struct {
 	byID   map[group.ID]*crewGroup
 	slots  [group.MaxNodes]slot
 	moves  moveBackoff
+	shiftState
 
 	lastShard      int // the highest that its workers must know
 	lastShardSince time.Duration

@@ -19,15 +19,22 @@ func (k *Keeper) forget(groups []group.Group) {
 		if _, moved := k.byID[g.ID]; !moved { // see recall for the rest
 			k.disband(g)
 		}
-		c.remove(c.byID[g.ID])
-		for i := range c.slots {
-			if s := &c.slots[i]; !s.launching() {
-				k.setLaunchReason(s, nothing) // any counters that it is reading are for the old list
-			}
-		}
+		k.unstaff(c, c.byID[g.ID])
 		shrunk = append(shrunk, c)
 	}
 	k.resettle(shrunk)
+}
+
+// unstaff takes a group out of its crew, which must then be settled again.
+func (k *Keeper) unstaff(c *crew, g *crewGroup) {
+	if c.remove(g); k.dormitory != nil {
+		delete(k.dormitory.awake, g.ID)
+	}
+	for i := range c.slots {
+		if s := &c.slots[i]; !s.launching() {
+			k.setLaunchReason(s, nothing) // any counters that it is reading are for the old list
+		}
+	}
 }
 
 // disband asks the nodes of a group that has ended to leave. Erasing its records fences them, but an idle one would not soon find out.
@@ -38,7 +45,7 @@ func (k *Keeper) disband(g group.Group) {
 	}
 }
 
-// forgetEmptyCrews drops the crews that have no group, and no trace of a worker. No number is given to a second crew.
+// forgetEmptyCrews drops the crews that have no group, and no trace of a worker. Only a shift's number is used again.
 func (k *Keeper) forgetEmptyCrews() {
 	for i := range k.membership.buckets {
 		b := &k.membership.buckets[i]

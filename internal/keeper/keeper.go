@@ -22,6 +22,7 @@ package keeper
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -70,6 +71,12 @@ type Options struct {
 	// ShardZones is the zone of each shard, if the cluster has zones.
 	ShardZones []string
 
+	// IdleAfter, unless 0, is how long a group may go without a call before it sleeps: see sleep.go. The rest count only with it.
+	IdleAfter time.Duration
+	CrewSize  int     // the most groups in a shift
+	CrewCalls float64 // the calls a second at which a shift is split
+	MostAwake int     // groups; 0 for as many as a keeper can look after
+
 	Loop     *loop.Loop
 	Shards   store.Shards // answers on Loop
 	Platform Platform
@@ -89,10 +96,13 @@ type Keeper struct {
 	loop *loop.Loop
 	out  *mail.Outbox
 
-	groups []group.Group // in order of number, the catalog first
-	listed bool          // the catalog has been read
+	listed bool // the catalog has been read
 	crews  map[group.Crew]*crew
 	byID   map[group.ID]group.Group // the groups
+
+	sleeps         bool          // idle groups do
+	sleeplessUntil time.Duration // see agreeAfter
+	dormitory      *dormitory    // nil unless they do, and this keeper has the shifts
 
 	membership membership
 	isolation  isolation
@@ -114,7 +124,7 @@ func Start(opt Options) *Keeper {
 	catalog := group.CatalogOf(opt.Cluster)
 	k := &Keeper{
 		opt: opt, loop: opt.Loop, out: mail.NewOutbox(opt.Loop, opt.Mail),
-		groups:     []group.Group{catalog},
+		sleeps:     opt.IdleAfter > 0,
 		crews:      map[group.Crew]*crew{},
 		byID:       map[group.ID]group.Group{catalog.ID: catalog},
 		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}, tried: -time.Hour},
@@ -130,52 +140,73 @@ func Start(opt Options) *Keeper {
 	return k
 }
 
-// SetGroups tells the keeper which groups may run. The list is in order of number.
-// A group that has moved leaves one crew and joins another.
+// SetGroups is UpdateGroups, given all the groups that may run.
 func (k *Keeper) SetGroups(groups []group.Group) {
-	var moved []*crew
-	groups = slices.Clone(groups)
-	for i, g := range groups {
-		switch known := k.byID[g.ID]; {
-		case g.Generation() < known.Generation(): // a worker has told of it
-			groups[i] = g.In(known.Placement())
-		case g.Generation() > known.Generation():
-			if c := k.place(g.ID, g.Placement()); c != nil {
-				moved = append(moved, c)
-			}
+	gone := maps.Clone(k.byID)
+	for _, g := range groups {
+		delete(gone, g.ID)
+	}
+	delete(gone, group.CatalogOf(k.opt.Cluster).ID)
+	k.UpdateGroups(groups, slices.Collect(maps.Keys(gone)))
+}
+
+// UpdateGroups tells the keeper of groups that may run, in order of number, and of those that no longer may.
+// A group that has moved leaves one crew and joins another.
+func (k *Keeper) UpdateGroups(changed []group.Group, gone []group.ID) {
+	var placed []*crew
+	for _, g := range changed {
+		if c := k.place(g.ID, g.Placement()); c != nil {
+			placed = append(placed, c)
 		}
 	}
-	k.resettle(moved)
+	k.resettle(placed)
 
-	before, was := k.groups, k.byID
-	k.groups, k.listed = slices.Concat(k.groups[:1], groups), true
-	k.byID = make(map[group.ID]group.Group, len(k.groups))
-	for _, g := range k.groups {
+	var left, fresh []group.Group
+	leave := func(id group.ID) {
+		if g := k.staffed(id); g != nil {
+			left = append(left, g.Group)
+		}
+	}
+	for _, id := range gone {
+		leave(id)
+		if delete(k.byID, id); k.dormitory != nil {
+			k.endSlumber(id, 0)
+		}
+	}
+	for _, g := range changed {
+		known, listed := k.byID[g.ID]
+		g = g.In(known.Placement()) // a worker may have told of a later one
+		if !listed || known.Moves != g.Moves && !k.sleeps {
+			leave(g.ID)
+			fresh = append(fresh, g)
+			k.isolation.addShards(g)
+		}
 		k.byID[g.ID] = g
 	}
-	k.forget(without(before, k.byID))
-	fresh := without(groups, was)
-	for _, g := range fresh {
-		k.isolation.addShards(g)
-	}
+	k.listed = true
+	slices.SortFunc(left, byNumber)
+	k.forget(left)
 	k.enrol(fresh)
 }
 
-// without returns the groups that are not among the others as they are.
-func without(groups []group.Group, others map[group.ID]group.Group) (rest []group.Group) {
-	for _, g := range groups {
-		if other, ok := others[g.ID]; !ok || other.Moves != g.Moves {
-			rest = append(rest, g)
-		}
+// enrolAll follows a change to which groups the keeper is to staff.
+func (k *Keeper) enrolAll() {
+	if k.sleeps {
+		k.enrol([]group.Group{k.byID[group.CatalogOf(k.opt.Cluster).ID]})
+	} else {
+		k.enrol(slices.SortedFunc(maps.Values(k.byID), byNumber))
 	}
-	return rest
 }
 
-// enrol adds those of the groups that are in the keeper's buckets to their crews.
+// enrol adds those of the groups that are in the keeper's buckets to their crews. Where groups sleep, they begin asleep.
 func (k *Keeper) enrol(groups []group.Group) {
 	var grown []*crew
 	for _, g := range groups {
-		if c := k.crew(g.Crew); c != nil && c.byID[g.ID] == nil {
+		if k.sleeps && !g.IsCatalog() {
+			if k.dormitory != nil {
+				k.dormitory.rounds.enqueue(g.ID, inTurn)
+			}
+		} else if c := k.crew(g.Crew); c != nil && c.byID[g.ID] == nil {
 			c.add(g)
 			grown = append(grown, c)
 		}
@@ -212,12 +243,15 @@ func (k *Keeper) Receive(messages []mail.Message) {
 			k.relayRequest(m)
 		case *mail.Reply:
 			k.relayReply(m)
+		case *mail.Wake:
+			k.heardWake(m)
 		case *mail.RegistryQuery:
 			k.heardQuery(m)
 		case *mail.Report:
 			k.noteHeard(m.Slot)
 			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {
+				k.followShift(s.crew, m)
 				k.followWorker(m)
 				k.heardReport(s, m)
 				k.reconcile(s.crew)

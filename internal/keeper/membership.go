@@ -71,6 +71,7 @@ func (k *Keeper) tick() {
 		})
 		k.share()
 		k.checkHearing()
+		k.checkSleep()
 	} else if k.standingBack() && !k.isolated() {
 		k.comeHome()
 	}
@@ -148,6 +149,9 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 	m, name := &k.membership, a.Keeper
 	if name != k.opt.Name {
 		k.heardAnother()
+		if !a.Sleeps {
+			k.sleeplessUntil = k.loop.Now() + agreeAfter
+		}
 		if a.Deaf {
 			if _, known := m.keepers[name]; known {
 				k.probeShards() // its crews are about to be this one's, and a link is blamed only if its shard has long been well
@@ -184,6 +188,9 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 func (k *Keeper) resume() {
 	m := &k.membership
 	m.since = k.loop.Now()
+	if k.dormitory != nil && len(m.keepers) > 1 {
+		k.doubtAll(func(group.Group) bool { return true }) // another may have woken some meanwhile
+	}
 	for i := range m.buckets {
 		for _, c := range m.buckets[i].crews {
 			k.reconcile(c)
@@ -229,7 +236,7 @@ func (k *Keeper) share() {
 		}
 	}
 	k.opt.Logger.Info("beats shared", "keepers", names, "beats", held)
-	k.enrol(k.groups)
+	k.enrolAll()
 }
 
 // resign drops every bucket, and with them all that the keeper had concluded.
@@ -252,6 +259,9 @@ func (k *Keeper) forgive() {
 }
 
 func (k *Keeper) drop(b *crewBucket) {
+	if b == &k.membership.buckets[group.Shifts.Bucket()] {
+		k.closeDormitory()
+	}
 	b.stop()
 	b.loop.Close()
 	for _, c := range b.crews {

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"math"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -29,6 +30,14 @@ type newcomer struct {
 type offer struct {
 	to   *worker // nil if there is none
 	call rollCall
+}
+
+// offerFor leaves a shift's keeper the time to find that a shard is dead.
+func (s *slot) offerFor() time.Duration {
+	if s.Crew.IsShift() {
+		return offerFor + health.Stall
+	}
+	return offerFor
 }
 
 // due returns how many nodes the slot's worker should have by now.
@@ -71,6 +80,10 @@ func (k *Keeper) offerNewcomers(s *slot) {
 		if c == nil {
 			continue
 		}
+		if n.shardless && s.Crew.IsShift() {
+			c.since = 0 // no other worker would do better, and groups may wake all the time
+			continue
+		}
 		if inHand++; inHand > mail.MaxTakeOn {
 			break
 		}
@@ -79,12 +92,12 @@ func (k *Keeper) offerNewcomers(s *slot) {
 			c.since = now
 		}
 		switch {
-		case declined, heir == nil, k.alone(), now >= c.since+offerFor+k.allowance():
+		case declined, heir == nil, k.alone(), now >= c.since+s.offerFor()+k.allowance():
 			s.admit(n)
 		case now < s.leaving, n.closedAt != 0:
 		case c.counted:
 			c.offered, n.offer = true, max(n.counter, n.reported)+1
-			nodes = append(nodes, invocation.Assignment{Group: g.Group, Incarnation: n.offer})
+			nodes = append(nodes, g.assignment(n.offer))
 		case c.read == 0 || now >= c.read+max(health.Retry, (now-c.since)/2):
 			c.read = now
 			k.readCounter(s, g, func() {
@@ -110,7 +123,18 @@ func (k *Keeper) recall(w *worker) {
 	}
 	left := map[group.ID]uint32{}
 	for i := range w.Nodes {
-		if g, listed := k.byID[w.Nodes[i].Group]; listed && g.Crew != w.Slot.Crew {
+		r := &w.Nodes[i]
+		switch g, listed := k.byID[r.Group]; {
+		case w.slot.crew.byID[r.Group] != nil:
+		case w.Slot.Crew.IsShift() && k.dormitory != nil:
+			left[r.Group] = r.Moves + 1
+			k.dormitory.moves = max(k.dormitory.moves, r.Moves+1)
+		case k.listed && w.Slot.Crew.IsShift() != k.sleeps: // sleep has been turned on or off
+			left[r.Group] = r.Moves + 1
+			if k.sleeps {
+				left[r.Group] = math.MaxUint32
+			}
+		case listed && !k.sleeps && g.Crew != w.Slot.Crew:
 			left[g.ID] = g.Moves
 		}
 	}

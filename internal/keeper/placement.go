@@ -25,8 +25,14 @@ func (k *Keeper) place(id group.ID, p *group.Placement) *crew {
 		return nil
 	}
 	g := was.In(p)
-	k.byID[id], k.groups[slices.IndexFunc(k.groups, func(g group.Group) bool { return g.ID == id })] = g, g
+	k.byID[id] = g
 	k.isolation.addShards(g)
+	if staffed := k.staffed(id); staffed != nil {
+		g.Crew, g.Moves = staffed.Crew, staffed.Moves
+	} else {
+		//guard:sleeper-is-woken-to-finish-a-move skip
+		k.doubtSoon(id, 0)
+	}
 	c := k.crews[g.Crew]
 	if c == nil || c.byID[id] == nil {
 		return nil

@@ -308,7 +308,7 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 			if n.closedAt != 0 && k.loop.Now() >= n.closedAt+health.Absence {
 				n.bid = 0
 			}
-			o.Assignments = append(o.Assignments, invocation.Assignment{Group: g.Group, Incarnation: n.bid})
+			o.Assignments = append(o.Assignments, g.assignment(n.bid))
 		}
 	}
 	return o

@@ -43,6 +43,9 @@ func (k *Keeper) relayReply(r *mail.Reply) {
 
 // staffed returns a group if it is in one of this keeper's buckets, or else nil.
 func (k *Keeper) staffed(id group.ID) *crewGroup {
+	if d := k.dormitory; d != nil && d.awake[id] != nil {
+		return d.awake[id]
+	}
 	if c := k.crews[k.byID[id].Crew]; c != nil {
 		return c.byID[id]
 	}

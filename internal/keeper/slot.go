@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -15,6 +16,7 @@ type crewGroup struct {
 	group.Group
 	nodes       [group.MaxNodes]node
 	ailingSince time.Duration // 0 unless it is down, or has a node that is of no use
+	stay                      // in a shift
 }
 
 // down reports whether no node is known to serve the group. It may then need
@@ -92,7 +94,7 @@ func (s *slot) settle() {
 	}
 	for _, w := range s.workers {
 		for i := range w.Nodes {
-			if n := s.node(w.Nodes[i].Group); n != nil && !s.runsOldRecord(&w.Nodes[i]) {
+			if n := s.node(w.Nodes[i].Group); n != nil && !s.runsOldRecord(&w.Nodes[i]) && !s.fromEarlierStay(&w.Nodes[i]) {
 				n.reported = max(n.reported, w.Nodes[i].Incarnation)
 				s.admit(n)
 			}
@@ -118,7 +120,7 @@ func (s *slot) settle() {
 
 func (s *slot) credit(w *worker, r *mail.NodeReport) {
 	n := s.node(r.Group)
-	if n == nil || r.Incarnation != 0 && r.Incarnation < n.reported {
+	if n == nil || s.fromEarlierStay(r) || r.Incarnation != 0 && r.Incarnation < n.reported {
 		return
 	}
 	if s.runsOldRecord(r) {
@@ -143,6 +145,17 @@ func (s *slot) credit(w *worker, r *mail.NodeReport) {
 	if n.worker == nil || r.Incarnation != 0 {
 		n.worker, n.report = w, r
 	}
+}
+
+// fromEarlierStay reports whether a report of one of the slot's nodes is from before its group last woke.
+func (s *slot) fromEarlierStay(r *mail.NodeReport) bool {
+	//guard:node-that-falls-asleep-does-not-pass-for-woken r.Moves != 0 => false
+	return r.Moves != 0 && r.Moves < s.crew.byID[r.Group].Moves
+}
+
+// assignment returns the order to run one of the group's nodes.
+func (g *crewGroup) assignment(bid store.Incarnation) invocation.Assignment {
+	return invocation.Assignment{Group: g.Group, Incarnation: bid, Waking: g.Crew.IsShift() && g.served == 0, Callers: g.callers}
 }
 
 // node returns nil unless the slot has a node of the group.

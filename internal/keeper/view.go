@@ -9,8 +9,11 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// Absent is the role of a node that has no worker.
-const Absent mail.Role = "absent"
+// The roles of a node that has no worker.
+const (
+	Absent mail.Role = "absent"
+	Asleep mail.Role = "asleep" // and needs none until its group is called
+)
 
 // A Summary is one keeper's share of the cluster, in a few numbers. Its counts
 // of groups and nodes leave the catalog out.
@@ -24,6 +27,9 @@ type Summary struct {
 	Listed  int  `json:"listed"`  // groups in the catalog
 	Groups  int  `json:"groups"`  // those in this keeper's buckets
 	Serving int  `json:"serving"` // those whose leader commits writes
+	// Asleep groups count as serving. Unchecked is how many of them have yet to have their records read, or to be woken for their sake.
+	Asleep    int `json:"asleep,omitempty"`
+	Unchecked int `json:"unchecked,omitempty"`
 
 	Down     map[Cause]int `json:"down"`     // the other groups, by their chief cause
 	Troubled map[Cause]int `json:"troubled"` // nodes with an abnormal cause, whether or not their groups serve
@@ -63,6 +69,11 @@ type Totals struct {
 	Died    uint64 `json:"died"`    // workers that ended while they had nodes
 	Silent  uint64 `json:"silent"`  // workers given up for their silence
 	Zombies uint64 `json:"zombies"` // those of them that woke, were fenced and left
+
+	// Groups that have fallen asleep, been woken, and been moved between shifts.
+	Sleeps  uint64 `json:"sleeps,omitempty"`
+	Wakes   uint64 `json:"wakes,omitempty"`
+	Reseats uint64 `json:"reseats,omitempty"`
 
 	MoveTotals
 
@@ -154,7 +165,7 @@ type WorkerView struct {
 // Summary describes the keeper's share in numbers.
 func (k *Keeper) Summary() Summary {
 	s := Summary{
-		Keeper: k.opt.Name, Listed: len(k.groups) - 1, Launchers: len(k.fleet.byName), Totals: k.totals,
+		Keeper: k.opt.Name, Listed: len(k.byID) - 1, Launchers: len(k.fleet.byName), Totals: k.totals,
 		Ready: k.listed && k.active() && k.membership.shared != nil,
 		Nodes: map[mail.Role]int{Absent: 0, mail.Recovering: 0, mail.Follower: 0, mail.Candidate: 0, mail.Leader: 0},
 		Down:  map[Cause]int{}, Troubled: map[Cause]int{}, Avoided: k.avoided(),
@@ -179,6 +190,9 @@ func (k *Keeper) Summary() Summary {
 			}
 		}
 		for _, g := range c.groups {
+			if g.waking(k.loop.Now()) {
+				continue
+			}
 			_, _, serving := g.lead(k.loop.Now())
 			s.Ready = s.Ready && serving
 			if g.IsCatalog() {
@@ -211,6 +225,10 @@ func (k *Keeper) Summary() Summary {
 		}
 	}
 	s.Nodes[mail.Follower] = followers
+	if d := k.dormitory; d != nil {
+		s.Asleep, s.Unchecked, s.Ready = s.Listed-s.Groups, d.rounds.unchecked(), s.Ready && k.loop.Now() >= d.opens
+		s.Groups, s.Serving = s.Listed, s.Serving+s.Asleep
+	}
 	return s
 }
 
@@ -240,8 +258,8 @@ func (g *crewGroup) lead(now time.Duration) (term uint64, leader group.Node, ser
 	return term, leader, serving && g.voters() >= g.Quorum()
 }
 
-// View describes the groups in the keeper's buckets and their workers: all of
-// them if name is empty, or else the one with that name.
+// View describes the groups in the keeper's buckets and their workers: all that
+// are awake if name is empty, or else the one with that name.
 func (k *Keeper) View(name string) View {
 	v := View{Summary: k.Summary(), Groups: []GroupView{}, Workers: []WorkerView{}}
 	if name == "" {
@@ -249,12 +267,14 @@ func (k *Keeper) View(name string) View {
 	}
 	now := k.loop.Now()
 	seen := map[*crew]bool{}
-	for _, g := range k.groups {
+	for _, g := range k.staffedGroups() {
 		c := k.crews[g.Crew]
 		if c == nil || name != "" && name != g.Name {
 			continue
 		}
-		v.Groups = append(v.Groups, k.groupView(c.byID[g.ID], c, now))
+		if !c.byID[g.ID].waking(now) {
+			v.Groups = append(v.Groups, k.groupView(c.byID[g.ID], c, now))
+		}
 		for i := 0; i < len(c.slots) && !seen[c]; i++ {
 			for _, w := range c.slots[i].workers {
 				if w.state != ended && w.deadline > now {
@@ -263,6 +283,13 @@ func (k *Keeper) View(name string) View {
 			}
 		}
 		seen[c] = true
+	}
+	if d := k.dormitory; d != nil {
+		for id, g := range k.byID {
+			if (name == "" || name == g.Name) && !g.IsCatalog() && (d.awake[id] == nil || d.awake[id].waking(now)) {
+				v.Asleep.Add(g.Number)
+			}
+		}
 	}
 	return v
 }

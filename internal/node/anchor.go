@@ -67,8 +67,8 @@ func (l *leader) anchor(b *state.Batch, t int64) {
 // keepAnchored follows each tick. The entry that it asks for has no stamp, so a clock
 // that is wrong while nobody calls leaves logged time alone.
 func (l *leader) keepAnchored() {
-	s, c := l.applier.state, l.node.clock
-	if !l.replayed || s.At() == 0 || c.invoked.wall != 0 || c.checked() {
+	s := l.applier.state
+	if !l.needsAnchors() {
 		return
 	}
 	t, known := l.loggedTime()
@@ -85,6 +85,11 @@ func (l *leader) keepAnchored() {
 		l.anchorDue = true
 		l.schedule()
 	}
+}
+
+func (l *leader) needsAnchors() bool {
+	c := l.node.clock
+	return l.replayed && l.applier.state.At() != 0 && c.invoked.wall == 0 && !c.checked()
 }
 
 // checked reports whether another machine's clock has a part in the group's time, as a node's or through the launcher's word.

@@ -74,6 +74,9 @@ func (e *election) start(m *member) {
 	e.campaign = m.job.Loop.NewTimer(e.startCampaign)
 	if m.cfg.Group.Size() == 1 {
 		e.campaign.Reset(0)
+	} else if m.cfg.Waking {
+		m.cfg.Waking = false
+		e.campaign.Reset(e.campaignDelay())
 	} else {
 		e.campaign.Reset(2*health.Call + e.campaignDelay()) // a leader has time to greet a new worker
 	}

@@ -161,6 +161,9 @@ func (m *member) stepDown() {
 func (l *leader) now() time.Duration { return l.node.now() }
 
 func (l *leader) serve(request *mail.Request) {
+	if request.KeepsAwake() {
+		l.node.calls++
+	}
 	l.work++
 	write := request.Verb == mail.Write
 	switch {

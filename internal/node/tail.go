@@ -132,7 +132,11 @@ func (t *tail) serve(w *watch) bool {
 	if w.Verb == mail.Tail {
 		o.Index = w.start - 1
 	}
-	l.member.reply(w.Request, mail.Reply{Verdict: mail.Answered, Outcome: o, Committed: l.committed()})
+	reply := mail.Reply{Verdict: mail.Answered, Outcome: o, Committed: l.committed()}
+	if l.node.cfg.Group.Crew.IsShift() && o.Status == state.Decided && state.IsEmptyPage(o.Answer) && len(l.applier.uncommitted) == 0 {
+		reply.LogIndex = l.applier.state.LogIndex()
+	}
+	l.member.reply(w.Request, reply)
 	if w.Verb != mail.Tail || o.Status != state.Decided || state.IsEmptyPage(o.Answer) {
 		return true
 	}

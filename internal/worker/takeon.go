@@ -28,6 +28,7 @@ func (w *Worker) takeOn(offer *mail.TakeOn) {
 	for _, a := range offer.Assignments {
 		if n := w.byID[a.Group.ID]; n != nil && a.Check(w.cfg.Slot) == nil && w.reaches(a.Group) {
 			shard := a.Group.Shard(w.cfg.Slot.Node)
+			w.renew(n, a)
 			n.Move(node.Destination{Group: a.Group, Incarnation: a.Incarnation, Shard: &w.links.to(shard).writes, Queue: w.queue(shard)})
 			continue
 		}

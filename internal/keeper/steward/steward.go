@@ -25,7 +25,7 @@ import (
 
 // A Keeper is the other half. *keeper.Keeper is one.
 type Keeper interface {
-	SetGroups([]group.Group)
+	UpdateGroups(changed []group.Group, gone []group.ID)
 	Staffs(group.Crew) bool
 	Place(group.Group)
 	Reaches(g group.Group, shard int) bool
@@ -202,25 +202,31 @@ func (s *Steward) takeList(confirmed bool) bool {
 
 // tellKeeper passes on what has changed about the groups that may run.
 func (s *Steward) tellKeeper(list *catalog.List) {
-	news := s.followed == nil
-	var moved catalog.Revision
+	var (
+		changed []group.Group
+		gone    []group.ID
+		moved   catalog.Revision
+	)
 	for was, e := range list.Changes(cmp.Or(s.followed, new(catalog.List))) {
-		if !isSame(s.runnable(was), s.runnable(e)) {
-			if news = true; e.Moves > 0 {
-				moved = max(moved, e.Revision)
-			}
+		old, g := s.runnable(was), s.runnable(e)
+		if isSame(old, g) {
+			continue
+		}
+		if old.ID != 0 && old.ID != g.ID {
+			gone = append(gone, old.ID)
+		}
+		if g.ID != 0 {
+			changed = append(changed, g)
+		}
+		if e.Moves > 0 {
+			moved = max(moved, e.Revision)
 		}
 	}
-	if s.followed = list; !news {
+	first := s.followed == nil
+	if s.followed = list; !first && len(changed)+len(gone) == 0 {
 		return
 	}
-	live := make([]group.Group, 0, list.Count(catalog.Live))
-	for e := range list.All() {
-		if g := s.runnable(e); g.ID != 0 {
-			live = append(live, g)
-		}
-	}
-	s.Keeper.SetGroups(live)
+	s.Keeper.UpdateGroups(changed, gone)
 	s.copyNow.Send()
 	s.moved = max(s.moved, moved)
 	s.noteMoves(list.Unsettled())

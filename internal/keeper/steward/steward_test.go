@@ -15,10 +15,10 @@ import (
 // An idleKeeper has no bucket.
 type idleKeeper struct{}
 
-func (idleKeeper) Place(group.Group)             {}
-func (idleKeeper) Reaches(group.Group, int) bool { return true }
-func (idleKeeper) SetGroups([]group.Group)       {}
-func (idleKeeper) Staffs(group.Crew) bool        { return false }
+func (idleKeeper) Place(group.Group)                      {}
+func (idleKeeper) Reaches(group.Group, int) bool          { return true }
+func (idleKeeper) UpdateGroups([]group.Group, []group.ID) {}
+func (idleKeeper) Staffs(group.Crew) bool                 { return false }
 
 // run runs a steward until ctx is done.
 func run(ctx context.Context, opt Options) {

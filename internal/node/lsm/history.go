@@ -43,6 +43,25 @@ func (t *Tree) Ages() bool {
 	return t.cfg.Retention > 0 && (t.active.since != 0 || len(t.manifest.volumes) > 0 || t.manifest.deleted != 0)
 }
 
+// AgingDue returns the running time at which the next of them must be, or 0.
+func (t *Tree) AgingDue() (due int64) {
+	if !t.Ready() {
+		return 0
+	}
+	m, oldest := t.manifest, t.active.since
+	if len(m.volumes) > 0 {
+		oldest = m.volumes[0].at
+	}
+	if t.cfg.Retention > 0 && oldest != 0 {
+		due = oldest + t.cfg.Retention.Milliseconds() + t.trimSlack()
+	}
+	if b := t.cfg.Bulk; b != nil && m.deleted != 0 && len(m.runs) > 0 {
+		erasure := m.deleted + b.Erasure.Milliseconds()
+		return min(cmp.Or(due, erasure), erasure)
+	}
+	return due
+}
+
 // History yields the history from an index on. A miss ends it early, and leaves
 // what it has yielded good.
 func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {

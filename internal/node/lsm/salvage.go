@@ -58,9 +58,10 @@ func (t *Tree) trimDue() bool {
 	if t.salvage != nil || len(volumes) == 0 || volumes[0].last > t.active.salvaged {
 		return false
 	}
-	slack := min(t.cfg.Retention/4, time.Minute).Milliseconds()
-	return len(t.manifest.expired(t.horizon()-slack)) > 0
+	return len(t.manifest.expired(t.horizon()-t.trimSlack())) > 0
 }
+
+func (t *Tree) trimSlack() int64 { return min(t.cfg.Retention/4, time.Minute).Milliseconds() }
 
 // planSalvage starts on the next expired volume, if there is one and memory has room.
 func (t *Tree) planSalvage() {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -304,6 +305,30 @@ func (s *Shelf) Tidy() {
 		})
 	}
 	s.collect()
+}
+
+// TidyNow is Tidy with no grace period, for a node whose peers have its snapshot and are about to leave with it.
+// It tells done when it has sent every delete that it can.
+func (s *Shelf) TidyNow(done func()) {
+	until := s.access.Loop.Now() + health.Absence
+	var sweep func()
+	sweep = func() {
+		now := s.access.Loop.Now()
+		s.garbage(now) // to doom what the listing has found
+		if due := s.garbage(now + 2*s.grace); len(due) > 0 && now < until {
+			s.discard(due)
+			s.access.Loop.After(health.Call, sweep)
+			return
+		}
+		done()
+	}
+	s.list(func() {
+		if validID(s.unread) {
+			s.readFirst(sweep)
+		} else {
+			sweep()
+		}
+	})
 }
 
 // hurry takes the next step of Tidy at once, if the worker may not live to its next call.

@@ -164,6 +164,15 @@ func (s *State) queuedAt(due int64) {
 // Until then the group may sleep. A snapshot has it too, so knowing it takes no fetch.
 func (s *State) Due() int64 { return earlier(s.applied.Timer, s.purgeDue()) }
 
+// WorkDue is Due, or else when history is to be trimmed or deleted rows erased, if that is sooner.
+func (s *State) WorkDue() int64 {
+	//guard:sleeper-is-woken-to-trim-its-history due != 0 => due < 0
+	if due := s.tree.AgingDue(); due != 0 {
+		return earlier(s.Due(), due+s.applied.Timeline.Skipped)
+	}
+	return s.Due()
+}
+
 // NeedsEntry reports whether an entry that is stamped now would have work to do: see Draft.Fire.
 // If that takes a fetch to tell, it reports false. It may move Due on.
 func (s *State) NeedsEntry(now int64) bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
@@ -50,6 +51,16 @@ func TestFormatOfValues(t *testing.T) {
 	items.Pin(g, "the new record of a move", keyed{id{1, 1}, value{Head: Head{HardState: placed}, from: 1}})
 	placed.Joined, placed.Replaces = hardState.Joined, nil
 	items.Pin(g, "a record of a group that has had a move", keyed{id{2, 1}, value{Head: Head{HardState: placed}, from: 1}})
+
+	golden.Format[Bedtime]{
+		Encode: func(b Bedtime) []byte {
+			it := b.Item("route-1/2")
+			return golden.Table{{string(it.Key), string(it.Value)}}.Bytes()
+		},
+		Decode: func(sample []byte) (Bedtime, error) {
+			return DecodeBedtime("route-1/2", []byte(golden.ParseTable(sample)[0][1])), nil
+		},
+	}.Pin(g, "a sleeper's note", Bedtime{End: mail.End{Term: 300, LogIndex: 1012}, Due: 1_800_000_000_000})
 
 	var epoch golden.Table
 	epoch.Add("under the boot 0xf00f", hardState.Epoch(0xf00f))

@@ -105,7 +105,18 @@ func (c Crew) Lane() mailbox.Lane { return mailbox.Lane(c) }
 const Buckets = 256
 
 // Bucket returns the share that the crew belongs to.
-func (c Crew) Bucket() int { return int(c % Buckets) }
+func (c Crew) Bucket() int {
+	if c.IsShift() {
+		return 0
+	}
+	return int(c % Buckets)
+}
+
+// Shifts is above every crew in the catalog. Where groups sleep, those that are awake run in the crews after it, which one keeper makes up.
+const Shifts Crew = 1 << 30
+
+// IsShift reports whether the crew is one of those.
+func (c Crew) IsShift() bool { return c >= Shifts }
 
 // Keeper returns the address of whichever keeper staffs the crew.
 func (c Crew) Keeper() mailbox.Address {

@@ -46,6 +46,10 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Revision: 4,
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
 	})
+	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a group that wakes", Payload{
+		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
+		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9, Waking: true, Callers: []string{"courier-1"}}}},
+	})
 	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())
 	g.Pin("the board's variable", []byte(EnvBoard))
 }

@@ -62,6 +62,9 @@ type Orders struct {
 type Assignment struct {
 	Group       group.Group       `json:"group"`
 	Incarnation store.Incarnation `json:"incarnation"`
+	// Waking says that the group has no other workers, and so no leader. Callers are couriers that wait to hear of one.
+	Waking  bool     `json:"waking,omitempty"`
+	Callers []string `json:"callers,omitempty"`
 }
 
 // Check returns an error unless the node is one of a slot's.

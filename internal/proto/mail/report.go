@@ -45,6 +45,7 @@ func (n *NodeReport) encode(w *codec.Writer) {
 		w.Uint(count)
 	}
 	w.Uint(uint64(n.Born))
+	n.Stint.encode(w)
 	if w.Bool(n.Placement != nil); n.Placement != nil {
 		encodeJSON(w, n.Placement)
 	}
@@ -56,7 +57,7 @@ func decodeNodeReport(r *codec.Reader) NodeReport {
 		Serving: r.Bool(), Trouble: r.String(), ShardSilent: r.Bool(), Suspect: r.Bool(),
 		Version: uint32(r.Uint()), Newest: uint32(r.Uint()), Panics: r.Uint(), LastPanic: r.String(),
 		Meter: Meter{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}, BytesToVote: r.Uint(), BytesToAnswer: r.Uint(),
-		Born: group.Generation(r.Uint()),
+		Born: group.Generation(r.Uint()), Stint: decodeStint(r),
 	}
 	if r.Bool() {
 		n.Placement = new(group.Placement)

@@ -39,6 +39,7 @@ type gateway struct {
 func (w *world) startCourier(name string, h *host) *gateway {
 	g := &gateway{process: w.spawn(name, h)}
 	g.courier = courier.New(g.loop, g.process)
+	g.courier.Wakes = w.plan.idleAfter > 0
 	if w.plan.machines > 0 {
 		g.courier.SetHost(h.clock.name)
 	}
@@ -126,7 +127,7 @@ func (w *world) client() {
 		if w.now >= w.plan.calm+w.plan.stormy {
 			return
 		}
-		if len(w.routes) == 0 {
+		if len(w.routes) == 0 || w.now < w.lullUntil {
 			w.client()
 			return
 		}

@@ -189,7 +189,7 @@ func (w *world) linger() {
 	default:
 		w.sicken(ill, r, w.IntN(r.Size()/2+1)+w.IntN(2))
 	}
-	if owners := w.listeners[r.Crew.Keeper().Name]; sickKeeper && len(owners) > 0 {
+	if owners := w.listeners[r.crew().Keeper().Name]; sickKeeper && len(owners) > 0 {
 		inflict(w, ill, keeperFaults, owners[0].host, owners[0].name)
 	}
 	if w.chance(0.1) {
@@ -316,7 +316,7 @@ func (w *world) owed(r *route, ill *illness) bool {
 func (w *world) nodesOn(r *route, machines places) int {
 	var nodes uint
 	for _, k := range w.workers {
-		if k.Slot.Crew == r.Crew && k.host.place&machines != 0 {
+		if k.Slot.Crew == r.crew() && k.host.place&machines != 0 {
 			nodes |= 1 << k.Slot.Node
 		}
 	}

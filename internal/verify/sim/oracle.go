@@ -38,6 +38,9 @@ func (k *instance) Led(who node.Who, term uint64) {
 	r.leaders[term] = &leadership{k, who}
 	if term > r.term {
 		r.leader, r.term = k, term
+		if k.Slot.Crew.IsShift() {
+			r.shift = k.Slot.Crew
+		}
 	}
 	w.checkElection(r, term, who.Node)
 	w.reach("an election is won")

@@ -26,7 +26,9 @@ type plan struct {
 	deployments    bool // workers may be started with other programs
 	scale          int  // see snapshot.Config
 	retention      time.Duration
-	cache          int // see worker.Config
+	cache          int           // see worker.Config
+	idleAfter      time.Duration // see keeper.Options
+	crewCalls      float64       // likewise
 
 	lifetime, coldStart time.Duration
 	storeDelay          delay.Latency
@@ -265,6 +267,9 @@ func (p plan) String() string {
 	}
 	if p.followers > 0 && !p.catalog {
 		s += fmt.Sprintf("\n  %d followers wait on the first route", p.followers)
+	}
+	if p.idleAfter > 0 {
+		s += fmt.Sprintf("\n  routes sleep after %v, and shifts split at %v calls a second", p.idleAfter.Round(ms), p.crewCalls)
 	}
 	if p.moves {
 		s += "\n  routes change crews"

@@ -36,7 +36,8 @@ type route struct {
 	// acceptedAt is when an operator last accepted its loss, or 0.
 	acceptedAt time.Duration
 
-	leader     *instance // of the highest term
+	leader     *instance  // of the highest term
+	shift      group.Crew // of that leader, if routes sleep
 	term       uint64
 	answeredIn uint64                 // the last term in which a write was answered
 	leaders    map[uint64]*leadership // by term

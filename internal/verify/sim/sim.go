@@ -70,6 +70,8 @@ type Options struct {
 	Errands bool
 	// Moves has records move in every seed: see moves.go.
 	Moves bool
+	// Sleep has idle routes sleep: see sleep.go.
+	Sleep bool
 }
 
 // A world is one run.
@@ -87,6 +89,7 @@ type world struct {
 	messages int           // that workers have sent
 
 	stormy      bool
+	lullUntil   time.Duration
 	cuts        []*cut
 	mailCuts    []*cut // that only letters meet
 	launchCuts  []*cut // that only calls to launchers meet
@@ -165,6 +168,9 @@ func Run(seed uint64, opt Options) Result {
 	if opt.Crowd > 0 {
 		p.sizes, p.nodesPerWorker, p.catalog = slices.Repeat(p.sizes, opt.Crowd)[:opt.Crowd], opt.Crowd, false
 	}
+	if opt.Sleep {
+		p.withSleep(d)
+	}
 	w := newWorld(d, p, opt)
 	w.leaps, w.successions, w.zones = opt.Leaps, opt.Successions, opt.Zones
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
@@ -183,6 +189,9 @@ func Run(seed uint64, opt Options) Result {
 	}
 	if p.healing {
 		acts = []func(){w.weather, w.recover, w.audit, w.outlive}
+	}
+	if opt.Sleep {
+		acts = slices.Insert(acts, 3, w.night)
 	}
 	for _, act := range acts {
 		if w.result.Failure == nil {
@@ -231,6 +240,9 @@ func newWorld(d dice, p plan, opt Options) *world {
 		w.foundCatalog()
 		return w
 	}
+	if p.idleAfter > 0 {
+		w.hearCatalog()
+	}
 	for _, size := range p.sizes {
 		w.addRoute(size)
 	}
@@ -249,6 +261,9 @@ func (w *world) weather() {
 		for range w.plan.followers {
 			w.follower(w.routes[0], 1)
 		}
+	}
+	if w.plan.idleAfter > 0 {
+		w.after(w.upto(5*time.Second), w.lulls)
 	}
 	if w.plan.moves {
 		w.moveRoutes()

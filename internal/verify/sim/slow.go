@@ -189,7 +189,7 @@ func (w *world) slowSomeParts(r *route) {
 // workerOf returns a node's newest worker, or nil if it has none.
 func (w *world) workerOf(m *member) *instance {
 	for _, k := range slices.Backward(w.workers) {
-		if k.Slot == m.route.Slot(m.node) {
+		if k.Slot == m.route.slot(m.node) {
 			return k
 		}
 	}

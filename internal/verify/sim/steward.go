@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -22,18 +24,26 @@ type stewardship struct {
 	own       *gateway // its courier
 	client    *catalog.Client
 	setGroups func([]group.Group)
+	listed    map[group.ID]group.Group
 }
 
 func (w *world) startSteward(i int, k *keeper.Keeper, setGroups func([]group.Group)) *steward.Steward {
 	p := w.keepers[i]
-	s := &stewardship{process: p, keeper: k, number: i, own: w.startCourier(p.name+"'s", p.host), setGroups: setGroups}
+	s := &stewardship{process: p, keeper: k, number: i, own: w.startCourier(p.name+"'s", p.host), setGroups: setGroups, listed: map[group.ID]group.Group{}}
 	s.client = catalog.NewClient(s, catalog.Config{Shards: s, Random: p.loop.Rand().Uint64})
 	tasks := task.NewPool(context.Background(), p.loop, p.post)
 	w.pools = append(w.pools, tasks)
 	return steward.Start(steward.Options{Tasks: tasks, Keeper: s, Shards: s, Courier: s, Catalog: s.client, Logger: p.log, MoveAfter: moveAfter})
 }
 
-func (s *stewardship) SetGroups(groups []group.Group) {
+func (s *stewardship) UpdateGroups(changed []group.Group, gone []group.ID) {
+	for _, id := range gone {
+		delete(s.listed, id)
+	}
+	for _, g := range changed {
+		s.listed[g.ID] = g
+	}
+	groups := slices.SortedFunc(maps.Values(s.listed), func(a, b group.Group) int { return cmp.Compare(a.Number, b.Number) })
 	s.w.checkList(s.process, s.client)
 	if !s.dead {
 		s.w.catalog.staffed[s.number] = slices.Clone(groups)

@@ -115,7 +115,7 @@ func majority(w *world, t target) (most []*process) {
 	g := t.member.route.Group
 	nodes := w.Perm(g.Size())[:g.Quorum()]
 	for _, k := range w.workers {
-		if k.Slot.Crew == g.Crew && slices.Contains(nodes, int(k.Slot.Node)-1) {
+		if k.Slot.Crew == t.member.route.crew() && slices.Contains(nodes, int(k.Slot.Node)-1) {
 			most = append(most, k.process)
 		}
 	}
@@ -154,7 +154,7 @@ func replace(w *world, t target) bool {
 func slander(w *world, t target) bool {
 	g := t.member.route.Group
 	for _, n := range g.Nodes() {
-		w.carry(letter{t.worker.launcher, g.Slot(n).Address(), mail.Encode(&mail.Gone{Node: t.member.node})})
+		w.carry(letter{t.worker.launcher, t.member.route.slot(n).Address(), mail.Encode(&mail.Gone{Node: t.member.node})})
 	}
 	return true
 }

@@ -226,6 +226,9 @@ func (w *world) checkTables(m *member, root state.Root) {
 
 // checkPiece demands that a name means the same bytes, on every node and for ever.
 func (w *world) checkPiece(m *member, it store.Item) {
+	if string(it.Key) == bedtimeKey {
+		return
+	}
 	first, again := w.pieces[string(it.Key)]
 	w.count(pieceStoredAgain, again)
 	if !again {

@@ -108,7 +108,7 @@ func (w *world) deposed(r *route) []*instance {
 
 // memberRunBy returns the node of r that k's slot runs, or nil.
 func (r *route) memberRunBy(k *instance) *member {
-	if k.Slot.Crew != r.Crew || !r.Has(k.Slot.Node) {
+	if k.Slot.Crew != r.crew() || !r.Has(k.Slot.Node) {
 		return nil
 	}
 	return r.member(k.Slot.Node)

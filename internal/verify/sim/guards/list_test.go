@@ -17,6 +17,7 @@ var guards = slices.Concat(
 	readGuards,
 	rejoinGuards,
 	shardGuards,
+	sleepGuards,
 	stateGuards,
 	storeGuards,
 	streamGuards,

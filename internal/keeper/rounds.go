@@ -1,0 +1,162 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A sleeper has no worker to notice that a shard has restarted, and a record that stays suspect counts towards the
+// losses that its group can bear. So the keeper watches the shards' boots, and checks a sleeper whenever its records
+// may have changed. A check only reads. The group is woken if a record must rejoin, or nothing says when it has work.
+
+const (
+	checksPerTick = 400 // the keeper has five ticks in a second
+	// One in visitShare of the groups that may be awake are so for the rounds' sake. They come in over visitTicks.
+	visitShare = 10
+	visitTicks = 10
+	// bootsEvery is how often each shard is asked for its boot.
+	bootsEvery = 3 * health.Tick
+)
+
+// An urgency says which line a sleeper waits in for its check.
+type urgency uint8
+
+const (
+	inTurn urgency = iota + 1
+	soon
+)
+
+type rounds struct {
+	queued   map[group.ID]urgency
+	lines    [soon + 1][]group.ID // one that is no longer queued for that line is skipped
+	checking int
+	visits   []group.ID // sleepers that are to be woken
+
+	shards []shardWatch
+	asked  time.Duration // when those last were
+}
+
+type shardWatch struct {
+	boot   store.Boot // the last that it has shown
+	silent bool
+	missed bool // some check has done without it
+}
+
+// unchecked returns how many sleepers wait for a check, or for the visit that it has called for.
+func (r *rounds) unchecked() int { return len(r.queued) + r.checking + len(r.visits) }
+
+func (r *rounds) enqueue(id group.ID, u urgency) {
+	if r.queued[id] < u {
+		r.queued[id], r.lines[u] = u, append(r.lines[u], id)
+	}
+}
+
+// doubtSoon has a group checked ahead of the crowd, after a wait.
+func (k *Keeper) doubtSoon(id group.ID, wait time.Duration) {
+	if d := k.dormitory; d != nil {
+		d.loop.After(wait, func() { d.rounds.enqueue(id, soon) })
+	}
+}
+
+// doubtAll has some of the groups checked in turn.
+func (k *Keeper) doubtAll(which func(group.Group) bool) {
+	var ids []group.ID
+	for id, g := range k.byID {
+		if !g.IsCatalog() && which(g) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		k.dormitory.rounds.enqueue(id, inTurn)
+	}
+}
+
+func (k *Keeper) watchBoots() {
+	d, now := k.dormitory, k.loop.Now()
+	r := &d.rounds
+	if len(r.shards) == k.isolation.shards && now < r.asked+bootsEvery {
+		return
+	}
+	r.asked, r.shards = now, append(r.shards, make([]shardWatch, k.isolation.shards-len(r.shards))...)
+	for shard := range r.shards {
+		k.opt.Shards.Read(shard, store.Counter(group.Catalog.Partition(1)), func(p store.Page, err error) {
+			s := &r.shards[shard]
+			if s.silent = err != nil; s.silent || d.loop.Closed() {
+				return
+			}
+			//guard:sleepers-are-checked-when-their-shard-restarts false
+			if s.missed || s.boot != 0 && s.boot != p.Boot {
+				k.doubtAll(func(g group.Group) bool { return slices.Contains(g.Shards, shard) })
+			}
+			*s = shardWatch{boot: p.Boot}
+		})
+	}
+}
+
+// makeRounds is called at each tick.
+func (k *Keeper) makeRounds() {
+	d := k.dormitory
+	r, room := &d.rounds, min(max(k.mostAwake()/visitShare, 1), 20*k.opt.CrewSize)
+	perTick := max(room/visitTicks, 20)
+	for _, g := range d.awake {
+		if g.round {
+			room--
+		}
+	}
+	for room = min(room, perTick, k.mostAwake()-len(d.awake)); room > 0 && len(r.visits) > 0; r.visits = r.visits[1:] {
+		if id := r.visits[0]; k.isAsleep(id) {
+			k.wakeFor(id, true)
+			room--
+		}
+	}
+	room = checksPerTick - r.checking
+	for u := soon; u >= inTurn; u-- {
+		for line := &r.lines[u]; len(*line) > 0 && room > 0 && (u == soon || len(r.visits) < checksPerTick); *line = (*line)[1:] {
+			id := (*line)[0]
+			if r.queued[id] != u {
+				continue
+			}
+			if delete(r.queued, id); k.isAsleep(id) {
+				k.check(k.byID[id])
+				room--
+			}
+		}
+	}
+}
+
+func (k *Keeper) isAsleep(id group.ID) bool {
+	g, listed := k.byID[id]
+	return listed && !g.IsCatalog() && k.dormitory != nil && k.dormitory.awake[id] == nil
+}
+
+func (k *Keeper) reader() provision.Provisioner {
+	return provision.Provisioner{Loop: k.dormitory.loop, Shards: k.opt.Shards}
+}
+
+// check does without the shards that are silent. Their sleepers are checked again when they answer.
+func (k *Keeper) check(g group.Group) {
+	d := k.dormitory
+	r, before := &d.rounds, d.slumbers[g.ID]
+	nodes := slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool {
+		s := &r.shards[g.Shard(n)]
+		s.missed = s.silent
+		return s.silent
+	})
+	r.checking++
+	k.reader().CheckSleeper(g, nodes, func(end mail.End, due int64) {
+		switch r.checking--; {
+		case !k.isAsleep(g.ID) || d.slumbers[g.ID] != before: // it has been woken meanwhile
+		case end == mail.End{}:
+			r.visits = append(r.visits, g.ID)
+		default:
+			k.noteSlumber(g.ID, end, due)
+		}
+	})
+}

@@ -1,0 +1,255 @@
+package keeper
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// A shift is a crew that lasts only while it has groups that are awake. Nothing stores who is in it: its workers say.
+// Each seating has higher Moves than the group's last, which tells its nodes from those that are still leaving.
+
+const (
+	// A shift is split when it has Options.CrewCalls. It takes more groups, or is merged, only below these shares of that.
+	seatShare  = 0.7
+	mergeShare = 0.4
+	// mergeAfter is how long a shift must have been one too many.
+	mergeAfter = 15 * health.Tick
+	// reseatAtOnce is how many groups leave a shift for another in one tick. Each costs an election.
+	reseatAtOnce = 16
+)
+
+// A shiftState is what a crew has besides, if it is a shift.
+type shiftState struct {
+	forRounds  bool          // it was opened for them, and still has some of their groups
+	rate       float64       // calls a second
+	relief     *crew         // to which it is passing half of those
+	spareSince time.Duration // since when the others have had room for its groups, or 0
+}
+
+// shifts returns those that have groups.
+func (k *Keeper) shifts() []*crew {
+	all := slices.Clone(k.membership.buckets[group.Shifts.Bucket()].crews)
+	return slices.DeleteFunc(all, func(c *crew) bool { return !c.id.IsShift() || len(c.groups) == 0 })
+}
+
+// shiftFor returns the shift for a group that wakes, which may be a new one. The rounds have their own, where they hold up no booking.
+func (k *Keeper) shiftFor(g group.Group, round bool) *crew {
+	c := k.shiftWithRoom(g, func(c *crew) bool { return c.forRounds == round && c.rate < seatShare*k.opt.CrewCalls })
+	if c == nil {
+		c = k.openShift()
+		c.forRounds = round
+	}
+	return c
+}
+
+// shiftWithRoom returns a shift that is fit for a group, or nil. The best calls the group's
+// shards anyway. After that comes the fullest, so that the others empty as their groups fall asleep.
+func (k *Keeper) shiftWithRoom(g group.Group, fit func(*crew) bool) (best *crew) {
+	most := 0
+	for _, c := range k.membership.buckets[group.Shifts.Bucket()].crews {
+		if k.roomIn(c, g) == 0 || !fit(c) {
+			continue
+		}
+		merit := len(c.groups)
+		if slices.Equal(c.groups[0].Shards, g.Shards) {
+			merit += group.MaxNodesPerWorker
+		}
+		if merit > most {
+			best, most = c, merit
+		}
+	}
+	return best
+}
+
+// roomIn returns how many more groups like g a crew can take. Their records must be in the same zones, node by node: see rank.
+func (k *Keeper) roomIn(c *crew, g group.Group) int {
+	zones := k.opt.ShardZones
+	sameZone := func(a, b int) bool { return max(a, b) >= len(zones) || zones[a] == zones[b] }
+	if !c.id.IsShift() || len(c.groups) == 0 || len(c.groups) >= k.opt.CrewSize || !slices.EqualFunc(c.groups[0].Shards, g.Shards, sameZone) {
+		return 0
+	}
+	return k.opt.CrewSize - len(c.groups)
+}
+
+// openShift takes the lowest number that is free, since lanes in a row are spread best over the mailbox servers.
+func (k *Keeper) openShift() *crew {
+	id := group.Shifts + 1
+	for k.crews[id] != nil {
+		id++
+	}
+	c := k.crew(id)
+	c.viableAt = k.loop.Now()
+	for i := range c.slots {
+		c.slots[i].knownVacant, c.slots[i].heard = true, k.loop.Now()
+	}
+	return c
+}
+
+func (k *Keeper) seat(listed group.Group, c *crew, moves uint32, s stay) *crewGroup {
+	d := k.dormitory
+	listed.Crew, listed.Moves = c.id, moves
+	c.add(listed)
+	g := c.byID[listed.ID]
+	g.stay, d.awake[g.ID] = s, g
+	c.rate += g.rate
+	if r := d.slumbers[g.ID]; r != nil {
+		for _, w := range r.watchers[:min(len(r.watchers), maxCallers-1)] {
+			g.expect(w.courier)
+		}
+	}
+	k.endSlumber(g.ID, c.id)
+	k.touch(c)
+	return g
+}
+
+// unseat takes a group out of its shift. Its nodes are recalled as they report, unless they are told sooner.
+func (k *Keeper) unseat(g *crewGroup) {
+	d, c := k.dormitory, k.crews[g.Crew]
+	d.moves = max(d.moves, g.Moves+1)
+	c.rate -= g.rate
+	k.unstaff(c, g)
+	k.touch(c)
+}
+
+// touch has a crew settled again at the end of this turn, since that costs as much for one group as for many.
+func (k *Keeper) touch(c *crew) {
+	d := k.dormitory
+	if d.changed = append(d.changed, c); len(d.changed) == 1 {
+		d.loop.Defer(func() {
+			changed := d.changed
+			d.changed = nil
+			k.resettle(changed)
+		})
+	}
+}
+
+// mayShrink reports whether so many groups can leave a crew now. That would start a reading of its counters afresh.
+// And its workers would end if all that they have left, though others are about to be offered.
+func (c *crew) mayShrink(leaving int) bool {
+	return c.count(func(s *slot) bool {
+		return s.state == reading || leaving < len(c.groups) && s.holder != nil && s.due() == leaving && !s.shardless()
+	}) == 0
+}
+
+// followShift takes a worker's word for which groups are awake, since another keeper may have seated them.
+// Of two seats, all keepers choose the same.
+func (k *Keeper) followShift(c *crew, r *mail.Report) {
+	d, now := k.dormitory, k.loop.Now()
+	if d == nil || !c.id.IsShift() {
+		return
+	}
+	d.moves = max(d.moves, r.Moves)
+	for i := range r.Nodes {
+		n := &r.Nodes[i]
+		g := d.awake[n.Group]
+		if g != nil && g.Crew == c.id {
+			if g.Moves = max(g.Moves, n.Moves); n.Leaving && n.Moves == g.Moves && now >= c.slots[r.Slot.Node-1].leaving {
+				k.unseat(g)
+				k.doubtSoon(g.ID, health.Absence)
+			}
+			continue
+		}
+		listed, known := k.byID[n.Group]
+		switch rest := d.slumbers[n.Group]; {
+		case !known || n.Leaving || rest != nil && rest.crew == c.id && rest.moves >= n.Moves:
+			continue
+		case g != nil && cmp.Or(cmp.Compare(n.Moves, g.Moves), cmp.Compare(c.id, g.Crew)) < 0:
+			continue
+		case g != nil:
+			k.unseat(g)
+		}
+		k.seat(listed, c, n.Moves, stay{since: now - wakeWithin, called: now, served: now})
+	}
+}
+
+// balanceShifts splits the shifts that are busy, and empties the smallest if the others can do its work.
+func (k *Keeper) balanceShifts() {
+	shifts := k.shifts()
+	for _, c := range shifts {
+		k.split(c)
+	}
+	shifts = slices.DeleteFunc(shifts, func(c *crew) bool { return c.forRounds || len(c.groups) >= k.opt.CrewSize || len(c.groups) == 0 })
+	slices.SortStableFunc(shifts, func(a, b *crew) int { return cmp.Compare(len(a.groups), len(b.groups)) })
+	found := false
+	for _, c := range shifts {
+		if found || !k.isSpare(c, shifts) {
+			c.spareSince = 0
+			continue
+		}
+		found, c.spareSince = true, cmp.Or(c.spareSince, k.loop.Now())
+		if k.loop.Now() >= c.spareSince+mergeAfter {
+			k.merge(c)
+		}
+	}
+}
+
+// split passes half of a busy shift's calls to a new one. Only the quietest group waits for those workers to start.
+func (k *Keeper) split(c *crew) {
+	to := c.relief
+	switch {
+	case !c.mayShrink(0):
+	case to == nil:
+		quietest := slices.MinFunc(c.groups, byRate)
+		if c.rate >= k.opt.CrewCalls && c.rate-slices.MaxFunc(c.groups, byRate).rate >= k.opt.CrewCalls/4 && k.leaderOfSound(quietest) != nil {
+			c.relief = k.openShift()
+			k.reseat(quietest, c.relief)
+		}
+	case len(to.groups) == 0:
+		c.relief = nil
+	case to.viable():
+		moved := 0
+		for _, g := range slices.Clone(c.groups) {
+			if moved < reseatAtOnce && g.rate < c.rate-to.rate-c.rate/10 && k.roomIn(to, g.Group) > 0 && k.leaderOfSound(g) != nil {
+				k.reseat(g, to)
+				moved++
+			}
+		}
+		if moved == 0 {
+			c.relief = nil
+		}
+	}
+}
+
+func byRate(a, b *crewGroup) int { return cmp.Compare(a.rate, b.rate) }
+
+// isSpare reports whether some shifts have room for all the groups of one, with a fifth of their places left.
+func (k *Keeper) isSpare(c *crew, shifts []*crew) bool {
+	room := 0
+	for _, other := range shifts {
+		if other.relief == c {
+			return false
+		}
+		if other != c && other.rate+c.rate < mergeShare*k.opt.CrewCalls {
+			room += max(k.roomIn(other, c.groups[0].Group)-k.opt.CrewSize/5, 0)
+		}
+	}
+	return room >= len(c.groups)
+}
+
+func (k *Keeper) merge(c *crew) {
+	moved := 0
+	for _, g := range slices.Clone(c.groups) {
+		if moved == reseatAtOnce || !c.mayShrink(0) {
+			return
+		}
+		fit := func(to *crew) bool {
+			return to != c && !to.forRounds && to.rate+g.rate < seatShare*k.opt.CrewCalls && to.viable()
+		}
+		if to := k.shiftWithRoom(g.Group, fit); to != nil && k.leaderOfSound(g) != nil {
+			k.reseat(g, to)
+			moved++
+		}
+	}
+}
+
+// reseat moves a group that is awake to another shift. Its couriers ask where, once their calls are late.
+func (k *Keeper) reseat(g *crewGroup, to *crew) {
+	k.unseat(g)
+	k.seat(k.byID[g.ID], to, k.dormitory.moves, stay{since: k.loop.Now(), called: g.called, round: g.round, rate: g.rate})
+	k.totals.Reseats++
+}

@@ -1,0 +1,282 @@
+package keeper
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// Sleep is only a matter of staffing. A sleeping group is one that has no workers, and to wake it is to give it some,
+// whose claims fence any that are left. So no safety rests on who is believed to be asleep.
+//
+// With Options.IdleAfter, no group but the catalog runs in the crew that the catalog gives it. One keeper seats
+// those that are called in shifts (wake.go, shifts.go), and has them leave when they are idle (this file). It reads
+// the records of the rest, and wakes for a moment those that need it (rounds.go).
+
+const (
+	// visitFor is the least that a group stays once it serves. Its followers hear of the log's end meanwhile.
+	visitFor = health.Silence
+	// shortestSleep is the least that is worth an election.
+	shortestSleep = 5 * health.Tick
+	// wakeWithin is how long a group that is being woken still counts as asleep, and not as down.
+	wakeWithin = 3 * health.Tick
+	// agreeAfter is how long groups stay in their own crews, after a keeper without IdleAfter was last heard.
+	agreeAfter = 30 * health.Tick
+	// usualMostAwake is about as many groups as one keeper's loop can look after.
+	usualMostAwake = 20_000
+)
+
+// A dormitory is what the keeper of the shifts knows of sleep. It goes with their bucket.
+type dormitory struct {
+	loop  *loop.Loop
+	opens time.Duration // by when the shifts that an earlier keeper has left have answered its roll call
+	early []*mail.Wake  // that wait for then
+	// moves is the Moves of the next group to be seated. It is above that of every node that has been told to leave.
+	moves    uint32
+	awake    map[group.ID]*crewGroup
+	slumbers map[group.ID]*slumber // of the sleepers that have been checked, or were seen to fall asleep
+	changed  []*crew               // see touch
+	ticked   time.Duration
+	crowded  time.Duration // until when calls are waiting for a seat
+	proving  int
+	rounds   rounds
+}
+
+// A stay is one group's time awake.
+type stay struct {
+	since   time.Duration
+	called  time.Duration // when it last was, or 0
+	served  time.Duration // when it was first seen to, or 0
+	round   bool          // it was woken by the rounds, and has not been called since
+	callers []string      // couriers that wait for its first leader
+	calls   [group.MaxNodes]uint64
+	rate    float64 // calls a second
+}
+
+// A slumber is one group's time asleep.
+type slumber struct {
+	end      mail.End
+	crew     group.Crew // that it was told to leave, with these Moves
+	moves    uint32
+	alarm    *loop.Timer // nil if it never has work of its own
+	watchers []watcher
+	proving  bool
+}
+
+// checkSleep is called at each tick. Groups sleep only while all keepers agree, or two would staff each in different crews.
+func (k *Keeper) checkSleep() {
+	now, b := k.loop.Now(), &k.membership.buckets[group.Shifts.Bucket()]
+	if sleeps := k.opt.IdleAfter > 0 && now >= k.sleeplessUntil; sleeps != k.sleeps {
+		k.opt.Logger.Warn("routes sleep only while every keeper's machine has --idle-after", "sleep", sleeps)
+		k.forget(k.staffedGroups()[1:])
+		k.sleeps = sleeps
+		k.closeDormitory()
+		k.enrolAll()
+	}
+	if k.dormitory == nil && k.sleeps && k.listed && b.loop != nil {
+		k.openDormitory(b)
+	}
+	if d := k.dormitory; d != nil && k.judges() {
+		k.watchBoots()
+		if now >= d.opens+health.Tick { // a roll call may have been lost
+			for _, c := range k.shifts() {
+				k.checkIdle(c)
+			}
+			k.balanceShifts()
+			k.makeRounds()
+		}
+		d.ticked = now
+	}
+}
+
+func (k *Keeper) openDormitory(b *crewBucket) {
+	now, wait := k.loop.Now(), health.Doubt+k.allowance()
+	if k.nothingRuns() {
+		wait = 0
+	}
+	d := &dormitory{
+		loop: b.loop.Child(), opens: now + wait, moves: 1, ticked: now,
+		awake: map[group.ID]*crewGroup{}, slumbers: map[group.ID]*slumber{}, rounds: rounds{queued: map[group.ID]urgency{}},
+	}
+	k.dormitory = d
+	k.doubtAll(func(group.Group) bool { return true })
+	for i := range group.Crew(8 + 2*min(len(k.byID), k.mostAwake())/k.opt.CrewSize) {
+		for _, n := range group.Catalog.Nodes() {
+			k.out.Send(group.Slot{Crew: group.Shifts + 1 + i, Node: n}.Address(), &mail.RollCall{Number: k.rollNumber()})
+		}
+	}
+	d.loop.After(wait, func() {
+		for _, w := range d.early {
+			k.heardWake(w)
+		}
+		d.early = nil
+	})
+}
+
+func (k *Keeper) closeDormitory() {
+	if k.dormitory != nil {
+		k.dormitory.loop.Close()
+		k.dormitory = nil
+	}
+}
+
+// staffedGroups returns the catalog, and then the other groups in the keeper's crews, in order of number.
+func (k *Keeper) staffedGroups() []group.Group {
+	groups := []group.Group{group.CatalogOf(k.opt.Cluster)}
+	for c := range maps.Values(k.crews) {
+		for _, g := range c.groups {
+			if !g.IsCatalog() {
+				groups = append(groups, g.Group)
+			}
+		}
+	}
+	slices.SortFunc(groups, byNumber)
+	return groups
+}
+
+func byNumber(a, b group.Group) int {
+	return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.ID, b.ID))
+}
+
+// checkIdle puts to sleep those of a shift's groups that can go.
+func (k *Keeper) checkIdle(c *crew) {
+	d, now, patience := k.dormitory, k.loop.Now(), k.opt.IdleAfter
+	if now < d.crowded {
+		patience = min(patience, health.Absence)
+	}
+	var idle []*crewGroup
+	c.rate, c.forRounds = 0, c.forRounds && slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return g.round })
+	for _, g := range c.groups {
+		g.countCalls(now, now-d.ticked)
+		c.rate += g.rate
+		if g.served == 0 && !g.down() {
+			g.served, g.callers = now, nil
+		}
+		if g.served != 0 && now >= g.served+visitFor && (g.called == 0 || now >= g.called+patience) && k.atRest(g) {
+			idle = append(idle, g)
+		}
+	}
+	if len(idle) == 0 || !c.mayShrink(len(idle)) {
+		return
+	}
+	order := new(mail.Sleep)
+	for _, g := range idle {
+		order.Groups = append(order.Groups, k.putToSleep(g))
+	}
+	for _, n := range idle[0].Nodes() {
+		k.out.Send(idle[0].Slot(n).Address(), order)
+	}
+}
+
+// countCalls takes in what the group's nodes have reported since the last tick.
+func (g *crewGroup) countCalls(now, passed time.Duration) {
+	const over = 5 * health.Tick
+	var calls uint64
+	for i := range g.Size() {
+		if r := g.nodes[i].report; r != nil {
+			calls, g.calls[i] = calls+growth(g.calls[i], r.Calls), r.Calls
+		}
+	}
+	if calls > 0 {
+		g.called, g.round = now, false
+	}
+	g.rate += (float64(calls) - g.rate*min(passed, over).Seconds()) / over.Seconds()
+}
+
+// leaderOfSound returns the leader of a group in which every node has caught up, but for those whose shards are dead. Otherwise it returns nil.
+func (k *Keeper) leaderOfSound(g *crewGroup) *node {
+	term, leader, serving := g.lead(k.loop.Now())
+	if !serving {
+		return nil
+	}
+	for i := range g.Size() {
+		//guard:route-does-not-sleep-while-a-record-rejoins false
+		if n := &g.nodes[i]; !n.shardless && (!n.canVote() || n.report.Term != term) {
+			return nil
+		}
+	}
+	return &g.nodes[leader-1]
+}
+
+// atRest reports whether a group's workers have nothing left to do. One that is down stays awake, where operators see it.
+func (k *Keeper) atRest(g *crewGroup) bool {
+	leader := k.leaderOfSound(g)
+	if leader == nil || leader.report.Due != 0 && leader.report.Due < shortestSleep {
+		return false
+	}
+	return !slices.ContainsFunc(g.nodes[:g.Size()], func(n node) bool {
+		//guard:route-does-not-sleep-while-a-record-rejoins false
+		return !n.shardless && (n.report.Commit != leader.report.Commit || n.report.Snapshot != leader.report.Snapshot)
+	})
+}
+
+// putToSleep returns what the workers of a group that is at rest must be told.
+func (k *Keeper) putToSleep(g *crewGroup) mail.Sleeper {
+	leader := k.leaderOfSound(g)
+	s := mail.Sleeper{Group: g.ID, Moves: g.Moves + 1, End: mail.End{Term: leader.report.Term, LogIndex: leader.report.Commit}}
+	if due := leader.report.Due; due != 0 {
+		s.Due = k.loop.Wall() + (leader.worker.heard + due - k.loop.Now()).Milliseconds()
+	}
+	k.unseat(g)
+	r := k.noteSlumber(g.ID, s.End, s.Due)
+	r.crew, r.moves = g.Crew, g.Moves
+	// A write may overtake the order, and set a timer, or be what a follower waits for.
+	//guard:sleeper-is-checked-for-a-write-that-raced skip
+	k.doubtSoon(g.ID, health.Absence)
+	k.totals.Sleeps++
+	return s
+}
+
+// noteSlumber notes where a sleeper's log ends, and when it has work: see mail.Sleeper.
+func (k *Keeper) noteSlumber(id group.ID, end mail.End, due int64) *slumber {
+	d := k.dormitory
+	r := d.slumbers[id]
+	if r == nil {
+		r = new(slumber)
+		d.slumbers[id] = r
+	}
+	r.end = end
+	//guard:sleeper-is-woken-for-its-timers false
+	if due != 0 {
+		if r.alarm == nil {
+			r.alarm = d.loop.NewTimer(func() {
+				if k.wake(id) == nil {
+					r.alarm.Reset(d.loop.Jitter(health.Tick))
+				}
+			})
+		}
+		r.alarm.Reset(max(time.Duration(due-k.loop.Wall())*time.Millisecond-3*k.opt.ColdStart-health.Tick, 0))
+	}
+	return r
+}
+
+// endSlumber forgets a sleeper, and tells those who follow it of its crew, if it has one.
+func (k *Keeper) endSlumber(id group.ID, crew group.Crew) {
+	r := k.dormitory.slumbers[id]
+	if r == nil {
+		return
+	}
+	if delete(k.dormitory.slumbers, id); r.alarm != nil {
+		r.alarm.Stop()
+	}
+	for _, w := range r.watchers {
+		if k.loop.Now() < w.until {
+			k.tell(w.courier, mail.Seat{Group: id, Crew: crew})
+		}
+	}
+}
+
+// waking reports whether a group has only just been seated, and has yet to serve.
+func (g *crewGroup) waking(now time.Duration) bool {
+	if !g.Crew.IsShift() || now >= g.since+wakeWithin {
+		return false
+	}
+	_, _, serving := g.lead(now)
+	return !serving
+}

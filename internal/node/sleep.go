@@ -1,0 +1,76 @@
+package node
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A group falls asleep when its keeper has all its nodes leave. They agree on nothing, and may as well have been killed,
+// so nothing here bears on safety. They only say beforehand what work is left, and clear up as they go.
+
+// atOnce is the Due of a node that is at work.
+const atOnce = time.Millisecond
+
+// FallAsleep is MakeRoom for a node that will have no successor for long. So it first deletes its garbage.
+func (n *Node) FallAsleep(note wal.Bedtime) {
+	if n.phase != joined {
+		n.MakeRoom()
+		return
+	}
+	n.makingRoom, n.tidyUntil = true, n.now()+health.Absence
+	leave := func() {
+		if n.tidyUntil = 0; n.makingRoom {
+			n.MakeRoom()
+		}
+	}
+	n.reached("a node falls asleep")
+	n.access.TryWrite(store.Batch{Puts: []store.Item{note.Item(n.access.Claim.Partition)}}, func(error) {
+		if m := n.member; m != nil && n.log.Head().Root.LogIndex != 0 && (m.leader != nil || m.copier.caughtUp()) {
+			//guard:node-deletes-its-garbage-before-it-sleeps n.tables.TidyNow(leave) => leave()
+			n.tables.TidyNow(leave)
+		} else {
+			leave()
+		}
+	})
+}
+
+// StayAwake takes back FallAsleep or MakeRoom.
+func (n *Node) StayAwake() { n.makingRoom = false }
+
+// Stint returns what the node adds to its report in a shift, but for Moves.
+func (n *Node) Stint() mail.Stint {
+	s := mail.Stint{Leaving: n.makingRoom, Calls: n.calls}
+	m := n.member
+	if m == nil {
+		return s
+	}
+	manifest := m.log.Head().Root.Manifest
+	s.Snapshot = uint32(manifest.Maker) + manifest.Serial
+	if m.leader != nil {
+		s.Due = m.leader.due()
+	}
+	return s
+}
+
+// due returns how long the group can do without a leader if nobody calls it, or 0 for ever.
+func (l *leader) due() time.Duration {
+	s := l.applier.state
+	now, known := l.loggedTime()
+	if !known || !l.replayed || s.Busy() || len(l.requests) > 0 || len(l.applier.uncommitted) > 0 {
+		return atOnce
+	}
+	due := s.WorkDue()
+	// Only an anchor would show, after a lone machine's reboot, that its deadlines have passed.
+	if line := s.Timeline(); l.needsAnchors() && max(s.At(), line.Anchor.Time) < line.Awaited && (due == 0 || line.Awaited < due) {
+		due = line.Awaited
+	}
+	if due == 0 {
+		return 0
+	}
+	const longest = 365 * 24 * time.Hour
+	return time.Duration(min(max(due-now, 1), longest.Milliseconds())) * time.Millisecond
+}

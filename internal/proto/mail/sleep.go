@@ -1,0 +1,113 @@
+package mail
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// An End is where a group's log ended, by the word of the leader of a term. The zero End is unknown.
+type End struct {
+	Term     uint64 `json:"term"`
+	LogIndex uint64 `json:"log_index"`
+}
+
+// A Wake goes from a courier to the keeper of the shifts, and asks where a group runs. It is repeated until a Seat has helped.
+type Wake struct {
+	Group   group.ID
+	Courier string
+	Crew    group.Crew // where the courier has looked
+	// Called says that a call waits. Otherwise only followers do, who lack nothing up to End. They let the
+	// group sleep if its log ends there, and the courier is told if it wakes within Vigil.
+	Called bool
+	End    End
+	// Prove, unless 0, is the courier's latest serial. It asks for proof that nothing is committed beyond End.
+	Prove uint64
+}
+
+// Vigil is how long a keeper and a courier remember what they have said to each other of a sleeping group.
+const Vigil = 10 * time.Second
+
+// A Seat answers a Wake. It is a hint, but for Proved.
+type Seat struct {
+	Group group.ID
+	Crew  group.Crew // 0 if the group is asleep, or unknown
+	End   End        // at which it is asleep, if it is
+	// Proved, unless 0, is the Prove of a Wake. The store has shown that nothing beyond End was committed when that came.
+	Proved    uint64
+	IdleAfter time.Duration // 0 if groups do not sleep
+}
+
+// A Sleep goes from a keeper to a shift's slots. It is a GiveUp after which nobody runs the nodes.
+type Sleep struct {
+	Groups []Sleeper `json:"groups"`
+}
+
+// A Sleeper is one group of a Sleep.
+type Sleeper struct {
+	Group group.ID `json:"group,string"`
+	Moves uint32   `json:"moves"` // as in a GiveUp
+	End   End      `json:"end"`
+	Due   int64    `json:"due,omitempty"` // when it must be woken, in Unix milliseconds, or 0
+}
+
+// A Stint is what a node in a shift adds to its report.
+type Stint struct {
+	Moves    uint32        // of its assignment, and never 0
+	Leaving  bool          // it has been told to sleep, or has been given up
+	Calls    uint64        // that it has had as leader, but for those of followers
+	Snapshot uint32        // tells its snapshot from others
+	Due      time.Duration // until it has work that no call causes, or 0 if it never will
+}
+
+func (*Wake) kind() kind  { return kindWake }
+func (*Seat) kind() kind  { return kindSeat }
+func (*Sleep) kind() kind { return kindSleep }
+
+func (e End) encode(w *codec.Writer) {
+	w.Uint(e.Term)
+	w.Uint(e.LogIndex)
+}
+
+func (m *Wake) encode(w *codec.Writer) {
+	encodeGroup(w, m.Group)
+	w.String(m.Courier)
+	w.Uint(uint64(m.Crew))
+	w.Bool(m.Called)
+	m.End.encode(w)
+	w.Uint(m.Prove)
+}
+
+func decodeWake(r *codec.Reader) *Wake {
+	return &Wake{Group: decodeGroup(r), Courier: r.String(), Crew: group.Crew(r.Uint()), Called: r.Bool(), End: End{r.Uint(), r.Uint()}, Prove: r.Uint()}
+}
+
+func (m *Seat) encode(w *codec.Writer) {
+	encodeGroup(w, m.Group)
+	w.Uint(uint64(m.Crew))
+	m.End.encode(w)
+	w.Uint(m.Proved)
+	w.Int(m.IdleAfter.Milliseconds())
+}
+
+func decodeSeat(r *codec.Reader) *Seat {
+	return &Seat{Group: decodeGroup(r), Crew: group.Crew(r.Uint()), End: End{r.Uint(), r.Uint()}, Proved: r.Uint(), IdleAfter: milliseconds(r)}
+}
+
+func (s Stint) encode(w *codec.Writer) {
+	if w.Uint(uint64(s.Moves)); s.Moves != 0 {
+		w.Bool(s.Leaving)
+		w.Uint(s.Calls)
+		w.Uint(uint64(s.Snapshot))
+		w.Int(int64(s.Due))
+	}
+}
+
+func decodeStint(r *codec.Reader) Stint {
+	moves := uint32(r.Uint())
+	if moves == 0 {
+		return Stint{}
+	}
+	return Stint{Moves: moves, Leaving: r.Bool(), Calls: r.Uint(), Snapshot: uint32(r.Uint()), Due: time.Duration(r.Int())}
+}

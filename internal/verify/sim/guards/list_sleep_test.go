@@ -1,0 +1,85 @@
+package guards
+
+// The guards of routes that sleep.
+var sleepGuards = []guard{
+	{
+		name:    "sleeper-answers-only-follower-at-its-end",
+		test:    test{"internal/courier", "TestASleepersProofServesOnlyThoseItWasAskedFor"},
+		symptom: `is behind is told that the log ends`,
+	},
+	{
+		name:    "sleeper-is-proved-only-to-earlier-followers",
+		test:    test{"internal/courier", "TestASleepersProofServesOnlyThoseItWasAskedFor"},
+		symptom: `an old proof has served a later follower`,
+	},
+	{
+		name:    "courier-remembers-last-write-of-sleeper",
+		test:    test{"internal/courier", "TestOfASleeperOnlyTheLastWriteIsRemembered"},
+		symptom: `the last write is forgotten`,
+	},
+	{
+		name:    "suspect-record-proves-no-sleeper",
+		test:    test{"internal/keeper/provision", "TestWhichRecordsVouchForASleepersEnd"},
+		symptom: `vouches after a restart`,
+	},
+	{
+		name:    "later-term-refutes-sleeper",
+		test:    test{"internal/keeper/provision", "TestWhichRecordsVouchForASleepersEnd"},
+		symptom: `vouches after a later term`,
+	},
+	{
+		name:    "later-entry-refutes-sleeper",
+		test:    test{"internal/keeper/provision", "TestWhichRecordsVouchForASleepersEnd"},
+		symptom: `vouches after a later entry`,
+	},
+	{
+		name:    "sleeper-is-proved-by-a-majority",
+		test:    test{"internal/verify/sim", "TestAKeepersBeliefDoesNotEndASleepersLog"},
+		symptom: `which was acknowledged before it began`,
+	},
+	{
+		name:    "route-does-not-sleep-while-a-record-rejoins",
+		test:    test{"internal/verify/sim", "TestARouteStaysAwakeUntilItsRecordHasRejoined"},
+		symptom: `sleeps with a suspect record`,
+	},
+	{
+		name:    "sleeper-is-checked-for-a-write-that-raced",
+		test:    test{"internal/verify/sim", "TestATimerThatRacesWithSleepFires"},
+		symptom: `the timer fires`,
+	},
+	{
+		name:    "sleepers-note-holds-only-for-its-own-log",
+		test:    test{"internal/verify/sim", "TestATimerThatRacesWithSleepFires"},
+		symptom: `the timer fires`,
+	},
+	{
+		name:    "sleeper-is-woken-for-its-timers",
+		test:    test{"internal/verify/sim", "TestATimerWakesItsRoute"},
+		symptom: `the timer fires`,
+	},
+	{
+		name:    "sleeper-is-woken-to-trim-its-history",
+		test:    test{"internal/verify/sim", "TestASleeperGivesUpItsHistoryInTime"},
+		symptom: `the name is still stored`,
+	},
+	{
+		name:    "node-deletes-its-garbage-before-it-sleeps",
+		test:    test{"internal/verify/sim", "TestASleeperGivesUpItsHistoryInTime"},
+		symptom: `the name is still stored`,
+	},
+	{
+		name:    "sleepers-are-checked-when-their-shard-restarts",
+		test:    test{"internal/verify/sim", "TestSleepersRejoinAFewAtATime"},
+		symptom: `every record has rejoined`,
+	},
+	{
+		name:    "sleeper-is-woken-to-finish-a-move",
+		test:    test{"internal/verify/sim", "TestASleepersRecordIsMoved"},
+		symptom: `the new record has joined`,
+	},
+	{
+		name:    "node-that-falls-asleep-does-not-pass-for-woken",
+		test:    test{"internal/verify/sim", "TestACallThatRacesWithSleepCostsNoWorker"},
+		symptom: `workers were replaced|has no answer`,
+	},
+}
