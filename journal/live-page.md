@@ -11,3 +11,5 @@ With a machine dead, the page said "All 11 routes serving" in green. That was tr
 | Sleepers | A count, and any one by its name | A dot each, which is 6 MB a second for 100,000 |
 
 A seat map is read twice a second, so the page would have kept whichever route it showed awake. Where routes can sleep, it reads seats only when asked.
+
+On seven machines as processes, with 2,000 routes, sharing two busy cores while a dead one's records moved, a pulse took 0.8 s and 240 kB. The page named that machine, and showed each route turn green as it was healed.

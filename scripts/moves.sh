@@ -9,7 +9,7 @@ cd "$(dirname "$0")/.."
 
 case "${1:-}" in
 drain) flags=(--shards 8 --duration 50s) ;;
-grow) flags=(--shards 16 --duration 105s) ;;
+grow) flags=(--shards 16 --duration 160s) ;;
 comeback) flags=(--machines 11 --shard-machines 8 --move-after 5s --duration 40s) ;;
 *) sed -n '2,6p' "$0" >&2 && exit 2 ;;
 esac
