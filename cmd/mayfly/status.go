@@ -50,6 +50,11 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 				return err
 			}
 			err = printView(cmd.OutOrStdout(), view, asJSON)
+			if traffic := new(admin.Traffic); err == nil && len(args) == 0 && !asJSON {
+				if err = port.call(ctx, http.MethodGet, admin.TrafficPath, nil, traffic); err == nil {
+					err = traffic.WriteTable(cmd.OutOrStdout())
+				}
+			}
 			if err == nil && outage.Down != "" {
 				err = errors.New(outage.String())
 			}

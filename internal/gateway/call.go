@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -24,7 +25,9 @@ const (
 // A call is what one request asks for.
 type call struct {
 	Request
-	start time.Time // when all of the request was here
+	start     time.Time // when all of the request was here
+	requestID string    // the caller's own, if it gave one
+	timing    courier.Timing
 
 	route   string
 	command state.Command

@@ -23,6 +23,7 @@ type head struct {
 	events      bool        // see acceptsEvents
 	lastEventID string
 	tags        string // the values of If-None-Match
+	id          string // X-Request-Id
 }
 
 // isCondition reports whether a header makes a request depend on a state that no endpoint checks. To ignore
@@ -56,7 +57,7 @@ func (x *exchange) maxBody() int {
 // understand works out the call of an exchange that has been located. unread is what is wrong with the body, if it
 // could not be had.
 func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
-	x.start = time.Now()
+	x.start, x.requestID = time.Now(), x.id
 	wrong := x.misdirected
 	switch public := x.endpoint != nil && x.endpoint.public(); {
 	case !public && x.grant == nil && (x.endpoint == nil || !x.endpoint.Open):
@@ -69,6 +70,9 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	case !x.permitted():
 		return Forbidden(x.grant, cmp.Or(x.endpoint.Needs, auth.All), "this call")
 	case x.endpoint.Serve != nil:
+		if x.endpoint.Waits != "" && strings.Contains(x.query, x.endpoint.Waits) {
+			x.wait = maxWait
+		}
 		return nil
 	case x.conditional:
 		return errConditional
@@ -95,5 +99,5 @@ func (g *Gateway) conclude(c *call, refusal error, out *Reply) {
 	if refusal != nil {
 		out.refuse(problemOf(refusal))
 	}
-	g.metrics.count(c.endpoint, out.status, time.Since(c.start))
+	g.metrics.count(c.endpoint, out.status, g.account(c, out.status, &out.receipt))
 }

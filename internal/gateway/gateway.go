@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -56,6 +58,8 @@ type Backend struct {
 	// Dispatch is Courier.Do by callback. It never waits, and nor does done.
 	// Without it, each such call takes a goroutine.
 	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
+	// Timing describes the call whose done is running. It is set with Dispatch.
+	Timing func() courier.Timing
 
 	// Waiting, if set, returns how many calls the courier is holding back.
 	Waiting func() int
@@ -69,6 +73,8 @@ type Gateway struct {
 	gate      auth.Gate
 	metrics   *metrics
 	readiness readiness
+	began     time.Time
+	slow      slowLog
 
 	routes     sync.Map // of *route, by name
 	forgetting forgetting
@@ -93,6 +99,7 @@ type Gateway struct {
 type route struct {
 	group.Group
 	calls, large, pages, waits, watchers share
+	usage                                usage
 	rendered                             renderedPage
 	views                                views
 	owing                                atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
@@ -106,7 +113,12 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 			go func() { done(b.Courier.Do(context.Background(), g, r)) }()
 		}
 	}
+	if b.Timing == nil {
+		b.Timing = func() (unknown courier.Timing) { return }
+	}
 	g := &Gateway{
+		began:       time.Now(),
+		slow:        slowLog{pace: rate.NewLimiter(1, 5)},
 		endpoints:   compile(endpoints),
 		backend:     b,
 		security:    security,
@@ -246,7 +258,7 @@ func (g *Gateway) ask(ctx context.Context, c *call, out *Reply) error {
 	if err := g.enter(c); err != nil {
 		return err
 	}
-	o, err := g.backend.Courier.Do(ctx, c.to.Group, c.mailed())
+	o, err := g.backend.Courier.Do(courier.WithTiming(ctx, &c.timing), c.to.Group, c.mailed())
 	return g.tell(c, o, err, out)
 }
 

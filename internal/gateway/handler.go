@@ -14,7 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 )
@@ -31,7 +30,7 @@ func (x *exchange) handled() bool { return x.endpoint.Serve != nil || x.watches 
 
 // runHandler has an exchange's handler answer it, or else returns the refusal.
 func (g *Gateway) runHandler(x *exchange, body []byte, w *response, r *http.Request) (refusal error) {
-	if w.grant = x.grant; x.method == http.MethodGet { // it may stay open for days
+	if w.gateway, w.exchange = g, x; x.method == http.MethodGet { // it may stay open for days
 		ctx, cancel := x.grant.Bound(r.Context())
 		defer cancel()
 		if ctx != r.Context() {
@@ -80,7 +79,9 @@ type response struct {
 	header http.Header
 	status int
 	to     sink
-	grant  *auth.Grant
+
+	gateway  *Gateway
+	exchange *exchange
 }
 
 // A sink takes an answer. Its Write waits for a slow client, but only so long.
@@ -97,6 +98,11 @@ func (w *response) Header() http.Header { return w.header }
 func (w *response) WriteHeader(status int) {
 	if w.status == 0 {
 		w.status = status
+		r := receipt{text: make([]byte, 0, 48)}
+		w.gateway.account(&w.exchange.call, status, &r)
+		fields := r.appendFields(make([]h2.Field, 0, 2))
+		values := []string{fields[0].Value, fields[1].Value}
+		w.header["X-Request-Id"], w.header["Server-Timing"] = values[:1:1], values[1:]
 		w.to.begin(status, w.header)
 	}
 }

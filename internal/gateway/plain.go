@@ -30,9 +30,9 @@ const (
 // A plainHead is the head of an HTTP/1.1 request that can be read in only one way, and
 // that asks nothing of the protocol but one answer on a connection that stays open.
 type plainHead struct {
-	method, target           string
-	authorization, key, tags string
-	size, bodySize           int
+	method, target               string
+	authorization, key, tags, id string
+	size, bodySize               int
 }
 
 // parsePlain reports whether data begins with a whole plain head. It refuses nothing:
@@ -69,6 +69,8 @@ func parsePlain(data []byte) (h plainHead, ok bool) {
 			once = &h.key
 		case is("If-None-Match") && h.method == http.MethodGet:
 			once = &h.tags
+		case is("X-Request-Id"):
+			once = &h.id
 		case is("Connection"):
 			once = &connection
 		case is("Transfer-Encoding"), is("Expect"), is("Trailer"), isCondition(h.method, name), is("Accept") && acceptsEvents(value):
@@ -157,7 +159,7 @@ func (p *plainConn) awaitRequest(buffer []byte) bool {
 // locate finds a request's endpoint, and reports whether it can do without net/http.
 func (p *plainConn) locate(h plainHead) bool {
 	x := &p.exchange
-	x.head = head{method: h.method, grant: p.authorize(h.authorization), keys: x.keys[:0], tags: h.tags}
+	x.head = head{method: h.method, grant: p.authorize(h.authorization), keys: x.keys[:0], tags: h.tags, id: h.id}
 	x.path, x.query, _ = strings.Cut(h.target, "?")
 	if h.key != "" {
 		x.keys = append(x.keys, h.key)
@@ -186,6 +188,7 @@ func (p *plainConn) serve(h plainHead) {
 
 // decided runs on the courier's loop. It answers there, unless there are other cores to do that.
 func (p *plainConn) decided(o state.Outcome, err error) {
+	p.timing = p.gateway.backend.Timing()
 	if runtime.GOMAXPROCS(0) == 1 {
 		p.answer(o, err)
 	} else {
@@ -269,7 +272,7 @@ func (r *Reply) appendHead(b []byte, now time.Time, last bool) []byte {
 	if r.status != http.StatusNotModified && r.status != http.StatusNoContent {
 		b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), int64(len(r.json)), 10)
 	}
-	for _, f := range r.appendHeaders(make([]h2.Field, 0, 4)) {
+	for _, f := range r.appendHeaders(make([]h2.Field, 0, usualFields)) {
 		b = append(appendCanonical(append(b, "\r\n"...), f.Name), ": "...)
 		b = append(b, f.Value...)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -22,6 +23,8 @@ type Reply struct {
 	placed int    // where json goes on after the index and time
 	json   []byte
 	wire   []byte // all of it, as plain HTTP/1.1
+
+	receipt receipt
 }
 
 // An answer is written and sent in one go, so a few warm buffers serve all the
@@ -57,7 +60,10 @@ func (r *Reply) header() (name, value string) {
 	return "", ""
 }
 
-// appendHeaders appends all but Date and Content-Length.
+// usualFields is room for what appendHeaders appends.
+const usualFields = 6
+
+// appendHeaders appends all but Date and Content-Length. They hold until the Reply is released.
 func (r *Reply) appendHeaders(fields []h2.Field) []h2.Field {
 	if r.status != http.StatusNotModified && r.status != http.StatusNoContent {
 		fields = append(fields, h2.Field{Name: "content-type", Value: r.contentType()})
@@ -65,13 +71,13 @@ func (r *Reply) appendHeaders(fields []h2.Field) []h2.Field {
 	if name, value := r.header(); name != "" {
 		fields = append(fields, h2.Field{Name: name, Value: value})
 	}
-	return append(fields, r.extra...)
+	return r.receipt.appendFields(append(fields, r.extra...))
 }
 
 func (r *Reply) writeTo(w http.ResponseWriter) {
 	w.Header().Set("Content-Length", strconv.Itoa(len(r.json)))
 	for _, f := range r.appendHeaders(nil) {
-		w.Header().Set(f.Name, f.Value)
+		w.Header().Set(f.Name, strings.Clone(f.Value))
 	}
 	w.WriteHeader(r.status)
 	w.Write(r.json)

@@ -40,4 +40,4 @@ func Forbidden(g *auth.Grant, lacks auth.Right, over string) error {
 }
 
 // GrantOf returns the rights of the caller to whom an [Endpoint.Serve] is to write.
-func GrantOf(w http.ResponseWriter) *auth.Grant { return w.(*response).grant }
+func GrantOf(w http.ResponseWriter) *auth.Grant { return w.(*response).exchange.grant }

@@ -141,7 +141,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	createStreams := func(ctx context.Context) error {
 		return admin.Do(ctx, http.MethodPut, cfg.Admin, StreamGroupsPath, nil, nil)
 	}
-	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Ready: ready, CreateStreams: createStreams, Final: routes.Final, Dispatch: carrier.Dispatch, Waiting: carrier.Waiting}, cfg.Security, cfg.Limits)
+	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Ready: ready, CreateStreams: createStreams, Final: routes.Final, Dispatch: carrier.Dispatch, Timing: carrier.Timing, Waiting: carrier.Waiting}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
 	go routes.Watch(ctx)
@@ -153,6 +153,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	if cfg.Internal != "" {
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", g.Metrics())
+		mux.HandleFunc("GET "+TrafficPath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, g.Traffic()) })
 		servers.Go(func() error { return httpjson.Serve(ctx, cfg.Internal, cfg.InternalSecurity, mux) })
 	}
 	return servers.Wait()

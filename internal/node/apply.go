@@ -63,6 +63,7 @@ type execution struct {
 	outcomes []state.Outcome // one for each command
 	writes   []heldWrite     // those commands and the failed ones, if this leader proposed the entry
 	reads    uint64          // how many had arrived before it did
+	proposed time.Duration   // and when that was
 }
 
 // openApplier must be called only on a node whose program has the group's machine.

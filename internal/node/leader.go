@@ -51,7 +51,7 @@ type leader struct {
 	began     time.Duration
 	replayed  bool // it has applied and committed all that earlier leaders logged
 
-	requests  map[requestID]bool // all that wait, so that a repeat adds nothing
+	requests  map[requestID]stay // all that wait, so that a repeat adds nothing
 	proposer                     // of the writes among them
 	readIndex readIndex          // of the reads
 	tail      tail               // the requests that wait for new decisions, which are not among them
@@ -91,6 +91,9 @@ type proposer struct {
 	pace  time.Duration // from then until the next may be
 	pacer *loop.Timer
 
+	// For dismiss: when the entry last acknowledged was proposed, and when an entry last waited for the state.
+	acknowledged, stateBehind time.Duration
+
 	executing *loop.Chore // see applier.replaying
 }
 
@@ -105,7 +108,7 @@ func (m *member) becomeLeader() {
 	l := &leader{
 		node: m.Node, member: m, job: m.job.Job(), replica: m.replica, log: m.log, applier: m.openApplier(),
 		term: m.replica.Term, termStart: m.log.Head().Last,
-		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
+		began: m.now(), moved: m.now(), requests: map[requestID]stay{},
 	}
 	l.pacer, l.executing = l.job.Loop.NewTimer(l.propose), l.job.Loop.NewChore(l.propose)
 	//guard:new-leader-goes-on-at-logs-highest-version _, l.version = m.eligibility.versions() => l.version, _ = m.eligibility.versions()
@@ -166,12 +169,13 @@ func (l *leader) serve(request *mail.Request) {
 	}
 	l.work++
 	write := request.Verb == mail.Write
+	_, repeated := l.requests[idOf(request)]
 	switch {
 	case !l.hearsay.admits(request.Committed) && l.hearsay.disputed():
 		l.node.notifyWhenLeaderKnown(request.Courier)
 	case request.Verb.Waits():
 		l.tail.add(request)
-	case l.requests[idOf(request)]:
+	case repeated:
 	case len(l.requests) >= maxRequests, write && l.full(request):
 		l.node.reached("busy")
 		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
@@ -200,7 +204,7 @@ func (l *leader) begin(request *mail.Request, number uint64) {
 
 // await notes a request that will be given to answer, unless the leader steps down first.
 func (l *leader) await(request *mail.Request) {
-	l.requests[idOf(request)] = true
+	l.requests[idOf(request)] = stay{arrived: l.now()}
 	l.watchdog.asked(request)
 }
 
@@ -304,7 +308,7 @@ func (l *leader) propose() {
 	} else if e = l.execute(&draft); len(e.writes) == 0 && !l.tickDue && stamped {
 		return
 	}
-	e.written = l.applier.state.Written()
+	e.written, e.proposed = l.applier.state.Written(), l.now()
 	batch := draft.Close(l.term)
 	l.hearsay.since = cmp.Or(l.hearsay.since, max(timestamp, l.applier.state.At()))
 	e.logIndex, e.commands, e.reads = l.log.Head().Last+1, batch.Commands, l.readIndex.cover()
@@ -350,6 +354,7 @@ func (l *leader) execute(draft *rsm.Draft) *execution {
 		case !ok:
 			l.node.reached("write waits for a fetch")
 			l.awaitingFetch = append(l.awaitingFetch, request)
+			l.missed(request)
 		//guard:failure-is-answered-only-after-commit o.Status == state.Overloaded, o.Status == state.Failed
 		case o.Status == state.Overloaded:
 			l.answer(request, o)
@@ -386,7 +391,7 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 	if request.Verb == mail.Write {
 		l.backlog -= request.Size()
 	}
-	delete(l.requests, idOf(request))
+	stayed := l.dismiss(request)
 	l.watchdog.answered(request)
 	if o.Status == state.Overloaded {
 		l.node.reached("no bandwidth for a call's fetches")
@@ -397,13 +402,14 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 		l.applier.answered = true
 		l.node.report.BytesToAnswer = l.node.report.BytesRead - l.applier.bytesRead
 	}
-	l.member.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o, Committed: l.committed()})
+	l.member.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o, Stay: stayed, Committed: l.committed()})
 }
 
 // acknowledge answers the writes of an entry that is committed. This is the moment at
 // which a write is saved. The commit also proves that this node led when it proposed
 // the entry, which is all that the reads before it wait for.
 func (l *leader) acknowledge(e *execution) {
+	l.acknowledged = e.proposed
 	for _, w := range e.writes {
 		l.complete(w)
 	}
@@ -442,7 +448,7 @@ func (l *leader) progress() {
 		l.node.cfg.Changed()
 	}
 	if l.awaitingState && l.stateReady() {
-		l.awaitingState = false
+		l.awaitingState, l.stateBehind = false, l.now()
 		l.schedule()
 	}
 	l.hearsay.retry()

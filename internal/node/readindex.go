@@ -105,6 +105,7 @@ func (ri *readIndex) enqueue(q read) {
 	if !ri.evaluating.MayStep() {
 		ri.untried = append(ri.untried, q)
 	} else if !ri.evaluate(&q) {
+		ri.leader.missed(q.Request)
 		ri.waiting = append(ri.waiting, q)
 	} else if q.number <= ri.confirmed {
 		ri.answer()

@@ -60,6 +60,7 @@ type Server struct {
 	routes    view[Routes]
 	processes view[Processes]
 	totals    view[Totals]
+	traffic   view[Traffic]
 	summaries view[[]reply[keeper.Summary]]
 	pulse     view[live.Pulse]
 	ready     view[error]
@@ -88,6 +89,7 @@ func New(cfg Config, t topology.Topology) *Server {
 	s.routes.gather, s.processes.gather, s.totals.gather = s.gatherRoutes, s.gatherProcesses, s.gatherTotals
 	s.summaries.gather, s.ready.gather, s.healthy.gather = s.gatherSummaries, s.checkReady, s.checkHealth
 	s.pulse.gather = s.gatherPulse
+	s.traffic.gather = s.gatherTraffic
 	s.SetTopology(t)
 	return s
 }
@@ -134,6 +136,7 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.HandleFunc("GET "+JoinPath, s.getDoor)
 	api.Handle("GET /v1/processes", &s.processes)
 	api.Handle("GET /v1/totals", &s.totals)
+	api.Handle("GET "+TrafficPath, &s.traffic)
 	api.Handle("GET /metrics", s.metrics())
 
 	api.HandleFunc("POST /v1/signals", s.postSignals)

@@ -32,6 +32,7 @@ var monitored = map[string]bool{
 	"GET " + OutagePath:      true,
 	"GET " + MachinesPath:    true,
 	"GET " + ShardsPath:      true,
+	"GET " + TrafficPath:     true,
 	"GET " + JoinPath:        true,
 }
 
