@@ -140,7 +140,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 
 	case topology.Launcher:
 		return child, launcher.Config{
-			Listen: listen, Security: l.control, Host: s.Host, Up: m.control(), UpSecurity: l.control.Client(),
+			Listen: listen, Security: l.control, Host: s.Host, Zone: s.Zone, Up: m.control(), UpSecurity: l.control.Client(),
 			Alone:  len(m.topology.List.Machines) == 1,
 			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart, Capacity: m.launcherCapacity(),
 			Weather: platform.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
@@ -172,7 +172,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		return child, gateway.Config{
 			Listen: d.bind, Shared: shared, Security: l.booking, Internal: control, InternalSecurity: l.control,
 			Admin: m.control(), AdminSecurity: l.control.Client(),
-			Host: s.Host, Mail: mail, Catalog: catalog.Config{Cluster: m.cluster},
+			Host: s.Host, Zone: s.Zone, Mail: mail, Catalog: catalog.Config{Cluster: m.cluster},
 		}
 	}
 	panic("unknown kind of server: " + s.Kind)

@@ -39,8 +39,9 @@ type Config struct {
 	Admin         string        `json:"admin,omitempty"`
 	AdminSecurity auth.Security `json:"admin_security"`
 
-	// Host is the name of the gateway's machine in the cluster.
+	// Host is the name of the gateway's machine in the cluster, and Zone that machine's zone.
 	Host string `json:"host,omitempty"`
+	Zone string `json:"zone,omitempty"`
 
 	Mail    natsbox.Config `json:"mail"`
 	Catalog catalog.Config `json:"catalog"`
@@ -122,6 +123,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 		return err
 	}
 	defer post.Close()
+	post.SetPlace(cfg.Host, cfg.Zone)
 
 	// The courier outlives ctx, to answer the calls that are draining.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))

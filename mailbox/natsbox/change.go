@@ -51,6 +51,7 @@ func (p *Post) setLists(lists []*list) {
 	}
 	before := p.servers
 	p.lists, p.servers = lists, nil
+	p.locateServers()
 	for _, l := range lists {
 		p.servers = appendNew(p.servers, l.servers...)
 	}

@@ -192,10 +192,11 @@ func (ln *lane) choose(now time.Duration) ([]*server, mark) {
 	return ln.those(wanted, len(ln.ways)), ln.markFor(best, now)
 }
 
-// best returns the first of the fit ways that nobody finds slow, or else the least bad.
+// best returns the first of the nearest fit ways that nobody finds slow, or else the least bad. A spare is never
+// chosen for being near, since the listeners may not be there.
 func (ln *lane) best(now time.Duration, fit func(way) bool) (best *server) {
 	var least float64
-	for _, w := range ln.ways {
+	for i, w := range ln.ways {
 		if !fit(w) {
 			continue
 		}
@@ -206,7 +207,7 @@ func (ln *lane) best(now time.Duration, fit func(way) bool) (best *server) {
 		case w.slow.stands(ln.heard):
 			badness = w.blame
 		}
-		if best == nil || badness < least {
+		if best == nil || badness < least || badness == least && i < handSize && w.nearness > best.nearness {
 			best, least = w.server, badness
 		}
 	}

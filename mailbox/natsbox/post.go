@@ -42,6 +42,7 @@ type Post struct {
 	lists   []*list    // the newest first
 	servers []*server  // of all those
 	lanes   map[mailbox.Lane]*lane
+	place   place
 	// A hub is a post that listens on every lane. It is connected to every server, and times them.
 	hub        bool
 	everywhere []*listener

@@ -37,6 +37,7 @@ type server struct {
 	url, address string
 	hash         uint64 // of its address
 	tag          string // its name in subjects and marks
+	nearness     int    // to the post; see place
 
 	line    *line // while it has holders
 	holders int

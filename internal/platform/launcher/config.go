@@ -22,7 +22,8 @@ import (
 type Config struct {
 	Listen   string        `json:"listen"` // host:port
 	Security auth.Security `json:"security"`
-	Host     string        `json:"host"` // the machine's name; the default is the kernel's
+	Host     string        `json:"host"`           // the machine's name; the default is the kernel's
+	Zone     string        `json:"zone,omitempty"` // of that machine, for its workers
 	// Up, if set, is the host:port at which the machine's clock is checked; see [platform.ClockPath].
 	Up         string        `json:"up,omitempty"`
 	UpSecurity auth.Security `json:"up_security,omitzero"`

@@ -331,7 +331,7 @@ func (l *launcher) olderIsStarting(w *worker) bool {
 	return false
 }
 
-var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvDeadline, invocation.EnvBoard, "GOMAXPROCS"}
+var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvZone, invocation.EnvDeadline, invocation.EnvBoard, "GOMAXPROCS"}
 
 func (l *launcher) start(w *worker) (born time.Time, err error) {
 	output, lastWords := l.output()
@@ -342,6 +342,7 @@ func (l *launcher) start(w *worker) (born time.Time, err error) {
 		return append(l.env,
 			invocation.EnvWorker+"="+w.ID,
 			invocation.EnvHost+"="+w.Host,
+			invocation.EnvZone+"="+l.cfg.Zone,
 			invocation.EnvDeadline+"="+strconv.FormatInt(born.Add(w.told).UnixMilli(), 10),
 			"GOMAXPROCS=1") // however many nodes it has, a worker is one loop
 	})

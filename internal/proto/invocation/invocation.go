@@ -79,6 +79,7 @@ func (a Assignment) Check(slot group.Slot) error {
 const (
 	EnvWorker   = "MAYFLY_WORKER"   // the process's name
 	EnvHost     = "MAYFLY_HOST"     // its host's name
+	EnvZone     = "MAYFLY_ZONE"     // that host's zone, or empty
 	EnvDeadline = "MAYFLY_DEADLINE" // when it will be killed, in Unix milliseconds
 	EnvBoard    = "MAYFLY_BOARD"    // the number of the open file that holds a vouch.Board, if there is one
 )
