@@ -28,6 +28,7 @@ type gate struct {
 	turns    []*line       // one whose group has moved to another gate is skipped
 	heard    time.Duration // when a call was last answered
 	newest   time.Duration // when the latest of those was sent
+	tellers  mail.Tellers  // as that answer named them
 	pump     func()
 	deferred bool
 }
@@ -116,7 +117,9 @@ func (c *Courier) pass(k *call) {
 	k.queue.push(k)
 	g.inFlight++
 	k.timer.Reset(min(k.wait, k.began+Deadline-k.sent))
+	c.cue(k)
 	c.ask(k)
+	k.Nonce = 0
 }
 
 // release gives up a call's place in its window. One that is late has none, or a group that is down would shut out the rest.
@@ -142,6 +145,7 @@ func (c *Courier) overdue(k *call) {
 	}
 	k.passed.came-- // it waits for something other than room
 	k.line().late++
+	k.passed.tellers = mail.Tellers{}
 	c.release(k)
 }
 

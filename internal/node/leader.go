@@ -188,13 +188,13 @@ func (l *leader) serve(request *mail.Request) {
 	}
 }
 
-// begin sets to work on a request that has been through the lobby. A read may have its number already.
-func (l *leader) begin(request *mail.Request, number uint64) {
+// begin sets to work on a request that need not wait for the time, or no longer.
+func (l *leader) begin(request *mail.Request) {
 	switch request.Verb {
 	case mail.Write:
 		l.admit(request)
 	case mail.Read, mail.History:
-		l.readIndex.add(request, number)
+		l.readIndex.add(request, 0)
 	case mail.Upgrade:
 		l.upgrade(request)
 	case mail.AcceptDivergence:
@@ -402,7 +402,7 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 		l.applier.answered = true
 		l.node.report.BytesToAnswer = l.node.report.BytesRead - l.applier.bytesRead
 	}
-	l.member.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o, Stay: stayed, Committed: l.committed()})
+	l.member.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o, Stay: stayed, Committed: l.committed(), Tellers: l.tellers()})
 }
 
 // acknowledge answers the writes of an entry that is committed. This is the moment at

@@ -23,7 +23,8 @@ const PathAsksTime = "a request waits for the time"
 // committed whatever the leader learns later, and a follower cannot tell it from a late letter.
 //
 // All the leaders that share a clock share a lobby, and one round serves them all. Any message from a
-// peer tells the time, so a read whose proof goes in frames needs no round at all.
+// peer tells the time, so a read whose proof goes in frames needs no round at all. Nor does a write whose courier
+// has had the time told: see cue.go.
 type lobby struct {
 	clock   *clock
 	crew    Crew
@@ -32,14 +33,29 @@ type lobby struct {
 	asked   time.Duration // a round serves all that came before it
 	again   time.Duration // when one last left, if that was before the answers to that had come
 	few     []group.Node  // the peers that it went to, unless it went to all
+	widen   bool          // the next goes to all
 	timer   *loop.Timer
+	cues
 }
 
 type arrival struct {
 	leader  *leader
 	request *mail.Request
 	at      time.Duration
-	number  uint64 // of a read, whose confirmation is under way meanwhile
+	number  uint64 // of a read, which is evaluated and confirmed meanwhile
+	nonce   uint64 // of a write that came with cues
+}
+
+// leave sets to work on a request that has been taken out of the lobby.
+func (a arrival) leave() {
+	l := a.leader
+	switch l.inLobby--; {
+	case l.job.Loop.Closed():
+	case a.number != 0:
+		l.readIndex.leftLobby(a.number)
+	default:
+		l.begin(a.request)
+	}
 }
 
 // receive begins a request that the leader has taken on, at once if nobody could show a freeze.
@@ -47,15 +63,25 @@ func (l *leader) receive(r *mail.Request) {
 	b, c := l.node.lobby, l.node.clock
 	//guard:request-from-another-machine-waits-for-peers-clocks c.selfSufficient(l.now()) => r.Host != c.host || c.selfSufficient(l.now())
 	if c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) {
-		l.begin(r, 0)
+		l.begin(r)
 		return
 	}
-	a := arrival{leader: l, request: r, at: c.moment()}
+	if r.Nonce != 0 {
+		l.node.reached(PathCued)
+	}
+	if b.borneOut(r.Nonce) {
+		l.node.reached(PathBorneOut)
+		l.begin(r)
+		return
+	}
+	a := arrival{leader: l, request: r, at: c.moment(), nonce: r.Nonce}
 	if r.Verb == mail.Read || r.Verb == mail.History {
 		a.number = l.readIndex.number()
+		l.readIndex.add(r, a.number)
 		l.readIndex.schedule()
 	}
-	if a.number == 0 || !l.readIndex.framed() {
+	// A crowded worker's rounds ride in frames that leave anyway, so they race the cues.
+	if (a.number == 0 || !l.readIndex.framed()) && (a.nonce == 0 || l.node.crowded()) {
 		b.wanted = a.at
 	}
 	l.inLobby++
@@ -99,10 +125,9 @@ func (b *lobby) serve() {
 			return
 		}
 		b.waiting[0], b.waiting = arrival{}, b.waiting[1:]
-		if l.inLobby--; !l.job.Loop.Closed() {
-			l.begin(first.request, first.number)
-		}
+		first.leave()
 	}
+	b.widen = false
 	b.timer.Stop()
 }
 
@@ -111,9 +136,10 @@ func (b *lobby) serve() {
 // None leaves while the answers to heartbeats may be on their way, so in slow mail the ticks do the asking.
 func (b *lobby) askTime(first arrival) {
 	l, now, delay := first.leader, b.clock.loop.Now(), b.crew.Delay()
+	b.widen = b.giveUpCues() || b.widen
 	next := l.beat + 2*delay
 	if b.wanted < first.at {
-		next = max(next, first.at+health.Call+2*delay) // the answers to its proof will probably do
+		next = max(next, first.at+health.Call+2*delay) // its cues, or the answers to its proof, will probably do
 	}
 	if b.asked < first.at {
 		b.asked = max(b.asked, b.again)
@@ -122,16 +148,16 @@ func (b *lobby) askTime(first arrival) {
 	case now < next:
 		b.timer.Within(next - now)
 		return
-	case b.asked < first.at:
+	case b.asked < first.at && !b.widen:
 		followers := b.clock.since(l.began) // the last leader may have left
 		b.few = followers.quickest(now)
 		b.asked = b.ask(l)
-	case now >= b.roundOverdue(), b.few != nil && b.awaitsStragglers():
+	case b.asked < first.at, now >= b.roundOverdue(), b.few != nil && b.awaitsStragglers():
 		// The peers may have no node of the first request's group.
 		if last := b.waiting[len(b.waiting)-1].leader; !last.job.Loop.Closed() {
 			l = last
 		}
-		b.few = nil
+		b.few, b.widen = nil, false
 		b.asked = b.ask(l)
 	case l.node.crowded() && b.wanted > max(b.asked, b.again) && now >= max(b.asked, b.again)+delay/4:
 		b.again = b.ask(l) // in frames that leave anyway

@@ -43,6 +43,7 @@ const (
 // A read is evaluated as soon as it can be, while its confirmation is under way. The state
 // then holds all that was committed when the read arrived, and perhaps entries that
 // are not committed yet. So the answer also waits for the commit of the last of those.
+// It does not wait in the lobby to be evaluated, or it would see more of them. Its outcome does: see checkTimes.
 type readIndex struct {
 	leader    *leader
 	untried   []read // for which the turn had no time
@@ -52,6 +53,9 @@ type readIndex struct {
 
 	// Reads are numbered from 1 as they arrive, and each confirmation is for a prefix.
 	arrived, covered, confirmed uint64
+
+	timed   uint64 // the last that has left the lobby
+	checker *loop.Timer
 
 	origin uint64                     // is added to the numbers that peers echo; it is random, so no other leader's pass
 	proved [group.MaxNodes + 1]uint64 // by node
@@ -69,17 +73,21 @@ type read struct {
 	number uint64
 	need   uint64 // the log index to apply before it is evaluated
 	ticked bool   // it has had the time brought up to date
+	early  bool   // it came through the lobby, and has yet to be compared with the time that it waited for
 
 	outcome  state.Outcome
 	logIndex uint64 // of the last entry that the outcome reflects
+	until    int64  // the logged time at which the outcome ends, or 0
 }
 
 func (ri *readIndex) start(l *leader) {
 	ri.leader, ri.last = l, -confirmPace
 	ri.timer = l.job.Loop.NewTimer(ri.begin)
+	ri.checker = l.job.Loop.NewTimer(ri.checkTimes)
 	ri.evaluating = l.job.Loop.NewChore(ri.evaluateUntried)
 }
 
+// add takes a read. One that waits in the lobby has its number already.
 func (ri *readIndex) add(request *mail.Request, number uint64) {
 	l := ri.leader
 	if s := l.applier.state; request.Verb == mail.Read && s.LogIndex() < l.termStart && l.job.Loop.Spare() {
@@ -87,7 +95,7 @@ func (ri *readIndex) add(request *mail.Request, number uint64) {
 	}
 	// Whatever an earlier leader acknowledged lies before this term's first entry.
 	//guard:new-leader-applies-before-it-reads l.termStart => l.replica.Commit
-	ri.enqueue(read{Request: request, number: number, need: l.termStart})
+	ri.enqueue(read{Request: request, number: number, early: number != 0, need: l.termStart})
 }
 
 // addAfterTick takes a request that is answered once one more entry is committed.
@@ -107,8 +115,35 @@ func (ri *readIndex) enqueue(q read) {
 	} else if !ri.evaluate(&q) {
 		ri.leader.missed(q.Request)
 		ri.waiting = append(ri.waiting, q)
-	} else if q.number <= ri.confirmed {
-		ri.answer()
+	}
+}
+
+// leftLobby is told that the time is known for the reads up to a number.
+func (ri *readIndex) leftLobby(number uint64) {
+	ri.timed = number
+	ri.checker.Within(0)
+}
+
+// checkTimes lets those reads' outcomes go, if they hold at that time. Otherwise they are evaluated again.
+func (ri *readIndex) checkTimes() {
+	left := ri.evaluated[:0]
+	for _, q := range ri.evaluated {
+		if q.early && q.number <= ri.timed {
+			q.early = false
+			//guard:early-read-is-compared-with-confirmed-time false
+			if !ri.holdsNow(&q) {
+				ri.held, q.outcome = ri.held-len(q.outcome.Answer), state.Outcome{}
+				ri.waiting = append(ri.waiting, q)
+				continue
+			}
+		}
+		left = append(left, q)
+	}
+	clear(ri.evaluated[len(left):])
+	ri.evaluated = left
+	wasFull := ri.held >= maxHeld
+	if ri.answer(); wasFull {
+		ri.evaluateWaiting()
 	}
 }
 
@@ -239,7 +274,8 @@ func (ri *readIndex) answer() {
 	left := ri.evaluated[:0]
 	for _, q := range ri.evaluated {
 		//guard:read-shows-only-what-is-committed q.logIndex > l.replica.Commit => false
-		if q.number > ri.confirmed || q.logIndex > l.replica.Commit {
+		//guard:read-waits-for-peers-clocks q.early => false
+		if q.early || q.number > ri.confirmed || q.logIndex > l.replica.Commit {
 			left = append(left, q)
 			continue
 		}
@@ -299,23 +335,35 @@ func (ri *readIndex) evaluate(q *read) bool {
 		l.answer(q.Request, o) // a refusal tells nothing of the state, so it needs no confirmation
 		return true
 	}
-	if until != 0 && !q.ticked {
-		// Time passes only in the log. If it has passed on the clock, log it.
-		now, known := l.loggedTime()
-		if !known || now >= until {
+	q.outcome, q.until, q.early = o, until, q.early && q.number > ri.timed
+	if !q.early && !ri.holdsNow(q) {
+		q.outcome = state.Outcome{}
+		return false
+	}
+	//guard:read-waits-for-entries-that-it-saw-however-late s.LogIndex() => max(q.logIndex, q.need)
+	q.logIndex = s.LogIndex()
+	ri.held += len(o.Answer)
+	ri.evaluated = append(ri.evaluated, *q)
+	return true
+}
+
+// holdsNow reports whether a read's outcome is still good. Time passes only in the log, so if it
+// has passed on the clock, the read waits for an entry that logs it.
+func (ri *readIndex) holdsNow(q *read) bool {
+	if q.until == 0 {
+		return true
+	}
+	l, now := ri.leader, q.outcome.At
+	if !q.ticked {
+		var known bool
+		if now, known = l.loggedTime(); !known || now >= q.until {
 			l.node.reached("read logs a tick")
 			q.ticked, q.need = true, l.log.Head().Last+1
 			l.logTick()
 			return false
 		}
-		o.Lasts = lasts(now, until)
-	} else if until != 0 {
-		o.Lasts = lasts(o.At, until)
 	}
-	//guard:read-waits-for-entries-that-it-saw-however-late s.LogIndex() => max(q.logIndex, q.need)
-	q.outcome, q.logIndex = o, s.LogIndex()
-	ri.held += len(o.Answer)
-	ri.evaluated = append(ri.evaluated, *q)
+	q.outcome.Lasts = lasts(now, q.until)
 	return true
 }
 

@@ -101,6 +101,10 @@ func describeMessage(message mail.Message) string {
 		return fmt.Sprintf("r%v %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "find leader", "upgrade", "accept divergence", "follow", "tail", "remind"), m.Serial, m.Scope, m.ID)
 	case *mail.Reply:
 		return fmt.Sprintf("r%v %s #%d leader=%d term=%d", m.Group, name(m.Verdict, "", "answered", "not leader", "busy"), m.Serial, m.Leader, m.Term)
+	case *mail.Cue:
+		return fmt.Sprintf("r%v cue %x for %d", m.Group, m.Nonce, m.Leader)
+	case *mail.CuedTime:
+		return fmt.Sprintf("r%v cued time %x", m.Group, m.Nonce)
 	case *mail.Pulse:
 		return fmt.Sprintf("pulse lag=%v", m.Lag.Round(ms))
 	case *mail.Report:

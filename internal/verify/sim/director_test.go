@@ -207,7 +207,13 @@ func to(ks ...*instance) match {
 	}
 }
 
-func peer(p *packet) bool { _, ok := p.message.(*mail.Peer); return ok }
+func peer(p *packet) bool {
+	switch p.message.(type) {
+	case *mail.Peer, *mail.CuedTime:
+		return true
+	}
+	return false
+}
 
 // relayed matches a courier's request or its reply, on its way from one worker to another.
 func relayed(p *packet) bool {

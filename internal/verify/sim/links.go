@@ -164,8 +164,10 @@ func (l letter) traffic() (kinds traffic) {
 
 func trafficOf(message mail.Message) traffic {
 	switch m := message.(type) {
-	case *mail.Request, *mail.Reply:
+	case *mail.Request, *mail.Reply, *mail.Cue:
 		return clientMail
+	case *mail.CuedTime:
+		return ackMail
 	case *mail.Pulse:
 		return 0 // it rides in letters of every kind, and shares their fate
 	case *mail.Peer:

@@ -101,7 +101,7 @@ func (k *instance) Reached(who node.Who, path string) {
 	if r := k.w.route(who.Group); path == "a courier knows of an entry that the log lacks" && !r.ruined {
 		k.w.fail(Survival, "%s gives up its record on a courier's word, and %s has lost nothing", k, r.Name)
 	}
-	if path == node.PathAsksTime {
+	if path == node.PathAsksTime || path == node.PathCued {
 		k.w.noteRound(k.w.route(who.Group))
 	}
 	k.w.say(k.name, "%s", path)

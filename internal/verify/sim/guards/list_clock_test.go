@@ -33,6 +33,41 @@ var clockGuards = []guard{
 		symptom: `the time is \d+ ms behind, with \d+ nodes heard`,
 	},
 	{
+		name:    "cued-clocks-bear-out-time",
+		test:    test{"internal/verify/sim", "TestCuedClocksLetNoFrozenLeaderStampLate/alone"},
+		symptom: `UNSAFE: logged time: .* before it began`,
+	},
+	{
+		name:    "cued-clocks-are-quorum",
+		test:    test{"internal/verify/sim", "TestCuedClocksLetNoFrozenLeaderStampLate/with a teller"},
+		symptom: `UNSAFE: logged time: .* before it began`,
+	},
+	{
+		name:    "cued-clocks-count-once-for-each-machine",
+		test:    test{"internal/verify/sim", "TestCuedClocksLetNoFrozenLeaderStampLate/with two tellers on one machine"},
+		symptom: `UNSAFE: logged time: .* before it began`,
+	},
+	{
+		name:    "each-cue-has-its-own-nonce",
+		test:    test{"internal/verify/sim", "TestCuedClocksLetNoFrozenLeaderStampLate/alone"},
+		symptom: `UNSAFE: logged time: .* before it began`,
+	},
+	{
+		name:    "cued-time-is-for-its-own-write",
+		test:    test{"internal/node", "TestACuedTimeIsOnlyForItsOwnWrite"},
+		symptom: `another write goes on`,
+	},
+	{
+		name:    "early-read-is-compared-with-confirmed-time",
+		test:    test{"internal/verify/sim", "TestAFrozenLeaderShowsNoHoldThatHasExpired"},
+		symptom: `UNSAFE: logged time: .* shows a hold that expired`,
+	},
+	{
+		name:    "read-waits-for-peers-clocks",
+		test:    test{"internal/verify/sim", "TestAFrozenLeaderShowsNoHoldThatHasExpired"},
+		symptom: `UNSAFE: logged time: .* shows a hold that expired`,
+	},
+	{
 		name: "logged-time-follows-majority",
 	},
 	{
