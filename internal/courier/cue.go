@@ -5,10 +5,11 @@ import "github.com/ferrybook/mayfly/internal/proto/mail"
 // cue has the followers that a leader has named tell it the time for a write that is about to leave.
 // That is one letter sooner than the leader could ask them: see node/cue.go.
 //
-// A repeat gets none. Something is wrong by then, and more mail would not help.
+// A repeat gets none. Something is wrong by then, and more mail would not help. Nor does a call
+// to a group that has never answered, whose leader is a guess.
 func (c *Courier) cue(k *call) {
 	d := k.to
-	if k.Verb != mail.Write || d.relay != 0 || d.gate.tellers == (mail.Tellers{}) {
+	if k.Verb != mail.Write || d.relay != 0 || d.answered < 0 || d.gate.tellers == (mail.Tellers{}) {
 		return
 	}
 	// A courier that is resumed from a snapshot of its memory draws the same numbers again, but not at the same nanosecond.

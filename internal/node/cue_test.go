@@ -9,7 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-func TestACuedTimeIsOnlyForItsOwnWrite(t *testing.T) {
+func TestWhichCuedTimesLetAWriteGoOn(t *testing.T) {
 	const wall, nonce = 1_800_000_000_000, 77
 	l := loop.New(1)
 	l.Turn(time.Hour, wall)
@@ -28,5 +28,8 @@ func TestACuedTimeIsOnlyForItsOwnWrite(t *testing.T) {
 	}
 	if b.borneOut(nonce + maxCued) {
 		t.Error("another write goes on")
+	}
+	if b.note(&mail.CuedTime{Nonce: nonce, From: 3, Host: 2, Wall: wall}); b.borneOut(nonce) {
+		t.Error("two machines let the write go on")
 	}
 }

@@ -39,10 +39,10 @@ func TestAWriteTakesSixStepsFromItsGateway(t *testing.T) {
 	})
 }
 
-// The leader, the gateway and some followers hide one freeze. Those followers tell the time first, and are too few machines for a quorum.
+// The leader, the gateway and perhaps a follower hide one freeze. That follower tells the time first.
 func TestCuedClocksLetNoFrozenLeaderStampLate(t *testing.T) {
 	const freeze = 30 * time.Second
-	for name, tellers := range map[string][]group.Node{"alone": nil, "with a teller": {B}, "with two tellers on one machine": {B, C}} {
+	for name, tellers := range map[string][]group.Node{"alone": nil, "with a teller": {B}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *stage) {
 				s.strictTime = true
@@ -70,7 +70,8 @@ func TestCuedClocksLetNoFrozenLeaderStampLate(t *testing.T) {
 				}
 
 				cues := s.bar(cue)
-				held := s.ask(0, "s1", hold)
+				op := s.r.operation("s1", hold)
+				s.begin(op, s.gateways[0], func() {})
 				s.must("the gateway sends cues", func() bool { return len(cues.kept) > 0 })
 				first := cues.kept[0]
 				for _, n := range tellers { // whichever the leader has named
@@ -78,7 +79,11 @@ func TestCuedClocksLetNoFrozenLeaderStampLate(t *testing.T) {
 				}
 				s.wait(2 * ms)
 				cues.lift()
-				s.must("another seat is held", held)
+				s.must("another seat is held", func() bool { return op.answered })
+				// The oracle would excuse three wrong clocks.
+				if early := genesis + op.beganAt.Milliseconds() - op.outcome.At; early > clockSlack.Milliseconds() {
+					s.fail(LoggedTime, "%v is stamped %d ms before it began", op, early)
+				}
 			})
 		})
 	}

@@ -44,8 +44,8 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "cued-clocks-count-once-for-each-machine",
-		test:    test{"internal/verify/sim", "TestCuedClocksLetNoFrozenLeaderStampLate/with two tellers on one machine"},
-		symptom: `UNSAFE: logged time: .* before it began`,
+		test:    test{"internal/node", "TestWhichCuedTimesLetAWriteGoOn"},
+		symptom: `two machines let the write go on`,
 	},
 	{
 		name:    "each-cue-has-its-own-nonce",
@@ -54,7 +54,7 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "cued-time-is-for-its-own-write",
-		test:    test{"internal/node", "TestACuedTimeIsOnlyForItsOwnWrite"},
+		test:    test{"internal/node", "TestWhichCuedTimesLetAWriteGoOn"},
 		symptom: `another write goes on`,
 	},
 	{
