@@ -20,15 +20,28 @@ import (
 func floorAfter(date uint64) uint64 { return max(state.Floor(date), 1) }
 
 // reached returns the latest date that the records of some groups show. With an error, it is the latest of those that answered.
+//
+// A record's newest value can be its whole log, and a shard hangs up on a caller that asks for too many of those at once.
+// Most are short, so it begins with many, and reads those that have failed again a few at a time.
 func reached(ctx context.Context, shards store.Shards, groups ...group.Group) (latest uint64, _ error) {
-	const atOnce = 32
-	errs := task.Each(ctx, atOnce, groups, func(ctx context.Context, _ int, g group.Group) error {
+	const many, few = 512, 32
+	read := func(ctx context.Context, _ int, g group.Group) error {
 		return cmp.Or(task.Each(ctx, 0, g.Nodes(), func(ctx context.Context, _ int, n group.Node) error {
 			date, _, err := provision.RecordReached(ctx, shards, g.Shard(n), g.Partition(n))
 			latest = max(latest, date)
 			return err
 		})...)
-	})
+	}
+	if len(groups) > many {
+		var failed []group.Group
+		for i, err := range task.Each(ctx, many, groups, read) {
+			if err != nil {
+				failed = append(failed, groups[i])
+			}
+		}
+		groups = failed
+	}
+	errs := task.Each(ctx, few, groups, read)
 	return latest, cmp.Or(errs...)
 }
 
