@@ -4,6 +4,7 @@
 set -u
 cd "$(dirname "$0")/.." || exit
 peak="--routes 2000 --rate 40000"
+many="--routes 100000 --idle-after 10s --awake 2000 --rate 20000 --past 10KB --duration 15s"
 case ${1:-} in
 peak) flags="$peak --duration 10m" ;;
 headroom) flags="$peak --rate 60000 --duration 2m" ;;
@@ -21,9 +22,12 @@ overload) flags="--routes 667 --gateways 6 --rate 10000 --duration 30s --scenari
 on-sale) flags="$peak --rate 2000 --duration 30s --scenario on-sale --sale-rate 10000 --gateways 10" ;;
 on-sale-http2) flags="$peak --rate 2000 --duration 30s --scenario on-sale --sale-rate 10000 --gateways 8 --http 2" ;;
 neighbours) flags="$peak --rate 20000 --duration 30s --scenario neighbours" ;;
+views | asleep | restart-machine) flags="$many --scenario $1" ;;
+wake | wake-all | many-routes) flags="$many --sleepers 10000 --sleeper-past 5MB --scenario $1" ;;
+day) flags="--routes 10000 --rate 30000 --past 0 --follow=false --duration 10s --scenario day" ;; # and again with --idle-after
 reads) flags="--routes 200 --rate 4000 --duration 1m --reads-per-write 20 --gateways 4" ;;
 *)
-	echo "usage: $0 peak|headroom|most|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|retries|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|reads [bench flags]" >&2
+	echo "usage: $0 peak|headroom|most|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|retries|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|views|asleep|restart-machine|wake|wake-all|many-routes|day|reads [bench flags]" >&2
 	exit 2
 	;;
 esac

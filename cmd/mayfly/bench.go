@@ -21,6 +21,7 @@ func benchCommand() *cobra.Command {
 		f       loadFlags
 		cfg     bench.Config
 		startAt int64
+		largest = byteSize(1e6)
 	)
 	cmd := &cobra.Command{
 		Use:   "bench",
@@ -66,6 +67,8 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 			}
 			return f.with(cmd, func(t *bench.Target, own *spawn.Cluster) (bool, error) {
 				cfg.Workload, cfg.History, cfg.Progress = f.workload, f.history, cmd.ErrOrStderr()
+				cfg.SleeperPast = int(largest)
+				t.IdleAfter, _ = time.ParseDuration(f.upFlag("idle-after")) // which `up` has parsed, if it is given
 				cfg.Cores = cmp.Or(cfg.Cores, cfg.EnoughCores())
 				result, err := bench.Run(cmd.Context(), t, cfg)
 				if result == nil {
@@ -87,6 +90,9 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 	flags.IntVar(&cfg.Repeat, "repeat", 1, "how many kills, storms, stalls or restarts in a row, each with a phase of its own")
 	flags.StringSliceVar(&cfg.Phases, "phases", []string{bench.Idle, bench.Steady}, "with --machines, in order: any `names` of "+strings.Join(bench.PhaseNames(), ", "))
 	flags.IntVar(&cfg.Victims, "victims", 1, "how many launchers' machines such a phase harms")
+	flags.IntVar(&f.workload.Awake, "awake", 0, "put the load on only the first `N` routes (default: all)")
+	flags.IntVar(&f.workload.Sleepers, "sleepers", 0, "give the next `N` routes a past, for a scenario to wake")
+	flags.Var(&largest, "sleeper-past", "the `size` of the first sleeper's past; the nth has an nth of it")
 	flags.IntVar(&cfg.Cores, "generator-cores", 0, "most cores for making the load (default: enough for the rate)")
 	flags.Var(&f.workload.Part, "part", "be one of several generators, which share --rate and the routes")
 	flags.Int64Var(&startAt, "start-at", 0, "start the load at this Unix time, in `seconds`")

@@ -170,6 +170,16 @@ func (p passedOn) Set(value string) error {
 	return p.up.Value.Set(value)
 }
 
+// upFlag returns the value that is passed on for a flag of `up`, or "".
+func (f *loadFlags) upFlag(name string) (value string) {
+	for _, flag := range f.upFlags {
+		if given, ok := strings.CutPrefix(flag, "--"+name+"="); ok {
+			value = given
+		}
+	}
+	return value
+}
+
 // publicFlags returns the cluster's flags for a result, without the URLs, which may hold passwords.
 func (f *loadFlags) publicFlags() (flags []string) {
 	for _, flag := range f.upFlags {

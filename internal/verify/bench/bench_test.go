@@ -50,6 +50,12 @@ func TestAgainstACluster(t *testing.T) {
 				}
 				return
 			}
+			if slices.Contains(SleepScenarios, scenario) { // see TestTheScenariosOfSleep
+				if err == nil || !strings.Contains(err.Error(), "--idle-after") {
+					t.Errorf("where no route sleeps: %v", err)
+				}
+				return
+			}
 			if err != nil {
 				t.Fatal(err)
 			}

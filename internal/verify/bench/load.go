@@ -40,6 +40,10 @@ type Load struct {
 	popularity *popularity
 	past       Past
 
+	sleepers      []*route // they join the routes for the audit
+	sleeping      Sleeping
+	workerSeconds float64
+
 	start history.Time
 	pace  schedule // multiples of the workload's rates
 
@@ -56,6 +60,7 @@ type Load struct {
 type route struct {
 	name     string
 	number   int
+	past     int // the bytes of bookings that it is to begin with
 	shop     *workload.Shop
 	sale     *workload.Sale // if it has one
 	recorder *history.Recorder
@@ -76,6 +81,14 @@ func NewLoad(ctx context.Context, t *Target, w Workload, path string) (*Load, er
 		return nil, err
 	}
 	w = w.withDefaults()
+	routes := t.Routes
+	if w.Awake+w.Sleepers > routes {
+		return nil, fmt.Errorf("the cluster has only %d routes", routes)
+	}
+	if w.Awake > 0 {
+		t = new(*t)
+		t.Routes = w.Awake
+	}
 	h, err := history.Create(path)
 	if err != nil {
 		return nil, err
@@ -89,19 +102,30 @@ func NewLoad(ctx context.Context, t *Target, w Workload, path string) (*Load, er
 
 	run := strconv.FormatUint(rand.Uint64N(1<<40), 36) // not from the seed, so a seed can be used twice
 	shares := zipf(t.Routes, w.Zipf)
+	add := func(i int, share float64, past int) {
+		name := routeName(i + 1)
+		l.routes = append(l.routes, &route{name: name, number: i + 1, past: past, recorder: h.Route(name),
+			shop: workload.New(workload.Config{Seed: w.Seed + uint64(i), Run: run, Rate: w.Rate * share,
+				Heavy: w.Profile == Heavy, Details: w.Details, OldShare: w.OldShare, RetireAfter: w.RetireAfter})})
+	}
 	var mine []float64
 	for _, i := range w.Part.routes(shares) {
-		name := routeName(i + 1)
-		l.routes = append(l.routes, &route{name: name, number: i + 1, recorder: h.Route(name),
-			shop: workload.New(workload.Config{Seed: w.Seed + uint64(i), Run: run, Rate: w.Rate * shares[i],
-				Heavy: w.Profile == Heavy, Details: w.Details, OldShare: w.OldShare, RetireAfter: w.RetireAfter})})
-		mine = append(mine, shares[i])
+		if mine = append(mine, shares[i]); w.PastRoutes == 0 || i < w.PastRoutes {
+			add(i, shares[i], w.Past)
+		} else {
+			add(i, shares[i], 0)
+		}
 	}
-	if len(l.routes) == 0 {
+	for n := range w.Sleepers {
+		add(w.Awake+n, 0, w.SleeperPast/(n+1))
+	}
+	l.sleeping.Routes = routes
+	if len(mine) == 0 {
 		err = fmt.Errorf("part %v has none of the %d routes", &w.Part, t.Routes)
 	} else {
-		l.popularity = newPopularity(l.routes, mine)
+		l.popularity = newPopularity(l.routes[:len(mine)], mine)
 		err = l.prepare(ctx)
+		l.routes, l.sleepers = l.routes[:len(mine)], l.routes[len(mine):]
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.abandon())

@@ -225,7 +225,7 @@ func (now Terms) Since(then Terms) *Elections {
 
 // look adds the leaders of this part's routes to the history, and returns their terms.
 func (l *Load) look(ctx context.Context) Terms {
-	view, _ := l.target.View(ctx) // if it never answers, the verdict says that no leader was watched
+	view, _ := l.target.viewAwake(ctx) // if it never answers, the verdict says that no leader was watched
 	byName := map[string]admin.Route{}
 	for _, r := range view {
 		byName[r.Route] = r

@@ -197,7 +197,7 @@ func (l *Load) findVictim(ctx context.Context) (victim, error) {
 	}
 	shards, err := l.target.Processes(ctx, admin.KindStore)
 	i := slices.IndexFunc(shards, func(p admin.Process) bool { return p.ID == leader.StoreShard })
-	if err != nil || i < 0 || shards[i].DataDir == "" || !l.target.own {
+	if err != nil || i < 0 || shards[i].DataDir == "" || l.target.cluster == nil {
 		return victim{}, cmp.Or(err, errors.New("this scenario destroys a disk, so it needs a cluster that it has started, with no --store"))
 	}
 	v := victim{Process: shards[i], load: l}

@@ -33,9 +33,6 @@ func (l *Load) growPast(ctx context.Context) error {
 	bookings.SetLimit(growers)
 	// The last bookings outlast eachRoute and its context, and must still be retried.
 	err := l.eachRoute(ctx, 256, func(_ context.Context, r *route) error {
-		if l.PastRoutes > 0 && r.number > l.PastRoutes {
-			return nil
-		}
 		return l.grow(ctx, r, bookings)
 	})
 	if err := errors.Join(bookings.Wait(), err); err != nil {
@@ -54,12 +51,12 @@ func (l *Load) growPast(ctx context.Context) error {
 }
 
 func (l *Load) grow(ctx context.Context, r *route, bookings *errgroup.Group) error {
-	for size := r.shop.Holdings().Bytes; size < l.Past; {
+	for size := r.shop.Holdings().Bytes; size < r.past; {
 		open := r.shop.OpenPast()
 		if _, err := l.succeed(ctx, r, open); err != nil {
 			return err
 		}
-		for n := 0; n < workload.PastBookings && size < l.Past && ctx.Err() == nil; n++ {
+		for n := 0; n < workload.PastBookings && size < r.past && ctx.Err() == nil; n++ {
 			hold := r.shop.HoldPast(open)
 			size += hold.Size
 			bookings.Go(func() error { return l.book(ctx, r, hold) })

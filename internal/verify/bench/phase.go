@@ -10,9 +10,10 @@ import (
 
 // A Phase is the seconds From <= i < To of a run.
 type Phase struct {
-	Name string `json:"name"`
-	From int    `json:"from"`
-	To   int    `json:"to"`
+	Name  string `json:"name"`
+	From  int    `json:"from"`
+	To    int    `json:"to"`
+	Quiet bool   `json:"quiet,omitempty"` // it was meant to have few calls, or none
 	// Invalid says why the figures are the generator's and not the cluster's, if they are.
 	Invalid string `json:"invalid,omitempty"`
 
@@ -149,7 +150,7 @@ const (
 // fault says how the generator failed to offer the load that was asked for, if it did.
 func (p *Phase) fault(all series.Tally, maxLag series.Millis) string {
 	switch {
-	case all.Due == 0:
+	case all.Due == 0 && !p.Quiet:
 		return "no call fell due"
 	case all.Dropped > 0:
 		return fmt.Sprintf("the generator dropped %d of %d calls", all.Dropped, all.Due)

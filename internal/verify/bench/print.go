@@ -177,8 +177,15 @@ func known(format string, value float64) string {
 // printSummary ends with the phase that the scenario is about: of several, the one with the longest gap.
 // It stays under 1,500 characters, for tools that keep only the end of the output.
 func (r *Result) printSummary(w io.Writer) {
-	if r.Scenario == Machines {
+	switch {
+	case r.Scenario == Machines:
 		r.printMachines(w)
+		return
+	case r.Scenario == Day:
+		r.printDay(w)
+		return
+	case r.Sleeping != nil:
+		r.printSleeping(w)
 		return
 	}
 	var p *Phase

@@ -39,6 +39,9 @@ type Result struct {
 	Marks    []Mark           `json:"marks,omitempty"`
 	Sweeps   []Sweep          `json:"sweeps,omitempty"`
 
+	Sleeping      *Sleeping `json:"sleeping,omitempty"`
+	WorkerSeconds float64   `json:"worker_seconds,omitempty"` // of a Day
+
 	Points  []Point         `json:"series"`            // for plots
 	Seconds []series.Period `json:"seconds,omitempty"` // what all the figures are computed from
 }

@@ -40,7 +40,7 @@ const retriesLast = 3 * time.Second
 // Scenarios lists them, and the slow parts.
 var Scenarios = func() []string {
 	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall, Retries, RestartShards, RestartMailboxes, RestartAll}
-	names = append(names, MoveScenarios...)
+	names = slices.Concat(names, MoveScenarios, SleepScenarios, []string{Day})
 	for _, p := range SlowParts {
 		names = append(names, p.Name)
 	}
@@ -108,6 +108,9 @@ func (c Config) EnoughCores() int {
 	return min(runtime.GOMAXPROCS(0), 2+int(c.mostTries()/perCore))
 }
 
+// quietPace is that below which a short phase may have no call.
+const quietPace = 0.1
+
 // A step is one phase of a scenario.
 type step struct {
 	name   string
@@ -121,6 +124,9 @@ type step struct {
 func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	if cfg.Duration < time.Second {
 		return nil, errors.New("the duration must be a second or more")
+	}
+	if err := cfg.checkSleep(t); err != nil {
+		return nil, err
 	}
 	cfg.Warmup, cfg.Duration = cfg.Warmup.Round(time.Second), cfg.Duration.Round(time.Second)
 	cfg.GiveUp = cfg.giveUp()
@@ -168,6 +174,9 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 
 	result, finishErr := l.Finish(ctx, cfg.Check, cfg.Progress)
 	result.Scenario, result.Phases, result.Sweeps, result.Fleet = cfg.Scenario, phases, sweeps, fleet
+	if result.WorkerSeconds = l.workerSeconds; slices.Contains(SleepScenarios, cfg.Scenario) {
+		result.Sleeping = &l.sleeping
+	}
 	result.addMoving()
 	result.Summarize()
 	result.judgeSilences()
@@ -211,6 +220,11 @@ func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() 
 		steps, err = l.planMoves(ctx, cfg.Scenario)
 		before.length = min(cfg.Duration, 15*time.Second)
 		return append([]step{before}, steps...), undo, err
+	case Views, Wake, WakeAll, RestartMachine, Asleep, ManyRoutes:
+		steps, err = l.planSleep(ctx, cfg)
+		return steps, undo, err
+	case Day:
+		return l.planDay(cfg.Duration), undo, nil
 	case Machines:
 		steps, undo = l.planMachines(cfg)
 		return steps, undo, nil
@@ -324,7 +338,7 @@ func (l *Load) play(ctx context.Context, cfg Config, steps []step) (phases []Pha
 			return phases, err
 		}
 		now, termsNow := l.read(ctx), l.look(ctx)
-		phases = append(phases, Phase{Name: s.name, From: int(from.Seconds()), To: int(to.Seconds()),
+		phases = append(phases, Phase{Name: s.name, From: int(from.Seconds()), To: int(to.Seconds()), Quiet: s.pace < quietPace,
 			Cost: now.since(then), Elections: termsNow.Since(terms)})
 		from, then, terms = to, now, termsNow
 	}
@@ -360,6 +374,7 @@ func (l *Load) Finish(ctx context.Context, opts check.Options, progress io.Write
 	result := &Result{Workload: l.Workload, Routes: l.target.Routes, Parts: 1, Past: l.past,
 		Start: int64(l.start) / 1000, Marks: l.marks, Seconds: l.series.Close(), Gateways: l.pool.Uses()}
 	fmt.Fprintln(progress, "reading back the sailings and the logs")
+	l.routes = slices.Concat(l.routes, l.sleepers)
 	auditErr := l.audit(ctx)
 	if err := l.history.Close(); err != nil {
 		return result, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -23,8 +24,10 @@ type Target struct {
 
 	Fleet *spawn.Fleet // the cluster's machines, if this process started several
 
-	admin *httpjson.Client
-	own   bool // this process started it
+	IdleAfter time.Duration // its --idle-after, if that is known
+
+	cluster *spawn.Cluster // if this process started it
+	admin   *httpjson.Client
 }
 
 // Connect fills in the defaults.
@@ -97,6 +100,16 @@ func (t *Target) View(ctx context.Context) ([]admin.Route, error) {
 	return append(view.Routes, view.StreamGroups...), err
 }
 
+// viewAwake is View without the routes that sleep, which may be far more.
+func (t *Target) viewAwake(ctx context.Context) ([]admin.Route, error) {
+	if t.IdleAfter == 0 {
+		return t.View(ctx)
+	}
+	var view admin.Routes
+	err := t.Ask(ctx, "GET", fmt.Sprint("/v1/routes?limit=", catalog.MaxRoutes), nil, &view)
+	return view.Routes, err
+}
+
 // Processes returns the processes of one kind.
 func (t *Target) Processes(ctx context.Context, kind string) (found []admin.Process, err error) {
 	var all admin.Processes
@@ -124,7 +137,7 @@ func (t *Target) Signal(ctx context.Context, signal admin.Signal, ids ...string)
 
 // Own returns the target for a cluster that this process started.
 func Own(ctx context.Context, c *spawn.Cluster) (*Target, error) {
-	t := &Target{Admin: c.Admin, own: true}
+	t := &Target{Admin: c.Admin, cluster: c}
 	if err := t.Secure(c.CA()); err != nil {
 		return nil, err
 	}

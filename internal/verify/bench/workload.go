@@ -61,6 +61,12 @@ type Workload struct {
 	OldRate   float64 `json:"old_rate,omitempty"`
 	OldWrites float64 `json:"old_writes,omitempty"`
 
+	// Awake, unless 0, is how many of the first routes get the load. The next Sleepers get sailings
+	// and a past, and are then left alone. The nth of those has an nth of SleeperPast.
+	Awake       int `json:"awake,omitempty"`
+	Sleepers    int `json:"sleepers,omitempty"`
+	SleeperPast int `json:"sleeper_past,omitempty"`
+
 	Connections int                `json:"connections"` // of HTTP/1.1
 	HTTP        httpclient.Version `json:"http"`
 	Part        Part               `json:"part"`
@@ -85,7 +91,7 @@ func (w Workload) Check() error {
 		return fmt.Errorf("the profile must be %s or %s", Heavy, Light)
 	case !(w.Rate >= 0 && w.OldRate >= 0 && w.Rate+w.OldRate > 0):
 		return errors.New("the rate or the rate of old calls must be positive, and neither negative")
-	case !(w.ReadsPerWrite >= 0 && w.Zipf >= 0) || min(w.GiveUp, w.Past, w.PastRoutes) < 0 || min(w.MaxLag, w.RetryEvery, w.RetryFor) < 0:
+	case !(w.ReadsPerWrite >= 0 && w.Zipf >= 0) || min(w.GiveUp, w.Past, w.PastRoutes, w.Awake, w.Sleepers) < 0 || min(w.MaxLag, w.RetryEvery, w.RetryFor) < 0:
 		return errors.New("no count or exponent may be negative")
 	case !isShare(w.OldShare) || !isShare(w.OldWrites) || !isShare(w.Echoes):
 		return errors.New("a share must be between 0 and 1")
@@ -93,6 +99,8 @@ func (w Workload) Check() error {
 		return fmt.Errorf("details take at most %d bytes", workload.MaxDetails)
 	case w.HTTP < 0 || w.HTTP > 2:
 		return errors.New("the HTTP version must be 1 or 2, or 0 for both")
+	case w.Sleepers > 0 && (w.Awake == 0 || w.Part.Of > 1):
+		return errors.New("sleepers need a number of routes that are awake, and one generator")
 	case w.Connections < 4:
 		return errors.New("there must be at least 4 connections")
 	}
