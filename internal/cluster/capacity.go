@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -21,7 +23,35 @@ const (
 	nodesAsOneWorker = 40
 	// routesPerKeeper is the most that one keeper has been seen to start promptly.
 	routesPerKeeper = 6000
+	// usuallyAwake is how many routes a lone machine has servers for at most, where routes sleep.
+	usuallyAwake = 4000
 )
+
+// awakeRoutes returns how many of --routes the default servers are to suit.
+func (s *Settings) awakeRoutes() int {
+	if s.IdleAfter > 0 {
+		return min(s.Routes, usuallyAwake)
+	}
+	return s.Routes
+}
+
+// unlessIdle returns a limit that holds only if all routes are awake, or else 0.
+func (s *Settings) unlessIdle(limit int) int {
+	if s.IdleAfter > 0 {
+		return 0
+	}
+	return limit
+}
+
+// mostAwake returns how many routes can be awake at a time, or 0 if this machine cannot tell.
+func (m *machine) mostAwake() int {
+	workers := m.clusterWorkers()
+	if workers == 0 {
+		return 0
+	}
+	crews := max((workers-group.Catalog.Size())/m.Replicas, 1)
+	return min(crews*m.lonePacking().Most, cmp.Or(m.routesThatFit(), math.MaxInt))
+}
 
 // cores returns how many this machine has.
 func cores() int {
@@ -54,7 +84,7 @@ func (s *Settings) clusterWorkers() int {
 
 // checkWorkers returns an error if --routes needs more workers than the cluster may have.
 func (s *Settings) checkWorkers() error {
-	needed, most := s.workers()+group.Catalog.Size(), s.clusterWorkers()
+	needed, most := s.workers()+group.Catalog.Size(), s.unlessIdle(s.clusterWorkers())
 	if most == 0 || needed <= most {
 		return nil
 	}
@@ -86,7 +116,7 @@ func (m *machine) routesThatFit() int {
 
 // checkRoutes returns an error if --routes would never all be served.
 func (m *machine) checkRoutes() error {
-	if most := m.routesThatFit(); most != 0 && m.Routes > most {
+	if most := m.unlessIdle(m.routesThatFit()); most != 0 && m.Routes > most {
 		return fmt.Errorf("--routes %d: %w", m.Routes, admin.TooManyRoutes(most))
 	}
 	return nil

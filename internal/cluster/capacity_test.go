@@ -66,6 +66,7 @@ func TestUpRefusesMoreNodesThanItsCoresCanKeepGoing(t *testing.T) {
 	}{
 		{"--routes 20000", 1, true},
 		{"--routes 6000", 1, false},
+		{"--routes 250000 --idle-after 1m", 1, false},
 		{"--routes 20000 --replicas 1", 1, false},
 		{"--routes 20000 --max-workers 1040", 1, false},
 		{"--routes 20000", 5, false},

@@ -93,7 +93,7 @@ func (s *Settings) lonePacking() catalog.Packing {
 }
 
 // workers returns how many workers --routes needs on a lone machine or on functions, apart from the catalog's.
-func (s *Settings) workers() int { return s.lonePacking().CrewsFor(s.Routes) * s.Replicas }
+func (s *Settings) workers() int { return s.lonePacking().CrewsFor(s.awakeRoutes()) * s.Replicas }
 
 // shiftLimits returns how many routes that are awake may share workers, and how many calls a second.
 func (s *Settings) shiftLimits() (routes int, calls float64) {

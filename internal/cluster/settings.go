@@ -244,13 +244,13 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		s.Roles.Shards = max(min(workers/workersPerShard, mostShards), fewestShards, len(s.Stores))
 	}
 	if len(s.NATS) == 0 && !f.Changed("mailboxes") {
-		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, (s.Routes+routesPerCrew-1)/routesPerCrew, 2), mostMailboxes)
+		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, (s.awakeRoutes()+routesPerCrew-1)/routesPerCrew, 2), mostMailboxes)
 	}
 	if s.IsLone() && !f.Changed("gateways") {
 		s.Roles.Gateways = min(max(s.Routes/routesPerGateway, 1), mostGateways)
 	}
 	if s.IsLone() && !f.Changed("keepers") {
-		s.Roles.Keepers = min(max(s.Routes-1, 0)/routesPerKeeper+1, topology.MaxPerKind)
+		s.Roles.Keepers = min(max(s.awakeRoutes()-1, 0)/routesPerKeeper+1, topology.MaxPerKind)
 	}
 	if len(s.Functions) > 0 && !f.Changed("launchers") {
 		s.Roles.Launchers = 0

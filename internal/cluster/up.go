@@ -197,9 +197,9 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	r.api = admin.New(admin.Config{
 		Control: control, Courier: r.courier, Shards: r.shards,
 		Cluster: m.cluster, Stores: m.storeURLs(),
-		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, MaxWorkers: m.clusterWorkers(),
+		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, MaxWorkers: m.unlessIdle(m.clusterWorkers()),
 		Packing: m.packing, Packed: func() { m.packed.Store(true) },
-		MaxRoutes: m.routesThatFit(),
+		MaxRoutes: m.unlessIdle(m.routesThatFit()),
 		Restored:  m.restored, Door: m.doorForOthers(),
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{

@@ -95,7 +95,15 @@ func (k *Keeper) wakeFor(id group.ID, round bool) *crewGroup {
 	return k.seat(g, k.shiftFor(g, round), d.moves, stay{since: now, round: round})
 }
 
-func (k *Keeper) mostAwake() int { return cmp.Or(k.opt.MostAwake, usualMostAwake) }
+func (k *Keeper) mostAwake() int { return min(cmp.Or(k.opt.MostAwake, usualMostAwake), usualMostAwake) }
+
+// Awake returns the groups that are, if this is the keeper that lets the others sleep.
+func (k *Keeper) Awake() (_ []group.Group, known bool) {
+	if k.dormitory == nil {
+		return nil, false
+	}
+	return k.staffedGroups(), true
+}
 
 // watch lets a group sleep on, for a courier that knows where its log ends.
 func (k *Keeper) watch(r *slumber, w *mail.Wake) {

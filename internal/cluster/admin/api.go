@@ -37,10 +37,11 @@ type Routes struct {
 
 // Counts sum up the routes.
 type Counts struct {
-	Routes   int `json:"routes"`
-	Serving  int `json:"serving"`
-	Asleep   int `json:"asleep"`   // they count as serving
-	Troubled int `json:"troubled"` // they are awake and serve, but a node has a trouble
+	Routes    int `json:"routes"`
+	Serving   int `json:"serving"`
+	Asleep    int `json:"asleep"`              // they count as serving
+	Unchecked int `json:"unchecked,omitempty"` // sleepers whose records a keeper has yet to read, or to wake them for
+	Troubled  int `json:"troubled"`            // they are awake and serve, but a node has a trouble
 }
 
 // A Route is one group, as its keeper last heard of it. It answers GET and PUT
@@ -217,5 +218,8 @@ const (
 	Moved               = "records_moved"
 	MovesCancelled      = "moves_cancelled"
 	MoveCopiedBytes     = "move_copied_bytes"
+	Sleeps              = "route_sleeps"
+	Wakes               = "route_wakes"
+	Reseats             = "route_reseats"
 	ServerRestarts      = "server_restarts"
 )

@@ -52,7 +52,11 @@ func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], err
 		beats, serving, ready = beats+r.value.Buckets, serving+r.value.Serving, ready && r.value.Ready
 	}
 	if !ready || beats < group.Buckets || serving < groups {
-		return nil, fmt.Errorf("%d of %d routes are known to be serving", min(serving, groups), groups)
+		err := fmt.Errorf("%d of %d routes are known to be serving", min(serving, groups), groups)
+		if s.MaxRoutes > 0 && c.Listed().Routes() > s.MaxRoutes { // they were made with --idle-after, or on a larger machine
+			err = fmt.Errorf("%w, and %w", err, TooManyRoutes(s.MaxRoutes))
+		}
+		return nil, err
 	}
 	return summaries, nil
 }

@@ -86,6 +86,9 @@ var counterHelp = map[string]string{
 	MovesCancelled:    "Moves that were called off before their routes had switched.",
 	MoveCopiedBytes:   "Bytes that keepers have copied for moves.",
 	LaunchesThrottled: "Launches that the platform refused.",
+	Sleeps:            "Times that a route has fallen asleep.",
+	Wakes:             "Times that a route has been woken.",
+	Reseats:           "Times that a route has gone to other workers, as those of the routes that are awake were split or merged.",
 	ServerRestarts:    "Restarts of shards, mailbox servers, launchers, keepers and gateways.",
 }
 
@@ -123,6 +126,7 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted
 		sum.Listed, sum.FailingLaunchers = max(sum.Listed, k.Listed), max(sum.FailingLaunchers, k.FailingLaunchers)
 		sum.Serving, sum.Starting, sum.Queued = sum.Serving+k.Serving, sum.Starting+k.Starting, sum.Queued+k.Queued
 		sum.Groups, sum.CatalogWell = sum.Groups+k.Groups, max(sum.CatalogWell, k.CatalogWell)
+		sum.Asleep, sum.Unchecked = max(sum.Asleep, k.Asleep), max(sum.Unchecked, k.Unchecked)
 		for role, n := range k.Nodes {
 			nodes[role] += n
 		}
@@ -148,6 +152,8 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted
 	ch.add("launchers_failing", "Launchers that a keeper cannot use.", float64(sum.FailingLaunchers))
 	ch.add("routes", "Routes in the catalog.", float64(sum.Listed))
 	ch.add("routes_serving", "Routes with a leader whose writes commit.", float64(min(sum.Serving, sum.Listed-own.unstorable)))
+	ch.add("routes_asleep", "Routes with no worker until their next call. They count as serving.", float64(sum.Asleep))
+	ch.add("routes_unchecked", "Sleeping routes whose records have yet to be checked, or to catch up.", float64(sum.Unchecked))
 	ch.add("workers_starting", "Workers launched and not yet heard from.", float64(sum.Starting))
 	ch.add("workers_queued", "Workers wanted and not yet launched.", float64(sum.Queued))
 	for role, n := range nodes {

@@ -36,7 +36,13 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 		view  Routes
 		aside sync.WaitGroup
 	)
-	aside.Go(func() { summaries, _ := s.summaries.get(ctx); view.Avoided = s.avoided(summaries) })
+	aside.Go(func() {
+		summaries, _ := s.summaries.get(ctx)
+		view.Avoided = s.avoided(summaries)
+		for _, r := range summaries {
+			view.Counts.Unchecked = max(view.Counts.Unchecked, r.value.Unchecked)
+		}
+	})
 	aside.Go(func() { view.Moves = s.gatherShards(ctx).Moves })
 	aside.Go(func() { view.ShardTroubles = s.askShards(ctx) })
 	asked := s.doubtsSoon(ctx)
@@ -293,7 +299,7 @@ func (s *Server) create(ctx context.Context, create func(context.Context, string
 type TooManyRoutes int
 
 func (most TooManyRoutes) Error() string {
-	return fmt.Sprintf("the cores and memory can keep at most %d routes going: raise --nodes-per-worker, use more or larger machines, or overrule this estimate with --max-workers", int(most))
+	return fmt.Sprintf("the cores and memory can keep at most %d routes going: let them sleep with --idle-after, raise --nodes-per-worker, use more or larger machines, or overrule this estimate with --max-workers", int(most))
 }
 
 // checkRouteCount refuses to add routes beyond MaxRoutes.

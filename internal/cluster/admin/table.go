@@ -45,6 +45,9 @@ func (v Routes) WriteTable(w io.Writer) error {
 	if v.Counts.Asleep > 0 {
 		fmt.Fprintf(t, "%d of them are asleep until their next calls.\n", v.Counts.Asleep)
 	}
+	if v.Counts.Unchecked > 0 {
+		fmt.Fprintf(t, "%d sleepers have yet to have their records checked.\n", v.Counts.Unchecked)
+	}
 	if len(v.Routes) < v.Counts.Routes {
 		fmt.Fprintf(t, "%d are not listed here: name one, or see --json for all.\n", v.Counts.Routes-len(v.Routes))
 	}

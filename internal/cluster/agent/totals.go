@@ -161,7 +161,9 @@ func (a *Agent) count(ctx context.Context, r run) (admin.Counters, error) {
 		return admin.Counters{
 			admin.MailMessages: t.Messages, admin.LoggedBytes: t.BytesLogged, admin.Elections: t.Elections, admin.MachinePanics: t.Panics,
 			admin.WorkersSilent: t.Silent, admin.WorkersMoved: t.ForRelocation, admin.Zombies: t.Zombies,
-			admin.Moved: t.Moves, admin.MovesCancelled: t.MovesCancelled, admin.MoveCopiedBytes: t.CopiedBytes,
+			admin.Moved: t.Moves, admin.MovesCancelled: t.MovesCancelled,
+			admin.Sleeps: t.Sleeps, admin.Wakes: t.Wakes, admin.Reseats: t.Reseats,
+			admin.MoveCopiedBytes: t.CopiedBytes,
 		}, err
 	}
 	return nil, nil

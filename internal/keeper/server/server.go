@@ -135,7 +135,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.steward = steward.Start(steward.Options{
 			Tasks: jobs, Keeper: p.keeper, Shards: shards, Courier: carrier, Logger: logger, Restored: cfg.Restored,
 			Catalog:   catalog.NewClient(carrier, catalog.Config{Cluster: cfg.Store.Cluster, Placement: cfg.catalog, Shards: shards}),
-			MoveAfter: cfg.MoveAfter, Databases: cfg.Databases, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom,
+			MoveAfter: cfg.MoveAfter, Databases: cfg.Databases, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom, Awake: p.keeper.Awake,
 		})
 	})
 	tasks.Go(func() error { p.runner.Run(ctx); jobs.Stop(); return nil })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -43,6 +44,11 @@ type Sleeping struct {
 // planSleep waits until the sleepers sleep, and returns the steps of one of SleepScenarios.
 func (l *Load) planSleep(ctx context.Context, cfg Config) ([]step, error) {
 	idleAfter := l.target.IdleAfter
+	took, err := l.target.awaitChecks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(cfg.Progress, "waited %.0f s for the cluster to check its sleepers\n", took.Seconds())
 	if err := l.awaitSleepers(ctx, idleAfter+patience); err != nil {
 		return nil, err
 	}
@@ -80,6 +86,22 @@ func (c Config) checkSleep(t *Target) error {
 		return fmt.Errorf("the scenario %s needs --awake and --sleepers", c.Scenario)
 	}
 	return nil
+}
+
+// awaitChecks waits while the cluster visits its sleepers, as it does after their creation or a restart. It returns how long that took.
+func (t *Target) awaitChecks(ctx context.Context) (time.Duration, error) {
+	for began, fewest, since := time.Now(), math.MaxInt, time.Now(); ; {
+		var view admin.Routes
+		if err := t.Ask(ctx, "GET", "/v1/routes?limit=0", nil, &view); err != nil || view.Counts.Unchecked == 0 {
+			return time.Since(began), err
+		}
+		if view.Counts.Unchecked < fewest {
+			fewest, since = view.Counts.Unchecked, time.Now()
+		}
+		if time.Since(since) > patience || Sleep(ctx, time.Second) != nil {
+			return 0, fmt.Errorf("%d sleepers stay unchecked", fewest)
+		}
+	}
 }
 
 func (l *Load) awaitSleepers(ctx context.Context, limit time.Duration) error {
