@@ -128,7 +128,9 @@ func (l *Load) timeViews(ctx context.Context) (err error) {
 	try := func(name string, answer any, paths ...string) {
 		began := time.Now()
 		for _, path := range paths {
-			err = errors.Join(err, l.target.Ask(ctx, "GET", path, nil, answer))
+			if failure := l.target.Ask(ctx, "GET", path, nil, answer); path != "/readyz" { // which any election fails
+				err = errors.Join(err, failure)
+			}
 		}
 		took[name] = max(took[name], series.In(time.Since(began)))
 	}
