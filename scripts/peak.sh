@@ -4,7 +4,7 @@
 set -u
 cd "$(dirname "$0")/.." || exit
 peak="--routes 2000 --rate 40000"
-many="--routes 100000 --idle-after 10s --awake 2000 --rate 20000 --past 10KB --duration 15s"
+many="--routes 100000 --idle-after 10s --awake 2000 --rate 20000 --past 10KB --echoes 0 --duration 10s"
 case ${1:-} in
 peak) flags="$peak --duration 10m" ;;
 headroom) flags="$peak --rate 60000 --duration 2m" ;;

@@ -36,7 +36,7 @@ type Sleeping struct {
 	Views   map[string]series.Millis `json:"views_ms,omitempty"`
 	Wakes   Sweep                    `json:"wakes,omitzero"`
 	Largest series.Millis            `json:"largest_ms,omitempty"` // the wait of the largest sleeper among those
-	Crowd   Sweep                    `json:"crowd,omitzero"`
+	Crowds  []*Sweep                 `json:"crowds,omitempty"`
 	Restart Sweep                    `json:"restart,omitzero"`   // of the routes that were awake
 	Ready   series.Millis            `json:"ready_ms,omitempty"` // from the kill until /readyz answered
 }
@@ -65,7 +65,11 @@ func (l *Load) planSleep(ctx context.Context, cfg Config) ([]step, error) {
 		}
 	}
 	add(step{name: Views, pace: 1, enter: l.timeViews})
-	add(step{name: WakeAll, pace: 1, enter: l.wakeAll, length: min(cfg.Duration, 10*time.Second)}, falling(1))
+	crowd := step{name: WakeAll, pace: 1, enter: l.wakeAll, length: min(cfg.Duration, 10*time.Second)}
+	for i := 1; i < cfg.Repeat && (cfg.Scenario == WakeAll || cfg.Scenario == ManyRoutes); i++ {
+		steps = append(steps, crowd, falling(1))
+	}
+	add(crowd, falling(1))
 	add(step{name: Wake, pace: 1, enter: func(context.Context) error { l.wakeInTurn(cfg.Duration); return nil }})
 	if cfg.Scenario == Asleep || cfg.Scenario == ManyRoutes {
 		steps = append(steps, falling(0))
@@ -164,7 +168,9 @@ func (l *Load) wakeInTurn(length time.Duration) {
 }
 
 func (l *Load) wakeAll(context.Context) error {
-	l.rouseAll(l.sleepers, l.Elapsed(), &l.sleeping.Crowd)
+	crowd := new(Sweep)
+	l.sleeping.Crowds = append(l.sleeping.Crowds, crowd)
+	l.rouseAll(l.sleepers, l.Elapsed(), crowd)
 	return nil
 }
 
@@ -222,7 +228,7 @@ func (l *Load) restartMachine(ctx context.Context) error {
 
 // printSleeping is the summary of those scenarios.
 func (r *Result) printSleeping(w io.Writer) {
-	s := r.Sleeping
+	s, crowds := r.Sleeping, r.Sleeping.Crowds
 	fmt.Fprintf(w, "%d routes, of which %d get the load\n", s.Routes, r.Routes)
 	waits := func(s Sweep) string {
 		return fmt.Sprintf("%d routes wrote after p50 %v, p99 %v, the last %v", s.Routes, s.quantile(0.5), s.quantile(0.99), s.quantile(1))
@@ -242,7 +248,7 @@ func (r *Result) printSleeping(w io.Writer) {
 		case Wake:
 			line = fmt.Sprintf("%s, and the largest %v", waits(s.Wakes), s.Largest)
 		case WakeAll:
-			line = waits(s.Crowd)
+			line, crowds = waits(*crowds[0]), crowds[1:]
 		case RestartMachine:
 			line = fmt.Sprintf("%s; ready after %v", waits(s.Restart), s.Ready)
 		case Asleep:

@@ -36,7 +36,7 @@ func TestTheScenariosOfSleep(t *testing.T) {
 	}
 	s := r.Sleeping
 	if r.Broken() || r.Check.Unlogged+r.Check.Unmodelled > 0 || s.Routes != 12 || r.Routes != 3 || len(s.Views) != 5 || s.Ready == 0 ||
-		s.Wakes.Waits.Count() != 5 || s.Crowd.Waits.Count() != 5 || s.Restart.Waits.Count() != 3 {
+		s.Wakes.Waits.Count() != 5 || s.Crowds[0].Waits.Count() != 5 || s.Restart.Waits.Count() != 3 {
 		t.Fail()
 	}
 	r.Print(t.Output())
