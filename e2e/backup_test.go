@@ -31,11 +31,11 @@ type rehearsal struct {
 	env []string // the runbook's variables
 }
 
-// run runs the nth block of commands, from 0, under a heading.
-func (r rehearsal) run(heading string, n int) (output string) {
+// block returns the nth block of commands, from 0, under a heading.
+func (r rehearsal) block(heading string, n int) string {
 	r.t.Helper()
 	var manual string
-	for _, page := range []string{"operate/backup.md", "operate/upgrade.md", "runbook.md"} {
+	for _, page := range []string{"operate/backup.md", "operate/upgrade.md", "runbook.md", "operate/erase.md"} {
 		manual += string(must(os.ReadFile("../docs/" + page)))
 	}
 	_, section, _ := strings.Cut(manual, "\n## "+heading+"\n")
@@ -44,12 +44,22 @@ func (r rehearsal) run(heading string, n int) (output string) {
 	if n >= len(blocks) {
 		r.t.Fatalf("the runbook has %d blocks of commands under %q", len(blocks), heading)
 	}
-	cmd := exec.CommandContext(deadline(r.t), "bash", "-euc", blocks[n])
-	cmd.Dir = r.dir
-	cmd.Env = slices.Concat(os.Environ(), r.env, []string{"PATH=" + bin + ":" + os.Getenv("PATH")})
+	return blocks[n]
+}
+
+func (r rehearsal) environ() []string {
+	return slices.Concat(os.Environ(), r.env, []string{"PATH=" + bin + ":" + os.Getenv("PATH")})
+}
+
+// run runs that block.
+func (r rehearsal) run(heading string, n int) (output string) {
+	r.t.Helper()
+	block := r.block(heading, n)
+	cmd := exec.CommandContext(deadline(r.t), "bash", "-euc", block)
+	cmd.Dir, cmd.Env = r.dir, r.environ()
 	out, err := cmd.CombinedOutput()
 	if err != nil {
-		r.t.Fatalf("%s\n%v: %s", blocks[n], err, out)
+		r.t.Fatalf("%s\n%v: %s", block, err, out)
 	}
 	return string(out)
 }

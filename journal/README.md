@@ -59,6 +59,9 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [formats.md](formats.md) | pinning every format; a filter of our own |
 | [deployment.md](deployment.md) | one cluster file, one secret |
 | [behind.md](behind.md) | finding out a disk that is behind, by a counter; `mayfly init`; what that replaced |
+| [incremental-backups.md](incremental-backups.md) | backups that copy only what has changed: why a checksum cannot tell, and pruning that erases |
+| [tokens.md](tokens.md) | tokens with rights: a line that fails closed, and what a monitor must not see |
+| [slow-calls.md](slow-calls.md) | a call's stages, from times that were at hand |
 | [identity.md](identity.md) | telling a cluster from its own copy; backups |
 | [scale.md](scale.md) | what broke at each size; packet loss; mail that feeds on slowness |
 | [what-else-grows.md](what-else-grows.md) | a benchmark of many machines; views that wait once; idle machines; pings that stay |

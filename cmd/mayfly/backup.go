@@ -12,10 +12,24 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 )
 
+type backupFlags struct {
+	backup.Options
+	speed float64 // MB/s
+}
+
+func (f *backupFlags) complete() error {
+	switch f.BytesPerSecond = f.speed * 1e6; {
+	case f.speed != 0 && !(f.speed >= 1):
+		return errors.New("--bandwidth must be at least 1, or 0 for no cap")
+	case f.Keep < 0:
+		return errors.New("--keep must not be negative")
+	}
+	return nil
+}
+
 func backupCommand() *cobra.Command {
 	var data string
-	var speed float64
-	var partial bool
+	var flags backupFlags
 	cmd := &cobra.Command{
 		Use:   "backup FOLDER",
 		Short: "Copy a running cluster's data and shape into a folder",
@@ -24,35 +38,58 @@ back. Bookings go on meanwhile. The backup has every write that was saved before
 it began.
 
 Run it once, on any one of the cluster's machines. Every route must have a
-majority of its records on shards that are up.`,
-		Example: "  mayfly backup --data data backups/monday",
+majority of its records on shards that are up.
+
+With --incremental the folder becomes a series, and each later backup into it
+copies only what has changed. With --every that goes on until it is stopped.`,
+		Example: "  mayfly backup --data data backups/monday\n  mayfly backup --data data backups/series --every 30s",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if speed != 0 && !(speed >= 1) {
-				return errors.New("--bandwidth must be at least 1, or 0 for no cap")
+			out, prunes := cmd.OutOrStdout(), cmd.Flags().Changed("keep")
+			taken := func(m backup.Manifest) {
+				fmt.Fprintf(out, "Backed up and checked in %.1f s: %s\n", time.Since(m.Began).Seconds(), describe(m))
+				warnOfLosses(out, m)
+				warnOfOutsideStore(out, m, "Back that up with its own tools")
 			}
-			m, err := backup.Take(cmd.Context(), data, args[0], backup.Options{BytesPerSecond: speed * 1e6, Partial: partial})
+			switch err := flags.complete(); {
+			case err != nil:
+				return err
+			case cmd.Flags().Changed("every") && flags.Every < time.Second:
+				return errors.New("--every must be at least 1s")
+			case flags.Every > 0:
+				return backup.Repeat(cmd.Context(), data, args[0], flags.Options, taken, func(err error) { cmd.PrintErrf("mayfly: %v; it will try again\n", err) })
+			case prunes && !flags.Incremental && !backup.IsSeries(args[0]):
+				return errors.New("--keep is for a series: give --incremental or --every")
+			}
+			m, err := backup.Take(cmd.Context(), data, args[0], flags.Options)
 			if err != nil {
 				return err
 			}
-			out := cmd.OutOrStdout()
-			fmt.Fprintf(out, "Backed up and checked in %.1f s: %s\n", time.Since(m.Began).Seconds(), describe(m))
-			warnOfLosses(out, m)
-			warnOfOutsideStore(out, m, "Back that up with its own tools")
+			if taken(m); prunes {
+				return prune(cmd, args[0], flags.Options)
+			}
 			return nil
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "data", "this machine's data `folder`")
-	cmd.Flags().Float64Var(&speed, "bandwidth", 100, "`MB/s` to read from all the shards together; 0 for no cap")
+	cmd.Flags().Float64Var(&flags.speed, "bandwidth", 100, "`MB/s` to read from all the shards together; 0 for no cap")
 	// With --partial one dead route does not stop all backups; there is no figure to measure. It is off because such
 	// a backup lacks saved writes. Use it while a route has lost most of its records. See journal/slips.md.
-	cmd.Flags().BoolVar(&partial, "partial", false, "back up what is left, although some routes have lost most of their records")
+	cmd.Flags().BoolVar(&flags.Partial, "partial", false, "back up what is left, although some routes have lost most of their records")
+	// A series copies each write a few times in all, where full backups copy it every time. These are off because a plain
+	// backup stands alone, and ends. Use --every wherever an hour's writes matter. See journal/incremental-backups.md.
+	cmd.Flags().BoolVar(&flags.Incremental, "incremental", false, "make FOLDER a series, in which each backup has only what has changed")
+	cmd.Flags().DurationVar(&flags.Every, "every", 0, "add a backup to a series this often, until stopped")
+	cmd.Flags().DurationVar(&flags.Keep, "keep", 7*24*time.Hour, "prune the series to this age; without --every, only if it is given")
 	cmd.MarkFlagDirname("data")
 	return cmd
 }
 
 func describe(m backup.Manifest) string {
-	return fmt.Sprintf("cluster %s as of %s, %d shards, %.1f MB", m.Cluster, m.Began.Format(time.RFC3339), len(m.Shards), float64(m.Bytes())/1e6)
+	if m.Name != "" {
+		m.Name += " of "
+	}
+	return m.Name + fmt.Sprintf("cluster %s as of %s, %d shards, %.1f MB", m.Cluster, m.Began.Format(time.RFC3339), len(m.Shards), float64(m.Bytes())/1e6)
 }
 
 func warnOfLosses(w io.Writer, m backup.Manifest) {

@@ -22,7 +22,8 @@ func restoreCommand() *cobra.Command {
 		Short: "Make a new cluster from a backup, or from a stopped cluster's own stores",
 		Long: `Make this machine's data folder, which must be empty, from a backup. The result
 is a new cluster, with a new ID, and the shape and the routes of the old one. It
-never hears the old one, so it may run beside it.
+never hears the old one, so it may run beside it. FOLDER may be a series, for
+its latest backup, or any one of the backups in a series.
 
 With --in-place, take a stopped cluster's own folder and stores instead. That is
 the way on when the catalog is lost. It changes no route's records.
@@ -46,6 +47,14 @@ If the command is cut short, run it again.`,
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			out := cmd.OutOrStdout()
+			if !inPlace {
+				dir, release, err := backup.Choose(cmd.Context(), args[0])
+				if err != nil {
+					return err
+				}
+				defer release()
+				args[0] = dir
+			}
 			if checkOnly {
 				m, err := backup.Check(cmd.Context(), args[0])
 				if err != nil {

@@ -71,6 +71,7 @@ type meter struct {
 	fenced, restarted, failed, shed atomic.Uint64
 	bytesIn, bytesOut, service      atomic.Uint64
 	items, writeParts, readParts    atomic.Uint64
+	backupBegan, backupEvery        atomic.Int64
 	connections                     atomic.Int64
 }
 
@@ -171,6 +172,8 @@ func (s *Server) Control() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics(), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET "+DumpPath, s.serveDump)
+	mux.HandleFunc("POST "+DumpPath, s.serveDump)
+	mux.HandleFunc("PUT "+BackupPath, s.noteBackup)
 	mux.HandleFunc("GET "+CountersPath, func(w http.ResponseWriter, _ *http.Request) {
 		httpjson.Answer(w, s.Counters())
 	})
@@ -226,6 +229,8 @@ func (s *Server) metrics() *prometheus.Registry {
 		func() float64 { return time.Duration(m.service.Load()).Seconds() }))
 	gauge("mayfly_store_connections", "Open connections.", func() float64 { return float64(m.connections.Load()) })
 	gauge("mayfly_store_held_bytes", "Memory reserved for calls in progress.", func() float64 { return float64(s.budget.used.Load()) })
+	gauge("mayfly_backup_timestamp_seconds", "When the latest whole backup began, or 0 if none has since the shard started.", func() float64 { return float64(m.backupBegan.Load()) })
+	gauge("mayfly_backup_interval_seconds", "The --every of that backup, or 0.", func() float64 { return time.Duration(m.backupEvery.Load()).Seconds() })
 	gauge("mayfly_store_slowdown_ratio", "The factor on the injected delay.", s.delays.getSlowdown)
 	if s.disk != nil {
 		gauge("mayfly_store_file_bytes", "The size of the shard's log files and blob files.", func() float64 { return float64(s.disk.Usage().FileBytes) })

@@ -73,7 +73,27 @@ func (s *Store) walk(p frozen, v store.Visitor) error {
 	if err := v.Partition(p.name, p.fence); err != nil {
 		return err
 	}
+	var next []byte
+	ahead := func(yield func(store.Sketch) bool) {
+		for key, at := range p.index.from(next) {
+			if !yield(store.Sketch{Key: key, Size: int(at.size), Sum: at.sum}) {
+				return
+			}
+		}
+	}
+	skipper, _ := v.(store.Skipper)
+	skip := 0
 	for key, at := range p.index.from(nil) {
+		if next = key; skip == 0 && skipper != nil {
+			var err error
+			if skip, err = skipper.Skip(key, ahead); cmp.Or(err, s.Err()) != nil {
+				return cmp.Or(err, s.Err())
+			}
+		}
+		if skip > 0 {
+			skip--
+			continue
+		}
 		item := []store.Item{{Key: key}}
 		if err := cmp.Or(s.Err(), s.readOrLose(p.name, item, []location{at})); err != nil {
 			return err

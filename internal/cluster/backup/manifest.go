@@ -3,6 +3,7 @@
 //
 //	backup.json       the Manifest, written last
 //	store-N.dump.zst  shard N's dump
+//	store-N.outline   in a series, what its next dump may leave out: see series.go
 //
 // The dumps are taken within moments of each other, and need not be from one
 // instant. A write that was saved before the backup began is in a majority of its
@@ -16,19 +17,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // ManifestFile is the name of the manifest in a backup.
@@ -40,6 +39,7 @@ const oldestFormat, format = 2, 3
 // A Manifest describes a backup, and the shape of the cluster that it is of. The
 // placement of each route is in the catalog, among the shards' records.
 type Manifest struct {
+	Name           string    `json:"name,omitempty"` // in its series, if it is in one
 	Cluster        string    `json:"cluster"`
 	Began          time.Time `json:"began"`
 	Replicas       int       `json:"replicas"`
@@ -62,6 +62,9 @@ type Shard struct {
 	Dump  *dump.Summary `json:"dump,omitempty"` // nil for an outside store
 	// Down says that it did not answer. It has no dump, and refills after a restore.
 	Down bool `json:"down,omitempty"`
+	// In a series: the shard's boot, and the checksum of the dump's outline.
+	Boot    store.Boot `json:"boot,omitempty,string"`
+	Outline string     `json:"outline,omitempty"`
 }
 
 // Origin returns that of a cluster which is restored from the backup.
@@ -157,34 +160,4 @@ func ReadManifest(dir string) (m Manifest, err error) {
 	}
 	m.checksum = e.SHA256
 	return m, json.Unmarshal(e.Manifest, &m)
-}
-
-func dumpPath(dir string, shard int) string {
-	return filepath.Join(dir, topology.ID(topology.Store, shard)+datadir.DumpSuffix)
-}
-
-// readDump gives a shard's dump to read, and returns an error unless that finds
-// what the manifest says.
-func (m Manifest) readDump(dir string, shard int, read func(io.Reader) (dump.Summary, error)) error {
-	path := dumpPath(dir, shard)
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the backup is incomplete: %s is missing", path)
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	stream, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	found, err := read(stream)
-	switch {
-	case err != nil:
-		return fmt.Errorf("%s: %w", path, err)
-	case found != *m.Shards[shard].Dump:
-		return fmt.Errorf("%s is not the dump that %s lists: it is from another backup, or of another shard", path, ManifestFile)
-	}
-	return nil
 }

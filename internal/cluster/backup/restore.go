@@ -59,6 +59,17 @@ func (m Manifest) check(ctx context.Context, dir string, shards []int) error {
 	})
 }
 
+// readBack is check for files that have just been written. It reads none that they rest on.
+func (m Manifest) readBack(ctx context.Context, dir string, shards []int) error {
+	err := eachShard(ctx, shards, func(ctx context.Context, n int) error {
+		return m.readChain(dir, n, func(string) bool { return false }, func(r io.Reader) (dump.Summary, error) { return dump.Check(untilDone{ctx, r}) })
+	})
+	if err != nil {
+		return fmt.Errorf("the backup does not read back: %v", err)
+	}
+	return nil
+}
+
 // allShards returns the numbers of the shards that have a dump.
 func (m Manifest) allShards() (numbers []int) {
 	for n, s := range m.Shards {
@@ -182,15 +193,19 @@ func (m Manifest) restoreShard(ctx context.Context, dir, data string, own stamp.
 	if err := own.ApplyToFolder(into); err != nil {
 		return err
 	}
+	var loaded dump.Summary
 	err := withStore(into, func(st *diskstore.Store) error {
-		return m.readDump(dir, own.Number, func(r io.Reader) (dump.Summary, error) { return dump.Load(ctx, r, st) })
+		return m.readDump(dir, own.Number, func(r io.Reader) (_ dump.Summary, err error) {
+			loaded, err = dump.Load(ctx, r, st)
+			return loaded, err
+		})
 	})
 	if err != nil {
 		return err
 	}
 	return withStore(into, func(st *diskstore.Store) error {
 		found, err := dump.Write(io.Discard, st, func(store.Boot) error { return ctx.Err() })
-		if err == nil && found != *m.Shards[own.Number].Dump {
+		if err == nil && found != loaded {
 			err = fmt.Errorf("%s does not read back as it was written", into)
 		}
 		return err

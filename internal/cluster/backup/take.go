@@ -1,21 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -28,9 +26,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard"
-	"github.com/ferrybook/mayfly/internal/shard/dump"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
-	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
 
@@ -49,71 +46,122 @@ const (
 type Options struct {
 	BytesPerSecond float64 // to read from all the shards together; 0 for no limit
 	Partial        bool    // go on although some routes have lost most of their records
+	Incremental    bool    // make a series of a folder that is empty or missing
+
+	Every, Keep time.Duration // see Repeat and Prune
+}
+
+func (o Options) limiter() *rate.Limiter {
+	return rate.NewLimiter(cmp.Or(rate.Limit(o.BytesPerSecond), rate.Inf), chunk)
 }
 
 // Take backs up the cluster that runs in the data folder of one of its machines, into
-// a folder that is empty or missing. If it fails, it leaves no files.
+// a series, or a folder that is empty or missing. If it fails, it leaves no files.
 func Take(ctx context.Context, data, into string, o Options) (m Manifest, err error) {
-	card, err := datadir.ReadCard(data)
-	if errors.Is(err, fs.ErrNotExist) {
-		return m, fmt.Errorf("no cluster has run in %s: name its data folder with --data", data)
-	} else if err != nil {
+	inSeries := o.Incremental || IsSeries(into)
+	card, err := readCard(data, into, inSeries)
+	if err != nil {
 		return m, err
 	}
-	if card.LastInstance == "" {
-		return m, fmt.Errorf("the machine of %s has never joined its cluster", data)
-	}
-	if err := checkOutside(into, data); err != nil {
-		return m, err
+	defer func() {
+		if err == nil {
+			m.announce(ctx, card, 0)
+		}
+	}()
+	if inSeries {
+		unlock, err := lockSeries(ctx, into)
+		if err != nil {
+			return m, err
+		}
+		defer unlock()
+		return add(ctx, card, into, o)
 	}
 	target, err := lockEmpty(into)
 	if err != nil {
 		return m, err
 	}
 	defer target.Unlock()
+	m = newManifest(card)
+	err = m.take(ctx, card, into, o, nil)
+	return m, err
+}
 
-	m = Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker, Restored: card.Restored}
+// readCard returns a data folder's card, if its cluster can be backed up into a folder.
+func readCard(data, into string, inSeries bool) (datadir.Card, error) {
+	card, err := datadir.ReadCard(data)
+	switch isOutside := func(s Shard) bool { return !s.Down && !s.isDumped() }; {
+	case errors.Is(err, fs.ErrNotExist):
+		return card, fmt.Errorf("no cluster has run in %s: name its data folder with --data", data)
+	case err != nil:
+		return card, err
+	case card.LastInstance == "":
+		return card, fmt.Errorf("the machine of %s has never joined its cluster", data)
+	case inSeries && slices.ContainsFunc(newManifest(card).Shards, isOutside):
+		return card, errors.New("a series is for shards on their own disks: back up a database with its own tools, and the cluster's shape with a plain `mayfly backup`")
+	}
+	return card, checkOutside(into, data)
+}
+
+func newManifest(card datadir.Card) Manifest {
+	m := Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker, Restored: card.Restored}
 	for n, host := range card.ShardHosts {
 		m.Shards = append(m.Shards, Shard{Host: host, Store: card.Stores[n], Down: host == ""})
 	}
+	return m
+}
+
+// take fills an empty folder, and completes the manifest.
+func (m *Manifest) take(ctx context.Context, card datadir.Card, into string, o Options, bases map[int]base) (err error) {
 	defer func() {
 		for n := 0; err != nil && n < len(m.Shards); n++ {
 			os.Remove(dumpPath(into, n))
 		}
 	}()
-	if err := m.download(ctx, card, into, o); err != nil {
-		return m, err
+	if err := m.download(ctx, card, into, o, bases); err != nil {
+		return err
 	}
-	if err := m.check(ctx, into, m.allShards()); err != nil {
-		return m, fmt.Errorf("the backup does not read back: %w", err)
+	if err := m.readBack(ctx, into, m.allShards()); err != nil {
+		return err
 	}
 	file, err := m.encode()
 	if err != nil {
-		return m, err
+		return err
 	}
-	return m, target.Write(ManifestFile, file)
+	return stamp.WriteFile(into, ManifestFile, file)
 }
 
-// A source is a dump that a shard has begun.
-type source struct {
-	shard int
-	boot  store.Boot
-	body  io.ReadCloser
-	// watchdog breaks the connection when it fires.
-	watchdog *time.Timer
+// announce tells the shards of a backup that is whole, so that the cluster's metrics show it. One that misses this does no harm.
+func (m Manifest) announce(ctx context.Context, card datadir.Card, every time.Duration) {
+	control, err := dialControl(card)
+	if err != nil {
+		return
+	}
+	defer control.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, n := range m.allShards() {
+		if m.Incomplete() == nil {
+			calls.Go(func() {
+				control.Do(ctx, http.MethodPut, card.ShardControls[n], shard.BackupPath, shard.Backup{Began: m.Began, Every: every}, nil)
+			})
+		}
+	}
+	calls.Wait()
+}
+
+func dialControl(card datadir.Card) (*httpjson.Client, error) {
+	secret, err := keyring.ReadSecret(card.SecretFile)
+	if err != nil {
+		return nil, fmt.Errorf("run this on one of the cluster's machines, as the user of `mayfly up`: %w", err)
+	}
+	return httpjson.NewClient(keyring.New(secret, card.Store.Security.CA != "").Link("control").Client())
 }
 
 // download stores the dumps of the shards on disk, and notes them in the manifest.
-func (m *Manifest) download(ctx context.Context, card datadir.Card, into string, o Options) error {
-	limit := rate.NewLimiter(rate.Limit(o.BytesPerSecond), chunk)
-	if o.BytesPerSecond == 0 {
-		limit.SetLimit(rate.Inf)
-	}
-	secret, err := keyring.ReadSecret(card.SecretFile)
-	if err != nil {
-		return fmt.Errorf("run this on one of the cluster's machines, as the user of `mayfly up`: %w", err)
-	}
-	control, err := httpjson.NewClient(keyring.New(secret, card.Store.Security.CA != "").Link("control").Client())
+func (m *Manifest) download(ctx context.Context, card datadir.Card, into string, o Options, bases map[int]base) error {
+	limit := o.limiter()
+	control, err := dialControl(card)
 	if err != nil {
 		return err
 	}
@@ -124,7 +172,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	var sources []*source
 	for n, s := range m.Shards {
 		if s.isDumped() && !s.Down {
-			sources = append(sources, &source{shard: n})
+			sources = append(sources, &source{shard: n, label: label{m.Cluster, m.Name, n, bases[n].name}, base: bases[n]})
 		}
 	}
 	// each takes a step with all the sources at once. The first failure ends them all.
@@ -174,14 +222,15 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	dumps := make([]records, len(m.Shards))
 	err = each(func(s *source) error {
 		dumps[s.shard] = records{}
-		summary, err := s.save(ctx, dumpPath(into, s.shard), limit, dumps[s.shard])
-		m.Shards[s.shard].Dump = &summary
-		return err
+		return s.save(ctx, into, limit, dumps[s.shard], &m.Shards[s.shard])
 	})
 	if err != nil {
 		return err
 	}
 	m.noteStopped(groups, dumps)
+	if m.Name != "" { // nobody checks each of these, and a route may have been deleted between two of the dumps
+		m.noteStopped(liveGroups(m.listedIn(dumps)), dumps)
+	}
 	cache, _ := membership.Read(card.Path) // without which a dead shard is only left out
 	m.retireHealed(cache.List.Shards(), groups, dumps)
 	return m.refuseLosses(o)
@@ -282,88 +331,4 @@ func checkOutside(into, data string) error {
 		}
 	}
 	return err
-}
-
-var errStalled = errors.New("it has stopped answering")
-
-// open has the shard fix the moment that its dump shows. The dump ends with ctx.
-func (s *source) open(ctx context.Context, control *httpjson.Client, addr string) error {
-	ctx, hangUp := context.WithCancelCause(ctx)
-	s.watchdog = time.AfterFunc(openTimeout, func() { hangUp(errStalled) })
-	defer s.watchdog.Stop()
-	resp, err := control.Open(ctx, http.MethodGet, addr, shard.DumpPath, nil)
-	if err != nil {
-		return err
-	}
-	boot, err := strconv.ParseUint(resp.Header.Get(shard.BootHeader), 10, 64)
-	if err != nil {
-		return fmt.Errorf("it answers %s", resp.Status)
-	}
-	s.boot, s.body = store.Boot(boot), resp.Body
-	return nil
-}
-
-// confirm returns an error unless the dump is from the cluster's shard of that
-// number, which has not restarted since. If that holds for all, once all have begun,
-// then no record lacks more in the backup than it did at one moment in the cluster.
-// Without it, three shards could each be caught empty, at three different times.
-func (s *source) confirm(ctx context.Context, shards store.Shards) error {
-	page, err := store.Await(ctx, func(done func(store.Page, error)) {
-		shards.Read(s.shard, store.Query{Partition: "$", KeysOnly: true}, done)
-	})
-	if err == nil && page.Boot != s.boot {
-		return errors.New("it restarted as the backup began: try again")
-	}
-	return err
-}
-
-// save checks the dump as it arrives, and stores it at path.
-func (s *source) save(ctx context.Context, path string, limit *rate.Limiter, seen records) (dump.Summary, error) {
-	defer s.body.Close()
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return dump.Summary{}, err
-	}
-	defer file.Close()
-	packed, err := zstd.NewWriter(&syncingWriter{file: file}, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
-	if err != nil {
-		return dump.Summary{}, err
-	}
-	summary, err := dump.Scan(io.TeeReader(pacedReader{ctx, s, limit}, packed), seen.note)
-	return summary, errors.Join(err, packed.Close(), file.Sync())
-}
-
-// A syncingWriter never leaves much for the disk to do at once. The shards may share
-// that disk, and their own syncs would wait.
-type syncingWriter struct {
-	file     *os.File
-	unsynced int
-}
-
-func (w *syncingWriter) Write(p []byte) (int, error) {
-	const syncEvery = 1 << 20
-	n, err := w.file.Write(p)
-	w.unsynced += n
-	if err != nil || w.unsynced < syncEvery {
-		return n, err
-	}
-	w.unsynced = 0
-	return n, w.file.Sync()
-}
-
-// A pacedReader reads a source within the rate limit, and gives up if it stalls.
-type pacedReader struct {
-	ctx    context.Context
-	source *source
-	limit  *rate.Limiter
-}
-
-func (r pacedReader) Read(p []byte) (int, error) {
-	r.source.watchdog.Reset(stallTimeout)
-	n, err := r.source.body.Read(p[:min(len(p), chunk)])
-	r.source.watchdog.Stop()
-	if err := r.limit.WaitN(r.ctx, n); err != nil {
-		return n, err
-	}
-	return n, err
 }

@@ -41,6 +41,7 @@ const (
 // The files in a backup.
 const (
 	BackupFile = "backup.json"
+	SeriesFile = "SERIES"
 	DumpSuffix = ".dump.zst"
 )
 
@@ -124,7 +125,7 @@ func checkKind(dir string) error {
 	entries, _ := os.ReadDir(dir) // a folder that is missing holds nothing
 	for _, e := range entries {
 		switch name := e.Name(); {
-		case name == BackupFile || strings.HasSuffix(name, DumpSuffix):
+		case name == BackupFile || name == SeriesFile || strings.HasSuffix(name, DumpSuffix):
 			return fmt.Errorf("%s is not empty, and it is a backup: make a data folder from it, elsewhere, with `mayfly restore`", dir)
 		case name == stamp.File:
 			return fmt.Errorf("%s is one shard's folder, and not a data folder: name the one that holds it", dir)

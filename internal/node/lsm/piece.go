@@ -72,6 +72,14 @@ func tableOf(key []byte) state.TableID {
 	return state.TableID{Maker: binary.BigEndian.Uint64(key[1:]), Serial: binary.BigEndian.Uint32(key[9:])}
 }
 
+// TablePrefix returns what begins the keys of all the pieces of a piece's table, or nil if a key is no piece's.
+func TablePrefix(key []byte) []byte {
+	if tableOf(key) == (state.TableID{}) {
+		return nil
+	}
+	return key[:len(key)-1]
+}
+
 func parseName(key []byte) (id state.TableID, ok bool) {
 	key, err := codec.Open(key, version, nil)
 	if err != nil || len(key) != 14 {

@@ -5,17 +5,18 @@
 // that. An entry is a length and a body. The body is a partition with its fence, an
 // item of the partition before it, or the end. The same contents always give the
 // same bytes.
+//
+// A partial dump may also have spans, in place of items that an earlier one has: see spans.go.
 package dump
 
 import (
 	"bufio"
-	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"hash"
 	"io"
 
@@ -25,12 +26,16 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-const magic = "mayfly dump 1\n"
+const (
+	magic        = "mayfly dump 1\n"
+	partialMagic = "mayfly part 1\n"
+)
 
 // The kinds of entry.
 const (
 	kindPartition = 'p'
 	kindItem      = 'i'
+	kindSpan      = 's'
 	kindEnd       = 'e'
 )
 
@@ -45,18 +50,35 @@ type Summary struct {
 	SHA256     string `json:"sha256"`
 }
 
-func (s *Summary) add(it store.Item) {
-	s.Items++
-	s.Bytes += int64(len(it.Key) + len(it.Value))
+func (s *Summary) add(items, bytes int) {
+	s.Items += int64(items)
+	s.Bytes += int64(bytes)
 }
 
 // Write writes the dump of a store to w. It calls begun, before the first byte,
 // once the moment that the dump shows has been fixed.
 func Write(w io.Writer, from store.Walker, begun func(store.Boot) error) (Summary, error) {
-	d := &writer{out: bufio.NewWriterSize(w, 256<<10), hash: sha256.New(), begun: begun}
+	d := newWriter(w, false)
+	d.begun = begun
 	if err := from.Walk(d); err != nil {
 		return Summary{}, err
 	}
+	return d.end()
+}
+
+// newWriter writes nothing to w as yet.
+func newWriter(w io.Writer, partial bool) *writer {
+	d := &writer{out: bufio.NewWriterSize(w, 64<<10), hash: sha256.New()}
+	if partial {
+		d.write([]byte(partialMagic))
+	} else {
+		d.write([]byte(magic))
+	}
+	return d
+}
+
+// end also returns the error of any earlier write.
+func (d *writer) end() (Summary, error) {
 	if err := d.entry(codec.Writer{kindEnd}); err != nil {
 		return Summary{}, err
 	}
@@ -72,15 +94,11 @@ type writer struct {
 	hash    hash.Hash
 	begun   func(store.Boot) error
 	body    codec.Writer // kept for reuse
+	length  [4]byte      // likewise
 	summary Summary
 }
 
-func (d *writer) Begin(boot store.Boot) error {
-	if err := d.begun(boot); err != nil {
-		return err
-	}
-	return d.write([]byte(magic))
-}
+func (d *writer) Begin(boot store.Boot) error { return d.begun(boot) }
 
 func (d *writer) Partition(name string, f store.Fence) error {
 	d.summary.Partitions++
@@ -92,15 +110,22 @@ func (d *writer) Partition(name string, f store.Fence) error {
 }
 
 func (d *writer) Item(it store.Item) error {
-	d.summary.add(it)
+	d.summary.add(1, len(it.Key)+len(it.Value))
 	d.body = append(d.body[:0], kindItem)
 	d.body.Bytes(it.Key)
 	d.body.Bytes(it.Value)
 	return d.entry(d.body)
 }
 
+func (d *writer) span(s *span) error {
+	d.summary.add(s.items, s.bytes)
+	d.body = append(d.body[:0], kindSpan)
+	s.encode(&d.body)
+	return d.entry(d.body)
+}
+
 func (d *writer) entry(body []byte) error {
-	if err := d.write(binary.BigEndian.AppendUint32(nil, uint32(len(body)))); err != nil {
+	if err := d.write(binary.BigEndian.AppendUint32(d.length[:0], uint32(len(body)))); err != nil {
 		return err
 	}
 	return d.write(body)
@@ -110,88 +135,6 @@ func (d *writer) write(p []byte) error {
 	d.hash.Write(p)
 	_, err := d.out.Write(p)
 	return err
-}
-
-// Check reads a dump to its end, and returns an error unless it is whole.
-func Check(r io.Reader) (Summary, error) {
-	return read(r, func(string, store.Fence) error { return nil }, func(store.Item) error { return nil })
-}
-
-// Scan is Check, and shows each item to see.
-func Scan(r io.Reader, see func(partition string, it store.Item)) (Summary, error) {
-	var partition string
-	return read(r,
-		func(name string, _ store.Fence) error { partition = name; return nil },
-		func(it store.Item) error { see(partition, it); return nil })
-}
-
-// read passes on a dump's entries as they come. They are known to be right only
-// once it has returned nil.
-func read(r io.Reader, partition func(string, store.Fence) error, item func(store.Item) error) (s Summary, err error) {
-	buffered, sum := bufio.NewReaderSize(r, 256<<10), sha256.New()
-	hashed := io.TeeReader(buffered, sum)
-	start, err := take(hashed, len(magic))
-	if err != nil {
-		return s, err
-	}
-	if string(start) != magic {
-		return s, errors.New("it is not a dump in the format that this program reads")
-	}
-
-	for {
-		body, err := readEntry(hashed)
-		if err != nil {
-			return s, err
-		}
-		entry := codec.NewReader(body)
-		switch kind := entry.Byte(); {
-		case kind == kindPartition:
-			s.Partitions++
-			err = partition(entry.String(), store.Fence{Incarnation: store.Incarnation(entry.Uint()), Token: entry.Fixed()})
-		case kind == kindItem && s.Partitions > 0:
-			it := store.Item{Key: entry.Bytes(), Value: entry.Bytes()}
-			s.add(it)
-			err = item(it)
-		case kind == kindEnd:
-			s.SHA256 = hex.EncodeToString(sum.Sum(nil))
-			return s, checkEnd(buffered, sum.Sum(nil))
-		default:
-			entry.Fail()
-		}
-		if err := errors.Join(entry.Err(), err); err != nil {
-			return s, err
-		}
-	}
-}
-
-func readEntry(r io.Reader) ([]byte, error) {
-	header, err := take(r, 4)
-	if err != nil {
-		return nil, err
-	}
-	size := binary.BigEndian.Uint32(header)
-	if size > maxEntry {
-		return nil, codec.ErrDamaged
-	}
-	return take(r, int(size))
-}
-
-// checkEnd returns an error unless sum is all that is left of r.
-func checkEnd(r io.Reader, sum []byte) error {
-	rest, err := io.ReadAll(io.LimitReader(r, int64(len(sum))+1))
-	if err == nil && !bytes.Equal(rest, sum) {
-		return fmt.Errorf("%w: its checksum is wrong", codec.ErrDamaged)
-	}
-	return err
-}
-
-func take(r io.Reader, n int) ([]byte, error) {
-	p := make([]byte, n)
-	_, err := io.ReadFull(r, p)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = fmt.Errorf("%w: it is cut short", codec.ErrDamaged)
-	}
-	return p, err
 }
 
 // writesAtOnce lets a load's batches share their fsyncs.
@@ -212,24 +155,26 @@ func Load(ctx context.Context, r io.Reader, into store.Store) (Summary, error) {
 		}
 	}
 
-	summary, err := read(r,
-		func(name string, f store.Fence) (err error) {
+	d := newReader(r)
+	if d.partial {
+		d.fail(errors.New("it has only the changes since another dump"))
+	}
+	for d.next() {
+		if d.kind == kindPartition {
 			flush()
-			claim, err = into.Claim(ctx, store.Bid{Partition: name, Incarnation: f.Incarnation, Token: f.Token})
-			return err
-		},
-		func(it store.Item) error {
-			if len(batch.Puts) == store.MaxOps || batch.Size()+len(it.Key)+len(it.Value) > store.MaxBatch {
-				flush()
-			}
-			batch.Puts = append(batch.Puts, it)
-			return ctx.Err()
-		})
-	if err == nil {
+			var err error
+			claim, err = into.Claim(ctx, store.Bid{Partition: d.partition, Incarnation: d.fence.Incarnation, Token: d.fence.Token})
+			d.fail(err)
+			continue
+		}
+		if len(batch.Puts) == store.MaxOps || batch.Size()+len(d.item.Key)+len(d.item.Value) > store.MaxBatch {
+			flush()
+		}
+		batch.Puts, d.body = append(batch.Puts, d.item), nil // the batch keeps those bytes
+		d.fail(ctx.Err())
+	}
+	if d.err == nil {
 		flush()
 	}
-	if failed := writes.Wait(); failed != nil {
-		return summary, failed
-	}
-	return summary, err
+	return d.summary, cmp.Or(writes.Wait(), d.err)
 }

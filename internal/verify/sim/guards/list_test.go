@@ -3,7 +3,7 @@ package guards
 import "slices"
 
 var guards = slices.Concat(
-	adminGuards,
+	adminGuards, seriesGuards,
 	catalogGuards,
 	clockGuards,
 	clusterGuards, machineGuards,

@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+)
+
+const (
+	// retryAfter is soon, since most failures are of a moment: a route was being created, or a shard restarted.
+	retryAfter = time.Second
+	// leastRest lets a pruning have its lock between two backups.
+	leastRest = 5 * lockPoll
+)
+
+// Repeat adds a backup to a series every o.Every, and prunes the series meanwhile, until ctx is done.
+// It tells of each backup and each failure, and goes on while the cluster is down.
+func Repeat(ctx context.Context, data, series string, o Options, taken func(Manifest), failed func(error)) error {
+	if _, err := readCard(data, series, true); err != nil {
+		return err
+	}
+	unlock, err := lockSeries(ctx, series)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	var pruning sync.WaitGroup
+	defer pruning.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	// Only a new backup sets off a pruning, so a long outage does not wear the series away.
+	added, unpruned := make(chan struct{}, 1), make(chan error, 1)
+	pruning.Go(func() { keepPruning(ctx, series, o, added, unpruned) })
+
+	var flawed []int
+	copied := map[string]bool{} // the flaws for which a shard has been copied afresh
+	for wait, retry := time.Duration(0), retryAfter; clock.Sleep(ctx, wait); {
+		select {
+		case err := <-unpruned:
+			failed(fmt.Errorf("prune the series: %w", err))
+			if f, ok := errors.AsType[flaw](err); ok && !copied[f.Error()] {
+				flawed, copied[f.Error()] = append(flawed, f.shard), true
+			}
+		default:
+		}
+		var m Manifest
+		began := time.Now()
+		card, err := readCard(data, series, true)
+		if err == nil {
+			m, err = add(ctx, card, series, o, flawed...)
+		}
+		switch {
+		case ctx.Err() != nil:
+		case errors.Is(err, errOtherCluster):
+			return err
+		case err != nil:
+			failed(err)
+			wait, retry = retry, min(2*retry, o.Every)
+		default:
+			m.announce(ctx, card, o.Every)
+			taken(m)
+			wait, retry, flawed = max(o.Every-time.Since(began), leastRest), retryAfter, nil
+			if len(added) == 0 {
+				added <- struct{}{}
+			}
+		}
+	}
+	return nil
+}
+
+// keepPruning prunes four times in o.Keep, and at least every hour. Each time may rewrite a full copy.
+func keepPruning(ctx context.Context, series string, o Options, added <-chan struct{}, failures chan error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-added:
+		}
+		if _, err := Prune(ctx, series, o); err != nil && len(failures) == 0 {
+			failures <- err
+		}
+		clock.Sleep(ctx, min(o.Keep/4, time.Hour))
+	}
+}

@@ -1,0 +1,160 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// outdated names the backups that are not to be kept. Of those within keep, all of the last hour
+// stay, the first of each hour for a day, and the first of each day. So do the latest, and the latest that is not partial.
+func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(Listed) bool) map[string]bool {
+	names, hours, days := map[string]bool{}, map[time.Time]bool{}, map[time.Time]bool{}
+	latestWhole := ""
+	for i, b := range all {
+		age, hour, day, whole := now.Sub(b.Began), b.Began.Truncate(time.Hour), b.Began.Truncate(24*time.Hour), isWhole(b)
+		kept := age <= keep && (age <= time.Hour || whole && (!days[day] || age <= 24*time.Hour && !hours[hour]))
+		if whole {
+			latestWhole, hours[hour], days[day] = b.Name, hours[hour] || kept, days[day] || kept
+		}
+		if !kept && i < len(all)-1 {
+			names[b.Name] = true
+		}
+	}
+	delete(names, latestWhole)
+	return names
+}
+
+// Prune thins out a series, as outdated says, and returns how many backups it has removed. Whatever only
+// those had is then in no file. It may run beside any other command, and be cut short anywhere.
+func Prune(ctx context.Context, series string, o Options) (removed int, _ error) {
+	if _, err := List(series); err != nil {
+		return 0, err
+	}
+	if err := os.WriteFile(filepath.Join(series, pruningFile), nil, 0o600); err != nil {
+		return 0, err
+	}
+	unlock, err := lock(ctx, filepath.Join(series, pruningFile), syscall.LOCK_EX)
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
+	all, err := List(series)
+	if err != nil {
+		return 0, err
+	}
+	return remove(ctx, series, o.limiter(), outdated(all, o.Keep, time.Now(), func(b Listed) bool {
+		m, err := b.Manifest()
+		return err == nil && m.Incomplete() == nil
+	}))
+}
+
+// A pruning is the removal of some backups.
+type pruning struct {
+	series, work string
+	doomed       map[string]bool
+	// flawed is the latest backup that was to stay, and has a flaw. It and all before it are left
+	// as they are, since the flaw may have spared one of those.
+	flawed string
+}
+
+func (p *pruning) removes(name string) bool {
+	//guard:prune-spares-all-before-a-flaw && name > p.flawed => && true
+	return p.doomed[name] && name > p.flawed
+}
+
+// remove frees the other backups of their need for some, and then removes those.
+func remove(ctx context.Context, series string, limit *rate.Limiter, doomed map[string]bool) (removed int, flaws error) {
+	p := &pruning{series: series, work: filepath.Join(series, pruningDir), doomed: doomed}
+	defer os.RemoveAll(p.work)
+	err := makeAfresh(p.work)
+	// A backup that is added meanwhile rests on an old one, if its shard has long been down.
+	for done := len(doomed) == 0; !done && err == nil; {
+		var at string
+		at, err = p.eachDependent(func(c chain) error { return c.absorb(ctx, p.work, limit) })
+		switch {
+		case err == nil:
+			removed, done, err = p.removeUnneeded(ctx)
+		case errors.As(err, new(flaw)) && ctx.Err() == nil:
+			p.flawed, flaws, err = at, fmt.Errorf("%s and all before it are left as they are: %w", at, err), nil
+		}
+	}
+	return removed, cmp.Or(ctx.Err(), err, flaws)
+}
+
+// eachDependent visits the dumps that stay and rest directly on doomed ones, each in a chain
+// with those. After an error it returns the name of the backup that it had come to.
+func (p *pruning) eachDependent(visit func(chain) error) (at string, _ error) {
+	all, err := List(p.series)
+	for _, b := range slices.DeleteFunc(all, func(b Listed) bool { return p.doomed[b.Name] || b.Name <= p.flawed }) {
+		m, err := b.Manifest()
+		if err != nil {
+			return b.Name, flaw{-1, err}
+		}
+		for _, shard := range m.allShards() {
+			c, err := openChain(b.dir, b.Name, shard, p.removes)
+			if err == nil && len(c.files) > 1 {
+				err = visit(c)
+			}
+			if c.close(); err != nil {
+				return b.Name, err
+			}
+		}
+	}
+	return "", err
+}
+
+// absorb replaces a chain's first file with all of it, merged and read back.
+func (c chain) absorb(ctx context.Context, work string, limit *rate.Limiter) error {
+	path, merged := c.files[0].Name(), dumpPath(work, c.Shard)
+	m, err := ReadManifest(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	err = writeDump(merged, c.label, func(w io.Writer) error {
+		return c.merge(w, func(r io.Reader) io.Reader { return pacedReader{ctx, r, limit} })
+	})
+	if err != nil {
+		return err
+	}
+	if err := m.readBack(ctx, work, []int{c.Shard}); err != nil {
+		return err
+	}
+	return rename(merged, path)
+}
+
+var errNeeded = errors.New("a backup rests on one that is to be removed")
+
+// removeUnneeded removes the doomed backups, and is done, unless another rests on one of them.
+func (p *pruning) removeUnneeded(ctx context.Context) (removed int, done bool, _ error) {
+	unlock, err := lock(ctx, p.series, syscall.LOCK_EX)
+	if err != nil {
+		return 0, false, err
+	}
+	defer unlock()
+	//guard:prune-removes-no-backup-that-another-needs errNeeded }) => nil })
+	if _, err := p.eachDependent(func(chain) error { return errNeeded }); err == errNeeded {
+		return 0, false, nil
+	} else if err != nil {
+		return 0, false, err
+	}
+	all, err := List(p.series)
+	for _, b := range slices.Backward(all) { // so that those which are left are whole
+		if p.removes(b.Name) {
+			if err := rename(b.dir, filepath.Join(p.work, b.Name)); err != nil {
+				return removed, false, err
+			}
+			removed++
+		}
+	}
+	return removed, true, err
+}

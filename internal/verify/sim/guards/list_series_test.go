@@ -1,0 +1,35 @@
+package guards
+
+// The guards of incremental backups.
+var seriesGuards = []guard{
+	{
+		name:    "backup-copies-logs-afresh-after-a-restart",
+		test:    test{"internal/shard/dump", "TestALogIsCopiedAfreshAfterARestart"},
+		symptom: `a restart has left`,
+	},
+	{
+		name:    "backup-skips-only-span-that-is-unchanged",
+		test:    test{"internal/shard/dump", "TestChangesAddUpToAFullDump"},
+		symptom: `round \d+`,
+	},
+	{
+		name:    "backup-reads-each-part-to-its-checksum",
+		test:    test{"internal/shard/dump", "TestDamageToAnyPartIsNoticed"},
+		symptom: `of part 1 gives`,
+	},
+	{
+		name:    "backup-rests-on-no-missing-file",
+		test:    test{"internal/cluster/backup", "TestAFlawIsNamedAndHarmsNoOtherBackup"},
+		symptom: `the backup after the loss`,
+	},
+	{
+		name:    "prune-spares-all-before-a-flaw",
+		test:    test{"internal/cluster/backup", "TestAFlawIsNamedAndHarmsNoOtherBackup"},
+		symptom: `pruning has removed [1-9]`,
+	},
+	{
+		name:    "prune-removes-no-backup-that-another-needs",
+		test:    test{"internal/cluster/backup", "TestAShardThatComesBackKeepsItsBaseFromBeingRemoved"},
+		symptom: `is missing`,
+	},
+}

@@ -1,0 +1,34 @@
+# Incremental backups
+
+## The problem
+
+A backup was a full copy, so its interval was hours, and that much would be lost. The goal is a minute at 10,000 writes a second, within 1.1 times the usual p99.
+
+## What has changed?
+
+These were weighed by reasoning. Only the last was built.
+
+| option | why not |
+|---|---|
+| Follow each route's log, and replay it | One copy in place of five. But a restore would run the state machine, and need its own rules for moves, successions and the catalog. Leaders would do the work. |
+| Copy the disk store's new files | It fills gaps in old files and cleans them, so few are fixed. A backup would be tied to the engine, and keep freed bytes. |
+| The shard remembers what it has sent | Work on each write, and a full copy after every restart of a shard. |
+| Compare the checksums in the store's index | See below. |
+| The backup tells the shard what it has | |
+
+The backup sends an *outline*: spans of neighbouring items, each with a digest of their keys, sizes and checksums. The shard walks its index, and sends a span's name in place of any that it still has.
+It reads none of those values, and keeps nothing between backups. A dump with its spans filled in is byte for byte the full dump of that moment.
+So moves, deletions and lost disks need no rules of their own, and each backup is judged as a full one is.
+
+**The wrong guess** was that key, size and CRC-32C identify a value. But values end in a CRC-32C of their own, and a CRC over data and its own CRC is constant.
+Ours is stored in the other byte order, which leaves about 16 bits. So only values that never change go into spans: tables, whose names are never reused, and a log's values until their shard restarts.
+All else is copied every time. That is little: heads, memos, tables' names and the catalog's copies.
+
+## Pruning
+
+Chains that start from a fresh full copy are the usual way. But no other backup is taken during that copy, and a chain's erased customers stay until its last backup goes.
+So pruning merges the backups that go into the next that stays, from the files alone. The same merge serves a restore. Afterwards the folder has only what the remaining backups show.
+
+A dump's base is named in its own file, so one rename changes both. Manifests never change, and machines that restore before and after a pruning agree on the backup.
+
+Pruning first stopped at any flaw, which would have filled the disk for a week. It now spares everything up to the flawed backup, and goes on beyond it.
