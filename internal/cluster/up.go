@@ -219,6 +219,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.HandleFunc("GET "+catalog.GroupsPath, r.api.ServeCopies)
 	inside.HandleFunc("PUT "+gateway.StreamGroupsPath, r.api.CreateStreamGroups)
 	inside.HandleFunc("GET "+admin.RoomPath, r.api.ServeRoom)
+	inside.HandleFunc("GET "+admin.DamagedPath, r.api.ServeDamaged)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
 	inside.Handle("GET "+sitePath, &r.sites)
 	inside.Handle("POST "+admitPath, r.admissions(m))

@@ -134,6 +134,9 @@ func (k *Keeper) judges() bool { return k.active() && !k.hearing.abstaining }
 // may still reach the other keepers, who must not leave it any buckets.
 func (k *Keeper) deaf() bool {
 	m := &k.membership
+	if k.sleeps && k.loop.Now()-k.isolation.heard > aliveFor {
+		return true // sooner than otherwise, since a sleeper's call waits for whoever takes over
+	}
 	return k.hearsNoOther() || k.loop.Now()-max(m.keepers[k.opt.Name], m.resumed) > aliveFor
 }
 

@@ -127,6 +127,10 @@ func (k *Keeper) recall(w *worker) {
 		switch g, listed := k.byID[r.Group]; {
 		case w.slot.crew.byID[r.Group] != nil:
 		case w.Slot.Crew.IsShift() && k.dormitory != nil:
+			//guard:seat-without-workers-yields-to-a-rivals-sleeper !next.reported() => false
+			if next := k.dormitory.awake[r.Group]; next != nil && !next.reported() {
+				continue // it serves until its next workers are there
+			}
 			left[r.Group] = r.Moves + 1
 			k.dormitory.moves = max(k.dormitory.moves, r.Moves+1)
 		case k.listed && w.Slot.Crew.IsShift() != k.sleeps: // sleep has been turned on or off

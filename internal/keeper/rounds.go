@@ -43,9 +43,9 @@ type rounds struct {
 }
 
 type shardWatch struct {
-	boot   store.Boot // the last that it has shown
-	silent bool
-	missed bool // some check has done without it
+	boot     store.Boot // the last that it has shown
+	failures int        // reads in a row that it has not answered
+	missed   bool       // some check has done without it
 }
 
 // unchecked returns how many sleepers wait for a check, or for the visit that it has called for.
@@ -66,16 +66,20 @@ func (k *Keeper) doubtSoon(id group.ID, wait time.Duration) {
 
 // doubtAll has some of the groups checked in turn.
 func (k *Keeper) doubtAll(which func(group.Group) bool) {
-	var ids []group.ID
+	for _, id := range k.listedIf(which) {
+		k.dormitory.rounds.enqueue(id, inTurn)
+	}
+}
+
+// listedIf returns some of the groups that may sleep, in order.
+func (k *Keeper) listedIf(which func(group.Group) bool) (ids []group.ID) {
 	for id, g := range k.byID {
 		if !g.IsCatalog() && which(g) {
 			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)
-	for _, id := range ids {
-		k.dormitory.rounds.enqueue(id, inTurn)
-	}
+	return ids
 }
 
 func (k *Keeper) watchBoots() {
@@ -88,7 +92,13 @@ func (k *Keeper) watchBoots() {
 	for shard := range r.shards {
 		k.opt.Shards.Read(shard, store.Counter(group.Catalog.Partition(1)), func(p store.Page, err error) {
 			s := &r.shards[shard]
-			if s.silent = err != nil; s.silent || d.loop.Closed() {
+			if d.loop.Closed() {
+				return
+			}
+			if err != nil {
+				if s.failures++; s.failures == 2 {
+					k.showOutage()
+				}
 				return
 			}
 			//guard:sleepers-are-checked-when-their-shard-restarts false
@@ -100,10 +110,40 @@ func (k *Keeper) watchBoots() {
 	}
 }
 
+// showOutage has a few of the sleepers checked that have lost most of their shards. They are woken in vain, and so
+// operators see routes that are down.
+func (k *Keeper) showOutage() {
+	const few = 20
+	shards := k.dormitory.rounds.shards
+	silent := func(n int) bool { return n < len(shards) && shards[n].failures > 0 }
+	down := k.listedIf(func(g group.Group) bool { return len(slices.DeleteFunc(slices.Clone(g.Shards), silent)) < g.Quorum() })
+	for _, id := range down[:min(len(down), few)] {
+		k.doubtSoon(id, 0)
+	}
+}
+
+// MendEvery is how often Mend is to be called.
+const MendEvery = 10 * health.Tick
+
+// Mend is told the groups of whose records a shard has lost some part. It keeps the first few awake, for their nodes to repair that.
+func (k *Keeper) Mend(damaged []group.ID) {
+	room := k.mostVisiting() / 4
+	for _, id := range damaged {
+		if listed, ok := k.byID[id]; ok && !listed.IsCatalog() && k.dormitory != nil && room >= 0 {
+			if g := k.wakeFor(id, true); g != nil {
+				g.mending = k.loop.Now() + 3*MendEvery/2
+			}
+			room--
+		}
+	}
+}
+
+func (k *Keeper) mostVisiting() int { return min(max(k.mostAwake()/visitShare, 1), 20*k.opt.CrewSize) }
+
 // makeRounds is called at each tick.
 func (k *Keeper) makeRounds() {
 	d := k.dormitory
-	r, room := &d.rounds, min(max(k.mostAwake()/visitShare, 1), 20*k.opt.CrewSize)
+	r, room := &d.rounds, k.mostVisiting()
 	perTick := max(room/visitTicks, 20)
 	for _, g := range d.awake {
 		if g.round {
@@ -146,8 +186,8 @@ func (k *Keeper) check(g group.Group) {
 	r, before := &d.rounds, d.slumbers[g.ID]
 	nodes := slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool {
 		s := &r.shards[g.Shard(n)]
-		s.missed = s.silent
-		return s.silent
+		s.missed = s.failures > 0
+		return s.missed
 	})
 	r.checking++
 	k.reader().CheckSleeper(g, nodes, func(end mail.End, due int64) {

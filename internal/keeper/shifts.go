@@ -17,6 +17,8 @@ const (
 	// A shift is split when it has Options.CrewCalls. It takes more groups, or is merged, only below these shares of that.
 	seatShare  = 0.7
 	mergeShare = 0.4
+	// splitEvery is the least time between two splits of one shift.
+	splitEvery = 5 * health.Tick
 	// mergeAfter is how long a shift must have been one too many.
 	mergeAfter = 15 * health.Tick
 	// reseatAtOnce is how many groups leave a shift for another in one tick. Each costs an election.
@@ -25,10 +27,28 @@ const (
 
 // A shiftState is what a crew has besides, if it is a shift.
 type shiftState struct {
-	forRounds  bool          // it was opened for them, and still has some of their groups
-	rate       float64       // calls a second
-	relief     *crew         // to which it is passing half of those
+	forRounds  bool    // it was opened for them, and still has some of their groups
+	rate       float64 // calls a second
+	relief     *crew   // to which it is passing half of those
+	splitAgain time.Duration
 	spareSince time.Duration // since when the others have had room for its groups, or 0
+}
+
+// A seating names one stay of a group in a shift.
+type seating struct {
+	moves uint32
+	crew  group.Crew
+}
+
+func (g *crewGroup) seating() seating { return seating{g.Moves, g.Crew} }
+
+func (s seating) after(other seating) bool {
+	return cmp.Or(cmp.Compare(s.moves, other.moves), cmp.Compare(s.crew, other.crew)) > 0
+}
+
+// reported reports whether any worker has one of the group's nodes.
+func (g *crewGroup) reported() bool {
+	return slices.ContainsFunc(g.nodes[:], func(n node) bool { return n.report != nil })
 }
 
 // shifts returns those that have groups.
@@ -98,6 +118,7 @@ func (k *Keeper) seat(listed group.Group, c *crew, moves uint32, s stay) *crewGr
 	g.stay, d.awake[g.ID] = s, g
 	c.rate += g.rate
 	if r := d.slumbers[g.ID]; r != nil {
+		g.left = r.left
 		for _, w := range r.watchers[:min(len(r.watchers), maxCallers-1)] {
 			g.expect(w.courier)
 		}
@@ -137,7 +158,7 @@ func (c *crew) mayShrink(leaving int) bool {
 }
 
 // followShift takes a worker's word for which groups are awake, since another keeper may have seated them.
-// Of two seats, all keepers choose the same.
+// Of two seatings all keepers choose the later, unless that has no worker. Its keeper may be unable to start any.
 func (k *Keeper) followShift(c *crew, r *mail.Report) {
 	d, now := k.dormitory, k.loop.Now()
 	if d == nil || !c.id.IsShift() {
@@ -146,21 +167,27 @@ func (k *Keeper) followShift(c *crew, r *mail.Report) {
 	d.moves = max(d.moves, r.Moves)
 	for i := range r.Nodes {
 		n := &r.Nodes[i]
-		g := d.awake[n.Group]
-		if g != nil && g.Crew == c.id {
-			if g.Moves = max(g.Moves, n.Moves); n.Leaving && n.Moves == g.Moves && now >= c.slots[r.Slot.Node-1].leaving {
+		g, theirs := d.awake[n.Group], seating{n.Moves, c.id}
+		if g != nil && g.seating() == theirs {
+			if n.Leaving && now >= c.slots[r.Slot.Node-1].leaving {
 				k.unseat(g)
+				k.noteSlumber(g.ID, mail.End{}, 0).left = theirs
 				k.doubtSoon(g.ID, health.Absence)
 			}
 			continue
 		}
 		listed, known := k.byID[n.Group]
-		switch rest := d.slumbers[n.Group]; {
-		case !known || n.Leaving || rest != nil && rest.crew == c.id && rest.moves >= n.Moves:
+		switch asleep := d.slumbers[n.Group]; {
+		case !known || n.Leaving || asleep != nil && asleep.left == theirs:
 			continue
-		case g != nil && cmp.Or(cmp.Compare(n.Moves, g.Moves), cmp.Compare(c.id, g.Crew)) < 0:
+		case g == nil:
+		//guard:seat-without-workers-yields-to-a-rivals-sleeper g.reported() => true
+		case g.reported() && g.seating().after(theirs), g.left == theirs && now < g.since+wakeWithin:
 			continue
-		case g != nil:
+		case g.Crew == c.id:
+			g.Moves = n.Moves
+			continue
+		default:
 			k.unseat(g)
 		}
 		k.seat(listed, c, n.Moves, stay{since: now - wakeWithin, called: now, served: now})
@@ -188,15 +215,16 @@ func (k *Keeper) balanceShifts() {
 	}
 }
 
-// split passes half of a busy shift's calls to a new one. Only the quietest group waits for those workers to start.
+// split passes half of a busy shift's calls to a new one. The quietest group goes first, to have those workers started.
 func (k *Keeper) split(c *crew) {
 	to := c.relief
 	switch {
 	case !c.mayShrink(0):
+	case to == nil && (c.rate < k.opt.CrewCalls || k.loop.Now() < c.splitAgain):
 	case to == nil:
 		quietest := slices.MinFunc(c.groups, byRate)
-		if c.rate >= k.opt.CrewCalls && c.rate-slices.MaxFunc(c.groups, byRate).rate >= k.opt.CrewCalls/4 && k.leaderOfSound(quietest) != nil {
-			c.relief = k.openShift()
+		if c.rate-slices.MaxFunc(c.groups, byRate).rate >= k.opt.CrewCalls/4 && k.leaderOfSound(quietest) != nil {
+			c.relief, c.splitAgain = k.openShift(), k.loop.Now()+splitEvery
 			k.reseat(quietest, c.relief)
 		}
 	case len(to.groups) == 0:
@@ -250,6 +278,6 @@ func (k *Keeper) merge(c *crew) {
 // reseat moves a group that is awake to another shift. Its couriers ask where, once their calls are late.
 func (k *Keeper) reseat(g *crewGroup, to *crew) {
 	k.unseat(g)
-	k.seat(k.byID[g.ID], to, k.dormitory.moves, stay{since: k.loop.Now(), called: g.called, round: g.round, rate: g.rate})
+	k.seat(k.byID[g.ID], to, k.dormitory.moves, stay{left: g.seating(), since: k.loop.Now(), called: g.called, round: g.round, rate: g.rate})
 	k.totals.Reseats++
 }

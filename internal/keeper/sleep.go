@@ -50,9 +50,11 @@ type dormitory struct {
 
 // A stay is one group's time awake.
 type stay struct {
+	left    seating // the one before, whose nodes may not have heard that yet
 	since   time.Duration
 	called  time.Duration // when it last was, or 0
 	served  time.Duration // when it was first seen to, or 0
+	mending time.Duration // until when; see Mend
 	round   bool          // it was woken by the rounds, and has not been called since
 	callers []string      // couriers that wait for its first leader
 	calls   [group.MaxNodes]uint64
@@ -62,8 +64,7 @@ type stay struct {
 // A slumber is one group's time asleep.
 type slumber struct {
 	end      mail.End
-	crew     group.Crew // that it was told to leave, with these Moves
-	moves    uint32
+	left     seating
 	alarm    *loop.Timer // nil if it never has work of its own
 	watchers []watcher
 	proving  bool
@@ -96,7 +97,7 @@ func (k *Keeper) checkSleep() {
 }
 
 func (k *Keeper) openDormitory(b *crewBucket) {
-	now, wait := k.loop.Now(), health.Doubt+k.allowance()
+	now, wait := k.loop.Now(), min(health.Doubt+k.allowance(), health.Stall)
 	if k.nothingRuns() {
 		wait = 0
 	}
@@ -158,7 +159,7 @@ func (k *Keeper) checkIdle(c *crew) {
 		if g.served == 0 && !g.down() {
 			g.served, g.callers = now, nil
 		}
-		if g.served != 0 && now >= g.served+visitFor && (g.called == 0 || now >= g.called+patience) && k.atRest(g) {
+		if g.served != 0 && now >= max(g.served+visitFor, g.mending) && (g.called == 0 || now >= g.called+patience) && k.atRest(g) {
 			idle = append(idle, g)
 		}
 	}
@@ -212,8 +213,13 @@ func (k *Keeper) atRest(g *crewGroup) bool {
 	}
 	return !slices.ContainsFunc(g.nodes[:g.Size()], func(n node) bool {
 		//guard:route-does-not-sleep-while-a-record-rejoins false
-		return !n.shardless && (n.report.Commit != leader.report.Commit || n.report.Snapshot != leader.report.Snapshot)
+		return !n.shardless && lags(n.report, leader.report)
 	})
+}
+
+// lags reports whether a node has yet to learn or copy something from its leader. One that has led may have a later snapshot, and keeps that.
+func lags(n, leader *mail.NodeReport) bool {
+	return n.Commit != leader.Commit || n.Snapshot != leader.Snapshot && n.Covered <= leader.Covered
 }
 
 // putToSleep returns what the workers of a group that is at rest must be told.
@@ -225,7 +231,7 @@ func (k *Keeper) putToSleep(g *crewGroup) mail.Sleeper {
 	}
 	k.unseat(g)
 	r := k.noteSlumber(g.ID, s.End, s.Due)
-	r.crew, r.moves = g.Crew, g.Moves
+	r.left = g.seating()
 	// A write may overtake the order, and set a timer, or be what a follower waits for.
 	//guard:sleeper-is-checked-for-a-write-that-raced skip
 	k.doubtSoon(g.ID, health.Absence)

@@ -187,7 +187,7 @@ func (n *Node) resume() {
 	n.recordAccess = n.access.Job()
 	n.tables = lsm.NewShelf(lsm.Config{
 		Record: n.recordAccess, Cache: n.cfg.Cache, Scale: n.cfg.Scale, Lost: n.abandon, Reclaim: n.reclaim,
-		RewriteLog: n.log.Rewrite, Missing: n.log.Missing(), Life: n.cfg.Deadline - n.now(),
+		RewriteLog: n.log.Rewrite, Hint: wal.BedtimeKey, Missing: n.log.Missing(), Life: n.cfg.Deadline - n.now(),
 		Lacking: func(to group.Node, id state.TableID) {
 			n.send(to, mail.Peer{Signal: mail.SignalLacking, Table: id})
 		},

@@ -48,8 +48,8 @@ func (n *Node) Stint() mail.Stint {
 	if m == nil {
 		return s
 	}
-	manifest := m.log.Head().Root.Manifest
-	s.Snapshot = uint32(manifest.Maker) + manifest.Serial
+	root := m.log.Head().Root
+	s.Covered, s.Snapshot = root.LogIndex, uint32(root.Manifest.Maker)+root.Manifest.Serial
 	if m.leader != nil {
 		s.Due = m.leader.due()
 	}

@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -18,7 +20,7 @@ import (
 // A node votes as soon as its log is sound, and does not read its tables. Only the shard knows
 // whether its disk holds those. Whoever sees every node well may take another disk away, so what
 // operators are shown joins the shards' word to the keepers'. That word does not start afresh with
-// each worker, as a node's would. No keeper or node acts on any of this.
+// each worker, as a node's would. No node acts on any of this, and a keeper only wakes damaged sleepers.
 
 // doubts are what the shards cannot vouch for.
 type doubts struct {
@@ -46,6 +48,19 @@ func (s *Server) askDoubts(ctx context.Context, roll *rollcall.Roll) doubts {
 		}
 	}
 	return d
+}
+
+// DamagedPath is where ServeDamaged is called, on the port between machines.
+const DamagedPath = keeperserver.DamagedPath
+
+// ServeDamaged answers a keeper with the groups that have a damaged record, in order.
+func (s *Server) ServeDamaged(w http.ResponseWriter, r *http.Request) {
+	ids := []group.ID{}
+	for at := range s.askDoubts(r.Context(), s.roll).damaged {
+		ids = append(ids, group.IDOfPartition(at.partition))
+	}
+	slices.Sort(ids)
+	httpjson.Answer(w, slices.Compact(ids))
 }
 
 // isUnproven reports whether a node's disk may lack some of its record.

@@ -20,13 +20,17 @@ func (cfg Config) askRoom(ctx context.Context) map[int]int64 {
 }
 
 func (cfg Config) room(ctx context.Context) (free map[int]int64, _ error) {
+	err := cfg.askUp(ctx, RoomPath, &free)
+	return free, err
+}
+
+func (cfg Config) askUp(ctx context.Context, path string, answer any) error {
 	client, err := httpjson.NewClient(cfg.LauncherSecurity)
 	if err != nil || cfg.Up == "" {
-		return nil, err
+		return err
 	}
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	err = client.Get(ctx, cfg.Up, RoomPath, &free)
-	return free, err
+	return client.Get(ctx, cfg.Up, path, answer)
 }

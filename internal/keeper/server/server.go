@@ -139,6 +139,9 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		})
 	})
 	tasks.Go(func() error { p.runner.Run(ctx); jobs.Stop(); return nil })
+	if cfg.IdleAfter > 0 {
+		go p.watchDamage(ctx, cfg)
+	}
 	if cfg.Follow != nil {
 		go cfg.Follow(ctx, func(s Site) {
 			next, _ := cfg.At(s).payload() // which has succeeded before

@@ -19,6 +19,9 @@ func (s *Shelf) mend(keys [][]byte) {
 	if len(pieces) < len(keys) {
 		s.cfg.RewriteLog()
 	}
+	if slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, s.cfg.Hint) }) {
+		s.access.TryWrite(store.Batch{Deletes: [][]byte{s.cfg.Hint}}, func(error) {})
+	}
 	if len(s.repairing) >= store.MaxLosses { // each holds a table in memory
 		return
 	}

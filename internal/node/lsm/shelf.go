@@ -44,6 +44,8 @@ type Config struct {
 	Lacking func(peer group.Node, id state.TableID)
 	// RewriteLog is told that the store has lost a value which is no part of a table.
 	RewriteLog func()
+	// Hint is the key of a value that nothing needs. It is deleted if the store has lost it.
+	Hint []byte
 	// Missing is the table for want of which the record was abandoned, if it was. Its name may
 	// still be listed, but a copy of a snapshot must fetch it.
 	Missing state.TableID

@@ -17,8 +17,8 @@ type Bedtime struct {
 
 const bedtimeVersion = 1
 
-// bedtimeKey is after the tables' keys, and before the log's.
-var bedtimeKey = []byte("v")
+// BedtimeKey is after the tables' keys, and before the log's.
+var BedtimeKey = []byte("v")
 
 // Item returns the note as it is stored in a partition.
 func (b Bedtime) Item(partition string) store.Item {
@@ -26,12 +26,12 @@ func (b Bedtime) Item(partition string) store.Item {
 	w.Uint(b.End.Term)
 	w.Uint(b.End.LogIndex)
 	w.Int(b.Due)
-	return store.Item{Key: bedtimeKey, Value: codec.Seal(w, bedtimeVersion, sealName(partition, bedtimeKey))}
+	return store.Item{Key: BedtimeKey, Value: codec.Seal(w, bedtimeVersion, sealName(partition, BedtimeKey))}
 }
 
 // DecodeBedtime returns the zero Bedtime for a value that cannot be read.
 func DecodeBedtime(partition string, value []byte) Bedtime {
-	body, err := codec.Open(value, bedtimeVersion, sealName(partition, bedtimeKey))
+	body, err := codec.Open(value, bedtimeVersion, sealName(partition, BedtimeKey))
 	if err != nil {
 		return Bedtime{}
 	}
@@ -42,7 +42,7 @@ func DecodeBedtime(partition string, value []byte) Bedtime {
 // ReadBedtime reads the note beside n's record, once. A missing one is the zero Bedtime.
 func ReadBedtime(a *record.Access, n group.Node, done func(Bedtime, error)) {
 	partition := a.Group.Partition(n)
-	a.TryRead(n, store.Query{From: bedtimeKey, To: store.After(bedtimeKey)}, func(p store.Page, err error) {
+	a.TryRead(n, store.Query{From: BedtimeKey, To: store.After(BedtimeKey)}, func(p store.Page, err error) {
 		var b Bedtime
 		if len(p.Items) > 0 {
 			b = DecodeBedtime(partition, p.Items[0].Value)

@@ -5,6 +5,7 @@ package group
 import (
 	"cmp"
 	"strconv"
+	"strings"
 
 	"github.com/ferrybook/mayfly/mailbox"
 )
@@ -81,6 +82,13 @@ func (g Group) Partition(n Node) string {
 	//guard:group-that-is-made-again-has-records-of-its-own g.Name + "." + g.ID.String() => g.Name
 	//guard:successor-has-partitions-of-its-own g.ID.String() => ""
 	return g.Name + "." + g.ID.String() + "/" + strconv.Itoa(int(n)) + g.Born[n-1].suffix()
+}
+
+// IDOfPartition returns the ID in the name of a record's partition, or 0.
+func IDOfPartition(partition string) ID {
+	name, _, _ := strings.Cut(partition, "/")
+	id, _ := strconv.ParseUint(name[strings.LastIndex(name, ".")+1:], 36, 64)
+	return ID(id)
 }
 
 // Slot returns where n runs.

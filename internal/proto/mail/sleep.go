@@ -57,7 +57,8 @@ type Stint struct {
 	Moves    uint32        // of its assignment, and never 0
 	Leaving  bool          // it has been told to sleep, or has been given up
 	Calls    uint64        // that it has had as leader, but for those of followers
-	Snapshot uint32        // tells its snapshot from others
+	Covered  uint64        // the log index of its snapshot
+	Snapshot uint32        // tells its snapshot from others at that log index
 	Due      time.Duration // until it has work that no call causes, or 0 if it never will
 }
 
@@ -99,6 +100,7 @@ func (s Stint) encode(w *codec.Writer) {
 	if w.Uint(uint64(s.Moves)); s.Moves != 0 {
 		w.Bool(s.Leaving)
 		w.Uint(s.Calls)
+		w.Uint(s.Covered)
 		w.Uint(uint64(s.Snapshot))
 		w.Int(int64(s.Due))
 	}
@@ -109,5 +111,5 @@ func decodeStint(r *codec.Reader) Stint {
 	if moves == 0 {
 		return Stint{}
 	}
-	return Stint{Moves: moves, Leaving: r.Bool(), Calls: r.Uint(), Snapshot: uint32(r.Uint()), Due: time.Duration(r.Int())}
+	return Stint{Moves: moves, Leaving: r.Bool(), Calls: r.Uint(), Covered: r.Uint(), Snapshot: uint32(r.Uint()), Due: time.Duration(r.Int())}
 }

@@ -36,6 +36,7 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 		{"slow parts of shared workers", "--nodes-per-worker=2", "stutter-leaders stutter-shard stutter-all"},
 		{"everything at once", "", "mayhem"},
 		{"everything at once, on the default workers", "--nodes-per-worker=auto", "mayhem"},
+		{"sleep", "--nodes-per-worker=auto", "naps"},
 		{"postgres", "", "kill-leaders crash-database storm"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -18,7 +18,7 @@ type fault struct {
 
 // The set "safety" attacks the promises, "operator" is the part of it that people do,
 // "slow" the part that is slow and not dead, "machines" the part that takes many, "moves" the part in which records change shards,
-// and "goals" measures what recycling costs.
+// "sleep" the part in which routes do, and "goals" measures what recycling costs.
 var faults = append([]fault{
 	{"kill-workers", "safety", "SIGKILL a tenth of the workers, three times", killWorkers},
 	{"kill-leaders", "safety goals", "SIGKILL the leaders of some routes", killLeaders},
@@ -71,7 +71,7 @@ var faults = append([]fault{
 	{"backstop", "goals", "leaders hang while there is no traffic and no keeper", backstop},
 	{"calm", "goals", "no fault, and no random kills", calm},
 	{"idle", "goals", "no fault, and no traffic", idle},
-}, slices.Concat(slowFaults(), machineFaults(), moveFaults())...)
+}, slices.Concat(slowFaults(), machineFaults(), moveFaults(), sleepFaults())...)
 
 // Catalog describes the faults and their sets, one a line.
 func Catalog() string {

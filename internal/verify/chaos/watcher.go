@@ -97,7 +97,7 @@ func (r *run) whole(ctx context.Context) error {
 		view, lacking := r.viewWithCatalog(ctx)
 		for _, route := range view {
 			for _, n := range route.Nodes {
-				if id := (node{route.Route, n.Node}); route.Leader != 0 && !n.Overdue && (n.Role == "leader" || n.Role == "follower") {
+				if id := (node{route.Route, n.Node}); route.Asleep || route.Leader != 0 && !n.Overdue && (n.Role == "leader" || n.Role == "follower") {
 					caughtUp[id] = true
 				} else if !caughtUp[id] {
 					lacking = fmt.Errorf("%s has leader %d, and node %d is %s", route.Route, route.Leader, n.Node, n.Role)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
@@ -17,8 +16,6 @@ const (
 	pathFallsAsleep = "a node falls asleep"
 	pathAllAsleep   = "every route sleeps"
 )
-
-var bedtimeKey = string(wal.Bedtime{}.Item("").Key)
 
 func (p *plan) withSleep(d dice) {
 	p.idleAfter, p.quiet = d.span(50*ms, 2*time.Second), false

@@ -349,3 +349,17 @@ func TestRoutesSleepOnlyIfAllKeepersWouldHaveThem(t *testing.T) {
 		d.fallAsleep()
 	})
 }
+
+// Both keepers have the shifts for as long as one covers for the other.
+func TestAKeeperThatStartsNoWorkerLetsAnotherWakeRoutes(t *testing.T) {
+	withSleepers(t, 4, func(p *plan) { p.keepers = 2 }, func(d dormitory) {
+		sick := d.listeners[group.Shifts.Keeper().Name][0]
+		for _, l := range d.launchers {
+			d.launchCuts = append(d.launchCuts, &cut{sick.host.place, l.host.place})
+		}
+		for range 3 {
+			d.holdEverywhere(recovery)
+			d.fallAsleep()
+		}
+	})
+}

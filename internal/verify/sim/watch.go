@@ -226,7 +226,7 @@ func (w *world) checkTables(m *member, root state.Root) {
 
 // checkPiece demands that a name means the same bytes, on every node and for ever.
 func (w *world) checkPiece(m *member, it store.Item) {
-	if string(it.Key) == bedtimeKey {
+	if bytes.Equal(it.Key, wal.BedtimeKey) {
 		return
 	}
 	first, again := w.pieces[string(it.Key)]

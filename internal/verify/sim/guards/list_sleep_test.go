@@ -3,6 +3,11 @@ package guards
 // The guards of routes that sleep.
 var sleepGuards = []guard{
 	{
+		name:    "seat-without-workers-yields-to-a-rivals-sleeper",
+		test:    test{"internal/verify/sim", "TestAKeeperThatStartsNoWorkerLetsAnotherWakeRoutes"},
+		symptom: `has no answer`,
+	},
+	{
 		name:    "sleeper-answers-only-follower-at-its-end",
 		test:    test{"internal/courier", "TestASleepersProofServesOnlyThoseItWasAskedFor"},
 		symptom: `is behind is told that the log ends`,
