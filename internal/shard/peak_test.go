@@ -49,16 +49,26 @@ func BenchmarkPeak(b *testing.B) {
 	}
 }
 
-func peak(b *testing.B, workers int) {
-	const partitions, appends, reads, tableEvery = 1250, 18, 19, 64 // a millisecond; a table is 320 KB
-	cfg := Config{Dir: b.TempDir(), Listen: freePort(b), Control: "127.0.0.1:0", Latency: delay.Latency{P50: 10 * ms, P99: 80 * ms}}
+// startProcess starts a shard with the usual delay. stop reports its cores.
+func startProcess(b *testing.B) (cfg Config, stop func()) {
+	cfg = Config{Dir: b.TempDir(), Listen: freePort(b), Control: "127.0.0.1:0", Latency: delay.Latency{P50: 10 * ms, P99: 80 * ms}}
 	text, _ := json.Marshal(cfg)
 	shard := exec.Command(os.Args[0])
 	shard.Env, shard.Stderr = append(os.Environ(), "PEAK_SHARD="+string(text)), os.Stderr
 	if err := shard.Start(); err != nil {
 		b.Fatal(err)
 	}
-	defer shard.Process.Kill()
+	b.Cleanup(func() { shard.Process.Kill() })
+	return cfg, func() {
+		shard.Process.Signal(os.Interrupt)
+		shard.Wait()
+		b.ReportMetric(float64(shard.ProcessState.UserTime()+shard.ProcessState.SystemTime())/float64(b.Elapsed()), "cores")
+	}
+}
+
+func peak(b *testing.B, workers int) {
+	const partitions, appends, reads, tableEvery = 1250, 18, 19, 64 // a millisecond; a table is 320 KB
+	cfg, stop := startProcess(b)
 
 	type node struct {
 		*remote.Client
@@ -136,9 +146,7 @@ func peak(b *testing.B, workers int) {
 		}
 	}
 	calls.Wait()
-	shard.Process.Signal(os.Interrupt)
-	shard.Wait()
-	b.ReportMetric(float64(shard.ProcessState.UserTime()+shard.ProcessState.SystemTime())/float64(b.Elapsed()), "cores")
+	stop()
 	for _, kind := range []string{"write", "read"} {
 		slices.Sort(waits[kind])
 		for _, p := range []int{50, 99} {
