@@ -81,8 +81,9 @@ type partition struct {
 	fence   store.Fence
 	index   index
 	version uint64 // counts the changes to the index
-	// last is the value of the greatest key, or nil. It is all that most reads want.
-	last []byte
+	// last is the value of the greatest key, or nil. Where it is read at all, it is read often.
+	last  []byte
+	keeps int // for so many more writes
 }
 
 // sizes are what tests make small. No format depends on them.

@@ -78,3 +78,51 @@ func TestSlowScanKeepsWhatIsNewer(t *testing.T) {
 		t.Errorf("the last item is %+v (%v)", page, err)
 	}
 }
+
+func TestNoReadComesBetweenAnAnswerAndItsWrite(t *testing.T) {
+	s := mustOpen(t, newDisk())
+	defer s.Close()
+	pages := make(chan store.Page, 1)
+	read := func() { pages <- s.lookUp(store.Query{Partition: "p", KeysOnly: true}).page }
+
+	s.StartWrites([]store.Write{{Claim: mustClaim(t, s, "p"), Batch: put("a")}}, func(store.Verdicts) {
+		if s.mu.TryLock() { // so the quickest reader would get in
+			s.mu.Unlock()
+			read()
+		} else {
+			go read()
+		}
+	})
+
+	if page := <-pages; len(page.Items) != 1 {
+		t.Errorf("a read after the answer got %+v", page)
+	}
+}
+
+func TestAPartIsAnsweredOnceAndOnlyAfterItsSync(t *testing.T) {
+	d := newDisk()
+	var broken atomic.Bool
+	d.before = func(call, _ string) error {
+		if call == "sync" && broken.Load() {
+			return errors.New("broken")
+		}
+		return nil
+	}
+	s := mustOpen(t, d)
+	defer s.Close()
+	good := mustClaim(t, s, "p")
+	fenced := store.Claim{Partition: "p", Boot: good.Boot, Incarnation: good.Incarnation + 1}
+	answers := make(chan store.Verdicts, 4)
+	write := func() store.Verdicts {
+		s.StartWrites([]store.Write{{Claim: good, Batch: put("a")}, {Claim: fenced, Batch: put("b")}}, func(v store.Verdicts) { answers <- v })
+		return <-answers
+	}
+
+	if v := write(); v.Of(0) != nil || !errors.Is(v.Of(1), store.ErrFenced) {
+		t.Errorf("the verdicts are %v", v)
+	}
+	broken.Store(true)
+	if v := write(); v.Of(0) == nil {
+		t.Error("a part was confirmed though its sync failed")
+	}
+}

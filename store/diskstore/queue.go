@@ -32,8 +32,18 @@ type change struct {
 func (c *change) end(err error) {
 	if c.all != nil {
 		c.all.end(c.part, err)
-	} else {
+	} else if c.done != nil {
 		c.done(err)
+	}
+}
+
+// endParts gives their verdicts to those of the changes that are parts. Ending them again does nothing.
+func endParts(changes []change) {
+	for i := range changes {
+		if c := &changes[i]; c.all != nil {
+			c.end(c.verdict)
+			c.all = nil
+		}
 	}
 }
 

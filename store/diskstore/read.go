@@ -40,6 +40,9 @@ func (s *Store) readFromMemory(q store.Query) (_ store.Page, ok bool) {
 	p := s.find(q.Partition)
 	page := store.Page{Boot: s.boot, Incarnation: p.fence.Incarnation}
 	key, at := p.index.last()
+	if key != nil {
+		p.keeps = keptFor
+	}
 	switch {
 	case key == nil || bytes.Compare(key, q.From) < 0:
 	case len(q.To) > 0 && bytes.Compare(key, q.To) >= 0:

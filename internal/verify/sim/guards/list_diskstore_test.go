@@ -13,6 +13,11 @@ var diskstoreGuards = []guard{
 		symptom: `does not hold what callers were told`,
 	},
 	{
+		name:    "disk-read-after-answer-sees-the-write",
+		test:    test{"store/diskstore", "TestNoReadComesBetweenAnAnswerAndItsWrite"},
+		symptom: "a read after the answer",
+	},
+	{
 		name:    "disk-slow-scan-keeps-what-is-newer",
 		test:    test{"store/diskstore", "TestSlowScanKeepsWhatIsNewer"},
 		symptom: `the last item is .*Value:\[111 108 100\]`,
