@@ -40,12 +40,18 @@ type crew struct {
 	courier   *courier.Courier
 
 	writeCalls int
+	readCalls  int
+	readBytes  int
 	leap       time.Duration // of the wall clock
 }
 
 func newCrew(tb testing.TB, groups int) *crew { return newCrewOn(tb, groups, true) }
 
 func newCrewOn(tb testing.TB, groups int, riders bool) *crew {
+	return newCrewWith(tb, groups, riders, 0)
+}
+
+func newCrewWith(tb testing.TB, groups int, riders bool, cache int) *crew {
 	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
 	c.leader = map[group.ID]group.Node{}
 	program, err := state.NewProgram(ledger.Ledger{})
@@ -65,7 +71,7 @@ func newCrewOn(tb testing.TB, groups int, riders bool) *crew {
 		slot := c.groups[0].Slot(n)
 		w := worker.Start(worker.Config{
 			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Riders: riders}, Life: 1000 * time.Hour,
-			Loop: c.loop, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program,
+			Loop: c.loop, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program, Cache: cache,
 		})
 		c.listeners[slot.Address().Name] = w.Deliver
 	}
@@ -142,6 +148,7 @@ func (c *crew) MultiRead(_ int, queries []store.Query, done func([]store.Result)
 		for i, q := range queries {
 			page, err := c.disk.Read(context.Background(), q)
 			results[i] = store.Result{Page: q.Cut(page), Err: err}
+			c.readCalls, c.readBytes = c.readCalls+1, c.readBytes+page.Size()
 		}
 		done(results)
 	})
