@@ -50,6 +50,7 @@ type readIndex struct {
 	waiting   []read // that could not be evaluated
 	evaluated []read // not yet answered
 	held      int    // bytes in their answers
+	unquoted  int    // and in those of the waiting reads that lack only a quotation
 
 	// Reads are numbered from 1 as they arrive, and each confirmation is for a prefix.
 	arrived, covered, confirmed uint64
@@ -141,7 +142,7 @@ func (ri *readIndex) checkTimes() {
 	}
 	clear(ri.evaluated[len(left):])
 	ri.evaluated = left
-	wasFull := ri.held >= maxHeld
+	wasFull := ri.held+ri.unquoted >= maxHeld
 	if ri.answer(); wasFull {
 		ri.evaluateWaiting()
 	}
@@ -306,9 +307,9 @@ func (ri *readIndex) evaluateUntried() {
 	}
 	ri.untried = slices.Delete(ri.untried, 0, tried)
 
-	wasFull := ri.held >= maxHeld
+	held := ri.held
 	ri.answer()
-	if wasFull && ri.held < maxHeld {
+	if held+ri.unquoted >= maxHeld && ri.held < held {
 		ri.evaluateWaiting()
 	}
 }
@@ -317,13 +318,16 @@ func (ri *readIndex) evaluateUntried() {
 func (ri *readIndex) evaluate(q *read) bool {
 	l := ri.leader
 	s := l.applier.state
-	if s.LogIndex() < q.need || ri.held >= maxHeld {
+	if q.outcome.Quote != 0 {
+		return ri.held < maxHeld && ri.addQuotation(q)
+	}
+	if s.LogIndex() < q.need || ri.held+ri.unquoted >= maxHeld {
 		return false
 	}
 	o, until, ok := state.Outcome{Status: state.Decided}, int64(0), true
 	switch q.Verb {
 	case mail.Read:
-		o, until, ok = s.Query(q.Scope, q.Body)
+		o, until, ok = s.Evaluate(q.Scope, q.Body)
 	case mail.History:
 		o, ok = s.HistoryWithin(q.From, q.Limit, cmp.Or(q.Bytes, state.MaxHistory))
 	}
@@ -342,6 +346,25 @@ func (ri *readIndex) evaluate(q *read) bool {
 	}
 	//guard:read-waits-for-entries-that-it-saw-however-late s.LogIndex() => max(q.logIndex, q.need)
 	q.logIndex = s.LogIndex()
+	ri.unquoted += len(o.Answer)
+	return ri.addQuotation(q)
+}
+
+// addQuotation moves on a read that has its outcome, unless that quotes a command which is being fetched.
+// It is not evaluated again, or it would then wait for the commit of newer entries.
+func (ri *readIndex) addQuotation(q *read) bool {
+	o, ok := ri.leader.applier.state.AddQuotation(q.Scope, q.outcome)
+	if !ok {
+		return false
+	}
+	ri.unquoted -= len(q.outcome.Answer)
+	if q.outcome = o; o.Status == state.Overloaded {
+		ri.leader.answer(q.Request, o)
+		return true
+	}
+	if q.early && q.number <= ri.timed {
+		ri.checker.Within(0) // it has left the lobby meanwhile
+	}
 	ri.held += len(o.Answer)
 	ri.evaluated = append(ri.evaluated, *q)
 	return true

@@ -90,6 +90,6 @@ func (s *State) Prefetch(c state.Command) (ok bool) {
 // PrefetchQuery is Prefetch for a query.
 func (s *State) PrefetchQuery(scope string, query []byte) {
 	if s.tree.Ready() {
-		s.query(s.tree.BeginCall(nil), scope, query)
+		s.prefetchQuotation(s.query(s.tree.BeginCall(nil), scope, query))
 	}
 }

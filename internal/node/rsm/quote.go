@@ -2,6 +2,7 @@ package rsm
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -38,9 +39,25 @@ func (t *tx) kept(index uint64, trimmed uint64) []byte {
 }
 
 // quoted returns o with its quotation in its answer, which shares no memory.
-func quoted(o state.Outcome, quotation []byte) state.Outcome {
+func (s *State) quoted(txn *lsm.Txn, scope string, o state.Outcome) state.Outcome {
+	s.tx.begin(txn, scope, s.applied, false)
+	quotation := s.tx.kept(o.Quote, s.tree.Trimmed())
+	if quotation == nil && o.Quote <= s.tree.Trimmed() && s.tx.retired() {
+		// The scope has been retired since, and may have taken the command with it. The
+		// client must ask again, as if its answer had been lost.
+		return state.Outcome{Status: state.Overloaded}
+	}
 	o.Answer, o.Quote = slices.Concat(o.Answer, quotation), 0
 	return o
+}
+
+// AddQuotation is Complete for the outcome of a read, and so may refuse it. The state may have moved on since that outcome.
+func (s *State) AddQuotation(scope string, o state.Outcome) (complete state.Outcome, ok bool) {
+	if o.Quote == 0 {
+		return o, true
+	}
+	name := func() string { return "quotation " + strconv.FormatUint(o.Quote, 10) + " " + scope }
+	return s.read(name, func(txn *lsm.Txn) state.Outcome { return s.quoted(txn, scope, o) })
 }
 
 // prefetchQuotation starts the fetches that Complete will need for the outcome of the
@@ -61,22 +78,15 @@ func (s *State) Complete(scope string, o state.Outcome) (complete state.Outcome,
 	if hold != nil && hold.Waiting() {
 		return state.Outcome{}, false
 	}
-	tx := &s.tx
-	tx.begin(s.tree.Begin(hold), scope, s.applied, false)
-	quotation := tx.kept(o.Quote, s.tree.Trimmed())
-	gone := quotation == nil && o.Quote <= s.tree.Trimmed() && tx.retired()
+	txn := s.tree.Begin(hold)
+	complete = s.quoted(txn, scope, o)
 	switch {
-	case tx.txn.Missed() && hold == nil:
+	case txn.Missed() && hold == nil:
 		s.quoting[o.Index] = new(lsm.Hold)
 		return s.Complete(scope, o)
-	case tx.txn.Missed():
+	case txn.Missed():
 		return state.Outcome{}, false
 	}
 	delete(s.quoting, o.Index)
-	if gone {
-		// The scope has been retired since, and may have taken the command with it. The
-		// client must ask again, as if its answer had been lost.
-		return state.Outcome{Status: state.Overloaded}, true
-	}
-	return quoted(o, quotation), true
+	return complete, true
 }

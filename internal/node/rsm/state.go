@@ -310,6 +310,14 @@ func (s *State) failed() {
 // Query answers a read from the state as it is. If the answer would differ at a
 // later logged time, until is the earliest such time; otherwise it is 0.
 func (s *State) Query(scope string, query []byte) (o state.Outcome, until int64, ok bool) {
+	if o, until, ok = s.Evaluate(scope, query); ok {
+		o, ok = s.AddQuotation(scope, o)
+	}
+	return o, until, ok
+}
+
+// Evaluate is Query, but leaves any quotation to [State.AddQuotation].
+func (s *State) Evaluate(scope string, query []byte) (o state.Outcome, until int64, ok bool) {
 	name := func() string { return strconv.Itoa(len(scope)) + " " + scope + string(query) }
 	o, ok = s.read(name, func(txn *lsm.Txn) state.Outcome { return s.query(txn, scope, query) })
 	if !ok || o.Status == state.Overloaded || o.Status == state.Failed {
@@ -324,11 +332,8 @@ func (s *State) query(txn *lsm.Txn, scope string, query []byte) state.Outcome {
 		return s.tx.outcome(state.Retired, nil)
 	}
 	o := s.tx.run(s.cfg.Release.Query, query)
-	if o.Quote == 0 || txn.Missed() {
-		o.Answer = bytes.Clone(o.Answer) // it is kept for a while, and the machine may reuse its buffer
-		return o
-	}
-	return quoted(o, s.tx.kept(o.Quote, s.tree.Trimmed()))
+	o.Answer = bytes.Clone(o.Answer) // it is kept for a while, and the machine may reuse its buffer
+	return o
 }
 
 // Maintain starts a checkpoint, a merge step or a trim of the history if one is
