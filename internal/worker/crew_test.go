@@ -48,10 +48,11 @@ type crew struct {
 func newCrew(tb testing.TB, groups int) *crew { return newCrewOn(tb, groups, true) }
 
 func newCrewOn(tb testing.TB, groups int, riders bool) *crew {
-	return newCrewWith(tb, groups, riders, 0)
+	return newCrewWith(tb, groups, riders, worker.Config{})
 }
 
-func newCrewWith(tb testing.TB, groups int, riders bool, cache int) *crew {
+// newCrewWith gives the workers the Cache and the Clock of a configuration.
+func newCrewWith(tb testing.TB, groups int, riders bool, cfg worker.Config) *crew {
 	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
 	c.leader = map[group.ID]group.Node{}
 	program, err := state.NewProgram(ledger.Ledger{})
@@ -71,7 +72,7 @@ func newCrewWith(tb testing.TB, groups int, riders bool, cache int) *crew {
 		slot := c.groups[0].Slot(n)
 		w := worker.Start(worker.Config{
 			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Riders: riders}, Life: 1000 * time.Hour,
-			Loop: c.loop, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program, Cache: cache,
+			Loop: c.loop, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program, Cache: cfg.Cache, Clock: cfg.Clock,
 		})
 		c.listeners[slot.Address().Name] = w.Deliver
 	}

@@ -7,19 +7,23 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/worker"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // BenchmarkOldBookings times refunds and reads of old bookings, in simulated time. Its routes, load and caches are a
-// hundredth of the peak's, after ten minutes. An iteration is a second. See journal/long-run.md.
+// hundredth of the peak's, after ten minutes, and its leaders are new. An iteration is a second. See journal/long-run.md.
 func BenchmarkOldBookings(b *testing.B) {
 	const routes, perSailing, cache = 20, 230, 56 << 20 / 25 * 4 / 5
 	type booking struct {
 		route         int
 		sailing, name string
 	}
-	c := newCrewWith(b, routes, true, cache)
+	c := newCrewWith(b, routes, true, worker.Config{Cache: cache, Clock: 1})
 	var past []booking
 	waits, made := map[string][]time.Duration{}, make([]int, routes)
 	ask := func(kind string, at booking, command ledger.Command) {
@@ -40,7 +44,7 @@ func BenchmarkOldBookings(b *testing.B) {
 	}
 	book := func() {
 		x := c.rand.Float64()
-		route := int(x * x * x * routes)
+		route := int(x * x * routes)
 		command := ledger.Command{Op: ledger.Hold, Count: 2, Customer: "customer", TTL: 500}
 		for range int(min(c.rand.ExpFloat64()*16, 64)) {
 			command.Details += fmt.Sprintf("%016x", c.rand.Uint64())
@@ -68,9 +72,10 @@ func BenchmarkOldBookings(b *testing.B) {
 		}
 		c.pass(10 * time.Millisecond)
 	}
-	for range 30 {
+	for range 10 {
 		second()
 	}
+	c.changeLeaders(second)
 
 	clear(waits)
 	reads, bytes := c.readCalls, c.readBytes
@@ -85,5 +90,18 @@ func BenchmarkOldBookings(b *testing.B) {
 		for _, p := range []int{50, 90, 99} {
 			b.ReportMetric(float64(all[len(all)*p/100].Milliseconds()), fmt.Sprintf("%s-p%d-ms", kind, p))
 		}
+	}
+}
+
+// changeLeaders has each group's leader hand over and leave.
+func (c *crew) changeLeaders(wait func()) {
+	keeper := c.groups[0].Crew.Keeper().Name
+	c.listeners[keeper] = c.countLeaders
+	c.pass(2 * health.Tick)
+	delete(c.listeners, keeper)
+	for _, g := range c.groups {
+		ask := &mail.HandoverRequest{Invocation: "a successor", Upto: map[group.ID]store.Incarnation{g.ID: 11}}
+		c.loop.After(0, func() { mail.NewOutbox(c.loop, c).Send(g.Slot(c.leader[g.ID]).Address(), ask) })
+		wait()
 	}
 }

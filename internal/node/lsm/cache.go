@@ -86,7 +86,7 @@ func (c *Cache) protects(id pieceID) bool {
 }
 
 // protect links an entry where it is safe, and makes room there. Indexes take at most
-// half of the cache, and a quarter is always left for probation.
+// half of the cache, and an eighth is always left for probation.
 func (c *Cache) protect(e *entry) {
 	if _, ok := e.piece.(*index); ok {
 		c.indexes.link(e)
@@ -94,7 +94,7 @@ func (c *Cache) protect(e *entry) {
 		c.protected.link(e)
 	}
 	c.demote(&c.indexes, c.limit/2)
-	c.demote(&c.protected, c.limit/4*3-c.indexes.size)
+	c.demote(&c.protected, c.limit/8*7-c.indexes.size)
 }
 
 // demote puts a segment's oldest entries on probation, until it is within a size.

@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,20 +27,23 @@ func lacks(err error) bool { return errors.Is(err, errMissing) || errors.Is(err,
 type span struct {
 	table    state.TableID
 	from, to int
-	each     int // about how many bytes a piece takes
+	each     int           // about how many bytes a piece takes
+	patience time.Duration // with its first source, if not the usual
 }
 
 func (sp span) size() int { return (sp.to - sp.from) * sp.each }
 
 // span returns some of the table's pieces.
 func (t *table) span(from, to int) span {
-	return span{t.id, from, min(to, int(t.id.Pieces)), t.size/int(t.id.Pieces) + 1}
+	return span{table: t.id, from: from, to: min(to, int(t.id.Pieces)), each: t.size/int(t.id.Pieces) + 1}
 }
 
 func (t *table) whole() span { return t.span(0, int(t.id.Pieces)) }
 
 // whole returns all of a table whose size is not known.
-func (s *Shelf) whole(id state.TableID) span { return span{id, 0, int(id.Pieces), s.limits.block} }
+func (s *Shelf) whole(id state.TableID) span {
+	return span{table: id, to: int(id.Pieces), each: s.limits.block}
+}
 
 const (
 	// backgroundFactor is how many times longer a read is given if nobody waits for it.
@@ -70,7 +74,7 @@ type search struct {
 }
 
 func (s *search) start() {
-	s.patience = record.Patience
+	s.patience = cmp.Or(s.span.patience, record.Patience)
 	if s.priority == record.Background {
 		s.patience *= backgroundFactor
 	}
@@ -144,7 +148,7 @@ func (s *search) readRest(n group.Node, pieces []store.Item) {
 		failure error
 	)
 	for from := first; from < s.span.to; from += page {
-		part := span{s.span.table, from, min(from+page, s.span.to), s.span.each}
+		part := span{table: s.span.table, from: from, to: min(from+page, s.span.to), each: s.span.each}
 		end := func() {
 			if pending--; pending == 0 {
 				s.ended(n, all, failure)

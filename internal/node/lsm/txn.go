@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
 )
@@ -101,7 +102,9 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 			x.refusal = err
 			return nil
 		}
-		f = t.fetch(t.absent(tb.span(n, n+count)), x.priority)
+		sp := t.absent(tb.span(n, n+count))
+		sp.patience = x.patience(tb, count)
+		f = t.fetch(sp, x.priority)
 		x.fetched += f.span.size()
 		if !indexOnly {
 			x.admit()
@@ -109,6 +112,18 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 	}
 	f.await(x.hold)
 	return nil
+}
+
+// patience returns how soon a customer's look-up asks a second shard, where calls are cheap. Otherwise it
+// is 0. A call has all its other waits ahead once it has its state, but a quotation overlaps them.
+func (x *Txn) patience(tb *table, count int) time.Duration {
+	switch q := x.tree.job.Queue; {
+	case x.priority != record.Call || count > smallTable || q == nil || !q.Cheap():
+		return 0
+	case tb.history:
+		return 8 * time.Millisecond
+	}
+	return 3 * time.Millisecond
 }
 
 // objection returns why the transaction may not start a fetch, or nil if it may.
