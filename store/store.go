@@ -61,6 +61,8 @@ type Batch struct {
 	// Critical marks one of the rare calls by which a single store that has gone back in time
 	// could do harm. A shard takes more care over those, and a store takes no notice.
 	Critical bool
+	// Fleeting is how many of the last puts will probably be deleted long before the others. It is only a hint.
+	Fleeting uint8
 }
 
 // A Query asks for the items with From <= key < To, in key order. An empty To

@@ -76,6 +76,31 @@ func TestRoomFollowsTheItemsWithFewCopies(t *testing.T) {
 	}
 }
 
+func TestSmallTablesThatDieBetweenLastingOnesCostNoCopies(t *testing.T) {
+	d, z := newDisk(), usualSizes
+	z.logFile, z.blobFile, z.slack = 64<<10, 1<<20, 64<<10
+	s, err := open(d, z)
+	check(t, err)
+	defer s.Close()
+	claim, live := mustClaim(t, s, "p"), 0
+	rows := func(i int) store.Batch { return table(fmt.Sprint("rows", i, "/"), 3, 6000) }
+
+	for i := range 400 {
+		history := table(fmt.Sprint("history", i, "/"), 8, 5000)
+		live += history.Size()
+		check(t, s.Write(t.Context(), claim, store.Batch{Puts: append(history.Puts, rows(i).Puts...), Fleeting: 3}))
+		check(t, s.Write(t.Context(), claim, undo(rows(i-8))))
+		s.clean()
+	}
+	for range 60 {
+		s.clean()
+	}
+
+	if copied := int(s.Usage().CopiedBytes); copied > live/50 || d.used() > live*6/5 {
+		t.Errorf("%d bytes were copied, and %d take up %d", copied, live, d.used())
+	}
+}
+
 func TestASurvivorDoesNotKeepItsLogFile(t *testing.T) {
 	d := newDisk()
 	s := mustOpen(t, d)

@@ -280,6 +280,7 @@ func (c *crashTest) write() {
 		default:
 			size := c.dice.IntN([]int{2, 200, 200, 200, 6000}[c.dice.IntN(5)])
 			b.Puts = append(b.Puts, store.Item{Key: key, Value: c.noise[c.dice.IntN(len(c.noise)-size):][:size]})
+			b.Fleeting = uint8(size % (len(b.Puts) + 2))
 		}
 		used[string(key)] = true
 	}
@@ -314,7 +315,7 @@ func (c *crashTest) startMove() {
 	}
 	victim := files[c.dice.IntN(len(files))]
 	survivors, items := s.readSurvivors(s.survivorsIn([]*segment{victim}))
-	staged, err := s.writeBlobs(items)
+	staged, err := s.writeBlobs(store.Batch{Puts: items})
 	if err != nil {
 		return
 	}

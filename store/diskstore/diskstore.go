@@ -94,9 +94,10 @@ type sizes struct {
 	slack             int64 // garbage that is never worth any work
 	reserve           int64 // room for cleaning, besides that for a checkpoint
 	checkpointFrame   int
+	stageRest         time.Duration // see isTrickle
 }
 
-var usualSizes = sizes{logFile: 16 << 20, blobFile: 32 << 20, bulk: 4 << 10, gap: 48 << 10, slack: 2 << 20, reserve: 4 << 20, checkpointFrame: 1 << 20}
+var usualSizes = sizes{logFile: 16 << 20, blobFile: 32 << 20, bulk: 4 << 10, gap: 48 << 10, slack: 2 << 20, reserve: 4 << 20, checkpointFrame: 1 << 20, stageRest: 25 * time.Millisecond}
 
 // Open opens the store in dir, or creates it, under a new boot. An error may wrap
 // [ErrDamaged], and then no file has been changed.

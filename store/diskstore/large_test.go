@@ -19,7 +19,7 @@ func TestTheSearchForAGapIsShort(t *testing.T) {
 	for id := firstBlob; id < 2000; id = id.next() {
 		many.segments[id] = &segment{id: id, pages: []int32{0, 1, 0, 1}, freed: 2}
 	}
-	many.findGap(2 * pageSize)
+	many.findGap(2*pageSize, lasting)
 	searched := 0
 	for _, seg := range many.segments {
 		if seg.freed == 0 {

@@ -96,8 +96,10 @@ func (s *Store) victimsOnAFullDisk(candidates []*segment, free int64) (victims [
 	room := free - s.needed() + s.sizes.reserve/2
 	for _, seg := range s.space.segments {
 		seg.purging = false // its gaps are needed, so the purge begins again when there is room
+		seg.life = lasting
 		room += seg.usableGaps()
 	}
+	s.space.filling[fleeting].begin(nil)
 	room = min(room, maxDrain)
 	for _, seg := range candidates {
 		cost := seg.held + seg.usableGaps()
@@ -107,7 +109,7 @@ func (s *Store) victimsOnAFullDisk(candidates []*segment, free int64) (victims [
 		}
 	}
 	if len(victims) > 0 {
-		s.space.fill(nil) // so that gaps are filled before a file grows
+		s.space.filling[lasting].begin(nil) // so that gaps are filled before a file grows
 	}
 	return victims
 }

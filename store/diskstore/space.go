@@ -23,6 +23,7 @@ type segment struct {
 	// Only a blob file has these.
 	pages []int32 // how many holds touch each page
 	freed int     // pages that have become free since it was last filled
+	life  life    // of the values that it takes
 
 	// Only the cleaner changes these.
 	draining bool // its values are being copied out, so it takes no new ones
@@ -37,12 +38,27 @@ type space struct {
 	segments map[fileID]*segment
 	spares   []*segment // log files that nothing needs, which are kept to be used again
 
-	filling *segment // the blob file whose gaps are being filled
-	cursor  int      // the page from which to look for the next
+	filling [lives]filling
 
 	// The bytes written since the cleaner's last tick.
 	logged, staged int64
 	copied         int64 // by the cleaner, since the store was opened
+}
+
+// A life is how long a value is expected to stay. Each kind has blob files of its own. A small table that died
+// between two that last would leave a gap too small to fill, and all its neighbours would be copied to close it.
+type life uint8
+
+const (
+	lasting life = iota // or not known
+	fleeting
+	lives
+)
+
+// A filling is the blob file whose gaps are being filled, if any, and the page from which to look for the next.
+type filling struct {
+	*segment
+	cursor int
 }
 
 // Usage says how a store uses its disk.
@@ -110,34 +126,34 @@ const maxSearch = 16
 // findGap returns a gap for at least so many bytes, if it soon finds one. It fills one
 // file from its start to its end, and then takes the one that has lost most in the meantime.
 // So a value lands beside others of its age, and a sync seldom has more than one file to do.
-func (s *space) findGap(bytes int) (_ gap, found bool) {
+func (s *space) findGap(bytes int, l life) (_ gap, found bool) {
+	f := &s.filling[l]
 	for range maxSearch {
-		if s.filling != nil && s.filling.takesValues() {
-			first, end := s.filling.freeRun(s.cursor, pagesFor(bytes))
+		if f.segment != nil && f.takesValues() {
+			first, end := f.freeRun(f.cursor, pagesFor(bytes))
 			if first < end {
-				s.cursor = first
-				return gap{s.filling, int64(first) * pageSize, int64(end-first) * pageSize}, true
+				f.cursor = first
+				return gap{f.segment, int64(first) * pageSize, int64(end-first) * pageSize}, true
 			}
 		}
-		s.fill(s.mostFreed())
-		if s.filling == nil {
+		if f.begin(s.mostFreed(l)); f.segment == nil {
 			break
 		}
 	}
 	return gap{}, false
 }
 
-func (s *space) fill(seg *segment) {
-	s.filling, s.cursor = seg, 0
+func (f *filling) begin(seg *segment) {
+	f.segment, f.cursor = seg, 0
 	if seg != nil {
 		seg.freed = 0
 	}
 }
 
 // mostFreed returns the blob file that is most worth searching for gaps, or nil if none is.
-func (s *space) mostFreed() (best *segment) {
+func (s *space) mostFreed(l life) (best *segment) {
 	for _, seg := range s.segments {
-		if !seg.takesValues() || seg.freed <= len(seg.pages)/32 {
+		if !seg.takesValues() || seg.life != l || seg.freed <= len(seg.pages)/32 {
 			continue
 		}
 		if best == nil || seg.freed > best.freed || seg.freed == best.freed && seg.id < best.id {

@@ -39,7 +39,7 @@ func TestFormatOfFrames(t *testing.T) {
 	calls.Pin(g, "a claim", Call{Number: 300, Op: Claim, Bid: store.Bid{Partition: partition, Incarnation: 9, Token: 0xa1a2a3a4a5a6a7a8}})
 	calls.Pin(g, "a write", Call{
 		Number: 301, Op: Write, Clock: 1_800_000_000_000, Critical: true, Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9},
-		Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}},
+		Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}, Fleeting: 1},
 	})
 	calls.Pin(g, "a read of the last item", Call{Number: 302, Op: Read, Query: store.Query{Partition: partition, From: []byte("a"), To: []byte("z"), Last: true, Prefix: 40}})
 	calls.Pin(g, "a read of keys", Call{Number: 303, Op: Read, Query: store.Query{Partition: partition, KeysOnly: true, MaxBytes: 4000}})

@@ -203,7 +203,9 @@ func writeWrite(w *codec.Writer, part store.Write) {
 	w.String(part.Claim.Partition)
 	w.Fixed(uint64(part.Claim.Boot))
 	w.Uint(uint64(part.Claim.Incarnation))
-	writeItems(w, part.Batch.Puts)
+	if writeItems(w, part.Batch.Puts); len(part.Batch.Puts) > 1 {
+		w.Byte(part.Batch.Fleeting)
+	}
 	w.Uint(uint64(len(part.Batch.Deletes)))
 	for _, key := range part.Batch.Deletes {
 		w.Bytes(key)
@@ -213,7 +215,9 @@ func writeWrite(w *codec.Writer, part store.Write) {
 // readWrite reads what follows the partition's name. It puts the items in room, if they fit.
 func readWrite(r *codec.Reader, partition string, room []store.Item) (part store.Write) {
 	part.Claim = store.Claim{Partition: partition, Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint())}
-	part.Batch.Puts = readItems(r, store.MaxOps, room)
+	if part.Batch.Puts = readItems(r, store.MaxOps, room); len(part.Batch.Puts) > 1 {
+		part.Batch.Fleeting = r.Byte()
+	}
 	if n := count(r, store.MaxOps); n > 0 {
 		part.Batch.Deletes = make([][]byte, n)
 		for i := range n {

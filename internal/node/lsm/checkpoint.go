@@ -159,7 +159,8 @@ func (t *Tree) checkpoint(f *flush) {
 		}
 	}
 	parcels := t.bundleOne(m)
-	for _, d := range slices.Concat(history, tables) {
+	for i, d := range slices.Concat(history, tables) {
+		d.parcel.lasts = i < len(history) || d.lasts()
 		parcels = append(parcels, d.parcel)
 	}
 	root := state.Root{LogIndex: m.LogIndex, Term: m.Term, Manifest: t.shelf.name(1), Version: m.Version}

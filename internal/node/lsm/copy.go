@@ -106,7 +106,7 @@ func (c *copier) plan(head store.Item, m *manifest) {
 	s, id := c.shelf, c.root.Manifest
 	s.stamp(c.edition, id, m)
 	if !s.stock[id].present {
-		c.parcels = []parcel{{id, []store.Item{head}}}
+		c.parcels = []parcel{{id, []store.Item{head}, false}}
 	}
 	for t := range m.tables() {
 		switch {
@@ -190,7 +190,7 @@ func (c *copier) pump() {
 		size := max(t.size, callBytes)
 		c.lacking, c.reading = c.lacking[1:], c.reading+size
 		c.read(t.whole(), c.sources, func(pieces []store.Item) {
-			c.parcels = append(c.parcels, parcel{t.id, pieces})
+			c.parcels = append(c.parcels, parcel{t.id, pieces, t.lasts()})
 			c.reading, c.gathered = c.reading-size, c.gathered+size
 			c.pump()
 		})
@@ -241,7 +241,7 @@ func (c *copier) readBundles() {
 					c.lacking, c.covered = append(c.lacking, v), append(c.covered, v.id)
 				}
 			}
-			if c.waiting = append(c.waiting, parcel{t.id, pieces}); len(c.waiting) == len(tables) {
+			if c.waiting = append(c.waiting, parcel{t.id, pieces, true}); len(c.waiting) == len(tables) {
 				c.proceed()
 			}
 		})

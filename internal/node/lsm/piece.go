@@ -93,13 +93,17 @@ func parseName(key []byte) (id state.TableID, ok bool) {
 type parcel struct {
 	id     state.TableID
 	pieces []store.Item
+	lasts  bool // it is of the history, or too large to be merged again soon
 }
+
+// lasts reports whether the table is likely to outlive a few more flushes.
+func (t *table) lasts() bool { return t.history || t.size >= 128<<10 }
 
 // pack seals compressed pieces under the keys of table id.
 func pack(id state.TableID, compressed [][]byte) parcel { return packAs(version, id, compressed) }
 
 func packAs(version byte, id state.TableID, compressed [][]byte) parcel {
-	p := parcel{id, make([]store.Item, len(compressed))}
+	p := parcel{id: id, pieces: make([]store.Item, len(compressed))}
 	for n, body := range compressed {
 		key := pieceKey(id, n)
 		p.pieces[n] = store.Item{Key: key, Value: codec.Seal(body, version, key)}

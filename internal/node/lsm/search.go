@@ -295,7 +295,7 @@ func (s *Shelf) refetch(id state.TableID, cause error, round int) {
 			if moot() {
 				return
 			}
-			s.put(s.access.Write, []parcel{{id, pieces}}, func() {
+			s.put(s.access.Write, []parcel{{id, pieces, true}}, func() {
 				delete(s.repairing, id)
 				s.access.Logger.Warn("repaired a table from a peer", "table", id)
 			})

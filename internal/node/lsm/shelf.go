@@ -190,7 +190,12 @@ func (s *Shelf) put(write func(store.Batch, func()), parcels []parcel, done func
 			if isBundle(p.id) {
 				s.held[p.id.Maker] = true
 			}
-			batch.Puts = append(append(batch.Puts, store.Item{Key: nameKey(p.id)}), p.pieces...)
+			items := append([]store.Item{{Key: nameKey(p.id)}}, p.pieces...)
+			if p.lasts {
+				batch.Puts = slices.Insert(batch.Puts, len(batch.Puts)-int(batch.Fleeting), items...)
+			} else {
+				batch.Puts, batch.Fleeting = append(batch.Puts, items...), batch.Fleeting+uint8(len(items))
+			}
 		}
 		sent := parcels[:n]
 		parcels = parcels[n:]
