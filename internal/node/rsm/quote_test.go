@@ -201,3 +201,27 @@ func TestABrokenLimitOutlivesTheHistory(t *testing.T) {
 		t.Errorf("a retry got %+v after %+v", again, first)
 	}
 }
+
+func TestAReadKeepsItsOutcomeWhileItsQuotationIsFetched(t *testing.T) {
+	t.Parallel()
+	n := running(t, script{})
+	query := []byte(n.keepAndQuote("s", 1000, 1000)[100].body)
+	want := n.query("s", query)
+	n.restart()
+	n.lead()
+	n.settle()
+
+	first, _, ok := n.state.Evaluate("s", query)
+	if _, complete := n.state.AddQuotation("s", first); !ok || complete {
+		t.Fatalf("it ran at once: %v; its quotation was in memory: %v", ok, complete)
+	}
+	n.do("s", "later", string(query))
+	var o state.Outcome
+	n.retry("the quotation", func() (ok bool) {
+		o, ok = n.state.AddQuotation("s", first)
+		return ok
+	})
+	if o.Index != first.Index || string(o.Answer) != string(want.Answer) {
+		t.Errorf("the read at %d is answered %+v", first.Index, o)
+	}
+}
