@@ -42,7 +42,8 @@ type block struct {
 
 // Create starts a history at path.
 func Create(path string) (*Writer, error) {
-	f, err := os.Create(path)
+	// Left to itself, the system would write gigabytes at once, and stall a cluster that shares the disk.
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o666)
 	if err != nil {
 		return nil, err
 	}
