@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/collector"
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -73,6 +74,7 @@ func Run(ctx context.Context, cfg Config, gate Gate) error {
 	// would only be more threads to wake.
 	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	go collector.KeepHeadroom(ctx, ballastBytes*5/4) // or the index would take twice its size
 	if cfg.scheme() == "disk" {
 		return runOnDisk(ctx, cfg, gate)
 	}

@@ -13,6 +13,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 	Every = 50 * time.Millisecond
 )
 
-// A Collector collects when the heap has doubled since the last time, and grown by some slack too.
+// A Collector collects when the heap has grown by its [headroom] since the last time, and by some slack too.
 // The nil Collector leaves it to the runtime.
 type Collector struct {
 	slack   uint64
@@ -56,10 +58,26 @@ func (c *Collector) Tend() {
 		c.percent = percent
 		debug.SetGCPercent(percent)
 	}
-	if inUse > 2*live+c.slack {
+	if inUse > live+headroom(live)+c.slack {
 		own := runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), cores))
 		runtime.GC()
 		runtime.GOMAXPROCS(own)
+	}
+}
+
+// headroom lets a small heap double. A large one is mostly cached bytes, which cost a collection nothing.
+func headroom(live uint64) uint64 { return max(min(live, 64<<20), live/2) }
+
+// KeepHeadroom has the runtime collect at about so many bytes of garbage once the live heap is larger than
+// that, or at an eighth of it, until ctx is done. It suits a heap that has few pointers.
+func KeepHeadroom(ctx context.Context, bytes uint64) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for percent := 100; os.Getenv("GOGC") == "" && clock.Sleep(ctx, 2*time.Second); {
+		metrics.Read(live)
+		if p := max(int(100*bytes/max(live[0].Value.Uint64(), bytes)), 12); p != percent {
+			percent = p
+			debug.SetGCPercent(p)
+		}
 	}
 }
 

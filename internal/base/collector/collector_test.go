@@ -43,3 +43,11 @@ func TestTheEnvironmentsSettingStands(t *testing.T) {
 		t.Error("there is a collector")
 	}
 }
+
+func TestOnlyASmallHeapDoubles(t *testing.T) {
+	for live, want := range map[uint64]uint64{10: 10, 100: 64, 1000: 500} {
+		if got := headroom(live<<20) >> 20; got != want {
+			t.Errorf("%d MB may grow by %d, and not %d", live, got, want)
+		}
+	}
+}
