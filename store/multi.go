@@ -25,6 +25,9 @@ type Frame struct {
 	Writes []Write
 	// Sent is for the MultiShards, which may keep there what it needs to send the frame again.
 	Sent any
+	// Encoded is memory in which the MultiShards may encode it. One that does so keeps neither that
+	// nor Writes once all the frame's calls have ended, and the caller may then give both to another frame.
+	Encoded []byte
 }
 
 // Verdicts are the outcomes of a frame's writes, in order. If there are none, all have succeeded.

@@ -126,7 +126,8 @@ func (c *Client) WriteFrames(shard int, frames []*store.Frame, done func([]store
 			if invalid = store.CheckWrites(f.Writes); invalid != nil {
 				break
 			}
-			f.Sent = wire.NewWriteFrame(c.frames.Add(1), f.Writes)
+			encoded := wire.EncodeFrame(f.Encoded, c.frames.Add(1), f.Writes)
+			f.Sent, f.Encoded = encoded, encoded.Body
 		}
 		call.Frames[i] = f.Sent.(wire.WriteFrame)
 		size += len(call.Frames[i].Body)

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -19,13 +20,18 @@ type WriteFrame struct {
 
 // NewWriteFrame encodes some writes.
 func NewWriteFrame(number uint64, writes []store.Write) WriteFrame {
+	return EncodeFrame(nil, number, writes)
+}
+
+// EncodeFrame is NewWriteFrame in a buffer, if that is large enough.
+func EncodeFrame(buffer []byte, number uint64, writes []store.Write) WriteFrame {
 	f, size := WriteFrame{Number: number, Parts: len(writes)}, 0
 	for _, w := range writes {
 		ops := len(w.Batch.Puts) + len(w.Batch.Deletes)
 		f.Changes, f.Critical = f.Changes || ops > 0, f.Critical || w.Batch.Critical
 		size += len(w.Claim.Partition) + 16 + 4*ops + w.Batch.Size()
 	}
-	body := make(codec.Writer, 0, size)
+	body := codec.Writer(slices.Grow(buffer[:0], size))
 	for _, w := range writes {
 		writeWrite(&body, w)
 	}

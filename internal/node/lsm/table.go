@@ -142,6 +142,14 @@ func (x *index) find(key []byte) int {
 	return i
 }
 
+// packLasts copies the last keys into one object, which is less for the collector to mark.
+func (x *index) packLasts() {
+	all := slices.Concat(x.lasts...)
+	for i, last := range x.lasts {
+		x.lasts[i], all = all[:len(last):len(last)], all[len(last):]
+	}
+}
+
 func (x *index) weight() int {
 	return 128 + 80*len(x.lasts) + 64*len(x.shares) + 2*len(x.filter.cells)
 }
@@ -165,8 +173,9 @@ func decodeIndex(plain []byte, blocks int) (*index, error) {
 	r := codec.NewReader(plain)
 	x := &index{lasts: make([][]byte, blocks)}
 	for i := range x.lasts {
-		x.lasts[i] = bytes.Clone(r.Bytes())
+		x.lasts[i] = r.Bytes()
 	}
+	x.packLasts()
 	x.small = int(uint32(r.Uint()))
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		x.shares = append(x.shares, share{bytes.Clone(r.Bytes()), int(uint32(r.Uint()))})
@@ -286,12 +295,14 @@ func (b *builder) finishAs(name func(pieces int) state.TableID) *draft {
 	b.endFamily()
 	b.endBlock()
 	x := b.index
+	last := x.lasts[len(x.lasts)-1]
+	x.packLasts()
 	if b.filtered {
 		x.filter = newFilter(b.hashes)
 	}
 	id := name(1 + len(b.blocks))
 	return &draft{
-		table:  table{id: id, first: b.first, last: x.lasts[len(x.lasts)-1], size: b.size, largest: b.largest},
+		table:  table{id: id, first: b.first, last: last, size: b.size, largest: b.largest},
 		parcel: pack(id, slices.Insert(b.compressed, 0, compress(x.encode()))),
 		index:  &x,
 		blocks: b.blocks,

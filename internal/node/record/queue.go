@@ -61,6 +61,7 @@ type Queue struct {
 	ready      []*Feed
 	fresh      []*frame // not yet sent
 	unanswered []*frame // that may be worth a copy, oldest first
+	spare      []*frame // empty, with the memory of some whose calls have all ended
 	calls      []call   // of this turn
 	shared     int      // by how many logs the last frame was
 	sent       time.Duration
@@ -134,15 +135,36 @@ func (q *Queue) add(kind frameKind, w store.Write, size int, p part) *frame {
 		return q.cfg.Multi != nil && f.kind == kind && kind != large && f.size+size <= maxCall && len(f.parts) < store.MaxParts
 	})
 	if i < 0 {
-		f := &frame{kind: kind}
-		if kind == logs {
-			f.Writes, f.parts = make([]store.Write, 0, q.shared), make([]part, 0, q.shared)
-		}
-		i, q.fresh = len(q.fresh), append(q.fresh, f)
+		i, q.fresh = len(q.fresh), append(q.fresh, q.newFrame(kind))
 	}
 	f := q.fresh[i]
 	f.Writes, f.parts, f.size = append(f.Writes, w), append(f.parts, p), f.size+size
 	return f
+}
+
+func (q *Queue) newFrame(kind frameKind) (f *frame) {
+	last := len(q.spare) - 1
+	switch {
+	case kind != logs:
+		return &frame{kind: kind}
+	case last < 0:
+		return &frame{Frame: store.Frame{Writes: make([]store.Write, 0, q.shared)}, parts: make([]part, 0, q.shared)}
+	}
+	f, q.spare[last], q.spare = q.spare[last], nil, q.spare[:last]
+	return f
+}
+
+// recycle takes the memory of an answered frame, unless a call or the store may still use it.
+// Frames were a seventh of a busy worker's garbage.
+func (q *Queue) recycle(f *frame) {
+	//guard:frames-memory-is-kept-until-its-last-call-ends f.out > 0 => false
+	if f.out > 0 || f.kind != logs || f.Encoded == nil || len(q.spare) >= window {
+		return
+	}
+	clear(f.Writes)
+	clear(f.parts)
+	q.spare = append(q.spare, &frame{Frame: store.Frame{Writes: f.Writes[:0], Encoded: f.Encoded}, parts: f.parts[:0]})
+	f.Frame, f.parts = store.Frame{}, nil
 }
 
 // gap returns the least time between two turns that make calls.
@@ -313,13 +335,15 @@ func (q *Queue) ended(frames []*frame, verdicts []store.Verdicts) {
 		if judged {
 			q.debt.Pay()
 		}
-		if f.answered || !judged && f.out > 0 {
-			continue
+		if !f.answered && (judged || f.out == 0) {
+			f.answered = true
+			for n, p := range f.parts {
+				//guard:each-part-of-call-has-its-own-verdict verdicts[i].Of(n) => verdicts[i].Of(min(n, 0))
+				p.tell(verdicts[i].Of(n))
+			}
 		}
-		f.answered = true
-		for n, p := range f.parts {
-			//guard:each-part-of-call-has-its-own-verdict verdicts[i].Of(n) => verdicts[i].Of(min(n, 0))
-			p.tell(verdicts[i].Of(n))
+		if f.answered {
+			q.recycle(f)
 		}
 	}
 	if len(q.ready) > 0 || len(q.fresh) > 0 {

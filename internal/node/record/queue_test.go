@@ -161,3 +161,34 @@ func TestASilentShardGetsFewCalls(t *testing.T) {
 		t.Errorf("there were %d calls, or some log did not write once", n)
 	}
 }
+
+// An encoder keeps what each call has been given, as a client does while a call waits for bandwidth.
+type encoder struct {
+	*counter
+	bodies [][]byte
+}
+
+func (e *encoder) WriteFrames(shard int, frames []*store.Frame, done func([]store.Verdicts)) {
+	f := frames[0]
+	f.Encoded = append(f.Encoded[:0], f.Writes[0].Claim.Partition...)
+	e.bodies = append(e.bodies, f.Encoded)
+	e.counter.WriteFrames(shard, frames, done)
+}
+
+func TestAFramesMemoryIsUsedAgainOnlyAfterItsLastCall(t *testing.T) {
+	c := newCounter(t, false)
+	e := &encoder{counter: c}
+	c.queue.cfg.Multi = e
+	a := c.log("a")
+	a.urgent = true
+	c.turn(0, logsOf(a), "a", "a")
+	c.answer(0, make([]store.Verdicts, 1), "a1:<nil>")
+
+	if c.turn(2, logsOf(c.log("b")), "b"); string(e.bodies[1]) != "a" {
+		t.Fatalf("a call under way now has %q", e.bodies[1])
+	}
+	c.answer(1, make([]store.Verdicts, 1))
+	if c.turn(4, logsOf(c.log("c")), "c"); &e.bodies[3][0] != &e.bodies[0][0] {
+		t.Error("the memory is not used again")
+	}
+}

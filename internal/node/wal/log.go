@@ -35,7 +35,8 @@ type Log struct {
 	// for the sake of followers that lag.
 	start, startTerm uint64
 	entries          []Entry
-	tail             int // bytes in the entries after the root
+	tail             int    // bytes in the entries after the root
+	chunk            []byte // see keep
 
 	missing state.TableID // see Record.Missing
 
@@ -96,10 +97,25 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 	}
 	keep := logIndex - l.First()
 	l.tail += weigh(e) - weigh(l.entries[keep:]...)
-	l.entries = append(l.entries[:keep], Entry{e.Term, bytes.Clone(e.Data)})
+	l.entries = append(l.entries[:keep], Entry{e.Term, l.keep(e.Data)})
 	l.head.Last, l.head.LastTerm = logIndex, e.Term
 	l.access.Meter.BytesLogged += uint64(len(e.Data))
 	l.changed(logIndex)
+}
+
+// keep returns a copy of an entry's data. Short ones lie end to end in chunks. Each by itself would
+// outlive its neighbours in the heap, and leave the collector a hundred thousand more objects to mark.
+func (l *Log) keep(data []byte) []byte {
+	const maxChunk = 4 << 10
+	if len(data) == 0 || len(data) > maxChunk/4 {
+		return bytes.Clone(data)
+	}
+	if cap(l.chunk)-len(l.chunk) < len(data) {
+		l.chunk = make([]byte, 0, min(2*max(cap(l.chunk), len(data)), maxChunk))
+	}
+	start := len(l.chunk)
+	l.chunk = append(l.chunk, data...)
+	return slices.Clip(l.chunk[start:])
 }
 
 // SetRoot points the record at a snapshot of a prefix of its log.

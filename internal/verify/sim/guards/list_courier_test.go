@@ -14,6 +14,11 @@ var courierGuards = []guard{
 		story: "read repeated while its answer travels",
 	},
 	{
+		name:    "frames-memory-is-kept-until-its-last-call-ends",
+		test:    test{"internal/node/record", "TestAFramesMemoryIsUsedAgainOnlyAfterItsLastCall"},
+		symptom: "a call under way now has",
+	},
+	{
 		name: "each-part-of-call-has-its-own-verdict",
 		code: []string{`func(errs []error) {
 			for i := range errs {
