@@ -228,3 +228,20 @@ func TestAWalkKeepsItsDeadFiles(t *testing.T) {
 	close(v.resume)
 	check(t, <-ended)
 }
+
+func TestNoValueIsOverwrittenUnderAWalk(t *testing.T) {
+	s := mustOpen(t, newDisk())
+	defer s.Close()
+	claim, b := mustClaim(t, s, "p"), table("t", 2, 5000)
+	check(t, s.Write(t.Context(), claim, b))
+	v, ended := &slowVisitor{newContents(), make(chan struct{}), make(chan struct{})}, make(chan error)
+	go func() { ended <- s.Walk(v) }()
+	<-v.begun
+	check(t, s.Write(t.Context(), claim, undo(b)))
+	zeros := store.Item{Key: []byte("u"), Value: make([]byte, 5000)}
+	check(t, s.Write(t.Context(), claim, store.Batch{Puts: []store.Item{zeros, {Key: []byte("v")}}}))
+	close(v.resume)
+	if err := <-ended; err != nil || !sameItems(v.items["p"], b.Puts) {
+		t.Errorf("a slow walk does not show the moment at which it began (%v)", err)
+	}
+}

@@ -94,7 +94,7 @@ var diskstoreGuards = []guard{
 	},
 	{
 		name:    "disk-walk-keeps-its-files-as-they-are",
-		test:    test{"store/diskstore", "TestRandomCrashes"},
+		test:    test{"store/diskstore", "TestNoValueIsOverwrittenUnderAWalk"},
 		symptom: `a slow walk does not show the moment at which it began \(<nil>\)`,
 	},
 	{
