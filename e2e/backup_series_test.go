@@ -70,7 +70,12 @@ func TestContinuousBackupsFollowAClusterThatChanges(t *testing.T) {
 	chosen := nextBackup(t, series)
 
 	t.Log("a route is deleted, a shard dies and comes back, and the backups are killed")
-	check(t, c.admin("DELETE", "/v1/routes/route-2", nil, nil))
+	eventually(t, "it is deleted", func() bool { return c.admin("DELETE", "/v1/routes/route-2", nil, nil) == nil })
+	eventually(t, "its records are erased", func() bool {
+		full := t.TempDir()
+		_, err := backup.Take(t.Context(), c.Dir, full, backup.Options{})
+		return err == nil && foundIn(t, full, details) == nil
+	})
 	was := c.settled("route-1")
 	revive := c.keepDead(shardsOf(was)[0])
 	nextBackup(t, series, shardsOf(was)[0])
@@ -84,7 +89,7 @@ func TestContinuousBackupsFollowAClusterThatChanges(t *testing.T) {
 	nextBackup(t, series)
 
 	t.Log("a record moves")
-	check(t, c.admin("PUT", "/v1/shards/"+shardsOf(was)[1]+"/drain", nil, nil))
+	eventually(t, "the drain has begun", func() bool { return c.admin("PUT", "/v1/shards/"+shardsOf(was)[1]+"/drain", nil, nil) == nil })
 	eventually(t, "it has moved", func() bool { return !slices.Contains(shardsOf(c.route("route-1")), shardsOf(was)[1]) })
 	c.settled("route-1")
 	crowd.progress()

@@ -23,6 +23,7 @@ So moves, deletions and lost disks need no rules of their own, and each backup i
 **The wrong guess** was that key, size and CRC-32C identify a value. But values end in a CRC-32C of their own, and a CRC over data and its own CRC is constant.
 Ours is stored in the other byte order, which leaves about 16 bits. So only values that never change go into spans: tables, whose names are never reused, and a log's values until their shard restarts.
 All else is copied every time. That is little: heads, memos, tables' names and the catalog's copies.
+As a check, the simulator was once made to stop if such a key was ever given a second value. Its scripted scenarios and 40 seeds ran through.
 
 ## Pruning
 

@@ -82,6 +82,11 @@ type response struct {
 
 	gateway  *Gateway
 	exchange *exchange
+
+	// These are here so as not to be allocated.
+	receipt receipt
+	room    [40]byte
+	values  [2]string
 }
 
 // A sink takes an answer. Its Write waits for a slow client, but only so long.
@@ -98,11 +103,12 @@ func (w *response) Header() http.Header { return w.header }
 func (w *response) WriteHeader(status int) {
 	if w.status == 0 {
 		w.status = status
-		r := receipt{text: make([]byte, 0, 48)}
-		w.gateway.account(&w.exchange.call, status, &r)
-		fields := r.appendFields(make([]h2.Field, 0, 2))
-		values := []string{fields[0].Value, fields[1].Value}
-		w.header["X-Request-Id"], w.header["Server-Timing"] = values[:1:1], values[1:]
+		w.receipt.text = w.room[:0]
+		w.gateway.account(&w.exchange.call, status, &w.receipt)
+		for i, f := range w.receipt.appendFields(make([]h2.Field, 0, 2)) {
+			w.values[i] = f.Value
+		}
+		w.header["X-Request-Id"], w.header["Server-Timing"] = w.values[:1:1], w.values[1:]
 		w.to.begin(status, w.header)
 	}
 }
