@@ -199,8 +199,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		Cluster: m.cluster, Stores: m.storeURLs(),
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, MaxWorkers: m.unlessIdle(m.clusterWorkers()),
 		Packing: m.packing, Packed: func() { m.packed.Store(true) },
-		MaxRoutes: m.unlessIdle(m.routesThatFit()),
-		Restored:  m.restored, Door: m.doorForOthers(),
+		Sleepy: m.IdleAfter > 0, MaxRoutes: m.unlessIdle(m.routesThatFit()),
+		Restored: m.restored, Door: m.doorForOthers(),
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,

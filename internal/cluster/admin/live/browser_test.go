@@ -123,20 +123,27 @@ func (b tab) shoot(name string) {
 	}
 }
 
-func TestANewcomersFirstMinute(t *testing.T) {
-	b := openTab(t)
+// start starts a cluster that lasts as long as the test.
+func start(t *testing.T, o spawn.Options) *spawn.Cluster {
 	program, err := spawn.Build(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	cluster, err := spawn.Start(t.Context(), spawn.Options{
-		Program: program, Dir: t.TempDir(), Flags: []string{"--routes", "20", "--random-kills", "0", "--demo"},
-		Env: []string{"MAYFLY_TOKEN=booking", "MAYFLY_ADMIN_TOKEN=admin"},
-	})
+	o.Program, o.Dir = program, t.TempDir()
+	cluster, err := spawn.Start(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer cluster.Stop()
+	t.Cleanup(func() { cluster.Stop() })
+	return cluster
+}
+
+func TestANewcomersFirstMinute(t *testing.T) {
+	b := openTab(t)
+	cluster := start(t, spawn.Options{
+		Flags: []string{"--routes", "20", "--random-kills", "0", "--demo"},
+		Env:   []string{"MAYFLY_TOKEN=booking", "MAYFLY_ADMIN_TOKEN=admin"},
+	})
 
 	b.do(chromedp.Navigate(cluster.AdminURL()), chromedp.SendKeys("#token", "booking\r"))
 	b.awaitText("#login[open]", "refused")

@@ -13,15 +13,7 @@ import (
 
 func TestThePageSaysWhatIsDownAndWhy(t *testing.T) {
 	b := openTab(t)
-	program, err := spawn.Build(t.Context(), t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	cluster, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(), Flags: []string{"--routes", "3", "--shards", "5", "--random-kills", "0"}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer cluster.Stop()
+	cluster := start(t, spawn.Options{Flags: []string{"--routes", "3", "--shards", "5", "--random-kills", "0"}})
 	signal := func(body string, shards ...int) {
 		for _, n := range shards {
 			answer, err := http.Post(fmt.Sprintf("%s/v1/processes/store-%d/signal", cluster.AdminURL(), n), "application/json", strings.NewReader(body))
