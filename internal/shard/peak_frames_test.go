@@ -72,6 +72,7 @@ type loadedNode struct {
 	*remote.Client
 	claim                    store.Claim
 	trimmed, appended, flush uint64
+	piece                    []byte // the key of one that customers read
 }
 
 func numberedKey(tag byte, n uint64) []byte {
@@ -98,6 +99,10 @@ func (l *frameLoad) claim(n *loadedNode, client *remote.Client, partition string
 func (l *frameLoad) append(n *loadedNode, f *store.Frame) {
 	n.appended++
 	f.Writes = append(f.Writes, store.Write{Claim: n.claim, Batch: store.Batch{Puts: []store.Item{l.item('w', n.appended, 200+rand.IntN(500))}}})
+	if n.piece != nil && rand.IntN(25) == 0 {
+		l.calls.Add(1)
+		n.Read(0, store.Key(n.claim.Partition, n.piece), func(store.Page, error) { l.calls.Done() })
+	}
 	if n.appended < n.flush {
 		return
 	}
@@ -106,6 +111,7 @@ func (l *frameLoad) append(n *loadedNode, f *store.Frame) {
 		table.Puts = append(table.Puts, l.item('p', n.appended+i, 5000))
 	}
 	q := store.Query{Partition: n.claim.Partition, From: table.Puts[0].Key, To: []byte{'q'}}
+	n.piece = q.From
 	l.calls.Add(4)
 	n.Write(0, n.claim, table, func(error) {
 		for range 4 {
