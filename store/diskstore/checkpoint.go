@@ -67,7 +67,7 @@ func (s *Store) writeFrames(out *frames, all []frozen, salt uint64, from fileID)
 	var ops []op
 	for _, p := range all {
 		writeFence(&body, p.name, p.fence)
-		for leaves := range slices.Chunk(p.index, 16) {
+		for leaves := range p.index.stretches {
 			ops = ops[:0]
 			for key, at := range leaves.from(nil) {
 				ops = append(ops, op{kind: referenceOp, key: key, at: at})
@@ -123,7 +123,13 @@ func (s *Store) loadPartitions(in *frames) error {
 		}
 		part, records := partitions{}, &recordReader{}
 		records.begin(bytes.Clone(body), in.id, in.lastAt)
-		decoding.Go(func() error { return part.apply(records, ignore, ignore) })
+		decoding.Go(func() error {
+			err := part.apply(records, ignore, ignore)
+			for _, p := range part {
+				p.index.pack()
+			}
+			return err
+		})
 		parts, more = append(parts, part), !final
 	}
 	err := decoding.Wait()

@@ -8,12 +8,12 @@ import (
 )
 
 // An index has a partition's keys in order, each with the location of its value. It is a
-// list of leaves of packed bytes: an item takes 17 bytes more than its key, and the garbage
+// list of leaves of bytes: an item takes at most 17 bytes more than its key, and the garbage
 // collector has nothing to follow. Bytes that are in a leaf never change, so a clone of the
 // list is a snapshot, and keys may be lent to callers.
 type index []leaf
 
-// A leaf has one or more entries. An entry is the length of a key, the key, and a location.
+// A leaf has one or more entries. An entry is the length of a key, the key, and a location. But see packed.go.
 type leaf struct {
 	entries []byte
 	lastAt  int // where the last starts
@@ -31,13 +31,24 @@ func readEntry(entries []byte) (key []byte, at location, rest []byte) {
 	return entries[1:end:end], location{fileID(n.Uint32(b)), n.Uint32(b[4:]), n.Uint32(b[8:]), n.Uint32(b[12:])}, entries[end+16:]
 }
 
+func appendEntry(entries, key []byte, at location) []byte {
+	return appendUint32s(append(append(entries, byte(len(key))), key...), uint32(at.file), at.offset, at.size, at.sum)
+}
+
+func appendUint32s(b []byte, numbers ...uint32) []byte {
+	for _, n := range numbers {
+		b = binary.LittleEndian.AppendUint32(b, n)
+	}
+	return b
+}
+
 func (l leaf) lastKey() []byte { return l.entries[l.lastAt+1 : len(l.entries)-16] }
 
 // push adds a key that is above all others. No leaf grows beyond so many bytes. The first
 // takes them only as it needs them, since a shard may have 100,000 partitions of a few keys.
 func (x *index) push(key []byte, at location, room int) {
 	last := len(*x) - 1
-	if last < 0 || len((*x)[last].entries)+entryOverhead+len(key) > room {
+	if last < 0 || len((*x)[last].entries)+entryOverhead+len(key) > room || (*x)[last].isPacked() {
 		if last < 0 && room == maxLeaf {
 			room = 0
 		}
@@ -46,10 +57,7 @@ func (x *index) push(key []byte, at location, room int) {
 	}
 	l := &(*x)[last]
 	l.lastAt = len(l.entries)
-	l.entries = append(append(l.entries, byte(len(key))), key...)
-	for _, n := range [...]uint32{uint32(at.file), at.offset, at.size, at.sum} {
-		l.entries = binary.LittleEndian.AppendUint32(l.entries, n)
-	}
+	l.entries = appendEntry(l.entries, key, at)
 }
 
 // leafFor returns the first leaf with a key that is not below key, or len(x).
@@ -72,7 +80,7 @@ func (x *index) apply(ops []op, displaced func(location)) {
 		for n < len(ops) && bytes.Compare(ops[n].key, l.lastKey()) <= 0 {
 			n++
 		}
-		*x = slices.Replace(*x, i, i+1, l.merge(ops[:n], displaced)...)
+		*x = slices.Replace(*x, i, i+1, l.merge(ops[:n], displaced).pack()...)
 		ops = ops[n:]
 	}
 	for _, o := range ops {
@@ -84,7 +92,8 @@ func (x *index) apply(ops []op, displaced func(location)) {
 
 // merge returns what replaces the leaf after ops, none of whose keys is above its last.
 func (l leaf) merge(ops []op, displaced func(location)) (merged index) {
-	room := len(l.entries)
+	entries := l.unpack(make([]byte, maxLeaf))
+	room := len(entries)
 	for _, o := range ops {
 		if o.kind != deleteOp {
 			room += entryOverhead + len(o.key)
@@ -93,7 +102,9 @@ func (l leaf) merge(ops []op, displaced func(location)) (merged index) {
 	if room > maxLeaf {
 		room = maxLeaf * 5 / 8
 	}
-	for key, at := range (index{l}).from(nil) {
+	for len(entries) > 0 {
+		key, at, rest := readEntry(entries)
+		entries = rest
 		kept := true
 		for ; len(ops) > 0 && bytes.Compare(ops[0].key, key) <= 0; ops = ops[1:] {
 			kept = !bytes.Equal(ops[0].key, key)
@@ -114,7 +125,7 @@ func (l leaf) merge(ops []op, displaced func(location)) (merged index) {
 func (x index) from(first []byte) iter.Seq2[[]byte, location] {
 	return func(yield func([]byte, location) bool) {
 		for i, l := range x[x.leafFor(first):] {
-			for entries := l.entries; len(entries) > 0; {
+			for entries := l.unpack(nil); len(entries) > 0; {
 				key, at, rest := readEntry(entries)
 				entries = rest
 				if i == 0 && bytes.Compare(key, first) < 0 {

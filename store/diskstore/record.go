@@ -64,16 +64,20 @@ func writeFence(w *codec.Writer, partition string, f store.Fence) {
 	w.Fixed(f.Token)
 }
 
+func sharedPrefix(a, b []byte) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
 func writeOps(w *codec.Writer, partition string, ops []op) {
 	w.Byte(opsRecord)
 	w.String(partition)
 	w.Uint(uint64(len(ops)))
 	var before []byte
 	for _, o := range ops {
-		shared := 0
-		for shared < min(len(before), len(o.key)) && before[shared] == o.key[shared] {
-			shared++
-		}
+		shared := sharedPrefix(before, o.key)
 		before = o.key
 		w.Byte(byte(o.kind))
 		w.Byte(byte(shared))

@@ -180,7 +180,14 @@ func (s *Store) checkEnd() error {
 func (s *Store) holdValues() error {
 	counting := onEveryCore()
 	for _, p := range s.partitions {
-		counting.Go(func() error { return s.holdValuesOf(p) })
+		counting.Go(func() error {
+			for leaves := range p.index.stretches {
+				if err := s.holdValuesOf(leaves); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	err := counting.Wait()
 	for _, seg := range s.space.segments {
@@ -189,8 +196,8 @@ func (s *Store) holdValues() error {
 	return err
 }
 
-func (s *Store) holdValuesOf(p *partition) error {
-	for _, at := range p.index.from(nil) {
+func (s *Store) holdValuesOf(x index) error {
+	for _, at := range x.from(nil) {
 		if at.size == 0 {
 			continue
 		}
