@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
+	"unique"
 
 	"github.com/ferrybook/mayfly/mailbox"
 )
@@ -142,7 +143,7 @@ func (s Slot) String() string {
 	return "slot-" + strconv.Itoa(int(s.Crew)) + "-" + strconv.Itoa(int(s.Node))
 }
 
-// Address returns the slot's mailbox.
+// Address returns the slot's mailbox. All who keep it share the name's bytes, which so stay in the processor's cache.
 func (s Slot) Address() mailbox.Address {
-	return mailbox.Address{Lane: s.Crew.Lane(), Name: s.String()}
+	return mailbox.Address{Lane: s.Crew.Lane(), Name: unique.Make(s.String()).Value()}
 }
