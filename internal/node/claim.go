@@ -79,7 +79,7 @@ func (n *Node) claimed(c store.Claim) {
 		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
 		//guard:reads-of-tables-are-rationed Scheduler: n.cfg.Scheduler, =>
-		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency, Queue: n.cfg.Queue, Memory: &n.memory,
+		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency, Queue: n.cfg.Queue,
 	}
 	n.phase = loading
 	n.report.Incarnation = c.Incarnation

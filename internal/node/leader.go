@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/prefetch"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
@@ -40,7 +39,6 @@ const (
 
 // A leader is what a node keeps for one term of leadership.
 type leader struct {
-	memory  prefetch.Set // see survey
 	node    *Node
 	member  *member
 	job     *record.Access // closed when it steps down

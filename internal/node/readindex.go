@@ -253,7 +253,6 @@ func (ri *readIndex) roundLimit() int {
 }
 
 func (ri *readIndex) confirmAndAnswer(upto uint64) {
-	ri.leader.memory.Fetch()
 	ri.confirm(upto)
 	ri.answer()
 	ri.evaluateWaiting()

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/prefetch"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/store"
@@ -92,7 +91,6 @@ const (
 // A part says who waits for one of a frame's writes.
 type part struct {
 	feed   *Feed
-	memory *prefetch.Set // the feed's, which is cold by then
 	ticket Ticket
 	done   func(error) // in place of those
 }
@@ -234,7 +232,7 @@ func (q *Queue) collect() {
 			kind = large
 		}
 		a.charge(size)
-		f := q.add(kind, store.Write{Claim: a.Claim, Batch: w.Batch}, size, part{feed: feed, memory: a.Memory, ticket: w.Ticket})
+		f := q.add(kind, store.Write{Claim: a.Claim, Batch: w.Batch}, size, part{feed: feed, ticket: w.Ticket})
 		f.urgent = f.urgent || w.Urgent
 	}
 	clear(q.ready)
@@ -356,7 +354,6 @@ func (q *Queue) ended(frames []*frame, verdicts []store.Verdicts) {
 }
 
 func (p part) tell(err error) {
-	p.memory.Fetch()
 	switch {
 	case p.feed == nil:
 		p.done(err)

@@ -21,7 +21,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ferrybook/mayfly/internal/base/prefetch"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -96,12 +95,6 @@ func New(cfg Config) *Replica {
 	r.boot()
 	r.notified = r.Status
 	return r
-}
-
-// Survey adds the memory that the next entries will need.
-func (r *Replica) Survey(s *prefetch.Set) {
-	prefetch.Add(s, r)
-	prefetch.AddFirst(s, r.held)
 }
 
 // boot starts Raft from the log, as after a crash that lost nothing.

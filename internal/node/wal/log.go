@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/base/prefetch"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -52,19 +51,6 @@ func Open(a *record.Access, r Record, stored func()) *Log {
 	l.replace(r.Root, r.Entries)
 	l.writer.open(l, a, r, stored)
 	return l
-}
-
-// Survey adds the memory that the next changes will need.
-func (l *Log) Survey(s *prefetch.Set) {
-	prefetch.Add(s, l)
-	prefetch.Add(s, l.access)
-	prefetch.Add(s, l.access.Loop)
-	prefetch.Add(s, l.feed)
-	prefetch.Add(s, l.resting)
-	prefetch.AddFirst(s, l.issued)
-	prefetch.AddFirst(s, l.values)
-	prefetch.AddEnd(s, l.values)
-	prefetch.AddEnd(s, l.entries)
 }
 
 // Head returns the head as it is in memory.

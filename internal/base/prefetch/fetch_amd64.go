@@ -1,4 +1,0 @@
-package prefetch
-
-//go:noescape
-func fetch(spans []uint64)

@@ -1,6 +1,0 @@
-//go:build !amd64
-
-package prefetch
-
-// The gain has been measured only on amd64.
-func fetch([]uint64) {}
