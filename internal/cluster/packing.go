@@ -21,6 +21,8 @@ const (
 	workersPerLauncher = 2
 	// routesPerCrew is as many as a crew carries on a busy day, while one of its workers is being replaced. See journal/the-peak.md.
 	routesPerCrew = 500
+	// On a lone machine, the workers of a crew too many would take turns with the others on their cores. See journal/turns.md.
+	routesPerCrewOfOneMachine = 667
 
 	// A function has a share of a core, and a megabyte for each node.
 	routesPerCrewOfFunctions = 100
@@ -56,7 +58,7 @@ func (s *Settings) autoPacking(machines, launchers, shards int) catalog.Packing 
 	case len(s.Functions) > 0:
 		p = catalog.Packing{Most: routesPerCrewOfFunctions, Crews: crewsOfFunctions}
 	case machines == 1:
-		p.Crews = cores() / coresPerWorker / replicas
+		p = catalog.Packing{Most: routesPerCrewOfOneMachine, Crews: cores() / coresPerWorker / replicas}
 	}
 	p.Crews = max(p.Crews, (shards+replicas-1)/replicas)
 	if most := s.clusterWorkers(); most > 0 {
@@ -98,6 +100,6 @@ func (s *Settings) workers() int { return s.lonePacking().CrewsFor(s.awakeRoutes
 // shiftLimits returns how many routes that are awake may share workers, and how many calls a second.
 func (s *Settings) shiftLimits() (routes int, calls float64) {
 	const callsPerRoute = 24 // on a busy day
-	usual := s.autoPacking(1, 1, 1).Most
+	usual := min(s.autoPacking(1, 1, 1).Most, routesPerCrew)
 	return cmp.Or(s.NodesPerWorker, usual), float64(usual * callsPerRoute)
 }
