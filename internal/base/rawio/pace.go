@@ -25,9 +25,6 @@ type Pacer struct {
 // NewPacer returns a pacer, which must be closed.
 func NewPacer(period time.Duration) *Pacer { return &Pacer{period: period} }
 
-// SetPeriod changes the period.
-func (p *Pacer) SetPeriod(period time.Duration) { p.period = period }
-
 // Rest follows a turn that began at a time, and took so many events. If it naps, it first lets the other
 // goroutines send what the turn gave them, and afterwards lets them read what has arrived.
 func (p *Pacer) Rest(began time.Time, events int) {
