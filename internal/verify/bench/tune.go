@@ -13,13 +13,13 @@ import (
 //
 // When Go times its own collections, it makes whoever allocates help to finish them in time,
 // and the load is late. One that is asked for has no deadline, and runs beside the load.
-// Rarer is not better: after 2 GB of garbage, the few that must still help were held up for 15 ms.
+// Each still makes some 20 ms of calls late, and so they are rare. See journal/turns.md.
 func (c Config) tune() (undo func()) {
 	if c.Cores == 0 {
 		return func() {}
 	}
-	const garbagePerTry, between = 1600, 3 // bytes; seconds
-	slack := min(max(between*garbagePerTry*c.mostTries(), 64e6), 300e6)
+	const garbagePerTry, between = 1600, 8 // bytes; seconds
+	slack := min(max(between*garbagePerTry*c.mostTries(), 64e6), 1200e6)
 	allCores, usualGC := runtime.GOMAXPROCS(c.Cores), debug.SetGCPercent(-1)
 	ctx, cancel := context.WithCancel(context.Background())
 	var collector sync.WaitGroup
@@ -39,7 +39,10 @@ func collect(ctx context.Context, slack uint64) {
 		metrics.Read(heap)
 		live, size := heap[0].Value.Uint64(), heap[1].Value.Uint64()
 		if size > live+max(slack, live) {
+			// The marking takes a quarter of the threads, and most of the rest are kept by naps.
+			own := runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) * 4 / 3)
 			runtime.GC()
+			runtime.GOMAXPROCS(own)
 		}
 	}
 }
