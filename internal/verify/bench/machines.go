@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -27,28 +29,33 @@ type MachineFault struct {
 	Name, About string
 	// Start does the harm to so many machines, if it is of a kind that takes a number. Unless it fails, heal must be called.
 	Start func(f *spawn.Fleet, victims int, rng *rand.Rand) (heal func() error, err error)
+
+	atLeader blow // in place of Start, for the machine that leads the most routes
 }
 
 // MachineFaults lists them.
 var MachineFaults = []MachineFault{
-	{"pause-front", "the `up` of a machine in front is stopped", harm(lastFront, pauseUp)},
-	{"pause-seed", "the `up` of a seed is stopped", harm(lastSeed, pauseUp)},
-	{"pause-launcher", "the `up` of a launcher's machine is stopped", harm(lastMachines, pauseUp)},
-	{"hiccups", "each second, any one machine's `up` is stopped for 0.3 s", inTurn(pauseUp)},
-	{"freezes", "each second, any one whole machine is stopped for 0.3 s", inTurn(freeze)},
-	{"dead-launchers", "launchers' machines are dead, and refuse connections", harm(lastMachines, kill)},
-	{"hung-launchers", "launchers' machines are stopped whole, and answer nothing", harm(lastMachines, freeze)},
+	{Name: "pause-front", About: "the `up` of a machine in front is stopped", Start: harm(lastFront, pauseUp)},
+	{Name: "pause-seed", About: "the `up` of a seed is stopped", Start: harm(lastSeed, pauseUp)},
+	{Name: "pause-launcher", About: "the `up` of a launcher's machine is stopped", Start: harm(lastMachines, pauseUp)},
+	{Name: "hiccups", About: "each second, any one machine's `up` is stopped for 0.3 s", Start: inTurn(pauseUp)},
+	{Name: "freezes", About: "each second, any one whole machine is stopped for 0.3 s", Start: inTurn(freeze)},
+	{Name: "dead-launchers", About: "launchers' machines are dead, and refuse connections", Start: harm(lastMachines, kill)},
+	{Name: "hung-launchers", About: "launchers' machines are stopped whole, and answer nothing", Start: harm(lastMachines, freeze)},
 }
 
 // lastingFaults are phases only: with those above, any one machine can be dead, hung or slow.
 var lastingFaults = []MachineFault{
-	{"slow-launchers", "launchers' machines are stopped whole for 60 ms in every 80", harm(lastMachines, stutter)},
-	{"dead-seed", "a seed, which has a shard, is dead", harm(lastSeed, kill)},
-	{"hung-seed", "it is stopped whole", harm(lastSeed, freeze)},
-	{"slow-seed", "it is stopped whole for 60 ms in every 80", harm(lastSeed, stutter)},
-	{"dead-front", "a machine in front is dead", harm(lastFront, kill)},
-	{"hung-front", "it is stopped whole", harm(lastFront, freeze)},
-	{"slow-front", "it is stopped whole for 60 ms in every 80", harm(lastFront, stutter)},
+	{Name: "dead-leader", About: "the machine that leads the most routes is dead", atLeader: kill},
+	{Name: "hung-leader", About: "it is stopped whole", atLeader: freeze},
+	{Name: "slow-leader", About: "it is stopped whole for 60 ms in every 80", atLeader: stutter},
+	{Name: "slow-launchers", About: "launchers' machines are stopped whole for 60 ms in every 80", Start: harm(lastMachines, stutter)},
+	{Name: "dead-seed", About: "a seed, which has a shard, is dead", Start: harm(lastSeed, kill)},
+	{Name: "hung-seed", About: "it is stopped whole", Start: harm(lastSeed, freeze)},
+	{Name: "slow-seed", About: "it is stopped whole for 60 ms in every 80", Start: harm(lastSeed, stutter)},
+	{Name: "dead-front", About: "a machine in front is dead", Start: harm(lastFront, kill)},
+	{Name: "hung-front", About: "it is stopped whole", Start: harm(lastFront, freeze)},
+	{Name: "slow-front", About: "it is stopped whole for 60 ms in every 80", Start: harm(lastFront, stutter)},
 }
 
 func lastFront(f *spawn.Fleet, _ int) []*spawn.Cluster { return f.Ups[f.FirstLauncher()-1:][:1] }
@@ -60,6 +67,36 @@ func lastMachines(f *spawn.Fleet, n int) []*spawn.Cluster {
 		return nil
 	}
 	return f.Ups[f.Machines-n:]
+}
+
+// leadingMachine returns the machine that leads the most routes. Any other may have no worker at all.
+func (t *Target) leadingMachine(ctx context.Context) (*spawn.Cluster, error) {
+	routes, err := t.View(ctx)
+	led := map[string]int{}
+	for _, r := range routes {
+		if r.Leader > 0 {
+			led[r.Nodes[r.Leader-1].Host]++
+		}
+	}
+	if len(led) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("%w: no route has a leader", ErrNoVictim))
+	}
+	count := func(up *spawn.Cluster) int {
+		host, _, _ := net.SplitHostPort(up.Admin)
+		return led[host]
+	}
+	return slices.MaxFunc(t.Fleet.Ups, func(a, b *spawn.Cluster) int { return count(a) - count(b) }), nil
+}
+
+func (f MachineFault) begin(ctx context.Context, t *Target, victims int, rng *rand.Rand) (heal func() error, err error) {
+	if f.atLeader == nil {
+		return f.Start(t.Fleet, victims, rng)
+	}
+	up, err := t.leadingMachine(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return f.atLeader(up), nil
 }
 
 // A blow harms one machine, and returns what undoes that.
@@ -171,10 +208,10 @@ func (l *Load) planMachines(cfg Config) (steps []step, undo func() error) {
 	}
 	for _, name := range cfg.Phases {
 		fault, harms := machineFaultNamed(name)
-		change := func(context.Context) error {
+		change := func(ctx context.Context) error {
 			err := undo()
 			if harms && err == nil {
-				heal, err = fault.Start(l.target.Fleet, max(cfg.Victims, 1), rng)
+				heal, err = fault.begin(ctx, l.target, max(cfg.Victims, 1), rng)
 			}
 			return err
 		}
@@ -231,7 +268,11 @@ func (r *Result) printMachines(w io.Writer) {
 			onset = fmt.Sprintf(" (%v at the onset)", p.Writes.P99)
 			if r.Seconds != nil && i+1 < len(r.Phases) {
 				both := series.Sum(r.Seconds, p.From, r.Phases[i+1].To)
-				onset = fmt.Sprintf(" (%v at the onset, %v with it)", p.Writes.P99, both.Streams[series.Writes].Quantile(0.99))
+				p99, ratio := both.Streams[series.Writes].Quantile(0.99), ""
+				if usual := r.Phases[0]; usual.Name == Steady {
+					ratio = fmt.Sprintf(", or %.2f times the usual", p99/usual.Writes.P99)
+				}
+				onset = fmt.Sprintf(" (%v at the onset, %v with it%s)", p.Writes.P99, p99, ratio)
 			}
 			continue
 		}
