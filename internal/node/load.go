@@ -21,3 +21,11 @@ func (l *leader) weigh() {
 func (m *member) addLoad(change int) {
 	m.cfg.Crew.SetLoad(m.cfg.Self, m.cfg.Crew.Load(m.cfg.Self)+change)
 }
+
+// Demand returns the work of leading the group, or 0 unless the node leads it.
+func (n *Node) Demand() int {
+	if n.phase != joined || n.member.leader == nil {
+		return 0
+	}
+	return n.member.demand
+}

@@ -68,21 +68,24 @@ func (w *Worker) handOverNext() {
 	n.HandOver()
 }
 
-// checkFitness has a worker that is slower than the rest of its crew pass on its leaderships.
+// checkFitness has a worker that is slower than the rest of its crew pass on its leaderships, the busiest first.
 // As a follower it holds up nobody. If it is still slow then, its keeper moves it.
 func (w *Worker) checkFitness() {
 	if w.crew.Unfit() && len(w.yielding) == 0 {
-		w.yielding = w.nodes
+		w.yielding, w.yieldAt = slices.Clone(w.nodes), w.loop.Now()
+		slices.SortStableFunc(w.yielding, func(a, b *hostedNode) int { return b.Demand() - a.Demand() })
 		w.giveWayNext()
 	}
 }
 
+// giveWayNext keeps a pace that suits the transferees. So it makes up for its own lateness.
 func (w *Worker) giveWayNext() {
 	for len(w.yielding) > 0 {
 		n := w.yielding[0]
 		w.yielding = w.yielding[1:]
 		if n.GiveWay() {
-			w.giveWay.Reset(handOverLeaderEvery / 2)
+			w.yieldAt = max(w.yieldAt+handOverLeaderEvery/2, w.loop.Now()-health.Retry)
+			w.giveWay.Reset(max(w.yieldAt-w.loop.Now(), 0))
 			return
 		}
 	}
