@@ -13,10 +13,11 @@ import (
 )
 
 // A large worker's logs may take most of a second to read. If it asked for all at once, the votes and entries
-// of the nodes that are ready would queue behind the rest. So only a window of them read at once.
+// of the nodes that are ready would queue behind the rest. So it starts them at the pace of its bandwidth.
 const (
 	// loadAtOnce nodes may always be reading, so a link that is faster than it is said to be is used.
 	loadAtOnce = 48
+	loadShare  = 0.8 // of the bandwidth
 	loadPoll   = 4 * time.Millisecond
 )
 
@@ -79,7 +80,7 @@ func (n need) place() int {
 	return bits.OnesCount8(n.joined)*group.MaxNodes + n.turn
 }
 
-// mayHaveStarted returns how many nodes may have by now. As many may be reading as it takes to fill the link.
+// mayHaveStarted returns how many nodes may have by now. Until one has read its log, all count as the longest that they can be.
 func (w *Worker) mayHaveStarted() int {
 	loaded, bytes := 0, uint64(0)
 	for _, n := range w.nodes {
@@ -87,13 +88,10 @@ func (w *Worker) mayHaveStarted() int {
 			loaded, bytes = loaded+1, bytes+read
 		}
 	}
-	if loaded < loadAtOnce/2 {
-		w.loadTime = w.loop.Now() - w.startingSince
-	}
-	each := float64(node.WorkerTail / w.size) // until one has read its log, all count as the longest that they can be
+	each := float64(node.WorkerTail / w.size)
 	if loaded > 0 {
 		each = float64(bytes+1) / float64(loaded)
 	}
-	inFlight := cmp.Or(w.cfg.Bandwidth, record.DefaultBandwidth) * w.loadTime.Seconds()
-	return loaded + max(loadAtOnce, int(inFlight/each))
+	moved := loadShare * cmp.Or(w.cfg.Bandwidth, record.DefaultBandwidth) * (w.loop.Now() - w.startingSince).Seconds()
+	return max(loaded+loadAtOnce, int(moved/each))
 }
