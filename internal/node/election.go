@@ -107,9 +107,12 @@ func (e *election) campaignDelay() (wait time.Duration) {
 		n = next(n)
 	}
 	// After a restart all rejoin within a moment. The worker that is first would lead, and replay, most of a crew's groups.
-	together := e.former == 0 && m.crowded()
+	together := e.former == 0 && m.restarted != 0 && m.crowded()
 	for ; n != m.cfg.Self; n = next(n) {
-		if p := &m.peers[n]; (!p.rejoining || together) && (p.heardSince(0) || e.former != n && !p.gone) {
+		switch p := &m.peers[n]; {
+		case together && p.heardSince(m.restarted):
+			wait += 3 * stagger
+		case !p.rejoining && (p.heardSince(0) || e.former != n && !p.gone):
 			wait += stagger + m.cfg.Crew.RoundTrip()/2
 		}
 	}
