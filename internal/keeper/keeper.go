@@ -78,7 +78,8 @@ type Options struct {
 	MostAwake int     // groups; 0 for as many as a keeper can look after
 
 	Loop     *loop.Loop
-	Shards   store.Shards // answers on Loop
+	Shards   store.Shards      // answers on Loop
+	Multi    store.MultiShards // likewise; may be nil
 	Platform Platform
 	Mail     mailbox.Sender
 	// Listen has the letters for an address, on any lane, handed to Deliver.

@@ -100,7 +100,7 @@ func (k *Keeper) offerNewcomers(s *slot) {
 			nodes = append(nodes, g.assignment(n.offer))
 		case c.read == 0 || now >= c.read+max(health.Retry, (now-c.since)/2):
 			c.read = now
-			k.readCounter(s, g, func() {
+			k.readCounter(k.opt.Shards.Read, s, g, func() {
 				c.counted = true
 				s.crew.timer.Within(0)
 			})

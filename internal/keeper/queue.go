@@ -245,11 +245,12 @@ func (k *Keeper) endCounterRead(s *slot) {
 }
 
 func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
+	read := k.readerFor(s)
 	for i, g := range s.crew.groups[:len(v.answered)] {
 		if v.answered[i] || !g.Has(s.Node) {
 			continue
 		}
-		k.readCounter(s, g, func() {
+		k.readCounter(read, s, g, func() {
 			if v.loop.Closed() || v.answered[i] {
 				return
 			}
@@ -264,10 +265,10 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 }
 
 // readCounter reads the counter of one of a slot's nodes, and tells done if that is answered.
-func (k *Keeper) readCounter(s *slot, g *crewGroup, done func()) {
-	read := g.Record(s.Node)
-	k.opt.Shards.Read(read.Shard, store.Counter(g.Partition(s.Node)), func(p store.Page, err error) {
-		if err != nil || read != g.Record(s.Node) {
+func (k *Keeper) readCounter(read reader, s *slot, g *crewGroup, done func()) {
+	record := g.Record(s.Node)
+	read(record.Shard, store.Counter(g.Partition(s.Node)), func(p store.Page, err error) {
+		if err != nil || record != g.Record(s.Node) {
 			return
 		}
 		// On a slow store every answer is too late for its own counterRead, but serves the next.

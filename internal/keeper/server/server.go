@@ -126,7 +126,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.keeper = keeper.Start(keeper.Options{
 			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Cluster: cfg.Store.Cluster, ShardZones: cfg.ShardZones,
 			IdleAfter: cfg.IdleAfter, CrewSize: cfg.CrewSize, CrewCalls: cfg.CrewCalls, MostAwake: cfg.MostAwake,
-			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen, Registry: p.readRegistry,
+			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Multi: p.runner.Multi(shards), Mail: post, Listen: p.listen, Registry: p.readRegistry,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload, post}, Elastic: !machines,
 			Logger: logger,
 		})

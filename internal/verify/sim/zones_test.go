@@ -49,7 +49,7 @@ func TestARouteOutlastsItsZone(t *testing.T) {
 			p.post(func() {
 				opt := keeper.Options{
 					Name: p.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, ShardZones: shardZones,
-					Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log, Registry: w.registryOf(p),
+					Loop: p.loop, Shards: p, Multi: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log, Registry: w.registryOf(p),
 				}
 				k := keeper.Start(opt)
 				p.deliver = k.Deliver
