@@ -8,3 +8,5 @@ One host cannot answer these questions. They were written down before the runs.
 3. **Why did memory grow from 9 to 15 GB** in [23 minutes at the peak](real-machines.md#faults), and does it stop?
 
 A rehearsal on one core, with 16 machines as processes and six routes, took 0.80 cores where `52f117e` took 0.57. Its workers, mailbox servers and shards took 1.2 to 1.3 times as much. So the 120 machines of last time become 156.
+
+4. Added during the second run: **what do cues, and mail that stays in its zone, gain when zones are farther apart than the machines within one?** On one host every hop costs the same.
