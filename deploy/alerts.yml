@@ -60,7 +60,7 @@ groups:
           description: "429 means overload, and 503 or 504 a route without a quorum."
 
       - alert: MayflyStateMachinePanics
-        expr: increase(mayfly_machine_panics_total[5m]) > 0
+        expr: sum without (machine) (increase(mayfly_machine_panics_total[5m])) > 0
         labels: {severity: page}
         annotations:
           summary: "The state machine has panicked, and those calls have failed"
@@ -143,7 +143,7 @@ groups:
           summary: "A machine, keeper or launcher does not answer"
 
       - alert: MayflyLaunchesRationed
-        expr: mayfly_workers_queued > 0 and rate(mayfly_launches_throttled_total[5m]) > 0
+        expr: mayfly_workers_queued > 0 and sum without (machine) (rate(mayfly_launches_throttled_total[5m])) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -151,14 +151,14 @@ groups:
           description: "Add launchers, raise the platform's limit, or lengthen --lifetime."
 
       - alert: MayflyWorkersCrashing
-        expr: increase(mayfly_workers_crashed_total[10m]) > 0
+        expr: sum without (machine) (increase(mayfly_workers_crashed_total[10m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "Workers have exited with an error"
           description: "Kills and timeouts do not count here. The launcher's log has the worker's last words."
 
       - alert: MayflyServersRestarting
-        expr: increase(mayfly_server_restarts_total[15m]) > 3
+        expr: sum without (machine) (increase(mayfly_server_restarts_total[15m])) > 3
         labels: {severity: ticket}
         annotations:
           summary: "A shard, mailbox server, launcher, keeper or gateway keeps dying"
@@ -173,7 +173,7 @@ groups:
           description: "Starved machines and lost mail make healthy leaders look dead. See mayfly_workers_silent_total."
 
       - alert: MayflyRecordsCannotMove
-        expr: mayfly_records_to_move > 0 and increase(mayfly_records_moved_total[15m]) == 0 and increase(mayfly_move_copied_bytes_total[15m]) == 0
+        expr: mayfly_records_to_move > 0 and sum without (machine) (increase(mayfly_records_moved_total[15m])) == 0 and sum without (machine) (increase(mayfly_move_copied_bytes_total[15m])) == 0
         for: 15m
         labels: {severity: ticket}
         annotations:

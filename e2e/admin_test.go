@@ -88,7 +88,7 @@ func TestViews(t *testing.T) {
 		if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
 			t.Errorf("%v: %v", err, problems)
 		}
-		for _, want := range []string{"mayfly_routes 2", `mayfly_cpu_seconds_total{kind="worker"}`, `process="store-4"`, "mayfly_gateway_request_duration_seconds_bucket"} {
+		for _, want := range []string{"mayfly_routes 2", `mayfly_cpu_seconds_total{kind="worker",machine="`, `process="store-4"`, "mayfly_gateway_request_duration_seconds_bucket"} {
 			if !strings.Contains(text, want) {
 				t.Errorf("there is no %s", want)
 			}

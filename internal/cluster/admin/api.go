@@ -165,7 +165,7 @@ type Signalled struct {
 
 // Totals answers GET /v1/totals. Counters run from the start of each machine's
 // `up` and include processes that have ended, so the difference between two
-// answers is what happened between them.
+// answers is what happened between them, unless an `up` has restarted.
 type Totals struct {
 	At       int64 `json:"at"`
 	Machines int   `json:"machines"`
@@ -176,6 +176,8 @@ type Totals struct {
 	Stale    []string         `json:"stale,omitempty"`
 	Kinds    map[string]Usage `json:"kinds"` // by kind of process
 	Counters Counters         `json:"counters"`
+
+	each []reply[Totals] // the machines that answered
 }
 
 // Usage is what the processes of one kind use.

@@ -22,7 +22,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-// metrics returns the handler of /metrics. Gateways and shards have series of
+// metrics returns the handler of /metrics. Machines, gateways and shards have series of
 // their own. Routes, nodes and workers are only counted, so that a scrape does
 // not grow with them.
 func (s *Server) metrics() http.HandlerFunc {
@@ -110,11 +110,19 @@ func (ch series) totals(t Totals) {
 	ch.add("machines_unreachable", "Machines that did not answer.", float64(len(t.Unreachable)))
 	for kind, u := range t.Kinds {
 		ch.add("processes", "Running processes.", float64(u.Processes), "kind", kind)
-		ch.add("cpu_seconds_total", "CPU time, that of ended processes included.", u.CPUSeconds, "kind", kind)
 		ch.add("memory_bytes", "Resident memory, with shared pages counted once a machine.", float64(u.MemoryBytes), "kind", kind)
 	}
-	for name, help := range counterHelp {
-		ch.add(name+"_total", help, float64(t.Counters[name]))
+	// Counters are not summed. A sum falls when a machine restarts, and differs between admin ports while one is
+	// silent. Prometheus takes any fall for a restart from zero, and counts the whole sum again as new.
+	for _, m := range t.each {
+		for kind, u := range m.value.Kinds {
+			ch.add("cpu_seconds_total", "CPU time, that of ended processes included.", u.CPUSeconds, "kind", "machine", kind, m.from)
+		}
+		for name, n := range m.value.Counters {
+			if help, shown := counterHelp[name]; shown {
+				ch.add(name+"_total", help, float64(n), "machine", m.from)
+			}
+		}
 	}
 }
 

@@ -19,20 +19,26 @@ func (s *Server) gatherTotals(ctx context.Context) Totals {
 	machines := s.machines()
 	sum := Totals{At: time.Now().UnixMilli(), Machines: len(machines), Kinds: map[string]Usage{}, Counters: Counters{}}
 	replies, silent := askAll(ctx, s.roll, machines, call[Totals](s.Control, http.MethodGet, "/v1/totals", nil))
-	sum.Unreachable = silent
+	sum.Unreachable, sum.each = silent, replies
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range replies {
 		s.lastTotals[r.from] = r.value
 	}
+	listed := map[string]bool{}
 	for _, m := range machines {
-		t := s.lastTotals[m.name]
-		sum.Stale = append(sum.Stale, t.Stale...)
+		listed[m.name] = true
+		sum.Stale = append(sum.Stale, s.lastTotals[m.name].Stale...)
+	}
+	for host, t := range s.lastTotals {
 		for name, n := range t.Counters {
 			sum.Counters[name] += n
 		}
 		for kind, u := range t.Kinds {
+			if !listed[host] { // what it did still counts
+				u = Usage{CPUSeconds: u.CPUSeconds}
+			}
 			so := sum.Kinds[kind]
 			sum.Kinds[kind] = Usage{so.Processes + u.Processes, so.CPUSeconds + u.CPUSeconds, so.MemoryBytes + u.MemoryBytes, max(so.PeakBytes, u.PeakBytes)}
 		}
