@@ -117,6 +117,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [older-figures.md](older-figures.md) | the manual's figures from before frames |
 | [runs-on-one-machine.md](runs-on-one-machine.md) | the peak on 32 cores; PostgreSQL, etcd and Dragonboat under the same load |
 | [real-machines.md](real-machines.md) | frames on separate machines: power cuts, the peak in three zones, and growth |
+| [ten-thousand-workers.md](ten-thousand-workers.md) | one node a worker on 156 machines, destroyed shards at the peak, and where the memory goes |
 | [runs-on-many-machines.md](runs-on-many-machines.md) | 8 to 156 machines, with slow ones and a lost zone; their [results](results) |
 | [runs-of-recycling.md](runs-of-recycling.md) | what it costs to replace workers, with routes of 200 MB |
 | [runs-on-postgres.md](runs-on-postgres.md) | load and faults with PostgreSQL as the store |
@@ -159,6 +160,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
+- [A290](a290-an-emptied-shard-counts-again.md) A dead shard that has been emptied shows records again
 - [Z75](z75-late-seeds-with-no-known-cause.md) A few fresh seeds miss the five seconds for reasons that are not traced
 
 ### Fixed: lost data and wrong answers

@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func newWideRoute(t *testing.T, replicas int) route {
@@ -122,4 +124,19 @@ func TestARestoredClusterUsesNoGenerationAgain(t *testing.T) {
 	if e := restored.switchTo(1, 7); e.Partition(1) == later.Partition(1) {
 		t.Error("the move takes up a record from another history")
 	}
+}
+
+// A dead shard's old record cannot be erased, so it is still listed when its node moves again.
+func TestAnEmptiedShardStaysEmpty(t *testing.T) {
+	r := newWideRoute(t, 5)
+	dead := r.entry().Shard(2)
+	check(t, r.FinishMove(t.Context(), r.switchTo(2, 7)))
+	if n := Needed([]Entry{r.entry()})[dead]; n != 0 {
+		t.Fatalf("the first move left %d records", n)
+	}
+	var err error
+	if n := Needed([]Entry{r.switchTo(2, 8)})[dead]; n != 0 {
+		err = fmt.Errorf("the emptied shard has records again: %d", n)
+	}
+	knownissue.Expect(t, "A290", "has records again", err)
 }
