@@ -74,7 +74,7 @@ A read asks the time while it is proved. A write asks before it is proposed, and
   But its routes were far smaller, so this is no clean comparison.
 - A zone's return stopped routes for up to 2.1 s in `long`, and 1.2 s in `later`.
 - Followers stayed on the slow gateway. Their p99 was then 63 ms, for 16.
-- The cluster's memory grew from 9 GB to 15 in 23 minutes, and the largest worker's to 461 MB. Whether it had settled is not known.
+- The cluster's memory grew from 9 GB to 15 in 23 minutes, and the largest worker's to 461 MB. [A later run](ten-thousand-workers.md#memory) found why.
 
 ### A loop of replacements
 
@@ -97,4 +97,4 @@ A unit is ten machines and 1,000 routes: three gateways, two mailbox servers, an
 
 Four times the load takes four times the cores, and both sizes decided all that they were offered. The median is 6 to 19 ms higher on forty machines, which the round trips explain only in part. The rest was not traced.
 
-**Not run:** a destroyed shard, TLS, and 10,000 workers of one node each.
+**Not run:** TLS. A destroyed shard and 10,000 workers of one node each [came later](ten-thousand-workers.md).
