@@ -10,7 +10,7 @@ One host cannot answer these questions. They were written down before the runs.
 
 **No answer was wrong, and nothing was lost. Both shapes carry the peak and recover in time, and both miss the p99 of 50 ms.**
 The first three were run once each, at `71ba4439`, on four-core AMD EPYC VMs. `mayfly bench report` shows the [results](results/real) `single`, `single-quarter` and `heal` again.
-The runs took COREHOURS core-hours. For 40 of them the large cluster stood idle, because we were late in giving it back.
+The runs took 209 core-hours. For 40 of them the large cluster stood idle, because we were late in giving it back.
 
 ## One node a worker
 
@@ -82,9 +82,23 @@ It showed three things that one host had not:
 | all the rest, most of it the 42 `up`s | 3.2 | 3.4 | 3.4 | 3.4 |
 
 **Most of the growth is the workers' caches as they fill, and that ends after three minutes.** One worker with 333 nodes had 64, 75, 91, 101 and 90 MB live at minutes 1, 2, 3, 5 and 7. About half was cached blocks, and 16 MB its logs.
-It held 152, 201, 207, 216 and 219 MB, since the collector waits until the heap has doubled.
+It held 152, 201, 207, 216 and 219 MB, since the collector then waited until the heap had doubled.
 
 Only the shards go on growing, by about 1 MB a second between them. Their profiles show the index of keys first, which [grows with the data](../docs/reference/stores.md#a-shards-own-disk). That would give the 2.7 GB of the earlier run.
 The gateways' further gigabyte there did not come back. That run cut off a zone twice, and we guess that it was their backlog.
 
 A first try at the workers' profiles gave nothing, since a launcher lets no worker write a file. They went to the log instead.
+
+## Cues and near mail: no gain that these runs can show
+
+Another 42 machines were laid out as before, with 2 ms added to each round trip between zones. The generators were in none. Each run is 30 s of the peak on a new cluster with empty routes, in this order.
+`a83f9f02` is `663d399e` and those two changes. A run marked † is invalid, since a generator was 14 to 21 ms late. No answer was wrong.
+
+| result | commit | write p50, p99 | read p50, p99 | letters a write | cores | cores that the hosts took | round trip p50: within a zone, between zones |
+|---|---|---|---|--:|--:|--:|---|
+| `uncued-1`† | `663d399e` | 59, 130 | 50, 109 | 4.4 | 21.7 | 21 | 2.6, 4.8 |
+| `cued-1`† | `a83f9f02` | 56, 108 | 48, 97 | 5.5 | 22.7 | 21 | 2.8, 4.9 |
+| `uncued-2` | `663d399e` | 53, 96 | 44, 81 | 4.6 | 21.4 | 18 | 2.3, 4.4 |
+| `cued-2`† | `a83f9f02` | 53, 98 | 46, 88 | 5.7 | 22.0 | 19 | 2.5, 4.6 |
+
+Two runs of one build differ by more than the builds do. In both pairs a write's median came 2 ms nearer to a read's, for one more letter and 3 to 5% more cores. The newer build also met a slightly slower network both times, which may hide a gain of 1 or 2 ms.
