@@ -333,6 +333,7 @@ func (l *leader) propose() {
 		l.node.cfg.Queue.Hurry()
 	}
 	l.replica.Propose(batch.Encode())
+	l.node.cfg.Shared.endLingering()
 	l.readIndex.evaluateWaiting()
 }
 

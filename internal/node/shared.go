@@ -9,7 +9,8 @@ import (
 
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
 type Shared struct {
-	room mail.RaftRoom
+	room      mail.RaftRoom
+	lingering []*readIndex
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
 	lobbies [group.MaxNodes + 1]*lobby
 }
@@ -26,4 +27,13 @@ func (s *Shared) lobby(cfg *Config) *lobby {
 		(*b).timer = cfg.Loop.NewTimer((*b).serve)
 	}
 	return *b
+}
+
+func (s *Shared) endLingering() {
+	for _, ri := range s.lingering {
+		if ri.covered < ri.arrived && !ri.leader.job.Loop.Closed() {
+			ri.timer.Within(0)
+		}
+	}
+	s.lingering = s.lingering[:0]
 }
