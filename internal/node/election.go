@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/replica"
@@ -103,9 +102,6 @@ func (e *election) campaignDelay() (wait time.Duration) {
 	}
 	stride := 1 + ordinal%max(size-1, 1)
 	next := func(n group.Node) group.Node { return group.Node((int(n)-1+stride)%size + 1) }
-	if trial.Gather > 0 {
-		ordinal = int(m.cfg.Group.Crew)
-	}
 	n := cmp.Or(e.former, group.Node(1+ordinal%size))
 	if e.leaderGone {
 		n = next(n)

@@ -333,7 +333,6 @@ func (l *leader) propose() {
 		l.node.cfg.Queue.Hurry()
 	}
 	l.replica.Propose(batch.Encode())
-	l.node.cfg.Shared.endLingering()
 	l.readIndex.evaluateWaiting()
 }
 

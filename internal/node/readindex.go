@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -165,10 +164,7 @@ func (ri *readIndex) schedule() {
 	case l.pacer.Active(), !framed && l.now()-l.last < l.pace:
 		ri.timer.Within(l.pace + time.Millisecond) // the next entry will probably do
 	case framed:
-		ri.timer.Within(time.Duration(trial.Linger) * time.Millisecond)
-		if s := l.node.cfg.Shared; trial.Linger > 0 {
-			s.lingering = append(s.lingering, ri)
-		}
+		ri.timer.Within(0)
 	default:
 		ri.timer.Within(max(ri.last+confirmPace-l.now(), 0))
 	}
@@ -186,7 +182,6 @@ func (ri *readIndex) begin() {
 	case ri.confirmed == ri.arrived:
 	case ri.covered < ri.arrived && ri.framed():
 		ri.askProofs()
-		ri.leader.node.cfg.Shared.endLingering()
 	default:
 		ri.readTerms()
 	}

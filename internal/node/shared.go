@@ -9,8 +9,7 @@ import (
 
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
 type Shared struct {
-	room      mail.RaftRoom
-	lingering []*readIndex
+	room mail.RaftRoom
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
 	lobbies [group.MaxNodes + 1]*lobby
 }
@@ -27,13 +26,4 @@ func (s *Shared) lobby(cfg *Config) *lobby {
 		(*b).timer = cfg.Loop.NewTimer((*b).serve)
 	}
 	return *b
-}
-
-func (s *Shared) endLingering() {
-	for _, ri := range s.lingering {
-		if ri.covered < ri.arrived && !ri.leader.job.Loop.Closed() {
-			ri.timer.Within(0)
-		}
-	}
-	s.lingering = s.lingering[:0]
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/rawio"
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
@@ -37,7 +36,6 @@ type loop struct {
 
 func newLoop(s *Server, now func() time.Duration) *loop {
 	tick := min(max(s.delays.latency.P50/20, 100*time.Microsecond), 500*time.Microsecond)
-	tick = max(tick, time.Duration(trial.Tick)*time.Microsecond)
 	return &loop{Server: s, now: now, tick: tick, conns: map[int]*conn{}}
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/shard"
 )
 
@@ -172,7 +171,7 @@ func (l *lookout) begin(calls uint64, now time.Time) {
 		each = circleEach
 	}
 	// If even the first answers are slow, the machines are overloaded, and are asked less.
-	l.next = now.Add(max(time.Duration(trial.Look)*time.Millisecond, lookEvery+each*time.Duration(len(asked)), min(l.roundTrip, mutePatience)))
+	l.next = now.Add(max(lookEvery+each*time.Duration(len(asked)), min(l.roundTrip, mutePatience)))
 }
 
 // seated returns the first prompt machine of each seat, or nil if a glance will not do.

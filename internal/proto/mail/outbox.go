@@ -1,8 +1,6 @@
 package mail
 
 import (
-	"time"
-
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/mailbox"
@@ -20,7 +18,6 @@ type Outbox struct {
 	sender mailbox.Sender
 	drafts []draft // in order of first use, so that runs replay
 	index  map[mailbox.Address]int
-	riders map[mailbox.Address][]*Peer
 }
 
 type draft struct {
@@ -92,26 +89,8 @@ func (o *Outbox) flush() {
 }
 
 func (o *Outbox) post(d *draft) {
-	for _, m := range o.riders[d.to] {
-		d.addPeer(m)
-	}
-	delete(o.riders, d.to)
 	letter := codec.Seal(d.body, version, nil)
 	o.sender.Send(d.to, letter)
 	o.Letters++
 	d.body, d.framed = letter[:0], false
-}
-
-// Ride sends m with the next letter to an address, or else after a time.
-func (o *Outbox) Ride(to mailbox.Address, m *Peer, within time.Duration) {
-	if o.riders == nil {
-		o.riders = map[mailbox.Address][]*Peer{}
-	}
-	o.riders[to] = append(o.riders[to], m)
-	o.loop.After(within, func() {
-		if r := o.riders[to]; len(r) > 0 && r[0] == m {
-			o.riders[to] = r[1:]
-			o.SendPeer(to, m)
-		}
-	})
 }
