@@ -21,3 +21,9 @@ func awaitRing(c *cells) bool {
 	_, _, errno := unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(c)), futexWait, uintptr(unchanging), uintptr(unsafe.Pointer(&timeout)), 0, 0)
 	return errno != unix.ETIMEDOUT && errno != unix.EINTR
 }
+
+// readBootClock makes a raw call, for the reason that package rawio gives. A leader makes several for each write.
+func readBootClock() (t unix.Timespec) {
+	unix.RawSyscall(unix.SYS_CLOCK_GETTIME, bootClock, uintptr(unsafe.Pointer(&t)), 0) // it fails only for a clock that does not exist
+	return t
+}

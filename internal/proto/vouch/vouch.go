@@ -114,8 +114,7 @@ func mapBoard(fd, protection int) (*Board, error) {
 
 // sinceBoot reads, in milliseconds, a clock that all processes share and nobody can set.
 func sinceBoot() int64 {
-	var t unix.Timespec
-	unix.ClockGettime(bootClock, &t) // it fails only for a clock that does not exist
+	t := readBootClock()
 	return t.Nano() / int64(time.Millisecond)
 }
 
