@@ -26,6 +26,8 @@ const (
 	cuePatience = 4 * time.Millisecond
 	// slowMail is the round trip from which no cues are asked for. Rounds are shared, so they add less to a congestion.
 	slowMail = 25 * time.Millisecond
+	// sharedRound is the work in a round trip, as Crew.Load counts it, from which most writes would share a round.
+	sharedRound = 4
 	// tellersLife is how long a choice of tellers stands.
 	tellersLife = 10 * time.Millisecond
 	// maxCued is the room for cued times, and how far back in the lobby their writes are looked for.
@@ -135,10 +137,17 @@ func (l *leader) tellers() mail.Tellers {
 	b, now := l.node.lobby, l.now()
 	if now >= b.chooses {
 		b.tellers, b.chooses = mail.Tellers{}, now+tellersLife
-		if b.crew.Delay() < slowMail && !b.clock.selfSufficient(now) {
+		if l.node.cuesPay() && !b.clock.selfSufficient(now) {
 			followers := b.clock.since(l.began)
 			copy(b.tellers[:], followers.quickest(now))
 		}
 	}
 	return b.tellers
+}
+
+// cuesPay reports whether cues would add little to the worker's mail. Each write has its own, where
+// busy ones share a round. A crowded worker's answers to them ride in its frames.
+func (n *Node) cuesPay() bool {
+	trip := n.cfg.Crew.Delay()
+	return trip < slowMail && (n.crowded() || time.Duration(n.cfg.Crew.Load(n.cfg.Self))*trip < sharedRound*time.Second)
 }
