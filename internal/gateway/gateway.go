@@ -249,7 +249,7 @@ func (g *Gateway) leave(c *call, err error) {
 	if c.large() {
 		g.large.leave(&c.to.large)
 	}
-	if err == nil {
+	if err == nil || err == courier.ErrAsleep {
 		c.to.owing.Store(nil)
 	}
 }

@@ -170,9 +170,7 @@ func (k *Keeper) followShift(c *crew, r *mail.Report) {
 		g, theirs := d.awake[n.Group], seating{n.Moves, c.id}
 		if g != nil && g.seating() == theirs {
 			if n.Leaving && now >= c.slots[r.Slot.Node-1].leaving {
-				k.unseat(g)
-				k.noteSlumber(g.ID, mail.End{}, 0).left = theirs
-				k.doubtSoon(g.ID, health.Absence)
+				k.letGo(g, health.Absence, soon)
 			}
 			continue
 		}

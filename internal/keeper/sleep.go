@@ -26,6 +26,8 @@ const (
 	shortestSleep = 5 * health.Tick
 	// wakeWithin is how long a group that is being woken still counts as asleep, and not as down.
 	wakeWithin = 3 * health.Tick
+	// stuckAfter is how long a group that cannot catch up may keep a place that is wanted.
+	stuckAfter = 30 * health.Tick
 	// agreeAfter is how long groups stay in their own crews, after a keeper without IdleAfter was last heard.
 	agreeAfter = 30 * health.Tick
 	// usualMostAwake is about as many groups as one keeper's loop can look after.
@@ -55,6 +57,8 @@ type stay struct {
 	called  time.Duration // when it last was, or 0
 	served  time.Duration // when it was first seen to, or 0
 	mending time.Duration // until when; see Mend
+	wrote   time.Duration // see copying
+	written uint64        // bytes, as of then
 	round   bool          // it was woken by the rounds, and has not been called since
 	callers []string      // couriers that wait for its first leader
 	calls   [group.MaxNodes]uint64
@@ -151,7 +155,7 @@ func (k *Keeper) checkIdle(c *crew) {
 	if now < d.crowded {
 		patience = min(patience, health.Absence)
 	}
-	var idle []*crewGroup
+	var idle, stuck []*crewGroup
 	c.rate, c.forRounds = 0, c.forRounds && slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return g.round })
 	for _, g := range c.groups {
 		g.countCalls(now, now-d.ticked)
@@ -161,9 +165,17 @@ func (k *Keeper) checkIdle(c *crew) {
 		}
 		if g.served != 0 && now >= max(g.served+visitFor, g.mending) && (g.called == 0 || now >= g.called+patience) && k.atRest(g) {
 			idle = append(idle, g)
+		} else if k.inTheWay(g) {
+			stuck = append(stuck, g)
 		}
 	}
-	if len(idle) == 0 || !c.mayShrink(len(idle)) {
+	if !c.mayShrink(len(idle) + len(stuck)) {
+		return
+	}
+	for _, g := range stuck {
+		k.letGo(g, stuckAfter, inTurn)
+	}
+	if len(idle) == 0 {
 		return
 	}
 	order := new(mail.Sleep)
@@ -175,14 +187,40 @@ func (k *Keeper) checkIdle(c *crew) {
 	}
 }
 
+// inTheWay reports whether a group that nobody calls has long been awake in vain, while others wait for its place.
+func (k *Keeper) inTheWay(g *crewGroup) bool {
+	d, now := k.dormitory, k.loop.Now()
+	wanted := now < d.crowded || g.round && len(d.rounds.visits) > 0
+	//guard:routes-that-are-down-give-other-sleepers-their-turn wanted && => wanted && false &&
+	return wanted && now >= max(g.since, g.called, g.mending)+stuckAfter && k.leaderOfSound(g) == nil && !g.copying(now)
+}
+
+// copying reports whether the group's nodes have lately stored more than votes, as in the refill of a large record.
+func (g *crewGroup) copying(now time.Duration) bool { return now < g.wrote+stuckAfter/2 }
+
+// letGo unseats a group that is not at rest, and has it checked again after a wait.
+func (k *Keeper) letGo(g *crewGroup, wait time.Duration, u urgency) {
+	d, id := k.dormitory, g.ID
+	k.unseat(g)
+	k.noteSlumber(id, mail.End{}, 0).left = g.seating()
+	d.loop.After(wait, func() { d.rounds.enqueue(id, u) })
+}
+
 // countCalls takes in what the group's nodes have reported since the last tick.
 func (g *crewGroup) countCalls(now, passed time.Duration) {
-	const over = 5 * health.Tick
-	var calls uint64
+	const (
+		over      = 5 * health.Tick
+		copyBytes = 64 << 10
+	)
+	var calls, written uint64
 	for i := range g.Size() {
 		if r := g.nodes[i].report; r != nil {
 			calls, g.calls[i] = calls+growth(g.calls[i], r.Calls), r.Calls
+			written += r.BytesWritten
 		}
+	}
+	if growth(g.written, written) >= copyBytes {
+		g.written, g.wrote = written, now
 	}
 	if calls > 0 {
 		g.called, g.round = now, false

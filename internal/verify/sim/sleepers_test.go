@@ -363,3 +363,20 @@ func TestAKeeperThatStartsNoWorkerLetsAnotherWakeRoutes(t *testing.T) {
 		}
 	})
 }
+
+// After a power cut one shard stays dead, and more routes wait for it than the rounds wake at once.
+func TestRoutesThatAreDownDoNotHoldUpTheRounds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	withSleepers(t, 30, func(p *plan) { p.nodesPerWorker, p.spareShards, p.moves = 1, 1, false }, func(d dormitory) {
+		d.runFor(recovery, nil)
+		for _, s := range d.shards {
+			d.reboot(s)
+		}
+		d.shards[4].down = d.now + forever
+		d.demand("the routes that do without it have rejoined", 2*time.Minute, func() bool {
+			return !slices.ContainsFunc(d.routes, func(r *route) bool { return !slices.Contains(r.Shards, 4) && !r.member(1).trusted() })
+		})
+	})
+}

@@ -3,6 +3,11 @@ package guards
 // The guards of routes that sleep.
 var sleepGuards = []guard{
 	{
+		name:    "routes-that-are-down-give-other-sleepers-their-turn",
+		test:    test{"internal/verify/sim", "TestRoutesThatAreDownDoNotHoldUpTheRounds"},
+		symptom: `the routes that do without it have rejoined`,
+	},
+	{
 		name:    "seat-without-workers-yields-to-a-rivals-sleeper",
 		test:    test{"internal/verify/sim", "TestAKeeperThatStartsNoWorkerLetsAnotherWakeRoutes"},
 		symptom: `has no answer`,
