@@ -210,8 +210,6 @@ func (k *Keeper) heldUntil(s *slot) time.Duration {
 		return 0
 	case k.queue.awaited > 0 && k.queue.lastStart > k.opt.ColdStart+health.Doubt && !k.opt.Elastic && k.mayWake(s):
 		return s.launch.wanted + health.Absence + k.allowance()
-	case s.Crew.IsShift() && len(s.workers) == 0 && k.queue.pressing <= group.MaxNodes:
-		return 0 // a call waits for whichever three are first
 	case k.queue.pressing > 0:
 		return latest
 	case group.Crowded(s.size):
