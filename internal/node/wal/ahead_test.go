@@ -58,7 +58,7 @@ func TestLoadAheadGivesWhatLoadDoes(t *testing.T) {
 		"a later term":   {func(own, other *rig) { other.grow(102, 2, "") }, true},
 		"a later root":   {func(own, other *rig) { other.stores(func() { other.SetRoot(state.Root{LogIndex: 9, Term: 1}) }) }, true},
 		"far ahead":      {func(own, other *rig) { other.grow(300, 1, "") }, false},
-		"another ending": {func(own, other *rig) { own.grow(101, 1, ""); other.grow(103, 2, "") }, false},
+		"another ending": {func(own, other *rig) { own.grow(102, 1, ""); other.grow(103, 2, "") }, false},
 		"many terms": {func(own, other *rig) {
 			other.grow(103, 1, "")
 			for range spareValues {
