@@ -43,6 +43,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [following.md](following.md) | the leader holds a long poll; why even a page with entries is confirmed |
 | [watching.md](watching.md) | the leader pushes the log to one stream a gateway; watching a sailing; why the ETag is a hash |
 | [recovery-under-load.md](recovery-under-load.md) | a backlog waits in the gateway, behind a window for each worker |
+| [restarts.md](restarts.md) | the timeline of a restart and of a storm, and one bad machine of fifteen |
 | [fairness.md](fairness.md) | exports and one caller's batch wait behind customers |
 | [on-sale.md](on-sale.md) | an on-sale: views that send by themselves, busy logs that are not followed, and fewer gateways |
 | [front.md](front.md) | where the gateways, the mail and the generator spend their time; the roofline of a read |

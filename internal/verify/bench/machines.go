@@ -222,6 +222,9 @@ func (l *Load) planMachines(cfg Config) (steps []step, undo func() error) {
 			steps = append(steps, step{name: name, pace: 1})
 		}
 	}
+	if len(steps) > 1 && steps[0].name == Steady { // it is only there for comparison
+		steps[0].length = min(cfg.Duration, 15*time.Second)
+	}
 	return steps, undo
 }
 
