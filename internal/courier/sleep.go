@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -28,6 +29,7 @@ const (
 type sleeper struct {
 	located, called time.Duration // when the keeper was last asked, and when a call that keeps the group awake last began
 	asleepUntil     time.Duration // the keeper's word holds until then
+	inLineUntil     time.Duration // likewise, that it waits for a seat
 
 	// A leader has said that its log, up to end, has no decision from this index on.
 	end     mail.End
@@ -57,7 +59,7 @@ func (c *Courier) rouse(k *call) {
 // relocate is told of each call that is late. Until some keeper has said that groups sleep, they take turns to ask.
 func (c *Courier) relocate(d *destination) {
 	switch now := c.loop.Now(); {
-	case !c.Wakes || d.IsCatalog():
+	case !c.Wakes || d.IsCatalog() || now < d.inLineUntil:
 	case c.idleAfter > 0 || d.Crew.IsShift():
 		if now-d.located >= findLeaderEvery {
 			c.locate(d)
@@ -125,7 +127,10 @@ func (c *Courier) seated(s *mail.Seat) {
 	}
 	switch d := c.groups[s.Group]; {
 	case d == nil:
+	case s.Crew == group.Shifts:
+		d.inLineUntil = c.loop.Now() + health.Tick
 	case s.End == mail.End{}:
+		d.inLineUntil = 0
 		c.unpark(d)
 		if s.Crew != 0 && s.Crew != d.Crew {
 			c.moveTo(d, s.Crew)
@@ -166,7 +171,7 @@ func (c *Courier) park(d *destination, proved uint64) {
 
 // parked reports whether a call that has had no answer needs none for now, and then sees to its next try.
 func (c *Courier) parked(k *call, left time.Duration) bool {
-	if !c.asleep(k.to) {
+	if !c.asleep(k.to) && c.loop.Now() >= k.to.inLineUntil {
 		return false
 	}
 	wait := lastRetry

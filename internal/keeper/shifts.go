@@ -59,7 +59,11 @@ func (k *Keeper) shifts() []*crew {
 
 // shiftFor returns the shift for a group that wakes, which may be a new one. The rounds have their own, where they hold up no booking.
 func (k *Keeper) shiftFor(g group.Group, round bool) *crew {
-	c := k.shiftWithRoom(g, func(c *crew) bool { return c.forRounds == round && c.rate < seatShare*k.opt.CrewCalls })
+	share := seatShare
+	if len(k.dormitory.crowd.line) > 0 {
+		share = busyShare
+	}
+	c := k.shiftWithRoom(g, func(c *crew) bool { return c.forRounds == round && c.rate < share*k.opt.CrewCalls })
 	if c == nil {
 		c = k.openShift()
 		c.forRounds = round

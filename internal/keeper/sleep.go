@@ -47,6 +47,7 @@ type dormitory struct {
 	ticked   time.Duration
 	crowded  time.Duration // until when calls are waiting for a seat
 	proving  int
+	crowd    crowd
 	rounds   rounds
 }
 

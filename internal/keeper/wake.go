@@ -51,12 +51,18 @@ func (k *Keeper) heardWake(w *mail.Wake) {
 			return
 		}
 	}
+	if !k.waitsInLine(w) {
+		k.answerWake(w)
+	}
+}
+
+func (k *Keeper) answerWake(w *mail.Wake) {
 	g := k.wake(w.Group)
 	if g == nil {
 		return
 	}
 	if w.Called {
-		g.called, g.round = now, false
+		g.called, g.round = k.loop.Now(), false
 	}
 	g.expect(w.Courier)
 	k.tell(w.Courier, mail.Seat{Group: g.ID, Crew: g.Crew})

@@ -32,7 +32,7 @@ const Vigil = 10 * time.Second
 // A Seat answers a Wake. It is a hint, but for Proved.
 type Seat struct {
 	Group group.ID
-	Crew  group.Crew // 0 if the group is asleep, or unknown
+	Crew  group.Crew // 0 if the group is asleep, or unknown; group.Shifts itself while it waits for a seat
 	End   End        // at which it is asleep, if it is
 	// Proved, unless 0, is the Prove of a Wake. The store has shown that nothing beyond End was committed when that came.
 	Proved    uint64
