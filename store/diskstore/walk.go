@@ -21,8 +21,13 @@ type frozen struct {
 // freeze returns every partition, in no order. The caller holds mu or committing.
 func (s *Store) freeze() []frozen {
 	all := make([]frozen, 0, len(s.partitions))
+	var room index // commits wait, so many small indexes share an allocation
 	for name, p := range s.partitions {
-		all = append(all, frozen{name, p.fence, slices.Clone(p.index)})
+		if len(room) < len(p.index) {
+			room = make(index, max(len(p.index), 1024))
+		}
+		n := copy(room, p.index)
+		all, room = append(all, frozen{name, p.fence, room[:n:n]}), room[n:]
 	}
 	return all
 }
