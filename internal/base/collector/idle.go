@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// A process is idle if it allocates less than idleBytes in idleFor.
-	idleFor   = 5 * time.Second
-	idleBytes = 4 << 20
+	// A process is idle if it allocates less than idleBytes in idleFor. Just after a burst, lullBytes will do:
+	// waiting followers and a shard's cleaning take some. A light and steady load is neither.
+	idleFor              = 5 * time.Second
+	idleBytes, lullBytes = 1 << 20, 16 << 20
 	// spareBytes is how much memory beyond its live heap an idle process keeps.
 	spareBytes = 16 << 20
 )
@@ -21,12 +22,13 @@ const (
 // The runtime would keep twice the live heap for good, and more than that for minutes. See journal/many-routes.md.
 func ReleaseWhenIdle(ctx context.Context) {
 	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
-	for before := uint64(0); clock.Sleep(ctx, idleFor); {
+	for before, burst := uint64(0), uint64(0); clock.Sleep(ctx, idleFor); {
 		metrics.Read(heap)
 		allocated, live, held := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()+heap[3].Value.Uint64()
-		if allocated-before < idleBytes && held > live+spareBytes {
+		lately := allocated - before
+		if lately < max(idleBytes, min(lullBytes, burst/8)) && held > live+spareBytes {
 			debug.FreeOSMemory()
 		}
-		before = allocated
+		before, burst = allocated, max(lately, burst*7/8)
 	}
 }
