@@ -99,7 +99,10 @@ func (s *Settings) workers() int { return s.lonePacking().CrewsFor(s.awakeRoutes
 
 // shiftLimits returns how many routes that are awake may share workers, and how many calls a second.
 func (s *Settings) shiftLimits() (routes int, calls float64) {
-	const callsPerRoute = 24 // on a busy day
-	usual := min(s.autoPacking(1, 1, 1).Most, routesPerCrew)
+	const callsPerRoute = 40 // at the peak, which a stored crew carries
+	usual := s.autoPacking(1, 1, 1).Most
+	if !s.IsLone() {
+		usual = min(usual, routesPerCrew)
+	}
 	return cmp.Or(s.NodesPerWorker, usual), float64(usual * callsPerRoute)
 }

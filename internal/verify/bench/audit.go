@@ -42,7 +42,7 @@ func (l *Load) audit(ctx context.Context) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(logReaders)
+	group.SetLimit(logReaders + min(len(l.sleepers), 512)) // their logs are short, but each may have to wake
 	for _, r := range l.routes {
 		// The last stretch runs until it finds the log's end, which the checker must be shown.
 		last := r.logFrom + (max(r.logEnd, r.logFrom)-r.logFrom)/stretch*stretch
