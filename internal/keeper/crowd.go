@@ -18,7 +18,7 @@ const (
 	// crowdStep is how often the line moves up. So many groups as it then takes need not wait at all.
 	crowdStep = health.Retry / 4
 	// busyShare is the share of Options.CrewCalls from which a shift is busy.
-	busyShare = 0.1
+	busyShare = 0.02
 )
 
 type crowd struct {
