@@ -26,6 +26,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [steward.md](steward.md) | the keeper's jobs as coroutines on its loop |
 | [healing.md](healing.md) | when records move, where to, and how fast |
 | [catalog.md](catalog.md) | the list of routes: IDs, revisions, deletion, and placement by zone |
+| [sleep.md](sleep.md) | idle routes with no workers: shifts, the proof of an empty page, timers, and the rounds |
 | [crews.md](crews.md) | crews in the catalog; workers that take routes on; the default; kills of large workers |
 | [attack-frames.md](attack-frames.md) | an independent attack on frames and crews: no wrong answer, and two ways in which a repacking stopped routes |
 | [moves.md](moves.md) | moving a record to another shard: its peers are fenced, and the new record inherits only if it must |

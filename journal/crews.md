@@ -42,7 +42,7 @@ A `cb00b65` cluster of 2,000 routes at 667 a worker was ready 3.9 s after the up
 **Moves are not paced.** On one machine they come only at a start, when nothing serves yet. On several they are spread over the machines anyway. That is reasoned, and only four routes have been moved under load on real processes.
 Deletions move nothing: half-empty crews fill again, and merging them would cost elections that nobody asked for.
 
-**For later work.** A route that sleeps is an entry with crew 0, which keepers already leave alone and workers give up. Waking it needs a command that joins an existing crew.
+**For later work.** A route that sleeps could be an entry with crew 0, which keepers already leave alone and workers give up. [It was done otherwise](sleep.md).
 A record's move can raise the same count, since to a keeper it is a group that leaves and comes back. A worker declines other shards than its own, so move a crew's records together.
 
 ## The default

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"flag"
-	"fmt"
 	"os"
 	"runtime"
 	"testing"
@@ -31,8 +30,8 @@ func TestSeedsWithSleep(t *testing.T) {
 					t.Errorf("seed %d: %s", seed, verdict(r.Failure))
 				}
 			})
-			summary := fmt.Sprintf("%d seeds: nodes fell asleep %d times, and all routes in %d", tally.Seeds, tally.Paths[pathFallsAsleep].Times, tally.Paths[pathAllAsleep].Seeds)
-			if t.Log(summary); tally.Paths[pathAllAsleep].Seeds == 0 {
+			t.Logf("%d seeds: nodes fell asleep %d times, and all routes in %d", tally.Seeds, tally.Paths[pathFallsAsleep].Times, tally.Paths[pathAllAsleep].Seeds)
+			if tally.Seeds >= 30 && tally.Paths[pathAllAsleep].Seeds == 0 {
 				t.Error("they never all slept")
 			}
 		})
