@@ -33,3 +33,13 @@ So pruning merges the backups that go into the next that stays, from the files a
 A dump's base is named in its own file, so one rename changes both. Manifests never change, and machines that restore before and after a pruning agree on the backup.
 
 Pruning first stopped at any flaw, which would have filled the disk for a week. It now spares everything up to the flawed backup, and goes on beyond it.
+
+## Results
+
+Write p99 was 1.00 to 1.02 times the usual, and at most 36 s would have been lost: see [Performance](../docs/reference/performance.md#backups).
+A shard rests for a millisecond after each 0.3 ms of such a dump. That was there from the start, so what it gains by itself is not known.
+
+**A minute's run does not show the saving.** The cluster was so young that the changes were most of it: each backup wrote 300 to 330 MB, while the data grew from 550 to 840 MB.
+That is about a kilobyte for each write, in five copies of its log and its tables. Keeping one copy of each table, since all five are alike, is the next gain. It was not tried.
+
+At 600 writes a second, `mayfly backup --every 1s --keep 3s` was killed 25 times at random moments, beside a `restore --check`. After each kill, every backup in the series was whole.

@@ -22,7 +22,8 @@ The stages are not in `state.Outcome`, which the leader holds for every write an
 ## Cost
 
 `BenchmarkAccount` makes the ID and the header, and counts the call for its route, in 116 ns with no allocation, on a busy AMD EPYC VM. An answer grows by about 120 bytes.
-The headers point into the reply's own buffer. Calls that go through `net/http`, and those on streams, do allocate for them.
+`BenchmarkServe`, the whole gateway, had 13 allocations a call both before and after. It took 30 to 32 µs before and 27 to 33 after, so the change is within its noise.
+The headers point into the reply's own buffer. Only bookings that go through `net/http` allocate for them.
 
 A route's counts are two periods of ten seconds under a mutex, and are turned over by the calls themselves. So an idle gateway does nothing for them.
 
