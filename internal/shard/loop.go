@@ -133,7 +133,6 @@ func (l *loop) collect() {
 	defer l.mu.Unlock()
 	for _, c := range l.finished {
 		l.agenda.add(c.due, c)
-		l.lease.StoreTook(c.due - c.arrived)
 	}
 	l.inStore -= len(l.finished)
 	l.finished = l.finished[:0]
