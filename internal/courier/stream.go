@@ -18,6 +18,9 @@ const (
 	keptFor   = health.Tick
 
 	streamLimit = 10_000 // decisions in a page, which its bytes bound sooner
+
+	// More callers than this are offered one page a turn. If they are slower than that, they ask again, and get many as one.
+	fewTakers = 4
 )
 
 // A stream is the end of one group's history, as its leader pushes it. It serves all the calls of
@@ -154,6 +157,7 @@ func (c *Courier) takePage(s *stream, start uint64, encoded []byte) {
 	default:
 		p.encoded = bytes.Clone(encoded) // it points into a whole letter
 	}
+	offering := len(s.waiters) <= fewTakers || s.heard != now
 	s.next, s.heard = max(s.next, p.next), now
 	s.keep(p)
 
@@ -174,7 +178,7 @@ func (c *Courier) takePage(s *stream, start uint64, encoded []byte) {
 		}
 		switch s.wanted = now; {
 		case !ready:
-		case w.take != nil && w.take(o):
+		case offering && w.take != nil && w.take(o):
 			w.from = state.NextOfPage(o.Answer)
 		default:
 			w.finish(o, nil)

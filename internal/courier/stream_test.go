@@ -143,3 +143,21 @@ func TestATailGoesOnWhileItsCallerTakesThePages(t *testing.T) {
 		t.Errorf("it took pages that end before %v, and ended with %v", taken, ended)
 	}
 }
+
+// Otherwise a long turn would let more pages gather, each of which would make the next turn longer.
+func TestACrowdIsOfferedOnePageATurn(t *testing.T) {
+	const crowd = 100
+	f, offered, ended := newFollowed(), 0, 0
+	take := func(state.Outcome) bool { offered++; return true }
+	f.loop.Turn(f.loop.Now()+time.Millisecond, 0, func() {
+		for range crowd {
+			f.Do(three, mail.Request{Verb: mail.Tail, From: 1, Wait: time.Minute, Take: take}, func(state.Outcome, error) { ended++ })
+		}
+	})
+	for index := range uint64(50) {
+		f.reply(pageFrom(index+1, index+2, 0))
+	}
+	if offered != crowd || ended != crowd {
+		t.Errorf("%d callers were offered %d pages, and %d were left to ask again", crowd, offered, ended)
+	}
+}
