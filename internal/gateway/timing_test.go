@@ -52,6 +52,14 @@ func TestTheStagesAddUpAndCostNoAllocation(t *testing.T) {
 	}
 }
 
+func TestStagesAddUpToNoMoreThanTheTotal(t *testing.T) {
+	var r receipt
+	r.write(&call{timing: usualTiming}, 12500*time.Microsecond)
+	if got := r.appendFields(nil)[1].Value; got != "total;dur=12.5,entry;dur=0.5,store;dur=12.0" {
+		t.Error(got)
+	}
+}
+
 // A tardy cluster takes a second over each call to the route "slow".
 type tardy struct{ *ledgertest.Cluster }
 
