@@ -93,7 +93,7 @@ func (w *worker) doubts(shard int) bool {
 // probed that for a while before they can move a worker.
 func (k *Keeper) alive() *mail.Alive {
 	c, now := &k.cover, k.loop.Now()
-	a := &mail.Alive{Keeper: k.opt.Name, Deaf: k.deaf(), Short: k.short(), Places: k.shortage.wanted, Sleeps: k.opt.IdleAfter > 0}
+	a := &mail.Alive{Keeper: k.opt.Name, Deaf: k.deaf(), Short: k.short(), Places: k.shortage.wanted, Sleepless: k.sleeplessFor()}
 	for _, shard := range slices.Sorted(maps.Keys(c.shards)) {
 		if p := k.shards[shard]; now < c.shards[shard] && p != nil && p.timer.Active() && p.Owed(now) >= health.Retry {
 			a.Shards = append(a.Shards, mail.Link{Shard: shard, Silent: p.Owed(now)})

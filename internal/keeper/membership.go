@@ -152,9 +152,7 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 	m, name := &k.membership, a.Keeper
 	if name != k.opt.Name {
 		k.heardAnother()
-		if !a.Sleeps {
-			k.sleeplessUntil = k.loop.Now() + agreeAfter
-		}
+		k.sleeplessUntil = max(k.sleeplessUntil, k.loop.Now()+min(a.Sleepless, agreeAfter))
 		if a.Deaf {
 			if _, known := m.keepers[name]; known {
 				k.probeShards() // its crews are about to be this one's, and a link is blamed only if its shard has long been well
@@ -174,6 +172,8 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 		if !known && active {
 			k.announce() // a newcomer must soon learn that it is not alone
 			k.share()
+			//guard:sleepers-are-checked-when-another-keeper-is-heard-again skip
+			k.doubtSleepers()
 		}
 		if active {
 			k.heardNeeds(a)
@@ -191,8 +191,8 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 func (k *Keeper) resume() {
 	m := &k.membership
 	m.since = k.loop.Now()
-	if k.dormitory != nil && len(m.keepers) > 1 {
-		k.doubtAll(func(group.Group) bool { return true }) // another may have woken some meanwhile
+	if len(m.keepers) > 1 {
+		k.doubtSleepers()
 	}
 	for i := range m.buckets {
 		for _, c := range m.buckets[i].crews {

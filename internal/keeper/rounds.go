@@ -35,6 +35,7 @@ const (
 type rounds struct {
 	queued   map[group.ID]urgency
 	lines    [soon + 1][]group.ID // one that is no longer queued for that line is skipped
+	doubted  bool                 // see doubtSleepers
 	checking int
 	visits   []group.ID // sleepers that are to be woken
 
@@ -68,6 +69,13 @@ func (k *Keeper) doubtSoon(id group.ID, wait time.Duration) {
 func (k *Keeper) doubtAll(which func(group.Group) bool) {
 	for _, id := range k.listedIf(which) {
 		k.dormitory.rounds.enqueue(id, inTurn)
+	}
+}
+
+// doubtSleepers has all checked, from the next round on. Another keeper may have woken some unseen, and only it knew of their timers.
+func (k *Keeper) doubtSleepers() {
+	if k.dormitory != nil {
+		k.dormitory.rounds.doubted = true
 	}
 }
 
@@ -144,6 +152,10 @@ func (k *Keeper) mostVisiting() int { return min(max(k.mostAwake()/visitShare, 1
 func (k *Keeper) makeRounds() {
 	d := k.dormitory
 	r, room := &d.rounds, k.mostVisiting()
+	if r.doubted {
+		r.doubted = false
+		k.doubtAll(func(group.Group) bool { return true })
+	}
 	perTick := max(room/visitTicks, 20)
 	for _, g := range d.awake {
 		if g.round {

@@ -101,6 +101,16 @@ func (k *Keeper) checkSleep() {
 	}
 }
 
+// sleeplessFor returns what the other keepers are told, so that one which has only just started waits as long as the rest.
+// Each telling takes a little off, or the time that letters take would prolong it for ever.
+func (k *Keeper) sleeplessFor() time.Duration {
+	if k.opt.IdleAfter == 0 {
+		return agreeAfter
+	}
+	//guard:new-keeper-lets-routes-sleep-no-sooner-than-the-rest k.sleeplessUntil => 0
+	return max(k.sleeplessUntil-k.loop.Now()-health.Retry, 0)
+}
+
 func (k *Keeper) openDormitory(b *crewBucket) {
 	now, wait := k.loop.Now(), min(health.Doubt+k.allowance(), health.Stall)
 	if k.nothingRuns() {

@@ -3,6 +3,16 @@ package guards
 // The guards of routes that sleep.
 var sleepGuards = []guard{
 	{
+		name:    "sleepers-are-checked-when-another-keeper-is-heard-again",
+		test:    test{"internal/verify/sim", "TestATimerFiresThatWasSetWhileItsKeeperHeardOnlyItself"},
+		symptom: `the timer fires`,
+	},
+	{
+		name:    "new-keeper-lets-routes-sleep-no-sooner-than-the-rest",
+		test:    test{"internal/verify/sim", "TestRoutesServeWhileTheLastKeeperIsToldToLetThemSleep"},
+		symptom: `elections, after a keeper was given|has no answer`,
+	},
+	{
 		name:    "routes-that-are-down-give-other-sleepers-their-turn",
 		test:    test{"internal/verify/sim", "TestRoutesThatAreDownDoNotHoldUpTheRounds"},
 		symptom: `the routes that do without it have rejoined`,
