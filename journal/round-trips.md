@@ -13,7 +13,7 @@ A letter costs one, since it passes a mailbox server. Two of the eight asked the
 | The same, but a follower refuses a stamp that its own clock has passed | 2 | One frozen follower stores it, and may lead next. So three frozen machines suffice, of which only two are the route's. |
 | The gateway cues one follower, which tells all the nodes. Each holds the entry until it has three clocks | 2 | Safe by reasoning, and not built. Entries would wait outside Raft on every node, and a leader that proved wrong would have to resign. A quiet route would take seven letters for four. |
 | **The gateway cues two followers, which tell the leader** | 1 | Built. Only the way out of the lobby changes. |
-| Looks 1.75 ms apart, for 4.75 | none | A shard's look already overlaps the store. Write p50 was 14.2 and 12.8 ms, for 14.0 and 14.2, which is within the noise. |
+| Looks 1.75 ms apart, for 4.75 | none | A shard's look already overlaps the store. On one host, with 200 nodes a worker, write p50 was 10.9 and 11.0 ms, for 11.8 and 10.6. That is within the noise, and took a sixth more packets. |
 
 **Why the entry cannot be stored first.** That was our plan. Take an entry that is on B's record, and not on C's or D's, while A and E are out of reach.
 It may have been stored by A, B and E, and answered, before everything stopped for 30 s. Its stamp must then stand. Or A and B hid a freeze of 30 s, and the call came after it. Its stamp must then not stand.
