@@ -59,8 +59,9 @@ The simulator found the first four, all as late answers or workers that never en
 - **A keeper that had been paused waited 4.5 s for its roll call,** having taken its own pause for slow mail. That wait now has a bound.
 - **Equal snapshots were demanded of all nodes.** A former leader may have a later one, and never copies an earlier, so its route never slept.
 - **Routes that were down took every place in the rounds,** as after a restart beside a dead shard, and the healthy ones never rejoined. This was found by reading. They now give way after 30 s.
+- **A sleeping group of streams would have erased a deletion a week late.** The day that an erasure waits runs from the flush, which nothing woke it for. This too was found by reading.
 
-After those, 3,640 seeds with sleep all passed. Nodes fell asleep 96,000 times in them.
+After the first five, 3,640 seeds with sleep all passed. Nodes fell asleep 96,000 times in them.
 
 ## Left out
 

@@ -110,9 +110,17 @@ func (t *Tree) flushSize() int {
 // short command can write a long value or give a long answer, and a salvage logs nothing.
 func (t *Tree) swollen() bool { return t.active.size >= t.flushSize()*amplification || t.Full() }
 
+// staleAt returns when the oldest change will have waited too long for a flush, or 0.
+func (t *Tree) staleAt() int64 {
+	if t.active.since == 0 || t.cfg.Retention <= 0 {
+		return 0
+	}
+	return t.active.since + min(t.cfg.Retention/4, maxStale).Milliseconds()
+}
+
 func (t *Tree) flushDue() bool {
-	a, retention := t.active, t.cfg.Retention
-	stale := a.since != 0 && retention > 0 && t.now-a.since >= min(retention/4, maxStale).Milliseconds()
+	a, staleAt := t.active, t.staleAt()
+	stale := staleAt != 0 && t.now >= staleAt
 	laborious := a.read >= replayBytes || len(a.history)+a.passed >= replayCommands
 	return a.logged >= t.flushSize() || a.logged > 0 && (stale || laborious) || t.swollen() || t.trimDue()
 }

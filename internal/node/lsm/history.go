@@ -55,9 +55,13 @@ func (t *Tree) AgingDue() (due int64) {
 	if t.cfg.Retention > 0 && oldest != 0 {
 		due = oldest + t.cfg.Retention.Milliseconds() + t.trimSlack()
 	}
+	sooner := func(at int64) { due = min(cmp.Or(due, at), at) }
 	if b := t.cfg.Bulk; b != nil && m.deleted != 0 && len(m.runs) > 0 {
-		erasure := m.deleted + b.Erasure.Milliseconds()
-		return min(cmp.Or(due, erasure), erasure)
+		sooner(m.deleted + b.Erasure.Milliseconds())
+	}
+	//guard:sleeper-flushes-what-it-must-erase false
+	if t.cfg.Bulk != nil && t.staleAt() != 0 { // an erasure's time runs only from the flush
+		sooner(t.staleAt())
 	}
 	return due
 }

@@ -119,3 +119,31 @@ func TestADeletedRangeIsErased(t *testing.T) {
 		t.Errorf("it wrote %d bytes more, with nothing to erase", n.meter.BytesWritten-before)
 	}
 }
+
+// A group that sleeps does its upkeep only when it has said that some is due.
+func TestADeletedRangeIsErasedAsSoonInAGroupThatSleeps(t *testing.T) {
+	t.Parallel()
+	n, secret := bulkNode(t, 1), rand.Text()
+	n.retention = 168 * time.Hour
+	n.passLives(time.Minute)
+	for i := range 200 {
+		n.extend(i, map[int]string{5: secret}[i]+noise(10_000))
+	}
+	for i := range 3 { // their receipts expire and are erased, so that nothing else is due
+		n.turn(n.loop.Now() + 25*time.Hour)
+		n.passLives(time.Minute)
+		n.do("s", fmt.Sprint("tick", i), "put k v")
+		n.settle()
+	}
+	n.do("s", "few", "cut series00000005 series00000006")
+	deleted := n.state.At()
+	for ; n.holds(secret); n.passLives(time.Minute) {
+		due := n.state.WorkDue()
+		if waits := time.Duration(due-deleted) * time.Millisecond; due == 0 || waits > 26*time.Hour {
+			t.Fatalf("the deleted value is kept, and no work is due for %v", waits)
+		}
+		n.turn(n.loop.Now() + time.Duration(max(due-n.loop.Wall(), 0))*time.Millisecond)
+		n.state.Maintain(n.loop.Wall()) // here a restart would lose what is not flushed
+		n.sleep(time.Second)
+	}
+}

@@ -78,6 +78,11 @@ var sleepGuards = []guard{
 		symptom: `the timer fires`,
 	},
 	{
+		name:    "sleeper-flushes-what-it-must-erase",
+		test:    test{"internal/node/rsm", "TestADeletedRangeIsErasedAsSoonInAGroupThatSleeps"},
+		symptom: `no work is due for`,
+	},
+	{
 		name:    "sleeper-is-woken-to-trim-its-history",
 		test:    test{"internal/verify/sim", "TestASleeperGivesUpItsHistoryInTime"},
 		symptom: `the name is still stored`,
