@@ -123,7 +123,7 @@ func TestAPlanCountsAllIdleGroupsAndLooksAtFew(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := &Steward{Options: Options{Catalog: c, Tasks: task.NewPool(t.Context(), loop.New(1), nil)}}
-	cluster, counted := s.withGroups(s.cluster(nil)), 0
+	cluster, counted := s.withGroups(t.Context(), s.cluster(nil)), 0
 	for _, g := range cluster.Groups {
 		counted += 1 + g.Alike
 	}

@@ -2,6 +2,7 @@ package steward
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/planner"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -41,7 +43,7 @@ func (s *Steward) plan(ctx context.Context) error {
 		return nil
 	}
 	// Most plans are empty. Only the others need fresh weights, and to know the room.
-	if !s.wantsMoves() {
+	if !s.wantsMoves(ctx) {
 		return nil
 	}
 	s.weighAfresh(ctx)
@@ -52,7 +54,7 @@ func (s *Steward) plan(ctx context.Context) error {
 		return nil
 	}
 	var moves []planner.Move
-	moves, s.stuck = planner.Plan(s.withGroups(s.cluster(s.free)))
+	moves, s.stuck = planner.Plan(s.withGroups(ctx, s.cluster(s.free)))
 	return s.begin(ctx, moves)
 }
 
@@ -68,7 +70,7 @@ type emptyPlan struct {
 const plannedEachSecond = 4096
 
 // wantsMoves makes a plan, which takes a look at every group, unless the last has shown that there is no need.
-func (s *Steward) wantsMoves() bool {
+func (s *Steward) wantsMoves(ctx context.Context) bool {
 	c, list, last := s.cluster(nil), s.Catalog.Listed(), s.inVain
 	if !slices.ContainsFunc(c.Shards, func(s planner.Shard) bool { return (s.Silent || s.Draining) && !s.Gone }) {
 		rest := time.Duration(list.Count(catalog.Live)/plannedEachSecond) * time.Second
@@ -80,7 +82,7 @@ func (s *Steward) wantsMoves() bool {
 		return false
 	}
 	var moves []planner.Move
-	moves, s.stuck = planner.Plan(s.withGroups(c))
+	moves, s.stuck = planner.Plan(s.withGroups(ctx, c))
 	if s.inVain = (emptyPlan{}); len(moves)+len(s.unready)+len(s.moving(list.Unsettled())) == 0 {
 		s.inVain = emptyPlan{c, list, s.reweighed, s.now()}
 	}
@@ -107,14 +109,20 @@ func (s *Steward) mayPlan() bool {
 	return s.plans() && s.sawAll != 0 && s.now()-s.sawAll < s.watchEvery()+3*store.Timeout
 }
 
-// live yields the entries whose records can move.
-func (s *Steward) live(yield func(catalog.Entry) bool) {
-	if !yield(s.Catalog.Own()) {
-		return
-	}
-	for e := range s.Catalog.Listed().All() {
-		if e.Stage == catalog.Live && e.Crew != group.Catalog.Crew && !yield(e) {
+// live yields the entries whose records can move. It takes many turns over a long list, or the keeper would seem paused.
+func (s *Steward) live(ctx context.Context) iter.Seq[catalog.Entry] {
+	return func(yield func(catalog.Entry) bool) {
+		if !yield(s.Catalog.Own()) {
 			return
+		}
+		seen := 0
+		for e := range s.Catalog.Listed().All() {
+			if e.Stage == catalog.Live && e.Crew != group.Catalog.Crew && !yield(e) {
+				return
+			}
+			if seen++; seen%plannedEachSecond == 0 {
+				task.Sleep(ctx, time.Millisecond)
+			}
 		}
 	}
 }
@@ -142,7 +150,7 @@ func (s *Steward) cluster(free map[int]int64) planner.Cluster {
 // plannedOfEach is how many idle groups with one crew and placement a plan may choose from, beyond its first plannedEachSecond.
 const plannedOfEach = 16
 
-func (s *Steward) withGroups(c planner.Cluster) planner.Cluster {
+func (s *Steward) withGroups(ctx context.Context, c planner.Cluster) planner.Cluster {
 	maps.DeleteFunc(s.unready, func(_ group.ID, until time.Duration) bool { return until <= s.now() })
 	type likeness struct {
 		crew   group.Crew
@@ -150,7 +158,7 @@ func (s *Steward) withGroups(c planner.Cluster) planner.Cluster {
 		moved  bool
 	}
 	places := map[likeness][]int{}
-	for e := range s.live {
+	for e := range s.live(ctx) {
 		g := planner.Group{Entry: e, Weight: s.weights[e.ID].Weight, Unready: s.unready[e.ID] != 0}
 		if len(c.Groups) >= plannedEachSecond && g.Recent == 0 && !g.Unready && !e.Moving() {
 			like := likeness{crew: e.Crew, moved: e.Planned > 0}

@@ -78,10 +78,10 @@ type Steward struct {
 	// See plan.go and weigh.go.
 	weights                map[group.ID]weighing
 	weighed, weighedBefore time.Duration
-	awake                  int           // groups, at the last weighing
-	unweighed              bool          // it has left out a sleeper of unknown size
-	loaded                 []group.Group // those that had a load then
-	reweighed              int           // counts the changes to weights
+	awake                  int            // groups, at the last weighing
+	unweighed              bool           // it has left out a sleeper of unknown size
+	loaded                 []group.Number // those that had a load then
+	reweighed              int            // counts the changes to weights
 	free                   map[int]int64
 	unready                map[group.ID]time.Duration // until when
 	expected               []catalog.Entry            // those with a record coming at the last plan

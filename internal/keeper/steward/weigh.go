@@ -36,33 +36,44 @@ type weighing struct {
 
 // weigh weighs the groups that are awake, or had a load the last time. Other sleepers keep their sizes. With all, those are read that are not known.
 func (s *Steward) weigh(ctx context.Context, all bool) {
-	var due []group.Group
+	var awake []group.Group
 	sleeps := false
 	if s.Awake != nil {
-		due, sleeps = s.Awake()
+		awake, sleeps = s.Awake()
 	}
-	due = append(due, s.loaded...)
-	if s.awake = len(due); !sleeps || all {
+	due := append(s.loaded, group.Catalog.Number)
+	for _, g := range awake {
+		due = append(due, g.Number)
+	}
+	if s.awake = len(awake); !sleeps || all {
 		kept := map[group.ID]weighing{}
-		for e := range s.live {
+		for e := range s.live(ctx) {
 			if kept[e.ID] = s.weights[e.ID]; !sleeps || kept[e.ID].at == 0 {
-				due = append(due, e.Group)
+				due = append(due, e.Number)
 			}
 		}
 		if s.weights = kept; !sleeps {
 			s.awake = len(kept)
 		}
 	}
-	entries, shards := append([]catalog.Entry{s.Catalog.Own()}, s.Catalog.Listed().Of(slices.DeleteFunc(due, group.Group.IsCatalog))...), s.answering()
+	slices.Sort(due)
+	list, shards := s.Catalog.Listed(), s.answering()
 	s.loaded, s.unweighed = nil, sleeps && !all
-	task.Each(ctx, weighsAtOnce, entries, func(ctx context.Context, _ int, e catalog.Entry) error {
+	task.Each(ctx, weighsAtOnce, slices.Compact(due), func(ctx context.Context, _ int, n group.Number) error {
+		e := list.Get(n)
+		if n == group.Catalog.Number {
+			e = s.Catalog.Own()
+		}
+		if e.Stage != catalog.Live {
+			return nil
+		}
 		w := s.weights[e.ID]
 		extent, err := provision.Measure(ctx, shards, e.Group, w.Extent)
 		if err == nil {
 			w.note(extent, s.now())
 		}
 		if w.Recent > 0 {
-			s.loaded = append(s.loaded, e.Group)
+			s.loaded = append(s.loaded, n)
 		} else if sleeps {
 			w.Load = 0
 		}
