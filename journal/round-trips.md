@@ -35,6 +35,8 @@ Fifteen machines ran as processes on four shared cores, with `--mailbox-latency 
 | | reads | 24.4, 38.1 | 26.2, 43.8 | |
 | | letters | 9.5 | 11.3 | |
 
+With one node a worker, six routes and 120 writes a second, the two builds ran side by side on nearly full cores. Writes took 39.9 and 85 ms, for 45.1 and 102, and 21.5 letters for 19.4.
+
 **Cues made reads slower,** which we had not foreseen. The writes' rounds had let reads out of the lobby too. Without them a read waited there for its proof, was evaluated late, and then waited for the commit of newer entries.
 It is now evaluated when it comes, and only its outcome waits for the time.
 
@@ -57,3 +59,8 @@ By their round trips we had expected 3 ms from the cues, and 3 to 4 from the nea
 
 `sim.TestARoundForOneRouteTellsNoTimeForALaterCallOnAnother` passed without its rule, since its first write now had cues and began no round. That write goes to a route that has never answered its gateway, so its leader is a guess.
 Such a write now gets no cues, and the test is as it was.
+
+## Fresh seeds
+
+3,501 at `a7800a68` broke no rule of safety. One, 3284156842308271, was late: a leader waited for clocks after three of them had been upset, and its successor then replayed from a slow store.
+No cue was sent in those five seconds. It was not traced further, and counts under [Z75](z75-late-seeds-with-no-known-cause.md).
