@@ -9,7 +9,7 @@ import (
 )
 
 // CheckSleeper reads the records of some of a sleeping group's nodes. It gives done where the log ends and when the group
-// has work, as in a mail.Sleeper. It gives the zero End if the group must be woken, to tell that or for a record to rejoin.
+// has work, as in a mail.Sleeper. It gives the zero End if the group must be woken, to tell that or for a record to catch up.
 func (p Provisioner) CheckSleeper(g group.Group, nodes []group.Node, done func(end mail.End, due int64)) {
 	a := p.access(g, 0)
 	finish := func(note wal.Bedtime) {
@@ -27,15 +27,16 @@ func (p Provisioner) CheckSleeper(g group.Group, nodes []group.Node, done func(e
 			finish(wal.Bedtime{})
 			return
 		}
-		best := nodes[0]
-		for _, n := range nodes {
-			if !heads[best].IsUpToDate(heads[n].Head) {
-				best = n
-			}
+		endOf := func(n group.Node) mail.End { return mail.End{Term: heads[n].LastTerm, LogIndex: heads[n].Last} }
+		end := endOf(nodes[0])
+		//guard:sleeper-is-woken-for-a-record-that-is-behind false
+		if slices.ContainsFunc(nodes, func(n group.Node) bool { return endOf(n) != end }) {
+			finish(wal.Bedtime{})
+			return
 		}
-		wal.ReadBedtime(a, best, func(note wal.Bedtime, _ error) {
+		wal.ReadBedtime(a, nodes[0], func(note wal.Bedtime, _ error) {
 			//guard:sleepers-note-holds-only-for-its-own-log false
-			if note.End != (mail.End{Term: heads[best].LastTerm, LogIndex: heads[best].Last}) {
+			if note.End != end {
 				note = wal.Bedtime{}
 			}
 			finish(note)

@@ -3,6 +3,11 @@ package guards
 // The guards of routes that sleep.
 var sleepGuards = []guard{
 	{
+		name:    "sleeper-is-woken-for-a-record-that-is-behind",
+		test:    test{"internal/verify/sim", "TestASleepersRecordCatchesUpAfterItsShardWasCutOff"},
+		symptom: `the name has left the record that was behind`,
+	},
+	{
 		name:    "sleepers-are-checked-when-another-keeper-is-heard-again",
 		test:    test{"internal/verify/sim", "TestATimerFiresThatWasSetWhileItsKeeperHeardOnlyItself"},
 		symptom: `the timer fires`,

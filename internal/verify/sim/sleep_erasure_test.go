@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// retireWithName leaves a customer's name only in the route's history. It returns a test of whether any record still has it.
+func (d dormitory) retireWithName() (stored func() bool) {
+	const secret = "a name that must be erased"
+	d.call(ledger.Command{Op: ledger.Hold, Count: 1, Customer: secret, TTL: 100}, recovery)
+	d.runFor(time.Second, nil)
+	d.call(ledger.Command{Op: ledger.Retire}, recovery)
+	return func() bool {
+		return slices.ContainsFunc(d.r.members, func(m *member) bool {
+			return slices.ContainsFunc(m.partition().items, func(it store.Item) bool { return bytes.Contains(it.Value, []byte(secret)) })
+		})
+	}
+}
+
+// The shard does not restart, so its record is trusted throughout.
+func TestASleepersRecordCatchesUpAfterItsShardWasCutOff(t *testing.T) {
+	withSleepers(t, 1, func(p *plan) { p.retention = 2 * time.Minute }, func(d dormitory) {
+		stored, h := d.retireWithName(), d.r.member(2).shard.host
+		d.fallAsleep()
+		d.cuts = []*cut{{h.place, ^h.place}, {^h.place, h.place}}
+		d.runFor(3*time.Minute, nil)
+		d.fallAsleep()
+		d.cuts = nil
+		d.demand("the name has left the record that was behind", time.Minute, func() bool { return !stored() })
+		d.fallAsleep()
+		d.stayAsleep("records that agree", time.Minute)
+	})
+}
+
+func TestASleeperOnALoneMachineAgesUntilAReboot(t *testing.T) {
+	const retention = 15 * time.Minute
+	for _, read := range []bool{false, true} {
+		withSleepers(t, 1, func(p *plan) { p.machines, p.retention = 1, retention }, func(d dormitory) {
+			stored := d.retireWithName()
+			if d.runFor(retention-time.Minute, nil); read {
+				d.call(readOfSeats, recovery)
+				d.fallAsleep()
+			}
+			d.rebootClock(d.gatewayClock(), 0)
+			d.keepers[0].kill()
+			var err error
+			if d.runFor(retention/2, nil); stored() {
+				err = errors.New("the name is still stored")
+			}
+			if !read {
+				knownissue.Expect(t, "A340", "still stored", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+			d.demand("the name is erased one retention later", retention, func() bool { return !stored() })
+		})
+	}
+}
