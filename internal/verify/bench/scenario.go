@@ -224,7 +224,10 @@ func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() 
 		steps, err = l.planSleep(ctx, cfg)
 		return steps, undo, err
 	case Day:
-		return l.planDay(cfg.Duration), undo, nil
+		if l.target.IdleAfter > 0 {
+			_, err = l.target.awaitChecks(ctx)
+		}
+		return l.planDay(cfg.Duration), undo, err
 	case Machines:
 		steps, undo = l.planMachines(cfg)
 		return steps, undo, nil
