@@ -23,7 +23,7 @@ Most of the excess was waiting.
 
 ## What each change gained
 
-Simulated times are the median of nine seeds of `sim.TestARestartOfEverythingTakesOneRoundOfStarts`, from the keeper's start. Real ones are single runs of one crew on five cores of a busy machine, and vary by about 0.2 s.
+Simulated times are the median of nine seeds of `sim.TestARestartOfEverythingTakesOneRoundOfStarts`, from the keeper's start. Real ones are single runs of one crew at 4,000 to 6,500 writes a second, on five cores of a busy machine, and vary by about 0.2 s.
 
 | change | gain by itself |
 |---|---|
@@ -43,7 +43,7 @@ Ten machines as processes, all killed and started together, had every route writ
 ## Storms
 
 A crew that loses three of five needs only one new worker for each route. Each began at another place in the list, which left up to three fifths of it to one of them.
-Now each takes a third, and leaves for last the routes that another has reached. The keeper also starts all three at once. One run went from 1.8 s to 1.3, and seven later ones took 1.0 to 1.4 s.
+Now each takes a third, and leaves for last the routes that another has reached. The keeper also starts all three at once. At 6,000 writes a second, one run went from 1.8 s to 1.3. Seven at 4,000 took 1.0 to 1.4 s.
 
 | ms after three of five workers are killed, in one such run | half of the routes | nine in ten |
 |---|--:|--:|
@@ -69,7 +69,10 @@ Now each takes a third, and leaves for last the routes that another has reached.
 **The first run met the goal, and was worthless.** The phases harmed the last launcher, which ran no worker, and each later fault struck a machine that the one before had emptied. New phases strike the machine that leads the most routes, and each fault has a run of its own.
 
 That showed a slow machine to be the worst case. Its workers passed on a route every 12.5 ms, by timers that were themselves late, and in any order. They now keep that pace by the clock, and pass on the busiest first.
-With 667 routes in a crew, write p99 was high for 4 s, where it had been for 8. In the simulator, 70 routes took 0.8 s for 2.5.
+With 667 routes in a crew, write p99 was high for 4 s, where it had been for 8. In the simulator, nine tenths of 70 routes had gone after 0.8 s, for 2.5.
+
+**That case still [misses the goal](../docs/reference/performance.md#one-bad-machine-of-fifteen).** By its timings, a crew takes over a second to judge a worker slow. A pace of 5 ms left the minute's p99 at 59 and 60 ms, for 58, and raised that of the first 5 s from 150 ms to 490. It is not in the history.
+At half the peak, p99 also stayed high while a machine in front hung. The three mailbox servers took a core each beforehand, so the other two probably lacked cores. That was not traced.
 
 Followers stayed on a slow gateway, because only calls chose among them. A stream now leaves one that has been avoided for 4 s. It does not come back, so a shorter time would let one hiccup empty a gateway.
 
