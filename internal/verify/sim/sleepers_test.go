@@ -154,11 +154,11 @@ func TestFollowersLetARouteSleepAndSeeItsNextEntry(t *testing.T) {
 	}
 }
 
-// wakeUnseen has three nodes commit a write where the keeper hears nothing of it, as if another keeper had woken them. They then die.
-func (d dormitory) wakeUnseen(write *operation) {
+// wakeUnseen has so many nodes commit a write where the keeper hears nothing of it, as if another keeper had woken them. They then die.
+func (d dormitory) wakeUnseen(nodes group.Node, write *operation) {
 	launcher := d.launchers[0]
 	d.mailCuts = []*cut{{launcher.host.place, d.keepers[0].host.place}}
-	for n := range group.Node(3) {
+	for n := range nodes {
 		d.startIn(d.r.Group, n+1, launcher)
 	}
 	stranger := d.startCourier("stranger", d.gateways[0].host)
@@ -175,7 +175,7 @@ func TestAKeepersBeliefDoesNotEndASleepersLog(t *testing.T) {
 		from := d.end()
 		d.askNow(d.r.follow(from, 9*time.Second), 1)
 		d.fallAsleep()
-		d.wakeUnseen(d.r.operation("s1", hold))
+		d.wakeUnseen(3, d.r.operation("s1", hold))
 		d.askNow(d.r.follow(from, 3*time.Second), 1)
 	})
 }
@@ -195,10 +195,12 @@ func TestATimerWakesItsRoute(t *testing.T) {
 }
 
 func TestATimerThatRacesWithSleepFires(t *testing.T) {
-	withSleepers(t, 1, withErrands, func(d dormitory) {
-		d.wakeUnseen(d.setTimer(20 * time.Second))
-		d.demand("the timer fires", 21*time.Second, d.timerHasFired)
-	})
+	for _, nodes := range []group.Node{3, 5} {
+		withSleepers(t, 1, withErrands, func(d dormitory) {
+			d.wakeUnseen(nodes, d.setTimer(20*time.Second))
+			d.demand("the timer fires", 21*time.Second, d.timerHasFired)
+		})
+	}
 }
 
 func TestANewKeeperWakesNobodyAndEvictsNobody(t *testing.T) {
