@@ -41,3 +41,10 @@ Two calls on streams name something besides their path: a fork's source, and a l
 
 `BenchmarkAdmit` finds a token of 64 bytes and checks its right in 164 ns with no allocation, on a busy AMD EPYC VM. That is one SHA-256 and a map.
 The check before it hashed the caller's token and then the listed ones, on each call. A cache for each connection could save little, and would have to be told of each reload.
+
+## A second look
+
+Sixteen grants were tried against about forty calls on a running cluster, by both versions of HTTP, with escapes, dots, forks and listings. None opened more than the manual says, and the log had no secret and no customer.
+
+The file did have a hole. A line of several words was refused, but `[shop]`, `---` or a `log` that had been wrapped from the line above was a token with every right. A list now refuses such lines.
+A least length for tokens would catch more, but would refuse the short ones that people use for trials.

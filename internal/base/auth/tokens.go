@@ -106,11 +106,27 @@ func parseTokenFile(file []byte) (*tokenList, error) {
 		err = fmt.Errorf("%w (a line that begins with # is a comment)", err)
 	}
 	for i, line := range strings.Split(l.text, "\n") {
-		if line = text.Trim(line); l.grants[digestOf(line)] != nil && strings.ContainsFunc(line, unicode.IsSpace) {
-			return l, fmt.Errorf("line %d has several words: begin a comment with #, or else write name=NAME allow=RIGHT,RIGHT token=\"SECRET\"", i+1)
+		const advice = `begin a comment with #, or else write name=NAME allow=RIGHT,RIGHT token="SECRET" on one line`
+		switch line = text.Trim(line); {
+		case l.grants[digestOf(line)] == nil:
+		case strings.ContainsFunc(line, unicode.IsSpace):
+			return l, fmt.Errorf("line %d has several words: %s", i+1, advice)
+		//guard:heading-is-no-token false
+		case len(l.tokens) > 1 && (heading.MatchString(line) || isRights(line)):
+			return l, fmt.Errorf("line %d looks like a heading or a right, and would be a token that anyone could guess: %s", i+1, advice)
 		}
 	}
 	return l, err
+}
+
+// heading matches the one-word headings, rules and comments of other kinds of file.
+var heading = regexp.MustCompile(`^(\[.*\]|.*:|[\pP\pS]+\pL{0,15}[\pP\pS]*|EOF)$`)
+
+// isRights reports whether a line could be the rest of an allow= that was wrapped.
+func isRights(line string) bool {
+	first, _, _ := strings.Cut(strings.TrimPrefix(line, ","), ",")
+	_, err := parsePermit(first)
+	return err == nil
 }
 
 var errBlank = errors.New("the token is blank")

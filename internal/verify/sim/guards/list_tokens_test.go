@@ -3,6 +3,11 @@ package guards
 // The guards of tokens' rights.
 var tokenGuards = []guard{
 	{
+		name:    "heading-is-no-token",
+		test:    test{"internal/base/auth", "TestAHeadingInATokenFileIsNoToken"},
+		symptom: `is a token with every right`,
+	},
+	{
 		name:    "mistyped-grant-is-no-token",
 		test:    test{"internal/base/auth", "TestABadTokenFileIsRefusedAndNotQuoted"},
 		symptom: `is accepted`,
