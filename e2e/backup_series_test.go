@@ -136,6 +136,27 @@ func TestContinuousBackupsFollowAClusterThatChanges(t *testing.T) {
 	fails(t, "name another folder", "backup", "--data", c.Dir, series)
 }
 
+// No pruning would read the damaged files for a week.
+func TestContinuousBackupsDoNotGoOnRestingOnDamagedFiles(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	series := filepath.Join(t.TempDir(), "series")
+	manual := rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "S=" + series}}
+	stop := manual.backUpContinuously()
+	old := nextBackup(t, series)
+	nextBackup(t, series)
+	check(t, stop(syscall.SIGTERM))
+	for _, file := range []string{"store-1.dump.zst", "store-4.dump.zst"} {
+		path := filepath.Join(series, old.Name, file)
+		check(t, os.Truncate(path, must(os.Stat(path)).Size()-9))
+	}
+	manual.backUpContinuously()
+	eventually(t, "a new backup is whole", func() bool {
+		_, err := backup.Check(t.Context(), filepath.Join(series, nextBackup(t, series).Name))
+		return err == nil
+	})
+}
+
 func TestBackupsThatFallBehindRaiseAnAlert(t *testing.T) {
 	t.Parallel()
 	c := start(t)

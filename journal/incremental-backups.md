@@ -34,6 +34,25 @@ A dump's base is named in its own file, so one rename changes both. Manifests ne
 
 Pruning first stopped at any flaw, which would have filled the disk for a week. It now spares everything up to the flawed backup, and goes on beyond it.
 
+## Damage that nobody read
+
+A test by someone who had not written the code found two ways in which a series said that all was well, and was not.
+
+- **Pruning removed the last good backup.** It read only what it merged. A full copy needs no merging, so all before it went, even if it was damaged. Pruning now reads that copy first.
+- **New backups rested on a damaged file for up to a week,** until its turn came to be pruned. Each was reported as checked, and kept the alerts quiet. The manual's remedy was a daily check by hand.
+  `--every` now makes that check itself, and when it starts, since a series is most often harmed while it is being moved. It copies each flawed shard afresh, and one that is down once it is back.
+
+Checking before each pruning would have closed both. But that reads everything every hour, and above 360 GB it would hold up pruning at the default bandwidth. The daily check's effect on p99 has not been measured.
+
+These found nothing wrong. Each ran once, on real processes, at about 70 writes a second with a backup every second. Every restored log and stream was compared with what the clients had been told.
+
+| trial | result |
+|---|---|
+| Six machines with sleeping routes and a stream. Shards were restarted, rolled back, emptied, drained and filled again, and a route was deleted and made again twice. A second series, with `--keep 4s`, was checked while it was pruned. | Seven restores, one of them onto six machines that each had only their own files. None lacked a write. The last had 3,678 holds and 1,133 appends. |
+| A folder of `cb00b65` was upgraded, lost three of five disks, was restored in place, and had its loss accepted. | Backups were refused until the acceptance. Two from after it, and one by `cb00b65`, restored all their holds. |
+| Three disks were rolled back while the other two shards were paused. | The backup was refused. |
+| The series' disk filled. | The latest stayed whole. Pruning could not make room, which the manual now says. |
+
 ## Results
 
 Write p99 was 1.00 to 1.02 times the usual, and at most 36 s would have been lost: see [Performance](../docs/reference/performance.md#backups).

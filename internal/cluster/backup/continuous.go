@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,9 +16,11 @@ const (
 	retryAfter = time.Second
 	// leastRest lets a pruning have its lock between two backups.
 	leastRest = 5 * lockPoll
+	// scrubEvery is seldom, since a scrub reads as much as a restore.
+	scrubEvery = 24 * time.Hour
 )
 
-// Repeat adds a backup to a series every o.Every, and prunes the series meanwhile, until ctx is done.
+// Repeat adds a backup to a series every o.Every, and prunes and scrubs the series meanwhile, until ctx is done.
 // It tells of each backup and each failure, and goes on while the cluster is down.
 func Repeat(ctx context.Context, data, series string, o Options, taken func(Manifest), failed func(error)) error {
 	if _, err := readCard(data, series, true); err != nil {
@@ -28,24 +31,34 @@ func Repeat(ctx context.Context, data, series string, o Options, taken func(Mani
 		return err
 	}
 	defer unlock()
-	var pruning sync.WaitGroup
-	defer pruning.Wait()
+	var chores sync.WaitGroup
+	defer chores.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	// Only a new backup sets off a pruning, so a long outage does not wear the series away.
-	added, unpruned := make(chan struct{}, 1), make(chan error, 1)
-	pruning.Go(func() { keepPruning(ctx, series, o, added, unpruned) })
+	added, troubles := make(chan struct{}, 1), make(chan error, 64)
+	report := func(err error) {
+		select {
+		case troubles <- err:
+		case <-ctx.Done():
+		}
+	}
+	chores.Go(func() { keepPruning(ctx, series, o, added, report) })
+	chores.Go(func() {
+		for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = scrubEvery {
+			scrub(ctx, series, o.limiter(), report)
+		}
+	})
 
 	var flawed []int
 	copied := map[string]bool{} // the flaws for which a shard has been copied afresh
 	for wait, retry := time.Duration(0), retryAfter; clock.Sleep(ctx, wait); {
-		select {
-		case err := <-unpruned:
-			failed(fmt.Errorf("prune the series: %w", err))
+		for len(troubles) > 0 {
+			err := <-troubles
+			failed(err)
 			if f, ok := errors.AsType[flaw](err); ok && !copied[f.Error()] {
 				flawed, copied[f.Error()] = append(flawed, f.shard), true
 			}
-		default:
 		}
 		var m Manifest
 		began := time.Now()
@@ -63,7 +76,8 @@ func Repeat(ctx context.Context, data, series string, o Options, taken func(Mani
 		default:
 			m.announce(ctx, card, o.Every)
 			taken(m)
-			wait, retry, flawed = max(o.Every-time.Since(began), leastRest), retryAfter, nil
+			wait, retry = max(o.Every-time.Since(began), leastRest), retryAfter
+			flawed = slices.DeleteFunc(flawed, func(n int) bool { return slices.Contains(m.allShards(), n) }) // one that is down is still to be copied
 			if len(added) == 0 {
 				added <- struct{}{}
 			}
@@ -73,15 +87,15 @@ func Repeat(ctx context.Context, data, series string, o Options, taken func(Mani
 }
 
 // keepPruning prunes four times in o.Keep, and at least every hour. Each time may rewrite a full copy.
-func keepPruning(ctx context.Context, series string, o Options, added <-chan struct{}, failures chan error) {
+func keepPruning(ctx context.Context, series string, o Options, added <-chan struct{}, report func(error)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-added:
 		}
-		if _, err := Prune(ctx, series, o); err != nil && len(failures) == 0 {
-			failures <- err
+		if _, err := Prune(ctx, series, o); err != nil {
+			report(fmt.Errorf("prune the series: %w", err))
 		}
 		clock.Sleep(ctx, min(o.Keep/4, time.Hour))
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
@@ -130,6 +132,11 @@ func (c chain) merge(w io.Writer, wrap func(io.Reader) io.Reader) error {
 		return flawIn(c.files[bad.Part].Name(), c.Shard, bad.Err)
 	}
 	return err
+}
+
+// check reads the whole chain, within a rate limit.
+func (c chain) check(ctx context.Context, limit *rate.Limiter) error {
+	return c.merge(io.Discard, paced(ctx, limit))
 }
 
 // readDump gives all of a shard's items to read, as one dump, and returns an error unless that finds what the manifest says.

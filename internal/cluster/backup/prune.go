@@ -80,7 +80,13 @@ func remove(ctx context.Context, series string, limit *rate.Limiter, doomed map[
 	// A backup that is added meanwhile rests on an old one, if its shard has long been down.
 	for done := len(doomed) == 0; !done && err == nil; {
 		var at string
-		at, err = p.eachDependent(func(c chain) error { return c.absorb(ctx, p.work, limit) })
+		at, err = p.eachSuccessor(func(c chain) error {
+			if len(c.files) > 1 {
+				return c.absorb(ctx, p.work, limit)
+			}
+			//guard:prune-reads-the-full-copy-that-it-relies-on c.check(ctx, limit) => nil
+			return c.check(ctx, limit)
+		})
 		switch {
 		case err == nil:
 			removed, done, err = p.removeUnneeded(ctx)
@@ -91,18 +97,21 @@ func remove(ctx context.Context, series string, limit *rate.Limiter, doomed map[
 	return removed, cmp.Or(ctx.Err(), err, flaws)
 }
 
-// eachDependent visits the dumps that stay and rest directly on doomed ones, each in a chain
-// with those. After an error it returns the name of the backup that it had come to.
-func (p *pruning) eachDependent(visit func(chain) error) (at string, _ error) {
+// eachSuccessor visits the dumps that take the place of doomed ones. Each rests directly on some, and is in a chain with
+// those, or is a full copy that comes next. After an error it returns the name of the backup that it had come to.
+func (p *pruning) eachSuccessor(visit func(chain) error) (at string, _ error) {
 	all, err := List(p.series)
-	for _, b := range slices.DeleteFunc(all, func(b Listed) bool { return p.doomed[b.Name] || b.Name <= p.flawed }) {
+	for i, b := range all {
+		if p.doomed[b.Name] || b.Name <= p.flawed {
+			continue
+		}
 		m, err := b.Manifest()
 		if err != nil {
 			return b.Name, flaw{-1, err}
 		}
 		for _, shard := range m.allShards() {
 			c, err := openChain(b.dir, b.Name, shard, p.removes)
-			if err == nil && len(c.files) > 1 {
+			if err == nil && (len(c.files) > 1 || c.Base == "" && i > 0 && p.removes(all[i-1].Name)) {
 				err = visit(c)
 			}
 			if c.close(); err != nil {
@@ -120,10 +129,7 @@ func (c chain) absorb(ctx context.Context, work string, limit *rate.Limiter) err
 	if err != nil {
 		return err
 	}
-	err = writeDump(merged, c.label, func(w io.Writer) error {
-		return c.merge(w, func(r io.Reader) io.Reader { return pacedReader{ctx, r, limit} })
-	})
-	if err != nil {
+	if err := writeDump(merged, c.label, func(w io.Writer) error { return c.merge(w, paced(ctx, limit)) }); err != nil {
 		return err
 	}
 	if err := m.readBack(ctx, work, []int{c.Shard}); err != nil {
@@ -132,8 +138,6 @@ func (c chain) absorb(ctx context.Context, work string, limit *rate.Limiter) err
 	return rename(merged, path)
 }
 
-var errNeeded = errors.New("a backup rests on one that is to be removed")
-
 // removeUnneeded removes the doomed backups, and is done, unless another rests on one of them.
 func (p *pruning) removeUnneeded(ctx context.Context) (removed int, done bool, _ error) {
 	unlock, err := lock(ctx, p.series, syscall.LOCK_EX)
@@ -141,10 +145,10 @@ func (p *pruning) removeUnneeded(ctx context.Context) (removed int, done bool, _
 		return 0, false, err
 	}
 	defer unlock()
-	//guard:prune-removes-no-backup-that-another-needs errNeeded }) => nil })
-	if _, err := p.eachDependent(func(chain) error { return errNeeded }); err == errNeeded {
-		return 0, false, nil
-	} else if err != nil {
+	needed := false
+	_, err = p.eachSuccessor(func(c chain) error { needed = needed || len(c.files) > 1; return nil })
+	//guard:prune-removes-no-backup-that-another-needs err != nil
+	if needed || err != nil {
 		return 0, false, err
 	}
 	all, err := List(p.series)

@@ -100,6 +100,10 @@ type pacedReader struct {
 	limit *rate.Limiter
 }
 
+func paced(ctx context.Context, limit *rate.Limiter) func(io.Reader) io.Reader {
+	return func(r io.Reader) io.Reader { return pacedReader{ctx, r, limit} }
+}
+
 func (r pacedReader) Read(p []byte) (int, error) {
 	n, err := r.from.Read(p[:min(len(p), chunk)])
 	return n, cmp.Or(r.limit.WaitN(r.ctx, n), err)

@@ -28,6 +28,11 @@ var seriesGuards = []guard{
 		symptom: `pruning has removed [1-9]`,
 	},
 	{
+		name:    "prune-reads-the-full-copy-that-it-relies-on",
+		test:    test{"internal/cluster/backup", "TestPruningGivesUpNothingForAFullCopyThatIsDamaged"},
+		symptom: `pruning has removed 1`,
+	},
+	{
 		name:    "prune-removes-no-backup-that-another-needs",
 		test:    test{"internal/cluster/backup", "TestAShardThatComesBackKeepsItsBaseFromBeingRemoved"},
 		symptom: `is missing`,
