@@ -11,10 +11,14 @@ import { chosen, drawRoutes } from "./routes.js";
 import { allowSeats, drawSeats } from "./seats.js";
 import { drawOutage, drawStatus, setStatus } from "./status.js";
 
-let readOnly = false; // the token opens neither seats nor signals
+// Whether the token opens neither seats nor signals. Only one that does is told that a path is unknown.
+let readOnly;
+const isReadOnly = () => call("rights").catch((error) => ({ 403: true, 404: false })[error.status]);
 
 async function drawPulse() {
   const pulse = await call("live/pulse");
+  readOnly ??= await isReadOnly();
+  if (readOnly) $("seats-note").textContent = "Seats are shown only to an admin token.";
   drawStatus(pulse);
   drawFleet(pulse);
   drawRoutes(pulse);
@@ -41,7 +45,4 @@ async function drawRoute() {
 every(1000, drawPulse, () => setStatus("down", "The cluster does not answer"));
 every(3000, drawOutage, () => ($("outage").hidden = true));
 every(250, drawRoute, (error) => ($("route-state").textContent = error.message));
-every(500, async () => readOnly || drawSeats(), (error) => {
-  readOnly = error.status === 403;
-  $("seats-note").textContent = error.message;
-});
+every(500, async () => readOnly === false && drawSeats(), (error) => ($("seats-note").textContent = error.message));
