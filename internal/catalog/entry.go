@@ -25,6 +25,7 @@ type Entry struct {
 	Planned   group.Generation `json:"planned,omitempty"`   // the highest that a move has been given
 	Coming    group.Record     `json:"coming,omitzero"`     // is being prepared, and is no part of the group yet
 	Joining   group.Node       `json:"joining,omitempty"`   // has a new record, which may have yet to rejoin
+	Rejoined  group.Generation `json:"rejoined,omitempty"`  // that node needs no record that was born before this
 	Leftovers []Leftover       `json:"leftovers,omitempty"` // oldest first
 }
 

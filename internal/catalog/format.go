@@ -61,9 +61,10 @@ const (
 const (
 	opBeginMove op = 32 + iota
 	opCancelMove
-	opSwitchMove
+	opSwitchMove // no client sends it, but stored logs have it
 	opFinishMove
 	opForget
+	opSwitchFrom // is opSwitchMove, and sets Entry.Rejoined
 )
 
 // opMembers replaces the list of machines. A storedMembers follows.

@@ -92,6 +92,8 @@ func TestFormatOfEntries(t *testing.T) {
 	moving.Planned, moving.Coming, moving.Joining = 6, group.Record{Node: 2, Shard: 11, Born: 5}, 3
 	moving.Predecessors[0].Born[0], moving.Leftovers = 2, []Leftover{{8, group.Record{Node: 3, Shard: 12, Born: 1}}}
 	entries.Pin(g, "an entry whose records move", []Entry{moving})
+	moving.Rejoined = 2
+	entries.Pin(g, "an entry whose node moves again", []Entry{moving})
 	own := Entry{Group: group.CatalogOf(pinnedCluster).With(group.Record{Node: 2, Shard: 9, Born: 4}), Stage: Live, Revision: 7, Planned: 4}
 	copies.Pin(g, "a copy of a catalog that has moved", decoded{Catalog: own.ID, Entries: []Entry{pinnedEntry}, Own: own})
 }
@@ -165,6 +167,15 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		move(opForget, 1, group.Record{Node: 2, Shard: 8, Born: 1}),
 		move(opBeginMove, 0, group.Record{Node: 1, Shard: 8}),
 		move(opSwitchMove, 0, group.Record{Node: 1, Shard: 8, Born: 1}),
+	})
+	pinRun(g, "a node moves again", "", []pinnedCommand{
+		{opEnter, creation{replicas: 3, nodesPerWorker: 2, crews: 1, sites: plain, machine: machine, seed: 77, names: []string{"a"}}.encode()[1:]},
+		{opAdvance, encodeEntries(Entry{Group: first, Stage: Live})},
+		move(opBeginMove, 1, group.Record{Node: 2, Shard: 8}),
+		move(opSwitchFrom, 1, group.Record{Node: 2, Shard: 8, Born: 1}),
+		move(opFinishMove, 1, group.Record{Node: 2, Shard: 8, Born: 1}),
+		move(opBeginMove, 1, group.Record{Node: 2, Shard: 9, Born: 1}),
+		move(opSwitchFrom, 1, group.Record{Node: 2, Shard: 9, Born: 2}),
 	})
 
 	enter := func(crews int, sites []site, names ...string) pinnedCommand {

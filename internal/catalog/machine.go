@@ -120,7 +120,7 @@ func apply(tx state.Tx, command []byte) error {
 		err = c.found(command)
 	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist:
 		err = c.takeStep(command)
-	case opBeginMove, opCancelMove, opSwitchMove, opFinishMove, opForget:
+	case opBeginMove, opCancelMove, opSwitchMove, opFinishMove, opForget, opSwitchFrom:
 		err = c.takeMoves(command)
 	case opAdvance:
 		err = c.eachEntry(command, c.advance)

@@ -62,7 +62,7 @@ func Needed(entries []Entry) map[int]int {
 		}
 		for _, l := range e.Leftovers {
 			//guard:shard-is-not-empty-until-its-moves-have-finished false
-			if l.Group == e.ID && l.Node == e.Joining || l.Group == e.From && e.Succeeding() {
+			if e.mayInherit(l) || l.Group == e.From && e.Succeeding() {
 				shards = append(shards, l.Shard)
 			}
 		}
@@ -76,6 +76,11 @@ func Needed(entries []Entry) map[int]int {
 		}
 	}
 	return counts
+}
+
+// mayInherit reports whether the joining record may yet need a leftover. One from before its node's last finished move could have been erased since.
+func (e Entry) mayInherit(l Leftover) bool {
+	return l.Group == e.ID && l.Node == e.Joining && l.Born >= e.Rejoined
 }
 
 // PartitionOf returns the name of a leftover's partition.
@@ -99,7 +104,7 @@ func (e Entry) Silenced(closed []group.Node) bool {
 // Before returns the group as it was before an unfinished move, with each of the old records that the new one may yet need.
 func (e Entry) Before() (earlier []group.Group) {
 	for _, l := range e.Leftovers {
-		if e.Stage == Live && l.Group == e.ID && l.Node == e.Joining {
+		if e.Stage == Live && e.mayInherit(l) {
 			earlier = append(earlier, e.With(l.Record))
 		}
 	}
@@ -119,7 +124,7 @@ func (e Entry) Follow(p *group.Placement) Entry {
 			e.Joining = r.Node
 		}
 	}
-	e.Group, e.Coming, e.Planned = e.In(p), group.Record{}, max(e.Planned, p.Generation())
+	e.Group, e.Coming, e.Planned, e.Rejoined = e.In(p), group.Record{}, max(e.Planned, p.Generation()), 0
 	return e
 }
 
@@ -174,7 +179,7 @@ func (c *Client) CancelMove(ctx context.Context, entries ...Entry) error {
 // SwitchMove makes each entry's Coming its node's record, unless it has been cancelled, as it is if its shard is being drained.
 // The caller has had it prepared: see package provision.
 func (c *Client) SwitchMove(ctx context.Context, entries ...Entry) error {
-	return takeMoves(ctx, c, opSwitchMove, entries, func(e Entry) moveStep { return e.step(e.Coming) })
+	return takeMoves(ctx, c, opSwitchFrom, entries, func(e Entry) moveStep { return e.step(e.Coming) })
 }
 
 // FinishMove ends the move of each entry's Joining. The caller has seen that its new record has rejoined.
@@ -243,7 +248,7 @@ func (c change) move(kind op, number group.Number, id group.ID, record group.Rec
 		e = Entry{Group: group.Catalog, Stage: Live}
 		e.ID, e.Version = id, uint32(c.tx.Version())
 	}
-	live := e.ID == id && e.Stage == Live && e.Has(record.Node)
+	live, switches := e.ID == id && e.Stage == Live && e.Has(record.Node), kind == opSwitchMove || kind == opSwitchFrom
 	switch left := (Leftover{id, record}); {
 	case kind == opBeginMove && !live:
 		return ErrChanged
@@ -251,16 +256,20 @@ func (c change) move(kind op, number group.Number, id group.ID, record group.Rec
 		if err := c.beginMove(&e, record); err != nil {
 			return err
 		}
-	case live && e.Coming == record && (kind == opCancelMove || kind == opSwitchMove && slices.Contains(closedShards(c.tx), record.Shard)):
+	case live && e.Coming == record && (kind == opCancelMove || switches && slices.Contains(closedShards(c.tx), record.Shard)):
 		e.cancelMove()
 	//guard:cancelled-move-is-not-switched-to e.Coming == record => e.Record(record.Node) != record
-	case kind == opSwitchMove && live && e.Coming == record:
+	case switches && live && e.Coming == record:
+		//guard:overtaken-move-keeps-its-old-record-needed e.Joining == 0 => true
+		if kind == opSwitchFrom && e.Joining == 0 {
+			e.Rejoined = e.Record(record.Node).Born
+		}
 		e.leave(e.Record(record.Node))
 		e.Group, e.Coming, e.Joining = e.With(record), group.Record{}, record.Node
 		c.followMove(e)
 	case kind == opFinishMove && live && e.Joining == record.Node && e.Record(record.Node) == record:
 		//guard:catalogs-old-records-are-never-erased e.IsCatalog() => false
-		if e.Joining = 0; e.IsCatalog() {
+		if e.Joining, e.Rejoined = 0, 0; e.IsCatalog() {
 			e.Leftovers = nil
 		}
 	case kind == opForget && slices.Contains(e.Erasable(), left):
@@ -305,11 +314,19 @@ func (c change) followMove(e Entry) {
 	}
 }
 
+// hasRejoined is set in the stored Joining if Rejoined follows.
+const hasRejoined = 0x80
+
 // writeMoves ends the stored form of an entry that has had a move.
 func (e Entry) writeMoves(w *codec.Writer) {
 	w.Uint(uint64(e.Planned))
 	e.Coming.Encode(w)
-	w.Byte(byte(e.Joining))
+	if e.Rejoined == 0 {
+		w.Byte(byte(e.Joining))
+	} else {
+		w.Byte(byte(e.Joining) | hasRejoined)
+		w.Uint(uint64(e.Rejoined))
+	}
 	writeBorn(w, e.Group)
 	for _, p := range e.Predecessors {
 		writeBorn(w, p.Group)
@@ -323,6 +340,9 @@ func (e Entry) writeMoves(w *codec.Writer) {
 
 func (e *Entry) readMoves(r *codec.Reader) {
 	e.Planned, e.Coming, e.Joining = group.Generation(r.Uint()), group.DecodeRecord(r), group.Node(r.Byte())
+	if e.Joining&hasRejoined != 0 {
+		e.Joining, e.Rejoined = e.Joining&^hasRejoined, group.Generation(r.Uint())
+	}
 	readBorn(r, &e.Group)
 	for i := range e.Predecessors {
 		readBorn(r, &e.Predecessors[i].Group)

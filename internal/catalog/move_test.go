@@ -1,13 +1,11 @@
 package catalog
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func newWideRoute(t *testing.T, replicas int) route {
@@ -126,7 +124,7 @@ func TestARestoredClusterUsesNoGenerationAgain(t *testing.T) {
 	}
 }
 
-// A dead shard's old record cannot be erased, so it is still listed when its node moves again.
+// Bug A290. A dead shard's old record cannot be erased, so it is still listed when its node moves again.
 func TestAnEmptiedShardStaysEmpty(t *testing.T) {
 	r := newWideRoute(t, 5)
 	dead := r.entry().Shard(2)
@@ -134,9 +132,14 @@ func TestAnEmptiedShardStaysEmpty(t *testing.T) {
 	if n := Needed([]Entry{r.entry()})[dead]; n != 0 {
 		t.Fatalf("the first move left %d records", n)
 	}
-	var err error
-	if n := Needed([]Entry{r.switchTo(2, 8)})[dead]; n != 0 {
-		err = fmt.Errorf("the emptied shard has records again: %d", n)
+	if e := r.switchTo(2, 8); Needed([]Entry{e})[dead] != 0 || len(e.Before()) != 1 {
+		t.Errorf("the emptied shard has records again: %+v", e)
 	}
-	knownissue.Expect(t, "A290", "has records again", err)
+	overtaking := r.switchTo(2, 9)
+	if n := Needed([]Entry{overtaking}); n[dead] != 0 || n[7] != 1 || n[8] != 1 || len(overtaking.Before()) != 2 {
+		t.Errorf("a move that overtakes another needs the wrong records: %v", n)
+	}
+	if n := Needed([]Entry{overtaking.Follow(overtaking.Placement())}); n[dead] != 1 {
+		t.Errorf("a restore, whose disks may be older than the entry, does without a record: %v", n)
+	}
 }

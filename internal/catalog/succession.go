@@ -157,7 +157,7 @@ func (c change) succeed(listed Entry, s step) error {
 		return ErrTooManyPredecessors
 	}
 	e.cancelMove()
-	e.First, e.Least, e.Joining = e.RouteID(), s.least, 0
+	e.First, e.Least, e.Joining, e.Rejoined = e.RouteID(), s.least, 0, 0
 	clear(e.Born[:])
 	//guard:successor-has-new-id s.successor => e.ID
 	e.ID, e.Stage, e.Version, e.From, e.Source = s.successor, Pending, from.Version, from.ID, nil

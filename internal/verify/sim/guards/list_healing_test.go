@@ -63,6 +63,11 @@ var healingGuards = []guard{
 		symptom: `said to have 0 records`,
 	},
 	{
+		name:    "overtaken-move-keeps-its-old-record-needed",
+		test:    test{"internal/catalog", "TestAnEmptiedShardStaysEmpty"},
+		symptom: `needs the wrong records`,
+	},
+	{
 		name:    "move-ends-only-when-its-record-has-rejoined",
 		test:    test{"internal/keeper/steward", "TestAnOldRecordIsNeededUntilTheNewOneHasRejoined"},
 		symptom: `erased too soon`,
