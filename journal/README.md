@@ -164,7 +164,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
-- [A290](a290-an-emptied-shard-counts-again.md) A dead shard that has been emptied shows records again
+- [A390](a390-safe-to-and-later-moves.md) `safe-to` does not foresee later moves
+- [A391](a391-created-as-its-shard-dies.md) A route that is created as its shard dies is never healed
 - [Z75](z75-late-seeds-with-no-known-cause.md) A few fresh seeds miss the five seconds for reasons that are not traced
 
 ### Fixed: lost data and wrong answers
@@ -393,6 +394,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: other broken promises
 
+- [A340](a340-sleep-before-a-reboot.md) The time that a route slept before a lone machine's reboot did not count
+- [A290](a290-an-emptied-shard-counts-again.md) A dead shard that had been emptied showed records again
 - [Z90](z90-a-lost-fork-keeps-its-source.md) A stream whose fork was lost was never freed
 - [Z29](z29-an-unanswered-call-at-the-start.md) One unanswered call keeps a starting shard down on DynamoDB
 - [Z74](z74-trimmed-twice.md) A follower that had missed nothing was ended with `log_trimmed`

@@ -37,6 +37,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/gateway"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
@@ -89,7 +91,8 @@ type machine struct {
 	instance      string       // empty until it has joined one
 	lastInstance  string       // the last one that it has run in
 
-	table store.Boot // of the DynamoDB table that its keepers vouch for
+	table   store.Boot     // of the DynamoDB table that its keepers vouch for
+	uptimes []vouch.Uptime // as noted before it started
 
 	packed *atomic.Bool // its --nodes-per-worker has had its turn: see packing
 }
@@ -113,6 +116,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 		return err
 	}
 	defer control.Close()
+	m.uptimes = readUptimes(m.Data)
 	on.Started(m.info())
 
 	// The control port outlasts instances, since it is how the next one is found.
@@ -127,6 +131,9 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	own, security := m.ports.bind(m.control()), m.links.control
 	tasks.Go(func() error { return httpjson.ServeFleet(life, own, security, mux) })
 	tasks.Go(m.watchdog(life, control))
+	if folder, known := m.folder, m.uptimes; m.IdleAfter > 0 && len(m.topology.List.Machines) == 1 {
+		tasks.Go(func() error { noteUptime(life, folder, known); return nil })
+	}
 	tasks.Go(func() error {
 		for {
 			if err := m.join(life, member); err != nil {
@@ -297,6 +304,9 @@ func (r *running) apply() error {
 		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID(), fmt.Sprint("--protocol=", protocol.Number)}, Input: input, Renew: renewTokens(cfg)}
 		if s.Kind == topology.Mailbox {
 			spec.Env = mailserver.Env()
+		} else if s.Kind == topology.Launcher && len(r.uptimes) > 0 {
+			known, _ := json.Marshal(r.uptimes)
+			spec.Env = []string{invocation.EnvUptimes + "=" + string(known)} // its workers inherit that
 		}
 		specs = append(specs, spec)
 	}

@@ -13,7 +13,7 @@ import (
 // Another machine's clock confirms it. So does this machine's monotonic clock, from the log's last anchor on.
 
 // Across a reboot only the log shows how long the machine had run. So an idle group that has
-// no other machine's clock logs an anchor this often.
+// no other machine's clock logs an anchor this often. One that sleeps goes by vouch.Boot.Known.
 const (
 	anchorForDeadlines = 5 * time.Second  // while one is pending
 	anchorForHistory   = 10 * time.Minute // while there is some to trim
@@ -35,6 +35,8 @@ func (l *leader) confirmedTime(t int64) (confirmed int64, anchored bool) {
 		if near(confirmed, now.Time) {
 			return now.Time, true
 		}
+	} else if reached := l.node.cfg.Boot.Reached(last.Boot); reached > 0 {
+		confirmed = max(confirmed, min(now.Time, confirmed+reached.Milliseconds()-last.Uptime))
 	}
 	confirmed = max(confirmed, s.At(), min(now.Time, l.node.clock.witnessed(t)))
 	if near(confirmed, now.Time) {

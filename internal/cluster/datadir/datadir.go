@@ -7,7 +7,8 @@
 //	ca.pem        with --tls, the authority that vouches for its ports
 //	progress      how far the cluster's shards have come
 //	progress.*    how far one has come since, if `up` was hanging
-//	awaitsCatalog     says that `mayfly restore` has begun, and has not finished
+//	uptime.json   with --idle-after on a lone machine, how long its last boots have lasted
+//	restoring     says that `mayfly restore` has begun, and has not finished
 //	store-N/      shard N's stamp and records
 package datadir
 
@@ -35,6 +36,7 @@ const (
 	CAFile        = "ca.pem"
 	ProgressFile  = "progress"
 	NotePrefix    = ProgressFile + "."
+	UptimeFile    = "uptime.json"
 	RestoringFile = "restoring"
 )
 

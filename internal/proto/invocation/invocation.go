@@ -82,6 +82,7 @@ const (
 	EnvZone     = "MAYFLY_ZONE"     // that host's zone, or empty
 	EnvDeadline = "MAYFLY_DEADLINE" // when it will be killed, in Unix milliseconds
 	EnvBoard    = "MAYFLY_BOARD"    // the number of the open file that holds a vouch.Board, if there is one
+	EnvUptimes  = "MAYFLY_UPTIMES"  // a JSON list of vouch.Uptime, if there is one
 )
 
 // EnvLambda is set by AWS Lambda, in every function.

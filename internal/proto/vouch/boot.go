@@ -13,6 +13,24 @@ import (
 type Boot struct {
 	ID     uint64        // never 0
 	Uptime time.Duration // by that clock, when the reader's own showed 0
+	Known  []Uptime      // of the machine's earlier boots, if it keeps notes
+}
+
+// An Uptime says that a boot's monotonic clock has come so far, at least. It is stored.
+type Uptime struct {
+	Boot    uint64        `json:"boot,string"`
+	Reached time.Duration `json:"reached"`
+}
+
+// Reached returns how far an earlier boot's monotonic clock is known to have come, or 0.
+func (b Boot) Reached(earlier uint64) time.Duration {
+	for _, u := range b.Known {
+		//guard:uptime-confirms-only-its-own-boot true
+		if u.Boot == earlier {
+			return u.Reached
+		}
+	}
+	return 0
 }
 
 // ThisBoot returns the machine's boot, for a reader whose own monotonic clock is given.

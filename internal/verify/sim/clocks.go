@@ -20,6 +20,7 @@ type clock struct {
 	set    time.Duration
 	gained time.Duration // by its monotonic clock, as of then
 	boots  uint64
+	noted  []vouch.Uptime    // by its `up`, where a test plays that part
 	wrong  bool              // at some time in the run
 	word   func() vouch.Word // of its launcher, where a test plays that part
 }
@@ -37,8 +38,10 @@ func (c *clock) uptime(now time.Duration) time.Duration {
 // boot returns that of p's machine. It must be called in a turn of p.
 func (p *process) boot() vouch.Boot {
 	c := p.clock()
-	return vouch.Boot{ID: (c.boots+1)<<32 | uint64(c.name), Uptime: c.uptime(p.w.now) - p.elapsed}
+	return vouch.Boot{ID: c.bootID(), Uptime: c.uptime(p.w.now) - p.elapsed, Known: c.noted}
 }
+
+func (c *clock) bootID() uint64 { return (c.boots+1)<<32 | uint64(c.name) }
 
 // invoked returns the time that a new worker is given as a function is by its keeper. That also stands in
 // for the launchers' checks, which are not simulated. A lone machine has neither.

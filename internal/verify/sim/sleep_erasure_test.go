@@ -2,13 +2,12 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -40,6 +39,13 @@ func TestASleepersRecordCatchesUpAfterItsShardWasCutOff(t *testing.T) {
 	})
 }
 
+// noteUptime plays the part of a lone machine's `up`.
+func (d dormitory) noteUptime() {
+	c := d.gatewayClock()
+	c.noted = append(c.noted, vouch.Uptime{Boot: c.bootID(), Reached: c.uptime(d.now)})
+}
+
+// Bug A340. Without the note, a read tells as much.
 func TestASleeperOnALoneMachineAgesUntilAReboot(t *testing.T) {
 	const retention = 15 * time.Minute
 	for _, read := range []bool{false, true} {
@@ -48,19 +54,29 @@ func TestASleeperOnALoneMachineAgesUntilAReboot(t *testing.T) {
 			if d.runFor(retention-time.Minute, nil); read {
 				d.call(readOfSeats, recovery)
 				d.fallAsleep()
+			} else {
+				d.noteUptime()
 			}
 			d.rebootClock(d.gatewayClock(), 0)
 			d.keepers[0].kill()
-			var err error
 			if d.runFor(retention/2, nil); stored() {
-				err = errors.New("the name is still stored")
+				t.Error("the name is still stored")
 			}
-			if !read {
-				knownissue.Expect(t, "A340", "still stored", err)
-			} else if err != nil {
-				t.Error(err)
-			}
-			d.demand("the name is erased one retention later", retention, func() bool { return !stored() })
 		})
 	}
+}
+
+func TestASleepersHoldKeepsTheRestOfItsTimeAcrossAReboot(t *testing.T) {
+	withSleepers(t, 1, func(p *plan) { p.machines = 1 }, func(d dormitory) {
+		c := d.gatewayClock()
+		c.noted = []vouch.Uptime{{Boot: 2, Reached: year}}
+		began, b := d.now, d.holdFor(5*time.Minute)
+		d.fallAsleep()
+		d.runFor(3*time.Minute, nil)
+		d.noteUptime()
+		d.rebootClock(c, 10*time.Minute)
+		d.wantAt(d.now, b, ledger.Held) // this wakes it, as the restart of its shards would
+		d.wantAt(began+5*time.Minute-3*time.Second, b, ledger.Held)
+		d.wantAt(began+5*time.Minute+30*time.Second, b, ledger.Expired)
+	})
 }

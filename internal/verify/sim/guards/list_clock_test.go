@@ -184,6 +184,11 @@ var clockGuards = []guard{
 		symptom: `a hold is held, and should be expired`,
 	},
 	{
+		name:    "uptime-confirms-only-its-own-boot",
+		test:    test{"internal/verify/sim", "TestASleepersHoldKeepsTheRestOfItsTimeAcrossAReboot"},
+		symptom: `and should be held`,
+	},
+	{
 		name:    "monotonic-clock-confirms-time",
 		test:    test{"internal/verify/sim", "TestTimeThatIsConfirmedEndsAHold"},
 		symptom: `puts deadlines off by`,
