@@ -87,7 +87,7 @@ Short runs had a p99 of 48 to 54 with it, and 41.5 to 43.5 without, though on ot
 The short runs here and of the collectors had five rides and twelve writes a log under way, and the two long ones after them six rides.
 **Only one of the longer runs was valid, so no gain is shown over a long run.** In that one, most seconds between bursts had a p99 of 27 to 37 ms, and the bursts 42 to 114.
 
-Three crews are cheaper, but their tail is longer, as it was in the earlier trials. So four stay. Each full crew now gets a mailbox server, which was not timed apart.
+Three crews are cheaper, but their tail is longer, as it was in the earlier trials. So four stayed, until [later runs](turns.md) chose three. Each full crew now gets a mailbox server, which was not timed apart.
 
 ## Not done
 

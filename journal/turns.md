@@ -1,13 +1,13 @@
 # Fewer loops, and shorter turns
 
 At `71ba4439` [the peak](the-peak.md) had a write p50 of 21 ms and a p99 of 47 on 20.7 cores, for goals of 16, 35 and 16. Its bursts decide the p99, since every stage then queues for a core.
-Settings had been tried, so we looked for work that need not be done. **We found little: a booking costs about 5% less, where a fifth was wanted.** What shortened the tail was to have fewer threads.
+Settings had been tried, so we looked for work that need not be done. **We found little: a booking costs what it did, where a fifth less was wanted.** What shortened the tail of short runs was to have fewer threads.
 
-The runs were on 32-core AMD EPYC VMs with nothing else on them, whose hosts took 0.2 cores at most. Waits are in ms, and no answer was wrong. A *burst* run holds the bursts' rate, and has no past and no replacements:
+The runs were on 32-core AMD EPYC VMs with nothing else on them, whose hosts took 0.2 cores at most unless that is said. Waits are in ms, and no answer was wrong. A *burst* run holds the bursts' rate, and has no past and no replacements:
 
     mayfly bench --routes 2000 --rate 52000 --lifetime 2m --warmup 3s --duration 8s --past 0 --random-kills 0 --seed 7
 
-*Small* runs had one crew at 8,000 writes a second, on six cores of a busy VM. These VMs count no cycles or cache misses, so we counted samples by instruction. The trials' switches are not in the history.
+*Small* runs had one crew at 8,000 writes a second, on six cores of a busy VM. These VMs count no cycles or cache misses, so profiles are of time. The trials' switches are not in the history.
 
 ## Crews and gateways
 
@@ -25,7 +25,8 @@ Each figure is one burst run, and all were on one VM. † marks an invalid one. 
 | 2, 10 | 21.5 | 42.5 | 19.2 | 0.9, 6.7 | 1.02 |
 
 **Three crews are again the default on one machine.** Four had been chosen by one run. With them, 20 workers, 8 gateways, 4 mailbox servers and 5 shards each want most of a core, beside the generator's 11 threads.
-Five workers fewer halve the workers' waits for one. Two crews fill a worker. The price is that a worker's death touches 667 routes, for 500.
+Five workers fewer halve the workers' waits for one. Two crews fill a worker. The price is that a worker's death touches 667 routes, for 500, and that each sends a third more to its shard.
+In a run of ten minutes that filled the link of the busiest crew's workers, which these short runs did not show: see [the-peak.md](the-peak.md). Three and four crews were not compared over a long run.
 
 In both runs of four crews that we sampled, one mailbox server was 97 to 100% busy, which is what two crews take. A lane picks the emptiest of its three servers, so a fourth crew can miss the only free one.
 The first three crews never share. So part of the gain may be that, and **larger clusters can still draw such a pair.**
@@ -56,7 +57,20 @@ Now a collection is lent a third more threads, and comes after eight seconds' ga
 
 ## Naps
 
-NAPS
+Workers turned every 0.75 ms, and crowded gateways every 1. Both now turn every 0.5, as do all couriers, which removes a setting. **That rests on the one burst run above,** where it took about 1.5 ms off p50 for 0.6 cores, and nothing that shows off p99.
+
+We then tried eleven settings in turn, for 433 ms each, within one run at 40,000 writes a second and one at 52,000. They varied every nap, the rides, and whether a gateway sends its calls first.
+**The host took 4.1 and 1.6 cores, so both runs were invalid, and chose nothing.** Write p50 was 28 and 33, and p99 326 and 741. So sending the calls first is only reasoned, at about 0.4 ms.
+
+These short runs followed on that VM, with the new defaults. All were invalid too:
+
+| | write p50, p99 | cores that the host took |
+|---|---|--:|
+| 60,000 writes a second, for 22 s with a burst | 102, 1,012 | 2.5 |
+| [the on-sale](on-sale.md), by both versions of HTTP | p99 125 | 0.8 |
+| by HTTP/2 | p99 258 | 4.0 |
+
+A burst at 60,000 is 78,000 a second, which needs about 32 cores with the generator (modelled). So that goal is out of this machine's reach until a booking is a fifth cheaper.
 
 ## Where a booking's processor time goes
 
