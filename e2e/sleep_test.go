@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -14,8 +15,10 @@ import (
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // awaitSleep waits until only the catalog has workers.
@@ -82,11 +85,27 @@ func TestASleepersDamagedRecordIsRepaired(t *testing.T) {
 	c.awaitSleep()
 	g := c.group("route-1")
 	shard := fmt.Sprint("store-", g.Shard(1))
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	defer shards.Close()
+	read := func(q store.Query) (store.Page, error) {
+		return store.Await(deadline(t), func(done func(store.Page, error)) { shards.Read(g.Shard(1), q, done) })
+	}
+	var piece store.Item
+	eventually(t, "a piece of a table is read", func() bool {
+		page, err := read(store.Query{Partition: g.Partition(1), From: []byte("p"), To: []byte("q")})
+		if err == nil {
+			piece = page.Items[len(page.Items)-1]
+		}
+		return err == nil
+	})
+	place := store.Query{Partition: g.Partition(1), From: piece.Key, To: store.After(piece.Key)}
 	revive := c.keepDead(shard)
-	c.flipBitInValue(shard, store.Query{Partition: g.Partition(1), From: []byte("p"), To: []byte("q")}, 0)
+	c.flipBitInValue(shard, place, 0)
 	revive()
 	eventually(t, "the shard has found its loss", func() bool { return strings.Contains(c.Output(), "has lost values") })
+	// A node may make the repair as it falls asleep, and leave before it can log that.
 	eventually(t, "it is repaired", func() bool {
-		return strings.Contains(c.Output(), "repaired a table from a peer") && len(get[admin.Routes](c, "/v1/routes").ShardTroubles) == 0
+		page, err := read(place)
+		return err == nil && len(page.Items) == 1 && bytes.Equal(page.Items[0].Value, piece.Value) && len(get[admin.Routes](c, "/v1/routes").ShardTroubles) == 0
 	})
 }
