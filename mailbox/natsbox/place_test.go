@@ -11,7 +11,7 @@ import (
 func TestALetterGoesByTheNearestServerThatIsWell(t *testing.T) {
 	var list []Server
 	for i := range 6 {
-		list = append(list, Server{URL: fmt.Sprint("m", i, ":4222"), Host: fmt.Sprint("m", i), Zone: fmt.Sprint("z", i%3)})
+		list = append(list, Server{URL: fmt.Sprint("127.0.0.", i+1, ":1"), Host: fmt.Sprint("m", i), Zone: fmt.Sprint("z", i%3)})
 	}
 	post, err := Dial(Config{Servers: list[:3]})
 	if err != nil {
