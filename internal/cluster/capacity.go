@@ -45,12 +45,17 @@ func (s *Settings) unlessIdle(limit int) int {
 
 // mostAwake returns how many routes can be awake at a time, or 0 if this machine cannot tell.
 func (m *machine) mostAwake() int {
+	size, _ := m.shiftLimits()
+	return min(m.mostShifts()*size, cmp.Or(m.routesThatFit(), math.MaxInt))
+}
+
+// mostShifts returns how many crews the launchers have room for beside the catalog's, or 0 if this machine cannot tell.
+func (m *machine) mostShifts() int {
 	workers := m.clusterWorkers()
 	if workers == 0 {
 		return 0
 	}
-	crews := max((workers-group.Catalog.Size())/m.Replicas, 1)
-	return min(crews*m.lonePacking().Most, cmp.Or(m.routesThatFit(), math.MaxInt))
+	return max((workers-group.Catalog.Size())/m.Replicas, 1)
 }
 
 // cores returns how many this machine has.

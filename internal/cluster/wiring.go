@@ -155,7 +155,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 			Riders: !m.hasOutsideStore(), Restored: m.restored,
 		}
 		if m.IdleAfter > 0 {
-			cfg.IdleAfter, cfg.MostAwake = m.IdleAfter, m.mostAwake()
+			cfg.IdleAfter, cfg.MostAwake, cfg.MostShifts = m.IdleAfter, m.mostAwake(), m.mostShifts()
 			cfg.CrewSize, cfg.CrewCalls = m.shiftLimits()
 		}
 		return child, keeperConfig{cfg.At(keeperserver.Site{}), len(m.Functions) > 0, m.control()}

@@ -72,10 +72,11 @@ type Options struct {
 	ShardZones []string
 
 	// IdleAfter, unless 0, is how long a group may go without a call before it sleeps: see sleep.go. The rest count only with it.
-	IdleAfter time.Duration
-	CrewSize  int     // the most groups in a shift
-	CrewCalls float64 // the calls a second at which a shift is split
-	MostAwake int     // groups; 0 for as many as a keeper can look after
+	IdleAfter  time.Duration
+	CrewSize   int     // the most groups in a shift
+	CrewCalls  float64 // the calls a second at which a shift is split
+	MostAwake  int     // groups; 0 for as many as a keeper can look after
+	MostShifts int     // that the launchers have room for; 0 if that is not known
 
 	Loop     *loop.Loop
 	Shards   store.Shards      // answers on Loop

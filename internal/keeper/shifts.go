@@ -64,11 +64,20 @@ func (k *Keeper) shiftFor(g group.Group, round bool) *crew {
 		share = busyShare
 	}
 	c := k.shiftWithRoom(g, func(c *crew) bool { return c.forRounds == round && c.rate < share*k.opt.CrewCalls })
+	if c == nil && !k.roomForShift() {
+		c = k.shiftWithRoom(g, func(*crew) bool { return true })
+	}
 	if c == nil {
 		c = k.openShift()
 		c.forRounds = round
 	}
 	return c
+}
+
+// roomForShift reports whether another could have workers. Otherwise its groups would be down until some shift had ended.
+func (k *Keeper) roomForShift() bool {
+	//guard:no-shift-is-opened-that-has-no-room true
+	return k.opt.MostShifts == 0 || len(k.shifts()) < k.opt.MostShifts
 }
 
 // shiftWithRoom returns a shift that is fit for a group, or nil. The best calls the group's
@@ -222,7 +231,7 @@ func (k *Keeper) split(c *crew) {
 	to := c.relief
 	switch {
 	case !c.mayShrink(0):
-	case to == nil && (c.rate < k.opt.CrewCalls || k.loop.Now() < c.splitAgain):
+	case to == nil && (c.rate < k.opt.CrewCalls || k.loop.Now() < c.splitAgain || !k.roomForShift()):
 	case to == nil:
 		quietest := slices.MinFunc(c.groups, byRate)
 		if c.rate-slices.MaxFunc(c.groups, byRate).rate >= k.opt.CrewCalls/4 && k.leaderOfSound(quietest) != nil {

@@ -58,10 +58,11 @@ type Config struct {
 	Up        string        `json:"up,omitempty"`         // host:port that serves RoomPath, under LauncherSecurity
 
 	// See keeper.Options.
-	IdleAfter time.Duration `json:"idle_after,omitempty"`
-	CrewSize  int           `json:"crew_size,omitempty"`
-	CrewCalls float64       `json:"crew_calls,omitempty"`
-	MostAwake int           `json:"most_awake,omitempty"`
+	IdleAfter  time.Duration `json:"idle_after,omitempty"`
+	CrewSize   int           `json:"crew_size,omitempty"`
+	CrewCalls  float64       `json:"crew_calls,omitempty"`
+	MostAwake  int           `json:"most_awake,omitempty"`
+	MostShifts int           `json:"most_shifts,omitempty"`
 
 	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
 	Restored int64 `json:"restored,omitempty"`
@@ -125,7 +126,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
 			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Cluster: cfg.Store.Cluster, ShardZones: cfg.ShardZones,
-			IdleAfter: cfg.IdleAfter, CrewSize: cfg.CrewSize, CrewCalls: cfg.CrewCalls, MostAwake: cfg.MostAwake,
+			IdleAfter: cfg.IdleAfter, CrewSize: cfg.CrewSize, CrewCalls: cfg.CrewCalls, MostAwake: cfg.MostAwake, MostShifts: cfg.MostShifts,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Multi: p.runner.Multi(shards), Mail: post, Listen: p.listen, Registry: p.readRegistry,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload, post}, Elastic: !machines,
 			Logger: logger,

@@ -29,6 +29,7 @@ type plan struct {
 	cache          int           // see worker.Config
 	idleAfter      time.Duration // see keeper.Options
 	crewCalls      float64       // likewise
+	mostShifts     int           // likewise
 	mostAwake      int           // likewise
 
 	lifetime, coldStart time.Duration

@@ -3,6 +3,11 @@ package guards
 // The guards of routes that sleep.
 var sleepGuards = []guard{
 	{
+		name:    "no-shift-is-opened-that-has-no-room",
+		test:    test{"internal/verify/sim", "TestSleepersShareAShiftWhereThereIsRoomForNoOther"},
+		symptom: `a sleeper's record has rejoined|has no answer`,
+	},
+	{
 		name:    "sleeper-is-woken-for-a-record-that-is-behind",
 		test:    test{"internal/verify/sim", "TestASleepersRecordCatchesUpAfterItsShardWasCutOff"},
 		symptom: `the name has left the record that was behind`,
