@@ -1,30 +1,51 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// The first route is busy enough to be split, and a restarted shard calls for the rounds. Each would have a shift of its own.
-func TestSleepersShareAShiftWhereThereIsRoomForNoOther(t *testing.T) {
-	withSleepers(t, 3, func(p *plan) { p.mostShifts, p.crewCalls = 1, 1 }, func(d dormitory) {
+// atFullLaunchers runs a test while the first route's shift has every worker. That is busy enough
+// to be split, and a restarted shard calls for the rounds. Each would take another shift.
+func atFullLaunchers(t *testing.T, mostShifts int, test func(dormitory)) {
+	withSleepers(t, 3, func(p *plan) { p.mostShifts, p.crewCalls = mostShifts, 1 }, func(d dormitory) {
 		d.mostWorkers = 5
 		var keepBusy func()
-		busy := true
 		keepBusy = func() {
-			if busy {
+			if d.mostWorkers > 0 {
 				d.begin(d.r.operation("s1", readOfSeats), d.gateways[1], func() { d.after(300*ms, keepBusy) })
 			}
 		}
 		keepBusy()
 		d.runFor(recovery, nil)
 		d.reboot(d.shards[2])
+		test(d)
+		d.mostWorkers = 0
+		d.fallAsleep()
+	})
+}
+
+func TestSleepersShareAShiftWhereThereIsRoomForNoOther(t *testing.T) {
+	atFullLaunchers(t, 1, func(d dormitory) {
 		d.demand("a sleeper's record has rejoined", 2*recovery, d.routes[2].member(3).trusted)
 		for range 20 {
 			d.holdEverywhere(1500 * ms)
 			d.runFor(time.Second, nil)
 		}
-		busy = false
-		d.fallAsleep()
+	})
+}
+
+func TestSleepersShareAShiftWhereTheRoomIsNotKnown(t *testing.T) {
+	atFullLaunchers(t, 0, func(d dormitory) {
+		err := errors.New("a sleeper does not wake")
+		op := d.routes[2].operation("s1", hold)
+		d.begin(op, d.gateways[0], func() {})
+		if d.runFor(recovery, func() bool { return op.answered }) {
+			err = nil
+		}
+		knownissue.Expect(t, "A341", "does not wake", err)
 	})
 }
