@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/api/apitest"
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
@@ -164,12 +166,18 @@ func TestAHandlerAnswersByItself(t *testing.T) {
 	})
 }
 
-// The watcher reads nothing until the end, so it has no room for most of what it is offered.
+// The watcher is offered nothing until the log is longer than its window, and reads nothing until it has declined a page.
 func TestAWatcherGoesOnAfterThePagesThatItHasTaken(t *testing.T) {
 	b := backendOf(ledgertest.New("r"))
-	var taken, declined atomic.Int64
+	var taken atomic.Int64
+	written, offer := context.WithCancel(t.Context())
+	declined, decline := context.WithCancel(t.Context())
 	b.Dispatch = func(g group.Group, r mail.Request, done func(state.Outcome, error)) {
 		go func() {
+			if r.Take != nil && declined.Err() == nil {
+				<-written.Done()
+				r.Verb = mail.History // which never says that the watcher is behind
+			}
 			for r.Limit = 1; ; taken.Add(1) {
 				o, err := b.Courier.Do(t.Context(), g, r)
 				if r.Take == nil || err != nil || state.IsEmptyPage(o.Answer) {
@@ -177,7 +185,7 @@ func TestAWatcherGoesOnAfterThePagesThatItHasTaken(t *testing.T) {
 					return
 				}
 				if !r.Take(o) {
-					declined.Add(1)
+					decline()
 					done(state.Outcome{Status: state.Behind}, nil)
 					return
 				}
@@ -187,9 +195,16 @@ func TestAWatcherGoesOnAfterThePagesThatItHasTaken(t *testing.T) {
 	}
 	c := newCaller(t, New(Bookings, b, auth.Security{}, Limits{}), true)
 	c.Client.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 4 << 10}
-	next, writes := watching(t, c, "log"), 0
-	for ; writes < 100 || declined.Load() == 0; writes++ {
-		c.Expect(fmt.Sprintf(`PUT sailings/s%d k {"seats":5}`, writes), 201, "")
+	const writes = 100
+	next := watching(t, c, "log")
+	for n := range writes {
+		c.Expect(fmt.Sprintf(`PUT sailings/s%d k {"seats":5}`, n), 201, "")
+	}
+	offer()
+	select {
+	case <-declined.Done():
+	case <-time.After(time.Minute):
+		t.Fatal("no page was declined")
 	}
 	for n := range writes {
 		if id, _ := next(); id != fmt.Sprint(n+1) {
