@@ -18,7 +18,7 @@ const (
 	partOverhead = 48 // about what a part's claim and framing take
 
 	// Each call has a delay of its own, so the fastest of a few copies cuts the store's tail. A frame
-	// rides in this many calls that leave anyway. If it is still unanswered, it goes again at growing intervals.
+	// rides in up to this many calls that leave anyway. If it is still unanswered, it goes again at growing intervals.
 	maxRides      = 3
 	firstRepeat   = 18 * time.Millisecond
 	hurriedRepeat = 12 * time.Millisecond // in place of that
@@ -257,7 +257,7 @@ func (q *Queue) board(f *frame, mayCall bool) (boarded, called bool) {
 // addCopies adds the frames that ride, and those that are overdue. It makes one more call at most, so
 // a worker with more to write than its calls hold adds little to that.
 func (q *Queue) addCopies(now time.Duration) {
-	mayCall := true
+	mayCall, rides := true, q.cfg.Scheduler.rides()
 	for i, f := range slices.Backward(q.unanswered) {
 		needed, room := f.needed()
 		if !needed {
@@ -266,7 +266,7 @@ func (q *Queue) addCopies(now time.Duration) {
 		}
 		room = room && f.out < maxCopies && f.out*f.size < maxCopyBytes
 		overdue := now >= f.due
-		if room && (overdue || q.cfg.Riders && f.kind == logs && f.copies <= maxRides) {
+		if room && (overdue || q.cfg.Riders && f.kind == logs && f.copies <= rides) {
 			boarded, called := q.board(f, overdue && mayCall)
 			if mayCall = mayCall && !called; !boarded {
 				continue
@@ -317,7 +317,9 @@ func (q *Queue) dial(frames []*frame) {
 	for i, f := range frames {
 		f.copies++
 		f.out++
-		sent[i] = &f.Frame
+		if sent[i] = &f.Frame; f.kind == logs {
+			q.cfg.Scheduler.noteFrame(f.size)
+		}
 	}
 	if q.cfg.Multi == nil {
 		w := sent[0].Writes[0]

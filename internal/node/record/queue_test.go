@@ -192,3 +192,26 @@ func TestAFramesMemoryIsUsedAgainOnlyAfterItsLastCall(t *testing.T) {
 		t.Error("the memory is not used again")
 	}
 }
+
+// With three rides each, the larger frames would take all of the link.
+func TestRidersLeaveTheLinkRoomForFetches(t *testing.T) {
+	for size, want := range map[int]int{2000: 1 + maxRides, 15_000: 2} {
+		c := newCounter(t, true)
+		scheduler := NewScheduler(c.loop, 0)
+		c.queue.cfg.Scheduler = scheduler
+		copies := 0
+		for ms := range 1000 {
+			log := c.log("x")
+			log.size = size
+			c.loop.Turn(time.Duration(ms)*time.Millisecond, 0, log.feed.Ready, func() {
+				if ms >= 5 {
+					c.done[ms-5](make([]store.Verdicts, 1+maxRides))
+				}
+			})
+			copies += strings.Count(c.calls[ms], "x")
+		}
+		if (copies+10)/1000 != want || !scheduler.Spare() {
+			t.Errorf("1,000 frames of %d bytes went %d times, and there is bandwidth to spare: %v", size, copies, scheduler.Spare())
+		}
+	}
+}

@@ -28,6 +28,9 @@ const (
 	// utilization is the share of the bandwidth that a Scheduler fills. The rest keeps
 	// the network's queue short.
 	utilization = 0.8
+	// logShare is how much of that the logs' frames may take before they lose rides, one for each rideDebt beyond it.
+	logShare = 0.6
+	rideDebt = 25 * time.Millisecond
 
 	// These are amounts of data, each given as the time that it takes to move.
 	burst      = 20 * time.Millisecond  // may be asked for ahead of the rate
@@ -57,6 +60,7 @@ type Scheduler struct {
 	timer *loop.Timer
 
 	busyUntil time.Duration // when all that has been asked for will have moved, at the rate
+	logsUntil time.Duration // likewise for the logs' frames, at their share of it
 	reading   int           // bytes of scheduled reads that are on their way
 	queues    [priorities]queue
 	ahead     int // by how many bytes calls have been served more than background work
@@ -134,6 +138,25 @@ func (s *Scheduler) Charge(bytes int) {
 	now := s.loop.Now()
 	cost := time.Duration(float64(bytes) / s.rate * float64(time.Second))
 	s.busyUntil = min(max(s.busyUntil, now)+cost, now+maxDebt)
+}
+
+// noteFrame counts a copy of a frame against the logs' share. It has been charged too.
+func (s *Scheduler) noteFrame(bytes int) {
+	if s == nil {
+		return
+	}
+	now := s.loop.Now()
+	cost := time.Duration(float64(bytes) / (logShare * s.rate) * float64(time.Second))
+	s.logsUntil = min(max(s.logsUntil, now)+cost, now+(maxRides+1)*rideDebt)
+}
+
+// rides returns in how many calls a frame may ride. A ride gains a millisecond or two, but riders
+// that fill the link keep customers' fetches waiting for all of maxDebt. See journal/long-run.md.
+func (s *Scheduler) rides() int {
+	if s == nil {
+		return maxRides
+	}
+	return maxRides - int(max(s.logsUntil-s.loop.Now(), 0)/rideDebt)
 }
 
 // dispatch starts the reads whose turn has come. One may always be on its way, so
