@@ -2,9 +2,10 @@
 
 [The peak](the-peak.md) had a write p99 of 47 ms over 130 s, and 211 over ten minutes. The long run took 7.9 GB, wrote 106 GB, and was worst in its first half. Nobody had traced it.
 
-SUMMARY
+**The worst minutes of a traced run were those in which the VM's host took cores away.** Memory now stays under 6 GB. **The goals for waits and cores are still missed:** the one valid run had a p99 of 72 ms, on 21.4 cores.
+Bursts decide that, as a queue for cores. [One more cause](#riders-filled-the-link) was found in that run, and its fix has been timed only in simulation.
 
-The runs were `scripts/peak.sh peak --seed 7` on 32-core AMD EPYC VMs, after 56 GB of their memory had been written once. Every process reported counters each second, beside the kernel's.
+The runs were as `scripts/peak.sh peak --seed 7 --duration 590s` on 32-core AMD EPYC VMs, after 56 GB of their memory had been written once. Every process reported counters each second, beside the kernel's.
 That instrument was a trial's, and is not in the history. Waits are in ms.
 
 ## The first trace
@@ -100,10 +101,65 @@ We did not start a call's delay from the kernel's time of its arrival. That woul
 | entries share chunks, and an index's keys one object | fewer objects to mark. Not timed apart |
 | blocks on probation get an eighth of the cache, for a quarter | the cache is 8 MB smaller at 500 nodes, and holds as much state |
 
-SECOND
+## The second trace
+
+This had all of the above, and also three crews for four, and turns of 0.5 ms. Seven trial switches were each on for half of the time, and [some did harm](#settings).
+It was valid, by 0.1 ms, and no answer was wrong. The host took 0.2 cores on average, nearly all in the first two minutes. Reading back and checking took 42 s.
+
+| | the first trace | the second |
+|---|---|---|
+| write p50, p99, p99.9 | | 20.6, 72, 199 |
+| write p99 of each 30 s with no cores stolen | 50 to 83 | 50 to 138 |
+| cores | | 21.4, of which workers 10.4 and shards 3.5 |
+| memory at most | 7.7 GB | **5.7 GB** |
+| the workers', from the second minute | 4.8 to 5.4 | 3.6 to 3.9, at as many collections a second |
+| the shards', first and last | 0.57, 1.19 | 0.45, 0.59 |
+| the cleaner's copies in the last three minutes, MB/s | 10 to 16 | 1.7 |
+| kept on disk, for each byte of the routes | 7.7 | 7.0 |
+| written to disk, MB/s in the ninth minute | 190 | 189, which now includes the generator's history |
+| a frame's mean wait, with no cores stolen | 9.8 | 9.2 |
+
+**A shard's processor time did not fall.** Shorter turns and the switches made 70% more calls, which may have taken what was saved.
+Memory still grows by 0.15 GB in ten minutes, for the index of 30 GB. It stops only when history expires.
+
+A calm second had a p99 of 33 to 45 ms, and a burst's 55 to 115. Workers spent 6% of their time in cycles of over 4 ms. A quarter of that was during collections, and for over half of the rest they were not running at all.
+Flushes and merges were about 1% of it. With three crews there are fewer caches, so by the end writes missed nearly twice as often as with four.
+
+### Settings
+
+Each switch was drawn anew every 3 s. These are their effects on calm seconds with no cores stolen, by regression. The noise is about 0.3 ms at p50, 2 at p99 and 0.06 cores. Bursts were too few to tell.
+
+| switch | write p50 | p99 | a frame | workers' and shards' cores | kept |
+|---|--:|--:|--:|--:|---|
+| look-ups ask a second shard sooner | -0.2 | -1.8 | | -0.06 | yes: a sixth fewer slow refunds |
+| six rides, for three | +0.5 | **+6.3** | +0.1 | +0.04 | no |
+| a second call each turn, with the two newest frames | -0.3 | +1.5 | -0.8 | +0.21 | no |
+| twelve writes of a log under way, for six | 0.0 | +0.3 | 0.0 | 0.00 | no |
+| a worker's collector gets two cores, for four | -0.3 | +1.0 | -0.1 | -0.09 | no |
+| shards tick every 0.25 ms, for 0.5 | +0.3 | +1.3 | -0.2 | +0.15 | no |
+| calls take effect every 8 ms where they can, for 4 | -0.6 | 0.0 | -0.1 | -0.16 | no: bursts leaned the other way. It deserves another run |
+
+In the first trace, a rest between rounds of small tables saved shards 0.11 cores, and was kept. Calls that take effect every 2 ms cost them 0.21.
+
+### Riders filled the link
+
+Six rides made no frame quicker, and half as many refunds again slow. Some seconds had a p99 of 150 to 240 ms with no election, no long turn and no late generator.
+That suggested the worker's [scheduler](../internal/node/record/scheduler.go), where riders go at once and their bytes hold up fetches, by up to 250 ms. Three rides would fill the link too, for the crew with the busiest routes in a burst (calculated).
+
+So frames now lose rides as they take more than 60% of the scheduler's rate. This is `BenchmarkOldBookings`, changed to 20,000 holds a second on one crew of 200 routes, for 3 s:
+
+| | p99 of a hold | of a refund | of an old read |
+|---|--:|--:|--:|
+| caches of 2 MB, always three rides | 16 | 411 | 712 |
+| **and with fewer as the link fills** | 18 | 31 | 40 |
+| caches of 8 MB, always three rides | 16 | 16 | 60 |
+| **and with fewer** | 18 | 18 | 27 |
+
+At 12,000 a second it changed nothing. **It has not been run on the whole peak.**
 
 ## Wrong guesses
 
 - *The long run was slow because it was long.* Its first half was the slower, which should have told us.
 - *Merges grow with the tree.* They took 0.03 cores at first, and 0.05 at the end.
+- *More copies of a frame can only cut its tail.* They share a link with everything else.
 - *Memory leaks in the workers.* Only the shards' grew.
