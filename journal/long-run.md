@@ -146,16 +146,17 @@ In the first trace, a rest between rounds of small tables saved shards 0.11 core
 Six rides made no frame quicker, and half as many refunds again slow. Some seconds had a p99 of 150 to 240 ms with no election, no long turn and no late generator.
 That suggested the worker's [scheduler](../internal/node/record/scheduler.go), where riders go at once and their bytes hold up fetches, by up to 250 ms. Three rides would fill the link too, for the crew with the busiest routes in a burst (calculated).
 
-So frames now lose rides as they take more than 60% of the scheduler's rate. This is `BenchmarkOldBookings`, changed to 20,000 holds a second on one crew of 200 routes, for 3 s:
+So frames now lose rides as they take more than 70% of the scheduler's rate. This is `BenchmarkOldBookings`, changed to 20,000 holds a second on one crew of 200 routes, for 3 s:
 
 | | p99 of a hold | of a refund | of an old read |
 |---|--:|--:|--:|
 | caches of 2 MB, always three rides | 16 | 411 | 712 |
-| **and with fewer as the link fills** | 18 | 31 | 40 |
+| with fewer beyond 60% | 18 | 31 | 40 |
+| **with fewer beyond 70%** | 17 | 33 | 46 |
 | caches of 8 MB, always three rides | 16 | 16 | 60 |
-| **and with fewer** | 18 | 18 | 27 |
+| with fewer beyond 60% | 18 | 18 | 27 |
 
-At 12,000 a second it changed nothing. **It has not been run on the whole peak.**
+At 12,000 a second even 60% changed nothing. **It has not been run on the whole peak.**
 
 ## Wrong guesses
 

@@ -29,7 +29,7 @@ const (
 	// the network's queue short.
 	utilization = 0.8
 	// logShare is how much of that the logs' frames may take before they lose rides, one for each rideDebt beyond it.
-	logShare = 0.6
+	logShare = 0.7
 	rideDebt = 25 * time.Millisecond
 
 	// These are amounts of data, each given as the time that it takes to move.
