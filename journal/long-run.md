@@ -71,7 +71,7 @@ A shard's profile is flat. Sockets and their buffers take 20%, starting calls 13
 | **lost:** fetch the likely blocks of history, and do without their index | 19, 37, 57 | 18, 35, 53 | 1.8 |
 | a look-up asks a second shard after 3 ms for state and 8 for history, not 15 | 19, 32, 49 | 18, 32, 46 | 2.2 |
 
-A read used to be evaluated again after the fetch. It then saw newer entries, and waited for their commit too.
+The change that lost was removed after the last row. A read used to be evaluated again after the fetch. It then saw newer entries, and waited for their commit too.
 With one route much busier, so that most refunds missed, a like change of patience took their p99 from 59 to 42. Outside stores bill for calls, and keep the 15 ms.
 
 ### Small tables that die soon
