@@ -73,6 +73,7 @@ func (p *process) WriteFrames(shard int, frames []*store.Frame, done func([]stor
 	for i, f := range frames {
 		if f.Sent == nil {
 			f.Sent = make([]*error, len(f.Writes))
+			f.Encoded = []byte{} // so that its memory is used again, as with a real client
 		}
 		all[i] = make(store.Verdicts, len(f.Writes))
 		landed := f.Sent.([]*error)
