@@ -77,6 +77,33 @@ These were found by reading, and none had been seen to fail.
 | A server that was not listed, since its machine answered late, passed for restarted | The test waits until it is listed, and then compares |
 | Machines were stopped before all had heard that a drained one was gone | The test waits for each |
 
+A second reviewer checked these four mends. Each adds a wait, and keeps its faults and its comparisons.
+
+## Since sleep, cues, tokens and series of backups
+
+Another reviewer read each change to a test, a sample or the generator since `71ba4439`. No test's name has gone, no guard was dropped, and no limit was loosened.
+Samples of stored formats were only added to. Those of letters and frames were made anew, which an unreleased protocol allows.
+
+| Change | Why it is as strict |
+|---|---|
+| The test of the longest entries has 1,024 routes, which is no longer two pages' worth | It always had 1,024. It fails if a page's limit in bytes is taken out |
+| `--routes 1000000 --lambda f` was accepted, and 250,001 is refused | That is the new limit, which the changelog gives |
+| The guard of a walk's files names a unit test | The symptom is the same, and now comes by construction. The random crashes still run, with the same calls |
+| The simulator lets a sleeper's note be rewritten | Only that one key is exempt, and no table has it |
+| The simulator counts a write's cues as a round of clocks | Such rounds are left out of the capacity that busy tests are given. Otherwise cues would have raised it |
+| Stories that bar the peers' mail also bar cued times | They would otherwise have let some through |
+| Chaos takes a sleeping route for whole | No route sleeps without `--idle-after`, or with a record that is rejoining. A guard shows the second |
+| The template's test of roles is for DynamoDB only | A new test demands that the stack on disks has no such policy |
+| Two tests of the live page give `--demo` | A new one demands that it books nothing without |
+| A290's and A340's tests no longer expect a failure | They demand what they used to miss |
+
+The generator's traffic is the same, and it counts each wait as before. Four things in it do bear on figures:
+
+- **It collects its garbage [more rarely](turns.md#the-generators-collections).** Its own lateness is part of each wait, so that can lower p99 with no gain in Mayfly. Mind this beside older figures.
+- **Its followers leave a gateway that stays slow,** by the Go client's own rule. Another client's would not.
+- The steady phase before a machine's fault lasts 15 s at most, so the p99 that the fault is compared with is noisier.
+- A phase at under a tenth of the rate is valid with no call.
+
 ## Left as it is
 
 The mailbox server [gives NATS its listener](../mailbox/mailserver/port.go) through a private field, as it did before `cb00b65`. That is what limits strangers on its port.

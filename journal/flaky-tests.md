@@ -26,3 +26,17 @@ Only the first was then staged on purpose. The others' causes are read from thei
 With 16 clusters on five cores, or a disk that stalled for 40 s, ten more tests ran out of time. We changed none of those. So that much starvation tells little.
 
 **Wrong guess.** We blamed the first on a restarted keeper that would not know the old crews. It does. Two machines had each logged a repacking, half a second apart.
+
+## The tests of sleep, tokens and series
+
+Their authors had run them, and they had passed. A reviewer read those that use real time, repeated them side by side on four busy cores, and ran each new guard twice.
+
+| test | cause | mend |
+|---|---|---|
+| `TestASleepersDamagedRecordIsRepaired` failed two runs in six | It waited for a line in the log. In 4 of 16 further runs the piece was repaired with no such line. By the code, a node finds the loss as it tidies up to sleep, and leaves before the store has answered. | It reads the piece back, and compares its bytes. |
+| `TestAWatcherGoesOnAfterThePagesThatItHasTaken` hung once | It wrote until the watcher declined a page. One that lagged filled its window from the history, and was offered none. | Pages are offered only once the log is longer than the window. It passed 330 runs, and fails if a taken page does not move the watcher on. |
+| `TestThePageSaysWhatIsDownAndWhy`, by reading | It killed a shard once the page said that all was well, which a bare majority is. | It waits for every node. |
+| the guard `sleepers-note-holds-only-for-its-own-log`, always | A newer rule woke the route first. | Its test also runs with no record behind. |
+
+**Wrong guess.** We took the first for a table that had become garbage. The snapshot had not moved in any run.
+Twelve runs under the race detector did not show the second. It took some tens without it, with `-cpu 1,2,16`.
