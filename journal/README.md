@@ -104,6 +104,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [watchdog.md](watchdog.md) | restarting an `up` that hangs |
 | [safe-to-stop.md](safe-to-stop.md) | saying whether a machine or a disk can be spared |
 | [telling-an-outage.md](telling-an-outage.md) | paging without traffic; a status that names the cause |
+| [many-routes.md](many-routes.md) | 100,000 routes: the list in pages, what else grew with them, and waking a crowd |
 | [how-many-routes.md](how-many-routes.md) | refusing more routes than the machines can run |
 | [guards.md](guards.md) | guards that let code move |
 | [quick-tests.md](quick-tests.md) | `make quick`, and CI in parts |
