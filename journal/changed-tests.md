@@ -92,7 +92,7 @@ Samples of stored formats were only added to. Those of letters and frames were m
 | The simulator lets a sleeper's note be rewritten | Only that one key is exempt, and no table has it |
 | The simulator counts a write's cues as a round of clocks | Such rounds are left out of the capacity that busy tests are given. Otherwise cues would have raised it |
 | Stories that bar the peers' mail also bar cued times | They would otherwise have let some through |
-| Chaos takes a sleeping route for whole | No route sleeps without `--idle-after`, or with a record that is rejoining. A guard shows the second |
+| Chaos takes a sleeping route for whole | No route sleeps without `--idle-after`, so the older runs are the same. With it, a sleeper may pass before its keeper has checked it. Only the simulator demands that each of its records rejoins |
 | The template's test of roles is for DynamoDB only | A new test demands that the stack on disks has no such policy |
 | Two tests of the live page give `--demo` | A new one demands that it books nothing without |
 | A290's and A340's tests no longer expect a failure | They demand what they used to miss |
