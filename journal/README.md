@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers and commits,
 why one won, and what we got wrong. Start with the first. [The bugs](#bugs) since `52f117e` have a file each.
+Its authors are models, and so is every tester and reviewer that it names.
 
 | file | decision |
 |---|---|
@@ -86,6 +87,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [one-protocol.md](one-protocol.md) | one protocol number, in place of allowances for older programs |
 | [ledger-version-1.md](ledger-version-1.md) | raising every route past version 1 of the ledger |
 | [clock-leaps.md](clock-leaps.md) | a leap of the clock that nothing confirms expires no hold |
+| [freed-bytes.md](freed-bytes.md) | deleted values leave a shard's files |
 | [erasure.md](erasure.md) | when a retired sailing's details are gone |
 | [endpoints.md](endpoints.md) | a gateway for any application |
 | [outside-services.md](outside-services.md) | asking again when NATS, a name server or DynamoDB refuses or stalls |
@@ -113,6 +115,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [manual.md](manual.md) | a page for each task; what following them found |
 | [a-new-users-trial.md](a-new-users-trial.md) | what a new user found in the manual, streams and own machines, and what held under faults |
 | [changed-tests.md](changed-tests.md) | an independent check of every test that changed since `cb00b65`, and where each lost scenario lives |
+| [since-cb00b65.md](since-cb00b65.md) | what became of each known issue of `cb00b65`; its data and programs on the new code |
 | [admitted-limits.md](admitted-limits.md) | trials of the limits that the documents had admitted |
 | [bugs.md](bugs.md) | every bug that a test found up to `52f117e`, and the test that now guards it |
 

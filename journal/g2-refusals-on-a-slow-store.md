@@ -32,5 +32,5 @@ A lasting queue is worse than four seconds of 429s, so we took both out. Only th
 **Cost.** In the model, under three times the load on a store of 200 ms, p99 rises from 0.6 to about 1 s. On a store of 500 ms it rises from 1.0 to about 3 s, with three times the answers. On a normal store nothing changes.
 
 **Test.** In `gateway`: `TestASlowStoreIsNoLastingOverload`, `TestALateNetworkIsNotOverload`, `TestADelayThatWasTakenForOverloadIsSoonFoundOut` and `TestAStallDoesNotEndTheShedding`.
-`TestAStoreThatKeepsSlowingOnlyMakesCallsWait` is expected to fail.
+`TestAStoreThatKeepsSlowingOnlyMakesCallsWait` now passes.
 On a real cluster the first case now refuses 1,731 calls within three seconds, and none in the ten slow seconds after.

@@ -11,6 +11,6 @@ With `--cluster-id` it never does, so give that from the second start on.
 
 A second reader checked this. It rests on two things that we keep by choice: `up` founds a lone machine's cluster unasked, and leaves no mark outside its data folder.
 
-**Test.** `e2e.TestALoneMachinesWholeFolderIsMissing`, which is expected to fail.
+**Test.** `e2e.TestALoneMachinesWholeFolderIsMissing`, which was expected to fail.
 
 **Closed.** A lone machine now founds a cluster only after `mayfly init --data`, or a restore, and `up` refuses a folder that is missing or empty. A mistaken `init` remains possible. Test: `e2e.TestALoneMachinesWholeFolderIsMissing`. See [A restore makes a new cluster](new-cluster.md).

@@ -18,7 +18,7 @@ and an accepted loss gave up five entries of ten that a memo had (`provision.Tes
 No other way to keep the log short is safe. To store only its first 4 MB is [A47](a47-a-memo-was-taken-in-part.md), which lost writes. To drop its start takes a later snapshot, whose tables may have gone with the lost disk,
 and only a leader can make a new one, which is elected with that log. To store it in a form that the older program cannot read has that one give the record up as damaged.
 
-**Test.** `wal.TestAnOlderProgramRewritesALongLog` is expected to fail. It stands in for that program with a writer that makes no parts.
+**Test.** `wal.TestAnOlderProgramRewritesALongLog` was expected to fail. It stands in for that program with a writer that makes no parts.
 
 ## Closed
 

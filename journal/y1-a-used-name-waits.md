@@ -20,6 +20,6 @@ An older eraser leaves no date, so that wait is of no use. But its work shows on
 **Cost.** A deleted route leaves one counter on every shard, for good. Its deletion takes four more store calls in a row, and waits one timeout more if any shard of the cluster is silent.
 
 **Test.** `steward.TestAUsedNameIsCreatedWhileItsOldShardsAreDown`, `steward.TestALifeIsDatedAfterOneWhoseShardsAreAllDown`, `e2e.TestARouteIsMadeAgainWhileItsOldShardIsDown`, and a guard.
-`steward.TestANameThatAnOlderProgramDeletedIsCreatedWhileItsOldShardsAreDown` is expected to fail.
+`steward.TestANameThatAnOlderProgramDeletedIsCreatedWhileItsOldShardsAreDown` was expected to fail.
 
 **Closed** by [a catalog that only advances](catalog-only-advances.md). The eraser gives the date to the catalog, so the next life reads it from the entry. For a deletion that `cb00b65` stored, it reads those old records that answer, and waits for none. See `steward.TestANameThatAnOlderProgramDeletedIsCreatedWhileItsOldShardsAreDown`.

@@ -28,7 +28,7 @@ To have the keeper start no successors meanwhile is not built.
 A shard that falls silent after the first ends the call with the earlier batches accepted. The command waits an hour for an admin port that hangs, unless it is interrupted. An older program's command still gives up after two minutes.
 
 **Test.** `provision.TestTheLossOfManyRoutesIsInspectedOnASlowStore`, `admin.TestTheLossOfManyRoutesIsAcceptedOnASlowStore`, `admin.TestAnAcceptanceGoesOnWhileEachTryGetsARouteThrough`, `provision.TestALongRecordIsReadWhole`, and two guards.
-`admin.TestALossIsAcceptedOnASlowStoreWhileItsWorkerIsReplaced` is expected to fail. It stands in for the successors with claims at a fixed pace.
+`admin.TestALossIsAcceptedOnASlowStoreWhileItsWorkerIsReplaced` was expected to fail. It stands in for the successors with claims at a fixed pace.
 The shards in V21's test now count bytes too, and show every record as long.
 
 **Closed** by [successions](predecessors.md). No bid beats the one that closes a record, and no worker bids for the successor's until it is live. The admin port's batches and tries are gone.

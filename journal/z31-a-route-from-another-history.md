@@ -17,6 +17,6 @@
 
 A mark that names its leap, and is heeded only in the catalog's own answers, would tell the histories apart, but not which is wanted. It is a new format, which older programs would copy and reinstate, and clients would have to drop entries that they have already taken.
 
-**Test.** `catalog.TestADiskFromAHistoryThatWasGivenUpAddsNoGroup` is expected to fail.
+**Test.** `catalog.TestADiskFromAHistoryThatWasGivenUpAddsNoGroup` was expected to fail.
 
 **Closed** by [a catalog that only advances](catalog-only-advances.md). Nothing is written back from a copy, and a client drops what it took from one when the catalog answers. The two tests now have different scenes: a disk counts at a founding, and not afterwards. See `catalog.TestADiskFromAHistoryThatWasGivenUpChangesNoGroup` and `catalog.TestARouteThatOnlyOneDiskListsKeepsItsName`.

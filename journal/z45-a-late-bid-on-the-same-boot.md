@@ -14,6 +14,6 @@ and the arrival of its bids. Meanwhile the catalog's disks go back, and their lo
 - Bid only where the shard's copy lists the deletion, so that an acceptance must find it. A full disk takes no copy, and deleting is how room is made: [Y2](y2-no-room-for-a-date.md) would be back.
 - Have the acceptance claim every route's records, and the eraser bid by comparison. That is a new call for every store, which older shards lack, and it replaces the workers of routes that lost nothing.
 
-**Test.** `server.TestABidThatIsHeldUpSparesAGroupWhoseShardsRanOn` is expected to fail.
+**Test.** `server.TestABidThatIsHeldUpSparesAGroupWhoseShardsRanOn` was expected to fail.
 
 **Closed** by [a catalog that only advances](catalog-only-advances.md). A catalog no longer forgets a deletion. It goes back only in a new cluster, all of whose shards have new boots, and the eraser's bids name the old ones. `steward.TestAnEraserThatIsHeldUpSparesAGroupThatOutlivesItsCatalog` holds the eraser up before each of its calls.

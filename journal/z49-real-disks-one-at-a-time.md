@@ -16,6 +16,6 @@
 
 The runbook now says to stop every `up` before the real disks are put back.
 
-**Test.** `catalog.TestRealDisksThatReturnOneAtATimeKeepTheirGroupListed` is expected to fail.
+**Test.** `catalog.TestRealDisksThatReturnOneAtATimeKeepTheirGroupListed` was expected to fail.
 
 **Closed** by [a catalog that only advances](catalog-only-advances.md). A route's loss now makes a new group, and the real records stay listed as its predecessor's. The catalog's loss makes a new cluster, which refuses the real disks unchanged. See `steward.TestALossThatWasAcceptedByMistakeIsUndone`.

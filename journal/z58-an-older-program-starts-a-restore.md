@@ -11,6 +11,6 @@ So the cluster refuses. Give that seed this program and a new data folder.
 
 On disks, keep its folder: the others follow it ([Z70](z70-parted-on-disks.md)), though machines without shards wait until some seed has this program. The lineage changes, so library clients must dial again.
 
-**Test.** `instance.TestASeedThatAnOlderProgramStartedRejoinsItsRestoredCluster`, which is expected to fail.
+**Test.** `instance.TestASeedThatAnOlderProgramStartedRejoinsItsRestoredCluster`, which was expected to fail.
 
-**Closed.** There are no lineages any more, and an older program refuses the data folder, whose format is now 4. So it cannot start the cluster. See [A restore makes a new cluster](new-cluster.md).
+**Closed.** There are no lineages any more, and an older program refuses the data folder, whose format is now 4. So it cannot start the cluster. Test: `e2e.TestProgramsOfTwoProtocolsRefuseEachOther`. See [A restore makes a new cluster](new-cluster.md).

@@ -16,7 +16,7 @@ A seed's answer has the members `on_copy` and `copy_of`.
 **Still open.** A new folder backs any lineage if its store is a DynamoDB table, is empty, was last written by a program that noted no address, or has already run in the trial. So does one under `--cluster-id`, and any older program.
 An empty store looks like a replacement's. We did not try the rule on DynamoDB.
 
-**Test.** `instance.TestANewFolderOnACopyDoesNotBackTheOriginal`, and `TestNewFoldersThatCannotTellTheirStoreDoNotBackTheOriginal`, which is expected to fail. The look at the database was checked only by hand, on real processes.
+**Test.** `instance.TestANewFolderOnACopyDoesNotBackTheOriginal`, and `TestNewFoldersThatCannotTellTheirStoreDoNotBackTheOriginal`, which was expected to fail. The look at the database was checked only by hand, on real processes.
 
 A tester met that cost: PostgreSQL came back at a new address, and three seeds had new folders. The other two then wrongly said that a restore had parted them. Keep their folders, and give `--cluster-id` to the three.
 

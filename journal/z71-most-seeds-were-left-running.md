@@ -8,6 +8,6 @@
 
 **Tried.** Nothing further. To refuse it would keep out every machine that is restored late, as in [Z55](z55-a-restore-split-in-two.md). Stop the original everywhere first, or give the trial other addresses.
 
-**Test.** `instance.TestARestoredMachineStaysOutOfAnOriginalThatRunsAtItsSeedsAddresses`, which is expected to fail.
+**Test.** `instance.TestARestoredMachineStaysOutOfAnOriginalThatRunsAtItsSeedsAddresses`, which was expected to fail.
 
 **Closed.** A restored machine now belongs to no cluster, and joins only one that is founded on the same origin. `init` refuses while any seed is still the original's. Tests: `instance.TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster` and `e2e.TestATrialNeverJoinsSeedsOfItsOriginal`. See [A restore makes a new cluster](new-cluster.md).

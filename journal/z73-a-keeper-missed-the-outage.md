@@ -17,6 +17,6 @@ This adds no new kind of step: one failed read of the catalog has always had the
 
 **Test.** `server.TestAKeeperThatMissedTheOutageSavesNoMemoryOverTheDisks`, and the guard "a keeper reinstates in each term before it saves the copies".
 The tester's scenes then kept the holds in all seven runs with a shard down, and all three without.
-For what is left, `steward.TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks`, which is expected to fail.
+For what is left, `steward.TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks`, which was expected to fail.
 
 **Closed** by [a catalog that only advances](catalog-only-advances.md). Real disks now return only as another cluster, and no copy is ever written back into a catalog. `steward.TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks` passes even on shards that do not refuse the other cluster's keeper.
