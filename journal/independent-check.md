@@ -126,4 +126,4 @@ The checker was wrong twice. It took two paused machines beside a dead one for a
 Fifteen runs at `63ef894e` shared 28 cores for six minutes, at 40 to 250 customers a second each. They had 257 faults and 1.2 million tries. Thirteen passed. The checker was wrong in the other two, and neither was run again.
 
 - **It said that 22 writes were not in the log.** Its own record had a page with all 22 at their indexes. Of two final pages that overlapped, the judge had kept the shorter. With that mended, the same record passes.
-- **It said that records had not caught up in 60 s.** Its fault had rolled back three of the catalog's five disks, and no record catches up while the catalog is down. They did once a disk was back. The checker still has this flaw.
+- **It said that records had not caught up in 60 s.** Its fault had rolled back three of the catalog's five disks, and no record catches up while the catalog is down. They did once a disk was back. That flaw is [now mended](attack-sleep.md#where-the-checker-was-wrong).
