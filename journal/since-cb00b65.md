@@ -57,7 +57,7 @@ Its README lists 45. We compared the text of each test with its old form, read t
 | L71 | `sim.TestAFollowerWhoseCopiesLaggedLeadsInTime` | |
 | K13 | `sim.TestTwoWorkersThatLoseTheirCommonServerInSilence` | |
 | Z11 | `dynamo.TestADeletionAfterARestoreLeavesNoObjects` | |
-| Z75 | `sim.TestSeedsThatASoakFoundLateAreInTime` | Another seed. Each change of timing moves the late ones, and at `87e22a82` the pinned one was in time. |
+| Z75 | `sim.TestSeedsThatASoakFoundLateAreInTime` | Another seed. Each change of timing moves the late ones. |
 
 ## Its data
 

@@ -17,4 +17,5 @@ another machine's clock. The rejoin deposes the first before then, and the secon
 A soak of 23,716 seeds at `41a46506` broke no check of safety, and found one that is late, which the test now plays. In seed 5002176 every host is slow, two shards of three restart, and a worker's life
 ends 1.4 s after its rejoin began, and its successor then loses the claim. The registry answers each time in about 0.1 s.
 
-With moves among the faults, a soak of 24,542 seeds at `f5c069a5` broke no check of safety. One was late, 2278211528185286. It is not traced, and is the one that the test plays.
+With moves among the faults, a soak of 24,542 seeds at `f5c069a5` broke no check of safety. One was late, 2278211528185286. It was not traced, and [cues](round-trips.md) gave it another story.
+Of 3,501 seeds at `a7800a68`, 3284156842308271 was late. No cue is sent during its wait. It is not traced further, and is the one that the test plays.
