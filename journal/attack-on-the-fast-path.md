@@ -1,6 +1,6 @@
 # An attack on the fast path
 
-The work on speed after `71ba4439` changed the path of every booking. Someone who wrote none of it tried to make it lose a write, sell a seat twice, give a stale read or end a hold early. It did none of those.
+The work on speed after `71ba4439` changed the path of every booking. Someone who wrote none of it tried to make it lose a write, sell a seat twice, give a stale read or end a hold early. It did none of those. It did find an older [collapse on thin links](#a-collapse-on-thin-links).
 
 ## What was suspected
 
@@ -36,5 +36,27 @@ The runs shared four cores, often two or three at once.
 | Restarts of everything and of the keepers, with old disks, deleted routes and 29 moves: 15 faults | all kept |
 | `mayfly chaos`: full, damaged and rolled-back disks, accepted and mistaken losses, stale leaders | no wrong answer in 230,000. No zombie woke, so their fencing went unchecked here |
 | 60 HTTP/1.1 clients that pipeline, split requests, read late and hang up, and 12 HTTP/2 watchers, some slow or with small windows. With `-race`, on one core and on four | 59,000 answers, each to its own request. Every watcher saw its whole log once. No race |
+| Seven machines: a drain, a healing, power cuts and zombies, with 38 moves: 15 faults | all kept |
+| A disk that is filled and thinned six times, with and without short-lived tables: 60 seeds of each | it always agreed with a model, and took writes again |
+| A power cut at the moment of a frame's early answer, beside the cleaner: 3,600 cuts, with `-race` | every write was there |
 
 The simulator's seeds were not seen to reach a keeper's quick start beside a lone launcher. Only the runs on real processes cover it here. Hidden freezes were staged only in the simulator.
+
+## A collapse on thin links
+
+This run was meant to make frames' calls wait and time out:
+
+    mayfly chaos --seed 130226799625570 --routes 12 --past 50kB --rate 150 --details 800 \
+        --nodes-per-worker 12 --worker-bandwidth 1 --pause 5s --outage 6s \
+        --faults pause-store,pause-shard,stutter-shard,kill-store,pause-leaders
+
+| build | MB/s | every route writes after `pause-store` | after `kill-store` |
+|---|---|---|---|
+| new, with `-race` | 1 | 13.2 s | most had not when the tool gave up; one was silent for 136 s |
+| new | 1 | 6.3 s | half in 3.0 s, and not all when the tool gave up |
+| `71ba4439` | 1 | 10.2 s | most had not when the tool gave up |
+| new | 75 | 0.14 s | 0.75 s, and all five promises were kept |
+
+So the work on speed did not bring it. The three thin runs were cut short, so their histories could not be checked for lost writes. The first showed no race. Its one zombie had not exited 10 s after waking, though the store refused 43 writes.
+
+The cause has not been traced. The first run had 99 elections in 50 s. So the backlog and its repeats probably fill the link until calls time out, and each new leader then adds its own reads.
