@@ -27,7 +27,8 @@ type hearing struct {
 	found  []group.Slot                 // since the last Alive
 
 	deafUntil  time.Duration
-	abstaining bool // it is deaf, and another keeper is fit to take its place
+	abstaining bool          // it is deaf, and another keeper is fit to take its place
+	abstained  time.Duration // when it last was
 }
 
 // unheard reports whether a slot's next report is overdue.
@@ -110,5 +111,8 @@ func (k *Keeper) checkHearing() {
 	if h.abstaining = now < h.deafUntil && len(k.sharers()) > 1; was && !h.abstaining {
 		k.forgive()
 		k.resume()
+	}
+	if h.abstaining {
+		h.abstained = now
 	}
 }

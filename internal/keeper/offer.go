@@ -127,6 +127,10 @@ func (k *Keeper) recall(w *worker) {
 		switch g, listed := k.byID[r.Group]; {
 		case w.slot.crew.byID[r.Group] != nil:
 		case w.Slot.Crew.IsShift() && k.dormitory != nil:
+			//guard:keeper-that-abstains-recalls-nothing-from-shifts false
+			if !k.judges() {
+				continue // another keeper may want it there, and would start it again and again
+			}
 			//guard:seat-without-workers-yields-to-a-rivals-sleeper !next.reported() => false
 			if next := k.dormitory.awake[r.Group]; next != nil && !next.reported() {
 				continue // it serves until its next workers are there

@@ -327,9 +327,12 @@ func (k *Keeper) endSlumber(id group.ID, crew group.Crew) {
 	}
 }
 
-// waking reports whether a group has only just been seated, and has yet to serve.
-func (g *crewGroup) waking(now time.Duration) bool {
-	if !g.Crew.IsShift() || now >= g.since+wakeWithin {
+// passesForAsleep reports whether a group that is seated, and does not serve, is shown as asleep. It may only just have been seated.
+// And a keeper that abstains is not told what its stand-in has put to sleep, and wakes those groups when it judges again.
+func (k *Keeper) passesForAsleep(g *crewGroup) bool {
+	now := k.loop.Now()
+	//guard:keeper-that-abstains-shows-no-sleeper-as-down k.hearing.abstained => 0
+	if !g.Crew.IsShift() || now >= max(g.since, k.hearing.abstained)+wakeWithin {
 		return false
 	}
 	_, _, serving := g.lead(now)

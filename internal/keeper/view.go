@@ -190,7 +190,7 @@ func (k *Keeper) Summary() Summary {
 			}
 		}
 		for _, g := range c.groups {
-			if g.waking(k.loop.Now()) {
+			if k.passesForAsleep(g) {
 				continue
 			}
 			_, _, serving := g.lead(k.loop.Now())
@@ -272,7 +272,7 @@ func (k *Keeper) View(name string) View {
 		if c == nil || name != "" && name != g.Name {
 			continue
 		}
-		if !c.byID[g.ID].waking(now) {
+		if !k.passesForAsleep(c.byID[g.ID]) {
 			v.Groups = append(v.Groups, k.groupView(c.byID[g.ID], c, now))
 		}
 		for i := 0; i < len(c.slots) && !seen[c]; i++ {
@@ -286,7 +286,7 @@ func (k *Keeper) View(name string) View {
 	}
 	if d := k.dormitory; d != nil {
 		for id, g := range k.byID {
-			if (name == "" || name == g.Name) && !g.IsCatalog() && (d.awake[id] == nil || d.awake[id].waking(now)) {
+			if (name == "" || name == g.Name) && !g.IsCatalog() && (d.awake[id] == nil || k.passesForAsleep(d.awake[id])) {
 				v.Asleep.Add(g.Number)
 			}
 		}

@@ -48,7 +48,8 @@ type process struct {
 	addresses []mailbox.Address
 	deliver   func(letter []byte)
 	ended     func()
-	relist    func() // tells a keeper which routes are live, in a run with no catalog
+	relist    func()     // tells a keeper which routes are live, in a run with no catalog
+	down      func() int // how many routes a keeper shows as down
 
 	// stored is, for a worker, the highest term that it has found in each of its
 	// records or has put there.

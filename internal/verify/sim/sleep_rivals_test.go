@@ -42,3 +42,54 @@ func TestRoutesServeWhileTheLastKeeperIsToldToLetThemSleep(t *testing.T) {
 		})
 	}
 }
+
+// whileTheKeeperAbstains cuts the keeper of the shifts off from the workers, some time after the first route's last call.
+// Another stands in, and finds all routes awake. The test begins as the links are mended. Only the second route is kept busy.
+func whileTheKeeperAbstains(t *testing.T, idle time.Duration, test func(dormitory)) {
+	withSleepers(t, 3, func(p *plan) { p.keepers, p.nodesPerWorker, p.idleAfter = 2, 1, 3*time.Second }, func(d dormitory) {
+		var keepBusy func()
+		busy := true
+		keepBusy = func() {
+			if busy {
+				d.begin(d.routes[1].operation("s1", readOfSeats), d.gateways[1], func() { d.after(300*ms, keepBusy) })
+			}
+		}
+		keepBusy()
+		d.runFor(recovery, nil)
+		h := d.listeners[group.Shifts.Keeper().Name][0].host
+		d.call(hold, recovery)
+		d.runFor(idle, nil)
+		d.askNow(d.routes[2].operation("s1", hold), 0)
+		for _, l := range d.launchers {
+			d.mailCuts = append(d.mailCuts, &cut{h.place, l.host.place}, &cut{l.host.place, h.place})
+		}
+		d.runFor(3*time.Second, nil)
+		d.mailCuts = nil
+		test(d)
+		busy = false
+		d.fallAsleep()
+	})
+}
+
+// Its order to sleep was lost, so it takes the route's nodes for ones that should have left.
+func TestAKeeperThatAbstainsSendsAwayNoNodeOfItsStandIn(t *testing.T) {
+	for _, idle := range []time.Duration{2 * time.Second, 2300 * ms, 2600 * ms, 2900 * ms} {
+		whileTheKeeperAbstains(t, idle, func(d dormitory) {
+			for range 30 { // until it has the shifts back
+				d.call(hold, recovery)
+				d.runFor(500*ms, nil)
+			}
+		})
+	}
+}
+
+func TestAKeeperThatAbstainsTakesNoSleeperOfItsStandInForDown(t *testing.T) {
+	whileTheKeeperAbstains(t, time.Second, func(d dormitory) {
+		d.runFor(recovery, nil)
+		for _, k := range d.keepers {
+			if k.down() > 0 {
+				d.fail(Liveness, "%s shows %d routes as down", k, k.down())
+			}
+		}
+	})
+}

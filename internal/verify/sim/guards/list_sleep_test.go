@@ -3,6 +3,16 @@ package guards
 // The guards of routes that sleep.
 var sleepGuards = []guard{
 	{
+		name:    "keeper-that-abstains-recalls-nothing-from-shifts",
+		test:    test{"internal/verify/sim", "TestAKeeperThatAbstainsSendsAwayNoNodeOfItsStandIn"},
+		symptom: `has no answer`,
+	},
+	{
+		name:    "keeper-that-abstains-shows-no-sleeper-as-down",
+		test:    test{"internal/verify/sim", "TestAKeeperThatAbstainsTakesNoSleeperOfItsStandInForDown"},
+		symptom: `routes as down`,
+	},
+	{
 		name:    "no-shift-is-opened-that-has-no-room",
 		test:    test{"internal/verify/sim", "TestSleepersShareAShiftWhereThereIsRoomForNoOther"},
 		symptom: `a sleeper's record has rejoined|has no answer`,
