@@ -133,7 +133,8 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [runs-of-recycling.md](runs-of-recycling.md) | what it costs to replace workers, with routes of 200 MB |
 | [runs-on-postgres.md](runs-on-postgres.md) | load and faults with PostgreSQL as the store |
 | [independent-check.md](independent-check.md) | an independent check of frames, crews, circles, successions, watchers, upgrades, moves, joins and floods, on real processes |
-| [attack-sleep.md](attack-sleep.md) | an independent attack on sleep: no wrong answer, a timer that never fired, and five other bugs |
+| [attack-sleep.md](attack-sleep.md) | an independent attack on sleep: no wrong answer, a timer that never fired, and six other bugs |
+| [abstaining-keeper.md](abstaining-keeper.md) | a keeper that abstained kept sleepers down for ten seconds |
 | [earlier-checks.md](earlier-checks.md), [soak.txt](soak.txt) | the tallies of soaks and independent checks |
 | [promise-list.md](promise-list.md) | every promise of `52f117e`, with what an independent check found |
 

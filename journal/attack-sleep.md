@@ -1,6 +1,6 @@
 # An independent attack on sleep
 
-Someone who wrote none of [sleep](sleep.md) read its code, and widened the [independent checker](independent-check.md) for it. No run lost a write or gave a wrong answer. Six other bugs were found.
+Someone who wrote none of [sleep](sleep.md) read its code, and widened the [independent checker](independent-check.md) for it. No run lost a write or gave a wrong answer. Seven other bugs were found.
 
 ## What was checked
 
@@ -27,13 +27,13 @@ With the proof of a sleeper's end taken out, one of three strikes gave a stale e
 | A record that was cut off, with no restart, never caught up. It kept names that the others had erased. | reading | A record that is behind wakes its route. |
 | At full launchers, a route sat in a shift with no workers, and a call got a 504. | real processes | Mended on a lone machine. On several it is A341. |
 | Sleep before a lone machine's reboot did not count towards retention. | reading | [Mended](a340-sleep-before-a-reboot.md). |
+| After cuts of single links, sleepers stayed down for about ten seconds, and `/readyz` refused. | real processes | [Mended](abstaining-keeper.md). |
 | `Server-Timing`'s stages exceeded its total, in up to 43 of 15,230 answers. | real processes | The excess comes off the first stages. |
 
 ## What was late
 
 None of these was run again.
 
-- **After two cuts of single links, some sleepers were still shown as down 6 s later,** and `/readyz` refused. Every route that was called wrote within 0.6 s. Two keepers seem to have had the shifts at once, and one route had ten elections in 8 s. It is not traced, and has no test.
 - **7 of 322 timers were late.** Those that were printed fired a little over 5 s after a restart of every machine. A new keeper must first read the records.
 - A new route's first call took 2.4 s, with 2% of the mail lost.
 - With no sleep, routes wrote 6.7 s after all eight shards were killed, on cores that were 97% busy. It is not traced.
