@@ -57,6 +57,6 @@ This run was meant to make frames' calls wait and time out:
 | `71ba4439` | 1 | 10.2 s | most had not when the tool gave up |
 | new | 75 | 0.14 s | 0.75 s, and all five promises were kept |
 
-So the work on speed did not bring it. The three thin runs were cut short, so their histories could not be checked for lost writes. The first showed no race. Its one zombie had not exited 10 s after waking, though the store refused 43 writes.
+So the work on speed did not bring it. The three thin runs were cut short, so their histories could not be checked for lost writes. The first showed no race. It reported a zombie that had not exited, which was a false alarm.
 
-The cause has not been traced. The first run had 99 elections in 50 s. So the backlog and its repeats probably fill the link until calls time out, and each new leader then adds its own reads.
+[A400](a400-a-backlog-fills-the-link.md) has the cause, and later runs whose histories were checked.
