@@ -127,3 +127,40 @@ Fifteen runs at `63ef894e` shared 28 cores for six minutes, at 40 to 250 custome
 
 - **It said that 22 writes were not in the log.** Its own record had a page with all 22 at their indexes. Of two final pages that overlapped, the judge had kept the shorter. With that mended, the same record passes.
 - **It said that records had not caught up in 60 s.** Its fault had rolled back three of the catalog's five disks, and no record catches up while the catalog is down. They did once a disk was back. That flaw is [now mended](attack-sleep.md#where-the-checker-was-wrong).
+
+## With sleep, all at once
+
+Twenty-three runs at `88c25a4a` shared 28 cores for seven minutes, eighteen at a time. **The 21 that were judged had 388 faults and 1.2 million tries, and none lost a write or gave a wrong answer. But only eleven passed.**
+Nine failed a check of time, and the checker spoilt three.
+
+The cores showed as about 80% busy, but the host's load over five minutes was 199. A benchmark at the peak also ran on them by mistake, in the last three minutes. Every late answer came before it began.
+
+### Late
+
+| run | what failed | what the logs show |
+|---|---|---|
+| nine machines, TLS | A write 7.2 s after old disks, a cut zone and a restart of all | No error. We take it for the slow start with TLS. |
+| sixteen machines | A write 5.7 s after power cuts | One launch was never heard from. |
+| sixteen machines | A write 5.1 s after empty disks. Eight calls took up to 11.5 s to end. | Nodes claimed again, as they should. |
+| seven that change, with sleep | A write 5.9 s after three machines were killed | Their shards first answered the keepers 2.7, 4.6 and 5.3 s after the restart. |
+| five machines | One route's writes stalled again, until 6.4 s after two changes of packing amid cuts. After another fault, 100 calls took up to 12.7 s to end. | 106 claims were lost in 6 s, while keepers covered for each other. One gateway timed a call at 10.2 s itself. |
+| one machine | One call took 11.1 s to end. | Those that were logged took at most 9.8 s. |
+| twelve that change | A new route first served after 5.7 s, with no fault. | Nothing. The cluster had been ready for 3 s, and some other calls took 0.7 s. |
+| nine, with sleep and 2% of mail lost | Three first calls took 2.1 to 2.5 s, where the checker allows 2. | One was a new route's. During the others, two of their route's nodes were replaced. |
+| one machine, with sleep | A long poll ended 65 ms early. | [A410](a410-a-long-poll-ends-early.md) |
+
+We count all these against Mayfly. Starved cores are the likely cause of all but the last, and that is not proved. The checker's own timer never stalled for a second in these runs.
+
+### Spoilt by the checker
+
+- **`up` ended by itself.** An empty machine was told to join through one that was down, and gave [the documented error](../docs/reference/startup-errors.md). The checker now names one that runs.
+- **The upgrade of five machines was not judged.** `restore --in-place` came just after `up` was killed, and found one folder still locked. The checker had waited only for the command line to vanish, and went on without that machine. It now waits for the lock.
+- **The upgrade of one machine never began,** since it was to follow that one.
+
+### Three checks that had been changed after they failed
+
+| change | verdict |
+|---|---|
+| Under a retention, each route must sleep, but not all at once. | It stands. The manual says that trims wake routes, and other runs still demand that all workers end. |
+| A new route had five seconds from its first call, and not from its creation. | Too loose. It now has five from its creation, or two from a later first call. |
+| That pollers wake no sleeper was no longer checked on a lone machine. | The manual allows a short waking for each gateway, but then nothing checked the default layout. It is back with that allowance, and passed: one route of five woke once, for 1.5 s. |
