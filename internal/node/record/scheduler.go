@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -36,7 +35,6 @@ const (
 	// These are amounts of data, each given as the time that it takes to move.
 	burst      = 20 * time.Millisecond  // may be asked for ahead of the rate
 	maxDebt    = 250 * time.Millisecond // is remembered of calls that did not wait their turn
-	maxBacklog = 10 * time.Second       // is remembered of what waits for the link itself
 	hedgeLimit = 35 * time.Millisecond  // may be on its way when a slow read is repeated
 	nodeLimit  = 70 * time.Millisecond  // may be awaited by one node's calls
 
@@ -57,12 +55,10 @@ const (
 //
 // A nil Scheduler starts everything at once.
 type Scheduler struct {
-	loop   *loop.Loop
-	rate   float64 // bytes a second
-	capped bool    // the link is known to be no quicker than was said
-	timer  *loop.Timer
+	loop  *loop.Loop
+	rate  float64 // bytes a second
+	timer *loop.Timer
 
-	linkUntil time.Duration // when a capped link will have moved all that it has been given
 	busyUntil time.Duration // when all that has been asked for will have moved, at the rate
 	logsUntil time.Duration // likewise for the logs' frames, at their share of it
 	reading   int           // bytes of scheduled reads that are on their way
@@ -86,7 +82,10 @@ type queuedRead struct {
 // NewScheduler returns the scheduler of a worker that can move so many bytes a
 // second. Zero means DefaultBandwidth.
 func NewScheduler(l *loop.Loop, bandwidth float64) *Scheduler {
-	s := &Scheduler{loop: l, rate: utilization * cmp.Or(bandwidth, DefaultBandwidth), capped: bandwidth > 0}
+	if bandwidth == 0 {
+		bandwidth = DefaultBandwidth
+	}
+	s := &Scheduler{loop: l, rate: utilization * bandwidth}
 	s.timer = l.NewTimer(s.dispatch)
 	return s
 }
@@ -139,12 +138,6 @@ func (s *Scheduler) Charge(bytes int) {
 	now := s.loop.Now()
 	cost := time.Duration(float64(bytes) / s.rate * float64(time.Second))
 	s.busyUntil = min(max(s.busyUntil, now)+cost, now+maxDebt)
-	s.linkUntil = min(max(s.linkUntil, now)+time.Duration(utilization*float64(cost)), now+maxBacklog)
-}
-
-// Behind reports whether the link has so much waiting that a second write of the same bytes would only delay the first.
-func (s *Scheduler) Behind() bool {
-	return s != nil && s.capped && s.linkUntil-s.loop.Now() > maxDebt
 }
 
 // noteFrame counts a copy of a frame against the logs' share. It has been charged too.

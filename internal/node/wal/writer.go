@@ -204,14 +204,7 @@ func (w *writer) next(last uint64) id {
 // source is a writer as its queue sees it.
 type source struct{ *writer }
 
-// HasRoom allows only one call while the link is behind. Each carries all that is unconfirmed, so more would feed the backlog.
-func (w source) HasRoom() bool {
-	//guard:logs-write-one-value-while-the-link-is-behind false
-	if w.calls > 0 && w.access.Scheduler.Behind() {
-		return false
-	}
-	return w.calls < maxCalls && w.bytes < maxBytes
-}
+func (w source) HasRoom() bool { return w.calls < maxCalls && w.bytes < maxBytes }
 
 func (w source) Next() (next record.Write, ok bool) {
 	if w.resting.Active() {

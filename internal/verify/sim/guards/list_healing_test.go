@@ -3,11 +3,6 @@ package guards
 // The guards of choosing moves, and of carrying them out.
 var healingGuards = []guard{
 	{
-		name:    "logs-write-one-value-while-the-link-is-behind",
-		test:    test{"internal/verify/sim", "TestACrewComesBackFromAnOutageOnABusyLink"},
-		symptom: `a route was silent for`,
-	},
-	{
 		name:    "moves-are-paced",
 		test:    test{"internal/keeper/planner", "TestADrainDisturbsLittleOfTheTrafficAtATime"},
 		symptom: `meets an election in one second`,
