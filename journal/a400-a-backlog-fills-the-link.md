@@ -33,8 +33,8 @@ What counts is the bandwidth for each route. A default crew at the peak has 667 
 
     mayfly chaos --routes 48 --past 50kB --rate 960 --worker-bandwidth 5.4 --outage 6s --faults kill-store
 
-It was late every time, as the table below shows, but it came back, and kept promises 1 to 4. The full size has not been run with so long an outage.
-Nor has a link that is really slow, where a late connection is closed and its backlog dropped.
+It was late every time, as the table below shows, but it came back, and kept promises 1 to 4.
+A link that is really slow has not been run. There a late connection is closed, and its backlog dropped.
 
 ## What was tried
 
@@ -55,10 +55,28 @@ The figures are seconds. On real processes they are until every route has writte
 
 Both together were no better than one value. That takes about ten lines, and changed the outcome of none of 101 seeds.
 
-**It is not in the code.** It ends the collapse, but a crew at the peak would still be late. It would act in the faults that were being measured at the peak.
-And a worker with no cap plans by 75 MB/s, so it would hold logs back on a real link that has room.
+## At the full size
 
-**To try next.** Take one value, but judge the link by how late its large calls are, and not by a stated rate.
+We put one value in (`083340f4`), and only then ran the whole peak:
+
+    mayfly chaos --routes 2000 --past 20kB --rate 40000 --gateways 8 --nodes-per-worker N --outage 6s --faults kill-store --seed 7   # and 8, 9
+
+These are the seconds until every route had written, on a 32-core VM of which a soak took four cores. The generator could not keep up with the backlog, so every run is invalid. None broke promises 1 to 4.
+
+| routes a crew | as it is | one value |
+|--:|---|---|
+| 667 | 7.7, 8.0 | **17.1, 12.2** |
+| 500 | 5.4, 5.9, 5.1 | 5.2, 5.5, 5.4 |
+
+Three runs before those had only two gateways, and shared the machine with the independent check. None recovered in the 20 s that chaos allows.
+
+**One value lost, and was removed.** It won in the simulator and at a fourteenth of the size. At the full size it gained nothing, or nearly doubled the wait. We did not trace why.
+Our guess is that the link is then behind with the reads of 667 logs, and that holding each log to one call only slows the elections.
+
+**Crews of 500 are the default again,** on one machine too. [Three crews](turns.md) had been chosen by calm runs of 8 s. In two runs of 100 s each, their write p99 was 69† and 40 ms, against 43 and 51† for four.
+They save 0.7 cores and 0.7 GB, which is not worth 2.5 s of an outage. Promise 5 is still missed, narrowly.
+
+**To try next.** Hold back only the logs whose own values are large, and judge the link by how late its calls are.
 Then cut the reads of whole logs after a shard restarts, although the worker has just had its own in memory. In the scaled crew they took up to 4.2 MB of a second's 5.4.
 
 **Test.** `sim.TestACrewComesBackFromAnOutageOnABusyLink` is expected to fail. In eight seeds the silence was 11 to 15 s of the 15 that it watches, and 3.8 to 4.3 s with one value.

@@ -24,7 +24,7 @@ Each figure is one burst run, and all were on one VM. † marks an invalid one. 
 | 3, 12 | 22.5 | 41.7 | 20.9 | | |
 | 2, 10 | 21.5 | 42.5 | 19.2 | 0.9, 6.7 | 1.02 |
 
-**Three crews are again the default on one machine.** Four had been chosen by one run. With them, 20 workers, 8 gateways, 4 mailbox servers and 5 shards each want most of a core, beside the generator's 11 threads.
+**Three crews won these runs,** and were the default on one machine until [an outage at the peak](a400-a-backlog-fills-the-link.md#at-the-full-size) showed their links too full. Four had been chosen by one run. With them, 20 workers, 8 gateways, 4 mailbox servers and 5 shards each want most of a core, beside the generator's 11 threads.
 Five workers fewer halve the workers' waits for one. Two crews fill a worker. The price is that a worker's death touches 667 routes, for 500, and that each sends a third more to its shard.
 In a run of ten minutes that filled the link of the busiest crew's workers, which these short runs did not show: see [the-peak.md](the-peak.md). Three and four crews were not compared over a long run.
 
