@@ -25,7 +25,7 @@ This time a sweep also sent one write to each of the 200 routes, just before eac
 | two, and then the rest | 4.2 | 4.0 | **5.3** |
 | all, and again 4 s into the restart | 4.6 | 3.7 | **6.4** |
 
-**By the old measure all nine are in time, and we nearly said so.** But that takes the first of a route's many writes, and its median rose from 4.0 s to 4.5. The sweep takes one write that was waiting, as a customer's would be.
+**By the old measure all nine are in time.** But that takes the first of a route's many writes, and its median rose from 4.0 s to 4.5. The sweep takes one write that was waiting, as a customer's would be.
 We read the gateways' slow calls for one restart of 6.4 s. The first routes answered after 2.4 s. The last calls had waited up to 3 s for room at the leader's worker, behind the backlog.
 Round trips took 2.9 ms at p50 and 16 at p99, and the VMs' tunnels and agents took over a core of each machine's four.
 
@@ -49,7 +49,8 @@ All 59.7 million writes were in the logs, and all 118 million answers were right
 | and after a zone was cut off | 7.3†, 7.5† | 3.5† | 10.1, 5.4 |
 | write p99 from 10 s after that cut, ms | 136, 182 | 96 | 2,490, 8,323 |
 
-Each storm killed 9 of the routes' 30 workers and 2 of the catalog's 5. Before the storms, the longest gap on a route was 2.2 s. The shards ended with 1.7 GB of memory, for 2.7.
+Each storm killed 9 of the routes' 30 workers and 2 of the catalog's 5. Before the storms, the longest gap on a route was 2.2 s.
+[Sizing](../docs/operate/sizing.md#roles) has each role's cost. At `66192982`, launchers and workers had taken 10.3 cores and 7.6 GB, shards 4.7 and 2.7, gateways 4.7 and 2.1, and mailbox servers 2.0 and 0.5. The fullest shard had held 6.4 GB.
 
 ### What is the network's doing
 

@@ -7,7 +7,7 @@ One host cannot answer these questions. They were written down before the runs.
 3. **Does it grow?** Forty machines should carry 3.4 times what ten do, at that p99.
 4. Added after the long run: **does `4c88dfd4`, whose gateways keep a backlog, recover sooner?** And does it survive a power cut of all 42 machines, at the peak?
 
-**Nothing was lost, and no answer was wrong. The goal of 50 ms is missed, and with it the one for growth.** [The manual](../docs/reference/performance.md#separate-machines) has the main figures.
+**Nothing was lost, and no answer was wrong. The goal of 50 ms is missed, and with it the one for growth.** [Later runs](real-machines-again.md#the-peak) stand beside the main figures of these.
 Each is from one run. `mayfly bench report` shows the [results](results/real) again. The runs took 156 core-hours. A run marked † is invalid, since a generator was late.
 
 ## Power cuts
