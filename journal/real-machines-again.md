@@ -25,7 +25,7 @@ This time a sweep also sent one write to each of the 200 routes, just before eac
 | two, and then the rest | 4.2 | 4.0 | **5.3** |
 | all, and again 4 s into the restart | 4.6 | 3.7 | **6.4** |
 
-**By the old measure all nine are in time.** But that takes the first of a route's many writes, and its median rose from 4.0 s to 4.5. The sweep takes one write that was waiting, as a customer's would be.
+The old 8.5 s was the test's own doing. **By the old measure all nine are in time.** But that takes the first of a route's many writes, and its median rose from 4.0 s to 4.5. The sweep takes one write that was waiting, as a customer's would be.
 We read the gateways' slow calls for one restart of 6.4 s. The first routes answered after 2.4 s. The last calls had waited up to 3 s for room at the leader's worker, behind the backlog.
 Round trips took 2.9 ms at p50 and 16 at p99, and the VMs' tunnels and agents took over a core of each machine's four.
 
@@ -72,7 +72,7 @@ The best single second had a p99 of 55 ms. One second in ten was over 150 ms, wh
 The logs show this:
 
 - Of 41 refusals that the gateways logged, 38 were on two crews of six in the first cut, or on one in the second. We took a route's crew from its number.
-- Slow calls mostly waited for room at the leader's worker, or for the store. Store reads doubled. No worker took more than three quarters of a core, over 14 s.
+- Slow calls mostly waited for room at the leader's worker, or for the store. Store reads rose by half. No worker took more than three quarters of a core, over 14 s.
 - Keepers said 20 times that `a worker gets no votes from a majority that could give them`, 15 of them about two of those crews. 13 workers were moved during the two cuts.
 - In the second cut, one of the remaining shards lost 1.7 of its four cores to its host, and its round trips took 8 ms.
 
