@@ -164,3 +164,18 @@ We count all these against Mayfly. Starved cores are the likely cause of all but
 | Under a retention, each route must sleep, but not all at once. | It stands. The manual says that trims wake routes, and other runs still demand that all workers end. |
 | A new route had five seconds from its first call, and not from its creation. | Too loose. It now has five from its creation, or two from a later first call. |
 | That pollers wake no sleeper was no longer checked on a lone machine. | The manual allows a short waking for each gateway, but then nothing checked the default layout. It is back with that allowance, and passed: one route of five woke once, for 1.5 s. |
+
+### On the final code
+
+The same set ran once more at `95f4cd61`, with the checker mended. The host's load reached 530. **All 23 runs were judged, with 380 faults and 1.4 million tries. None lost a write or gave a wrong answer.** That includes both upgrades from `cb00b65`.
+Fourteen passed, and nine failed a check of time:
+
+- **Five recoveries were late.** Two restarts with TLS took 9.5 and 6.3 s, two sets of power cuts 6.8 and 5.1 s, and the upgrade of one machine 5.2 s.
+- Fifteen calls in two runs took over 11 s to end.
+- Fourteen calls in two runs got 429 with no fault.
+- Ten calls of sleepers took over 2 s with no fault. Those that were printed took up to 2.8 s.
+- One timer of 304 fired 4.1 s after its time, following a restart of every machine.
+- Two watchers of the log got an entry 2.7 s after it was made, soon after the mailbox servers came back. They missed none.
+- A long poll of 2 s ended 23 ms early, during faults. A410 does not explain that.
+
+We found no fault of the checker in these, and did not trace them further. No run on idle cores has shown that starvation is the cause.
