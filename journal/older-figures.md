@@ -94,3 +94,60 @@ With `--machines 1000 --shard-machines 50 --front-machines 12 --phases idle,stea
 | with ten launchers' machines dead | 40 ms | **missed**: 51, 41, 49 ms |
 
 The load takes 22 of the host's 32 cores: 5.7 for the workers, 5.6 for the shards, 5.1 for the `up`s, 3.4 for the mailbox servers and 1.8 for the gateways. [The journal](circle.md#at-1000-machines) has more.
+
+## More machines, at `2e3aafa7` to `6cb03e96`
+
+`52f117e`, the last commit before the rules on rollbacks and clocks, ran in turn through `--program`. The rows are at `2e3aafa7`, but for the last. Each figure is one run, and all were valid.
+
+| machines | write p99, ms | at `52f117e` | cores | at `52f117e` | ratio of cores, and its goal |
+|---|---|---|---|---|---|
+| 10 | 22.0, 21.0, 21.0 | 22.7, 22.7, 22.7 | 11.4, 10.6, 10.6 | 8.0, 7.3, 7.2 | 1.47 for 1.4: **missed** |
+| 40 | 20.6, 20.6, 21.1 | 22.8, 22.5, 22.4 | 10.8, 11.0, 11.0 | 8.3, 7.5, 7.7 | 1.42 for 1.15: **missed** |
+| 160 | 22.0, 21.6, 21.9 | 24.7, 22.9, 23.4 | 17.7, 17.5, 17.3 | 13.7, 11.8, 12.1 | 1.44 for 1.15: **missed** |
+| 160, with a seed's `up` paused | 22.3, 22.4, 21.4 | | 18.8, 19.0, 17.4 | | |
+| 160, with a different `up` stalled each second | 21.9, 21.9, 21.1 | | 17.3, 17.8, 16.2 | | |
+| 160, at `05f7662b` on another VM | 22.9, 22.3, 22.3 | 23.4, 23.2, 24.1 | 20.4, 19.5, 19.0 | 12.9, 12.9, 12.4 | 1.51 for 1.15: **missed** |
+
+Read p99 is 21 to 24 ms, where it was 32 to 35. Of the extra cores at `2e3aafa7`, 1.8 to 2 are the workers', 0.6 to 1 the mailbox servers', and 0.3 to 1.2 `up`'s.
+At this load each worker leads only 40 writes a second, so [nothing is batched, and each letter wakes three processes](what-else-grows.md#reads-on-quiet-workers-tried-and-left). [Each way to send less](quiet-crews.md) that saved much made some call wait longer.
+
+The previous release, `cb00b65`, is overloaded on 160 machines. One run† had a write p99 of 6.1 s on 28 cores, while the host took 5.6 away.
+
+These add `--machines 1000 --shard-machines 50 --front-machines 12 --phases idle,steady,dead-launchers --victims 10`. **One valid run met the goals, where three are asked for.**
+The other was invalid only in the 5 s after the kills. [Three earlier runs](older-figures.md#1000-machines-at-82fe275e) missed the goal for p99.
+
+| 1,000 machines | goal | `05f7662b`† | `6cb03e96` |
+|---|---|---|---|
+| ready | 30 s | 11.7 s | 11.2 s |
+| idle | 5 cores | 4.6, and 25 GB | 4.2, and 25 GB |
+| write p99 | 40 ms | **missed**: 53.5 ms | 36.1 ms |
+| in the 5 s after ten launchers' machines die | | 40.2 ms | 48.6 ms |
+| from then on | 40 ms | 38.4 ms | 34.3 ms |
+
+The load takes 23 of the host's 32 cores: 5.5 for the workers, 5.5 for the shards, 5.4 for the `up`s, 3.7 for the mailbox servers and 1.9 for the gateways. [The journal](circle.md#at-1000-machines) has more.
+
+## The peak, at `6cb03e96`
+
+These runs are at `6cb03e96`, in their order. **The goal asks for three valid runs of ten minutes. The only valid one lasted 130 s.** Every call was answered, and none wrongly.
+
+| | goal | 130 s† | ten minutes† | 130 s | |
+|---|--:|--:|--:|--:|---|
+| write p50, ms | 16 | 99.8 | 24.7 | 21.1 | **missed** |
+| write p99 | 35 | 2,359 | 211 | 46.8 | **missed** |
+| write p99.9 | 100 | 2,933 | 457 | 92.2 | met in the valid run only |
+| read p50 | 16 | 100 | 24.8 | 21.0 | **missed** |
+| read p99 | 35 | 2,376 | 211 | 47.4 | **missed** |
+| read p99.9 | 100 | 2,933 | 463 | 90.6 | met in the valid run only |
+| followers' p99 | 10 | 285 | 44.8 | 11.3 | **missed** |
+| cores | 16 | 19.4 | 21.0 | 20.7 | **missed** |
+| GB at most | 6 | 7.8 | 7.9 | 6.7 | **missed** |
+| longest wait of a route for a new hold, s | | 3.2 | 0.9 | 0.5 | |
+| the generator's lateness at p99, ms | 10, to be valid | 2,081 | 72 | 7.6 | |
+| cores that the host took away, on average | | 3.4 | 0.4 | 0.0 | |
+
+In the valid run, workers took 10.2 cores, gateways 5.0, shards 3.1 and mailbox servers 2.3. The median second had a write p99 of 34 ms. [The journal](the-peak.md) says where the time goes.
+A later run of 590 s was valid, with no wrong answer, but carried an instrument and trial settings. It had a write p50 of 20.6 ms, a p99 of 72 and a p99.9 of 199, on 21.4 cores and at most 5.7 GB.
+It wrote 104 GB to disk and left 31 GB there, and its check took 42 s. [Its trace](long-run.md) shows what grows with time.
+
+The previous release, `cb00b65`, ran after each of these, with its own script and generator, for only 20 s. The first time, the host took 3.3 cores away, and the generator dropped a fifth of the calls†.
+The other two had a write p99 of 222† and 672† ms, and a p50 of 36 and 42, on 21.0 and 20.8 cores.
