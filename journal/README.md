@@ -125,6 +125,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 
 | file | contents |
 |---|---|
+| [runs-before-the-release.md](runs-before-the-release.md) | the last runs in order, their probes, and three crews against four |
 | [older-figures.md](older-figures.md) | the manual's figures from before frames |
 | [runs-on-one-machine.md](runs-on-one-machine.md) | the peak on 32 cores; PostgreSQL, etcd and Dragonboat under the same load |
 | [real-machines.md](real-machines.md) | frames on separate machines: power cuts, the peak in three zones, and growth |

@@ -151,3 +151,65 @@ It wrote 104 GB to disk and left 31 GB there, and its check took 42 s. [Its trac
 
 The previous release, `cb00b65`, ran after each of these, with its own script and generator, for only 20 s. The first time, the host took 3.3 cores away, and the generator dropped a fifth of the calls†.
 The other two had a write p99 of 222† and 672† ms, and a p50 of 36 and 42, on 21.0 and 20.8 cores.
+
+## Faults at the peak, at `05f7662b` and `3f606496`
+
+    scripts/peak.sh storm --past 20000 --duration 5s --repeat 4           # or stall, for 10s and twice
+    scripts/peak.sh restart-all --past 20000 --duration 10s --repeat 1    # or restart-shards, restart-mailboxes
+
+The goals ask for three valid runs of each. **Each row is one short run, and all were invalid.** In all but the first, the generator was 12 to 17 ms late even before the fault.
+None had a wrong answer, and the host took 0.1 cores away at most. [Normal](../docs/internals/bench.md#scenarios) means within 1.5 times the write p99 before the fault, which was 35 to 68 ms.
+The runs at `3f606496` also [noted the time of each step](restarts.md).
+
+| fault | commit | longest wait of a route for a new hold | its goal | normal after | its goal |
+|---|---|---|--:|---|--:|
+| 30% of the workers killed† | `3f606496` | 0.3, and **1.2, 1.4, 1.8 s: missed** | 1 s | 1, 2, 2, and **not within 5 s** | 5 s |
+| every shard stalled for 1 s† | `05f7662b` | 1.6, 1.5 s | | 3, 3 s | 5 s |
+| every mailbox server killed† | `05f7662b` | 0.8 s | 5 s | 1 s | |
+| every shard killed† | `3f606496` | 3.5 s | 5 s | 5 s | |
+| everything but `up` killed† | `3f606496` | 3.5 s | 5 s | 5 s | |
+
+## One bad machine of fifteen, at `85849a4c`
+
+    scripts/peak.sh slow-leader --routes 667 --nodes-per-worker 667 --rate 2000 --past 0 --warmup 2s --random-kills 0 --lifetime 10m
+
+One of 15 machines on one host is dead, hung or slow for a minute. Write p99 over that minute should stay within 1.5 times the usual, at half the peak, which is the row without those flags.
+**That load has not been run for a whole minute.** These are one run each of a tenth of it, at `85849a4c`, on five cores of a busy machine. The usual p99 was 22 to 41 ms, and no answer was wrong.
+
+| write p99, as a multiple of the usual | dead | hung | slow |
+|---|--:|--:|--:|
+| the machine that leads the most routes | **1.57: missed** | 1.37 | **2.60: missed** |
+| a seed, which has a shard | 0.89 | 1.07 | 1.23 |
+| one of three with a gateway and a mailbox server | 0.88 | 1.28 | 1.20 |
+
+In one valid run at half the peak on 32 cores, five of these faults lasted 13 s each. From their sixth second on, p99 was 22 to 28 ms, for a usual 21.5. But it stayed at 36 ms while a machine in front hung, which **misses** the goal.
+
+## Half as much again, at `05f7662b`
+
+    scripts/peak.sh headroom --past 20000 --warmup 5s --duration 30s
+
+The goal is 60,000 writes a second for two minutes, at a p99 of 60 ms. It is **missed**. One run† of 30 s at `05f7662b` decided them all, at a p50 of 37 ms and a p99 of 289, on 21.7 cores.
+A second's p99 was 59 to 155 ms outside the burst, and up to 483 in it. No answer was wrong.
+
+## An on-sale, at `4c88dfd4`
+
+These runs are at `4c88dfd4`, and none gave a wrong answer. **The goals were met by HTTP/2 in two valid runs, where three are asked for. They are missed when half of the calls come by HTTP/1.1.**
+
+| calls come by | write p99, ms | read p99 | watchers' p99 | cores: gateways, workers, generator | cores that the host took away |
+|---|--:|--:|--:|---|--:|
+| the goal | 50 | 50 | 100 | | |
+| HTTP/2 | 27.4 | 32.1 | 50.4 | 6.1, 6.8, 6.6 | 0.0 |
+| HTTP/2 | 26.8 | 31.5 | 49.9 | 6.2, 6.8, 6.7 | 0.1 |
+| HTTP/2† | 94.7 | 96.8 | 97.8 | 5.7, 6.3, 6.5 | 4.2 |
+| both† | 121 | 123 | 141 | 8.4, 5.4, 7.9 | 0.6 |
+
+## Beside a batch job and exports, at `4c88dfd4`
+
+That is half the peak, beside bursts of 2,000 holds on one route and 300 readers of whole logs. **The goals were met in one valid run at `4c88dfd4`, where three are asked for.**
+
+| write p99, ms | usual | beside them | ratio | goal |
+|---|--:|--:|--:|--:|
+| all customers | 22.9 | 25.0 | 1.09 | 1.25 |
+| those on the batch's route | 22.5 | 28.7 | 1.28 | 2 |
+
+The neighbours [wait instead](fairness.md): the batch's p99 was 549 ms, and the readers got 76,000 entries a second between them.
