@@ -19,3 +19,5 @@ ends 1.4 s after its rejoin began, and its successor then loses the claim. The r
 
 With moves among the faults, a soak of 24,542 seeds at `f5c069a5` broke no check of safety. One was late, 2278211528185286. It was not traced, and [cues](round-trips.md) gave it another story.
 Of 3,501 seeds at `a7800a68`, 3284156842308271 was late. No cue is sent during its wait. It is not traced further, and is the one that the test plays.
+
+None of 21,023 seeds at `b43526f5` failed. The first 76,747 seeds of an hour's soak at `143bd44d` broke no check of safety. These were late, and are not traced: 970021142494523, 970021142503078, 970021142518127, 970021142545924, 970021142552593.
