@@ -4,7 +4,7 @@ These gave [the manual's figures](../docs/reference/performance.md). Each batch 
 
 ## The batches
 
-Each began with a probe, `scripts/peak.sh peak --past 0 --warmup 3s --duration 15s`, and ended there if the host stole over one core. At these commits the default was three crews.
+Each began with a probe, `scripts/peak.sh peak --past 0 --warmup 3s --duration 15s`, and ended there if the host stole over one core. The default was three crews, but for the last batch.
 
 | commit | the probe's write p50, p99, ms | stolen cores | what followed, in order |
 |---|--:|--:|---|
@@ -12,8 +12,9 @@ Each began with a probe, `scripts/peak.sh peak --past 0 --warmup 3s --duration 1
 | `a76fcd37` | 19.6, 50.9 | 0.45 | the four runs below |
 | `143bd44d` | 20.4, 57.1† | 0.51 | `cb00b65`, ten minutes, `cb00b65`; 160 machines three times, 10 and 40, each in turn with `52f117e`; 1,000 |
 | `083340f4` | 18.9, 50.7† | 0.36 | `cb00b65`, ten minutes with four crews, `restart-all`, `storm`, `stall`, `headroom`, `on-sale-http2`, `neighbours`, `slow-leader`, `together`, `undelayed`, PostgreSQL, `on-sale` |
+| `8b84188b` | 21.9, 83.5† | 0.20 | ten minutes |
 
-We expected a probe to tell a quiet host, and it does not. The last was the quietest, and the host stole 4.2 cores in the very next run. Stolen cores were recorded only for whole phases, so the four slow minutes that followed cannot be pinned on it.
+We expected a probe to tell a quiet host, and it does not. After the fourth had passed, the host stole 4.2 cores in the very next run. Stolen cores were recorded only for whole phases, so the four slow minutes that followed cannot be pinned on it.
 
 `083340f4` has a [rule for links that are far behind](a400-a-backlog-fills-the-link.md#at-the-full-size), which was taken out again. It may have acted in the runs with faults, and in those four minutes.
 
