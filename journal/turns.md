@@ -29,7 +29,7 @@ Five workers fewer halve the workers' waits for one. Two crews fill a worker. Th
 In a run of ten minutes that filled the link of the busiest crew's workers, which these short runs did not show: see [the-peak.md](the-peak.md). Three and four crews were not compared over a long run.
 
 In both runs of four crews that we sampled, one mailbox server was 97 to 100% busy, which is what two crews take. A lane picks the emptiest of its three servers, so a fourth crew can miss the only free one.
-The first three crews never share. So part of the gain may be that, and **larger clusters can still draw such a pair.**
+The first three crews never share. So part of the gain may be that, [which is now mended](front-again.md#a-server-for-each-crew).
 
 ## What each change gained
 

@@ -23,14 +23,18 @@ const (
 // The hand is drawn by rendezvous hashing, so one server more or less changes at most
 // one of its three. Chance alone would put two of a few busy lanes on one server. So the
 // lanes take turns, and each makes its home on the one of its hand that has the fewest.
+//
+// That gives three lanes a server each, but a fourth can miss the only free one. So on a machine
+// with more servers than a hand holds, the nth of them always wins the draw for lane n.
 type dealer struct {
 	cards []card // by server
 	homes []int  // by lane, as far as they have been dealt
 }
 
 type card struct {
-	name, host, zone uint64 // hashes; zero for what is not given
-	lanes            int    // that have their home here
+	name, host, zone uint64       // hashes; zero for what is not given
+	lanes            int          // that have their home here
+	own              mailbox.Lane // whose draw it wins, unless that is zero
 }
 
 func newDealer(servers []Server) *dealer {
@@ -41,8 +45,15 @@ func newDealer(servers []Server) *dealer {
 		return xxhash.Sum64String(s)
 	}
 	d := new(dealer)
+	onHost := map[string]mailbox.Lane{}
 	for _, s := range servers {
-		d.cards = append(d.cards, card{name: hash(s.address()), host: hash(s.Host), zone: hash(s.Zone)})
+		onHost[s.Host]++
+		d.cards = append(d.cards, card{name: hash(s.address()), host: hash(s.Host), zone: hash(s.Zone), own: onHost[s.Host]})
+	}
+	for i, s := range servers {
+		if s.Host == "" || onHost[s.Host] <= handSize {
+			d.cards[i].own = 0
+		}
 	}
 	return d
 }
@@ -64,7 +75,7 @@ func (d *dealer) order(lane mailbox.Lane) []int {
 			spares = append(spares, i)
 		}
 	}
-	slices.SortFunc(spares, func(a, b int) int { return cmp.Compare(draw(d.cards[b].name, lane), draw(d.cards[a].name, lane)) })
+	slices.SortFunc(spares, func(a, b int) int { return cmp.Compare(d.cards[b].draw(lane), d.cards[a].draw(lane)) })
 	return append(order, spares...)
 }
 
@@ -83,7 +94,7 @@ func (d *dealer) hand(lane mailbox.Lane) []int {
 		best, bestScore := 0, uint64(0)
 		for i, c := range d.cards {
 			// Being apart from the others comes first, and the draw settles the rest.
-			score := d.distance(i, hand)<<62 | draw(c.name, lane)>>2
+			score := d.distance(i, hand)<<62 | c.draw(lane)
 			if score > bestScore {
 				best, bestScore = i, score
 			}
@@ -108,6 +119,15 @@ func (d *dealer) distance(server int, others []int) uint64 {
 		}
 	}
 	return distance
+}
+
+// draw returns 62 bits, which owe nothing to the other machines' servers.
+func (c card) draw(lane mailbox.Lane) uint64 {
+	n := draw(c.name, lane) >> 3
+	if lane != 0 && lane == c.own {
+		n |= 1 << 61
+	}
+	return n
 }
 
 // draw returns a number that is random but for being the same everywhere. It is SplitMix64.

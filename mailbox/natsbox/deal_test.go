@@ -43,6 +43,20 @@ func TestThreeCrewsGetAServerEach(t *testing.T) {
 	}
 }
 
+func TestEachCrewOfAMachineGetsAServerOfItsOwn(t *testing.T) {
+	for n := 2; n <= 12; n++ {
+		for firstPort := range 100 {
+			d, taken := newDealer(fleet(firstPort+n, firstPort+n, 0)[firstPort:]), map[int]bool{}
+			for lane := range mailbox.Lane(n) {
+				taken[d.order(1 + lane)[0]] = true
+			}
+			if len(taken) != n {
+				t.Fatalf("%d crews share %d of %[1]d servers", n, len(taken))
+			}
+		}
+	}
+}
+
 func TestAHandIsSpreadOverZonesAndMachines(t *testing.T) {
 	for _, c := range []struct {
 		list            []Server
