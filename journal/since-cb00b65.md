@@ -72,7 +72,9 @@ For bookings we compared each route's ID, whole log, sailings and sold seats, an
 | the old manual's counter | 3,000 | the folder; the backup |
 | the old `examples/locks` | 4 | the folder; the backup |
 
-The old `up` and the old library client then refuse the folder, and say why. We did not try PostgreSQL or DynamoDB in this way.
+The old `up` and the old library client then refuse the folder, and say why.
+
+The old programs also wrote 4,503 entries to PostgreSQL, and 1,803 to the emulated DynamoDB, and were killed. The new ones showed the same logs and seats, and repeated every hold's answer. We restored no dump of those.
 
 ## Its programs
 
