@@ -80,6 +80,11 @@ func CostBetween(then, now admin.Totals) (c Cost) {
 	if then.At == 0 || now.At <= then.At {
 		return c
 	}
+	for kind, u := range then.Kinds {
+		if now.Kinds[kind].CPUSeconds < u.CPUSeconds-1.0/ticksPerSecond { // an `up` has restarted, and counts anew
+			return c
+		}
+	}
 	c.Seconds = (time.Duration(now.At-then.At) * time.Millisecond).Seconds()
 	c.Kinds, c.Counters = map[string]Use{}, admin.Counters{}
 	for kind, u := range now.Kinds {

@@ -289,8 +289,17 @@ func TestALongGapAfterAKillBreaksThePromise(t *testing.T) {
 		Seconds: []series.Period{{HoldGap: series.Gap{Route: "route-1", Length: 5001}}}}
 	r.Summarize()
 	r.judgeSilences()
-	if !r.Broken() {
-		t.Errorf("the verdict is %v", r.Err())
+	if !r.Broken() || !strings.HasPrefix(r.verdict(), "0 wrong answers; FAILED") {
+		t.Errorf("the verdict is %v", r.verdict())
+	}
+}
+
+func TestCoresAreNotMeasuredAcrossARestartOfUp(t *testing.T) {
+	at := func(ms int64, cpu float64) admin.Totals {
+		return admin.Totals{At: ms, Kinds: map[string]admin.Usage{admin.KindWorker: {CPUSeconds: cpu}}}
+	}
+	if c := CostBetween(at(1000, 90), at(2000, 1)); c.Kinds != nil {
+		t.Errorf("it reports %v cores", c.Cluster.Cores)
 	}
 }
 

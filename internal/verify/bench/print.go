@@ -232,7 +232,7 @@ func (r *Result) verdict() string {
 		verdict = fmt.Sprintf("FAILED: %.400s", strings.ReplaceAll(err.Error(), "\n", "; "))
 	}
 	if r.Check != nil {
-		verdict = fmt.Sprintf("%d wrong answers; %s", r.Check.Violations(), verdict)
+		verdict = fmt.Sprintf("%d wrong answers; %s", r.Check.Violations()-r.Check.Late, verdict)
 	}
 	return verdict
 }

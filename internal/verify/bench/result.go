@@ -128,7 +128,7 @@ func (r *Result) judgeSilences() {
 			r.Check.Recoveries++
 		}
 		if killed && p.HoldGap.Length > series.In(Promised) {
-			r.Check.Fail(check.NeverWrong, "%s at second %d: no new hold was decided for %v", p.Name, p.From, p.HoldGap)
+			r.Check.FailLate("%s at second %d: no new hold was decided for %v", p.Name, p.From, p.HoldGap)
 		}
 	}
 	whole := series.Sum(r.Seconds, 0, len(r.Seconds))

@@ -8,7 +8,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/verify/bench"
 	"github.com/ferrybook/mayfly/internal/verify/bench/series"
-	"github.com/ferrybook/mayfly/internal/verify/check"
 )
 
 func (t *trial) since(then time.Duration) series.Millis { return series.In(t.load.Elapsed() - then) }
@@ -62,7 +61,7 @@ func (t *trial) holdsFlow(watch time.Duration) {
 	gap := t.load.Between(t.struck, t.struck+watch).HoldGap
 	t.wait("longest gap for new holds", gap.Length, 2*time.Second)
 	if gap.Length > series.In(promised) {
-		t.fail(check.NeverWrong, "after the kill, no new hold was decided for %v", gap)
+		t.failLate("after the kill, no new hold was decided for %v", gap)
 	}
 }
 

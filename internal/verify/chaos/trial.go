@@ -211,7 +211,14 @@ func (t *trial) promise(waits []series.Millis) {
 		t.verdict.Recoveries++
 	}
 	if n := len(waits); n > 0 && waits[n-1] > series.In(promised) {
-		t.fail(check.NeverWrong, "%v after the fault had ended, a route had decided no write; the last took %v", promised, waits[n-1])
+		t.failLate("%v after the fault had ended, a route had decided no write; the last took %v", promised, waits[n-1])
+	}
+}
+
+func (t *trial) failLate(format string, args ...any) {
+	if t.err == nil {
+		t.Failures = append(t.Failures, fmt.Sprintf(format, args...))
+		t.verdict.FailLate(t.Fault+": "+format, args...)
 	}
 }
 

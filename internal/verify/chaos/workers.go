@@ -124,7 +124,7 @@ func (t *trial) wake(paused []string, leaders bool) {
 	zombies := t.unemployed(paused)
 	t.totals = t.totalsNow()
 	t.recovers(0)
-	left := zombies
+	left := t.unemployed(zombies) // a late recovery may have used up their time
 	for len(left) > 0 && t.err == nil && t.load.Elapsed() < t.struck+zombieLife {
 		t.sleep(200 * time.Millisecond)
 		left = t.unemployed(zombies)

@@ -58,6 +58,7 @@ type Report struct {
 	// injected the faults counts these.
 	Recoveries int `json:"recoveries"` // faults after which every route's return was timed
 	Zombies    int `json:"zombies"`    // replaced workers that were woken and watched
+	Late       int `json:"late"`       // the violations that are late recoveries, and not wrong answers
 
 	Verdicts [len(promises)]Verdict `json:"verdicts"`
 }
@@ -87,6 +88,12 @@ func (r *Report) Fail(p Promise, format string, args ...any) {
 	if v.Violations++; len(v.Examples) < maxExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
+}
+
+// FailLate records a recovery that took longer than promised.
+func (r *Report) FailLate(format string, args ...any) {
+	r.Late++
+	r.Fail(NeverWrong, format, args...)
 }
 
 // Doubt records why a promise cannot be called kept.
@@ -164,6 +171,7 @@ func (r *Report) Merge(o *Report) {
 	r.Unread += o.Unread
 	r.Recoveries += o.Recoveries
 	r.Zombies += o.Zombies
+	r.Late += o.Late
 	for p, theirs := range o.Verdicts {
 		v := &r.Verdicts[p]
 		v.Violations += theirs.Violations
