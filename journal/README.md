@@ -180,7 +180,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A391](a391-created-as-its-shard-dies.md) A route that is created as its shard dies is never healed
 - [A400](a400-a-backlog-fills-the-link.md) After an outage of the store, a crew's backlog fills its workers' links
 - [A401](a401-a-move-waits-for-the-rounds.md) After a full restart, a sleeper's move waits for the other sleepers
-- [A410](a410-a-long-poll-ends-early.md) A long poll can end half a second early
 - [Z75](z75-late-seeds-with-no-known-cause.md) A few fresh seeds miss the five seconds for reasons that are not traced
 
 ### Fixed: lost data and wrong answers
@@ -409,6 +408,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: other broken promises
 
+- [A410](a410-a-long-poll-ends-early.md) A long poll can end half a second early
 - [A340](a340-sleep-before-a-reboot.md) The time that a route slept before a lone machine's reboot did not count
 - [A290](a290-an-emptied-shard-counts-again.md) A dead shard that had been emptied showed records again
 - [Z90](z90-a-lost-fork-keeps-its-source.md) A stream whose fork was lost was never freed

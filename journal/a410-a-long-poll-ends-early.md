@@ -1,8 +1,14 @@
-# A410. A long poll can end half a second early
+# A410. A long poll could end early
 
-[The independent checker](independent-check.md) twice saw a poll of 10 s end early, with an empty page: after 9.85 and 9.93 s. Neither missed a write.
+**Showed.** [The independent checker](independent-check.md) saw two polls of 10 s end with an empty page after 9.85 and 9.93 s. On starved cores, two polls of 2 s ended 23 ms and [0.3 s](attack-sleep.md#what-was-late) early. None missed a write.
 
-A poll that is not known to be at the log's end first reads the history. It then waits as a `Tail`, and the courier ends that at its own deadline of 9.5 s. A poll that begins at the end has its timer set again, and this one does not.
-That fits both, if their reads took 0.35 and 0.43 s. It does not explain [a poll of 2 s](attack-sleep.md#what-was-late) that ended 0.3 s early.
+**Causes.** There were two.
 
-It is not mended. The timer could be set again for what is left. The test is `courier.TestATailWaitsAsLongAsALongPollMay`.
+- A poll that is not known to be at the log's end first reads the history. It then waits as a `Tail`, and the courier ended that at its own deadline of 9.5 s.
+- A wait counted from the start of the courier's turn. But a turn also takes the calls that come while it runs, so a wait was short by as long as its turn had been held up.
+
+**Fix.** The deadline now bounds only a `Follow` that no leader has answered. The [client](../internal/courier/client.go) adds the turn's age to each wait that it takes, which costs a poll one reading of the clock.
+The gateway could instead have waited again for what was left. That needs a loop in each of its two paths, and was not built.
+
+**Tests.** `courier.TestATailWaitsAsLongAsALongPollMay`, and `TestAWaitDoesNotCountFromBeforeItsCall`, in which a wait of 50 ms took 0.15 before the fix.
+The second cause fits the polls of 2 s, but those runs did not record their turns.

@@ -59,11 +59,12 @@ func (w *waiter) expired() bool { return w.done == nil }
 // follow has a call wait for decisions from r.From on, for r.Wait.
 func (c *Courier) follow(d *destination, r mail.Request, done func(state.Outcome, error)) {
 	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, take: r.Take, done: done}
-	w.timer = c.loop.After(min(max(r.Wait, 0), Deadline), w.expire)
+	w.timer = c.loop.After(max(r.Wait, 0), w.expire)
 	if r.Verb == mail.Tail {
 		c.tail(d, w)
 		return
 	}
+	w.timer.Within(Deadline) // until a leader has answered
 	f := d.feeds[w.from]
 	if f == nil {
 		f = &feed{to: d, from: w.from}
