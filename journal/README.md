@@ -176,14 +176,12 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
-- [A390](a390-safe-to-and-later-moves.md) `safe-to` does not foresee later moves
-- [A391](a391-created-as-its-shard-dies.md) A route that is created as its shard dies is never healed
 - [A400](a400-a-backlog-fills-the-link.md) After an outage of the store, a crew's backlog fills its workers' links
-- [A401](a401-a-move-waits-for-the-rounds.md) After a full restart, a sleeper's move waits for the other sleepers
 - [Z75](z75-late-seeds-with-no-known-cause.md) A few fresh seeds miss the five seconds for reasons that are not traced
 
 ### Fixed: lost data and wrong answers
 
+- [A390](a390-safe-to-and-later-moves.md) `safe-to` does not foresee later moves
 - [N2](n2-folder-is-missing.md) A lone machine whose data folder is missing founds an empty ledger
 - [Z59](z59-new-folders-backed-the-original.md) New folders let a seed that was left out draw a trial into the original
 - [Z71](z71-most-seeds-were-left-running.md) Restored machines join an original whose seeds run at the addresses in their file
@@ -304,6 +302,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: hangs
 
+- [A341](a341-a-shift-with-no-workers.md) At full launchers, a sleeper waited in a shift that had no workers
+- [A391](a391-created-as-its-shard-dies.md) A route that is created as its shard dies is never healed
 - [Z14](z14-a-keeper-that-loses-large-packets.md) A keeper whose machine loses large packets fences healthy workers
 - [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
 - [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare
@@ -408,6 +408,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: other broken promises
 
+- [A401](a401-a-move-waits-for-the-rounds.md) After a full restart, a sleeper's move waits for the other sleepers
 - [A410](a410-a-long-poll-ends-early.md) A long poll can end half a second early
 - [A340](a340-sleep-before-a-reboot.md) The time that a route slept before a lone machine's reboot did not count
 - [A290](a290-an-emptied-shard-counts-again.md) A dead shard that had been emptied showed records again

@@ -28,3 +28,6 @@ The stand-in still shows a route that is really down. What is left is not traced
 We did not build the other design, in which it forgets the shifts when it abstains. It would then have no workers to listen for, and could not tell whether its fault lasts.
 
 The tests are `sim.TestAKeeperThatAbstainsSendsAwayNoNodeOfItsStandIn` and `sim.TestAKeeperThatAbstainsTakesNoSleeperOfItsStandInForDown`. Each has a guard.
+
+A second reader found no fault in this. Launches, offers, wakings and orders to sleep all wait until the keeper judges, and it then checks every sleeper for its stand-in's timers.
+One cost was not named above: a route that is really down passes for asleep for those 3 s, since the stand-in has given the shifts back.

@@ -25,7 +25,7 @@ With the proof of a sleeper's end taken out, one of three strikes gave a stale e
 | A timer never fired if it was set while the keeper of the shifts heard only itself. | reading | All sleepers are checked when another keeper is heard again. |
 | The last keeper to get `--idle-after` began 30 s before the others, who evicted its workers. A route had about 25 elections. | real processes | Keepers tell each other how long is left. |
 | A record that was cut off, with no restart, never caught up. It kept names that the others had erased. | reading | A record that is behind wakes its route. |
-| At full launchers, a route sat in a shift with no workers, and a call got a 504. | real processes | Mended on a lone machine. On several it is A341. |
+| At full launchers, a route sat in a shift with no workers, and a call got a 504. | real processes | Mended on a lone machine, and [later on several](a341-a-shift-with-no-workers.md). |
 | Sleep before a lone machine's reboot did not count towards retention. | reading | [Mended](a340-sleep-before-a-reboot.md). |
 | After cuts of single links, sleepers stayed down for about ten seconds, and `/readyz` refused. | real processes | [Mended](abstaining-keeper.md). |
 | `Server-Timing`'s stages exceeded its total, in up to 43 of 15,230 answers. | real processes | The excess comes off the first stages. |

@@ -53,8 +53,9 @@ const (
 	opChooseAgain
 	opDrop
 	opUnlist
-	opEnter  // a creation that gives each group a crew; no client sends the other two, but stored logs have them
-	opRepack // a repacking
+	opEnter      // a creation that gives each group a crew; no client sends the other two, but stored logs have them
+	opRepack     // a repacking
+	opPlaceAgain // a step
 )
 
 // The steps of a move. A group's number and ID follow, and a record.
@@ -77,7 +78,8 @@ type step struct {
 	id        group.ID
 	from      group.ID     // for opSucceed
 	least     LogEnd       // likewise
-	successor group.ID     // for opSucceed and opChooseAgain
+	successor group.ID     // for opSucceed, opChooseAgain and opPlaceAgain
+	record    group.Record // for opPlaceAgain
 	source    group.Source // for opChoose
 }
 
@@ -92,6 +94,9 @@ func (s step) encode() []byte {
 		s.least.write(&w)
 	case opChooseAgain:
 		w.Fixed(uint64(s.successor))
+	case opPlaceAgain:
+		w.Fixed(uint64(s.successor))
+		s.record.Encode(&w)
 	case opChoose:
 		writeSource(&w, s.source)
 	}
@@ -106,6 +111,8 @@ func decodeStep(command []byte) (step, error) {
 		s.from, s.successor, s.least = readID(&r), readID(&r), readLogEnd(&r)
 	case opChooseAgain:
 		s.successor = readID(&r)
+	case opPlaceAgain:
+		s.successor, s.record = readID(&r), group.DecodeRecord(&r)
 	case opChoose:
 		s.source = readSource(&r)
 	}

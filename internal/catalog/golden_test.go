@@ -189,6 +189,11 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		enter(1, plain[:5], "c"),
 		move(opBeginMove, 1, group.Record{Node: 2, Shard: 2}),
 	})
+	pinRun(g, "a route is placed again", "", []pinnedCommand{
+		enter(1, plain, "a"),
+		take(step{op: opPlaceAgain, number: 1, id: first.ID, successor: 5, record: group.Record{Node: 2, Shard: 8}}),
+		take(step{op: opPlaceAgain, number: 1, id: first.ID, successor: 6, record: group.Record{Node: 2, Shard: 9}}),
+	})
 	pinRun(g, "crews", "", []pinnedCommand{
 		{opCreate, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"a", "b", "c"}}.encode()[1:]},
 		{opRepack, repacking{Packing{Most: 2}, [][]mover{{{2, 0}, {1, 0}}, {{1, 0}}, {{3, 0}}}}.encode()[1:]},

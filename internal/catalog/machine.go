@@ -118,7 +118,7 @@ func apply(tx state.Tx, command []byte) error {
 		err = c.eachEntry(command, c.adopt)
 	case opFound:
 		err = c.found(command)
-	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist:
+	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist, opPlaceAgain:
 		err = c.takeStep(command)
 	case opBeginMove, opCancelMove, opSwitchMove, opFinishMove, opForget, opSwitchFrom:
 		err = c.takeMoves(command)

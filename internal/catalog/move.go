@@ -41,9 +41,10 @@ var (
 func (e Entry) Moving() bool { return e.Stage == Live && (e.Coming.Node != 0 || e.Joining != 0) }
 
 // Erasable returns the leftovers that nothing needs. Until a new record has rejoined, it may need the old one. So may a successor.
+// And until a group is live, the copies may still list the one that it was placed instead of.
 func (e Entry) Erasable() []Leftover {
 	//guard:old-record-is-kept-until-new-one-has-rejoined false
-	if e.Stage == Live && e.Joining != 0 || e.Succeeding() {
+	if e.Stage == Live && e.Joining != 0 || e.Stage == Pending {
 		return nil
 	}
 	return e.Leftovers

@@ -102,6 +102,8 @@ func (c change) takeStep(command []byte) error {
 		return ErrNotFound
 	case s.op == opSucceed:
 		return c.succeed(listed, s)
+	case s.op == opPlaceAgain:
+		return c.placeAgain(listed, s)
 	case s.op == opChooseAgain && isPending:
 		s.from, s.least = e.From, e.Least
 		return c.succeed(listed, s)

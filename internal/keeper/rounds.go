@@ -38,6 +38,7 @@ type rounds struct {
 	doubted  bool                 // see doubtSleepers
 	checking int
 	visits   []group.ID // sleepers that are to be woken
+	hurried  []group.ID // in order; see Hurry
 
 	shards []shardWatch
 	asked  time.Duration // when those last were
@@ -77,6 +78,36 @@ func (k *Keeper) doubtSleepers() {
 	if k.dormitory != nil {
 		k.dormitory.rounds.doubted = true
 	}
+}
+
+// Hurry puts some groups first among the sleepers that wait for a check or a visit. It adds no work to the rounds.
+func (k *Keeper) Hurry(ids []group.ID) {
+	if k.dormitory == nil {
+		return
+	}
+	r := &k.dormitory.rounds
+	r.hurried = slices.Sorted(slices.Values(ids))
+	for _, id := range r.hurried {
+		if r.queued[id] != 0 {
+			r.enqueue(id, soon)
+		}
+	}
+}
+
+// orderVisits brings those that are hurried to the front.
+func (r *rounds) orderVisits() {
+	if len(r.hurried) == 0 {
+		return
+	}
+	var first []group.ID
+	rest := slices.DeleteFunc(r.visits, func(id group.ID) bool {
+		_, hurried := slices.BinarySearch(r.hurried, id)
+		if hurried {
+			first = append(first, id)
+		}
+		return hurried
+	})
+	r.visits = slices.Insert(rest, 0, first...)
 }
 
 // listedIf returns some of the groups that may sleep, in order.
@@ -162,6 +193,7 @@ func (k *Keeper) makeRounds() {
 			room--
 		}
 	}
+	r.orderVisits()
 	for room = min(room, perTick, k.mostAwake()-len(d.awake)); room > 0 && len(r.visits) > 0; r.visits = r.visits[1:] {
 		if id := r.visits[0]; k.isAsleep(id) {
 			k.wakeFor(id, true)

@@ -209,6 +209,7 @@ func (k *Keeper) followShift(c *crew, r *mail.Report) {
 func (k *Keeper) balanceShifts() {
 	shifts := k.shifts()
 	for _, c := range shifts {
+		k.rescue(c)
 		k.split(c)
 	}
 	shifts = slices.DeleteFunc(shifts, func(c *crew) bool { return c.forRounds || len(c.groups) >= k.opt.CrewSize || len(c.groups) == 0 })
@@ -226,11 +227,28 @@ func (k *Keeper) balanceShifts() {
 	}
 }
 
+// rescue gives other seats to the groups that cannot wake because full launchers keep their shift's workers out.
+// They go only to a shift with more workers, so none goes back and forth.
+func (k *Keeper) rescue(c *crew) {
+	now := k.loop.Now()
+	if !k.shortage.lasts(now) || c.count(func(s *slot) bool { return s.keptOut(now, health.Tick) }) == 0 {
+		return
+	}
+	for _, g := range slices.Clone(c.groups) {
+		if g.served != 0 || now < g.since+health.Tick || !c.mayShrink(0) {
+			continue
+		}
+		if to := k.shiftWithRoom(g.Group, func(to *crew) bool { return to.staffed() > c.staffed() }); to != nil {
+			k.reseat(g, to)
+		}
+	}
+}
+
 // split passes half of a busy shift's calls to a new one. The quietest group goes first, to have those workers started.
 func (k *Keeper) split(c *crew) {
 	to := c.relief
 	switch {
-	case !c.mayShrink(0):
+	case len(c.groups) == 0 || !c.mayShrink(0):
 	case to == nil && (c.rate < k.opt.CrewCalls || k.loop.Now() < c.splitAgain || !k.roomForShift()):
 	case to == nil:
 		quietest := slices.MinFunc(c.groups, byRate)

@@ -105,10 +105,9 @@ func checkListed(l members.List) error {
 
 // checkDrain returns an error if a shard that a list has just marked as draining could never be emptied.
 func checkDrain(before []members.Shard, l members.List, entries []catalog.Entry, databases int) error {
-	c := planner.Cluster{Databases: databases}
+	c := plannerView(l, databases)
 	var marked []int
-	for n, shard := range l.Shards() {
-		c.Shards = append(c.Shards, planner.Shard{Shard: shard, Answers: !shard.Dead})
+	for n, shard := range c.Shards {
 		if shard.Draining && !before[n].Draining {
 			marked = append(marked, n)
 		}
@@ -121,6 +120,15 @@ func checkDrain(before []members.Shard, l members.List, entries []catalog.Entry,
 	return cmp.Or(checkMovable(l, entries, marked), planner.Stranded(c, marked...))
 }
 
+// plannerView returns the cluster without its groups.
+func plannerView(l members.List, databases int) planner.Cluster {
+	c := planner.Cluster{Databases: databases}
+	for _, shard := range l.Shards() {
+		c.Shards = append(c.Shards, planner.Shard{Shard: shard, Answers: !shard.Dead})
+	}
+	return c
+}
+
 // checkMovable returns an error if one of some shards has a record of a kind that cannot be moved.
 func checkMovable(l members.List, entries []catalog.Entry, shards []int) error {
 	for _, n := range shards {
@@ -131,7 +139,7 @@ func checkMovable(l members.List, entries []catalog.Entry, shards []int) error {
 				continue
 			case has && e.Size() == 1:
 				return fmt.Errorf("%s has the only record of %s, and a route of one node cannot be moved: delete the route, or keep the shard", id, e.Name)
-			case has && e.Stage == catalog.Pending && slices.Contains(l.Silent, n):
+			case has && e.Stage == catalog.Pending && !e.Unborn() && slices.Contains(l.Silent, n):
 				return fmt.Errorf("%s cannot be given its first records while %s is silent: start that shard, with an empty disk if need be, or delete the route", e.Name, id)
 			}
 			for _, p := range e.Predecessors {

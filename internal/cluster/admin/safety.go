@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func (q Question) Check() error {
 	return nil
 }
 
-// A Safety answers a Question. It reserves nothing: it holds until something else stops or fails.
+// A Safety answers a Question. It reserves nothing: it holds, wherever records move, until something else stops or fails.
 type Safety struct {
 	Safe   bool   `json:"safe"`
 	Reason string `json:"reason"`
@@ -216,12 +217,31 @@ func (rm *removal) weigh(e evidence) (remainder, error) {
 			return left, err
 		}
 	}
+	unfit := map[group.ID]int{}
 	for _, inv := range e.inventories {
-		if err := rm.checkGroup(inv, e, left); err != nil {
+		var err error
+		if unfit[inv.Group.ID], err = rm.checkGroup(inv, e, left); err != nil {
 			return left, err
 		}
 	}
-	return left, rm.checkServers(e)
+	return left, cmp.Or(rm.checkLaterMoves(e, unfit), rm.checkServers(e))
+}
+
+// checkLaterMoves demands a majority wherever the records may move, so that the answer needs no reservation.
+// unfit has, for the groups that have been read, how many records elsewhere do not count.
+func (rm *removal) checkLaterMoves(e evidence, unfit map[group.ID]int) error {
+	c, shards := plannerView(rm.Topology().List, len(rm.Stores)), slices.Collect(maps.Keys(rm.shards))
+	for _, g := range catalog.Groups(e.entries, catalog.Pending, catalog.Live) {
+		down := len(slices.DeleteFunc(slices.Clone(g.Shards), func(n int) bool { return rm.shards[n] || e.servers.works(n) }))
+		// A record that counts leaves its shard only beside a majority of others.
+		fit := max(g.Size()-max(down, unfit[g.ID]), g.Quorum()+1)
+		//guard:safe-to-foresees-later-moves kept < g.Quorum() => kept < 0
+		if kept := fit - c.MostOn(g, shards); kept < g.Quorum() {
+			return fmt.Errorf("%s needs %d of its %d records, and would be left with %d if some moved there meanwhile: take fewer at a time, or drain them first",
+				g.Name, g.Quorum(), g.Size(), max(kept, 0))
+		}
+	}
+	return nil
 }
 
 func (rm *removal) checkEntry(e catalog.Entry, servers serverStates) error {
@@ -246,21 +266,22 @@ func (rm *removal) checkEntry(e catalog.Entry, servers serverStates) error {
 
 // checkGroup adds to left what a group would keep. A record that is only catching up is waited
 // for even if there is a majority without it, so that a round of restarts keeps its margin.
-func (rm *removal) checkGroup(inv provision.Inventory, e evidence, left remainder) error {
+func (rm *removal) checkGroup(inv provision.Inventory, e evidence, left remainder) (unfit int, _ error) {
 	g, route := inv.Group, e.routes[inv.Group.Number]
 	if inv.Stopped() {
-		return fmt.Errorf("%s waits for its disks, and any of them may have its only copy: see `mayfly status`", g.Name)
+		return 0, fmt.Errorf("%s waits for its disks, and any of them may have its only copy: see `mayfly status`", g.Name)
 	}
 	if route.ID != g.ID.String() {
-		return fmt.Errorf("no keeper has reported on %s", g.Name)
+		return 0, fmt.Errorf("no keeper has reported on %s", g.Name)
 	}
-	kept, reasons := 0, ""
+	others, kept, reasons := g.Size(), 0, ""
 	for i, r := range inv.Records {
 		n, at := g.Shard(r.Node), placeOf(g, r.Node)
 		boot, answered := e.doubts.boots[at.shard]
 		scrubbedUnder, scrubbed := rm.scrubbed[n]
 		switch node := route.Nodes[i]; {
 		case rm.shards[n]:
+			others--
 		case !e.servers.works(n) || !answered:
 			left.missing[n] = true
 			reasons += "; " + e.servers.whyNot(n)
@@ -269,13 +290,13 @@ func (rm *removal) checkGroup(inv provision.Inventory, e evidence, left remainde
 		//guard:safe-to-counts-only-trusted-records !r.Trusted() => false
 		//guard:safe-to-counts-no-record-read-before-a-restart boot != r.Boot => false
 		case r.Condition != provision.Intact || !r.Trusted() || boot != 0 && boot != r.Boot:
-			return fmt.Errorf("the record of %s on %s has yet to catch up", g.Name, at.shard)
+			return 0, fmt.Errorf("the record of %s on %s has yet to catch up", g.Name, at.shard)
 		//guard:safe-to-counts-no-damaged-record false
 		case e.doubts.damaged[at]:
-			return fmt.Errorf("%s has lost part of its record of %s, which is not yet repaired", at.shard, g.Name)
+			return 0, fmt.Errorf("%s has lost part of its record of %s, which is not yet repaired", at.shard, g.Name)
 		//guard:safe-to-counts-no-scrub-of-another-boot scrubbedUnder != boot => scrubbedUnder == 0
 		case e.doubts.unchecked[at] || rm.scrubbed != nil && (!scrubbed || scrubbedUnder != boot):
-			return fmt.Errorf("%s has yet to read its record of %s through", at.shard, g.Name)
+			return 0, fmt.Errorf("%s has yet to read its record of %s through", at.shard, g.Name)
 		case node.cause.Abnormal() || node.cause == keeper.Unheard:
 			reasons += fmt.Sprintf("; node %d is in trouble (%s): see `mayfly status`", r.Node, node.cause)
 		default:
@@ -285,9 +306,9 @@ func (rm *removal) checkGroup(inv provision.Inventory, e evidence, left remainde
 	}
 	//guard:safe-to-keeps-a-majority false
 	if kept < g.Quorum() {
-		return fmt.Errorf("%s needs %d of its %d records, and would be left with %d%s", g.Name, g.Quorum(), g.Size(), kept, reasons)
+		return 0, fmt.Errorf("%s needs %d of its %d records, and would be left with %d%s", g.Name, g.Quorum(), g.Size(), kept, reasons)
 	}
-	return nil
+	return others - kept, nil
 }
 
 // checkServers demands that the other machines can do the rest of what these do.

@@ -156,7 +156,7 @@ func (e evening) pick(m measure, from, to *shard) (best record, ok bool) {
 		}
 		gain := weight.strain(relief, e.unit)
 		switch {
-		case r.IsCatalog(), r.Moving(): // the catalog's records make their machines seeds
+		case r.IsCatalog(), r.Moving(), r.Unborn(): // the catalog's records make their machines seeds
 		//guard:wavering-load-moves-nothing margin*e.unit[m] => 0
 		case m != count && (gain <= 0 || weight[m] < leastWorth*e.unit[m] || relief[m] < margin*e.unit[m]):
 		case ok && cmp.Or(first(to.serves(r), to.serves(best)), cmp.Compare(highest, gain)) >= 0:

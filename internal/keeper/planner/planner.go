@@ -17,7 +17,7 @@ import (
 // A Cluster is all that a plan is made from.
 type Cluster struct {
 	Shards []Shard // by number
-	Groups []Group // those that are live, and the catalog
+	Groups []Group // those that are live or wait for their first records, and the catalog
 	// Databases is how many --store URLs the shards are dealt over, in turn.
 	Databases int
 
@@ -195,7 +195,7 @@ func (p *plan) hasRoom(r record, to *shard) bool {
 }
 
 // keepsApart reports whether a group could still lose any machine, zone and database that it can now, with a record on another
-// shard. A move that is not needed puts no more records together at all.
+// shard. A move that is not needed puts no more records together at all. MostOn rests on this.
 func (p *plan) keepsApart(r record, to *shard, why Cause) bool {
 	if slices.Contains(r.Shards, to.number) {
 		return false

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -31,6 +32,7 @@ const (
 func (s *Steward) Waiting() error { return s.stuck }
 
 func (s *Steward) plan(ctx context.Context) error {
+	s.hurry()
 	if !s.mayPlan() {
 		s.stuck = nil
 		return nil
@@ -56,6 +58,16 @@ func (s *Steward) plan(ctx context.Context) error {
 	var moves []planner.Move
 	moves, s.stuck = planner.Plan(s.withGroups(ctx, s.cluster(s.free)))
 	return s.begin(ctx, moves)
+}
+
+// hurry tells the keeper which groups the moves wait for. The one that plans has the sleepers too.
+func (s *Steward) hurry() {
+	maps.DeleteFunc(s.unready, func(_ group.ID, until time.Duration) bool { return until <= s.now() })
+	awaited := slices.Collect(maps.Keys(s.unready))
+	for _, e := range s.moving(s.unsettled()) {
+		awaited = append(awaited, e.ID)
+	}
+	s.Keeper.Hurry(awaited)
 }
 
 // An emptyPlan is what a plan with no move was made from, while none was under way or held up.
@@ -115,9 +127,11 @@ func (s *Steward) live(ctx context.Context) iter.Seq[catalog.Entry] {
 		if !yield(s.Catalog.Own()) {
 			return
 		}
-		seen := 0
+		seen, shards := 0, s.Catalog.KnownMembers().Shards()
+		isLeaving := func(n int) bool { return n < len(shards) && (shards[n].Silent || shards[n].Draining) }
 		for e := range s.Catalog.Listed().All() {
-			if e.Stage == catalog.Live && e.Crew != group.Catalog.Crew && !yield(e) {
+			movable := e.Stage == catalog.Live || e.Unborn() && slices.ContainsFunc(e.Shards, isLeaving)
+			if movable && e.Crew != group.Catalog.Crew && !yield(e) {
 				return
 			}
 			if seen++; seen%plannedEachSecond == 0 {
@@ -151,7 +165,6 @@ func (s *Steward) cluster(free map[int]int64) planner.Cluster {
 const plannedOfEach = 16
 
 func (s *Steward) withGroups(ctx context.Context, c planner.Cluster) planner.Cluster {
-	maps.DeleteFunc(s.unready, func(_ group.ID, until time.Duration) bool { return until <= s.now() })
 	type likeness struct {
 		crew   group.Crew
 		shards [group.MaxNodes]int
@@ -182,9 +195,15 @@ func (s *Steward) begin(ctx context.Context, moves []planner.Move) error {
 		groups = append(groups, m.Entry.Group)
 	}
 	inventories, err := provision.Inspect(ctx, s.answering(), groups...)
-	var begun []catalog.Move
+	var begun, unborn []catalog.Move
 	for i, inv := range inventories {
 		m := moves[i]
+		// A stored cluster's catalog may have been restored in place, and be older than the records.
+		if m.Entry.Unborn() && !inv.Used() && inv.Count(provision.Unreachable) < inv.Group.Quorum() {
+			s.Logger.Info("a new route is placed again", "route", m.Entry.Name, "node", m.Node, "from", m.Entry.Shard(m.Node), "to", m.Shard)
+			unborn = append(unborn, m.Move)
+			continue
+		}
 		//guard:move-begins-only-with-witnesses !hasWitnesses(inv, m.Node) => false
 		if !hasWitnesses(inv, m.Node) || m.Cause == planner.Even && trusted(inv, 0) < inv.Group.Size() {
 			s.unready[inv.Group.ID] = s.now() + unreadyFor
@@ -193,6 +212,7 @@ func (s *Steward) begin(ctx context.Context, moves []planner.Move) error {
 		s.Logger.Info("a record begins to move", "route", m.Entry.Name, "node", m.Node, "from", m.Entry.Shard(m.Node), "to", m.Shard, "cause", m.Cause)
 		begun, s.paidUntil = append(begun, m.Move), max(s.paidUntil, s.now())+m.Takes
 	}
+	err = cmp.Or(err, cmp.Or(task.Each(ctx, copiesAtOnce, unborn, func(ctx context.Context, _ int, m catalog.Move) error { return s.Catalog.PlaceAgain(ctx, m) })...))
 	if len(begun) == 0 {
 		return err
 	}

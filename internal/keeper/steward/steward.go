@@ -29,6 +29,7 @@ type Keeper interface {
 	Staffs(group.Crew) bool
 	Place(group.Group)
 	Reaches(g group.Group, shard int) bool
+	Hurry([]group.ID)
 }
 
 // Options are what a Steward needs.

@@ -16,6 +16,7 @@ import (
 type idleKeeper struct{}
 
 func (idleKeeper) Place(group.Group)                      {}
+func (idleKeeper) Hurry([]group.ID)                       {}
 func (idleKeeper) Reaches(group.Group, int) bool          { return true }
 func (idleKeeper) UpdateGroups([]group.Group, []group.ID) {}
 func (idleKeeper) Staffs(group.Crew) bool                 { return false }

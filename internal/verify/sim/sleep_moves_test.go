@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug A401. The keeper visits one sleeper at a time here, and the one with a move is the last in its line.
@@ -47,5 +46,7 @@ func TestASleepersMoveDoesNotWaitForTheOthersToCatchUp(t *testing.T) {
 	if f := w.finish().Failure; f != nil {
 		t.Fatal(verdict(f))
 	}
-	knownissue.Expect(t, "A401", "the move waited", err)
+	if err != nil {
+		t.Error(err)
+	}
 }

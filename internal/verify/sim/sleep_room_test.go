@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // atFullLaunchers runs a test while the first route's shift has every worker. That is busy enough
@@ -38,6 +36,7 @@ func TestSleepersShareAShiftWhereThereIsRoomForNoOther(t *testing.T) {
 	})
 }
 
+// Bug A341.
 func TestSleepersShareAShiftWhereTheRoomIsNotKnown(t *testing.T) {
 	atFullLaunchers(t, 0, func(d dormitory) {
 		err := errors.New("a sleeper does not wake")
@@ -46,6 +45,18 @@ func TestSleepersShareAShiftWhereTheRoomIsNotKnown(t *testing.T) {
 		if d.runFor(recovery, func() bool { return op.answered }) {
 			err = nil
 		}
-		knownissue.Expect(t, "A341", "does not wake", err)
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestSleepersGoOnWakingWhereTheRoomIsNotKnown(t *testing.T) {
+	atFullLaunchers(t, 0, func(d dormitory) {
+		d.demand("a sleeper's record has rejoined", 3*recovery, d.routes[2].member(3).trusted)
+		for pause := range 12 {
+			d.holdEverywhere(recovery)
+			d.runFor(time.Duration(pause)*time.Second, nil)
+		}
 	})
 }

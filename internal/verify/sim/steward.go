@@ -61,6 +61,8 @@ func (s *stewardship) Place(g group.Group) {
 
 func (s *stewardship) Reaches(g group.Group, shard int) bool { return s.keeper.Reaches(g, shard) }
 
+func (s *stewardship) Hurry(ids []group.ID) { s.keeper.Hurry(ids) }
+
 func (s *stewardship) Count() int { return len(s.w.shards) }
 
 // Claim first has the world learn of any route that the steward is the first to hear of.

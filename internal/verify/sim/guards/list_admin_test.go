@@ -3,6 +3,11 @@ package guards
 // The guards of the operator's commands.
 var adminGuards = []guard{
 	{
+		name:    "safe-to-foresees-later-moves",
+		test:    test{"internal/cluster/admin", "TestTwoMachinesThatAreSafeToStopStaySoWhileRecordsMove"},
+		symptom: `could lose its majority`,
+	},
+	{
 		name:    "safe-to-destroy-no-predecessor",
 		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `has a predecessor: it is called safe`,

@@ -3,6 +3,16 @@ package guards
 // The guards of moving records.
 var moveGuards = []guard{
 	{
+		name:    "restored-route-is-not-placed-again",
+		test:    test{"internal/keeper/steward", "TestARouteThatMayHaveServedIsNotPlacedAgain"},
+		symptom: `from a backup starts afresh`,
+	},
+	{
+		name:    "live-route-is-not-placed-again",
+		test:    test{"internal/keeper/steward", "TestARouteThatMayHaveServedIsNotPlacedAgain"},
+		symptom: `a live route starts afresh`,
+	},
+	{
 		name:    "old-record-is-kept-until-new-one-has-rejoined",
 		test:    test{"internal/catalog", "TestAMoveKeepsTheOldRecordUntilItIsFinished"},
 		symptom: `erased too soon`,

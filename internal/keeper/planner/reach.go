@@ -1,0 +1,38 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// MostOn bounds how many of a group's records any series of plans could bring onto some shards. It follows from keepsApart,
+// under which no machine, zone or database gets more of them than the fullest has now, except that a zone may get a minority.
+func (c Cluster) MostOn(g group.Group, shards []int) int {
+	shards = slices.DeleteFunc(slices.Clone(shards), func(n int) bool {
+		return !slices.Contains(g.Shards, n) && (c.Shards[n].Draining || g.Size() == 1)
+	})
+	if slices.Max(g.Shards) >= len(c.Shards) { // the list of shards is the older of the two
+		return min(len(shards), g.Size())
+	}
+	return min(g.Size(),
+		mostBy(func(n int) string { return c.Shards[n].Host }, 1, g.Shards, shards),
+		mostBy(func(n int) string { return c.Shards[n].Zone }, g.Size()/2, g.Shards, shards),
+		mostBy(func(n int) int { return n % max(c.Databases, 1) }, 1, g.Shards, shards))
+}
+
+// mostBy is MostOn for one kind of place, each of which may have so many records in any case.
+func mostBy[P comparable](placeOf func(shard int) P, allowed int, present, shards []int) (most int) {
+	count := map[P]int{}
+	for _, n := range present {
+		count[placeOf(n)]++
+		allowed = max(allowed, count[placeOf(n)])
+	}
+	clear(count)
+	for _, n := range shards {
+		if count[placeOf(n)]++; count[placeOf(n)] <= allowed {
+			most++
+		}
+	}
+	return most
+}
