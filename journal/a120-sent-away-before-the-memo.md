@@ -1,6 +1,6 @@
 # A120. At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 
-**Fixed** for a shard that fails or restarts before the worker's last write. **Open** for one that is lost after it.
+**Fixed** for a worker that has been a member of its group, and for any whose shard fails before its last write. **Open** for one that has only read a suspect record.
 
 It is a gap in the fix for [L60](l60-the-last-to-know-made-room.md).
 
@@ -21,12 +21,35 @@ In one seed, the booking was lost if the shard came back empty up to 102 ms befo
 
 That costs one store call before the place is free. `HandoverRequest` has a new member. An older keeper does not set it and an older worker ignores it, so the gap is as it was until both are upgraded.
 
-**What is left.** The shard can be lost after that answer, or at any time after the worker has ended. That is [N3](n3-the-last-second.md), with the keeper as the cause of the worker's end. Nothing can foretell it, so the only fix is to keep the worker. We tried two forms, in the simulator:
+**A shard that is lost after the worker has ended.** Nothing can foretell that, so the only fix is to keep the worker. We first tried two forms, in the simulator:
 
 - *No worker that has had a record is sent away, unless its route serves without it.* That undid [O11](o11-no-room-for-all.md): with room for ten routes of twenty and one keeper, none served, and two of its tests failed.
 - *The same, but only for one whose record is trusted.* O11's tests passed. But with ten routes that each had two workers left, and no other place, all ten were still down after 30 s, where six serve without the rule. It also leaves the gap for a worker that is rejoining.
 
 Either would stop every route after a plain loss of machines, to guard against three disks that fail together. Neither is kept.
 
-**Test.** `sim.TestNoWorkerMakesRoomBeforeItsMemoIsStored`, `TestNoWorkerMakesRoomJustAfterItsShardHasRestarted` and `TestNoWorkerMakesRoomJustAfterItsShardHasDied`, each with a guard. It has not been staged on real processes.
-`sim.TestAShardIsLostJustAfterItsWorkerHasMadeRoom` is expected to fail.
+We concluded that there was no fix, which was wrong. The last loss cannot be foretold, but it is not the first. A disk goes back unseen only by its last moments, and a crew is dismissed only after five seconds down.
+So the disk that goes back has as a rule failed by then, and the records show that too few of them hold the write.
+
+The keeper now [reads them](../internal/keeper/provision/held.go) before it dismisses a crew. A member stays if its log has an entry that no majority holds, unless a majority of trusted records show that it was never committed.
+One that leaves has left its writes on a majority, as at any end of a worker's life. What can befall them then is [N3](n3-the-last-second.md).
+
+| routes that serve, each with two workers left amid bookings, and no other place | before | now |
+|---|--:|--:|
+| ten routes, all shards well | 6 | 6 |
+| ten routes, and the shard of a lost worker is dead | 6 | 6 |
+| forty routes at ten a worker, beside a dead shard | 0 | 0 |
+
+The last two rows are of five seeds each. The last is probably L60's rule, and was not traced. The new rule must cost something that these runs missed: beside a dead shard, a busy crew will often have such an entry.
+If every stuck crew has, none makes room until a worker's life ends, or the shard is back.
+
+**What is left.** A worker that has never been a member still goes. Take two histories in which a new worker finds its record suspect, with an entry that no other has.
+
+1. The power was cut as the leader wrote that entry. Nothing is lost.
+2. It was committed, its workers died, and the other disks that had it went back, or are still down. This disk is lost next.
+
+The records and the processes are the same in both. The first is every busy crew after every power cut, and if those workers stay at full launchers, no route serves: that is O11.
+A copy of the log on another disk would not close the gap, since the disks that answer may be those that are lost next.
+
+**Test.** `sim.TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites`, `TestNoWorkerMakesRoomBeforeItsMemoIsStored`, `TestNoWorkerMakesRoomJustAfterItsShardHasRestarted` and `TestNoWorkerMakesRoomJustAfterItsShardHasDied`, each with a guard. It has not been staged on real processes.
+`sim.TestMembersMakeRoomAfterAPlainLossOfWorkers` is the first row of the table. `sim.TestAShardIsLostJustAfterItsWorkerHasMadeRoom` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
@@ -104,7 +105,7 @@ func (k *Keeper) checkRoom() {
 		}
 		if c.aside && wanted > 0 && k.places(c) > 0 {
 			wanted -= k.places(c)
-			k.dismiss(c)
+			k.dismiss(c, c.groups)
 		}
 		k.reconcile(c)
 	}
@@ -124,8 +125,41 @@ func (k *Keeper) stuckCrews() (stuck []*crew) {
 	return stuck
 }
 
-// dismiss sends a crew's workers away.
-func (k *Keeper) dismiss(c *crew) {
+// dismiss reads a crew's records, and then sends away the workers whose writes are all on a majority of them.
+// A disk that has gone back unseen may have left one of the others as the last to know (bug A120).
+//
+// A worker that has never been a member goes anyway. It has only read a disk, as every worker has after a power cut.
+func (k *Keeper) dismiss(c *crew, unread []*crewGroup) {
+	const atOnce = 32
+	unread = slices.DeleteFunc(slices.Clone(unread), func(g *crewGroup) bool { return !slices.ContainsFunc(g.nodes[:], node.wasMember) })
+	if len(unread) == 0 {
+		k.sendCrewAway(c)
+		return
+	}
+	batch, reader := unread[:min(len(unread), atOnce)], provision.Provisioner{Loop: c.bucket.loop, Shards: k.opt.Shards}
+	waiting := len(batch)
+	for _, g := range batch {
+		nodes := slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return k.shards[g.Shard(n)].dead(k.loop.Now()) })
+		reader.FindScarce(g.Group, nodes, func(knowing []group.Node) {
+			for _, id := range knowing {
+				//guard:worker-keeps-its-place-until-a-majority-holds-its-writes n.wasMember() => false
+				if n := &g.nodes[id-1]; n.wasMember() {
+					n.knowsUntil = k.loop.Now() + knowsFor
+				}
+			}
+			if waiting--; waiting == 0 && c.aside && k.judges() {
+				k.dismiss(c, unread[len(batch):])
+			}
+		})
+	}
+}
+
+// knowsFor is how long such a finding stands. Other crews are asked meanwhile.
+const knowsFor = 30 * health.Tick
+
+func (n node) wasMember() bool { return n.report != nil && n.report.BytesToVote != 0 }
+
+func (k *Keeper) sendCrewAway(c *crew) {
 	k.opt.Logger.Warn("the launchers have no room for all routes: a crew that cannot serve gives up its workers", "crew", c.id)
 	for i := range c.slots {
 		if s := &c.slots[i]; s.staff > 0 && !k.remembers(s) {

@@ -26,16 +26,17 @@ func (g *crewGroup) down() bool {
 }
 
 type node struct {
-	reported  store.Incarnation // the highest that any worker has reported
-	counter   store.Incarnation // the highest that was read from the store
-	bid       store.Incarnation // of the latest launch
-	offer     store.Incarnation // the bid of the latest offer
-	newcomer  *newcomer         // nil unless it is one
-	closedAt  time.Duration     // since when its record has been read as closed, or 0
-	proven    bool              // it has been seen past recovering
-	shardless bool              // no worker would be of use to it; see checkShards
-	worker    *worker           // who runs it, or else is about to claim it
-	report    *mail.NodeReport  // that worker's
+	reported   store.Incarnation // the highest that any worker has reported
+	counter    store.Incarnation // the highest that was read from the store
+	bid        store.Incarnation // of the latest launch
+	offer      store.Incarnation // the bid of the latest offer
+	newcomer   *newcomer         // nil unless it is one
+	closedAt   time.Duration     // since when its record has been read as closed, or 0
+	knowsUntil time.Duration     // see dismiss
+	proven     bool              // it has been seen past recovering
+	shardless  bool              // no worker would be of use to it; see checkShards
+	worker     *worker           // who runs it, or else is about to claim it
+	report     *mail.NodeReport  // that worker's
 }
 
 // A slot is what the keeper knows of, and means to do about, one worker's job.

@@ -71,7 +71,8 @@ func (s *slot) shardless() bool { return s.size > 0 && s.shardlessNodes() == s.s
 
 // remembers reports whether a slot's worker may be the last to know of some write, and so must keep its place.
 // It has had a record that it no longer reaches, and that shard may come back empty. The worker then leaves a
-// memo (bug A24). Once the group serves without it, a majority of other records has all that it knows.
+// memo (bug A24). Or dismiss has found too few records with its writes.
+// Once the group serves without it, a majority of other records has all that it knows.
 func (k *Keeper) remembers(s *slot) bool {
 	var others [group.MaxNodes]bool
 	for i := range others {
@@ -81,8 +82,9 @@ func (k *Keeper) remembers(s *slot) bool {
 		if !g.Has(s.Node) {
 			return false
 		}
+		n := &g.nodes[s.Node-1]
 		//guard:last-worker-to-know-of-write-keeps-its-place false
-		return k.missesShard(&g.nodes[s.Node-1], g.Shard(s.Node)) && !k.servesWith(g, others)
+		return (k.missesShard(n, g.Shard(s.Node)) || n.hasClaimed() && k.loop.Now() < n.knowsUntil) && !k.servesWith(g, others)
 	})
 }
 

@@ -122,8 +122,8 @@ func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
 	}
 }
 
-// Bug A120. In that story the shard of the worker that remembers stays up, so the keeper sends the worker
-// away. The story is then played again, and the shard comes back empty from a restart just before that moment.
+// Bug A120. In that story the shard of the worker that remembers stays up. The keeper sends the worker away
+// if it has only read its record. The story is then played again, and the shard comes back empty from a restart just before that moment.
 func TestNoWorkerMakesRoomJustAfterItsShardHasRestarted(t *testing.T) {
 	if err := loseShardAsWorkerLeaves(t, 20*ms, 0); err != nil {
 		t.Error(err)
@@ -144,64 +144,140 @@ func TestAShardIsLostJustAfterItsWorkerHasMadeRoom(t *testing.T) {
 	knownissue.Expect(t, "A120", "is committed, and only 2 disks can have it", loseShardAsWorkerLeaves(t, -ms, 0))
 }
 
+// Bug A120. The worker that remembers has had a part in the booking. Its shard is lost as soon as it has left, or after a long wait for that.
+func TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites(t *testing.T) {
+	t.Parallel()
+	fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 5}.serve(t, func(s *service) {
+		besideARouteThatLacksAPlace(s, false, func(remembers *instance, loseShard func(time.Duration)) {
+			s.runFor(4*recovery, func() bool { return remembers.dead })
+			s.runFor(ms, nil)
+			loseShard(0)
+		})
+	})
+}
+
 // loseShardAsWorkerLeaves loses the shard so long before its worker would have ended, and keeps it down for a while.
 func loseShardAsWorkerLeaves(t *testing.T, before, down time.Duration) error {
 	var sentAway time.Duration
 	story := func(s *service) {
-		leader, others := s.roles()
-		remembers := s.r.leader
-		lose := func(r *route, on ...*member) {
-			for _, k := range slices.Clone(s.workers) {
-				isLost := func(m *member) bool { return m.shard == r.member(k.Slot.Node).shard }
-				if k.Slot.Crew == r.Crew && slices.ContainsFunc(on, isLost) {
-					k.kill()
+		besideARouteThatLacksAPlace(s, true, func(remembers *instance, loseShard func(time.Duration)) {
+			if sentAway == 0 {
+				if !s.runFor(4*recovery, func() bool { return remembers.dead }) {
+					t.Fatal("the worker keeps its place")
 				}
+				sentAway = s.now
+			} else {
+				s.runFor(sentAway-s.now-before, nil)
+				loseShard(down)
 			}
-			s.mostWorkers = len(s.workers)
-		}
-		failOver := func(sh *shard, disk *version) {
-			sh.restore(disk)
-			s.reboot(sh)
-			sh.down = 0
-			for _, r := range s.groups() {
-				for _, m := range r.members {
-					if m.shard == sh {
-						m.lost = true
-						m.rereadHead()
-					}
-				}
-			}
-		}
-		lose(s.r, others[2:]...)
-		old := others[1].shard.current
-		s.call(hold, recovery)
-
-		s.stopShards(others[0])
-		lose(s.r, others[:2]...)
-		lose(s.routes[1], leader, others[0], others[1])
-		failOver(others[1].shard, old)
-		for _, r := range s.routes {
-			s.begin(r.operation("s1", hold), s.gateways[0], func() {})
-		}
-		if sentAway == 0 {
-			if !s.runFor(4*recovery, func() bool { return remembers.dead }) {
-				t.Fatal("the worker keeps its place")
-			}
-			sentAway = s.now
-		} else {
-			s.runFor(sentAway-s.now-before, nil)
-			if down > 0 {
-				s.stopShards(leader)
-				s.runFor(down, nil)
-			}
-			failOver(leader.shard, nil)
-			s.runFor(recovery, nil)
-		}
-		failOver(others[0].shard, nil)
-		s.mostWorkers = 0
-		s.call(hold, 2*recovery)
+		})
 	}
 	f := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}
 	f.serve(t, story)
 	return f.play(t, story)
+}
+
+// besideARouteThatLacksAPlace leaves a booking on one disk and with one worker, whose place another route wants.
+// That is the leader, or if it is replaced a successor that has read the record, and cannot rejoin.
+func besideARouteThatLacksAPlace(s *service, replaced bool, then func(remembers *instance, loseShard func(down time.Duration))) {
+	leader, others := s.roles()
+	remembers := s.r.leader
+	lose := func(r *route, on ...*member) {
+		for _, k := range slices.Clone(s.workers) {
+			isLost := func(m *member) bool { return m.shard == r.member(k.Slot.Node).shard }
+			if k.Slot.Crew == r.Crew && slices.ContainsFunc(on, isLost) {
+				k.kill()
+			}
+		}
+		s.mostWorkers = len(s.workers)
+	}
+	failOver := func(sh *shard, disk *version) {
+		sh.restore(disk)
+		s.reboot(sh)
+		sh.down = 0
+		for _, r := range s.groups() {
+			for _, m := range r.members {
+				if m.shard == sh {
+					m.lost = true
+					m.rereadHead()
+				}
+			}
+		}
+	}
+	lose(s.r, others[2:]...)
+	old := others[1].shard.current
+	s.call(hold, recovery)
+
+	s.stopShards(others[0])
+	lose(s.r, others[:2]...)
+	if replaced {
+		remembers = s.restartAlone(remembers)
+	}
+	lose(s.routes[1], leader, others[0], others[1])
+	failOver(others[1].shard, old)
+	for _, r := range s.routes {
+		s.begin(r.operation("s1", hold), s.gateways[0], func() {})
+	}
+	then(remembers, func(down time.Duration) {
+		if down > 0 {
+			s.stopShards(leader)
+			s.runFor(down, nil)
+		}
+		failOver(leader.shard, nil)
+		s.runFor(recovery, nil)
+	})
+	failOver(others[0].shard, nil)
+	s.mostWorkers = 0
+	s.call(hold, 2*recovery)
+}
+
+// restartAlone restarts a worker and its shard, and returns the successor. The crew's other workers die as they start.
+func (s *service) restartAlone(old *instance) (successor *instance) {
+	old.kill()
+	s.reboot(s.r.member(old.Slot.Node).shard)
+	cull := func() bool {
+		for _, k := range slices.Clone(s.workers) {
+			if k.Slot == old.Slot {
+				successor = k
+			} else if k.Slot.Crew == old.Slot.Crew {
+				k.kill()
+			}
+		}
+		return false
+	}
+	s.mostWorkers = 0
+	s.runFor(recovery, cull)
+	s.mostWorkers = len(s.workers)
+	s.runFor(time.Second, cull)
+	return successor
+}
+
+// Each of ten routes loses three workers amid its bookings, and there is no other place. No disk has failed, so none need stay.
+func TestMembersMakeRoomAfterAPlainLossOfWorkers(t *testing.T) {
+	t.Parallel()
+	fleet{routes: 10, nodesPerWorker: 1, lifetime: time.Hour, seeds: 3}.serve(t, func(s *service) {
+		holdOnAll := func() (calls []*operation) {
+			for _, r := range s.routes {
+				calls = append(calls, r.operation("s1", hold))
+				s.begin(calls[len(calls)-1], s.gateways[0], func() {})
+			}
+			return calls
+		}
+		holdOnAll()
+		s.runFor(5*ms, nil)
+		for _, k := range slices.Clone(s.workers) {
+			if k.Slot.Node > 2 {
+				k.kill()
+			}
+		}
+		s.mostWorkers = len(s.workers)
+		holdOnAll()
+		s.runFor(4*recovery, nil)
+		calls := holdOnAll()
+		s.runFor(recovery, nil)
+		if served := len(slices.DeleteFunc(calls, func(op *operation) bool { return !op.answered })); served < 6 {
+			t.Errorf("%d routes serve, and there is room for six", served)
+		}
+		s.mostWorkers = 0
+	})
 }

@@ -3,6 +3,11 @@ package guards
 // The guards of the keeper's care of workers.
 var keeperGuards = []guard{
 	{
+		name:    "worker-keeps-its-place-until-a-majority-holds-its-writes",
+		test:    test{"internal/verify/sim", "TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites"},
+		symptom: `UNSAFE: survival: .* is committed, and only`,
+	},
+	{
 		name:    "worker-that-is-needed-asks-its-shard-before-it-makes-room",
 		test:    test{"internal/verify/sim", "TestNoWorkerMakesRoomJustAfterItsShardHasRestarted"},
 		symptom: `UNSAFE: survival: .* is committed, and only`,
