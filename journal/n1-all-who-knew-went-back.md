@@ -15,4 +15,14 @@ A second reader checked the argument. It holds only if *no* machine that can be 
 see [A31](a31-a-bystander-knew.md) and [A32](a32-beyond-the-seeds.md). Nor does it cover a machine that comes later, knows better and is overruled. That cannot be told from a folder that was in a copy
 of the cluster, which is another pair of histories, and the loss has happened by then.
 
+**A machine that joined after the snapshots** is in no list that the seeds have, so they cannot ask it. They can only [listen for its call](attack-on-joins.md).
+In the harmless history nobody has joined and no call comes, so every restart pays the whole wait, and no length of it is enough for a machine that is slower still.
+
+One part of that had a fix. Above twelve machines, one without a keeper or a gateway called at most once a second, and the seeds listen for 0.6 s. So it could be missed although it was well and within reach.
+A thousand machines cannot all call five times a second. But a list that lacks any machine lacks the last to join, and one caller brings the whole list. So [the last twelve](../internal/cluster/instance/outsiders.go) now call as often as the witnesses.
+`instance.TestInALargeClusterTheLastToJoinCallWhileTheSeedsListen` checks their pace. It has not been staged on real processes.
+
+**J1 and N6** are the same pair of histories. Seeds that were replaced, and return from snapshots, read just what they would after a power cut at the time of those. Every machine that they can name is gone or has gone back too.
+Only a call from outside could tell them, and [the drained are not called](machines-in-the-catalog.md#seeds-that-come-back), since their addresses may be another's by now. Such calls would narrow the case, and leave it open for seeds that are out of reach.
+
 **Test.** `progress.TestADiskGoesBackWithEveryWitnessThatAnswers` and `e2e.TestALoneMachinesWholeFolderGoesBack`, which are expected to fail.

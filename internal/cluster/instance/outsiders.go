@@ -2,6 +2,7 @@ package instance
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -14,8 +15,11 @@ import (
 // seeds take its list, and it is a witness again.
 
 const (
-	// callEvery is how often a machine calls its seeds while they are away. In a large cluster only witnesses are so eager.
+	// callEvery is how often a machine calls its seeds while they are away.
 	callEvery = 200 * time.Millisecond
+	// In a large cluster only witnesses are so eager, and so many of the machines that came last. If an old list lacks
+	// any machine it lacks the last, and one caller brings the seeds a list with them all.
+	eagerNewcomers = 12
 	// listenFor is how long a seed has run at least, before it starts the cluster again.
 	listenFor = 3 * callEvery
 )
@@ -23,7 +27,8 @@ const (
 // callPause returns the longest that this machine leaves seeds alone that are away.
 func (m *Member) callPause() time.Duration {
 	_, v := m.snapshot()
-	if own, _ := v.Machine(m.cfg.Self); v.List.Has(m.cfg.Self) && (circle.IsSmall(v.Topology) || own.Keepers+own.Gateways > 0) {
+	isNew := slices.ContainsFunc(v.Machines[max(len(v.Machines)-eagerNewcomers, 0):], func(o topology.Machine) bool { return o.Host == m.cfg.Self })
+	if own, _ := v.Machine(m.cfg.Self); v.List.Has(m.cfg.Self) && (circle.IsSmall(v.Topology) || isNew || own.Keepers+own.Gateways > 0) {
 		return callEvery
 	}
 	return m.watchPause()

@@ -141,3 +141,15 @@ func TestAnEditOfOneFileDoesNotSpreadWithTheList(t *testing.T) {
 		t.Errorf("another seed has taken the edit for the catalog's word: %+v", other.List())
 	}
 }
+
+func TestInALargeClusterTheLastToJoinCallWhileTheSeedsListen(t *testing.T) {
+	t.Parallel()
+	boxes := makeBoxes(t, 20)
+	give(boxes, revision(2, listOf(boxes)))
+	if pause := boxes[19].boot(boxes, nil).callPause(); pause >= listenFor {
+		t.Errorf("the last machine calls only every %v", pause)
+	}
+	if boxes[6].boot(boxes, nil).callPause() == callEvery {
+		t.Error("every machine is eager, and a thousand would flood the seeds")
+	}
+}
