@@ -60,3 +60,11 @@ func TestSleepersGoOnWakingWhereTheRoomIsNotKnown(t *testing.T) {
 		}
 	})
 }
+
+// A sleeper that was first given a shift with no room would wait a second.
+func TestWhereTheRoomIsKnownNoSleeperWaitsForARefusal(t *testing.T) {
+	atFullLaunchers(t, 1, func(d dormitory) {
+		d.runFor(3*recovery, nil)
+		d.holdEverywhere(900 * ms)
+	})
+}

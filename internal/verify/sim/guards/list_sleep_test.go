@@ -14,7 +14,7 @@ var sleepGuards = []guard{
 	},
 	{
 		name:    "no-shift-is-opened-that-has-no-room",
-		test:    test{"internal/verify/sim", "TestSleepersShareAShiftWhereThereIsRoomForNoOther"},
+		test:    test{"internal/verify/sim", "TestWhereTheRoomIsKnownNoSleeperWaitsForARefusal"},
 		symptom: `a sleeper's record has rejoined|has no answer`,
 	},
 	{
