@@ -84,10 +84,10 @@ func newBell() *bell {
 	to, buffer := int(in.Fd()), make([]byte, 1)
 	b.step = func(from uintptr) (done bool) {
 		if b.sent = !b.sent; b.sent {
-			_, err := Write(to, buffer)
+			_, err := writePipe(to, buffer)
 			b.sent = err == nil
 		} else {
-			Read(int(from), buffer)
+			readPipe(int(from), buffer)
 		}
 		return !b.sent
 	}

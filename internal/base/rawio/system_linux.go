@@ -4,16 +4,22 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// Read is read(2) on a descriptor that never blocks. It returns 0 with any error.
-func Read(fd int, b []byte) (int, error) { return transfer(syscall.SYS_READ, fd, b) }
+// Read reads a socket that never blocks. It returns 0 with any error. Unlike read(2), recv(2) does
+// not pass through the file system's layer, whose memory for each of thousands of sockets is cold.
+func Read(fd int, b []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, b, 0) }
 
-// Write is write(2) on a descriptor that never blocks. It returns 0 with any error.
-func Write(fd int, b []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, b) }
+// Write is like Read.
+func Write(fd int, b []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, b, unix.MSG_NOSIGNAL) }
 
-func transfer(trap uintptr, fd int, b []byte) (int, error) {
-	n, _, errno := syscall.RawSyscall(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
+func readPipe(fd int, b []byte) (int, error)  { return transfer(unix.SYS_READ, fd, b, 0) }
+func writePipe(fd int, b []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, b, 0) }
+
+func transfer(trap uintptr, fd int, b []byte, flags uintptr) (int, error) {
+	n, _, errno := syscall.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

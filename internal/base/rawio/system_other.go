@@ -19,4 +19,6 @@ func Write(fd int, b []byte) (int, error) {
 	return max(n, 0), err
 }
 
+var readPipe, writePipe = Read, Write
+
 func Nap(d time.Duration, _ bool) { time.Sleep(d) }
