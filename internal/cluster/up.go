@@ -41,7 +41,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
-	"github.com/ferrybook/mayfly/mailbox/mailserver"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -302,9 +301,7 @@ func (r *running) apply() error {
 		}
 		children = append(children, child)
 		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID(), fmt.Sprint("--protocol=", protocol.Number)}, Input: input, Renew: renewTokens(cfg)}
-		if s.Kind == topology.Mailbox {
-			spec.Env = mailserver.Env()
-		} else if s.Kind == topology.Launcher && len(r.uptimes) > 0 {
+		if s.Kind == topology.Launcher && len(r.uptimes) > 0 {
 			known, _ := json.Marshal(r.uptimes)
 			spec.Env = []string{invocation.EnvUptimes + "=" + string(known)} // its workers inherit that
 		}

@@ -74,22 +74,11 @@ func Run(ctx context.Context, cfg Config) error {
 	return httpjson.Serve(ctx, cfg.Status, cfg.StatusSecurity, mux)
 }
 
-// Env returns what to add to the environment of a process that will call Run.
-//
-// A server is idle between any two letters. The Go runtime's monitor thread then goes to
-// sleep, and the next system call wakes it, which costs as much as the letter does.
-// While the scheduler is being traced the monitor never sleeps like that, and settles
-// into looking every 10 ms. So this asks for a trace, of one line every 23 days.
-func Env() []string {
-	settings := "schedtrace=2000000000"
-	if theirs := os.Getenv("GODEBUG"); theirs != "" {
-		settings += "," + theirs // the later wins
-	}
-	return []string{"GODEBUG=" + settings}
-}
-
 // A Server carries mail.
-type Server struct{ nats *nats.Server }
+type Server struct {
+	nats       *nats.Server
+	stopRounds func()
+}
 
 // Start starts a server with no status port. Port 0 picks a free one.
 func Start(cfg Config) (*Server, error) {
@@ -110,12 +99,14 @@ func startWithin(cfg Config, limits listener.Limits) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
+	rounds, stopRounds := startRounds()
 	defer func() {
 		if err != nil {
+			stopRounds()
 			l.Close()
 		}
 	}()
-	p := &port{Listener: l, security: cfg.Security, pool: listener.NewPool(limits)}
+	p := &port{Listener: l, security: cfg.Security, pool: listener.NewPool(limits), rounds: rounds}
 	bound := l.Addr().(*net.TCPAddr)
 	s, err := nats.NewServer(&nats.Options{
 		Host: bound.IP.String(), Port: bound.Port, NoSigs: true, NoSystemAccount: true,
@@ -144,7 +135,7 @@ func startWithin(cfg Config, limits listener.Limits) (_ *Server, err error) {
 		s.Shutdown()
 		return nil, err
 	default:
-		return &Server{s}, nil
+		return &Server{s, stopRounds}, nil
 	}
 }
 
@@ -164,6 +155,7 @@ func (s *Server) Stats() Stats {
 func (s *Server) Close() {
 	s.nats.Shutdown()
 	s.nats.WaitForShutdown()
+	s.stopRounds()
 }
 
 // logger passes on what the NATS server has to say. Its notices are routine.

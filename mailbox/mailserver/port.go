@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/base/rawio"
 )
 
 // A port keeps NATS's connections in a [listener.Pool] until they have shown the token.
@@ -19,6 +20,7 @@ type port struct {
 	net.Listener
 	security auth.Security
 	pool     *listener.Pool
+	rounds   *rounds
 	tickets  sync.Map // of *listener.Ticket, by remote address
 }
 
@@ -40,7 +42,7 @@ func (p *port) Accept() (net.Conn, error) {
 	}
 	lan.Tune(accepted)
 	p.tickets.Store(accepted.RemoteAddr(), ticket)
-	return &conn{accepted.(*net.TCPConn), p, ticket}, nil
+	return &conn{outlet{Conn: rawio.Conn(accepted), rounds: p.rounds}, p, ticket}, nil
 }
 
 // Check reports whether a client has shown the token. NATS's own limits then apply to it.
@@ -56,9 +58,8 @@ func (p *port) Check(client nats.ClientAuthentication) bool {
 	return true
 }
 
-// A conn embeds the socket itself, so that NATS can still write many buffers in one call.
 type conn struct {
-	*net.TCPConn
+	outlet
 	port   *port
 	ticket *listener.Ticket
 }
@@ -67,7 +68,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	if err := c.ticket.BeforeRead(); err != nil {
 		return 0, err
 	}
-	return c.TCPConn.Read(p)
+	return c.outlet.Read(p)
 }
 
 func (c *conn) Close() error {
@@ -75,5 +76,5 @@ func (c *conn) Close() error {
 	if unauthenticated {
 		c.ticket.Leave()
 	}
-	return c.TCPConn.Close()
+	return c.outlet.Close()
 }
