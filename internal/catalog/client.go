@@ -83,6 +83,7 @@ type Client struct {
 	hints     int                    // how often they have added something; 0 if list is confirmed
 	recalled  Revision               // the highest that they have added
 	recent    map[string]group.Group // some answers of Cached since the list changed
+	changes   atomic.Uint64          // of the list
 	changed   chan struct{}          // closed, and replaced, when the list changes
 	members   members.List           // the newest that the catalog has given
 	reading   bool
@@ -152,6 +153,9 @@ func (c *Client) Cached(name string) (group.Group, bool) {
 	c.recent[e.Name] = e.Group
 	return e.Group, true
 }
+
+// Edition returns a number above zero, which changes whenever the answers of Cached may have.
+func (c *Client) Edition() uint64 { return 1 + c.changes.Load() }
 
 // Final reports whether this client knows a route, and of no predecessor to which it could be reverted.
 func (c *Client) Final(name string) bool {
@@ -312,6 +316,7 @@ func (c *Client) announce() {
 	c.confirmed.list()
 	c.list.list()
 	clear(c.recent)
+	c.changes.Add(1)
 	close(c.changed)
 	c.changed = make(chan struct{})
 }

@@ -28,7 +28,7 @@ func (c *Courier) moveTo(d *destination, crew group.Crew) {
 
 // address aims a group's calls at its crew.
 func (c *Courier) address(d *destination) {
-	d.slots = nil
+	d.slots = d.room[:0]
 	for _, n := range d.Nodes() {
 		d.slots = append(d.slots, d.Slot(n).Address())
 	}

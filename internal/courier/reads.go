@@ -21,19 +21,21 @@ const (
 // A readQueue holds back a group's reads, so that they can be shared.
 type readQueue struct {
 	unsent   []*sharedRead
-	underWay int           // reads that are sent, and have not ended
-	sentAt   time.Duration // when the latest was sent
-	latest   state.Command // its query
+	room     [2]*sharedRead // for the first of those
+	underWay int            // reads that are sent, and have not ended
+	sentAt   time.Duration  // when the latest was sent
+	latest   state.Command  // its query
 	send     func()
-	linger   *loop.Timer
+	linger   loop.Timer
 }
 
 // A sharedRead is one query, and all who have asked for it.
 type sharedRead struct {
 	query   state.Command
 	callers []func(state.Outcome, error)
-	gone    int   // how many of them have given up
-	call    *call // nil until it is sent
+	room    [1]func(state.Outcome, error) // for the first of those
+	gone    int                           // how many of them have given up
+	call    *call                         // nil until it is sent
 }
 
 // leave notes that a caller has given up. If that was the last, it returns the call, if there is one yet.
@@ -70,10 +72,11 @@ func (c *Courier) read(d *destination, query state.Command, done func(state.Outc
 			return s
 		}
 	}
-	s := &sharedRead{query: query, callers: []func(state.Outcome, error){done}}
+	s := &sharedRead{query: query}
+	s.callers = append(s.room[:0], done)
 	d.reads.unsent = append(d.reads.unsent, s)
 	linger := c.Linger
-	if alike(query, d.reads.latest) {
+	if d.reads.underWay > 0 && alike(query, d.reads.latest) {
 		linger = max(linger, repeatLinger)
 	}
 	switch {

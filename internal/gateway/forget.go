@@ -32,11 +32,10 @@ func (g *Gateway) forgetIdle() {
 		return
 	}
 	f.lookups.Store(0)
-	for name, known := range g.routes.Range {
-		r := known.(*route)
+	for _, r := range g.routes.all() {
 		busy := r.calls.inside.Load()+r.pages.inside.Load()+r.waits.inside.Load()+r.watchers.inside.Load() > 0
 		if r.unused.Swap(true) && !busy {
-			g.routes.CompareAndDelete(name, r)
+			g.routes.drop(r)
 		}
 	}
 }

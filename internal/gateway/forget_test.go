@@ -40,7 +40,7 @@ func TestAGatewayKeepsOnlyTheRoutesThatAreInUse(t *testing.T) {
 			}
 		}
 		kept := 0
-		for range g.routes.Range {
+		for range g.routes.all() {
 			kept++
 		}
 		if kept > 2*forgetAfter+2 || call("watched") != watched {

@@ -16,9 +16,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"golang.org/x/time/rate"
 
@@ -50,6 +50,8 @@ type Backend struct {
 	Catalog Catalog
 	Ready   func(context.Context) error // nil if every route can be served
 
+	// Edition, if set, returns a number above zero that changes whenever the Catalog's answers may have.
+	Edition func() uint64
 	// CreateStreams has the groups of the streams made, unless they exist.
 	CreateStreams func(context.Context) error
 	// Final reports whether a route has no accepted loss that could be undone.
@@ -76,7 +78,7 @@ type Gateway struct {
 	began     time.Time
 	slow      slowLog
 
-	routes     sync.Map // of *route, by name
+	routes     routeTable
 	forgetting forgetting
 	lookups    share // calls that wait to learn whether their route exists
 
@@ -97,13 +99,17 @@ type Gateway struct {
 
 // A route is a group, and what this gateway has outstanding with it.
 type route struct {
+	// Every call touches these, so they share cache lines.
+	edition atomic.Uint64             // of the catalog, when that last listed it
+	unused  atomic.Bool               // see forgetIdle
+	owing   atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
+	calls   share
+	usage   usage
 	group.Group
-	calls, large, pages, waits, watchers share
-	usage                                usage
-	rendered                             renderedPage
-	views                                views
-	owing                                atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
-	unused                               atomic.Bool               // see forgetIdle
+
+	large, pages, waits, watchers share
+	rendered                      renderedPage
+	views                         views
 }
 
 // New returns a gateway that admits the bearers of security's token.
@@ -169,26 +175,6 @@ func (g *Gateway) answer(c *call, gone <-chan struct{}, out *Reply) error {
 	return g.ask(ctx, c, out)
 }
 
-// known returns a state machine's route that has been looked up, or nil. The catalog has the last word,
-// since the name may have been deleted, or have passed to another group.
-func (g *Gateway) known(name, machine string) *route {
-	known, ok := g.routes.Load(name)
-	if !ok {
-		return nil
-	}
-	r := known.(*route)
-	listed, ok := g.backend.Catalog.Cached(name)
-	if !ok || listed.ID != r.ID || listed.Moves != r.Moves {
-		g.routes.CompareAndDelete(name, r)
-		return nil
-	}
-	if g.checkMachine(r.Machine, machine) != nil {
-		return nil
-	}
-	r.use()
-	return r
-}
-
 func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, error) {
 	if !g.calls.enter(&g.lookups) {
 		return nil, errOverloaded
@@ -205,9 +191,9 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 		return nil, err
 	}
 	g.forgetIdle()
+	found.Machine = unique.Make(found.Machine).Value() // every call reads it
 	fresh := &route{Group: found}
-	known, _ := g.routes.LoadOrStore(found.Name, fresh)
-	if r := known.(*route); r.ID == found.ID {
+	if r := g.routes.add(fresh); r.ID == found.ID {
 		return r, nil
 	}
 	return fresh, nil // the other is dropped at the next call

@@ -47,8 +47,7 @@ func top(routes []RouteTraffic, n int, by func(RouteTraffic) float64) []RouteTra
 func (g *Gateway) Traffic() []RouteTraffic {
 	var all []RouteTraffic
 	now := time.Since(g.began)
-	for _, known := range g.routes.Range {
-		r := known.(*route)
+	for _, r := range g.routes.all() {
 		if t := r.usage.sum(now); t.PerSecond > 0 {
 			t.Route = r.Name
 			all = append(all, t)
