@@ -38,10 +38,12 @@ func (l *Load) arrive(a arrival) {
 	}
 	r := a.route
 	o := r.next(a.stream, now)
+	c := l.newCall(l.calling, r, o)
+	c.shares = a.stream == series.SaleReads
 	if o.Op.Write() && rand.Float64() < l.Echoes {
+		c.shares = true
 		l.calls.Go(func() { l.echo(r, o) })
 	}
-	c := l.newCall(l.calling, r, o)
 	c.timed, c.lane = true, a.lane
 	c.times = series.Call{Stream: a.stream, Due: a.due, Admitted: a.due}
 	c.tryDue = a.due
@@ -84,6 +86,7 @@ type call struct {
 	timed   bool // it counts in the series
 	watched bool // it counts in its route's silences
 	copy    bool // it is tried once, and the shop is not told
+	shares  bool // its order with other calls
 	times   series.Call
 	tryDue  time.Duration
 
@@ -236,6 +239,9 @@ func (c *call) end() {
 	if c.done != nil {
 		close(c.done)
 	} else if c.timed && decided && c.tries == 1 { // a try that has failed may still be starting
+		if !c.shares {
+			c.order.Free()
+		}
 		spareCalls.Put(c)
 	}
 }

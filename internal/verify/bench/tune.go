@@ -22,11 +22,17 @@ func (c Config) tune() (undo func()) {
 	slack := min(max(between*garbagePerTry*c.mostTries(), 64e6), 1200e6)
 	allCores, usualGC := runtime.GOMAXPROCS(c.Cores), debug.SetGCPercent(-1)
 	ctx, cancel := context.WithCancel(context.Background())
-	var collector sync.WaitGroup
-	collector.Go(func() { collect(ctx, uint64(slack)) })
+	var chores sync.WaitGroup
+	chores.Go(func() { collect(ctx, uint64(slack)) })
+	chores.Go(func() {
+		for err := error(nil); err == nil; err = Sleep(ctx, 250*time.Millisecond) {
+			askForSlices(shortSlice)
+		}
+	})
 	return func() {
 		cancel()
-		collector.Wait()
+		chores.Wait()
+		askForSlices(0)
 		runtime.GOMAXPROCS(allCores)
 		debug.SetGCPercent(usualGC)
 	}

@@ -177,15 +177,7 @@ const (
 // if request allocates nothing.
 func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport {
 	s := p.choose(time.Now())
-	s.tries.Add(1)
-	s.busy.Add(1)
-	counted := func(status int, body []byte, err error) {
-		s.busy.Add(-1)
-		if err != nil {
-			s.failed.Add(1)
-		}
-		answer(status, body, err)
-	}
+	counted := s.count(answer)
 	transport := HTTP2
 	if p.version == 1 || p.version == Either && rand.IntN(2) == 0 {
 		started := p.startHTTP1(s, request, counted)
@@ -199,6 +191,35 @@ func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport 
 	}
 	p.startHTTP2(s, &s.http2[lane%Lanes], request(), counted)
 	return transport
+}
+
+// A try is an exchange that counts in its server's use.
+type try struct {
+	server *server
+	answer Answer
+	onEnd  Answer // the method, bound once
+}
+
+var spareTries = sync.Pool{New: func() any { return new(try) }}
+
+// count counts a try, and returns what is to be told of its end in place of answer.
+func (s *server) count(answer Answer) Answer {
+	s.tries.Add(1)
+	s.busy.Add(1)
+	t := spareTries.Get().(*try)
+	if t.server, t.answer = s, answer; t.onEnd == nil {
+		t.onEnd = t.end
+	}
+	return t.onEnd
+}
+
+func (t *try) end(status int, body []byte, err error) {
+	t.server.busy.Add(-1)
+	if err != nil {
+		t.server.failed.Add(1)
+	}
+	t.answer(status, body, err)
+	spareTries.Put(t)
 }
 
 // StartPoll begins an exchange that is meant to wait, with the nth server, counting round.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -16,6 +17,9 @@ import (
 
 // watchNap is how long a busy watcher lets answers gather. They count as that much later, at most.
 const watchNap = 500 * time.Microsecond
+
+// A watcher that has found one answer at most after so many naps in a row waits to be woken, which costs the sender more.
+const idleLooks = 2
 
 // Nap is a short sleep. A generator with threads to spare keeps this one meanwhile. Otherwise the runtime's
 // monitor would watch for its chance to hand it on, which takes a tenth of the generator's time.
@@ -89,8 +93,14 @@ func (ws *watchers) close() {
 
 func (w *watcher) run() {
 	events, ready, buffer := make([]unix.EpollEvent, 256), []*socket(nil), make([]byte, readSize)
-	for {
-		n, _ := unix.EpollWait(w.epoll, events, 1000)
+	for idle := 0; ; {
+		n := w.look(events)
+		if n <= 0 && idle > idleLooks {
+			n, _ = unix.EpollWait(w.epoll, events, 1000)
+		}
+		if idle++; n > 1 {
+			idle = 0
+		}
 		began := time.Now()
 		w.mu.Lock()
 		if w.closing && len(w.sockets) == 0 {
@@ -109,10 +119,16 @@ func (w *watcher) run() {
 		for _, s := range ready {
 			s.read(buffer)
 		}
-		if n > 1 {
+		if idle <= idleLooks {
 			Nap(watchNap - time.Since(began))
 		}
 	}
+}
+
+// look returns at once, and so need not tell the runtime, whose monitor might hand the thread's work to another.
+func (w *watcher) look(events []unix.EpollEvent) int {
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	return int(n)
 }
 
 func (s *socket) join() error {

@@ -1,8 +1,8 @@
 package workload
 
 import (
-	"bytes"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/check/history"
@@ -23,10 +23,16 @@ type Order struct {
 	then    history.Op // what the customer means to do with a hold; unknown for nothing
 }
 
+var spareOrders = sync.Pool{New: func() any { return new(Order) }}
+
+// Free lets a later order have the memory of o, which nobody may be using.
+func (o *Order) Free() { spareOrders.Put(o) }
+
 // newOrder gives a write its key, a random UUID. It owes nothing to the seed,
 // or a run that was repeated would meet its own keys on the old sailings.
 func newOrder(op history.Op, s *sailing, booking string) *Order {
-	o := &Order{Old: s.old, sailing: s, booking: booking}
+	o := spareOrders.Get().(*Order)
+	*o = Order{Old: s.old, sailing: s, booking: booking, body: o.body[:0]}
 	o.Request = history.Request{Op: op, Sailing: s.name, Booking: history.DigestOf([]byte(booking))}
 	if op.Write() {
 		var bits uint64
@@ -52,7 +58,7 @@ func openOrder(s *sailing) *Order {
 // holdOrder asks for the seats, or for count seats if none are named.
 func (s *Shop) holdOrder(sl *sailing, seats []int, count, ttl int) *Order {
 	o := newOrder(history.Hold, sl, "")
-	b := s.scratch[:0]
+	b := o.body
 	if len(seats) == 0 {
 		o.Count = uint16(count)
 		b = appendInt(append(b, `{"count":`...), count)
@@ -77,8 +83,7 @@ func (s *Shop) holdOrder(sl *sailing, seats []int, count, ttl int) *Order {
 	b = s.appendDetails(b, who, count)
 	o.Party = history.PartyOf(customer, b[from:])
 	o.Size = bookingSize(len(b) - from)
-	s.scratch = append(b, `"}`...)
-	o.body = bytes.Clone(s.scratch)
+	o.body = append(b, `"}`...)
 	return o
 }
 

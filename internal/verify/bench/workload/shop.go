@@ -43,13 +43,13 @@ type Shop struct {
 
 	mu      sync.Mutex
 	rng     *rand.Rand
+	dice    rand.Rand // what rng points to, and its source. Kept here, they cost no cache misses of their own
+	source  rand.PCG
 	all     []*sailing // that it has tried to open
 	onSale  []*sailing
 	opening int
-	recent  [64]booking // the latest, for reads
 	booked  int
 	size    int // of all bookings
-	scratch []byte
 
 	// The rate of writes is measured, since popularity shifts.
 	second                 history.Time // when the present one began
@@ -61,6 +61,8 @@ type Shop struct {
 	old       []*sailing // inherited or grown
 	inherited map[string]*sailing
 	past      past
+
+	recent [64]booking // the latest, for reads
 }
 
 type sailing struct {
@@ -89,7 +91,9 @@ type errand struct {
 
 // New returns a shop with nothing on sale.
 func New(cfg Config) *Shop {
-	return &Shop{cfg: cfg, rng: rand.New(rand.NewPCG(cfg.Seed, 0)), thisSecond: int(cfg.Rate)}
+	s := &Shop{cfg: cfg, source: *rand.NewPCG(cfg.Seed, 0), thisSecond: int(cfg.Rate)}
+	s.dice, s.rng = *rand.New(&s.source), &s.dice
+	return s
 }
 
 // wanted is how many sailings are on sale at once. A busy route has more, so

@@ -22,6 +22,7 @@ const (
 	version    = 2
 	headerSize = 5
 	blockSize  = 16 << 10 // a block is closed once it has this much
+	blockRoom  = blockSize + 2<<10
 	maxBlock   = 1 << 20
 )
 
@@ -39,6 +40,8 @@ type block struct {
 	route string
 	body  []byte
 }
+
+var spareBlocks = sync.Pool{New: func() any { return new([blockRoom]byte) }}
 
 // Create starts a history at path.
 func Create(path string) (*Writer, error) {
@@ -61,6 +64,9 @@ func (w *Writer) drain(out *bufio.Writer) error {
 		out.Write(binary.BigEndian.AppendUint32([]byte{byte(len(b.route))}, uint32(len(body))))
 		out.WriteString(b.route)
 		out.Write(body)
+		if cap(b.body) == blockRoom {
+			spareBlocks.Put((*[blockRoom]byte)(b.body[:blockRoom]))
+		}
 	}
 	out.Write(make([]byte, headerSize))
 	return out.Flush()
@@ -132,6 +138,6 @@ func (r *Recorder) Sighting(s Sighting) {
 func (r *Recorder) flush(atLeast int) {
 	if len(r.open.Writer) >= atLeast {
 		r.blocks <- block{r.route, r.open.Writer}
-		r.open.Writer = make([]byte, 0, blockSize+512)
+		r.open.Writer = spareBlocks.Get().(*[blockRoom]byte)[:0]
 	}
 }
