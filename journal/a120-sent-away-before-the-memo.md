@@ -41,7 +41,7 @@ One that leaves has left its writes on a majority, as at any end of a worker's l
 | forty routes at ten a worker, all shards well | not measured | 20, all that fit |
 | forty routes at ten a worker, beside a dead shard | 0 | 0 |
 
-The last three rows are of five seeds each. The last is probably L60's rule, and was not traced. The new rule must cost something that these runs missed: beside a dead shard, a busy crew will often have such an entry.
+The last three rows are of five seeds each. The last is [A430](a430-every-worker-remembers.md). The new rule must cost something that these runs missed: beside a dead shard, a busy crew will often have such an entry.
 If every stuck crew has, none makes room until a worker's life ends, or the shard is back.
 
 **What is left.** A worker that has never been a member still goes. Take two histories in which a new worker finds its record suspect, with an entry that no other has.

@@ -256,14 +256,7 @@ func (s *service) restartAlone(old *instance) (successor *instance) {
 func TestMembersMakeRoomAfterAPlainLossOfWorkers(t *testing.T) {
 	t.Parallel()
 	fleet{routes: 10, nodesPerWorker: 1, lifetime: time.Hour, seeds: 3}.serve(t, func(s *service) {
-		holdOnAll := func() (calls []*operation) {
-			for _, r := range s.routes {
-				calls = append(calls, r.operation("s1", hold))
-				s.begin(calls[len(calls)-1], s.gateways[0], func() {})
-			}
-			return calls
-		}
-		holdOnAll()
+		s.holdOnAll()
 		s.runFor(5*ms, nil)
 		for _, k := range slices.Clone(s.workers) {
 			if k.Slot.Node > 2 {
@@ -271,13 +264,52 @@ func TestMembersMakeRoomAfterAPlainLossOfWorkers(t *testing.T) {
 			}
 		}
 		s.mostWorkers = len(s.workers)
-		holdOnAll()
+		s.holdOnAll()
 		s.runFor(4*recovery, nil)
-		calls := holdOnAll()
-		s.runFor(recovery, nil)
-		if served := len(slices.DeleteFunc(calls, func(op *operation) bool { return !op.answered })); served < 6 {
+		if served := s.countServing(); served < 6 {
 			t.Errorf("%d routes serve, and there is room for six", served)
 		}
 		s.mostWorkers = 0
 	})
+}
+
+// Bug A430. Four crews have two workers each, and there is no other place. Two could serve with the places of the others.
+// But unless a crew's routes have their shards in the same order, each of its workers has some record on the dead shard, and so stays.
+func TestCrewsMakeRoomBesideADeadShard(t *testing.T) {
+	t.Parallel()
+	play := func(sameOrder bool) (err error) {
+		fleet{routes: 20, nodesPerWorker: 5, lifetime: time.Hour, seeds: 1, moves: sameOrder}.serve(t, func(s *service) {
+			for _, k := range slices.Clone(s.workers) {
+				if k.Slot.Node <= 3 {
+					k.kill()
+				}
+			}
+			s.mostWorkers, s.shards[0].down = len(s.workers), forever
+			s.holdOnAll()
+			s.runFor(4*recovery, nil)
+			if served := s.countServing(); served < 10 {
+				err = fmt.Errorf("only %d routes serve, and there is room for ten", served)
+			}
+			s.mostWorkers = 0
+		})
+		return err
+	}
+	if err := play(true); err != nil {
+		t.Error(err)
+	}
+	knownissue.Expect(t, "A430", "only 0 routes serve", play(false))
+}
+
+func (s *service) holdOnAll() (calls []*operation) {
+	for _, r := range s.routes {
+		calls = append(calls, r.operation("s1", hold))
+		s.begin(calls[len(calls)-1], s.gateways[0], func() {})
+	}
+	return calls
+}
+
+func (s *service) countServing() int {
+	calls := s.holdOnAll()
+	s.runFor(recovery, nil)
+	return len(slices.DeleteFunc(calls, func(op *operation) bool { return !op.answered }))
 }

@@ -1,0 +1,25 @@
+# A430. At full launchers beside a dead shard, no crew of mixed routes makes room
+
+**Open.** It showed while [A120](a120-sent-away-before-the-memo.md) was measured, and is older than that fix.
+
+**Cause.** Under [L60's rule](l60-the-last-to-know-made-room.md), a worker stays if any one of its nodes has lost its shard and that route is down.
+The simulator gave each route of a crew its shards in another order. So every worker had such a node, and the keeper had no place to share out.
+
+Forty routes were in four crews. Each crew lost three workers, one shard died, and there was no other place. Each row is twelve runs, with the loss 5 ms to 1 s after the last bookings.
+
+| a crew's routes have their shards | routes that serve |
+|---|--:|
+| in the same order, as the catalog creates them | 20, all that fit |
+| each in another order | 0 |
+
+A real crew is mixed after moves or a change of packing. So is a shift.
+
+| option | verdict |
+|---|---|
+| Let such a worker go | That is L60, which loses writes. |
+| Let it go if a majority of the other records are trusted, and hold all that any of them has | It should mend idle crews. But an entry on two of the four may be committed, and a large busy crew will often have one. |
+| Have it keep those nodes, and take on another crew's | That frees the place, but a worker belongs to one slot. |
+
+None was built.
+
+**Test.** `sim.TestCrewsMakeRoomBesideADeadShard` demands the first row, and is expected to fail on the second.
