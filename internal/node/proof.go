@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/node/replica"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -33,7 +34,7 @@ func (ri *readIndex) askProofs() {
 	}
 	read := ri.origin + ri.cover()
 	for _, n := range l.node.cfg.Group.Nodes() {
-		if n != l.node.cfg.Self {
+		if (int(n)+5-int(l.node.cfg.Self))%5 > trial.N("spare") {
 			l.node.send(n, mail.Peer{Signal: mail.SignalProve, Term: l.term, Read: read})
 		}
 	}

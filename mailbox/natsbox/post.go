@@ -48,6 +48,7 @@ type Post struct {
 	everywhere []*listener
 	nextRound  time.Duration // of pings
 	usual      usualDelay
+	letters    int
 
 	waiting tray
 	emptied chan struct{} // set by Close; closed once waiting is empty

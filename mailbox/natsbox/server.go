@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/nats-io/nats.go"
 
+	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/mailbox"
 )
@@ -116,11 +117,14 @@ func roundGap(servers int) time.Duration { return max(roundEvery, time.Duration(
 // that, so an idle hub has no timer. The moment is random, because a letter is often sent
 // just when a server that stutters has woken.
 func (p *Post) planRound(now time.Duration) {
+	if p.letters++; p.letters < trial.N("ping")*(len(p.servers)-4) && now < p.nextRound+time.Second {
+		return
+	}
 	if now < p.nextRound || len(p.servers) == 1 {
 		return
 	}
 	every := roundGap(len(p.servers))
-	p.nextRound = now + every
+	p.nextRound, p.letters = now+every, 0
 	time.AfterFunc(rand.N(every), p.pingAll)
 }
 
