@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"runtime"
 	"strings"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/linux"
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
@@ -119,13 +117,6 @@ func serveCommand() *cobra.Command {
 				return err
 			}
 			kind, _, _ := strings.Cut(args[0], "-")
-			if os.Getenv("MAYFLY_X") != "" && (kind == "mailbox" || kind == "gateway") {
-				go func() {
-					for range time.Tick(100 * time.Millisecond) {
-						runtime.GOMAXPROCS(2 - trial.N("one"+kind))
-					}
-				}()
-			}
 			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin(), api.Served()); err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}

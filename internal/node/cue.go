@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
@@ -150,5 +149,5 @@ func (l *leader) tellers() mail.Tellers {
 // busy ones share a round. A crowded worker's answers to them ride in its frames.
 func (n *Node) cuesPay() bool {
 	trip := n.cfg.Crew.Delay()
-	return trial.N("nocue") == 0 && trip < slowMail && (n.crowded() || time.Duration(n.cfg.Crew.Load(n.cfg.Self))*trip < sharedRound*time.Second)
+	return trip < slowMail && (n.crowded() || time.Duration(n.cfg.Crew.Load(n.cfg.Self))*trip < sharedRound*time.Second)
 }

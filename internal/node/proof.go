@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/node/replica"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -34,7 +33,7 @@ func (ri *readIndex) askProofs() {
 	}
 	read := ri.origin + ri.cover()
 	for _, n := range l.node.cfg.Group.Nodes() {
-		if (int(n)+5-int(l.node.cfg.Self))%5 > trial.N("spare") {
+		if n != l.node.cfg.Self {
 			l.node.send(n, mail.Peer{Signal: mail.SignalProve, Term: l.term, Read: read})
 		}
 	}

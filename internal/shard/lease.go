@@ -26,9 +26,8 @@ type Lease struct {
 
 	// Every call passes the first turnstile. The few by which one forgetful record does harm pass Critical too.
 	Turnstile
-	Critical  Turnstile
-	lookout   atomic.Pointer[func() time.Duration]
-	storeTime atomic.Int64 // see StoreTime
+	Critical Turnstile
+	lookout  atomic.Pointer[func() time.Duration]
 
 	attachments func() uint64 // of the store's standbys; nil if it can have none
 	covered     atomic.Uint64

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/rawio"
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
@@ -78,7 +77,7 @@ func (l *loop) run(ctx context.Context, door *door) error {
 		}
 		if len(ready) > 0 || l.inStore > 0 || len(l.unsent) > 0 || timeout < time.Millisecond {
 			timeout = 0
-			rawio.Nap(woke+max(l.tick, trial.Micros("tick"))-l.now(), true)
+			rawio.Nap(woke+l.tick-l.now(), true)
 		}
 	}
 	return nil
@@ -134,7 +133,6 @@ func (l *loop) collect() {
 	defer l.mu.Unlock()
 	for _, c := range l.finished {
 		l.agenda.add(c.due, c)
-		l.lease.StoreTook(c.due - c.arrived)
 	}
 	l.inStore -= len(l.finished)
 	l.finished = l.finished[:0]

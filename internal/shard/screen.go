@@ -91,20 +91,6 @@ func (l *Lease) clears(t ticket) bool {
 	return l == nil || l.IsClear(t.usual) && l.Critical.IsClear(t.critical)
 }
 
-// StoreTime returns about the median time from a call's arrival until only its clearing holds up the answer.
-func (l *Lease) StoreTime() time.Duration { return time.Duration(l.storeTime.Load()) }
-
-// StoreTook moves that a step towards one call's time, so a store that has hung leaves no mark on it.
-func (l *Lease) StoreTook(took time.Duration) {
-	const step = 50 * time.Microsecond
-	if l != nil {
-		l.storeTime.Add(int64(min(max(min(took, MaxStoreTime)-l.StoreTime(), -step), step)))
-	}
-}
-
-// MaxStoreTime bounds StoreTime.
-const MaxStoreTime = 15 * time.Millisecond
-
 // SetLookout names what clears the calls. The shard's loop calls it in every turn, so that asking wakes
 // no thread. It must not block, and returns how soon it needs another turn.
 func (l *Lease) SetLookout(tend func() time.Duration) { l.lookout.Store(&tend) }

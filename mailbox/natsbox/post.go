@@ -48,7 +48,6 @@ type Post struct {
 	everywhere []*listener
 	nextRound  time.Duration // of pings
 	usual      usualDelay
-	letters    int
 
 	waiting tray
 	emptied chan struct{} // set by Close; closed once waiting is empty

@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/nats-io/nats.go"
 
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/mailbox"
 )
@@ -117,14 +116,11 @@ func roundGap(servers int) time.Duration { return max(roundEvery, time.Duration(
 // that, so an idle hub has no timer. The moment is random, because a letter is often sent
 // just when a server that stutters has woken.
 func (p *Post) planRound(now time.Duration) {
-	if p.letters++; p.letters < trial.N("ping")*(len(p.servers)-4) && now < p.nextRound+time.Second {
-		return
-	}
 	if now < p.nextRound || len(p.servers) == 1 {
 		return
 	}
 	every := roundGap(len(p.servers))
-	p.nextRound, p.letters = now+every, 0
+	p.nextRound = now + every
 	time.AfterFunc(rand.N(every), p.pingAll)
 }
 

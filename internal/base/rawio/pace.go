@@ -1,10 +1,8 @@
 package rawio
 
 import (
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"os"
 	"runtime"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -16,7 +14,6 @@ const memory = 32 * time.Millisecond
 // Waking a process costs more than most events do. They then share a wake-up, a letter and a system call,
 // for up to a period of delay.
 type Pacer struct {
-	Name   string
 	period time.Duration
 	recent float64 // events in about the last memory
 	last   time.Time
@@ -26,27 +23,17 @@ type Pacer struct {
 }
 
 // NewPacer returns a pacer, which must be closed.
-func NewPacer(period time.Duration) *Pacer {
-	name := "worker"
-	if len(os.Args) > 2 {
-		name, _, _ = strings.Cut(os.Args[2], "-")
-	}
-	return &Pacer{period: period, Name: name}
-}
+func NewPacer(period time.Duration) *Pacer { return &Pacer{period: period} }
 
 // Rest follows a turn that began at a time, and took so many events. If it naps, it first lets the other
 // goroutines send what the turn gave them, and afterwards lets them read what has arrived.
 func (p *Pacer) Rest(began time.Time, events int) {
 	p.recent = p.recent*max(0, 1-float64(began.Sub(p.last))/float64(memory)) + float64(events)
-	period := p.period
-	if long := trial.Micros(p.Name); long > 0 {
-		period = long
-	}
-	if p.last = began; p.recent <= float64(memory/period)/float64(1+2*min(trial.N(p.Name), 1)) {
+	if p.last = began; p.recent <= float64(memory/p.period) {
 		return
 	}
 	p.Settle()
-	Nap(period-time.Since(began), runtime.GOMAXPROCS(0) == 1)
+	Nap(p.period-time.Since(began), runtime.GOMAXPROCS(0) == 1)
 	if !p.rung {
 		p.bell, p.rung = newBell(), true
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
-	"github.com/ferrybook/mayfly/internal/base/trial"
 	"github.com/ferrybook/mayfly/internal/shard"
 )
 
@@ -17,9 +16,6 @@ const (
 	// meanwhile share the next. So a shard asks under 4,000 questions a second.
 	lookEvery = 4 * time.Millisecond
 	lookEach  = 250 * time.Microsecond
-	// A look for fewer than manyCalls is put off while the store would hold them anyway. It is to be over lookMargin before that.
-	manyCalls  = 6
-	lookMargin = time.Millisecond
 	// circleEach is lookEach when a large cluster's whole circle is asked, which must cost no more than glances do.
 	circleEach = 1500 * time.Microsecond
 	// lookPatience is how long a look waits for a machine, and slowPatience for one that has been slow.
@@ -65,14 +61,13 @@ type lookout struct {
 	noted  time.Time // when the shard began to tell of the last count that was noted
 	leapt  time.Time // when a clock was last seen to leap
 
-	looks     []*look   // under way
-	covered   uint64    // the last call that a look has been begun for
-	next      time.Time // when another look may begin
-	unhurried time.Time // and when one does for a few calls
-	retry     time.Time // when one is due for the calls that have been left waiting
-	wary      time.Time // when a glance last fell short; zero once a whole look has passed since
-	swept     time.Time // when the whole circle was last asked
-	canvass   canvass
+	looks   []*look   // under way
+	covered uint64    // the last call that a look has been begun for
+	next    time.Time // when another look may begin
+	retry   time.Time // when one is due for the calls that have been left waiting
+	wary    time.Time // when a glance last fell short; zero once a whole look has passed since
+	swept   time.Time // when the whole circle was last asked
+	canvass canvass
 
 	roundTrip time.Duration // to the last look's first answer
 	tended    time.Time
@@ -112,12 +107,9 @@ func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 	if calls := lease.Calls(); !lease.IsClear(calls) && !l.behind.Load() && (calls > l.covered || len(l.looks) == 0) {
 		if again = l.next.Sub(now); calls == l.covered {
 			again = max(again, l.retry.Sub(now))
-		} else if calls-l.covered < uint64(trial.N("look")) {
-			again = max(again, l.unhurried.Sub(now))
 		}
 		if again <= 0 {
 			l.begin(calls, now)
-			l.unhurried = now.Add(lease.StoreTime() - l.roundTrip - lookMargin + trial.Micros("lookmore"))
 		}
 	}
 	if l.chase(ctx, now) {
