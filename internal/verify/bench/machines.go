@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/bench/series"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
@@ -69,34 +69,51 @@ func lastMachines(f *spawn.Fleet, n int) []*spawn.Cluster {
 	return f.Ups[f.Machines-n:]
 }
 
-// leadingMachine returns the machine that leads the most routes. Any other may have no worker at all.
-func (t *Target) leadingMachine(ctx context.Context) (*spawn.Cluster, error) {
+// begin aims by where the workers are, since most machines of a large fleet have none.
+func (f MachineFault) begin(ctx context.Context, t *Target, victims int, rng *rand.Rand) (heal func() error, err error) {
 	routes, err := t.View(ctx)
-	led := map[string]int{}
+	if err != nil {
+		return nil, err
+	}
+	if f.atLeader == nil {
+		return f.Start(busiestLast(t.Fleet, routes, rng), victims, rng)
+	}
+	led := hostCount{}
 	for _, r := range routes {
 		if r.Leader > 0 {
 			led[r.Nodes[r.Leader-1].Host]++
 		}
 	}
 	if len(led) == 0 {
-		return nil, cmp.Or(err, fmt.Errorf("%w: no route has a leader", ErrNoVictim))
+		return nil, fmt.Errorf("%w: no route has a leader", ErrNoVictim)
 	}
-	count := func(up *spawn.Cluster) int {
-		host, _, _ := net.SplitHostPort(up.Admin)
-		return led[host]
-	}
-	return slices.MaxFunc(t.Fleet.Ups, func(a, b *spawn.Cluster) int { return count(a) - count(b) }), nil
+	return f.atLeader(slices.MaxFunc(t.Fleet.Ups, led.compare)), nil
 }
 
-func (f MachineFault) begin(ctx context.Context, t *Target, victims int, rng *rand.Rand) (heal func() error, err error) {
-	if f.atLeader == nil {
-		return f.Start(t.Fleet, victims, rng)
+// busiestLast returns the fleet with its launchers' machines in the order of the nodes that they run, and otherwise by chance.
+func busiestLast(f *spawn.Fleet, routes []admin.Route, rng *rand.Rand) *spawn.Fleet {
+	nodes := hostCount{}
+	for _, r := range routes {
+		for _, n := range r.Nodes {
+			nodes[n.Host]++
+		}
 	}
-	up, err := t.leadingMachine(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return f.atLeader(up), nil
+	sorted := *f
+	sorted.Ups = slices.Clone(f.Ups)
+	launchers := sorted.Ups[f.FirstLauncher():]
+	rng.Shuffle(len(launchers), func(i, j int) { launchers[i], launchers[j] = launchers[j], launchers[i] })
+	slices.SortStableFunc(launchers, nodes.compare)
+	return &sorted
+}
+
+// A hostCount counts something by host.
+type hostCount map[string]int
+
+func (t hostCount) compare(a, b *spawn.Cluster) int { return t.of(a) - t.of(b) }
+
+func (t hostCount) of(up *spawn.Cluster) int {
+	host, _, _ := net.SplitHostPort(up.Admin)
+	return t[host]
 }
 
 // A blow harms one machine, and returns what undoes that.

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -50,6 +52,26 @@ func TestAFleetKeepsItsCostWhileMachinesAreDown(t *testing.T) {
 		harmed.Kinds[admin.KindUp].Processes != 14 || harmed.Kinds[admin.KindStore].Cores == 0 || len(harmed.Stale) < 2 || len(harmed.Unheard) > 0 ||
 		r.Phases[2].Overall.StoreWrites == 0 {
 		t.Error(&text)
+	}
+}
+
+func TestTheLaunchersThatAreHarmedHaveWorkers(t *testing.T) {
+	fleet := &spawn.Fleet{Layout: spawn.Layout{Machines: 100, Shards: 5, Fronts: 3}}
+	for i := range fleet.Machines {
+		up := new(spawn.Cluster)
+		up.Admin = fmt.Sprintf("m%d:8081", i)
+		fleet.Ups = append(fleet.Ups, up)
+	}
+	var route admin.Route
+	route.Nodes = slices.Grow(route.Nodes, 3)[:3]
+	route.Nodes[0].Host, route.Nodes[1].Host, route.Nodes[2].Host = "m20", "m47", "m2"
+
+	sorted := busiestLast(fleet, []admin.Route{route}, rand.New(rand.NewPCG(1, 1)))
+	if victims := lastMachines(sorted, 2); !slices.Contains(victims, fleet.Ups[20]) || !slices.Contains(victims, fleet.Ups[47]) {
+		t.Errorf("the victims are %s and %s", victims[0].Admin, victims[1].Admin)
+	}
+	if n := fleet.FirstLauncher(); !slices.Equal(sorted.Ups[:n], fleet.Ups[:n]) {
+		t.Error("a machine that has no launcher has changed its place")
 	}
 }
 
