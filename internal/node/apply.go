@@ -38,10 +38,11 @@ type applier struct {
 
 	// The machine may be slow, and its calls many. A leader that ran them all in one turn would
 	// be taken for dead meanwhile, and so would each one after it. So each is a step of a chore.
-	replaying *loop.Chore
+	replaying loop.Chore
 	uncovered time.Duration // see spent
 
 	uncommitted []*execution    // applied and not known to be committed, oldest first
+	few         [4]*execution   // room for those
 	roots       []state.Root    // snapshots of such entries, oldest first
 	replayed    []state.Outcome // of the entry that is being replayed, for the Trace
 	broken      bool            // replay has failed, and the applier is about to be closed
@@ -60,10 +61,12 @@ type execution struct {
 	before   uint64      // the index of the last command before it, if this leader proposed it
 	written  rsm.Written // and likewise the last write
 	commands []state.Command
-	outcomes []state.Outcome // one for each command
+	outcomes []state.Outcome // one for each command, if there is a Trace
 	writes   []heldWrite     // those commands and the failed ones, if this leader proposed the entry
 	reads    uint64          // how many had arrived before it did
 	proposed time.Duration   // and when that was
+
+	fewWrites [1]heldWrite
 }
 
 // openApplier must be called only on a node whose program has the group's machine.
@@ -71,7 +74,7 @@ func (m *member) openApplier() *applier {
 	if m.applier == nil {
 		m.copier.stop()
 		a := &applier{member: m, bytesRead: m.report.BytesRead}
-		a.replaying = m.job.Loop.NewChore(a.resume)
+		a.replaying = *m.job.Loop.NewChore(a.resume)
 		a.state = rsm.Open(rsm.Config{
 			Shelf: m.tables, Release: m.eligibility.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
 			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.eligibility.panicked, MayReplay: a.replaying.MayStep,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/record"
@@ -23,7 +24,8 @@ import (
 func (n *Node) claim(incarnation store.Incarnation) {
 	n.drop()
 	n.phase = claiming
-	life := n.cfg.Loop.Child()
+	n.tenure = &tenure{life: *n.cfg.Loop.Child()}
+	life := &n.tenure.life
 	n.life = life
 	bid := store.Bid{Partition: n.cfg.Group.Partition(n.cfg.Self), Incarnation: incarnation, Token: life.Rand().Uint64()}
 	// A bid is harmless to repeat, so one that was lost need not be waited out.
@@ -75,7 +77,8 @@ func (n *Node) waitWhileClosed() {
 }
 
 func (n *Node) claimed(c store.Claim) {
-	n.access = &record.Access{
+	c.Partition, n.access = memory.String(n.tenure.partition[:], c.Partition), &n.tenure.access
+	*n.access = record.Access{
 		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
 		//guard:reads-of-tables-are-rationed Scheduler: n.cfg.Scheduler, =>
@@ -112,7 +115,7 @@ func (n *Node) load(again bool) {
 				r.Root, r.Entries = state.Root{}, nil
 			}
 			n.setGroup(n.cfg.Group.In(r.Placement)) // the orders may be older than the record
-			n.log = wal.Open(a, r, n.stored)
+			n.log = n.tenure.log.Init(a, r, logOwner{n})
 			if damaged {
 				n.abandon(err)
 				return
@@ -236,7 +239,10 @@ func (n *Node) join() {
 	n.cfg.Changed()
 }
 
-func (n *Node) stored() {
+// logOwner is a node as its log sees it.
+type logOwner struct{ *Node }
+
+func (n logOwner) Stored() {
 	version, head := n.log.Stored()
 	switch {
 	case n.phase == joined:
@@ -313,7 +319,7 @@ func (n *Node) drop() {
 		n.had = n.log.Mark(n.had)
 	}
 	n.life.Close()
-	n.access, n.log, n.wakingUntil = nil, nil, 0
+	n.tenure, n.access, n.log, n.wakingUntil = nil, nil, nil, 0
 }
 
 // stop ends the node's work on its record, and the node too unless it has another to go to.

@@ -238,7 +238,7 @@ func TestAnEchoForAnotherWorkerIsNotFresh(t *testing.T) {
 	l := loop.New(1)
 	l.Turn(time.Second, 1_800_000_000_000)
 	cfg := Config{Group: group.Catalog, Self: 1, Loop: l, Logger: slog.New(slog.DiscardHandler)}
-	start := func() *Node { cfg.Shared = new(Shared); return New(cfg) }
+	start := func() (n *Node) { n, cfg.Shared = new(Node), new(Shared); n.Init(cfg); return n }
 	zombie, successor := start(), start()
 	successor.clock.hear(&mail.Peer{From: 2, Wall: 1, Echo: l.Now() + zombie.clock.origin})
 	if got := successor.clock.readings[2]; got.wall != 0 {

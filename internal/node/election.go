@@ -56,8 +56,8 @@ type election struct {
 
 	reading [group.MaxNodes + 1]bool // whose records readTerms waits for
 
-	probing  *loop.Timer
-	campaign *loop.Timer
+	probing  loop.Timer
+	campaign loop.Timer
 }
 
 // A backing lasts for a time, or for a number of store calls if that is longer.
@@ -70,8 +70,8 @@ type backing struct {
 
 func (e *election) start(m *member) {
 	e.m = m
-	e.probing = m.job.Loop.NewTimer(func() { m.reached("leader failed its test"); e.leaderLost() })
-	e.campaign = m.job.Loop.NewTimer(e.startCampaign)
+	e.probing = *m.job.Loop.NewTimer(func() { m.reached("leader failed its test"); e.leaderLost() })
+	e.campaign = *m.job.Loop.NewTimer(e.startCampaign)
 	if m.cfg.Group.Size() == 1 {
 		e.campaign.Reset(0)
 	} else if m.cfg.Waking {

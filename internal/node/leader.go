@@ -3,11 +3,11 @@ package node
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
@@ -45,20 +45,21 @@ type leader struct {
 	replica *replica.Replica
 	log     *wal.Log
 	applier *applier
+	jobRoom record.Job
 
 	term      uint64
 	termStart uint64 // the log index of the term's first entry
 	began     time.Duration
 	replayed  bool // it has applied and committed all that earlier leaders logged
 
-	requests  map[requestID]stay // all that wait, so that a repeat adds nothing
-	proposer                     // of the writes among them
-	readIndex readIndex          // of the reads
-	tail      tail               // the requests that wait for new decisions, which are not among them
+	requests  stays     // all that wait, so that a repeat adds nothing
+	proposer            // of the writes among them
+	readIndex readIndex // of the reads
+	tail      tail      // the requests that wait for new decisions, which are not among them
 	watchdog  watchdog
-	inLobby   int         // of the requests
-	alarm     *loop.Timer // see watchTimers
-	handover  *handover   // while it looks for a transferee, or waits for one to win
+	inLobby   int        // of the requests
+	alarm     loop.Timer // see watchTimers
+	handover  *handover  // while it looks for a transferee, or waits for one to win
 
 	hearsay hearsay
 
@@ -69,13 +70,14 @@ type leader struct {
 
 	commit uint64
 	moved  time.Duration // when commit last rose, or entries began to wait
-	resend *loop.Timer
+	resend loop.Timer
 	beat   time.Duration // when heartbeats last went
 }
 
 // A proposer is a leader's writes, on their way into the log and out of it.
 type proposer struct {
 	next          []*mail.Request // writes for the next entry
+	fewNext       [4]*mail.Request
 	awaitingFetch []*mail.Request // writes that have missed
 	awaitingQuote []heldWrite     // committed writes whose answers wait for a fetch
 	backlog       int             // bytes in all that are not yet answered
@@ -89,32 +91,27 @@ type proposer struct {
 
 	last  time.Duration // when the last entry was proposed
 	pace  time.Duration // from then until the next may be
-	pacer *loop.Timer
+	pacer loop.Timer
 
 	// For dismiss: when the entry last acknowledged was proposed, and when an entry last waited for the state.
 	acknowledged, stateBehind time.Duration
 
-	executing *loop.Chore // see applier.replaying
+	executing loop.Chore // see applier.replaying
 }
-
-type requestID struct {
-	courier string
-	serial  uint64
-}
-
-func idOf(r *mail.Request) requestID { return requestID{r.Courier, r.Serial} }
 
 func (m *member) becomeLeader() {
 	l := &leader{
-		node: m.Node, member: m, job: m.job.Job(), replica: m.replica, log: m.log, applier: m.openApplier(),
+		node: m.Node, member: m, replica: m.replica, log: m.log, applier: m.openApplier(),
 		term: m.replica.Term, termStart: m.log.Head().Last,
-		began: m.now(), moved: m.now(), requests: map[requestID]stay{},
+		began: m.now(), moved: m.now(),
 	}
-	l.pacer, l.executing = l.job.Loop.NewTimer(l.propose), l.job.Loop.NewChore(l.propose)
+	l.job = m.job.JobIn(&l.jobRoom)
+	l.pacer, l.executing = *l.job.Loop.NewTimer(l.propose), *l.job.Loop.NewChore(l.propose)
 	//guard:new-leader-goes-on-at-logs-highest-version _, l.version = m.eligibility.versions() => l.version, _ = m.eligibility.versions()
 	_, l.version = m.eligibility.versions()
-	l.resend = l.job.Loop.After(health.Call, l.retransmit)
-	l.alarm = l.job.Loop.NewTimer(l.maintain)
+	l.resend = *l.job.Loop.NewTimer(l.retransmit)
+	l.resend.Reset(health.Call)
+	l.alarm = *l.job.Loop.NewTimer(l.maintain)
 	l.watchdog.start(l)
 	l.readIndex.start(l)
 	l.tail.start(l)
@@ -146,12 +143,8 @@ func (m *member) stepDown() {
 	l.job.Loop.Close()
 	m.leader = nil
 	m.addLoad(-m.demand)
-	couriers := map[string]bool{}
-	for id := range l.requests { // whatever stage they have reached
-		couriers[id.courier] = true
-	}
 	//guard:leader-that-steps-down-sends-no-answer-without-its-quotation insert for _, w := range l.awaitingQuote { m.reply(w.request, mail.Reply{Verdict: mail.Answered, Outcome: w.outcome}) }
-	for _, courier := range slices.Sorted(maps.Keys(couriers)) {
+	for _, courier := range l.requests.couriers() { // whatever stage they have reached
 		m.notifyWhenLeaderKnown(courier)
 	}
 	for _, w := range l.tail.watches {
@@ -169,14 +162,14 @@ func (l *leader) serve(request *mail.Request) {
 	}
 	l.work++
 	write := request.Verb == mail.Write
-	_, repeated := l.requests[idOf(request)]
+	repeated := l.requests.has(idOf(request))
 	switch {
 	case !l.hearsay.admits(request.Committed) && l.hearsay.disputed():
 		l.node.notifyWhenLeaderKnown(request.Courier)
 	case request.Verb.Waits():
 		l.tail.add(request)
 	case repeated:
-	case len(l.requests) >= maxRequests, write && l.full(request):
+	case l.requests.len() >= maxRequests, write && l.full(request):
 		l.node.reached("busy")
 		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
 	case write:
@@ -204,7 +197,7 @@ func (l *leader) begin(request *mail.Request) {
 
 // await notes a request that will be given to answer, unless the leader steps down first.
 func (l *leader) await(request *mail.Request) {
-	l.requests[idOf(request)] = stay{arrived: l.now()}
+	l.requests.add(idOf(request), stay{arrived: l.now()})
 	l.watchdog.asked(request)
 }
 
@@ -234,7 +227,7 @@ func (l *leader) admit(request *mail.Request) {
 	if s := l.applier.state; s.LogIndex() < l.termStart && l.job.Loop.Spare() {
 		s.Prefetch(request.Command)
 	}
-	l.next = append(l.next, request)
+	memory.Append(&l.next, l.fewNext[:], request)
 	l.schedule()
 }
 
@@ -305,7 +298,7 @@ func (l *leader) propose() {
 	if floor := l.floor(); floor != 0 && stamped {
 		l.node.reached("the index leaps")
 		draft.Leap(floor)
-	} else if e = l.execute(&draft); len(e.writes) == 0 && !l.tickDue && stamped {
+	} else if l.execute(&draft, e); len(e.writes) == 0 && !l.tickDue && stamped {
 		return
 	}
 	e.written, e.proposed = l.applier.state.Written(), l.now()
@@ -315,7 +308,7 @@ func (l *leader) propose() {
 	if e.logIndex != l.applier.state.LogIndex() {
 		panic(fmt.Sprintf("the state is at position %d, and its entry would be logged at %d", l.applier.state.LogIndex(), e.logIndex))
 	}
-	l.applier.uncommitted = append(l.applier.uncommitted, e)
+	memory.Append(&l.applier.uncommitted, l.applier.few[:], e)
 	l.applier.spent(began)
 
 	l.work += entryWork
@@ -342,9 +335,8 @@ func (l *leader) propose() {
 // A write that fails stays out of the entry, but its answer waits for the commit like any
 // other. A failure rests on the state, which is stale if this leader has been deposed: its
 // successor may have acknowledged the same write.
-func (l *leader) execute(draft *rsm.Draft) *execution {
-	e := &execution{writes: make([]heldWrite, 0, len(l.next)), outcomes: make([]state.Outcome, 0, len(l.next))}
-	e.before = l.applier.state.Index()
+func (l *leader) execute(draft *rsm.Draft, e *execution) {
+	e.writes = slices.Grow(e.fewWrites[:0], len(l.next))
 	taken, size := 0, 0
 	for taken < len(l.next) && size < replica.MaxAppend && !draft.Full() && l.executing.MayStep() {
 		request := l.next[taken]
@@ -363,13 +355,18 @@ func (l *leader) execute(draft *rsm.Draft) *execution {
 			e.writes = append(e.writes, heldWrite{request, o})
 		default:
 			e.writes = append(e.writes, heldWrite{request, o})
-			e.outcomes = append(e.outcomes, o)
+			l.noteOutcome(e, o)
 			size += request.Size()
 		}
 	}
 	l.next = slices.Delete(l.next, 0, taken)
 	l.fireTimers(draft, e)
-	return e
+}
+
+func (l *leader) noteOutcome(e *execution, o state.Outcome) {
+	if l.node.cfg.Trace != nil {
+		e.outcomes = append(e.outcomes, o)
+	}
 }
 
 // heardClock lets an entry go that waited only for the time.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/node/replica"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -46,7 +47,8 @@ func (m *member) prove(to group.Node, term, read uint64) {
 	if m.replica.Term > term || m.refilling {
 		return
 	}
-	m.owed = append(m.owed[:min(len(m.owed), maxOwed-1)], owedProof{m.log.TestClaim(), to, term, read})
+	m.owed = m.owed[:min(len(m.owed), maxOwed-1)]
+	memory.Append(&m.owed, m.fewOwed[:], owedProof{m.log.TestClaim(), to, term, read})
 	//guard:proof-waits-for-test-of-claim insert m.job.Loop.Defer(m.sendProofs)
 	m.reached(PathProves)
 }

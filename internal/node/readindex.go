@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -46,17 +47,18 @@ const (
 // It does not wait in the lobby to be evaluated, or it would see more of them. Its outcome does: see checkTimes.
 type readIndex struct {
 	leader    *leader
-	untried   []read // for which the turn had no time
-	waiting   []read // that could not be evaluated
-	evaluated []read // not yet answered
-	held      int    // bytes in their answers
-	unquoted  int    // and in those of the waiting reads that lack only a quotation
+	untried   []read  // for which the turn had no time
+	waiting   []read  // that could not be evaluated
+	evaluated []read  // not yet answered
+	held      int     // bytes in their answers
+	unquoted  int     // and in those of the waiting reads that lack only a quotation
+	few       [2]read // room for evaluated
 
 	// Reads are numbered from 1 as they arrive, and each confirmation is for a prefix.
 	arrived, covered, confirmed uint64
 
 	timed   uint64 // the last that has left the lobby
-	checker *loop.Timer
+	checker loop.Timer
 
 	origin uint64                     // is added to the numbers that peers echo; it is random, so no other leader's pass
 	proved [group.MaxNodes + 1]uint64 // by node
@@ -64,9 +66,9 @@ type readIndex struct {
 	rounds int // of reading the terms, under way
 	last   time.Duration
 	moved  time.Duration // when confirmed last rose, or reads began to wait
-	timer  *loop.Timer
+	timer  loop.Timer
 
-	evaluating *loop.Chore // see applier.replaying
+	evaluating loop.Chore // see applier.replaying
 }
 
 type read struct {
@@ -83,9 +85,9 @@ type read struct {
 
 func (ri *readIndex) start(l *leader) {
 	ri.leader, ri.last = l, -confirmPace
-	ri.timer = l.job.Loop.NewTimer(ri.begin)
-	ri.checker = l.job.Loop.NewTimer(ri.checkTimes)
-	ri.evaluating = l.job.Loop.NewChore(ri.evaluateUntried)
+	ri.timer = *l.job.Loop.NewTimer(ri.begin)
+	ri.checker = *l.job.Loop.NewTimer(ri.checkTimes)
+	ri.evaluating = *l.job.Loop.NewChore(ri.evaluateUntried)
 }
 
 // add takes a read. One that waits in the lobby has its number already.
@@ -366,7 +368,7 @@ func (ri *readIndex) addQuotation(q *read) bool {
 		ri.checker.Within(0) // it has left the lobby meanwhile
 	}
 	ri.held += len(o.Answer)
-	ri.evaluated = append(ri.evaluated, *q)
+	memory.Append(&ri.evaluated, ri.few[:], *q)
 	return true
 }
 

@@ -60,7 +60,7 @@ func (n *Node) Stint() mail.Stint {
 func (l *leader) due() time.Duration {
 	s := l.applier.state
 	now, known := l.loggedTime()
-	if !known || !l.replayed || s.Busy() || len(l.requests) > 0 || len(l.applier.uncommitted) > 0 {
+	if !known || !l.replayed || s.Busy() || l.requests.len() > 0 || len(l.applier.uncommitted) > 0 {
 		return atOnce
 	}
 	due := s.WorkDue()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -32,7 +33,8 @@ const maxWatches = 1024
 type tail struct {
 	leader  *leader
 	watches []watch // in order of arrival
-	timer   *loop.Timer
+	few     [1]watch
+	timer   loop.Timer
 }
 
 // A watch is a request that waits in the tail.
@@ -48,7 +50,7 @@ type watch struct {
 
 func (t *tail) start(l *leader) {
 	t.leader = l
-	t.timer = l.job.Loop.NewTimer(t.advance)
+	t.timer = *l.job.Loop.NewTimer(t.advance)
 }
 
 func (t *tail) add(request *mail.Request) {
@@ -76,7 +78,7 @@ func (t *tail) add(request *mail.Request) {
 		t.requireConfirmation(&w)
 	}
 	if !t.serve(&w) {
-		t.watches = append(t.watches, w)
+		memory.Append(&t.watches, t.few[:], w)
 	}
 }
 

@@ -35,6 +35,6 @@ func (l *leader) fireTimers(draft *rsm.Draft, e *execution) {
 	draft.Fire(l.executing.MayStep, func(o state.Outcome) {
 		l.node.reached("a timer fires")
 		l.work++
-		e.outcomes = append(e.outcomes, o)
+		l.noteOutcome(e, o)
 	})
 }

@@ -21,7 +21,7 @@ import (
 // None of this bears on safety.
 type watchdog struct {
 	leader *leader
-	timer  *loop.Timer // runs while anything is owed
+	timer  loop.Timer // runs while anything is owed
 
 	// Reads can go on while no write does, so they have separate accounts.
 	reads, writes account
@@ -45,7 +45,7 @@ func (a *account) progress(now time.Duration) {
 
 func (w *watchdog) start(l *leader) {
 	w.leader = l
-	w.timer = l.job.Loop.NewTimer(w.check)
+	w.timer = *l.job.Loop.NewTimer(w.check)
 }
 
 func (w *watchdog) account(r *mail.Request) *account {

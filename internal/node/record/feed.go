@@ -1,6 +1,9 @@
 package record
 
-import "github.com/ferrybook/mayfly/store"
+import (
+	"github.com/ferrybook/mayfly/internal/base/memory"
+	"github.com/ferrybook/mayfly/store"
+)
 
 // A Source is a log, as a Queue sees it. Its writes may land in any order, and any number of times.
 type Source interface {
@@ -51,3 +54,6 @@ func (f *Feed) Ready() {
 		f.queue.arm()
 	}
 }
+
+// Chunks returns memory for the source's writes. They are soon garbage, and so are those that lie beside them.
+func (f *Feed) Chunks() *memory.Chunks { return &f.queue.chunks }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/store"
@@ -57,6 +58,7 @@ type Queue struct {
 	flush   func() // at the very end of the turn
 	armed   bool   // that has been deferred
 	hurried bool
+	chunks  memory.Chunks // see Feed.Chunks
 
 	ready      []*Feed
 	fresh      []*frame // not yet sent

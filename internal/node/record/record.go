@@ -39,10 +39,19 @@ type Access struct {
 
 // Job returns a copy whose calls and timers can be cancelled on their own, by
 // closing its Loop.
-func (a *Access) Job() *Access {
-	job := *a
-	job.Loop = a.Loop.Child()
-	return &job
+func (a *Access) Job() *Access { return a.JobIn(new(Job)) }
+
+// A Job is the memory of one such copy.
+type Job struct {
+	loop   loop.Loop
+	access Access
+}
+
+// JobIn is Job in memory that has not been used before.
+func (a *Access) JobIn(j *Job) *Access {
+	j.loop, j.access = *a.Loop.Child(), *a
+	j.access.Loop = &j.loop
+	return &j.access
 }
 
 // TryWrite makes one fenced write. An error means that the outcome is unknown:

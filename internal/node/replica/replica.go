@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -46,11 +47,17 @@ const (
 // Config is what a Replica needs.
 type Config struct {
 	Record *record.Access
-	Log    *wal.Log              // of a trusted record
-	Send   func(*raftpb.Message) // which must not keep the message
-	Room   *mail.RaftRoom        // for the messages that are sent; replicas may share one
+	Log    *wal.Log       // of a trusted record
+	Room   *mail.RaftRoom // for the messages that are sent; replicas may share one
+	Owner  Owner
+}
+
+// An Owner acts for a Replica.
+type Owner interface {
+	// Send must not keep the message.
+	Send(*raftpb.Message)
 	// Changed is told, at the end of any method, that Status is not what it was.
-	Changed func(was Status)
+	Changed(was Status)
 }
 
 // Status is a replica's view of its group.
@@ -64,8 +71,9 @@ type Status struct {
 // A Replica is one incarnation's part in Raft.
 type Replica struct {
 	Status
-	cfg  Config
-	held []held
+	cfg     Config
+	held    []held
+	fewHeld [2]held
 	steady
 	raw *raft.RawNode // see use
 
@@ -87,9 +95,9 @@ type held struct {
 	logIndex uint64
 }
 
-// New returns a follower.
-func New(cfg Config) *Replica {
-	r := &Replica{cfg: cfg}
+// Init makes a follower of a zero Replica.
+func (r *Replica) Init(cfg Config) *Replica {
+	r.cfg = cfg
 	r.earlyTimer = cfg.Record.Loop.NewTimer(func() { r.stepEarly(math.MaxUint64); r.notify() })
 	r.Commit = cfg.Log.Head().Root.LogIndex
 	r.boot()
@@ -275,7 +283,7 @@ func (r *Replica) Resign() {
 // once. Raft's own TransferLeader would first wait for the follower to store the whole log.
 // Here it need only have it in memory, since the write of its own vote carries the rest.
 func (r *Replica) TransferLeader(n group.Node) {
-	r.cfg.Send(r.message(raftpb.MsgTimeoutNow, r.cfg.Record.Self, n, r.Term))
+	r.cfg.Owner.Send(r.message(raftpb.MsgTimeoutNow, r.cfg.Record.Self, n, r.Term))
 }
 
 // Replicating reports whether a leader is sending n its entries as they come.
@@ -427,7 +435,7 @@ func (r *Replica) acknowledge(to group.Node, term, logIndex uint64) {
 	//guard:acknowledgment-is-held-until-it-is-stored false
 	//guard:leaders-own-copy-counts-only-once-it-is-stored stored < h.version && to != r.cfg.Record.Self
 	if stored < h.version {
-		r.held = append(r.held, h)
+		memory.Append(&r.held, r.fewHeld[:], h)
 		return
 	}
 	r.releaseAcknowledgment(h)
@@ -438,7 +446,7 @@ func (r *Replica) releaseAcknowledgment(h held) {
 	fields := mail.RaftFields{Type: raftpb.MsgAppResp, From: uint64(self), To: uint64(h.to), Term: h.term, Index: h.logIndex}
 	switch {
 	case h.to != self:
-		r.cfg.Send(r.cfg.Room.Fill(fields))
+		r.cfg.Owner.Send(r.cfg.Room.Fill(fields))
 	case r.inLibrary:
 		_ = r.raw.Step(new(mail.RaftRoom).Fill(fields))
 	case !r.countAcknowledgment(self, h.term, h.logIndex):
@@ -449,7 +457,7 @@ func (r *Replica) releaseAcknowledgment(h held) {
 func (r *Replica) release(m *raftpb.Message) {
 	switch {
 	case m.GetTo() != uint64(r.cfg.Record.Self):
-		r.cfg.Send(m)
+		r.cfg.Owner.Send(m)
 	case m.GetType() == raftpb.MsgVoteResp:
 		r.count(m, r.cfg.Log.Head().Joined)
 	default:
@@ -460,7 +468,7 @@ func (r *Replica) release(m *raftpb.Message) {
 func (r *Replica) notify() {
 	if was := r.notified; was != r.Status {
 		r.notified = r.Status
-		r.cfg.Changed(was)
+		r.cfg.Owner.Changed(was)
 	}
 }
 

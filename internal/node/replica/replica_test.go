@@ -23,7 +23,7 @@ func TestEarlyAppendsAreLetInWithinBounds(t *testing.T) {
 		Claim: store.Claim{Incarnation: 1}, Meter: new(mail.Meter),
 	}
 	log := wal.Open(access, wal.Record{}, func() {})
-	r := New(Config{Record: access, Log: log, Send: func(*raftpb.Message) {}, Room: new(mail.RaftRoom), Changed: func(Status) {}})
+	r := new(Replica).Init(Config{Record: access, Log: log, Room: new(mail.RaftRoom), Owner: new(twin)})
 	arrive := func(logIndex uint64) {
 		m := r.message(raftpb.MsgApp, 1, 2, 1)
 		m.Index, m.LogTerm = new(logIndex-1), new(min(logIndex-1, 1))

@@ -63,7 +63,7 @@ func (r *Replica) proposeNext(data []byte) bool {
 				Type: raftpb.MsgApp, From: uint64(self), To: uint64(n), Term: r.Term, LogTerm: lastTerm, Index: last, Commit: r.Commit,
 			})
 			r.cfg.Room.AddEntry(r.Term, data)
-			r.cfg.Send(m)
+			r.cfg.Owner.Send(m)
 		}
 	}
 	r.acknowledge(self, r.Term, last+1)

@@ -31,12 +31,12 @@ type twin struct {
 func newTwin(g group.Group, n group.Node, plain bool) *twin {
 	w := &twin{plain: plain, loop: loop.New(1)}
 	a := &record.Access{Loop: w.loop, Shards: w, Group: g, Self: n, Claim: store.Claim{Incarnation: 1}, Meter: new(mail.Meter)}
-	w.Replica = New(Config{
-		Record: a, Log: wal.Open(a, wal.Record{}, func() { w.Stored() }), Room: new(mail.RaftRoom), Changed: func(Status) {},
-		Send: func(m *raftpb.Message) { w.sent = append(w.sent, mail.CopyRaft(m)) },
-	})
+	w.Replica = new(Replica).Init(Config{Record: a, Log: wal.Open(a, wal.Record{}, func() { w.Stored() }), Room: new(mail.RaftRoom), Owner: w})
 	return w
 }
+
+func (w *twin) Send(m *raftpb.Message) { w.sent = append(w.sent, mail.CopyRaft(m)) }
+func (w *twin) Changed(Status)         {}
 
 func (w *twin) Write(_ int, _ store.Claim, _ store.Batch, done func(error)) {
 	w.writing = append(w.writing, done)

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -35,8 +36,10 @@ type Log struct {
 	// for the sake of followers that lag.
 	start, startTerm uint64
 	entries          []Entry
-	tail             int    // bytes in the entries after the root
-	chunk            []byte // see keep
+	tail             int           // bytes in the entries after the root
+	chunks           memory.Chunks // see keep
+	// The last entry's term is also that of so many entries before the end, if not more. Term need not look at those.
+	sameTerm uint64
 
 	missing state.TableID // see Record.Missing
 
@@ -46,10 +49,22 @@ type Log struct {
 // Open takes over a record that was loaded after a's claim was won. It calls
 // stored each time more of it is confirmed, or its claim has passed a test.
 func Open(a *record.Access, r Record, stored func()) *Log {
+	return new(Log).Init(a, r, ownerFunc(stored))
+}
+
+// An Owner is told what Open's stored is.
+type Owner interface{ Stored() }
+
+type ownerFunc func()
+
+func (f ownerFunc) Stored() { f() }
+
+// Init is Open in the place of a zero Log.
+func (l *Log) Init(a *record.Access, r Record, owner Owner) *Log {
 	//guard:new-worker-remembers-its-vote insert r.Vote = 0
-	l := &Log{head: r.Head, missing: r.Missing}
+	l.head, l.missing = r.Head, r.Missing
 	l.replace(r.Root, r.Entries)
-	l.writer.open(l, a, r, stored)
+	l.writer.open(l, a, r, owner)
 	return l
 }
 
@@ -67,8 +82,11 @@ func (l *Log) Entry(logIndex uint64) Entry { return l.entries[logIndex-l.First()
 
 // Term returns the term at a log index from First()-1 to Head().Last.
 func (l *Log) Term(logIndex uint64) uint64 {
-	if logIndex == l.start {
+	switch {
+	case logIndex == l.start:
 		return l.startTerm
+	case l.head.Last-logIndex < l.sameTerm:
+		return l.head.LastTerm
 	}
 	return l.Entry(logIndex).Term
 }
@@ -95,6 +113,10 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 	if logIndex <= l.head.Root.LogIndex || logIndex > l.head.Last+1 {
 		panic(fmt.Sprintf("wal: append at %d to a log of (%d, %d]", logIndex, l.head.Root.LogIndex, l.head.Last))
 	}
+	if logIndex <= l.head.Last || e.Term != l.head.LastTerm {
+		l.sameTerm = 0
+	}
+	l.sameTerm++
 	keep := logIndex - l.First()
 	l.tail += weigh(e) - weigh(l.entries[keep:]...)
 	l.entries = append(l.entries[:keep], Entry{e.Term, l.keep(e.Data)})
@@ -106,16 +128,10 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 // keep returns a copy of an entry's data. Short ones lie end to end in chunks. Each by itself would
 // outlive its neighbours in the heap, and leave the collector a hundred thousand more objects to mark.
 func (l *Log) keep(data []byte) []byte {
-	const maxChunk = 4 << 10
-	if len(data) == 0 || len(data) > maxChunk/4 {
+	if len(data) == 0 {
 		return bytes.Clone(data)
 	}
-	if cap(l.chunk)-len(l.chunk) < len(data) {
-		l.chunk = make([]byte, 0, min(2*max(cap(l.chunk), len(data)), maxChunk))
-	}
-	start := len(l.chunk)
-	l.chunk = append(l.chunk, data...)
-	return slices.Clip(l.chunk[start:])
+	return append(l.chunks.Take(len(data), 4<<10), data...)
 }
 
 // SetRoot points the record at a snapshot of a prefix of its log.
@@ -137,6 +153,7 @@ func (l *Log) Reset(root state.Root, entries []Entry) {
 func (l *Log) replace(root state.Root, entries []Entry) {
 	l.start, l.startTerm, l.entries, l.tail = root.LogIndex, root.Term, entries, weigh(entries...)
 	l.head.Root, l.head.Last = root, root.LogIndex+uint64(len(entries))
+	l.sameTerm = 0
 	l.head.LastTerm = l.Term(l.head.Last)
 }
 
@@ -262,7 +279,7 @@ func (l *Log) Forget(logIndex uint64) {
 	if logIndex = min(logIndex, l.head.Root.LogIndex); logIndex > l.start {
 		term := l.Term(logIndex)
 		l.entries = slices.Clone(l.entries[logIndex-l.start:])
-		l.start, l.startTerm = logIndex, term
+		l.start, l.startTerm, l.sameTerm = logIndex, term, min(l.sameTerm, uint64(len(l.entries)))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
@@ -182,13 +183,16 @@ func openHardState(r *codec.Reader, name []byte) (HardState, error) {
 	return s, inner.Err()
 }
 
-func (v *value) item(partition string, at id) store.Item {
+func (v *value) item(partition string, at id) store.Item { return v.itemIn(nil, partition, at) }
+
+// itemIn takes the item's memory from chunks, unless that is nil.
+func (v *value) itemIn(chunks *memory.Chunks, partition string, at id) store.Item {
 	size := 112 + v.maxSize() - maxUnmoved
 	for _, e := range v.entries {
 		size += len(e.Data) + 8
 	}
 	// One allocation holds the seal's name, which ends with the key, and then the value.
-	name := at.appendKey(append(make([]byte, 0, len(partition)+keyLen+size), partition...))
+	name := at.appendKey(append(chunks.Take(len(partition)+keyLen+size, 32<<10), partition...))
 	key := slices.Clip(name[len(partition):])
 	w := v.HardState.seal(name[len(name):], name)
 	v.Root.Encode(&w)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
@@ -47,16 +48,18 @@ type issue struct {
 type writer struct {
 	log    *Log
 	access *record.Access
-	feed   *record.Feed
-	notify func()
+	feed   record.Feed
+	owner  Owner
 
-	version   Version // of the log
-	confirmed issue
-	issued    []issue // after confirmed, oldest first
-	values    []kept  // not yet deleted, oldest first
-	sequence  uint64
-	room      int          // for entries in one value: MaxTail, but in tests
-	memo      *store.Batch // goes with each value, until one is confirmed
+	version    Version // of the log
+	confirmed  issue
+	issued     []issue // after confirmed, oldest first
+	fewIssued  [2]issue
+	values     []kept // not yet deleted, oldest first
+	oldestEnds uint64 // the last of the first of those, as the last trim found it
+	sequence   uint64
+	room       int          // for entries in one value: MaxTail, but in tests
+	memo       *store.Batch // goes with each value, until one is confirmed
 
 	// Changes that no value carries yet.
 	dirty   bool
@@ -68,21 +71,21 @@ type writer struct {
 	parts        []store.Batch // that have yet to land before it is sent
 	unsent       bool          // the first of those, or else newest, is not under way
 	calls, bytes int           // under way
-	resting      *loop.Timer   // runs after a failure
+	resting      loop.Timer    // runs after a failure
 
 	// Tests of the claim are numbered as they are asked for. Any write that is begun later will do for one.
 	testAsked, testSent, testPassed uint64
 	tests                           int // empty writes under way
 }
 
-func (w *writer) open(l *Log, a *record.Access, r Record, stored func()) {
-	*w = writer{log: l, access: a, notify: stored, values: r.values, room: MaxTail, touched: untouched}
+func (w *writer) open(l *Log, a *record.Access, r Record, owner Owner) {
+	*w = writer{log: l, access: a, owner: owner, values: r.values, room: MaxTail, touched: untouched}
 	w.confirmed.head = r.Head
 	if n := len(r.values); n > 0 {
 		w.confirmed.id = r.values[n-1].id
 	}
-	w.feed = a.Feed(source{w})
-	w.resting = a.Loop.NewTimer(w.feed.Ready)
+	w.feed = *a.Feed(source{w})
+	w.resting = *a.Loop.NewTimer(w.feed.Ready)
 }
 
 // Version returns the version of the log in memory.
@@ -171,8 +174,8 @@ func (w *writer) issue() {
 	first := id{w.access.Claim.Incarnation, w.sequence + 1}
 	w.parts = w.split(&v)
 	at := w.next(l.head.Last)
-	w.issued = append(w.issued, issue{at, first, l.head, w.version, w.touched, w.since})
-	w.newest = store.Batch{Puts: []store.Item{v.item(w.access.Claim.Partition, at)}}
+	memory.Append(&w.issued, w.fewIssued[:], issue{at, first, l.head, w.version, w.touched, w.since})
+	w.newest = store.Batch{Puts: []store.Item{v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at)}}
 	if w.memo != nil && w.newest.Size()+w.memo.Size() <= store.MaxBatch {
 		w.newest.Puts = append(w.newest.Puts, w.memo.Puts...)
 	}
@@ -266,7 +269,7 @@ func (w source) Ended(t record.Ticket, err error) {
 		w.feed.Ready()
 	}
 	if news {
-		w.notify()
+		w.owner.Stored()
 	}
 }
 
@@ -299,7 +302,7 @@ func (w *writer) confirm(sequence uint64) bool {
 func (w *writer) trim(whole bool) {
 	//guard:log-is-trimmed-only-behind-stored-root w.log.head
 	head := w.confirmed.head
-	if head.Abandoned() {
+	if head.Abandoned() || !whole && w.oldestEnds > head.Root.LogIndex {
 		return
 	}
 	var keys [][]byte
@@ -312,6 +315,7 @@ func (w *writer) trim(whole bool) {
 		}
 		keys, w.values = append(keys, v.key()), w.values[1:]
 	}
+	w.oldestEnds = w.values[0].last
 	for len(keys) > 0 {
 		n := min(len(keys), store.MaxOps)
 		w.access.Write(store.Batch{Deletes: keys[:n]}, func() {})
