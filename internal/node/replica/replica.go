@@ -113,7 +113,7 @@ func (r *Replica) boot() {
 		Applied:                   r.Commit,
 		AsyncStorageWrites:        true,
 		HeartbeatTick:             1,
-		ElectionTick:              1 << 30, // only leaders tick, so Raft's own dice never matter
+		ElectionTick:              1 << 30, // it is never ticked, so Raft's own dice never matter
 		PreVote:                   true,
 		MaxSizePerMsg:             MaxAppend,
 		MaxCommittedSizePerReady:  1, // see markApplied
@@ -133,11 +133,13 @@ func (r *Replica) boot() {
 // Step takes a message from a peer, and does not keep it. epoch is the sender's, if it is a vote.
 func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 	defer r.notify()
-	if accepts(m) && r.countAcknowledgment(group.Node(m.GetFrom()), m.GetTerm(), m.GetIndex()) {
-		return
+	if m.GetType() == raftpb.MsgHeartbeat {
+		m = r.clampCommit(m)
 	}
-	if m.GetType() == raftpb.MsgApp && r.appendNext(m) {
-		r.stepEarly(0)
+	if r.stepSteadily(m) {
+		if m.GetType() == raftpb.MsgApp {
+			r.stepEarly(0)
+		}
 		return
 	}
 	m = mail.CopyRaft(m)
@@ -156,8 +158,6 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		r.step(m)
 		r.stepEarly(0)
 		return
-	case raftpb.MsgHeartbeat:
-		m = r.clampCommit(m)
 	case raftpb.MsgAppResp:
 		// Only a zombie can lack what its node has acknowledged. Raft would send the
 		// same probe again at once, to every worker of that node, and so on without end.
@@ -167,7 +167,7 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		}
 	case raftpb.MsgTimeoutNow:
 		r.markApplied()
-	case raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote:
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote:
 	default:
 		return // nothing else is ever mailed
 	}
@@ -256,7 +256,18 @@ func (r *Replica) Propose(data []byte) {
 }
 
 // Heartbeat sends a leader's heartbeats. Their answers make it resend what was lost.
-func (r *Replica) Heartbeat() { r.use(false, r.raw.Tick) }
+func (r *Replica) Heartbeat() {
+	if r.Role != raft.StateLeader {
+		return
+	}
+	for _, n := range r.cfg.Record.Group.Nodes() {
+		if self := r.cfg.Record.Self; n != self {
+			//guard:heartbeat-commits-only-what-follower-has-acknowledged min(r.progress[n].match, r.Commit) => r.Commit
+			commit := min(r.progress[n].match, r.Commit)
+			r.cfg.Owner.Send(r.cfg.Room.Fill(mail.RaftFields{Type: raftpb.MsgHeartbeat, From: uint64(self), To: uint64(n), Term: r.Term, Commit: commit}))
+		}
+	}
+}
 
 // Restarted tells a leader that what it had in flight to n is lost.
 func (r *Replica) Restarted(n group.Node) {
@@ -296,7 +307,7 @@ func (r *Replica) NeedsSnapshot(n group.Node) bool { return r.progress[n].next <
 
 // Forget is [wal.Log.Forget] for a log that Raft may yet have to be told of.
 func (r *Replica) Forget(logIndex uint64) {
-	if logIndex > r.told {
+	if logIndex >= r.cfg.Log.First() { // the library looks at an entry when it learns that it is committed, too
 		r.use(false, func() {})
 	}
 	r.cfg.Log.Forget(logIndex)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -14,11 +13,12 @@ import (
 )
 
 // The library spends some 25 µs and a hundred allocations on each entry, over five nodes. Most groups
-// have too few entries to share that. So the three commonest steps go round it:
+// have too few entries to share that. So the commonest steps go round it:
 //
 //   - A leader sends its next entry to the followers that have been sent all before it.
 //   - A follower appends the entries that come right after its last, from its leader.
 //   - A leader counts such a follower's acknowledgment, and commits what a majority has.
+//   - A leader sends heartbeats, its followers answer, and it asks those that lag whether they have its last entry.
 //
 // Each does just what the library would have done, with the same messages. Before the library is
 // asked anything else, it is told of them all at once, through its own API. So elections, conflicts,
@@ -59,9 +59,7 @@ func (r *Replica) proposeNext(data []byte) bool {
 	for _, n := range r.cfg.Record.Group.Nodes() {
 		if p := &r.progress[n]; p.flowing && n != self {
 			p.next = last + 2
-			m := r.cfg.Room.Fill(mail.RaftFields{
-				Type: raftpb.MsgApp, From: uint64(self), To: uint64(n), Term: r.Term, LogTerm: lastTerm, Index: last, Commit: r.Commit,
-			})
+			m := r.appendAfter(n, last, lastTerm)
 			r.cfg.Room.AddEntry(r.Term, data)
 			r.cfg.Owner.Send(m)
 		}
@@ -70,16 +68,66 @@ func (r *Replica) proposeNext(data []byte) bool {
 	return true
 }
 
-// appendNext takes an append that only adds to the end of a follower's log, and reports whether m is one.
-func (r *Replica) appendNext(m *raftpb.Message) bool {
-	log, from := r.cfg.Log, group.Node(m.GetFrom())
-	//guard:steady-append-is-of-present-term m.GetTerm() != r.Term || from != r.Leader => r.Leader == 0
-	if r.Role != raft.StateFollower || m.GetTerm() != r.Term || from != r.Leader || len(m.Entries) == 0 {
+// appendAfter returns an empty append that follows an entry.
+func (r *Replica) appendAfter(to group.Node, logIndex, term uint64) *raftpb.Message {
+	return r.cfg.Room.Fill(mail.RaftFields{
+		Type: raftpb.MsgApp, From: uint64(r.cfg.Record.Self), To: uint64(to), Term: r.Term, LogTerm: term, Index: logIndex, Commit: r.Commit,
+	})
+}
+
+// stepSteadily takes a message that can go round the library, and reports whether m is one.
+func (r *Replica) stepSteadily(m *raftpb.Message) bool {
+	switch from := group.Node(m.GetFrom()); m.GetType() {
+	case raftpb.MsgAppResp:
+		return accepts(m) && r.countAcknowledgment(from, m.GetTerm(), m.GetIndex())
+	case raftpb.MsgApp:
+		return r.fromLeader(m) && r.appendNext(m)
+	case raftpb.MsgHeartbeat:
+		return r.fromLeader(m) && r.answerHeartbeat(m)
+	case raftpb.MsgHeartbeatResp:
+		return m.GetTerm() == r.Term && r.probe(from)
+	}
+	return false
+}
+
+// fromLeader reports whether m is from the one that this node follows.
+func (r *Replica) fromLeader(m *raftpb.Message) bool {
+	from := group.Node(m.GetFrom())
+	//guard:steady-append-is-of-present-term m.GetTerm() == r.Term && from == r.Leader => r.Leader != 0 && from != 0
+	return r.Role == raft.StateFollower && m.GetTerm() == r.Term && from == r.Leader
+}
+
+// canTellCommit reports whether a follower's library will get to know of m's commit index. It is told of one only together with entries.
+func (r *Replica) canTellCommit(m *raftpb.Message) bool {
+	last, _ := r.cfg.Log.End()
+	return len(m.Entries) > 0 || r.told < last || m.GetCommit() <= r.Commit
+}
+
+// answerHeartbeat takes one whose commit index has been clamped, and reports whether it could.
+func (r *Replica) answerHeartbeat(m *raftpb.Message) bool {
+	if !r.canTellCommit(m) {
 		return false
 	}
+	r.Commit = max(r.Commit, m.GetCommit())
+	r.route(r.message(raftpb.MsgHeartbeatResp, r.cfg.Record.Self, r.Leader, r.Term))
+	return true
+}
+
+// probe takes the answer to a heartbeat from a node that is flowing, and reports whether it is such a one.
+func (r *Replica) probe(n group.Node) bool {
+	p := &r.progress[n]
+	if last, lastTerm := r.cfg.Log.End(); p.flowing && p.match < last {
+		r.cfg.Owner.Send(r.appendAfter(n, last, lastTerm)) // which it rejects if one has been lost
+	}
+	return p.flowing
+}
+
+// appendNext takes an append of the leader's that only adds to the end of the log, and reports whether m is one.
+func (r *Replica) appendNext(m *raftpb.Message) bool {
+	log, from := r.cfg.Log, group.Node(m.GetFrom())
 	last, lastTerm := log.End()
 	//guard:steady-append-follows-same-entry m.GetLogTerm() != lastTerm => lastTerm == 0
-	if m.GetIndex() != last || m.GetLogTerm() != lastTerm {
+	if m.GetIndex() != last || m.GetLogTerm() != lastTerm || !r.canTellCommit(m) {
 		return false
 	}
 	for _, e := range m.Entries {
@@ -153,7 +201,7 @@ func (r *Replica) tellEntries(last uint64) {
 		m = r.message(raftpb.MsgApp, r.Leader, self, r.Term)
 		m.Index, m.LogTerm, m.Commit = new(r.told), new(r.cfg.Log.Term(r.told)), new(r.Commit)
 	}
-	m.Entries, _ = storage{r}.Entries(r.told+1, last+1, math.MaxUint64)
+	m.Entries = r.untoldEntries(last)
 	r.hidden = last - r.told
 	if err := r.raw.Step(m); err != nil {
 		panic(err)
@@ -171,6 +219,25 @@ func (r *Replica) tellEntries(last uint64) {
 			}
 		}
 	}
+}
+
+// untoldEntries returns those that the library lacks. It keeps none of them, and needs their data only
+// to count what a leader has in flight.
+func (r *Replica) untoldEntries(last uint64) []*raftpb.Entry {
+	landed := last
+	for _, p := range r.progress {
+		if p.flowing {
+			landed = min(landed, p.match)
+		}
+	}
+	entries, rooms := make([]*raftpb.Entry, last-r.told), make([]mail.EntryRoom, last-r.told)
+	for i := range entries {
+		logIndex := r.told + 1 + uint64(i)
+		if entries[i] = rooms[i].Fill(logIndex, r.cfg.Log.Term(logIndex), nil); logIndex > landed {
+			entries[i].Data = r.cfg.Log.Entry(logIndex).Data
+		}
+	}
+	return entries
 }
 
 // observe notes how the library has left things.

@@ -51,14 +51,17 @@ func (w *twin) turn(f func(*twin)) {
 
 // take is Step without the ballot, and without waiting for earlier appends.
 func (w *twin) take(m *raftpb.Message) {
-	switch {
-	case w.plain:
-	case accepts(m) && w.countAcknowledgment(group.Node(m.GetFrom()), m.GetTerm(), m.GetIndex()):
-		return
-	case m.GetType() == raftpb.MsgApp && w.appendNext(m):
-		return
+	if w.plain || !w.stepSteadily(m) {
+		w.step(mail.CopyRaft(m))
 	}
-	w.step(mail.CopyRaft(m))
+}
+
+func (w *twin) Heartbeat() {
+	if w.plain {
+		w.use(false, w.raw.Tick)
+	} else {
+		w.Replica.Heartbeat()
+	}
 }
 
 // land confirms the oldest write. A candidate's vote for itself then counts.
@@ -73,12 +76,12 @@ func (w *twin) land() {
 	}
 }
 
-// promises describes all that bears on safety: the status, the end of the log, and what was sent but for a leader's mail.
+// promises describes all that bears on safety: the status, the end of the log, and what was sent but for appends.
 func (w *twin) promises() string {
 	s := fmt.Sprint(w.Status, w.cfg.Log.Head(), w.cfg.Log.Tail())
 	for _, m := range w.sent {
-		if t := m.GetType(); t != raftpb.MsgApp && t != raftpb.MsgHeartbeat {
-			s += fmt.Sprint(" ", t, m.GetTo(), m.GetTerm(), m.GetIndex(), m.GetReject())
+		if t := m.GetType(); t != raftpb.MsgApp {
+			s += fmt.Sprint(" ", t, m.GetTo(), m.GetTerm(), m.GetIndex(), m.GetCommit(), m.GetReject())
 		}
 	}
 	return s

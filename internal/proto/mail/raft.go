@@ -74,9 +74,8 @@ type RaftRoom struct {
 	fields  RaftFields
 
 	// The first entry, which is the only one as a rule.
-	entries        [1]*raftpb.Entry
-	entry          raftpb.Entry
-	logIndex, term uint64
+	entries [1]*raftpb.Entry
+	first   EntryRoom
 }
 
 // Fill returns a message with no entries, which is good until the next Fill.
@@ -85,9 +84,8 @@ func (room *RaftRoom) Fill(fields RaftFields) *raftpb.Message {
 	if m.Type == nil {
 		m.Type, m.From, m.To, m.Term, m.LogTerm = &f.Type, &f.From, &f.To, &f.Term, &f.LogTerm
 		m.Index, m.Commit, m.RejectHint, m.Reject = &f.Index, &f.Commit, &f.RejectHint, &f.Reject
-		room.entries[0], room.entry.Index, room.entry.Term = &room.entry, &room.logIndex, &room.term
 	}
-	*f, m.Entries, room.entry.Data = fields, nil, nil
+	*f, m.Entries, room.first.entry.Data = fields, nil, nil
 	return m
 }
 
@@ -99,7 +97,7 @@ func (room *RaftRoom) AddEntry(term uint64, data []byte) {
 		m.Entries = append(m.Entries, NewEntry(logIndex, term, data))
 		return
 	}
-	room.logIndex, room.term, room.entry.Data, m.Entries = logIndex, term, data, room.entries[:]
+	room.entries[0], m.Entries = room.first.Fill(logIndex, term, data), room.entries[:]
 }
 
 // CopyRaft returns a message that shares only its entries' data with m.
@@ -114,10 +112,18 @@ func CopyRaft(m *raftpb.Message) *raftpb.Message {
 
 // NewEntry returns a Raft entry, in one allocation.
 func NewEntry(logIndex, term uint64, data []byte) *raftpb.Entry {
-	b := &struct {
-		raftpb.Entry
-		logIndex, term uint64
-	}{logIndex: logIndex, term: term}
-	b.Index, b.Term, b.Data = &b.logIndex, &b.term, data
-	return &b.Entry
+	return new(EntryRoom).Fill(logIndex, term, data)
+}
+
+// An EntryRoom is a RaftRoom for one entry.
+type EntryRoom struct {
+	entry          raftpb.Entry
+	logIndex, term uint64
+}
+
+// Fill returns an entry, which is good until the next Fill.
+func (room *EntryRoom) Fill(logIndex, term uint64, data []byte) *raftpb.Entry {
+	room.logIndex, room.term = logIndex, term
+	room.entry.Index, room.entry.Term, room.entry.Data = &room.logIndex, &room.term, data
+	return &room.entry
 }
