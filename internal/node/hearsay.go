@@ -60,8 +60,8 @@ func (l *leader) written() (w rsm.Written, ok bool) {
 
 // know notes a place that a leader has named, if this log has it. Another may be from after a loss, and would hide that.
 func (m *member) know(p mail.Place) {
-	if !m.logDenies(p) && m.knew.Before(p) {
-		m.knew = p
+	if !m.logDenies(p) {
+		m.knew.Advance(p)
 	}
 }
 
@@ -86,9 +86,9 @@ func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
 	case l.member.logDenies(p):
 		return true, true
 	// The terms agree, or a snapshot hides them. A term that was lost whole can be won again, but at another time.
-	//guard:entry-is-known-by-its-time-too case p.At == 0, h.found[p], => case true,
-	case p.At == 0, h.found[p],
-		p.Term == l.term && h.since != 0 && p.At >= h.since,
+	//guard:entry-is-known-by-its-time-too case p.At == 0, => case true,
+	case p.At == 0,
+		p.Term == l.term && h.since != 0 && p.At >= h.since, h.found[p],
 		p.LogIndex >= l.log.First() && state.PeekBatch(l.log.Entry(p.LogIndex).Data).Stamp == p.At:
 		return false, true
 	case l.applier.state.LogIndex() < p.LogIndex:
@@ -102,7 +102,7 @@ func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
 		if len(h.found) == maxPlaces {
 			clear(h.found)
 		}
-		h.found[p] = true
+		h.found[p.Clone()] = true
 	}
 	return lacks, ok
 }
@@ -125,7 +125,7 @@ func (h *hearsay) admits(p mail.Place) bool {
 		l.readIndex.schedule()
 	case !ok && len(h.unchecked) < maxPlaces && !slices.Contains(h.unchecked, p):
 		l.node.reached("a courier's word waits for the history")
-		h.unchecked = append(h.unchecked, p)
+		h.unchecked = append(h.unchecked, p.Clone())
 	}
 	return ok && !lacks
 }
@@ -177,22 +177,22 @@ const testifier = "replaced"
 // testify tells the group what this worker knew to be committed, as a courier would. Its shard has restarted, and
 // another worker has had the record since, so this one can neither mend that nor leave a memo.
 func (n *Node) testify() {
+	knew := n.knew.Take()
 	//guard:replaced-worker-says-what-it-knew true
-	if n.knew.LogIndex == 0 {
+	if knew.LogIndex == 0 {
 		return
 	}
 	n.reached("a replaced worker says what it knew")
 	g := n.cfg.Group
 	for _, to := range g.Nodes() {
-		n.cfg.Outbox.Send(n.peers[to].address, &mail.Request{Group: g.ID, Courier: testifier, Verb: mail.Remind, Committed: n.knew})
+		n.cfg.Outbox.Send(n.peers[to].address, &mail.Request{Group: g.ID, Courier: testifier, Verb: mail.Remind, Committed: knew})
 	}
-	n.knew = mail.Place{}
 }
 
 // hearTestimony keeps it for when this node leads, since the group may have no leader now, and it is not repeated.
 func (n *Node) hearTestimony(p mail.Place) {
 	if n.heard.Before(p) {
-		n.heard = p
+		n.heard = p.Clone()
 	}
 	if n.phase == joined && n.member.leader != nil {
 		n.member.leader.hearsay.admits(p)

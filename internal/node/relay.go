@@ -39,7 +39,7 @@ func (m *member) reply(request *mail.Request, r mail.Reply) {
 	case request.Via != m.cfg.Self && m.cfg.Group.Has(request.Via):
 		to, r.Courier = m.peers[request.Via].address, request.Courier
 	}
-	m.cfg.Outbox.Send(to, &r)
+	m.cfg.Outbox.SendReply(to, &r)
 }
 
 func (n *Node) courierAddress(courier string) mailbox.Address {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"unsafe"
 )
 
 // ErrDamaged means that bytes are not what was written. They must not be used.
@@ -78,6 +79,10 @@ func (r *Reader) Byte() byte {
 }
 
 func (r *Reader) Uint() uint64 {
+	if b := r.rest; len(b) > 1 && b[0] < 0x80 {
+		r.rest = r.rest[1:]
+		return uint64(b[0])
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {
 		r.Fail()
@@ -102,6 +107,14 @@ func (r *Reader) Fixed() uint64 {
 func (r *Reader) Bool() bool     { return r.Byte() != 0 }
 func (r *Reader) Bytes() []byte  { return r.take(r.Uint()) }
 func (r *Reader) String() string { return string(r.Bytes()) }
+
+// View is String without a copy. The input must never change, and stays alive for as long as the result.
+func (r *Reader) View() string {
+	if b := r.Bytes(); len(b) > 0 {
+		return unsafe.String(&b[0], len(b))
+	}
+	return ""
+}
 
 // Count reads the length of a list whose elements take at least one byte each,
 // and fails if the input is too short to hold them.

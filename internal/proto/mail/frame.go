@@ -74,6 +74,7 @@ func (s Signal) carriesPlacement() bool { return s == SignalAdvanceTerm || s == 
 // Copy returns a message that shares only its entries' data with m.
 func (m *Peer) Copy() *Peer {
 	c := *m
+	c.Committed = m.Committed.Clone()
 	if m.Raft != nil {
 		c.Raft = CopyRaft(m.Raft)
 	}
@@ -190,5 +191,5 @@ func (m *Peer) decode(r *codec.Reader, from sender, room *RaftRoom) {
 	case SignalProve, SignalProved:
 		m.Read = r.Fixed()
 	}
-	m.Committed = decodePlace(r)
+	m.Committed = viewPlace(r)
 }

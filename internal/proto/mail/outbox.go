@@ -54,6 +54,14 @@ func (o *Outbox) SendPeer(to mailbox.Address, m *Peer) {
 	o.added(d)
 }
 
+// SendReply is the same for the next commonest.
+func (o *Outbox) SendReply(to mailbox.Address, m *Reply) {
+	d := o.draftFor(to)
+	d.body.Byte(byte(kindReply))
+	m.encode(&d.body)
+	o.added(d)
+}
+
 func (o *Outbox) draftFor(to mailbox.Address) *draft {
 	i, ok := o.index[to]
 	if !ok {

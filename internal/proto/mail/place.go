@@ -1,6 +1,10 @@
 package mail
 
-import "github.com/ferrybook/mayfly/internal/base/codec"
+import (
+	"strings"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+)
 
 // A Place names an entry that a group has committed. The zero Place names none.
 type Place struct {
@@ -34,11 +38,53 @@ func (p Place) encode(w *codec.Writer) {
 	w.String(p.ID)
 }
 
-func decodePlace(r *codec.Reader) Place {
+// Clone returns a place that keeps no letter alive.
+func (p Place) Clone() Place {
+	var names strings.Builder
+	names.Grow(len(p.Scope) + len(p.ID))
+	names.WriteString(p.Scope)
+	names.WriteString(p.ID)
+	p.Scope, p.ID = names.String()[:len(p.Scope)], names.String()[len(p.Scope):]
+	return p
+}
+
+// A KeptPlace holds one place after another, with no allocation as a rule. It must not be copied.
+type KeptPlace struct {
+	nameless Place
+	names    []byte
+	scope    int // bytes of those
+	room     [64]byte
+}
+
+// Advance takes a place, if it is later.
+func (k *KeptPlace) Advance(p Place) {
+	if !k.nameless.Before(p) {
+		return
+	}
+	if k.names == nil {
+		k.names = k.room[:0]
+	}
+	k.names, k.scope = append(append(k.names[:0], p.Scope...), p.ID...), len(p.Scope)
+	p.Scope, p.ID = "", ""
+	k.nameless = p
+}
+
+// Take returns the place, and leaves none.
+func (k *KeptPlace) Take() Place {
+	p := k.nameless
+	p.Scope, p.ID = string(k.names[:k.scope]), string(k.names[k.scope:])
+	*k = KeptPlace{}
+	return p
+}
+
+func decodePlace(r *codec.Reader) Place { return viewPlace(r).Clone() }
+
+// viewPlace returns a place that points into r's bytes.
+func viewPlace(r *codec.Reader) Place {
 	if !r.Bool() {
 		return Place{}
 	}
 	return Place{
-		Term: r.Uint(), LogIndex: r.Uint(), Index: r.Uint(), At: r.Int(), Decided: r.Bool(), Scope: r.String(), ID: r.String(),
+		Term: r.Uint(), LogIndex: r.Uint(), Index: r.Uint(), At: r.Int(), Decided: r.Bool(), Scope: r.View(), ID: r.View(),
 	}
 }
