@@ -80,7 +80,7 @@ func (n *Node) claimed(c store.Claim) {
 	c.Partition, n.access = memory.String(n.tenure.partition[:], c.Partition), &n.tenure.access
 	*n.access = record.Access{
 		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
-		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
+		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter, Memory: n,
 		//guard:reads-of-tables-are-rationed Scheduler: n.cfg.Scheduler, =>
 		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency, Queue: n.cfg.Queue,
 	}

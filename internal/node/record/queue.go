@@ -59,6 +59,7 @@ type Queue struct {
 	armed   bool   // that has been deferred
 	hurried bool
 	chunks  memory.Chunks // see Feed.Chunks
+	batch   memory.Batch
 
 	ready      []*Feed
 	fresh      []*frame // not yet sent
@@ -94,6 +95,7 @@ const (
 type part struct {
 	feed   *Feed
 	ticket Ticket
+	memory memory.Chain
 	done   func(error) // in place of those
 }
 
@@ -234,7 +236,7 @@ func (q *Queue) collect() {
 			kind = large
 		}
 		a.charge(size)
-		f := q.add(kind, store.Write{Claim: a.Claim, Batch: w.Batch}, size, part{feed: feed, ticket: w.Ticket})
+		f := q.add(kind, store.Write{Claim: a.Claim, Batch: w.Batch}, size, part{feed: feed, ticket: w.Ticket, memory: a.Memory})
 		f.urgent = f.urgent || w.Urgent
 	}
 	clear(q.ready)
@@ -341,6 +343,10 @@ func (q *Queue) ended(frames []*frame, verdicts []store.Verdicts) {
 		}
 		if !f.answered && (judged || f.out == 0) {
 			f.answered = true
+			for i := range f.parts {
+				q.batch.Add(f.parts[i].memory)
+			}
+			q.batch.Preload()
 			for n, p := range f.parts {
 				//guard:each-part-of-call-has-its-own-verdict verdicts[i].Of(n) => verdicts[i].Of(min(n, 0))
 				p.tell(verdicts[i].Of(n))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -33,6 +34,7 @@ type Access struct {
 	Scheduler *Scheduler      // of the worker
 	Latency   *health.Latency // of its own shard; may be nil
 	Queue     *Queue          // the worker's, to that shard; if nil, a log gets one to itself
+	Memory    memory.Chain    // what its log's verdicts will need; may be nil
 	Critical  bool            // its reads are; see store.Query
 	Needed    bool            // its group has no quorum until its background work is done
 }

@@ -113,6 +113,9 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 	if logIndex <= l.head.Root.LogIndex || logIndex > l.head.Last+1 {
 		panic(fmt.Sprintf("wal: append at %d to a log of (%d, %d]", logIndex, l.head.Root.LogIndex, l.head.Last))
 	}
+	l.chunks.Preload(len(e.Data))
+	memory.PreloadEnd(l.entries, 1)
+	memory.PreloadEnd(l.values, 1)
 	if logIndex <= l.head.Last || e.Term != l.head.LastTerm {
 		l.sameTerm = 0
 	}

@@ -92,6 +92,7 @@ type sender struct {
 
 // addPeer begins a frame, unless the letter ends with one that has the same sender.
 func (d *draft) addPeer(m *Peer) {
+	d.index(m.Group)
 	w := &d.body
 	if from := (sender{m.From, m.Host, m.Wall, m.Sent, m.Life, m.Load}); !d.framed || from != d.from {
 		d.framed, d.from = true, from

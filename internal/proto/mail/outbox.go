@@ -3,6 +3,7 @@ package mail
 import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
@@ -23,14 +24,18 @@ type Outbox struct {
 type draft struct {
 	to     mailbox.Address
 	body   codec.Writer
-	framed bool   // it has a frame
-	from   sender // of the last
+	framed bool       // it has a frame
+	from   sender     // of the last
+	groups []group.ID // for its index
 }
 
 func (d *draft) add(m Message) {
-	if p, ok := m.(*Peer); ok {
-		d.addPeer(p)
+	switch m := m.(type) {
+	case *Peer:
+		d.addPeer(m)
 		return
+	case *Request:
+		d.index(m.Group)
 	}
 	encode(&d.body, m)
 }
@@ -97,6 +102,7 @@ func (o *Outbox) flush() {
 }
 
 func (o *Outbox) post(d *draft) {
+	d.addIndex()
 	letter := codec.Seal(d.body, version, nil)
 	o.sender.Send(d.to, letter)
 	o.Letters++
