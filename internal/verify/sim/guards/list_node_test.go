@@ -32,6 +32,11 @@ var nodeGuards = []guard{
 		name: "leaders-own-copy-counts-only-once-it-is-stored",
 	},
 	{
+		name:    "heartbeat-commits-only-what-follower-has-acknowledged",
+		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
+		symptom: `parts from the library`,
+	},
+	{
 		name:    "steady-append-is-of-present-term",
 		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
 		symptom: `parts from the library`,
