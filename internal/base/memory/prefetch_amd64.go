@@ -3,4 +3,4 @@ package memory
 import "unsafe"
 
 //go:noescape
-func prefetch(p unsafe.Pointer, size, stride uintptr)
+func prefetch(p unsafe.Pointer, size uintptr)

@@ -2,19 +2,17 @@ package memory
 
 import "unsafe"
 
-var Depth, Stride = 9, uintptr(64)
-
 // Preload asks for what p points to, and does not wait. It is only a hint, and p may be nil.
 func Preload[T any](p *T) {
 	if p != nil {
-		prefetch(unsafe.Pointer(p), unsafe.Sizeof(*p), Stride)
+		prefetch(unsafe.Pointer(p), unsafe.Sizeof(*p))
 	}
 }
 
 // PreloadList is Preload for a list's elements, or the first kilobyte of them.
 func PreloadList[T any](list []T) {
 	if len(list) > 0 {
-		prefetch(unsafe.Pointer(&list[0]), min(uintptr(len(list))*unsafe.Sizeof(list[0]), 1<<10), 64)
+		prefetch(unsafe.Pointer(&list[0]), min(uintptr(len(list))*unsafe.Sizeof(list[0]), 1<<10))
 	}
 }
 
@@ -45,7 +43,7 @@ func (b *Batch) Add(c Chain) {
 
 // Preload asks for all of the chains, and empties the batch.
 func (b *Batch) Preload() {
-	for depth, left := 0, b.chains; len(left) > 0 && depth < Depth; depth++ {
+	for depth, left := 0, b.chains; len(left) > 0; depth++ {
 		longer := left[:0]
 		for _, c := range left {
 			if c.Preload(depth) {
