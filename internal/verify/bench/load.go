@@ -77,6 +77,10 @@ type route struct {
 // NewLoad gives the routes of its part their past, and opens sailings. It saves its
 // history at path, and must be finished.
 func NewLoad(ctx context.Context, t *Target, w Workload, path string) (*Load, error) {
+	return newLoad(ctx, t, w, path, 0)
+}
+
+func newLoad(ctx context.Context, t *Target, w Workload, path string, watchers int) (*Load, error) {
 	if err := w.Check(); err != nil {
 		return nil, err
 	}
@@ -95,6 +99,7 @@ func NewLoad(ctx context.Context, t *Target, w Workload, path string) (*Load, er
 	}
 	l := &Load{Workload: w, target: t, history: h, path: path, clock: history.NewClock(),
 		pool: httpclient.New(t.Gateways, t.BookingSecurity, w.HTTP, w.Connections)}
+	l.pool.SetWatchers(watchers)
 	l.meter = newMeter(t, w.Part)
 	l.pace.set(0, 1)
 	l.calling, l.stopCalling = context.WithCancel(ctx)

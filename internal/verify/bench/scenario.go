@@ -108,6 +108,9 @@ func (c Config) EnoughCores() int {
 	return min(runtime.GOMAXPROCS(0), 2+int(c.mostTries()/perCore))
 }
 
+// watchers returns how many of the generator's threads read answers, or zero if the runtime is left alone.
+func (c Config) watchers() int { return (c.Cores + 3) / 4 }
+
 // quietPace is that below which a short phase may have no call.
 const quietPace = 0.1
 
@@ -149,7 +152,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 		}
 	}
 	fmt.Fprintf(cfg.Progress, "seed %d: preparing %d routes and their past, through %d gateways\n", cfg.Seed, t.Routes, len(t.Gateways))
-	l, err := NewLoad(ctx, t, cfg.Workload, cfg.History)
+	l, err := newLoad(ctx, t, cfg.Workload, cfg.History, cfg.watchers())
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@
 package httpclient
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -148,18 +149,18 @@ func (s *server) retire() {
 	}
 }
 
-// Do makes one exchange, and returns when answer has.
+// Do makes one exchange, and calls answer itself, which may so take its time.
 func (p *Pool) Do(ctx context.Context, request func() Request, answer Answer) {
 	if err := ctx.Err(); err != nil {
 		answer(0, nil, unsent(err))
 		return
 	}
-	done := make(chan struct{})
+	done := make(chan func(), 1)
 	p.Start(rand.IntN(Lanes), request, func(status int, body []byte, err error) {
-		answer(status, body, err)
-		close(done)
+		body = bytes.Clone(body)
+		done <- func() { answer(status, body, err) }
 	})
-	<-done
+	(<-done)()
 }
 
 // A Transport is how a request travelled.

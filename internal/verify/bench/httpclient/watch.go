@@ -1,6 +1,7 @@
 package httpclient
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -28,6 +29,7 @@ func Nap(d time.Duration) { rawio.Nap(d, runtime.GOMAXPROCS(0) >= 8) }
 // watchers read the plain HTTP/1.1 sockets, which Go's scheduler then never hears of. With a goroutine for each,
 // it wakes an idle core for nearly every answer (journal/front.md).
 type watchers struct {
+	want int // see [Pool.SetWatchers]
 	once sync.Once
 	all  []*watcher
 	err  error
@@ -48,6 +50,9 @@ type socket struct {
 	mu      sync.Mutex
 	fd      int // or -1
 }
+
+// SetWatchers says how many threads are to read the answers. It must come before the first exchange.
+func (p *Pool) SetWatchers(n int) { p.watchers.want = n }
 
 // watch takes over a connection. After begin, the line is given all that arrives on it.
 func (p *Pool) watch(c net.Conn, l *line) (_ io.WriteCloser, begin func(), err error) {
@@ -71,7 +76,7 @@ func (p *Pool) watch(c net.Conn, l *line) (_ io.WriteCloser, begin func(), err e
 }
 
 func (ws *watchers) start() {
-	for range (runtime.GOMAXPROCS(0) + 4) / 5 {
+	for range cmp.Or(ws.want, (runtime.GOMAXPROCS(0)+4)/5) {
 		w := &watcher{sockets: map[int32]*socket{}}
 		if w.epoll, ws.err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); ws.err != nil {
 			return
