@@ -17,6 +17,8 @@ const AnyLane = ^Lane(0)
 type Address struct {
 	Lane Lane
 	Name string
+	// Echo marks a letter that a process sends to itself, to time the mail. That it arrives says nothing of other listeners.
+	Echo bool
 }
 
 // MaxLetter is the most bytes that a letter may hold.

@@ -18,6 +18,9 @@ import (
 // from the leader. There it stops, or a complaint would keep itself alive.
 type mark string
 
+// echoMark is on a letter to its own sender. A lane that took that for an answer would stop looking for its listeners.
+const echoMark mark = "-"
+
 const (
 	flagSlow      = 1 << iota // the sender has timed the server, and avoids it
 	flagToldSlow              // it has heard that from someone who has

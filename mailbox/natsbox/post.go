@@ -99,6 +99,13 @@ func (p *Post) send(to mailbox.Address, letter []byte) {
 func (p *Post) forward(c parcel, now time.Duration) {
 	ln := p.lane(c.to.Lane)
 	p.forgetBeckons(ln, now)
+	if c.to.Echo { // no answer is owed, and its sender tries again if there is no server
+		servers, _ := ln.choose(now)
+		for _, s := range servers {
+			s.line.publish(c, ln, echoMark, now)
+		}
+		return
+	}
 	ln.debt.Ask(now)
 	if p.hub && ln.debt.Owed(now) > health.Stall && ln.mayCopy(c.to.Name, now) { // a worker's letters often need no answer
 		ln.searchUntil = max(ln.searchUntil, now+time.Nanosecond) // for this letter alone
@@ -291,7 +298,7 @@ func (p *Post) heed(m *nats.Msg, copies *sieve) bool {
 	d := digest{id, xxhash.Sum64(m.Data)}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if ok && p.life.Err() == nil {
+	if ok && p.life.Err() == nil && mark(m.Reply) != echoMark {
 		p.lane(id).heed(mark(m.Reply), p.now())
 	}
 	return copies.passes(d, xxhash.Sum64String(m.Subject), p.now())
