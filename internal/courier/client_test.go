@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"testing"
@@ -31,6 +32,9 @@ func (s *stage) Listen(_ mailbox.Address, deliver func([]byte)) func() {
 func (s *stage) Send(to mailbox.Address, letter []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if to.Echo {
+		go s.deliver(bytes.Clone(letter))
+	}
 	messages, _ := mail.Decode(letter)
 	for _, m := range messages {
 		r, ok := m.(*mail.Request)

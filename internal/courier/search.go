@@ -66,7 +66,7 @@ func (t *searchTrip) pause() time.Duration {
 // hearing that, and all of them tell this courier when a new one is elected.
 func (c *Courier) findLeader(d *destination) {
 	now := c.loop.Now()
-	if d.queued || now-d.answered < findLeaderEvery || now-d.searched < d.trip.pause() {
+	if d.queued || now-d.answered < findLeaderEvery || now-d.searched < max(d.trip.pause(), c.mailAllowance(d)) {
 		return
 	}
 	d.queued = true

@@ -38,7 +38,7 @@ type Peer struct {
 	// Latency is that of the sender's shard, counting a call that is under way. Stalled says that it has hung.
 	Latency time.Duration
 	Stalled bool
-	Hurry   bool // from a leader: a node is slow or gone, so repeat a slow write sooner
+	Hurry   bool // from a leader: a node is slow or gone, so repeat a slow write sooner; with SignalResigned, stand at once
 	// Load is the work of all the groups that the sender's worker leads, in requests a second.
 	// With SignalWarm it is that of this group alone.
 	Load int

@@ -39,6 +39,7 @@ type gateway struct {
 func (w *world) startCourier(name string, h *host) *gateway {
 	g := &gateway{process: w.spawn(name, h)}
 	g.courier = courier.New(g.loop, g.process)
+	g.courier.Echoes = true
 	g.courier.Wakes = w.plan.idleAfter > 0
 	if w.plan.machines > 0 {
 		g.courier.SetHost(h.clock.name)

@@ -62,6 +62,7 @@ type Monitor struct {
 	// origin is added to the times that the others echo. It is random, so that an echo
 	// that is meant for another worker of this slot does not pass for this one's.
 	origin time.Duration
+	echo   *mail.Echo
 
 	lateness  health.Latency
 	late      time.Duration // the latest
@@ -95,7 +96,7 @@ type worker struct {
 // New returns a monitor.
 func New(cfg Config) *Monitor {
 	m := &Monitor{cfg: cfg, origin: time.Duration(1+cfg.Loop.Rand().IntN(1<<20)) * time.Second}
-	m.surveyed = m.now()
+	m.surveyed, m.echo = m.now(), mail.NewEcho(cfg.Outbox, m.origin)
 	m.timer = cfg.Loop.NewTimer(m.sample)
 	for n := range m.nodes {
 		m.workers[n] = worker{address: group.Slot{Crew: cfg.Slot.Crew, Node: n}.Address(), pulsed: -pulseEvery}
@@ -129,6 +130,9 @@ func (m *Monitor) Mailing(to group.Node) {
 
 // Receive takes another worker's pulse.
 func (m *Monitor) Receive(p *mail.Pulse) {
+	if p.From == 0 {
+		m.echo.Receive(p)
+	}
 	if p.From < 1 || int(p.From) > m.cfg.Size || p.From == m.cfg.Slot.Node {
 		return
 	}
@@ -228,9 +232,14 @@ func (m *Monitor) Delay() time.Duration {
 		}
 	}
 	if !known {
-		return 0
+		delay = 0
 	}
-	return delay
+	return min(max(delay, 2*m.echo.Delay()), health.Stall)
+}
+
+// Allowance is [mail.Echo.Allowance] for this worker.
+func (m *Monitor) Allowance() time.Duration {
+	return m.echo.Allowance(m.workers[m.cfg.Slot.Node].address)
 }
 
 // LongestTrip returns the longest of the recent round trips to a worker.
