@@ -250,7 +250,7 @@ func (k *Keeper) fill(c *crew, needed [group.MaxNodes]bool, reasons *[group.MaxN
 
 // renew finds the slots whose workers should hand over. Each handover takes its nodes out
 // for a moment, so they take turns: retirements one at a time, and the rest two. A group
-// that is down has nothing to lose, so what it waits for takes no turn.
+// that is down has nothing to lose, so what it waits for takes no turn. Nor does a worker that can store nothing.
 func (k *Keeper) renew(c *crew, retires [group.MaxNodes]time.Duration, reasons *[group.MaxNodes]launchReason) {
 	var (
 		due  = make([]*slot, 0, group.MaxNodes)
@@ -261,7 +261,7 @@ func (k *Keeper) renew(c *crew, retires [group.MaxNodes]time.Duration, reasons *
 		s := &c.slots[i]
 		why[i] = k.whyRenew(s, retires[i])
 		switch {
-		case why[i] == repair && s.stranded(), why[i] == relocation && c.down():
+		case why[i] == repair && s.stranded(), why[i] == relocation && (c.down() || s.stalled()):
 			reasons[i] = why[i]
 			busy++
 		case s.launching(), k.loop.Now() < s.busyUntil:

@@ -60,13 +60,17 @@ func (k *Keeper) checkSpeed(w *worker) {
 // server in common each look well to the keeper. That matters only if dead shards have left a group no vote to spare, and then it elects nobody.
 func (k *Keeper) checkVotes(w *worker) {
 	now := k.loop.Now()
-	if !slices.ContainsFunc(w.slot.crew.groups, w.standsInVain) {
+	if !slices.ContainsFunc(w.slot.crew.groups, w.stands) {
 		w.standing, w.apart = 0, false
 		return
 	}
-	w.standing = cmp.Or(w.standing, now)
+	w.standing = cmp.Or(w.standing, now) // a dead shard takes a while to show, and that wait overlaps this one
+	if !slices.ContainsFunc(w.slot.crew.groups, w.standsInVain) {
+		w.apart = false
+		return
+	}
 	// A candidate asks again within health.Stall, unless the mail is late, which the allowance is for.
-	election := health.Stall + health.Calls(health.LoadCalls+health.ElectionCalls, w.StoreLatency)
+	election := health.Stall + health.Calls(health.LoadCalls+health.ElectionCalls, w.slot.crew.voteLatency())
 	if !w.apart && now >= w.standing+election+k.allowance() {
 		w.apart = true
 		k.opt.Logger.Warn("a worker gets no votes from a majority that could give them", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host)
@@ -74,12 +78,29 @@ func (k *Keeper) checkVotes(w *worker) {
 	}
 }
 
+// voteLatency returns the longest that a write takes for any of the crew's workers. Calls that were never answered do not count.
+func (c *crew) voteLatency() (longest time.Duration) {
+	for i := range c.slots {
+		if w := c.slots[i].holder; w != nil {
+			for _, l := range w.Latencies {
+				longest = max(longest, l.Average)
+			}
+		}
+	}
+	return longest
+}
+
+// stands reports whether the worker's node is a candidate, and a majority could vote.
+func (w *worker) stands(g *crewGroup) bool {
+	own := &g.nodes[w.slot.Node-1]
+	return own.worker == w && own.canVote() && own.report.Role == mail.Candidate && g.voters() >= g.Quorum()
+}
+
 // standsInVain reports whether the worker's node is a candidate, in a bare majority whose
 // nodes give no reason for that. A leader among them is none: it commits nothing without
 // this node, and to wait for it to resign would put one timeout after another.
 func (w *worker) standsInVain(g *crewGroup) bool {
-	own := &g.nodes[w.slot.Node-1]
-	if own.worker != w || !own.canVote() || own.report.Role != mail.Candidate || g.voters() != g.Quorum() {
+	if !w.stands(g) || g.voters() != g.Quorum() {
 		return false
 	}
 	shardSilent := false
@@ -104,18 +125,18 @@ func (k *Keeper) untilLinkIsBlamed(w *worker, l mail.Link) time.Duration {
 	const reconnectTime = 2 * store.Timeout
 	p := k.shards[l.Shard]
 	// Until a call has timed out, the worker's connection may only be recovering from a blink.
-	dead := l.Silent >= max(store.Timeout, health.StallAfter(p.Typical()))+k.allowance()
+	untilDead := max(store.Timeout, health.StallAfter(p.Typical())) + k.allowance() - l.Silent
 	// The keeper hears of a silence, and begins to probe, a little after it starts.
 	needed := min(l.Silent-health.Stall-health.Doubt, reconnectTime)
 	// While the keeper was cut off from the worker, so was any shard on the keeper's side.
 	now := k.loop.Now()
 	switch watched := min(p.wellFor(now), now-w.heardAgain, now-k.membership.since); {
-	case !dead || !k.active():
+	case l.Silent < store.Timeout || !k.active():
 		return never
 	case watched >= needed:
-		return 0
+		return untilDead
 	case watched > 0:
-		return reconnectTime - watched // the silence grows as fast as the watch
+		return max(reconnectTime-watched, untilDead) // the silence grows as fast as the watch
 	}
 	return never
 }

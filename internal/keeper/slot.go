@@ -175,6 +175,11 @@ func (s *slot) stranded() bool {
 	})
 }
 
+// stalled reports whether one worker has the slot, and none of its nodes is answered by its shard.
+func (s *slot) stalled() bool {
+	return s.staff == 1 && s.holder != nil && !slices.ContainsFunc(s.holder.Nodes, func(n mail.NodeReport) bool { return !n.ShardSilent })
+}
+
 // storeLatency returns the longest that the slot's workers have reported.
 func (s *slot) storeLatency() (longest time.Duration) {
 	for _, w := range s.workers {

@@ -15,10 +15,10 @@ import (
 // So the successors of silent workers have a window, like TCP's: only so many launches may be unheard at once. It widens
 // with each that starts promptly, and narrows with each that does not. The rest wait in the queue, in order of need.
 
-// When a storm begins, the window holds what the machines can start in usualStart. That is leastWindow for each
-// launcher, or one in windowShare of the workers if that is more, since machines that run more have more cores.
+// When a storm begins, the window holds what the machines can start in usualStart. That is one in windowShare of the workers,
+// since machines that run more have more cores, or leastWindow if that is more. The number of launchers says nothing of their cores.
 const (
-	leastWindow = 44
+	leastWindow = 16
 	windowShare = 16
 	usualStart  = 2 * health.Retry
 )
@@ -29,13 +29,13 @@ type window struct {
 	quickest time.Duration // start, or 0
 }
 
-// mayWake reports whether a slot's worker was only given up. The successors of the dead do not wait for the window.
-// None of them will be called off, and the first crews to serve would take the cores that the last need to start.
+// mayWake reports whether a slot's worker was only given up, on a machine that still answers. The successors of the dead and the lost do not wait for the window.
+// Hardly any will be called off, and the first crews to serve would take the cores that the last need to start.
 func (k *Keeper) mayWake(s *slot) bool {
 	if len(s.workers) == 0 {
 		return s.listed || k.loop.Now() < k.fleet.tried+health.Retry // the launchers are about to say
 	}
-	return slices.ContainsFunc(s.workers, func(w *worker) bool { return w.state == silent })
+	return slices.ContainsFunc(s.workers, func(w *worker) bool { return w.state == silent && !w.launcherDown })
 }
 
 // noteListed is told of each slot for which a launcher runs a worker. Only that tells a keeper
@@ -50,7 +50,7 @@ func (k *Keeper) noteListed(id group.Slot) {
 // windowFull reports whether the next launch must wait for one to be heard from, or given up.
 func (k *Keeper) windowFull() bool {
 	w := &k.queue.window
-	least := max(leastWindow*len(k.fleet.byName), len(k.crews)*group.MaxNodes/windowShare)
+	least := max(leastWindow, len(k.crews)*group.MaxNodes/windowShare)
 	// A start that is slow at the best of times waits for something other than cores, so more can be under way.
 	stretch := float64(max(usualStart, k.opt.ColdStart, w.quickest)) / float64(usualStart)
 	return !k.opt.Elastic && k.queue.launching >= int(stretch*float64(least))+w.widened
