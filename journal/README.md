@@ -50,6 +50,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [watching.md](watching.md) | the leader pushes the log to one stream a gateway; watching a sailing; why the ETag is a hash |
 | [recovery-under-load.md](recovery-under-load.md) | a backlog waits in the gateway, behind a window for each worker |
 | [restarts.md](restarts.md) | the timeline of a restart and of a storm, and one bad machine of fifteen |
+| [echoes.md](echoes.md) | late recoveries by cause: repeats wait for the mail, and rivals in an election need no timer |
 | [fairness.md](fairness.md) | exports and one caller's batch wait behind customers |
 | [on-sale.md](on-sale.md) | an on-sale: views that send by themselves, busy logs that are not followed, and fewer gateways |
 | [front.md](front.md) | where the gateways, the mail and the generator spend their time; the roofline of a read |
@@ -168,12 +169,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
 - [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
-- [L70](l70-a-leader-that-cannot-commit.md) On a slow network, a leader that cannot commit is replaced too late
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
-- [A240](a240-a-restarting-shard-and-a-slow-network.md) A leader whose shard keeps restarting is replaced too late, if the network slows just then
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
-- [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [A400](a400-a-backlog-fills-the-link.md) After an outage of the store, a crew's backlog fills its workers' links
@@ -402,6 +400,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K5](k5-deaf-machines-and-a-storm.md) Deaf machines and a storm at once stopped a route for a little over five seconds
 - [L42](l42-faults-found-in-turn.md) Faults that were found one after another took over five seconds on a slow network
 - [L43](l43-a-dead-link-after-a-takeover.md) A keeper that took over was three seconds late to move a worker with a dead link
+- [L70](l70-a-leader-that-cannot-commit.md) On a slow network, a leader that cannot commit is replaced too late
+- [A240](a240-a-restarting-shard-and-a-slow-network.md) A leader whose shard keeps restarting is replaced too late, if the network slows just then
+- [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
 - [L50](l50-no-window-for-a-new-keeper.md) A keeper that started during a pause asked for all the successors at once
 - [L62](l62-a-few-quick-calls.md) A few quick calls kept a long replay on a slow shard
 - [A61](a61-votes-judged-late.md) A worker that got no votes was moved up to two seconds late

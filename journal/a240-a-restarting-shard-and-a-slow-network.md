@@ -1,4 +1,4 @@
-# A240. A leader whose shard keeps restarting is replaced too late, if the network slows just then (open)
+# A240. A leader whose shard keeps restarting is replaced too late, if the network slows just then
 
 **Showed.** In the simulator's seed 9006364, with [A24](a24-only-others-know.md)'s last fix, on a branch. The leader's shard began to restart again and again, and every host began to send 60 ms late. A read was answered about 0.1 s too late.
 A story with real tables shows it without that fix, at `0a166e2`. A write took up to 0.2 s with nothing slow, and up to 3.2 s at 60 ms, in 60 seeds each. At 100 ms three seeds took 4.0 to 4.7 s, and the fourth was late.
@@ -11,7 +11,7 @@ The third round and the vote took 0.6 s, and the new leader's fetches from tiny 
 In the story it is the pre-votes too. A candidate refuses rivals only for 0.1 s and the average round trip, which has yet to catch up with the network. So it gives way just before its own pre-votes arrive, and then ignores them.
 Each does that in turn, and the next round has backed off to nearly a second. [A131](a131-a-rejoin-beside-an-unheard-worker.md) has the same wait.
 
-**Fix.** None. We tried these in [the election](../internal/node/election.go), in 200 seeds of the story:
+**Fix.** [Rivals now settle it without a timer](echoes.md#rounds-of-pre-votes-were-lost-a240-l70-l72), and the leader tells its followers of the restart. Earlier we had tried these in [the election](../internal/node/election.go), in 200 seeds of the story:
 
 | trial | median | longest | late |
 |---|--:|--:|--:|
@@ -26,4 +26,4 @@ It was not kept, and not tried on other tests or on fresh seeds. The runs that s
 
 **Cost.** None.
 
-**Test.** `sim.TestALeaderWhoseShardKeepsRestartingIsReplacedInTimeOnASlowNetwork` is expected to fail.
+**Test.** `sim.TestALeaderWhoseShardKeepsRestartingIsReplacedInTimeOnASlowNetwork`.

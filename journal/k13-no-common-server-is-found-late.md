@@ -1,4 +1,4 @@
-# K13. Two workers with no mailbox server in common can stop a route for over five seconds (open, fixed in part)
+# K13. Two workers with no mailbox server in common can stop a route for over five seconds
 
 It is what [M5](m5-no-mailbox-server-in-common.md)'s fix left.
 
@@ -19,7 +19,7 @@ Only then did the keeper's two seconds begin, and those allowed for late mail tw
 | and the shorter wait | the same | 3.7 to 5.0 s, and the check passed |
 
 That leaves almost no room. A follower takes up to 2.6 s to miss its leader, and the keeper allows for mail that has just been late.
-Those figures are from before the fixes of U40, U50, U51 and A90 to A92. With those in, the simulated case is late again in some runs. We have not traced why.
+Those figures are from before the fixes of U40, U50, U51 and A90 to A92. With those in, the simulated case was late again in some runs. [That was traced and mended later](echoes.md#waits-that-came-in-turn), and now takes up to 4.2 s. It has not run on real processes since.
 
 One try of the second row was another case. Earlier moves had put all three workers on one machine, which then lost all its mail. No peer was left to miss them, the first successor was started
 on that machine too, and the route wrote after 5.1 s. Neither change bears on that. We saw it once, and have no test for it.
@@ -28,4 +28,4 @@ In the simulator, three workers on one machine that loses all its mail stopped a
 
 **Cost.** A move in vain comes sooner, if a bare majority has a candidate for 1.6 s for another reason.
 
-**Test.** `keeper.TestACandidateInABareMajorityIsSoonMovedThoughThereIsALeader`. For what is left, `sim.TestTwoWorkersThatLoseTheirCommonServerInSilence`, which is expected to fail.
+**Test.** `keeper.TestACandidateInABareMajorityIsSoonMovedThoughThereIsALeader` and `sim.TestTwoWorkersThatLoseTheirCommonServerInSilence`.

@@ -1,4 +1,4 @@
-# L70. On a slow network, a leader that cannot commit is replaced too late (open)
+# L70. On a slow network, a leader that cannot commit is replaced too late
 
 **Showed.** In the simulator's seed 2825946789195737 at `ff73fc7`. The leader lost its mail with two followers and a gateway, a third follower's shard was dead, and every host sent 60 ms late.
 A read took 0.9 s to reach the leader by way of a follower. The leader resigned 2.1 s later, and the election took 0.9 s. The next leader was still fetching from tiny tables when it was killed, just before the five seconds ran out.
@@ -19,7 +19,9 @@ It is not [L5](l5-calls-in-a-row.md): the story has real tables and whole pages.
 A bare majority has the same wait. Two shards are dead, and the leader loses its mail with one of the other two followers, and that one's shard. In 16 seeds a write took up to 1.4 s with nothing slow,
 3.6 to 5.3 s with hosts 60 ms late, and 5.4 to 6.3 s at 100 ms. In the run of 5.3 s the leader resigned after 3.7 s. The trials below were not run on this story.
 
-**Fix.** None yet. In one trial the watchdog allowed three calls for nine. That gave 4.0 to 6.0 s, with four seeds of five still late, so it is not enough, and it was not tried on a busy leader.
+**Fix.** A leader that misses a follower resigns sooner if its log waits, and names its heir, which asks the time at once. [echoes.md](echoes.md#waits-that-came-in-turn) has the figures. Two earlier trials fell short.
+
+In one trial the watchdog allowed three calls for nine. That gave 4.0 to 6.0 s, with four seeds of five still late, so it is not enough, and it was not tried on a busy leader.
 
 In a second, on `0df6c8c`, the watchdog had a leader resign at once if an entry had waited 0.3 s, and those who answered it and could store were no majority, while the silent would have made one.
 At 60 ms that gave 3.7 to 3.8 s in place of 4.2 to 4.6. At 100 ms it gave 4.5 to 5.0 s in four seeds, and 5.7 s in the fifth, so the test still fails. In that one the leader resigned after 2.9 s,
@@ -28,6 +30,6 @@ So it was not kept, and it was not tried on other tests or on fresh seeds.
 
 The rule still needs an entry that waits. One that needs none must not act where no other node would do better, since a leader without a majority that can store still answers reads. That was not built.
 
-**Cost.** None.
+**Cost.** On a slow store, a leader with a silent follower may resign after three slow calls, where it took nine.
 
-**Test.** `sim.TestALeaderThatCannotCommitIsReplacedInTimeOnASlowNetwork` and `sim.TestALeaderOfABareMajorityIsReplacedInTimeOnASlowNetwork` are expected to fail.
+**Test.** `sim.TestALeaderThatCannotCommitIsReplacedInTimeOnASlowNetwork` and `sim.TestALeaderOfABareMajorityIsReplacedInTimeOnASlowNetwork`.

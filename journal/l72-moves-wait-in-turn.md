@@ -30,6 +30,8 @@ That mended neither story, and in a shared crew it would take a majority from th
 
 Since the keeper [relays calls](a130-only-the-keeper-hears-the-workers.md), the last row is 2.9 to 7.5 s, with only a few of the 60 seeds late. Its test now tries up to 200.
 
+[Later changes](echoes.md#waits-that-came-in-turn) left 3 of 1,000 seeds late in the second row, and 42 in the last.
+
 **Cost.** A successor that is told so asks no more. If its first request was lost, the old worker keeps its place until it learns of the claim or its life ends, as it did when all were lost.
 
-**Test.** `sim.TestACrewIsMovedInTimeFromAMachineThatHearsNoSuccessor`. For what is left, `sim.TestACrewIsMovedInTimeFromThatMachineOnASlowNetwork` and `sim.TestACrewIsMovedInTimeAcrossARestartOfAShard`, which are expected to fail.
+**Test.** `sim.TestACrewIsMovedInTimeFromAMachineThatHearsNoSuccessor` and `sim.TestACrewIsMovedInTimeFromThatMachineOnASlowNetwork`. For what is left, `sim.TestACrewIsMovedInTimeAcrossARestartOfAShard`, which is expected to fail.

@@ -7,7 +7,9 @@ In the simulator, whose servers keep every letter, it took 23 s with 2.5 times t
 
 **Cause.** What was sent meanwhile is passed on first, and answered, and every route then holds an election.
 
-**Fix.** None. Three ways to shorten the wait between campaigns ([O9](o9-late-election.md)) made no difference to the 23 s. Letters do not say how old they are, so a listener cannot drop the stale ones.
+**Fix.** In part: [repeats now wait for the mail](echoes.md), which leaves only stops of 15 s or more. The rest of this entry is from before that.
+
+Three ways to shorten the wait between campaigns ([O9](o9-late-election.md)) made no difference to the 23 s. Letters do not say how old they are, so a listener cannot drop the stale ones.
 
 [O12](o12-paused-workers.md)'s fixes then nearly halved what an idle worker sends during the stop, from 53 letters to 29, and the simulator's 23 s became about 14. **It is still open.** Three tenths of that backlog are the gateways' searches,
 which go every 600 ms for each route. To space them further would delay every recovery from a partition, and by our count would not be enough, so we did not build it.
@@ -38,4 +40,4 @@ The mail was 0.25 s behind at the limit, where it had been 2.4 s, but the electi
 
 **Cost.** Delay only.
 
-**Test.** `sim.TestABusyClusterComesBackInTimeFromALongStopOfItsMail`, which is expected to fail. For what was removed, `sim.TestNodesThatHearNobodyCampaignSeldom`.
+**Test.** `sim.TestABusyClusterComesBackInTimeFromALongStopOfItsMail`, and `sim.TestABusyClusterComesBackInTimeFromAVeryLongStopOfItsMail`, which is expected to fail. For what was removed, `sim.TestNodesThatHearNobodyCampaignSeldom`.

@@ -77,6 +77,8 @@ At `bbdbebd`, 300 routes at 20 nodes a worker, on five machines that shared four
 
 On a busy machine, with 168 workers a core, a restart took **6.8 s** at `834fc47` and **6.5 s** at `0a166e2`, in one run each. A kill of the shards took 3.1 to 4.4 s at `834fc47` and 2.8 to 4.3 s at `0a166e2`, in three runs each.
 
+[Echoes and a narrower window](echoes.md#a-busy-machine-o7) have since mended the simulated pause. That entry has the floor of a restart.
+
 **Cost.** Delay only.
 
-**Test.** `sim.TestABusyMachineRestartsInTime` and `TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers`, which are expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and, for workers that hang, `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.
+**Test.** `sim.TestABusyMachineRestartsInTime`, which is expected to fail, and `TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers`. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and, for workers that hang, `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.

@@ -268,6 +268,9 @@ func (n *Node) fenced(err error) {
 		if n.cfg.Restarted != nil {
 			n.cfg.Restarted(n.access.Claim.Boot)
 		}
+		if n.phase == joined && n.member.leader != nil {
+			n.member.leader.takeLeave()
+		}
 		n.noteRestart()
 		n.reclaim()
 		return

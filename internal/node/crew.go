@@ -14,9 +14,10 @@ type Crew interface {
 	// Recovering is told when the node must rejoin, or has failed to be elected.
 	Recovering()
 
-	// RoundTrip is the recent round trip to the quickest peer, and Delay the present one.
-	RoundTrip() time.Duration
+	// Delay is the present round trip to the quickest peer.
 	Delay() time.Duration
+	// Allowance is how long to allow for the mail before a letter is repeated. It needs no peer, but costs a letter.
+	Allowance() time.Duration
 	// LongestTrip is the longest of the recent round trips to a peer.
 	LongestTrip(to group.Node) time.Duration
 	// Slow reports whether a node's worker is slower than the rest.

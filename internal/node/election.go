@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -37,6 +36,7 @@ const (
 type election struct {
 	m          *member
 	heard      time.Duration // from the leader
+	probed     time.Duration // when it was last asked for a sign of life
 	termsRead  time.Duration // see readTerms
 	leaderGone bool
 	former     group.Node // the last leader known
@@ -44,11 +44,9 @@ type election struct {
 	voted      group.Node // who last had this node's vote since then
 	standsLast bool       // this node was that leader, and another may do better
 
-	// One candidate at a time gets this node's pre-vote, or two that start
-	// together would split the real vote and waste a term.
 	backed  backing
-	rival   group.Node               // whom this node has refused one, in its present campaign
 	stood   time.Duration            // when this node last asked for pre-votes
+	gaveWay bool                     // to a better rival, since then
 	granted [group.MaxNodes + 1]bool // who has had its pre-vote, since anything changed
 
 	// A pre-vote that came while this node still had its leader. The keeper's word may be a moment behind it.
@@ -60,17 +58,17 @@ type election struct {
 	campaign loop.Timer
 }
 
-// A backing lasts for a time, or for a number of store calls if that is longer.
-// The zero value is over.
+// A backing is the time that a candidate is left, once it has this node's pre-vote or vote. That
+// is a usual time, or a number of store calls if those take longer. The zero value is over.
 type backing struct {
 	candidate    group.Node
-	since, usual time.Duration
+	since, until time.Duration // until is 0 for a pre-vote, which holds back nobody but this node
 	calls        int
 }
 
 func (e *election) start(m *member) {
 	e.m = m
-	e.probing = *m.job.Loop.NewTimer(func() { m.reached("leader failed its test"); e.leaderLost() })
+	e.probing = *m.job.Loop.NewTimer(e.checkProbe)
 	e.campaign = *m.job.Loop.NewTimer(e.startCampaign)
 	if m.cfg.Group.Size() == 1 {
 		e.campaign.Reset(0)
@@ -98,25 +96,30 @@ func (e *election) campaignDelay() (wait time.Duration) {
 	m := e.m
 	size, ordinal := m.cfg.Group.Size(), m.cfg.Group.Ordinal()
 	if e.standsLast || m.cfg.Crew.Slow(m.cfg.Self) {
-		return time.Duration(size)*(stagger+m.cfg.Crew.RoundTrip()/2) + health.Retry
+		return time.Duration(size)*(stagger+m.cfg.Crew.Delay()/2) + health.Retry
 	}
-	stride := 1 + ordinal%max(size-1, 1)
-	next := func(n group.Node) group.Node { return group.Node((int(n)-1+stride)%size + 1) }
 	n := cmp.Or(e.former, group.Node(1+ordinal%size))
 	if e.leaderGone {
-		n = next(n)
+		n = e.next(n)
 	}
 	// After a restart all rejoin within a moment. The worker that is first would lead, and replay, most of a crew's groups.
 	together := e.former == 0 && m.restarted != 0 && m.crowded()
-	for ; n != m.cfg.Self; n = next(n) {
+	for ; n != m.cfg.Self; n = e.next(n) {
 		switch p := &m.peers[n]; {
 		case together && p.heardSince(m.restarted):
 			wait += 3 * stagger
 		case !p.rejoining && (p.heardSince(0) || e.former != n && !p.gone):
-			wait += stagger + m.cfg.Crew.RoundTrip()/2
+			wait += stagger + m.cfg.Crew.Delay()/2
 		}
 	}
 	return wait
+}
+
+// next returns the node after n in the group's ring.
+func (e *election) next(n group.Node) group.Node {
+	size := e.m.cfg.Group.Size()
+	stride := 1 + e.m.cfg.Group.Ordinal()%max(size-1, 1)
+	return group.Node((int(n)-1+stride)%size + 1)
 }
 
 func (e *election) tick() {
@@ -177,8 +180,24 @@ func (e *election) checkOwnRecord() {
 func (e *election) probeLeader() {
 	if !e.leaderless() && !e.probing.Active() {
 		e.m.signal(e.m.replica.Leader, mail.SignalPing)
-		// The answer needs no store call. But mail that has just been held up may be again, for twice as long.
-		e.probing.Reset(health.Doubt + 2*max(e.m.cfg.Crew.LongestTrip(e.m.replica.Leader), e.m.cfg.Crew.Delay()))
+		e.probed = e.m.now()
+		e.probing.Reset(health.Retry)
+	}
+}
+
+// checkProbe gives the leader up, once it has had the time to answer.
+func (e *election) checkProbe() {
+	m, crew := e.m, e.m.cfg.Crew
+	// The answer needs no store call. But mail that has just been held up may be again, for twice as long.
+	limit := max(health.Doubt+2*max(crew.LongestTrip(m.replica.Leader), crew.Delay()), health.Retry+crew.Allowance())
+	switch left := e.probed + limit - m.now(); {
+	case left > 0:
+		e.probing.Reset(min(left, health.Doubt))
+	case left < -health.Doubt: // the mail has only just come back, or this worker has
+		e.probeLeader()
+	default:
+		m.reached("leader failed its test")
+		e.leaderLost()
 	}
 }
 
@@ -219,9 +238,6 @@ func (e *election) hello(from group.Node, reborn bool) {
 		e.vote(e.m.cfg.Self) // the newcomer's vote takes as long as the others' did
 	case e.leaderless() && !e.backing():
 		e.campaign.Within(e.campaignDelay()) // the newcomer may complete a quorum
-	case e.m.replica.Role == raft.StatePreCandidate && e.backed.candidate == e.m.cfg.Self:
-		// It has missed the round that is under way, and the next may have backed off.
-		e.campaign.Within(e.backed.usual + e.campaignDelay())
 	}
 }
 
@@ -231,8 +247,9 @@ func (e *election) leaderLost() {
 	e.campaign.Within(e.campaignDelay())
 }
 
+// backing reports whether a vote is under way, which another campaign would spoil.
 func (e *election) backing() bool {
-	return e.m.now() < e.backed.since+e.backed.usual || e.storeWait() > 0
+	return e.backed.until != 0 && (e.m.now() < e.backed.until || e.storeWait() > 0)
 }
 
 // storeWait returns how much longer the backed candidate's store calls may take, by
@@ -248,8 +265,16 @@ func (e *election) storeWait() time.Duration {
 	return b.since + time.Duration(b.calls)*latency - m.now()
 }
 
-func (e *election) back(candidate group.Node, usual time.Duration, calls int) {
-	e.backed = backing{candidate, e.m.now(), usual + e.m.cfg.Crew.RoundTrip(), calls}
+// mailWait returns how much longer the answers to this node's last campaign may be in the mail.
+func (e *election) mailWait() time.Duration {
+	if e.tries == 0 {
+		return 0
+	}
+	return e.stood + e.m.cfg.Crew.Allowance() - e.m.now()
+}
+
+func (e *election) back(candidate group.Node, until time.Duration, calls int) {
+	e.backed = backing{candidate, e.m.now(), until, calls}
 	e.campaign.Reset(e.m.job.Loop.Jitter(e.timeout(electionWait)))
 }
 
@@ -259,7 +284,7 @@ func (e *election) back(candidate group.Node, usual time.Duration, calls int) {
 func (e *election) grant(candidate group.Node) {
 	if !e.granted[candidate] {
 		e.granted[candidate] = true
-		e.back(candidate, health.Retry, preVoteCalls)
+		e.back(candidate, 0, preVoteCalls)
 	}
 }
 
@@ -267,7 +292,7 @@ func (e *election) grant(candidate group.Node) {
 // too, and did not win, may be unable to confirm its votes. It gets no more than the
 // usual time, so that it does not always stand again before this node can.
 func (e *election) vote(candidate group.Node) {
-	e.back(candidate, electionWait, health.ElectionCalls)
+	e.back(candidate, e.m.now()+electionWait+e.m.cfg.Crew.Delay(), health.ElectionCalls)
 	if candidate == e.voted && candidate != e.m.cfg.Self {
 		e.campaign.Within(electionWait + e.campaignDelay())
 	}
@@ -277,8 +302,7 @@ func (e *election) vote(candidate group.Node) {
 // timeout lengthens a wait by the mail's round trip, and as campaigns fail in case that is wrong.
 // It has a limit, since nodes that wait send no mail, and so cannot see that it is quick again.
 func (e *election) timeout(d time.Duration) time.Duration {
-	late := max(e.m.cfg.Crew.RoundTrip(), 2*e.m.cfg.Crew.Delay())
-	return min(min(d+d*time.Duration(e.tries)/4, health.Stall)+late, health.Silence)
+	return min(min(d+d*time.Duration(e.tries)/4, health.Stall)+2*e.m.cfg.Crew.Delay(), health.Silence)
 }
 
 func (e *election) startCampaign() {
@@ -286,7 +310,7 @@ func (e *election) startCampaign() {
 	if m.leader != nil || !e.leaderless() {
 		return
 	}
-	if wait := e.storeWait(); wait > 0 {
+	if wait := max(e.storeWait(), e.mailWait()); wait > 0 {
 		e.campaign.Reset(m.job.Loop.Jitter(min(wait, health.Doubt)))
 		return
 	}
@@ -297,8 +321,7 @@ func (e *election) startCampaign() {
 		if e.tries++; e.tries > 1 {
 			m.cfg.Crew.Recovering()
 		}
-		e.backed, e.stood = backing{m.cfg.Self, m.now(), health.Retry + m.cfg.Crew.RoundTrip(), 0}, m.now()
-		e.rival = 0
+		e.backed, e.stood, e.gaveWay = backing{}, m.now(), false
 		m.replica.Campaign()
 	}
 }
@@ -330,11 +353,7 @@ func (e *election) admit(p *mail.Peer) bool {
 	m, from, msg := e.m, p.From, p.Raft
 	switch msg.GetType() {
 	case raftpb.MsgPreVoteResp:
-		if from == e.rival && !msg.GetReject() && e.backed.candidate == m.cfg.Self {
-			// It has given way. Those that heard it first back it for a moment, and the next campaign may have backed off.
-			e.campaign.Within(e.backed.usual + health.Call)
-		}
-		return msg.GetReject() || !e.backing() || e.backed.candidate == m.cfg.Self
+		return msg.GetReject() || !e.gaveWay
 	case raftpb.MsgTimeoutNow:
 		return m.electable()
 	case raftpb.MsgPreVote:
@@ -357,15 +376,14 @@ func (e *election) admit(p *mail.Peer) bool {
 		e.early = p.Copy()
 		e.probeLeader()
 		return false
-	case !e.backing() || e.backed.candidate == from:
-		return true
-	case m.replica.Role == raft.StatePreCandidate && e.backed.candidate == m.cfg.Self:
-		// Two rivals: the better log goes on, or else the lower number.
-		theirs := wal.Head{Last: msg.GetIndex(), LastTerm: msg.GetLogTerm()}
-		if from < m.cfg.Self || !m.log.Head().IsUpToDate(theirs) {
-			return true
-		}
-		e.rival = from
+	case e.backing():
+		return e.backed.candidate == from
 	}
-	return false
+	// Two that stand together would split the vote. But each hears the other before it has its own pre-votes, however slow
+	// the mail is. So the better log goes on, or else the lower number. As in grant, the other gives way only once.
+	ours, theirs := m.log.Head(), wal.Head{Last: msg.GetIndex(), LastTerm: msg.GetLogTerm()}
+	if !ours.IsUpToDate(theirs) || from < m.cfg.Self && theirs.IsUpToDate(ours) {
+		e.gaveWay = e.gaveWay || !e.granted[from]
+	}
+	return true
 }

@@ -126,6 +126,17 @@ func (h *handover) candidates() (candidates []group.Node) {
 	return slices.DeleteFunc(candidates, func(n group.Node) bool { return health.Slower(l.node.peers[n].latency, fastest, slowShard) })
 }
 
+// heir returns the candidate that has stored the most of the log, or 0. Among equals it is the first in the group's ring.
+func (l *leader) heir() (heir group.Node) {
+	candidates, next, self := (&handover{leader: l}).candidates(), l.member.election.next, l.node.cfg.Self
+	for n := next(self); n != self; n = next(n) {
+		if slices.Contains(candidates, n) && (heir == 0 || l.replica.Match(n) > l.replica.Match(heir)) {
+			heir = n
+		}
+	}
+	return heir
+}
+
 // best returns the candidate whose worker has the least to lead, so that no one core does
 // all the leading for a crew. Among equals it is the one with the longest life ahead, so that
 // leadership moves as seldom as it can, and one that is about to retire itself does not count.

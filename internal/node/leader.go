@@ -490,17 +490,23 @@ func (l *leader) heartbeat() {
 	}
 }
 
-// resign steps down for a better placed node. The followers that hear of it need not
-// first find that their leader does not answer a probe.
+// resign steps down for a better placed node.
 func (l *leader) resign() {
-	for _, n := range l.node.cfg.Group.Nodes() {
-		if n != l.node.cfg.Self {
-			l.node.send(n, mail.Peer{Signal: mail.SignalResigned, Term: l.term})
-		}
-	}
+	l.takeLeave()
 	l.member.noteResignation()
 	l.member.election.readTerms() // the followers that it has missed may be rejoining
 	l.replica.Resign()
+}
+
+// takeLeave tells the followers that this term is over, so that they need not first find that their leader
+// does not answer a probe. Only the leader knows which of them are of use, so it has the first of those stand at once.
+func (l *leader) takeLeave() {
+	heir := l.heir()
+	for _, n := range l.node.cfg.Group.Nodes() {
+		if n != l.node.cfg.Self {
+			l.node.send(n, mail.Peer{Signal: mail.SignalResigned, Term: l.term, Hurry: n == heir})
+		}
+	}
 }
 
 // serving reports whether the leader could be expected to answer a call.

@@ -141,6 +141,9 @@ func (b *lobby) askTime(first arrival) {
 	if b.wanted < first.at {
 		next = max(next, first.at+health.Call+2*delay) // its cues, or the answers to its proof, will probably do
 	}
+	if !l.applier.answered {
+		next = now // its group has waited for an election already
+	}
 	if b.asked < first.at {
 		b.asked = max(b.asked, b.again)
 	}

@@ -106,13 +106,19 @@ func (w *watchdog) check() {
 	if l.inLobby > 0 && l.node.lobby.awaitsStragglers() {
 		w.fetched() // a successor would wait for the same clocks, from the start
 	}
-	w.overdue = w.owed() >= w.limit()
+	limit := w.limit()
+	if w.owed() >= health.Retry {
+		limit = max(limit, health.Doubt+l.node.cfg.Crew.Allowance()) // no leader does better than the mail
+	}
+	w.overdue = w.owed() >= limit
 	if was && w.overdue && l.node.cfg.Group.Size() > 1 { // a lone node would only begin its replay again
 		l.node.reached("resigned for want of progress")
 		l.resign()
 		return
 	}
-	w.timer.Reset(health.Doubt)
+	if w.timer.Reset(health.Doubt); !w.overdue && l.missesFollower() {
+		w.timer.Reset(health.Retry) // the limit may be about to fall
+	}
 }
 
 // limit returns how long the best leader that the group could have might owe an answer. If
@@ -121,11 +127,22 @@ func (w *watchdog) check() {
 func (w *watchdog) limit() time.Duration {
 	const calls = health.LoadCalls + health.ElectionCalls // what a new leader would need
 	l := w.leader
-	wait := health.Calls(calls, l.bestQuorumDelay())
+	call, trip := l.bestQuorumDelay(), l.node.cfg.Crew.Delay()
+	wait := health.Calls(calls, call)
 	if l.awaitsCopies() {
 		wait = max(wait, copyCalls*l.node.cfg.Shard.Typical())
+	} else if commit := max(calls*health.Call, health.Threshold(call)) + trip; l.commitOwed() >= commit && l.missesFollower() {
+		return commit // the log is what waits, and a leader that reached every node would have needed only one call
 	}
-	return wait + health.Threshold(l.node.cfg.Crew.Delay())
+	return wait + health.Threshold(trip)
+}
+
+// missesFollower reports whether some node has a worker, as far as the leader knows, and does not answer.
+func (l *leader) missesFollower() bool {
+	n := l.node
+	return slices.ContainsFunc(n.cfg.Group.Nodes(), func(id group.Node) bool {
+		return id != n.cfg.Self && !n.peers[id].gone && l.now()-max(n.peers[id].news, l.began) > health.Silence
+	})
 }
 
 // copyCalls is how many store calls in a row a new worker may need to load its record, list its tables and copy

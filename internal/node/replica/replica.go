@@ -302,6 +302,9 @@ func (r *Replica) Replicating(n group.Node) bool {
 	return r.progress[n].next > r.cfg.Log.Head().Last && r.progress[n].replicating
 }
 
+// Match returns how much of a leader's log n has acknowledged.
+func (r *Replica) Match(n group.Node) uint64 { return r.progress[n].match }
+
 // NeedsSnapshot reports whether a leader has trimmed the entries that it would send n next.
 func (r *Replica) NeedsSnapshot(n group.Node) bool { return r.progress[n].next < r.cfg.Log.First() }
 

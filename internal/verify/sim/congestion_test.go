@@ -133,16 +133,12 @@ func TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers(t *testing.T) {
 	}
 }
 
-// Bug O7. The same on several machines, where asking the time takes all the room that was left. They do come
-// back, but late in nearly half of the seeds, so this goes on to the first such.
+// Bug O7. The same on several machines, where asking the time takes all the room that was left.
 func TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers(t *testing.T) {
-	var err error
-	for seeds := uint64(2); err == nil && seeds <= 32; seeds *= 2 {
-		if longest := silenceInSeeds(t, seeds, apart, 1.2, pauseWorkers); longest > recovery {
-			err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
-		}
+	t.Parallel()
+	if longest := silenceInSeeds(t, 32, apart, 1.2, pauseWorkers); longest > recovery {
+		t.Errorf("a route was silent for %v", longest.Round(ms))
 	}
-	knownissue.Expect(t, "O7", "a route was silent", err)
 }
 
 func pauseWorkers(w *world) {
@@ -233,14 +229,24 @@ func TestAnElectionFollowsSoonAfterTheMailIsQuickAgain(t *testing.T) {
 
 // Bug O10. All that was sent meanwhile is passed on first, and answered, though nobody waits for it any more.
 func TestABusyClusterComesBackInTimeFromALongStopOfItsMail(t *testing.T) {
-	var err error
+	if err := stopTheMail(t, 5*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// Bug O10. Each worker still sends a report and an echo a second, and these servers keep them all.
+func TestABusyClusterComesBackInTimeFromAVeryLongStopOfItsMail(t *testing.T) {
+	knownissue.Expect(t, "O10", "still silent", stopTheMail(t, 30*time.Second))
+}
+
+func stopTheMail(t *testing.T, length time.Duration) (err error) {
 	fleet{routes: 10, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}.serve(t, func(service *service) {
 		s := &shop{service: service, rate: 20, answered: map[*route]time.Duration{}}
 		s.sell(0)
 		s.runFor(3*time.Second, nil)
 		s.limitCapacity(2.5, 0, 3*time.Second)
-		s.postOffice.busyUntil = s.now + 5*time.Second
-		s.runFor(5*time.Second+recovery-time.Second, nil)
+		s.postOffice.busyUntil = s.now + length
+		s.runFor(length+recovery-time.Second, nil)
 		if _, silence := s.second(); silence > recovery {
 			err = fmt.Errorf("a route is still silent, and the mail is %v behind", s.postOffice.behind(s.now).Round(ms))
 		}
@@ -251,7 +257,7 @@ func TestABusyClusterComesBackInTimeFromALongStopOfItsMail(t *testing.T) {
 		s.capacity = capacity{}
 		s.runFor(time.Second, nil)
 	})
-	knownissue.Expect(t, "O10", "still silent", err)
+	return err
 }
 
 // Bug O11. Six routes would fit. But the keeper starts three workers of each first, and a new record needs all five.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
@@ -72,7 +71,7 @@ func TestARouteOutlastsAMachineThatIsDeafOnItsLane(t *testing.T) {
 }
 
 // Bug K13. It is the same, but the links drop their packets in silence, so each of the two workers is
-// without mail for the second that it takes to give up a server. Some runs are late.
+// without mail for the second that it takes to give up a server.
 func TestTwoWorkersThatLoseTheirCommonServerInSilence(t *testing.T) {
 	t.Parallel()
 	const seeds = 20 // under the race detector too, since few of them are late
@@ -90,7 +89,9 @@ func TestTwoWorkersThatLoseTheirCommonServerInSilence(t *testing.T) {
 			}
 		})
 	}
-	knownissue.Expect(t, "K13", "the write was late", late)
+	if late != nil {
+		t.Error(late)
+	}
 }
 
 // One worker has the right program, and lacks the last entries. Only a leader can give it those, and

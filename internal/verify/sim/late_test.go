@@ -18,7 +18,9 @@ var oneRoute = fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, s
 // can commit nothing, but those who hear it will elect nobody else. Tables and pages are of their real size.
 func TestALeaderThatCannotCommitIsReplacedInTimeOnASlowNetwork(t *testing.T) {
 	t.Parallel()
-	err := oneRoute.play(t, func(s *service) {
+	many := oneRoute
+	many.seeds = 50 // in a few, the old leader stands again together with its heir
+	err := many.play(t, func(s *service) {
 		s.book(30, 40)
 		leader, followers := s.roles()
 		s.severMail(s.machineOf(leader), s.machineOf(followers[0]), s.machineOf(followers[1]), s.gateways[0].host)
@@ -26,7 +28,9 @@ func TestALeaderThatCannotCommitIsReplacedInTimeOnASlowNetwork(t *testing.T) {
 		s.slowDown(slowness{lag: 100 * ms}, s.hosts...)
 		s.call(hold, recovery)
 	})
-	knownissue.Expect(t, "L70", "has no answer after 5s", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The same wait, in a bare majority: the leader has lost its mail with one of the two followers that can
@@ -43,7 +47,9 @@ func TestALeaderOfABareMajorityIsReplacedInTimeOnASlowNetwork(t *testing.T) {
 		s.unlink(leader, followers[2])
 		s.call(hold, recovery)
 	})
-	knownissue.Expect(t, "L70", "has no answer after 5s", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // No gateway has mail with any worker's machine. The keeper hears everybody, and nothing is slow.
@@ -134,7 +140,9 @@ func TestALeaderWhoseShardKeepsRestartingIsReplacedInTimeOnASlowNetwork(t *testi
 		s.call(hold, recovery)
 		ill.over = true
 	})
-	knownissue.Expect(t, "A240", "has no answer after 5s", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The followers take entries but can copy no snapshot, so the next leader must replay them all. The store is quick.
@@ -178,7 +186,9 @@ func TestACrewIsMovedInTimeFromThatMachineOnASlowNetwork(t *testing.T) {
 		s.slowDown(lagging, s.hosts...)
 		s.call(hold, recovery)
 	})
-	knownissue.Expect(t, "L72", "has no answer after 5s", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // strandCrew gathers the workers on one machine, which then loses three shards, and its mail with all but
