@@ -20,7 +20,11 @@ func PreloadList[T any](list []T) {
 func PreloadEnd[T any](list []T, few int) { PreloadList(list[len(list):min(len(list)+few, cap(list))]) }
 
 // Preload asks for the memory that Take will hand out next.
-func (c *Chunks) Preload(size int) { PreloadEnd(c.last, size) }
+func (c *Chunks) Preload(size int) {
+	if c != nil {
+		PreloadEnd(c.last, size)
+	}
+}
 
 // A Chain is memory of which each part shows where the next ones are.
 type Chain interface {

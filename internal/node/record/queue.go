@@ -263,14 +263,17 @@ func (q *Queue) board(f *frame, mayCall bool) (boarded, called bool) {
 func (q *Queue) addCopies(now time.Duration) {
 	mayCall, rides := true, q.cfg.Scheduler.rides()
 	for i, f := range slices.Backward(q.unanswered) {
+		overdue, mayRide := now >= f.due, q.cfg.Riders && f.kind == logs && f.copies <= rides
+		if !overdue && !mayRide && !f.answered && len(f.parts) > 1 {
+			continue // some log probably waits for it, and to ask would touch cold memory
+		}
 		needed, room := f.needed()
 		if !needed {
 			q.unanswered[i] = nil
 			continue
 		}
 		room = room && f.out < maxCopies && f.out*f.size < maxCopyBytes
-		overdue := now >= f.due
-		if room && (overdue || q.cfg.Riders && f.kind == logs && f.copies <= rides) {
+		if room && (overdue || mayRide) {
 			boarded, called := q.board(f, overdue && mayCall)
 			if mayCall = mayCall && !called; !boarded {
 				continue

@@ -73,7 +73,7 @@ type Replica struct {
 	Status
 	cfg     Config
 	held    []held
-	fewHeld [2]held
+	fewHeld [4]held
 	steady
 	raw *raft.RawNode // see use
 

@@ -193,6 +193,7 @@ func (v *value) itemIn(chunks *memory.Chunks, partition string, at id) store.Ite
 	}
 	// One allocation holds the seal's name, which ends with the key, and then the value.
 	name := at.appendKey(append(chunks.Take(len(partition)+keyLen+size, 32<<10), partition...))
+	chunks.Preload(512) // for the next log's
 	key := slices.Clip(name[len(partition):])
 	w := v.HardState.seal(name[len(name):], name)
 	v.Root.Encode(&w)
