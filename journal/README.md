@@ -13,6 +13,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [wake-ups.md](wake-ups.md) | naps and one core a process; how many nodes share a worker |
 | [frames.md](frames.md) | the worker as the unit of replication: frames in each node's own record against chunks in a slot's; going round etcd's Raft; proofs and clocks in frames |
 | [the-peak.md](the-peak.md) | the peak with frames: a booking's time by stage; collectors and bursts make the tail; how many crews; prefetching, huge pages, pinning and other settings that lost |
+| [cold-nodes.md](cold-nodes.md) | a booking's cost in the worker: a node in three blocks of memory, preloading, heartbeats round the library; what a crew costs |
 | [turns.md](turns.md) | fewer loops and shorter turns at the peak: three crews; answering from the courier's loop; the generator's collections; prefetching again, and what was not built |
 | [front-again.md](front-again.md) | cheaper gateways, mailbox servers and generator; a mailbox server for each crew |
 | [long-run.md](long-run.md) | ten minutes at the peak: stolen cores, old bookings, riders that fill a link; memory under 6 GB; the bytes that a booking writes |

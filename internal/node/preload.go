@@ -1,20 +1,31 @@
 package node
 
-import "github.com/ferrybook/mayfly/internal/base/memory"
+import (
+	"github.com/ferrybook/mayfly/internal/base/memory"
+	"github.com/ferrybook/mayfly/internal/node/record"
+)
 
-// Preload implements [memory.Chain], for what a booking will need of the node. It changes nothing.
+// These are the depths of a node's two chains.
+const (
+	Depth     = record.MemoryDepth
+	CallDepth = Depth + 3
+)
+
+// Preload implements [memory.Chain], for what a message or a verdict will need. It changes nothing.
 func (n *Node) Preload(depth int) (more bool) {
-	switch depth {
-	case 0:
+	switch {
+	case depth == 0:
 		memory.Preload(n)
 		return true
-	case 1:
+	case depth == 1:
 		memory.Preload(n.tenure)
-		return n.member != nil
-	case 2:
+		return true
+	case !n.leads():
+		return false
+	case depth == 2:
 		memory.Preload(n.member.leader)
 		memory.Preload(n.member.applier)
-		return n.member.leader != nil
+		return true
 	}
 	l := n.member.leader
 	memory.Preload(l.applier.state)
@@ -28,4 +39,17 @@ func (n *Node) Preload(depth int) (more bool) {
 		}
 	}
 	return false
+}
+
+func (n *Node) leads() bool { return n.member != nil && n.member.leader != nil }
+
+// Called is a node's chain for a request, which goes on into the state.
+type Called struct{ *Node }
+
+// Preload implements [memory.Chain].
+func (n Called) Preload(depth int) (more bool) {
+	if depth < Depth {
+		return n.Node.Preload(depth)
+	}
+	return n.leads() && n.member.applier.state.Preload(depth-Depth)
 }

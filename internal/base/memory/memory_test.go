@@ -3,6 +3,8 @@ package memory
 import (
 	"bytes"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -47,27 +49,34 @@ func TestARunThatOutgrowsItsRoomLeavesItsNeighboursAlone(t *testing.T) {
 }
 
 type chain struct {
+	name   string
 	length int
-	asked  *[]int
+	events *[]string
 }
 
 func (c chain) Preload(depth int) bool {
-	Preload(c.asked)
+	Preload(c.events)
 	Preload[int](nil)
-	PreloadEnd(*c.asked, 2)
-	*c.asked = append(*c.asked, depth)
+	PreloadEnd(*c.events, 2)
+	*c.events = append(*c.events, c.name+strconv.Itoa(depth))
 	return depth+1 < c.length
 }
 
-func TestChainsAreFollowedSideBySideAndNoFurtherThanTheyGo(t *testing.T) {
-	var asked []int
-	var b Batch
-	for _, c := range []Chain{chain{1, &asked}, nil, chain{3, &asked}, chain{2, &asked}} {
-		b.Add(c)
-	}
-	b.Preload()
-	b.Preload()
-	if want := []int{0, 0, 0, 1, 1, 2}; !slices.Equal(asked, want) {
-		t.Errorf("the depths were %v, not %v", asked, want)
+func TestEachChainIsFollowedBeforeItsJobAndNoFurtherThanItGoes(t *testing.T) {
+	var p Pipeline
+	for range 2 {
+		var events []string
+		p.Reset()
+		p.Add(chain{"a", 9, &events}, 1)
+		p.Add(nil, 1)
+		p.Add(chain{"c", 1, &events}, 1)
+		p.Add(chain{"d", 9, &events}, 3)
+		for _, job := range []string{"A", "B", "C", "D", "E"} {
+			p.Step()
+			events = append(events, job)
+		}
+		if got, want := strings.Join(events, " "), "a0 a1 d0 A c0 d1 B d2 C d3 D E"; got != want {
+			t.Errorf("the order was %s, not %s", got, want)
+		}
 	}
 }

@@ -29,33 +29,48 @@ func (c *Chunks) Preload(size int) {
 // A Chain is memory of which each part shows where the next ones are.
 type Chain interface {
 	// Preload asks for the parts that are so many pointers away, and reports whether there are further ones.
+	// The memory may have changed since the last call.
 	Preload(depth int) (more bool)
 }
 
-// A Batch fetches chains side by side, which takes little longer than one of them would. The zero Batch is empty.
-type Batch struct{ chains []Chain }
+// A Pipeline preloads the chains of jobs that are done in a row. Each goes one pointer further
+// with each job before its own, so its memory travels while those are done. The zero Pipeline is empty.
+type Pipeline struct {
+	jobs []job
+	next int // to be done
+	lead int // the longest of theirs
+}
 
-// batchLimit keeps a batch within the processor's own cache.
-const batchLimit = 64
+type job struct {
+	chain Chain // nil once it has ended
+	lead  int
+}
 
-// Add adds a chain, if there is room.
-func (b *Batch) Add(c Chain) {
-	if c != nil && len(b.chains) < batchLimit {
-		b.chains = append(b.chains, c)
+// Reset empties the pipeline.
+func (p *Pipeline) Reset() {
+	clear(p.jobs)
+	*p = Pipeline{jobs: p.jobs[:0]}
+}
+
+// Add adds a job, before the first is done. Its chain, which may be nil, is followed to a depth.
+func (p *Pipeline) Add(c Chain, depth int) {
+	p.jobs, p.lead = append(p.jobs, job{c, depth}), max(p.lead, depth)
+	p.next = -p.lead
+}
+
+// Step comes before each job.
+func (p *Pipeline) Step() {
+	for p.advance(); p.next <= 0; {
+		p.advance()
 	}
 }
 
-// Preload asks for all of the chains, and empties the batch.
-func (b *Batch) Preload() {
-	for depth, left := 0, b.chains; len(left) > 0; depth++ {
-		longer := left[:0]
-		for _, c := range left {
-			if c.Preload(depth) {
-				longer = append(longer, c)
-			}
+func (p *Pipeline) advance() {
+	for i := max(p.next, 0); i <= p.next+p.lead && i < len(p.jobs); i++ {
+		j := &p.jobs[i]
+		if depth := p.next + j.lead - i; j.chain != nil && depth >= 0 && !j.chain.Preload(depth) {
+			j.chain = nil
 		}
-		left = longer
 	}
-	clear(b.chains)
-	b.chains = b.chains[:0]
+	p.next++
 }

@@ -59,7 +59,7 @@ type Queue struct {
 	armed   bool   // that has been deferred
 	hurried bool
 	chunks  memory.Chunks // see Feed.Chunks
-	batch   memory.Batch
+	ahead   memory.Pipeline
 
 	ready      []*Feed
 	fresh      []*frame // not yet sent
@@ -346,11 +346,9 @@ func (q *Queue) ended(frames []*frame, verdicts []store.Verdicts) {
 		}
 		if !f.answered && (judged || f.out == 0) {
 			f.answered = true
-			for i := range f.parts {
-				q.batch.Add(f.parts[i].memory)
-			}
-			q.batch.Preload()
+			q.expect(f)
 			for n, p := range f.parts {
+				q.ahead.Step()
 				//guard:each-part-of-call-has-its-own-verdict verdicts[i].Of(n) => verdicts[i].Of(min(n, 0))
 				p.tell(verdicts[i].Of(n))
 			}
@@ -363,6 +361,14 @@ func (q *Queue) ended(frames []*frame, verdicts []store.Verdicts) {
 		q.arm() // the gap may have shrunk
 	} else {
 		q.awaitRepeats(q.cfg.Loop.Now())
+	}
+}
+
+// expect readies the memory of the logs that are about to be given a frame's verdicts.
+func (q *Queue) expect(f *frame) {
+	q.ahead.Reset()
+	for i := range f.parts {
+		q.ahead.Add(f.parts[i].memory, MemoryDepth)
 	}
 }
 

@@ -18,6 +18,9 @@ import (
 // Patience is how long a call may take before it is worth making another.
 const Patience = 15 * time.Millisecond
 
+// MemoryDepth is how far Access.Memory is followed.
+const MemoryDepth = 3
+
 // An Access is one incarnation's access to its group's records. No callback
 // runs once Loop is closed.
 type Access struct {

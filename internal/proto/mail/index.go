@@ -54,3 +54,6 @@ func Groups(letter []byte) iter.Seq[group.ID] {
 		}
 	}
 }
+
+// BeginsWithRequest is a hint too: that the letter is a courier's.
+func BeginsWithRequest(letter []byte) bool { return len(letter) > 0 && kind(letter[0]) == kindRequest }

@@ -48,6 +48,9 @@ func TestALetterListsTheGroupsThatItIsFor(t *testing.T) {
 		if got := slices.Collect(Groups(letter)); !slices.Equal(got, c.want) {
 			t.Errorf("the letter lists %v, not %v", got, c.want)
 		}
+		if _, want := c.messages[0].(*Request); BeginsWithRequest(letter) != want {
+			t.Errorf("a letter that begins with a %T is taken for another", c.messages[0])
+		}
 		if got, err := Decode(letter); err != nil || len(got) != len(c.messages) {
 			t.Errorf("%d messages of %d were read: %v", len(got), len(c.messages), err)
 		}

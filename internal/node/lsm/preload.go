@@ -1,0 +1,27 @@
+package lsm
+
+import "github.com/ferrybook/mayfly/internal/base/memory"
+
+// Preload implements [memory.Chain], for what any transaction needs.
+func (t *Tree) Preload(depth int) (more bool) {
+	switch depth {
+	case 0:
+		memory.Preload(t)
+	case 1:
+		memory.Preload(t.manifest)
+		memory.Preload(t.active)
+		memory.Preload(t.frozen)
+		memory.PreloadList(t.filters)
+		memory.PreloadList(t.living.slots)
+		memory.PreloadList(t.living.rows)
+		memory.PreloadList(t.living.chunk)
+	case 2:
+		a := t.active
+		memory.PreloadEnd(a.notes.chunk, 256)
+		memory.PreloadEnd(a.chunk, 128)
+		memory.PreloadEnd(a.rows, 2)
+		memory.PreloadEnd(a.order, 2)
+		memory.PreloadEnd(a.history[:max(len(a.history)-2, 0)], 3)
+	}
+	return depth < 2
+}
