@@ -51,6 +51,7 @@ type loadFlags struct {
 	program  string
 	layout   spawn.Layout
 	procs    int
+	cores    int
 	output
 }
 
@@ -98,6 +99,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.StringVar(&f.program, "program", "", "start the cluster with this mayfly `program`, which may be of another build (default: this one)")
 	flags.StringVar(&f.data, "data", "", "the started cluster's `folder`, which is kept (default: a temporary one)")
 	flags.StringVar(&f.log, "log", "", "save the started cluster's output in this `file`")
+	flags.IntVar(&f.cores, "cluster-cores", 0, "run the started cluster on `N` of the cores, and the generator on the others (default: they share all)")
 	flags.IntVar(&f.layout.Machines, "machines", 0, "start `N` machines on loopback addresses, with their data in "+inMemory+" unless --data is given (default: a lone one)")
 	flags.IntVar(&f.layout.Shards, "shard-machines", 0, "how many of them have a shard (default: a fifth, and at least 5)")
 	flags.IntVar(&f.layout.Fronts, "front-machines", 0, "how many have a gateway and a mailbox server; the rest have a launcher (default: a tenth, and at least 3)")
@@ -250,6 +252,12 @@ func (f *loadFlags) cluster(ctx context.Context, dir string, progress io.Writer)
 	if opts.Dir == "" {
 		opts.Dir = filepath.Join(dir, "data")
 	}
+	if f.cores != 0 {
+		var err error
+		if opts.Cores, err = spawn.SetAside(f.cores); err != nil {
+			return nil, nil, fmt.Errorf("--cluster-cores: %w", err)
+		}
+	}
 	if f.log != "" {
 		log, err := os.Create(f.log)
 		if err != nil {
@@ -292,8 +300,8 @@ func (f *loadFlags) startFleet(ctx context.Context, opts spawn.Options) (*bench.
 }
 
 func (f *loadFlags) connect(ctx context.Context) (err error) {
-	if len(f.upFlags) > 0 || f.data != "" || f.program != "" || f.layout.Machines != 0 {
-		return errors.New("--data, --program, --machines and the flags of `up` do not apply to the running cluster at --admin")
+	if len(f.upFlags) > 0 || f.data != "" || f.program != "" || f.layout.Machines != 0 || f.cores != 0 {
+		return errors.New("--data, --program, --machines, --cluster-cores and the flags of `up` do not apply to the running cluster at --admin")
 	}
 	var ca []byte
 	if f.ca != "" {

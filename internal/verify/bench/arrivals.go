@@ -59,6 +59,9 @@ func (l *Load) dice(number int) *rand.Rand {
 func (l *Load) flowOfCustomers(lane int, calls float64) {
 	rng := l.dice(diceOfCustomers + lane)
 	rate := func(at time.Duration) float64 { return calls * l.Profile.burst(at) }
+	if l.level {
+		rate = func(time.Duration) float64 { return calls }
+	}
 	l.flow(rng, 0, rate, func(due time.Duration) {
 		stream := series.Reads
 		if rng.Float64()*(1+l.ReadsPerWrite) < 1 {

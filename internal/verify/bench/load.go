@@ -43,6 +43,7 @@ type Load struct {
 	sleepers      []*route // they join the routes for the audit
 	sleeping      Sleeping
 	workerSeconds float64
+	most          float64 // see climb
 
 	start history.Time
 	pace  schedule // multiples of the workload's rates

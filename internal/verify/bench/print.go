@@ -295,6 +295,9 @@ func (r *Result) printScenario(w io.Writer, p *Phase) {
 			p.Name, before.Writes.P99, p.Writes.P99, Onset, float64(r.Slowdown))
 		fmt.Fprintf(w, "before: %s. At the onset: %s. From then on: %s\n", before.churn(), r.Phases[1].churn(), p.churn())
 	case r.Recovery != nil:
+		if r.Scenario == Flood {
+			r.printFlood(w, p)
+		}
 		fmt.Fprintf(w, "overload: %.0f writes/s offered, %.0f decided (%.0f before), admitted p99 %v, %.1f%% refused for good; %s\n",
 			p.Writes.Offered, p.Writes.Goodput, before.Writes.Goodput, p.Writes.AdmittedP99, 100*ratio(p.Writes.Refused, p.Writes.Calls), r.backToNormal(*r.Recovery))
 	}

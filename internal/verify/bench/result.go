@@ -32,6 +32,8 @@ type Result struct {
 	// Recovery is how many seconds after an overload the waits were back to
 	// normal, or -1 if they never were.
 	Recovery *int `json:"recovery_s,omitempty"`
+	// Most is the most writes a second that were decided in the climb before a flood.
+	Most float64 `json:"most_per_s,omitempty"`
 	// Slowdown is write p99 with a slow part, after its onset, over what it was before.
 	Slowdown series.Millis    `json:"slowdown,omitempty"` // it has the type of a wait because it can be for ever
 	Check    *check.Report    `json:"check"`
@@ -73,6 +75,9 @@ func (r *Result) Summarize() {
 	}
 	if (r.Scenario == Overload || r.Scenario == Retries) && len(r.Phases) >= 3 {
 		r.Recovery = new(r.recovery(r.Phases[0], r.Phases[2]))
+	}
+	if r.Scenario == Flood && len(r.Phases) > afterFlood {
+		r.Recovery = new(r.recovery(r.Phases[beforeFlood], r.Phases[afterFlood]))
 	}
 	for i, p := range r.Phases {
 		if isBlow(p.Name) {

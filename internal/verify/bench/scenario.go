@@ -30,6 +30,7 @@ const (
 	Stall      = "stall"       // every store shard is stopped for a second
 
 	Retries          = "retries"           // an overload whose customers try again every 0.1 s, for retriesLast
+	Flood            = "flood"             // the same, at a multiple of the most that the cluster is found to carry
 	RestartShards    = "restart-shards"    // every store shard is killed
 	RestartMailboxes = "restart-mailboxes" // every mailbox server is
 	RestartAll       = "restart-all"       // every process is, but `up`
@@ -39,7 +40,7 @@ const retriesLast = 3 * time.Second
 
 // Scenarios lists them, and the slow parts.
 var Scenarios = func() []string {
-	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall, Retries, RestartShards, RestartMailboxes, RestartAll}
+	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall, Retries, Flood, RestartShards, RestartMailboxes, RestartAll}
 	names = slices.Concat(names, MoveScenarios, SleepScenarios, []string{Day})
 	for _, p := range SlowParts {
 		names = append(names, p.Name)
@@ -94,6 +95,8 @@ func (c Config) mostTries() float64 {
 		tries *= c.Multiple * float64(1+c.giveUp()) / 2
 	case Retries:
 		tries *= 2 * c.Multiple
+	case Flood:
+		tries *= floodGuess * c.Multiple
 	}
 	if c.Follow {
 		tries += c.Rate / float64(max(c.Part.Of, 1)) / 4 // an event costs about a quarter as much
@@ -120,6 +123,8 @@ type step struct {
 	pace   float64
 	enter  func(context.Context) error // may be nil
 	length time.Duration               // Config.Duration, if zero
+	// lead, if set, sets the pace from its start on, and returns when the step has ended.
+	lead func(ctx context.Context, from time.Duration) (to time.Duration, err error)
 }
 
 // Run runs a benchmark. It returns a result even with an error, if there was
@@ -133,7 +138,8 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	}
 	cfg.Warmup, cfg.Duration = cfg.Warmup.Round(time.Second), cfg.Duration.Round(time.Second)
 	cfg.GiveUp = cfg.giveUp()
-	if cfg.Scenario == Retries {
+	cfg.level = cfg.Scenario == Flood
+	if cfg.Scenario == Retries || cfg.Scenario == Flood {
 		cfg.RetryEvery, cfg.RetryFor = cmp.Or(cfg.RetryEvery, refusalBackoff), cmp.Or(cfg.RetryFor, retriesLast)
 	}
 	fleet := t.DescribeFleet()
@@ -180,6 +186,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	if result.WorkerSeconds = l.workerSeconds; slices.Contains(SleepScenarios, cfg.Scenario) {
 		result.Sleeping = &l.sleeping
 	}
+	result.Most = l.most
 	result.addMoving()
 	result.Summarize()
 	result.judgeSilences()
@@ -207,6 +214,11 @@ func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() 
 		return []step{before, {name: Neighbours, pace: 1, enter: start}}, undo, err
 	case Overload, Retries:
 		return []step{before, {name: cfg.Scenario, pace: cfg.Multiple}, {name: "after", pace: 1}}, undo, nil
+	case Flood:
+		if l.Part.Of > 1 || l.Rate == 0 {
+			return nil, nil, errors.New("a flood needs a rate, and one generator")
+		}
+		return l.planFlood(cfg), undo, nil
 	case SlowShard, DeadShard:
 		if !l.Part.first() {
 			return []step{before, {name: cfg.Scenario, pace: 1}}, undo, nil
@@ -340,6 +352,11 @@ func (l *Load) play(ctx context.Context, cfg Config, steps []step) (phases []Pha
 			}
 		}
 		to := from + cmp.Or(s.length, cfg.Duration)
+		if s.lead != nil {
+			if to, err = s.lead(ctx, from); err != nil {
+				return phases, err
+			}
+		}
 		if err := Sleep(ctx, to-l.Elapsed()); err != nil {
 			return phases, err
 		}

@@ -75,6 +75,8 @@ type Workload struct {
 	MaxLag time.Duration `json:"max_lag"`
 	// Drain is how long waiting calls are still retried once the load has ended: 30 s by default.
 	Drain time.Duration `json:"drain"`
+
+	level bool // the day has no bursts
 }
 
 func (w Workload) withDefaults() Workload {

@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/port"
@@ -38,6 +40,8 @@ type Options struct {
 	Listen, Admin string
 	// NoInit leaves out the `mayfly init` that a lone machine's new folder otherwise gets.
 	NoInit bool
+	// Cores, if set, are the only ones that the cluster runs on.
+	Cores *unix.CPUSet
 }
 
 // A Cluster is a running `up`. It dies with the process that started it. Its
@@ -128,7 +132,7 @@ func (c *Cluster) run() error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		defer close(c.exited)
-		err := cmd.Start()
+		err := startOn(c.Cores, cmd.Start)
 		if err == nil {
 			c.pid = cmd.Process.Pid
 		}
