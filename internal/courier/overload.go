@@ -4,85 +4,98 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// Only an overloaded worker's calls are refused. A refusal is not free: it comes back as a retry, on the cores that the
-// answers need. So only so many are made soon. The rest wait for longer, and until their deadline if too little is being answered.
+// Only an overloaded worker's calls are refused. Its lines are then kept to what one turn takes. See journal/flood.md.
 const (
-	refuseSoon        = health.Retry
-	refusalPace       = time.Second / 2000
-	refusalsPerAnswer = 8 // are made soon too, unless the worker is starved, or the courier has lately had busyLag
-	busyLag           = targetLag / 3
-	refuseAfter       = 2 * health.Doubt
+	// staleAfter is how long a call may have waited in such a line, and still stay for another turn.
+	staleAfter = health.Retry
 
 	overloadAfter = health.Tick
 	period        = overloadAfter / 4
 	// The usual rate of answers is that of about so many periods.
 	usualPeriods = 40
-	// These are shares of that rate.
-	starvedShare = 0.9
-	outageShare  = 1.0 / 3
-	bestShare    = 0.75
+	// outageShare is a share of that rate.
+	outageShare = 1.0 / 3
 )
 
 // A trend compares the calls that come for a worker with those that it answers.
 type trend struct {
 	since         time.Duration // when this period began
 	came, answers int           // in it
-	affordable    int           // refusals that it has left
+	full          bool          // a line has been, in it
 	recent, usual float64       // answers a second
-	best          float64       // the most that recent has been, in this backlog
 
 	growing    time.Duration // for how long more have come than were answered
 	excess     int           // how many more
 	overloaded bool          // those have passed what a burst or a pause makes
-	// starved says that the answers have fallen below the usual, or far below the best, since the backlog began. Its callers
-	// are then the usual ones, who will come back, or else refusing them has proved too dear.
-	starved bool
 }
 
 // advance ends a period, if it is time to.
-func (t *trend) advance(now time.Duration, backlog bool) {
+func (t *trend) advance(now time.Duration) {
 	if now < t.since+period {
 		return
 	}
 	rate := float64(t.answers) / (now - t.since).Seconds()
 	t.recent += (rate - t.recent) * float64(period) / float64(overloadAfter)
+	t.overloaded = t.overloaded && t.full && now < t.since+overloadAfter
 	switch {
 	case t.came <= t.answers:
 		t.usual += (rate - t.usual) / usualPeriods
-		t.growing, t.excess, t.overloaded = 0, 0, t.overloaded && backlog
+		t.growing, t.excess = 0, 0
 	case rate <= outageShare*t.usual: // an outage
 		t.growing, t.excess = 0, 0
 	default:
 		t.growing, t.excess = t.growing+period, t.excess+t.came-t.answers
 		t.overloaded = t.overloaded || t.growing > overloadAfter && float64(t.excess) > max(t.recent, t.usual)*overloadAfter.Seconds()/2
 	}
-	if t.best = max(t.best, t.recent); !backlog {
-		t.best = 0
-	}
-	t.starved = backlog && (t.starved || t.recent < max(starvedShare*t.usual, bestShare*t.best))
-	t.affordable = refusalsPerAnswer * t.answers
-	t.since, t.came, t.answers = now, 0, 0
+	t.since, t.came, t.answers, t.full = now, 0, 0, false
 }
 
-// waited is told of a call that has been in line for refuseSoon, and then after each refuseAfter.
-func (c *Courier) waited(k *call) {
-	g, now := k.to.gate, c.loop.Now()
-	g.advance(now, true)
-	age := now - k.began
-	if c.loop.Lag() > busyLag {
-		c.busyUntil = now + overloadAfter
+type lineName struct {
+	group group.ID
+	verb  mail.Verb
+}
+
+// Full reports whether a group's next write, or read, is best refused unseen. Any goroutine may ask.
+func (c *Courier) Full(g group.ID, verb mail.Verb) bool {
+	if c.waiting.Load() == 0 {
+		return false
 	}
-	switch silent := k.line().silent(now); {
-	case !silent && (age >= Deadline && g.heard > k.began || g.overloaded && (now >= c.refused || !g.starved && (g.affordable > 0 && now >= c.busyUntil || age >= refuseAfter))):
-		c.refused = min(max(c.refused, now-refuseSoon)+refusalPace, now+refuseSoon)
-		g.affordable--
-		c.finish(k, state.Outcome{}, ErrBusy)
-	case age >= Deadline:
-		c.finish(k, state.Outcome{}, ErrTimeout)
+	_, full := c.full.Load(lineName{g, verb})
+	return full
+}
+
+// weigh is told of a call that has joined or left its line, and finds whether that is full.
+func (c *Courier) weigh(k *call) {
+	l, g, now := k.line(), k.to.gate, c.loop.Now()
+	full := g.overloaded && l.first != nil && (l.length >= batch || now >= l.first.began+standingAfter)
+	g.full, full = g.full || full, full && !l.silent(now)
+	switch name := (lineName{k.Group, k.Verb}); {
+	case full == l.full:
+	case full:
+		c.full.Store(name, nil)
 	default:
-		k.timer.Reset(min(refuseAfter-age%refuseAfter, Deadline-age))
+		c.full.Delete(name)
 	}
+	l.full = full
+}
+
+// shed refuses the stale calls of a line that has had its turn.
+func (c *Courier) shed(l *line, g *gate) {
+	for g.overloaded && l.first != nil && c.loop.Now() >= l.first.began+staleAfter {
+		c.finish(l.first, state.Outcome{}, ErrBusy)
+	}
+}
+
+// expire ends a call that has been in line until its deadline.
+func (c *Courier) expire(k *call) {
+	err := ErrTimeout
+	if !k.line().silent(c.loop.Now()) && k.to.gate.heard > k.began {
+		err = ErrBusy
+	}
+	c.finish(k, state.Outcome{}, err)
 }

@@ -65,6 +65,10 @@ type Backend struct {
 
 	// Waiting, if set, returns how many calls the courier is holding back.
 	Waiting func() int
+	// Post, if set, has a function run in the courier's next turn.
+	Post func(func())
+	// Full, if set, is [courier.Courier.Full].
+	Full func(group.ID, mail.Verb) bool
 }
 
 // A Gateway answers a list of endpoints. It is safe for concurrent use.
@@ -86,6 +90,9 @@ type Gateway struct {
 	large *limiter // those of them with over smallCall bytes
 	pages *limiter // pages of the history that are being read
 	waits *limiter // log calls that wait at the end
+
+	intake   *intake
+	refusals refusals
 
 	watchers, handlers *limiter // event streams, and calls of [Endpoint.Serve]
 	handlerBytes       atomic.Int64
@@ -122,9 +129,14 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 	if b.Timing == nil {
 		b.Timing = func() (unknown courier.Timing) { return }
 	}
+	if b.Post == nil {
+		b.Post = func(f func()) { f() }
+	}
 	g := &Gateway{
+		intake:      newIntake(b.Post),
 		began:       time.Now(),
 		slow:        slowLog{pace: rate.NewLimiter(1, 5)},
+		refusals:    refusals{prompt: rate.NewLimiter(promptRate, promptBurst)},
 		endpoints:   compile(endpoints),
 		backend:     b,
 		security:    security,
@@ -200,11 +212,14 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 }
 
 // screen refuses a write or read for which there is no room. In a flood that is most calls, and they are not worth parsing first.
-func (g *Gateway) screen(r *route) error {
-	if g.calls.full(&r.calls) {
-		return errOverloaded
+// It may wait for the courier's next turn.
+func (g *Gateway) screen(r *route, verb mail.Verb) error {
+	if g.calls.full(&r.calls) || g.backend.Full != nil && g.backend.Full(r.ID, verb) {
+		g.intake.refuse()
+	} else if g.intake.enter(r.calls.inside.Load() == 0) {
+		return nil
 	}
-	return nil
+	return errOverloaded
 }
 
 // enter counts a write or read as in flight, if there is room. It must then be ended by tell.

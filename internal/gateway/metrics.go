@@ -50,6 +50,8 @@ func newMetrics(g *Gateway) *metrics {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_held_back", Help: "Writes and reads that wait in the gateway, because their workers are busy."},
 			func() float64 { return float64(waiting()) })
 	}
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "refusals_held_back", Help: "429s that wait, because the gateway is short of cores."},
+		func() float64 { return float64(g.refusals.count()) })
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "expelled_connections_total", Help: "Idle or slow connections closed to make room."},
 		func() float64 { return float64(g.connections.Expelled()) })
 	return m

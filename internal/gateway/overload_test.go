@@ -39,6 +39,12 @@ func newModel(seed uint64, capacity ...float64) *model {
 		m.free[r.Crew] = max(m.free[r.Crew], m.now) + time.Duration(float64(time.Second)/m.capacity[r.Crew])
 		return m.free[r.Crew] + m.about(m.store), m.free[r.Crew] - m.now
 	}
+	m.lateness = func() time.Duration {
+		if m.refusalCost == 0 { // the gateway has cores of its own
+			return 0
+		}
+		return slices.Min(m.free) - m.now
+	}
 	return m
 }
 

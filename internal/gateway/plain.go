@@ -181,17 +181,26 @@ func (p *plainConn) serve(h plainHead) {
 			return
 		}
 	}
+	p.respond(refusal)
+}
+
+// respond waits for the answer, unless the call is refused already, and sends it.
+func (p *plainConn) respond(refusal error) {
 	out := spareReplies.Get().(*Reply)
-	g.respond(&x.call, refusal, nil, out)
+	p.gateway.respond(&p.call, refusal, nil, out)
 	p.send(out)
 }
 
 // decided runs on the courier's loop. It answers there, unless there are other cores to do that.
 func (p *plainConn) decided(o state.Outcome, err error) {
 	p.timing = p.gateway.backend.Timing()
-	if runtime.GOMAXPROCS(0) == 1 {
+	switch {
+	case err != nil:
+		p.gateway.leave(&p.call, err)
+		go p.respond(err)
+	case runtime.GOMAXPROCS(0) == 1:
 		p.answer(o, err)
-	} else {
+	default:
 		go p.answer(o, err)
 	}
 }

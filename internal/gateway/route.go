@@ -41,9 +41,6 @@ func (r *Route) Do(ctx context.Context, request mail.Request) (state.Outcome, er
 	if request.Verb == mail.History {
 		return g.readHistory(ctx, r.route, request, false)
 	}
-	if err := g.screen(r.route); err != nil {
-		return state.Outcome{}, err
-	}
 	if err := g.enter(&c); err != nil {
 		return state.Outcome{}, err
 	}

@@ -25,6 +25,8 @@ type stage struct {
 
 	// work returns when a call that is sent now is answered, or never, and how long it waits for its worker.
 	work func(*route) (end, lag time.Duration)
+	// lateness returns how long the gateway waits for a core.
+	lateness func() time.Duration
 
 	byID    []*route
 	loop    *loop.Loop
@@ -57,9 +59,10 @@ func (h *events) Pop() any {
 func newStage(seed uint64, routes, workers int) *stage {
 	s := &stage{
 		Gateway: New(Bookings, Backend{}, auth.Security{}, Limits{}), dice: rand.New(rand.NewPCG(seed, 0)),
-		loop: loop.New(seed), working: map[uint64]bool{},
+		loop: loop.New(seed), working: map[uint64]bool{}, lateness: func() time.Duration { return 0 },
 	}
 	s.courier = courier.New(s.loop, s)
+	s.backend.Full = s.courier.Full
 	for i := range routes {
 		s.routes = append(s.routes, &route{Group: group.Group{ID: group.ID(i + 1), Shards: []int{0}, Crew: group.Crew(i % workers)}})
 	}
@@ -95,19 +98,36 @@ func (s *stage) Send(_ mailbox.Address, letter []byte) {
 // call makes a write, and tells done how it ended and after how long.
 func (s *stage) call(r *route, done func(err error, took time.Duration)) {
 	c := &call{to: r, start: s.clock()}
-	err := s.screen(r)
+	end := func(err error) {
+		tell := func() { done(err, s.clock().Sub(c.start)) }
+		if err != courier.ErrBusy || !s.Gateway.refusals.mustWait(c.start, s.clock()) {
+			tell()
+		} else if s.Gateway.refusals.add(s.now, tell) {
+			s.tick()
+		}
+	}
+	err := s.screen(r, mail.Write)
 	if err == nil {
 		err = s.enter(c)
 	}
 	if err != nil {
-		done(courier.ErrBusy, 0)
+		end(courier.ErrBusy)
 		return
 	}
 	s.inbox = append(s.inbox, func() {
 		s.courier.Do(r.Group, mail.Request{Verb: mail.Write, Command: state.Command{ID: "k"}}, func(_ state.Outcome, err error) {
 			s.leave(c, err)
-			done(err, s.clock().Sub(c.start))
+			end(err)
 		})
+	})
+}
+
+// tick does what the goroutine of Gateway.hold would.
+func (s *stage) tick() {
+	s.at(s.now+refusalTick, func() {
+		if s.Gateway.refusals.tick(s.now, s.lateness()) {
+			s.tick()
+		}
 	})
 }
 

@@ -159,6 +159,7 @@ func (c *clientConn) tick() {
 }
 
 func (*clientConn) sent(*Stream)  {}
+func (*clientConn) recall(uint32) {}
 func (*clientConn) taken() uint32 { return 0 }
 
 func (*clientConn) spend(int) {} // a client keeps no account of its server

@@ -64,6 +64,8 @@ type Limits struct {
 type end interface {
 	// open returns the stream for headers that belong to none, or nil to drop them.
 	open(id uint32) (*Stream, error)
+	// recall opens a stream again if it is shelved.
+	recall(id uint32)
 	// head takes a stream's first headers, and reports whether they are well formed.
 	head(s *Stream) bool
 	// whole takes a stream on which the peer has said everything. It may unlock.
@@ -220,7 +222,7 @@ func (c *conn) add(id uint32) *Stream {
 		s = new(Stream)
 	}
 	s.id, s.since, s.window, s.length = id, c.ticks, c.streamWindow, -1
-	c.streams[id], c.last = s, id
+	c.streams[id], c.last = s, max(c.last, id)
 	return s
 }
 

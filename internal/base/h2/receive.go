@@ -91,6 +91,7 @@ func (c *conn) handle(f http2.Frame) error {
 	if _, ok := f.(*http2.SettingsFrame); !ok && !c.greeted {
 		return errProtocol
 	}
+	c.end.recall(f.Header().StreamID)
 	switch f := f.(type) {
 	case *http2.HeadersFrame:
 		c.block.begin(f, c.ticks)

@@ -41,6 +41,7 @@ type serverConn struct {
 	conn
 	server Server
 	credit credit
+	shelf  map[uint32]struct{} // streams that are open, and not in streams
 
 	// Requests count until they are answered, even if the client has taken them
 	// back. Otherwise it could start any number by resetting each at once.
@@ -68,7 +69,7 @@ func (srv Server) Serve(ctx context.Context, socket net.Conn) {
 
 	// A client that has earned it may take back every request that it has open.
 	c := &serverConn{server: srv, credit: credit{balance: allowance, most: allowance + srv.Streams*(resetCost+frameCost)}}
-	c.reader.stunted = true
+	c.reader.stunted, c.shelf = true, map[uint32]struct{}{}
 	c.init(socket, srv.Limits, c)
 	c.hold = srv.Hold
 	c.start(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(srv.Streams)})
@@ -98,7 +99,7 @@ func (c *serverConn) open(id uint32) (*Stream, error) {
 	if c.serving >= 2*c.server.Streams {
 		c.leave() // a client that is only refused tries this connection again
 	}
-	if c.leaving || len(c.streams) >= c.server.Streams {
+	if c.leaving || len(c.streams)+len(c.shelf) >= c.server.Streams {
 		c.last = id
 		c.reset(id, http2.ErrCodeRefusedStream)
 		return nil, nil
@@ -227,7 +228,7 @@ func (c *serverConn) tick() {
 		}
 	}
 	idle := time.Duration(c.ticks-c.activeAt) * c.limits.Timeout / ticksPerTimeout
-	if len(c.streams) == 0 && (c.leaving || idle > c.server.Idle) {
+	if len(c.streams)+len(c.shelf) == 0 && (c.leaving || idle > c.server.Idle) {
 		c.leave()
 		c.fail(errIdle)
 	}

@@ -59,7 +59,7 @@ func (l *Load) dice(number int) *rand.Rand {
 func (l *Load) flowOfCustomers(lane int, calls float64) {
 	rng := l.dice(diceOfCustomers + lane)
 	rate := func(at time.Duration) float64 { return calls * l.Profile.burst(at) }
-	if l.level {
+	if l.floods {
 		rate = func(time.Duration) float64 { return calls }
 	}
 	l.flow(rng, 0, rate, func(due time.Duration) {

@@ -138,7 +138,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	}
 	cfg.Warmup, cfg.Duration = cfg.Warmup.Round(time.Second), cfg.Duration.Round(time.Second)
 	cfg.GiveUp = cfg.giveUp()
-	cfg.level = cfg.Scenario == Flood
+	cfg.floods = cfg.Scenario == Flood
 	if cfg.Scenario == Retries || cfg.Scenario == Flood {
 		cfg.RetryEvery, cfg.RetryFor = cmp.Or(cfg.RetryEvery, refusalBackoff), cmp.Or(cfg.RetryFor, retriesLast)
 	}

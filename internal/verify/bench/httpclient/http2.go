@@ -11,10 +11,11 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/sse"
 )
 
-// shared is one lane's HTTP/2 connections to a server. A request takes the first
-// that has room, so that as many as can be share a write.
+// shared is one lane's HTTP/2 connections to a server. A request takes the same as the last
+// if that has room, so that as many as can be share a write.
 type shared struct {
 	clients atomic.Pointer[[]*h2.Client]
+	latest  atomic.Int64
 
 	mu       sync.Mutex
 	dialling *dial
@@ -56,9 +57,13 @@ func (p *Pool) send(s *server, lane *shared, r Request, answer Answer) bool {
 	if r.Events != nil {
 		header = append(header, h2.Field{Name: "accept", Value: sse.MediaType})
 	}
-	for _, c := range lane.all() {
-		sent := c.SendForPieces(header, r.Body, r.Heard, r.Events, answer)
-		if sent {
+	clients, latest := lane.all(), int(lane.latest.Load())
+	for i := range clients {
+		n := (latest + i) % len(clients)
+		if clients[n].SendForPieces(header, r.Body, r.Heard, r.Events, answer) {
+			if n != latest {
+				lane.latest.Store(int64(n))
+			}
 			return true
 		}
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	OldShare float64
 	// RetireAfter is how long after it fills a sailing is retired. Zero is never.
 	RetireAfter time.Duration
+	// Reserves has the shop open sailings ahead of need, for a time when most of its opens are refused.
+	Reserves bool
 }
 
 // A Shop is safe for concurrent use.
@@ -47,6 +49,7 @@ type Shop struct {
 	source  rand.PCG
 	all     []*sailing // that it has tried to open
 	onSale  []*sailing
+	reserve []*sailing
 	opening int
 	booked  int
 	size    int // of all bookings
@@ -111,7 +114,11 @@ func (s *Shop) countWrite(now history.Time) {
 func (s *Shop) Stock() (orders []*Order) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for range s.wanted() {
+	n := s.wanted()
+	if s.cfg.Reserves {
+		n += 30 + int(s.cfg.Rate)/4
+	}
+	for range n {
 		orders = append(orders, s.open())
 	}
 	return orders
@@ -207,6 +214,9 @@ func (s *Shop) hold(now history.Time) *Order {
 	if i := slices.Index(s.onSale, sl); i >= 0 && sl.top <= sl.counted {
 		s.onSale = slices.Delete(s.onSale, i, i+1)
 		s.planRetirement(sl, now)
+		if len(s.onSale) == 0 && len(s.reserve) > 0 {
+			s.onSale, s.reserve = append(s.onSale, s.reserve[0]), s.reserve[1:]
+		}
 	}
 	ttl, then := longTTL, history.Sell
 	switch r := s.rng.Float64(); {
@@ -249,7 +259,11 @@ func (s *Shop) Heard(o *Order, a history.Answer, name string, now history.Time) 
 	defer s.mu.Unlock()
 	switch {
 	case o.Op == history.Open:
-		if s.opening--; a.OK() && o.sailing.top > 0 {
+		switch s.opening--; {
+		case !a.OK() || o.sailing.top <= 0:
+		case s.cfg.Reserves && len(s.onSale) >= s.wanted():
+			s.reserve = append(s.reserve, o.sailing)
+		default:
 			s.onSale = append(s.onSale, o.sailing)
 		}
 	case o.Op == history.Retire:

@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+)
+
+const (
+	// intakeCalls is how many calls are read for one turn of the courier. They take it about 10 ms.
+	intakeCalls = 1024
+	// refusalsPerCall is how many refusals take the place of one.
+	refusalsPerCall = 8
+
+	// A gateway is swamped once its intake has been full for swampAfter. A turn counts for longestTurn
+	// at most, since the rest was a pause. One with room takes off relief.
+	swampAfter  = health.Tick
+	longestTurn = 40 * time.Millisecond
+	relief      = swampAfter / 5
+)
+
+// An intake keeps the connections from being read faster than the courier takes their calls.
+//
+// They are many goroutines, and it is one. Left alone they would take nearly all of a busy gateway's time, and no
+// reply would be opened and no deadline met. So the excess waits in the sockets. If that goes on, it is refused.
+type intake struct {
+	post     func(func()) // to the courier's loop
+	places   chan struct{}
+	posted   atomic.Bool
+	refused  atomic.Int64
+	toRefuse atomic.Int64 // until the next turn
+
+	// These are the loop's.
+	emptied time.Time
+	fullFor time.Duration
+}
+
+func newIntake(post func(func())) *intake {
+	return &intake{post: post, places: make(chan struct{}, intakeCalls)}
+}
+
+// enter waits for a place, unless it reports that the call is to be refused. One that is needed never is.
+func (in *intake) enter(needed bool) bool {
+	if !needed && len(in.places) == intakeCalls && in.toRefuse.Add(-1) >= 0 {
+		return false
+	}
+	in.places <- struct{}{}
+	in.remind()
+	return true
+}
+
+// refuse counts a call that is refused for another reason. It may wait too.
+func (in *intake) refuse() {
+	if in.refused.Add(1)%refusalsPerCall == 0 {
+		in.enter(false)
+	}
+}
+
+func (in *intake) remind() {
+	if len(in.places) >= intakeCalls/2 && !in.posted.Swap(true) {
+		in.post(in.empty)
+	}
+}
+
+func (in *intake) empty() {
+	now, taken := time.Now(), len(in.places)
+	if taken == intakeCalls {
+		in.fullFor = min(in.fullFor+min(now.Sub(in.emptied), longestTurn), swampAfter+relief)
+	} else {
+		in.fullFor = max(in.fullFor-relief, 0)
+	}
+	in.emptied = now
+	if in.toRefuse.Store(0); in.fullFor >= swampAfter {
+		in.toRefuse.Store(refusalsPerCall * intakeCalls)
+	}
+	for range taken {
+		<-in.places
+	}
+	in.posted.Store(false)
+	in.remind()
+}
