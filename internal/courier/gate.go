@@ -45,9 +45,6 @@ type line struct {
 	turn  *gate         // at which it has one, if any
 	late  int           // calls that have left it, and are overdue
 	heard time.Duration // when one was last answered
-
-	length int
-	full   bool // see weigh
 }
 
 // silent reports whether enough of the line's calls go unanswered. More would only be worked on when their callers have gone.
@@ -80,7 +77,7 @@ func (c *Courier) aim(d *destination) {
 // offer sends a call that is in no queue, or else puts it in its group's line.
 func (c *Courier) offer(k *call) {
 	l, g := k.line(), k.to.gate
-	g.advance(c.loop.Now())
+	g.advance(c.loop.Now(), len(g.turns) > 0)
 	silent := l.silent(c.loop.Now())
 	if !silent {
 		g.came++
@@ -91,16 +88,9 @@ func (c *Courier) offer(k *call) {
 	}
 	k.queue = &l.queue
 	k.queue.push(k)
-	c.count(k, 1)
+	c.waiting.Add(1)
 	k.timer.Reset(k.began + Deadline - c.loop.Now())
 	c.awaitTurn(l, g)
-}
-
-// count is told of a call that has joined or left its line.
-func (c *Courier) count(k *call, change int) {
-	k.line().length += change
-	c.waiting.Add(int64(change))
-	c.weigh(k)
 }
 
 func (c *Courier) awaitTurn(l *line, g *gate) {
@@ -180,7 +170,7 @@ func (c *Courier) pump(g *gate) {
 		for n := 0; n < batch && l.first != nil; n++ {
 			k := g.next(l, c.loop.Now())
 			l.remove(k)
-			c.count(k, -1)
+			c.waiting.Add(-1)
 			c.pass(k)
 		}
 		c.shed(l, g)
@@ -204,7 +194,7 @@ func (c *Courier) unqueue(k *call) {
 		return
 	}
 	if k.inLine() {
-		c.count(k, -1)
+		c.waiting.Add(-1)
 	} else if !k.counted {
 		k.line().late--
 	}

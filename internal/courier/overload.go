@@ -4,14 +4,12 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// Only an overloaded worker's calls are refused. Its lines are then kept to what one turn takes. See journal/flood.md.
+// Only an overloaded worker's calls are refused.
 const (
-	// staleAfter is how long a call may have waited in such a line, and still stay for another turn.
+	// staleAfter is how long one may have waited, and still stay for its line's next turn.
 	staleAfter = health.Retry
 
 	overloadAfter = health.Tick
@@ -26,7 +24,6 @@ const (
 type trend struct {
 	since         time.Duration // when this period began
 	came, answers int           // in it
-	full          bool          // a line has been, in it
 	recent, usual float64       // answers a second
 
 	growing    time.Duration // for how long more have come than were answered
@@ -35,53 +32,23 @@ type trend struct {
 }
 
 // advance ends a period, if it is time to.
-func (t *trend) advance(now time.Duration) {
+func (t *trend) advance(now time.Duration, backlog bool) {
 	if now < t.since+period {
 		return
 	}
 	rate := float64(t.answers) / (now - t.since).Seconds()
 	t.recent += (rate - t.recent) * float64(period) / float64(overloadAfter)
-	t.overloaded = t.overloaded && t.full && now < t.since+overloadAfter
 	switch {
 	case t.came <= t.answers:
 		t.usual += (rate - t.usual) / usualPeriods
-		t.growing, t.excess = 0, 0
+		t.growing, t.excess, t.overloaded = 0, 0, t.overloaded && backlog
 	case rate <= outageShare*t.usual: // an outage
 		t.growing, t.excess = 0, 0
 	default:
 		t.growing, t.excess = t.growing+period, t.excess+t.came-t.answers
 		t.overloaded = t.overloaded || t.growing > overloadAfter && float64(t.excess) > max(t.recent, t.usual)*overloadAfter.Seconds()/2
 	}
-	t.since, t.came, t.answers, t.full = now, 0, 0, false
-}
-
-type lineName struct {
-	group group.ID
-	verb  mail.Verb
-}
-
-// Full reports whether a group's next write, or read, is best refused unseen. Any goroutine may ask.
-func (c *Courier) Full(g group.ID, verb mail.Verb) bool {
-	if c.waiting.Load() == 0 {
-		return false
-	}
-	_, full := c.full.Load(lineName{g, verb})
-	return full
-}
-
-// weigh is told of a call that has joined or left its line, and finds whether that is full.
-func (c *Courier) weigh(k *call) {
-	l, g, now := k.line(), k.to.gate, c.loop.Now()
-	full := g.overloaded && l.first != nil && (l.length >= batch || now >= l.first.began+standingAfter)
-	g.full, full = g.full || full, full && !l.silent(now)
-	switch name := (lineName{k.Group, k.Verb}); {
-	case full == l.full:
-	case full:
-		c.full.Store(name, nil)
-	default:
-		c.full.Delete(name)
-	}
-	l.full = full
+	t.since, t.came, t.answers = now, 0, 0
 }
 
 // shed refuses the stale calls of a line that has had its turn.
@@ -89,13 +56,4 @@ func (c *Courier) shed(l *line, g *gate) {
 	for g.overloaded && l.first != nil && c.loop.Now() >= l.first.began+staleAfter {
 		c.finish(l.first, state.Outcome{}, ErrBusy)
 	}
-}
-
-// expire ends a call that has been in line until its deadline.
-func (c *Courier) expire(k *call) {
-	err := ErrTimeout
-	if !k.line().silent(c.loop.Now()) && k.to.gate.heard > k.began {
-		err = ErrBusy
-	}
-	c.finish(k, state.Outcome{}, err)
 }

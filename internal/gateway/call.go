@@ -119,18 +119,11 @@ func (c *call) readArguments(query string, body []byte) error {
 	return badRequest(cmp.Or(q.Err, err))
 }
 
-func (c *call) verb() mail.Verb {
-	if c.endpoint.writes() {
-		return mail.Write
-	}
-	return mail.Read
-}
-
 // mailed returns a write or read as the courier carries it.
 func (c *call) mailed() mail.Request {
-	r := mail.Request{Verb: c.verb(), Command: c.command}
-	if r.Verb == mail.Write {
-		r.ID = cmp.Or(r.ID, c.Key)
+	r := mail.Request{Verb: mail.Read, Command: c.command}
+	if c.endpoint.writes() {
+		r.Verb, r.ID = mail.Write, cmp.Or(r.ID, c.Key)
 	}
 	return r
 }

@@ -84,7 +84,7 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	x.to, x.watches = g.known(x.route, x.endpoint.Machine), x.events && (x.endpoint.Entry != nil || x.endpoint.Watched)
 	x.ifNoneMatch = x.tags
 	if x.direct() {
-		if err := g.screen(x.to, x.verb()); err != nil {
+		if err := g.screen(x.to); err != nil {
 			return err
 		}
 	}

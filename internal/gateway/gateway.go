@@ -67,8 +67,6 @@ type Backend struct {
 	Waiting func() int
 	// Post, if set, has a function run in the courier's next turn.
 	Post func(func())
-	// Full, if set, is [courier.Courier.Full].
-	Full func(group.ID, mail.Verb) bool
 }
 
 // A Gateway answers a list of endpoints. It is safe for concurrent use.
@@ -136,7 +134,6 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 		intake:      newIntake(b.Post),
 		began:       time.Now(),
 		slow:        slowLog{pace: rate.NewLimiter(1, 5)},
-		refusals:    refusals{prompt: rate.NewLimiter(promptRate, promptBurst)},
 		endpoints:   compile(endpoints),
 		backend:     b,
 		security:    security,
@@ -213,8 +210,8 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 
 // screen refuses a write or read for which there is no room. In a flood that is most calls, and they are not worth parsing first.
 // It may wait for the courier's next turn.
-func (g *Gateway) screen(r *route, verb mail.Verb) error {
-	if g.calls.full(&r.calls) || g.backend.Full != nil && g.backend.Full(r.ID, verb) {
+func (g *Gateway) screen(r *route) error {
+	if g.calls.full(&r.calls) {
 		g.intake.refuse()
 	} else if g.intake.enter(r.calls.inside.Load() == 0) {
 		return nil

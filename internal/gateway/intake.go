@@ -16,7 +16,7 @@ const (
 	// A gateway is swamped once its intake has been full for swampAfter. A turn counts for longestTurn
 	// at most, since the rest was a pause. One with room takes off relief.
 	swampAfter  = health.Tick
-	longestTurn = 40 * time.Millisecond
+	longestTurn = health.Retry
 	relief      = swampAfter / 5
 )
 

@@ -2,138 +2,176 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/h2"
 )
 
 const (
-	// So many refusals are never held: a second, and in a burst.
-	promptRate, promptBurst = 1000, 4000
+	// promptRefusals is how many of a second's refusals go at once, unless others were held as it began.
+	promptRefusals = 3000
 
 	refusalTick = 10 * time.Millisecond
 	// A tick that is so late shows that the gateway is short of cores.
 	lateTick = 3 * time.Millisecond
-	// mostRefusals is how many go at one tick, at most.
+	// mostRefusals is the highest pace, for a tick.
 	mostRefusals = 4000
 
-	// A call that is refused within holdWithin is held for longestHold at most, and so ends in time.
-	// That leaves three seconds for its wait in the socket.
+	// A call that is refused within holdWithin is held for longestHold at most. That leaves three seconds for its wait in the socket.
 	holdWithin  = time.Second
 	longestHold = 6 * time.Second
 	maxHeld     = 1 << 20
 )
 
-// refusals holds the 429s of writes and reads until the gateway has time for them.
+// refusals holds the 429s of writes and reads until the gateway has time for them. Its times are since the gateway began.
 //
 // A refusal comes back as a retry, on the cores that the answers need. But nobody retries a call that is
 // still open. So their pace halves at each tick that is late, and otherwise grows. See journal/flood.md.
 type refusals struct {
-	prompt *rate.Limiter
+	second, prompt atomic.Int64 // how many that second has had
 
 	mu      sync.Mutex
-	held    []heldRefusal
+	lots    []lot // oldest first
+	held    int
 	pace    int
 	ticking bool
 }
 
-type heldRefusal struct {
-	until time.Duration
-	send  func()
+// A lot is the refusals of about one tick.
+type lot struct {
+	since time.Duration
+	calls []heldCall
 }
 
-func (r *refusals) mustWait(start, now time.Time) bool {
-	return now.Sub(start) < holdWithin && !r.prompt.AllowN(now, 1)
+// A heldCall is a goroutine that waits, or else all that the answer to an HTTP/2 request needs.
+type heldCall struct {
+	wake func()
+
+	stream    h2.Shelved
+	endpoint  *Endpoint
+	start     time.Duration
+	requestID string
 }
 
-// add reports whether the caller is to see to it that tick is called, until that returns false.
-func (r *refusals) add(now time.Duration, send func()) (first bool) {
+func (r *refusals) mustWait(start, now time.Duration) bool {
+	if second := int64(now / time.Second); r.second.Swap(second) != second && r.count() == 0 {
+		r.prompt.Store(0)
+	}
+	return now < start+holdWithin && r.prompt.Add(1) > promptRefusals
+}
+
+// add reports whether the caller is to see to it that tick is called, until that has no more.
+func (r *refusals) add(now time.Duration, c heldCall) (first bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.held = append(r.held, heldRefusal{now + longestHold, send})
+	n := len(r.lots)
+	if n == 0 || now >= r.lots[n-1].since+refusalTick || len(r.lots[n-1].calls) == cap(r.lots[n-1].calls) {
+		r.lots, n = append(r.lots, lot{now, make([]heldCall, 0, 128)}), n+1
+	}
+	r.lots[n-1].calls = append(r.lots[n-1].calls, c)
+	r.held++
 	first, r.ticking = !r.ticking, true
 	return first
 }
 
-// tick sends those whose turn has come, and reports whether any are left.
-func (r *refusals) tick(now, late time.Duration) (more bool) {
+// tick returns those whose turn has come.
+func (r *refusals) tick(now, late time.Duration) (due [][]heldCall, more bool) {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	if late > lateTick {
 		r.pace /= 2
-	} else if len(r.held) > r.pace {
+	} else if r.held > r.pace {
 		r.pace = min(r.pace+r.pace/10+2, mostRefusals)
 	}
-	n := min(max(r.pace, len(r.held)-maxHeld), len(r.held))
-	for n < len(r.held) && r.held[n].until <= now {
-		n++
+	for turns := max(r.pace, r.held-maxHeld); r.held > 0; {
+		l := &r.lots[0]
+		n := len(l.calls)
+		if now < l.since+longestHold {
+			if n = min(n, turns); n <= 0 {
+				break
+			}
+		}
+		due, turns, r.held = append(due, l.calls[:n]), turns-n, r.held-n
+		if l.calls = l.calls[n:]; len(l.calls) == 0 {
+			*l, r.lots = lot{}, r.lots[1:]
+		}
 	}
-	due := r.held[:n]
-	if r.held, more = r.held[n:], n < len(r.held); !more {
-		r.held, r.ticking = nil, false
-	}
-	r.mu.Unlock()
-	for _, refusal := range due {
-		refusal.send()
-	}
-	clear(due)
-	return more
+	r.ticking = r.held > 0
+	return due, r.ticking
 }
 
 func (r *refusals) count() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.held)
+	return r.held
 }
 
-// holds reports whether a call's refusal is one for hold.
-func (g *Gateway) holds(c *call, refusal error) bool {
-	return refusal != nil && c.direct() && problemOf(refusal) == errOverloaded && g.refusals.mustWait(c.start, time.Now())
-}
-
-// hold has send called in the refusal's turn. It must not wait.
-func (g *Gateway) hold(send func()) {
-	if !g.refusals.add(time.Since(g.began), send) {
-		return
+// holds reports whether a call's refusal is one for hold, and what the time is if so.
+func (g *Gateway) holds(c *call, refusal error) (now time.Duration, _ bool) {
+	if refusal == nil || !c.direct() || problemOf(refusal) != errOverloaded {
+		return 0, false
 	}
-	go func() {
-		for more := true; more; {
-			due := time.Since(g.began) + refusalTick
-			time.Sleep(refusalTick)
-			now := time.Since(g.began)
-			more = g.refusals.tick(now, now-due)
+	now = time.Since(g.began)
+	return now, g.refusals.mustWait(c.start.Sub(g.began), now)
+}
+
+func (g *Gateway) hold(now time.Duration, c heldCall) {
+	if g.refusals.add(now, c) {
+		go g.sendRefusals()
+	}
+}
+
+func (g *Gateway) sendRefusals() {
+	var out Reply
+	out.refuse(errOverloaded)
+	for more := true; more; {
+		planned := time.Since(g.began) + refusalTick
+		time.Sleep(refusalTick)
+		now := time.Since(g.began)
+		var due [][]heldCall
+		due, more = g.refusals.tick(now, now-planned)
+		for _, calls := range due {
+			g.refuseHeld(calls, now, &out)
 		}
-	}()
+	}
 }
 
-// awaitTurn is hold for a call that has a goroutine.
-func (g *Gateway) awaitTurn() {
-	turn := make(chan struct{})
-	g.hold(func() { close(turn) })
-	<-turn
+func (g *Gateway) refuseHeld(calls []heldCall, now time.Duration, out *Reply) {
+	var c call
+	for _, held := range calls {
+		if held.wake != nil {
+			held.wake()
+			continue
+		}
+		c.requestID = held.requestID
+		out.receipt.write(&c, now-held.start)
+		g.metrics.count(held.endpoint, out.status, now-held.start)
+		held.stream.Respond(out.status, out.appendHeaders(make([]h2.Field, 0, usualFields)), out.json)
+	}
 }
 
-// refuse ends an exchange with an error. Of one that is held, it keeps only what its answer needs.
+// awaitTurn waits for as long as a refusal is to be held.
+func (g *Gateway) awaitTurn(c *call, refusal error) {
+	if now, holds := g.holds(c, refusal); holds {
+		turn := make(chan struct{})
+		g.hold(now, heldCall{wake: func() { close(turn) }})
+		<-turn
+	}
+}
+
+// refuse ends an exchange with an error, now or in its turn. It never waits.
 func (x *streamed) refuse(refusal error) {
-	if !x.gateway.holds(&x.call, refusal) {
+	g := x.gateway
+	now, holds := g.holds(&x.call, refusal)
+	if !holds {
 		x.finish(func(*Reply) error { return refusal })
 		return
 	}
-	g, start, id, endpoint, to, shelved := x.gateway, x.start, x.requestID, x.endpoint, x.to, x.stream.Shelve()
-	if len(id) > maxRequestID {
-		id = ""
+	held := heldCall{stream: x.stream.Shelve(), endpoint: x.endpoint, start: x.start.Sub(g.began)}
+	if len(x.requestID) <= maxRequestID {
+		held.requestID = x.requestID
 	}
 	spareStreamed.Put(x)
-	g.holdShelved(shelved, start, id, endpoint, to)
-}
-
-func (g *Gateway) holdShelved(s h2.Shelved, start time.Time, id string, endpoint *Endpoint, to *route) {
-	g.hold(func() {
-		x := newStreamed()
-		x.gateway, x.stream, x.method = g, s.Stream(), endpoint.Method
-		x.call = call{start: start, requestID: id, to: to, route: to.Name}
-		x.endpoint = endpoint
-		x.finish(func(*Reply) error { return errOverloaded })
-	})
+	g.hold(now, held)
 }

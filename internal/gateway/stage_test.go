@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -62,7 +63,6 @@ func newStage(seed uint64, routes, workers int) *stage {
 		loop: loop.New(seed), working: map[uint64]bool{}, lateness: func() time.Duration { return 0 },
 	}
 	s.courier = courier.New(s.loop, s)
-	s.backend.Full = s.courier.Full
 	for i := range routes {
 		s.routes = append(s.routes, &route{Group: group.Group{ID: group.ID(i + 1), Shards: []int{0}, Crew: group.Crew(i % workers)}})
 	}
@@ -100,13 +100,13 @@ func (s *stage) call(r *route, done func(err error, took time.Duration)) {
 	c := &call{to: r, start: s.clock()}
 	end := func(err error) {
 		tell := func() { done(err, s.clock().Sub(c.start)) }
-		if err != courier.ErrBusy || !s.Gateway.refusals.mustWait(c.start, s.clock()) {
+		if err != courier.ErrBusy || !s.refusals.mustWait(s.now-s.clock().Sub(c.start), s.now) {
 			tell()
-		} else if s.Gateway.refusals.add(s.now, tell) {
+		} else if s.refusals.add(s.now, heldCall{wake: tell}) {
 			s.tick()
 		}
 	}
-	err := s.screen(r, mail.Write)
+	err := s.screen(r)
 	if err == nil {
 		err = s.enter(c)
 	}
@@ -125,8 +125,12 @@ func (s *stage) call(r *route, done func(err error, took time.Duration)) {
 // tick does what the goroutine of Gateway.hold would.
 func (s *stage) tick() {
 	s.at(s.now+refusalTick, func() {
-		if s.Gateway.refusals.tick(s.now, s.lateness()) {
+		due, more := s.refusals.tick(s.now, s.lateness())
+		if more {
 			s.tick()
+		}
+		for _, held := range slices.Concat(due...) {
+			held.wake()
 		}
 	})
 }

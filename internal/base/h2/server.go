@@ -41,7 +41,7 @@ type serverConn struct {
 	conn
 	server Server
 	credit credit
-	shelf  map[uint32]struct{} // streams that are open, and not in streams
+	shelf  []uint32 // in order: the streams that are open, and not in streams
 
 	// Requests count until they are answered, even if the client has taken them
 	// back. Otherwise it could start any number by resetting each at once.
@@ -69,7 +69,7 @@ func (srv Server) Serve(ctx context.Context, socket net.Conn) {
 
 	// A client that has earned it may take back every request that it has open.
 	c := &serverConn{server: srv, credit: credit{balance: allowance, most: allowance + srv.Streams*(resetCost+frameCost)}}
-	c.reader.stunted, c.shelf = true, map[uint32]struct{}{}
+	c.reader.stunted = true
 	c.init(socket, srv.Limits, c)
 	c.hold = srv.Hold
 	c.start(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(srv.Streams)})
@@ -150,6 +150,10 @@ func (s *Stream) Respond(status int, header []Field, body []byte) {
 	c.mu.Lock()
 	defer c.unlock()
 	c.serving--
+	c.respond(s, status, header, body)
+}
+
+func (c *serverConn) respond(s *Stream, status int, header []Field, body []byte) {
 	if s.served = false; !c.has(s) || c.err != nil {
 		return
 	}

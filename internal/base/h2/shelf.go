@@ -1,5 +1,7 @@
 package h2
 
+import "slices"
+
 // A Shelved request is one whose answer can wait, and needs nothing of it. Only its number is kept.
 // It still takes one of the connection's streams.
 type Shelved struct {
@@ -13,7 +15,8 @@ func (s *Stream) Shelve() Shelved {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.has(s) && !s.cut && s.window == c.streamWindow {
-		c.shelf[id] = struct{}{}
+		i, _ := c.onShelf(id)
+		c.shelf = slices.Insert(c.shelf, i, id)
 		c.remove(s)
 		c.recycle(s)
 	} else {
@@ -22,23 +25,37 @@ func (s *Stream) Shelve() Shelved {
 	return Shelved{c, id}
 }
 
-// Stream returns the request without its headers and body, for Respond.
-func (r Shelved) Stream() *Stream {
+// Respond is [Stream.Respond].
+func (r Shelved) Respond(status int, header []Field, body []byte) {
 	c := r.server
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.unlock()
+	c.serving--
 	c.recall(r.id)
 	if s := c.streams[r.id]; s != nil {
-		return s
+		c.respond(s, status, header, body)
 	}
-	return &Stream{server: c, id: r.id} // the client has taken it back
+}
+
+func (c *serverConn) onShelf(id uint32) (place int, found bool) {
+	switch n := len(c.shelf); {
+	case n == 0 || id > c.shelf[n-1]:
+		return n, false
+	case id == c.shelf[0]:
+		return 0, true
+	}
+	return slices.BinarySearch(c.shelf, id)
 }
 
 func (c *serverConn) recall(id uint32) {
-	if _, shelved := c.shelf[id]; !shelved {
+	i, found := c.onShelf(id)
+	if !found {
 		return
 	}
-	delete(c.shelf, id)
+	copy(c.shelf[1:], c.shelf[:i]) // it is usually the first
+	if c.shelf = c.shelf[1:]; len(c.shelf) == 0 {
+		c.shelf = nil
+	}
 	s := c.add(id)
 	s.server, s.Wanted, s.headed, s.ended, s.served = c, true, true, true, true
 }
