@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// intakeCalls is how many calls are read for one turn of the courier. They take it about 10 ms.
+	// intakeCalls is how many calls are read for one turn of the courier. They take some 20 ms of a core.
 	intakeCalls = 1024
 	// refusalsPerCall is how many refusals take the place of one.
 	refusalsPerCall = 8
@@ -42,8 +42,12 @@ func newIntake(post func(func())) *intake {
 
 // enter waits for a place, unless it reports that the call is to be refused. One that is needed never is.
 func (in *intake) enter(needed bool) bool {
-	if !needed && len(in.places) == intakeCalls && in.toRefuse.Add(-1) >= 0 {
-		return false
+	cost := int64(1)
+	if needed {
+		cost = refusalsPerCall
+	}
+	if len(in.places) == intakeCalls && in.toRefuse.Add(-cost) >= 0 {
+		return needed // without a place, or those behind it would wait too
 	}
 	in.places <- struct{}{}
 	in.remind()
