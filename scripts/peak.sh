@@ -15,6 +15,7 @@ stall) flags="$peak --duration 15s --scenario stall --repeat 3" ;;
 restart-shards | restart-mailboxes | restart-all) flags="$peak --duration 30s --scenario $1 --repeat 3" ;;
 dead-* | hung-* | slow-*) flags="$peak --rate 20000 --machines 15 --duration 55s --phases steady,$1" ;;
 retries) flags="--routes 667 --gateways 6 --rate 10000 --duration 30s --scenario retries --multiple 6" ;;
+flood) flags="--routes 200 --cluster-cores 2 --rate 6000 --past 0 --http 2 --lifetime 10m --random-kills 0 --duration 30s --scenario flood --multiple 3" ;;
 serial) flags="$peak --duration 1m --store-serial" ;;
 together) flags="$peak --duration 1m --store-together" ;;
 undelayed) flags="$peak --duration 1m --store-latency 0,0" ;;
@@ -28,7 +29,7 @@ wake | wake-all | many-routes) flags="$many --sleepers 10000 --sleeper-past 5MB 
 day) flags="--routes 5000 --rate 10000 --past 0 --echoes 0 --follow=false --duration 8s --scenario day" ;; # and again with --idle-after
 reads) flags="--routes 200 --rate 4000 --duration 1m --reads-per-write 20 --gateways 4" ;;
 *)
-	echo "usage: $0 peak|headroom|most|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|{dead,hung,slow}-{leader,seed,front}|retries|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|views|asleep|restart-machine|wake|wake-all|many-routes|day|reads [bench flags]" >&2
+	echo "usage: $0 peak|headroom|most|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|{dead,hung,slow}-{leader,seed,front}|retries|flood|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|views|asleep|restart-machine|wake|wake-all|many-routes|day|reads [bench flags]" >&2
 	exit 2
 	;;
 esac

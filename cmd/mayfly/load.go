@@ -65,8 +65,8 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.Uint64Var(&w.Seed, "seed", 0, "seed of the workload (default: a fresh one)")
 	flags.Float64Var(&w.Zipf, "zipf", 0, "skew of the traffic over the routes; 0 is none (default: 0.8, or 1 on a light day)")
 	flags.IntVar(&w.Details, "details", 0, "give every booking this many `bytes` of random details (default: as the profile has it)")
-	flags.DurationVar(&w.RetryEvery, "retry-every", 0, "customers try again this long after a refusal (default: as the profile says, but 100ms in the scenario retries)")
-	flags.DurationVar(&w.RetryFor, "retry-for", 0, "customers give up when they have been refused for this long (default: never, but 3s in the scenario retries)")
+	flags.DurationVar(&w.RetryEvery, "retry-every", 0, "customers try again this long after a refusal (default: as the profile says, but 100ms in the scenarios retries and flood)")
+	flags.DurationVar(&w.RetryFor, "retry-for", 0, "customers give up when they have been refused for this long (default: never, but 3s in the scenarios retries and flood)")
 	flags.IntVar(&w.GiveUp, "give-up", 0, "customers give up after `N` refusals in a row (default: never, but in an overload 3, or 1 on a light day)")
 	// Followers add the load of long polls, and check the log as it grows. They are off on a light day, so that it
 	// stays comparable with the old figures. Turn them on to time what followers see. They gain no speed. See

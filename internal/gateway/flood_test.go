@@ -78,7 +78,7 @@ func TestASwampedGatewayRefusesWhatItCannotTake(t *testing.T) {
 			c.turn(50 * time.Millisecond)
 		}
 		taken, refused := c.taken.Load(), c.refused.Load()
-		if refused == 0 || refused > 6*refusalsPerCall*intakeCalls || taken < 25*intakeCalls {
+		if refused == 0 || refused > 7*refusalsPerCall*intakeCalls || taken < 25*intakeCalls { // it is swamped at its 19th turn
 			t.Errorf("%d calls were taken, and %d refused", taken, refused)
 		}
 		c.intake.toRefuse.Store(1)
