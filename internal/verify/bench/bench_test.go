@@ -42,6 +42,9 @@ func TestAgainstACluster(t *testing.T) {
 	}
 
 	for i, scenario := range Scenarios {
+		if scenario == Flood { // it would take all the cores; see TestAFloodIsAMultipleOfTheMostThatIsCarried
+			continue
+		}
 		t.Run(scenario, func(t *testing.T) {
 			r, err := Run(t.Context(), target, config(scenario))
 			if slices.Contains(MoveScenarios, scenario) { // see TestTheScenariosThatMoveRecords
