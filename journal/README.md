@@ -50,6 +50,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [following.md](following.md) | the leader holds a long poll; why even a page with entries is confirmed |
 | [watching.md](watching.md) | the leader pushes the log to one stream a gateway; watching a sailing; why the ETag is a hash |
 | [recovery-under-load.md](recovery-under-load.md) | a backlog waits in the gateway, behind a window for each worker |
+| [flood.md](flood.md) | a gateway reads no faster than its courier, and holds its refusals back |
 | [restarts.md](restarts.md) | the timeline of a restart and of a storm, and one bad machine of fifteen |
 | [echoes.md](echoes.md) | late recoveries by cause: repeats wait for the mail, and rivals in an election need no timer |
 | [fairness.md](fairness.md) | exports and one caller's batch wait behind customers |
