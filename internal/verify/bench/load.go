@@ -112,7 +112,7 @@ func newLoad(ctx context.Context, t *Target, w Workload, path string, watchers i
 		name := routeName(i + 1)
 		l.routes = append(l.routes, &route{name: name, number: i + 1, past: past, recorder: h.Route(name),
 			shop: workload.New(workload.Config{Seed: w.Seed + uint64(i), Run: run, Rate: w.Rate * share,
-				Heavy: w.Profile == Heavy, Details: w.Details, OldShare: w.OldShare, RetireAfter: w.RetireAfter, Reserves: w.floods})})
+				Heavy: w.Profile == Heavy, Details: w.Details, OldShare: w.OldShare, RetireAfter: w.RetireAfter, Flooded: w.floods})})
 	}
 	var mine []float64
 	for _, i := range w.Part.routes(shares) {

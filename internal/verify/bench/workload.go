@@ -76,7 +76,7 @@ type Workload struct {
 	// Drain is how long waiting calls are still retried once the load has ended: 30 s by default.
 	Drain time.Duration `json:"drain"`
 
-	floods bool // so the day has no bursts, and the shops have reserves
+	floods bool // so the day has no bursts, and the shops are Flooded
 }
 
 func (w Workload) withDefaults() Workload {

@@ -35,8 +35,9 @@ type Config struct {
 	OldShare float64
 	// RetireAfter is how long after it fills a sailing is retired. Zero is never.
 	RetireAfter time.Duration
-	// Reserves has the shop open sailings ahead of need, for a time when most of its opens are refused.
-	Reserves bool
+	// Flooded has the shop open sailings ahead of need, since most of its opens will be refused. And some new
+	// customers go before the errands, or a route that had lost its popularity would ask for no hold for seconds.
+	Flooded bool
 }
 
 // A Shop is safe for concurrent use.
@@ -115,7 +116,7 @@ func (s *Shop) Stock() (orders []*Order) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n := s.wanted()
-	if s.cfg.Reserves {
+	if s.cfg.Flooded {
 		n += 30 + int(s.cfg.Rate)/4
 	}
 	for range n {
@@ -138,6 +139,9 @@ func (s *Shop) Write(now history.Time) *Order {
 	s.countWrite(now)
 	if len(s.onSale)+s.opening < s.wanted() {
 		return s.open()
+	}
+	if s.cfg.Flooded && s.chance(0.1) {
+		return s.hold(now)
 	}
 	for _, queue := range []*[]errand{&s.payments, &s.refunds, &s.retirements} {
 		if q := *queue; len(q) > 0 && q[0].due <= now {
@@ -261,7 +265,7 @@ func (s *Shop) Heard(o *Order, a history.Answer, name string, now history.Time) 
 	case o.Op == history.Open:
 		switch s.opening--; {
 		case !a.OK() || o.sailing.top <= 0:
-		case s.cfg.Reserves && len(s.onSale) >= s.wanted():
+		case s.cfg.Flooded && len(s.onSale) >= s.wanted():
 			s.reserve = append(s.reserve, o.sailing)
 		default:
 			s.onSale = append(s.onSale, o.sailing)
