@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -58,7 +59,7 @@ func (g *Gateway) readHistory(ctx context.Context, r *route, request mail.Reques
 	turn, cancel := context.WithTimeout(ctx, historyWait)
 	defer cancel()
 	if g.history.asked.Acquire(turn, int64(request.Bytes)) != nil {
-		return state.Outcome{}, errOverloaded
+		return state.Outcome{}, cmp.Or[error](ctx.Err(), errOverloaded)
 	}
 	release := sync.OnceFunc(func() { g.history.asked.Release(int64(request.Bytes)) })
 	defer release()
