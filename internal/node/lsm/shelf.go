@@ -272,7 +272,7 @@ func (s *Shelf) listRange(from, to []byte) {
 // cutsAfter returns keys that part the names after a table's into ranges: ever longer ones of
 // the same maker's, and then those of the other makers before a key, in equal shares. Makers are drawn at random.
 func cutsAfter(last state.TableID, page int, to []byte) (cuts [][]byte) {
-	for pages := uint32(2); pages <= 128; pages *= 4 {
+	for pages := uint32(2); pages <= 512; pages *= 2 {
 		cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker, Serial: last.Serial + pages*uint32(page)}))
 	}
 	cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker + 1}))
