@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,8 +26,8 @@ func lacks(err error) bool { return errors.Is(err, errMissing) || errors.Is(err,
 type span struct {
 	table    state.TableID
 	from, to int
-	each     int           // about how many bytes a piece takes
-	patience time.Duration // with its first source, if not the usual
+	each     int // about how many bytes a piece takes
+	extra    int // how many more sources to ask at once, if there is bandwidth to spare
 }
 
 func (sp span) size() int { return (sp.to - sp.from) * sp.each }
@@ -51,6 +50,8 @@ const (
 	// busyFactor is the same for a worker that has no bandwidth to spare. Such a
 	// worker repeats only the reads that seem to be stuck.
 	busyFactor = 16
+	// eagerPatience is that of a search which asks several sources at once.
+	eagerPatience = 8 * time.Millisecond
 )
 
 // A search looks for a span in several partitions. A table's name means the
@@ -74,7 +75,9 @@ type search struct {
 }
 
 func (s *search) start() {
-	s.patience = cmp.Or(s.span.patience, record.Patience)
+	if s.patience = record.Patience; s.span.extra > 0 {
+		s.patience = eagerPatience
+	}
 	if s.priority == record.Background {
 		s.patience *= backgroundFactor
 	}
@@ -86,6 +89,11 @@ func (s *search) start() {
 		return
 	}
 	s.next()
+	for range min(s.span.extra, len(s.sources)) {
+		if s.access.Scheduler.Spare() {
+			s.next()
+		}
+	}
 }
 
 // hedge gives up waiting for a slow source. Patience doubles: if two are slow, the

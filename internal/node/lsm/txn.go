@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
 )
@@ -103,7 +102,7 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 			return nil
 		}
 		sp := t.absent(tb.span(n, n+count))
-		sp.patience = x.patience(tb, count)
+		sp.extra = x.extra(tb, count)
 		f = t.fetch(sp, x.priority)
 		x.fetched += f.span.size()
 		if !indexOnly {
@@ -114,16 +113,22 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 	return nil
 }
 
-// patience returns how soon a customer's look-up asks a second shard, where calls are cheap. Otherwise it
-// is 0. A call has all its other waits ahead once it has its state, but a quotation overlaps them.
-func (x *Txn) patience(tb *table, count int) time.Duration {
-	switch q := x.tree.job.Queue; {
-	case x.priority != record.Call || count > smallTable || q == nil || !q.Cheap():
+// eager reports whether a look-up may spend store calls to save time: a customer waits, and they are cheap.
+func (x *Txn) eager() bool {
+	q := x.tree.job.Queue
+	return x.priority == record.Call && q != nil && q.Cheap()
+}
+
+// extra returns how many more shards than its own a fetch asks at once. A call has all its
+// other waits ahead once it has its state, but a quotation overlaps them.
+func (x *Txn) extra(tb *table, count int) int {
+	switch {
+	case !x.eager() || count > smallTable:
 		return 0
 	case tb.history:
-		return 8 * time.Millisecond
+		return 1
 	}
-	return 3 * time.Millisecond
+	return 2
 }
 
 // objection returns why the transaction may not start a fetch, or nil if it may.
