@@ -159,9 +159,13 @@ func (x *Txn) Noted(at uint64) []byte {
 
 func (x *Txn) notedIn(v volume, before, at uint64) []byte {
 	tb, key := v.table(), indexKey(at)
+	if x.tree.lookUp(&tb, 0, x.hold) == nil {
+		if note, wrong := x.guess(&tb, x.likelyBlocks(v, before, at), key); !wrong {
+			return note
+		}
+	}
 	index, _ := x.piece(&tb, 0, 1).(*index)
 	if index == nil {
-		x.piece(&tb, x.tree.likelyBlock(v, before, at), 1) // as a rule this saves a round trip
 		x.followIndex(tb, key)
 		return nil
 	}
@@ -178,6 +182,32 @@ func (x *Txn) notedIn(v volume, before, at uint64) []byte {
 		return nil
 	}
 	return block.stored(block.starts[i]).value
+}
+
+// guess looks for a key in some blocks of a table whose index is not here. That is fetched with them,
+// for a wrong guess and for later calls, but nobody waits for it yet.
+func (x *Txn) guess(tb *table, likely span, key []byte) (value []byte, wrong bool) {
+	t, here := x.tree, 0
+	for n := likely.from; n < likely.to; n++ {
+		if b, _ := t.lookUp(tb, n, x.hold).(*block); b != nil {
+			if i, found := b.find(key); found {
+				x.blocks = append(x.blocks, tb.span(n, n+1))
+				return b.stored(b.starts[i]).value, false
+			}
+			here++
+		}
+	}
+	if here == likely.to-likely.from {
+		return nil, true
+	}
+	for n := likely.from; n < likely.to; n++ {
+		x.piece(tb, n, likely.to-n)
+	}
+	if x.refusal == nil && !t.expected(pieceID{tb.id, 0}) {
+		t.fetch(tb.span(0, 1), x.priority)
+	}
+	x.followIndex(*tb, key)
+	return nil, false
 }
 
 // followIndex has the block that holds a key fetched as soon as the table's index is
@@ -209,10 +239,16 @@ func (t *Tree) unflushedNote(index uint64) []byte {
 	return nil
 }
 
-// likelyBlock returns the piece of v that would hold an index if all its notes were of one size.
-func (t *Tree) likelyBlock(v volume, before, index uint64) int {
+// likelyBlocks returns the piece of v that would hold an index if all its notes were of one size. They seldom
+// are, so if there is bandwidth to spare it adds the nearer of its neighbours.
+func (x *Txn) likelyBlocks(v volume, before, index uint64) span {
+	t, tb := x.tree, v.table()
 	each := float64(v.kilobytes<<10) / float64(v.last-before)
 	block := float64(t.limits.ofHistory().block) + each/2 // a block ends after the note that fills it
-	n := int(float64(index-before-1) * each / block)
-	return min(1+n, int(v.id.Pieces)-1)
+	place, doubt := float64(index-before-1)*each/block, 0.0
+	if x.eager() && t.job.Scheduler.Spare() {
+		doubt = 0.5
+	}
+	piece := func(place float64) int { return min(1+int(max(place, 0)), int(v.id.Pieces)-1) }
+	return tb.span(piece(place-doubt), piece(place+doubt)+1)
 }

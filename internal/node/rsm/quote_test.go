@@ -225,3 +225,20 @@ func TestAReadKeepsItsOutcomeWhileItsQuotationIsFetched(t *testing.T) {
 		t.Errorf("the read at %d is answered %+v", first.Index, o)
 	}
 }
+
+// A cold leader guesses a note's block from its index, which is far out when short notes follow long ones.
+func TestAQuotationIsFoundThoughItsBlockIsGuessedWrongly(t *testing.T) {
+	t.Parallel()
+	n := running(t, script{})
+	quotes := map[string][]quoting{"long": n.keepAndQuote("long", 12, 3000), "short": n.keepAndQuote("short", 400, 10)}
+	n.cache = 1
+	for _, scope := range []string{"long", "short"} {
+		for _, q := range quotes[scope][:12] {
+			n.restart()
+			n.lead()
+			if o := n.do(scope, q.id, q.body); o.Index != q.first.Index || string(o.Answer) != string(q.first.Answer) {
+				t.Fatalf("the retry of %s in %s is answered %+v", q.id, scope, o)
+			}
+		}
+	}
+}
