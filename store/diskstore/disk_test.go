@@ -271,6 +271,8 @@ func (h handle) sync() error {
 	return err
 }
 
+func (handle) readCached([]byte, int64) (int, error) { return 0, errUncached }
+
 func (handle) Close() error        { return nil }
 func (handle) uncache(_, _ int64)  {}
 func (handle) prefetch(_, _ int64) {}

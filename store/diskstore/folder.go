@@ -39,6 +39,8 @@ type file interface {
 	size() (int64, error)
 	// sync makes the file's bytes and its size durable.
 	sync() error
+	// readCached is ReadAt, but fails at once if the system would have to ask the disk.
+	readCached(p []byte, offset int64) (int, error)
 	// uncache and prefetch are hints to the system's cache. A size of 0 means to the end.
 	uncache(offset, size int64)
 	prefetch(offset, size int64)
@@ -215,6 +217,7 @@ func (f *osFolder) emptied() bool {
 
 var (
 	errReplaced = errors.New("another folder has taken the store's place")
+	errUncached = errors.New("the bytes are not in the system's cache")
 	errEmptied  = errors.New("the store's files have been deleted")
 )
 

@@ -19,6 +19,13 @@ func (f osFile) syncData() error {
 	}
 }
 
+func (f osFile) readCached(p []byte, offset int64) (int, error) {
+	if n, _ := unix.Preadv2(int(f.Fd()), [][]byte{p}, offset, unix.RWF_NOWAIT); n < len(p) {
+		return 0, errUncached
+	}
+	return len(p), nil
+}
+
 func (f osFile) allocate(size int64) error { return unix.Fallocate(int(f.Fd()), 0, 0, size) }
 
 func (f osFile) uncache(offset, size int64) {

@@ -6,6 +6,8 @@ func (f osFile) syncData() error   { return f.Sync() }
 func (osFile) uncache(_, _ int64)  {}
 func (osFile) prefetch(_, _ int64) {}
 
+func (osFile) readCached([]byte, int64) (int, error) { return 0, errUncached }
+
 func (f osFile) allocate(size int64) error {
 	_, err := f.WriteAt(make([]byte, size), 0)
 	return err

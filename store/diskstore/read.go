@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/ferrybook/mayfly/store"
@@ -22,6 +23,11 @@ func (s *Store) StartRead(q store.Query, done func(store.Page, error)) {
 	}
 	if err := s.enter(); err != nil {
 		done(store.Page{}, err)
+		return
+	}
+	if page, ok := s.readFromCache(q); ok {
+		s.working.Done()
+		done(page, nil)
 		return
 	}
 	go func() {
@@ -55,6 +61,31 @@ func (s *Store) readFromMemory(q store.Query) (_ store.Page, ok bool) {
 		return store.Page{}, false
 	}
 	return page, true
+}
+
+// A read of up to so many items and bytes costs less than waking a thread for it.
+const quickItems, quickBytes = 24, 128 << 10
+
+// readFromCache answers a short query if the system has all of its values in memory, and they are good.
+// Anything else is left to scan, which starts afresh.
+func (s *Store) readFromCache(q store.Query) (_ store.Page, ok bool) {
+	if q.Last || q.AsksForLoss() {
+		return store.Page{}, false
+	}
+	l := s.lookUpTo(q, quickItems)
+	defer s.release(l.locations)
+	if l.page.More || bytesAt(l.locations) > quickBytes || s.readValuesBy(file.readCached, l.page.Items, l.locations) != nil {
+		return store.Page{}, false
+	}
+	s.noteLosses(l.partition, l.page.Items, l.locations)
+	return l.page, true
+}
+
+func bytesAt(locations []location) (size int) {
+	for _, at := range locations {
+		size += int(at.size)
+	}
+	return size
 }
 
 // A lookup is a page without its values, and where those lie. They are held until it is finished.
@@ -91,7 +122,10 @@ func (s *Store) scan(q store.Query) (store.Page, error) {
 }
 
 // lookUp is the moment at which a read takes effect.
-func (s *Store) lookUp(q store.Query) (l lookup) {
+func (s *Store) lookUp(q store.Query) lookup { return s.lookUpTo(q, math.MaxInt) }
+
+// lookUpTo ends the page after so many items.
+func (s *Store) lookUpTo(q store.Query, items int) (l lookup) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.find(q.Partition)
@@ -125,7 +159,7 @@ func (s *Store) lookUp(q store.Query) (l lookup) {
 		if len(q.To) > 0 && bytes.Compare(key, q.To) >= 0 {
 			break
 		}
-		if size >= q.Limit() {
+		if size >= q.Limit() || len(l.page.Items) == items {
 			l.page.More = true
 			break
 		}
@@ -155,18 +189,20 @@ func (s *Store) finish(l lookup) (store.Page, error) {
 // readValues gives items the values at their locations, and checks them. Those that lie end to
 // end take one read. The caller sees to it that they are not overwritten or removed meanwhile.
 func (s *Store) readValues(items []store.Item, locations []location) error {
-	size := 0
+	return s.readValuesBy(file.ReadAt, items, locations)
+}
+
+func (s *Store) readValuesBy(read func(file, []byte, int64) (int, error), items []store.Item, locations []location) error {
 	files := make([]file, len(locations))
 	s.mu.Lock()
 	for i, at := range locations {
 		if at.size > 0 {
-			size += int(at.size)
 			files[i] = s.space.segments[at.file].file
 		}
 	}
 	s.mu.Unlock()
 
-	buffer := make([]byte, size)
+	buffer := make([]byte, bytesAt(locations))
 	unchecked := 0 // bytes at the start of buffer that have been read
 	for i, at := range locations {
 		if at.size == 0 {
@@ -174,7 +210,7 @@ func (s *Store) readValues(items []store.Item, locations []location) error {
 		}
 		if unchecked == 0 {
 			unchecked = adjoining(locations[i:])
-			_, err := files[i].ReadAt(buffer[:unchecked], int64(at.offset))
+			_, err := read(files[i], buffer[:unchecked], int64(at.offset))
 			if err == io.EOF {
 				return damagef("%v is too short", at.file)
 			}
