@@ -38,6 +38,8 @@ type crew struct {
 	leads     [group.MaxNodes + 1]int // groups, as each worker last reported
 	leader    map[group.ID]group.Node // likewise
 	courier   *courier.Courier
+	start     func(group.Node, store.Incarnation)
+	lives     [group.MaxNodes + 1]*loop.Loop
 
 	writeCalls int
 	readCalls  int
@@ -59,22 +61,27 @@ func newCrewWith(tb testing.TB, groups int, riders bool, cfg worker.Config) *cre
 	if err != nil {
 		tb.Fatal(err)
 	}
-	var assignments []invocation.Assignment
 	p := provision.Provisioner{Loop: c.loop, Shards: c}
 	for n := range group.Number(groups) {
 		g := group.Group{ID: group.ID(n + 1), Name: fmt.Sprint("route-", n+1), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Crew: 1, Machine: ledger.Name, Version: 1}
 		c.groups = append(c.groups, g)
-		assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: 10})
 		p.Inspect(g, func(inv provision.Inventory) { p.Create(inv, func(error) {}) })
 	}
 	c.pass(5 * time.Second)
-	for _, n := range c.groups[0].Nodes() {
-		slot := c.groups[0].Slot(n)
+	c.start = func(n group.Node, bid store.Incarnation) {
+		slot, life := c.groups[0].Slot(n), c.loop.Child()
+		var assignments []invocation.Assignment
+		for _, g := range c.groups {
+			assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: bid})
+		}
 		w := worker.Start(worker.Config{
 			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Riders: riders}, Life: 1000 * time.Hour,
-			Loop: c.loop, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program, Cache: cfg.Cache, Clock: cfg.Clock,
+			Loop: life, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program, Cache: cfg.Cache, Clock: cfg.Clock,
 		})
-		c.listeners[slot.Address().Name] = w.Deliver
+		c.listeners[slot.Address().Name], c.lives[n] = w.Deliver, life
+	}
+	for _, n := range c.groups[0].Nodes() {
+		c.start(n, 10)
 	}
 	c.courier = courier.New(c.loop, c)
 	c.listeners[c.courier.Address().Name] = c.courier.Deliver

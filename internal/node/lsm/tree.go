@@ -139,9 +139,7 @@ func Open(cfg TreeConfig, root state.Root) *Tree {
 		t.planWarming()
 		cfg.Opened(m.Progress)
 		cfg.Wake() // first, so that the fetches of waiting calls go first
-		if t.warm(); t.Warm() && !t.job.Loop.Closed() {
-			cfg.Wake()
-		}
+		t.resumeWarming()
 	})
 	return t
 }

@@ -2,7 +2,10 @@ package lsm
 
 import (
 	"slices"
+	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 )
 
@@ -13,6 +16,9 @@ const (
 	warmHistory = 128 << 10
 	warmReads   = 8
 
+	// While the worker has no bandwidth to spare, it looks again after about warmPause, and reads once in warmPatience.
+	warmPause    = 20 * time.Millisecond
+	warmPatience = health.Doubt
 	// indexShare is about how many times larger than its index a table of short rows is.
 	indexShare = 20
 )
@@ -23,6 +29,9 @@ type warming struct {
 	cold    []warmRead // that it has yet to ask for
 	reading int        // how many it waits for
 	room    int        // bytes of blocks that it may still plan to read
+
+	pause    *loop.Timer
+	lastRead time.Duration
 }
 
 // A warmRead is a span of a table.
@@ -36,6 +45,7 @@ func (t *Tree) Warm() bool { return t.Ready() && len(t.cold) == 0 && t.reading =
 
 // planWarming lists the newest tables' indexes, and the end of the history.
 func (t *Tree) planWarming() {
+	t.pause, t.lastRead = t.job.Loop.NewTimer(t.resumeWarming), t.job.Loop.Now()
 	t.room = min(warmBlocks/t.limits.scale, t.cache.limit/4)
 	indexes := min(warmIndexes/t.limits.scale, t.cache.limit/4)
 	for _, r := range slices.Backward(t.manifest.runs) {
@@ -63,12 +73,25 @@ func (t *Tree) planWarming() {
 	}
 }
 
+// warm leaves no read in the worker's queue. A worker may become the leader of dozens of groups at
+// once, and their calls and replays would wait behind all that any of them might come to need.
 func (t *Tree) warm() {
-	for len(t.cold) > 0 && t.reading < warmReads {
+	for l := t.job.Loop; len(t.cold) > 0 && t.reading < warmReads; t.lastRead = l.Now() {
+		if !t.job.Scheduler.Spare() && l.Now() < t.lastRead+warmPatience {
+			t.pause.Within(l.Jitter(warmPause))
+			return
+		}
 		r := t.cold[0]
 		t.cold = t.cold[1:]
 		t.reading++
 		t.warmSpan(r, r.span)
+	}
+}
+
+// resumeWarming is warm where no fetch has ended, so that nobody would be told if it is done.
+func (t *Tree) resumeWarming() {
+	if t.warm(); t.Warm() && !t.job.Loop.Closed() {
+		t.cfg.Wake()
 	}
 }
 

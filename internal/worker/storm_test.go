@@ -1,0 +1,94 @@
+package worker_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/worker"
+)
+
+// kill ends some workers, and tells the rest as a keeper would.
+func (c *crew) kill(dead ...group.Node) {
+	g := c.groups[0]
+	for _, n := range dead {
+		c.lives[n].Close()
+		for _, other := range g.Nodes() {
+			c.Send(g.Slot(other).Address(), mail.Encode(&mail.Gone{Node: n}))
+		}
+	}
+}
+
+func TestSurvivorsLeaveElectionsToNewWorkers(t *testing.T) {
+	c := newCrew(t, 500)
+	c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
+	c.trade(t, 13_000)
+	c.kill(1, 2, 3)
+	c.pass(200 * time.Millisecond)
+	for n := range group.Node(3) {
+		c.start(1+n, 11)
+	}
+	c.pass(2 * health.Tick)
+	kept, taken := c.leads[4]+c.leads[5], c.leads[1]+c.leads[2]+c.leads[3]
+	if kept+taken != 500 || kept > 250 {
+		t.Errorf("the workers lead %v groups, of which the survivors had 200", c.leads[1:])
+	}
+	t.Log(c.leads)
+}
+
+// BenchmarkColdLeaders kills a worker that leads a hundred of the peak's routes, with some minutes of state each.
+// It times their new holds of the next second, in simulated time. See journal/slow-writes.md.
+func BenchmarkColdLeaders(b *testing.B) {
+	const perSailing, past = 230, 5000
+	var waits []time.Duration
+	for b.Loop() {
+		c := newCrewWith(b, 500, true, worker.Config{Clock: 1})
+		c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
+		c.pass(2 * health.Tick)
+		routes, made := c.ledBy(1), 0
+		book := func() {
+			nth, began := made/len(routes), c.loop.Now()
+			command := ledger.Command{Op: ledger.Hold, Count: 2, Customer: "customer", TTL: 500}
+			for range 8 {
+				command.Details += fmt.Sprintf("%016x", c.rand.Uint64())
+			}
+			if nth%perSailing == 0 {
+				command = ledger.Command{Op: ledger.Open, Capacity: 2 * perSailing}
+			}
+			r := mail.Request{Verb: mail.Write, Command: state.Command{Scope: fmt.Sprint("sailing-", nth/perSailing), ID: fmt.Sprintf("%032x", made), Body: command.Encode()}}
+			c.courier.Do(routes[made%len(routes)], r, func(_ state.Outcome, err error) {
+				if waits = append(waits, c.loop.Now()-began); err != nil {
+					b.Fatal(err)
+				}
+			})
+			made++
+		}
+		for made < past*len(routes) {
+			for range 10 {
+				book()
+			}
+			c.pass(time.Millisecond)
+		}
+		c.pass(2 * health.Tick)
+		waits = nil
+		c.kill(1)
+		for range 1000 {
+			book()
+			book()
+			c.pass(time.Millisecond)
+		}
+		c.pass(2 * health.Tick)
+	}
+	slices.Sort(waits)
+	for _, limit := range []time.Duration{35 * time.Millisecond, 100 * time.Millisecond} {
+		quick, _ := slices.BinarySearch(waits, limit+1)
+		b.ReportMetric(float64(len(waits)-quick), fmt.Sprint("over-", limit))
+	}
+	b.ReportMetric(float64(slices.Max(waits).Milliseconds()), "max-ms")
+}
