@@ -53,7 +53,7 @@ func newCrewOn(tb testing.TB, groups int, riders bool) *crew {
 	return newCrewWith(tb, groups, riders, worker.Config{})
 }
 
-// newCrewWith gives the workers the Cache and the Clock of a configuration.
+// newCrewWith gives the workers the Cache, the Clock and the Bandwidth of a configuration.
 func newCrewWith(tb testing.TB, groups int, riders bool, cfg worker.Config) *crew {
 	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
 	c.leader = map[group.ID]group.Node{}
@@ -75,7 +75,7 @@ func newCrewWith(tb testing.TB, groups int, riders bool, cfg worker.Config) *cre
 			assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: bid})
 		}
 		w := worker.Start(worker.Config{
-			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Riders: riders}, Life: 1000 * time.Hour,
+			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Riders: riders, Bandwidth: cfg.Bandwidth}, Life: 1000 * time.Hour,
 			Loop: life, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program, Cache: cfg.Cache, Clock: cfg.Clock,
 		})
 		c.listeners[slot.Address().Name], c.lives[n] = w.Deliver, life

@@ -8,7 +8,9 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/worker"
@@ -37,21 +39,18 @@ func TestSurvivorsLeaveElectionsToNewWorkers(t *testing.T) {
 	c.pass(2 * health.Tick)
 	kept, taken := c.leads[4]+c.leads[5], c.leads[1]+c.leads[2]+c.leads[3]
 	if kept+taken != 500 || kept > 250 {
-		t.Errorf("the workers lead %v groups, of which the survivors had 200", c.leads[1:])
+		t.Errorf("the workers lead %v groups, and the last two had about 200", c.leads[1:])
 	}
-	t.Log(c.leads)
 }
 
-// BenchmarkColdLeaders kills a worker that leads a hundred of the peak's routes, with some minutes of state each.
-// It times their new holds of the next second, in simulated time. See journal/slow-writes.md.
+// BenchmarkColdLeaders kills one worker of a crew, whose routes, load and bandwidth are a tenth of the peak's after ten minutes.
+// It times the new holds of the next second, in simulated time. See journal/slow-writes.md.
 func BenchmarkColdLeaders(b *testing.B) {
 	const perSailing, past = 230, 5000
 	var waits []time.Duration
 	for b.Loop() {
-		c := newCrewWith(b, 500, true, worker.Config{Clock: 1})
-		c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
-		c.pass(2 * health.Tick)
-		routes, made := c.ledBy(1), 0
+		c := newCrewWith(b, 50, true, worker.Config{Clock: 1, Orders: invocation.Orders{Bandwidth: record.DefaultBandwidth / 10}})
+		routes, made, timed := c.groups, 0, false
 		book := func() {
 			nth, began := made/len(routes), c.loop.Now()
 			command := ledger.Command{Op: ledger.Hold, Count: 2, Customer: "customer", TTL: 500}
@@ -63,23 +62,22 @@ func BenchmarkColdLeaders(b *testing.B) {
 			}
 			r := mail.Request{Verb: mail.Write, Command: state.Command{Scope: fmt.Sprint("sailing-", nth/perSailing), ID: fmt.Sprintf("%032x", made), Body: command.Encode()}}
 			c.courier.Do(routes[made%len(routes)], r, func(_ state.Outcome, err error) {
-				if waits = append(waits, c.loop.Now()-began); err != nil {
+				if err != nil {
 					b.Fatal(err)
+				} else if timed {
+					waits = append(waits, c.loop.Now()-began)
 				}
 			})
 			made++
 		}
 		for made < past*len(routes) {
-			for range 10 {
-				book()
-			}
+			book()
 			c.pass(time.Millisecond)
 		}
 		c.pass(2 * health.Tick)
-		waits = nil
+		timed = true
 		c.kill(1)
 		for range 1000 {
-			book()
 			book()
 			c.pass(time.Millisecond)
 		}
