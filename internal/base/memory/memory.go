@@ -12,7 +12,7 @@ func Append[T any](list *[]T, room []T, v T) {
 	if len(old) == 0 {
 		old = room[:0]
 	}
-	if *list = append(old, v); len(old) == cap(old) && &old[0] == &room[0] {
+	if *list = append(old, v); len(old) == cap(old) && &old[len(old)-1] == &room[len(room)-1] {
 		clear(room) // so that it keeps nothing alive
 	}
 }

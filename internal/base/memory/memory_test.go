@@ -21,6 +21,11 @@ func TestAListOutgrowsItsRoomAndComesBack(t *testing.T) {
 	if Append(&list, room[:], 6); !slices.Equal(list, []int{6}) || room[0] != 6 {
 		t.Errorf("the list is %v, and its room holds %v", list, room)
 	}
+	Append(&list, room[:], 7)
+	list = list[1:]
+	if Append(&list, room[:], 8); !slices.Equal(list, []int{7, 8}) || room != [2]int{} {
+		t.Errorf("the list is %v, and its room holds %v", list, room)
+	}
 }
 
 func TestAStringIsWholeWhetherOrNotItFits(t *testing.T) {

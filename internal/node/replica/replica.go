@@ -310,7 +310,9 @@ func (r *Replica) NeedsSnapshot(n group.Node) bool { return r.progress[n].next <
 
 // Forget is [wal.Log.Forget] for a log that Raft may yet have to be told of.
 func (r *Replica) Forget(logIndex uint64) {
-	if logIndex >= r.cfg.Log.First() { // the library looks at an entry when it learns that it is committed, too
+	// The library looks at an entry when it learns that it is committed, too.
+	//guard:library-is-told-of-commit-before-entry-is-forgotten logIndex > r.told
+	if logIndex >= r.cfg.Log.First() {
 		r.use(false, func() {})
 	}
 	r.cfg.Log.Forget(logIndex)

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -42,5 +43,25 @@ func TestEarlyAppendsAreLetInWithinBounds(t *testing.T) {
 	}
 	if grown := log.Tail() - before; grown >= margin {
 		t.Errorf("one append let in %d bytes", grown)
+	}
+}
+
+// The library looks at an entry when it learns that it is committed.
+func TestEntriesAreForgottenAfterACommitThatWentRoundTheLibrary(t *testing.T) {
+	w := newTwin(group.Group{Shards: make([]int, 1)}, 1, false)
+	w.turn((*twin).Campaign)
+	w.turn((*twin).land)
+	w.turn(func(w *twin) { w.Propose([]byte("entry")) })
+	w.turn(func(w *twin) { w.use(false, func() {}) })
+	for len(w.writing) > 0 {
+		w.turn((*twin).land)
+	}
+	w.turn(func(w *twin) {
+		w.cfg.Log.SetRoot(state.Root{LogIndex: w.Commit, Term: w.Term})
+		w.Forget(w.Commit)
+		w.use(false, func() {})
+	})
+	if first := w.cfg.Log.First(); first != 3 {
+		t.Errorf("the log begins at %d", first)
 	}
 }

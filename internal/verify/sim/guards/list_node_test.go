@@ -37,6 +37,11 @@ var nodeGuards = []guard{
 		symptom: `parts from the library`,
 	},
 	{
+		name:    "library-is-told-of-commit-before-entry-is-forgotten",
+		test:    test{"internal/node/replica", "TestEntriesAreForgottenAfterACommitThatWentRoundTheLibrary"},
+		symptom: `unavailable due to compaction`,
+	},
+	{
 		name:    "steady-append-is-of-present-term",
 		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
 		symptom: `parts from the library`,
