@@ -103,6 +103,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.IntVar(&f.layout.Machines, "machines", 0, "start `N` machines on loopback addresses, with their data in "+inMemory+" unless --data is given (default: a lone one)")
 	flags.IntVar(&f.layout.Shards, "shard-machines", 0, "how many of them have a shard (default: a fifth, and at least 5)")
 	flags.IntVar(&f.layout.Fronts, "front-machines", 0, "how many have a gateway and a mailbox server; the rest have a launcher (default: a tenth, and at least 3)")
+	flags.IntVar(&f.layout.Zones, "zones", 0, "deal those machines to `N` zones (default: none)")
 	flags.IntVar(&f.procs, "machine-procs", 2, "GOMAXPROCS of those machines' programs")
 
 	upCommand().Flags().VisitAll(func(up *pflag.Flag) {
@@ -210,7 +211,7 @@ func (f *loadFlags) with(cmd *cobra.Command, run loadRun) error {
 	if f.layout.Machines != 0 {
 		parent = inMemory
 	} else if f.layout != (spawn.Layout{}) || cmd.Flags().Changed("machine-procs") {
-		return errors.New("--shard-machines, --front-machines and --machine-procs go with --machines")
+		return errors.New("--shard-machines, --front-machines, --zones and --machine-procs go with --machines")
 	}
 	dir, err := os.MkdirTemp(parent, "mayfly-"+cmd.Name()+"-")
 	if err != nil {

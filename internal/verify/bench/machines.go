@@ -56,6 +56,8 @@ var lastingFaults = []MachineFault{
 	{Name: "dead-front", About: "a machine in front is dead", Start: harm(lastFront, kill)},
 	{Name: "hung-front", About: "it is stopped whole", Start: harm(lastFront, freeze)},
 	{Name: "slow-front", About: "it is stopped whole for 60 ms in every 80", Start: harm(lastFront, stutter)},
+	{Name: "dead-zone", About: "every machine of one zone is dead", Start: harmZone(kill)},
+	{Name: "hung-zone", About: "they are stopped whole, so to the rest they seem cut off", Start: harmZone(freeze)},
 }
 
 func lastFront(f *spawn.Fleet, _ int) []*spawn.Cluster { return f.Ups[f.FirstLauncher()-1:][:1] }
