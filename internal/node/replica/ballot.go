@@ -99,8 +99,8 @@ func (r *Replica) confirm(b ballot) {
 				r.win(confirmed)
 			}
 		}
-		wal.Peek(r.cfg.Record, n, check)
-		wal.Peek(r.cfg.Record, n, check) // the faster of two, since writes are waiting
+		wal.PeekHardState(r.cfg.Record, n, check)
+		wal.PeekHardState(r.cfg.Record, n, check) // the faster of two, since writes are waiting
 	}
 }
 
