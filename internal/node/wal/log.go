@@ -171,7 +171,7 @@ func (l *Log) Reaches(root state.Root) bool {
 }
 
 // Follow is Reset to another record's log, but under this one's own snapshot, so that none need be
-// copied. It reports whether it could.
+// copied, and only the entries that differ are stored. It reports whether it could.
 //
 // The two logs must share the entry at which the later of their snapshots ends. Then they share
 // all before it, and the result is the other's log, entry for entry. Across eras, terms are not trusted to show that.
@@ -195,8 +195,23 @@ func (l *Log) Follow(other Record) bool {
 	if entries = append(entries, rest...); weigh(entries...) > MaxTail/2 {
 		return false // it would soon need the other's snapshot anyway
 	}
-	l.Reset(own, entries)
+	differs := l.firstDifference(entries)
+	l.replace(own, entries)
+	//guard:followed-log-is-stored-from-its-first-difference (differs) => (max(differs, l.head.Last))
+	l.changed(differs)
 	return true
+}
+
+// firstDifference returns the first log index at which some entries after the root are not this log's.
+func (l *Log) firstDifference(entries []Entry) uint64 {
+	at := l.head.Root.LogIndex + 1
+	for _, e := range entries {
+		if at > l.head.Last || e.Term != l.Term(at) || !bytes.Equal(e.Data, l.Entry(at).Data) {
+			break
+		}
+		at++
+	}
+	return at
 }
 
 // Rewrite stores the record afresh, in values that need no earlier one. It does nothing while
