@@ -92,7 +92,7 @@ func (n *Node) claimed(c store.Claim) {
 
 func (n *Node) load(again bool) {
 	a := n.access
-	wal.Load(a, a.Self, func(r wal.Record, err error) {
+	n.had.Reload(a, func(r wal.Record, err error) {
 		//guard:claim-before-read insert $2
 		switch damaged := errors.Is(err, codec.ErrDamaged); {
 		case errors.Is(err, codec.ErrVersion):
