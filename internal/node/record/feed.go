@@ -7,8 +7,8 @@ import (
 
 // A Source is a log, as a Queue sees it. Its writes may land in any order, and any number of times.
 type Source interface {
-	// Next returns the write to make now, if there is one.
-	Next() (w Write, ok bool)
+	// Next returns the write to make now, if it has one that there is room for.
+	Next(Room) (w Write, ok bool)
 	// Needs reports whether a write is still waited for. Once it is not, it never is again.
 	Needs(Ticket) bool
 	// HasRoom reports whether the source has few enough writes under way for one more.
@@ -36,6 +36,7 @@ type Feed struct {
 	source Source
 	queue  *Queue
 	ready  bool
+	held   bool
 }
 
 // Feed returns the feed of a source that writes under a's claim.

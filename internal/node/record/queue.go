@@ -61,7 +61,9 @@ type Queue struct {
 	chunks  memory.Chunks // see Feed.Chunks
 	ahead   memory.Pipeline
 
+	budget     budget
 	ready      []*Feed
+	held       []*Feed  // that were ready when the link was full, oldest first
 	fresh      []*frame // not yet sent
 	unanswered []*frame // that may be worth a copy, oldest first
 	spare      []*frame // empty, with the memory of some whose calls have all ended
@@ -107,6 +109,7 @@ type call struct {
 // NewQueue returns an empty queue.
 func NewQueue(cfg QueueConfig) *Queue {
 	q := &Queue{cfg: cfg, sent: -longestGap}
+	q.budget.join(cfg.Scheduler)
 	q.timer = cfg.Loop.NewTimer(q.arm)
 	send := q.send
 	q.flush = func() { cfg.Loop.Defer(send) } // other work that was deferred may change a log too
@@ -135,6 +138,7 @@ func (q *Queue) arm() {
 // add puts a write in a frame that has yet to be sent.
 func (q *Queue) add(kind frameKind, w store.Write, size int, p part) *frame {
 	size += partOverhead
+	q.budget.sent(size)
 	i := slices.IndexFunc(q.fresh, func(f *frame) bool {
 		return q.cfg.Multi != nil && f.kind == kind && kind != large && f.size+size <= maxCall && len(f.parts) < store.MaxParts
 	})
@@ -188,6 +192,7 @@ func (q *Queue) send() {
 		q.timer.Reset(wait)
 		return
 	}
+	q.budget.advance(now)
 	q.collect()
 	for _, f := range q.fresh {
 		q.board(f, true)
@@ -202,7 +207,7 @@ func (q *Queue) send() {
 			f.patience = q.cfg.Latency.HedgeAfter(patience)
 			f.due, q.unanswered = now+f.patience, append(q.unanswered, f)
 		}
-		if f.urgent && f.size < maxCopyBytes { // the faster of two cuts the store's tail out of an election
+		if f.urgent && f.size < maxCopyBytes && q.budget.room() == Ample { // the faster of two cuts the store's tail out of an election
 			q.calls = append(q.calls, call{[]*frame{f}, f.size})
 			q.chargeCopy(f, true)
 		}
@@ -219,28 +224,43 @@ func (q *Queue) send() {
 	q.awaitRepeats(now)
 }
 
-// collect takes a write from each log that has one.
+// collect takes a write from each log that has one, as far as there is room. The rest take turns.
 func (q *Queue) collect() {
 	q.shared = min(len(q.ready), store.MaxParts)
+	served := 0
+	for ; served < len(q.held) && q.budget.room() != Full; served++ {
+		q.held[served].held = false
+		q.take(q.held[served], Scarce)
+	}
+	q.held = slices.Delete(q.held, 0, served)
 	for _, feed := range q.ready {
-		a := feed.access
-		if feed.ready = false; a.Loop.Closed() {
-			continue
+		room := q.budget.room()
+		if feed.ready = false; room == Full && !feed.held {
+			feed.held, q.held = true, append(q.held, feed)
 		}
-		w, ok := feed.source.Next()
-		if !ok {
-			continue
-		}
-		kind, size := logs, w.Size()
-		if size > MaxPart {
-			kind = large
-		}
-		a.charge(size)
-		f := q.add(kind, store.Write{Claim: a.Claim, Batch: w.Batch}, size, part{feed: feed, ticket: w.Ticket, memory: a.Memory})
-		f.urgent = f.urgent || w.Urgent
+		q.take(feed, room)
 	}
 	clear(q.ready)
 	q.ready = q.ready[:0]
+}
+
+// take puts a log's next write in a frame.
+func (q *Queue) take(feed *Feed, room Room) {
+	a := feed.access
+	if a.Loop.Closed() {
+		return
+	}
+	w, ok := feed.source.Next(room)
+	if !ok {
+		return
+	}
+	kind, size := logs, w.Size()
+	if size > MaxPart {
+		kind = large
+	}
+	a.charge(size)
+	f := q.add(kind, store.Write{Claim: a.Claim, Batch: w.Batch}, size, part{feed: feed, ticket: w.Ticket, memory: a.Memory})
+	f.urgent = f.urgent || w.Urgent
 }
 
 // board finds a frame a place in one of this turn's calls, or else, if it may, makes it a call.
@@ -272,7 +292,7 @@ func (q *Queue) addCopies(now time.Duration) {
 			q.unanswered[i] = nil
 			continue
 		}
-		room = room && f.out < maxCopies && f.out*f.size < maxCopyBytes
+		room = room && f.out < maxCopies && f.out*f.size < maxCopyBytes && q.budget.room() == Ample
 		if room && (overdue || mayRide) {
 			boarded, called := q.board(f, overdue && mayCall)
 			if mayCall = mayCall && !called; !boarded {
@@ -300,6 +320,7 @@ func (f *frame) needed() (needed, room bool) {
 
 // chargeCopy counts a copy against the bandwidth. One that is no rider counts as its nodes' own write.
 func (q *Queue) chargeCopy(f *frame, own bool) {
+	q.budget.sent(f.size)
 	if !own {
 		q.cfg.Scheduler.Charge(f.size)
 		return
@@ -309,9 +330,12 @@ func (q *Queue) chargeCopy(f *frame, own bool) {
 	}
 }
 
-// awaitRepeats sets the timer for the first frame that will be overdue.
+// awaitRepeats sets the timer for the first frame that will be overdue, or for another look at the logs that are held.
 func (q *Queue) awaitRepeats(now time.Duration) {
 	q.timer.Stop()
+	if len(q.held) > 0 {
+		q.timer.Reset(firstRepeat)
+	}
 	for _, f := range q.unanswered {
 		if !f.answered {
 			q.timer.Within(max(f.due-now, time.Millisecond))
@@ -341,6 +365,7 @@ func (q *Queue) ended(frames []*frame, verdicts []store.Verdicts) {
 	for i, f := range frames {
 		f.out--
 		judged := verdicts[i].Any(Judged)
+		q.budget.ended(f.size, judged)
 		if judged {
 			q.debt.Pay()
 		}
@@ -357,8 +382,8 @@ func (q *Queue) ended(frames []*frame, verdicts []store.Verdicts) {
 			q.recycle(f)
 		}
 	}
-	if len(q.ready) > 0 || len(q.fresh) > 0 {
-		q.arm() // the gap may have shrunk
+	if len(q.ready) > 0 || len(q.fresh) > 0 || len(q.held) > 0 {
+		q.arm() // the gap may have shrunk, and there is more room
 	} else {
 		q.awaitRepeats(q.cfg.Loop.Now())
 	}

@@ -59,7 +59,7 @@ func (c *counter) log(name string) *scribe {
 	return s
 }
 
-func (s *scribe) Next() (Write, bool) {
+func (s *scribe) Next(Room) (Write, bool) {
 	s.sequence++
 	return Write{store.Batch{Puts: []store.Item{{Value: make([]byte, s.size)}}}, Ticket{Sequence: s.sequence}, s.urgent}, true
 }

@@ -100,10 +100,21 @@ func (a *Access) stands(err error) bool {
 func (a *Access) Write(b store.Batch, done func()) {
 	a.TryWrite(b, func(err error) {
 		if err != nil {
-			a.Loop.After(a.Loop.Jitter(health.Retry), func() { a.Write(b, done) })
+			a.retry(b, health.Retry, func() { a.Write(b, done) })
 			return
 		}
 		done()
+	})
+}
+
+// retry has a write that has failed made again after a pause. A large one also waits until the shard answers an empty one.
+func (a *Access) retry(b store.Batch, pause time.Duration, again func()) {
+	a.Loop.After(a.Loop.Jitter(pause), func() {
+		if b.Size() > MaxPart {
+			a.Write(store.Batch{}, again)
+		} else {
+			again()
+		}
 	})
 }
 
@@ -121,7 +132,7 @@ func (a *Access) WriteYielding(b store.Batch, done func()) { a.writeYielding(b, 
 
 func (a *Access) writeYielding(b store.Batch, pause time.Duration, done func()) {
 	again := func(pause time.Duration) {
-		a.Loop.After(a.Loop.Jitter(pause), func() { a.writeYielding(b, pause, done) })
+		a.retry(b, pause, func() { a.writeYielding(b, pause, done) })
 	}
 	began := a.Loop.Now()
 	a.TryWrite(b, func(err error) {

@@ -62,6 +62,7 @@ type Scheduler struct {
 	busyUntil time.Duration // when all that has been asked for will have moved, at the rate
 	logsUntil time.Duration // likewise for the logs' frames, at their share of it
 	reading   int           // bytes of scheduled reads that are on their way
+	budgets   budgets
 	queues    [priorities]queue
 	ahead     int // by how many bytes calls have been served more than background work
 }

@@ -213,15 +213,16 @@ type source struct{ *writer }
 
 func (w source) HasRoom() bool { return w.calls < maxCalls && w.bytes < maxBytes }
 
-func (w source) Next() (next record.Write, ok bool) {
+func (w source) Next(room record.Room) (next record.Write, ok bool) {
 	if w.resting.Active() {
 		return next, false
 	}
-	if w.dirty && w.HasRoom() {
+	fits := w.HasRoom() && (room == record.Ample || w.urgent || room == record.Scarce && w.calls == 0)
+	if w.dirty && fits {
 		w.issue()
 	}
 	switch {
-	case w.unsent && w.HasRoom():
+	case w.unsent && fits:
 		if next.Batch = w.newest; len(w.parts) > 0 {
 			next.Batch = w.parts[0]
 		}
