@@ -71,7 +71,9 @@ func (k *Keeper) checkVotes(w *worker) {
 	}
 	// A candidate asks again within health.Stall, unless the mail is late, which the allowance is for.
 	election := health.Stall + health.Calls(health.LoadCalls+health.ElectionCalls, w.slot.crew.voteLatency())
-	if !w.apart && now >= w.standing+election+k.allowance() {
+	if w.onlyLate() {
+		w.apart = false
+	} else if !w.apart && now >= w.standing+election+k.allowance() {
 		w.apart = true
 		k.opt.Logger.Warn("a worker gets no votes from a majority that could give them", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host)
 		k.hostOf(w).blame(workerSlow, now)
