@@ -1,22 +1,18 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug A400. The bookings take a sixth of the link, but the logs write their backlog many times over.
 func TestACrewComesBackFromAnOutageOnABusyLink(t *testing.T) {
-	var err error
 	if longest := silenceAfterAnOutage(t, 1e6); longest > recovery {
-		err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
+		t.Errorf("a route was silent for %v", longest.Round(ms))
 	}
-	knownissue.Expect(t, "A400", "a route was silent", err)
 }
 
 func TestACrewComesBackFromAnOutageOnALinkWithRoom(t *testing.T) {

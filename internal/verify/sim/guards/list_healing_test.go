@@ -118,6 +118,11 @@ var healingGuards = []guard{
 		symptom: `only 0 reads have passed`,
 	},
 	{
+		name:    "worker-is-not-moved-while-its-bare-majority-serves",
+		test:    test{"internal/keeper", "TestAWorkerWhoseElectionsAreOnlyLateIsNotMoved"},
+		symptom: `a worker was moved`,
+	},
+	{
 		name:    "move-gives-way-to-a-rebuild",
 		test:    test{"internal/keeper/steward", "TestAMoveThatLacksWitnessesGivesWayToARebuild"},
 		symptom: `neither dead record is rebuilt`,
