@@ -23,6 +23,8 @@ const (
 	mostOwed = health.Call
 	// What stays unanswered is written off at this share of the rate, since it may be lost, or the store may be slow.
 	writeOff = 0.25
+	// heldPoll is how often those that wait look whether that has made room.
+	heldPoll = health.Call / 4
 )
 
 // A budget bounds the bytes that a queue has handed to its link. A call cannot be taken back, and a late
@@ -34,11 +36,11 @@ type budget struct {
 	link     *Scheduler // if nil, there is always ample room
 	underWay float64
 	owed     float64 // what has been sent, and neither answered nor written off
-	others   float64 // what the worker's other queues owed, as this turn's calls began
+	others   float64 // what the worker's other budgets owed, as this turn's calls began
 	sharers  float64 // how many of those owed anything, and this one
 }
 
-// budgets are those of one worker's queues. Most workers have one, or a few once records have moved.
+// budgets are one worker's. It has one for the logs and one for the tables of each shard that it writes to.
 type budgets struct {
 	all []*budget
 	at  time.Duration
@@ -80,7 +82,7 @@ func (b *budget) advance(now time.Duration) {
 	}
 }
 
-// room goes by what the whole worker owes. But each queue may have an even share, whatever a dead shard owes another.
+// room goes by what the whole worker owes. But each budget may have an even share, whatever a dead shard owes another.
 func (b *budget) room() Room {
 	if b.link == nil {
 		return Ample

@@ -62,6 +62,7 @@ type Queue struct {
 	ahead   memory.Pipeline
 
 	budget     budget
+	tables     tableLine
 	ready      []*Feed
 	held       []*Feed  // that were ready when the link was full, oldest first
 	fresh      []*frame // not yet sent
@@ -110,6 +111,7 @@ type call struct {
 func NewQueue(cfg QueueConfig) *Queue {
 	q := &Queue{cfg: cfg, sent: -longestGap}
 	q.budget.join(cfg.Scheduler)
+	q.tables.open(cfg)
 	q.timer = cfg.Loop.NewTimer(q.arm)
 	send := q.send
 	q.flush = func() { cfg.Loop.Defer(send) } // other work that was deferred may change a log too
@@ -334,7 +336,7 @@ func (q *Queue) chargeCopy(f *frame, own bool) {
 func (q *Queue) awaitRepeats(now time.Duration) {
 	q.timer.Stop()
 	if len(q.held) > 0 {
-		q.timer.Reset(firstRepeat)
+		q.timer.Reset(heldPoll)
 	}
 	for _, f := range q.unanswered {
 		if !f.answered {

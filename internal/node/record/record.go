@@ -65,8 +65,21 @@ func (a *Access) TryWrite(b store.Batch, done func(error)) {
 	if a.Loop.Closed() {
 		return
 	}
-	a.charge(b.Size())
+	if size := b.Size(); size > MaxPart && a.Queue != nil {
+		a.Queue.tables.add(tableWrite{a.Loop, size, func() { a.write(b, &a.Queue.tables, done) }})
+		return
+	}
+	a.write(b, nil, done)
+}
+
+// write is TryWrite for a batch that has left a line, or needs none.
+func (a *Access) write(b store.Batch, line *tableLine, done func(error)) {
+	size := b.Size()
+	a.charge(size)
 	a.Shards.Write(a.Group.Shard(a.Self), a.Claim, b, func(err error) {
+		if line != nil {
+			line.ended(size, err)
+		}
 		if a.stands(err) {
 			done(err)
 		}

@@ -48,8 +48,8 @@ const (
 //
 // The network has no priorities. If a worker asks for more than it can carry, log
 // writes queue with everything else, and the group stops. So the excess waits here,
-// where it can be put in order. Only reads of tables wait. Every other call goes at
-// once, and its bytes delay those reads. Recovery goes first, and calls and background
+// where it can be put in order. Only reads of tables wait here, and
+// every other call's bytes delay them. Writes are bounded by a [budget]. Recovery goes first, and calls and background
 // work then take equal shares, so that neither starves the other. Of the background
 // work, what a group needs for its quorum goes first.
 //
