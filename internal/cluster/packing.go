@@ -20,7 +20,7 @@ const (
 	// workersPerLauncher is for several machines, of which none knows the others' cores.
 	workersPerLauncher = 2
 	// routesPerCrew is as many as a crew carries on a busy day, while one of its workers is being replaced.
-	// With more, its links have too little room for the backlog of an outage. See journal/a400-a-backlog-fills-the-link.md.
+	// With more, its links have less room for the backlog of an outage. See journal/a400-a-backlog-fills-the-link.md.
 	routesPerCrew = 500
 
 	// A function has a share of a core, and a megabyte for each node.

@@ -1,17 +1,22 @@
 package wal
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/store"
 )
 
+// readBackAfter is about how long the values of a recalled log go unread.
+const readBackAfter = 10 * health.Tick
+
 // Reload is [Load] for a node's own record, under a new claim by the worker that has the mark. As a rule the
 // stored log is then a part of the one in memory. It reads only the newest value and the keys of the rest.
 //
-// The result is what the disk has, and never more. Damage to an older value is found as damage to a table is:
-// by the store's scrub, or by whoever next reads it. The log is then written again from memory.
+// The result is what the disk has, and never more. The older values are read back once the rush is over.
 func (m Mark) Reload(a *record.Access, done func(Record, error)) {
 	if m.log == nil || m.log.tail < longTail {
 		Load(a, a.Self, done)
@@ -62,9 +67,28 @@ func (m Mark) recall(partition string, keys []store.Item, p store.Page) (r Recor
 	if slices.ContainsFunc(m.values, func(v kept) bool { return v.last > head.Root.LogIndex && !listed[v.id] }) {
 		return r, false
 	}
-	r.View = View{head, p.Boot, p.Incarnation}
+	r.View, r.recalled = View{head, p.Boot, p.Incarnation}, true
 	r.Entries = slices.Clone(had.entries[head.Root.LogIndex-had.start : head.Last-had.start])
 	return r, true
+}
+
+// readBack has the values up to a log index read later, unless a snapshot has replaced them by then.
+// If they are damaged, the log is written again from memory.
+func (l *Log) readBack(last uint64) {
+	a := l.access
+	a.Loop.After(a.Loop.Jitter(readBackAfter), func() {
+		if l.confirmed.head.Root.LogIndex >= last || l.head.Lost() {
+			return
+		}
+		Load(a, a.Self, func(_ Record, err error) {
+			if errors.Is(err, codec.ErrDamaged) {
+				//guard:recalled-log-is-written-again-if-it-is-damaged skip
+				l.Rewrite()
+			} else if err != nil {
+				l.readBack(last)
+			}
+		})
+	})
 }
 
 // sharesEpoch reports whether two heads are of one record, which has been through no rejoin or loss between them.

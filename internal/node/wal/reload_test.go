@@ -59,12 +59,26 @@ func TestReloadGivesWhatLoadDoes(t *testing.T) {
 	}
 }
 
-func TestAReloadedLogKeepsItsValuesUntilASnapshotCoversThem(t *testing.T) {
-	r := longRig(t, 7, "")
+func (r *rig) reload() {
 	access := *r.access
 	access.Shards, access.Claim.Incarnation = &counted{disk: r.disk}, 2
 	r.Mark(Mark{}).Reload(&access, func(rec Record, _ error) { r.Log = Open(&access, rec, func() {}) })
+}
 
+func TestDamageThatAReloadPassesOverIsMendedSoon(t *testing.T) {
+	r := longRig(t, 7, "")
+	r.disk.list()[50].Value[60] ^= 1
+	r.reload()
+	r.loop.Turn(r.loop.Now()+2*readBackAfter, 0)
+	r.stores(func() {})
+	if got, err := Assemble(partition, r.disk.list()); err != nil || len(got.Entries) != 100 {
+		t.Fatalf("the record does not read back: %v", err)
+	}
+}
+
+func TestAReloadedLogKeepsItsValuesUntilASnapshotCoversThem(t *testing.T) {
+	r := longRig(t, 7, "")
+	r.reload()
 	r.stores(func() { r.SetRoot(state.Root{LogIndex: 50, Term: 1}) })
 	if got, err := Assemble(partition, r.disk.list()); err != nil || fmt.Sprint(got.Head, got.Entries) != r.state() {
 		t.Fatalf("the record does not read back: %v", err)

@@ -54,6 +54,11 @@ var walGuards = []guard{
 		symptom: `forked: it has stored another log`,
 	},
 	{
+		name:    "recalled-log-is-written-again-if-it-is-damaged",
+		test:    test{"internal/node/wal", "TestDamageThatAReloadPassesOverIsMendedSoon"},
+		symptom: `the record does not read back`,
+	},
+	{
 		name:    "lost-log-completes-no-other",
 		test:    test{"internal/node/wal", "TestLoadAheadGivesWhatLoadDoes"},
 		symptom: `lost: it gives another log`,
