@@ -14,6 +14,7 @@ func (s *Stream) Shelve() Shelved {
 	c, id := s.server, s.id
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.credit.earned = true // as an answer would, or the connection would be read in crumbs
 	if c.has(s) && !s.cut && s.window == c.streamWindow {
 		i, _ := c.onShelf(id)
 		c.shelf = slices.Insert(c.shelf, i, id)

@@ -30,6 +30,9 @@ func TestAShelvedRequestIsStillAnOpenStream(t *testing.T) {
 		for len(shelved) > 0 {
 			all = append(all, <-shelved)
 		}
+		if all[0].server.reader.stunted {
+			t.Error("the connection is read as if it had been of no use")
+		}
 		for i := range all {
 			all[i*7%len(all)].Respond(429, nil, []byte("later"))
 		}
