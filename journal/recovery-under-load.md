@@ -1,5 +1,7 @@
 # A backlog waits in the gateway
 
+[The rules for refusing](flood.md) have since changed.
+
 ## The problem
 
 When 30% of the workers were killed at the peak and cores were short, routes stopped for up to 10 s, and waits never became normal.
