@@ -146,6 +146,9 @@ func (k *Keeper) heardNeeds(a *mail.Alive) {
 		p := k.shards[l.Shard]
 		reaches = reaches || p.wellFor(now) >= health.Doubt && l.Silent >= health.StallAfter(p.Typical())
 	}
+	if a.Asking && len(a.Launchers) > 0 {
+		k.probeShards() // this one may soon have to move its workers, as for a keeper that is deaf
+	}
 	for _, name := range a.Launchers {
 		s := k.fleet.byName[name]
 		if s == nil {

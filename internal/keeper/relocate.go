@@ -36,6 +36,7 @@ func (k *Keeper) checkLinks(w *worker) {
 		k.hostOf(w).blame(linkDead, k.loop.Now())
 	case len(w.Links) > 0:
 		k.hostOf(w).doubt(k.loop.Now())
+		k.tryLaunchers() // if this keeper could not move the worker, another must begin to watch the shard now
 	case w == w.slot.holder && w.runs >= w.slot.size:
 		w.slot.moves = moveBackoff{}
 	}

@@ -46,6 +46,21 @@ func TestADeadLinkIsSoonFoundAfterATakeover(t *testing.T) {
 	}
 }
 
+// Bug L43. The same, but the keeper has lost the launchers. It found that out only when it tried to move the worker.
+func TestADeadLinkIsSoonFoundByAKeeperThatCovers(t *testing.T) {
+	for seed := range uint64(20) {
+		s := withThreeKeepers(t, seed, 5, 1)
+		s.runFor(recovery+s.upto(recovery), nil)
+		only := s.r.members[0]
+		s.unlink(only, only)
+		s.launchCuts = append(s.launchCuts, &cut{s.keeper().host.place, ^places(0)})
+		s.call(hold, recovery)
+		if f := s.finish().Failure; f != nil {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
+	}
+}
+
 // Bug L43. The link dies first, so the next keeper must watch the shard for the whole three seconds. They
 // may end just after one of the worker's regular reports.
 func TestADeadLinkIsBlamedAsSoonAsItsShardHasBeenWatched(t *testing.T) {

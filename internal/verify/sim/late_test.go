@@ -226,7 +226,9 @@ func TestACrewIsMovedInTimeAcrossARestartOfAShard(t *testing.T) {
 // The leader's machine is cut off in a burst of calls. Its successor replays them from tiny tables, in whole pages.
 func TestAReplayIsQuickOnASlowStoreWithWholePages(t *testing.T) {
 	t.Parallel()
-	err := oneRoute.play(t, func(s *service) {
+	many := oneRoute
+	many.seeds = 40 // under half are late
+	err := many.play(t, func(s *service) {
 		s.plan.scale, s.plan.details = 16384, 1024
 		s.replaceWorkers()
 		s.sendCalls(100, 30*ms)
