@@ -20,6 +20,7 @@ type Echo struct {
 	self mailbox.Address
 	// origin is added to the times in the letters, so that those of another process at the address do not count.
 	origin time.Duration
+	pause  time.Duration // the longest between two, while none comes back
 
 	sent   time.Duration // when the latest left
 	newest time.Duration // when the latest left that has come back
@@ -29,8 +30,8 @@ type Echo struct {
 }
 
 // NewEcho returns an Echo. Its owner gives Receive the pulses that are from no node.
-func NewEcho(out *Outbox, origin time.Duration) *Echo {
-	e := &Echo{out: out, origin: origin, sent: -health.Stall}
+func NewEcho(out *Outbox, origin, pause time.Duration) *Echo {
+	e := &Echo{out: out, origin: origin, pause: pause, sent: -health.Stall}
 	e.again = out.loop.NewTimer(e.send)
 	return e
 }
@@ -57,7 +58,7 @@ func (e *Echo) Delay() time.Duration {
 func (e *Echo) send() {
 	e.sent = e.out.loop.Now()
 	e.debt.Ask(e.sent)
-	e.again.Reset(min(max(2*e.Delay(), health.Retry), health.Stall))
+	e.again.Reset(min(max(2*e.Delay(), health.Retry), e.pause))
 	e.out.Send(e.self, &Pulse{Sent: e.sent + e.origin})
 }
 

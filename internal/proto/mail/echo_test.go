@@ -19,7 +19,7 @@ type canyon struct {
 
 func newCanyon(delay time.Duration) *canyon {
 	c := &canyon{loop: loop.New(1), delay: delay}
-	c.Echo = NewEcho(NewOutbox(c.loop, c), time.Hour)
+	c.Echo = NewEcho(NewOutbox(c.loop, c), time.Hour, health.Stall)
 	return c
 }
 
