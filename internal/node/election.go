@@ -236,8 +236,6 @@ func (e *election) hello(from group.Node, reborn bool) {
 		e.leaderLost()
 	case e.m.replica.Canvass(from):
 		e.vote(e.m.cfg.Self) // the newcomer's vote takes as long as the others' did
-	case e.leaderless() && !e.backing() && reborn && e.busierThan(from):
-		e.invite(from)
 	case e.leaderless() && !e.backing():
 		e.campaign.Within(e.campaignDelay()) // the newcomer may complete a quorum
 	}

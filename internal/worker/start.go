@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -19,9 +18,7 @@ const (
 	// loadAtOnce nodes may always be reading, so a link that is faster than it is said to be is used.
 	loadAtOnce = 48
 	loadShare  = 0.8 // of the bandwidth
-	// Once every group has a majority, the link and the shards are left to their elections for so long.
-	loadRest = health.Doubt
-	loadPoll = 4 * time.Millisecond
+	loadPoll   = 4 * time.Millisecond
 )
 
 func (w *Worker) start(n *hostedNode) {
@@ -39,11 +36,7 @@ func (w *Worker) startAll() {
 		next := slices.DeleteFunc(slices.Clone(w.nodes), func(n *hostedNode) bool { return n.started })
 		if room < len(next) {
 			slices.SortStableFunc(next, func(a, b *hostedNode) int { return a.need.place() - b.need.place() })
-			if next = next[:room]; !w.rested && w.hasMajority(next[0].need) {
-				w.rested, w.startingSince = true, w.startingSince+loadRest
-				w.starter.Reset(loadRest)
-				return
-			}
+			next = next[:room]
 		}
 		for _, n := range next {
 			w.start(n)
@@ -77,12 +70,6 @@ func (n *need) hear(m *mail.Peer) {
 	case mail.SignalAdvanceTerm:
 		n.awaited = true
 	}
-}
-
-// hasMajority reports whether enough of the crew's new workers have reached a group.
-func (w *Worker) hasMajority(n need) bool {
-	fresh := 1 + bits.OnesCount8(w.greeted)
-	return n.joined != 0 && bits.OnesCount8(n.joined) >= fresh-crewSize(w.cfg.Assignments)/2
 }
 
 // place is lowest for the nodes to start first.

@@ -27,22 +27,6 @@ func (c *crew) kill(dead ...group.Node) {
 	}
 }
 
-func TestSurvivorsLeaveElectionsToNewWorkers(t *testing.T) {
-	c := newCrew(t, 500)
-	c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
-	c.trade(t, 13_000)
-	c.kill(1, 2, 3)
-	c.pass(200 * time.Millisecond)
-	for n := range group.Node(3) {
-		c.start(1+n, 11)
-	}
-	c.pass(2 * health.Tick)
-	kept, taken := c.leads[4]+c.leads[5], c.leads[1]+c.leads[2]+c.leads[3]
-	if kept+taken != 500 || kept > 250 {
-		t.Errorf("the workers lead %v groups, and the last two had about 200", c.leads[1:])
-	}
-}
-
 // BenchmarkColdLeaders kills one worker of a crew, whose routes, load and bandwidth are a tenth of the peak's after ten minutes.
 // It times the new holds of the next second, in simulated time. See journal/slow-writes.md.
 func BenchmarkColdLeaders(b *testing.B) {

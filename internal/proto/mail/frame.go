@@ -67,7 +67,6 @@ const (
 	SignalAskTime            // from a leader, for its whole worker: what time is it?
 	SignalTime               // Wall says
 	SignalPlacement          // yours is not this one
-	SignalStand              // to a newcomer: there is no leader, and your worker has more time for an election
 )
 
 func (s Signal) carriesPlacement() bool { return s == SignalAdvanceTerm || s == SignalPlacement }
