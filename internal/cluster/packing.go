@@ -22,6 +22,8 @@ const (
 	// routesPerCrew is as many as a crew carries on a busy day, while one of its workers is being replaced.
 	// With more, its links have less room for the backlog of an outage. See journal/a400-a-backlog-fills-the-link.md.
 	routesPerCrew = 500
+	// On a lone machine, the workers of a crew too many would take turns with the others on their cores. See journal/cold-nodes.md.
+	routesPerCrewOfOneMachine = 667
 
 	// A function has a share of a core, and a megabyte for each node.
 	routesPerCrewOfFunctions = 100
@@ -57,7 +59,7 @@ func (s *Settings) autoPacking(machines, launchers, shards int) catalog.Packing 
 	case len(s.Functions) > 0:
 		p = catalog.Packing{Most: routesPerCrewOfFunctions, Crews: crewsOfFunctions}
 	case machines == 1:
-		p.Crews = cores() / coresPerWorker / replicas
+		p = catalog.Packing{Most: routesPerCrewOfOneMachine, Crews: cores() / coresPerWorker / replicas}
 	}
 	p.Crews = max(p.Crews, (shards+replicas-1)/replicas)
 	if most := s.clusterWorkers(); most > 0 {
