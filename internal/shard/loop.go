@@ -13,6 +13,9 @@ import (
 // clearPoll is how often an answer that waits to be cleared under the lease is looked at.
 const clearPoll = 500 * time.Microsecond
 
+// restFor is how long a loop must have nothing to do, for it to give up its processor.
+const restFor = 20 * time.Millisecond
+
 // A loop is the one goroutine that reads, times and answers all of a shard's
 // calls. While there is traffic it runs once a tick and sleeps deaf in between,
 // so a call wakes nobody: waking threads costs several times more than the work
@@ -56,7 +59,11 @@ func (l *loop) run(ctx context.Context, door *door) error {
 	}()
 	scratch := make([]byte, quantum)
 	for timeout := time.Duration(0); ctx.Err() == nil; {
-		ready, err := p.wait(timeout)
+		wait := p.wait
+		if timeout >= restFor {
+			wait = p.rest
+		}
+		ready, err := wait(timeout)
 		if err != nil {
 			return err
 		}

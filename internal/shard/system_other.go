@@ -35,3 +35,5 @@ func (p *poller) wait(timeout time.Duration) (ready []int, err error) {
 	}
 	return ready, err
 }
+
+func (p *poller) rest(timeout time.Duration) (ready []int, err error) { return p.wait(timeout) }
