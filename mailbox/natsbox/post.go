@@ -46,7 +46,7 @@ type Post struct {
 	// A hub is a post that listens on every lane. It is connected to every server, and times them.
 	hub        bool
 	everywhere []*listener
-	nextRound  time.Duration // of pings
+	rota       rota
 	usual      usualDelay
 
 	waiting tray

@@ -116,12 +116,9 @@ func roundGap(servers int) time.Duration { return max(roundEvery, time.Duration(
 // that, so an idle hub has no timer. The moment is random, because a letter is often sent
 // just when a server that stutters has woken.
 func (p *Post) planRound(now time.Duration) {
-	if now < p.nextRound || len(p.servers) == 1 {
-		return
+	if p.rota.sent(len(p.servers), now) {
+		time.AfterFunc(rand.N(roundGap(len(p.servers))), p.pingAll)
 	}
-	every := roundGap(len(p.servers))
-	p.nextRound = now + every
-	time.AfterFunc(rand.N(every), p.pingAll)
 }
 
 func (p *Post) pingAll() {
@@ -171,6 +168,7 @@ func (p *Post) ping(s *server, like time.Duration) {
 			s.pingLine.doubt()
 		}
 		s.timed(longest, like, p.now())
+		p.rota.timed(longest, p.now())
 	})
 }
 
