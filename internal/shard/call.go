@@ -31,6 +31,7 @@ type progress struct {
 	answer   wire.Answer
 	held     int           // bytes of the budget
 	due      time.Duration // when to answer
+	arrived  time.Duration
 	started  time.Duration
 	ticket   ticket
 	finished bool
@@ -60,7 +61,8 @@ func (l *loop) admit(from *conn, n int) (c *call) {
 func (l *loop) arrive(c *call) {
 	c.ticket = l.lease.admit(&c.request, &c.conn.clock) // so that it is cleared while it waits for the store
 	var effect time.Duration
-	effect, c.due = l.delays.draw(&c.request, l.now())
+	c.arrived = l.now()
+	effect, c.due = l.delays.draw(&c.request, c.arrived)
 	l.agenda.add(effect, c)
 }
 

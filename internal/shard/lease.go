@@ -28,6 +28,7 @@ type Lease struct {
 	Turnstile
 	Critical Turnstile
 	lookout  atomic.Pointer[func() time.Duration]
+	leisure  atomic.Int64
 
 	attachments func() uint64 // of the store's standbys; nil if it can have none
 	covered     atomic.Uint64

@@ -22,8 +22,9 @@ const restFor = 20 * time.Millisecond
 // does (journal/store.md). Ticks make a delay a little longer, never shorter.
 type loop struct {
 	*Server
-	now  func() time.Duration
-	tick time.Duration
+	now     func() time.Duration
+	tick    time.Duration // a tenth of the leisure, if that is more
+	leisure leisure
 
 	conns    map[int]*conn // by file descriptor
 	unsent   []*conn       // those with answers to write
@@ -75,6 +76,8 @@ func (l *loop) run(ctx context.Context, door *door) error {
 				l.welcome(door, p)
 			}
 		}
+		leisure := l.leisure.at(woke)
+		l.lease.SetLeisure(leisure)
 		timeout = min(l.lease.tend(), time.Second)
 		l.advance()
 
@@ -84,7 +87,7 @@ func (l *loop) run(ctx context.Context, door *door) error {
 		}
 		if len(ready) > 0 || l.inStore > 0 || len(l.unsent) > 0 || timeout < time.Millisecond {
 			timeout = 0
-			rawio.Nap(woke+l.tick-l.now(), true)
+			rawio.Nap(woke+max(l.tick, leisure/10)-l.now(), true)
 		}
 	}
 	return nil
@@ -144,6 +147,7 @@ func (l *loop) collect() {
 	defer l.mu.Unlock()
 	for _, c := range l.finished {
 		l.agenda.add(c.due, c)
+		l.leisure.took(c.due-c.arrived, c.parts())
 	}
 	l.inStore -= len(l.finished)
 	l.finished = l.finished[:0]

@@ -16,6 +16,8 @@ const (
 	// meanwhile share the next. So a shard asks under 4,000 questions a second.
 	lookEvery = 4 * time.Millisecond
 	lookEach  = 250 * time.Microsecond
+	// A quiet shard looks less often if its store is slow. Each look is to be over lookMargin before its first call is.
+	lookMargin = time.Millisecond
 	// circleEach is lookEach when a large cluster's whole circle is asked, which must cost no more than glances do.
 	circleEach = 1500 * time.Microsecond
 	// lookPatience is how long a look waits for a machine, and slowPatience for one that has been slow.
@@ -109,7 +111,7 @@ func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 			again = max(again, l.retry.Sub(now))
 		}
 		if again <= 0 {
-			l.begin(calls, now)
+			l.begin(calls, now, lease.Leisure())
 		}
 	}
 	if l.chase(ctx, now) {
@@ -139,7 +141,7 @@ func (l *lookout) doubt() {
 }
 
 // begin begins a look for some calls.
-func (l *lookout) begin(calls uint64, now time.Time) {
+func (l *lookout) begin(calls uint64, now time.Time, leisure time.Duration) {
 	//guard:look-asks-every-machine l.circle => l.circle[:min(4, len(l.circle))]
 	k, asked := &look{calls: calls, began: now, due: map[*other]time.Time{}}, l.circle
 	if seated := l.seated(); seated != nil {
@@ -171,7 +173,7 @@ func (l *lookout) begin(calls uint64, now time.Time) {
 		each = circleEach
 	}
 	// If even the first answers are slow, the machines are overloaded, and are asked less.
-	l.next = now.Add(max(lookEvery+each*time.Duration(len(asked)), min(l.roundTrip, mutePatience)))
+	l.next = now.Add(max(lookEvery+each*time.Duration(len(asked)), min(l.roundTrip, mutePatience), leisure-l.roundTrip-lookMargin))
 }
 
 // seated returns the first prompt machine of each seat, or nil if a glance will not do.
