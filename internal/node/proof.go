@@ -33,12 +33,39 @@ func (ri *readIndex) askProofs() {
 		ri.origin = l.job.Loop.Rand().Uint64() | 1
 	}
 	read := ri.origin + ri.cover()
+	spared := l.spared()
 	for _, n := range l.node.cfg.Group.Nodes() {
-		if n != l.node.cfg.Self {
+		if n != l.node.cfg.Self && n != spared {
 			l.node.send(n, mail.Peer{Signal: mail.SignalProve, Term: l.term, Read: read})
 		}
 	}
 	l.member.prove(l.node.cfg.Self, l.term, read)
+}
+
+// thriftyLoad is the work, as Crew.Load counts it, from which a worker's letters are worth saving.
+const thriftyLoad = 50
+
+// PathSpares tells the simulator of each proof for which a follower is not asked.
+const PathSpares = "a read is proved without one follower"
+
+// spared returns the follower that is not asked for a proof, or 0. On a worker with few nodes, each that is asked
+// costs two letters and a store call. So while all are well, and on machines of their own, one more than a quorum will do.
+func (l *leader) spared() (quietest group.Node) {
+	n := l.node
+	g := &n.cfg.Group
+	if n.crowded() || g.Size() < g.Quorum()+2 || n.cfg.Crew.Load(n.cfg.Self) < thriftyLoad || n.clock.machines(l.now()) < g.Size() || l.shortHanded() {
+		return 0
+	}
+	for _, p := range g.Nodes() {
+		if n.cfg.Crew.Slow(p) || n.peers[p].stalled || n.peers[p].rejoining {
+			return 0
+		}
+		if p != n.cfg.Self && (quietest == 0 || n.peers[p].news < n.peers[quietest].news) {
+			quietest = p // so one that stops is soon the one
+		}
+	}
+	n.reached(PathSpares)
+	return quietest
 }
 
 // prove answers a leader's question, once the claim has been tested.
