@@ -22,19 +22,15 @@ const (
 	heapSlack = 8 << 20 // see [collector.New]; the ballast comes on top
 )
 
-// fitCores keeps GOMAXPROCS fitted to the load until ctx is done, unless the
-// operator has set it.
+// fitCores keeps GOMAXPROCS fitted to the load until ctx is done. What it was at first is the most.
 func fitCores(ctx context.Context) error {
-	if os.Getenv("GOMAXPROCS") != "" {
-		return nil
-	}
 	probe, err := newProbe()
 	if err != nil {
 		return err
 	}
 	defer probe.in.Close()
-	defer runtime.SetDefaultGOMAXPROCS()
 	cores := cores{now: 1, least: 1, most: runtime.GOMAXPROCS(0)}
+	defer runtime.GOMAXPROCS(cores.most)
 	garbage := collector.New(heapSlack)
 	for lagged := false; ctx.Err() == nil; {
 		runtime.GOMAXPROCS(cores.now)

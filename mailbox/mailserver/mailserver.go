@@ -56,10 +56,8 @@ const heapSlack = 32 << 20
 func Run(ctx context.Context, cfg Config) error {
 	// Passing a letter on is less work than waking a second core to do it, and more
 	// mail calls for more servers.
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
-		go collector.New(heapSlack).Run(ctx)
-	}
+	runtime.GOMAXPROCS(1)
+	go collector.New(heapSlack).Run(ctx)
 	s, err := Start(cfg)
 	if err != nil {
 		return err
