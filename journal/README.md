@@ -139,6 +139,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [runs-of-recycling.md](runs-of-recycling.md) | what it costs to replace workers, with routes of 200 MB |
 | [runs-on-postgres.md](runs-on-postgres.md) | load and faults with PostgreSQL as the store |
 | [independent-check.md](independent-check.md) | an independent check of frames, crews, circles, successions, watchers, upgrades, moves, joins and floods, on real processes |
+| [starved-check.md](starved-check.md) | why that check found answers late, and its attacks on new routes, `safe-to`, full launchers, held refusals and flipped bits |
 | [attack-sleep.md](attack-sleep.md) | an independent attack on sleep: no wrong answer, a timer that never fired, and six other bugs |
 | [abstaining-keeper.md](abstaining-keeper.md) | a keeper that abstained kept sleepers down for ten seconds |
 | [earlier-checks.md](earlier-checks.md), [soak.txt](soak.txt) | the tallies of soaks and independent checks |

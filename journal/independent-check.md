@@ -178,4 +178,4 @@ Fourteen passed, and nine failed a check of time:
 - Two watchers of the log got an entry 2.7 s after it was made, soon after the mailbox servers came back. They missed none.
 - A long poll of 2 s ended 23 ms early, during faults. A410 does not explain that.
 
-We found no fault of the checker in these, and did not trace them further. No run on idle cores has shown that starvation is the cause.
+We found no fault of the checker in these. [Later runs](starved-check.md) showed the same symptoms on starved cores, and none with cores to spare.
