@@ -1,7 +1,7 @@
 # Cold nodes, and what a crew costs
 
 At `896cd649` the workers took 10.3 of [the peak's](the-peak.md) 21.5 cores, and its bursts queued for one. We wanted a third of that.
-**That is missed.** Their profile is still flat, and the largest cost turned out to be the number of workers.
+**That is missed: 15% is shown.** Half of it came from the code, and half from having three crews for four. The profile is still flat.
 
 The runs were on 32-core AMD EPYC VMs, and waits are in ms. A *quiet* run had its VM to itself, and lost no core to its host. Each was valid, with no wrong answer:
 
@@ -29,7 +29,7 @@ Shares are of a worker's processor time, from one busy run's profile each. A *tu
 | change | gain | kept |
 |---|---|---|
 | Three blocks. With them, logs' values share chunks, and neither a term nor a trim looks at an old entry | 7%, against the gateways and the generator | yes |
-| Heartbeats go round etcd's Raft, which is told of entries without their data | the library had 2.7%, and now has under 0.5 | yes |
+| Heartbeats go round etcd's Raft, which is told of entries without their data | the library had 2.7%. What is left was not summed | yes |
 | No allocation for the names in an append or a request's place, or for a reply | 0.6% | yes |
 | A frame that is not due for a copy does not ask its logs whether they need it | that had 0.8% | yes |
 
@@ -67,6 +67,19 @@ The run with three crews also had 5 s with a p99 of 109, which was not traced.
 
 So **a worker costs about 0.22 cores before it has done anything,** or 130 µs a turn, and a booking about 120 µs. With four crews a turn leads only 1.5 bookings.
 Its nap, its system calls and the goroutines of its sockets are a third of the profile.
+
+### Three crews won
+
+Four had been chosen because three took 8 s to come back from [an outage](a400-a-backlog-fills-the-link.md). We ran that again once a worker bounded what it owes its link.
+Each cell is one run on a busy VM, and all were invalid, since the generator fell behind or the run was cut short. The outages ran on a trial's build, which also gave old lines larger turns at the gate, and held no refusals.
+
+| | 667 routes a crew | 1,000 |
+|---|---|---|
+| until every route writes, after 6 s with no store | 4.5 s | 4.3 s |
+| the longest gap after each kill of 30% of the workers | 0.75, 0.92, 0.71 s | 2.2, 0.88 s |
+
+Two crews are the cheapest, and come close to the goal of 16 cores. But in a run of 300 s, from which the host took 3.1 cores, a tenth of their workers' calm seconds filled a core, and their links held ten times as many transfers as with four.
+So **a lone machine's crews have 667 routes.** The price is that a worker's death touches a third more routes than it did.
 
 ## Not built
 
