@@ -72,7 +72,8 @@ func (w *Worker) handOverNext() {
 // As a follower it holds up nobody. If it is still slow then, its keeper moves it.
 func (w *Worker) checkFitness() {
 	if w.crew.Unfit() && len(w.yielding) == 0 {
-		w.yielding, w.yieldAt = w.busiestFirst(), w.loop.Now()
+		w.yielding, w.yieldAt = slices.Clone(w.nodes), w.loop.Now()
+		slices.SortStableFunc(w.yielding, func(a, b *hostedNode) int { return b.Demand() - a.Demand() })
 		w.giveWayNext()
 	}
 }
