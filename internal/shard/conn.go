@@ -13,9 +13,6 @@ const (
 	// middle of a call, or leave answers unread. A paused worker does the last
 	// two, and must not sit on the budget.
 	patience = 5 * time.Second
-	// linger is how long an answer that is no news waits to share a write, on a connection that is busy.
-	// Most of a busy worker's are such, since each frame rides in four calls.
-	linger = 2 * time.Millisecond
 	// quantum is the most that is read from or written to one socket in a tick.
 	quantum = 256 << 10
 	// maxUnsent is how far a peer may fall behind in reading its answers.
@@ -47,12 +44,9 @@ type conn struct {
 	call    *call // nil if the call is being shed
 	heardAt time.Duration
 
-	calledAt time.Duration // when it last sent a whole call
-
 	unsent  []byte // held against the budget
 	cut     bool   // unsent is the end of a buffer that may be far larger
 	movedAt time.Duration
-	sendBy  time.Duration
 }
 
 func (l *loop) adopt(s socket) *conn {
@@ -141,7 +135,7 @@ func (l *loop) takeCall(c *conn, body []byte, lent bool) error {
 	if err := call.request.Parse(body); err != nil {
 		return err
 	}
-	c.call, c.calledAt = nil, l.now()
+	c.call = nil
 	l.arrive(call)
 	call.keepFrames(lent)
 	return nil
@@ -154,10 +148,7 @@ func fill(dst, src []byte) (filled, rest []byte) {
 }
 
 // answer queues an answer for the next flush.
-func (l *loop) answer(c *conn, a *wire.Answer) { l.answerBy(c, a, 0) }
-
-// answerBy queues an answer for the first flush from a time on, or for any earlier one that writes to c.
-func (l *loop) answerBy(c *conn, a *wire.Answer, by time.Duration) {
+func (l *loop) answer(c *conn, a *wire.Answer) {
 	before := len(c.unsent)
 	if before > maxUnsent {
 		l.close(c)
@@ -167,18 +158,17 @@ func (l *loop) answerBy(c *conn, a *wire.Answer, by time.Duration) {
 	}
 	if before == 0 {
 		l.unsent, c.movedAt = append(l.unsent, c), l.now()
-		c.unsent, c.sendBy = l.takeBuffer(), by
+		c.unsent = l.takeBuffer()
 	}
-	c.unsent, c.sendBy = a.Append(c.unsent), min(c.sendBy, by)
+	c.unsent = a.Append(c.unsent)
 	l.budget.force(len(c.unsent) - before)
 }
 
 // flush writes to each connection what its socket will take.
 func (l *loop) flush() {
-	now := l.now()
 	l.unsent = slices.DeleteFunc(l.unsent, func(c *conn) (done bool) {
-		if c.closed || now < c.sendBy {
-			return c.closed
+		if c.closed {
+			return true
 		}
 		n, err := c.write(c.unsent[:min(len(c.unsent), quantum)])
 		if err != nil {

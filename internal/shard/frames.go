@@ -21,7 +21,6 @@ type recentFrames [128]*landing
 // A landing is what has become of one frame.
 type landing struct {
 	number uint64
-	told   bool // an answer has said that all its writes landed; only the loop uses this
 
 	mu       sync.Mutex
 	body     []byte // of its first copy, until it has ended
@@ -89,19 +88,6 @@ func (c *call) keepFrames(lent bool) {
 		c.landings[i] = c.conn.landingOf(f.Number)
 		f.Body = c.landings[i].share(f.Body, lent)
 	}
-}
-
-// tell notes that the call is being answered, and reports whether that is news to its caller.
-// It is not if faster calls have told it that all the frames have landed.
-func (c *call) tell() (news bool) {
-	if len(c.landings) == 0 || c.answer.Err != nil {
-		return true
-	}
-	for i, l := range c.landings {
-		news = news || !l.told
-		l.told = !c.answer.Verdicts[i].Any(func(err error) bool { return err != nil })
-	}
-	return news
 }
 
 // startFrames hands a call's frames to the store, but for those that it has had.

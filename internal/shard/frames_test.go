@@ -83,25 +83,3 @@ func TestACallKeepsNoneOfTheBytesThatWereLent(t *testing.T) {
 		t.Errorf("a copy of a frame that has landed keeps %q", late)
 	}
 }
-
-func TestOnlyAnAnswerThatIsNoNewsWaitsToShareAWrite(t *testing.T) {
-	c := newRig(t, 0).connect()
-	claim := write(c.do(bid(1)).Page.Boot, 0).Claim
-	heardAtOnce := func(numbers ...uint64) (answers int) {
-		call := wire.Call{Op: wire.WriteFrames}
-		for _, n := range numbers {
-			call.Frames = append(call.Frames, wire.NewWriteFrame(n, []store.Write{{Claim: claim}}))
-		}
-		c.send(call)
-		for c.pass(3 * c.tick); c.heard.Len() > 0; answers++ {
-			wire.ReadBody(&c.heard, wire.MaxAnswer)
-		}
-		return answers
-	}
-	if got := [...]int{heardAtOnce(1), heardAtOnce(1), heardAtOnce(1, 2), heardAtOnce(1, 2)}; got != [...]int{1, 0, 2, 0} {
-		t.Errorf("a frame, its copy, a call with a new frame and its copy brought %v answers", got)
-	}
-	if c.pass(linger); c.heard.Len() == 0 {
-		t.Error("the last answer is still waiting")
-	}
-}

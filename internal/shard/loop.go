@@ -126,11 +126,7 @@ func (l *loop) runAgenda(now time.Duration) {
 		//guard:answer-waits-until-its-call-is-cleared l.lease.clears(c.ticket) => true
 		//guard:answers-wait-until-new-standby-is-covered l.lease.IsCovered() => true
 		case l.lease.clears(c.ticket) && l.lease.IsCovered():
-			if c.tell() || now > c.conn.calledAt+linger {
-				l.answer(c.conn, &c.answer)
-			} else {
-				l.answerBy(c.conn, &c.answer, now+linger)
-			}
+			l.answer(c.conn, &c.answer)
 			l.release(c)
 		case l.lease.holds():
 			l.agenda.add(now+clearPoll, c)

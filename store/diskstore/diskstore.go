@@ -84,8 +84,6 @@ type partition struct {
 	// last is the value of the greatest key, or nil. Where it is read at all, it is read often.
 	last  []byte
 	keeps int // for so many more writes
-
-	name [40]byte // room for the map's key, so that finding the partition fetches it too
 }
 
 // sizes are what tests make small. No format depends on them.

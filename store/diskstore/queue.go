@@ -24,7 +24,6 @@ type change struct {
 	staged  []location // where the batch's values are, if they are not to go in the log
 	queued  time.Time  // of a bulky write
 	verdict error
-	to      *partition // once a write has been judged
 	done    func(error)
 	part    int // of all, which is told in place of done
 	all     *joint
