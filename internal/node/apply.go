@@ -23,9 +23,6 @@ const (
 	workerReplay = 2 * time.Second
 	workerFetch  = 96 << 20
 	WorkerTail   = 48 << 20
-	// Most of those logs are of quiet groups, whose snapshots are too rare to cost much. So one that
-	// has had none for quietAfter gets a third of its share.
-	quietAfter = 15 * time.Second
 )
 
 // An applier keeps a state in step with the log.
@@ -43,7 +40,6 @@ type applier struct {
 	// be taken for dead meanwhile, and so would each one after it. So each is a step of a chore.
 	replaying loop.Chore
 	uncovered time.Duration // see spent
-	coveredAt time.Duration // when it made its last snapshot, or was opened
 
 	uncommitted []*execution    // applied and not known to be committed, oldest first
 	few         [4]*execution   // room for those
@@ -77,7 +73,7 @@ type execution struct {
 func (m *member) openApplier() *applier {
 	if m.applier == nil {
 		m.copier.stop()
-		a := &applier{member: m, bytesRead: m.report.BytesRead, coveredAt: m.now()}
+		a := &applier{member: m, bytesRead: m.report.BytesRead}
 		a.replaying = *m.job.Loop.NewChore(a.resume)
 		a.state = rsm.Open(rsm.Config{
 			Shelf: m.tables, Release: m.eligibility.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
@@ -127,11 +123,7 @@ func (a *applier) spent(since time.Duration) {
 	nodes := a.cfg.Siblings()
 	a.uncovered += a.job.Loop.Worked() - since
 	slow := a.uncovered >= min(maxReplay, workerReplay*time.Duration(a.cfg.Group.Size())/time.Duration(nodes))
-	share := WorkerTail / nodes
-	if a.now() >= a.coveredAt+quietAfter {
-		share /= 3
-	}
-	long := a.log.Tail() >= share && !a.state.Busy() && len(a.roots) == 0
+	long := a.log.Tail() >= WorkerTail/nodes && !a.state.Busy() && len(a.roots) == 0
 	heavy := a.state.ReplayBytes() >= workerFetch/nodes*a.cfg.Group.Size()
 	if slow || long || heavy {
 		a.uncovered = 0
@@ -140,7 +132,7 @@ func (a *applier) spent(since time.Duration) {
 }
 
 func (a *applier) checkpointed(root state.Root) {
-	a.roots, a.coveredAt = append(a.roots, root), a.now()
+	a.roots = append(a.roots, root)
 	a.wake()
 }
 

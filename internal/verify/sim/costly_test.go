@@ -206,25 +206,6 @@ func TestASharedWorkerHasShortLogs(t *testing.T) {
 	}
 }
 
-// Most of a large worker's groups are quiet, so their logs are most of what it reads.
-func TestAQuietGroupOfASharedWorkerHasAShorterLog(t *testing.T) {
-	const routes, details = 667, 1000
-	w := withOneWorker(routes)
-	w.startKeeper(0, w.newHost("keeper1"))
-	s := &service{w, t, w.routes[0]}
-	s.call(open, patience)
-	for range 30 {
-		s.book(1, details)
-		s.runFor(600*ms, nil)
-	}
-	if head := s.r.members[0].head; head.Root.LogIndex == 0 {
-		t.Errorf("none of %d entries is in a snapshot", head.Last)
-	}
-	if f := w.finish().Failure; f != nil {
-		t.Fatal(verdict(f))
-	}
-}
-
 // A node's fetches can wait long behind those of its worker's other nodes. If it has no peer,
 // to resign would only throw away what it has replayed.
 func TestALoneNodeDoesNotResignWhileItWaitsForItsState(t *testing.T) {
