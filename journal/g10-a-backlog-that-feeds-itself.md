@@ -1,6 +1,6 @@
 # G10. The backlog of a long outage kept a busy cluster refusing calls
 
-**Partly fixed.** What is left is a [known issue](../docs/limitations.md). The turns below are gone: the backlog now [waits in line](recovery-under-load.md), and on real processes [that of 45 s drains](flood.md#after-a-long-outage) at half the limit.
+**Partly fixed.** What is left is a [known issue](../docs/limitations.md). The turns below are gone: the backlog now [waits in line](recovery-under-load.md), and [refusals are held](flood.md#after-a-long-outage).
 
 **Showed.** First in the gateway's model, with the cost of a refusal that it has had since [O2](o2-the-backlog-of-an-outage.md). Workers that carry 2,800 calls a second get 2,000, from customers who heed `Retry-After` and never give up.
 The backlog of an outage of 10 s was gone within 50 s. That of 12 s, which is 24,000 calls, had grown to 96,000 after 80 s.
