@@ -221,7 +221,10 @@ func (g *Gateway) screen(r *route) error {
 
 // enter counts a write or read as in flight, if there is room. It must then be ended by tell.
 func (g *Gateway) enter(c *call) error {
-	if g.crowds(c) || !g.calls.enter(&c.to.calls) {
+	if g.crowds(c) {
+		return errSilent
+	}
+	if !g.calls.enter(&c.to.calls) {
 		return errOverloaded
 	}
 	if c.large() && !g.large.enter(&c.to.large) {

@@ -107,6 +107,10 @@ func (r *refusals) count() int {
 	return r.held
 }
 
+// errSilent is errOverloaded for a route that has gone silent. It is not held, or its caller would still be waiting
+// for the refusal long after the route was back.
+var errSilent = new(*errOverloaded)
+
 // holds reports whether a call's refusal is one for hold, and what the time is if so.
 func (g *Gateway) holds(c *call, refusal error) (now time.Duration, _ bool) {
 	if refusal == nil || !c.direct() || problemOf(refusal) != errOverloaded {
