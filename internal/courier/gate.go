@@ -10,8 +10,6 @@ import (
 const (
 	// batch is how many calls a group sends in its turn. They share an entry, so a backlog is cheaper than the usual load.
 	batch = 8
-	// catchUp is the most that it sends if it is behind.
-	catchUp = 8 * batch
 	// See greet.
 	greeting = 3
 	// See open.
@@ -51,12 +49,6 @@ type line struct {
 
 // silent reports whether enough of the line's calls go unanswered. More would only be worked on when their callers have gone.
 func (l *line) silent(now time.Duration) bool { return l.late >= batch && now >= l.heard+health.Doubt }
-
-// behind reports whether a turn that began at one call should go on. After an outage each turn takes a second's calls,
-// so a busy group's line drains with the others, and not after them. Its calls must be getting answers.
-func (l *line) behind(oldest, now time.Duration) bool {
-	return now < l.heard+health.Doubt && l.first.began < min(oldest+health.Tick, now-health.Tick)
-}
 
 func (k *call) line() *line {
 	if k.Verb == mail.Write {
@@ -175,7 +167,7 @@ func (c *Courier) pump(g *gate) {
 		if l.first == nil || l.first.to.gate != g {
 			continue
 		}
-		for n, oldest := 0, l.first.began; l.first != nil && (n < batch || n < catchUp && g.open() && l.behind(oldest, c.loop.Now())); n++ {
+		for n := 0; n < batch && l.first != nil; n++ {
 			k := g.next(l, c.loop.Now())
 			l.remove(k)
 			c.waiting.Add(-1)

@@ -66,27 +66,3 @@ func TestEachGroupWritesAtOnceWhenItHasALeaderAgain(t *testing.T) {
 		t.Errorf("%d calls are on their way to one worker", sent)
 	}
 }
-
-func TestABusyGroupThatIsBehindHasLongerTurns(t *testing.T) {
-	r := newRig()
-	quiet := three
-	quiet.ID++
-	r.add(2000)
-	r.loop.Turn(0, 0, func() {
-		for range 2000 {
-			r.Do(quiet, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {})
-		}
-	})
-	busyLine, quietLine := &r.groups[three.ID].lines[0], &r.groups[quiet.ID].lines[0]
-	for l, gap := range map[*line]time.Duration{busyLine: time.Millisecond, quietLine: time.Second / batch} {
-		for k, at := l.first, -6*time.Second; k != nil; k, at = k.next, at+gap {
-			k.began = min(at, 0)
-		}
-	}
-	g := r.groups[three.ID].gate
-	g.size = float64(g.inFlight + catchUp + batch - 1)
-	r.loop.Turn(0, 0, g.pump)
-	if busyLine.first.began != -6*time.Second+catchUp*time.Millisecond || quietLine.first.began != -5*time.Second {
-		t.Errorf("after a turn each, the lines go back to %v and %v", busyLine.first.began, quietLine.first.began)
-	}
-}
