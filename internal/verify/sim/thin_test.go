@@ -1,30 +1,41 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug A400. The bookings take a sixth of the link, but the logs write their backlog many times over.
 func TestACrewComesBackFromAnOutageOnABusyLink(t *testing.T) {
-	if longest := silenceAfterAnOutage(t, 1e6); longest > recovery {
+	if longest := silenceAfterAnOutage(t, 6*time.Second, 1e6); longest > recovery {
 		t.Errorf("a route was silent for %v", longest.Round(ms))
 	}
 }
 
 func TestACrewComesBackFromAnOutageOnALinkWithRoom(t *testing.T) {
-	if longest := silenceAfterAnOutage(t, record.DefaultBandwidth); longest > recovery {
+	if longest := silenceAfterAnOutage(t, 6*time.Second, record.DefaultBandwidth); longest > recovery {
 		t.Errorf("a route was silent for %v", longest.Round(ms))
 	}
 }
 
-// silenceAfterAnOutage kills every shard of one crew for six seconds, under a load of 160 kB a second. It returns the
+// Bug A403. The bookings take a quarter of the link, so their backlog needs it for seconds.
+func TestACrewComesBackInTimeFromALongOutageOnABusyLink(t *testing.T) {
+	var err error
+	if longest := silenceAfterAnOutage(t, 20*time.Second, 0.64e6); longest > recovery {
+		err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
+	}
+	knownissue.Expect(t, "A403", "a route was silent", err)
+}
+
+// silenceAfterAnOutage kills every shard of one crew for a time, under a load of 160 kB a second. It returns the
 // longest silence of a route after that. The links then get room, so that every write is answered and checked.
-func silenceAfterAnOutage(t *testing.T, bandwidth float64) (longest time.Duration) {
-	const outage, watch = 6 * time.Second, 3 * recovery
+func silenceAfterAnOutage(t *testing.T, outage time.Duration, bandwidth float64) (longest time.Duration) {
+	const watch = 3 * recovery
 	fleet{routes: 12, nodesPerWorker: 12, lifetime: time.Hour, seeds: 1, machines: lone, bandwidth: bandwidth}.serve(t, func(s *service) {
 		setLinks := func(rate float64) {
 			s.plan.bandwidth, s.plan.smallFirst = rate, true
