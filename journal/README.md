@@ -133,6 +133,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [older-figures.md](older-figures.md) | the manual's figures from before frames |
 | [runs-on-one-machine.md](runs-on-one-machine.md) | the peak on 32 cores; PostgreSQL, etcd and Dragonboat under the same load |
 | [real-machines.md](real-machines.md) | frames on separate machines: power cuts, the peak in three zones, and growth |
+| [a-zone-at-the-peak.md](a-zone-at-the-peak.md) | why a zone's loss kept routes down, and the same cuts on real machines afterwards |
 | [real-machines-again.md](real-machines-again.md) | the same three questions, after the write path, the disk store and restarts were made faster |
 | [ten-thousand-workers.md](ten-thousand-workers.md) | one node a worker on 156 machines, destroyed shards at the peak, and where the memory goes |
 | [runs-on-many-machines.md](runs-on-many-machines.md) | 8 to 156 machines, with slow ones and a lost zone; their [results](results) |

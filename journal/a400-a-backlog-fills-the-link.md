@@ -80,3 +80,7 @@ They save 0.7 cores and 0.7 GB, which is not worth 2.5 s of an outage. Promise 5
 Then cut the reads of whole logs after a shard restarts, although the worker has just had its own in memory. In the scaled crew they took up to 4.2 MB of a second's 5.4.
 
 **Test.** `sim.TestACrewComesBackFromAnOutageOnABusyLink` is expected to fail. In eight seeds the silence was 11 to 15 s of the 15 that it watches, and 3.8 to 4.3 s with one value.
+
+## What is left: A403
+
+The busiest routes are the last to drain their backlog.
