@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 )
 
 func TestATurnsItemsAreGathered(t *testing.T) {
@@ -25,4 +26,27 @@ func TestATurnsItemsAreGathered(t *testing.T) {
 	if r.Run(ctx); got != "[1 2 3][4 5]" {
 		t.Errorf("the turns took %s", got)
 	}
+}
+
+// A process may be paused after a turn has read the clocks. A hold that came meanwhile must not be stamped by them.
+func TestATurnGathersNothingThatCameAfterItsClocksWereRead(t *testing.T) {
+	ctx, done := context.WithCancel(t.Context())
+	defer done()
+	r, taken := NewRunner(BusyPeriod), 0
+	post := Gather(r, func(posted []time.Duration) {
+		for _, at := range posted {
+			if early := at - r.Loop.Now(); early > 0 {
+				t.Errorf("an item was taken before it came, by %v", early)
+			}
+		}
+		if taken += len(posted); taken == 2 {
+			done()
+		}
+	})
+	r.Post(func() {
+		time.Sleep(20 * time.Millisecond)
+		post(r.Loop.Stopwatch())
+	})
+	post(0)
+	r.Run(ctx)
 }

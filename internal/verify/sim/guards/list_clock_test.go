@@ -53,6 +53,11 @@ var clockGuards = []guard{
 		symptom: `UNSAFE: logged time: .* before it began`,
 	},
 	{
+		name:    "turn-takes-no-letter-that-came-after-its-clocks-were-read",
+		test:    test{"internal/loop", "TestATurnGathersNothingThatCameAfterItsClocksWereRead"},
+		symptom: `an item was taken before it came`,
+	},
+	{
 		name:    "cued-time-is-for-its-own-write",
 		test:    test{"internal/node", "TestWhichCuedTimesLetAWriteGoOn"},
 		symptom: `another write goes on`,
