@@ -95,6 +95,8 @@ So **a lone machine's crews have 667 routes.** The price is that a worker's deat
 
 The simulator found a panic at once. The library looks at an entry when it learns that it is committed, and the log had forgotten it by then. Heartbeats used to tell it in time, by luck. Now it is told before anything is forgotten.
 
+A turn also took letters that had come after it read its clocks. A worker that was paused just then could stamp a hold early. The simulator does not run that code, and an independent tester found it. It is mended, and has [a guard](../internal/loop/runner.go).
+
 ## Wrong guesses
 
 - *A miss is all in the page's translation.* Then one line of each page would have been enough to ask for.
