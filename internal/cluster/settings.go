@@ -56,9 +56,11 @@ const (
 )
 
 // A gateway costs least while it fits on one core, which a burst on 250 routes about fills.
+// Fewer routes may each be busier, so a second comes early.
 const (
-	routesPerGateway = 250
-	mostGateways     = 8
+	routesPerGateway     = 250
+	routesForTwoGateways = 100
+	mostGateways         = 8
 )
 
 // Settings are the flags of `up`, which Bind describes.
@@ -137,7 +139,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers or %d routes, and from 2 to %d)", workersPerMailbox, routesPerCrew, mostMailboxes))
 	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
 	f.IntVar(&s.Roles.Keepers, "keepers", 0, fmt.Sprintf("keepers (default: one for every %d routes)", routesPerKeeper))
-	f.IntVar(&s.Roles.Gateways, "gateways", 0, fmt.Sprintf("gateways, which share --listen; /v1/processes lists an address for each (default: one for every %d routes, and from 1 to %d)", routesPerGateway, mostGateways))
+	f.IntVar(&s.Roles.Gateways, "gateways", 0, fmt.Sprintf("gateways, which share --listen; /v1/processes lists an address for each (default: one, or from %d routes one for every %d, and from 2 to %d)", routesForTwoGateways, routesPerGateway, mostGateways))
 
 	f.StringVar(&s.File, "cluster", "", "run this machine's part of the cluster in a TOML `file`")
 	f.StringVar(&s.Join, "join", "", "join the running cluster with this admin `address`, and take its settings; a new machine runs one shard and one launcher, and with --listen a gateway, unless flags say otherwise")
@@ -247,7 +249,7 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, (s.awakeRoutes()+routesPerCrew-1)/routesPerCrew, 2), mostMailboxes)
 	}
 	if s.IsLone() && !f.Changed("gateways") {
-		s.Roles.Gateways = min(max(s.Routes/routesPerGateway, 1), mostGateways)
+		s.Roles.Gateways = min(max(s.Routes/routesPerGateway, min(1+s.Routes/routesForTwoGateways, 2)), mostGateways)
 	}
 	if s.IsLone() && !f.Changed("keepers") {
 		s.Roles.Keepers = min(max(s.awakeRoutes()-1, 0)/routesPerKeeper+1, topology.MaxPerKind)
