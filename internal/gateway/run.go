@@ -13,6 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
@@ -79,6 +80,9 @@ func (l Limits) ofPort() listener.Limits {
 // never touched, so unlike a higher GOGC it adds a fixed amount of memory.
 const ballastBytes = 24 << 20
 
+// usualConnections are as many as a burst or a short outage brings.
+const usualConnections = 4000
+
 // copies is a gateway's [catalog.Source].
 type copies struct {
 	client *httpjson.Client
@@ -99,6 +103,7 @@ var protocols = []string{"h2", "http/1.1", "http/1.0"}
 // Run serves the endpoints until ctx is done.
 func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	rawio.ReserveDescriptors(usualConnections)
 	admin, err := httpjson.NewClient(cfg.AdminSecurity)
 	if err != nil {
 		return err

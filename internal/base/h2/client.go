@@ -37,7 +37,11 @@ func NewClient(ctx context.Context, socket net.Conn, limits Limits) (*Client, er
 		c.finish()
 		return nil, c.err
 	}
-	go c.read()
+	if watched, ok := socket.(Watched); ok {
+		watched.Drive(c.read)
+	} else {
+		go c.read()
+	}
 	return client, nil
 }
 
@@ -98,14 +102,9 @@ func (c *clientConn) open(id uint32) (*Stream, error) {
 }
 
 func (c *clientConn) head(s *Stream) bool {
-	status := statusOf(s)
-	s.headed = status >= 200 // or the real headers are still to come
-	return c.block.pseudo == 1 && (s.headed || status >= 100 && !c.block.endsStream)
-}
-
-func statusOf(s *Stream) int {
-	status, _ := strconv.Atoi(s.Get(":status"))
-	return status
+	s.status, _ = strconv.Atoi(s.Get(":status"))
+	s.headed = s.status >= 200 // or the real headers are still to come
+	return c.block.pseudo == 1 && (s.headed || s.status >= 100 && !c.block.endsStream)
 }
 
 func (c *clientConn) whole(s *Stream) {
@@ -127,7 +126,7 @@ func (c *clientConn) lost(s *Stream, err error) {
 	if s.heard != nil {
 		s.heard(s)
 	}
-	s.answer(statusOf(s), s.Body, nil)
+	s.answer(s.status, s.Body, nil)
 }
 
 func (c *clientConn) settled(s http2.Setting) {

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -92,6 +93,8 @@ type conn struct {
 	block  block         // under mu
 	hold   func(bytes int)
 
+	gathering atomic.Bool // see [Client.Gather]
+
 	mu      sync.Mutex
 	streams map[uint32]*Stream // that are open or half closed
 	spare   []*Stream
@@ -137,6 +140,7 @@ type Stream struct {
 	// Of an answer in pieces.
 	more    bool          // this end's body goes on after what is unsent
 	drained chan struct{} // closed when nothing is unsent
+	status  int           // of the answer, at a client
 	piece   func([]byte) bool
 	heard   func(*Stream)
 }
@@ -173,7 +177,7 @@ func (c *conn) start(settings ...http2.Setting) {
 
 // unlock wakes the writer if it has work, and owns up to the memory held.
 func (c *conn) unlock() {
-	if len(c.out) > 0 {
+	if len(c.out) > 0 && !c.gathering.Load() {
 		c.work.Signal()
 	}
 	const grain = 16 << 10

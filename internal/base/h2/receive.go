@@ -238,7 +238,7 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 		c.reset(f.StreamID, http2.ErrCodeStreamClosed)
 		return nil
 	}
-	if s.piece != nil && statusOf(s) == http.StatusOK {
+	if s.piece != nil && s.status == http.StatusOK {
 		c.takePiece(s, f)
 		return nil
 	}

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -62,7 +61,7 @@ func (l *Load) flowOfCustomers(lane int, calls float64) {
 	if l.floods {
 		rate = func(time.Duration) float64 { return calls }
 	}
-	l.flow(rng, 0, rate, func(due time.Duration) {
+	l.flowOn(lane, rng, 0, rate, func(due time.Duration) {
 		stream := series.Reads
 		if rng.Float64()*(1+l.ReadsPerWrite) < 1 {
 			stream = series.Writes
@@ -91,16 +90,35 @@ func (l *Load) flowOfOldCalls() {
 // gets round to it, and the flow stops only when it is not late. So a generator that
 // falls behind still counts every call that it should have sent.
 func (l *Load) flow(rng *rand.Rand, from time.Duration, rate func(at time.Duration) float64, arrive func(due time.Duration)) {
+	l.flowOn(noLane, rng, from, rate, arrive)
+}
+
+const (
+	noLane       = -1
+	mostGathered = 32
+)
+
+// flowOn is flow for calls that all take one lane. Those that are due together share their writes.
+func (l *Load) flowOn(lane int, rng *rand.Rand, from time.Duration, rate func(at time.Duration) float64, arrive func(due time.Duration)) {
 	const glance = 20 * time.Millisecond // the longest that a change of rate goes unnoticed
 	l.flows.Go(func() {
-		for due := from; ; {
+		var gathering httpclient.Gathering
+		for due, gathered := from, 0; ; {
 			// Arrivals have no memory, so a long gap can be cut short and drawn again.
 			gap := min(rng.ExpFloat64()/(rate(due)*l.pace.at(due)), glance.Seconds())
 			due += time.Duration(gap * float64(time.Second))
-			if early := due - l.Elapsed(); early > 0 && l.await(early) != nil {
+			early := due - l.Elapsed()
+			if early > 0 || gathered == mostGathered {
+				gathering.Flush()
+				gathered = 0
+			}
+			if early > 0 && l.await(early) != nil {
 				return
 			}
 			if gap < glance.Seconds() {
+				if gathered++; gathered == 1 && lane != noLane {
+					gathering.Begin(l.pool, lane)
+				}
 				arrive(due)
 			}
 		}
@@ -115,7 +133,6 @@ func (l *Load) await(early time.Duration) error {
 	if early > flowNap {
 		return Sleep(l.arriving, early)
 	}
-	runtime.Gosched() // the writers that it has woken need not wait for another core
 	httpclient.Nap(flowNap)
 	return l.arriving.Err()
 }

@@ -78,7 +78,7 @@ type route struct {
 // NewLoad gives the routes of its part their past, and opens sailings. It saves its
 // history at path, and must be finished.
 func NewLoad(ctx context.Context, t *Target, w Workload, path string) (*Load, error) {
-	return newLoad(ctx, t, w, path, 0)
+	return newLoad(ctx, t, w, path, Config{}.watchers())
 }
 
 func newLoad(ctx context.Context, t *Target, w Workload, path string, watchers int) (*Load, error) {

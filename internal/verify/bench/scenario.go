@@ -111,8 +111,8 @@ func (c Config) EnoughCores() int {
 	return min(runtime.GOMAXPROCS(0), 2+int(c.mostTries()/perCore))
 }
 
-// watchers returns how many of the generator's threads read answers, or zero if the runtime is left alone.
-func (c Config) watchers() int { return (c.Cores + 3) / 4 }
+// watchers returns how many of the generator's threads read answers.
+func (c Config) watchers() int { return (cmp.Or(c.Cores, runtime.GOMAXPROCS(0)) + 2) / 3 }
 
 // quietPace is that below which a short phase may have no call.
 const quietPace = 0.1

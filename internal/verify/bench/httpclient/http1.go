@@ -13,15 +13,14 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
 	maxIdle = time.Minute // less than a server lets a connection idle
-	// maxDials bounds the dials to one server at a time. Dialling is dear, and a
-	// burst of it would feed the delay that caused it.
+	// maxDials bounds the dials to one server at a time, and twice that those to all. Dialling is dear,
+	// so more would only wait for each other, and be late.
 	maxDials = 64
+	minDials = 8
 	readSize = 64 << 10
 )
 
@@ -29,12 +28,12 @@ var errUnasked = errors.New("the server has sent more than an answer")
 
 // A bank is the HTTP/1.1 connections to one server.
 type bank struct {
-	mu       sync.Mutex
-	most     int
-	all      map[*line]struct{}
-	idle     []*line // the last is the likeliest to be in the processor's cache
-	dialling int
-	retired  bool
+	mu              sync.Mutex
+	most, mostDials int
+	all             map[*line]struct{}
+	idle            []*line // the last is the likeliest to be in the processor's cache
+	dialling        int
+	retired         bool
 }
 
 // A line is one of them. Whoever starts an exchange writes to it, and whoever watches it takes the answer.
@@ -62,7 +61,7 @@ func (p *Pool) startHTTP1(s *server, request func() Request, answer Answer) bool
 		return true
 	}
 	defer b.mu.Unlock()
-	if b.dialling >= maxDials || len(b.all)+b.dialling >= b.most {
+	if b.dialling >= b.mostDials || len(b.all)+b.dialling >= b.most {
 		return false
 	}
 	b.dialling++
@@ -296,14 +295,4 @@ func parse(data []byte, closed bool) (response, error) {
 	}
 	body, err = io.ReadAll(resp.Body)
 	return response{resp.StatusCode, body, resp.Close}, err
-}
-
-// reserveDescriptors has the kernel size the process's table of files now. Each time
-// that it doubles the table later, it holds up every thread that wants a socket until
-// all the machine's cores have passed a quiet point, which on a busy one takes long.
-func reserveDescriptors(n int) {
-	fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, n)
-	if err == nil {
-		unix.Close(fd)
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/ferrybook/mayfly/internal/base/h2"
-	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/internal/base/sse"
 )
 
@@ -35,6 +34,27 @@ func (s *shared) retire() {
 	for _, c := range s.all() {
 		c.Retire()
 	}
+}
+
+// A Gathering holds back the HTTP/2 requests of a lane, so that they share writes which wake nobody.
+type Gathering struct{ clients []*h2.Client }
+
+// Begin begins to gather. Flush must follow soon.
+func (g *Gathering) Begin(p *Pool, lane int) {
+	for _, s := range *p.servers.Load() {
+		for _, c := range s.http2[lane%Lanes].all() {
+			c.Gather()
+			g.clients = append(g.clients, c)
+		}
+	}
+}
+
+// Flush sends what has been gathered, and ends the gathering.
+func (g *Gathering) Flush() {
+	for _, c := range g.clients {
+		c.Flush()
+	}
+	g.clients = g.clients[:0]
 }
 
 func (p *Pool) send(s *server, lane *shared, r Request, answer Answer) bool {
@@ -108,7 +128,7 @@ func (p *Pool) widen(s *server, lane *shared, full *[]*h2.Client, done func(erro
 }
 
 func (p *Pool) connect(s *server, lane *shared) {
-	c, err := p.dialHTTP2(s)
+	c, err := p.dialHTTP2(s, lane != &s.bulk && p.watchers.want > 0)
 	lane.mu.Lock()
 	waiting := lane.dialling.waiting
 	lane.dialling = nil
@@ -124,14 +144,17 @@ func (p *Pool) connect(s *server, lane *shared) {
 	}
 }
 
-func (p *Pool) dialHTTP2(s *server) (*h2.Client, error) {
+// dialHTTP2 makes a connection. One with large answers is not watched, since they would hold up the watcher's others.
+func (p *Pool) dialHTTP2(s *server, watched bool) (*h2.Client, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	socket, err := p.security.Dial(ctx, s.address, "h2")
+	conn, err := p.security.Dial(ctx, s.address, "h2")
+	if err == nil && watched {
+		conn, err = p.trunkOf(conn)
+	}
 	if err != nil {
 		return nil, err
 	}
-	conn := rawio.Conn(socket)
 	context.AfterFunc(s.balancer.Present(s.number), func() { conn.Close() })
 	return h2.NewClient(ctx, conn, h2.Limits{Header: 8 << 10, Body: maxBody, Timeout: timeout})
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
+	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
@@ -102,7 +103,7 @@ func New(addresses []string, security auth.Security, version Version, connection
 	if security.Token != "" {
 		p.authorization = "Bearer " + security.Token
 	}
-	reserveDescriptors(connections)
+	rawio.ReserveDescriptors(connections)
 	p.Point(addresses)
 	return p
 }
@@ -114,6 +115,7 @@ func (p *Pool) Point(addresses []string) {
 	for i, a := range addresses {
 		s := &server{address: a, balancer: b, number: i}
 		s.http1.most, s.http1.all = max(1, p.connections/len(addresses)), map[*line]struct{}{}
+		s.http1.mostDials = min(max(2*maxDials/len(addresses), minDials), maxDials)
 		go s.tend()
 		servers = append(servers, s)
 	}

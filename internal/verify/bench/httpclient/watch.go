@@ -24,16 +24,23 @@ const idleLooks = 2
 
 // Nap is a short sleep. A generator with threads to spare keeps this one meanwhile. Otherwise the runtime's
 // monitor would watch for its chance to hand it on, which takes a tenth of the generator's time.
-func Nap(d time.Duration) { rawio.Nap(d, runtime.GOMAXPROCS(0) >= 8) }
+func Nap(d time.Duration) {
+	defer napping.Add(-1)
+	threads := runtime.GOMAXPROCS(0)
+	rawio.Nap(d, int(napping.Add(1)) <= threads*2/3 && threads >= 8)
+}
 
-// watchers read the plain HTTP/1.1 sockets, which Go's scheduler then never hears of. With a goroutine for each,
+var napping atomic.Int32
+
+// watchers read the plain sockets, which Go's scheduler then never hears of. With a goroutine for each,
 // it wakes an idle core for nearly every answer (journal/front.md).
 type watchers struct {
 	want int // see [Pool.SetWatchers]
 	once sync.Once
 	all  []*watcher
 	err  error
-	turn atomic.Uint64
+
+	lines, trunks atomic.Uint64 // that have been dealt out
 }
 
 type watcher struct {
@@ -46,12 +53,13 @@ type watcher struct {
 // A socket is a descriptor that is never used once it is closed, since its number is then another's.
 type socket struct {
 	watcher *watcher
-	line    *line
-	mu      sync.Mutex
+	read    func(buffer []byte) // on the watcher, whose buffer it may use
+	mu      sync.RWMutex
 	fd      int // or -1
 }
 
 // SetWatchers says how many threads are to read the answers. It must come before the first exchange.
+// Without it, each HTTP/2 connection has a goroutine, which suits large answers.
 func (p *Pool) SetWatchers(n int) { p.watchers.want = n }
 
 // watch takes over a connection. After begin, the line is given all that arrives on it.
@@ -60,19 +68,25 @@ func (p *Pool) watch(c net.Conn, l *line) (_ io.WriteCloser, begin func(), err e
 	if !plain {
 		return c, func() { go readLine(c, l) }, nil
 	}
-	defer c.Close()
-	ws := &p.watchers
-	if ws.once.Do(ws.start); ws.err != nil {
-		return nil, nil, ws.err
-	}
-	s := &socket{watcher: ws.all[ws.turn.Add(1)%uint64(len(ws.all))], line: l}
-	raw, _ := tcp.SyscallConn()
-	raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	var s *socket
+	s, err = p.watchers.adopt(tcp, &p.watchers.lines, func(buffer []byte) { s.readLine(l, buffer) })
 	return s, func() {
 		if err := s.join(); err != nil {
 			l.end(err)
 		}
 	}, err
+}
+
+// adopt takes a connection away from the runtime. Once the socket has joined its watcher, read is told when it has something.
+func (ws *watchers) adopt(c *net.TCPConn, dealt *atomic.Uint64, read func(buffer []byte)) (_ *socket, err error) {
+	defer c.Close()
+	if ws.once.Do(ws.start); ws.err != nil {
+		return nil, ws.err
+	}
+	s := &socket{watcher: ws.all[dealt.Add(1)%uint64(len(ws.all))], read: read}
+	raw, _ := c.SyscallConn()
+	raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return s, err
 }
 
 func (ws *watchers) start() {
@@ -149,22 +163,38 @@ func (s *socket) join() error {
 	return os.NewSyscallError("epoll_ctl", err)
 }
 
-func (s *socket) read(buffer []byte) {
-	s.mu.Lock()
-	n, err := rawio.Read(s.fd, buffer)
-	s.mu.Unlock()
+// transfer makes one read or write, which never waits.
+func (s *socket) transfer(call func(fd int, p []byte) (int, error), p []byte) (int, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return call(s.fd, p)
+}
+
+func mustWait(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }
+
+// await waits a moment for an event. If the socket is closed meanwhile, it may be another's, which does no harm.
+func (s *socket) await(event int16) {
+	const millis = 20
+	s.mu.RLock()
+	fd := s.fd
+	s.mu.RUnlock()
+	unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, millis)
+}
+
+func (s *socket) readLine(l *line, buffer []byte) {
+	n, err := s.transfer(rawio.Read, buffer)
 	switch {
-	case err == unix.EAGAIN || err == unix.EINTR:
+	case mustWait(err):
 	case n == 0 && err == nil:
-		s.line.take(nil, io.EOF)
+		l.take(nil, io.EOF)
 	default:
-		s.line.take(buffer[:n], os.NewSyscallError("read", err))
+		l.take(buffer[:n], os.NewSyscallError("read", err))
 	}
 }
 
 // Write never waits. A request always fits in the socket, which has nothing else to send.
 func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
+	s.mu.Lock() // which orders all that the writer has done before the answer is read
 	defer s.mu.Unlock()
 	n, err := rawio.Write(s.fd, p)
 	if err == nil && n < len(p) {
