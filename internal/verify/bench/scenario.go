@@ -163,14 +163,15 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 		return nil, err
 	}
 	steps, undo, err := l.plan(ctx, cfg)
+	untune := cfg.tune()
 	if err == nil && !cfg.StartAt.IsZero() && time.Until(cfg.StartAt) < 0 {
 		err = fmt.Errorf("the start time passed %v before the sailings were open", time.Since(cfg.StartAt).Round(time.Second))
 	}
 	if err != nil {
+		untune()
 		return nil, errors.Join(err, l.abandon())
 	}
 	l.schedule(cfg, steps)
-	untune := cfg.tune()
 	l.Begin(cmp.Or(cfg.StartAt, time.Now()))
 	l.flows.Go(func() { l.showProgress(cfg.Progress) })
 	l.flows.Go(l.watchLeaders)

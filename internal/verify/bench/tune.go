@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -18,9 +19,10 @@ func (c Config) tune() (undo func()) {
 	if c.Cores == 0 {
 		return func() {}
 	}
-	const garbagePerTry, between = 1600, 8 // bytes; seconds
-	slack := min(max(between*garbagePerTry*c.mostTries(), 64e6), 1200e6)
+	const garbagePerTry, between = 500, 16 // bytes; seconds
+	slack := min(max(between*garbagePerTry*c.mostTries(), 64e6), 800e6)
 	allCores, usualGC := runtime.GOMAXPROCS(c.Cores), debug.SetGCPercent(-1)
+	touch(int(slack))
 	ctx, cancel := context.WithCancel(context.Background())
 	var chores sync.WaitGroup
 	chores.Go(func() { collect(ctx, uint64(slack)) })
@@ -36,6 +38,16 @@ func (c Config) tune() (undo func()) {
 		runtime.GOMAXPROCS(allCores)
 		debug.SetGCPercent(usualGC)
 	}
+}
+
+// touch has the system back so much of the heap now. On a virtual machine a page's first use can take as long as
+// several calls, and an outage's backlog takes 30,000 pages a second.
+func touch(bytes int) {
+	heap := make([]byte, bytes)
+	for i := 0; i < len(heap); i += os.Getpagesize() {
+		heap[i] = 1
+	}
+	runtime.GC()
 }
 
 // collect collects whenever the heap has grown by the slack, or has doubled if that is more.
