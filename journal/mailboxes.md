@@ -57,7 +57,7 @@ system call after that wakes it. Our own sockets avoid this ([wake-ups.md](wake-
 scheduler is being traced, so `up` starts a mailbox server with a trace of one line in 23 days. Two servers went from 0.35 cores to 0.25 at
 20,000 calls a second ([gateway.md](gateway.md#plain-http11-needs-no-server)), with no change in the wait. If a later Go drops this behaviour, only the saving goes.
 
-A nap in the server would save more, and a booking would wait for it four times. A small server of our own would too, and is not our idea to own. Neither was built.
+A nap in the server would save more, and a booking would wait for it four times. A small server of our own would too, and is not our idea to own. Neither was built then. [Rounds](front-again.md#mailbox-servers-write-in-rounds) have since replaced the trace.
 
 ## A slow server
 
