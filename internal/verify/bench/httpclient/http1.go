@@ -104,12 +104,12 @@ func (p *Pool) open(s *server, request func() Request, answer Answer) {
 	if err == nil {
 		l.socket, begin, err = p.watch(c, l)
 	}
+	r := request()
 	b.mu.Lock()
 	if b.dialling--; err == nil {
 		b.all[l] = struct{}{}
 	}
 	b.mu.Unlock()
-	r := request()
 	if err != nil {
 		s.leaveOut()
 		answer(0, nil, unsent(err))
