@@ -15,7 +15,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [the-peak.md](the-peak.md) | the peak with frames: a booking's time by stage; collectors and bursts make the tail; how many crews; prefetching, huge pages, pinning and other settings that lost |
 | [cold-nodes.md](cold-nodes.md) | a booking's cost in the worker: a node in three blocks of memory, preloading, heartbeats round the library; what a crew costs |
 | [turns.md](turns.md) | fewer loops and shorter turns at the peak: three crews; answering from the courier's loop; the generator's collections; prefetching again, and what was not built |
-| [front-again.md](front-again.md) | cheaper gateways, mailbox servers and generator; a mailbox server for each crew |
+| [front-again.md](front-again.md) | mailbox servers that write in rounds; a punctual generator; a mailbox server for each crew |
 | [long-run.md](long-run.md) | ten minutes at the peak: stolen cores, old bookings, riders that fill a link; memory under 6 GB; the bytes that a booking writes |
 | [peak.md](peak.md) | a heavy day on one machine: shared store calls, riders, leaders by load, and a Raft of our own that lost |
 | [answers.md](answers.md) | running a command before logging it, so that no answer ever changes; versions; panics |

@@ -1,11 +1,34 @@
 # The front half again
 
 Gateways, mailbox servers and the generator took 11.5 of the 25 busy cores at [the peak](the-peak.md), whose bursts queue for cores. We meant to take a third off them.
+**That is missed: they take 7% less,** nearly all of it at the mailbox servers. The generator is now punctual at the peak, which shortens the measured tail.
 
 Waits are in ms, each figure is one run, and no answer was wrong. † marks an invalid run. The trials' switches are not in the history.
 *Shared* runs were on a 32-core AMD EPYC VM whose other work had a lower priority, and took 3 to 10 cores. Trust their cores, and hardly their waits. *Quiet* runs had such a VM to themselves. A *burst* run is this, with four crews:
 
     mayfly bench --routes 2000 --rate 52000 --lifetime 2m --warmup 2s --duration 4s --past 0 --random-kills 0 --echoes 0 --seed 7
+
+## The sum
+
+These ran in turn on a quiet VM. *After* is `896cd649` with only the changes below, and so with four crews. A burst takes 4 of the 17 s.
+
+    mayfly bench --routes 2000 --rate 40000 --lifetime 2m --warmup 5s --duration 17s --past 0 --random-kills 0 --echoes 0.01 --seed 7
+
+| | gateways' cores | mailbox servers' | the generator's | write p50, p99, p99.9 | followers' p99 | the generator's lateness, p99 | stolen cores |
+|---|--:|--:|--:|---|--:|--:|--:|
+| `896cd649`† | 5.29 | 2.77 | 3.51 | 20.7, 48.1, 66 | 13.4 | 14.0 | 0.3 |
+| after | 5.15 | 2.04 | 3.45 | 19.2, 36.4, 50 | 6.1 | 4.8 | 0.1 |
+| `896cd649`† | 5.18 | 2.49 | 3.52 | 24.1, 82.4, 120 | 25.5 | 29.3 | 1.4 |
+| after | 5.09 | 2.04 | 3.39 | 18.8, 35.6, 51 | 5.9 | 4.2 | 0.1 |
+
+**Most of the gain in waits is the generator's, and not the cluster's:** in the first pair p99 fell by 12, and lateness by 9. The host also took more from the runs before.
+The generator's savings below do not add up to a saving here. Its first changes probably made it dearer on a quiet VM, since a thread that gets a core at once takes more turns. That was not traced.
+An earlier series on another VM was lost, because its host took 5 to 19 cores.
+
+**The on-sale with both versions of HTTP is still missed.** Quiet runs of 3 or 4 s had a p99 for the usual writes of 84 and 126† with ten gateways, 104† with eight and 98† with thirteen. All were invalid while the crowd came.
+Gateways and the generator take 8 cores each there, of which the kernel has two fifths.
+
+**No full run with a fault has been shown valid.** On a quiet VM, before the generator's heap was backed, it was 14† late in 5 s with a storm, and 76† with a stall. No restart was run.
 
 ## A server for each crew
 
@@ -70,7 +93,7 @@ One gateway filled its core at 10,000 writes a second on 200 routes. So there ar
 | It dials 128 connections at a time, for 512 | Not timed apart. In a stall it now opens 37,000 a second, each within 9 ms |
 | Its heap is backed before the load begins | In a shared stall it was 9.9 late, for 19.6†. Page faults had been 12% of it |
 
-The fourth [had lost before](the-peak.md#the-generator). But then, by the same miscount, it had eleven watchers.
+The fourth [had lost before](the-peak.md#the-generator). But then it had long slices, and by the same miscount eleven watchers.
 It has a price. After a stall, four watchers take up to 0.14 s over a round of the backlog, which counts in the cluster's waits.
 
 A stall here is `--rate 40000 --scenario stall --repeat 1 --warmup 1s`, for 3 or 4 s, so the fault is much more of its phase than in a full run.
