@@ -33,18 +33,24 @@ A sleeper's timer has the least room. A new keeper waits a tick for its roll cal
 
 **One small bug.** A long poll of 10 s that no leader had answered got 429, and not 504. Its time had run out, which the history's queue took for a lack of turns. The test is `gateway.TestALongPollThatRunsOutOfTimeIsNoOverload`.
 
+## All the runs
+
+With those of later commits, up to `eb443826`, 45 runs were judged, with 459 faults and two million tries. None lost a write or gave a wrong answer.
+Nineteen broke a limit of time, all on the four shared cores. The worst was 44.7 s after a crash of PostgreSQL, and the same fault took 1.0 s with 32 cores.
+In one of those, a round created no route and so tested nothing. One more run was killed at its time limit, before it had read the logs back, and we spoilt another by deleting its disks.
+
 ## What the check gained
 
 None of these lost a write or gave a wrong answer.
 
 | promise | how |
 |---|---|
-| A route that is [placed again](a391-created-as-its-shard-dies.md) has one history | A shard died before new routes had their records. Or it was paused amid creations, with all keepers but one, and they woke about when the routes had been placed again. Some were deleted meanwhile. Routes were placed again 36 times. |
+| A route that is [placed again](a391-created-as-its-shard-dies.md) has one history | A shard died before new routes had their records. Or it was paused amid creations, with all keepers but one, and they woke about when the routes had been placed again. Some were deleted meanwhile. Routes were placed again over fifty times. |
 | It keeps its ID and its writes in a restore | In a separate script, six such routes were restored from a backup, from a series, and in place with the stale shard back. |
 | A yes of `safe-to` [holds after later moves](a390-safe-to-and-later-moves.md) | Nine shards were in three zones. After a yes for a zone or two machines, another shard was drained, and only then were they stopped or emptied. |
 | Crews [make room](a120-sent-away-before-the-memo.md) at full launchers | Three launchers of five died with a shard, and another disk was then emptied. Some route served after 7 to 9 s, on starved cores. These crews were not [mixed](a430-every-worker-remembers.md). |
-| A [held refusal](flood.md) reaches its own caller | Callers repeated their writes at once beside limping workers, and some hung up. Of 38,000 refusals, up to 808 were held at a time. One of the two rounds held none. |
-| Bytes may rot on two disks | Bits were flipped in running shards' files, and workers and shards were then killed. Mostly the shard set its data aside at its start. Only four times did a worker find the damage first. |
+| A [held refusal](flood.md) reaches its own caller | Callers repeated their writes at once beside limping workers, and some hung up. Up to 808 refusals were held at a time, and in some rounds none. |
+| Bytes may rot on two disks | Bits were flipped in running shards' files, and workers and shards were then killed. Mostly the shard set its data aside at its start. Seldom did a worker find the damage first. |
 
 A backup that was taken while the keeper was paused lacked the routes that had been created meanwhile. They had never served. The manual now says so.
 
