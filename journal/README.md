@@ -17,6 +17,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [turns.md](turns.md) | fewer loops and shorter turns at the peak: three crews; answering from the courier's loop; the generator's collections; prefetching again, and what was not built |
 | [front-again.md](front-again.md) | mailbox servers that write in rounds; a punctual generator; a mailbox server for each crew |
 | [long-run.md](long-run.md) | ten minutes at the peak: stolen cores, old bookings, riders that fill a link; memory under 6 GB; the bytes that a booking writes |
+| [slow-writes.md](slow-writes.md) | which writes are slow at the peak, by cause; asking several shards at once; warming with spare bandwidth; what did not make shards cheaper |
 | [peak.md](peak.md) | a heavy day on one machine: shared store calls, riders, leaders by load, and a Raft of our own that lost |
 | [answers.md](answers.md) | running a command before logging it, so that no answer ever changes; versions; panics |
 | [snapshot.md](snapshot.md) | snapshots that nobody loads; copying the leader's tables against every node making its own |
@@ -52,6 +53,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [recovery-under-load.md](recovery-under-load.md) | a backlog waits in the gateway, behind a window for each worker |
 | [flood.md](flood.md) | a gateway reads no faster than its courier, and holds its refusals back |
 | [restarts.md](restarts.md) | the timeline of a restart and of a storm, and one bad machine of fifteen |
+| [storms.md](storms.md) | a crew that loses three of five at the peak, and three designs that lost |
 | [echoes.md](echoes.md) | late recoveries by cause: repeats wait for the mail, and rivals in an election need no timer |
 | [fairness.md](fairness.md) | exports and one caller's batch wait behind customers |
 | [on-sale.md](on-sale.md) | an on-sale: views that send by themselves, busy logs that are not followed, and fewer gateways |
