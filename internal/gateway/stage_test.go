@@ -110,7 +110,10 @@ func (s *stage) call(r *route, done func(err error, took time.Duration)) {
 	if err == nil {
 		err = s.enter(c)
 	}
-	if err != nil {
+	if err == errSilent { // which is never held
+		done(courier.ErrBusy, 0)
+		return
+	} else if err != nil {
 		end(courier.ErrBusy)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/mailbox"
+	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
 
 // Otherwise a gateway that shares no server with a crew would stop looking for it, for as long as its calls were late.
@@ -23,8 +24,10 @@ func TestAnEchoIsNoAnswerFromALanesListeners(t *testing.T) {
 		await(t, a, server, up)
 	}
 	a.Send(bob, []byte("anyone?"))
-	a.Send(mailbox.Address{Lane: bob.Lane, Name: "hub", Echo: true}, []byte("me"))
-	<-back
+	mailboxtest.Until(t, "an echo is back", func() bool { // one is dropped if its line is being opened again
+		a.Send(mailbox.Address{Lane: bob.Lane, Name: "hub", Echo: true}, []byte("me"))
+		return len(back) > 0
+	})
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
