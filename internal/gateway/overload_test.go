@@ -367,8 +367,8 @@ func TestTheBacklogOfAnOverloadDrains(t *testing.T) {
 		m.offer(2000, 4*time.Second)
 		m.capacity = []float64{1400, 1400}
 		m.offer(2000, 20*time.Second)
-		if r := m.offer(2000, 5*time.Second); r.refused() {
-			t.Errorf("seed %d: still %v refusals, and %d answers a second", seed, r.refusals, len(r.waits)/5)
+		if r := m.offer(2000, 5*time.Second); r.refused() || m.Gateway.refusals.count() > 0 {
+			t.Errorf("seed %d: still %v refusals, %d that are held, and %d answers a second", seed, r.refusals, m.Gateway.refusals.count(), len(r.waits)/5)
 		}
 	}
 }

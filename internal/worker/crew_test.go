@@ -38,7 +38,6 @@ type crew struct {
 	leads     [group.MaxNodes + 1]int // groups, as each worker last reported
 	leader    map[group.ID]group.Node // likewise
 	courier   *courier.Courier
-	start     func(group.Node, store.Incarnation)
 	lives     [group.MaxNodes + 1]*loop.Loop
 
 	writeCalls int
@@ -68,20 +67,17 @@ func newCrewWith(tb testing.TB, groups int, riders bool, cfg worker.Config) *cre
 		p.Inspect(g, func(inv provision.Inventory) { p.Create(inv, func(error) {}) })
 	}
 	c.pass(5 * time.Second)
-	c.start = func(n group.Node, bid store.Incarnation) {
+	for _, n := range c.groups[0].Nodes() {
 		slot, life := c.groups[0].Slot(n), c.loop.Child()
 		var assignments []invocation.Assignment
 		for _, g := range c.groups {
-			assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: bid})
+			assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: 10})
 		}
 		w := worker.Start(worker.Config{
 			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Riders: riders, Bandwidth: cfg.Bandwidth}, Life: 1000 * time.Hour,
 			Loop: life, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program, Cache: cfg.Cache, Clock: cfg.Clock,
 		})
 		c.listeners[slot.Address().Name], c.lives[n] = w.Deliver, life
-	}
-	for _, n := range c.groups[0].Nodes() {
-		c.start(n, 10)
 	}
 	c.courier = courier.New(c.loop, c)
 	c.listeners[c.courier.Address().Name] = c.courier.Deliver

@@ -68,6 +68,32 @@ func TestCrewsOfTwoRoutesFitBesideADeadShard(t *testing.T) {
 	}
 }
 
+// loseWorkers kills a route's workers on the shards of some members, and takes their places away.
+func (s *service) loseWorkers(r *route, on ...*member) {
+	for _, k := range slices.Clone(s.workers) {
+		isLost := func(m *member) bool { return m.shard == r.member(k.Slot.Node).shard }
+		if k.Slot.Crew == r.Crew && slices.ContainsFunc(on, isLost) {
+			k.kill()
+		}
+	}
+	s.mostWorkers = len(s.workers)
+}
+
+// comeBackWith restarts a shard on an older disk, or on an empty one.
+func (s *service) comeBackWith(sh *shard, disk *version) {
+	sh.restore(disk)
+	s.reboot(sh)
+	sh.down = 0
+	for _, r := range s.groups() {
+		for _, m := range r.members {
+			if m.shard == sh {
+				m.lost = true
+				m.rereadHead()
+			}
+		}
+	}
+}
+
 // Bug A120. It is L60's story, beside another route that lacks one place. The shard of the worker
 // that remembers comes back at any moment of the keeper's round, so also just before places are shared out.
 func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
@@ -75,44 +101,22 @@ func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
 	for wait := time.Duration(0); wait < 3*time.Second; wait += 300 * ms {
 		err := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 2}.play(t, func(s *service) {
 			leader, others := s.roles()
-			lose := func(r *route, on ...*member) {
-				for _, k := range slices.Clone(s.workers) {
-					isLost := func(m *member) bool { return m.shard == r.member(k.Slot.Node).shard }
-					if k.Slot.Crew == r.Crew && slices.ContainsFunc(on, isLost) {
-						k.kill()
-					}
-				}
-				s.mostWorkers = len(s.workers)
-			}
-			failOver := func(sh *shard, disk *version) {
-				sh.restore(disk)
-				s.reboot(sh)
-				sh.down = 0
-				for _, r := range s.groups() {
-					for _, m := range r.members {
-						if m.shard == sh {
-							m.lost = true
-							m.rereadHead()
-						}
-					}
-				}
-			}
-			lose(s.r, others[2:]...)
+			s.loseWorkers(s.r, others[2:]...)
 			old := others[1].shard.current
 			s.call(hold, recovery)
 
 			s.stopShards(leader, others[0])
-			lose(s.r, others[:2]...)
-			lose(s.routes[1], leader, others[0], others[1])
-			failOver(others[1].shard, old)
+			s.loseWorkers(s.r, others[:2]...)
+			s.loseWorkers(s.routes[1], leader, others[0], others[1])
+			s.comeBackWith(others[1].shard, old)
 			for _, r := range s.routes {
 				s.begin(r.operation("s1", hold), s.gateways[0], func() {})
 			}
 			s.runFor(2*recovery+wait, nil)
 
-			failOver(leader.shard, nil)
+			s.comeBackWith(leader.shard, nil)
 			s.runFor(recovery, nil)
-			failOver(others[0].shard, nil)
+			s.comeBackWith(others[0].shard, nil)
 			s.mostWorkers = 0
 			s.call(hold, recovery)
 		})
@@ -182,39 +186,17 @@ func loseShardAsWorkerLeaves(t *testing.T, before, down time.Duration) error {
 func besideARouteThatLacksAPlace(s *service, replaced bool, then func(remembers *instance, loseShard func(down time.Duration))) {
 	leader, others := s.roles()
 	remembers := s.r.leader
-	lose := func(r *route, on ...*member) {
-		for _, k := range slices.Clone(s.workers) {
-			isLost := func(m *member) bool { return m.shard == r.member(k.Slot.Node).shard }
-			if k.Slot.Crew == r.Crew && slices.ContainsFunc(on, isLost) {
-				k.kill()
-			}
-		}
-		s.mostWorkers = len(s.workers)
-	}
-	failOver := func(sh *shard, disk *version) {
-		sh.restore(disk)
-		s.reboot(sh)
-		sh.down = 0
-		for _, r := range s.groups() {
-			for _, m := range r.members {
-				if m.shard == sh {
-					m.lost = true
-					m.rereadHead()
-				}
-			}
-		}
-	}
-	lose(s.r, others[2:]...)
+	s.loseWorkers(s.r, others[2:]...)
 	old := others[1].shard.current
 	s.call(hold, recovery)
 
 	s.stopShards(others[0])
-	lose(s.r, others[:2]...)
+	s.loseWorkers(s.r, others[:2]...)
 	if replaced {
 		remembers = s.restartAlone(remembers)
 	}
-	lose(s.routes[1], leader, others[0], others[1])
-	failOver(others[1].shard, old)
+	s.loseWorkers(s.routes[1], leader, others[0], others[1])
+	s.comeBackWith(others[1].shard, old)
 	for _, r := range s.routes {
 		s.begin(r.operation("s1", hold), s.gateways[0], func() {})
 	}
@@ -223,10 +205,10 @@ func besideARouteThatLacksAPlace(s *service, replaced bool, then func(remembers 
 			s.stopShards(leader)
 			s.runFor(down, nil)
 		}
-		failOver(leader.shard, nil)
+		s.comeBackWith(leader.shard, nil)
 		s.runFor(recovery, nil)
 	})
-	failOver(others[0].shard, nil)
+	s.comeBackWith(others[0].shard, nil)
 	s.mostWorkers = 0
 	s.call(hold, 2*recovery)
 }
