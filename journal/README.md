@@ -157,7 +157,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 [The manual](../docs/limitations.md) has their symptoms, remedies and tests.
 
-- [N1](n1-all-who-knew-went-back.md) Disks go back, and so has everyone who knew better
+- [N1](n1-all-who-knew-went-back.md) Disks go back, and so has everyone who knew better; J1 and N6 are cases of it
 - [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back

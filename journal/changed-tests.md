@@ -104,6 +104,41 @@ The generator's traffic is the same, and it counts each wait as before. Four thi
 - The steady phase before a machine's fault lasts 15 s at most, so the p99 that the fault is compared with is noisier.
 - A phase at under a tenth of the rate is valid with no call.
 
+## Since echoes, held refusals and the bound on a link
+
+Another reviewer read each change to a test, a guard, the simulator, chaos or the generator since `896cd649`. No test's name has gone, no guard was dropped, and no limit was loosened. Samples were only added to.
+The simulator's checks are the same. Its couriers now send echoes, as real ones do.
+
+| What had become weaker | Now |
+|---|---|
+| The gateway's model held every refusal, even once the gateway sent a silent route's at once. That spared the tests of backlogs some retries | It holds only what the gateway would. The verdicts are the same |
+| `gateway.TestTheBacklogOfAnOverloadDrains` looks for refusals over 5 s, and one can now be held for 6 | It also demands that none is held |
+
+| Change | Why it is as strict |
+|---|---|
+| The tests of A240, A341, A391, A400, A401, A410, K13 and L70, and one each of L72, O7 and O10, no longer expect a failure | They demand what they used to miss, with the same stories and limits. O7's runs all of the 32 seeds that it used to search, and one of L70's has 50 for 5 |
+| One of L5's searches 40 seeds for a late one, for 5 | Fewer are late now. It still expects a failure |
+| A390's test demanded a yes from `safe-to` before and after a move, and now demands a no | After the move a route would keep one record of three, so no fix could have passed. It still demands the old yes once no record can move there |
+| Three of A120's tests have one more fault: the worker that remembers is replaced first | The keeper no longer ends the first one, so the stories would never reach their loss. Their offsets and checks are the same. The old story is `sim.TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites` |
+| The guard of a shift with no room names a new test | A341's fix lets the old one pass without the rule. The new one allows 0.9 s, for 1.5, and the old one still runs |
+| Two guards' markers have moved | Each takes out the same rule. The replica's twins now compare heartbeats too |
+| The gateway's model tells it how late its timer is | It is late only where its refusals already took the workers' time, and by as long as the least busy worker's queue. That is a model's guess, and the two tests of backlogs that drain rest on it |
+| Chaos looks for zombies once more after a recovery of over 10 s | It used to report them all without looking. Such a run has failed already |
+| A late recovery is no longer counted among the wrong answers | It still breaks promise 5, and fails the run |
+| The launchers that a benchmark harms are those with the most nodes | They used to be the last, which might have none. So those phases are harder than in older runs |
+
+The generator draws the same calls, times each from when it was due, and records every try for the same checker. Its limits of validity are the same. These changes do bear on figures:
+
+- **It is [more punctual](front-again.md#the-generator).** Its lateness is part of each wait, so p99 falls with no gain in Mayfly. Mind this beside older figures.
+- **It dials 128 connections at a time in all,** where eight gateways allowed 512. A try that finds none takes HTTP/2, so a stall brings a gentler rush of connections. A phase with over 5% of those is still invalid.
+- It notes an HTTP/2 try as sent when it has queued it, as before, and may start 31 more calls before it writes. That time is in the wait, and not in the lateness.
+- Only the new scenario `flood` has other traffic: no bursts, and sailings that are opened ahead. No test runs it against a cluster, since it takes every core.
+
+### Races in those new tests
+
+The new tests that use goroutines or real time ran 9 to 180 times each under the race detector, on 1, 4 and 32 threads of four shared cores. None failed.
+One race was found by reading. `natsbox.TestAnEchoIsNoAnswerFromALanesListeners` waited for a single echo, which a post may drop. It now sends them until one is back.
+
 ## Left as it is
 
 The mailbox server [gives NATS its listener](../mailbox/mailserver/port.go) through a private field, as it did before `cb00b65`. That is what limits strangers on its port.
