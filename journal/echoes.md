@@ -35,6 +35,8 @@ What lost, none of which is in the history:
 
 **One trap showed only by reading.** A post takes any letter on a lane as a sign that it reaches the lane's listeners. A gateway's echo would have ended its search for a crew on other servers. So an echo's address is marked, and teaches the lane nothing.
 
+A courier has since been made to send its echo ten times a second while none comes back, since couriers are few. The last row is then 3.6, 2.9 and 5.6.
+
 What is left is two letters a second from each worker, a report and an echo. Servers that keep every letter therefore still need a time in proportion to the stop.
 
 ## A busy machine (O7)
@@ -97,3 +99,43 @@ The last was what had made K13 late again: a peer's wait for the dead shard pass
 | A131 | 6.3, 8.2 | 192 | 6.1, **7.4** | **922** |
 
 L70 has almost no room: at 100 ms a host, an election and the first write are 22 trips one way.
+
+A131 is 2 s of finding the unheard worker and starting another, 1.3 s for a second start if the first loses its bid, 1.2 s of rejoin and 2 s of election and write. Without the lost bid its median would still be about 5 s, so we built nothing for it.
+What is left of L72 is mostly a rejoin that raises the term in the middle of an election. To put off every such rejoin would give each restart a second election, so that was not built either.
+
+## L5 and L71 with tables of the real size
+
+Their stories shrink tables to a few bytes, and the cache to 2 KB. The traces show thousands of tables, and the same pieces fetched again in every round. We changed nothing, since no real route would gain.
+
+| median | tiny tables, 8 seeds | real ones, 40 seeds |
+|---|--:|--:|
+| L71 | 8.7 | 0.9 |
+| L5, a replay | 4.9, and 6.9 before these changes | 2.9 |
+| L5, a page of the history | 8.2 | 0.4 |
+| L5, every worker ends, with one item a page | 5.5 | **5.1**, with 34 late |
+
+## On real processes
+
+Other work shared the machine throughout. Each figure is one run's seconds until the last route wrote.
+
+| 705 workers on three cores, 210 writes a second | before | with echoes |
+|---|---|---|
+| the mailbox servers are paused for 5 s | 2.9†, **7.8**, not back after a minute† | 2.2, 2.5, 4.9† |
+| for 15 s | 3.2 | 4.4† |
+| every worker is paused for 5 s | **5.05** | 4.8, not back after 13 s† |
+| the mailbox servers are killed, with the generator on the same cores | 4.5 | **5.8**, **7.5**, and **8.6** on four cores |
+
+† Another benchmark had first call on every core for some or all of the run. Nine more runs, among them both restarts of everything, gave no result before we ended them.
+
+The last row looked like a regression, so we ran both builds side by side on the same four cores, and killed their mailbox servers again and again.
+
+| | before | with echoes |
+|---|---|---|
+| 355 workers each, six kills | 4.8, 5.6, 4.1, 5.4, 4.6, 9.0 | 2.6, 5.4, 2.8, 4.7, 2.7, 7.3 |
+| 155 workers each, the mean of 16 kills, in three series | 0.7, 0.7, 1.2† | 0.9, 0.9, 1.3† |
+
+A fourth series† was starved, and took up to 15 s before and 21 s with echoes.
+**So echoes cost up to 0.2 s after a quick restart of the servers, and do not mend a kill on full cores.** There the time probably goes to 705 workers that dial again, which the simulator leaves out.
+
+At the peak of 40,000 writes a second on 32 cores, a kill of everything stopped a route for 3.5 s, three storms for 1.5 to 1.8 s, and two kills of the mailbox servers for 1.1 and 1.2 s. The manual's runs from before took 3.3 to 3.5, up to 1.8, and 0.8 s.
+No answer was wrong. The generator fell behind in all but the storms. Of 14,179 fresh seeds in three soaks, none failed.

@@ -7,7 +7,7 @@ In the simulator, whose servers keep every letter, it took 23 s with 2.5 times t
 
 **Cause.** What was sent meanwhile is passed on first, and answered, and every route then holds an election.
 
-**Fix.** In part: [repeats now wait for the mail](echoes.md), which leaves only stops of 15 s or more. The rest of this entry is from before that.
+**Fix.** In part: [repeats now wait for the mail](echoes.md), which leaves stops of 15 s or more, and kills on full cores. The rest of this entry is from before that.
 
 Three ways to shorten the wait between campaigns ([O9](o9-late-election.md)) made no difference to the 23 s. Letters do not say how old they are, so a listener cannot drop the stale ones.
 

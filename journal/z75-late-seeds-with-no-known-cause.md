@@ -20,4 +20,15 @@ ends 1.4 s after its rejoin began, and its successor then loses the claim. The r
 With moves among the faults, a soak of 24,542 seeds at `f5c069a5` broke no check of safety. One was late, 2278211528185286. It was not traced, and [cues](round-trips.md) gave it another story.
 Of 3,501 seeds at `a7800a68`, 3284156842308271 was late. No cue is sent during its wait. It is not traced further, and is the one that the test plays.
 
-None of 21,023 seeds at `b43526f5` failed. The first 76,747 seeds of an hour's soak at `143bd44d` broke no check of safety. These were late, and are not traced: 970021142494523, 970021142503078, 970021142518127, 970021142545924, 970021142552593.
+None of 21,023 seeds at `b43526f5` failed. The first 76,747 seeds of an hour's soak at `143bd44d` broke no check of safety. Five were late. Those and the one above have since been traced:
+
+| seed | what took the five seconds | class |
+|---|---|---|
+| 970021142545924 | The mail stopped in a rush, and was still 0.4 s behind at the limit. | [O10](echoes.md) |
+| 970021142518127 | A worker lost its shard while its keeper had lost the launchers. Another keeper covered after 2.7 s, and only then began to watch the shard. | [L43](l43-a-dead-link-after-a-takeover.md), now mended |
+| 970021142494523 | On a slow network, a new leader replayed tiny tables for 1.7 s, and was killed. The next began again. | [L5](l5-calls-in-a-row.md) |
+| 970021142503078 | On a slow network, a node whose shard keeps restarting rejoined twice. The second time it deposed a leader of 0.3 s, which was replaying tiny tables. | a rejoin ends a young term, as in [L72](l72-moves-wait-in-turn.md) |
+| 970021142552593 | The same, by a new worker that knew nothing of the restarts, and so did not wait. | the same |
+| 3284156842308271 | On a slow network, the leader waited for clocks, and left a full disk after 1.7 s. Two more workers were moved one after the other. The next leader came after 4 s, and fetched from small tables. | L72 and L5 |
+
+None of 14,179 fresh seeds was late after [the changes to elections](echoes.md). That is too few to show a gain.
