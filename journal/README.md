@@ -79,6 +79,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [what-else-grows.md](what-else-grows.md) | a benchmark of many machines; views that wait once; idle machines; pings that stay |
 | [round-trips.md](round-trips.md) | a write's eight round trips: one that cues save, one that cannot be overlapped, and mail within a zone |
 | [quiet-crews.md](quiet-crews.md) | what many quiet machines cost; a system call that woke a thread; ways to send less, and what they add to the wait |
+| [fewer-wake-ups.md](fewer-wake-ups.md) | why 160 machines cost more than 40; spaced looks and turns, lulls in pings, three followers for a read, and what each gains |
 | [tls-when-starved.md](tls-when-starved.md) | why a cluster that was short of cores did not start with TLS |
 | [circle.md](circle.md) | asking three machines in place of a thousand: datagrams against connections, critical calls, relayed counts, launchers that doze; what that gives up |
 | [circle-tested.md](circle-tested.md) | five bugs in its corners; dead machines that clog a socket; firewalls and partitions on a bridge |

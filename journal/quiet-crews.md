@@ -1,8 +1,8 @@
 # What quiet crews cost
 
-**The problem.** At 2,000 writes a second on 10 to 160 machines, we took [1.42 to 1.51 times the cores](../docs/reference/performance.md#more-machines) of `52f117e`. The goals are 1.4 and 1.15.
+**The problem.** At 2,000 writes a second on 10 to 160 machines, we took 1.42 to 1.51 times the cores of `52f117e`. The goals are 1.4 and 1.15.
 
-**They are still missed.** One waste was found and removed, and [cues](round-trips.md) spent about as much. Every other saving lengthened some wait, so none was kept.
+**They are still missed.** One waste was found and removed, and [cues](round-trips.md) spent about as much. Every other saving lengthened some wait, so none was kept. [Some were taken later](fewer-wake-ups.md).
 
 All runs here are small, on four shared cores that have no counter of instructions, with 20 nodes a worker. Five runs of one build took 2.06 to 2.47 cores. So we counted packets, and ran close rivals at the same time on the same cores.
 **The full sizes, and 1,000 machines, were not run again.**
