@@ -69,7 +69,7 @@ For [G10](g10-a-backlog-that-feeds-itself.md), 100 routes on one core took 3,000
 
 On another machine, the new code's backlog fell from 270,000 to 43,000 in 55 s. The old code's also fell there, in a run whose outage lasted only 26 s, for a reason that we did not find.
 
-Those runs held the refusals of silent routes too. But such a hold outlasts the outage: after one of 6 s at the peak, the last route took 6.7 and 8.7 s on a busy machine, against 4.1 to 4.5 before.
+Those runs held the refusals of silent routes too. But such a hold outlasts the outage: after one of 6 s at the peak, the last route took 6.7 and 8.7 s on a busy machine. Later it took 5.7 s without those holds, and 6.2 with the code from before the intake.
 With those refusals sent at once, the backlog of 45 s grew to 315,000, in one run. Other work had most of its cores, so that does not show whether it would have drained.
 
 G10's test still fails, and we left it as it is. Its refusal costs a tenth of an answer, and its load is 71% of the limit. No gateway that ends each call in 10 s can drain that.
