@@ -183,7 +183,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [A400](a400-a-backlog-fills-the-link.md) After an outage of the store, a crew's backlog fills its workers' links
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
-- [Z75](z75-late-seeds-with-no-known-cause.md) A few fresh seeds miss the five seconds for reasons that are not traced
+- [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
 
 ### Fixed: lost data and wrong answers
 

@@ -59,7 +59,7 @@ These changed with the behaviour, and keep their faults and their checks of safe
 | Two guards name unit tests | One's symptom depended on a race, and a newer rule hides the other's. Their old tests still run |
 | Four end-to-end tests and one of the launcher wait for something else | Each had a race in its set-up or in how it looked. No fault or verdict changed |
 | After a mistaken acceptance, chaos asks `safe-to stop` before it swaps each volume back | The swaps were always meant to come one at a time, but a view that lagged let two overlap, which is beyond the bound on losses. The same faults follow, and it now also fails if that is never safe |
-| Z75's test pins one late seed, for three others | Those three now end in time, with no other failure. The bug stays listed |
+| Z75's test pins one late seed, for three others | Those three now end in time, with no other failure. The bug stays listed, and [scripts](z75-late-seeds-with-no-known-cause.md#the-stories) have since replaced that test |
 
 Two things are not the same, and stay so:
 

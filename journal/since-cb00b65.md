@@ -57,7 +57,7 @@ Its README lists 45. We compared the text of each test with its old form, read t
 | L71 | `sim.TestAFollowerWhoseCopiesLaggedLeadsInTime` | |
 | K13 | `sim.TestTwoWorkersThatLoseTheirCommonServerInSilence` | |
 | Z11 | `dynamo.TestADeletionAfterARestoreLeavesNoObjects` | |
-| Z75 | `sim.TestSeedsThatASoakFoundLateAreInTime` | Another seed. Each change of timing moves the late ones. |
+| Z75 | `sim.TestAReplayOutlastsARestartOfAFollowersShard` | [Scripts](z75-late-seeds-with-no-known-cause.md#the-stories) have replaced its pinned seeds, which each change of timing undid. |
 
 ## Its data
 

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+// In these stories a new leader is lost while it replays, and the next begins again. Soaks found them:
+// see journal/z75-late-seeds-with-no-known-cause.md.
+
+// This shows that the others are late only by their faults, and that the route can do without that follower.
+func TestAReplayOutlastsTheDeathOfAFollowersShard(t *testing.T) {
+	t.Parallel()
+	err := interruptReplay(t, 2*time.Second, func(s *service, _ *member, followers []*member) { s.stopShards(followers[0]) })
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The follower's rejoin raises the term, and so deposes the leader.
+func TestAReplayOutlastsARestartOfAFollowersShard(t *testing.T) {
+	t.Parallel()
+	err := interruptReplay(t, 2*time.Second, func(s *service, _ *member, followers []*member) { s.reboot(followers[0].shard) })
+	knownissue.Expect(t, "Z75", "has no answer after 5s", err)
+}
+
+func TestAReplayWhoseLeaderIsKilledIsInTime(t *testing.T) {
+	t.Parallel()
+	err := interruptReplay(t, 3*time.Second, func(s *service, _ *member, _ []*member) { s.r.leader.kill() })
+	knownissue.Expect(t, "L5", "has no answer after 5s", err)
+}
+
+// The leader can flush no table, and three followers' machines lose a shard.
+func TestAReplayWhoseDiskFillsIsInTime(t *testing.T) {
+	t.Parallel()
+	err := interruptReplay(t, 3*time.Second, func(s *service, leader *member, followers []*member) {
+		leader.shard.full = forever
+		for _, m := range followers[:3] {
+			s.unlink(m, followers[0])
+		}
+	})
+	knownissue.Expect(t, "L5", "has no answer after 5s", err)
+}
+
+// interruptReplay kills every worker on a slow network, and demands a write in time. The fault comes so long
+// after that, while the next leader replays into tiny tables. It returns the first failure.
+func interruptReplay(t *testing.T, after time.Duration, fault func(s *service, leader *member, followers []*member)) error {
+	return oneRoute.play(t, func(s *service) {
+		s.leaveLongReplay(75)
+		s.slowDown(lagging, s.hosts...)
+		term := s.r.term
+		s.after(after, func() {
+			if s.r.term == term || s.r.answeredIn > term {
+				t.Error("no leader is replaying when the fault comes")
+			}
+			leader, followers := s.roles()
+			fault(s, leader, followers)
+		})
+		s.call(hold, recovery)
+	})
+}
