@@ -2,9 +2,13 @@ package wal
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -106,4 +110,75 @@ func TestFollowStoresOnlyWhatDiffers(t *testing.T) {
 			t.Errorf("%s: it has stored another log: %v", name, err)
 		}
 	}
+}
+
+// Whatever has landed, and however old the disk is, Reload gives what Load does. Nor is
+// anything lost by the log that goes on from there.
+func TestReloadAtEveryStep(t *testing.T) {
+	recalled := 0
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		r := newRig(t, &disk{items: map[string][]byte{}}, 1)
+		r.stores(func() { r.Join(7, 1) })
+		disks, had := []*disk{r.disk}, map[string]Version{r.state(): r.Version()}
+		for step := range 300 {
+			if seed%2 == 0 {
+				r.room = 25
+			}
+			r.turn(func() { r.actOrFollow(rng, step) })
+			had[r.state()] = r.Version()
+			if rng.IntN(20) == 0 {
+				disks = append(disks, &disk{items: maps.Clone(r.disk.items)})
+			}
+
+			var got Record
+			mark, access := r.Mark(Mark{}), *r.access
+			mark.log.tail = longTail
+			for _, d := range []*disk{disks[rng.IntN(len(disks))], r.disk} {
+				access.Shards = &counted{disk: d}
+				mark.Reload(&access, func(r Record, _ error) { got = r })
+				if want, err := Assemble(partition, d.list()); err != nil || fmt.Sprint(got.Head, got.Entries) != fmt.Sprint(want.Head, want.Entries) {
+					t.Fatalf("seed %d, step %d: it gives another log than the record's: %v", seed, step, err)
+				}
+			}
+			version, ok := had[fmt.Sprint(got.Head, got.Entries)]
+			if stored, _ := r.Stored(); !ok || version < stored {
+				t.Fatalf("seed %d, step %d: recovered version %d (known: %v), after %d was stored", seed, step, version, ok, stored)
+			}
+			if got.recalled && rng.IntN(30) == 0 {
+				recalled++
+				r.loop, r.disk.flight = loop.New(1), nil
+				access.Loop = r.loop
+				access.Claim.Incarnation++
+				r.Log = Open(&access, got, func() {})
+				had = map[string]Version{r.state(): 0}
+				r.turn(func() { r.SetVote(mark.log.head.Term+1, 0) }) // so that no entry's term is used again
+				had[r.state()] = r.Version()
+			}
+		}
+	}
+	if recalled < 50 {
+		t.Errorf("only %d logs went on from memory", recalled)
+	}
+}
+
+// actOrFollow is act, but at times it takes another's log, which may be shorter or end otherwise.
+func (r *rig) actOrFollow(rng *rand.Rand, step int) {
+	head := r.Head()
+	if rng.IntN(20) > 0 {
+		// act may make up a log of one entry. That gets a new term, since no leader puts two entries at one position.
+		if r.act(rng, step); r.touched == 0 && len(r.entries) == 1 {
+			r.SetVote(r.Head().Term+1, 0)
+			r.Reset(state.Root{LogIndex: r.Head().Last, Term: r.Head().Term}, nil)
+		}
+		return
+	}
+	other := Record{View: View{Head: head}}
+	other.Entries = slices.Clone(r.entries[head.Root.LogIndex-r.start:][:rng.Uint64N(head.Last-head.Root.LogIndex+1)])
+	for range rng.IntN(4) {
+		other.Entries = append(other.Entries, Entry{head.Term + 1, fmt.Append(nil, step)})
+	}
+	other.Last = head.Root.LogIndex + uint64(len(other.Entries))
+	r.SetVote(head.Term+1, 0)
+	r.Follow(other)
 }
