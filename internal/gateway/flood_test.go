@@ -149,3 +149,20 @@ func TestAHeldRefusalIsLikeAnyOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodThatEndsAtOnceIsForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd()
+		for c.come(100*intakeCalls, 1); c.turn(50 * time.Millisecond); {
+		}
+		if c.refused.Swap(0) == 0 {
+			t.Error("it was never swamped")
+		}
+		time.Sleep(time.Minute)
+		for c.come(3*intakeCalls, 1); c.turn(10 * time.Millisecond); {
+		}
+		if refused := c.refused.Load(); refused > 0 {
+			t.Errorf("%d calls of a later burst were refused", refused)
+		}
+	})
+}

@@ -31,7 +31,7 @@ type intake struct {
 	refused  atomic.Int64
 	toRefuse atomic.Int64 // until the next turn
 
-	// These are the loop's.
+	// These belong to whoever has set posted, and then to the loop.
 	emptied time.Time
 	fullFor time.Duration
 }
@@ -63,6 +63,10 @@ func (in *intake) refuse() {
 
 func (in *intake) remind() {
 	if len(in.places) >= intakeCalls/2 && !in.posted.Swap(true) {
+		if time.Since(in.emptied) > swampAfter { // it took so long to half fill that any flood is over
+			in.fullFor = 0
+			in.toRefuse.Store(0)
+		}
 		in.post(in.empty)
 	}
 }
