@@ -36,6 +36,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [crews.md](crews.md) | crews in the catalog; workers that take routes on; the default; kills of large workers |
 | [attack-frames.md](attack-frames.md) | an independent attack on frames and crews: no wrong answer, and two ways in which a repacking stopped routes |
 | [attack-on-the-fast-path.md](attack-on-the-fast-path.md) | an independent attack on cues, reused memory, the packed index and quick restarts: no wrong answer, two gaps in the tests, and a collapse on thin links |
+| [attack-on-recovery.md](attack-on-recovery.md) | an independent attack on recalled logs, the link's budget and the cheaper worker: letters taken at an old time, and a flood that was not forgotten |
 | [moves.md](moves.md) | moving a record to another shard: its peers are fenced, and the new record inherits only if it must |
 | [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |
 | [slips.md](slips.md) | the second round of mistakes: twin shards, copies with one ID, disks that turn up, and numbers that are used twice |
