@@ -182,7 +182,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
-- [A400](a400-a-backlog-fills-the-link.md) After an outage of the store, a crew's backlog fills its workers' links
+- [A402](a402-a-restart-reads-whole-logs.md) A restart of busy shared workers is late when cores, disks or links are short
+- [A403](a400-a-backlog-fills-the-link.md#what-is-left-a403) After an outage of the store, a write to a busy route waits behind that route's backlog
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
 
@@ -418,6 +419,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: other broken promises
 
+- [A400](a400-a-backlog-fills-the-link.md) After an outage of the store, a crew's backlog fills its workers' links
 - [A401](a401-a-move-waits-for-the-rounds.md) After a full restart, a sleeper's move waits for the other sleepers
 - [A410](a410-a-long-poll-ends-early.md) A long poll can end half a second early
 - [A340](a340-sleep-before-a-reboot.md) The time that a route slept before a lone machine's reboot did not count

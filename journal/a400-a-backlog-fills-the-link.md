@@ -15,12 +15,12 @@ Those first runs were cut short. These ran to their end, at `143bd44d`.
 The checker calls the first two "not checked", because of the unanswered writes. Their customers were still retrying 30 s after the load had ended.
 
 **The zombie that did not exit was a false alarm.** Two more runs raised it too, and their logs show each zombie fenced and gone within 0.2 s.
-`trial.wake` in chaos first waits for the routes. If that takes over 10 s, it reports every zombie without looking. Such a run has failed already. That has not been changed.
+Chaos first waited for the routes, and if that took over 10 s, it reported every zombie without looking.
 
 ## Cause
 
 A log's value carries all that is unconfirmed. So the later a write is, the larger is the next, and each is sent again when it is overdue.
-The bounds on that are for one log (six values, or 1 MB) and for one frame (six copies, or 1 MB). Nothing bounds their sum by the link, and a call that waits for the cap cannot be taken back.
+The bounds on that were for one log (six values, or 1 MB) and for one frame (six copies, or 1 MB). Nothing bounded their sum by the link, and a call that waits for the cap cannot be taken back.
 
 In the trace, 0.15 MB/s of bookings became up to 4 MB/s of frames, and one worker had 7.5 MB waiting. Its reads of tables took up to 7 s.
 Small calls pass large ones, and mostly took under 0.1 s. So the shard looks quick, which is probably why leaders are given so little time: one fault cost 79 elections.
@@ -36,7 +36,7 @@ What counts is the bandwidth for each route. A default crew at the peak has 667 
 It was late every time, as the table below shows, but it came back, and kept promises 1 to 4.
 A link that is really slow has not been run. There a late connection is closed, and its backlog dropped.
 
-## What was tried
+## What was tried first
 
 The scheduler counted all the bytes that it is charged against the whole bandwidth, with no limit on the debt. The link was *behind* while that debt was over 250 ms.
 
@@ -73,14 +73,74 @@ Three runs before those had only two gateways, and shared the machine with the i
 **One value lost, and was removed.** It won in the simulator and at a fourteenth of the size. At the full size it gained nothing, or nearly doubled the wait. We did not trace why.
 Our guess is that the link is then behind with the reads of 667 logs, and that holding each log to one call only slows the elections.
 
-**Crews of 500 are the default again,** on one machine too. [Three crews](turns.md) had been chosen by calm runs of 8 s. In two runs of 100 s each, their write p99 was 69† and 40 ms, against 43 and 51† for four.
-They save 0.7 cores and 0.7 GB, which is not worth 2.5 s of an outage. Promise 5 is still missed, narrowly.
+One machine's crews went back to 500 routes for that reason, [for a time](cold-nodes.md#three-crews-won).
 
-**To try next.** Hold back only the logs whose own values are large, and judge the link by how late its calls are.
-Then cut the reads of whole logs after a shard restarts, although the worker has just had its own in memory. In the scaled crew they took up to 4.2 MB of a second's 5.4.
+## A trace of the full size
 
-**Test.** `sim.TestACrewComesBackFromAnOutageOnABusyLink` is expected to fail. In eight seeds the silence was 11 to 15 s of the 15 that it watches, and 3.8 to 4.3 s with one value.
+We had every worker print its nodes' phases, and its bytes by kind of call, four times a second. These are single runs of the command above with 500 routes a crew, on a busy 32-core VM. Times run from the first new claim.
+
+| | `f959a0f3` | with the changes below |
+|---|---|---|
+| sent to the dead shards, MB/s a worker | 22 to 26 | 13 to 16 |
+| 98% of the logs are read | 1.25 s; 35 MB a worker | 0.25 s; 1.3 MB |
+| 98% of the records have rejoined | 2.0 s | 1.25 s |
+| large values and their copies meanwhile, MB/s a worker | up to 39 | up to 7 |
+| every route has a leader that serves | 2.75 s | 1.75 s |
+| the median route's write is decided | 2.6 s | 1.8 s |
+| **the last route's** | **6.3 s** | **5.3 s** |
+
+**Our guess was half wrong.** The link was full for about a second, with reads of whole logs and with rejoins that wrote whole logs. From 2.5 s on it was under half full on average.
+The other three seconds were [the backlog at the gateways](#what-is-left-a403). So the thin link and the full size had different faults, which is probably why one value won only on the first.
+
+## What each change gained
+
+The simulator's figures are a route's longest silence in seconds, in four seeds, with that change alone. *Outage* is 6 s on 1 MB/s, of which 15 s are watched. *Zone* is [a zone's loss](a-zone-at-the-peak.md) on such a link.
+
+| change | outage | zone | at the full size |
+|---|---|---|---|
+| none | 11 to 15 | 7.1 to 13 | |
+| **[A budget](../internal/node/record/budget.go) for the link** | 2.8 to 3.1 | 1.4 to 2.6 | a third less is sent to dead shards |
+| **[Tables wait for room too](../internal/node/record/tables.go),** on top of all the rest | 2.3 for 3.1, in one seed | 1.2 to 2.0 | not seen apart |
+| **[A worker recalls its log](../internal/node/wal/reload.go),** and reads only the keys and the newest value | 8.5 to 15 | no change | leaders serve 0.5 to 1 s sooner |
+| **A rejoin stores only the entries that differ** | no change | no change | large values fell from 39 MB/s to 5 |
+| **Votes are confirmed without reading entries** | no change | no change | not seen apart. It is two words, and bounds a read that could be 1 MB |
+
+The budget counts the bytes that are sent and not answered. From 40 ms of the link, there are no copies, and a log has one value under way. From 80 ms, logs take turns, and what waits is only a note that the log has changed.
+Unlike one value's test, it counts no reads, and never holds back a vote. What stays unanswered is written off at a fifth of the link's rate, so a lost call blocks nothing for long.
+It can be exceeded by one write for each shard, and by votes, which carry all that their logs have not stored. After an outage of 20 s, a link of 1 MB/s owed up to 1.2 MB. Without a budget, 6 s had made that 10 MB.
+
+Two first forms fell short, and are not in the history. With a budget for each shard, a worker whose records were on five dead shards still filled its link. And tables were sent whole to a dead shard every 0.1 s. A large write now waits until an empty one is answered.
+
+**Recalling a log bears on safety.** It rests on Raft's rule that two logs which share an entry share all before it, and gives only what the disk's own head shows. It has five guards, and the shorter rejoin has one.
+For 10 to 15 s a record then counts as caught up although its older values are unread, as its tables always were. They are then read back, and written again from memory if they are damaged.
+Most of the simulator's logs are too short to be recalled, so we lowered the threshold to zero for two soaks. 7,644 seeds recalled 58,483 logs, and broke no rule of safety. One had a late page of the history, with three nodes that lived 8.6 s, which we did not trace.
+That seed passes with the real threshold, and so did 3,421 fresh ones.
 
 ## What is left: A403
 
-The busiest routes are the last to drain their backlog.
+A write that is sent as the outage ends stands behind its route's 6 s of calls. Routes take equal turns at the gate, so the busiest are the last to drain. One machine decides 60,000 to 140,000 writes a second meanwhile, of which 40,000 are new.
+Calls that reach their deadline come back as retries, which slows it further.
+
+These are seconds until the last route's write was decided. All runs were invalid, since the generator fell behind or ran out of connections. Those that were checked kept promises 1 to 4. The VM's speed varied by about 1.5 times.
+
+| | routes a crew | |
+|---|--:|---|
+| `f959a0f3` | 500 | 5.9, 4.9, 6.3 |
+| with the changes above | 500 | 5.3; and 4.9 without the recall and the tables' line |
+| and a line over a second old sends up to 64 calls a turn | 500, 667, 1,000 | 4.1, 4.5, 4.3 |
+| the same, after an outage of 20 s, in which the generator dropped a quarter of its calls | 500 | 4.5 |
+| such turns only within the window (`d2c209dc`), with [held refusals](flood.md), on a slow VM | 500, 500, 667 | 6.7, 8.7, 7.9 |
+| equal turns, just before the last of those | 667 | 6.0 |
+| equal turns, in three runs in a row whose answers were not checked: before refusals were held | 667 | 6.2 |
+| **as it is kept** | 667 | **5.7** |
+| with no overload declared for 4.75 s after an outage | 667 | 6.1 |
+
+**Longer turns lost.** The first form overran the worker's window, and failed two of the courier's tests. It is not in the history, and nor is the last row. The form that passed them gained nothing.
+So the first may have won by sending more than the window allows, which is the thing to try next.
+
+Those runs also showed that a silent route's refusals were held for up to 6 s, and so outlasted the outage. They now go at once.
+
+On the simulator's thin link, an outage of 20 s silenced a route for 3.8 to 7.0 s. With two thirds of that link it was 7.9 to 15 s, and `sim.TestACrewComesBackInTimeFromALongOutageOnABusyLink` is expected to fail.
+On four cores that two or three small clusters shared, each with one gateway, some writes were not decided within 20 s of such an outage's end, although every route was writing after 4 s.
+
+**Tests.** `sim.TestACrewComesBackFromAnOutageOnABusyLink`, `wal.TestABacklogWaitsInItsLogsAndNotOnTheLink`, `wal.TestReloadGivesWhatLoadDoes`.

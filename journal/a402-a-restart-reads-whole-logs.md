@@ -1,0 +1,20 @@
+# A402. A restart of busy shared workers is late when cores, disks or links are short
+
+**Showed** [short of cores](restarts.md), after [real power cuts](real-machines-again.md#power-cuts), and with [100,000 routes](many-routes.md). None of those has been run again.
+
+**Cause.** A worker that outlives its shard [now recalls its logs](a400-a-backlog-fills-the-link.md#what-each-change-gained). A new one must read each whole, and a route's first rejoin waits for all five.
+This is one traced kill of everything at the peak, with four crews on a busy 32-core VM:
+
+| | seconds |
+|---|--:|
+| the workers have started | 1.0 |
+| 95% of the logs are read | 2.5 |
+| 97% of the records have rejoined | 3.3 |
+| the last route has decided a hold | 3.9 |
+
+The workers read 15 to 41 MB/s of their 75, while claims and reads took up to 0.95 s. So the shards were the limit. In a profile of one crew's restart, their scrub took more of the cores than the reads did: 5.4% against 3.5.
+A run with 100,000 routes on four busy cores had not finished creating them after four minutes, so that case is not traced.
+
+**Not fixed.** To try: let the scrub wait while callers do, and keep logs shorter on a thin link.
+
+**Test.** `sim.TestACrewWithLongLogsRestartsInTimeOnAThinLink` is expected to fail. It shows only the link, since the simulator charges processor time by the event, and a shared worker has few.
