@@ -106,7 +106,7 @@ The generator's traffic is the same, and it counts each wait as before. Four thi
 
 ## Since echoes, held refusals and the bound on a link
 
-Another reviewer read each change to a test, a guard, the simulator, chaos or the generator since `896cd649`. No test's name has gone, no guard was dropped, and no limit was loosened. Samples were only added to.
+Another reviewer read each change to a test, a guard, the simulator, chaos or the generator since `896cd649`. Only Z75's test has gone, no guard was dropped, and no limit was loosened. Samples were only added to.
 The simulator's checks are the same. Its couriers now send echoes, as real ones do.
 
 | What had become weaker | Now |
@@ -117,6 +117,7 @@ The simulator's checks are the same. Its couriers now send echoes, as real ones 
 | Change | Why it is as strict |
 |---|---|
 | The tests of A240, A341, A391, A400, A401, A410, K13 and L70, and one each of L72, O7 and O10, no longer expect a failure | They demand what they used to miss, with the same stories and limits. O7's runs all of the 32 seeds that it used to search, and one of L70's has 50 for 5 |
+| Z75's pinned seed has become [three scripts](z75-late-seeds-with-no-known-cause.md#the-stories) | That seed now passes, and so showed nothing. Each script expects the same failure within the same five seconds, and a fourth passes with a harmless fault. They do not stage all of that seed's faults |
 | One of L5's searches 40 seeds for a late one, for 5 | Fewer are late now. It still expects a failure |
 | A390's test demanded a yes from `safe-to` before and after a move, and now demands a no | After the move a route would keep one record of three, so no fix could have passed. It still demands the old yes once no record can move there |
 | Three of A120's tests have one more fault: the worker that remembers is replaced first | The keeper no longer ends the first one, so the stories would never reach their loss. Their offsets and checks are the same. The old story is `sim.TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites` |
