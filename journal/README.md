@@ -185,6 +185,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A402](a402-a-restart-reads-whole-logs.md) A restart of busy shared workers is late when cores, disks or links are short
 - [A403](a400-a-backlog-fills-the-link.md#what-is-left-a403) After an outage of the store, a write to a busy route waits behind that route's backlog
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
+- [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
+- [A441](a441-a-restart-reads-the-whole-list.md) With very many routes, a restart waits for the whole list
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
 
 ### Fixed: lost data and wrong answers

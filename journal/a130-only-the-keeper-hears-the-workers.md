@@ -30,6 +30,7 @@ But a keeper whose crews are few or silent then passes for deaf too. With three 
 Now such a keeper [learns from the others](z14-a-keeper-that-loses-large-packets.md) that it is deaf, and one that hears the workers takes the crew and relays.
 
 And the first answer waits until the mail has left the dead links. If those drop packets in silence, that can take over five seconds.
+We could not stage that in the simulator, which has no connections to give up. With all mail lost for the first one or two seconds, nine routes had answered after 2.0 or 3.0 s, in twenty seeds.
 
 **Cost.** While routes are silent, up to five more letters a second from each gateway, which the keeper may pass on. A keeper relays at most 1,000 calls a second, and drops the rest. A relayed call crosses the mail twice more.
 A request's `Via` may be 255. An older keeper drops such a request, and an older worker replies straight to the gateway, so with either the bug is as it was.

@@ -1,6 +1,6 @@
 # A402. A restart of busy shared workers is late when cores, disks or links are short
 
-**Showed** [short of cores](restarts.md), after [real power cuts](real-machines-again.md#power-cuts), and with [100,000 routes](many-routes.md). None of those has been run again.
+**Showed** [short of cores](restarts.md), and after [real power cuts](real-machines-again.md#power-cuts). Neither has been run again.
 
 **Cause.** A worker that outlives its shard [now recalls its logs](a400-a-backlog-fills-the-link.md#what-each-change-gained). A new one must read each whole, and a route's first rejoin waits for all five.
 This is one traced kill of everything at the peak, with four crews on a busy 32-core VM:
@@ -13,8 +13,9 @@ This is one traced kill of everything at the peak, with four crews on a busy 32-
 | the last route has decided a hold | 3.9 |
 
 The workers read 15 to 41 MB/s of their 75, while claims and reads took up to 0.95 s. So the shards were the limit. In a profile of one crew's restart, their scrub took more of the cores than the reads did: 5.4% against 3.5.
-A run with 100,000 routes on four busy cores had not finished creating them after four minutes, so that case is not traced.
+The late restart with 100,000 routes has [another cause](a441-a-restart-reads-the-whole-list.md).
 
 **Not fixed.** To try: let the scrub wait while callers do, and keep logs shorter on a thin link.
 
 **Test.** `sim.TestACrewWithLongLogsRestartsInTimeOnAThinLink` is expected to fail. It shows only the link, since the simulator charges processor time by the event, and a shared worker has few.
+A simulated power cut of 3 s at the real cuts' size, 200 routes and 4,000 writes a second, left a write waiting only 0.7 s. So their backlog alone does not make them late.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // moveAll deals every route to some new crews, in one change of the catalog.
@@ -41,4 +42,28 @@ func TestRoutesThatMoveTwiceInARowAreSoonBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The catalog has stopped when only a gateway had heard of a change. That one calls crews that have no workers.
+// A lone keeper would relay its calls, since it staffs the old crew too.
+func TestAGatewayThatAloneHasHeardOfAMoveIsAnswered(t *testing.T) {
+	t.Parallel()
+	const routes, first = 6, 10
+	err := fleet{routes: routes, nodesPerWorker: routes, lifetime: time.Hour, seeds: 3, moves: true}.play(t, func(s *service) {
+		for i := 1; i < 3; i++ {
+			s.keepers = append(s.keepers, nil)
+			s.startKeeper(i, s.newHost("keeper%d", i+1))
+		}
+		s.runFor(5*time.Second, nil)
+		s.holdEverywhere(time.Second)
+		gateway := s.gateways[0]
+		for i, r := range s.routes {
+			listed := r.Group
+			listed.Crew, listed.Moves = first+group.Crew(i), r.Moves+1
+			gateway.post(func() { gateway.courier.Move(listed) })
+		}
+		s.holdEverywhere(recovery)
+		s.moveAll(first, routes) // the catalog is back
+	})
+	knownissue.Expect(t, "A440", "has no answer after 5s", err)
 }
