@@ -124,10 +124,12 @@ func (t *trial) wake(paused []string, leaders bool) {
 	zombies := t.unemployed(paused)
 	t.totals = t.totalsNow()
 	t.recovers(0)
-	left := t.unemployed(zombies) // a late recovery may have used up their time
-	for len(left) > 0 && t.err == nil && t.load.Elapsed() < t.struck+zombieLife {
+	left := zombies
+	for len(left) > 0 && t.err == nil { // at least once, even if a late recovery has used up their time
 		t.sleep(200 * time.Millisecond)
-		left = t.unemployed(zombies)
+		if left = t.unemployed(zombies); t.load.Elapsed() >= t.struck+zombieLife {
+			break
+		}
 	}
 	rejected := t.counted(admin.StoreRejectedWrites)
 	t.count("zombies woken", len(zombies))
