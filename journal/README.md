@@ -188,6 +188,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
 - [A441](a441-a-restart-reads-the-whole-list.md) With very many routes, a restart waits for the whole list
 - [A442](a442-a-gap-before-the-verdict.md) A gap in a worker's mail puts off the verdict on its dead links
+- [A443](a443-launches-that-are-never-heard.md) A keeper finds machines without mail one launch at a time
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
 
 ### Fixed: lost data and wrong answers

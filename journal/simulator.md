@@ -94,6 +94,7 @@ had ever made there, so 800 calls grew to hundreds of thousands, and the run hit
   and the conformance suites cover those. Only the store's fence is shared with the real shards.
 - The shards' copies of the catalog, and the loop in which a keeper's process calls the catalog's client. In the
   seeds that have a catalog, the routes' 5 s begin once the keepers have read it, and no fault stays.
+- In the other seeds, the catalog's workers. Keepers launch them all the same, and [blame the hosts](a443-launches-that-are-never-heard.md) for their silence.
 - CPU time, and the bandwidth of anything but a worker's way to the store. Snapshots are made deep by dividing their thresholds, not by being large.
 - Rollbacks of a majority, which nothing can detect. A majority that is empty or damaged is simulated.
 - A bug in the ledger itself, since the model runs the same one. `ferry` and `mayfly check` have models of their own.
