@@ -316,6 +316,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 - [A341](a341-a-shift-with-no-workers.md) At full launchers, a sleeper waited in a shift that had no workers
 - [A391](a391-created-as-its-shard-dies.md) A route that is created as its shard dies is never healed
+- [Two steps](two-steps-the-checks-did-not-know.md) The simulator took a route that is placed again, and an ID that wrong clocks refuse, for breaches
 - [Z14](z14-a-keeper-that-loses-large-packets.md) A keeper whose machine loses large packets fences healthy workers
 - [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
 - [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare

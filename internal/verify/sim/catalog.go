@@ -89,16 +89,22 @@ func (c *catalogClient) call(method func(context.Context) error, then func(error
 // this client is the first to hear of.
 func (w *world) checkList(p *process, c *catalog.Client) {
 	w.followMoves(c)
-	for i, g := range c.Known(catalog.Pending, catalog.Live) {
+	w.checkEntries(p, slices.DeleteFunc(c.Entries(), func(e catalog.Entry) bool { return e.Stage != catalog.Pending && e.Stage != catalog.Live }))
+}
+
+func (w *world) checkEntries(p *process, entries []catalog.Entry) {
+	for i, e := range entries {
+		g := e.Group
 		if i == len(w.routes) && int(g.Number) == i+1 && !w.catalog.known[g.Name] {
 			r := w.newRoute(g, w.ledger())
 			r.ruined = w.catalog.ruined // no keeper may ever hear of it
+			r.placings = map[group.Generation]group.ID{e.Planned: e.ID}
 			w.routes = append(w.routes, r)
 			w.catalog.known[g.Name] = true
 			w.reach("catalog: a route is created")
 		}
 		w.count(routeListed, true)
-		if i >= len(w.routes) || !w.agrees(w.routes[i], g) {
+		if i >= len(w.routes) || !w.agreesOnGroup(p, w.routes[i], e) {
 			w.fail(OneList, "%s lists %+v in place %d, and another client has been told otherwise", p, g, i+1)
 			return
 		}

@@ -22,6 +22,7 @@ type operation struct {
 
 	began, ended int64  // in the order of all calls and answers
 	beganIn      uint64 // the highest term that had a leader then
+	logAtStart   int    // the length of the committed log then
 	beganAt      time.Duration
 	endedAt      time.Duration
 	answered     bool
@@ -72,7 +73,7 @@ func (w *world) begin(op *operation, g *gateway, then func()) {
 func (w *world) open(op *operation, gateway string, then func()) {
 	w.ticket++
 	op.began, op.beganAt, op.then = w.ticket, w.now, then
-	op.beganIn = op.route.term
+	op.beganIn, op.logAtStart = op.route.term, len(op.route.log)
 	op.route.operations = append(op.route.operations, op)
 	w.say(gateway, "asks %v", op)
 }

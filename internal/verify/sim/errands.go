@@ -82,6 +82,15 @@ func (w *world) inventErrand(r *route) *operation {
 	return op
 }
 
+// expiresTooFarAhead reports whether a write's refusal names the time of an entry that was committed during the call,
+// by which the write had not been carried out, and its ID had too long to live. An errand's has that only by wrong clocks.
+func (op *operation) expiresTooFarAhead() bool {
+	at := op.outcome.At
+	return op.Expires > at+state.MaxLifetime.Milliseconds() && slices.ContainsFunc(op.route.log[op.logAtStart:], func(e entry) bool {
+		return at != 0 && e.after.at == at && e.after.recall(op.Command) == nil
+	})
+}
+
 // A timer is one that the model has set.
 type timer struct {
 	due     int64

@@ -78,8 +78,15 @@ const shardReplaced = "a dead shard's records are rebuilt"
 // erased is told of each write of an eraser's.
 func (w *world) erased(m *member) {
 	w.reach("a record that has been moved is erased")
-	if m.route.IsCatalog() || m.current().answersFor(func(needed *member) bool { return needed == m }) {
+	if w.isNeeded(m) {
 		w.fail(Survival, "%s is erased, and is still needed", m)
 	}
 	m.rereadHead()
+}
+
+func (w *world) isNeeded(m *member) bool {
+	if m.route.givenUp {
+		return !w.route(m.route.Number).live // until then, the catalog's copies may list its group
+	}
+	return m.route.IsCatalog() || m.current().answersFor(func(needed *member) bool { return needed == m })
 }

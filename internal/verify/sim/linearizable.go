@@ -41,6 +41,9 @@ func (w *world) checkLinearizable(r *route) {
 func (r *route) witnesses() (all []*witness) {
 	for _, op := range r.operations {
 		op := &witness{operation: *op}
+		if op.outcome.Status == state.Failed && op.expiresTooFarAhead() { // that decides nothing, and a late copy may take effect
+			op.answered, op.outcome = false, state.Outcome{}
+		}
 		if !op.answered {
 			op.ended = math.MaxInt64
 		}

@@ -114,7 +114,7 @@ func (w *world) followMoves(c *catalog.Client) {
 		}
 		w.follow(r, e.Placement())
 		for _, l := range e.Leftovers {
-			w.recordOf(r, l.Record)
+			w.recordOf(ownerOf(r, l), l.Record)
 		}
 		if e.Coming.Node != 0 {
 			w.expect(r, e.Coming)

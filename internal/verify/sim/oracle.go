@@ -203,6 +203,10 @@ func (w *world) checkAnswer(op *operation) {
 		if w.reach("an ID has expired"); op.Expires != 0 && op.Expires <= r.latest().at {
 			want = got
 		}
+	case got.Status == state.Failed:
+		if !w.timely(r) && op.expiresTooFarAhead() {
+			want = got
+		}
 	case op.Verb == mail.Write && got.Status == state.Reused:
 		if d := r.latest().recall(op.Command); d != nil && !bytes.Equal(d.Body, op.Body) {
 			want = got

@@ -31,6 +31,9 @@ type route struct {
 	// predecessor is the group that it was until its last succession. Such a one has succeeded set.
 	predecessor *route
 	succeeded   bool
+	// placings has its groups by how often it had been placed again. All but the last are givenUp: see unborn.go.
+	placings      map[group.Generation]group.ID
+	live, givenUp bool
 	// misled says that its leader has taken the time from wrong clocks alone.
 	misled bool
 	// acceptedAt is when an operator last accepted its loss, or 0.

@@ -53,6 +53,13 @@ func (w *world) written(c *call) {
 		w.erased(m)
 		return
 	}
+	if c.from.stored != nil { // a worker
+		w.noteLive(c.from, m.route)
+	}
+	if m.route.givenUp {
+		m.rereadHead()
+		return
+	}
 	_, values := m.items()
 	root, trusted := m.head.Root, m.trusted()
 	for _, it := range c.batch.Puts {
