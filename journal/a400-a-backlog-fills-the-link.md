@@ -101,7 +101,7 @@ The simulator's figures are a route's longest silence in seconds, in four seeds,
 | none | 11 to 15 | 7.1 to 13 | |
 | **[A budget](../internal/node/record/budget.go) for the link** | 2.8 to 3.1 | 1.4 to 2.6 | a third less is sent to dead shards |
 | **[Tables wait for room too](../internal/node/record/tables.go),** on top of all the rest | 2.3 for 3.1, in one seed | 1.2 to 2.0 | not seen apart |
-| **[A worker recalls its log](../internal/node/wal/reload.go),** and reads only the keys and the newest value | 8.5 to 15 | no change | leaders serve 0.5 to 1 s sooner |
+| **Removed: a worker recalls its log,** and reads only the keys and the newest value | 8.5 to 15 | no change | leaders serve 0.5 to 1 s sooner |
 | **A rejoin stores only the entries that differ** | no change | no change | large values fell from 39 MB/s to 5 |
 | **Votes are confirmed without reading entries** | no change | no change | not seen apart. It is two words, and bounds a read that could be 1 MB |
 
@@ -111,10 +111,26 @@ It can be exceeded by one write for each shard, and by votes, which carry all th
 
 Two first forms fell short, and are not in the history. With a budget for each shard, a worker whose records were on five dead shards still filled its link. And tables were sent whole to a dead shard every 0.1 s. A large write now waits until an empty one is answered.
 
-**Recalling a log bears on safety.** It rests on Raft's rule that two logs which share an entry share all before it, and gives only what the disk's own head shows. It has five guards, and the shorter rejoin has one.
-For 10 to 15 s a record then counts as caught up although its older values are unread, as its tables always were. They are then read back, and written again from memory if they are damaged.
+**Recalling a log bore on safety.** It rested on Raft's rule that two logs which share an entry share all before it, and gave only what the disk's own head showed. It had five guards, and the shorter rejoin has one.
+For 10 to 15 s a record then counted as caught up although its older values were unread, as its tables always are. They were then read back, and written again from memory if they were damaged.
 Most of the simulator's logs are too short to be recalled, so we lowered the threshold to zero for two soaks. 7,644 seeds recalled 58,483 logs, and broke no rule of safety. One had a late page of the history, with three nodes that lived 8.6 s, which we did not trace.
 That seed passes with the real threshold, and so did 3,421 fresh ones.
+
+## The recall lost
+
+Those 15 s were weaker than before. If a restart had damaged a majority's logs, and the workers died meanwhile, no memo would save their entries. So we took the recall out (`5470da7e`, `d2a4ba80`), and expected to lose a second.
+We lost fourteen. A trace showed idle workers and empty links, while some 3,300 nodes kept failing to read their logs. Each shard had been asked for 2,000 whole logs at once.
+Its calls then took about as long as their timeout, so most reads were made again. The recall had hidden that collapse. A worker's nodes now [take turns](../internal/node/reloads.go), 96 at a time.
+
+These are seconds until the last route had written, with 667 routes a crew, on a busy 32-core VM. The generator could not keep up with the backlog, so all are invalid.
+
+| | seeds 7 and 8 | the median route |
+|---|---|---|
+| logs are recalled | 3.7, 4.0 | 1.6, 1.7 |
+| all are read at once | 18.5, 18.3 | 17.4, 18.1 |
+| **they are read in turn** | 3.6, 4.3 | 1.9, 2.2 |
+
+With 500 routes a crew, reading all at once took 3.7 s in one run. We tried no other number than 96. A test checks the turns, but only this command shows the collapse.
 
 ## What is left: A403
 
@@ -132,7 +148,7 @@ These are seconds until the last route's write was decided. All runs were invali
 | such turns only within the window (`d2c209dc`), with [held refusals](flood.md), on a slow VM | 500, 500, 667 | 6.7, 8.7, 7.9 |
 | equal turns, just before the last of those | 667 | 6.0 |
 | equal turns, in three runs in a row whose answers were not checked: before refusals were held | 667 | 6.2 |
-| **as it is kept** | 667 | **5.7** |
+| **with the gate as it is kept** | 667 | **5.7** |
 | with no overload declared for 4.75 s after an outage | 667 | 6.1 |
 
 **Longer turns lost.** The first form overran the worker's window, and failed two of the courier's tests. It is not in the history, and nor is the last row. The form that passed them gained nothing.
@@ -143,4 +159,4 @@ Those runs also showed that a silent route's refusals were held for up to 6 s, a
 On the simulator's thin link, an outage of 20 s silenced a route for 3.8 to 7.0 s. With two thirds of that link it was 7.9 to 15 s, and `sim.TestACrewComesBackInTimeFromALongOutageOnABusyLink` is expected to fail.
 On four cores that two or three small clusters shared, each with one gateway, some writes were not decided within 20 s of such an outage's end, although every route was writing after 4 s.
 
-**Tests.** `sim.TestACrewComesBackFromAnOutageOnABusyLink`, `wal.TestABacklogWaitsInItsLogsAndNotOnTheLink`, `wal.TestReloadGivesWhatLoadDoes`.
+**Tests.** `sim.TestACrewComesBackFromAnOutageOnABusyLink`, `wal.TestABacklogWaitsInItsLogsAndNotOnTheLink`, `node.TestReloadsTakeTurnsAndLeaveNoPlaceIdle`.

@@ -2,7 +2,7 @@
 
 **Showed** [short of cores](restarts.md), and after [real power cuts](real-machines-again.md#power-cuts). Neither has been run again.
 
-**Cause.** A worker that outlives its shard [now recalls its logs](a400-a-backlog-fills-the-link.md#what-each-change-gained). A new one must read each whole, and a route's first rejoin waits for all five.
+**Cause.** A worker must read each log whole, and a route's first rejoin waits for all five.
 This is one traced kill of everything at the peak, with four crews on a busy 32-core VM:
 
 | | seconds |

@@ -29,3 +29,5 @@ Neither run on real processes is known to have woken a zombie, so they do not te
 Only read: timers and lists that lie in their owners, strings that point into letters, quotations from guessed blocks, shelved streams, and the bounds on held refusals.
 
 The random histories failed twice at first, both by the test's own fault. It gave two entries one position and term, and it gave an empty snapshot a term.
+
+`Reload` has [since been removed](a400-a-backlog-fills-the-link.md#the-recall-lost). The random histories remain for `Follow`, as `TestFollowAtEveryStep`.

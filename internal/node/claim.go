@@ -91,8 +91,17 @@ func (n *Node) claimed(c store.Claim) {
 }
 
 func (n *Node) load(again bool) {
+	if n.had.Term() == 0 { // a new worker starts its nodes at its own pace
+		n.read(again)
+		return
+	}
+	n.cfg.Shared.reloads.join(n, func() { n.read(again) })
+}
+
+func (n *Node) read(again bool) {
 	a := n.access
-	n.had.Reload(a, func(r wal.Record, err error) {
+	wal.Load(a, a.Self, func(r wal.Record, err error) {
+		n.cfg.Shared.reloads.leave(n)
 		//guard:claim-before-read insert $2
 		switch damaged := errors.Is(err, codec.ErrDamaged); {
 		case errors.Is(err, codec.ErrVersion):
@@ -322,6 +331,7 @@ func (n *Node) drop() {
 		n.had = n.log.Mark(n.had)
 	}
 	n.life.Close()
+	n.cfg.Shared.reloads.leave(n)
 	n.tenure, n.access, n.log, n.wakingUntil = nil, nil, nil, 0
 }
 

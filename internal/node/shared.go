@@ -9,7 +9,8 @@ import (
 
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
 type Shared struct {
-	room mail.RaftRoom
+	room    mail.RaftRoom
+	reloads reloads
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
 	lobbies [group.MaxNodes + 1]*lobby
 }

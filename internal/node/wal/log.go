@@ -65,9 +65,6 @@ func (l *Log) Init(a *record.Access, r Record, owner Owner) *Log {
 	l.head, l.missing = r.Head, r.Missing
 	l.replace(r.Root, r.Entries)
 	l.writer.open(l, a, r, owner)
-	if r.recalled {
-		l.readBack(r.Last)
-	}
 	return l
 }
 

@@ -81,8 +81,7 @@ type Record struct {
 	Missing state.TableID
 	Memos   []Memo // of a lost record
 
-	values   []kept // all that are in the store, oldest first
-	recalled bool   // the entries are from memory; see Mark.Reload
+	values []kept // all that are in the store, oldest first
 }
 
 // Digest names the record's snapshot and entries. The catalog stores it: see [group.Source].

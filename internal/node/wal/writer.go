@@ -3,7 +3,6 @@ package wal
 import (
 	"bytes"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/memory"
@@ -100,8 +99,6 @@ type Mark struct {
 	id   id
 	head Head
 	log  *Log // as it was in memory, which is that value or a later one; it has no writer
-
-	values []kept // up to that one, and not known to be deleted
 }
 
 // WithoutLog returns a mark that keeps no entries alive, and so mends nothing.
@@ -121,8 +118,7 @@ func (w *writer) Mark(earlier Mark) Mark {
 		return earlier
 	}
 	l := w.log
-	upTo := slices.IndexFunc(w.values, func(v kept) bool { return v.id == w.confirmed.id }) + 1
-	return Mark{w.confirmed.id, w.confirmed.head, &Log{head: l.head, start: l.start, startTerm: l.startTerm, entries: l.entries, tail: l.tail}, w.values[:upTo]}
+	return Mark{w.confirmed.id, w.confirmed.head, &Log{head: l.head, start: l.start, startTerm: l.startTerm, entries: l.entries}}
 }
 
 // Lacks reports whether the log has gone back in time since a mark, by however little. No one

@@ -29,34 +29,9 @@ var walGuards = []guard{
 		symptom: `1\|12 after 113\|3: true`,
 	},
 	{
-		name:    "log-is-recalled-only-from-same-epoch",
-		test:    test{"internal/node/wal", "TestReloadGivesWhatLoadDoes"},
-		symptom: `another epoch's log: it gives another log`,
-	},
-	{
-		name:    "log-is-recalled-only-if-memory-has-its-last-entry",
-		test:    test{"internal/node/wal", "TestReloadGivesWhatLoadDoes"},
-		symptom: `another ending: it gives another log`,
-	},
-	{
-		name:    "log-is-not-recalled-if-value-is-missing",
-		test:    test{"internal/node/wal", "TestReloadGivesWhatLoadDoes"},
-		symptom: `a missing value: it gives another log`,
-	},
-	{
-		name:    "recalled-values-stay-until-snapshot-covers-log",
-		test:    test{"internal/node/wal", "TestAReloadedLogKeepsItsValuesUntilASnapshotCoversThem"},
-		symptom: `the record does not read back`,
-	},
-	{
 		name:    "followed-log-is-stored-from-its-first-difference",
 		test:    test{"internal/node/wal", "TestFollowStoresOnlyWhatDiffers"},
 		symptom: `forked: it has stored another log`,
-	},
-	{
-		name:    "recalled-log-is-written-again-if-it-is-damaged",
-		test:    test{"internal/node/wal", "TestDamageThatAReloadPassesOverIsMendedSoon"},
-		symptom: `the record does not read back`,
 	},
 	{
 		name:    "lost-log-completes-no-other",
