@@ -424,6 +424,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: other broken promises
 
+- [A460](a460-a-load-guessed-too-much.md) A load in short pages made 32 reads for each incarnation
 - [A400](a400-a-backlog-fills-the-link.md) After an outage of the store, a crew's backlog fills its workers' links
 - [A401](a401-a-move-waits-for-the-rounds.md) After a full restart, a sleeper's move waits for the other sleepers
 - [A410](a410-a-long-poll-ends-early.md) A long poll can end half a second early

@@ -121,8 +121,12 @@ func LoadShort(a *record.Access, n group.Node, limit int, done func(Record, erro
 	})
 }
 
-// abreast is how many pages are read at once, when one does not hold the record.
-const abreast = 32
+const (
+	// abreast is how many pages of an incarnation are read at once, when one does not hold the record.
+	abreast = 32
+	// boldGuesses is how many times a load guesses at that many pages, however few came before them.
+	boldGuesses = 4
+)
 
 // A loader is one Load. It always ends on a read of everything after the highest
 // key that it has, so the newest value that it has was the record at that moment.
@@ -133,6 +137,7 @@ type loader struct {
 	boot    store.Boot
 	items   []store.Item
 	pending int // parts that are being read
+	guesses int
 }
 
 func (l *loader) end(r Record, err error) {
@@ -199,7 +204,7 @@ func (l *loader) fan(p store.Page, to []byte) {
 	from := store.After(p.Items[len(p.Items)-1].Key)
 	var cuts [][]byte
 	if last, err := parseKey(p.Items[len(p.Items)-1].Key); err == nil {
-		for i := range uint64(abreast) {
+		for i := range l.guess(last.sequence / uint64(len(p.Items))) {
 			cuts = append(cuts, id{last.incarnation, last.sequence + 1 + (i+1)*uint64(len(p.Items))}.key())
 		}
 		for next := last.incarnation + 1; next <= p.Incarnation && len(cuts) < 2*abreast; next++ {
@@ -213,6 +218,15 @@ func (l *loader) fan(p store.Page, to []byte) {
 		}
 	}
 	l.part(from, to)
+}
+
+// guess returns how many more pages to ask for, of an incarnation that has filled so many. A crash loop
+// leaves many short incarnations, and a bold guess at each would flood the store with reads that find nothing.
+func (l *loader) guess(pages uint64) uint64 {
+	if l.guesses++; l.guesses <= boldGuesses {
+		return abreast
+	}
+	return min(4*pages, abreast)
 }
 
 func (l *loader) part(from, to []byte) {

@@ -1,0 +1,24 @@
+# A460. A load in short pages made 32 reads for each incarnation
+
+**Showed.** At `8af98b0a`, seed 64 of `TestSeedsWithCrowdedWorkers` was "still busy after 3000000 events".
+The first guess was that a recent change spun. Nothing did: with the limit lifted for the trace, the run passed after 3,041,141 events. Its storm had made 551,000 reads that found nothing, at about four events each.
+
+**Cause.** It is as old as [L5's fix](l5-calls-in-a-row.md). A load that gets a short page asks for the next 32 of that incarnation at once, and does so for each incarnation.
+In this seed a page held one value, and split brains left some 27 incarnations of a few values each, on 99 nodes.
+
+**Fix.** A load's first four guesses are as before. Later ones are at most four times the pages that the incarnation has filled so far.
+The ranges still cover every key, so a load finds what it found. To guess that cautiously from the start would cost every long log more rounds, and was not tried.
+
+| in pages of one value | before | after |
+|---|---|---|
+| 30 incarnations of 3 values | 1,021 reads in 4 rounds | 293 in 4 |
+| the same, and then one of 100 | 1,121 reads in 6 rounds | 423 in 8 |
+| seed 64, whose course changes too | 3.04 million events | 1.75 million |
+
+Of that test's first 100 seeds, 88 take exactly as many events as before. The limit is unchanged.
+
+**Tests.** `wal.TestManyShortIncarnationsTakeFewReads`, which failed before the fix, and `TestALongIncarnationAfterManyShortOnesIsReadSideBySide`.
+
+**Left.** Of the next 700 crowded seeds, none was unsafe, and six failed. Five run out of events: 259, 274, 410, 472 and 697.
+The first four of those were traced, and fail without the fix too. Their pages hold one value, and over half a million of their reads still find nothing.
+Seed 413 is late with or without the fix, with 33 nodes on a link of 113 KB/s. It was not traced.
