@@ -178,6 +178,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
+- [A460](a460-a-load-guessed-too-much.md) A load in short pages makes many reads that find nothing
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
@@ -424,7 +425,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: other broken promises
 
-- [A460](a460-a-load-guessed-too-much.md) A load in short pages made 32 reads for each incarnation
 - [A400](a400-a-backlog-fills-the-link.md) After an outage of the store, a crew's backlog fills its workers' links
 - [A401](a401-a-move-waits-for-the-rounds.md) After a full restart, a sleeper's move waits for the other sleepers
 - [A410](a410-a-long-poll-ends-early.md) A long poll can end half a second early

@@ -1,4 +1,4 @@
-# A460. A load in short pages made 32 reads for each incarnation
+# A460. A load in short pages makes many reads that find nothing
 
 **Showed.** At `8af98b0a`, seed 64 of `TestSeedsWithCrowdedWorkers` was "still busy after 3000000 events".
 The first guess was that a recent change spun. Nothing did: with the limit lifted for the trace, the run passed after 3,041,141 events. Its storm had made 551,000 reads that found nothing, at about four events each.
@@ -21,4 +21,4 @@ Of that test's first 100 seeds, 88 take exactly as many events as before. The li
 
 **Left.** Of the next 700 crowded seeds, none was unsafe, and six failed. Five run out of events: 259, 274, 410, 472 and 697.
 The first four of those were traced, and fail without the fix too. Their pages hold one value, and over half a million of their reads still find nothing.
-Seed 413 is late with or without the fix, with 33 nodes on a link of 113 KB/s. It was not traced.
+Seed 413 is late with or without the fix, with 33 nodes on a link of 113 KB/s. It fails in the rush, when the processor is taken. Its cause was not found.
