@@ -131,6 +131,7 @@ These are seconds until the last route had written, with 667 routes a crew, on a
 | **they are read in turn** | 3.6, 4.3 | 1.9, 2.2 |
 
 With 500 routes a crew, reading all at once took 3.7 s in one run. We tried no other number than 96. A test checks the turns, but only this command shows the collapse.
+The turns have two costs, which are reasoned and not measured. On a slow store, 667 nodes wait for seven reads in a row. And a worker has one line for all its shards, so one that hangs just after its claims holds up the nodes on the others.
 
 ## What is left: A403
 

@@ -106,8 +106,8 @@ The generator's traffic is the same, and it counts each wait as before. Four thi
 
 ## Since echoes, held refusals and the bound on a link
 
-Another reviewer read each change to a test, a guard, the simulator, chaos or the generator since `896cd649`. Only Z75's test has gone, no guard was dropped, and no limit was loosened. Samples were only added to.
-The simulator's checks are the same. Its couriers now send echoes, as real ones do.
+Another reviewer read each change to a test, a guard, the simulator, chaos or the generator since `896cd649`. Of that commit's tests only Z75's has gone, none of its guards was dropped, and no limit was loosened. Samples were only added to.
+The simulator's couriers now send echoes, as real ones do. Four tests and five guards came and went with [the recall of logs](a400-a-backlog-fills-the-link.md#the-recall-lost). Those of `Follow` stay.
 
 | What had become weaker | Now |
 |---|---|
@@ -124,7 +124,8 @@ The simulator's checks are the same. Its couriers now send echoes, as real ones 
 | The guard of a shift with no room names a new test | A341's fix lets the old one pass without the rule. The new one allows 0.9 s, for 1.5, and the old one still runs |
 | Two guards' markers have moved | Each takes out the same rule. The replica's twins now compare heartbeats too |
 | The gateway's model tells it how late its timer is | It is late only where its refusals already took the workers' time, and by as long as the least busy worker's queue. That is a model's guess, and the two tests of backlogs that drain rest on it |
-| Chaos looks for zombies once more after a recovery of over 10 s | It used to report them all without looking. Such a run has failed already |
+| The simulator's checks allow [two more steps](two-steps-the-checks-did-not-know.md): a pending route is placed again, and wrong clocks refuse an ID | These are wider on purpose, since the manual allows both. Each is taken only on conditions, which tests break in turn. No seed or fault changed |
+| Chaos looks for zombies at least once, even after a recovery of over 10 s | It used to report them all without looking. Such a run has failed already. A first form could read the store's count before a zombie had written, which this review missed. It waits 0.2 s again |
 | A late recovery is no longer counted among the wrong answers | It still breaks promise 5, and fails the run |
 | The launchers that a benchmark harms are those with the most nodes | They used to be the last, which might have none. So those phases are harder than in older runs |
 
@@ -137,7 +138,7 @@ The generator draws the same calls, times each from when it was due, and records
 
 ### Races in those new tests
 
-The new tests that use goroutines or real time ran 9 to 180 times each under the race detector, on 1, 4 and 32 threads of four shared cores. None failed.
+The new tests that use goroutines or real time ran 3 to 180 times each under the race detector, on 1, 4 and 32 threads of four shared cores. None failed.
 One race was found by reading. `natsbox.TestAnEchoIsNoAnswerFromALanesListeners` waited for a single echo, which a post may drop. It now sends them until one is back.
 
 ## Left as it is

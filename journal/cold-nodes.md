@@ -78,8 +78,8 @@ Each cell is one run on a busy VM, and all were invalid, since the generator fel
 | until every route writes, after 6 s with no store | 4.5 s | 4.3 s |
 | the longest gap after each kill of 30% of the workers | 0.75, 0.92, 0.71 s | 2.2, 0.88 s |
 
-**The kept code is slower than that first row.** The larger turns broke the gate's window, and were dropped. With three crews it took 5.7 s in one run, where `f959a0f3` with four took 4.9 to 6.3 in three.
-So three crews now seem no worse after an outage than four were, and both [miss promise 5](a400-a-backlog-fills-the-link.md#what-is-left-a403). They won by the quiet run above, which saved a core.
+**That first row is not of the kept code.** The larger turns broke the gate's window, and were dropped. Three crews then took 5.7 s in one run, where `f959a0f3` with four took 4.9 to 6.3 in three. [Later runs](a400-a-backlog-fills-the-link.md#the-recall-lost) took 3.6 and 4.3.
+So three crews now seem no worse after an outage than four were, and both [can miss promise 5](a400-a-backlog-fills-the-link.md#what-is-left-a403). They won by the quiet run above, which saved a core.
 
 Two crews are the cheapest, and come close to the goal of 16 cores. But in a run of 300 s, from which the host took 3.1 cores, a tenth of their workers' calm seconds filled a core, and their links held ten times as many transfers as with four.
 So **a lone machine's crews have 667 routes.** The price is that a worker's death touches a third more routes than it did.
