@@ -121,3 +121,18 @@ Seed 1744975251467033 is the one that ran out of events. The ten misses replay a
 | 1547316585781438 | `4649c98` | Every host is late, and the leader's machine loses mail and shards. It resigns after 2.2 s, and the next is elected 1.1 s later, on a machine that has lost some mail too. | [L70](l70-a-leader-that-cannot-commit.md) |
 | 1547316585783623 | `4649c98` | After shards restart, two workers of five are on a machine that has lost a shard and some mail. The keeper hears of that, but has not moved them 4.7 s later, and four nodes stay in their rejoin. Why is not traced. | none; [L72](l72-moves-wait-in-turn.md) needs a slow network |
 | 1547316585786679 | `4649c98` | A lone worker's machine loses its mail, and its keeper has lost its launchers. Another keeper covers after 3.2 s, and has started no successor 1.8 s later. Why is not traced. | none found |
+
+## At `ddfe0843`
+
+The first 74,160 seeds of an hour's soak broke no check of safety. Four were late, and each was traced.
+
+| seed | where the five seconds went | known issue |
+|---|---|---|
+| 2427627213103227 | A worker lost its shard, and a gap in its mail put off the keeper's verdict. | [A442](a442-a-gap-before-the-verdict.md) |
+| 2427627213106157 | A new keeper launched twice on a machine without mail. | [A443](a443-launches-that-are-never-heard.md) |
+| 2427627213130109 | On a slow network, two shards restarted. Each rejoin deposed the leader, the second as it began to replay. | [Z75](z75-late-seeds-with-no-known-cause.md#the-stories) |
+| 2427627213125880 | A keeper came back to dead workers' old reports, as in [K4](k4-late-reports-after-a-takeover.md), and gave up the last after 3.2 s. It then held the successor back for 2 s, behind the catalog's launches. | none |
+
+The last is late only because seeds with no catalog drop those launches. When the keeper did not wait for them, its write took 3.5 s. Real launches that are lost could do the same, but a story of old reports took just 2.5 s, so no test shows it.
+
+A soak just before had ended with `never ends its turn`, for seed 3249161230352817. Other work had starved it for five minutes. By itself that seed passes.
