@@ -213,3 +213,57 @@ That is half the peak, beside bursts of 2,000 holds on one route and 300 readers
 | those on the batch's route | 22.5 | 28.7 | 1.28 | 2 |
 
 The neighbours [wait instead](fairness.md): the batch's p99 was 549 ms, and the readers got 76,000 entries a second between them.
+
+## The peak, at `143bd44d` to `8b84188b`
+
+The default was four crews.
+**The goals ask for three valid runs of ten minutes with default settings, and there is none.** The valid one had `--nodes-per-worker 667`, which makes three crews where the default makes four. In each, all 25 million writes were answered, and no call wrongly.
+
+| | goal | three crews, `143bd44d` | four, `083340f4`† | four, `8b84188b`† | |
+|---|--:|--:|--:|--:|---|
+| write p50, p99, p99.9, ms | 16, 35, 100 | 19.7, 54.3, 118 | 21.6, 844, 1,212 | 19.7, 54.5, 113 | **missed** |
+| read p50, p99, p99.9 | 16, 35, 100 | 19.7, 54.8, 117 | 21.6, 836, 1,204 | 19.7, 54.8, 112 | **missed** |
+| followers' p99 | 10 | 10.8 | 44.5 | 12.5 | **missed** |
+| cores | 16 | 21.6 | 21.6 | 21.6 | **missed** |
+| GB at most | 6 | 5.6 | 7.6 | 6.2 | met with three only |
+| longest wait of a route for a new hold, s | | 0.8 | 2.6 | 0.8 | |
+| the generator's lateness at p99, ms | 10, to be valid | 8.9 | 457 | 10.3 | |
+| stolen cores, on average | | 0.01 | 0.33 | 0.05 | |
+
+In the valid run, workers took 10.3 cores, gateways 5.4, shards 3.4 and mailbox servers 2.3. It wrote 106 GB to disk, and left 31 GB there.
+A second's write p99 was usually 35 ms, and 60 in a burst. Its median rose from 33 ms in the first minute to 44 in the last. The journal says [where the time goes](the-peak.md), and [what grows](long-run.md).
+In the second run, that median was 65 to 145 ms in the first four minutes, and 34 or 35 in each of the last six. The host is the likely cause, since it stole 4.2 cores just before, but that is not shown.
+[Two runs of 100 s](runs-before-the-release.md#three-crews-or-four) with four crews had a write p99 of 42.5 and 50.9† ms.
+
+The previous release, `cb00b65`, ran in turn with the first two, with its own script and generator and `--past 20000 --warmup 5s --duration 20s`. Its write p99 was 1.5† and 1.1† s, and its p50 56 and 60 ms, on 21.3 and 21.5 cores. With those 4.2 cores stolen, its p99 was 9.7† s.
+The baseline, `c297808`, decided 15,330 writes a second in one run† on such a VM, at a write p99 of 10.9 s. Today's generator collects its garbage more rarely than theirs, which by itself lowers the measured waits.
+
+## Faults at the peak, at `083340f4`
+
+    scripts/peak.sh storm --past 20000 --warmup 3s --duration 8s --repeat 3           # or stall, for 10s and twice
+    scripts/peak.sh restart-all --past 20000 --warmup 3s --duration 10s --repeat 1    # or restart-shards, restart-mailboxes
+
+The goals ask for three valid runs of each. **Each row is one short run, and all were invalid.** None had a wrong answer, or over 0.1 cores stolen.
+From here on, runs of 2,000 routes on one machine at `083340f4` had **three crews, which is not the default**. In those, the generator kept up until the fault, and write p99 was 27 or 28 ms. [Normal](../docs/internals/bench.md#scenarios) means within 1.5 times the p99 before the fault. A burst came 4 s after the first storm, and 2 s after the first stall and the restart.
+
+| fault | commit | longest wait of a route for a new hold | its goal | normal after | its goal |
+|---|---|---|--:|---|--:|
+| 30% of the workers killed† | `083340f4` | **1.8, 1.7: missed**, and 0.5 s | 1 s | 3 s the second time, and **twice not within 8** | 5 s |
+| every shard stalled for 1 s† | `083340f4` | 1.5, 1.4 s | | **6: missed**, and 3 s | 5 s |
+| every mailbox server killed† | `05f7662b` | 0.8 s | 5 s | 1 s | |
+| every shard killed† | `3f606496` | 3.5 s | 5 s | 5 s | |
+| everything but `up` killed† | `083340f4` | 3.3 s | 5 s | 6 s | |
+
+With the default of four crews, `95f4cd61` ran beside another job that took four cores. Storms† had 0.9, 0.9 and 1.6 s. A restart of everything† took **5.3 s, which breaks promise 5,** with 2.2 cores stolen.
+
+`083340f4` also had a [rule that slowed recovery from longer outages](a400-a-backlog-fills-the-link.md#at-the-full-size), and is gone. The journal has [the time of each step](restarts.md).
+
+## Half as much again, at `083340f4`
+
+One run† of 30 s at `083340f4` decided them all, at a p50 of 25 ms and a p99 of 195, on 21.4 cores, with 0.01 stolen.
+A second's p99 was 42 to 98 ms outside the burst, and up to 438 in it. No answer was wrong.
+
+## An on-sale and neighbours, at `083340f4`
+
+By HTTP/2, the p99 of writes, reads and watchers was 24.1, 29.2 and 48.9 ms. With both versions† it was 93.7, 108 and 149.
+Beside a batch job and exports, write p99 went from 21.2 ms to 23.4, and on the batch's route from 23.4 to 25.3.

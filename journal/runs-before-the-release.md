@@ -1,8 +1,36 @@
 # Runs before the release
 
-These gave [the manual's figures](../docs/reference/performance.md). Each batch had a fresh 32-core AMD EPYC VM, 56 GB of whose memory were written once. No run had a wrong answer. † marks one in which the generator fell behind.
+These gave [the manual's figures](../docs/reference/performance.md), and [older ones](older-figures.md). Each batch had a fresh 32-core AMD EPYC VM, 56 GB of whose memory were written once. No run had a wrong answer. † marks one in which the generator fell behind.
 
-## The batches
+## The last batches
+
+All had default settings, which make three crews. Each began with the probe that is described [below](#earlier-batches), and no VM had to be given up. These are all the runs, in order, with the manual's commands. Waits are in ms, and with a fault are those of its phase.
+
+| commit | run | write p50, p99, p99.9 | cores | the generator's lateness, p99 | stolen cores | |
+|---|---|--:|--:|--:|--:|---|
+| `8af98b0a` | probe | 19.1, 31.7, 45 | 18.4 | 3.4 | 0.61 | |
+| | `cb00b65`† | 88, 3,080, 6,193 | 21.1 | 412 | 0.15 | |
+| | ten minutes | 18.4, 35.1, 76 | 19.6 | 2.9 | 0.06 | 521 seconds had a p99 within 35, and 7 over 100 |
+| | `kill-store`† | 2,966, 8,782 | | 1,196 | 0.02 | all routes had written after 3.5 s, and half after 1.7 |
+| | `restart-all`† | 25.6, 3,178, 3,703 | 18.6 | 260 | 0.01 | a gap of 3.3 s; normal after 5 |
+| | `storm`, first | 21.5, 283, 606 | 20.5 | 5.3 | 0.03 | 1.07 s; not normal within 8 |
+| | second | 19.1, 250, 457 | 19.5 | 3.4 | 0.05 | 0.66 s; 3 |
+| | third | 18.3, 221, 512 | 19.3 | 2.4 | 0.04 | 0.70 s; 3 |
+| | `stall`† | 20.9, 1,253, 1,499 | 19.2 | 39 | 0.02 | 1.6 s; 6 |
+| `7686c5e4` | probe | 17.3, 28.5, 45 | 18.0 | 2.8 | 0.02 | |
+| | `cb00b65`† | 48, 229, 485 | 21.5 | 38 | 0.06 | |
+| | ten minutes | 18.7, 36.6, 95 | 19.9 | 3.1 | 0.02 | 506 seconds within 35, and 8 over 100 |
+| | `headroom`† | 28.0, 206, 545 | 21.0 | 29 | 0.01 | 34 of 120 seconds over 100 |
+| | `on-sale-http2` | 17.2, 28.0, 44 | 16.4 | 1.3 | 0.06 | those are the ordinary writes; the sale's p99 was 27.5 |
+| | `on-sale`† | 24.7, 77.3, 117 | 17.4 | 16 | 0.34 | likewise; 78.8 |
+| | `neighbours` | 14.0, 20.4, 26 | 13.3 | 1.2 | 0.01 | |
+| | `flood` | | 2.0 | 3.4 | 0.00 | It decided 10,734 writes a second. Our script dropped the line with the most that it carried, so the share is unknown. Afterwards p99 was 291, against 64 before. |
+| | `restart-shards`† | 24.1, 2,490, 2,982 | 20.3 | 57 | 0.05 | a gap of 3.1 s; normal after 5 |
+| | `restart-mailboxes`† | 21.2, 266, 504 | 20.2 | 12.5 | 0.02 | 0.66 s; 6 |
+
+At the first two commits, a worker recalled its logs from memory after a shard's restart. That has been taken out, so their `kill-store` and `restart-shards` do not stand for the release.
+
+## Earlier batches
 
 Each began with a probe, `scripts/peak.sh peak --past 0 --warmup 3s --duration 15s`, and ended there if the host stole over one core. The default was three crews, but for the last batch.
 
