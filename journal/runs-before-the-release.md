@@ -27,6 +27,20 @@ All had default settings, which make three crews. Each began with the probe that
 | | `flood` | | 2.0 | 3.4 | 0.00 | It decided 10,734 writes a second. Our script dropped the line with the most that it carried, so the share is unknown. Afterwards p99 was 291, against 64 before. |
 | | `restart-shards`† | 24.1, 2,490, 2,982 | 20.3 | 57 | 0.05 | a gap of 3.1 s; normal after 5 |
 | | `restart-mailboxes`† | 21.2, 266, 504 | 20.2 | 12.5 | 0.02 | 0.66 s; 6 |
+| `272ebd6e` | probe | 17.5, 30.2, 45 | 18.2 | 2.5 | 0.05 | |
+| | `cb00b65`† | 56, 590, 2,408 | 21.4 | 65 | 0.05 | |
+| | ten minutes | 18.4, 33.8, 66 | 19.7 | 2.8 | 0.02 | 533 seconds within 35, and 5 over 100 |
+| | `kill-store`† | 3,129, 8,978 | | 1,131 | 0.01 | all routes had written after 3.9 s, and half after 2.0 |
+| | `restart-shards`† | 22.8, 2,490, 2,982 | 20.5 | 50 | 0.01 | a gap of 2.9 s; normal after 5 |
+| | `dead-leader` | 15.6, 23.7, 137 | 14.0 | 1.0 | 0.04 | with its first 5 s, p99 was 30.1, against 21.8 |
+| | `dead-front` | 16.5, 26.9, 138 | 12.9 | 1.0 | 0.01 | 36.1, against 22.3 |
+| | `flood` | | 2.0 | 2.3 | 0.00 | 11,281 writes a second, of 15,480 at most |
+| | `restart-all`† | 2,458, 10,879, 11,796 | 19.4 | 1,417 | 0.11 | **a gap of 10.5 s, which breaks promise 5**; not normal within 10 |
+
+**That last run is not traced, and was not repeated.** Its logs went with the VM. Against the first such restart, it had 11,979 elections for 10,571 and 7.3 GB for 6.0. Shards took 4.9 cores for 3.8, and workers 7.0 for 7.7.
+Its write p99 before the fault was 26.8, for 24.2, with 0.17 cores stolen. Three changes lie between the two: to the gateway's intake, to reading logs back (`node/reloads.go`), and to how far a log is read ahead (`wal/read.go`). Run both commits in turn to tell a regression from chance.
+
+We had blamed the host for the misses of `dead-leader`† and `dead-front`† at `f959a0f3`, which had ratios of 1.74 and 2.78 with 3.2 and 4.5 cores stolen. The second misses on a quiet host too.
 
 At the first two commits, a worker recalled its logs from memory after a shard's restart. That has been taken out, so their `kill-store` and `restart-shards` do not stand for the release.
 
