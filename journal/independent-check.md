@@ -179,3 +179,28 @@ Fourteen passed, and nine failed a check of time:
 - A long poll of 2 s ended 23 ms early, during faults. A410 does not explain that.
 
 We found no fault of the checker in these. [Later runs](starved-check.md) showed the same symptoms on starved cores, and none with cores to spare.
+
+## At `a9e909b4`
+
+The 28 runs were made twice, with the same checker and limits. **No run that was judged lost a write or gave a wrong answer. But the first pass failed, and the second does not undo that.**
+
+| pass | runnable threads, median | kept | late | broken | killed unjudged | faults | tries |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| eighteen at a time, on 24 cores shared with simulations | 788 | 4 | 13 | 4 | 7 | 233 | 0.8 million |
+| eight at a time, on 28 cores | 77 in its first half | 26 | 2 | 0 | 0 | 437 | 1.6 million |
+
+In the first, a recovery took up to 11.7 s, and a call 13.1 s to end. Of the unjudged runs, one took 14.9 s to answer through every gateway, and in another three calls to go back to a predecessor timed out. These four were broken:
+
+- **At full launchers beside a dead shard, no route of twelve served for 49 s,** until the fault ended. The keeper dismissed one crew twice, 31 s apart. That fits the price of [A120's rule](a120-sent-away-before-the-memo.md), whose findings stand for 30 s, but is not proved. In the other three rounds, some route served within 4 s.
+- Two routes took 5.6 s to write beside three disks that had gone back, with about 1,000 threads runnable.
+- Three idle routes were still awake after 31 s. A keeper had briefly missed another meanwhile. We did not find the cause.
+- A log could not be read whole, which was the checker's fault. The retention trimmed seven indexes before it had read them as a page. With its watchers' events, the log has all 2,013 decided answers' keys at their indexes.
+
+These two were late in the second:
+
+- **A power cut just after the fifth seed's healing took 8.3 s,** and the host showed no stall. One node of each of many groups, the catalog too, first logged a claim after 6 s, all within 0.2 s. That looks like a fixed wait and not like starvation. The cause is unknown, and no test shows it.
+- With 2% of mail lost, a route's first call took 2.3 s, for 2.
+
+The runs have at most 40 routes, so they do not fill a worker's [turns to read logs](a400-a-backlog-fills-the-link.md). The checks of held refusals and of rot pass even if no refusal is held or no damage is read. In the first pass, no held refusal was seen.
+
+In a fresh clone of `ec71a472`, which has the same programs, `make run` sold a seat. So did the programs from its archive, outside the checkout.
