@@ -257,8 +257,8 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 		v.show(s)
 		beat.Reset(heartbeatEvery)
 	}
-	var changes time.Time // by time alone, or zero if it never does
-	for {
+	var changes time.Time  // by time alone, or zero if it never does
+	for ctx.Err() == nil { // the select alone might pick a timer that is due as well
 		recheck := false
 		select {
 		case <-ctx.Done():

@@ -348,3 +348,27 @@ func TestAWatchersTimeIncludesTheLookupOfItsRoute(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestAViewIsNotReadOnceItsWatchersHaveLeft(t *testing.T) {
+	for range 30 { // a select picks at random
+		synctest.Test(t, func(t *testing.T) {
+			var reads atomic.Int64
+			g := tappedGateway(ledgertest.New("r"), func(r mail.Request, _ *state.Outcome) {
+				if r.Verb == mail.Read && reads.Add(1) == 1 {
+					time.Sleep(2 * time.Second)
+				}
+			})
+			r, err := g.Route(t.Context(), "r", g.endpoints[0].Machine)
+			if err != nil {
+				t.Fatal(err)
+			}
+			w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(*Reply, state.Outcome) error { return errTimeout }})
+			time.Sleep(time.Second)
+			w.leave()
+			time.Sleep(time.Minute)
+			if n := reads.Load(); n != 1 {
+				t.Errorf("it was read %d times", n)
+			}
+		})
+	}
+}
