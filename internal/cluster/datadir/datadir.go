@@ -48,11 +48,11 @@ const (
 )
 
 // The layouts of a data folder. Up to 2, a group's records were named after the group and not
-// its ID, so they would all seem to be lost. A folder of format 3 is read as it is. Its card is
-// rewritten before any server starts, so that programs from before 4 refuse it.
+// its ID, so they would all seem to be lost. A folder of format 3 or 4 is read as it is. Its card is
+// rewritten before any server starts, so that older programs refuse it.
 const (
 	oldestFormat = 3
-	Format       = 4
+	Format       = 5
 )
 
 // A Card says how to reach the cluster that last ran in a folder, and how it was

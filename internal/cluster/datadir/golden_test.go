@@ -64,6 +64,9 @@ func TestFormatOfTheCard(t *testing.T) {
 	file.Reads(g, "a restored cluster.json, with its mark", restored)
 
 	whole.Format, whole.Origin, whole.Restored = 4, stamp.Origin{Cluster: "original", Backup: "backup"}, restored.Restored
-	file.Pin(g, "cluster.json, format 4", whole)
-	file.Pin(g, "cluster.json during a founding", Card{Format: 4, Cluster: "cluster", Origin: whole.Origin, AwaitsCatalog: true})
+	file.Reads(g, "cluster.json, format 4", whole)
+	file.Reads(g, "cluster.json during a founding", Card{Format: 4, Cluster: "cluster", Origin: whole.Origin, AwaitsCatalog: true})
+
+	whole.Format, whole.AwaitsCatalog = 5, true
+	file.Pin(g, "cluster.json, format 5", whole)
 }
