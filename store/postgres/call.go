@@ -96,23 +96,41 @@ func (s *Store) runAdmitted(ctx context.Context, statements []statement) (err er
 	return run(ctx, c.Conn(), approved, statements)
 }
 
-// run runs statements in one transaction with admit, in one round trip.
+// run runs statements in one transaction with admit. That and a look for a reload after its commit take one round trip.
 func run(ctx context.Context, c *pgx.Conn, approved approval, statements []statement) error {
-	var loaded time.Time
+	var loaded, loadedAfter time.Time
 	var batch pgx.Batch
 	const admit = "SELECT admit(CASE WHEN $2 AND pg_conf_load_time() > $3 OR $4 <> " + sessionSQL + " THEN '' ELSE $1 END, $2)"
 	// A pooler's mode can be changed under a connection, whose next call may then run in another shard's schema.
 	//guard:call-runs-only-in-its-own-session any(nil)
 	own := c.PgConn().CustomData()[sessionKey]
+	batch.Queue("BEGIN")
 	batch.Queue(admit, approved.text, approved.waits, approved.loaded, own).QueryRow(func(row pgx.Row) error { return row.Scan(&loaded) })
 	for _, st := range statements {
 		batch.Queue(st.sql, st.args...).QueryRow(func(row pgx.Row) error { return row.Scan(st.results...) })
 	}
+	batch.Queue("COMMIT")
+	batch.Queue("SELECT pg_conf_load_time()").QueryRow(func(row pgx.Row) error { return row.Scan(&loadedAfter) })
 	delete(c.PgConn().CustomData(), warningKey)
-	if err := c.SendBatch(ctx, &batch).Close(); err != nil || !approved.waits {
+	if err := c.SendBatch(ctx, &batch).Close(); err != nil {
+		if c.PgConn().TxStatus() != 'I' {
+			c.Exec(ctx, "ROLLBACK") // if this fails, the pool drops the connection
+		}
 		return err
 	}
+	if approved.waits {
+		return checkStandbyConfirmed(ctx, c, approved, loaded)
+	}
+	// A reload can come between the last statement and the commit, and no transaction can pin fsync.
+	//guard:commit-that-meets-reload-does-not-count false
+	if !loadedAfter.Equal(loaded) {
+		return errors.New("the disk may lack the commit: the server's settings were reloaded meanwhile")
+	}
+	return nil
+}
 
+// checkStandbyConfirmed follows a commit that was to wait, and was admitted under the settings of a reload.
+func checkStandbyConfirmed(ctx context.Context, c *pgx.Conn, approved approval, loaded time.Time) error {
 	// PostgreSQL reports success for a commit whose wait for the standby was cut
 	// short. If the wait was cancelled it adds a warning. If a reload ended it, or
 	// a newcomer answered in the standby's place, it says nothing.

@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/storetest"
@@ -228,5 +231,48 @@ func TestShardsShareTheirServersConnections(t *testing.T) {
 		if cfg.MaxConns = wantedSize(url, cfg); int(cfg.MaxConns) != c.want {
 			t.Errorf("one of %d shards at %s has %d connections, want %d", c.shards, c.url, cfg.MaxConns, c.want)
 		}
+	}
+}
+
+// Bug ST3. PostgreSQL applies a reload between a transaction's last statement and its commit.
+func TestAReloadDuringAWriteIsNotMissed(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	s := mustOpen(t, pg.URL, "shard")
+	c := mustClaim(t, s, 1)
+	pg.Exec("CREATE TABLE public.commits (setting text)",
+		"CREATE FUNCTION public.note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO public.commits VALUES (current_setting('synchronous_commit')); RETURN NULL; END $$",
+		"CREATE CONSTRAINT TRIGGER note AFTER INSERT ON shard.items INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION public.note()")
+	other := golden.Must(pgx.Connect(t.Context(), pg.URL))
+	defer other.Close(t.Context())
+	for _, setting := range []string{"synchronous_commit", "fsync", "full_page_writes"} {
+		golden.Must(other.Exec(t.Context(), "BEGIN; LOCK shard.items IN SHARE MODE"))
+		answer := make(chan error, 1)
+		go func() { answer <- s.Write(t.Context(), c, put(setting)) }()
+		pg.Await("EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+		pg.Set(setting, "off")
+		golden.Must(other.Exec(t.Context(), "COMMIT"))
+		if <-answer == nil {
+			t.Errorf("a write was acknowledged, though %s was turned off before its commit", setting)
+		}
+		pg.Set(setting, "on")
+	}
+	// A read could have shown such a commit before it was on the disk.
+	var unsynced bool
+	if err := other.QueryRow(t.Context(), "SELECT bool_or(setting = 'off') FROM commits").Scan(&unsynced); err != nil || unsynced {
+		t.Errorf("a commit did not wait for the disk: %t, %v", unsynced, err)
+	}
+}
+
+// Bug XF2.
+func TestAViewReadsWhateverTheServersFormatOfBytes(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	pg.Set("bytea_output", "escape")
+	storetest.WriteSample(t, mustOpen(t, pg.URL, "shard"))
+	v := golden.Must(View(t.Context(), pg.URL, "shard"))
+	defer v.Close()
+	if page, err := v.Read(t.Context(), store.Query{Partition: "route-1/2"}); err != nil || len(page.Items) != 2 || string(page.Items[1].Value) != "value\x00\xff" {
+		t.Errorf("it reads %q, %v", page.Items, err)
 	}
 }

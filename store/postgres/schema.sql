@@ -198,24 +198,11 @@ BEGIN
   END LOOP;
 END $$;
 
--- The note of the standbys that have been seen, which standbys.go explains. The
--- database's shards share it, so that it covers those that are idle too.
-DO $$ BEGIN
-  IF NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'mayfly_server' AND tablename = 'standbys') THEN
-    PERFORM pg_advisory_xact_lock(hashtext('mayfly_server'), 0);
-    CREATE SCHEMA IF NOT EXISTS mayfly_server;
-    CREATE TABLE IF NOT EXISTS mayfly_server.standbys (
-      one      boolean PRIMARY KEY CHECK (one),
-      timeline bigint NOT NULL,
-      names    text[] NOT NULL);
-  END IF;
-END $$;
-
 -- arrangement says how the server is replicated, for standbys.go to judge.
 CREATE OR REPLACE FUNCTION arrangement() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (SELECT json_build_object(
-      'timeline', ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
+      'timeline', mayfly_server.timeline(),
       'cluster_name', current_setting('cluster_name'),
       'synchronous_commit', current_setting('synchronous_commit'),
       'synchronous_standby_names', current_setting('synchronous_standby_names'),
@@ -240,6 +227,8 @@ BEGIN
   IF arrangement() <> approved THEN
     RAISE 'the server''s settings or standbys have changed' USING ERRCODE = 'MF001';
   END IF;
+  -- A reload does not override this, so the commit waits as was approved.
+  PERFORM set_config('synchronous_commit', current_setting('synchronous_commit'), true);
   IF waits THEN
     PERFORM pg_logical_emit_message(true, 'mayfly', '');
   END IF;
@@ -258,7 +247,31 @@ END $$;
 
 -- A server that refuses what every call needs is left as it was.
 SELECT boot();
+
+-- The note of the standbys that have been seen, which standbys.go explains. The
+-- database's shards share it, so that it covers those that are idle too.
+--
+-- An operator deletes it to vouch for the server as it is now. That leaves an empty
+-- note of the present timeline, so that it vouches for no copy that is promoted later.
 DO $$ BEGIN
+  IF to_regprocedure('mayfly_server.renew_note()') IS NULL THEN
+    PERFORM pg_advisory_xact_lock(hashtext('mayfly_server'), 0);
+    CREATE SCHEMA IF NOT EXISTS mayfly_server;
+    CREATE TABLE IF NOT EXISTS mayfly_server.standbys (
+      one      boolean PRIMARY KEY CHECK (one),
+      timeline bigint NOT NULL,
+      names    text[] NOT NULL);
+    CREATE OR REPLACE FUNCTION mayfly_server.timeline() RETURNS bigint LANGUAGE plpgsql AS $f$ BEGIN
+      RETURN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint;
+    END $f$;
+    CREATE OR REPLACE FUNCTION mayfly_server.renew_note() RETURNS trigger LANGUAGE plpgsql AS $f$ BEGIN
+      INSERT INTO mayfly_server.standbys VALUES (true, mayfly_server.timeline(), '{}') ON CONFLICT DO NOTHING;
+      RETURN NULL;
+    END $f$;
+    CREATE OR REPLACE TRIGGER renew_note AFTER DELETE OR TRUNCATE ON mayfly_server.standbys
+      EXECUTE FUNCTION mayfly_server.renew_note();
+    DELETE FROM mayfly_server.standbys WHERE false; -- for the first note
+  END IF;
   PERFORM arrangement();
 EXCEPTION WHEN insufficient_privilege OR feature_not_supported OR undefined_function OR object_not_in_prerequisite_state THEN
   RAISE 'refusing to run on a server that hides its timeline (pg_current_wal_lsn, pg_walfile_name) or its standbys, since a failover would go unseen: %', SQLERRM;

@@ -25,6 +25,8 @@ var session = map[string]string{
 	"statement_timeout":    "10s",
 	"lock_timeout":         "0",
 	"idle_session_timeout": "0",
+	// A view's results come as text, in which the driver reads no other form of bytes.
+	"bytea_output": "hex",
 	// Only a warning tells that a commit did not wait for the standby.
 	"client_min_messages": "warning",
 	// A shard gives up a silent connection, or loses power, without the server's hearing of it. By

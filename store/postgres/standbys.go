@@ -65,8 +65,8 @@ type note struct {
 	Names    []string `json:"names"` // of the standbys seen on that timeline, in order
 }
 
-func (n note) equals(other *note) bool {
-	return other != nil && n.Timeline == other.Timeline && slices.Equal(n.Names, other.Names)
+func (n *note) equals(other *note) bool {
+	return n == other || n != nil && other != nil && n.Timeline == other.Timeline && slices.Equal(n.Names, other.Names)
 }
 
 // notStandby matches the names of those who stream the log and are never promoted.
@@ -98,22 +98,23 @@ func (a arrangement) streamedAs(name string) bool {
 }
 
 // judge returns the note that must be stored, and why the shard may not serve.
-func (a arrangement) judge(failover Failover) (note, error) {
-	next := note{Timeline: a.Timeline, Names: []string{}}
+func (a arrangement) judge(failover Failover) (*note, error) {
+	next := &note{Timeline: a.Timeline, Names: []string{}}
 	if failover != Synchronous {
 		return next, nil
 	}
 	switch last := a.Note; {
 	case last == nil:
+		return nil, errors.New("the note of this server's standbys is gone, so it may lack acknowledged writes")
 	case a.Timeline <= last.Timeline:
 		next.Names = append(next.Names, last.Names...)
 	case len(last.Names) == 0:
-		return *last, errors.New("this server was promoted or recovered from a copy that commits did not wait for, so it may lack acknowledged writes")
+		return last, errors.New("this server was promoted or recovered from a copy that commits did not wait for, so it may lack acknowledged writes")
 	case len(last.Names) > 1:
-		return *last, fmt.Errorf("this server was promoted from among the standbys %q, and the others would fall behind unseen", last.Names)
+		return last, fmt.Errorf("this server was promoted from among the standbys %q, and the others would fall behind unseen", last.Names)
 	//guard:promoted-standby-is-one-that-was-waited-for false
 	case !a.streamedAs(last.Names[0]):
-		return *last, fmt.Errorf("this server was promoted with the cluster_name %q, and commits waited only for %q, so it may lack acknowledged writes", a.Name, last.Names[0])
+		return last, fmt.Errorf("this server was promoted with the cluster_name %q, and commits waited only for %q, so it may lack acknowledged writes", a.Name, last.Names[0])
 	}
 
 	for _, name := range a.Physical {
@@ -141,13 +142,21 @@ func (a arrangement) checkWaitsFor(standbys []string) error {
 		return fmt.Errorf("with synchronous_commit = %s a commit does not wait for a standby's disk, so a failover could lose acknowledged writes", a.Commit)
 	}
 
-	// Whoever the rule lists can answer in a standby's place, be it an archiver or
-	// a second server of the same name. Only pg_basebackup never answers.
-	listed := slices.DeleteFunc(slices.Concat(a.Physical, a.Logical), func(name string) bool {
-		return name == "pg_basebackup" || !rule.lists(name)
-	})
+	// Whoever the rule lists can answer in a standby's place, be it a backup, an archiver or a second
+	// server of the same name. It need not be attached now: it can come and go between a call's two looks.
+	//guard:wildcard-does-not-stand-for-standby false
+	if slices.Contains(rule.names, "*") {
+		return fmt.Errorf("a backup or any other reader of the log could confirm a commit that a standby lacks: name %q in synchronous_standby_names, in place of *", standbys)
+	}
+	listed := slices.DeleteFunc(slices.Concat(a.Physical, a.Logical), func(name string) bool { return !rule.lists(name) })
 	for _, name := range standbys {
 		if !slices.Contains(a.Physical, name) {
+			listed = append(listed, name)
+		}
+	}
+	//guard:listed-name-counts-though-nobody-has-it rule.names[:0]
+	for _, name := range rule.names {
+		if !hasName(listed, name) {
 			listed = append(listed, name)
 		}
 	}
@@ -186,5 +195,10 @@ func parseStandbyNames(setting string) standbyRule {
 }
 
 func (r standbyRule) lists(standby string) bool {
-	return slices.ContainsFunc(r.names, func(name string) bool { return name == "*" || strings.EqualFold(name, standby) })
+	return hasName(r.names, "*") || hasName(r.names, standby)
+}
+
+// hasName compares names as PostgreSQL does.
+func hasName(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(other, name) })
 }

@@ -29,7 +29,12 @@ func TestWhichArrangementsAreSafe(t *testing.T) {
 		{name: "which has gone away", noted: "a", refusal: "asynchronous", note: "a"},
 		{name: "a synchronous standby", rule: "a", physical: "a", note: "a"},
 		{name: "which is down, so that commits wait", rule: "a", noted: "a", note: "a"},
-		{name: "under any name", rule: "*", physical: "a pg_basebackup", note: "a"},
+		{name: "a backup may answer for it", rule: "a, pg_basebackup", physical: "a pg_basebackup", refusal: "only 1 of", note: "a"},
+		{name: "anyone may come and answer for it", rule: "*", physical: "a", refusal: "in place of *", note: "a"},
+		{name: "any two may", rule: "any 2 (a, *)", physical: "a", refusal: "in place of *", note: "a"},
+		{name: "one that has never been seen may", rule: "any 1 (a, b)", physical: "a", refusal: "only 1 of", note: "a"},
+		{name: "an archiver is waited for too", rule: "2 (a, A, barman)", physical: "a barman", note: "a"},
+		{name: "anyone is waited for, and there is no standby", rule: "*", physical: "barman"},
 		{name: "under a quoted name", rule: `FIRST 1 ("15/Main,""x")`, physical: `15/main,"x`, note: `15/main,"x`},
 		{name: "that applies", commit: "remote_apply", rule: "a", physical: "a", note: "a"},
 		{name: "that need not flush", commit: "remote_write", rule: "a", physical: "a", refusal: "remote_write", note: "a"},
@@ -40,8 +45,8 @@ func TestWhichArrangementsAreSafe(t *testing.T) {
 		{name: "the first of two", rule: "a, b", physical: "a b", refusal: "only 1 of", note: "a b"},
 		{name: "either of two", rule: "any 1(a,b)", physical: "b", noted: "a", refusal: "only 1 of", note: "a b"},
 		{name: "two of one name", rule: "a", physical: "a a", refusal: "only 1 of", note: "a"},
-		{name: "an archiver may answer for it", rule: "*", physical: "a pg_receivewal", refusal: "only 1 of", note: "a"},
-		{name: "a subscriber may answer for it", rule: "*", physical: "a", logical: "feed", refusal: "only 1 of", note: "a"},
+		{name: "an archiver may answer for it", rule: "a, pg_receivewal", physical: "a pg_receivewal", refusal: "only 1 of", note: "a"},
+		{name: "a subscriber may answer for it", rule: "a, feed", physical: "a", logical: "feed", refusal: "only 1 of", note: "a"},
 		{name: "the promoted standby", noted: "a", promoted: true},
 		{name: "a promoted stranger", promoted: true, refusal: "may lack"},
 		{name: "one promoted in the noted standby's place", noted: "b", promoted: true, refusal: `waited only for "b"`, note: "b"},
@@ -61,7 +66,7 @@ func TestWhichArrangementsAreSafe(t *testing.T) {
 		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) || !slices.Equal(next.Names, strings.Fields(c.note)) {
 			t.Errorf("%s: noted %q, with the error %v", c.name, next.Names, err)
 		}
-		a.Note = &next
+		a.Note = next
 		if _, again := a.judge(Synchronous); fmt.Sprint(again) != fmt.Sprint(err) {
 			t.Errorf("%s: its own note turns %v into %v", c.name, err, again)
 		}
@@ -471,4 +476,40 @@ func TestWhichServersStreamedUnderAName(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Bug XF9. A pg_basebackup can come, confirm a commit in the standby's place and go, between a call's two looks.
+func TestAWildcardThatLetsAnyoneConfirmIsRefused(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	p.primary.Set("synchronous_standby_names", "ANY 1 (*)")
+	p.wantRefusal(p.write("anyone"), "in place of *")
+	p.primary.Set("synchronous_standby_names", "ANY 1 (spare)")
+	p.save("named")
+}
+
+// Bug XF6.
+func TestAWaiverDoesNotCoverALaterPromotion(t *testing.T) {
+	t.Parallel()
+	primary, later := pgtest.New(t), pgtest.Reserve(t)
+	mustOpen(t, primary.URL, "shard").Close()
+	const waive = "DELETE FROM mayfly_server.standbys"
+	primary.Exec(waive)
+	later.CopyFrom(primary, "nightly")
+	later.Start()
+	later.Promote()
+	wantRefusal := func(what string) {
+		t.Helper()
+		if s, err := Open(t.Context(), later.URL, "shard"); err == nil {
+			s.Close()
+			t.Errorf("%s is accepted", what)
+		} else if !strings.Contains(err.Error(), "may lack acknowledged writes") {
+			t.Errorf("%s gets %v", what, err)
+		}
+		later.Exec(waive)
+		mustOpen(t, later.URL, "shard").Close()
+	}
+	wantRefusal("the promoted copy")
+	later.Exec("SET session_replication_role = replica; " + waive) // which runs no trigger
+	wantRefusal("a server that has lost its note")
 }

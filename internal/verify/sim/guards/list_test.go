@@ -19,7 +19,7 @@ var guards = slices.Concat(
 	shardGuards,
 	sleepGuards,
 	stateGuards,
-	storeGuards,
+	storeGuards, outsideGuards,
 	streamGuards,
 	timedGuards,
 	tokenGuards,
