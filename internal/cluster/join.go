@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/base/text"
@@ -202,7 +203,7 @@ func explainContact(err error, ifUnauthorized string) error {
 	mismatch, differs := errors.AsType[*protocol.MismatchError](err)
 	_, unverified := errors.AsType[*tls.CertificateVerificationError](err)
 	switch {
-	case differs && mismatch.Theirs == 0:
+	case differs && mismatch.Theirs == 0, errors.Is(err, httpjson.ErrUnreadable):
 		return fmt.Errorf("%w. Or it is no admin port, or it needs --tls", err)
 	case refused && problem.Status == http.StatusUnauthorized:
 		return fmt.Errorf("%w: %s", err, ifUnauthorized)
@@ -210,7 +211,7 @@ func explainContact(err error, ifUnauthorized string) error {
 		return fmt.Errorf("%w: see that --secret-file is the cluster's, or give --ca the authority of its --tls-cert", err)
 	case errors.Is(err, http.ErrSchemeMismatch):
 		return fmt.Errorf("%w: the cluster runs without --tls", err)
-	case refused && problem.Status == http.StatusServiceUnavailable, errors.As(err, new(net.Error)):
+	case refused && problem.Status == http.StatusServiceUnavailable, errors.As(err, new(net.Error)), errors.Is(err, codec.ErrDamaged):
 		return fmt.Errorf("%w: %w", errNoContact, err)
 	}
 	return err

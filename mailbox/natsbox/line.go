@@ -193,8 +193,9 @@ func (l *line) subscribe(who *listener) {
 	if l.conn == nil {
 		return
 	}
+	subject := l.prefix + who.at.Name + laneSuffix(who.at.Lane)
 	// This fails only if the connection has ended, and the next one subscribes again.
-	if sub, err := l.conn.QueueSubscribe(l.prefix+who.at.Name+laneSuffix(who.at.Lane), who.queue, who.handle); err == nil {
+	if sub, err := l.conn.QueueSubscribe(subject, who.queue, checked(subject, who.handle)); err == nil {
 		sub.SetPendingLimits(-1, maxUnread)
 		l.listeners[who] = sub
 	}
@@ -221,7 +222,8 @@ func (l *line) publish(c parcel, ln *lane, m mark, now time.Duration) {
 	if l.socket.full() {
 		return
 	}
-	err := l.conn.PublishRequest(l.prefix+c.to.Name+ln.suffix, string(m), c.letter)
+	subject := l.prefix + c.to.Name + ln.suffix
+	err := l.conn.PublishRequest(subject, postmark(subject, m, c.letter), c.letter)
 	switch {
 	case errors.Is(err, nats.ErrConnectionClosed):
 		l.unsure.keep(c, now)

@@ -4,6 +4,9 @@
 // sends a hello and then, without waiting, any number of calls. Each call has a
 // number, and answers come back in whatever order they are ready. A shard that
 // dislikes the hello says why in an answer numbered 0, and hangs up.
+//
+// Every body ends with a seal, since TCP's own checksum misses what bad hardware does.
+// Whoever reads one that fails it hangs up, so the calls under way have unknown outcomes.
 package wire
 
 import (
@@ -127,7 +130,25 @@ func ReadBody(r io.Reader, limit int) ([]byte, error) {
 
 func begin(dst []byte) codec.Writer { return append(dst, make([]byte, Header)...) }
 
+// sealVersion is the same in every protocol from firstSealed on, so that each can read another's hello and refusal.
+const sealVersion, firstSealed = 1, 4
+
+// unsealed reports whether a number is that of a protocol without seals.
+func unsealed(number int) bool { return 0 < number && number < firstSealed }
+
+// open returns a reader of what a body holds, which has failed already if the seal does.
+func open(body []byte) codec.Reader {
+	//guard:shards-messages-are-sealed codec.Open(body, sealVersion, nil) => body[:max(0, len(body)-codec.SealSize)], error(nil)
+	held, err := codec.Open(body, sealVersion, nil)
+	r := codec.NewReader(held)
+	if err != nil {
+		r.Fail()
+	}
+	return r
+}
+
 func end(w codec.Writer, start int) []byte {
+	w = append(w[:start+Header], codec.Seal(w[start+Header:], sealVersion, nil)...)
 	binary.BigEndian.PutUint32(w[start:], uint32(len(w)-start-Header))
 	return w
 }
@@ -164,11 +185,15 @@ func (h Hello) Append(dst []byte) []byte {
 
 // ParseHello returns the hello in a message's body.
 func ParseHello(body []byte) (Hello, error) {
-	r := codec.NewReader(body)
+	r, sealed := codec.NewReader(body), open(body)
 	if r.String() != magic {
 		return Hello{}, errors.New("not the store's protocol")
 	}
-	if err := protocol.Check("the caller", int(r.Uint())); err != nil {
+	theirs := int(r.Uint())
+	if err := sealed.Err(); err != nil && !unsealed(theirs) {
+		return Hello{}, err
+	}
+	if err := protocol.Check("the caller", theirs); err != nil {
 		return Hello{}, err
 	}
 	h := Hello{Token: r.String(), Cluster: r.String(), Instance: r.String(), Shard: int(r.Uint())}
@@ -263,7 +288,8 @@ func readParts[P any](r *codec.Reader, read func(*codec.Reader) P) []P {
 	return parts
 }
 
-// NumberOf returns the number of a call, given the start of its body.
+// NumberOf returns the number of a call, given the start of its body. No seal has been opened,
+// so it is good only for an answer that leaves the outcome unknown.
 func NumberOf(start []byte) uint64 {
 	r := codec.NewReader(start)
 	return r.Uint()
@@ -278,7 +304,7 @@ func OpOf(body []byte) Op {
 
 // Parse sets c from a message's body.
 func (c *Call) Parse(body []byte) error {
-	r := codec.NewReader(body)
+	r := open(body)
 	*c = Call{Number: r.Uint(), Op: Op(r.Byte()), Clock: r.Int(), Critical: r.Bool()}
 	switch c.Op {
 	case Claim:
@@ -334,7 +360,10 @@ func (a *Answer) Append(dst []byte) []byte {
 
 // Parse sets a from a message's body.
 func (a *Answer) Parse(body []byte) error {
-	r := codec.NewReader(body)
+	r := open(body)
+	if len(body) == 4 && unsealed(int(body[2])) && slices.Equal(body, []byte{0, otherProtocol, body[2], protocol.Number}) {
+		r = codec.NewReader(body) // so that the error names both protocols
+	}
 	*a = Answer{Number: r.Uint()}
 	outcome := r.Byte()
 	switch outcome {

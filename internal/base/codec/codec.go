@@ -129,7 +129,8 @@ func (r *Reader) Count() int {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func checksum(name, b []byte) uint32 {
+// Checksum returns the CRC-32C of name and b, for a format that has no room for a seal.
+func Checksum(name, b []byte) uint32 {
 	return crc32.Update(crc32.Checksum(name, castagnoli), castagnoli, b)
 }
 
@@ -140,14 +141,14 @@ const SealSize = 5
 // name too, so bytes that turn up under another name do not open.
 func Seal(body []byte, version byte, name []byte) []byte {
 	body = append(body, version)
-	return binary.BigEndian.AppendUint32(body, checksum(name, body))
+	return binary.BigEndian.AppendUint32(body, Checksum(name, body))
 }
 
 // Open undoes Seal.
 func Open(sealed []byte, version byte, name []byte) ([]byte, error) {
 	n := len(sealed) - 4
 	//guard:checksums || => || name == nil &&
-	if n < 1 || binary.BigEndian.Uint32(sealed[n:]) != checksum(name, sealed[:n]) {
+	if n < 1 || binary.BigEndian.Uint32(sealed[n:]) != Checksum(name, sealed[:n]) {
 		return nil, ErrDamaged
 	}
 	if got := sealed[n-1]; got != version {

@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -185,35 +187,37 @@ func (c *Client) Get(ctx context.Context, addr, path string, out any) error {
 // Do sends in to the server at addr (host:port) and decodes its answer into out.
 // Either may be nil. A refusal is a [*Problem].
 func (c *Client) Do(ctx context.Context, method, addr, path string, in, out any) error {
-	var body io.Reader
+	var body []byte
 	if in != nil {
-		data, err := json.Marshal(in)
-		if err != nil {
+		var err error
+		if body, err = json.Marshal(in); err != nil {
 			return err
 		}
-		body = bytes.NewReader(data)
 	}
 	resp, err := c.Open(ctx, method, addr, path, body)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	answer := io.LimitReader(resp.Body, maxAnswer)
-	defer io.Copy(io.Discard, answer) // so that the connection is used again
+	answer, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, maxAnswer))
+	if err != nil {
+		return fmt.Errorf("read the answer of %s: %w", addr, err)
+	}
 	if resp.StatusCode/100 != 2 {
 		p := &Problem{Title: http.StatusText(resp.StatusCode), Status: resp.StatusCode}
-		json.NewDecoder(answer).Decode(p) // the status says enough if this fails
+		json.Unmarshal(answer, p) // the status says enough if this fails
 		return p
 	}
 	if out == nil {
 		return nil
 	}
-	return json.NewDecoder(answer).Decode(out)
+	return json.Unmarshal(answer, out)
 }
 
-// Open makes a call whose answer need not be JSON. The caller closes its body.
-func (c *Client) Open(ctx context.Context, method, addr, path string, body io.Reader) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, method, c.scheme+addr+path, body)
+// Open makes a call whose answer need not be JSON. The caller closes its body, and believes
+// none of that until it has been read to the end.
+func (c *Client) Open(ctx context.Context, method, addr, path string, body []byte) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.scheme+addr+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -228,16 +232,36 @@ func (c *Client) Open(ctx context.Context, method, addr, path string, body io.Re
 		req.Header["Idempotency-Key"] = nil // which tells net/http so, and is not sent
 	}
 	nameProtocol(req.Header)
+	sumBody(req.Header, body)
+	sumHead(req.Header, requestLine(req))
 	resp, err := c.send(req)
-	if err != nil || !c.fleet {
-		return resp, err
+	if err != nil {
+		return nil, err
 	}
-	if err := checkProtocol(addr, resp.Header); err != nil {
+	if err := c.check(addr, resp); err != nil {
 		resp.Body.Close()
 		return nil, err
 	}
+	resp.Body = newCheckedBody(addr, resp.Header, resp.Body)
 	return resp, nil
 }
+
+// check returns an error unless an answer's head can be believed.
+func (c *Client) check(addr string, resp *http.Response) error {
+	if err := checkHead(addr, resp.Header, statusLine(resp.StatusCode)); err != nil || !c.fleet {
+		return err
+	}
+	if resp.Header.Get(protocolHeader) == "" && slices.Contains(unreadable, resp.StatusCode) {
+		return fmt.Errorf("%s %w (%s)", addr, ErrUnreadable, resp.Status)
+	}
+	return checkProtocol(addr, resp.Header)
+}
+
+// ErrUnreadable is a fleet client's error for a request that has not arrived as HTTP, so that the answer names no protocol.
+var ErrUnreadable = errors.New("cannot read the request")
+
+// unreadable has the statuses with which net/http itself answers such a request.
+var unreadable = []int{http.StatusBadRequest, http.StatusNotImplemented, http.StatusHTTPVersionNotSupported}
 
 func (c *Client) send(req *http.Request) (*http.Response, error) {
 	//guard:hung-server-is-left-few-connections true

@@ -75,7 +75,7 @@ func NewServer(h http.Handler) *http.Server {
 func serve(ctx context.Context, l net.Listener, limits listener.Limits, s auth.Security, h http.Handler) error {
 	pool := listener.NewPool(limits)
 	var tickets sync.Map // by connection
-	srv := NewServer(limited(s, h))
+	srv := NewServer(limited(s, checked(h)))
 	srv.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		t := pool.Admit(c)
 		tickets.Store(c, t)

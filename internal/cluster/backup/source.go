@@ -43,7 +43,7 @@ func (s *source) open(ctx context.Context, control *httpjson.Client, addr string
 	if s.label.Backup != "" {
 		method, path = http.MethodPost, fmt.Sprint(path, "?boot=", uint64(s.base.boot))
 	}
-	resp, err := control.Open(ctx, method, addr, path, bytes.NewReader(s.base.outline))
+	resp, err := control.Open(ctx, method, addr, path, s.base.outline)
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type Access struct {
 	Memory    memory.Chain    // what its log's verdicts will need; may be nil
 	Critical  bool            // its reads are; see store.Query
 	Needed    bool            // its group has no quorum until its background work is done
+
+	refused bool // an invalid write has been logged
 }
 
 // Job returns a copy whose calls and timers can be cancelled on their own, by
@@ -102,8 +104,10 @@ func (a *Access) stands(err error) bool {
 	case errors.Is(err, store.ErrFenced), errors.Is(err, store.ErrRestarted):
 		a.Fenced(err)
 		return false
-	case errors.Is(err, store.ErrInvalid):
-		panic(err) // callers keep within the limits
+	case errors.Is(err, store.ErrInvalid) && !a.refused:
+		// Callers keep within the limits, so the write or the shard's memory is damaged. The worker's other nodes are not.
+		a.refused = true
+		a.Logger.Error("the shard refuses a write as invalid: trying it again", "error", err)
 	}
 	return true
 }

@@ -2,11 +2,14 @@
 package invocation
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -67,10 +70,13 @@ type Assignment struct {
 	Callers []string `json:"callers,omitempty"`
 }
 
-// Check returns an error unless the node is one of a slot's.
+// Check returns an error unless the node is one of a slot's, and its group can exist.
 func (a Assignment) Check(slot group.Slot) error {
 	if g := a.Group; g.ID == 0 || g.Size() > group.MaxNodes || !g.Has(slot.Node) || g.Crew != slot.Crew {
 		return fmt.Errorf("payload assigns %q, which has no node in %v", g.Name, slot)
+	}
+	if shards := a.Group.Shards; len(slices.Compact(slices.Sorted(slices.Values(shards)))) < len(shards) || slices.Min(shards) < 0 {
+		return fmt.Errorf("payload puts the records of %q on shards %v, where each needs one of its own", a.Group.Name, shards)
 	}
 	return nil
 }
@@ -91,12 +97,48 @@ const EnvLambda = "AWS_LAMBDA_RUNTIME_API"
 // EnvLogLevel sets how much a worker logs: debug, info, warn (the default) or error.
 const EnvLogLevel = "MAYFLY_LOG"
 
+// sumMember is the member of a payload's JSON that holds a checksum of the others. A platform may carry
+// the payload in any way that it likes, so the keeper's word is checked where it is acted on.
+const sumMember = "checksum"
+
+// members are those of a JSON object.
+type members map[string]json.RawMessage
+
+// sum does not depend on the members' order, or on white space.
+func (m members) sum() json.RawMessage {
+	data, _ := json.Marshal(m) // they have been parsed
+	return fmt.Appendf(nil, `"%08x"`, codec.Checksum(nil, data))
+}
+
+// MarshalJSON adds the checksum that [Decode] demands.
+func (p Payload) MarshalJSON() ([]byte, error) {
+	type plain Payload
+	data, err := json.Marshal(plain(p))
+	if err != nil {
+		return nil, err
+	}
+	var m members
+	if err := json.Unmarshal(data, &m); err != nil {
+		return nil, err
+	}
+	m[sumMember] = m.sum()
+	return json.Marshal(m)
+}
+
 // Decode returns the payload in data, if it is one that a worker can carry out.
 func Decode(data []byte) (Payload, error) {
 	var p Payload
 	// A payload of another protocol may have members of other types, and still yields its version.
 	if err := json.Unmarshal(data, &p); err != nil && (p.Version == 0 || p.Version == Version) {
 		return p, fmt.Errorf("payload: %w", err)
+	}
+	var m members
+	json.Unmarshal(data, &m) // as above
+	sum := m[sumMember]
+	delete(m, sumMember)
+	//guard:orders-have-a-checksum false
+	if (sum != nil || p.Version == Version) && !bytes.Equal(sum, m.sum()) {
+		return Payload{}, fmt.Errorf("payload: %w", codec.ErrDamaged)
 	}
 	if err := protocol.Check("the keeper", p.Version); err != nil {
 		return p, err

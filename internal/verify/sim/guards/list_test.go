@@ -5,6 +5,7 @@ import "slices"
 var guards = slices.Concat(
 	adminGuards, seriesGuards,
 	catalogGuards,
+	checksumGuards,
 	clockGuards,
 	clusterGuards, machineGuards,
 	courierGuards,

@@ -1,0 +1,29 @@
+package guards
+
+var checksumGuards = []guard{
+	{
+		name:    "shards-messages-are-sealed",
+		test:    test{"store/wire", "TestNoFlippedBitPasses"},
+		symptom: `is believed with bit`,
+	},
+	{
+		name:    "control-calls-heads-have-a-checksum",
+		test:    test{"internal/base/httpjson", "TestNoFlippedBitPasses"},
+		symptom: `the server believes`,
+	},
+	{
+		name:    "control-calls-bodies-have-a-checksum",
+		test:    test{"internal/base/httpjson", "TestNoFlippedBitPasses"},
+		symptom: `believes`,
+	},
+	{
+		name:    "orders-have-a-checksum",
+		test:    test{"internal/proto/invocation", "TestNoFlippedBitPasses"},
+		symptom: `a worker would carry out`,
+	},
+	{
+		name:    "letter-reaches-only-its-address",
+		test:    test{"mailbox/natsbox", "TestALetterThatIsChangedOnItsWayIsLost"},
+		symptom: `changed letters have arrived`,
+	},
+}
