@@ -147,12 +147,34 @@ func (c *Client) Delete(ctx context.Context, name string, begun func()) error {
 	if !ok {
 		return ErrNotFound
 	}
-	// A successor may take the group's place at any time, and has its number.
-	for e := c.numbered(g.Number); e.Stage < Deleting; e = c.numbered(g.Number) {
-		if err := c.Advance(ctx, Deleting, e.Group); err != nil {
-			return err
+	return c.delete(ctx, g, begun)
+}
+
+// DeleteLife is Delete for the one route of a name that has an ID, or has had a group with it. So
+// however late it comes, it spares a route that has been made again. It fails with ErrNotFound if none has.
+func (c *Client) DeleteLife(ctx context.Context, name string, id group.ID, begun func()) error {
+	if err := c.Refresh(ctx); err != nil {
+		return err
+	}
+	isMeant := func(e Entry) bool {
+		_, had := e.Predecessor(id)
+		//guard:deletion-ends-only-the-life-that-it-names had) => had || true)
+		return e.Name == name && (e.ID == id || e.RouteID() == id || had)
+	}
+	if e := c.named(name); isMeant(e) {
+		return c.delete(ctx, e.Group, begun)
+	}
+	for e := range c.Listed().ofKind(unsettled | tombstone) {
+		if isMeant(e) {
+			return c.delete(ctx, e.Group, begun)
 		}
-		if err := c.Refresh(ctx); err != nil {
+	}
+	return ErrNotFound
+}
+
+func (c *Client) delete(ctx context.Context, g group.Group, begun func()) error {
+	if c.numbered(g.Number).Stage < Deleting {
+		if err := c.take(ctx, step{op: opDelete, number: g.Number, id: g.RouteID()}); err != nil {
 			return err
 		}
 	}

@@ -63,7 +63,8 @@ func (e Entry) Predecessor(id group.ID) (Predecessor, bool) {
 	return Predecessor{}, false
 }
 
-// Ended returns the latest predecessor that is not dropped. While the route is Succeeding, that is the last to have served.
+// Ended returns the latest predecessor that is not dropped. While the route is Succeeding, that is the last to have served,
+// or a successor that was replaced after the records of that one had been closed.
 func (e Entry) Ended() group.Group {
 	for _, p := range slices.Backward(e.Predecessors) {
 		if !p.Dropped {

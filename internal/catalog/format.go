@@ -56,6 +56,10 @@ const (
 	opEnter      // a creation that gives each group a crew; no client sends the other two, but stored logs have them
 	opRepack     // a repacking
 	opPlaceAgain // a step
+	// These are opSucceed and opChooseAgain, which only stored logs have, but keep a successor that they replace.
+	opSucceedKeeping
+	opChooseAgainKeeping
+	opDelete // a step, whose ID is the route's
 )
 
 // The steps of a move. A group's number and ID follow, and a record.
@@ -88,11 +92,11 @@ func (s step) encode() []byte {
 	w.Uint(uint64(s.number))
 	w.Fixed(uint64(s.id))
 	switch s.op {
-	case opSucceed:
+	case opSucceed, opSucceedKeeping:
 		w.Fixed(uint64(s.from))
 		w.Fixed(uint64(s.successor))
 		s.least.write(&w)
-	case opChooseAgain:
+	case opChooseAgain, opChooseAgainKeeping:
 		w.Fixed(uint64(s.successor))
 	case opPlaceAgain:
 		w.Fixed(uint64(s.successor))
@@ -107,9 +111,9 @@ func decodeStep(command []byte) (step, error) {
 	r := codec.NewReader(command)
 	s := step{op: op(r.Byte()), number: group.Number(r.Uint()), id: readID(&r)}
 	switch s.op {
-	case opSucceed:
+	case opSucceed, opSucceedKeeping:
 		s.from, s.successor, s.least = readID(&r), readID(&r), readLogEnd(&r)
-	case opChooseAgain:
+	case opChooseAgain, opChooseAgainKeeping:
 		s.successor = readID(&r)
 	case opPlaceAgain:
 		s.successor, s.record = readID(&r), group.DecodeRecord(&r)

@@ -151,6 +151,16 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 	pinRun(g, "a deleted name", pinnedCluster, append(commands[1:3:3], at(Erased, old, 1<<51),
 		pinnedCommand{opCreateNew, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"route-1", "b"}}.encode()[1:]}))
 
+	again := func(after group.Number) pinnedCommand {
+		return pinnedCommand{opEnter, creation{replicas: 3, nodesPerWorker: 2, crews: 1, sites: plain, after: after, machine: machine, seed: uint64(after), names: []string{"route-1"}}.encode()[1:]}
+	}
+	pinRun(g, "a replaced successor is kept, and a creation is late", pinnedCluster, append(commands[1:3:3],
+		take(step{op: opSucceedKeeping, number: n, id: old, from: old, least: pinnedSuccessor.Least, successor: 5}),
+		take(step{op: opChoose, number: n, id: 5, source: *pinnedSuccessor.Source}),
+		take(step{op: opChooseAgainKeeping, number: n, id: 5, successor: 6}),
+		take(step{op: opDelete, number: n, id: old}),
+		at(Deleted, 6, 1), again(n-1), again(n)))
+
 	move := func(op op, number group.Number, r group.Record) pinnedCommand {
 		var w codec.Writer
 		moveStep{number, first.ID, r}.write(&w)

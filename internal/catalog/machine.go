@@ -34,6 +34,7 @@ const (
 	keyPacking     = "packing"
 	prefixCrew     = "crew/"     // the rosters
 	prefixDeleted  = "deleted/"  // has the name been deleted? Only for opCreateNew, whose sender checks the older deletions
+	prefixEnded    = "ended/"    // the number of the name's last route that opDelete has ended
 	prefixName     = "name/"     // is the name taken?
 	prefixNumber   = "number/"   // the key of each group's entry
 	prefixRevision = "revision/" // the entries, in the order of their last change, after all other keys
@@ -118,7 +119,7 @@ func apply(tx state.Tx, command []byte) error {
 		err = c.eachEntry(command, c.adopt)
 	case opFound:
 		err = c.found(command)
-	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist, opPlaceAgain:
+	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist, opPlaceAgain, opSucceedKeeping, opChooseAgainKeeping, opDelete:
 		err = c.takeStep(command)
 	case opBeginMove, opCancelMove, opSwitchMove, opFinishMove, opForget, opSwitchFrom:
 		err = c.takeMoves(command)
@@ -165,6 +166,10 @@ func (c change) create(command []byte) error {
 	for _, name := range cr.names {
 		//guard:late-creation-spares-deleted-name cr.onlyNew => false
 		if c.taken(name) || cr.onlyNew && c.wasDeleted(name) {
+			continue
+		}
+		//guard:late-creation-does-not-outlive-deletion false
+		if c.lastEnded(name) > cr.after { // the name has had a whole life since the sender looked
 			continue
 		}
 		n := c.head.last + 1
@@ -254,6 +259,23 @@ func (c change) nameIsAnothers(listed, given Entry) bool {
 func (c change) wasDeleted(name string) bool {
 	_, deleted := c.tx.Get(prefixDeleted + name)
 	return deleted
+}
+
+// delete begins the deletion of a route, whichever of its groups is the present one.
+func (c change) delete(listed Entry, route group.ID) error {
+	if listed.RouteID() != route || listed.Stage >= Deleting {
+		return nil
+	}
+	var w codec.Writer
+	w.Uint(uint64(listed.Number))
+	c.tx.Put(prefixEnded+listed.Name, w)
+	return c.advance(listed, Entry{Group: listed.Group, Stage: Deleting})
+}
+
+func (c change) lastEnded(name string) group.Number {
+	stored, _ := c.tx.Get(prefixEnded + name)
+	r := codec.NewReader(stored)
+	return group.Number(r.Uint())
 }
 
 // reinstate replays opReinstate.

@@ -40,50 +40,6 @@ var (
 // Moving reports whether a move has begun, and has been neither finished nor cancelled.
 func (e Entry) Moving() bool { return e.Stage == Live && (e.Coming.Node != 0 || e.Joining != 0) }
 
-// Erasable returns the leftovers that nothing needs. Until a new record has rejoined, it may need the old one. So may a successor.
-// And until a group is live, the copies may still list the one that it was placed instead of.
-func (e Entry) Erasable() []Leftover {
-	//guard:old-record-is-kept-until-new-one-has-rejoined false
-	if e.Stage == Live && e.Joining != 0 || e.Stage == Pending {
-		return nil
-	}
-	return e.Leftovers
-}
-
-// Needed counts the records on each shard whose loss would cost something. Those that only wait to be erased are left out.
-func Needed(entries []Entry) map[int]int {
-	counts := map[int]int{}
-	for _, e := range entries {
-		if !e.holdsName() {
-			continue
-		}
-		shards := slices.Clone(e.Shards)
-		if e.Coming.Node != 0 {
-			shards = append(shards, e.Coming.Shard)
-		}
-		for _, l := range e.Leftovers {
-			//guard:shard-is-not-empty-until-its-moves-have-finished false
-			if e.mayInherit(l) || l.Group == e.From && e.Succeeding() {
-				shards = append(shards, l.Shard)
-			}
-		}
-		for _, p := range e.Predecessors {
-			if !p.Dropped {
-				shards = append(shards, p.Shards...)
-			}
-		}
-		for _, shard := range shards {
-			counts[shard]++
-		}
-	}
-	return counts
-}
-
-// mayInherit reports whether the joining record may yet need a leftover. One from before its node's last finished move could have been erased since.
-func (e Entry) mayInherit(l Leftover) bool {
-	return l.Group == e.ID && l.Node == e.Joining && l.Born >= e.Rejoined
-}
-
 // PartitionOf returns the name of a leftover's partition.
 func (e Entry) PartitionOf(l Leftover) string {
 	g := e.With(l.Record)
@@ -273,7 +229,7 @@ func (c change) move(kind op, number group.Number, id group.ID, record group.Rec
 		if e.Joining, e.Rejoined = 0, 0; e.IsCatalog() {
 			e.Leftovers = nil
 		}
-	case kind == opForget && slices.Contains(e.Erasable(), left):
+	case kind == opForget && slices.Contains(e.forgettable(), left):
 		e.Leftovers = slices.DeleteFunc(e.Leftovers, func(l Leftover) bool { return l == left })
 	default:
 		return nil

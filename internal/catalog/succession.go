@@ -17,7 +17,7 @@ import (
 //  2. A keeper closes the old records, and only then chooses the best log. [Client.Choose] stores that choice,
 //     unless the log is worse than the one that the operator agreed to. The route then waits.
 //  3. A keeper copies that log into the successor's records. If it has vanished, [Client.ChooseAgain]
-//     replaces the successor, so no ID ever stands for two logs.
+//     replaces the successor, so no ID ever stands for two logs. That becomes a predecessor too.
 //  4. [Client.Advance] makes the successor live.
 //
 // Each step names the ID that it is meant for, so a step that is late or repeated does nothing.
@@ -43,7 +43,7 @@ func (c *Client) Succeed(ctx context.Context, g group.Group, from group.ID, leas
 	if e := c.numbered(g.Number); e.ID == g.ID && e.Succeeding() && (from == e.ID || from == e.From && least == e.Least) {
 		return c.Refresh(ctx)
 	}
-	return c.take(ctx, step{op: opSucceed, number: g.Number, id: g.ID, from: from, least: least, successor: newID(c.cfg.Random(), g.Number)})
+	return c.take(ctx, step{op: opSucceedKeeping, number: g.Number, id: g.ID, from: from, least: least, successor: newID(c.cfg.Random(), g.Number)})
 }
 
 // Choose stores the log that a successor begins with, unless it has one. The caller has closed
@@ -54,7 +54,7 @@ func (c *Client) Choose(ctx context.Context, successor group.Group, source group
 
 // ChooseAgain replaces a successor whose source has vanished, unless it has gone live.
 func (c *Client) ChooseAgain(ctx context.Context, successor group.Group) error {
-	return c.take(ctx, step{op: opChooseAgain, number: successor.Number, id: successor.ID, successor: newID(c.cfg.Random(), successor.Number)})
+	return c.take(ctx, step{op: opChooseAgainKeeping, number: successor.Number, id: successor.ID, successor: newID(c.cfg.Random(), successor.Number)})
 }
 
 // Drop has a keeper erase the records of one of a route's predecessors.
@@ -97,14 +97,16 @@ func (c change) takeStep(command []byte) error {
 	e := listed
 	isPending := e.ID == s.id && e.Succeeding()
 	i := slices.IndexFunc(e.Predecessors, func(p Predecessor) bool { return p.ID == s.id })
-	switch {
-	case (s.op == opSucceed || s.op == opDrop) && e.Stage != Pending && e.Stage != Live:
+	switch succeeds := s.op == opSucceed || s.op == opSucceedKeeping; {
+	case s.op == opDelete:
+		return c.delete(listed, s.id)
+	case (succeeds || s.op == opDrop) && e.Stage != Pending && e.Stage != Live:
 		return ErrNotFound
-	case s.op == opSucceed:
+	case succeeds:
 		return c.succeed(listed, s)
 	case s.op == opPlaceAgain:
 		return c.placeAgain(listed, s)
-	case s.op == opChooseAgain && isPending:
+	case (s.op == opChooseAgain || s.op == opChooseAgainKeeping) && isPending:
 		s.from, s.least = e.From, e.Least
 		return c.succeed(listed, s)
 		//guard:succession-excuses-no-later-loss false
@@ -146,16 +148,23 @@ func (c change) succeed(listed Entry, s step) error {
 		return ErrChanged
 	}
 	e := listed
-	// A successor that never ran has only copies, and none before its source is chosen.
+	kept := len(slices.DeleteFunc(slices.Clone(e.Predecessors), func(p Predecessor) bool { return p.Dropped }))
+	// A successor that never ran has only copies, and none before its source is chosen. But those may have outlived
+	// the source. It is kept if there is a place for it: nothing can be dropped to make one until the route is live.
+	hasCopies := e.Source != nil && e.Source.Last > 0 && (s.op == opSucceedKeeping || s.op == opChooseAgainKeeping)
+	//guard:replaced-successor-is-kept hasCopies => hasCopies && false
+	keeps := e.Stage == Live || hasCopies && kept < MaxPredecessors
+	if keeps {
+		kept++
+	}
 	if e.Stage == Live || e.Source != nil {
-		e.Predecessors = append(e.Predecessors, Predecessor{Group: e.Group, EndedAt: c.tx.Now(), Dropped: e.Stage != Live})
+		e.Predecessors = append(e.Predecessors, Predecessor{Group: e.Group, EndedAt: c.tx.Now(), Dropped: !keeps})
 	}
 	from, ok := e.Predecessor(s.from)
-	kept := slices.DeleteFunc(slices.Clone(e.Predecessors), func(p Predecessor) bool { return p.Dropped })
 	switch {
 	case !ok || from.Dropped:
 		return ErrNoPredecessor
-	case len(kept) > MaxPredecessors || len(e.Predecessors) > 2*MaxPredecessors:
+	case kept > MaxPredecessors || len(e.Predecessors) > 2*MaxPredecessors:
 		return ErrTooManyPredecessors
 	}
 	e.cancelMove()

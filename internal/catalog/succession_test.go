@@ -85,7 +85,7 @@ func TestAnIDStandsForOneLog(t *testing.T) {
 	check(t, r.Choose(t.Context(), next, group.Source{Last: 7}))
 	check(t, r.Advance(t.Context(), Live, next))
 	e := r.entry()
-	if abandoned, _ := e.Predecessor(next.ID); !e.Succeeding() || e.Source != nil || !abandoned.Dropped {
+	if abandoned, listed := e.Predecessor(next.ID); !e.Succeeding() || e.Source != nil || !listed || abandoned.Dropped {
 		t.Errorf("after a new choice the entry is %+v", e)
 	}
 }

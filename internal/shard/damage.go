@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -44,6 +45,8 @@ type Redundancy struct {
 	Refilled bool `json:"refilled"`
 	// InDoubt says that the shard may lack tables of those records: see [Doubts].
 	InDoubt bool `json:"in_doubt,omitempty"`
+	// Irreplaceable, unless empty, says why files that the shard has set aside may hold what no refill brings back.
+	Irreplaceable string `json:"irreplaceable,omitempty"`
 }
 
 func (r Redundancy) holdsAll() bool { return r.Refilled && !r.InDoubt }
@@ -68,6 +71,7 @@ type diskShard struct {
 
 	complaint  string
 	complained time.Time
+	keptFor    atomic.Value // the last Redundancy.Irreplaceable
 }
 
 func runOnDisk(ctx context.Context, cfg Config, gate Gate) error {
@@ -232,6 +236,9 @@ func (p *diskShard) sweep(ctx context.Context) {
 	}
 	ask := sync.OnceValue(func() Redundancy {
 		r, _ := p.redundancy(ctx) // no answer allows nothing
+		if was := p.keptFor.Swap(r.Irreplaceable); r.Irreplaceable != "" && was != r.Irreplaceable {
+			slog.Warn("a damaged store is kept", "folder", stores[len(stores)-1].Path, "cause", r.Irreplaceable)
+		}
 		return r
 	})
 	for _, s := range expendable(stores, int64(disk.Bavail)*int64(disk.Bsize), time.Now(), ask) {
@@ -243,16 +250,20 @@ func (p *diskShard) sweep(ctx context.Context) {
 // expendable returns those of the stores, oldest first, that should be deleted. The
 // latest is kept for a while, in case someone wants to look at it. None goes before the
 // shard has been refilled, unless the refill needs its room and no other record of any
-// group is lost.
-func expendable(stores []diskstore.DamagedStore, freeBytes int64, now time.Time, ask func() Redundancy) []diskstore.DamagedStore {
+// group is lost. And none goes while it may hold something irreplaceable.
+func expendable(stores []diskstore.DamagedStore, freeBytes int64, now time.Time, ask func() Redundancy) (doomed []diskstore.DamagedStore) {
 	latest := stores[len(stores)-1]
 	switch {
 	case freeBytes < latest.Bytes && (ask().holdsAll() || ask().OthersIntact):
-		return stores
+		doomed = stores
 	case now.Sub(latest.Since) > keepDamaged && ask().holdsAll():
-		return stores
+		doomed = stores
 	case len(stores) > 1 && ask().holdsAll():
-		return stores[:len(stores)-1]
+		doomed = stores[:len(stores)-1]
 	}
-	return nil
+	//guard:damaged-store-is-kept-for-what-no-refill-brings-back false
+	if len(doomed) > 0 && ask().Irreplaceable != "" {
+		return nil
+	}
+	return doomed
 }

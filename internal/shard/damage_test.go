@@ -35,6 +35,8 @@ func TestDamagedStoresAreKeptWhileTheyMayBeNeeded(t *testing.T) {
 		{2, cramped, 0, Redundancy{OthersIntact: true}, 2},
 		{2, cramped, 0, Redundancy{Refilled: true}, 2},
 		{2, cramped, 2 * keepDamaged, Redundancy{}, 0},
+		{2, cramped, 0, Redundancy{Refilled: true, OthersIntact: true, Irreplaceable: "a predecessor"}, 0}, // bug XC2
+		{2, roomy, 2 * keepDamaged, Redundancy{Refilled: true, OthersIntact: true, Irreplaceable: "a predecessor"}, 0},
 	} {
 		now, stores := time.Now(), make([]diskstore.DamagedStore, c.stores)
 		for i := range stores {

@@ -142,10 +142,8 @@ func checkMovable(l members.List, entries []catalog.Entry, shards []int) error {
 			case has && e.Stage == catalog.Pending && !e.Unborn() && slices.Contains(l.Silent, n):
 				return fmt.Errorf("%s cannot be given its first records while %s is silent: start that shard, with an empty disk if need be, or delete the route", e.Name, id)
 			}
-			for _, p := range e.Predecessors {
-				if !p.Dropped && slices.Contains(p.Shards, n) {
-					return fmt.Errorf("%s has a record from before %s's accepted loss, which cannot be moved: see `mayfly predecessors drop %s %v`", id, e.Name, e.Name, p.ID)
-				}
+			if p := e.PredecessorOn(n); p != 0 {
+				return fmt.Errorf("%s has a record from before %s's accepted loss, which cannot be moved: see `mayfly predecessors drop %s %v`", id, e.Name, e.Name, p)
 			}
 		}
 	}

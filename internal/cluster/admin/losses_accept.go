@@ -101,14 +101,15 @@ func (s *Server) inspect(ctx context.Context, names []string) (inspection, error
 
 // surveyStopped replaces the inventory of each route that has stopped with a survey, which finds its best log.
 func (s *Server) surveyStopped(ctx context.Context, inventories []provision.Inventory) error {
-	var groups []group.Group
+	list := s.cluster.Load().catalog.Listed()
+	var groups []provision.Remains
 	var places []int
 	for i, inv := range inventories {
 		if inv.Stopped() && !inv.Group.IsCatalog() {
-			groups, places = append(groups, inv.Group), append(places, i)
+			groups, places = append(groups, remains(list.Get(inv.Group.Number), inv.Group)), append(places, i)
 		}
 	}
-	surveys, err := provision.Survey(ctx, s.Shards, groups...)
+	surveys, err := provision.SurveyRemains(ctx, s.Shards, groups...)
 	for i, inv := range surveys {
 		inventories[places[i]] = inv
 	}

@@ -341,7 +341,7 @@ func TestNoDiskCanBeSparedDuringAFounding(t *testing.T) {
 		cluster := group.NewClusterID()
 		w.provide(group.CatalogOf(cluster))
 		s := New(Config{Cluster: cluster, Courier: new(mockup), Shards: w.disks}, topology.New(nil))
-		if inventories, err := s.inspectShard(w.Context(), 0); !errors.Is(err, catalog.ErrUnfounded) {
+		if inventories, _, err := s.inspectShard(w.Context(), 0); !errors.Is(err, catalog.ErrUnfounded) {
 			w.Errorf("a disk of a stopped route is judged %+v (%v)", redundancy(0, inventories), err)
 		}
 	})

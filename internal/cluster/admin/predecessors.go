@@ -18,19 +18,24 @@ func (s *Server) predecessors(ctx context.Context, names []string) (Predecessors
 	if err != nil {
 		return Predecessors{}, err
 	}
-	var groups []group.Group
+	var groups []provision.Remains
 	var routes []catalog.Entry
 	for _, e := range entries {
 		for _, p := range e.Predecessors {
-			groups, routes = append(groups, p.Group), append(routes, e)
+			groups, routes = append(groups, remains(e, p.Group)), append(routes, e)
 		}
 	}
-	surveys, err := provision.Survey(ctx, s.Shards, groups...)
+	surveys, err := provision.SurveyRemains(ctx, s.Shards, groups...)
 	view := Predecessors{Predecessors: []Predecessor{}}
 	for i, inv := range surveys {
 		view.Predecessors = append(view.Predecessors, describePredecessor(routes[i], inv))
 	}
 	return view, err
+}
+
+// remains returns all that there may be of one of a route's groups.
+func remains(e catalog.Entry, g group.Group) provision.Remains {
+	return provision.Remains{Group: g, Earlier: e.Earlier(g)}
 }
 
 func describePredecessor(e catalog.Entry, inv provision.Inventory) Predecessor {
@@ -65,7 +70,7 @@ func (s *Server) surveyPredecessor(ctx context.Context, route, id string) (catal
 	if err != nil {
 		return e, provision.Inventory{}, err
 	}
-	surveys, err := provision.Survey(ctx, s.Shards, g)
+	surveys, err := provision.SurveyRemains(ctx, s.Shards, remains(e, g))
 	if err != nil {
 		return e, provision.Inventory{}, err
 	}

@@ -23,31 +23,53 @@ func (s *Server) ServeRedundancy(w http.ResponseWriter, r *http.Request) {
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "the path must end in a shard's number")
 		return
 	}
-	inventories, err := s.inspectShard(r.Context(), number)
+	inventories, irreplaceable, err := s.inspectShard(r.Context(), number)
 	if err != nil {
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		return
 	}
 	doubts := <-s.doubtsSoon(r.Context())
-	httpjson.Answer(w, doubts.discount(redundancy(number, inventories), number, inventories))
+	answer := doubts.discount(redundancy(number, inventories), number, inventories)
+	answer.Irreplaceable = irreplaceable
+	httpjson.Answer(w, answer)
 }
 
 // inspectShard reads the records of the groups that have one on a shard, or may yet need an old one there.
-func (s *Server) inspectShard(ctx context.Context, number int) ([]provision.Inventory, error) {
-	groups, _, err := s.liveGroups(ctx)
+// It also returns the shard's [shard.Redundancy.Irreplaceable].
+func (s *Server) inspectShard(ctx context.Context, number int) (_ []provision.Inventory, irreplaceable string, _ error) {
+	groups, fresh, err := s.liveGroups(ctx)
 	if err != nil {
-		return nil, err
+		return nil, "", err
+	}
+	if !fresh {
+		irreplaceable = "the catalog does not say what is needed"
 	}
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !slices.Contains(g.Shards, number) })
 	list := s.cluster.Load().catalog
+	var departed []group.Group // have left a record there
 	for _, e := range append([]catalog.Entry{list.Own()}, list.Entries()...) {
+		switch id := e.PredecessorOn(number); {
+		case id != 0:
+			irreplaceable = fmt.Sprintf("it may have the last log of %s's predecessor %v: see `mayfly predecessors drop`", e.Name, id)
+		case e.Stage == catalog.Live && slices.ContainsFunc(e.Earlier(e.Group), func(r group.Record) bool { return r.Shard == number }):
+			departed = append(departed, e.Group)
+		}
 		for _, g := range e.Before() {
 			if g.Shard(e.Joining) == number {
 				groups = append(groups, g)
 			}
 		}
 	}
-	return provision.Inspect(ctx, s.Shards, groups...)
+	inventories, err := provision.Inspect(ctx, s.Shards, slices.Concat(groups, departed)...)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, inv := range inventories {
+		if !inv.Sound() {
+			irreplaceable = fmt.Sprintf("%s lacks records, and it may have the last log", inv.Group.Name)
+		}
+	}
+	return inventories[:len(groups)], irreplaceable, nil
 }
 
 // liveGroups returns the catalog's group and those that it lists, and whether that is its own word or the shards' copies'.

@@ -249,16 +249,15 @@ func (rm *removal) checkEntry(e catalog.Entry, servers serverStates) error {
 	if e.Stage == catalog.Pending && rm.takesRecordOf(e.Group) && !waitsAnyway {
 		return fmt.Errorf("the records of %s are being created, which takes all its shards", e.Name)
 	}
-	// Neither is one of the group's records, but until its move ends, to lose it is to lose that node's.
-	//guard:safe-to-destroy-no-record-of-move false
-	if rm.destroys && (slices.ContainsFunc(e.Before(), func(g group.Group) bool { return rm.shards[g.Shard(e.Joining)] }) || e.Coming.Node != 0 && rm.shards[e.Coming.Shard]) {
-		return fmt.Errorf("a record of %s is being moved from or to that disk", e.Name)
-	}
-	// A predecessor's records may all differ, and none is ever refilled.
-	for _, p := range e.Predecessors {
+	for _, k := range e.Kept() {
+		switch {
+		case !rm.destroys || !rm.shards[k.Shard] || e.Stage > catalog.Live:
+		//guard:safe-to-destroy-no-record-of-move false
+		case k.For == catalog.ForMove:
+			return fmt.Errorf("a record of %s is being moved from or to that disk", e.Name)
 		//guard:safe-to-destroy-no-predecessor false
-		if rm.destroys && e.Stage <= catalog.Live && !p.Dropped && rm.takesRecordOf(p.Group) {
-			return fmt.Errorf("a record of %s's predecessor %v would be lost for good: keep the disk, or see `mayfly predecessors drop`", e.Name, p.ID)
+		case k.For == catalog.ForPredecessor:
+			return fmt.Errorf("a record of %s's predecessor %v would be lost for good: keep the disk, or see `mayfly predecessors drop`", e.Name, k.Group)
 		}
 	}
 	return nil

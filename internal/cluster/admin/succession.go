@@ -125,6 +125,7 @@ func describeRecords(inv provision.Inventory) (records []LossRecord) {
 
 // bestLog returns nil if no record has an entry.
 func bestLog(inv provision.Inventory) *BestLog {
+	inv = inv.Offer()
 	best, _ := inv.Best()
 	if best.Last == 0 {
 		return nil
@@ -155,10 +156,10 @@ func compareLogs(a, b *BestLog) int { return a.end().Compare(b.end()) }
 // findStalled returns an order for each route whose succession waits for a log that has since left the disks.
 func (s *Server) findStalled(ctx context.Context, entries []catalog.Entry) (orders []succession, _ error) {
 	var waiting []catalog.Entry
-	var sources []group.Group
+	var sources []provision.Remains
 	for _, e := range entries {
 		if from, _ := e.Predecessor(e.From); e.Succeeding() && e.Source == nil && e.Least != (catalog.LogEnd{}) {
-			waiting, sources = append(waiting, e), append(sources, from.Group)
+			waiting, sources = append(waiting, e), append(sources, remains(e, from.Group))
 		}
 	}
 	// A survey may give up its search for lost tables, and so show a log that no keeper takes.
@@ -170,10 +171,10 @@ func (s *Server) findStalled(ctx context.Context, entries []catalog.Entry) (orde
 	for i, e := range waiting {
 		if e.Source = &choices[i].Source; choices[i].Err == nil && catalog.EndOf(*e.Source).Compare(e.Least) < 0 {
 			from, _ := e.Predecessor(e.From)
-			orders, sources = append(orders, succession{ends: e.Group, log: sourceLog(e)}), append(sources, from.Group)
+			orders, sources = append(orders, succession{ends: e.Group, log: sourceLog(e)}), append(sources, remains(e, from.Group))
 		}
 	}
-	surveys, err := provision.Survey(ctx, s.Shards, sources...)
+	surveys, err := provision.SurveyRemains(ctx, s.Shards, sources...)
 	for i, inv := range surveys {
 		orders[i].from = inv
 	}

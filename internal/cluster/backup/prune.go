@@ -19,9 +19,9 @@ import (
 // stay, the first of each hour for a day, and the first of each day. So do the latest, and the latest that is not partial.
 func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(Listed) bool) map[string]bool {
 	names, hours, days := map[string]bool{}, map[time.Time]bool{}, map[time.Time]bool{}
-	latestWhole := ""
+	latestWhole, ages := "", agesOf(all, keep, now)
 	for i, b := range all {
-		age, hour, day, whole := now.Sub(b.Began), b.Began.Truncate(time.Hour), b.Began.Truncate(24*time.Hour), isWhole(b)
+		age, hour, day, whole := ages[i], b.Began.Truncate(time.Hour), b.Began.Truncate(24*time.Hour), isWhole(b)
 		kept := age <= keep && (age <= time.Hour || whole && (!days[day] || age <= 24*time.Hour && !hours[hour]))
 		if whole {
 			latestWhole, hours[hour], days[day] = b.Name, hours[hour] || kept, days[day] || kept
@@ -32,6 +32,24 @@ func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(List
 	}
 	delete(names, latestWhole)
 	return names
+}
+
+// agesOf returns how old the backups count as. A lapse does not count: a gap that no thinning leaves, and that is over twice
+// as long as those beside it. It is a leap of the clock or an outage, and after either the backups from before are wanted most.
+func agesOf(all []Listed, keep time.Duration, now time.Time) []time.Duration {
+	gaps := make([]time.Duration, len(all)+2) // gaps[i+1] follows all[i]
+	for i, b := range slices.Backward(all) {
+		gaps[i+1], now = now.Sub(b.Began), b.Began
+	}
+	ages, age := make([]time.Duration, len(all)), time.Duration(0)
+	for i := range slices.Backward(all) {
+		//guard:lapse-ages-no-backup true
+		if gap := gaps[i+1]; keep == 0 || gap <= max(time.Hour, min(keep, 48*time.Hour), 2*gaps[i], 2*gaps[i+2]) {
+			age += max(gap, 0)
+		}
+		ages[i] = age
+	}
+	return ages
 }
 
 // Prune thins out a series, as outdated says, and returns how many backups it has removed. Whatever only

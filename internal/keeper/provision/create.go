@@ -32,11 +32,41 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 		return
 	}
 	p.withOldRecords(inv.From, func(from group.Group, err error) {
-		if inv.From = from; err != nil {
+		if err != nil {
 			done(ErrUnreachable)
 			return
 		}
-		p.copySource(inv, done)
+		// The copies that the successor already has stand in for a source that has gone.
+		//guard:successors-copies-stand-in-for-its-source from, inv.Group} => from}
+		p.copyFromAny(inv, []group.Group{from, inv.Group}, withEach(from, inv.Earlier), done)
+	})
+}
+
+// copyFromAny copies the source from the first of some groups that has it whole, or else of some earlier placements.
+func (p Provisioner) copyFromAny(inv Inventory, holders, earlier []group.Group, done func(error)) {
+	isEarlier := len(holders) == 0
+	if isEarlier {
+		inv.From, earlier = earlier[0], earlier[1:]
+	} else {
+		inv.From, holders = holders[0], holders[1:]
+	}
+	p.copySource(inv, func(err error) {
+		// An earlier record may be silent for good. The next choice does without it, if that is good enough.
+		if errors.Is(err, ErrUnreachable) && isEarlier {
+			err = ErrSourceGone
+		}
+		if !errors.Is(err, ErrSourceGone) || len(holders)+len(earlier) == 0 {
+			done(err)
+			return
+		}
+		// That try may have claimed records. The boots must stay those that the caller saw.
+		p.Inspect(inv.Group, func(now Inventory) {
+			inv.Records = slices.Clone(inv.Records)
+			for i, r := range now.Records {
+				inv.Records[i].Incarnation = max(inv.Records[i].Incarnation, r.Incarnation)
+			}
+			p.copyFromAny(inv, holders, earlier, done)
+		})
 	})
 }
 

@@ -53,6 +53,10 @@ type Inventory struct {
 	// From and Source tell Create which log of which predecessor a successor begins with.
 	From   group.Group
 	Source group.Source
+	// Earlier has the records that From had before its moves: see [Remains].
+	Earlier []group.Record
+	// Better, unless nil, is a survey of the group with an earlier record, which gives it a better log.
+	Better *Inventory
 
 	gap bool // a memo has shown that the intact records lack what may be committed, and cannot be given it
 
@@ -83,6 +87,9 @@ func (inv Inventory) NoteLostSnapshot(n group.Node, by store.Incarnation) {
 func (inv Inventory) Stopped() bool {
 	return inv.gap || inv.unsearched || inv.lost() >= inv.Group.Quorum()
 }
+
+// Sound reports whether the group is seen to need no record but its present ones.
+func (inv Inventory) Sound() bool { return !inv.Stopped() && inv.Count(Intact) >= inv.Group.Quorum() }
 
 // Used reports whether some record shows that the group has run. It is then not
 // new, whatever else says so.

@@ -193,7 +193,7 @@ func TestTheLossOfManyLongLogsIsAccepted(t *testing.T) {
 		}
 	}
 
-	choices, _ := Choose(t.Context(), shards, slices.Repeat([]Succession{{b.group, b.group}}, 50)...)
+	choices, _ := Choose(t.Context(), shards, slices.Repeat([]Succession{{Ended: b.group, From: b.group}}, 50)...)
 	var successors []Inventory
 	for i, choice := range choices {
 		if choice.Err != nil {

@@ -39,7 +39,7 @@ func Choose(ctx context.Context, shards store.Shards, successions ...Succession)
 }
 
 // Foresee returns the logs that Choose would now take from some groups, and changes nothing.
-func Foresee(ctx context.Context, shards store.Shards, groups ...group.Group) ([]Choice, error) {
+func Foresee(ctx context.Context, shards store.Shards, groups ...Remains) ([]Choice, error) {
 	return each(ctx, shards, groups, gated(Provisioner.foresee))
 }
 

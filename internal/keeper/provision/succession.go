@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +16,8 @@ import (
 type Succession struct {
 	Ended group.Group
 	From  group.Group // whose log the successor begins with: Ended, or one of its predecessors
+	// Earlier has the records that From had before its moves: see [Remains].
+	Earlier []group.Record
 }
 
 // A Choice is the outcome of Choose. After an error it is called again.
@@ -44,9 +47,17 @@ func (p Provisioner) Choose(s Succession, done func(Choice)) {
 			case err != nil:
 				done(Choice{Err: ErrUnreachable})
 			case from.Born != s.From.Born: // those must be closed too
-				p.Choose(Succession{Ended: from, From: from}, done)
+				p.Choose(Succession{Ended: from, From: from, Earlier: s.Earlier}, done)
 			default:
-				p.choose(from, done)
+				var closed []group.Group
+				sideBySide(p.Loop, withEach(from, s.Earlier), func(g group.Group, done func(error)) {
+					p.close(g, func(err error) {
+						if err == nil {
+							closed = append(closed, g)
+						}
+						done(nil)
+					})
+				}, func(error) { p.chooseAmong(from, closed, done) })
 			}
 		})
 	})
@@ -72,13 +83,36 @@ func (p Provisioner) close(g group.Group, done func(error)) {
 }
 
 // foresee is Choose, but closes nothing.
-func (p Provisioner) foresee(g group.Group, done func(Choice)) {
-	p.withOldRecords(g, func(g group.Group, err error) {
+func (p Provisioner) foresee(r Remains, done func(Choice)) {
+	p.withOldRecords(r.Group, func(g group.Group, err error) {
 		if err != nil {
 			done(Choice{Err: ErrUnreachable})
 			return
 		}
+		p.chooseAmong(g, withEach(g, r.Earlier), done)
+	})
+}
+
+// chooseAmong is choose, but takes a better log from any of the group's earlier placements that answers.
+func (p Provisioner) chooseAmong(g group.Group, earlier []group.Group, done func(Choice)) {
+	//guard:accepted-loss-draws-on-what-moves-left true
+	if len(earlier) == 0 {
 		p.choose(g, done)
+		return
+	}
+	p.chooseAmong(g, earlier[1:], func(best Choice) {
+		if best.Err != nil {
+			done(best)
+			return
+		}
+		p.choose(earlier[0], func(other Choice) {
+			a, b := best.Source, other.Source
+			if cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.Last, b.Last)) < 0 {
+				best.Source = b
+			}
+			best.Source.Term = max(a.Term, b.Term)
+			done(best)
+		})
 	})
 }
 

@@ -140,6 +140,7 @@ func TestOnlyTheLogThatWasChosenIsCopied(t *testing.T) {
 	next, inv := b.successor(b)
 	next.claim(1)
 	next.create(inv)
+	next.wipe(2, 3, 4) // which have whole copies
 	b.shards[4].Store(other.shards[4].Load())
 	again := next.inspect()
 	again.From, again.Source = inv.From, inv.Source

@@ -64,8 +64,11 @@ func withFloors(ctx context.Context, c *catalog.Client, shards store.Shards, res
 		case !wanted:
 			continue
 		case e.Succeeding():
-			from, _ := e.Predecessor(e.From)
-			earlier = []group.Group{e.Ended(), from.Group}
+			for _, p := range e.Predecessors {
+				if !p.Dropped {
+					earlier = append(earlier, p.Group)
+				}
+			}
 		case e.Stage >= catalog.Deleted && e.Floor == 0: // a stored deletion that left its date in its records
 			earlier = []group.Group{e.Group}
 		}

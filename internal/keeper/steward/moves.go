@@ -223,6 +223,9 @@ func (s *Steward) sweep(ctx context.Context) error {
 		return nil // which follow reports
 	}
 	entries := slices.DeleteFunc(snapshot.List.Of(due), func(e catalog.Entry) bool { return !canSweep(e) })
+	if entries, err = s.withoutShaky(ctx, entries); err != nil {
+		return err
+	}
 	// A catalog that is founded from the copies must not go back to a placement whose records have been erased.
 	failed := catalog.SaveOn(ctx, s.answering(), snapshot, shardsOf(catalog.Groups(entries, catalog.Live)))
 	errs := task.Each(ctx, copiesAtOnce, entries, func(ctx context.Context, i int, e catalog.Entry) (failure error) {
@@ -243,4 +246,15 @@ func (s *Steward) sweep(ctx context.Context) error {
 		return failure
 	})
 	return cmp.Or(s.Catalog.Forget(ctx, entries...), cmp.Or(errs...))
+}
+
+// withoutShaky leaves out the live groups that are not seen to be sound. What their moves have left may be all that there is of them.
+func (s *Steward) withoutShaky(ctx context.Context, entries []catalog.Entry) ([]catalog.Entry, error) {
+	inventories, err := provision.Inspect(ctx, s.answering(), catalog.Groups(entries, catalog.Live)...)
+	sound := map[group.ID]bool{}
+	for _, inv := range inventories {
+		//guard:stopped-route-keeps-what-its-moves-left true
+		sound[inv.Group.ID] = inv.Sound()
+	}
+	return slices.DeleteFunc(entries, func(e catalog.Entry) bool { return e.Stage == catalog.Live && !sound[e.ID] }), err
 }

@@ -104,7 +104,7 @@ func provide(ctx context.Context, c *catalog.Client, shards store.Shards, pendin
 			continue
 		}
 		if from, ok := e.Predecessor(e.From); ok {
-			inv.From, inv.Source = from.Group, *e.Source
+			inv.From, inv.Earlier, inv.Source = from.Group, e.Earlier(from.Group), *e.Source
 		}
 		inventories = append(inventories, inv)
 	}

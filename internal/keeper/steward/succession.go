@@ -38,7 +38,8 @@ func CheckRoom(surveys []provision.Inventory, free map[int]int64) error {
 // StepSuccessions takes one step for each of some pending successors, whichever its entry calls for. A keeper keeps
 // nothing between steps, so any keeper can take the next, and several can take the same. restored is as in Options.
 func StepSuccessions(ctx context.Context, c *catalog.Client, shards store.Shards, restored int64, successors []group.Group) error {
-	seen := seeShards(ctx, shards, shardsOf(catalog.WithRecords(c.Listed().Of(successors)))) // as in erase
+	listed := c.Listed().Of(successors)
+	seen := seeShards(ctx, shards, distinct(slices.AppendSeq(shardsOf(catalog.WithRecords(listed)), maps.Keys(catalog.Needed(listed))))) // as in erase
 	snapshot, err := c.Snapshot(ctx)
 	if err != nil {
 		return err
@@ -74,7 +75,7 @@ func chooseSources(ctx context.Context, c *catalog.Client, shards store.Shards, 
 	var successions []provision.Succession
 	for _, e := range entries {
 		from, _ := e.Predecessor(e.From)
-		successions = append(successions, provision.Succession{Ended: e.Ended(), From: from.Group})
+		successions = append(successions, provision.Succession{Ended: e.Ended(), From: from.Group, Earlier: e.Earlier(from.Group)})
 	}
 	choices, err := provision.Choose(ctx, shards, successions...)
 	if err != nil {

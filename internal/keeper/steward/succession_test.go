@@ -207,6 +207,7 @@ func TestASourceThatVanishesIsChosenAgainUnderAnotherID(t *testing.T) {
 	}
 	next := l.finish()
 	l.expectLog(next.Group, 1)
+	l.check(l.client.Drop(t.Context(), "route", first.ID))
 	l.check(erase(t.Context(), l.client, l.shards, next.Group))
 	if e := l.entry("route"); e.ID == first.ID || len(e.Predecessors) != 1 {
 		t.Errorf("the entry is %+v", e)

@@ -9,6 +9,7 @@ var guards = slices.Concat(
 	clockGuards,
 	clusterGuards, machineGuards,
 	courierGuards,
+	deleterGuards,
 	diskstoreGuards,
 	healingGuards, keeperGuards, crewGuards, moveGuards,
 	nodeGuards,

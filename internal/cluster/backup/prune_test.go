@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A calendar is a series that is pruned after each backup.
+type calendar struct {
+	keep  time.Duration
+	now   time.Time
+	taken int
+	all   []Listed
+}
+
+func (c *calendar) add(count int, every time.Duration) {
+	for range count {
+		c.now, c.taken = c.now.Add(every), c.taken+1
+		c.all = append(c.all, Listed{Name: fmt.Sprintf("%08d", c.taken), Began: c.now})
+		c.prune()
+	}
+}
+
+func (c *calendar) prune() {
+	doomed := outdated(c.all, c.keep, c.now, func(Listed) bool { return true })
+	c.all = slices.DeleteFunc(c.all, func(b Listed) bool { return doomed[b.Name] })
+}
+
+func TestALeapOfTheClockOrAnOutageDoesNotEmptyASeries(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, gap := range []time.Duration{6 * day, 8 * day, 4000 * day} {
+		c := calendar{keep: 7 * day, now: time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)}
+		c.add(5*24, time.Hour)
+		oldest, before := c.all[0], c.now
+		c.now = c.now.Add(gap)
+		c.prune()
+		if c.add(3, time.Hour); c.all[0] != oldest {
+			t.Errorf("after a gap of %v, the backups up to %v are gone", gap, c.all[0].Began)
+		}
+		if c.add(7*24, time.Hour); !c.all[0].Began.After(before) {
+			t.Errorf("a backup from before a gap of %v outlasts --keep after it", gap)
+		}
+	}
+}
+
+func TestRareBackupsAgeAsAnyOthers(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	c := calendar{keep: 4*week + time.Hour, now: time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)}
+	if c.add(10, week); len(c.all) != 5 {
+		t.Errorf("%d are kept", len(c.all))
+	}
+}

@@ -1,0 +1,50 @@
+package guards
+
+// The guards of all that deletes records and backups by itself.
+var deleterGuards = []guard{
+	{
+		name:    "successors-copies-stand-in-for-its-source",
+		test:    test{"internal/keeper/steward", "TestASuccessorsCopiesStandInForItsSource"},
+		symptom: `does not finish`,
+	},
+	{
+		name:    "replaced-successor-is-kept",
+		test:    test{"internal/keeper/steward", "TestAReplacedSuccessorsCopiesAreKept"},
+		symptom: `last copies are erased`,
+	},
+	{
+		name:    "predecessor-keeps-what-its-moves-left",
+		test:    test{"internal/keeper/steward", "TestAnAcceptedLossKeepsTheRecordThatAMoveLeftAndGoesOnFromIt"},
+		symptom: `last record is given up`,
+	},
+	{
+		name:    "accepted-loss-draws-on-what-moves-left",
+		test:    test{"internal/keeper/steward", "TestAnAcceptedLossKeepsTheRecordThatAMoveLeftAndGoesOnFromIt"},
+		symptom: `has 0 entries`,
+	},
+	{
+		name:    "stopped-route-keeps-what-its-moves-left",
+		test:    test{"internal/keeper/steward", "TestAStoppedRouteKeepsTheRecordThatAFinishedMoveLeft"},
+		symptom: `last log is erased`,
+	},
+	{
+		name:    "damaged-store-is-kept-for-what-no-refill-brings-back",
+		test:    test{"internal/shard", "TestDamagedStoresAreKeptWhileTheyMayBeNeeded"},
+		symptom: `a predecessor`,
+	},
+	{
+		name:    "deletion-ends-only-the-life-that-it-names",
+		test:    test{"internal/catalog", "TestALateDeletionSparesTheNextRouteOfItsName"},
+		symptom: `made again is gone`,
+	},
+	{
+		name:    "late-creation-does-not-outlive-deletion",
+		test:    test{"internal/catalog", "TestALateCreationDoesNotBringBackADeletedRoute"},
+		symptom: `deleted route is back`,
+	},
+	{
+		name:    "lapse-ages-no-backup",
+		test:    test{"internal/cluster/backup", "TestALeapOfTheClockOrAnOutageDoesNotEmptyASeries"},
+		symptom: `are gone`,
+	},
+}
