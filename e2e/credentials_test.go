@@ -57,7 +57,7 @@ func TestATokenIsChangedWhileTheClusterRuns(t *testing.T) {
 		}
 		return true
 	}
-	save("new\r\nold\r\n")
+	save("name=n allow=all token=new\r\nname=o allow=all token=old\r\n")
 	eventually(t, "both are admitted", func() bool { return gets("new", 200) && gets("old", 200) })
 	save("new")
 	eventually(t, "the old one is refused", func() bool { return gets("old", 401) })

@@ -80,7 +80,6 @@ func sendEvents(ctx context.Context, w *response, r *Route, due time.Time, next 
 		return err
 	}
 	w.header.Set("Content-Type", sse.MediaType)
-	w.header.Set("Cache-Control", "no-store")
 	w.header.Set("X-Accel-Buffering", "no") // or nginx would hold the events back
 	if r.ID != 0 {
 		w.header.Set("Route-Id", r.RouteID().String())

@@ -18,9 +18,10 @@ type head struct {
 	method      string
 	path, query string      // still escaped
 	grant       *auth.Grant // nil unless it bears a token
-	keys        []string    // the values of Idempotency-Key
-	conditional bool        // see isCondition
-	events      bool        // see acceptsEvents
+	source      auth.Source
+	keys        []string // the values of Idempotency-Key
+	conditional bool     // see isCondition
+	events      bool     // see acceptsEvents
 	lastEventID string
 	tags        string // the values of If-None-Match
 	id          string // X-Request-Id
@@ -59,9 +60,12 @@ func (x *exchange) maxBody() int {
 func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	x.start, x.requestID = time.Now(), x.id
 	wrong := x.misdirected
-	switch public := x.endpoint != nil && x.endpoint.public(); {
-	case !public && x.grant == nil && (x.endpoint == nil || !x.endpoint.Open):
+	public := x.endpoint != nil && x.endpoint.public()
+	switch open := public || x.endpoint != nil && x.endpoint.Open; {
+	case !open && !x.grant.Valid(): // it may have been revoked while the body came
 		return errUnauthorized
+	case !open && !g.Guarded() && !x.source.Local():
+		return errForeign
 	case wrong != nil || unread != nil:
 		return cmp.Or(wrong, unread)
 	case public:

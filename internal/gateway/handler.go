@@ -98,6 +98,8 @@ type sink interface {
 	tryWrite([]byte) bool
 }
 
+var noStore = []string{"no-store"}
+
 func (w *response) Header() http.Header { return w.header }
 
 func (w *response) WriteHeader(status int) {
@@ -109,6 +111,9 @@ func (w *response) WriteHeader(status int) {
 			w.values[i] = f.Value
 		}
 		w.header["X-Request-Id"], w.header["Server-Timing"] = w.values[:1:1], w.values[1:]
+		if w.header["Cache-Control"] == nil {
+			w.header["Cache-Control"] = noStore
+		}
 		w.to.begin(status, w.header)
 	}
 }
@@ -118,10 +123,14 @@ func (w *response) Write(p []byte) (int, error) {
 	return w.to.Write(p)
 }
 
-// FlushError is what [http.ResponseController.Flush] calls.
+// FlushError is what [http.ResponseController.Flush] calls. It fails once the token is revoked, which ends
+// an answer in parts even if that never has to wait, and so never looks at its context.
 func (w *response) FlushError() error {
 	w.WriteHeader(http.StatusOK)
-	return w.to.flush()
+	if err := w.to.flush(); err != nil || w.exchange.grant.Valid() {
+		return err
+	}
+	return errUnauthorized
 }
 
 // An http1Sink keeps net/http's answers within the port's limits.

@@ -151,7 +151,7 @@ func TestSlowClientsAreExpelled(t *testing.T) {
 	}{
 		"silent":       {Limits{Connections: 10}, ""},
 		"part headers": {Limits{Connections: 10}, "GET /readyz HTTP/1.1\r\nHo"},
-		"part body":    {Limits{TransferBytes: 10 * (stalledCost + 50000)}, "PUT /x HTTP/1.1\r\nHost: h\r\nContent-Length: 50000\r\n\r\n" + strings.Repeat(" ", 10000)},
+		"part body":    {Limits{TransferBytes: 10 * (stalledCost + 50000)}, "PUT /x HTTP/1.1\r\nHost: localhost\r\nContent-Length: 50000\r\n\r\n" + strings.Repeat(" ", 10000)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, tc.limits)
@@ -218,7 +218,7 @@ func TestSlowStreamsAreExpelled(t *testing.T) {
 func TestBusyConnectionOutlastsIdleOnes(t *testing.T) {
 	addr := serve(t, New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{Connections: 5}))
 	ask := func(conn net.Conn) error {
-		io.WriteString(conn, "GET /readyz HTTP/1.1\r\nHost: h\r\n\r\n")
+		io.WriteString(conn, "GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		if err == nil {
 			_, err = io.Copy(io.Discard, resp.Body)
@@ -317,7 +317,7 @@ func TestClientsThatDoNotReadAreExpelled(t *testing.T) {
 			defer theirs.Close()
 			open.Add(1)
 			go func() { g.serveHTTP1(g.newConn(ours, g.connections.Admit(ours))); open.Add(-1) }()
-			io.WriteString(theirs, "GET /v1/routes/r/log HTTP/1.1\r\nHost: h\r\n\r\n")
+			io.WriteString(theirs, "GET /v1/routes/r/log HTTP/1.1\r\nHost: localhost\r\n\r\n")
 			synctest.Wait()
 			theirs.Read(make([]byte, 4096)) // and no more
 			synctest.Wait()

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
@@ -32,6 +33,7 @@ const (
 type plainHead struct {
 	method, target               string
 	authorization, key, tags, id string
+	source                       auth.Source
 	size, bodySize               int
 }
 
@@ -49,7 +51,7 @@ func parsePlain(data []byte) (h plainHead, ok bool) {
 	if !ok || !plainMethod(h.method) || !plainTarget(h.target) {
 		return h, false
 	}
-	var host, length, connection string
+	var length, connection string
 	for field := range strings.SplitSeq(fields, "\r\n") {
 		name, value, _ := strings.Cut(field, ":")
 		value = strings.Trim(value, " ")
@@ -60,7 +62,11 @@ func parsePlain(data []byte) (h plainHead, ok bool) {
 		var once *string
 		switch {
 		case is("Host"):
-			once = &host
+			once = &h.source.Host
+		case is("Origin"):
+			once = &h.source.Origin
+		case is("Sec-Fetch-Site"):
+			once = &h.source.Site
 		case is("Content-Length"):
 			once = &length
 		case is("Authorization"):
@@ -91,7 +97,7 @@ func parsePlain(data []byte) (h plainHead, ok bool) {
 		h.bodySize = int(n)
 	}
 	staysOpen := connection == "" || strings.EqualFold(connection, "keep-alive")
-	return h, staysOpen && host != "" && httpguts.ValidHostHeader(host)
+	return h, staysOpen && h.source.Host != "" && httpguts.ValidHostHeader(h.source.Host)
 }
 
 func plainMethod(m string) bool {
@@ -159,7 +165,7 @@ func (p *plainConn) awaitRequest(buffer []byte) bool {
 // locate finds a request's endpoint, and reports whether it can do without net/http.
 func (p *plainConn) locate(h plainHead) bool {
 	x := &p.exchange
-	x.head = head{method: h.method, grant: p.authorize(h.authorization), keys: x.keys[:0], tags: h.tags, id: h.id}
+	x.head = head{method: h.method, grant: p.authorize(h.authorization), source: h.source, keys: x.keys[:0], tags: h.tags, id: h.id}
 	x.path, x.query, _ = strings.Cut(h.target, "?")
 	if h.key != "" {
 		x.keys = append(x.keys, h.key)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 )
 
@@ -47,7 +48,7 @@ func TestPlainRequestsAreAnsweredAsNetHTTPWould(t *testing.T) {
 	}
 	t.Parallel() // net/http sleeps before it hangs up on some of these
 	cases := []string{
-		get + put + five + get + "GET /openapi.json HTTP/1.1\r\nHost: h\r\n\r\nPOST /readyz HTTP/1.1\r\nHost: h\r\n\r\n",
+		get + put + five + get + "GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\nPOST /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n",
 		get + put + "Content-Length: 11\r\n" + five + get,
 		get + put + "Content-Length: 11\r\n" + chunked(`{"seats":5}`) + get,
 		get + put + "Content-Length: +11\r\n\r\n" + `{"seats":5}`,
@@ -98,7 +99,8 @@ func FuzzPlainHead(f *testing.F) {
 		theirs := plainHead{
 			method: r.Method, target: r.RequestURI,
 			authorization: r.Header.Get("Authorization"), key: r.Header.Get("Idempotency-Key"),
-			size: ours.size - rest.Buffered(), bodySize: int(r.ContentLength),
+			source: httpjson.SourceOf(r),
+			size:   ours.size - rest.Buffered(), bodySize: int(r.ContentLength),
 		}
 		if ours != theirs || r.Close {
 			t.Errorf("we read %+v, and net/http %+v", ours, theirs)
@@ -135,7 +137,7 @@ func TestPipelinedRequestsAreAllAnsweredInOrder(t *testing.T) {
 	defer conn.Close()
 	go func() {
 		for n := range reads {
-			fmt.Fprintf(conn, "GET /v1/routes/r/sailings/s%d HTTP/1.1\r\nHost: %015d\r\n\r\n", n%sailings, 0) // 64 bytes, so that no read ends within one
+			fmt.Fprintf(conn, "GET /v1/routes/r/sailings/s%d HTTP/1.1\r\nHost: localhost:%05d\r\n\r\n", n%sailings, 0) // 64 bytes, so that no read ends within one
 		}
 		conn.(*net.TCPConn).CloseWrite()
 	}()
@@ -156,7 +158,7 @@ func (n narrow) TryWrite(b []byte) int {
 }
 
 func TestAnAnswerThatTheSocketHasNoRoomForIsSentWhole(t *testing.T) {
-	sent := get + put + five + get + "GET /openapi.json HTTP/1.1\r\nHost: h\r\n\r\n" + get
+	sent := get + put + five + get + "GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n" + get
 	g, socket := New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{}), narrow{&tape{in: strings.NewReader(sent)}}
 	g.serveConn(t.Context(), g.newConn(socket, g.connections.Admit(socket)))
 	if got, want := transcript(&socket.out), transcript(playPieces(auth.Security{}, sent)); got != want || !strings.Contains(got, "\n201 ") {

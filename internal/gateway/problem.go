@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/courier"
 )
 
@@ -32,6 +33,7 @@ var (
 	errMalformed    = &Problem{Status: 400, Code: "bad_request", Detail: "the request is not valid HTTP, or its line and headers are over 8 KiB"}
 	errConditional  = &Problem{Status: 400, Code: "bad_request", Detail: "this call takes no If-Match or If-Unmodified-Since, and a write no If-None-Match"}
 	errUnauthorized = &Problem{Status: 401, Code: "unauthorized", Detail: "the bearer token is missing or wrong"}
+	errForeign      = &Problem{Status: 403, Code: "foreign_origin", Detail: auth.ErrForeign.Error() + "; set MAYFLY_TOKEN to serve others"}
 	errNoSuchRoute  = &Problem{Status: 404, Code: "no_such_route", Detail: "no route has this name"}
 	errKeyReused    = &Problem{Status: 422, Code: "key_reused", Detail: "the Idempotency-Key was first used for another request"}
 	errOverloaded   = &Problem{Status: 429, Code: "overloaded", Detail: "there is too much to do" + retryAdvice}

@@ -61,10 +61,12 @@ func (r *Reply) header() (name, value string) {
 }
 
 // usualFields is room for what appendHeaders appends.
-const usualFields = 6
+const usualFields = 7
 
 // appendHeaders appends all but Date and Content-Length. They hold until the Reply is released.
 func (r *Reply) appendHeaders(fields []h2.Field) []h2.Field {
+	// No cache may keep an answer, even one with an ETag: after a 304, it would give the old index and time.
+	fields = append(fields, h2.Field{Name: "cache-control", Value: "no-store"})
 	if r.status != http.StatusNotModified && r.status != http.StatusNoContent {
 		fields = append(fields, h2.Field{Name: "content-type", Value: r.contentType()})
 	}
@@ -74,11 +76,15 @@ func (r *Reply) appendHeaders(fields []h2.Field) []h2.Field {
 	return r.receipt.appendFields(append(fields, r.extra...))
 }
 
+func (r *Reply) setHeaders(h http.Header) {
+	for _, f := range r.appendHeaders(nil) {
+		h.Set(f.Name, strings.Clone(f.Value))
+	}
+}
+
 func (r *Reply) writeTo(w http.ResponseWriter) {
 	w.Header().Set("Content-Length", strconv.Itoa(len(r.json)))
-	for _, f := range r.appendHeaders(nil) {
-		w.Header().Set(f.Name, strings.Clone(f.Value))
-	}
+	r.setHeaders(w.Header())
 	w.WriteHeader(r.status)
 	w.Write(r.json)
 }

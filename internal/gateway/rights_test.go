@@ -59,7 +59,7 @@ func TestATokenMakesOnlyTheCallsThatItMay(t *testing.T) {
 func TestARevokedTokensWatchesEndAndNoOthers(t *testing.T) {
 	inBothVersions(t, func(t *testing.T, http2 bool) {
 		file := filepath.Join(t.TempDir(), "tokens")
-		os.WriteFile(file, []byte("old\nnew"), 0o600)
+		os.WriteFile(file, []byte("name=o allow=all token=old\nname=n allow=all token=new"), 0o600)
 		c := newCaller(t, New(Bookings, backendOf(ledgertest.New("r")), auth.Security{Token: "old", TokenFile: file}, Limits{}), http2)
 		open := func(sailing string) {
 			send(t, c, "PUT", "/v1/routes/r/sailings/"+sailing, `{"seats":5}`, "Authorization", "Bearer new", "Idempotency-Key", "k")
@@ -71,7 +71,7 @@ func TestARevokedTokensWatchesEndAndNoOthers(t *testing.T) {
 			return next
 		}
 		log, seats, kept := watch("log", "old"), watch("sailings/first", "old"), watch("log", "new")
-		os.WriteFile(file, []byte("new"), 0o600)
+		os.WriteFile(file, []byte("name=n allow=all token=new"), 0o600)
 		for _, next := range []func() (string, string){log, seats} {
 			if _, data := next(); data != "" {
 				t.Errorf("a revoked token is sent %s", data)

@@ -25,7 +25,7 @@ const (
 	http2Greeting = "PRI "
 
 	// useTLS answers a client that has come in the clear. If it were only hung up on, it would try again and again.
-	useTLS = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/problem+json\r\n\r\n" +
+	useTLS = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/problem+json\r\nCache-Control: no-store\r\n\r\n" +
 		`{"type":"about:blank","title":"Bad Request","status":400,"code":"bad_request","detail":"this gateway runs with --tls, so its URL must begin with https://"}` + "\n"
 )
 

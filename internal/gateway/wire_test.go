@@ -38,8 +38,8 @@ func playHTTP1(sent string) *bytes.Buffer {
 }
 
 const (
-	put  = "PUT /v1/routes/r/sailings/s HTTP/1.1\r\nHost: h\r\nidempotency-key: k\r\n"
-	get  = "GET /v1/routes/r/sailings/s HTTP/1.1\r\nHost: h\r\n\r\n"
+	put  = "PUT /v1/routes/r/sailings/s HTTP/1.1\r\nHost: localhost\r\nidempotency-key: k\r\n"
+	get  = "GET /v1/routes/r/sailings/s HTTP/1.1\r\nHost: localhost\r\n\r\n"
 	five = "Content-Length: 11\r\n\r\n" + `{"seats":5}`
 )
 
@@ -57,13 +57,13 @@ var wireCases = []struct{ sent, statuses string }{
 	{put + chunked(`{"seats":5}`+strings.Repeat(" ", maxBody)) + get, "413 404"},
 	{put + "Content-Length: 20000\r\n\r\n" + `{"seats":5}` + strings.Repeat(" ", 10000), "400"},
 	{put + "Idempotency-Key: other\r\n" + five + get, "400 404"},
-	{put + five + "DELETE /v1/routes/r/sailings/s HTTP/1.1\r\nHost: h\r\nIdempotency-Key: d\r\n\r\n" + get, "201 200 410"},
-	{put + five + "POST /v1/routes/r/sailings/s/bookings/b/sell HTTP/1.1\r\nHost: h\r\nIdempotency-Key: d\r\n\r\n" + get, "201 404 200"},
+	{put + five + "DELETE /v1/routes/r/sailings/s HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: d\r\n\r\n" + get, "201 200 410"},
+	{put + five + "POST /v1/routes/r/sailings/s/bookings/b/sell HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: d\r\n\r\n" + get, "201 404 200"},
 	{put + "Cookie: " + strings.Repeat("c", listener.MaxHeader) + "\r\n" + five, "400"},
-	{"GET http://h/readyz HTTP/1.1\r\nHost: h\r\n\r\n", "200"},
+	{"GET http://h/readyz HTTP/1.1\r\nHost: localhost\r\n\r\n", "200"},
 	{"GET /readyz HTTP/1.0\r\n\r\n", "200"},
-	{"GET /v1/routes/r/../../../readyz HTTP/1.1\r\nHost: h\r\n\r\n", "404"},
-	{"OPTIONS * HTTP/1.1\r\nHost: h\r\n\r\n", "404"},
+	{"GET /v1/routes/r/../../../readyz HTTP/1.1\r\nHost: localhost\r\n\r\n", "404"},
+	{"OPTIONS * HTTP/1.1\r\nHost: localhost\r\n\r\n", "404"},
 	{"hello\r\n\r\n", "400"},
 }
 

@@ -74,7 +74,13 @@ func (g *Grant) AllowsUnder(r Right, prefix string) bool {
 	return g.has(r, func(p permit) bool { return !p.exact && strings.HasPrefix(prefix, p.name) })
 }
 
-// Bound returns a context that also ends when the token is taken from its file, or its line there is changed.
+// Valid reports whether there is a grant, and its token's line has not been taken from its file or changed.
+func (g *Grant) Valid() bool {
+	//guard:revoked-grant-is-not-valid g != nil
+	return g != nil && (g.life == nil || g.life.Err() == nil)
+}
+
+// Bound returns a context that also ends when the grant ceases to be Valid.
 func (g *Grant) Bound(ctx context.Context) (context.Context, context.CancelFunc) {
 	if g == nil || g.life == nil {
 		return ctx, func() {}

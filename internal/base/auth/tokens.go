@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/ferrybook/mayfly/internal/base/text"
 )
@@ -105,22 +106,54 @@ func parseTokenFile(file []byte) (*tokenList, error) {
 	if err == errBlank && comment.Match(file) {
 		err = fmt.Errorf("%w (a line that begins with # is a comment)", err)
 	}
+	const advice = `begin a comment with #, or else write name=NAME allow=RIGHT,RIGHT token="SECRET" on one line (allow=all gives every right)`
+	longest, above := 0, ""
+	for _, token := range l.tokens {
+		if !strings.ContainsFunc(token, unicode.IsSpace) { // or a remark would put the blame on another line
+			longest = max(longest, utf8.RuneCountInString(token))
+		}
+	}
 	for i, line := range strings.Split(l.text, "\n") {
-		const advice = `begin a comment with #, or else write name=NAME allow=RIGHT,RIGHT token="SECRET" on one line`
 		switch line = text.Trim(line); {
 		case l.grants[digestOf(line)] == nil:
 		case strings.ContainsFunc(line, unicode.IsSpace):
 			return l, fmt.Errorf("line %d has several words: %s", i+1, advice)
 		//guard:heading-is-no-token false
-		case len(l.tokens) > 1 && (heading.MatchString(line) || isRights(line)):
-			return l, fmt.Errorf("line %d looks like a heading or a right, and would be a token that anyone could guess: %s", i+1, advice)
+		case len(l.tokens) > 1:
+			if doubt := doubtOf(line, above, longest); doubt != "" {
+				return l, fmt.Errorf("line %d would be a token with every right, but %s: %s", i+1, doubt, advice)
+			}
 		}
+		above = line
 	}
 	return l, err
 }
 
-// heading matches the one-word headings, rules and comments of other kinds of file.
-var heading = regexp.MustCompile(`^(\[.*\]|.*:|[\pP\pS]+\pL{0,15}[\pP\pS]*|EOF)$`)
+// Lengths of secrets. The manual's are usual, and a long one is too long for a title.
+const (
+	shortSecret = 8
+	longSecret  = 32
+	usualSecret = 64
+)
+
+// doubtOf says why a word that is alone on its line may not be meant as a token, given the line above it and
+// the length of the file's longest secret. It returns "" if the word can pass for one of the file's secrets.
+func doubtOf(word, above string, longest int) string {
+	length := utf8.RuneCountInString(word)
+	secretAbove, _, _ := parseLine(above)
+	switch {
+	case secretAbove != above && (length < usualSecret || len(word) != len(secretAbove)):
+		return "may be the rest of the line above"
+	case heading.MatchString(word) || isRights(word):
+		return "looks like a heading, a comment or a right"
+	case length < shortSecret, length < longSecret && length+shortSecret <= longest:
+		return "is too short to pass for one of the file's secrets"
+	}
+	return ""
+}
+
+// heading matches a plain word, and the headings, rules and comments of other kinds of file.
+var heading = regexp.MustCompile(`^([\pL\pM]{1,31}|[\pP\pS].*|.*:)$`)
 
 // isRights reports whether a line could be the rest of an allow= that was wrapped.
 func isRights(line string) bool {

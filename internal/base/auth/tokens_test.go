@@ -42,11 +42,11 @@ func TestABadTokenFileIsRefusedAndNotQuoted(t *testing.T) {
 		"sesame monitor", "sesame # for Prometheus", "Tokens of May", "sesame allow=monitor", "name=p token=sesame", "name=p allow=monitor",
 		"name=p allow=monitor token=", "name=p\nallow=monitor\ntoken=sesame", "name=p,allow=monitor,token=sesame", "name: p", `{"token":"sesame"}`,
 		"name=p allow=monitor,token=sesame", "name=p allow=sesame token=x", "name=p allow=log, token=sesame", "name=p allow=log allow=all token=sesame",
-		"name=p allow=log token=open sesame", "name=p allow=log token=“sesame”", "name=sesame allow=log token=sesame", "name=p allow=log token=first",
+		"name=p allow=log token=open sesame", "name=p allow=log token=“sesame”", "name=sesame allow=log token=sesame", "name=p allow=log token=first-one",
 		"name=p allow=log: token=sesame", "name=p allow=log:a*b token=sesame", "name=p allow=log:a/* token=sesame", "name=p allow=admin:route-1 token=sesame",
 		"name=p allow=stream-read:/v1/stream/a/* token=sesame", "name=p allow=stream-read:%zz token=sesame", "sesame\rother", "s\x00e\x00",
 	} {
-		if _, err := fromFile(t, "# tokens\n\nfirst\n"+line); err == nil {
+		if _, err := fromFile(t, "# tokens\n\nfirst-one\n"+line); err == nil {
 			t.Errorf("%q is accepted", line)
 		} else if !strings.Contains(err.Error(), "TOKEN_FILE: line 4") || strings.Contains(err.Error(), "sesame") {
 			t.Errorf("%q: %v", line, err)
@@ -64,7 +64,7 @@ func TestAPrefixCoversOnlyWhatIsUnderIt(t *testing.T) {
 }
 
 func TestAReloadRevokesOnlyWhatHasChanged(t *testing.T) {
-	l, _ := reloadTokens(new(tokenList), []byte("kept\ngone\nname=n allow=log token=narrowed"))
+	l, _ := reloadTokens(new(tokenList), []byte("one-kept\none-gone\nname=n allow=log token=narrowed"))
 	watches := map[string]context.Context{}
 	for _, token := range l.tokens {
 		ctx, cancel := l.grants[digestOf(token)].Bound(t.Context())
@@ -74,9 +74,9 @@ func TestAReloadRevokesOnlyWhatHasChanged(t *testing.T) {
 	if _, err := reloadTokens(l, []byte("other\nname=n")); err == nil {
 		t.Error("a bad file is accepted")
 	}
-	reloadTokens(l, []byte("new\nkept\nname=n allow=log:r token=narrowed"))
+	reloadTokens(l, []byte("a-new-one\none-kept\nname=n allow=log:r token=narrowed"))
 	for token, watch := range watches {
-		if ended := l.grants[digestOf(token)].life.Err() != nil; ended != (token != "kept") {
+		if ended := l.grants[digestOf(token)].life.Err() != nil; ended != (token != "one-kept") {
 			t.Errorf("%s has ended: %t", token, ended)
 		} else if ended {
 			<-watch.Done()

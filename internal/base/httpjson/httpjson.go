@@ -74,7 +74,10 @@ func NoBody(w http.ResponseWriter, r *http.Request) bool {
 
 func readBody(w http.ResponseWriter, r *http.Request, limit int64, parse func([]byte) error) bool {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
-	if err != nil {
+	if err == errRevoked {
+		RefuseToken(w)
+		return false
+	} else if err != nil {
 		err = fmt.Errorf("the body is over %d bytes, or did not arrive whole and in time", limit)
 	} else {
 		err = parse(body)
@@ -85,8 +88,8 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, parse func([]
 	return err == nil
 }
 
-// Authorized reports whether a request bears the link's token, if it has one.
-func Authorized(s auth.Security, r *http.Request) bool { return s.Admits(Bearer(r)) }
+// Authorized reports whether a request bears the link's token or, if that has none, is no other site's.
+func Authorized(s auth.Security, r *http.Request) bool { return s.Admits(Bearer(r)) && !foreign(s, r) }
 
 // Bearer returns a request's token.
 func Bearer(r *http.Request) string {
@@ -109,8 +112,13 @@ const instanceHeader = "Mayfly-Instance"
 // other protocol or instance.
 func Guard(s auth.Security, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !Authorized(s, r) {
+		grant := s.Gate().Admit(Bearer(r))
+		if grant == nil {
 			RefuseToken(w)
+			return
+		}
+		if foreign(s, r) {
+			Refuse(w, http.StatusForbidden, "forbidden", auth.ErrForeign.Error())
 			return
 		}
 		// People's tools name no protocol.
@@ -121,7 +129,7 @@ func Guard(s auth.Security, next http.Handler) http.Handler {
 			Refuse(w, http.StatusMisdirectedRequest, "other_instance", "this server belongs to another instance of the cluster")
 			return
 		}
-		next.ServeHTTP(w, r)
+		serveBound(grant, next, w, r)
 	})
 }
 

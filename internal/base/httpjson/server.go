@@ -1,6 +1,7 @@
 package httpjson
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -102,6 +103,7 @@ func limited(s auth.Security, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		t := r.Context().Value(ticketKey{}).(*listener.Ticket)
 		nameProtocol(w.Header())
+		forbidCaching(w.Header())
 		if Authorized(s, r) {
 			t.Trust()
 		} else if !t.Trusted() {
@@ -115,6 +117,9 @@ func limited(s auth.Security, next http.Handler) http.HandlerFunc {
 		next.ServeHTTP(answer, &held)
 	}
 }
+
+// forbidCaching keeps an answer out of caches, unless its handler has said otherwise.
+func forbidCaching(h http.Header) { h.Set("Cache-Control", cmp.Or(h.Get("Cache-Control"), "no-store")) }
 
 // A heldBody counts what has been read of it against its connection.
 type heldBody struct {
@@ -137,6 +142,11 @@ func (b *heldBody) Read(p []byte) (int, error) {
 type timedWriter struct {
 	http.ResponseWriter
 	overridden bool // the handler sets deadlines of its own
+}
+
+func (w *timedWriter) WriteHeader(status int) {
+	forbidCaching(w.Header()) // again, since a file server's refusal drops the header, and a proxy repeats it
+	w.ResponseWriter.WriteHeader(status)
 }
 
 func (w *timedWriter) Write(p []byte) (written int, err error) {

@@ -8,9 +8,7 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -256,24 +254,4 @@ func strictly(next http.Handler, parameters ...string) http.HandlerFunc {
 		}
 		next.ServeHTTP(w, r)
 	}
-}
-
-// localOnly guards a port that has no token, and is thus on loopback, against
-// the one stranger that can still reach it: a web page in the operator's browser.
-func localOnly(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := checkLocal(r); err != nil {
-			httpjson.Refuse(w, http.StatusForbidden, "forbidden", err.Error())
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
-func checkLocal(r *http.Request) error {
-	// A site that points its own name at loopback is of the same origin.
-	if !auth.Loopback((&url.URL{Host: r.Host}).Hostname()) {
-		return errors.New("without a token, the admin API answers only to localhost and loopback addresses")
-	}
-	return http.NewCrossOriginProtection().Check(r)
 }

@@ -89,7 +89,7 @@ const maxReasons = 3
 // may quote a request's ID, so only an administrator gets them.
 func (s *Server) reasonsFor(security auth.Security) func(*http.Request) string {
 	return func(r *http.Request) string {
-		if !security.Gate().Admit(httpjson.Bearer(r)).Has(auth.Admin) || security.Token == "" && checkLocal(r) != nil {
+		if !security.Gate().Admit(httpjson.Bearer(r)).Has(auth.Admin) || !httpjson.Authorized(security, r) {
 			return ""
 		}
 		routes, _ := s.routes.get(r.Context())

@@ -69,9 +69,6 @@ func guard(security auth.Security, api *http.ServeMux, next http.Handler) http.H
 			httpjson.Refuse(w, http.StatusForbidden, "forbidden", fmt.Sprintf("the token named %s lacks the right %q", grant.Name, needs))
 		}
 	})
-	if security.Token == "" {
-		return localOnly(checked)
-	}
 	return httpjson.Guard(security, checked)
 }
 

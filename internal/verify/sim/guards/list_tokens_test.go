@@ -8,6 +8,16 @@ var tokenGuards = []guard{
 		symptom: `is a token with every right`,
 	},
 	{
+		name:    "open-port-answers-only-to-loopback-names",
+		test:    test{"internal/gateway", "TestWithoutATokenOtherSitesPagesAreRefused"},
+		symptom: `another site's`,
+	},
+	{
+		name:    "revoked-grant-is-not-valid",
+		test:    test{"internal/gateway", "TestACallWhoseBodyComesAfterItsTokenIsRevokedIsRefused"},
+		symptom: `a revoked token gets 201`,
+	},
+	{
 		name:    "mistyped-grant-is-no-token",
 		test:    test{"internal/base/auth", "TestABadTokenFileIsRefusedAndNotQuoted"},
 		symptom: `is accepted`,
