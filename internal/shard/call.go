@@ -26,6 +26,7 @@ type call struct {
 
 type progress struct {
 	conn     *conn
+	session  *session
 	request  wire.Call
 	landings []*landing // of its frames
 	answer   wire.Answer
@@ -113,6 +114,10 @@ func (c *call) finish(a wire.Answer) {
 }
 
 func (l *loop) release(c *call) {
+	if c.request.Op == wire.Claim && c.finished && c.answer.Err == nil {
+		l.sessions.won(c.session, c.request.Bid)
+	}
+	l.sessions.leave(c.session)
 	l.budget.give(c.held)
 	c.progress = progress{}
 	l.spare = append(l.spare, c)

@@ -36,6 +36,9 @@ type conn struct {
 	clock  callersClock
 	frames *recentFrames // nil until it has sent one
 
+	session *session // nil until it has named one
+	last    uint32   // the session's last call, as this connection knows it
+
 	// The message being read: its header, then the part of its body that is wanted,
 	// then the part that is not.
 	header  []byte
@@ -67,6 +70,7 @@ func (l *loop) close(c *conn) {
 	if c.call != nil {
 		l.release(c.call)
 	}
+	l.sessions.leave(c.session)
 	c.close()
 	*c = conn{closed: true}
 }
@@ -135,10 +139,27 @@ func (l *loop) takeCall(c *conn, body []byte, lent bool) error {
 	if err := call.request.Parse(body); err != nil {
 		return err
 	}
-	c.call = nil
+	if call.request.Op == wire.Resume {
+		l.resume(call)
+		return nil
+	}
+	if err := c.follow(wire.MarkOf(body)); err != nil {
+		return err
+	}
+	c.call, call.session = nil, c.session.use()
 	l.arrive(call)
 	call.keepFrames(lent)
 	return nil
+}
+
+// resume puts a connection in a session, and tells its caller where that has come to.
+func (l *loop) resume(call *call) {
+	c, was := call.conn, call.conn.session
+	c.call, c.session = nil, l.sessions.join(call.request.Session)
+	l.sessions.leave(was)
+	c.last = c.session.last
+	l.answer(c, &wire.Answer{Number: call.request.Number, Mark: c.last})
+	l.release(call)
 }
 
 // fill moves bytes from src to dst until dst is full.

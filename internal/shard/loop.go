@@ -27,9 +27,10 @@ type loop struct {
 	leisure leisure
 
 	conns    map[int]*conn // by file descriptor
-	unsent   []*conn       // those with answers to write
-	agenda   agenda        // calls waiting out a delay
-	inStore  int           // calls started and not yet collected
+	sessions sessions
+	unsent   []*conn // those with answers to write
+	agenda   agenda  // calls waiting out a delay
+	inStore  int     // calls started and not yet collected
 	spare    []*call
 	buffers  [][]byte      // for answers
 	nextScan time.Duration // for stalled connections
@@ -40,7 +41,7 @@ type loop struct {
 
 func newLoop(s *Server, now func() time.Duration) *loop {
 	tick := min(max(s.delays.latency.P50/20, 100*time.Microsecond), 500*time.Microsecond)
-	return &loop{Server: s, now: now, tick: tick, conns: map[int]*conn{}}
+	return &loop{Server: s, now: now, tick: tick, conns: map[int]*conn{}, sessions: sessions{map[uint64]*session{}, map[string]holder{}}}
 }
 
 // run serves the connections that come through the door until ctx is done.

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/chance"
 	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/store"
@@ -48,17 +50,24 @@ type conn struct {
 	heard   time.Time     // when the shard last answered
 	grace   time.Duration // for its calls: none after a quick answer, so that a link which dies is given up no later
 	timer   *time.Timer   // for the oldest pending call, or else for linger
+
+	session *session // nil until it or an earlier one has carried a bid
+	opening []byte   // if not nil, this alone is sent until the shard has said where the session is
 }
 
 type pending struct {
-	sent time.Time
-	done callback
+	sent  time.Time
+	done  callback
+	place int // in the session
 }
 
-func newConn(client *Client, shard int, address string, dialAt time.Time) *conn {
+// resumeNumber is that of the call which names the session.
+const resumeNumber = math.MaxUint64
+
+func newConn(client *Client, shard int, address string, dialAt time.Time, s *session) *conn {
 	cfg := client.cfg
 	hello := wire.Hello{Token: cfg.Security.Token, Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: shard}
-	return &conn{
+	c := &conn{
 		client:  client,
 		shard:   shard,
 		address: address,
@@ -67,6 +76,39 @@ func newConn(client *Client, shard int, address string, dialAt time.Time) *conn 
 		unsent:  hello.Append(nil),
 		pending: map[uint64]pending{},
 		grace:   store.Grace,
+	}
+	if s != nil {
+		c.enter(s)
+		c.opening, c.unsent = c.unsent, nil
+	}
+	return c
+}
+
+func (c *conn) enter(s *session) {
+	resume := wire.Call{Number: resumeNumber, Op: wire.Resume, Session: s.id}
+	c.session, c.unsent = s, resume.Append(c.unsent)
+}
+
+// resumed takes the mark of the session's last call, and lets the calls go that have waited for it.
+func (c *conn) resumed(mark uint32) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.failed || c.opening == nil:
+	case !c.session.remembers(mark):
+		c.client.halt()
+		return errForgotten
+	default:
+		c.opening = nil
+		c.ring()
+	}
+	return nil
+}
+
+func (c *conn) ring() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -85,11 +127,16 @@ func (c *conn) send(call *wire.Call, done callback) bool {
 	c.number++
 	now := time.Now()
 	call.Number, call.Clock, call.Critical = c.number, now.UnixMilli(), call.HasCriticalPart()
-	c.pending[c.number] = pending{now, done}
-	c.unsent = call.Append(c.unsent)
-	select {
-	case c.wake <- struct{}{}:
-	default:
+	if call.Op == wire.Claim && c.session == nil {
+		c.enter(&session{id: chance.Source{}.Uint64()})
+	}
+	p := pending{sent: now, done: done}
+	if c.unsent = call.Append(c.unsent); c.session != nil {
+		p.place = c.session.note(wire.MarkOf(c.unsent))
+	}
+	c.pending[c.number] = p
+	if c.opening == nil {
+		c.ring()
 	}
 	return true
 }
@@ -100,6 +147,11 @@ func (c *conn) run() {
 	if err != nil {
 		c.fail(err)
 		return
+	}
+	if c.opening != nil { // only receive changes it
+		if _, err := socket.Write(c.opening); err != nil {
+			c.fail(err)
+		}
 	}
 	go func() { c.fail(c.receive(socket)) }()
 	var out []byte
@@ -157,6 +209,15 @@ func (c *conn) receive(socket net.Conn) error {
 		if a.Number == 0 {
 			return fmt.Errorf("turned away: %w", a.Err)
 		}
+		if a.Number == resumeNumber {
+			if a.Err == nil {
+				a.Err = c.resumed(a.Mark)
+			}
+			if a.Err != nil {
+				return a.Err
+			}
+			continue
+		}
 		c.boot.CompareAndSwap(0, uint64(a.Page.Boot))
 		done, ok := c.settle(a.Number, a.Err == nil)
 		switch {
@@ -188,6 +249,9 @@ func (c *conn) settle(number uint64, succeeded bool) (done callback, ok bool) {
 		c.grace = store.Grace
 	case succeeded: // a slow shard is quick to refuse
 		c.grace = 0
+	}
+	if succeeded && c.session != nil {
+		c.session.arrived(p.place)
 	}
 	if ok && len(c.pending) == 0 {
 		c.timer.Reset(linger)
@@ -243,6 +307,9 @@ func (c *conn) fail(err error) {
 func (c *conn) failLocked(err error) {
 	if c.failed {
 		return
+	}
+	if c.opening != nil {
+		c.session.unsent(int(c.number))
 	}
 	socket, ended := c.socket, c.pending
 	c.failed, c.pending, c.unsent = true, nil, nil

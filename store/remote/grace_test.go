@@ -40,7 +40,7 @@ func TestACallToASlowShardHasTimeForItsTurn(t *testing.T) {
 }
 
 func TestOnlyAQuickSuccessEndsTheGrace(t *testing.T) {
-	c := newConn(&Client{}, 0, "", time.Time{})
+	c := newConn(&Client{}, 0, "", time.Time{}, nil)
 	c.timer = time.NewTimer(time.Hour)
 	for _, step := range []struct {
 		what  string

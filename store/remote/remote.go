@@ -35,10 +35,11 @@ type Config struct {
 }
 
 var (
-	errClosed = errors.New("client closed")
-	errSilent = fmt.Errorf("no answer in %v", store.Timeout)
-	errParts  = errors.New("the answer does not have the call's parts")
-	errIdle   = errors.New("idle")
+	errClosed    = errors.New("client closed")
+	errSilent    = fmt.Errorf("no answer in %v", store.Timeout)
+	errParts     = errors.New("the answer does not have the call's parts")
+	errForgotten = errors.New("the session has had calls that this process has forgotten")
+	errIdle      = errors.New("idle")
 )
 
 // redial is the least time between two attempts to connect to one shard. It doubles while
@@ -56,6 +57,7 @@ type Client struct {
 	throttle *throttle                // nil without a cap
 	shards   atomic.Pointer[[]string] // in place of cfg.Shards
 	frames   atomic.Uint64            // numbers them
+	halt     func()                   // tests have another
 
 	mu     sync.Mutex
 	conns  map[int]*conn // the latest to each shard, live or not
@@ -76,7 +78,7 @@ func Dial(cfg Config) (*Client, error) {
 	dial := func(ctx context.Context, addr string, _ ...string) (net.Conn, error) {
 		return cfg.Security.DialWith(ctx, &net.Dialer{Timeout: store.Timeout}, addr)
 	}
-	c := &Client{cfg: cfg, dial: dial, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}
+	c := &Client{cfg: cfg, dial: dial, halt: halt, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}
 	c.SetShards(cfg.Shards)
 	return c, nil
 }
@@ -225,7 +227,11 @@ func (c *Client) send(shard int, call *wire.Call, done callback) {
 		if conn != nil && dialAt.Sub(conn.dialAt) < conn.pause {
 			dialAt = conn.dialAt.Add(conn.pause)
 		}
-		conn = newConn(c, shard, shards[shard], dialAt)
+		var s *session
+		if conn != nil {
+			s = conn.session // which only send sets
+		}
+		conn = newConn(c, shard, shards[shard], dialAt, s)
 		conn.pause = pause
 		c.conns[shard] = conn
 		conn.send(call, done)

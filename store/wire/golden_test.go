@@ -48,6 +48,7 @@ func TestFormatOfFrames(t *testing.T) {
 		{Claim: store.Claim{Partition: "route-2/2", Boot: boot, Incarnation: 4}},
 	})}})
 	calls.Pin(g, "a multi-read", Call{Number: 306, Op: MultiRead, Queries: []store.Query{{Partition: partition, Last: true}, {Partition: "route-2/2"}}})
+	calls.Pin(g, "a session", Call{Number: 307, Op: Resume, Session: 0xb1b2b3b4b5b6b7b8})
 
 	answers := framed((*Answer).Append, (*Answer).Parse)
 	answers.Pin(g, "written", Answer{Number: 301})
@@ -60,5 +61,6 @@ func TestFormatOfFrames(t *testing.T) {
 		{}, {Page: store.Page{Boot: boot, Incarnation: 9, Items: items}}, {Err: store.ErrFenced}, {Err: store.ErrLeftOut},
 	}})
 	answers.Pin(g, "the verdicts of frames", Answer{Number: 306, Verdicts: []store.Verdicts{nil, {nil, store.ErrFenced}}})
+	answers.Pin(g, "a session's last call", Answer{Number: 307, Mark: 0xc1c2c3c4})
 	answers.Pin(g, "another instance", Answer{Err: &OtherInstanceError{Running: "instance"}})
 }

@@ -45,6 +45,8 @@ const (
 	Read
 	WriteFrames
 	MultiRead
+	// Resume is no method. It makes the connection's further calls part of a session: see package remote.
+	Resume
 )
 
 // A Call holds the arguments of Op. The other fields are zero.
@@ -57,6 +59,7 @@ type Call struct {
 	Query   store.Query
 	Frames  []WriteFrame
 	Queries []store.Query
+	Session uint64
 
 	Clock    int64 // the caller's when it sent the call, in Unix milliseconds
 	Critical bool  // see HasCriticalPart
@@ -77,6 +80,8 @@ type Answer struct {
 	// These are of a multi-read and of frames, unless Err is the outcome of them all.
 	Parts    []store.Result
 	Verdicts []store.Verdicts
+	// Mark answers a Resume: it is that of the session's last call, or 0 if there is none.
+	Mark uint32
 }
 
 // Partitions lists the partition that each of the call's parts touches.
@@ -220,6 +225,8 @@ func (c *Call) Append(dst []byte) []byte {
 		writeParts(&w, c.Frames, writeFrame)
 	case MultiRead:
 		writeParts(&w, c.Queries, writeQuery)
+	case Resume:
+		w.Fixed(c.Session)
 	}
 	return end(w, len(dst))
 }
@@ -302,6 +309,9 @@ func OpOf(body []byte) Op {
 	return Op(r.Byte())
 }
 
+// MarkOf returns what tells a call from others, given bytes that end with its message. It is never 0.
+func MarkOf(message []byte) uint32 { return max(binary.BigEndian.Uint32(message[len(message)-4:]), 1) }
+
 // Parse sets c from a message's body.
 func (c *Call) Parse(body []byte) error {
 	r := open(body)
@@ -318,6 +328,8 @@ func (c *Call) Parse(body []byte) error {
 		c.Frames = readParts(&r, readFrame)
 	case MultiRead:
 		c.Queries = readParts(&r, readQuery)
+	case Resume:
+		c.Session = r.Fixed()
 	default:
 		r.Fail()
 	}
@@ -332,6 +344,7 @@ const (
 	otherInstance = 0xff // an [OtherInstanceError]
 	inParts       = 0xfe // each part of a multi-read has its own
 	inFrames      = 0xfa // and so has each write of each frame
+	withMark      = 0xf9 // a session has had a call
 	withPage      = 0xfd // a part has succeeded, and has a page
 	leftOut       = 0xfc // store.ErrLeftOut
 	otherProtocol = 0xfb // a [protocol.MismatchError]; every protocol must say this alike
@@ -349,6 +362,11 @@ func (a *Answer) Append(dst []byte) []byte {
 	if a.Err == nil && len(a.Verdicts) > 0 {
 		w.Byte(inFrames)
 		writeParts(&w, a.Verdicts, writeVerdicts)
+		return end(w, len(dst))
+	}
+	if a.Mark != 0 {
+		w.Byte(withMark)
+		w.Uint(uint64(a.Mark))
 		return end(w, len(dst))
 	}
 	writeOutcome(&w, a.Err)
@@ -369,6 +387,9 @@ func (a *Answer) Parse(body []byte) error {
 	switch outcome {
 	case inParts:
 		a.Parts = readParts(&r, readResult)
+		return r.Err()
+	case withMark:
+		a.Mark = uint32(r.Uint())
 		return r.Err()
 	case inFrames:
 		a.Verdicts = readParts(&r, readVerdicts)

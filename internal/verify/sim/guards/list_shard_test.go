@@ -3,6 +3,16 @@ package guards
 // The guards of what a shard answers.
 var shardGuards = []guard{
 	{
+		name:    "resumed-process-writes-nothing",
+		test:    test{"store/remote", "TestAResumedProcessWritesNothing"},
+		symptom: `has overwritten`,
+	},
+	{
+		name:    "session-has-one-connection-at-a-time",
+		test:    test{"store/remote", "TestOnlyOneOfTwoClonesWrites"},
+		symptom: `has overwritten`,
+	},
+	{
 		name:    "table-does-not-serve-from-anothers-bucket",
 		test:    test{"internal/shard", "TestAShardStaysDownWhileItsBucketIsAnothers"},
 		symptom: `a second table is let in`,

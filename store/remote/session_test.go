@@ -1,0 +1,103 @@
+package remote
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+// A claimant is a process that has a claim.
+type claimant struct {
+	first
+	t      *testing.T
+	claim  store.Claim
+	halted atomic.Bool
+}
+
+func newClaimant(t *testing.T) *claimant {
+	addr, _ := serve(t, memstore.New(), shard.Config{})
+	p := dialAs(t, Config{Shards: []string{addr}})
+	var err error
+	if p.claim, err = p.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1, Token: 1}); err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func dialAs(t *testing.T, cfg Config) *claimant {
+	p := &claimant{first: dial(t, cfg), t: t}
+	p.halt = func() { p.halted.Store(true) }
+	return p
+}
+
+// image returns the process as it will be if it is resumed from an image that is taken now.
+func (p *claimant) image() *claimant {
+	s, clone := p.conns[0].session, dialAs(p.t, p.cfg)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clone.claim, clone.conns[0] = p.claim, &conn{failed: true, session: &session{id: s.id, marks: slices.Clone(s.marks), first: s.first}}
+	return clone
+}
+
+func (p *claimant) put(value string) error {
+	return p.Write(p.t.Context(), p.claim, store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: []byte(value)}}})
+}
+
+func (p *claimant) mustPut(value string) {
+	p.t.Helper()
+	if err := p.put(value); err != nil || p.halted.Load() {
+		p.t.Fatalf("a process that has forgotten nothing cannot write: %v", err)
+	}
+}
+
+func (p *claimant) mustHalt() {
+	p.t.Helper()
+	for range 3 {
+		if p.put("other bytes") == nil {
+			p.t.Fatal("a process has overwritten what it does not remember writing")
+		}
+	}
+	if !p.halted.Load() {
+		p.t.Error("it goes on")
+	}
+}
+
+func TestAResumedProcessWritesNothing(t *testing.T) {
+	p := newClaimant(t)
+	resumed := p.image()
+	p.mustPut("a sale")
+	p.Close()
+	resumed.mustHalt()
+}
+
+func TestOnlyOneOfTwoClonesWrites(t *testing.T) {
+	p := newClaimant(t)
+	clone := p.image()
+	clone.mustPut("a sale")
+	p.mustHalt()
+	clone.mustPut("another")
+}
+
+func TestASessionOutlastsConnectionsThatEndAmidCalls(t *testing.T) {
+	p := newClaimant(t)
+	for i := range 20 {
+		ended := make(chan error, i)
+		for range i {
+			p.Client.Write(0, p.claim, store.Batch{}, func(err error) { ended <- err })
+		}
+		for range i / 3 {
+			<-ended
+		}
+		p.conns[0].fail(errSilent)
+		for p.put("a sale") != nil && !p.halted.Load() { // the calls of the last connection may overtake this one
+		}
+	}
+	p.mustPut("the last")
+	if kept := len(p.image().conns[0].session.marks); kept != 1 {
+		t.Errorf("the marks of %d calls are kept, and all have been answered", kept)
+	}
+}
