@@ -15,7 +15,7 @@ const alarmRetry = 10 * time.Millisecond
 // leader looks again when it will be. now is the group's time, less any leap that is not yet logged.
 func (l *leader) watchTimers(now int64) {
 	s := l.applier.state
-	if s.Due() == 0 {
+	if s.Due() == 0 || l.holdsTimers() {
 		return
 	}
 	if now = max(now, s.At()); s.NeedsEntry(now) {
@@ -27,10 +27,19 @@ func (l *leader) watchTimers(now int64) {
 	}
 }
 
+// holdsTimers reports whether the group has stopped committing. Clients can then do nothing, and a timer that fired
+// on time would hide that from the state machine, which might take a lease from a holder who had no way to renew it.
+// The next commit looks at the timers again.
+func (l *leader) holdsTimers() bool {
+	owed := l.commitOwed()
+	//guard:group-that-cannot-commit-fires-no-timer owed > health.Doubt => false
+	return owed > health.Doubt && owed > health.Calls(3, l.node.cfg.Shard.Typical())+2*l.node.cfg.Crew.Delay()
+}
+
 // fireTimers adds the timers that are due to an entry, after its clients' writes.
 func (l *leader) fireTimers(draft *rsm.Draft, e *execution) {
-	if !l.tickDue {
-		return // the entry may yet be dropped
+	if !l.tickDue || l.holdsTimers() { // without a tick, the entry may yet be dropped
+		return
 	}
 	draft.Fire(l.executing.MayStep, func(o state.Outcome) {
 		l.node.reached("a timer fires")
