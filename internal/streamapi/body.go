@@ -62,7 +62,7 @@ func isText(contentType string) bool {
 
 // writeEvents writes a page as a data event, unless it is empty, and a control event.
 func writeEvents(w *bufio.Writer, p page, cursor string) {
-	next := p.next.String()
+	next := p.next.In(p.head.Life)
 	if len(p.data) > 0 {
 		w.WriteString("event: data\ndata:")
 		switch {

@@ -71,5 +71,3 @@ func (b behind) Create(ctx context.Context) error {
 	}
 	return nil
 }
-
-func (b behind) Final(group string) bool { return b.Backend().Final(group) }

@@ -18,7 +18,7 @@ func TestAForkKeepsItsBytesWhateverBecomesOfItsSource(t *testing.T) {
 		r.holds("fork", "-1", pattern(400_000)+"own")
 		r.want(204, "DELETE", "source", "")
 		r.holds("fork", "-1", pattern(400_000)+"own")
-		if r.want(204, "DELETE", "fork", ""); r.stored() != 0 {
+		if r.want(204, "DELETE", "fork", ""); r.swept() != 0 {
 			t.Errorf("%d bytes are stored", r.stored())
 		}
 	})
@@ -39,12 +39,11 @@ func TestAForkThatIsCutShortAtAnyStepIsMadeOrUndone(t *testing.T) {
 					r.with(func() { r.before, r.after = nil, nil })
 					r.want(204, "DELETE", "source", "")
 					time.Sleep(3 * time.Minute)
-					r.want(200, "GET", ListPath, "") // which calls every group
-					if time.Sleep(time.Second); step == streams.Create && applied {
+					if step == streams.Create && applied {
 						r.holds("fork", "-1", "data")
 						r.want(204, "DELETE", "fork", "")
 					}
-					if r.stored() != 0 {
+					if r.swept() != 0 {
 						t.Errorf("%d bytes are stored", r.stored())
 					}
 				})
@@ -58,12 +57,10 @@ func TestAForksExpiryFreesItsDeletedSource(t *testing.T) {
 		r.want(201, "PUT", "source", "data")
 		r.want(201, "PUT", "fork", "", headerForkedFrom, Prefix+"source", headerTTL, "5")
 		r.want(204, "DELETE", "source", "")
-		time.Sleep(time.Minute)
-		r.do("HEAD", "source", "")
-		time.Sleep(time.Second)
-		if r.want(404, "HEAD", "source", ""); r.stored() != 0 {
+		if time.Sleep(6 * time.Second); r.swept() != 0 { // with no call
 			t.Errorf("%d bytes are stored", r.stored())
 		}
+		r.want(404, "HEAD", "source", "")
 	})
 }
 
@@ -98,13 +95,13 @@ func TestAForkThatIsLostLetsGoOfItsSource(t *testing.T) {
 	})
 }
 
-// passHours gives the gateway time to find every lost fork.
-func (r *rig) passHours() {
-	for range 3 {
-		time.Sleep(time.Hour)
-		r.want(200, "GET", ListPath, "") // which calls every group
-	}
-	time.Sleep(time.Second)
+// passHours gives the sweeps time to find every lost fork.
+func (r *rig) passHours() { time.Sleep(3 * time.Hour) }
+
+// swept is stored, once what forks have shared has had its minute.
+func (r *rig) swept() int {
+	time.Sleep(70 * time.Second)
+	return r.stored()
 }
 
 // lose returns what puts a stream's group back to a time at which it did not exist.
@@ -239,7 +236,7 @@ func TestRandomForksTrimsAndDeletionsMatchAModel(t *testing.T) {
 				r.holds(path, "-1", models[path].from(models[path].first))
 				r.want(204, "DELETE", path, "")
 			}
-			if time.Sleep(time.Second); r.stored() != 0 {
+			if r.swept() != 0 {
 				t.Errorf("with seed %d, %d bytes are left", seed, r.stored())
 			}
 		})

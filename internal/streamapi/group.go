@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ferrybook/mayfly/internal/base/chance"
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/courier"
@@ -27,6 +29,10 @@ const (
 	// maxWaiting bounds the bytes of a group's writes that are in this gateway. Each counts for opCost more.
 	maxWaiting = 32 << 20
 	opCost     = 2 << 10
+	// maxUploads is how many of the longest appends a gateway stages in a group at once. If all that wait shared
+	// the group's rate, none might be whole in time. One waits turnWait for its turn, and then leaves no trace.
+	maxUploads = 2
+	turnWait   = 5 * time.Second
 	// maxReads bounds a group's reads that are on their way.
 	maxReads = 4096
 	// idLasts is how long a command may take effect for, and so leaves a receipt for.
@@ -41,7 +47,8 @@ type group struct {
 	skew   state.Skew
 
 	waiting, reads atomic.Int64
-	swept          atomic.Int64 // when this gateway last looked for lapsed claims
+
+	uploads *semaphore.Weighted
 
 	mu       sync.Mutex
 	queue    []*queued
@@ -60,6 +67,7 @@ type queued struct {
 
 func (g *group) init(s *server, name string) {
 	g.server, g.name, g.inFlight = s, name, make(chan struct{}, window)
+	g.uploads = semaphore.NewWeighted(maxUploads * streams.MaxAppend)
 	g.feed.init(g)
 }
 
@@ -197,7 +205,6 @@ func (g *group) call(ctx context.Context, r mail.Request) (state.Outcome, error)
 	}
 	switch o.Status {
 	case state.Decided:
-		g.sweepSoon(sweepEvery)
 		return o, nil
 	case state.Expired:
 		return o, errUnavailable

@@ -41,6 +41,7 @@ func (x exchange) follow(q streams.Query) (*follower, error) {
 }
 
 func (f *follower) read(q streams.Query) error {
+	began := time.Now()
 	p, err := f.view(q)
 	if err != nil {
 		return err
@@ -50,7 +51,7 @@ func (f *follower) read(q streams.Query) error {
 	}
 	f.last = p
 	if e := p.head.Expiry; e.Kind == streams.Sliding {
-		f.recheck = time.Now().Add(time.Duration(e.Millis) * time.Millisecond / 2)
+		f.recheck = began.Add(time.Duration(e.Millis) * time.Millisecond / 2)
 	}
 	return nil
 }
@@ -68,7 +69,7 @@ func (f *follower) advance(until time.Time) error {
 				f.watcher.doubt()
 				break
 			}
-			if err := f.read(streams.Query{Kind: streams.Read, Path: f.path, HasFrom: true, From: f.last.next}); err != nil {
+			if err := f.read(f.last.following(f.path)); err != nil || !time.Now().Before(until) || f.r.Context().Err() != nil {
 				return err
 			}
 			continue
@@ -137,6 +138,13 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 		return err
 	}
 	defer f.watcher.close()
+	var before seam
+	plain := isText(f.last.head.ContentType) && !isJSON(f.last.head.ContentType)
+	if plain && (len(f.last.data) > 0 || !f.last.ended()) {
+		if before, err = x.seamBefore(f.last); err != nil {
+			return err
+		}
+	}
 	x.set("Content-Type", "text/event-stream")
 	x.set("Cache-Control", "no-cache")
 	x.set("X-Accel-Buffering", "no") // for nginx
@@ -147,7 +155,11 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 	cursor = nextCursor(cursor, time.Now())
 	// After an error the client connects again, and is told of it then.
 	for {
-		err := sendBody(x.w, func(w *bufio.Writer) { writeEvents(w, f.last, cursor) })
+		p := f.last
+		if plain {
+			p.data = before.join(p.data, p.ended())
+		}
+		err := sendBody(x.w, func(w *bufio.Writer) { writeEvents(w, p, cursor) })
 		if err != nil || http.NewResponseController(x.w).Flush() != nil || f.last.ended() || time.Now().After(until) {
 			return nil
 		}

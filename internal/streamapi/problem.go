@@ -33,6 +33,7 @@ var (
 	errOverloaded    = problem(429, "overloaded", "there is too much to do"+retryAdvice)
 	errInternal      = problem(500, "internal", "the streams' state machine failed on this call"+retryAdvice)
 	errUnavailable   = problem(503, "unavailable", "the stream cannot be reached"+retryAdvice)
+	errClientLeft    = problem(503, "unavailable", "the client has closed its side of the connection, and may have gone on without this deletion; keep it open, or give an Idempotency-Key")
 	errTimeout       = problem(504, "timeout", "the stream did not answer in time"+retryAdvice)
 )
 
@@ -47,11 +48,12 @@ var refusals = map[streams.Verdict]error{
 	streams.StaleEpoch:   problem(403, "stale_epoch", "the producer has since used a higher Producer-Epoch"),
 	streams.NewEpochLate: problem(400, "bad_request", "a new Producer-Epoch must begin with Producer-Seq 0"),
 	streams.Gap:          problem(409, "sequence_gap", "the producer's earlier appends have not arrived; Producer-Expected-Seq is the first of them"),
-	streams.KeyReused:    problem(422, "key_reused", "the Idempotency-Key was first used for another append"),
+	streams.KeyReused:    problem(422, "key_reused", "the Idempotency-Key was first used for another request"),
 	streams.NoSuchOffset: problem(400, "no_such_offset", "this stream has no such offset: it is another stream's, or from before a deletion or a restore"),
 	streams.Trimmed:      problem(410, "stream_trimmed", "the bytes at this offset have been trimmed; offset -1 is the first that is kept"),
 	streams.TooDeep:      problem(400, "bad_request", fmt.Sprintf("a fork may inherit from at most %d streams", streams.MaxDepth)),
 	streams.Lapsed:       problem(503, "unavailable", "the request took too long, and has changed nothing"),
+	streams.Paused:       problem(503, "unavailable", "no fork is made while a backup begins; this request has changed nothing"),
 	streams.Malformed:    errInternal,
 }
 

@@ -26,14 +26,14 @@ type page struct {
 func (p *page) upToDate() bool { return p.next == p.head.Tail }
 func (p *page) ended() bool    { return p.upToDate() && p.head.Closed }
 
+// following returns the query for the next page.
+func (p *page) following(path string) streams.Query {
+	return streams.Query{Kind: streams.Read, Path: path, HasFrom: true, From: p.next, Life: p.head.Life}
+}
+
 // read answers a query of Stat or Read, with all that it takes to Fetch.
 func (x exchange) read(ctx context.Context, q streams.Query) (page, error) {
 	a, index, err := x.groupOf(q.Path).ask(ctx, q)
-	if a.Verdict == streams.Gone { // its last fork may have expired in a group that nobody calls
-		for i := range x.groups {
-			x.groups[i].sweepSoon(time.Second)
-		}
-	}
 	if err := cmp.Or(err, refusals[a.Verdict]); err != nil {
 		return page{}, err
 	}
@@ -83,7 +83,7 @@ func (x exchange) view(q streams.Query) (page, error) {
 	began := time.Now()
 	p, err := x.read(ctx, q)
 	for err == nil && !p.upToDate() && p.next.Position <= p.head.Base.Position && len(p.data) < joinBytes && time.Since(began) < joinTime {
-		more, err := x.read(ctx, streams.Query{Kind: streams.Read, Path: q.Path, HasFrom: true, From: p.next})
+		more, err := x.read(ctx, p.following(q.Path))
 		if err != nil || more.head.ID != p.head.ID || *x.holds != nil { // a long append is shared, and not copied
 			break // the client will meet that when it asks for more
 		}
@@ -91,7 +91,10 @@ func (x exchange) view(q streams.Query) (page, error) {
 		p = more
 	}
 	if err == nil && p.renew {
-		_, err = x.write(&streams.Op{Verb: streams.Renew, Path: q.Path})
+		var renewed streams.Result
+		renewed, err = x.write(&streams.Op{Verb: streams.Renew, Path: q.Path, ID: p.head.ID})
+		//guard:read-that-renews-nothing-is-refused refusals[renewed.Verdict] => refusals[renewed.Verdict*0]
+		err = cmp.Or(err, refusals[renewed.Verdict])
 	}
 	return p, err
 }
@@ -112,10 +115,11 @@ func (x exchange) get() error {
 	case offset == "now":
 		q.Kind = streams.Stat
 	case offset != "-1" && params.Has("offset"):
-		if q.From, err = streams.ParseOffset(offset); err != nil {
+		from, err := streams.ParseOffset(offset)
+		if err != nil {
 			return badRequest("%v", err)
 		}
-		q.HasFrom = true
+		q.HasFrom, q.From, q.Life = true, from.Offset, from.Life
 	}
 	x.set("Cross-Origin-Resource-Policy", "same-site") // pages of other sites must ask, and are then checked
 	x.set("Content-Security-Policy", "sandbox")        // a stream of HTML is still only data
@@ -135,12 +139,12 @@ func (x exchange) get() error {
 
 // describe sets the headers that say where a page ends.
 func (x exchange) describe(p page) {
-	x.place(p.next, p.ended())
+	x.place(p.next.In(p.head.Life), p.ended())
 	if p.upToDate() {
 		x.set(headerUpToDate, "true")
 	}
 	if p.head.First.Position > 0 {
-		x.set(headerFirst, p.head.First.String())
+		x.set(headerFirst, p.head.First.In(p.head.Life))
 	}
 }
 
@@ -175,7 +179,7 @@ func (p *page) tag() string {
 	} else if p.upToDate() {
 		end = "open"
 	}
-	return fmt.Sprintf(`"%v:%x:%x:%s"`, p.next, p.head.ID, p.from.Position, end)
+	return fmt.Sprintf(`"%v:%x:%x:%s"`, p.next.In(p.head.Life), p.head.ID, p.from.Position, end)
 }
 
 func (x exchange) head() error {
@@ -186,8 +190,8 @@ func (x exchange) head() error {
 	if err != nil {
 		return err
 	}
-	x.place(p.head.Tail, p.head.Closed)
-	x.set(headerFirst, p.head.First.String())
+	x.place(p.head.Tail.In(p.head.Life), p.head.Closed)
+	x.set(headerFirst, p.head.First.In(p.head.Life))
 	x.set("Content-Type", p.head.ContentType)
 	switch e := p.head.Expiry; e.Kind {
 	case streams.Sliding:

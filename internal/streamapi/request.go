@@ -35,7 +35,9 @@ const (
 	headerProducerEpoch = "Producer-Epoch"
 	headerProducerSeq   = "Producer-Seq"
 
-	headerFirst = "Stream-First-Offset" // Mayfly's own
+	// These are Mayfly's own.
+	headerFirst = "Stream-First-Offset"
+	headerKey   = "Idempotency-Key"
 )
 
 const (
@@ -97,7 +99,7 @@ func (h *headers) number(name string, limit uint64) uint64 {
 	return n
 }
 
-func (h *headers) offset(name, text string) streams.Offset {
+func (h *headers) offset(name, text string) streams.Place {
 	o, err := streams.ParseOffset(text)
 	if err != nil {
 		h.fail("%s: %v", name, err)
@@ -142,41 +144,49 @@ func (h *headers) producer() streams.Producer {
 	return streams.Producer{ID: h.label(headerProducerID), Epoch: h.number(headerProducerEpoch, maxNumber), Seq: h.number(headerProducerSeq, maxNumber)}
 }
 
-// expected reads If-Match, which is an offset with or without quotes, or the ETag of a read.
-func (h *headers) expected() (at streams.Offset, given bool) {
+// expect reads If-Match, which is an offset with or without quotes, or the ETag of a read. A proxy
+// that compresses makes that weak, which says nothing of the offset and the stream's ID in it.
+func (h *headers) expect(op *streams.Op) {
 	tag := h.label("If-Match")
 	if tag == "" || tag == "*" {
-		return at, false
+		return
 	}
 	if strings.Contains(tag, ",") {
 		h.fail("If-Match takes one offset")
 	}
-	tag, _, _ = strings.Cut(strings.Trim(tag, `"`), ":")
-	return h.offset("If-Match", tag), true
+	parts := strings.Split(strings.Trim(strings.TrimPrefix(tag, `W/"`), `"`), ":")
+	p := h.offset("If-Match", parts[0])
+	op.HasAt, op.At, op.Life = true, p.Offset, p.Life
+	if len(parts) > 1 {
+		id, err := strconv.ParseUint(parts[1], 16, 64)
+		if op.ID = streams.ID(id); err != nil {
+			h.fail("If-Match is neither an offset nor a read's ETag")
+		}
+	}
 }
 
 // origin reads what a fork is to be made of.
-func (h *headers) origin() (o streams.Origin, hasAt bool) {
+func (h *headers) origin(op *streams.Op) {
 	if !h.has(headerForkedFrom) {
 		if h.has(headerForkOffset) || h.has(headerForkSubOffset) {
 			h.fail("Stream-Fork-Offset and Stream-Fork-Sub-Offset need Stream-Forked-From")
 		}
-		return o, false
+		return
 	}
 	escaped, ours := strings.CutPrefix(h.text(headerForkedFrom, len(Prefix)+3*streams.MaxPath), Prefix)
 	source, err := url.PathUnescape(escaped)
 	if !ours || err != nil || checkPath(source) != nil {
 		h.fail("Stream-Forked-From must be the path of a stream's URL, such as %sorders", Prefix)
 	}
-	o = streams.Origin{Source: source, Sub: h.number(headerForkSubOffset, maxNumber)}
+	op.Origin = streams.Origin{Source: source, Sub: h.number(headerForkSubOffset, maxNumber)}
 	switch at := h.label(headerForkOffset); at {
 	case "", "now":
-		return o, false
 	case "-1":
+		op.HasAt, op.Origin.AtFirst = true, true
 	default:
-		o.At = h.offset(headerForkOffset, at)
+		p := h.offset(headerForkOffset, at)
+		op.HasAt, op.Origin.At, op.Life = true, p.Offset, p.Life
 	}
-	return o, true
 }
 
 // body returns the request's body, which the gateway has received whole.
@@ -195,7 +205,7 @@ func (x exchange) body() ([]byte, error) {
 func (x exchange) parseCreate() (streams.Op, error) {
 	h := headers{all: x.r.Header}
 	op := streams.Op{Verb: streams.Create, Path: x.path, ContentType: h.label("Content-Type"), Close: h.closes(), Expiry: h.expiry()}
-	op.Origin, op.HasAt = h.origin()
+	h.origin(&op)
 	h.refuse("If-Match", "If-None-Match", "If-Unmodified-Since")
 	if media, _, err := mime.ParseMediaType(op.ContentType); op.ContentType != "" && (err != nil || !strings.Contains(media, "/")) {
 		h.fail("Content-Type must be a media type, such as text/plain")
@@ -207,8 +217,8 @@ func (x exchange) parseCreate() (streams.Op, error) {
 
 func (x exchange) parseAppend() (streams.Op, error) {
 	h := headers{all: x.r.Header}
-	op := streams.Op{Verb: streams.Append, Path: x.path, Close: h.closes(), Seq: h.label(headerSeq), Producer: h.producer(), Key: h.label("Idempotency-Key")}
-	op.At, op.HasAt = h.expected()
+	op := streams.Op{Verb: streams.Append, Path: x.path, Close: h.closes(), Seq: h.label(headerSeq), Producer: h.producer(), Key: h.label(headerKey)}
+	h.expect(&op)
 	h.refuse("If-None-Match", "If-Unmodified-Since")
 	body, err := x.body()
 	switch {

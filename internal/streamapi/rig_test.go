@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/streams"
+	"github.com/ferrybook/mayfly/internal/streams/upkeep"
 	"github.com/ferrybook/mayfly/internal/verify/solo"
 )
 
@@ -35,18 +36,22 @@ func (m counting) Query(tx state.Tx, query []byte) []byte {
 
 // A rig is a server on the real machine and Tx, with no replication, in simulated time.
 type rig struct {
-	t     *testing.T
-	mux   *http.ServeMux
-	grant *auth.Grant // of every caller
+	t       *testing.T
+	mux     *http.ServeMux
+	grant   *auth.Grant // of every caller
+	sweeper *upkeep.Sweeper
+	version uint32 // of new groups
 
 	mu      sync.Mutex
 	groups  map[string]*testGroup
 	changed chan struct{}
 	// before and after, if set, see each op on its way in and out. An error is what its sender gets.
 	before, after func(streams.Op) error
+	travel        func(streams.Op) // if set, holds up each op for as long as it likes
 	queries       int
 	tailFails     error
 	down          string // the name of a group that does not answer
+	stalled       bool   // no group answers, or logs anything
 	revertible    bool   // the groups have predecessors
 }
 
@@ -58,9 +63,13 @@ type testGroup struct {
 // inRig runs a test, and then lets what it began come to its end.
 func inRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{t: t, grant: auth.Anyone, changed: make(chan struct{})}
+		r := &rig{t: t, version: streams.Version, grant: auth.Anyone, changed: make(chan struct{})}
 		r.mux = r.newGateway(false)
 		defer time.Sleep(2 * eventsLast)
+		r.sweeper = &upkeep.Sweeper{Groups: upkeep.Groups{Call: r.Do}, Lineage: r.lineage, Idle: r.idle}
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go r.sweeper.Run(ctx)
 		test(r)
 	})
 }
@@ -76,7 +85,7 @@ func (r *rig) newGateway(guarded bool) *http.ServeMux {
 func (r *rig) newGroup(now int64) *testGroup {
 	release, _ := state.Describe(counting{})
 	return &testGroup{Group: solo.New(solo.Config{
-		Release: release, Version: 1, Now: now,
+		Release: release, Version: r.version, Now: now,
 		Panicked: func(p *state.Panic) { r.t.Errorf("%v\n%s", p, p.Stack) }, Stuck: func(err error) { r.t.Error(err) },
 	})}
 }
@@ -93,10 +102,18 @@ func (r *rig) Create(context.Context) error {
 	return nil
 }
 
-func (r *rig) Final(string) bool {
+func (r *rig) lineage(context.Context) (upkeep.Lineage, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.revertible
+	return upkeep.Lineage{Final: !r.revertible}, nil
+}
+
+// idle has each group sleep as soon as it may, so that a chore is done only if it keeps its group awake.
+func (r *rig) idle(_ context.Context, name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	g := r.groups[name]
+	return g == nil || g.Due() == 0 || time.Until(time.UnixMilli(g.Due())) > 5*time.Second
 }
 
 func (g *testGroup) catchUp() {
@@ -106,6 +123,12 @@ func (g *testGroup) catchUp() {
 }
 
 func (r *rig) Do(_ context.Context, name string, request mail.Request) (o state.Outcome, err error) {
+	r.mu.Lock()
+	travel := r.travel
+	r.mu.Unlock()
+	if ops, _ := streams.DecodeOps(request.Body); travel != nil && request.Verb == mail.Write {
+		travel(ops[0])
+	}
 	time.Sleep(5 * time.Millisecond)
 	defer time.Sleep(5 * time.Millisecond)
 	r.mu.Lock()
@@ -114,11 +137,13 @@ func (r *rig) Do(_ context.Context, name string, request mail.Request) (o state.
 	if g == nil {
 		return o, errNoGroup
 	}
-	if name == r.down {
+	if name == r.down || r.stalled {
 		return o, errUnavailable
 	}
 	if g.catchUp(); request.Verb == mail.Read {
-		r.queries++
+		if !request.Recheck {
+			r.queries++
+		}
 		return g.Read(request.Scope, request.Body), nil
 	}
 	ops, _ := streams.DecodeOps(request.Body)
@@ -167,6 +192,19 @@ func (r *rig) with(change func()) {
 	change()
 }
 
+// stall lets time pass in which the groups log nothing.
+func (r *rig) stall(d time.Duration) {
+	r.stored() // which brings them up to now
+	r.with(func() { r.stalled = true })
+	time.Sleep(d)
+	r.with(func() {
+		for _, g := range r.groups {
+			g.Now = time.Now().UnixMilli()
+		}
+		r.stalled = false
+	})
+}
+
 // backup returns what puts a stream's group back to how it is now. Its indexes then leap, as after a restore.
 func (r *rig) backup(path string) (restore func()) {
 	r.mu.Lock()
@@ -177,16 +215,13 @@ func (r *rig) backup(path string) (restore func()) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		g, reached := r.newGroup(kept[0].At), r.groups[name].Read(streams.Scope, nil).Index
-		tickTo := func(index uint64) {
-			for g.Read(streams.Scope, nil).Index < index {
-				g.Raise(1)
-			}
-		}
 		for _, d := range kept {
-			tickTo(d.Index - 1)
+			if g.Read(streams.Scope, nil).Index < d.Index-1 {
+				g.Leap(d.Index - 1)
+			}
 			g.Write(d.Command)
 		}
-		tickTo(reached)
+		g.Leap(state.Floor(max(uint64(time.Now().UnixMilli()), state.TimeAbove(reached))))
 		g.history, r.groups[name] = kept, g
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/streams"
+	"github.com/ferrybook/mayfly/internal/streams/upkeep"
 )
 
 // Prefix begins the URL of every stream. ListPath is that of their list.
@@ -37,8 +38,6 @@ type cluster interface {
 	Tail(ctx context.Context, group string, from uint64, wait time.Duration) (state.Page, error)
 	// Create makes all the groups, unless they exist.
 	Create(ctx context.Context) error
-	// Final reports whether a group has no accepted loss that could be undone.
-	Final(group string) bool
 }
 
 // A server is one gateway's side of the streams.
@@ -47,10 +46,12 @@ type server struct {
 	guarded bool // callers must bear a token
 	groups  [streams.Groups]group
 	long    longAppends
+	upkeep  upkeep.Groups
 }
 
 func newServer(c cluster, guarded bool) *server {
 	s := &server{cluster: c, guarded: guarded, long: longAppends{room: semaphore.NewWeighted(maxLong), held: map[longKey]*longAppend{}}}
+	s.upkeep.Call = c.Do
 	for i, name := range streams.GroupNames() {
 		s.groups[i].init(s, name)
 	}
@@ -108,13 +109,10 @@ var noSniff = []string{"nosniff"}
 // set sets a header, whose name is in canonical form.
 func (x exchange) set(name, value string) { x.w.Header()[name] = []string{value} }
 
-// context ends when the call has waited long enough. A write goes on though its client leaves.
+// context ends when the call has waited long enough. It goes on though its client seems to
+// have left: one that has only closed its sending side still waits for the answer.
 func (x exchange) context() (context.Context, context.CancelFunc) {
-	ctx := x.r.Context()
-	if x.r.Method != http.MethodGet {
-		ctx = context.WithoutCancel(ctx)
-	}
-	return context.WithTimeout(ctx, patience)
+	return context.WithTimeout(context.WithoutCancel(x.r.Context()), patience)
 }
 
 // checkOrigin lets a web page of any origin call with the token, which a browser never adds by itself. Where no

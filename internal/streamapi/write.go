@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +20,7 @@ import (
 // newToken returns a name for an upload or a fork.
 func newToken() uint64 { return max(rand.Uint64(), 1) }
 
-// write carries out an op of any size. Those that free bytes may have to fetch much first, so they share no command.
+// write carries out an op of any size. A trim may have to fetch much first, so like a deletion it shares no command.
 func (x exchange) write(op *streams.Op) (streams.Result, error) {
 	g := x.groupOf(op.Path)
 	leave, err := g.admit(len(op.Data))
@@ -27,7 +28,7 @@ func (x exchange) write(op *streams.Op) (streams.Result, error) {
 		return streams.Result{}, err
 	}
 	defer leave()
-	if len(op.Data) <= maxInline && op.Verb != streams.Delete && op.Verb != streams.Trim {
+	if len(op.Data) <= maxInline && op.Verb != streams.Trim {
 		return g.batched(op)
 	}
 	ctx, cancel := x.context()
@@ -40,20 +41,9 @@ func (g *group) upload(ctx context.Context, op streams.Op) (streams.Result, erro
 	if len(op.Data) <= maxInline {
 		return g.alone(ctx, op)
 	}
-	op.Upload.Token = newToken()
-	var staging errgroup.Group
-	for part := range slices.Chunk(op.Data, maxInline) {
-		stage := streams.Op{Verb: streams.Stage, Upload: op.Upload, Data: part}
-		op.Upload.Parts++
-		staging.Go(func() error {
-			_, err := g.alone(ctx, stage)
-			return err
-		})
-	}
-	if err := staging.Wait(); err != nil {
+	if err := g.stage(ctx, &op); err != nil {
 		return streams.Result{}, err
 	}
-	op.Data = nil
 	// A producer sends a few appends at once, and a later one may be staged first. It is given a moment
 	// for the others to arrive, which costs less than to have it sent again.
 	for wait := 25 * time.Millisecond; ; wait *= 2 {
@@ -64,9 +54,31 @@ func (g *group) upload(ctx context.Context, op streams.Op) (streams.Result, erro
 	}
 }
 
+// stage turns an op's bytes into an upload, when it is its turn.
+func (g *group) stage(ctx context.Context, op *streams.Op) error {
+	waiting, stop := context.WithTimeout(ctx, turnWait)
+	defer stop()
+	if g.uploads.Acquire(waiting, int64(len(op.Data))) != nil {
+		return errOverloaded
+	}
+	defer g.uploads.Release(int64(len(op.Data)))
+	op.Upload.Token = newToken()
+	var staging errgroup.Group
+	for part := range slices.Chunk(op.Data, maxInline) {
+		stage := streams.Op{Verb: streams.Stage, Upload: op.Upload, Data: part}
+		op.Upload.Parts++
+		staging.Go(func() error {
+			_, err := g.alone(ctx, stage)
+			return err
+		})
+	}
+	op.Data = nil
+	return staging.Wait()
+}
+
 // place sets the headers that say where a stream ends.
-func (x exchange) place(tail streams.Offset, closed bool) {
-	x.set(headerNext, tail.String())
+func (x exchange) place(tail string, closed bool) {
+	x.set(headerNext, tail)
 	if closed {
 		x.set(headerClosed, "true")
 	}
@@ -79,16 +91,23 @@ func (x exchange) create() error {
 	if err != nil {
 		return err
 	}
-	var r streams.Result
+	try := x.createAfresh
 	if op.Origin.Source != "" {
-		r, err = x.fork(op)
-	} else {
-		r, err = x.createAfresh(op)
+		try = x.fork
+	}
+	first := op
+	first.Data = slices.Clone(op.Data) // a try compacts JSON in place
+	r, err := try(first)
+	if r.Verdict == streams.Gone { // its last fork may have expired since the last sweep
+		x.releaseLapsed()
+		if r, err = try(op); r.Verdict == streams.Gone {
+			r.Verdict = streams.Differs
+		}
 	}
 	if err := cmp.Or(err, refusals[r.Verdict]); err != nil {
 		return err
 	}
-	x.place(r.Tail, r.Closed)
+	x.place(r.Tail.In(r.Life), r.Closed)
 	x.set("Content-Type", r.ContentType)
 	if r.Verdict == streams.Repeated {
 		x.w.WriteHeader(http.StatusOK)
@@ -101,6 +120,19 @@ func (x exchange) create() error {
 	x.set("Location", location.String())
 	x.w.WriteHeader(http.StatusCreated)
 	return nil
+}
+
+// releaseWait is how long a call waits for sources to be unpinned. A sweep does what is left.
+const releaseWait = 2 * time.Second
+
+func (s *server) releaseLapsed() {
+	ctx, cancel := context.WithTimeout(context.Background(), releaseWait)
+	defer cancel()
+	var all sync.WaitGroup
+	for n := range s.groups {
+		all.Go(func() { s.upkeep.ReleaseLapsed(ctx, n) })
+	}
+	all.Wait()
 }
 
 // createAfresh makes a stream that is no fork. The cluster's first makes the groups too.
@@ -131,9 +163,9 @@ func (x exchange) append() error {
 	}
 	switch r.Verdict {
 	case streams.Done, streams.Repeated, streams.Closed, streams.Moved:
-		x.place(r.Tail, r.Closed)
+		x.place(r.Tail.In(r.Life), r.Closed)
 		if op.HasAt {
-			x.set("Etag", `"`+r.Tail.String()+`"`)
+			x.set("Etag", `"`+r.Tail.In(r.Life)+`"`)
 		}
 	case streams.WrongType:
 		return wrongType(r.ContentType, op.ContentType)
@@ -160,7 +192,7 @@ func (x exchange) append() error {
 
 // bare refuses whatever could be meant to narrow a deletion or a trim, since to ignore it would lose data.
 func (x exchange) bare(h *headers) error {
-	h.refuse("If-Match", "If-None-Match", "If-Unmodified-Since", "Range")
+	h.refuse("If-None-Match", "If-Unmodified-Since", "Range")
 	if x.r.ContentLength != 0 || x.r.URL.RawQuery != "" {
 		h.fail("this call takes no body and no query")
 	}
@@ -169,19 +201,47 @@ func (x exchange) bare(h *headers) error {
 
 func (x exchange) delete() error {
 	h := headers{all: x.r.Header}
+	op := streams.Op{Verb: streams.Delete, Path: x.path, Key: h.label(headerKey)}
+	h.expect(&op)
 	h.refuse(headerFirst)
 	if err := x.bare(&h); err != nil {
 		return err
 	}
+	ctx, cancel := x.context()
+	defer cancel()
+	if op.Key == "" && op.ID == 0 && op.Life == 0 {
+		// The deletion is for the stream that was there while its client still waited, however late it lands.
+		p, err := x.read(ctx, streams.Query{Kind: streams.Stat, Path: x.path})
+		if err != nil {
+			return err
+		}
+		//guard:deletion-whose-client-has-left-is-not-begun x.r.Context().Err() != nil => false
+		if op.ID = p.head.ID; x.r.Context().Err() != nil {
+			return errClientLeft
+		}
+	}
 	g := x.groupOf(x.path)
-	r, err := x.write(&streams.Op{Verb: streams.Delete, Path: x.path})
+	leave, err := g.admit(0)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	r, err := g.alone(ctx, op)
+	if err == errNoGroup && op.Key != "" { // it takes a group to remember the key
+		if err = x.cluster.Create(ctx); err == nil {
+			r, err = g.alone(ctx, op)
+		}
+	}
+	if r.Verdict == streams.Moved {
+		x.place(r.Tail.In(r.Life), r.Closed)
+	}
 	if err := cmp.Or(err, refusals[r.Verdict]); err != nil {
 		return err
 	}
-	if r.Lapses {
-		ctx, cancel := x.context()
+	if r.Lapses { // so that its source's path is as a rule free by the time of the answer
+		ctx, cancel := context.WithTimeout(ctx, releaseWait)
 		defer cancel()
-		g.sweep(ctx) // so that its source is as a rule free by the time of the answer
+		x.upkeep.ReleaseLapsed(ctx, streams.GroupOf(x.path))
 	}
 	x.w.WriteHeader(http.StatusNoContent)
 	return nil
@@ -193,15 +253,16 @@ func (x exchange) trim() error {
 		h.fail("a trim needs %s, the offset of the first byte to keep", headerFirst)
 	}
 	first := h.offset(headerFirst, h.label(headerFirst))
+	h.refuse("If-Match")
 	if err := x.bare(&h); err != nil {
 		return err
 	}
 	ctx, cancel := x.context()
 	defer cancel()
-	p, err := x.read(ctx, streams.Query{Kind: streams.Read, Path: x.path, HasFrom: true, From: first, One: true})
+	p, err := x.read(ctx, streams.Query{Kind: streams.Read, Path: x.path, HasFrom: true, From: first.Offset, Life: first.Life, One: true})
 	if err == nil {
 		var r streams.Result
-		r, err = x.write(&streams.Op{Verb: streams.Trim, Path: x.path, ID: p.head.ID, At: first})
+		r, err = x.write(&streams.Op{Verb: streams.Trim, Path: x.path, ID: p.head.ID, At: first.Offset})
 		err = cmp.Or(err, refusals[r.Verdict])
 	}
 	if err != nil && err != refusals[streams.Trimmed] {

@@ -3,9 +3,11 @@ package streamapi
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -275,7 +277,9 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 			{400, "GET", "a?offset=-1&live=true", "", nil, "long-poll or sse"},
 			{400, "DELETE", "a?before=" + tail, "", nil, "no query"},
 			{400, "DELETE", "a", "", []string{headerFirst, tail}, "takes no"},
-			{400, "DELETE", "a", "", []string{"If-Match", tail}, "takes no"},
+			{412, "DELETE", "a", "", []string{"If-Match", within}, "does not end at"},
+			{400, "DELETE", "a", "", []string{"If-None-Match", tail}, "takes no"},
+			{400, "PATCH", "a", "", []string{headerFirst, tail, "If-Match", tail}, "takes no"},
 			{400, "PATCH", "a", "", nil, headerFirst},
 			{400, "PATCH", "a", "", []string{headerFirst, within}, "no such offset"},
 			{400, "GET", ListPath + "?limit=0", "", nil, "limit"},
@@ -387,5 +391,54 @@ func FuzzRequests(f *testing.F) {
 				}
 			}
 		})
+	})
+}
+
+func TestLongAppendsThroughSeveralGatewaysAreAllSaved(t *testing.T) {
+	const writers, size, perSecond = 30, streams.MaxAppend, 3_000_000
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "a", "")
+		var free time.Time // when the group has taken the last part
+		r.with(func() {
+			r.before = func(op streams.Op) error {
+				if len(op.Data) > 0 && time.Now().Before(free) {
+					return courier.ErrBusy
+				} else if len(op.Data) > 0 {
+					free = time.Now().Add(time.Duration(len(op.Data)) * time.Second / perSecond)
+				}
+				return nil
+			}
+		})
+		gateways, body := []*http.ServeMux{r.mux, r.newGateway(false), r.newGateway(false)}, strings.Repeat("x", size)
+		until := time.Now().Add(2 * writers * size * time.Second / perSecond)
+		var all sync.WaitGroup
+		for i := range writers {
+			all.Go(func() {
+				for ; time.Now().Before(until); time.Sleep(time.Second) {
+					request, a := httptest.NewRequest("POST", Prefix+"a", strings.NewReader(body)), httptest.NewRecorder()
+					request.Header.Set("Content-Type", "text/plain")
+					if gateways[i%len(gateways)].ServeHTTP(a, request); a.Code == 204 {
+						return
+					}
+				}
+				t.Errorf("writer %d was not served in twice the time that all need", i)
+			})
+		}
+		all.Wait()
+	})
+}
+
+// net/http ends a request's context when its client closes only the sending side.
+func TestAClientThatHasStoppedSendingIsAnswered(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "a", "data")
+		ctx, stop := context.WithCancel(r.t.Context())
+		stop()
+		for _, target := range []string{Prefix + "a", Prefix + "a?offset=-1&live=long-poll", ListPath} {
+			a := httptest.NewRecorder()
+			if r.mux.ServeHTTP(a, httptest.NewRequestWithContext(ctx, "GET", target, nil)); a.Code != 200 {
+				t.Errorf("%s got %d", target, a.Code)
+			}
+		}
 	})
 }

@@ -10,13 +10,17 @@ func (c *change) append() Verdict {
 	if !ok {
 		return Lapsed
 	}
-	verdict := c.admit(data)
+	admit := c.admit
+	if c.old() {
+		admit = c.admitAsVersion1
+	}
+	verdict := admit(data)
 	if verdict != Done && verdict != Repeated {
 		return verdict // an upload is kept, since its sender may try again
 	}
 	if verdict == Done {
 		c.store(data)
-		c.head.Closed = c.Close
+		c.head.Closed = c.head.Closed || c.Close
 		c.remember(data)
 	} else {
 		c.discard()
@@ -26,41 +30,87 @@ func (c *change) append() Verdict {
 	return verdict
 }
 
-// admit returns Done if the append is to be made. A repeat is known for one before anything else
-// is asked of it, so that it is not refused for what has happened since.
+// admit returns Done if the append is to be made. Its cases are the one order in which an append is judged. A repeat
+// is known for one before any condition is looked at, so that it is not refused for what has happened since.
+// A close of a closed stream is an append of nothing, and must pass the same conditions.
 func (c *change) admit(data []byte) Verdict {
 	order := c.checkProducer()
-	if order == Repeated || order == StaleEpoch {
-		return order
-	}
-	if c.Key != "" {
-		first, found := get(c.tx, c.head.ID.row(keyRow)+c.Key, (*receipt).fields)
-		//guard:append-with-key-is-made-once false
-		if found && first.Digest == c.digest(data) {
-			c.result.Tail = first.Tail
-			return Repeated
-		} else if found {
-			return KeyReused
-		}
-	}
+	first, known := c.receipt()
 	switch {
-	case c.head.Closed && len(data) == 0:
+	case order == StaleEpoch:
+		return order
+	//guard:append-with-key-is-made-once known
+	case known && first.Digest != c.digest(data):
+		return KeyReused
+	case known && (order == Done || order == Repeated):
+		if order == Done { // the producer sends a known append under a new number
+			c.rememberProducer()
+		}
+		c.result.Tail, c.wasOpen = first.Tail, !c.Close
 		return Repeated
-	case c.head.Closed:
+	case known || order == Repeated:
+		return order
+	case c.head.Closed && len(data) > 0:
 		return Closed
-	case len(data) > 0 && c.ContentType != c.head.ContentType && MediaType(c.ContentType) != MediaType(c.head.ContentType):
-		c.result.ContentType = c.head.ContentType
+	case c.wrongType(data):
 		return WrongType
 	case order != Done:
 		return order
-		//guard:append-at-expected-offset false
-	case c.HasAt && c.At != c.head.Tail:
+	//guard:append-at-expected-offset false
+	case c.moved():
 		return Moved
-	case c.Seq != "" && c.Seq <= c.head.Seq:
+	case c.head.Closed && c.HasAt: // another has closed it at that offset
+		return Closed
+	case c.lateSeq():
 		return LateSeq
 	}
 	return Done
 }
+
+func (c *change) admitAsVersion1(data []byte) Verdict {
+	order := c.checkProducer()
+	first, known := c.receipt()
+	switch {
+	case order == Repeated || order == StaleEpoch:
+		return order
+	case known && first.Digest != c.digest(data):
+		return KeyReused
+	case known:
+		c.result.Tail = first.Tail
+		return Repeated
+	case c.head.Closed && len(data) == 0:
+		return Repeated
+	case c.head.Closed:
+		return Closed
+	case c.wrongType(data):
+		return WrongType
+	case order != Done:
+		return order
+	case c.moved():
+		return Moved
+	case c.lateSeq():
+		return LateSeq
+	}
+	return Done
+}
+
+func (c *change) receipt() (first receipt, known bool) {
+	if c.Key == "" {
+		return first, false
+	}
+	return get(c.tx, c.head.ID.row(keyRow)+c.Key, (*receipt).fields)
+}
+
+// wrongType also tells the sender the right one.
+func (c *change) wrongType(data []byte) bool {
+	wrong := len(data) > 0 && c.ContentType != c.head.ContentType && MediaType(c.ContentType) != MediaType(c.head.ContentType)
+	if wrong {
+		c.result.ContentType = c.head.ContentType
+	}
+	return wrong
+}
+
+func (c *change) lateSeq() bool { return c.Seq != "" && c.Seq <= c.head.Seq }
 
 func (c *change) checkProducer() Verdict {
 	p := c.Producer
@@ -93,12 +143,16 @@ func (c *change) remember(data []byte) {
 	if c.Seq != "" {
 		c.head.Seq = c.Seq
 	}
+	c.rememberProducer()
+	if c.Key != "" {
+		put(c.tx, c.head.ID.row(keyRow)+c.Key, &receipt{c.digest(data), c.head.Tail}, (*receipt).fields)
+	}
+}
+
+func (c *change) rememberProducer() {
 	if p := &c.Producer; p.ID != "" {
 		put(c.tx, c.head.ID.row(producerRow)+p.ID, p, (*Producer).place)
 		c.result.Epoch, c.result.Seq = p.Epoch, p.Seq
-	}
-	if c.Key != "" {
-		put(c.tx, c.head.ID.row(keyRow)+c.Key, &receipt{c.digest(data), c.head.Tail}, (*receipt).fields)
 	}
 }
 

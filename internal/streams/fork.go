@@ -14,7 +14,7 @@ import (
 //  3. Create, in the fork's group, takes the claim unless it has lapsed.
 //
 // A fork that ends leaves a lapsed claim again. So a pin is either a living fork's or has a claim, and a
-// lapsed claim never becomes a fork. Any gateway may sweep one up, by an Unpin and then a Settle.
+// lapsed claim never becomes a fork. Anybody may sweep one up, by an Unpin and then a Settle.
 // Only a loss of the fork's group breaks that: see heirs.go.
 
 // claimLasts is in milliseconds, and far longer than a gateway works on one request.
@@ -32,6 +32,7 @@ func (k *claim) fields(c *coder) {
 
 func (c *change) putClaim(o Origin, until int64) {
 	put(c.tx, numbered(claimKey, o.Token), &claim{o.Source, until}, (*claim).fields)
+	c.remind(until)
 }
 
 func (c *change) takeClaim() bool {
@@ -75,12 +76,15 @@ func (c *change) pin() Verdict {
 		return NoSuchOffset
 	case c.At.Position < h.First.Position:
 		return Trimmed
+	//guard:no-fork-is-made-while-a-backup-begins false
+	case len(c.pauses()) > 0:
+		return Paused
 	}
-	var segments []Segment
+	var origin Origin
 	if h.Forked {
-		segments = originOf(c.tx, h.ID).Segments
+		origin = originOf(c.tx, h.ID)
 	}
-	segments = slices.DeleteFunc(append(segments, h.own(c.Path)), func(s Segment) bool {
+	segments := slices.DeleteFunc(append(origin.Segments, h.own(c.Path)), func(s Segment) bool {
 		return max(s.From.Position, h.First.Position) >= min(s.To.Position, c.At.Position)
 	})
 	if len(segments) > MaxDepth {
@@ -94,10 +98,13 @@ func (c *change) pin() Verdict {
 	}
 	if _, pinned := c.tx.Get(c.pinKey()); !pinned {
 		c.tx.Put(c.pinKey(), nil)
-		h.Forks++
+		h.Forks, h.Unshared = h.Forks+1, false
 		c.save()
 	}
 	c.result.Segments, c.result.From = segments, h.First
+	if !c.old() {
+		c.result.Ancestors = descend(origin.Ancestors, h.Life, c.At.Position)
+	}
 	return Done
 }
 

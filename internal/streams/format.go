@@ -161,7 +161,14 @@ func (s *Segment) fields(c *coder) {
 	c.offset(&s.To)
 }
 
+// A record that lies flat within another has its later fields apart, so that they can go at the end of that one's list too.
+
 func (h *Head) fields(c *coder) {
+	h.firstFields(c)
+	h.laterFields(c)
+}
+
+func (h *Head) firstFields(c *coder) {
 	number(c, &h.ID)
 	c.text(&h.ContentType, MaxLabel)
 	c.offset(&h.First)
@@ -176,7 +183,33 @@ func (h *Head) fields(c *coder) {
 	c.flag(&h.Deleted)
 }
 
+func (h *Head) laterFields(c *coder) {
+	number(c, &h.Life)
+	c.flag(&h.Unshared)
+}
+
+func (r *Remains) fields(c *coder) {
+	number(c, &r.ID)
+	number(c, &r.Before)
+	number(c, &r.Due)
+}
+
 func (o *Origin) fields(c *coder) {
+	o.firstFields(c)
+	o.laterFields(c)
+}
+
+func (o *Origin) laterFields(c *coder) {
+	c.flag(&o.AtFirst)
+	list(c, &o.Ancestors, maxAncestors, (*Ancestor).fields)
+}
+
+func (a *Ancestor) fields(c *coder) {
+	number(c, &a.Life)
+	number(c, &a.Upto)
+}
+
+func (o *Origin) firstFields(c *coder) {
 	c.text(&o.Source, MaxPath)
 	number(c, &o.Token)
 	c.offset(&o.At)
@@ -203,7 +236,11 @@ func (o *Op) fields(c *coder) {
 	c.flag(&o.HasAt)
 	c.offset(&o.At)
 	c.offset(&o.First)
-	o.Origin.fields(c)
+	o.Origin.firstFields(c)
+	number(c, &o.Life)
+	number(c, &o.Due)
+	o.Remains.fields(c)
+	o.Origin.laterFields(c)
 }
 
 func (r *Result) fields(c *coder) {
@@ -217,6 +254,8 @@ func (r *Result) fields(c *coder) {
 	number(c, &r.Seq)
 	list(c, &r.Segments, MaxDepth, (*Segment).fields)
 	c.flag(&r.Lapses)
+	number(c, &r.Life)
+	list(c, &r.Ancestors, maxAncestors, (*Ancestor).fields)
 }
 
 func (q *Query) fields(c *coder) {
@@ -229,6 +268,8 @@ func (q *Query) fields(c *coder) {
 	q.Segment.fields(c)
 	c.text(&q.After, MaxPath)
 	number(c, &q.Limit)
+	number(c, &q.Life)
+	list(c, &q.Remains, maxRemains, (*Remains).fields)
 }
 
 func (e *Entry) fields(c *coder) {
@@ -239,7 +280,7 @@ func (e *Entry) fields(c *coder) {
 
 func (a *Answer) fields(c *coder) {
 	number(c, &a.Verdict)
-	a.Head.fields(c)
+	a.Head.firstFields(c)
 	c.flag(&a.Renew)
 	c.offset(&a.From)
 	c.offset(&a.Next)
@@ -248,6 +289,8 @@ func (a *Answer) fields(c *coder) {
 	c.flag(&a.Within)
 	list(c, &a.Entries, MaxListed, (*Entry).fields)
 	c.text(&a.Reached, MaxPath)
+	list(c, &a.Remains, maxRemains, (*Remains).fields)
+	a.Head.laterFields(c)
 }
 
 // AppendTo adds the op to a command.

@@ -32,10 +32,12 @@ type testGroup struct {
 	commands int
 }
 
-func newGroup(t testing.TB) *testGroup {
+func newGroup(t testing.TB) *testGroup { return newGroupAt(t, Version) }
+
+func newGroupAt(t testing.TB, version uint32) *testGroup {
 	release, _ := state.Describe(exposed{})
 	return &testGroup{Group: solo.New(solo.Config{
-		Release: release, Version: 1, Now: 1_800_000_000_000,
+		Release: release, Version: version, Now: 1_800_000_000_000,
 		Panicked: func(p *state.Panic) { t.Errorf("%v\n%s", p, p.Stack) }, Stuck: func(err error) { t.Error(err) },
 	})}
 }
@@ -85,6 +87,50 @@ var pinnedOps = []Op{
 	{Verb: Vouch, Path: "a"},
 }
 
+// laterOps go on from those under version 2.
+var laterOps = []Op{
+	{Verb: Create, Path: "c", ContentType: "text/plain", Data: []byte("one"), Expiry: Expiry{Sliding, 60_000}},
+	{Verb: Append, Path: "c", ContentType: "text/plain", Data: []byte("two"), Producer: Producer{"p", 1, 0}, Key: "k"},
+	{Verb: Append, Path: "c", Close: true},
+	{Verb: Append, Path: "c", ContentType: "text/plain", Data: []byte("two"), Producer: Producer{"p", 2, 0}, Key: "k"},
+	{Verb: Append, Path: "c", Close: true, HasAt: true, At: Offset{3, 2}, Life: 7},
+	{Verb: Expire, Path: "c", Due: 1_800_000_028_000},
+	{Verb: Pause, Origin: Origin{Token: 90}},
+	{Verb: Pin, Path: "c", Origin: Origin{Token: 79}},
+	{Verb: Resume, Origin: Origin{Token: 90}},
+	{Verb: Claim, Path: "d", Origin: Origin{Source: "a", Token: 80}},
+	{Verb: Pin, Path: "a", Origin: Origin{Token: 80}},
+	{Verb: Create, Path: "d", Origin: Origin{Source: "a", Token: 80, SourceID: 20 * MaxOps, AtFirst: true, Ancestors: []Ancestor{{4, 5}}}},
+	{Verb: Delete, Path: "d", Key: "k"},
+	{Verb: Unpin, Path: "a", Origin: Origin{Token: 80}},
+	{Verb: Settle, Origin: Origin{Token: 80}},
+	{Verb: Trim, Path: "a", At: Offset{5, 38}},
+	{Verb: Keep},
+	{Verb: Delete, Path: "a"},
+	{Verb: Remind},
+	{Verb: Free},
+	{Verb: Free},
+	{Verb: Delete, Path: "c"},
+}
+
+func (g *testGroup) ask(q Query) Answer {
+	return golden.Must(DecodeAnswer(g.Read(Scope, q.Encode()).Answer))
+}
+
+// complete adds to an op what its sender would have read first.
+func (g *testGroup) complete(op Op) Op {
+	switch op.Verb {
+	case Pin, Trim:
+		op.ID = g.ask(Query{Kind: Stat, Path: op.Path}).Head.ID
+	case Free, Keep:
+		if len(g.ask(Query{Kind: DueRemains}).Remains) == 0 {
+			g.Advance(backupSpread * time.Millisecond)
+		}
+		op.Remains = g.ask(Query{Kind: DueRemains}).Remains[0]
+	}
+	return op
+}
+
 var pinnedQueries = []Query{
 	{Kind: Stat, Path: "a"},
 	{Kind: Read, Path: "b", HasFrom: true, From: source.From, One: true},
@@ -93,6 +139,11 @@ var pinnedQueries = []Query{
 	{Kind: Lapses},
 	{Kind: Doubts},
 	{Kind: Heirs, Path: "a", Segment: source},
+	{Kind: Read, Path: "b", HasFrom: true, From: source.From, Life: 5},
+	{Kind: DueRemains},
+	{Kind: Inherited, Segment: Segment{Group: 3}, Remains: []Remains{{source.ID, 6, 7}}},
+	{Kind: Chores},
+	{Kind: Peek, Path: "a", From: Offset{Position: 4}, Limit: 3},
 }
 
 // The log has a digest of what each command answered and wrote. So what the machine does
@@ -105,24 +156,33 @@ func TestFormatOfTheStreams(t *testing.T) {
 	}
 	g.Pin("names", names.Bytes())
 
-	group := newGroup(t)
-	for i, op := range pinnedOps {
-		name := fmt.Sprintf("op %d", i+1)
+	group := newGroupAt(t, 1)
+	pin := func(name string, op Op) {
 		formatOf((*Op).fields).Pin(g, name, op)
 		group.Advance(time.Second)
 		var effect golden.Table
 		effect.Add("answer", group.apply(op.AppendTo(nil)).Answer)
 		g.Pin(name+": what it does", append(effect.Bytes(), group.Read(Scope, nil).Answer...))
 	}
+	for i, op := range pinnedOps {
+		pin(fmt.Sprintf("op %d", i+1), op)
+	}
+	group.Raise(2)
+	for i, op := range laterOps {
+		pin(fmt.Sprintf("version 2, op %d", i+1), group.complete(op))
+	}
 	for i, q := range pinnedQueries {
 		formatOf((*Query).fields).Pin(g, fmt.Sprintf("query %d", i+1), q)
 	}
-	for v := Done; v <= Malformed; v++ {
+	for v := Done; v <= Paused; v++ {
 		formatOf((*Result).fields).Pin(g, fmt.Sprintf("verdict %d", v), Result{Verdict: v})
 	}
-	formatOf((*Result).fields).Pin(g, "a result", Result{Gap, 2, "a/b", Offset{3, 4}, Offset{5, 6}, true, 7, 8, []Segment{source}, true})
-	head := Head{1, "a/b", Offset{2, 3}, Offset{4, 5}, true, Expiry{Fixed, -6}, 7, "s", true, Offset{8, 9}, 10, true}
-	formatOf((*Answer).fields).Pin(g, "an answer", Answer{Done, head, true, Offset{11, 12}, Offset{13, 14}, []byte("data"), source, true, []Entry{{"p", head, 15}}, "q"})
+	formatOf((*Result).fields).Pin(g, "a result", Result{Gap, 2, "a/b", Offset{3, 4}, Offset{5, 6}, true, 7, 8, []Segment{source}, true, 0, nil})
+	formatOf((*Result).fields).Pin(g, "a result with a life", Result{Verdict: Done, Life: 9, Ancestors: []Ancestor{{10, 11}}})
+	head := Head{1, "a/b", Offset{2, 3}, Offset{4, 5}, true, Expiry{Fixed, -6}, 7, "s", true, Offset{8, 9}, 10, true, 0, false}
+	formatOf((*Answer).fields).Pin(g, "an answer", Answer{Done, head, true, Offset{11, 12}, Offset{13, 14}, []byte("data"), source, true, []Entry{{"p", head, 15}}, "q", nil})
+	head.Life, head.Unshared = 16, true
+	formatOf((*Answer).fields).Pin(g, "an answer with a life", Answer{Verdict: Done, Head: head, Entries: []Entry{{"p", head, 15}}, Remains: []Remains{{17, 18, 19}}})
 }
 
 // Whatever it is sent, the machine does not panic, and what it has read is written back the same.

@@ -3,16 +3,15 @@ package streams
 import (
 	"encoding/binary"
 	"iter"
-	"strings"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // A restore or an accepted loss can take a fork away together with its claim, and then nothing unpins its source.
 // So a source that keeps deleted or trimmed bytes for its forks is put in doubt, at once and then every hour.
-// A gateway reads its pins, and only then asks every group for heirs. If there are none, it unpins those.
+// A sweep reads its pins, and only then asks every group for heirs. If there are none, it unpins those.
 //
-// That frees nothing which is needed. Each pin that was read had a claim before, and the command that takes a
+// That unpins no living fork. Each pin that was read had a claim before, and the command that takes a
 // claim lists the fork as an heir. It is listed for all that it inherits from, since a fork of a lost fork still reads those.
 
 // doubtEvery is in milliseconds.
@@ -20,19 +19,23 @@ const doubtEvery = 3_600_000
 
 func heirsKey(s Segment) string { return numbered(numbered(heirKey, s.Group), uint64(s.ID)) }
 
-// heirKeys returns the rows that list a fork with this origin.
-func (o *Origin) heirKeys(fork ID) []string {
-	keys := []string{numbered(heirsKey(Segment{Group: uint64(GroupOf(o.Source)), ID: o.SourceID}), uint64(fork))}
-	//guard:fork-is-heir-of-all-that-it-inherits-from o.Segments[:0]
-	for _, s := range o.Segments {
-		keys = append(keys, numbered(heirsKey(s), uint64(fork)))
+// heirRows yields the rows that list a fork with this origin. Each has the position before which the fork needs nothing.
+func (o *Origin) heirRows(fork *Head) iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		source := Segment{Group: uint64(GroupOf(o.Source)), ID: o.SourceID, From: fork.Base}
+		//guard:fork-is-heir-of-all-that-it-inherits-from o.Segments... => o.Segments[:0]...
+		for _, s := range append([]Segment{source}, o.Segments...) {
+			if !yield(numbered(heirsKey(s), uint64(fork.ID)), s.From.Position) {
+				return
+			}
+		}
 	}
-	return keys
 }
 
 func (c *change) doubt() {
 	if c.head.Forks > 0 {
 		c.tx.Put(doubtKey+c.Path, nil)
+		c.remind(c.tx.Now())
 	}
 }
 
@@ -43,17 +46,6 @@ func (c *change) vouch() {
 		c.tx.SetTimer(timer, c.tx.Now()+doubtEvery, (&Op{Verb: Doubt, Path: c.Path}).AppendTo(nil))
 	} else {
 		c.tx.StopTimer(timer)
-	}
-}
-
-// under yields the rows whose keys have a prefix, without it.
-func under(tx state.Tx, prefix string) iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) {
-		for key, value := range tx.Scan(prefix) {
-			if rest, ok := strings.CutPrefix(key, prefix); !ok || !yield(rest, value) {
-				return
-			}
-		}
 	}
 }
 

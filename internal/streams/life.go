@@ -1,12 +1,15 @@
 package streams
 
-import "github.com/ferrybook/mayfly/internal/proto/state"
+import "encoding/binary"
 
 // This file has a stream's beginning and its end.
 
 func (c *change) create() Verdict {
 	if c.head.ID != 0 {
 		c.result.ContentType = c.head.ContentType
+		if c.head.Deleted && !c.old() {
+			return Gone
+		}
 		if c.head.Deleted || !c.matches() {
 			return Differs
 		}
@@ -22,11 +25,18 @@ func (c *change) create() Verdict {
 		return Lapsed
 	}
 	c.head = Head{ID: c.fresh, ContentType: c.ContentType, Closed: c.Close, Expiry: c.Expiry}
+	if !c.old() {
+		c.head.Life, c.head.Unshared = lifeOf(uint64(GroupOf(c.Path)), c.fresh), true
+	}
 	if forks {
 		c.head.Forked, c.head.First, c.head.Base, c.head.Tail = true, c.First, c.At, c.At
 		put(c.tx, c.head.ID.row(originRow), &c.Origin, (*Origin).fields)
-		for _, key := range c.Origin.heirKeys(c.head.ID) {
-			c.tx.Put(key, nil)
+		for key, from := range c.Origin.heirRows(&c.head) {
+			if c.old() {
+				c.tx.Put(key, nil)
+			} else {
+				c.tx.Put(key, binary.AppendUvarint(nil, from))
+			}
 		}
 	}
 	if c.Expiry.Kind == Fixed {
@@ -50,33 +60,56 @@ func (c *change) matches() bool {
 	return c.Close == c.head.Closed &&
 		(MediaType(c.ContentType) == MediaType(c.head.ContentType) || forks && c.ContentType == "") &&
 		(c.Expiry == c.head.Expiry || forks && c.Expiry == Expiry{}) &&
-		c.Origin.Source == origin.Source && c.Origin.Sub == origin.Sub && (!c.HasAt || c.Origin.At == origin.At)
+		c.Origin.Source == origin.Source && c.Origin.Sub == origin.Sub &&
+		(!c.HasAt || c.Origin.At == origin.At || c.Origin.AtFirst && origin.AtFirst)
 }
 
-// maxSlack bounds how late a sliding expiry may be, in milliseconds.
-const maxSlack = 60_000
+// A deletion is what a group remembers under a deletion's key. It outlives the stream, and holds nothing of it.
+type deletion struct {
+	Verdict Verdict
+	Digest  string // of its condition
+}
 
-// renew puts off a sliding expiry. The deadline is set a tenth late, so that most reads need write nothing.
-func (c *change) renew() {
-	if e := c.head.Expiry; e.Kind == Sliding {
-		c.head.Deadline = c.tx.Deadline(c.tx.Now() + e.Millis + min(e.Millis/10, maxSlack))
+func (d *deletion) fields(c *coder) {
+	number(c, &d.Verdict)
+	c.text(&d.Digest, digestSize)
+}
+
+// deleteOnce gives each repeat of a key its first verdict. A refusal counts, or a late try would take the next stream at the path.
+func (c *change) deleteOnce() Verdict {
+	if c.Key == "" {
+		return c.delete()
 	}
-}
-
-// needsRenewal reports whether less than a whole sliding expiry is left.
-func (h *Head) needsRenewal(tx state.Tx) bool {
-	return h.Expiry.Kind == Sliding && tx.Reached(h.Deadline-h.Expiry.Millis)
-}
-
-func (h *Head) expired(tx state.Tx) bool {
-	return h.Deadline != 0 && tx.Reached(tx.Deadline(h.Deadline))
-}
-
-// setTimer sees to it that the stream's room is freed. Answers do not wait for that.
-func (c *change) setTimer() {
-	if c.head.Deadline != 0 {
-		c.tx.SetTimer(c.head.ID.key(), c.head.Deadline, (&Op{Verb: Expire, Path: c.Path}).AppendTo(nil))
+	key, asked := deletionKey+c.digest((&Op{Path: c.Path, Key: c.Key}).AppendTo(nil)), ""
+	if c.HasAt {
+		asked = c.digest((&Op{ID: c.ID, At: c.At, Life: c.Life}).AppendTo(nil))
 	}
+	first, found := get(c.tx, key, (*deletion).fields)
+	//guard:deletion-with-key-is-made-once !found => !found || true
+	if !found {
+		first = deletion{c.delete(), asked}
+		put(c.tx, key, &first, (*deletion).fields)
+	}
+	if first.Digest != asked {
+		return KeyReused
+	}
+	return first.Verdict
+}
+
+func (c *change) delete() Verdict {
+	switch {
+	case c.head.ID == 0:
+		return Missing
+	case c.head.Deleted:
+		return Gone
+	case c.moved():
+		return Moved
+	//guard:deletion-ends-only-the-life-that-it-names false
+	case c.otherLife():
+		return Missing // so it was, between the two
+	}
+	c.end()
+	return Done
 }
 
 // end deletes the stream. While forks read its bytes, it is only hidden.
@@ -96,13 +129,13 @@ func (c *change) end() {
 	}
 	if h.Forked {
 		origin := originOf(c.tx, h.ID)
-		for _, key := range origin.heirKeys(h.ID) {
+		for key := range origin.heirRows(h) {
 			c.tx.Delete(key)
 		}
 		c.putClaim(origin, c.tx.Now())
 		c.result.Lapses = true
 	}
-	c.tx.DeleteRange(h.ID.key(), (h.ID + 1).key())
+	c.giveUp(0)
 	c.tx.Delete(headKey + c.Path)
 	c.head = Head{}
 }
@@ -122,10 +155,10 @@ func (c *change) trim() Verdict {
 	return Done
 }
 
-// dropTrimmed frees the bytes before the stream's first, unless forks may read them.
+// dropTrimmed gives up the bytes before the stream's first, unless forks have pinned them.
 func (c *change) dropTrimmed() {
-	//guard:trim-spares-what-forks-read h.Forks == 0 => true
+	//guard:trim-spares-what-forks-read insert c.tx.DeleteRange(c.head.ID.chunk(0), c.head.ID.chunk(c.head.First.Position+1))
 	if h := &c.head; h.Forks == 0 && h.First.Position > h.Base.Position {
-		c.tx.DeleteRange(h.ID.chunk(0), h.ID.chunk(h.First.Position+1))
+		c.giveUp(h.First.Position)
 	}
 }

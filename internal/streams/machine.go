@@ -1,5 +1,5 @@
 // Package streams is the state machine of append-only byte streams. Every worker carries it, and package
-// streamapi serves it as the Durable Streams protocol. It uses nothing but the Tx that any machine gets.
+// streamapi serves it as the Durable Streams protocol.
 //
 // A hash of its path puts a stream in one of a few groups. All of a group's streams share a scope, so that
 // one command can carry appends to many. A stream is a [Head] under its path, and its bytes under its [ID].
@@ -8,7 +8,9 @@ package streams
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -16,12 +18,15 @@ import (
 
 // The first byte of a key.
 const (
-	claimKey  = "c" // then a token
-	lifeKey   = "d" // then an ID, and one of the kinds below
-	headKey   = "h" // then a path
-	heirKey   = "i" // then a group's number, the ID of a stream there, and that of a fork here
-	doubtKey  = "q" // then a path
-	uploadKey = "u" // then a token, and a part's number
+	pauseKey    = "b" // alone
+	claimKey    = "c" // then a token
+	lifeKey     = "d" // then an ID, and one of the kinds below
+	headKey     = "h" // then a path
+	heirKey     = "i" // then a group's number, the ID of a stream there, and that of a fork here
+	doubtKey    = "q" // then a path
+	remainsKey  = "r" // then a time, an ID and a position
+	uploadKey   = "u" // then a token, and a part's number
+	deletionKey = "x" // then the digest of a path and a deletion's key
 )
 
 // The kinds of row that one life of a stream has.
@@ -42,6 +47,9 @@ func (id ID) key() string { return numbered(lifeKey, uint64(id)) }
 
 func (id ID) row(kind byte) string { return id.key() + string(kind) }
 
+// Version is that at which the machine takes new commands.
+const Version = 2
+
 // Machine is the state machine.
 type Machine struct{ state.Bulk }
 
@@ -56,6 +64,12 @@ func (Machine) Retention() time.Duration { return 2 * time.Minute }
 
 // Name returns [Name].
 func (Machine) Name() string { return Name }
+
+// Versions keeps version 1 for replaying its logs.
+func (Machine) Versions() (oldest, newest int) { return 1, Version }
+
+// LeastVersion has every group raised before its next command.
+func (Machine) LeastVersion() int { return Version }
 
 // Apply carries out a command's ops, and answers with a result for each. It answers with nothing if it cannot read them.
 func (Machine) Apply(tx state.Tx, command []byte) (answer []byte) {
@@ -76,20 +90,41 @@ func (Machine) Apply(tx state.Tx, command []byte) (answer []byte) {
 type change struct {
 	tx state.Tx
 	*Op
-	fresh  ID   // for a stream that it makes
-	head   Head // of the stream at Path; it has no ID if there is none
-	result Result
+	fresh   ID   // for a stream that it makes
+	head    Head // of the stream at Path; it has no ID if there is none
+	result  Result
+	wasOpen bool // the op repeats an append that left the stream open, and gets that one's answer
 }
+
+// old reports whether the op is from a log of version 1.
+func (c *change) old() bool { return c.tx.Version() == 1 }
 
 func (c *change) apply() Verdict {
 	switch c.Verb {
+	case Create, Append, Stage, Claim, Pin:
+	default:
+		// A group that is full takes only commands that delete a range. These are steps towards making room, or take none.
+		c.tx.DeleteRange(headKey, headKey)
+	}
+	switch c.Verb {
+	case Free, Keep:
+		return c.judge()
+	case Remind:
+		if hasChores(c.tx) {
+			c.remind(c.tx.Now())
+		}
+		return Done
+	case Pause:
+		return c.pause()
+	case Resume:
+		return c.resume()
 	case Stage:
 		return c.stage()
 	case Discard:
 		c.discard()
 		return Done
 	case Settle:
-		c.tx.Delete(numbered(claimKey, c.Origin.Token))
+		c.finish(claimKey, numbered(claimKey, c.Origin.Token))
 		return Done
 	}
 	if c.head = headOf(c.tx, c.Path); !c.head.Deleted && c.head.expired(c.tx) {
@@ -100,7 +135,7 @@ func (c *change) apply() Verdict {
 	if verdict != Repeated || c.result.Tail == (Offset{}) {
 		c.result.Tail = c.head.Tail
 	}
-	c.result.ID, c.result.Closed = c.head.ID, c.head.Closed
+	c.result.ID, c.result.Life, c.result.Closed = c.head.ID, c.head.Life, c.head.Closed && !c.wasOpen
 	return verdict
 }
 
@@ -108,6 +143,8 @@ func (c *change) applyToStream() Verdict {
 	switch c.Verb {
 	case Create, Claim:
 		return c.create()
+	case Delete:
+		return c.deleteOnce()
 	case Unpin:
 		return c.unpin()
 	case Doubt:
@@ -126,21 +163,54 @@ func (c *change) applyToStream() Verdict {
 	switch c.Verb {
 	case Append:
 		return c.append()
-	case Delete:
-		c.end()
 	case Trim:
 		return c.trim()
 	case Renew:
+		if c.otherLife() {
+			return Missing
+		}
 		c.renew()
 		c.save()
-	case Expire: // it has been renewed since the timer was set
-		c.setTimer()
+	case Expire:
+		return c.expire()
 	case Pin:
 		return c.pin()
 	default:
 		return Malformed
 	}
 	return Done
+}
+
+// otherLife reports whether the op is meant for another life of the stream.
+func (c *change) otherLife() bool { return c.ID != 0 && c.ID != c.head.ID }
+
+// moved reports whether the op expects the stream to end elsewhere.
+func (c *change) moved() bool {
+	return c.HasAt && (c.At != c.head.Tail || c.otherLife() || !c.head.takes(c.tx, Place{c.At, c.Life}))
+}
+
+// rows yields the rows whose keys have a prefix, without it, from a key on. Among them are
+// deleted ones, with no value: see [state.BulkTx]. It reads nothing beyond the prefix.
+func rows(tx state.Tx, prefix, from string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		//guard:scan-of-streams-ends-at-a-deleted-row .Rows( => .Scan(
+		for key, value := range tx.(state.BulkTx).Rows(from) {
+			if rest, ok := strings.CutPrefix(key, prefix); !ok || !yield(rest, value) {
+				return
+			}
+		}
+	}
+}
+
+// under yields the living rows whose keys have a prefix, without it.
+func under(tx state.Tx, prefix string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for rest, value := range rows(tx, prefix, prefix) {
+			if value != nil && !yield(rest, value) {
+				return
+			}
+		}
+	}
 }
 
 // stored reads a row that the machine has written.

@@ -2,7 +2,6 @@ package streams
 
 import (
 	"encoding/binary"
-	"strings"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -45,6 +44,8 @@ func (Machine) Query(tx state.Tx, query []byte) []byte {
 		a.Verdict = a.look(tx, q)
 	case q.Kind == Fetch:
 		a.Verdict = a.fetch(tx, q.Segment, q)
+	case q.Kind == Peek:
+		a.Verdict = a.peek(tx, q)
 	case q.Kind == List:
 		a.Verdict = a.list(tx, q)
 	case q.Kind == Lapses:
@@ -53,6 +54,14 @@ func (Machine) Query(tx state.Tx, query []byte) []byte {
 		a.Verdict, a.Entries = Done, doubts(tx)
 	case q.Kind == Heirs:
 		a.Verdict = heirs(tx, q.Path, q.Segment)
+	case q.Kind == DueRemains:
+		a.Verdict, a.Remains = Done, dueRemains(tx)
+	case q.Kind == Inherited:
+		a.Verdict, a.Remains = Done, inherited(tx, q.Segment.Group, q.Remains)
+	case q.Kind == Chores && hasChores(tx):
+		a.Verdict = Done
+	case q.Kind == Chores:
+		a.Verdict = Missing
 	default:
 		a.Verdict = Malformed
 	}
@@ -77,6 +86,39 @@ func (h *Head) own(path string) Segment {
 	return Segment{Group: uint64(GroupOf(path)), ID: h.ID, From: h.Base, To: h.Tail}
 }
 
+// segmentAt returns the segment that has the byte at which a query begins.
+func (h *Head) segmentAt(tx state.Tx, q Query) (s Segment, inherited bool) {
+	if s, inherited = h.own(q.Path), q.From.Position < h.Base.Position; inherited {
+		for _, s = range originOf(tx, h.ID).Segments {
+			if q.From.Position < s.To.Position {
+				break
+			}
+		}
+	}
+	return s, inherited
+}
+
+func (a *Answer) peek(tx state.Tx, q Query) Verdict {
+	s, at := q.Segment, q.From.Position
+	if s.ID == 0 {
+		var inherited bool
+		a.Head = headOf(tx, q.Path)
+		if s, inherited = a.Head.segmentAt(tx, q); inherited {
+			a.Rest = s
+			return Done
+		}
+	}
+	for end, value := range rows(tx, s.ID.row(chunkRow), s.ID.chunk(at+1)) {
+		k, left := decodeChunk(value), binary.BigEndian.Uint64([]byte(end))-at
+		if left > uint64(len(k.data)) || k.index > s.To.Index { // see fetch
+			break
+		}
+		a.Data = k.data[uint64(len(k.data))-left:][:min(left, q.Limit)]
+		return Done
+	}
+	return Trimmed
+}
+
 func (a *Answer) look(tx state.Tx, q Query) Verdict {
 	h := headOf(tx, q.Path)
 	if verdict := h.visible(tx); verdict != Done {
@@ -88,6 +130,8 @@ func (a *Answer) look(tx state.Tx, q Query) Verdict {
 		q.From = h.Tail
 	case !q.HasFrom:
 		q.From = h.First
+	case !h.takes(tx, Place{q.From, q.Life}):
+		return NoSuchOffset
 	}
 	a.From, a.Next = q.From, q.From
 	switch {
@@ -98,14 +142,7 @@ func (a *Answer) look(tx state.Tx, q Query) Verdict {
 	case q.From.Position >= h.Tail.Position:
 		return NoSuchOffset
 	}
-	segment, inherited := h.own(q.Path), q.From.Position < h.Base.Position
-	if inherited {
-		for _, segment = range originOf(tx, h.ID).Segments {
-			if q.From.Position < segment.To.Position {
-				break
-			}
-		}
-	}
+	segment, inherited := h.segmentAt(tx, q)
 	if segment.From.Position < h.First.Position {
 		segment.From = h.First
 	}
@@ -131,10 +168,9 @@ func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
 	if vouched {
 		start++
 	}
-	prefix, at, whole := s.ID.row(chunkRow), q.From, 0
-	for key, value := range tx.Scan(s.ID.chunk(start)) {
-		end, ours := strings.CutPrefix(key, prefix)
-		if !ours {
+	at, whole := q.From, 0
+	for end, value := range rows(tx, s.ID.row(chunkRow), s.ID.chunk(start)) {
+		if value == nil { // chunks are deleted from the first on, so the one that is wanted has gone too
 			break
 		}
 		k := decodeChunk(value)
@@ -179,15 +215,15 @@ func (a *Answer) list(tx state.Tx, q Query) Verdict {
 		from = q.After + "\x00"
 	}
 	size, last := 0, ""
-	for key, value := range tx.Scan(headKey + from) {
-		if !strings.HasPrefix(key, headKey+q.Path) {
-			break
-		}
+	for rest, value := range rows(tx, headKey+q.Path, headKey+from) {
 		if len(a.Entries) == limit || size >= listSize {
 			a.Reached = last
 			break
 		}
-		size, last = size+len(key)+len(value), key[len(headKey):]
+		last = q.Path + rest
+		if size += len(headKey) + len(last) + len(value); value == nil {
+			continue
+		}
 		if h := stored(value, (*Head).fields); h.visible(tx) == Done {
 			a.Entries = append(a.Entries, Entry{Path: last, Head: h})
 		}

@@ -1,8 +1,6 @@
 package streams
 
 import (
-	"errors"
-	"fmt"
 	"hash/fnv"
 	"strconv"
 	"strings"
@@ -43,37 +41,6 @@ const (
 	MaxListed = 1000      // streams in one answer
 )
 
-// An Offset is a place between two appends.
-type Offset struct {
-	Position uint64 // how many bytes come before it
-	// Index is that of the command which appended the last of those bytes. A group's indexes are never
-	// used again, even after a restore. So an offset from a history that was lost is told from this one's.
-	Index uint64
-}
-
-const offsetDigits = 16
-
-// String returns the offset as clients see it. Such strings sort as their positions do.
-func (o Offset) String() string {
-	var b [2*offsetDigits + 1]byte
-	for i, position, index := offsetDigits-1, o.Position, o.Index; i >= 0; i, position, index = i-1, position/10, index/10 {
-		b[i], b[offsetDigits+1+i] = '0'+byte(position%10), '0'+byte(index%10)
-	}
-	b[offsetDigits] = '_'
-	return string(b[:])
-}
-
-// ParseOffset undoes Offset.String.
-func ParseOffset(s string) (Offset, error) {
-	first, second, _ := strings.Cut(s, "_")
-	position, err1 := strconv.ParseUint(first, 10, 64)
-	index, err2 := strconv.ParseUint(second, 10, 64)
-	if errors.Join(err1, err2) != nil || len(first) != offsetDigits || len(second) != offsetDigits {
-		return Offset{}, fmt.Errorf("%.60q is not an offset: use one that Stream-Next-Offset has given", s)
-	}
-	return Offset{position, index}, nil
-}
-
 // An ID names one life of a stream within its group. It is never 0, and never used again.
 type ID uint64
 
@@ -104,6 +71,8 @@ type Head struct {
 	Base        Offset // where its own bytes begin
 	Forks       uint64 // how many have pinned it
 	Deleted     bool   // it is kept only for those
+	Life        Life   // marks the offsets that it gives out
+	Unshared    bool   // it is known never to have been pinned
 }
 
 // An Origin says where a fork came from.
@@ -113,8 +82,23 @@ type Origin struct {
 	At     Offset // as it was asked for
 	Sub    uint64 // likewise: how many bytes or messages it takes beyond At
 	// Segments are its inherited bytes, in order. They are not copied.
-	Segments []Segment
-	SourceID ID
+	Segments  []Segment
+	SourceID  ID
+	AtFirst   bool       // it was asked for at the first offset that the source keeps
+	Ancestors []Ancestor // the oldest first
+}
+
+// An Ancestor is a stream whose offsets are good in a fork too, up to a position.
+type Ancestor struct {
+	Life Life
+	Upto uint64
+}
+
+// Remains are what a stream has given up, and a fork may still read: see remains.go.
+type Remains struct {
+	ID     ID
+	Before uint64 // the position up to which it is trimmed, or 0 if it has ended
+	Due    int64  // when they are next to be judged
 }
 
 // A Segment is a stretch of bytes that a stream has stored itself.
@@ -154,13 +138,18 @@ const (
 	Settle                  // drops a claim whose source is not pinned
 	Doubt                   // a timer's: asks for a check that a source's forks are still there; see heirs.go
 	Vouch                   // says that they are
+	Free                    // says that no fork needs some remains
+	Keep                    // says that one may
+	Remind                  // a timer's: keeps the group awake while it has chores
+	Pause                   // refuses pins while a backup begins: see pause.go
+	Resume                  // undoes a Pause
 )
 
 // An Op is one change to one stream. A command is a list of them, which take effect in order.
 type Op struct {
 	Verb        Verb
 	Path        string
-	ID          ID // for Trim and Pin: the life of the stream that the sender has looked at
+	ID          ID // the life of the stream that the sender has looked at. Only Trim and Pin need one
 	ContentType string
 	Data        []byte // of a JSON stream: each message on a line of its own
 	Upload      Upload // in place of Data
@@ -168,11 +157,14 @@ type Op struct {
 	Expiry      Expiry
 	Seq         string
 	Producer    Producer
-	Key         string // an append is carried out once for each key
+	Key         string // an append or a deletion is carried out once for each key
 	HasAt       bool
-	At          Offset // for Append, the tail that is expected; for Trim and Pin, where; for a fork, its Base
+	At          Offset // for Append and Delete, the tail that is expected; for Trim and Pin, where; for a fork, its Base
 	First       Offset // for a fork, the source's
 	Origin      Origin
+	Life        Life  // for Append and Delete, that of At
+	Due         int64 // for Expire: when its timer was to fire
+	Remains     Remains
 }
 
 // A Verdict says what became of an op or a query. With any but the first two, nothing has changed.
@@ -198,6 +190,7 @@ const (
 	TooDeep              // the fork would inherit from too many streams
 	Lapsed               // the upload or claim has been given up, since it took too long
 	Malformed            // no gateway sends this
+	Paused               // a backup is beginning, so the pin must wait
 )
 
 // A Result answers an Op.
@@ -210,19 +203,25 @@ type Result struct {
 	Epoch, Seq  uint64    // the producer's last; with Gap, Seq is the one that is expected
 	Segments    []Segment // for Pin: what the fork inherits
 	Lapses      bool      // a claim has lapsed, and should be swept up
+	Life        Life
+	Ancestors   []Ancestor // for Pin: the fork's
 }
 
 // A QueryKind says what a Query asks for.
 type QueryKind uint8
 
 const (
-	Stat   QueryKind = iota + 1 // a stream's head
-	Read                        // its head, and bytes from an offset
-	Fetch                       // bytes of a segment
-	List                        // the streams whose paths begin with Path
-	Lapses                      // the claims that have lapsed
-	Doubts                      // some pins of one source that is in doubt
-	Heirs                       // Done if a stream here needs the one at Path, with Segment's group and ID, or may come to; else Missing
+	Stat       QueryKind = iota + 1 // a stream's head
+	Read                            // its head, and bytes from an offset
+	Fetch                           // bytes of a segment
+	List                            // the streams whose paths begin with Path
+	Lapses                          // the claims that have lapsed
+	Doubts                          // some pins of one source that is in doubt
+	Heirs                           // Done if a stream here needs the one at Path, with Segment's group and ID, or may come to; else Missing
+	DueRemains                      // some remains that are to be judged
+	Inherited                       // those of the Remains, of Segment's group, that a stream here needs
+	Chores                          // Done if there are lapses, doubts or remains that are due; else Missing
+	Peek                            // 1 to Limit bytes from any position, of the stream at Path or else of Segment
 )
 
 // A Query is one read.
@@ -236,6 +235,8 @@ type Query struct {
 	Segment Segment // for Fetch
 	After   string  // for List
 	Limit   uint64  // likewise
+	Life    Life    // for Read, that of From
+	Remains []Remains
 }
 
 // An Answer answers a Query.
@@ -250,6 +251,7 @@ type Answer struct {
 	Within  bool
 	Entries []Entry // for List, Lapses and Doubts
 	Reached string  // for List: the last path that was looked at, if there may be more
+	Remains []Remains
 }
 
 // An Entry is a stream in a list, or a claim or a pin with its source's path.

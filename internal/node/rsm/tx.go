@@ -253,17 +253,21 @@ func (t *tx) Retire() {
 }
 
 func (t *tx) Scan(from string) iter.Seq2[string, []byte] {
-	return t.scan(bytes.Clone(t.key(from)), t.family+1)
+	return t.scan((*lsm.Txn).Scan, bytes.Clone(t.key(from)), t.family+1)
+}
+
+func (t *tx) Rows(from string) iter.Seq2[string, []byte] {
+	return t.scan((*lsm.Txn).Rows, bytes.Clone(t.key(from)), t.family+1)
 }
 
 func (t *tx) Listed(from string) iter.Seq2[string, []byte] {
-	return t.scan(listingKey(from), len(directory))
+	return t.scan((*lsm.Txn).Scan, listingKey(from), len(directory))
 }
 
 // scan yields the keys that share the first n bytes of from, without those.
-func (t *tx) scan(from []byte, n int) iter.Seq2[string, []byte] {
+func (t *tx) scan(walk func(*lsm.Txn, []byte) iter.Seq2[[]byte, []byte], from []byte, n int) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		for key, value := range t.txn.Scan(from) {
+		for key, value := range walk(t.txn, from) {
 			//guard:machine-gets-copies-from-scan bytes.Clone(value) => value
 			if !bytes.HasPrefix(key, from[:n]) || !yield(string(key[n:]), bytes.Clone(value)) {
 				return

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"reflect"
 	"runtime/debug"
@@ -33,6 +34,14 @@ type Release struct {
 type Bulk struct{}
 
 func (Bulk) bulk() {}
+
+// A BulkTx is the Tx of a [Bulk] machine, which may have deleted far more rows than it keeps.
+type BulkTx interface {
+	Tx
+	// Rows is Scan, but also yields the deleted keys that it has to pass, with a nil value. Which those
+	// are differs from leader to leader, so a command may use them only to stop where it would find no more.
+	Rows(from string) iter.Seq2[string, []byte]
+}
 
 // Describe asks a machine for its name and versions. One that does not say is named
 // after its type, and has only version 1.

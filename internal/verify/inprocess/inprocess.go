@@ -27,6 +27,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/streams"
+	"github.com/ferrybook/mayfly/internal/streams/upkeep"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -132,12 +133,13 @@ func (c *Cluster) serveGateway(carrier *courier.Client) error {
 		return err
 	}
 	routes := catalog.NewClient(carrier, catalog.Config{Cluster: c.card.Cluster, ShardHosts: c.card.ShardHosts})
-	backend := gateway.Backend{Courier: carrier, Catalog: routes, Ready: routes.Refresh, Final: routes.Final, Dispatch: carrier.Dispatch, Waiting: carrier.Waiting}
+	backend := gateway.Backend{Courier: carrier, Catalog: routes, Ready: routes.Refresh, Dispatch: carrier.Dispatch, Waiting: carrier.Waiting}
 	backend.CreateStreams = func(ctx context.Context) error {
 		return routes.Create(ctx, streams.Name, streams.GroupNames(), replicas)
 	}
 	g := gateway.New(api.Served(), backend, auth.Security{}, gateway.Limits{})
 	c.servers.Go(func() { g.Serve(c.life, l) })
+	c.servers.Go(func() { upkeep.Cluster{Catalog: routes, Courier: carrier}.Sweeper().Run(c.life) })
 	c.URL = "http://" + l.Addr().String()
 	return nil
 }

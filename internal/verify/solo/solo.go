@@ -154,6 +154,16 @@ func (g *Group) Raise(version uint32) {
 	g.tick()
 }
 
+// Due returns when the group next has work of its own, or 0 if never.
+func (g *Group) Due() int64 { return g.state.Due() }
+
+// Leap takes the index to a floor, as a restore does.
+func (g *Group) Leap(floor uint64) {
+	draft := g.state.Draft(g.Now, g.Version)
+	draft.Leap(floor)
+	g.end(&draft)
+}
+
 // Advance lets time pass, and runs each timer at its own time.
 func (g *Group) Advance(d time.Duration) {
 	for until := g.Now + d.Milliseconds(); g.Now < until; {

@@ -4,8 +4,8 @@ package guards
 var streamGuards = []guard{
 	{
 		name:    "source-outlives-deletion-while-forks-read-it",
-		test:    test{"internal/streamapi", "TestAForkKeepsItsBytesWhateverBecomesOfItsSource"},
-		symptom: `got 410, want 200`,
+		test:    test{"internal/streamapi", "TestAPathIsFreeAsSoonAsItsLastForkHasExpired"},
+		symptom: `got 201, want 409`,
 	},
 	{
 		name:    "trim-spares-what-forks-read",
@@ -101,5 +101,70 @@ var streamGuards = []guard{
 		name:    "follower-takes-only-what-follows-on",
 		test:    test{"internal/streamapi", "TestAFollowerOfALostHistoryIsRefused"},
 		symptom: `the follower got 200, "anew"`,
+	},
+	{
+		name:    "restored-source-may-have-forks",
+		test:    test{"internal/streamapi", "TestASourceThatIsRestoredToBeforeItsForkStillKeepsItsBytes"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "unpinned-source-may-have-forks",
+		test:    test{"internal/streamapi", "TestAForkThatEndsBeforeARevertHasItsBytes"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "remains-outlast-a-backup-under-way",
+		test:    test{"internal/streamapi", "TestAForkThatEndsDuringABackupIsRestoredWithItsBytes"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "remains-stay-for-a-fork-with-no-pin",
+		test:    test{"internal/streamapi", "TestAForkThatEndsDuringABackupIsRestoredWithItsBytes"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "outage-runs-down-no-ttl",
+		test:    test{"internal/streamapi", "TestAnOutageTakesNoStreamFromItsReader"},
+		symptom: `got 404, want 200`,
+	},
+	{
+		name:    "group-that-cannot-commit-fires-no-timer",
+		test:    test{"internal/verify/sim", "TestNoTimerIsStampedWhileItsGroupCannotCommit"},
+		symptom: `before its group could commit again`,
+	},
+	{
+		name:    "read-that-renews-nothing-is-refused",
+		test:    test{"internal/streamapi", "TestAReadThatIsAnsweredLeavesAWholeTTL"},
+		symptom: `got 404, want 200`,
+	},
+	{
+		name:    "deletion-with-key-is-made-once",
+		test:    test{"internal/streamapi", "TestADeletionsKeyTakesNoLaterStream"},
+		symptom: `got 404, want 200`,
+	},
+	{
+		name:    "deletion-ends-only-the-life-that-it-names",
+		test:    test{"internal/streamapi", "TestABareDeletionThatLandsLateTakesNoLaterStream"},
+		symptom: `got 404, want 200`,
+	},
+	{
+		name:    "deletion-whose-client-has-left-is-not-begun",
+		test:    test{"internal/streamapi", "TestABareDeletionWhoseClientHasLeftIsNotBegun"},
+		symptom: `got 404, want 200`,
+	},
+	{
+		name:    "offset-of-another-life-is-refused",
+		test:    test{"internal/streamapi", "TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath"},
+		symptom: `got 200, want 400: GREEN2`,
+	},
+	{
+		name:    "no-fork-is-made-while-a-backup-begins",
+		test:    test{"internal/streamapi", "TestAForkThatIsMadeDuringABackupIsRestoredWholeOrNotAtAll"},
+		symptom: `got 410, want 404`,
+	},
+	{
+		name:    "scan-of-streams-ends-at-a-deleted-row",
+		test:    test{"internal/streams", "TestASweepReadsNoDeletedStreams"},
+		symptom: `reads more than 32 MiB`,
 	},
 }

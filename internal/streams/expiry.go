@@ -1,0 +1,78 @@
+package streams
+
+import "github.com/ferrybook/mayfly/internal/proto/state"
+
+// A TTL is for time in which nobody uses a stream, and not for time in which nobody can. So only the stream's timer
+// ends it, and that fires at each quarter of the TTL on its way. A group that cannot commit fires no timer.
+// One that fires late has thus met an outage, and the stream is given that time back.
+
+// These are in milliseconds.
+const (
+	maxSlack = 60_000 // how late a sliding expiry may be
+	onTime   = 100    // how late a timer may fire with no outage
+	// After an outage, clients have as long as it lasted to come back, within these.
+	leastGrace, mostGrace = 1000, 10_000
+)
+
+// slack is by how much a deadline is set late, so that most reads need write nothing.
+func (e Expiry) slack() int64 { return min(e.Millis/10, maxSlack) }
+
+// renew puts off a sliding expiry.
+func (c *change) renew() {
+	if e := c.head.Expiry; e.Kind == Sliding {
+		c.head.Deadline = c.tx.Deadline(c.tx.Now() + e.Millis + e.slack())
+	}
+}
+
+// needsRenewal reports whether less than a whole sliding expiry is left.
+func (h *Head) needsRenewal(tx state.Tx) bool {
+	return h.Expiry.Kind == Sliding && tx.Reached(h.Deadline-h.Expiry.Millis)
+}
+
+// runsDown reports whether it takes the stream's timer to end it.
+func (h *Head) runsDown(tx state.Tx) bool {
+	return tx.Version() > 1 && h.Expiry.Kind == Sliding && h.Expiry.Millis > 0
+}
+
+// expired reports whether the time alone has ended the stream.
+func (h *Head) expired(tx state.Tx) bool {
+	return h.Deadline != 0 && !h.runsDown(tx) && tx.Reached(tx.Deadline(h.Deadline))
+}
+
+// expire carries out the timer's op.
+func (c *change) expire() Verdict {
+	h, now := &c.head, c.tx.Now()
+	if h.runsDown(c.tx) {
+		due := c.Due
+		if due == 0 { // version 1 set the timer
+			due = h.Deadline
+		}
+		//guard:outage-runs-down-no-ttl late > onTime => late < 0 && late > 0
+		if late := now - due; late > onTime {
+			whole := now + h.Expiry.Millis + h.Expiry.slack()
+			h.Deadline = c.tx.Deadline(max(min(h.Deadline+late, whole), now+min(max(late, leastGrace), mostGrace), h.Deadline))
+			c.save()
+		}
+		if now >= h.Deadline {
+			c.end()
+			return Gone
+		}
+	}
+	c.setTimer()
+	return Done
+}
+
+func (c *change) setTimer() {
+	h := &c.head
+	if h.Deadline == 0 {
+		return
+	}
+	op, due := Op{Verb: Expire, Path: c.Path}, h.Deadline
+	if h.runsDown(c.tx) {
+		if left := h.Deadline - h.Expiry.slack() - c.tx.Now(); left > 0 {
+			due = c.tx.Now() + (left-1)%max(h.Expiry.Millis/4, 1) + 1
+		}
+		op.Due = due
+	}
+	c.tx.SetTimer(h.ID.key(), due, op.AppendTo(nil))
+}
