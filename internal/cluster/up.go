@@ -224,6 +224,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.Handle("GET /readyz", r.api.Handler(auth.Security{})) // for this machine's gateways
 	inside.HandleFunc("GET "+catalog.GroupsPath, r.api.ServeCopies)
 	inside.HandleFunc("PUT "+gateway.StreamGroupsPath, r.api.CreateStreamGroups)
+	sweeper, sweeps := r.api.StreamSweeper()
+	inside.Handle("GET "+admin.SweepsPath, sweeps)
 	inside.HandleFunc("GET "+admin.RoomPath, r.api.ServeRoom)
 	inside.HandleFunc("GET "+admin.DamagedPath, r.api.ServeDamaged)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
@@ -259,6 +261,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	given := m.cache.Get().Self.Roles
 	if given.Keepers > 0 || m.runs(topology.Keeper) {
 		tasks.Go(func() error { r.api.KeepPacked(ctx); return nil })
+		tasks.Go(func() error { r.api.Catalog().Watch(ctx); return nil }) // for the sweeper
+		tasks.Go(func() error { sweeper.Run(ctx); return nil })
 		wait := m.TrustDisksAfter
 		tasks.Go(func() error { r.api.TrustDisksAfter(ctx, wait); return nil })
 	}

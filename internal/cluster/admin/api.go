@@ -21,6 +21,8 @@ type Routes struct {
 	Trouble string `json:"trouble,omitempty"`
 	// ShardTroubles has a sentence for each shard that refuses to serve, or whose disk is full or damaged.
 	ShardTroubles []string `json:"shard_troubles,omitempty"`
+	// SweepTrouble says why deleted streams are not being freed.
+	SweepTrouble string `json:"sweep_trouble,omitempty"`
 	// Avoided lists the slow or failing parts that the cluster is working round.
 	Avoided []keeper.Avoided `json:"avoided,omitempty"`
 	// Predecessors counts those of all routes. GET /v1/predecessors lists them.

@@ -45,6 +45,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	})
 	aside.Go(func() { view.Moves = s.gatherShards(ctx).Moves })
 	aside.Go(func() { view.ShardTroubles = s.askShards(ctx) })
+	aside.Go(func() { view.SweepTrouble = s.askSweepers(ctx) })
 	asked := s.doubtsSoon(ctx)
 	routes, asleep, silent := s.askKeepers(ctx, s.roll, "")
 	doubts := <-asked

@@ -113,6 +113,9 @@ func (v Routes) troubles() (down, warnings []string) {
 		down = append(down, v.Trouble)
 	}
 	warnings = slices.Clone(v.ShardTroubles)
+	if v.SweepTrouble != "" {
+		warnings = append(warnings, v.SweepTrouble)
+	}
 	for _, r := range v.groups() {
 		switch line := r.troubleLine(); {
 		case line == "":

@@ -189,22 +189,27 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return context.Cause(ctx)
 	}
 
-	err = each(func(s *source) error {
-		m.Shards[s.shard].Down = s.open(ctx, control, card.ShardControls[s.shard]) != nil
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	sources = slices.DeleteFunc(sources, func(s *source) bool { return m.Shards[s.shard].Down })
-	if len(sources) == 0 && len(m.Down()) > 0 {
-		return errors.New("no shard answers: a backup is taken while the cluster runs")
-	}
 	shards, err := remote.Dial(card.Store)
 	if err != nil {
 		return err
 	}
 	defer shards.Close()
+	open := func(s *source) error {
+		if s.body != nil { // of an earlier try
+			s.body.Close()
+		}
+		m.Shards[s.shard].Down = s.open(ctx, control, card.ShardControls[s.shard]) != nil
+		return nil
+	}
+	if len(sources) > 0 {
+		if err := withoutForks(ctx, card, shards, func() error { return each(open) }); err != nil {
+			return err
+		}
+	}
+	sources = slices.DeleteFunc(sources, func(s *source) bool { return m.Shards[s.shard].Down })
+	if len(sources) == 0 && len(m.Down()) > 0 {
+		return errors.New("no shard answers: a backup is taken while the cluster runs")
+	}
 	var groups []group.Group
 	if len(sources) > 0 {
 		//guard:backup-asks-the-catalog-itself askCatalog(ctx, card) => nil

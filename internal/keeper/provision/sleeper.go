@@ -1,11 +1,13 @@
 package provision
 
 import (
+	"context"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // CheckSleeper reads the records of some of a sleeping group's nodes. It gives done where the log ends and when the group
@@ -42,6 +44,37 @@ func (p Provisioner) CheckSleeper(g group.Group, nodes []group.Node, done func(e
 			finish(note)
 		})
 	})
+}
+
+// SleepsAt returns where a group's log ends, if the first majority of its records to answer show it asleep. Otherwise it returns the zero End.
+func SleepsAt(ctx context.Context, shards store.Shards, g group.Group) mail.End {
+	end, _ := one(ctx, shards, func(p Provisioner, done func(mail.End, error)) {
+		a, waiting := p.access(g, 0), g.Size()
+		var read []group.Node
+		for _, n := range g.Nodes() {
+			wal.Peek(a, n, func(_ wal.View, err error) {
+				if err == nil {
+					read = append(read, n)
+				}
+				if waiting--; len(read) == g.Quorum() {
+					a.Loop.Close()
+					p.CheckSleeper(g, read, func(end mail.End, _ int64) { done(end, nil) })
+				} else if waiting == 0 {
+					a.Loop.Close()
+					done(mail.End{}, nil)
+				}
+			})
+		}
+	})
+	return end
+}
+
+// ProveEnd is [Provisioner.ProveEnd].
+func ProveEnd(ctx context.Context, shards store.Shards, g group.Group, end mail.End) bool {
+	proved, _ := one(ctx, shards, func(p Provisioner, done func(bool, error)) {
+		p.ProveEnd(g, end, func(proved bool) { done(proved, nil) })
+	})
+	return proved
 }
 
 // ProveEnd tells done whether the store shows that a group has committed nothing beyond an end that a leader has named.

@@ -1,0 +1,141 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	streamclient "github.com/ferrybook/mayfly/internal/streamapi/client"
+	"github.com/ferrybook/mayfly/internal/streams"
+)
+
+// onStream makes a call, with headers that are names and values, and returns its status.
+func (c cluster) onStream(method, path string, headers ...string) int {
+	header := http.Header{}
+	for h := range slices.Chunk(headers, 2) {
+		header.Set(h[0], h[1])
+	}
+	a, _ := c.streams().Do(deadline(c.t), method, streamclient.URLPath(path), header, nil)
+	return a.Status
+}
+
+// shardOfStream is for groups of one node.
+func (c cluster) shardOfStream(path string) string {
+	return c.settled(streams.GroupNames()[streams.GroupOf(path)]).Nodes[0].StoreShard
+}
+
+// pathAwayFrom returns a path whose group is on another shard than a stream's.
+func (c cluster) pathAwayFrom(stream string) string {
+	for i := 0; ; i++ {
+		if path := fmt.Sprint("fork", i); c.shardOfStream(path) != c.shardOfStream(stream) {
+			return path
+		}
+	}
+}
+
+func TestABackupHasNoForkWithoutItsBytes(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "8", "--replicas", "1", "--routes", "0", "--store-latency", "0,0")
+	c.appendTo("source", "early")
+	for _, name := range streams.GroupNames() {
+		c.settled(name)
+	}
+	fork, shard := c.pathAwayFrom("source"), 0
+	must(fmt.Sscanf(c.shardOfStream(fork), "store-%d", &shard))
+
+	// The backup reaches the fork's shard through a relay, which opens late.
+	relay, control := must(net.Listen("tcp", "127.0.0.1:0")), must(datadir.ReadCard(c.Dir)).ShardControls[shard]
+	defer relay.Close()
+	stand := t.TempDir()
+	card := bytes.ReplaceAll(must(os.ReadFile(filepath.Join(c.Dir, "cluster.json"))), []byte(control), []byte(relay.Addr().String()))
+	check(t, os.WriteFile(filepath.Join(stand, "cluster.json"), card, 0o600))
+	forked := make(chan int, 1)
+	go func() {
+		for first := true; ; first = false {
+			in, err := relay.Accept()
+			if err != nil {
+				return
+			}
+			defer in.Close()
+			if first {
+				time.Sleep(time.Second / 2)
+				go func() {
+					c.streams().Producer("source", "text/plain").Append(deadline(t), []byte("late"), false)
+					forked <- c.onStream("PUT", fork, "Stream-Forked-From", "/v1/stream/source")
+				}()
+				time.Sleep(time.Second)
+			}
+			if out, err := net.Dial("tcp", control); err == nil {
+				defer out.Close()
+				go io.Copy(in, out)
+				go io.Copy(out, in)
+			}
+		}
+	}()
+	backups := t.TempDir()
+	rehearsal{t, backups, []string{"D=" + stand, "B=backups/monday"}}.run("Backup", 0)
+	if status := <-forked; status != 201 {
+		t.Fatalf("the fork got %d", status)
+	}
+	c.streamHolds(fork, "earlylate")
+	c.Kill()
+	rehearsal{t, backups, []string{"D=" + c.Dir, "B=backups/monday"}}.run("Restore", 0)
+	check(t, c.Restart(deadline(t)))
+	if c.onStream("HEAD", fork) != 404 {
+		c.streamHolds(fork, "earlylate")
+	}
+}
+
+func TestSleepingStreamsAreSweptAndSleepOn(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "0", "--store-latency", "0,0", "--idle-after", "2s", "--nodes-per-worker", "auto")
+	c.appendTo("source", "data")
+	ends := time.Now().Add(15 * time.Second)
+	c.onStream("PUT", "b", "Stream-Forked-From", "/v1/stream/source", "Stream-Expires-At", ends.Format(time.RFC3339Nano))
+	c.onStream("DELETE", "source")
+	if status := c.onStream("HEAD", "source"); status != 410 && time.Now().Before(ends) {
+		t.Fatalf("the deleted source got %d", status)
+	}
+	asleep := func() bool {
+		var view admin.Routes
+		return c.admin("GET", "/v1/routes", nil, &view) == nil && len(view.StreamGroups) == streams.Groups &&
+			!slices.ContainsFunc(view.StreamGroups, func(r admin.Route) bool { return !r.Asleep })
+	}
+	time.Sleep(time.Until(ends) + 2*time.Second)
+	eventually(t, "the groups of streams are asleep", asleep)
+	rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "B=backups/monday"}}.run("Backup", 0)
+	for range 5 {
+		if time.Sleep(time.Second); !asleep() && time.Since(ends) < 50*time.Second { // at a minute, the source's bytes are due to go
+			t.Fatal("a sweep or a backup has woken a group that has no chores")
+		}
+	}
+	if status := c.onStream("HEAD", "source"); status != 404 {
+		t.Errorf("after its last fork has expired, the source gets %d", status)
+	}
+}
+
+func TestStatusShowsASweepThatFails(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "8", "--replicas", "1", "--routes", "0", "--store-latency", "0,0")
+	c.appendTo("source", "data")
+	shard := c.process(c.shardOfStream("source"))
+	shows := func() bool {
+		out, _ := command(t, nil, "status", "--admin", c.Admin)
+		return strings.Contains(out, "the sweep that frees deleted streams is failing")
+	}
+	c.signal(shard, syscall.SIGSTOP)
+	eventually(t, "status shows the sweep's failure", shows)
+	c.signal(shard, syscall.SIGCONT)
+	eventually(t, "status shows it no more", func() bool { return !shows() })
+}
