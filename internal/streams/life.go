@@ -104,7 +104,7 @@ func (c *change) delete() Verdict {
 		return Gone
 	case c.moved():
 		return Moved
-	//guard:deletion-ends-only-the-life-that-it-names false
+	//guard:deletion-ends-only-the-stream-that-it-names false
 	case c.otherLife():
 		return Missing // so it was, between the two
 	}

@@ -143,7 +143,7 @@ var streamGuards = []guard{
 		symptom: `got 404, want 200`,
 	},
 	{
-		name:    "deletion-ends-only-the-life-that-it-names",
+		name:    "deletion-ends-only-the-stream-that-it-names",
 		test:    test{"internal/streamapi", "TestABareDeletionThatLandsLateTakesNoLaterStream"},
 		symptom: `got 404, want 200`,
 	},
