@@ -17,3 +17,19 @@ func TestUpWaitsForADatabaseThatStartsBesideIt(t *testing.T) {
 	pg.Start()
 	check(t, c.WaitReady(deadline(t)))
 }
+
+// Bug ST6.
+func TestADatabaseThatIsRecoveringStopsOnlyItsOwnShard(t *testing.T) {
+	t.Parallel()
+	pg, others := pgtest.New(t), pgtest.New(t)
+	others.Exec("CREATE DATABASE second")
+	c := start(t, "--store", others.URL, "--store", others.URLOf("second"), "--store", pg.URL)
+	gather(t, c.client(), "route-1").audit()
+	c.settled("route-1")
+	c.settled("route-2")
+	check(t, c.Stop())
+	pg.Stop()
+	pg.Run("touch", "data/standby.signal")
+	pg.Start()
+	check(t, c.Restart(deadline(t)))
+}

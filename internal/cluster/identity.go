@@ -26,6 +26,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/store/postgres"
 )
 
 // storePatience is how long a store has to answer a check.
@@ -114,8 +115,8 @@ func (m *machine) checkStore(ctx context.Context, cfg shard.Config, card datadir
 	switch {
 	case err != nil && cfg.Dir != "" && (m.cluster != "" || !errors.Is(err, stamp.ErrOlder)):
 		return false, nil // a broken disk stops its own shard, and not the machine
-	case unreachable && card.Cluster != "" && !copied:
-		return false, nil // and so does a database that is down
+	case (unreachable || isUnavailable(err) || errors.Is(err, postgres.ErrDamaged)) && card.Cluster != "" && !copied:
+		return false, nil // and so does a database that is down, starting, full or damaged
 	case err != nil || found.Stamp == stamp.Stamp{}:
 		return false, err
 	case found.Stamp == wanted.From(m.origin):
@@ -133,7 +134,10 @@ func (m *machine) checkStore(ctx context.Context, cfg shard.Config, card datadir
 	if err := wanted.Admit(found.Stamp); err != nil || cfg.Dir != "" || m.cluster == "" {
 		return true, err
 	}
-	if err := m.checkIdle(ctx, cfg, copied && m.ClusterID == ""); err != nil {
+	switch err := m.checkIdle(ctx, cfg, copied && m.ClusterID == ""); {
+	case errors.Is(err, postgres.ErrDamaged) && !copied:
+		return true, nil // no shard can be counting in it
+	case err != nil:
 		return true, err
 	}
 	return true, m.checkOlderRoutes(ctx, cfg)

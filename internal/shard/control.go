@@ -146,6 +146,8 @@ func (s *Server) Counters() Counters {
 	} else if s.disk != nil {
 		usage := s.disk.Usage()
 		c.Trouble, c.Unwritable, c.FreeBytes = diskTrouble(usage), usage.Full, &usage.FreeBytes
+	} else if s.database != nil && s.database.Damage() != nil {
+		c.Trouble = "it is not yet safe to refill it: " + s.database.Damage().Error()
 	}
 	return c
 }

@@ -27,6 +27,7 @@ type Server struct {
 	multi    store.MultiStore // nil if the store is none
 	walker   store.Walker     // nil if the store is none
 	disk     *diskstore.Store // likewise
+	database *pinned          // likewise
 	security auth.Security
 	identity wire.Hello // what a caller must name
 	limits   listener.Limits
@@ -44,6 +45,7 @@ func NewServer(st store.Store, cfg Config) *Server {
 	s.multi, _ = st.(store.MultiStore)
 	s.walker, _ = st.(store.Walker)
 	s.disk, _ = st.(*diskstore.Store)
+	s.database, _ = st.(*pinned)
 	s.limits = listener.Data()
 	s.budget.limit = int64(s.limits.Bytes)
 	if st, ok := st.(starter); ok {

@@ -78,15 +78,15 @@ func Run(ctx context.Context, cfg Config, gate Gate) error {
 	if cfg.scheme() == "disk" {
 		return runOnDisk(ctx, cfg, gate)
 	}
+	if cfg.scheme() == "postgres" {
+		return runOnDatabase(ctx, cfg, gate)
+	}
 	for {
 		st, err := Open(ctx, cfg)
 		if err != nil {
 			return err
 		}
 		err = serve(ctx, cfg, st, gate)
-		if p, ok := st.(*pinned); ok && errors.Is(err, store.ErrRestarted) {
-			p.EndBoot(ctx, p.boot) // if this fails, the gate still marks what is behind
-		}
 		st.Close()
 		if !errors.Is(err, store.ErrRestarted) {
 			return err

@@ -105,6 +105,21 @@ func (cfg Config) open(ctx context.Context, schema string) (store.Store, error) 
 
 // stampShared stamps the shard's database or table, or checks its stamp.
 func stampShared(ctx context.Context, cfg Config) error {
+	damage := applySharedStamp(ctx, cfg)
+	if !errors.Is(damage, postgres.ErrDamaged) {
+		return damage
+	}
+	err := dropDamagedStamp(ctx, cfg)
+	if err == nil {
+		err = applySharedStamp(ctx, cfg)
+	}
+	if err != nil {
+		return fmt.Errorf("%v: %v", damage, err) // which is no reason to set the shard's own schema aside
+	}
+	return nil
+}
+
+func applySharedStamp(ctx context.Context, cfg Config) error {
 	shared, err := cfg.open(ctx, clusterSchema)
 	if err != nil {
 		return err

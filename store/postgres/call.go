@@ -70,7 +70,10 @@ func (s *Store) transact(ctx context.Context, statements func() []statement) err
 	if schemaGone[codeOf(err)] {
 		s.pool.Reset() // a new connection makes it again
 	}
-	return fmt.Errorf("postgres: %w", err)
+	if err = classify(err); errors.Is(err, ErrDamaged) {
+		s.damage.CompareAndSwap(nil, &err)
+	}
+	return err
 }
 
 // runAdmitted runs statements, and again after a review if the arrangement has changed.

@@ -48,9 +48,12 @@ func TestFormatOfTheLayout(t *testing.T) {
 	g := golden.Open(t, "layout")
 	written := mustOpen(t, pg.URL, "mayfly_shard_3")
 	storetest.WriteSample(t, written)
-	sample := g.Pin("tables and rows", dump(t, written))
-
-	pg.Exec("CREATE DATABASE loaded")
-	pg.Run("psql", "-v", "ON_ERROR_STOP=1", "-c", string(sample), pg.URLOf("loaded"))
-	storetest.CheckSample(t, mustOpen(t, pg.URLOf("loaded"), "mayfly_shard_3"))
+	for database, sample := range map[string][]byte{
+		"format2": g.Recall("tables and rows", nil),
+		"format3": g.Pin("tables and rows, with copies", dump(t, written)),
+	} {
+		pg.Exec("CREATE DATABASE " + database)
+		pg.Run("psql", "-v", "ON_ERROR_STOP=1", "-c", string(sample), pg.URLOf(database))
+		storetest.CheckSample(t, mustOpen(t, pg.URLOf(database), "mayfly_shard_3"))
+	}
 }

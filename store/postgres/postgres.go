@@ -37,6 +37,7 @@ type Store struct {
 	approved atomic.Pointer[approval]
 	vetting  *vetting
 	refusal  atomic.Value // the text of the last; nil until the first review
+	damage   atomic.Pointer[error]
 }
 
 // Describe returns the address of the server that a URL names first, and what the
@@ -104,7 +105,7 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	cfg.ConnConfig.RuntimeParams["application_name"] = schema
 	pool, size, err := openPool(ctx, url, cfg, schema)
 	if err != nil {
-		return nil, fmt.Errorf("postgres: %w", err)
+		return nil, classify(err)
 	}
 	s := &Store{pool: pool, calls: limiter.New(size), failover: failover, vetting: newVetting(), boots: boots{draw: failover != Synchronous}}
 	s.pace.connections, s.pace.slow = size, slowCall
@@ -230,7 +231,7 @@ func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 // Partitions makes the store a [store.Lister].
 func (s *Store) Partitions(ctx context.Context) (names []string, err error) {
 	var found [][]byte
-	err = s.query(ctx, "SELECT array_agg(partition) FROM fences", nil, &found)
+	err = s.query(ctx, "SELECT partitions()", nil, &found)
 	for _, name := range found {
 		names = append(names, string(name))
 	}

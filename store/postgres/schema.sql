@@ -14,7 +14,7 @@ DO $$ BEGIN
       partition   bytea PRIMARY KEY,
       incarnation numeric(20) NOT NULL,
       token       numeric(20) NOT NULL);
-    COMMENT ON TABLE fences IS 'mayfly format 2';
+    COMMENT ON TABLE fences IS 'mayfly format 3';
     -- Log values are deleted within seconds, so vacuum long before 20% are dead.
     CREATE TABLE items (
       partition bytea,
@@ -24,10 +24,23 @@ DO $$ BEGIN
       WITH (autovacuum_vacuum_scale_factor = 0.02);
     ALTER TABLE items ALTER value SET STORAGE EXTERNAL;
   END IF;
-  IF obj_description('fences'::regclass, 'pg_class') <> 'mayfly format 2' THEN
-    RAISE 'schema % is not in format 2, the one that this program reads', current_schema();
+  IF obj_description('fences'::regclass, 'pg_class') = 'mayfly format 2' THEN -- which has no copies: see make_copies
+    COMMENT ON TABLE fences IS 'mayfly format 3';
+    DROP TABLE IF EXISTS fence_copies, key_copies; -- an older dump has been restored over them
   END IF;
-  IF EXISTS (SELECT FROM pg_class WHERE oid IN ('fences'::regclass, 'items'::regclass) AND relpersistence <> 'p') THEN
+  IF obj_description('fences'::regclass, 'pg_class') <> 'mayfly format 3' THEN
+    RAISE 'schema % is not in format 2 or 3, the ones that this program reads', current_schema();
+  END IF;
+  -- PostgreSQL takes a page of zeros for a new one, and an old page for the present one, so rows can vanish
+  -- with no error. Each fence and each key is therefore in two tables, and every call compares what it uses.
+  IF to_regclass('fence_copies') IS NULL THEN
+    CREATE TABLE fence_copies (LIKE fences INCLUDING INDEXES);
+  END IF;
+  IF to_regclass('key_copies') IS NULL THEN
+    CREATE TABLE key_copies (partition bytea, key bytea, PRIMARY KEY (partition, key))
+      WITH (autovacuum_vacuum_scale_factor = 0.02);
+  END IF;
+  IF EXISTS (SELECT FROM pg_class WHERE oid IN ('fences'::regclass, 'items'::regclass, 'fence_copies'::regclass, 'key_copies'::regclass) AND relpersistence <> 'p') THEN
     RAISE 'refusing to run on unlogged tables, which can lose a commit';
   END IF;
   -- PostgreSQL empties an unlogged table in crash recovery, and leaves it out of
@@ -70,6 +83,55 @@ BEGIN
   RETURN ('x' || left(md5(identity), 15))::bit(60)::bigint + 1;
 END $$;
 
+-- make_copies follows this script. It copies a table that has no copy, as in format 2, and
+-- forgets the copy of one that has been truncated. Either ends the boot, since rows may be missing.
+CREATE OR REPLACE FUNCTION make_copies() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE changed boolean := false;
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext(current_setting('search_path')));
+  IF pg_relation_size('items') = 0 THEN
+    DELETE FROM key_copies WHERE NOT EXISTS (SELECT FROM items);
+    changed := FOUND;
+    DELETE FROM fence_copies WHERE NOT EXISTS (SELECT FROM fences);
+    changed := changed OR FOUND;
+  END IF;
+  INSERT INTO fence_copies SELECT * FROM fences WHERE NOT EXISTS (SELECT FROM fence_copies);
+  changed := changed OR FOUND;
+  INSERT INTO key_copies SELECT partition, key FROM items WHERE NOT EXISTS (SELECT FROM key_copies);
+  IF changed OR FOUND THEN
+    UPDATE nonce SET value = gen_random_uuid();
+  END IF;
+END $$;
+
+-- damaged fails a call that has found rows to be missing, or in another's place. See damage.go.
+CREATE OR REPLACE FUNCTION damaged(what text, name bytea) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'in schema %, % of % cannot be found as written', current_schema(), what, encode(name, 'escape') USING ERRCODE = 'data_corrupted';
+END $$;
+
+-- counter_of returns a partition's counter. It is STABLE, and so sees both tables in one snapshot.
+-- An index that has outlived a row leads to whichever has taken its place, and PostgreSQL does not check.
+CREATE OR REPLACE FUNCTION counter_of(name bytea) RETURNS numeric STABLE LANGUAGE plpgsql AS $$
+DECLARE own record; copy record;
+BEGIN
+  SELECT * INTO own FROM fences WHERE partition = name;
+  SELECT * INTO copy FROM fence_copies WHERE partition = name;
+  IF (own.partition, own.incarnation) IS DISTINCT FROM (copy.partition, copy.incarnation) OR own.partition <> name THEN
+    PERFORM damaged('the fence', name);
+  END IF;
+  IF NOT FOUND THEN
+    PERFORM damaged('the fence', name) FROM items WHERE partition = name;
+  END IF;
+  RETURN coalesce(own.incarnation, 0);
+END $$;
+
+CREATE OR REPLACE FUNCTION partitions() RETURNS bytea[] STABLE LANGUAGE plpgsql AS $$
+DECLARE names bytea[] := ARRAY(SELECT partition FROM fences);
+BEGIN
+  PERFORM damaged('the fence', partition) FROM (SELECT partition FROM fence_copies EXCEPT SELECT unnest(names)) AS missing;
+  RETURN names;
+END $$;
+
 -- A write holds its partition's lock shared, and a claim holds it alone, until
 -- each has committed. Each looks at the fence only once it has the lock, and so
 -- with a snapshot that shows every earlier claim. Unlike a row lock, this one is
@@ -88,10 +150,15 @@ BEGIN
   IF bid_boot <> present THEN
     RETURN -1;
   END IF;
+  PERFORM counter_of(name);
   INSERT INTO fences AS f SELECT name, bid, bidder WHERE bid > 0
     ON CONFLICT (partition) DO UPDATE SET incarnation = bid, token = bidder
     WHERE f.incarnation < bid OR (f.incarnation = bid AND f.token = bidder);
-  RETURN CASE WHEN FOUND THEN present ELSE 0 END;
+  IF NOT FOUND THEN
+    RETURN 0;
+  END IF;
+  INSERT INTO fence_copies VALUES (name, bid, bidder) ON CONFLICT (partition) DO UPDATE SET incarnation = bid, token = bidder;
+  RETURN present;
 END $$;
 
 -- end_boot ends a boot, if it is the present one. It first waits for the claims that
@@ -107,20 +174,34 @@ END $$;
 -- lock, and a multi-write may hold more of those than the server has locks.
 CREATE OR REPLACE FUNCTION write_under(name bytea, claim_incarnation numeric,
   put_keys bytea[], put_values bytea[], delete_keys bytea[]) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE written integer; deleted bytea[]; strayed boolean;
 BEGIN
   IF cardinality(put_keys) > 0 OR cardinality(delete_keys) > 0 THEN
     PERFORM pg_advisory_xact_lock_shared(lock_of(name));
   END IF;
-  PERFORM FROM fences WHERE partition = name AND incarnation = claim_incarnation;
-  IF NOT FOUND THEN
+  IF (SELECT counter_of(name)) <> claim_incarnation OR claim_incarnation = 0 THEN
     RETURN 'fenced';
   END IF;
   IF cardinality(put_keys) > 0 THEN
     INSERT INTO items SELECT name, k, v FROM unnest(put_keys, put_values) AS put(k, v)
-      ON CONFLICT (partition, key) DO UPDATE SET value = excluded.value;
+      ON CONFLICT (partition, key) DO UPDATE SET value = excluded.value WHERE (items.partition, items.key) = (name, excluded.key);
+    GET DIAGNOSTICS written = ROW_COUNT;
+    IF written < cardinality(put_keys) THEN
+      PERFORM damaged('a row', name);
+    END IF;
+    -- A key's copy is changed only under the lock of its row, so the two change in the same order.
+    INSERT INTO key_copies SELECT name, unnest(put_keys) ON CONFLICT DO NOTHING;
   END IF;
   IF cardinality(delete_keys) > 0 THEN
-    DELETE FROM items WHERE partition = name AND key = ANY (delete_keys);
+    WITH gone AS (DELETE FROM items WHERE partition = name AND key = ANY (delete_keys) RETURNING partition, key)
+      SELECT coalesce(array_agg(key), '{}'), bool_or(partition <> name OR key <> ALL (delete_keys)) INTO deleted, strayed FROM gone;
+    IF strayed THEN
+      PERFORM damaged('a row', name);
+    END IF;
+    DELETE FROM key_copies WHERE partition = name AND key = ANY (deleted);
+    IF cardinality(deleted) < cardinality(delete_keys) THEN -- the rest were never there, or have vanished
+      PERFORM read_under(name, k, k || decode('00', 'hex'), true, true, 0) FROM unnest(delete_keys) AS k WHERE k <> ALL (deleted);
+    END IF;
   END IF;
   RETURN 'ok';
 END $$;
@@ -155,10 +236,10 @@ BEGIN
   RETURN verdicts;
 END $$;
 
--- read_under is a read without its boot. It and its callers are STABLE, so all of a call
--- sees one snapshot, taken after the call began. PostgreSQL shows a commit to others only
--- once it is flushed.
-CREATE OR REPLACE FUNCTION read_under(name bytea, low bytea, high bytea, last_only boolean, keys_only boolean, room integer,
+-- page_of is a read with no boot and no look at the copies. It and its callers are STABLE, so all of
+-- a call sees one snapshot, taken after the call began. PostgreSQL shows a commit to others only
+-- once it is flushed. Another partition's row, to which a damaged index has led, has no key.
+CREATE OR REPLACE FUNCTION page_of(name bytea, low bytea, high bytea, last_only boolean, keys_only boolean, room integer,
   OUT page_incarnation numeric, OUT page_keys bytea[], OUT page_values bytea[], OUT more boolean)
 STABLE LANGUAGE plpgsql AS $$
 DECLARE item record;
@@ -166,19 +247,38 @@ BEGIN
   page_incarnation := coalesce((SELECT incarnation FROM fences WHERE partition = name), 0);
   more := false;
   IF last_only THEN
-    SELECT ARRAY[key], ARRAY[CASE WHEN keys_only THEN '' ELSE value END] INTO page_keys, page_values
+    SELECT ARRAY[CASE WHEN partition = name THEN key END], ARRAY[CASE WHEN keys_only THEN '' ELSE value END] INTO page_keys, page_values
       FROM items WHERE partition = name AND key >= low AND key < high ORDER BY key DESC LIMIT 1;
     RETURN;
   END IF;
-  FOR item IN SELECT key, CASE WHEN keys_only THEN '' ELSE value END AS value
+  FOR item IN SELECT partition, key, CASE WHEN keys_only THEN '' ELSE value END AS value
     FROM items WHERE partition = name AND key >= low AND key < high ORDER BY key
   LOOP
     more := room <= 0;
     EXIT WHEN more;
-    page_keys := array_append(page_keys, item.key);
+    page_keys := array_append(page_keys, CASE WHEN item.partition = name THEN item.key END);
     page_values := array_append(page_values, item.value);
     room := room - length(item.key) - length(item.value);
   END LOOP;
+END $$;
+
+-- read_under is page_of, and fails unless the copies show the same fence and keys.
+CREATE OR REPLACE FUNCTION read_under(name bytea, low bytea, high bytea, last_only boolean, keys_only boolean, room integer,
+  OUT page_incarnation numeric, OUT page_keys bytea[], OUT page_values bytea[], OUT more boolean)
+STABLE LANGUAGE plpgsql AS $$
+DECLARE copies bytea[];
+BEGIN
+  SELECT counter_of(name), p.page_keys, p.page_values, p.more INTO page_incarnation, page_keys, page_values, more
+    FROM page_of(name, low, high, last_only, keys_only, room) AS p;
+  IF last_only THEN
+    copies := ARRAY(SELECT key FROM key_copies WHERE partition = name AND key >= low AND key < high ORDER BY key DESC LIMIT 1);
+  ELSE
+    copies := ARRAY(SELECT key FROM key_copies WHERE partition = name AND key >= low AND key < high ORDER BY key
+      LIMIT coalesce(cardinality(page_keys), 0) + (NOT more)::integer);
+  END IF;
+  IF copies <> coalesce(page_keys, '{}') THEN
+    PERFORM damaged('a row', name);
+  END IF;
 END $$;
 
 -- read_all is read_under for each part of a multi-read, with the pages' items end to end.
@@ -254,7 +354,7 @@ SELECT boot();
 -- An operator deletes it to vouch for the server as it is now. That leaves an empty
 -- note of the present timeline, so that it vouches for no copy that is promoted later.
 DO $$ BEGIN
-  IF to_regprocedure('mayfly_server.renew_note()') IS NULL THEN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('mayfly_server.standbys') AND tgname = 'renew_note') THEN
     PERFORM pg_advisory_xact_lock(hashtext('mayfly_server'), 0);
     CREATE SCHEMA IF NOT EXISTS mayfly_server;
     CREATE TABLE IF NOT EXISTS mayfly_server.standbys (

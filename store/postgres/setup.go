@@ -23,10 +23,10 @@ type setup struct {
 // all run the script. It fails on a standby, whose reads would be stale.
 func (s *setup) ensure(ctx context.Context, c *pgx.Conn) error {
 	// On an old primary the script's commit would wait for ever, and keep its place in the pool.
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	brief, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	if known := s.boot.Load(); known != 0 {
-		boot, err := readBoot(ctx, c)
+		boot, err := readBoot(brief, c)
 		if err != nil && !schemaGone[codeOf(err)] {
 			return err
 		}
@@ -34,7 +34,11 @@ func (s *setup) ensure(ctx context.Context, c *pgx.Conn) error {
 			return nil
 		}
 	}
-	if _, err := c.Exec(ctx, schemaSQL); err != nil {
+	if _, err := c.Exec(brief, schemaSQL); err != nil {
+		return err
+	}
+	// As a rule this writes nothing. After an upgrade it takes as long as the shard is large.
+	if _, err := c.Exec(ctx, "SET LOCAL statement_timeout = 0; SELECT make_copies()"); err != nil {
 		return err
 	}
 	boot, err := readBoot(ctx, c)

@@ -20,7 +20,7 @@ type view struct {
 
 // View is [Open] for a caller who has yet to find out whose the database is. The store only reads, and leaves
 // the database as it is: it creates no schema, and does not touch the note of standbys. Its reads refuse
-// an unsafe server, but wait for no standby, so nothing may be served from them. Its boot is the server's.
+// an unsafe server, but wait for no standby and look for no missing rows, so nothing may be served from them. Its boot is the server's.
 func View(ctx context.Context, url, schema string) (store.Store, error) {
 	cfg, failover, err := parse(url)
 	if err != nil {
@@ -46,14 +46,14 @@ func (v *view) Read(ctx context.Context, q store.Query) (page store.Page, _ erro
 		return page, err
 	}
 	// It is all one message, so that a caller who is paused holds no lock.
-	sql := fmt.Sprintf("BEGIN; %s SELECT arrangement()::json, %s, boot(), * FROM read_under(decode('%x', 'hex'), decode('%x', 'hex'), decode('%x', 'hex'), %t, %t, %d);",
+	sql := fmt.Sprintf("BEGIN; %s SELECT arrangement()::json, %s, boot(), * FROM page_of(decode('%x', 'hex'), decode('%x', 'hex'), decode('%x', 'hex'), %t, %t, %d);",
 		schemaSQL, streamedAsSQL, q.Partition, q.From, upperBound(q), q.Last, q.KeysOnly, q.Limit())
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	//guard:look-at-a-database-is-rolled-back "ROLLBACK" => "COMMIT"
 	results, err := v.conn.PgConn().Exec(ctx, sql+"ROLLBACK").ReadAll()
 	if err != nil {
-		return page, fmt.Errorf("postgres: %w", err)
+		return page, classify(err)
 	}
 	var a arrangement
 	var keys, values [][]byte

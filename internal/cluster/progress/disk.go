@@ -114,6 +114,7 @@ type disk struct {
 	up     *httpjson.Client
 	others *httpjson.Client // for the other machines
 
+	boot     store.Boot
 	rebooted bool        // the store has not counted under its boot, and so has not served
 	claim    store.Claim // on its entry
 	token    uint64      // of its bids
@@ -162,7 +163,7 @@ func (d *disk) admit(ctx context.Context) error {
 	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
 		return err
 	}
-	d.askedAll = time.Now()
+	d.boot, d.askedAll = page.Boot, time.Now()
 	if err := d.awaitUnheard(ctx, v, found, page.Boot); err != nil {
 		return err
 	}
@@ -280,7 +281,17 @@ func (d *disk) markLosses(ctx context.Context, found entry, v Verdict) error {
 	if marked.Load() {
 		slog.Error("the shard's disk is behind, so its records count as lost", "shard", d.cfg.Number, "evidence", evidence)
 	}
+	// The mark begins no epoch. Under its old boot, a record that had rejoined would pass for the one that cast a forgotten vote.
+	//guard:database-that-is-behind-gets-new-boot ok && false
+	if db, ok := d.Store.(bootEnder); ok && err == nil && !d.rebooted && (found.Boot == d.boot || marked.Load()) {
+		return cmp.Or(db.EndBoot(ctx, d.boot), errRestart)
+	}
 	return err
+}
+
+// A bootEnder is a store that keeps its boot when its shard restarts, unless it is told otherwise.
+type bootEnder interface {
+	EndBoot(context.Context, store.Boot) error
 }
 
 func (d *disk) partitions(ctx context.Context) ([]string, error) {

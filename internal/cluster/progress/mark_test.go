@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -55,4 +56,26 @@ func TestTheWorkerOfADatabaseWhoseEntryIsDamagedIsFenced(t *testing.T) {
 	if err := db.Write(t.Context(), had, store.Batch{}); !errors.Is(err, store.ErrFenced) {
 		t.Errorf("its write got %v", err)
 	}
+}
+
+// A database is a volume whose boot can be ended.
+type database struct{ *volume }
+
+func (db database) EndBoot(context.Context, store.Boot) error {
+	db.boot = store.NewBoot()
+	return nil
+}
+
+// Otherwise its records would rejoin in the epochs in which they may have cast votes that they have forgotten.
+func TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot(t *testing.T) {
+	m, db := newSite(t, withAll)[0], database{newVolume(t)}
+	m.shard.URL = databaseURL
+	r := m.run(db)
+	rows, was := db.data.Load().Restart(), db.boot
+	r.counts(3)
+	db.data.Store(rows)
+	if _, err := m.judge(db); !errors.Is(err, store.ErrRestarted) || db.boot == was {
+		t.Fatalf("it keeps its boot, and the shard is told %v", err)
+	}
+	m.run(db).mustBeLost()
 }

@@ -39,9 +39,13 @@ type Server struct {
 // CI=true.
 func New(t testing.TB) *Server {
 	s := Reserve(t)
-	s.Run("initdb", "--pgdata=data", "--username=mayfly", "--auth=trust", "--no-locale", "--no-sync")
+	s.initdb()
 	s.Start()
 	return s
+}
+
+func (s *Server) initdb(options ...string) {
+	s.Run("initdb", append(options, "--pgdata=data", "--username=mayfly", "--auth=trust", "--no-locale", "--no-sync")...)
 }
 
 // Reserve returns a server with a folder and a port, and no data.

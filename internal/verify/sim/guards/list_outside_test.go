@@ -17,4 +17,24 @@ var outsideGuards = []guard{
 		test:    test{"store/postgres", "TestAReloadDuringAWriteIsNotMissed"},
 		symptom: `a write was acknowledged, though fsync was turned off`,
 	},
+	{
+		name:    "damaged-schema-is-kept-while-it-is-needed",
+		test:    test{"internal/shard", "TestADamagedSchemaIsKeptWhileItMayBeNeeded"},
+		symptom: `it was set aside while it was needed`,
+	},
+	{
+		name:    "schema-that-was-set-aside-is-kept-until-shard-is-refilled",
+		test:    test{"internal/shard", "TestADamagedSchemaIsKeptWhileItMayBeNeeded"},
+		symptom: `the schemas that are left are \[\]`,
+	},
+	{
+		name:    "damaged-stamp-of-database-is-replaced-only-by-its-owner",
+		test:    test{"internal/shard", "TestOnlyItsOwnShardMendsTheStampOfADatabase"},
+		symptom: `a stranger has taken the database`,
+	},
+	{
+		name:    "database-that-is-behind-gets-new-boot",
+		test:    test{"internal/cluster/progress", "TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot"},
+		symptom: `it keeps its boot`,
+	},
 }
