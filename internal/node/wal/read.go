@@ -81,7 +81,8 @@ type Record struct {
 	Missing state.TableID
 	Memos   []Memo // of a lost record
 
-	values []kept // all that are in the store, oldest first
+	values []kept   // all that are in the store, oldest first
+	strays [][]byte // of a damaged record
 }
 
 // Digest names the record's snapshot and entries. The catalog stores it: see [group.Source].
@@ -174,6 +175,9 @@ func (l *loader) onwards(from []byte) {
 func (l *loader) assemble(p store.Page) {
 	r, err := Assemble(l.job.Group.Partition(l.node), l.items)
 	r.Boot, r.Incarnation = p.Boot, p.Incarnation
+	if errors.Is(err, codec.ErrDamaged) {
+		r.strays = strays(l.job.Group.Partition(l.node), l.items, p.Incarnation)
+	}
 	if err == nil && r.Abandoned() {
 		r.Former = former(l.job.Group.Partition(l.node), l.items)
 	}
@@ -181,6 +185,20 @@ func (l *loader) assemble(p store.Page) {
 		r.Memos = memos(l.job.Group.Partition(l.node), l.items)
 	}
 	l.end(r, err)
+}
+
+// strays returns some of the keys that have been damaged so that no later value can make up for them: they are
+// not a value's, or they name an incarnation that is yet to come. They would spoil the record for ever.
+func strays(partition string, items []store.Item, present store.Incarnation) (keys [][]byte) {
+	for _, it := range items {
+		if at, err := parseKey(it.Key); err == nil && at.incarnation <= present {
+			continue
+		}
+		if _, err := DecodeHead(partition, it); errors.Is(err, codec.ErrDamaged) && len(keys) < store.MaxOps/2 {
+			keys = append(keys, bytes.Clone(it.Key))
+		}
+	}
+	return keys
 }
 
 // former assembles the values that an abandoned record keeps until it has rejoined.

@@ -60,6 +60,7 @@ type writer struct {
 	sequence   uint64
 	room       int          // for entries in one value: MaxTail, but in tests
 	memo       *store.Batch // goes with each value, until one is confirmed
+	strays     [][]byte     // are deleted with each, likewise
 
 	// Changes that no value carries yet.
 	dirty   bool
@@ -79,7 +80,7 @@ type writer struct {
 }
 
 func (w *writer) open(l *Log, a *record.Access, r Record, owner Owner) {
-	*w = writer{log: l, access: a, owner: owner, values: r.values, room: MaxTail, touched: untouched}
+	*w = writer{log: l, access: a, owner: owner, values: r.values, strays: r.strays, room: MaxTail, touched: untouched}
 	w.confirmed.head = r.Head
 	if n := len(r.values); n > 0 {
 		w.confirmed.id = r.values[n-1].id
@@ -178,6 +179,11 @@ func (w *writer) issue() {
 	w.newest = store.Batch{Puts: []store.Item{v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at)}}
 	if w.memo != nil && w.newest.Size()+w.memo.Size() <= store.MaxBatch {
 		w.newest.Puts = append(w.newest.Puts, w.memo.Puts...)
+	}
+	// A stray may have been the newest value. Were it to go any sooner, the record would pass for whole without it.
+	//guard:abandonment-deletes-stray-keys false
+	if l.head.Abandoned() {
+		w.newest.Deletes = w.strays
 	}
 
 	//guard:vote-is-critical false
@@ -284,7 +290,7 @@ func (w *writer) confirm(sequence uint64) bool {
 	for _, v := range w.issued[:i+1] {
 		whole = whole || v.touched == 0
 	}
-	w.confirmed, w.memo = w.issued[i], nil
+	w.confirmed, w.memo, w.strays = w.issued[i], nil, nil
 	w.issued = w.issued[:copy(w.issued, w.issued[i+1:])]
 	if len(w.issued) == 0 {
 		w.newest, w.unsent = store.Batch{}, false

@@ -26,4 +26,9 @@ var checksumGuards = []guard{
 		test:    test{"mailbox/natsbox", "TestALetterThatIsChangedOnItsWayIsLost"},
 		symptom: `changed letters have arrived`,
 	},
+	{
+		name:    "abandonment-deletes-stray-keys",
+		test:    test{"internal/node/wal", "TestOneAbandonmentEndsAnyDamageToAKey"},
+		symptom: `the record is still spoilt`,
+	},
 }
