@@ -1,6 +1,7 @@
 package httpjson
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/listener"
@@ -80,6 +83,17 @@ func TestNoFlippedBitPasses(t *testing.T) {
 	}
 	for bit := range 8 * answerSize {
 		exchange(-1, bit)
+	}
+}
+
+// Their handler compresses them if it may, and the checksum is of the bytes as they travel.
+func TestMetricsPassTheirChecksum(t *testing.T) {
+	resp, err := across(t, promhttp.Handler(), &flipper{bit: -1}, &flipper{bit: -1}).Open(t.Context(), http.MethodGet, "server:1", "/metrics", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := io.ReadAll(resp.Body); err != nil || !bytes.Contains(got, []byte("go_goroutines")) {
+		t.Errorf("they arrive as %.80q, %v", got, err)
 	}
 }
 

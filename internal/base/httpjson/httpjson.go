@@ -155,6 +155,7 @@ func NewClient(s auth.Security) (*Client, error) {
 		scheme = "https://"
 	}
 	transport := &http.Transport{DialContext: resolve.Dialer(new(net.Dialer)), TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
+	transport.DisableCompression = true // or it would unpack a body before that is checked
 	return &Client{http: &http.Client{Transport: transport}, scheme: scheme, token: s.Token, instance: s.Instance}, nil
 }
 
