@@ -13,30 +13,35 @@ import (
 // salt, and the log file from which to go on. The other frames hold records, as the log's do.
 const version = 1
 
-// checkpoint makes the log so far needless, but for the values in it, or stops the store.
+// checkpoint makes the log so far needless, but for the values in it, or stops the store. One that is refused room is left for later.
 func (s *Store) checkpoint() {
 	asked := s.scrubs.asked.Load()
 	s.committing.Lock()
 	//guard:disk-nothing-is-committed-between-checkpoint-and-its-log insert early := s.freeze(); s.committing.Unlock(); s.committing.Lock()
-	s.rotate()
+	rotated := s.rotate()
 	//guard:disk-nothing-is-committed-between-checkpoint-and-its-log s.freeze() => early
 	all, salt, from := s.freeze(), s.log.salt, s.log.id
 	s.committing.Unlock()
-	if s.Err() != nil {
+	if !rotated {
+		s.room.owed = true
 		return
 	}
-	if err := s.writeCheckpoint(all, salt, from); err != nil {
+	switch err := s.writeCheckpoint(all, salt, from); {
+	case err == nil:
+		s.scrubs.checkpointed.Store(asked)
+	case s.heedRefusal(err):
+		s.folder.remove(newCheckpoint)
+		s.room.owed = true
+	default:
 		s.fail(err)
-		return
 	}
-	s.scrubs.checkpointed.Store(asked)
 }
 
 // writeCheckpoint replaces the checkpoint. A crash leaves the old one or the new.
 func (s *Store) writeCheckpoint(all []frozen, salt uint64, from fileID) error {
 	file, err := s.folder.create(newCheckpoint)
 	if err != nil {
-		return err
+		return asRefusal(err)
 	}
 	out := &frames{file: file, id: checkpointID}
 	if err := errors.Join(s.writeFrames(out, all, salt, from), file.Close()); err != nil {

@@ -386,8 +386,8 @@ func TestATornFrameNeverComesBack(t *testing.T) {
 	s := mustOpen(t, d)
 	defer s.Close()
 	check(t, s.Write(t.Context(), mustClaim(t, s, "p"), put("a")))
-	const padding = 2*pageSize - 1 // the last byte of that write's frame
-	d = d.with(firstLog.String(), flip(padding))
+	const padding = 2*pageSize - 1                                                                 // the last byte of that write's frame
+	d = d.with(firstLog.String(), func(data []byte) []byte { data[padding] ^= 0xff; return data }) // one bit would be flipped back
 	restarted := mustOpen(t, d)
 	defer restarted.Close()
 

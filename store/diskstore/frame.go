@@ -16,11 +16,30 @@ const pageSize = 4 << 10
 
 // A frame is a header, a body, and zeros up to the end of a page. The header has the body's
 // length, the CRC-32C of all that follows the header, and an XXH64 of those two and of the
-// frame's place. The top bit of the length marks a file's final frame.
+// frame's place. The top bit of the length marks a file's final frame. The next marks one whose
+// body is followed by its XXH64, as those of the log are since folder format 5: see [frames.unflip].
 const (
 	headerSize = 4 + 4 + 8
 	finalBit   = 1 << 31
+	hashedBit  = 1 << 30
+	hashSize   = 8
 )
+
+// A layout is what a frame's length says.
+type layout struct {
+	end, size     int // of its body, and of all of it
+	final, hashed bool
+}
+
+func layoutOf(header []byte) layout {
+	length := binary.BigEndian.Uint32(header)
+	l := layout{end: headerSize + int(length&^(finalBit|hashedBit)), final: length&finalBit != 0, hashed: length&hashedBit != 0}
+	if l.size = l.end; l.hashed {
+		l.size += hashSize
+	}
+	l.size = pagesFor(l.size) * pageSize
+	return l
+}
 
 // errBadFrame means that no whole frame lies at a place.
 var errBadFrame = errors.New("no intact frame")
@@ -67,13 +86,16 @@ func (f *frames) append(body []byte, final bool) error {
 		length |= finalBit
 	}
 	frame := append(f.buffer[:0], make([]byte, headerSize)...)
-	frame = pad(append(frame, body...))
+	if frame = append(frame, body...); f.id != checkpointID {
+		frame, length = binary.BigEndian.AppendUint64(frame, xxhash.Sum64(body)), length|hashedBit
+	}
+	frame = pad(frame)
 	f.buffer = frame
 	binary.BigEndian.PutUint32(frame, length)
 	binary.BigEndian.PutUint32(frame[4:], checksum(frame[headerSize:]))
 	binary.BigEndian.PutUint64(frame[8:], f.headerSum(frame, f.offset))
 	if _, err := f.file.WriteAt(frame, f.offset); err != nil {
-		return err
+		return asRefusal(err)
 	}
 	f.lastAt, f.offset = f.offset, f.offset+int64(len(frame))
 	//guard:disk-frame-is-synced nil
@@ -89,9 +111,7 @@ func (f *frames) next() (body []byte, final bool, _ error) {
 	if !f.isHeader(frame, f.offset) {
 		return nil, false, errBadFrame
 	}
-	length := binary.BigEndian.Uint32(frame)
-	end := headerSize + int(length&^finalBit)
-	size := pagesFor(end) * pageSize
+	size := layoutOf(frame).size
 	frame = slices.Grow(frame, size-pageSize)[:size]
 	f.buffer = frame
 	if err := f.read(frame[pageSize:], f.offset+pageSize); err != nil {
@@ -100,8 +120,15 @@ func (f *frames) next() (body []byte, final bool, _ error) {
 	if binary.BigEndian.Uint32(frame[4:]) != checksum(frame[headerSize:]) {
 		return nil, false, errBadFrame
 	}
-	f.lastAt, f.offset = f.offset, f.offset+int64(size)
-	return frame[headerSize:end], length&finalBit != 0, nil
+	body, final = f.pass(frame)
+	return body, final, nil
+}
+
+// pass goes on past the frame at the offset, which is whole.
+func (f *frames) pass(frame []byte) (body []byte, final bool) {
+	l := layoutOf(frame)
+	f.lastAt, f.offset = f.offset, f.offset+int64(l.size)
+	return frame[headerSize:l.end], l.final
 }
 
 func (f *frames) read(into []byte, offset int64) error {

@@ -37,9 +37,12 @@ func TestFormatOfTheFiles(t *testing.T) {
 			pages.Add(name, strconv.Itoa(len(page)), bytes.TrimRight(page, "\x00"))
 		}
 	}
-	sample := g.Pin("pages", pages.Bytes())
+	checkPages(t, g.Recall("pages", nil), bulky)
+	checkPages(t, g.Pin("pages with hashed frames", pages.Bytes()), bulky)
+}
 
-	d = newDisk()
+func checkPages(t *testing.T, sample []byte, bulky store.Batch) {
+	d := newDisk()
 	files := map[string][]byte{}
 	for _, row := range golden.ParseTable(sample) {
 		files[row[0]] = append(files[row[0]], resize([]byte(row[2]), golden.Must(strconv.Atoi(row[1])))...)
@@ -47,7 +50,7 @@ func TestFormatOfTheFiles(t *testing.T) {
 	for name, data := range files {
 		d.names[name] = newInode(data)
 	}
-	s = mustOpen(t, d)
+	s := mustOpen(t, d)
 	defer s.Close()
 	storetest.CheckSample(t, s)
 	page, err := s.Read(t.Context(), store.Query{Partition: "tables"})

@@ -2,6 +2,7 @@ package diskstore
 
 import (
 	"errors"
+	"log/slog"
 	"runtime"
 	"slices"
 	"time"
@@ -104,6 +105,7 @@ func (s *Store) create(salt uint64) error {
 type span struct {
 	*segment
 	offset, end int64
+	unflipped   []byte // what they should be, if a bit has flipped
 }
 
 // load reads the checkpoint and the log after it, and returns the last frame of that log.
@@ -123,7 +125,7 @@ func (s *Store) load() (last span, _ error) {
 			return last, err
 		}
 		if s.log.offset > 0 {
-			last = span{seg, s.log.lastAt, s.log.offset}
+			last = span{seg, s.log.lastAt, s.log.offset, nil}
 		}
 		s.cleaner.toReplay += s.log.offset
 		more = err == nil
@@ -131,7 +133,28 @@ func (s *Store) load() (last span, _ error) {
 	if err := s.checkEnd(); err != nil {
 		return last, err
 	}
+	//guard:disk-flipped-bit-is-not-taken-for-torn-write s.replayFlipped(&last) => error(nil)
+	if err := s.replayFlipped(&last); err != nil {
+		return last, err
+	}
 	return last, s.holdValues()
+}
+
+// replayFlipped applies the frame at which the log seems to end, if only a flipped bit has spoilt it. That is then the last.
+func (s *Store) replayFlipped(last *span) error {
+	in := &s.log
+	frame, err := in.unflip()
+	if errors.Is(err, errBadFrame) || err == nil && layoutOf(frame).final { // which has no records
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	slog.Error("a bit has flipped in the shard's last commit, which is read as it was written", "file", in.id, "frame", in.offset)
+	body, _ := in.pass(frame)
+	*last = span{s.space.segments[in.id], in.lastAt, in.offset, frame}
+	in.records.begin(body, in.id, in.lastAt)
+	return s.partitions.apply(&in.records, ignore, ignore)
 }
 
 // ignore is told of values while a store is loaded. The files of those that have since died may be gone.
@@ -233,6 +256,7 @@ func (s *Store) resume(last span, names []string) error {
 		if _, err := last.file.ReadAt(frame, last.offset); err != nil {
 			return err
 		}
+		copy(frame, last.unflipped)
 		//guard:disk-restart-writes-its-last-frame-again last.file.WriteAt(frame, last.offset) => last.file.size()
 		if _, err := last.file.WriteAt(frame, last.offset); err != nil {
 			return err

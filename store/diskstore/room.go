@@ -2,10 +2,12 @@ package diskstore
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync/atomic"
 
+	"github.com/ferrybook/mayfly/internal/base/full"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -13,6 +15,9 @@ import (
 // drain. So as the disk fills, the store first refuses puts, and last of all claims and deletes.
 // Reads need no room. Somebody else may fill the disk, so the store also keeps a file that it can
 // give up. None of this bears on safety: a write that fails all the same stops the store.
+//
+// A disk's count of its room says nothing of inodes and quotas. So it is also full from when it refuses
+// a file or a write, and until it grants room again. The reserve is then given up at once.
 
 // ErrFull means that a call was refused for want of room. It may be tried again.
 var ErrFull = errors.New("disk full")
@@ -22,12 +27,38 @@ const CountPrefix = store.CountPrefix
 
 const reserveName = "RESERVE"
 
+// errRefused means that a file or a write was refused for want of room. Unlike a sync that fails, that leaves no doubt about what is on the disk.
+var errRefused = errors.New("no room")
+
+func asRefusal(err error) error {
+	if full.Disk(err) {
+		return fmt.Errorf("%w: %w", errRefused, err)
+	}
+	return err
+}
+
+// heedRefusal reports whether an error is a refusal, and if so takes the disk for full.
+func (s *Store) heedRefusal(err error) bool {
+	if !errors.Is(err, errRefused) {
+		return false
+	}
+	if !s.room.refused.Swap(true) {
+		slog.Error("disk full: it may have run out of inodes or quota", "err", err)
+	}
+	s.folder.remove(reserveName)
+	s.look()
+	return true
+}
+
 // room is what the store knows of its disk.
 type room struct {
 	full       atomic.Bool  // so puts are refused
+	refused    atomic.Bool  // see heedRefusal
 	checkpoint atomic.Int64 // at most the size of one that was written now
 
-	reserved int64 // the size of the reserve file; only the cleaner uses it
+	// Only the cleaner uses these.
+	reserved int64 // the size of the reserve file
+	owed     bool  // a checkpoint has been refused. Each further try would leave another log file.
 }
 
 // needed returns the room that cleaning needs.
@@ -53,7 +84,9 @@ func (s *Store) measureCheckpoint() {
 // look returns the free room, and decides whether the disk is full. It must gain some room before
 // it stops being so, or the answer would change with every commit.
 func (s *Store) look() (free int64) {
-	free = s.folder.free()
+	if free = s.folder.free(); s.room.refused.Load() {
+		free = min(free, s.needed()) // which the reserve had
+	}
 	if free < 3*s.needed() && !s.room.full.Swap(true) {
 		slog.Error("disk full: the shard has no space for new data", "free_bytes", free)
 	}
@@ -69,9 +102,11 @@ func (s *Store) isFull() bool {
 }
 
 // What is left in the end goes to frames, before that to checkpoints, and before that to drains.
-func (s *Store) fitsFrame() bool      { return s.look() >= s.sizes.reserve/16 }
-func (s *Store) fitsCheckpoint() bool { return s.look() >= s.needed()-s.sizes.reserve*3/4 }
-func (s *Store) fitsMove() bool       { return s.look() >= s.needed()-s.sizes.reserve/2 }
+func (s *Store) fitsFrame() bool { return s.look() >= s.sizes.reserve/16 }
+func (s *Store) fitsCheckpoint() bool {
+	return !s.room.owed && s.look() >= s.needed()-s.sizes.reserve*3/4
+}
+func (s *Store) fitsMove() bool { return s.look() >= s.needed()-s.sizes.reserve/2 }
 
 // fitsTerm reports whether a full disk takes a batch all the same, because it is too small to be more
 // than a term. After a cluster's restart no node rejoins until every record has stored a new one.
@@ -125,16 +160,37 @@ func (seg *segment) usableGaps() int64 {
 // keepReserve gives up the reserve file when the cleaner needs its room, and makes it again when
 // there is plenty. A failure costs only the reserve, and the next tick tries again.
 func (s *Store) keepReserve() {
+	if s.room.refused.Load() {
+		s.room.reserved = 0
+		s.askForRoom()
+	}
+	if s.room.owed && !s.room.refused.Load() {
+		s.room.owed = false
+		s.cleaner.renew.Store(true)
+	}
 	switch free, wanted := s.look(), s.needed(); {
 	case free < wanted:
 		s.folder.remove(reserveName)
 		s.room.reserved = 0
 	case free >= 4*wanted && s.room.reserved < wanted:
 		size := wanted + wanted/8 // so that it is not made anew at every tick of a growing store
-		if s.allocate(reserveName, size) == nil {
+		if err := s.allocate(reserveName, size); err == nil {
 			s.room.reserved = size
+		} else {
+			s.heedRefusal(asRefusal(err))
 		}
 	}
+}
+
+// askForRoom finds out whether a disk that has refused some has plenty now. No commit must find it taken meanwhile.
+func (s *Store) askForRoom() {
+	if s.folder.free() < 4*s.needed() {
+		return
+	}
+	s.committing.Lock()
+	defer s.committing.Unlock()
+	s.room.refused.Store(full.Disk(s.allocate(reserveName, 3*s.needed())))
+	s.folder.remove(reserveName)
 }
 
 func (s *Store) allocate(name string, size int64) error {

@@ -8,9 +8,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/full"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 )
 
@@ -56,7 +56,7 @@ func (m *Mirror) Save() error {
 	sealed := seal(all, datadir.ProgressFile)
 	err := m.cfg.Folder.Write(datadir.ProgressFile, sealed)
 	//guard:witness-remembers-on-full-disk false
-	if errors.Is(err, syscall.ENOSPC) {
+	if full.Disk(err) {
 		// Logs fill every machine's disk on the same day, and all the witnesses would stand still.
 		err = m.cfg.Folder.Overwrite(datadir.ProgressFile, sealed)
 	}

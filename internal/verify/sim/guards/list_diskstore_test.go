@@ -170,4 +170,14 @@ var diskstoreGuards = []guard{
 		test:    test{"store/diskstore", "TestAFullDiskTakesATermAndForLongerTheCount"},
 		symptom: `it took the last term with \d+ bytes free`,
 	},
+	{
+		name:    "disk-flipped-bit-is-not-taken-for-torn-write",
+		test:    test{"store/diskstore", "TestAFlippedBitInTheLastCommitLosesNothing"},
+		symptom: `a confirmed write is gone`,
+	},
+	{
+		name:    "disk-torn-frame-is-not-taken-for-flipped",
+		test:    test{"store/diskstore", "TestATornFrameWhoseCRCPointsAtABitIsStillTorn"},
+		symptom: `a torn write has landed`,
+	},
 }
