@@ -16,15 +16,28 @@ import (
 )
 
 // outdated names the backups that are not to be kept. Of those within keep, all of the last hour
-// stay, the first of each hour for a day, and the first of each day. So do the latest, and the latest that is not partial.
+// stay, the first of each hour for a day, and the first of each day. So does the latest. Where
+// any of those is partial, the first or latest that is not stays too.
 func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(Listed) bool) map[string]bool {
-	names, hours, days := map[string]bool{}, map[time.Time]bool{}, map[time.Time]bool{}
+	type period struct {
+		start  time.Time
+		length time.Duration
+	}
+	names, hasWhole := map[string]bool{}, map[period]bool{} // the latter has each period with a backup that stays
 	latestWhole, ages := "", agesOf(all, keep, now)
 	for i, b := range all {
-		age, hour, day, whole := ages[i], b.Began.Truncate(time.Hour), b.Began.Truncate(24*time.Hour), isWhole(b)
-		kept := age <= keep && (age <= time.Hour || whole && (!days[day] || age <= 24*time.Hour && !hours[hour]))
+		age, whole := ages[i], isWhole(b)
+		hour, day := period{b.Began.Truncate(time.Hour), time.Hour}, period{b.Began.Truncate(24 * time.Hour), 24 * time.Hour}
+		isFirstOf := func(p period) bool {
+			wholeBefore, anyBefore := hasWhole[p]
+			return !anyBefore || whole && !wholeBefore
+		}
+		kept := age <= keep && (age <= time.Hour || isFirstOf(day) || age <= 24*time.Hour && isFirstOf(hour))
+		if kept {
+			hasWhole[hour], hasWhole[day] = hasWhole[hour] || whole, hasWhole[day] || whole
+		}
 		if whole {
-			latestWhole, hours[hour], days[day] = b.Name, hours[hour] || kept, days[day] || kept
+			latestWhole = b.Name
 		}
 		if !kept && i < len(all)-1 {
 			names[b.Name] = true
@@ -116,7 +129,7 @@ func remove(ctx context.Context, series string, limit *rate.Limiter, doomed map[
 }
 
 // eachSuccessor visits the dumps that take the place of doomed ones. Each rests directly on some, and is in a chain with
-// those, or is a full copy that comes next. After an error it returns the name of the backup that it had come to.
+// those, or is in the backup that comes next. After an error it returns the name of the backup that it had come to.
 func (p *pruning) eachSuccessor(visit func(chain) error) (at string, _ error) {
 	all, err := List(p.series)
 	for i, b := range all {
@@ -129,7 +142,7 @@ func (p *pruning) eachSuccessor(visit func(chain) error) (at string, _ error) {
 		}
 		for _, shard := range m.allShards() {
 			c, err := openChain(b.dir, b.Name, shard, p.removes)
-			if err == nil && (len(c.files) > 1 || c.Base == "" && i > 0 && p.removes(all[i-1].Name)) {
+			if err == nil && (len(c.files) > 1 || i > 0 && p.removes(all[i-1].Name)) {
 				err = visit(c)
 			}
 			if c.close(); err != nil {

@@ -2,17 +2,22 @@ package backup
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
 
 // A calendar is a series that is pruned after each backup.
 type calendar struct {
-	keep  time.Duration
-	now   time.Time
-	taken int
-	all   []Listed
+	keep    time.Duration
+	now     time.Time
+	taken   int
+	partial bool
+	all     []Listed
 }
 
 func (c *calendar) add(count int, every time.Duration) {
@@ -24,7 +29,7 @@ func (c *calendar) add(count int, every time.Duration) {
 }
 
 func (c *calendar) prune() {
-	doomed := outdated(c.all, c.keep, c.now, func(Listed) bool { return true })
+	doomed := outdated(c.all, c.keep, c.now, func(Listed) bool { return !c.partial })
 	c.all = slices.DeleteFunc(c.all, func(b Listed) bool { return doomed[b.Name] })
 }
 
@@ -50,5 +55,36 @@ func TestRareBackupsAgeAsAnyOthers(t *testing.T) {
 	c := calendar{keep: 4*week + time.Hour, now: time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)}
 	if c.add(10, week); len(c.all) != 5 {
 		t.Errorf("%d are kept", len(c.all))
+	}
+}
+
+// Bug TC4.
+func TestASeriesOfPartialBackupsThinsOutAsAnyOther(t *testing.T) {
+	start := time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)
+	whole, partial := calendar{keep: 72 * time.Hour, now: start}, calendar{keep: 72 * time.Hour, now: start, partial: true}
+	whole.add(200, 30*time.Minute)
+	if partial.add(200, 30*time.Minute); !slices.Equal(whole.all, partial.all) {
+		t.Errorf("%d partial backups are kept, and %d whole ones", len(partial.all), len(whole.all))
+	}
+}
+
+// Bug TC9. The shard's last dump rests on its first, as if it had been down during the second backup.
+func TestTheLastBackupBeforeDamageStaysThoughNothingRestsOnIt(t *testing.T) {
+	b := newBench(t)
+	b.add()
+	b.add()
+	away := filepath.Join(t.TempDir(), "away")
+	must(t, os.Rename(b.dir(1), away))
+	b.add()
+	must(t, os.Rename(away, b.dir(1)))
+	damaged := dumpPath(b.dir(2), 0)
+	good := golden.Must(os.ReadFile(damaged))
+	must(t, os.WriteFile(damaged, good[:len(good)-9], 0o600))
+	if removed, err := b.remove(t.Context(), 1); removed > 0 || err == nil {
+		t.Errorf("pruning has removed %d: %v", removed, err)
+	}
+	must(t, os.WriteFile(damaged, good, 0o600))
+	if removed, err := b.remove(t.Context(), 1); removed != 1 || err != nil {
+		t.Errorf("with no damage, it has removed %d: %v", removed, err)
 	}
 }

@@ -202,6 +202,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return nil
 	}
 	if len(sources) > 0 {
+		updateCopies(ctx, card, shards)
 		if err := withoutForks(ctx, card, shards, func() error { return each(open) }); err != nil {
 			return err
 		}
@@ -294,17 +295,32 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed
 
 // askCatalog returns the catalog's own list, or nothing if it does not answer. The copies lag, and a
 // route that they lack may be in the last of the dumps, with no records in the first.
-func askCatalog(ctx context.Context, card datadir.Card) []catalog.Entry {
+func askCatalog(ctx context.Context, card datadir.Card) (entries []catalog.Entry) {
+	withCatalog(ctx, card, func(ctx context.Context, c *catalog.Client) {
+		c.Refresh(ctx)
+		entries = c.Entries()
+	})
+	return entries
+}
+
+// updateCopies gives the shards' copies all that the catalog has, if it answers. They lag, and a restore reads only them. Any one will do.
+func updateCopies(ctx context.Context, card datadir.Card, shards catalog.Shards) {
+	withCatalog(ctx, card, func(brief context.Context, c *catalog.Client) {
+		if snapshot, err := c.Snapshot(brief); err == nil {
+			catalog.NewCopies(shards).Update(ctx, snapshot)
+		}
+	})
+}
+
+func withCatalog(ctx context.Context, card datadir.Card, use func(context.Context, *catalog.Client)) {
 	post, err := natsbox.Dial(card.Mail.In(card.Store.Instance))
 	if err != nil {
-		return nil
+		return
 	}
 	defer post.Close()
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	c := catalog.NewClient(courier.NewClient(ctx, post), catalog.Config{Cluster: card.Cluster})
-	c.Refresh(ctx)
-	return c.Entries()
+	use(ctx, catalog.NewClient(courier.NewClient(ctx, post), catalog.Config{Cluster: card.Cluster}))
 }
 
 // listRoutes reads the copy of the catalog on every shard that is being copied. A route that

@@ -1,6 +1,6 @@
-# Pruning. One backup after a leap of the clock or an outage removed all the others
+# TC3. One backup after a leap of the clock or an outage removed all the others
 
-**Found by** a model tester, by reading. A package test then showed it.
+**Found by** a model tester, by reading. Two more then showed it on real processes, as TC3 and TA4.
 
 **Cause.** A backup's age was one reading of the wall clock, less its date.
 
