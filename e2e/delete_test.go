@@ -156,6 +156,18 @@ func TestARouteIsMadeAgainWhileItsOldShardIsDown(t *testing.T) {
 	c.seatIsFree(old.Route)
 }
 
+// Bug XC7, for routes.
+func TestADeletionThatNamesItsRouteSparesTheNext(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	path := "/v1/routes/route-1?id=" + c.route("route-1").ID
+	succeeds(t, "is deleted", "delete", "route-1", "--yes", "--admin", c.Admin)
+	check(t, c.admin("PUT", "/v1/routes/route-1", nil, nil))
+	c.seatIsFree("route-1")
+	check(t, c.admin("DELETE", path, nil, nil))
+	c.seatIsTaken("route-1")
+}
+
 func TestBadDeletionsChangeNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1")
@@ -168,6 +180,9 @@ func TestBadDeletionsChangeNothing(t *testing.T) {
 		{"$catalog", "", http.StatusBadRequest, "cannot be deleted"},
 		{"a.b", "", http.StatusBadRequest, "letters, digits"},
 		{"route-2", "", http.StatusNotFound, "no_such_route"},
+		{"route-1?id=abc", "", http.StatusNotFound, "has had the id abc"},
+		{"route-1?id=", "", http.StatusBadRequest, "id must be"},
+		{"route-1?id=0", "", http.StatusBadRequest, "id must be"},
 		{"route-1?force=1", "", http.StatusBadRequest, "force"},
 		{"route-1", `{"sailing":"noon"}`, http.StatusBadRequest, "bad_request"},
 	} {

@@ -4,7 +4,7 @@
 
 **Cause.** Both calls named only a name.
 
-**Fix.** `DELETE /v1/routes/{route}?id=` names the life that it ends, and `mayfly delete` always does so. A call with no `id` cannot be told from a new one, and still deletes whichever route has the name.
+**Fix.** `DELETE /v1/routes/{route}?id=` names the life that it ends, and `mayfly delete` does so whenever the route still exists. A call with no `id` cannot be told from a new one, and still deletes whichever route has the name.
 A deletion now notes its route's number under the name. A creation already carried the last number that its sender knew, and passes over a name that has been made and deleted since.
 
 **Cost.** One key in the catalog for each deleted name. Stored logs have no such key, so they replay as they did.

@@ -2,12 +2,16 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 )
 
 func deleteCommand() *cobra.Command {
@@ -31,10 +35,19 @@ MAYFLY_ADMIN_TOKEN.`,
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 			defer cancel()
-			if err := port.call(ctx, http.MethodDelete, "/v1/routes/"+url.PathEscape(route), nil, nil); err != nil {
+			// With the route's ID, a call that is held up spares the next route of the name.
+			path := "/v1/routes/" + url.PathEscape(route)
+			var present admin.Route
+			err := port.call(ctx, http.MethodGet, path, nil, &present)
+			if problem, ok := errors.AsType[*httpjson.Problem](err); err == nil {
+				path += "?id=" + present.ID
+			} else if !ok || problem.Status != http.StatusNotFound { // then it may be in the middle of its deletion
 				return err
 			}
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), route, "is deleted.")
+			if err := port.call(ctx, http.MethodDelete, path, nil, nil); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), route, "is deleted.")
 			return err
 		},
 	}

@@ -86,8 +86,8 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 		return err
 	}
 
-	cr.machine, err = c.resolve(ctx, machine)
-	if err != nil {
+	var usual Deployment
+	if cr.machine, usual, err = c.resolve(ctx, machine); err != nil {
 		return err
 	}
 	if _, err := c.Members(ctx); err != nil {
@@ -95,6 +95,11 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	}
 	cr.after, cr.sites = c.Listed().last(), c.sites()
 	c.markDown(ctx, cr.sites)
+	if usual != (Deployment{}) { // a creation of no names only lists its machine
+		if err := c.write(ctx, creation{replicas: cr.replicas, nodesPerWorker: 1, crews: 1, sites: cr.sites, machine: usual}.encode()); err != nil {
+			return err
+		}
+	}
 	for batch := range slices.Chunk(missing, batchSize) {
 		cr.names, cr.seed = batch, c.cfg.Random()
 		if err := c.write(ctx, cr.encode()); err != nil {
@@ -140,26 +145,19 @@ func (c *Client) Unused(names []string) []string {
 // does the erasing, and begun is called when there is work for it. Deleting again is no
 // error, but a name that no group has ever had is ErrNotFound.
 func (c *Client) Delete(ctx context.Context, name string, begun func()) error {
-	if err := c.Refresh(ctx); err != nil {
-		return err
-	}
-	g, ok := c.Latest(name)
-	if !ok {
-		return ErrNotFound
-	}
-	return c.delete(ctx, g, begun)
+	return c.DeleteLife(ctx, name, 0, begun)
 }
 
 // DeleteLife is Delete for the one route of a name that has an ID, or has had a group with it. So
 // however late it comes, it spares a route that has been made again. It fails with ErrNotFound if none has.
+// The ID 0 means the latest.
 func (c *Client) DeleteLife(ctx context.Context, name string, id group.ID, begun func()) error {
 	if err := c.Refresh(ctx); err != nil {
 		return err
 	}
 	isMeant := func(e Entry) bool {
-		_, had := e.Predecessor(id)
-		//guard:deletion-ends-only-the-life-that-it-names had) => had || true)
-		return e.Name == name && (e.ID == id || e.RouteID() == id || had)
+		//guard:deletion-ends-only-the-life-that-it-names e.Name == name
+		return e.Stage != 0 && e.Name == name && (id == 0 || slices.Contains(e.ids(), id))
 	}
 	if e := c.named(name); isMeant(e) {
 		return c.delete(ctx, e.Group, begun)

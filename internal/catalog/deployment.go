@@ -158,17 +158,22 @@ func (c *Client) Upgrade(ctx context.Context, d Deployment) error {
 // resolve returns what new groups of a machine are to run. The workers' program has a
 // say only about a machine that no group runs yet, so starting the wrong one changes
 // nothing here.
-func (c *Client) resolve(ctx context.Context, machine string) (Deployment, error) {
+//
+// The first machine to be listed is the default for good. So if that would not be the program's first, it returns the latter as usual.
+func (c *Client) resolve(ctx context.Context, machine string) (d, usual Deployment, _ error) {
 	deployed, program, err := c.DeploymentsAndProgram(ctx)
 	if err != nil {
-		return Deployment{}, err
+		return d, usual, err
+	}
+	if first := find(program, ""); first >= 0 && first != find(program, machine) && find(deployed, "") < 0 && !group.BuiltIn(machine) {
+		usual = program[first]
 	}
 	for _, list := range [][]Deployment{deployed, program} {
 		if i := find(list, machine); i >= 0 {
-			return list[i], nil
+			return list[i], usual, nil
 		}
 	}
-	return Deployment{}, fmt.Errorf("%w: the worker program has no state machine named %.200q", ErrInvalid, machine)
+	return d, usual, fmt.Errorf("%w: the worker program has no state machine named %.200q", ErrInvalid, machine)
 }
 
 // checkMachine refuses names that are known to belong to groups of another machine.

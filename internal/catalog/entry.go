@@ -20,6 +20,8 @@ type Entry struct {
 	// Source is that log. It is nil until the predecessor's records are closed, and then never changes.
 	Source       *group.Source `json:"source,omitempty"`
 	Predecessors []Predecessor `json:"predecessors,omitempty"` // oldest first
+	// Former has the IDs of predecessors that have been given up, but for First. A disk that was away may still have their records.
+	Former []group.ID `json:"former,omitempty"`
 
 	// These are about moves of its records: see move.go.
 	Planned   group.Generation `json:"planned,omitempty"`   // the highest that a move has been given

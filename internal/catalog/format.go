@@ -59,7 +59,8 @@ const (
 	// These are opSucceed and opChooseAgain, which only stored logs have, but keep a successor that they replace.
 	opSucceedKeeping
 	opChooseAgainKeeping
-	opDelete // a step, whose ID is the route's
+	opDelete       // a step, whose ID is the route's
+	opUnlistNoting // is opUnlist, which only stored logs have, and sets Entry.Former
 )
 
 // The steps of a move. A group's number and ID follow, and a record.
@@ -233,6 +234,7 @@ func decodeHead(stored []byte) (head, error) {
 
 // These bits of an entry's stage byte say what comes after its version.
 const (
+	pruned   = 0x10
 	moved    = 0x20
 	crewed   = 0x40
 	extended = 0x80
@@ -248,6 +250,9 @@ func (e Entry) write(w *codec.Writer) {
 	}
 	if e.Planned != 0 {
 		stage |= moved
+	}
+	if len(e.Former) > 0 {
+		stage |= pruned
 	}
 	w.Uint(uint64(e.Revision))
 	w.Byte(stage)
@@ -266,6 +271,12 @@ func (e Entry) write(w *codec.Writer) {
 	}
 	if stage&moved != 0 {
 		e.writeMoves(w)
+	}
+	if stage&pruned != 0 {
+		w.Uint(uint64(len(e.Former)))
+		for _, id := range e.Former {
+			w.Fixed(uint64(id))
+		}
 	}
 }
 
@@ -290,7 +301,7 @@ func (e Entry) writeSuccessions(w *codec.Writer) {
 
 func readEntry(r *codec.Reader) Entry {
 	revision, stage := Revision(r.Uint()), r.Byte()
-	e := Entry{Revision: revision, Stage: Stage(stage &^ (moved | crewed | extended))}
+	e := Entry{Revision: revision, Stage: Stage(stage &^ (pruned | moved | crewed | extended))}
 	e.Group = group.Group{
 		ID: readID(r), Name: r.String(), Number: group.Number(r.Uint()),
 		Shards: readShards(r), Machine: r.String(), Version: uint32(r.Uint()),
@@ -306,6 +317,11 @@ func readEntry(r *codec.Reader) Entry {
 	}
 	if stage&moved != 0 {
 		e.readMoves(r)
+	}
+	if stage&pruned != 0 {
+		for range r.Count() {
+			e.Former = append(e.Former, readID(r))
+		}
 	}
 	return e
 }

@@ -47,6 +47,10 @@ func TestFormatOfEntries(t *testing.T) {
 	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
 		Pin(g, "a creation of unused names", creation{replicas: 1, nodesPerWorker: 1, sites: sites, machine: machine, onlyNew: true, names: []string{"a"}})
 
+	pruned := pinnedEntry
+	pruned.Former = []group.ID{5, 6}
+	entries.Pin(g, "an entry that has given up predecessors", []Entry{pruned})
+
 	moved := pinnedEntry
 	moved.Crew, moved.Moves = 200, 2
 	entries.Pin(g, "an entry with its crew", []Entry{moved})
@@ -151,6 +155,7 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 	pinRun(g, "a deleted name", pinnedCluster, append(commands[1:3:3], at(Erased, old, 1<<51),
 		pinnedCommand{opCreateNew, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"route-1", "b"}}.encode()[1:]}))
 
+	pinRun(g, "a predecessor is given up", pinnedCluster, append(commands[1:8:8], take(step{op: opUnlistNoting, number: n, id: 5})))
 	again := func(after group.Number) pinnedCommand {
 		return pinnedCommand{opEnter, creation{replicas: 3, nodesPerWorker: 2, crews: 1, sites: plain, after: after, machine: machine, seed: uint64(after), names: []string{"route-1"}}.encode()[1:]}
 	}

@@ -114,3 +114,48 @@ func Needed(entries []Entry) map[int]int {
 	}
 	return counts
 }
+
+// HasGivenUp reports whether the entry says that a record, which it may list no more, is never needed again. That
+// it lacks the record is not enough: restored disks may be later than the restored list. As with Erasable, a live group has a say too.
+func (e Entry) HasGivenUp(id group.ID, r group.Record) bool {
+	_, isPredecessor := e.Predecessor(id)
+	switch {
+	case !slices.Contains(e.ids(), id):
+		return false
+	case e.Stage != Live || isPredecessor:
+		return e.Stage >= Deleted
+	case id == e.ID:
+		return e.Joining == 0 && r.Born < e.Born[r.Node-1]
+	}
+	return true
+}
+
+// ids returns those of all the groups that the route is known to have had.
+func (e Entry) ids() []group.ID {
+	ids := append([]group.ID{e.ID, e.RouteID()}, e.Former...)
+	for _, p := range e.Predecessors {
+		ids = append(ids, p.ID)
+	}
+	return ids
+}
+
+// maxFormer bounds an entry's size. Beyond it the oldest is forgotten.
+const maxFormer = 2 * MaxPredecessors
+
+// giveUp notes a predecessor that is to be listed no more.
+func (e *Entry) giveUp(id group.ID) {
+	if id != e.RouteID() {
+		e.Former = append(e.Former[max(len(e.Former)+1-maxFormer, 0):], id)
+	}
+}
+
+// RoutesByID decodes every entry, and returns the number of each group's route.
+func (l *List) RoutesByID() map[group.ID]group.Number {
+	routes := map[group.ID]group.Number{}
+	for e := range l.All() {
+		for _, id := range e.ids() {
+			routes[id] = e.Number
+		}
+	}
+	return routes
+}

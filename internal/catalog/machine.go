@@ -119,7 +119,7 @@ func apply(tx state.Tx, command []byte) error {
 		err = c.eachEntry(command, c.adopt)
 	case opFound:
 		err = c.found(command)
-	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist, opPlaceAgain, opSucceedKeeping, opChooseAgainKeeping, opDelete:
+	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist, opPlaceAgain, opSucceedKeeping, opChooseAgainKeeping, opDelete, opUnlistNoting:
 		err = c.takeStep(command)
 	case opBeginMove, opCancelMove, opSwitchMove, opFinishMove, opForget, opSwitchFrom:
 		err = c.takeMoves(command)
@@ -269,6 +269,9 @@ func (c change) delete(listed Entry, route group.ID) error {
 	var w codec.Writer
 	w.Uint(uint64(listed.Number))
 	c.tx.Put(prefixEnded+listed.Name, w)
+	for _, p := range listed.Predecessors {
+		listed.giveUp(p.ID)
+	}
 	return c.advance(listed, Entry{Group: listed.Group, Stage: Deleting})
 }
 

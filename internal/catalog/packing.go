@@ -29,6 +29,14 @@ func (p Packing) CrewsFor(groups int) int {
 	return max(ceilDiv(groups, max(p.Most, 1)), min(p.Crews, ceilDiv(groups, fewest)))
 }
 
+// Flag returns the --nodes-per-worker that asks for the packing, with 0 for auto.
+func (p Packing) Flag() int {
+	if p.Crews != 0 {
+		return 0
+	}
+	return p.Most
+}
+
 func ceilDiv(a, b int) int { return (a + b - 1) / b }
 
 func (p Packing) encode() []byte {

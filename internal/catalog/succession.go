@@ -74,7 +74,7 @@ func (c *Client) Drop(ctx context.Context, name string, id group.ID) error {
 
 // Unlist removes a dropped predecessor, whose records the caller has erased.
 func (c *Client) Unlist(ctx context.Context, predecessor group.Group) error {
-	return c.take(ctx, step{op: opUnlist, number: predecessor.Number, id: predecessor.ID})
+	return c.take(ctx, step{op: opUnlistNoting, number: predecessor.Number, id: predecessor.ID})
 }
 
 func (c *Client) take(ctx context.Context, s step) error {
@@ -129,7 +129,10 @@ func (c change) takeStep(command []byte) error {
 		return ErrSucceeding
 	case s.op == opDrop:
 		e.Predecessors[i].Dropped = true
-	case s.op == opUnlist && i >= 0 && e.Predecessors[i].Dropped:
+	case (s.op == opUnlist || s.op == opUnlistNoting) && i >= 0 && e.Predecessors[i].Dropped:
+		if s.op == opUnlistNoting {
+			e.giveUp(s.id)
+		}
 		e.Predecessors = slices.Delete(e.Predecessors, i, i+1)
 	default:
 		return nil

@@ -220,11 +220,12 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 
 // parameters lists the query parameters of the calls that take any.
 var parameters = map[string][]string{
-	"GET /v1/routes":         {"limit"},
-	"PUT /v1/routes/{route}": {"machine"},
-	"GET " + OutagePath:      {repeatable},
-	"GET /v1/predecessors":   {repeatable},
-	"GET /v1/losses":         {repeatable},
+	"GET /v1/routes":                                  {"limit"},
+	"PUT /v1/routes/{route}":                          {"machine"},
+	"DELETE /v1/routes/{route}":                       {"id"},
+	"GET " + OutagePath:                               {repeatable},
+	"GET /v1/predecessors":                            {repeatable},
+	"GET /v1/losses":                                  {repeatable},
 	"GET /v1/processes/{id}/debug/pprof/{profile...}": {"seconds", "debug", "gc"},
 	"GET /v1/live/routes/{route}/sailings":            {"from", "limit"},
 }

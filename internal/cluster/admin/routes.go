@@ -252,7 +252,15 @@ func (s *Server) deleteRoute(w http.ResponseWriter, r *http.Request) {
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", fmt.Sprintf("the name %.80q is not 1 to 64 letters, digits, _ or -", name))
 		return
 	}
-	switch err := s.delete(r.Context(), name); {
+	query := r.URL.Query()
+	id, err := strconv.ParseUint(query.Get("id"), 36, 64)
+	if query.Has("id") && (err != nil || id == 0) {
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "id must be the route's, as GET gives it")
+		return
+	}
+	switch err := s.delete(r.Context(), name, group.ID(id)); {
+	case errors.Is(err, catalog.ErrNotFound) && id != 0:
+		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("no route %q has had the id %v", name, group.ID(id)))
 	case errors.Is(err, catalog.ErrNotFound):
 		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("there has never been a route %q", name))
 	case err != nil:
@@ -262,12 +270,12 @@ func (s *Server) deleteRoute(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// delete deletes a route, and gives the gateways time to notice. One that has not would
+// delete deletes a route, which must be the one with id unless that is 0, and gives the gateways time to notice. One that has not would
 // keep calls waiting on the old route, but could get no answer from it.
-func (s *Server) delete(ctx context.Context, route string) error {
+func (s *Server) delete(ctx context.Context, route string, id group.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
-	if err := s.cluster.Load().catalog.Delete(ctx, route, s.catalogChanged); err != nil {
+	if err := s.cluster.Load().catalog.DeleteLife(ctx, route, id, s.catalogChanged); err != nil {
 		return err
 	}
 	time.Sleep(3 * catalog.WatchEvery / 2)

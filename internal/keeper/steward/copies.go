@@ -85,8 +85,10 @@ func (s *Steward) saveCopies(ctx context.Context) error {
 	return nil
 }
 
-func (s *Steward) allShards() (all []int) {
-	for n := range s.Shards.Count() {
+func (s *Steward) allShards() []int { return allOf(s.Shards) }
+
+func allOf(shards catalog.Shards) (all []int) {
+	for n := range shards.Count() {
 		all = append(all, n)
 	}
 	return all

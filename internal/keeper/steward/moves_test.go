@@ -25,6 +25,8 @@ type ward struct {
 	first group.Group // the route as it was created
 	spare int         // the shard that it lacks
 	ctx   context.Context
+
+	partitions []string // that a gleaner is told of
 }
 
 func inWard(t *testing.T, test func(*ward)) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 )
@@ -74,6 +75,18 @@ func (born Generation) suffix() string {
 		return ""
 	}
 	return "." + strconv.FormatUint(uint64(born), 36)
+}
+
+// RecordOfPartition returns the record that a partition on a shard is named after, or the zero Record.
+func RecordOfPartition(partition string, shard int) Record {
+	_, end, _ := strings.Cut(partition, "/")
+	node, suffix, _ := strings.Cut(end, ".")
+	n, _ := strconv.ParseUint(node, 10, 8)
+	born, _ := strconv.ParseUint(suffix, 36, 64)
+	if end != strconv.FormatUint(n, 10)+Generation(born).suffix() {
+		return Record{}
+	}
+	return Record{Node(n), shard, Generation(born)}
 }
 
 // MaxShard bounds the number of a shard.
