@@ -32,6 +32,7 @@ const (
 type welcome struct {
 	Settings map[string][]string `json:"settings"`
 	List     members.List        `json:"list"`
+	FromFile bool                `json:"from_file,omitempty"` // and not from a memory, which may be out of date
 }
 
 // doorForOthers returns where a machine that joins can ask for that, or "" if none can reach this one.

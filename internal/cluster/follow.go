@@ -72,9 +72,10 @@ func logChanges(before, after members.List) {
 	}
 }
 
-// goBy maps the cluster from a list, and reserves this machine's ports.
+// goBy maps the cluster from a list, takes its settings, and reserves this machine's ports.
 func (m *machine) goBy(list members.List) error {
 	m.topology = topology.Of(list, m.self)
+	m.takeCommon(list)
 	return m.takePorts()
 }
 
@@ -87,7 +88,7 @@ func (r *running) tend(ctx context.Context, m *machine) {
 		r.api.Control.Get(ctx, m.ports.of(host, 0), "/v1/processes", &running) // nobody can use the workers of a silent one
 		return slices.ContainsFunc(running.Processes, func(p admin.Process) bool { return p.Kind == admin.KindWorker })
 	}
-	t := membership.Tender{Catalog: r.api.Catalog(), Store: m.cache, Peers: r.member, DeadAfter: m.MoveAfter, HasWorkers: hasWorkers}
+	t := membership.Tender{Catalog: r.api.Catalog(), Store: m.cache, Peers: r.member, HasWorkers: hasWorkers}
 	t.Run(ctx)
 }
 

@@ -13,8 +13,10 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -49,7 +51,9 @@ func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 			host = name
 		// That machine may have left long ago, and anything may have its address now.
 		case c.Settings != nil && (errors.Is(err, errNoContact) || c.Contact == s.Join && host == c.Self.Host):
-			slog.Warn("this machine has joined before, and goes by what it remembers", "join", s.Join, "cause", err)
+			if !s.askSeeds(contact) {
+				slog.Warn("this machine has joined before, and goes by what it remembers", "join", s.Join, "cause", err)
+			}
 		default:
 			return fmt.Errorf("--join %s: %w", s.Join, err)
 		}
@@ -173,6 +177,31 @@ func (s *Settings) askContact(to contact, host string, f *pflag.FlagSet) (string
 	}
 	s.cached.Settings, s.cached.Contact = w.Settings, s.Join
 	return host, nil
+}
+
+// askSeeds puts the settings of a seed with a cluster file into s.cached, if the contact has left or is dead, and reports whether it has.
+func (s *Settings) askSeeds(to contact) bool {
+	c := &s.cached
+	host, _, _ := net.SplitHostPort(to.address)
+	if m, listed := c.List.Machine(host); listed && !m.Dead && !m.Gone {
+		return false
+	}
+	seeds := slices.DeleteFunc(slices.Clone(c.List.Machines), func(m members.Machine) bool { return !c.List.IsSeed(m) })
+	answers := make([]welcome, len(seeds))
+	var calls sync.WaitGroup
+	for i, m := range seeds {
+		calls.Go(func() { // one that is down must not hold up the restart
+			get(max(time.Second/5, s.joinPatience), to.control, net.JoinHostPort(m.Host, strings.Join(c.Settings["base-port"], "")), welcomePath, &answers[i])
+		})
+	}
+	calls.Wait()
+	for _, w := range answers {
+		if w.FromFile && w.List.Cluster == c.List.Cluster {
+			c.Settings = w.Settings
+			return true
+		}
+	}
+	return false
 }
 
 // checkNewName refuses a name that leads nowhere, or to a machine that runs. This one does not listen yet.

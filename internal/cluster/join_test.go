@@ -44,7 +44,7 @@ func newJoiner(t *testing.T) *joiner {
 		case r.URL.Path == admin.JoinPath:
 			httpjson.Answer(w, admin.Door{Cluster: "ours", Control: j.contact})
 		default:
-			httpjson.Answer(w, welcome{map[string][]string{"lifetime": {"1m"}}, members.List{Cluster: "ours", Revision: 1}})
+			httpjson.Answer(w, welcome{map[string][]string{"lifetime": {"1m"}}, members.List{Cluster: "ours", Revision: 1}, true})
 		}
 	}))
 	for limit := time.Now().Add(time.Minute); get(time.Minute, auth.Security{}, j.contact, welcomePath, new(welcome)) != nil; time.Sleep(time.Millisecond) {

@@ -76,9 +76,7 @@ func (m *machine) packing(t topology.Topology, stored catalog.Packing) catalog.P
 	s, n := &m.Settings, m.NodesPerWorker
 	//guard:machine-imposes-its-packing-only-once m.packed.Load() => false
 	if !s.IsLone() && (!s.packingGiven || m.packed.Load()) && stored != (catalog.Packing{}) {
-		if n = 0; stored.Crews == 0 {
-			n = stored.Most
-		}
+		n = stored.Flag()
 	}
 	if n > 0 {
 		return catalog.Packing{Most: n}
@@ -99,11 +97,11 @@ func (s *Settings) lonePacking() catalog.Packing {
 func (s *Settings) workers() int { return s.lonePacking().CrewsFor(s.awakeRoutes()) * s.Replicas }
 
 // shiftLimits returns how many routes that are awake may share workers, and how many calls a second.
-func (s *Settings) shiftLimits() (routes int, calls float64) {
+func (m *machine) shiftLimits() (routes int, calls float64) {
 	const callsPerRoute = 40 // at the peak, which a stored crew carries
-	usual := s.autoPacking(1, 1, 1).Most
-	if !s.IsLone() {
+	usual := m.autoPacking(1, 1, 1).Most
+	if !m.IsLone() {
 		usual = min(usual, routesPerCrew)
 	}
-	return cmp.Or(s.NodesPerWorker, usual), float64(usual * callsPerRoute)
+	return cmp.Or(m.packedAs(), usual), float64(usual * callsPerRoute)
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
@@ -91,6 +92,7 @@ type Settings struct {
 	cached        membership.Cache    // from the data folder, or from the machine at Join
 	joinPatience  time.Duration       // the least that any call of a join is given; only tests set it
 	shared        map[string][]string // for machines that join by this one
+	started       members.Settings    // its own values of those that the cluster has once
 	restoredHosts []string            // of the shards in the backup that is being restored
 
 	TLS                     bool
@@ -227,9 +229,12 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 			}
 		}
 	}
+	typed := map[string]bool{}
+	f.Visit(func(flag *pflag.Flag) { typed[flag.Name] = true })
 	if err := s.findCluster(f); err != nil {
 		return err
 	}
+	s.rankCommon(f, typed)
 	for _, list := range [][]string{s.Stores, s.NATS, s.Functions} {
 		for i := range list {
 			list[i] = text.Trim(list[i]) // as in "n1:4222, n2:4222"

@@ -38,6 +38,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -93,7 +94,8 @@ type machine struct {
 	table   store.Boot     // of the DynamoDB table that its keepers vouch for
 	uptimes []vouch.Uptime // as noted before it started
 
-	packed *atomic.Bool // its --nodes-per-worker has had its turn: see packing
+	own    members.Settings // see membership.Cache
+	packed *atomic.Bool     // its --nodes-per-worker has had its turn: see packing
 }
 
 // Up runs this machine's servers until ctx is done. If it fails to start them,
@@ -138,7 +140,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 			if err := m.join(life, member); err != nil {
 				return err
 			}
-			r := &running{machine: m, member: member, noCatalog: m.founding || member.SawFounding()}
+			r := &running{machine: m, member: member, duties: make(chan duty, 1), noCatalog: m.founding || member.SawFounding()}
 			if err := r.run(life, &api, on); err != nil {
 				return err
 			}
@@ -173,6 +175,7 @@ type running struct {
 	post       *natsbox.Post
 	courier    lazyCourier
 	sites      siteBoard
+	duties     chan duty              // has the latest, until doDuties takes it
 	fileText   atomic.Pointer[[]byte] // of the cluster file, as it was last dealt with
 	noCatalog  bool                   // the founding has yet to create its records
 }
@@ -231,7 +234,9 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
 	inside.Handle("GET "+sitePath, &r.sites)
 	inside.Handle("POST "+admitPath, r.admissions(m))
-	inside.HandleFunc("GET "+welcomePath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, welcome{m.shared, r.member.List()}) })
+	inside.HandleFunc("GET "+welcomePath, func(w http.ResponseWriter, _ *http.Request) {
+		httpjson.Answer(w, welcome{m.shared, r.member.List(), m.File != ""})
+	})
 	mirror.Handle(inside)
 	timecheck.Checker{Self: m.self, Topology: r.api.Topology, Control: control, Now: time.Now}.Handle(inside)
 	tasks.Go(func() error { mirror.Run(ctx); return nil })
@@ -259,13 +264,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		tasks.Go(func() error { r.followFile(ctx, m); return nil })
 	}
 	given := m.cache.Get().Self.Roles
-	if given.Keepers > 0 || m.runs(topology.Keeper) {
-		tasks.Go(func() error { r.api.KeepPacked(ctx); return nil })
-		tasks.Go(func() error { r.api.Catalog().Watch(ctx); return nil }) // for the sweeper
-		tasks.Go(func() error { sweeper.Run(ctx); return nil })
-		wait := m.TrustDisksAfter
-		tasks.Go(func() error { r.api.TrustDisksAfter(ctx, wait); return nil })
-	}
+	tasks.Go(func() error { r.doDuties(ctx, m.self, sweeper.Run); return nil })
 	if creates := given.Keepers > 0 || m.runs(topology.Keeper); creates || given.Gateways > 0 {
 		tasks.Go(func() error { collector.ReleaseWhenIdle(ctx); return nil }) // it holds the list of routes
 		tasks.Go(func() error {
@@ -319,6 +318,7 @@ func (r *running) apply() error {
 	r.sites.set(site)
 	r.agent.SetChildren(children)
 	r.api.SetTopology(r.topology)
+	r.setDuty()
 	r.supervisor.Set(specs)
 	return nil
 }

@@ -28,7 +28,12 @@ type Cache struct {
 	Settings map[string][]string `json:"settings,omitempty"`
 	// Contact is the --join that gave them.
 	Contact string `json:"contact,omitempty"`
+	// Own has the values that it was last started with, for the settings that the cluster has once.
+	Own members.Settings `json:"own,omitempty"`
 }
+
+// MoveAfter names the setting after which a silent machine counts as dead.
+const MoveAfter = "move-after"
 
 // Read returns the cache in a data folder, or the zero Cache if there is none.
 func Read(dir string) (c Cache, _ error) {

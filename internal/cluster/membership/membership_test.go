@@ -128,8 +128,8 @@ func newWorld(t *testing.T, hosts string) *world {
 	t.Cleanup(folder.Unlock)
 	w, specs := &world{t: t, values: map[string][]byte{}, agreed: true}, file(hosts)
 	w.Tender = &Tender{
-		Catalog: w.client(), Peers: w, DeadAfter: time.Minute, HasWorkers: func(context.Context, string) bool { return false },
-		Store: NewStore(folder, Cache{Self: specs[0], List: members.First(specs, nil), File: specs}),
+		Catalog: w.client(), Peers: w, HasWorkers: func(context.Context, string) bool { return false },
+		Store: NewStore(folder, Cache{Self: specs[0], List: members.First(specs, nil), File: specs, Own: members.Settings{MoveAfter: {Value: time.Minute, Rank: members.Given}}}),
 	}
 	return w
 }
@@ -238,7 +238,10 @@ func TestADamagedCacheIsNoticed(t *testing.T) {
 
 func TestFormatOfTheCache(t *testing.T) {
 	spec := members.Spec{Host: "db1", Zone: "north", Roles: members.Roles{Shards: 1, Mailboxes: 2, Launchers: 3, Keepers: 4, Gateways: 5}, Exact: true}
-	golden.JSON[Cache]().Pin(golden.Open(t, "cache"), datadir.MachinesFile, Cache{
+	g := golden.Open(t, "cache")
+	settings := members.Settings{"a": {Value: time.Hour, Rank: members.Inherited}, "b": {Rank: members.Defaulted}, MoveAfter: {Rank: members.Given}}
+	golden.JSON[Cache]().Pin(g, "one with the cluster's settings", Cache{Own: settings, List: members.List{Settings: settings, NodesPerWorker: new(20)}})
+	golden.JSON[Cache]().Pin(g, datadir.MachinesFile, Cache{
 		Self: spec, File: []members.Spec{spec}, Settings: map[string][]string{"tls": {"true"}}, Contact: "db2:8081",
 		Edits: Edits{{Rename: Rename{"db1", "db9"}}, {Set: spec, Stayed: true}, {Drop: "w1"}},
 		List: members.List{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,10 +40,9 @@ type Peers interface {
 // of its file. A seed also gives the catalog its first list, has the seeds follow the catalog's records, marks
 // machines as dead or gone, and fetches the list for the rest. Each change is on condition of the revision, so they need no leader.
 type Tender struct {
-	Catalog   *catalog.Client
-	Store     *Store
-	Peers     Peers
-	DeadAfter time.Duration // 0 for never
+	Catalog *catalog.Client
+	Store   *Store
+	Peers   Peers
 	// HasWorkers reports whether a machine says that it runs any.
 	HasWorkers func(ctx context.Context, host string) bool
 
@@ -76,7 +76,10 @@ func (t *Tender) Run(ctx context.Context) {
 func (t *Tender) hasWork() bool {
 	c := t.Store.Get()
 	own, _ := c.List.Machine(c.Self.Host)
-	return len(c.Edits) > 0 || own.Spec != c.Self || own.Dead || t.isSeed()
+	// The first settings are a seed's to give, or a thousand machines would all bring the same.
+	listed := c.List.Settings
+	hasNews := len(listed) > 0 && !maps.Equal(listed, listed.With(c.Own))
+	return hasNews || len(c.Edits) > 0 || own.Spec != c.Self || own.Dead || t.isSeed()
 }
 
 func (t *Tender) isSeed() bool {
@@ -164,8 +167,9 @@ func (r Rename) ErrRunning() error {
 	return errors.New(r.From + " is running, and the file puts " + r.To + " in its place: stop a machine before you replace it")
 }
 
-// speakFor gives the machine the roles that it has been started with, and says that it is alive.
+// speakFor gives the machine the roles that it has been started with, says that it is alive, and passes on its settings.
 func (t *Tender) speakFor(l *members.List, c Cache) {
+	l.Settings = l.Settings.With(c.Own)
 	own, _ := l.Machine(c.Self.Host)
 	if own.Dead {
 		l.SetDead(own.Host, false)
@@ -192,11 +196,15 @@ func (c Cache) Ask(l *members.List) error {
 // survey returns a seed's change to a list that it has just read.
 func (t *Tender) survey(ctx context.Context, listed members.List) (func(*members.List), error) {
 	var silent, drained []string
-	if t.DeadAfter > 0 {
-		silent = t.Peers.Silent(ctx, t.DeadAfter)
+	if wait := listed.Settings.With(t.Store.Get().Own)[MoveAfter].Value; wait > 0 {
+		silent = t.Peers.Silent(ctx, wait)
 	}
 	// These are read after the list. So no record that they lack can be on a shard that is draining there.
 	routes, err := t.Catalog.Confirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	packing, err := t.Catalog.Packing(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -223,6 +231,9 @@ func (t *Tender) survey(ctx context.Context, listed members.List) (func(*members
 		//guard:machine-leaves-only-by-the-list-that-was-read false
 		if l.Revision != listed.Revision {
 			return // a drain may have been called off meanwhile, or a machine have spoken
+		}
+		if !l.Alone && packing != (catalog.Packing{}) {
+			l.NodesPerWorker = new(packing.Flag())
 		}
 		for _, host := range silent {
 			l.SetDead(host, true)

@@ -30,6 +30,11 @@ type List struct {
 	Silent []int `json:"silent,omitempty"`
 	// Catalog is where the catalog's records are. Their machines are the seeds.
 	Catalog group.Placement `json:"catalog"`
+
+	// A machine that is Alone has neither of these.
+	Settings Settings `json:"settings,omitempty"`
+	// NodesPerWorker repeats the catalog's packing, with 0 for auto. It is nil until there is one.
+	NodesPerWorker *int `json:"nodes_per_worker,omitempty"`
 }
 
 // A Spec is what an operator says of a machine.
@@ -136,6 +141,9 @@ func (l List) After(held List) List {
 		return l
 	}
 	next.Alone, next.Machines, next.Issued = l.Alone, l.Machines, l.Issued
+	if l.Alone {
+		next.Settings, next.NodesPerWorker = nil, nil
+	}
 	next.settle()
 	return next
 }
@@ -169,7 +177,7 @@ func (l List) Check() error {
 // Clone returns a list that shares nothing with l.
 func (l List) Clone() List {
 	l.Machines, l.Issued, l.Draining = slices.Clone(l.Machines), maps.Clone(l.Issued), slices.Clone(l.Draining)
-	l.Silent = slices.Clone(l.Silent)
+	l.Silent, l.Settings = slices.Clone(l.Silent), maps.Clone(l.Settings)
 	for i, m := range l.Machines {
 		l.Machines[i].Servers = maps.Clone(m.Servers)
 		for k, numbers := range m.Servers {

@@ -47,4 +47,24 @@ var deleterGuards = []guard{
 		test:    test{"internal/cluster/backup", "TestALeapOfTheClockOrAnOutageDoesNotEmptyASeries"},
 		symptom: `are gone`,
 	},
+	{
+		name:    "only-what-was-given-up-is-gleaned",
+		test:    test{"internal/keeper/steward", "TestWhatTheCatalogMerelyDoesNotListIsNotErased"},
+		symptom: `is erased`,
+	},
+	{
+		name:    "stopped-route-keeps-a-record-that-returns",
+		test:    test{"internal/keeper/steward", "TestAMovedRecordIsErasedFromADiskThatWasAwayUnlessItIsTheLast"},
+		symptom: `stopped route`,
+	},
+	{
+		name:    "setting-that-is-out-of-date-undoes-nothing",
+		test:    test{"internal/cluster", "TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk"},
+		symptom: `trims after`,
+	},
+	{
+		name:    "machine-goes-by-the-clusters-settings",
+		test:    test{"internal/cluster", "TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk"},
+		symptom: `trims after`,
+	},
 }

@@ -1,0 +1,96 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/membership"
+	"github.com/ferrybook/mayfly/internal/proto/members"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+// A settler is one machine's folder, and its cluster's settings.
+type settler struct {
+	*testing.T
+	folder  *datadir.Folder
+	file    string // empty if it has joined
+	cluster *members.Settings
+}
+
+func newSettler(t *testing.T, cluster *members.Settings, file string) settler {
+	s := settler{t, golden.Must(datadir.Lock(t.TempDir())), file, cluster}
+	t.Cleanup(s.folder.Unlock)
+	return s
+}
+
+type table = map[string][]string
+
+// run starts the machine with the settings of its file or its contact, and some flags. It returns those that it comes to go by.
+func (s settler) run(settings table, args ...string) Settings {
+	var m machine
+	flags, typed := pflag.NewFlagSet("up", pflag.PanicOnError), map[string]bool{}
+	m.Bind(flags)
+	flags.Parse(append(args, "--data", s.folder.Path(), "--cluster", s.file))
+	flags.Visit(func(f *pflag.Flag) { typed[f.Name] = true })
+	if err := m.takeSettings(flags, settings); err != nil {
+		s.Fatal(err)
+	}
+	m.cached.Settings = settings
+	m.rankCommon(flags, typed)
+	var c membership.Cache
+	m.noteCommon(&c)
+	m.takeCommon(members.List{Settings: *s.cluster})
+	*s.cluster = s.cluster.With(c.Own)
+	c.List = members.List{Revision: 1, Settings: *s.cluster}
+	membership.NewStore(s.folder, c)
+	return m.Settings
+}
+
+// Bugs XC6 and MV17.
+func TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk(t *testing.T) {
+	var cluster members.Settings
+	old, between, now := table{"log-retention": {"5s"}, "trust-disks-after": {"5s"}}, table{"log-retention": {"9s"}, "trust-disks-after": {"9s"}}, table{"log-retention": {"1h"}}
+	seed, joined, lagging, away := newSettler(t, &cluster, "file"), newSettler(t, &cluster, ""), newSettler(t, &cluster, "file"), newSettler(t, &cluster, "file")
+	for _, m := range []settler{joined, seed, lagging, away} {
+		m.run(old)
+	}
+	seed.run(now)
+	for name, s := range map[string]Settings{
+		"one that has joined":            joined.run(old),
+		"one with the old file":          lagging.run(old),
+		"a new one with the old file":    newSettler(t, &cluster, "file").run(old),
+		"one with an edit that was late": away.run(between),
+		"the seed, after all those":      seed.run(now),
+	} {
+		if s.Retention != time.Hour || s.TrustDisksAfter != 0 {
+			t.Errorf("%s trims after %v, and trusts after %v", name, s.Retention, s.TrustDisksAfter)
+		}
+	}
+}
+
+func TestAChangeOnAnyOneMachineIsTheClusters(t *testing.T) {
+	var cluster members.Settings
+	a, b, joined := newSettler(t, &cluster, "file"), newSettler(t, &cluster, "file"), newSettler(t, &cluster, "")
+	expect := func(step string, want time.Duration) {
+		t.Helper()
+		if got := b.run(table{}).IdleAfter; got != want {
+			t.Errorf("after %s, another machine has %v", step, got)
+		}
+	}
+	joined.run(table{"idle-after": {"1s"}})
+	expect("an upgrade that a joined machine has begun", 0)
+	a.run(table{}, "--idle-after=2s")
+	expect("a first start with the flag", 2*time.Second) // bug MV15
+	a.run(table{}, "--idle-after=1s")
+	expect("a change", time.Second)
+	a.run(table{})
+	expect("its removal", 0)
+	joined.run(table{})
+	joined.run(table{}, "--idle-after=3s")
+	expect("a joined machine's flag", 3*time.Second)
+	joined.run(table{})
+	expect("the removal of that", 0)
+}
