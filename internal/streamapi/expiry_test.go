@@ -1,7 +1,9 @@
 package streamapi
 
 import (
+	"context"
 	"fmt"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -61,4 +63,20 @@ func TestAReadThatIsAnsweredLeavesAWholeTTL(t *testing.T) {
 			t.Errorf("the reads got %v", answers)
 		}
 	})
+}
+
+func TestATTLCountsFromWhenALiveReaderLeaves(t *testing.T) {
+	for _, stays := range []time.Duration{1900 * time.Millisecond, 3900 * time.Millisecond, 9 * time.Second} {
+		inRig(t, func(r *rig) {
+			r.want(201, "PUT", "a", "data", headerTTL, "20")
+			time.Sleep(time.Second)
+			ctx, leave := context.WithTimeout(r.t.Context(), stays)
+			defer leave()
+			r.mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", Prefix+"a?offset=-1&live=sse", nil))
+			time.Sleep(19900 * time.Millisecond)
+			r.want(200, "HEAD", "a", "")
+			time.Sleep(2200 * time.Millisecond)
+			r.want(404, "HEAD", "a", "")
+		})
+	}
 }

@@ -37,7 +37,14 @@ func (x exchange) fork(op streams.Op) (streams.Result, error) {
 	if r.Verdict != streams.Claimed {
 		return r, err
 	}
-	if err = x.inherit(ctx, &op); err == nil {
+	// The source may be trimmed or made anew between its read and its pin. That refuses only a fork which names its offset.
+	for asked, again := op, true; again; {
+		op = asked
+		op.Data = bytes.Clone(op.Data) // JSON is compacted in place
+		err = x.inherit(ctx, &op)
+		again = (!op.HasAt || op.Origin.AtFirst) && (err == refusals[streams.Trimmed] || err == refusals[streams.NoSuchOffset])
+	}
+	if err == nil {
 		r, err = own.upload(ctx, op)
 	}
 	// After an undecided step the fork may yet be made, so its claim is left to lapse.

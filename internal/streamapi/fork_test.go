@@ -41,6 +41,7 @@ func TestAForkThatIsCutShortAtAnyStepIsMadeOrUndone(t *testing.T) {
 					time.Sleep(3 * time.Minute)
 					if step == streams.Create && applied {
 						r.holds("fork", "-1", "data")
+						r.want(410, "HEAD", "source", "")
 						r.want(204, "DELETE", "fork", "")
 					}
 					if r.swept() != 0 {
@@ -78,6 +79,43 @@ func TestAForkOfARestoredSourceGivesNoOtherBytes(t *testing.T) {
 		r.want(204, "POST", "source", "anew")
 		r.want(410, "GET", "b", "")
 		r.holds("b", own, "own")
+	})
+}
+
+func TestAForkOfARevertedSourceGivesNoOtherBytes(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "source", "open;")
+		restore := r.backup("source")
+		r.want(204, "POST", "source", "to ada")
+		revert := r.backup("source")
+		restore()
+		r.want(204, "POST", "source", "to bob")
+		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
+		r.holds("b", "-1", "open;to bob")
+		revert()
+		r.want(410, "GET", "b", "")
+	})
+}
+
+func TestATrimRefusesNoCallThatNamesNoOffset(t *testing.T) {
+	inRig(t, func(r *rig) {
+		first := r.want(201, "PUT", "a", pattern(1_000_000)).next()
+		end := r.want(204, "POST", "a", "kept").next()
+		read := r.later("GET", "a?offset=-1", "") // which takes five fetches
+		r.want(204, "PATCH", "a", "", headerFirst, first)
+		if a := read(); a.text() != "kept" {
+			t.Errorf("a read from -1 got %d: %.200s", a.Code, a.text())
+		}
+
+		r.delay(streams.Pin, time.Second)
+		fork := r.later("PUT", "b", "own", headerForkedFrom, Prefix+"a")
+		named := r.later("PUT", "c", "", headerForkedFrom, Prefix+"a", headerForkOffset, end)
+		time.Sleep(time.Second / 2)
+		r.want(204, "PATCH", "a", "", headerFirst, r.want(204, "POST", "a", "more").next())
+		if a, b := fork(), named(); a.Code != 201 || b.Code != 410 {
+			t.Errorf("a fork at the end got %d, and one at a trimmed offset %d", a.Code, b.Code)
+		}
+		r.holds("b", "-1", "own")
 	})
 }
 

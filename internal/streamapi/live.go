@@ -2,6 +2,7 @@ package streamapi
 
 import (
 	"bufio"
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -24,9 +25,10 @@ type follower struct {
 	watcher *watcher
 	last    page
 	recheck time.Time // when it must read again, to renew the stream or see it expire; zero if never
+	waited  bool      // since its last read
 }
 
-// follow returns a follower whose last page is the answer to q. Its watcher must be closed.
+// follow returns a follower whose last page is the answer to q. It must be closed.
 func (x exchange) follow(q streams.Query) (*follower, error) {
 	w, err := x.groupOf(x.path).feed.watch(x.path) // before the read, so that nothing falls between the two
 	if err != nil {
@@ -41,7 +43,6 @@ func (x exchange) follow(q streams.Query) (*follower, error) {
 }
 
 func (f *follower) read(q streams.Query) error {
-	began := time.Now()
 	p, err := f.view(q)
 	if err != nil {
 		return err
@@ -49,11 +50,27 @@ func (f *follower) read(q streams.Query) error {
 	if f.last.head.ID != 0 && p.head.ID != f.last.head.ID {
 		return errNoStream // it has been deleted, and made again
 	}
-	f.last = p
+	f.last, f.waited = p, false
 	if e := p.head.Expiry; e.Kind == streams.Sliding {
-		f.recheck = began.Add(time.Duration(e.Millis) * time.Millisecond / 2)
+		// So about a whole TTL is left if this gateway dies.
+		f.recheck = time.Now().Add(time.Duration(max(e.Slack(), min(e.Millis/2, 1000))) * time.Millisecond)
 	}
 	return nil
+}
+
+// close ends the following. That has been a use of the stream until now, so a TTL counts from here.
+func (f *follower) close() {
+	f.watcher.close()
+	if !f.waited || f.recheck.IsZero() {
+		return
+	}
+	go func(g *group, path string, id streams.ID) {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		if a, _, _ := g.ask(ctx, streams.Query{Kind: streams.Stat, Path: path}); a.Renew {
+			g.batched(&streams.Op{Verb: streams.Renew, Path: path, ID: id})
+		}
+	}(f.groupOf(f.path), f.path, f.last.head.ID)
 }
 
 // advance waits for the page after the last. That is empty if nothing has come by a time, or the client has left.
@@ -82,6 +99,7 @@ func (f *follower) advance(until time.Time) error {
 		} else {
 			timer.Reset(time.Until(until))
 		}
+		f.waited = true
 		select {
 		case <-f.watcher.bell:
 		case <-timer.C:
@@ -98,7 +116,7 @@ func (x exchange) poll(q streams.Query, cursor string) error {
 	if err != nil {
 		return err
 	}
-	defer f.watcher.close()
+	defer f.close()
 	if len(f.last.data) == 0 {
 		if err := f.advance(until); err != nil {
 			return err
@@ -137,7 +155,7 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 	if err != nil {
 		return err
 	}
-	defer f.watcher.close()
+	defer f.close()
 	var before seam
 	plain := isText(f.last.head.ContentType) && !isJSON(f.last.head.ContentType)
 	if plain && (len(f.last.data) > 0 || !f.last.ended()) {

@@ -33,6 +33,15 @@ func (p *page) following(path string) streams.Query {
 
 // read answers a query of Stat or Read, with all that it takes to Fetch.
 func (x exchange) read(ctx context.Context, q streams.Query) (page, error) {
+	for {
+		// A trim may overtake a read from the first offset, which then has another.
+		if p, err := x.tryRead(ctx, q); q.HasFrom || err != refusals[streams.Trimmed] {
+			return p, err
+		}
+	}
+}
+
+func (x exchange) tryRead(ctx context.Context, q streams.Query) (page, error) {
 	a, index, err := x.groupOf(q.Path).ask(ctx, q)
 	if err := cmp.Or(err, refusals[a.Verdict]); err != nil {
 		return page{}, err

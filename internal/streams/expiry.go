@@ -14,13 +14,13 @@ const (
 	leastGrace, mostGrace = 1000, 10_000
 )
 
-// slack is by how much a deadline is set late, so that most reads need write nothing.
-func (e Expiry) slack() int64 { return min(e.Millis/10, maxSlack) }
+// Slack is by how much a deadline is set late, so that most reads need write nothing.
+func (e Expiry) Slack() int64 { return min(e.Millis/10, maxSlack) }
 
 // renew puts off a sliding expiry.
 func (c *change) renew() {
 	if e := c.head.Expiry; e.Kind == Sliding {
-		c.head.Deadline = c.tx.Deadline(c.tx.Now() + e.Millis + e.slack())
+		c.head.Deadline = c.tx.Deadline(c.tx.Now() + e.Millis + e.Slack())
 	}
 }
 
@@ -49,7 +49,7 @@ func (c *change) expire() Verdict {
 		}
 		//guard:outage-runs-down-no-ttl late > onTime => late < 0 && late > 0
 		if late := now - due; late > onTime {
-			whole := now + h.Expiry.Millis + h.Expiry.slack()
+			whole := now + h.Expiry.Millis + h.Expiry.Slack()
 			h.Deadline = c.tx.Deadline(max(min(h.Deadline+late, whole), now+min(max(late, leastGrace), mostGrace), h.Deadline))
 			c.save()
 		}
@@ -69,7 +69,7 @@ func (c *change) setTimer() {
 	}
 	op, due := Op{Verb: Expire, Path: c.Path}, h.Deadline
 	if h.runsDown(c.tx) {
-		if left := h.Deadline - h.Expiry.slack() - c.tx.Now(); left > 0 {
+		if left := h.Deadline - h.Expiry.Slack() - c.tx.Now(); left > 0 {
 			due = c.tx.Now() + (left-1)%max(h.Expiry.Millis/4, 1) + 1
 		}
 		op.Due = due

@@ -110,7 +110,7 @@ func (a *Answer) peek(tx state.Tx, q Query) Verdict {
 	}
 	for end, value := range rows(tx, s.ID.row(chunkRow), s.ID.chunk(at+1)) {
 		k, left := decodeChunk(value), binary.BigEndian.Uint64([]byte(end))-at
-		if left > uint64(len(k.data)) || k.index > s.To.Index { // see fetch
+		if left > uint64(len(k.data)) || k.index > s.To.Index || !s.sameHistory(tx) { // see fetch
 			break
 		}
 		a.Data = k.data[uint64(len(k.data))-left:][:min(left, q.Limit)]
@@ -154,6 +154,21 @@ func (a *Answer) look(tx state.Tx, q Query) Verdict {
 	return a.fetch(tx, segment, q)
 }
 
+// sameHistory reports whether the stream's chunks with indexes up to the segment's last are known to be the segment's.
+//
+// Indexes from before a group's first leap are all of one history. Later ones are not: a revert brings back chunks
+// that are older than a fork's, and yet were never part of it. A chunk with the right index vouches for all before it.
+func (s Segment) sameHistory(tx state.Tx) bool {
+	//guard:fork-reads-no-bytes-of-reverted-source true
+	if !state.HasLeapt(s.To.Index) {
+		return true
+	}
+	for _, value := range rows(tx, s.ID.row(chunkRow), s.ID.chunk(s.To.Position)) {
+		return decodeChunk(value).index == s.To.Index
+	}
+	return false
+}
+
 // fetch reads a segment from an offset in it. It stops between two appends, unless the first is longer than a page.
 //
 // A fork's source may have been restored to an earlier time than the fork, and been appended to since. Those
@@ -162,6 +177,9 @@ func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
 	a.From, a.Next = q.From, q.From
 	if q.From.Position >= s.To.Position || q.From.Position < s.From.Position {
 		return NoSuchOffset
+	}
+	if q.Kind == Fetch && !s.sameHistory(tx) { // else the segment is from this very state
+		return Trimmed
 	}
 	// The chunk that ends at the offset vouches for it. No such chunk is kept where the segment begins.
 	vouched, start := q.From == s.From, q.From.Position

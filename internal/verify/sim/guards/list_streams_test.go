@@ -48,9 +48,14 @@ var streamGuards = []guard{
 		symptom: `got 200, want 410: keptanew`,
 	},
 	{
+		name:    "fork-reads-no-bytes-of-reverted-source",
+		test:    test{"internal/streamapi", "TestAForkOfARevertedSourceGivesNoOtherBytes"},
+		symptom: `got 200, want 410: open;to ada`,
+	},
+	{
 		name:    "undecided-fork-keeps-its-pin",
 		test:    test{"internal/streamapi", "TestAForkThatIsCutShortAtAnyStepIsMadeOrUndone"},
-		symptom: `got 410, want 200`,
+		symptom: `got 404, want 410`,
 	},
 	{
 		name:    "silent-group-may-have-forks",
@@ -155,7 +160,7 @@ var streamGuards = []guard{
 	{
 		name:    "offset-of-another-life-is-refused",
 		test:    test{"internal/streamapi", "TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath"},
-		symptom: `got 200, want 400: GREEN2`,
+		symptom: `got 200, want 400`,
 	},
 	{
 		name:    "no-fork-is-made-while-a-backup-begins",
