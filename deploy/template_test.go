@@ -36,6 +36,11 @@ type template struct {
 			Environment   struct {
 				Variables map[string]string `yaml:"Variables"`
 			} `yaml:"Environment"`
+			Policy struct {
+				Statements []struct {
+					Resource string `yaml:"Resource"`
+				} `yaml:"Statement"`
+			} `yaml:"PolicyDocument"`
 		} `yaml:"Properties"`
 	} `yaml:"Resources"`
 	Outputs map[string]struct {
@@ -76,13 +81,18 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// choose settles the template's conditions, of which only one holds. It returns nil for what is left out.
-func choose(n *yaml.Node, holds string) *yaml.Node {
+// choose settles the template's conditions, given those that hold, and puts in the variables of each !Sub. It returns nil for what is left out.
+func choose(n *yaml.Node, holds ...string) *yaml.Node {
 	switch {
-	case n.Tag == "!If" && n.Content[0].Value == holds:
-		return choose(n.Content[1], holds)
+	case n.Tag == "!Sub" && n.Kind == yaml.SequenceNode:
+		for variable := range slices.Chunk(choose(n.Content[1], holds...).Content, 2) {
+			n.Content[0].Value = strings.ReplaceAll(n.Content[0].Value, "${"+variable[0].Value+"}", "${"+variable[1].Value+"}")
+		}
+		return n.Content[0]
+	case n.Tag == "!If" && slices.Contains(holds, n.Content[0].Value):
+		return choose(n.Content[1], holds...)
 	case n.Tag == "!If":
-		return choose(n.Content[2], holds)
+		return choose(n.Content[2], holds...)
 	case n.Value == "AWS::NoValue":
 		return nil
 	}
@@ -92,8 +102,8 @@ func choose(n *yaml.Node, holds string) *yaml.Node {
 	}
 	var kept []*yaml.Node
 	for part := range slices.Chunk(n.Content, width) {
-		value := choose(part[width-1], holds)
-		if width == 2 && part[0].Value == "Condition" && value.Kind == yaml.ScalarNode && value.Value != holds {
+		value := choose(part[width-1], holds...)
+		if width == 2 && part[0].Value == "Condition" && value.Kind == yaml.ScalarNode && !slices.Contains(holds, value.Value) {
 			return nil
 		}
 		if value != nil {
@@ -214,5 +224,30 @@ func TestEveryRoleInTheTemplateMayUseTheStore(t *testing.T) {
 		if resource.Type == "AWS::IAM::Role" && !slices.Contains(resource.Properties.Policies, "StoreAccess") {
 			t.Errorf("%s may not", name)
 		}
+	}
+}
+
+// Bug XF11. DynamoDB restores a backup as a new table, which no role may use, and which has no backups of its own.
+func TestTheStackCanUseARestoredTable(t *testing.T) {
+	text, err := os.ReadFile("aws/template.yaml")
+	check(t, err)
+	var root yaml.Node
+	var tp template
+	check(t, yaml.Unmarshal(text, &root))
+	check(t, choose(&root, "OnDynamo", "HasRestoredTable", "HasRestoredBucket").Decode(&tp))
+	var granted []string
+	for _, s := range tp.Resources["StoreAccess"].Properties.Policy.Statements {
+		granted = append(granted, s.Resource[strings.LastIndex(s.Resource, ":")+1:])
+	}
+	if want := []string{"table/${RestoredTable}", "${RestoredBucket}/*", "${RestoredBucket}"}; !slices.Equal(granted, want) {
+		t.Errorf("its roles may use %q, want %q", granted, want)
+	}
+	for _, url := range []string{tp.Outputs["Store"].Value, tp.Resources["Worker"].Properties.Environment.Variables[lambda.EnvStore]} {
+		if url != "dynamodb://${RestoredTable}?bucket=${RestoredBucket}" {
+			t.Errorf("its store is %s", url)
+		}
+	}
+	if _, guide, _ := deployment(t, false); !strings.Contains(guide, "PointInTimeRecoveryEnabled=true") {
+		t.Error("the guide leaves a restored table with no backups")
 	}
 }

@@ -12,4 +12,4 @@ whether it is a trial, nor which other restored tables refer to an object. So it
 A bucket now has an [owner](z39-two-tables-and-one-bucket.md), and we did not let that sweep every boot. A trial can own the bucket of an original that runs an older program, or that has not run since.
 And an operator may hand a bucket back after a restore that was a mistake. Either way the original's bookings would be gone.
 
-**Test.** `dynamo.TestADeletionAfterARestoreLeavesNoObjects` is expected to fail.
+**Test.** `dynamo.TestADeletionAfterARestoreLeavesNoObjects` was expected to fail, until [the bug was fixed](z11-fixed-by-noting-a-tables-origin.md).

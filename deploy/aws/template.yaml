@@ -26,6 +26,14 @@ Parameters:
     Type: String
     Default: ""
     Description: With that, the id of com.amazonaws.REGION.s3.
+  RestoredTable:
+    Type: String
+    Default: ""
+    Description: The name of a table that has been restored from a backup, to use in place of the stack's own.
+  RestoredBucket:
+    Type: String
+    Default: ""
+    Description: With that, the name of its bucket, if it is not the stack's own.
   MemorySize:
     Type: Number
     Default: 512
@@ -47,6 +55,8 @@ Rules:
 Conditions:
   OnDisks: !Equals [!Ref DynamoPrefixList, ""]
   OnDynamo: !Not [!Condition OnDisks]
+  HasRestoredTable: !Not [!Equals [!Ref RestoredTable, ""]]
+  HasRestoredBucket: !Not [!Equals [!Ref RestoredBucket, ""]]
 
 Resources:
   Table:
@@ -103,13 +113,16 @@ Resources:
               - dynamodb:PutItem
               - dynamodb:Query
               - dynamodb:UpdateItem
-            Resource: !GetAtt Table.Arn
+            Resource: !If
+              - HasRestoredTable
+              - !Sub arn:${AWS::Partition}:dynamodb:${AWS::Region}:${AWS::AccountId}:table/${RestoredTable}
+              - !GetAtt Table.Arn
           - Effect: Allow
             Action: [s3:DeleteObject, s3:GetObject, s3:PutObject]
-            Resource: !Sub ${Bucket.Arn}/*
+            Resource: !If [HasRestoredBucket, !Sub "arn:${AWS::Partition}:s3:::${RestoredBucket}/*", !Sub "${Bucket.Arn}/*"]
           - Effect: Allow
             Action: s3:ListBucket
-            Resource: !GetAtt Bucket.Arn
+            Resource: !If [HasRestoredBucket, !Sub "arn:${AWS::Partition}:s3:::${RestoredBucket}", !GetAtt Bucket.Arn]
 
   WorkerRole:
     Type: AWS::IAM::Role
@@ -159,7 +172,10 @@ Resources:
       Environment: !If
         - OnDynamo
         - Variables:
-            MAYFLY_STORE: !Sub dynamodb://${Table}?bucket=${Bucket}
+            MAYFLY_STORE: !Sub
+              - dynamodb://${Name}?bucket=${Objects}
+              - Name: !If [HasRestoredTable, !Ref RestoredTable, !Ref Table]
+                Objects: !If [HasRestoredBucket, !Ref RestoredBucket, !Ref Bucket]
         - !Ref AWS::NoValue
 
   # The keeper replaces a worker in seconds. A launch that Lambda repeated minutes
@@ -246,7 +262,10 @@ Outputs:
   Store:
     Condition: OnDynamo
     Description: The setting store.
-    Value: !Sub dynamodb://${Table}?bucket=${Bucket}
+    Value: !Sub
+      - dynamodb://${Name}?bucket=${Objects}
+      - Name: !If [HasRestoredTable, !Ref RestoredTable, !Ref Table]
+        Objects: !If [HasRestoredBucket, !Ref RestoredBucket, !Ref Bucket]
   Function:
     Description: The setting lambda.
     Value: !Ref Worker

@@ -101,15 +101,15 @@ func (p *databaseShard) setAside(ctx context.Context, damage error) error {
 	return nil
 }
 
-// dropAsides drops the schemas that were set aside if the shard has been refilled, and reports whether any
-// may be left. None is kept for a look, as a folder is: one bad page fails every backup of the database.
+// dropAsides drops the schemas that were set aside if the shard has been refilled with all that is needed, and reports
+// whether any may be left. None is kept for a look, as a folder is: one bad page fails every backup of the database.
 func (p *databaseShard) dropAsides(ctx context.Context, db *pinned) (left bool) {
 	asides, err := db.Asides(ctx)
 	if len(asides) == 0 {
 		return err != nil
 	}
 	//guard:schema-that-was-set-aside-is-kept-until-shard-is-refilled r.holdsAll() || true
-	if r, _ := p.redundancy(ctx); r.holdsAll() { // no answer allows nothing
+	if r, _ := p.redundancy(ctx); r.holdsAll() && r.Irreplaceable == "" { // no answer allows nothing
 		for _, schema := range asides {
 			err := postgres.Drop(ctx, p.cfg.URL, schema)
 			slog.Warn("dropped a damaged schema that is no longer needed", "schema", schema, "err", err)

@@ -41,10 +41,10 @@ func TestADamagedSchemaIsKeptWhileItMayBeNeeded(t *testing.T) {
 	}
 	db := mustOpen(t, p.cfg).(*pinned)
 	defer db.Close()
-	for i, r := range []Redundancy{{OthersIntact: true}, {Refilled: true, InDoubt: true}, {Refilled: true}} {
+	for i, r := range []Redundancy{{OthersIntact: true}, {Refilled: true, InDoubt: true}, {Refilled: true, Irreplaceable: "it has a predecessor's log"}, {Refilled: true}} {
 		answer.Store(r)
 		p.dropAsides(t.Context(), db)
-		if left := golden.Must(db.Asides(t.Context())); (len(left) == 0) != (i == 2) {
+		if left := golden.Must(db.Asides(t.Context())); (len(left) == 0) != (i == 3) {
 			t.Errorf("with %+v, the schemas that are left are %q", r, left)
 		}
 	}

@@ -138,8 +138,11 @@ type mortal interface {
 	Err() error
 }
 
-// sweepErasedEvery is a variable for a test's sake.
-var sweepErasedEvery = time.Hour
+// describeEvery is how often a shard looks whether its table has become global.
+const describeEvery = 10 * time.Second
+
+// sweepIdleEvery is a variable for a test's sake.
+var sweepIdleEvery = time.Hour
 
 // Open opens the store that cfg names. It stamps one that is empty or newly restored, and refuses
 // one that is another shard's or an older version's.
@@ -177,8 +180,9 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 			return nil, err
 		}
 		st.BelongTo(first.Cluster, first.Number)
+		st.DescribeEvery(describeEvery)
 		if cfg.Number < max(cfg.Stores, 1) { // the first shard of each table
-			st.SweepErasedEvery(sweepErasedEvery)
+			st.SweepIdleEvery(sweepIdleEvery)
 		}
 		return st, nil
 	}

@@ -43,13 +43,7 @@ func (s *Store) confirm(ctx context.Context) error {
 
 // awaitCounts waits until the counts have shown the table to be the store's own.
 func (s *Store) awaitCounts(ctx context.Context) error {
-	s.watching.Do(func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.life.Err() == nil {
-			s.tasks.Go(s.keepInSight)
-		}
-	})
+	s.watching.Do(func() { s.start(s.keepInSight) })
 	for began := time.Now(); s.seen.Load().Before(began); clock.Sleep(ctx, watchEvery/4) {
 		if s.life.Err() != nil {
 			return errClosed

@@ -59,13 +59,15 @@ type Store struct {
 	ownerKey string       // of the object that names the bucket's owner; see [Store.BelongTo]
 
 	http     *http.Client
-	requests *limiter.Limiter
+	requests *limiter.Limiter // to DynamoDB
+	objects  *limiter.Limiter // to S3, whose trouble must not hold up the calls that do without it
 	reads    *limiter.Limiter
 
 	life   context.Context
 	end    context.CancelFunc
 	tasks  sync.WaitGroup
 	sweeps singleflight.Group // of erased partitions
+	quiet  time.Duration      // quietTime, but in tests
 
 	mu      sync.Mutex
 	writers map[string]*writer // by partition
@@ -101,7 +103,7 @@ func OpenServed(ctx context.Context, rawURL string, served Served) (*Store, erro
 	transport := cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport()
 	transport.DialContext = resolve.Dialer(limiter.Dialer())
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxRequests
-	s := &Store{http: &http.Client{Transport: transport}, requests: limiter.New(maxRequests), reads: limiter.New(maxRequests), writers: map[string]*writer{}}
+	s := &Store{http: &http.Client{Transport: transport}, requests: limiter.New(maxRequests), objects: limiter.New(maxRequests), reads: limiter.New(maxRequests), writers: map[string]*writer{}, quiet: quietTime}
 	cfg.HTTPClient = newSender(s.http, s.requests)
 	if at.endpoint != "" {
 		cfg.BaseEndpoint = &at.endpoint
@@ -115,6 +117,7 @@ func OpenServed(ctx context.Context, rawURL string, served Served) (*Store, erro
 		})
 	})}
 	s.bucket = bucket{&at.bucket, s3.NewFromConfig(cfg, func(o *s3.Options) {
+		o.HTTPClient = newSender(s.http, s.objects)
 		o.UsePathStyle = cfg.BaseEndpoint != nil
 		o.DisableLogOutputChecksumValidationSkipped = true // a range has no checksum
 	})}
@@ -132,7 +135,7 @@ func OpenServed(ctx context.Context, rawURL string, served Served) (*Store, erro
 	return s, nil
 }
 
-// Stopped is closed when the store is closed, or its table has been deleted or replaced.
+// Stopped is closed when the store is closed, or its table has been deleted, replaced or made global.
 func (s *Store) Stopped() <-chan struct{} { return s.life.Done() }
 
 // Err tells a shard to open the store again.
@@ -180,13 +183,18 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 		return store.Claim{}, err
 	}
 	if b.Incarnation%sweepEvery == 0 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.life.Err() == nil {
-			s.tasks.Go(func() { s.sweep(b.Partition) })
-		}
+		s.start(func() { s.sweep(b.Partition) })
 	}
 	return store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}, nil
+}
+
+// start begins a task, unless the store has stopped.
+func (s *Store) start(task func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.Err() == nil {
+		s.tasks.Go(task)
+	}
 }
 
 // Close ends the store's own work and its connections. Writes in flight have an
@@ -196,8 +204,10 @@ func (s *Store) Close() error {
 	s.end() // under the lock, so that no task is added after this
 	s.mu.Unlock()
 	s.tasks.Wait()
+	s.stopSweeps()
 	s.reads.Close()
 	s.requests.Close()
+	s.objects.Close()
 	s.http.CloseIdleConnections()
 	return nil
 }

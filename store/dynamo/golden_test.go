@@ -73,7 +73,8 @@ func TestFormatOfTheLayout(t *testing.T) {
 	}
 	written := process()
 	storetest.WriteSample(t, written)
-	wantSample(g.Pin("all in the head", dumpTable(t, written)))
+	wantSample(g.Recall("all in the head", nil))
+	wantSample(g.Pin("in the head, and flushed after a delete", dumpTable(t, written)))
 
 	// One more change is in the bucket. All are copied to rows, and leave the head.
 	const partition, object, content = "route-1/2", "an object", "..large.."
@@ -87,11 +88,13 @@ func TestFormatOfTheLayout(t *testing.T) {
 	if err := written.commit(t.Context(), new(writer), claim(t, written, "route-1/4", 1), large); err != nil {
 		t.Fatal(err)
 	}
-	read := wantSample(g.Pin("in rows, and in the bucket", dumpTable(t, written)))
-	golden.Must(read.bucket.s3.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: read.bucket.name, Key: new("726f7574652d312f34/" + object), Body: strings.NewReader(content),
-	}))
-	if page, err := read.Read(t.Context(), store.Query{Partition: "route-1/4"}); err != nil || !bytes.Equal(page.Items[0].Value, []byte("large")) {
-		t.Errorf("the value in the bucket is read as %q, %v", page.Items, err)
+	for _, sample := range [][]byte{g.Recall("in rows, and in the bucket", nil), g.Pin("in rows after a flush, and in the bucket", dumpTable(t, written))} {
+		read := wantSample(sample)
+		golden.Must(read.bucket.s3.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: read.bucket.name, Key: new("726f7574652d312f34/" + object), Body: strings.NewReader(content),
+		}))
+		if page, err := read.Read(t.Context(), store.Query{Partition: "route-1/4"}); err != nil || !bytes.Equal(page.Items[0].Value, []byte("large")) {
+			t.Errorf("the value in the bucket is read as %q, %v", page.Items, err)
+		}
 	}
 }

@@ -25,6 +25,8 @@ type change struct {
 	cell
 }
 
+func isDelete(c change) bool { return c.gone }
+
 func changesOf(b store.Batch) (changes []change) {
 	for _, it := range b.Puts {
 		changes = append(changes, change{key: string(it.Key), cell: cell{inline: it.Value}})

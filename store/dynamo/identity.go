@@ -12,12 +12,15 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/smithy-go/middleware"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/store"
 )
 
 // swapTime is less than it takes to delete a table and restore another under its name, which is minutes.
 // It spans two calls in a row that are answered in time, so that a slow table is not asked more.
 const swapTime = 2 * store.Timeout
+
+var errGlobal = errors.New("it is a global table, where a write in one region can undo a claim in another: remove its replicas")
 
 // identify returns the boot and the ARN. DynamoDB never rolls a table back, and restores a
 // backup only as a new one, so the table's identity will do.
@@ -27,7 +30,7 @@ func (s *Store) identify(ctx context.Context) (store.Boot, string, error) {
 		return 0, "", err
 	}
 	if len(out.Table.Replicas) > 0 {
-		return 0, "", errors.New("it is a global table, where a write in one region can undo a claim in another")
+		return 0, "", errGlobal
 	}
 	h := fnv.New64a()
 	fmt.Fprint(h, aws.ToString(out.Table.TableArn), aws.ToTime(out.Table.CreationDateTime).Unix())
@@ -107,11 +110,15 @@ func isRecent(seen time.Time) bool {
 // ErrAnotherTable means that the table of a name is not, or is no longer, the store's own.
 var ErrAnotherTable = errors.New("the table has been replaced")
 
-// describe returns nil if the table is still the one that was opened, and stops the store if it is another.
+// describe returns nil if the table is still the one that was opened, and stops the store if it is another, or has become global.
 func (s *Store) describe(ctx context.Context) error {
 	began := time.Now()
 	boot, arn, err := s.identify(ctx)
 	switch {
+	//guard:table-that-becomes-global-stops-its-store false
+	case errors.Is(err, errGlobal):
+		s.end()
+		return err
 	case err != nil:
 		return fmt.Errorf("cannot identify the table: %w", err)
 	case boot != s.boot:
@@ -121,4 +128,13 @@ func (s *Store) describe(ctx context.Context) error {
 	s.arn.Store(arn)
 	s.see(began)
 	return nil
+}
+
+// DescribeEvery looks at the table at that interval, until the store stops. A busy store would otherwise never see it become global.
+func (s *Store) DescribeEvery(interval time.Duration) {
+	s.start(func() {
+		for clock.Sleep(s.life, interval) {
+			inTime(s.life, s.describe) // a failure shows nothing
+		}
+	})
 }

@@ -1,13 +1,16 @@
 package dynamo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -22,13 +25,25 @@ func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 		return store.Page{}, err
 	}
 	var page store.Page
+	var found []change
 	err := s.reads.Do(ctx, func(ctx context.Context) (err error) {
-		page, err = s.read(ctx, q)
+		page, found, err = s.readTable(ctx, q)
 		return err
 	})
-	if err == nil && page.Incarnation == store.LastIncarnation && len(page.Items) <= 1 && len(q.From)+len(q.To) == 0 {
-		// It has been erased, and no later claim will start a sweep. The eraser reads until it finds
-		// nothing but the one item that it may leave, so it is not told that while objects are left.
+	if err != nil {
+		return store.Page{}, err
+	}
+	erased := page.Incarnation == store.LastIncarnation
+	if !q.KeysOnly {
+		err = s.bucket.fill(ctx, q.Partition, found, page.Items)
+	}
+	// The eraser reads a value or two before it deletes them. One whose object is gone must not keep it from that.
+	if LacksObject(err) && erased && len(found) == 1 {
+		err = nil
+	}
+	if err == nil && erased && len(page.Items) <= 1 && len(q.From)+len(q.To) == 0 {
+		// No later claim will start a sweep. The eraser reads until it finds nothing but
+		// the one item that it may leave, so it is not told that while rows or objects are left.
 		err = s.awaitSweep(ctx, q.Partition)
 	}
 	if err != nil {
@@ -37,37 +52,23 @@ func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 	return page, nil
 }
 
-func (s *Store) read(ctx context.Context, q store.Query) (store.Page, error) {
+// readTable returns a page without its values, and where those are.
+func (s *Store) readTable(ctx context.Context, q store.Query) (_ store.Page, found []change, _ error) {
 	h, err := s.table.head(ctx, q.Partition)
 	if err != nil {
-		return store.Page{}, err
+		return store.Page{}, nil, err
 	}
-	var found []change
 	var more bool
-	// Shorter scans give the writer less time to overtake each.
-	for limit := 0; len(q.To) == 0 || string(q.From) < string(q.To); limit = 100 {
-		if found, more, err = s.find(ctx, q, &h, limit); !errors.Is(err, errOvertaken) {
+	for overtaken := false; len(q.To) == 0 || string(q.From) < string(q.To); overtaken = true {
+		if found, more, err = s.find(ctx, q, &h, overtaken); !errors.Is(err, errOvertaken) {
 			break
 		}
-	}
-	if err != nil {
-		return store.Page{}, err
 	}
 	page := store.Page{Boot: s.boot, Incarnation: h.Incarnation, More: more}
 	for _, c := range found {
 		page.Items = append(page.Items, store.Item{Key: []byte(c.key)})
 	}
-	if !q.KeysOnly {
-		err = s.bucket.fill(ctx, q.Partition, found, page.Items)
-	}
-	// The eraser reads a value or two before it deletes them. One whose object is gone must not keep it from that.
-	if _, gone := errors.AsType[*types.NoSuchKey](err); gone && h.Incarnation == store.LastIncarnation && len(found) == 1 {
-		err = nil
-	}
-	if err != nil {
-		return store.Page{}, err
-	}
-	return page, nil
+	return page, found, err
 }
 
 // find answers q as of the last head that it reads, which it leaves in h. It
@@ -77,19 +78,44 @@ func (s *Store) read(ctx context.Context, q store.Query) (store.Page, error) {
 // can differ from the last head's view of its key only through a change that was
 // in the head at some time since the first. Unless one came and went between two
 // heads, all of those have been seen, and the latest for each key overrules its row.
-func (s *Store) find(ctx context.Context, q store.Query, h *head, limit int) (found []change, more bool, err error) {
+//
+// A read that has been overtaken makes shorter scans, and goes on reading the head during each.
+func (s *Store) find(ctx context.Context, q store.Query, h *head, overtaken bool) (found []change, more bool, err error) {
 	view := map[string]change{}
 	note := func() {
 		for _, c := range h.changes {
 			view[c.key] = c
 		}
 	}
+	look := func() (err error) {
+		before := h.serial
+		if *h, err = s.table.head(ctx, q.Partition); err != nil {
+			return err
+		}
+		if h.shed > before {
+			return errOvertaken
+		}
+		note()
+		return nil
+	}
 	note()
+	limit := 0
 	if q.Last {
 		limit = 2 // the row at the end of the range does not count
+	} else if overtaken {
+		limit = 100
 	}
 	for scan := (scan{Query: q}); ; {
-		rows, err := s.table.next(ctx, &scan, limit)
+		var rows map[string]cell
+		next := func(ctx context.Context) (err error) {
+			rows, err = s.table.next(ctx, &scan, limit)
+			return err
+		}
+		if overtaken {
+			err = lookDuring(ctx, next, look)
+		} else {
+			err = next(ctx)
+		}
 		if err != nil {
 			return nil, false, err
 		}
@@ -98,14 +124,9 @@ func (s *Store) find(ctx context.Context, q store.Query, h *head, limit int) (fo
 				view[key] = change{key: key, cell: cell}
 			}
 		}
-		before := h.serial
-		if *h, err = s.table.head(ctx, q.Partition); err != nil {
+		if err := look(); err != nil {
 			return nil, false, err
 		}
-		if h.shed > before {
-			return nil, false, errOvertaken
-		}
-		note()
 		if found, full := scan.page(view); full || scan.done {
 			return found, full && !q.Last, nil
 		}
@@ -113,6 +134,25 @@ func (s *Store) find(ctx context.Context, q store.Query, h *head, limit int) (fo
 			limit = maxCopies // past the rows that the head says are gone
 		}
 	}
+}
+
+// lookEvery is less than a change stays in a head, which is for two writes at least.
+const lookEvery = 10 * time.Millisecond
+
+// lookDuring makes a call, and looks again and again until that has ended, or a look fails.
+func lookDuring(ctx context.Context, call func(context.Context) error, look func() error) error {
+	ctx, end := context.WithCancel(ctx)
+	var calling errgroup.Group
+	calling.Go(func() error {
+		defer end()
+		return call(ctx)
+	})
+	var err error
+	for err == nil && clock.Sleep(ctx, lookEvery) {
+		err = look()
+	}
+	end()
+	return cmp.Or(err, calling.Wait())
 }
 
 // page returns the first page of what the scan has covered, and whether it is full.

@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,7 +11,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -24,6 +24,8 @@ func twoTables(t *testing.T) (original, restored *Store) {
 	if err := original.Write(t.Context(), claim(t, original, "p", 1), store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: make([]byte, maxInline+1)}}}); err != nil {
 		t.Fatal(err)
 	}
+	const counts = store.CountPrefix + "0"
+	golden.Must(0, original.Write(t.Context(), claim(t, original, counts, 1), store.Batch{Puts: []store.Item{{Key: []byte("count")}}}))
 	all, err := original.table.db.Scan(t.Context(), &dynamodb.ScanInput{TableName: original.table.name})
 	if err != nil {
 		t.Fatal(err)
@@ -33,6 +35,7 @@ func twoTables(t *testing.T) (original, restored *Store) {
 			t.Fatal(err)
 		}
 	}
+	golden.Must(0, restored.NoteOrigin(t.Context(), counts))
 	wantCount(t, restored, 1)
 	return original, restored
 }
@@ -57,16 +60,21 @@ func TestADeletionInATrialLeavesTheOriginalsValues(t *testing.T) {
 	wantCount(t, original, 1)
 }
 
-// The restored table cannot tell this from the test above.
+// Bug Z11. The bucket has been handed over, and also has objects of a living partition and of a stranger.
 func TestADeletionAfterARestoreLeavesNoObjects(t *testing.T) {
-	_, restored := twoTables(t)
+	original, restored := twoTables(t)
+	large := changesOf(largeValue("k"))
+	golden.Must(original.bucket.spill(t.Context(), store.Claim{Partition: "living", Boot: original.boot}, large, 0))
+	strangers := golden.Must(original.bucket.spill(t.Context(), store.Claim{Partition: "p", Boot: 7}, large, 0))
+	restored.BelongTo("ours", 0)
+	golden.Must(0, restored.TakeBucket(t.Context()))
 	erase(t, restored)
-	b := restored.bucket
-	list, err := b.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: b.name})
-	if err == nil && len(list.Contents) > 0 {
-		err = fmt.Errorf("%d objects are left", len(list.Contents))
+	if left := objectsIn(t, restored, "p"); !slices.Equal(left, objectsOf(strangers)) {
+		t.Errorf("the objects %q are left, want only the stranger's", left)
 	}
-	knownissue.Expect(t, "Z11", "objects are left", err)
+	if golden.Must(0, restored.Sweep(t.Context(), "living")); len(objectsIn(t, restored, "living")) != 1 {
+		t.Error("the original has lost an object of a partition that nobody has deleted")
+	}
 }
 
 // Bug Z39. The bucket is handed over while the original still runs.
@@ -130,9 +138,22 @@ func TestTheOwnerSweeps(t *testing.T) {
 	original.BelongTo("ours", 0)
 	golden.Must(0, original.TakeBucket(t.Context()))
 	erase(t, original)
-	golden.Must(0, original.sweepErased(t.Context()))
+	golden.Must(0, original.sweepIdle(t.Context(), map[string]sighting{}))
 	b := original.bucket
 	if left := golden.Must(b.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: b.name})).Contents; len(left) != 1 || *left[0].Key != original.ownerKey {
 		t.Errorf("%d objects are left, want the one that names the owner", len(left))
 	}
+}
+
+// The head is from after two deletes, and the rows from before. One's object has been swept.
+func TestUndeleteBringsBackTheRowsThatCanBeRead(t *testing.T) {
+	_, process := start(t)
+	s := process()
+	c := claim(t, s, "p", 1)
+	rows := []change{{key: "kept", cell: cell{inline: []byte("v")}}, {key: "swept", cell: cell{object: "gone", size: 1}}}
+	h := golden.Must(s.table.head(t.Context(), "p")).step(0, changesOf(store.Batch{Puts: []store.Item{{Key: []byte("new")}}, Deletes: [][]byte{[]byte("kept"), []byte("swept")}})).head
+	golden.Must(0, s.table.replace(t.Context(), "p", h, rows))
+	wantCount(t, s, 1)
+	golden.Must(0, s.Undelete(t.Context(), c))
+	wantCount(t, s, 2)
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-lambda-go/lambdacontext"
@@ -74,7 +75,8 @@ func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) e
 		name, orders := request.AwsRequestID+"-"+rand.Text()[:6], payload.Orders
 		// There is no launcher to bring the keeper the news.
 		exit := mail.Exit{Slot: orders.Slot, Worker: name, Invocation: orders.Invocation}
-		defer func() { post.Send(orders.Slot.Crew.Keeper(), mail.Encode(&exit)) }()
+		tellKeeper := sync.OnceFunc(func() { post.Send(orders.Slot.Crew.Keeper(), mail.Encode(&exit)) })
+		defer tellKeeper()
 
 		deadline = deadline.Add(-margin)
 		ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -97,6 +99,10 @@ func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) e
 			Program: program, Shards: shards, ShardCount: count, Post: post, Log: slog.With("worker", name),
 		})
 		exit.Clean = ctx.Err() == nil
+		tellKeeper()
+		if direct, ok := shards.(*everyShard); ok && exit.Clean {
+			direct.store.Tidy(ctx) // its groups may have fallen asleep
+		}
 		return nil
 	}
 }
@@ -136,7 +142,12 @@ func openShards(ctx context.Context, payload invocation.Payload) (shards, error)
 		table.Close()
 		return nil, fmt.Errorf("the table in the function's %s: %w", EnvStore, err)
 	}
-	table.BelongTo(cfg.Cluster, 0) // the shards that serve it have taken its bucket
+	first, err := stamp.First(ctx, table)
+	if err != nil {
+		table.Close()
+		return nil, err
+	}
+	table.BelongTo(first.Cluster, first.Number) // the shards that serve it have taken its bucket
 	return newEveryShard(table), nil
 }
 

@@ -31,7 +31,12 @@ type Platform struct{ client *lambda.Client }
 func NewPlatform(ctx context.Context) (*Platform, error) {
 	client := awshttp.NewBuildableClient()
 	dial := resolve.Dialer(client.GetDialer())
-	cfg, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(client.WithTransportOptions(func(t *http.Transport) { t.DialContext = dial })))
+	client = client.WithTransportOptions(func(t *http.Transport) {
+		t.DialContext = dial
+		// All launches share one connection, and one that times out does not end it.
+		t.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: time.Second}
+	})
+	cfg, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(client))
 	if err != nil {
 		return nil, fmt.Errorf("lambda: %w", err)
 	}

@@ -5,18 +5,19 @@ import (
 	"sync"
 
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/dynamo"
 )
 
 // everyShard is a [store.Shards] in which one store stands for all the shards.
 // No two nodes have partitions of the same name, so they can share it.
 type everyShard struct {
-	store store.Store
+	store *dynamo.Store
 	life  context.Context
 	end   context.CancelFunc
 	calls sync.WaitGroup
 }
 
-func newEveryShard(s store.Store) *everyShard {
+func newEveryShard(s *dynamo.Store) *everyShard {
 	life, end := context.WithCancel(context.Background())
 	return &everyShard{store: s, life: life, end: end}
 }

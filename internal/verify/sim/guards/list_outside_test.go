@@ -37,4 +37,39 @@ var outsideGuards = []guard{
 		test:    test{"internal/cluster/progress", "TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot"},
 		symptom: `it keeps its boot`,
 	},
+	{
+		name:    "table-that-becomes-global-stops-its-store",
+		test:    test{"store/dynamo", "TestAStoreStopsWhenItsTableBecomesGlobal"},
+		symptom: `it has not stopped`,
+	},
+	{
+		name:    "deleted-rows-go-before-delete-is-answered",
+		test:    test{"store/dynamo", "TestADeleteWithNoLaterWriteReachesItsRow"},
+		symptom: `the row is left`,
+	},
+	{
+		name:    "only-erased-partition-loses-its-originals-objects",
+		test:    test{"store/dynamo", "TestADeletionAfterARestoreLeavesNoObjects"},
+		symptom: `the original has lost an object`,
+	},
+	{
+		name:    "upload-whose-write-may-yet-land-is-not-swept",
+		test:    test{"store/dynamo", "TestAWriterSweepsWhatItHasDeleted"},
+		symptom: `1 objects are left`,
+	},
+	{
+		name:    "restore-does-not-undo-mark-of-loss",
+		test:    test{"internal/node/wal", "TestWhichPrefixOfARecordIsWhole"},
+		symptom: `lost after a hole: it keeps 1`,
+	},
+	{
+		name:    "restore-raises-fence-above-records-values",
+		test:    test{"internal/keeper/provision", "TestARestoreRaisesAFenceThatIsOlderThanItsRecord"},
+		symptom: `the fence is 1`,
+	},
+	{
+		name:    "restored-table-gives-each-record-its-whole-prefix",
+		test:    test{"e2e", "TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore"},
+		symptom: `the restore has cut no record back`,
+	},
 }
