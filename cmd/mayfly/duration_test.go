@@ -18,7 +18,7 @@ func TestAClusterFileAsWindowsSavesIt(t *testing.T) {
 	var s cluster.Settings
 	var cmd cobra.Command
 	s.Bind(cmd.Flags())
-	allowDays(&cmd)
+	readAsTyped(&cmd)
 	s.Data, s.File = t.TempDir(), filepath.Join(t.TempDir(), "cluster.toml")
 	if err := os.WriteFile(s.File, saved, 0o600); err != nil {
 		t.Fatal(err)

@@ -55,6 +55,6 @@ func rootCommand() *cobra.Command {
 
 	addVersion(root)
 
-	allowDays(root)
+	readAsTyped(root)
 	return root
 }

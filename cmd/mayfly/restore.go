@@ -17,6 +17,7 @@ func restoreCommand() *cobra.Command {
 	// A cluster file may hold any flag of `up`, and only a few of them matter here.
 	upFlags := pflag.NewFlagSet("up", pflag.ContinueOnError)
 	s.Bind(upFlags)
+	upFlags.VisitAll(readFlagAsTyped)
 	cmd := &cobra.Command{
 		Use:   "restore {FOLDER | --in-place}",
 		Short: "Make a new cluster from a backup, or from a stopped cluster's own stores",

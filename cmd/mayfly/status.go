@@ -113,7 +113,7 @@ func (p *adminPort) call(ctx context.Context, method, path string, in, out any) 
 		return err
 	}
 	defer client.Close()
-	if err := client.Do(ctx, method, p.addr, path, in, out); err != nil {
+	if err := client.Wary().Do(ctx, method, p.addr, path, in, out); err != nil {
 		return fmt.Errorf("ask the cluster at --admin %s: %w%s", p.addr, err, statusHint(err))
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 )
 
@@ -100,24 +101,25 @@ func (c *counter) suggest(ctx context.Context, args []string, prefix string) []s
 	}
 	switch len(args) {
 	case 0:
-		return routeNames(ctx)
+		return routeNames(ctx, "127.0.0.1:8081")
 	case 1:
 		return Sailings(ctx, c.route, prefix)
 	}
 	return Bookings(ctx, c.route, args[1])
 }
 
-// routeNames asks the admin port in its usual place: the booking API has no list
-// of routes.
-func routeNames(ctx context.Context) (names []string) {
-	security, _ := auth.FromEnv("MAYFLY_ADMIN_TOKEN") // a completion has nowhere to complain
-	api, err := httpjson.NewClient(security)
+// routeNames asks the admin port in its usual place: the booking API has no list of routes.
+// The user has not named that address, and anyone may listen there, so it is sent no token.
+func routeNames(ctx context.Context, address string) (names []string) {
+	api, err := httpjson.NewClient(auth.Security{})
 	var list admin.Routes
-	if err != nil || api.Get(ctx, "127.0.0.1:8081", "/v1/routes", &list) != nil {
+	if err != nil || api.Get(ctx, address, "/v1/routes", &list) != nil {
 		return nil
 	}
 	for _, r := range list.Routes {
-		names = append(names, r.Route)
+		if catalog.ValidName(r.Route) {
+			names = append(names, r.Route)
+		}
 	}
 	return names
 }

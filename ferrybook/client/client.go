@@ -37,6 +37,7 @@ import (
 	"unicode"
 
 	"github.com/ferrybook/mayfly/internal/base/text"
+	"github.com/ferrybook/mayfly/internal/base/wary"
 	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
@@ -89,7 +90,7 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("the token has a control character, which no request can carry")
 	}
 	if cfg.HTTP == nil {
-		cfg.HTTP = &http.Client{Transport: newTransport()}
+		cfg.HTTP = &http.Client{Transport: &wary.Transport{Base: newTransport()}}
 	}
 	cfg.HTTP = keepingMethods(*cfg.HTTP)
 	c := &Client{cfg: cfg, busy: make([]atomic.Int64, len(gateways))}

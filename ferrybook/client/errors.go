@@ -29,6 +29,7 @@ const (
 	ErrNoSuchRoute    Code = "no_such_route"
 	ErrBadRequest     Code = "bad_request"
 	ErrUnauthorized   Code = "unauthorized"
+	ErrForbidden      Code = "forbidden" // the token lacks the right
 )
 
 // ErrRewound means that a route's log no longer has the last entry that [Route.Log] or [Route.Follow]
@@ -74,7 +75,7 @@ func (p *Problem) settles() bool {
 // what it sends, so even its first answer may be the route's second.
 func (p *Problem) turnedAway() bool {
 	switch p.Code {
-	case ErrBadRequest, ErrUnauthorized, ErrNoSuchRoute, "not_found", "method_not_allowed", "body_too_large":
+	case ErrBadRequest, ErrUnauthorized, ErrForbidden, ErrNoSuchRoute, "foreign_origin", "not_found", "method_not_allowed", "body_too_large":
 		return true
 	}
 	return false

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 )
@@ -155,26 +156,46 @@ func (s Sailing) Seats(ctx context.Context) (SeatMap, error) {
 // been out of reach for the client's Patience.
 func (s Sailing) Watch(ctx context.Context) iter.Seq2[SeatMap, error] {
 	return func(yield func(SeatMap, error) bool) {
-		last := ""
-		give := func(m SeatMap) bool {
-			changed := m.Map != last
-			last = m.Map
-			return !changed || yield(m, nil)
-		}
-		for {
-			for m := range events[SeatMap](ctx, s.client, s.path) {
-				if m != nil && !give(*m) {
-					return
+		ctx, cancel := context.WithCancel(ctx)
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		defer cancel()
+		var end error
+		newest := make(chan SeatMap, 1)
+		reading.Go(func() { // whatever the caller's pace, or old maps would queue in the connection
+			defer close(newest)
+			end = s.watch(ctx, func(m SeatMap) {
+				select {
+				case <-newest:
+				default:
 				}
-			}
-			m, err := s.Seats(ctx)
-			if err != nil {
-				yield(m, err)
-			}
-			if err != nil || !give(m) {
+				newest <- m
+			})
+		})
+		last := ""
+		for m := range newest {
+			if m.Map != last && !yield(m, nil) {
 				return
 			}
+			last = m.Map
 		}
+		yield(SeatMap{}, end)
+	}
+}
+
+// watch passes on each seat map that it hears of, until a plain read fails.
+func (s Sailing) watch(ctx context.Context, take func(SeatMap)) error {
+	for {
+		for m := range events[SeatMap](ctx, s.client, s.path) {
+			if m != nil {
+				take(*m)
+			}
+		}
+		m, err := s.Seats(ctx)
+		if err != nil {
+			return err
+		}
+		take(m)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/wary"
 )
 
 // versionServer answers every call with the version of HTTP that it came by.
@@ -54,7 +56,7 @@ func TestHTTP2IsTakenWithoutTLSAndGivenUpForAProxy(t *testing.T) {
 	proxy.Start()
 	c, _ = New(Config{Gateways: []string{proxy.URL}})
 	defer c.Close()
-	c.cfg.HTTP.Transport.(*transport).host(proxy.Listener.Addr().String()).http2.Store(true)
+	c.cfg.HTTP.Transport.(*wary.Transport).Base.(*transport).host(proxy.Listener.Addr().String()).http2.Store(true)
 	if v := version(t, c); v != 1 {
 		t.Errorf("HTTP/%d through the proxy", v)
 	}

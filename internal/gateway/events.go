@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -54,15 +55,28 @@ func (c *call) resume(lastEventID string) error {
 // watch answers a call with server-sent events. It returns a refusal only if it has sent nothing.
 func (g *Gateway) watch(ctx context.Context, c *call, w *response) error {
 	due := time.Now().Add(patience)
-	r, err := g.Route(ctx, c.route, c.endpoint.Machine)
-	if err != nil {
-		return err
+	lookup, cancel := context.WithDeadline(ctx, due)
+	defer cancel()
+	for lookup.Err() == nil {
+		r, err := g.Route(lookup, c.route, c.endpoint.Machine)
+		if err == nil {
+			err = g.watchRoute(ctx, c, r, due, w)
+		}
+		if err != errDelisted { // which says nothing of who has the name now
+			return err
+		}
 	}
+	return lookup.Err()
+}
+
+func (g *Gateway) watchRoute(ctx context.Context, c *call, r *Route, due time.Time, w *response) error {
 	c.to = r.route
 	if !g.watchers.enter(&r.watchers) {
 		return errOverloaded
 	}
 	defer g.watchers.leave(&r.watchers)
+	ctx, leave := r.whileAnswering(ctx)
+	defer leave()
 	if c.endpoint.Watched {
 		watcher := r.join(c)
 		watcher.to = w.to
@@ -84,8 +98,8 @@ func sendEvents(ctx context.Context, w *response, r *Route, due time.Time, next 
 	if r.ID != 0 {
 		w.header.Set("Route-Id", r.RouteID().String())
 	}
-	for wait := leastPause; ctx.Err() == nil; events, err = next(ctx, heartbeatEvery) {
-		switch {
+	for wait := leastPause; context.Cause(ctx) != context.Canceled; events, err = next(ctx, heartbeatEvery) {
+		switch err = cmp.Or(context.Cause(ctx), err); {
 		case err == nil:
 			wait = leastPause
 		case problemOf(err) == errOverloaded: // the client would only come back, at a greater cost
@@ -95,7 +109,7 @@ func sendEvents(ctx context.Context, w *response, r *Route, due time.Time, next 
 			w.Write([]byte(": " + problemOf(err).Code + "\n\n"))
 			return nil
 		}
-		if len(events) == 0 {
+		if len(events) == 0 && !r.silent() {
 			events = heartbeat
 		}
 		if _, err := w.Write(events); err != nil || w.FlushError() != nil {

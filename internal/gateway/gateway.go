@@ -50,6 +50,8 @@ type Backend struct {
 	Catalog Catalog
 	Ready   func(context.Context) error // nil if every route can be served
 
+	// Refresh, if set, brings the Catalog up to date with all that had changed before the call.
+	Refresh func(context.Context) error
 	// Edition, if set, returns a number above zero that changes whenever the Catalog's answers may have.
 	Edition func() uint64
 	// CreateStreams has the groups of the streams made, unless they exist.
@@ -115,6 +117,7 @@ type route struct {
 	large, pages, waits, watchers share
 	rendered                      renderedPage
 	views                         views
+	pulses                        pulses
 }
 
 // New returns a gateway that admits the bearers of security's token.
@@ -190,6 +193,11 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 	}
 	defer g.calls.leave(&g.lookups)
 	found, err := g.backend.Catalog.Lookup(ctx, name)
+	if err == nil && g.backend.Refresh != nil && g.checkMachine(found.Machine, machine) != nil { // the name may have passed on
+		if err = g.backend.Refresh(ctx); err == nil {
+			found, err = g.backend.Catalog.Lookup(ctx, name)
+		}
+	}
 	if errors.Is(err, catalog.ErrNotFound) {
 		return nil, errNoSuchRoute
 	}

@@ -35,6 +35,7 @@ var (
 	errUnauthorized = &Problem{Status: 401, Code: "unauthorized", Detail: "the bearer token is missing or wrong"}
 	errForeign      = &Problem{Status: 403, Code: "foreign_origin", Detail: auth.ErrForeign.Error() + "; set MAYFLY_TOKEN to serve others"}
 	errNoSuchRoute  = &Problem{Status: 404, Code: "no_such_route", Detail: "no route has this name"}
+	errDelisted     = &Problem{Status: 404, Code: "no_such_route", Detail: "the route has been deleted"}
 	errKeyReused    = &Problem{Status: 422, Code: "key_reused", Detail: "the Idempotency-Key was first used for another request"}
 	errOverloaded   = &Problem{Status: 429, Code: "overloaded", Detail: "there is too much to do" + retryAdvice}
 	errInternal     = &Problem{Status: 500, Code: "internal", Detail: "the route's answer could not be read" + retryAdvice}

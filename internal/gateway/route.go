@@ -113,7 +113,7 @@ func (r *Route) pushed(ctx context.Context, from uint64, wait time.Duration, tak
 func (r *Route) stillListed() error {
 	switch listed, ok := r.gateway.backend.Catalog.Cached(r.Name); {
 	case !ok || listed.RouteID() != r.RouteID():
-		return errNoSuchRoute
+		return errDelisted
 	case listed.ID != r.ID || listed.Moves != r.Moves:
 		return errUnavailable
 	}

@@ -148,7 +148,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	createStreams := func(ctx context.Context) error {
 		return admin.Do(ctx, http.MethodPut, cfg.Admin, StreamGroupsPath, nil, nil)
 	}
-	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Edition: routes.Edition, Ready: ready, CreateStreams: createStreams, Final: routes.Final, Dispatch: carrier.Dispatch, Timing: carrier.Timing, Waiting: carrier.Waiting, Post: carrier.Post}, cfg.Security, cfg.Limits)
+	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Refresh: routes.Refresh, Edition: routes.Edition, Ready: ready, CreateStreams: createStreams, Final: routes.Final, Dispatch: carrier.Dispatch, Timing: carrier.Timing, Waiting: carrier.Waiting, Post: carrier.Post}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
 	go routes.Watch(ctx)

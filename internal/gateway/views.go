@@ -119,7 +119,7 @@ func (w *viewWatcher) leave() {
 	}
 }
 
-// next returns what the view could not send by itself. It needs no timer: the view shows something at each heartbeat.
+// next returns what the view could not send by itself. It needs no timer: the view shows something at each heartbeat, while its route answers.
 func (w *viewWatcher) next(ctx context.Context, _ time.Duration) ([]byte, error) {
 	mu, v, until := &w.views.mu, w.view, w.first
 	if until != nil { // it may have to wait for two reads, and is owed an answer in the time of one
@@ -264,7 +264,9 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 		case <-ctx.Done():
 			return
 		case <-beat.C:
-			show(v.shown)
+			if !r.silent() {
+				show(v.shown)
+			}
 			continue
 		case <-v.stale:
 		case <-expiry.C:

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/resolve"
 	"github.com/ferrybook/mayfly/internal/base/strict"
+	"github.com/ferrybook/mayfly/internal/base/wary"
 )
 
 // Bounds on the JSON that either side reads.
@@ -179,6 +180,13 @@ func (c *Client) Once() *Client {
 	once := *c
 	once.http = &http.Client{Transport: transport}
 	return &once
+}
+
+// Wary returns a client on the same link for a command, whose user may have left out TLS. See [wary.Transport].
+func (c *Client) Wary() *Client {
+	careful := *c
+	careful.http = &http.Client{Transport: &wary.Transport{Base: c.http.Transport}}
+	return &careful
 }
 
 // Close drops the client's idle connections.

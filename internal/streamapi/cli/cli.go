@@ -20,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/advice"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/text"
+	"github.com/ferrybook/mayfly/internal/base/wary"
 	"github.com/ferrybook/mayfly/internal/streamapi"
 	"github.com/ferrybook/mayfly/internal/streamapi/client"
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -33,7 +34,7 @@ func Commands() []*cobra.Command {
 // connected completes a command with the flags that say how to reach the cluster.
 func connected(cmd *cobra.Command, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
 	gateways := strings.Split(cmp.Or(os.Getenv("MAYFLY_GATEWAY"), "127.0.0.1:8080"), ",")
-	c := &client.Client{Gateways: func() []string { return gateways }}
+	c := &client.Client{Gateways: func() []string { return gateways }, HTTP: &wary.Transport{Base: http.DefaultTransport}}
 	cmd.Flags().StringSliceVar(&gateways, "gateway", gateways, "`URLs` of the gateways (MAYFLY_GATEWAY); their token is MAYFLY_TOKEN")
 	cmd.Flags().DurationVar(&c.Patience, "timeout", 30*time.Second, "how long to keep trying each call")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -35,15 +35,35 @@ func (t *Target) Connect(ctx context.Context) (err error) {
 	if t.admin, err = httpjson.NewClient(t.AdminSecurity); err != nil {
 		return err
 	}
+	t.admin = t.admin.Wary()
 	if t.Routes == 0 {
 		if t.Routes, err = t.countRoutes(ctx); err != nil {
 			return err
 		}
 	}
 	if len(t.Gateways) == 0 {
-		t.Gateways, err = t.findGateways(ctx)
+		if t.Gateways, err = t.findGateways(ctx); err != nil {
+			return err
+		}
 	}
-	return err
+	return t.checkClear(ctx)
+}
+
+// checkClear fails if the load would send its token in the clear to a gateway that speaks TLS.
+func (t *Target) checkClear(ctx context.Context) error {
+	if t.BookingSecurity.Token == "" || t.BookingSecurity.CA != "" {
+		return nil
+	}
+	anyone, _ := httpjson.NewClient(auth.Security{}) // only an authority could be wrong
+	defer anyone.Close()
+	for _, address := range t.Gateways {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		p, refused := errors.AsType[*httpjson.Problem](anyone.Get(ctx, address, "/v1/", nil))
+		if cancel(); refused && p.Status == 400 {
+			return fmt.Errorf("the gateway at %s speaks TLS: give --ca the ca.pem in the cluster's data folder", address)
+		}
+	}
+	return nil
 }
 
 func routeName(n int) string { return fmt.Sprintf("route-%d", n) }

@@ -18,6 +18,11 @@ var tokenGuards = []guard{
 		symptom: `a revoked token gets 201`,
 	},
 	{
+		name:    "no-token-in-the-clear-to-a-tls-port",
+		test:    test{"cmd/mayfly", "TestNoCommandSendsATokenInTheClearToATLSPort"},
+		symptom: `bears a token in the clear`,
+	},
+	{
 		name:    "mistyped-grant-is-no-token",
 		test:    test{"internal/base/auth", "TestABadTokenFileIsRefusedAndNotQuoted"},
 		symptom: `is accepted`,
