@@ -107,4 +107,24 @@ func TestARenewedCertificateIsServedWithNoRestart(t *testing.T) {
 	if strings.Contains(c.Output(), "server="+admin.KindGateway) {
 		t.Error("the gateway was restarted")
 	}
+
+	save(key, old.Key)
+	check(t, api.Do(deadline(t), "POST", c.Admin, "/v1/processes/gateway-0/signal", admin.Signal{Signal: "KILL"}, nil))
+	eventually(t, "the gateway has ended", func() bool { return strings.Contains(c.Output(), "server="+admin.KindGateway) })
+	eventually(t, "a gateway serves again", func() bool {
+		conn, err := tls.Dial("tcp", c.Listen, &tls.Config{RootCAs: trust.RootCAs})
+		return err == nil && conn.Close() == nil
+	})
+	if !serves("new.test") {
+		t.Error("a gateway that starts beside unusable files has gone back to the first certificate")
+	}
+}
+
+// So it cannot matter whether `up` or the gateway is the first to reload their file.
+func TestTheLivePageReliesOnNoBookingToken(t *testing.T) {
+	t.Parallel()
+	c := startWith(t, spawn.Options{Env: []string{"MAYFLY_TOKEN=name=accounts allow=log token=book", "MAYFLY_ADMIN_TOKEN=adm"}})
+	if status, answer := c.request("GET", c.AdminURL()+"/v1/live/routes/route-1/sailings", "", "Authorization", "Bearer adm"); status != 200 {
+		t.Errorf("%d %s", status, answer)
+	}
 }

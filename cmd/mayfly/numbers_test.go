@@ -17,7 +17,8 @@ func TestEveryNumberIsReadAsDecimal(t *testing.T) {
 				return
 			}
 			numbers++
-			if err := f.Value.Set("010"); err != nil || strings.Trim(f.Value.String(), "[]") != "10" {
+			err := f.Value.Set("010")
+			if got := strings.Trim(f.Value.String(), "[]"); err != nil || got != "10" && got != "" { // one that is passed on to `up` keeps nothing
 				t.Errorf("%s --%s 010 is %s: %v", cmd.Name(), f.Name, f.Value, err)
 			}
 			for _, typed := range []string{"0x10", "0b1", "0_10", "NaN", "inf", ""} {

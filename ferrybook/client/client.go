@@ -232,6 +232,12 @@ func (r *request) decode(resp *http.Response, answer any) error {
 		return err
 	}
 	if resp.StatusCode/100 == 2 {
+		if end, ok := answer.(*logEnd); ok {
+			if json.Unmarshal([]byte(resp.Header.Get("Mayfly-Index")), end) != nil {
+				return errors.New("the log's page has no Mayfly-Index header, so it is not a gateway's of this release")
+			}
+			return nil
+		}
 		var place Place
 		if r.key != "" && (json.Unmarshal(data, &place) != nil || place.Index == 0) {
 			return errNoIndex

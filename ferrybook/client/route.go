@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"net/http"
 	"net/url"
 
@@ -69,19 +70,22 @@ type Entry struct {
 // where the log ended when it began. An error is the last thing yielded, and may be [ErrRewound].
 func (r Route) Log(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		// A busy route never gives an empty page, and any read says how far its log has come.
-		end, err := read[Place](ctx, r.client, r.path+"/sailings?limit=1")
+		// A busy route never gives an empty page.
+		end, err := read[logEnd](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=1", r.path, int64(math.MaxInt64)))
 		if err != nil {
 			yield(Entry{}, err)
 			return
 		}
 		for e, err := range r.entries(ctx, from, false) {
-			if e.Index > end.Index || !yield(e, err) {
+			if e.Index > uint64(end) || !yield(e, err) {
 				return
 			}
 		}
 	}
 }
+
+// A logEnd is the latest index of a route, as a header of its log's pages gives it.
+type logEnd uint64
 
 // Follow is Log, but goes on with each write as a gateway pushes it, until ctx is done or the
 // route has been out of reach for the client's Patience.

@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"strconv"
@@ -18,6 +20,18 @@ type ports struct {
 	self     string
 	basePort int // 0 for a lone machine, which takes any that are free on loopback
 	reserved map[string]port.Reservation
+	kept     []string // a lone machine's gateways' addresses from its last run, or "" for one that is lost
+}
+
+// keep reserves the addresses that a lone machine's gateways had, which clients may have been given.
+func (p *ports) keep(addresses []string) {
+	for n, was := range addresses {
+		var addr string
+		if err := patiently(func() (err error) { addr, err = p.reserve("kept "+was, was); return err }); err != nil {
+			slog.Warn("a gateway gets another address, so give its clients the one in /v1/processes", "server", topology.ID(topology.Gateway, n), "was", was, "cause", err)
+		}
+		p.kept = append(p.kept, addr)
+	}
 }
 
 // of returns the address of a port on one of several machines.
@@ -38,6 +52,10 @@ func (p *ports) locate(t topology.Topology) (err error) {
 		}
 		return addr
 	})
+	for n := range min(len(p.kept), len(t.Servers[topology.Gateway])) {
+		g := &t.Servers[topology.Gateway][n]
+		g.Address = cmp.Or(p.kept[n], g.Address)
+	}
 	if errors.Is(err, port.ErrInUse) {
 		err = fmt.Errorf("%w: move the cluster with --base-port", err)
 	}

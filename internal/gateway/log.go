@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -95,6 +96,7 @@ func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
 		if err != nil {
 			return nil // the client will meet it when it asks for more
 		}
+		l.last = new(o.Index)
 		l.out.json = slices.Grow(l.out.json, renderedSize(o, page))
 		if err := l.add(page); err != nil {
 			return err
@@ -113,6 +115,7 @@ type listing struct {
 	out   *Reply
 	next  uint64 // every entry from the call's start up to here is listed
 	room  int
+	last  *uint64 // the route's latest index, if the history has been read
 }
 
 func beginListing(c *call, out *Reply) listing {
@@ -126,6 +129,9 @@ func (l *listing) end() {
 	l.out.Number("next", int64(l.next))
 	if l.route.ID != 0 {
 		l.out.Text("route_id", l.route.RouteID().String())
+	}
+	if l.last != nil {
+		l.out.Header("mayfly-index", strconv.FormatUint(*l.last, 10))
 	}
 	l.out.End()
 }

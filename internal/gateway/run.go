@@ -26,6 +26,10 @@ type Config struct {
 	Listen   string        `json:"listen"`
 	Security auth.Security `json:"security"`
 
+	// PageToken, if set, is admitted too, with PageRights. The admin port bears it for the live page.
+	PageToken  string       `json:"page_token,omitempty"`
+	PageRights []auth.Right `json:"page_rights,omitempty"`
+
 	// Shared, if set, is another address of the endpoints, at which the machine's
 	// other gateways listen too.
 	Shared string `json:"shared,omitempty"`
@@ -149,6 +153,9 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 		return admin.Do(ctx, http.MethodPut, cfg.Admin, StreamGroupsPath, nil, nil)
 	}
 	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Refresh: routes.Refresh, Edition: routes.Edition, Ready: ready, CreateStreams: createStreams, Final: routes.Final, Dispatch: carrier.Dispatch, Timing: carrier.Timing, Waiting: carrier.Waiting, Post: carrier.Post}, cfg.Security, cfg.Limits)
+	if cfg.PageToken != "" {
+		g.gate = g.gate.Also("(live page)", cfg.PageToken, cfg.PageRights...)
+	}
 
 	servers, ctx := errgroup.WithContext(ctx)
 	go routes.Watch(ctx)

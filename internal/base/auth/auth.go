@@ -72,7 +72,7 @@ func (s Security) ClientTLS() (*tls.Config, error) {
 		// The operator's certificate names the public host, and anyone may have signed it. So
 		// the usual checks give way to a stricter one: the server must have this very certificate.
 		return &tls.Config{MinVersion: tls.VersionTLS12, InsecureSkipVerify: true, VerifyConnection: func(c tls.ConnectionState) error {
-			if !c.PeerCertificates[0].Equal(s.certificate(tls.Certificate{}).Leaf) {
+			if !c.PeerCertificates[0].Equal(s.certificate().Leaf) {
 				return fmt.Errorf("link: the server's certificate is not the one in %s", s.CertFile)
 			}
 			return nil
@@ -95,8 +95,8 @@ func (s Security) ServerTLS() (*tls.Config, error) {
 		return nil, fmt.Errorf("link: %w", err)
 	}
 	if s.CertFile != "" {
-		s.certificate(pair) // from now on
-		current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate(pair), nil }
+		s.certificate() // from now on
+		current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.certificate().Certificate, nil }
 		return &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12}, nil
 	}
 	return &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}, nil

@@ -42,23 +42,37 @@ func FromEnv(name string) (Security, error) {
 	return Security{Token: list.tokens[0], Tokens: list.text, TokenFile: file}, nil
 }
 
-// Current returns s with the last good tokens of its TokenFile. A server that starts while the file
-// is bad falls back on those, and so on none that has been revoked.
+// Current returns s with the last good tokens and certificate of its files. A server that starts while
+// a file is bad falls back on those, and so on none that has been revoked.
 func (s Security) Current() Security {
 	if s.TokenFile != "" {
 		l := s.Gate().list.Load()
 		s.Token, s.Tokens = l.tokens[0], l.text
 	}
+	if s.CertFile != "" {
+		pair := s.certificate()
+		s.Cert, s.Key = pair.cert, pair.key
+	}
 	return s
 }
 
-// certificate returns what CertFile and KeyFile hold now, or else given.
-func (s Security) certificate(given tls.Certificate) *tls.Certificate {
-	parse := func(_ *tls.Certificate, files ...[]byte) (*tls.Certificate, error) {
+// A keyPair is a certificate, with the PEM that it was made from.
+type keyPair struct {
+	tls.Certificate
+	cert, key string
+}
+
+// certificate returns the last good pair of CertFile and KeyFile, or else Cert and Key.
+func (s Security) certificate() *keyPair {
+	parse := func(_ *keyPair, files ...[]byte) (*keyPair, error) {
 		pair, err := tls.X509KeyPair(files[0], files[1])
-		return &pair, err
+		return &keyPair{pair, string(files[0]), string(files[1])}, err
 	}
-	return follow(func() *tls.Certificate { return &given }, parse, s.CertFile, s.KeyFile).Load()
+	given := func() *keyPair {
+		pair, _ := parse(nil, []byte(s.Cert), []byte(s.Key)) // a client has neither
+		return pair
+	}
+	return follow(given, parse, s.CertFile, s.KeyFile).Load()
 }
 
 const readEvery = 500 * time.Millisecond

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -19,6 +20,7 @@ import (
 // A Gate knows the tokens that a server admits now. It is safe for concurrent use.
 type Gate struct {
 	list *atomic.Pointer[tokenList] // nil if there is no token
+	own  map[digest]*Grant          // see Also
 }
 
 // Gate returns the server's gate. Whoever checks many calls keeps it.
@@ -34,9 +36,9 @@ func (s Security) Gate() Gate {
 	case s.Token == "":
 		return Gate{}
 	case s.TokenFile != "":
-		return Gate{follow(func() *tokenList { return given().succeed(new(tokenList)) }, reloadTokens, s.TokenFile)}
+		return Gate{list: follow(func() *tokenList { return given().succeed(new(tokenList)) }, reloadTokens, s.TokenFile)}
 	}
-	g := Gate{new(atomic.Pointer[tokenList])}
+	g := Gate{list: new(atomic.Pointer[tokenList])}
 	g.list.Store(given())
 	return g
 }
@@ -47,16 +49,18 @@ func (g Gate) Admit(token string) *Grant {
 	if g.list == nil {
 		return Anyone
 	}
-	return g.list.Load().grants[digestOf(strings.TrimLeft(token, " "))]
+	d := digestOf(strings.TrimLeft(token, " "))
+	return cmp.Or(g.list.Load().grants[d], g.own[d])
 }
 
-// TokenFor returns the first token that has a right over a route or stream, or else the first of all.
-func (g Gate) TokenFor(r Right, name string) string {
-	if g.list == nil {
-		return ""
+// Also returns a gate that admits one of the cluster's own tokens too, with some rights, whatever becomes of the operator's.
+func (g Gate) Also(name, token string, rights ...Right) Gate {
+	grant := &Grant{Name: name}
+	for _, r := range rights {
+		grant.permits = append(grant.permits, permit{right: r})
 	}
-	l := g.list.Load()
-	return l.tokens[max(0, slices.IndexFunc(l.tokens, func(t string) bool { return l.grants[digestOf(t)].Allows(r, name) }))]
+	g.own = map[digest]*Grant{digestOf(token): grant}
+	return g
 }
 
 type digest = [sha256.Size]byte

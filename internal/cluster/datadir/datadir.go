@@ -76,6 +76,8 @@ type Card struct {
 
 	Listen string `json:"listen,omitempty"` // this machine's gateways
 	Admin  string `json:"admin"`
+	// Gateways has the loopback address of each of a lone machine's gateways, if it has several. They keep their ports.
+	Gateways []string `json:"gateways,omitempty"`
 
 	Mail           natsbox.Config `json:"mail"`
 	Store          remote.Config  `json:"store"`

@@ -69,4 +69,5 @@ func TestFormatOfTheCard(t *testing.T) {
 
 	whole.Format, whole.AwaitsCatalog = 5, true
 	file.Pin(g, "cluster.json, format 5", whole)
+	file.Pin(g, "cluster.json of a lone machine with two gateways", Card{Format: 5, Cluster: "cluster", Gateways: []string{"127.0.0.1:40001", "127.0.0.1:40003"}})
 }

@@ -66,16 +66,21 @@ input is any number of JSON values, and each becomes one message.`,
 	})
 }
 
-// open describes a stream, which it creates if need be.
+// open describes a stream, which it creates if need be. For a token that may not read it, the type is only assumed, and the first append checks that.
 func open(ctx context.Context, c *client.Client, stream, contentType string) (client.Answer, error) {
 	head, err := c.Read(ctx, stream, client.Now, false)
-	if client.StatusOf(err) != http.StatusNotFound {
+	unreadable := client.StatusOf(err) == http.StatusForbidden
+	if client.StatusOf(err) != http.StatusNotFound && !unreadable {
 		return head, err
 	}
-	if head, err = c.Create(ctx, stream, cmp.Or(contentType, "text/plain")); client.StatusOf(err) == http.StatusConflict {
-		return c.Read(ctx, stream, client.Now, false) // someone else was first
+	contentType = cmp.Or(contentType, "text/plain")
+	switch head, err = c.Create(ctx, stream, contentType); {
+	case client.StatusOf(err) != http.StatusConflict:
+		return head, err
+	case unreadable:
+		return client.Answer{Header: http.Header{"Content-Type": {contentType}}}, nil
 	}
-	return head, err
+	return c.Read(ctx, stream, client.Now, false) // someone else was first
 }
 
 // pump appends all of the input, and returns the last answer.

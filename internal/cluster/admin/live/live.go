@@ -109,9 +109,6 @@ type Gateway struct {
 	Demo     bool // the cluster is only for trying Mayfly, so the page may book on it
 }
 
-// needs has the right on the booking port for each of the page's calls.
-var needs = map[string]auth.Right{http.MethodGet: auth.Seats, http.MethodPut: auth.Schedule, http.MethodPost: auth.Sell}
-
 // AddBooking has mux pass on, under /v1/live/routes/, as much of the booking API
 // as the page needs. The admin token is not the booking token: it opens seat
 // maps, which name no customer, and in a demonstration the page's own sailings.
@@ -129,7 +126,7 @@ func AddBooking(mux *http.ServeMux, g Gateway) {
 				u.Scheme = "https"
 			}
 			u.Path, u.RawPath = "/v1"+strings.TrimPrefix(u.Path, "/v1/live"), ""
-			r.Out.Header.Set("Authorization", "Bearer "+g.Security.Gate().TokenFor(needs[r.In.Method], r.In.PathValue("route")))
+			r.Out.Header.Set("Authorization", "Bearer "+g.Security.Token)
 		},
 	}
 	pass := func(w http.ResponseWriter, r *http.Request) {
