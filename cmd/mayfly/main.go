@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/cli"
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/text"
+	"github.com/ferrybook/mayfly/internal/cluster"
 	streamcli "github.com/ferrybook/mayfly/internal/streamapi/cli"
 )
 
@@ -37,7 +38,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w\nSee '%s --help'", err, cmd.CommandPath())
+		return fmt.Errorf("%w\nSee '%s --help'", cluster.WithoutPassword(err), cmd.CommandPath())
 	})
 	cobra.EnableCommandSorting = false
 
@@ -56,5 +57,26 @@ func rootCommand() *cobra.Command {
 	addVersion(root)
 
 	readAsTyped(root)
+	escapeErrors(root)
 	return root
 }
+
+// escapeErrors makes the errors of every command under cmd safe to print. They may quote anyone's text.
+func escapeErrors(cmd *cobra.Command) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			if err := run(cmd, args); err != nil {
+				return escapedError{err}
+			}
+			return nil
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		escapeErrors(sub)
+	}
+}
+
+type escapedError struct{ error }
+
+func (e escapedError) Error() string { return text.Escape(e.error.Error()) }
+func (e escapedError) Unwrap() error { return e.error }

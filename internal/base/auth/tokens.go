@@ -150,7 +150,7 @@ func doubtOf(word, above string, longest int) string {
 		return "may be the rest of the line above"
 	case heading.MatchString(word) || isRights(word):
 		return "looks like a heading, a comment or a right"
-	case length < shortSecret, length < longSecret && length+shortSecret <= longest:
+	case length < min(shortSecret, longest), length < longSecret && length+shortSecret <= longest:
 		return "is too short to pass for one of the file's secrets"
 	}
 	return ""

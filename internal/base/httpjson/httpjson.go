@@ -75,6 +75,9 @@ func NoBody(w http.ResponseWriter, r *http.Request) bool {
 
 func readBody(w http.ResponseWriter, r *http.Request, limit int64, parse func([]byte) error) bool {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	if over, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		limit = over.Limit // its port may have a lower one
+	}
 	if err == errRevoked {
 		RefuseToken(w)
 		return false
@@ -204,8 +207,8 @@ func (c *Client) Get(ctx context.Context, addr, path string, out any) error {
 // Do sends in to the server at addr (host:port) and decodes its answer into out.
 // Either may be nil. A refusal is a [*Problem].
 func (c *Client) Do(ctx context.Context, method, addr, path string, in, out any) error {
-	var body []byte
-	if in != nil {
+	body, encoded := in.(json.RawMessage)
+	if in != nil && !encoded {
 		var err error
 		if body, err = json.Marshal(in); err != nil {
 			return err

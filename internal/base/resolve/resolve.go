@@ -98,7 +98,9 @@ var errSkipped = errors.New("this name server has been asked already")
 // ask leaves the hosts file, the search list and the servers' addresses to the standard library.
 func ask(ctx context.Context, host string, skip int) ([]string, error) {
 	if skip == 0 {
-		return net.DefaultResolver.LookupHost(ctx, host)
+		found, err := net.DefaultResolver.LookupHost(ctx, host)
+		systemSight.note(err)
+		return found, err
 	}
 	return (&net.Resolver{PreferGo: true, Dial: skipping(skip)}).LookupHost(ctx, host)
 }

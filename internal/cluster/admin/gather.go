@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"sync"
 	"time"
@@ -124,6 +125,9 @@ func askAll[T any](ctx context.Context, roll *rollcall.Roll, peers []peer, ask f
 
 // call returns the question for askAll that makes one call with a JSON answer.
 func call[T any](c *httpjson.Client, method, path string, body any) func(context.Context, string) (T, error) {
+	if encoded, err := json.Marshal(body); body != nil && err == nil { // once, for all peers
+		body = json.RawMessage(encoded)
+	}
 	return func(ctx context.Context, addr string) (answer T, err error) {
 		err = c.Do(ctx, method, addr, path, body, &answer)
 		return answer, err

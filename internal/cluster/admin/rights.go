@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -36,6 +37,9 @@ var monitored = map[string]bool{
 	"GET " + JoinPath:        true,
 }
 
+// maxBody bounds every list that a call takes, some of which are passed on to every machine. It has room for 20,000 workers' IDs.
+const maxBody = 1 << 20
+
 // Guard lets through the operator's calls: those whose token has the right, or without
 // a token, those from this machine. It logs each that may change something.
 func Guard(security auth.Security, next http.Handler) http.Handler {
@@ -46,6 +50,7 @@ func Guard(security auth.Security, next http.Handler) http.Handler {
 func guard(security auth.Security, api *http.ServeMux, next http.Handler) http.Handler {
 	gate, refusals := security.Gate(), rate.NewLimiter(1, 20)
 	checked := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Body = http.MaxBytesReader(w, r.Body, maxBody)
 		_, pattern := api.Handler(r)
 		switch grant := gate.Admit(httpjson.Bearer(r)); {
 		case grant == nil: // it has been revoked this instant
@@ -114,9 +119,14 @@ func (w *statusWriter) WriteHeader(status int) {
 
 func (w *statusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-// The account of a call that panicked or diverged is all in the views that can quote a customer. Sentences of many
-// views have it, and those are shared among callers, so it is cut from the JSON, up to the end of its string.
-var accountOfCall = regexp.MustCompile(state.DescribedCall + `(?:\\.|[^"\\])*`)
+// The account of a call that panicked or diverged, and a worker's last words, are all in the views that can quote a customer.
+// Sentences of many views have them, and those are shared among callers, so each is cut from the JSON, up to the end of its string.
+var (
+	accountOfCall = regexp.MustCompile(state.DescribedCall + restOfString)
+	lastWords     = regexp.MustCompile(platform.BeforeLastWords + restOfString)
+)
+
+const restOfString = `(?:\\.|[^"\\])*`
 
 // A discreet writer is given each answer in one piece.
 type discreet struct{ http.ResponseWriter }
@@ -125,6 +135,7 @@ func (w discreet) Write(p []byte) (int, error) {
 	told := p
 	if strings.HasSuffix(w.Header().Get("Content-Type"), "json") && bytes.Contains(p, []byte(` \"`)) { // few views quote anything
 		told = accountOfCall.ReplaceAll(p, []byte("a call that only an admin token is shown"))
+		told = lastWords.ReplaceAll(told, []byte(platform.BeforeLastWords+"what only an admin token is shown"))
 	}
 	_, err := w.ResponseWriter.Write(told)
 	return len(p), err

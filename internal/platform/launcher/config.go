@@ -33,6 +33,8 @@ type Config struct {
 	// Worker is the path of the only program that the launcher starts.
 	Worker   string        `json:"worker"`
 	Lifetime time.Duration `json:"lifetime"`
+	// Hidden has the absolute paths of the files and folders that no worker may read.
+	Hidden []string `json:"hidden,omitempty"`
 	// ColdStart is the median wait before a worker's process starts. It is
 	// lognormal, and one wait in a hundred is over two and a half times as long.
 	ColdStart time.Duration `json:"cold_start"`

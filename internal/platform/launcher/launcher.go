@@ -18,6 +18,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/platform/launcher/sandbox"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
@@ -99,7 +100,7 @@ func newLauncher(cfg Config, sender sender) (*launcher, error) {
 		}
 	}
 	l := &launcher{
-		cfg: cfg, mail: sender, env: inherited(), nursery: newNursery(),
+		cfg: cfg, mail: sender, env: inherited(), nursery: newNursery(sandbox.NewVeil(cfg.Worker, cfg.Hidden)),
 		prefix:  fmt.Sprintf("worker-%s-%08x-", cfg.Host, rand.Uint32()),
 		dice:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		workers: map[string]*worker{},

@@ -19,27 +19,42 @@ import (
 )
 
 // A nursery is the threads that all workers are forked from. A worker inherits
-// its sandbox from its thread, and gets SIGKILL when that thread ends, so they
-// last as long as the launcher. There are several because a fork holds its
+// its sandbox from its thread, and gets SIGKILL when that thread ends, so each
+// outlasts its workers. There are several because a fork holds its
 // thread until the child has called exec.
 type nursery struct {
-	forks    chan func()
+	forks    chan fork
 	enforced sandbox.Enforced
 	board    *os.File // if not nil, each worker has it open as boardFile
 }
 
+// A fork starts a process, and counts it among its thread's children until it has ended.
+type fork func(children *sync.WaitGroup)
+
 const boardFile = 3
 
-func newNursery() *nursery {
-	n := &nursery{forks: make(chan func())}
+func newNursery(veil sandbox.Veil) *nursery {
+	n := &nursery{forks: make(chan fork)}
 	for range min(runtime.GOMAXPROCS(0), 8) {
-		n.enforced = sandbox.Go(func() {
-			for fork := range n.forks {
-				fork()
-			}
-		})
+		n.enforced = n.addThread(veil, func(*sync.WaitGroup) {})
 	}
 	return n
+}
+
+// addThread starts a thread, which begins with one fork. Once its veil would hide too much or too little, it hands over to a new one.
+func (n *nursery) addThread(veil sandbox.Veil, first fork) sandbox.Enforced {
+	return sandbox.Go(veil, func() {
+		var children sync.WaitGroup
+		defer children.Wait()
+		first(&children)
+		for next := range n.forks {
+			if renewed, changed := veil.Renewed(); changed {
+				n.addThread(renewed, next)
+				return
+			}
+			next(&children)
+		}
+	})
 }
 
 func (n *nursery) close() {
@@ -53,7 +68,14 @@ func (n *nursery) close() {
 func (n *nursery) start(program string, stdin []byte, output *os.File, env func() []string) (*process, error) {
 	p := &process{pidfd: -1}
 	done := make(chan error)
-	n.forks <- func() { done <- p.fork(program, stdin, output, env(), n.board) }
+	n.forks <- func(children *sync.WaitGroup) {
+		err := p.fork(program, stdin, output, env(), n.board)
+		if err == nil {
+			children.Add(1)
+			p.ended = children.Done
+		}
+		done <- err
+	}
 	return p, <-done
 }
 
@@ -62,6 +84,7 @@ type process struct {
 	pid, pidfd int
 	input      *os.File    // its standard input, whose offset the two share
 	read       atomic.Bool // that offset has been seen to move
+	ended      func()      // tells its thread
 
 	mu     sync.Mutex
 	reaped bool // from then on, pid may be someone else's
@@ -149,6 +172,7 @@ func (p *process) wait() (status syscall.WaitStatus, cpu time.Duration) {
 	var usage syscall.Rusage
 	syscall.Wait4(p.pid, &status, syscall.WNOHANG, &usage)
 	p.reaped = true
+	p.ended()
 	p.input.Close()
 	return status, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -53,7 +53,7 @@ func describeCrash(status syscall.WaitStatus, lastWords string) string {
 		what = fmt.Sprint("a worker ended with the signal ", status.Signal())
 	}
 	if lastWords != "" {
-		what += ": " + lastWords
+		what += platform.LastWords(lastWords)
 	}
 	return what
 }

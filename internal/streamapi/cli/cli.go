@@ -144,7 +144,7 @@ func listCommand() *cobra.Command {
 				if s.Closed {
 					state = "closed"
 				}
-				fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", s.Path, s.Bytes, state, s.ContentType)
+				fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", text.Escape(s.Path), s.Bytes, state, text.Escape(s.ContentType))
 			}
 			if err := table.Flush(); err != nil || page.Next == "" {
 				return err

@@ -1,5 +1,5 @@
 // Package sandbox holds a worker to what a function platform allows: it cannot
-// accept a connection, and cannot make or change a file.
+// accept a connection, make or change a file, or read the cluster's secrets.
 //
 // Linux keeps both seccomp filters and Landlock domains for each thread, and
 // hands them to the thread's children for good. So the launcher confines a few
@@ -12,7 +12,7 @@ import "strings"
 // Enforced says which of the two mechanisms the kernel accepted.
 type Enforced struct {
 	Seccomp  bool // no listening, and no call that makes or changes a file
-	Landlock bool // no writing to any file system; no tracing or signalling of outsiders
+	Landlock bool // no writing to any file system, or reading behind the veil; no tracing or signalling of outsiders
 }
 
 func (e Enforced) String() string {

@@ -38,7 +38,7 @@ func newDir(t *testing.T) string {
 }
 
 func TestEitherMechanismAloneKeepsFilesAsTheyAre(t *testing.T) {
-	for name, impose := range map[string]func() error{"seccomp": seccomp, "landlock": landlock} {
+	for name, impose := range map[string]func() error{"seccomp": seccomp, "landlock": func() error { return landlock(Veil{}) }} {
 		t.Run(name, func(t *testing.T) {
 			dir, tried := newDir(t), make(chan map[string]error)
 			go func() {
@@ -79,7 +79,7 @@ func TestChildrenAreConfinedAndTheParentIsNot(t *testing.T) {
 		t.Skip("the child could not write its coverage")
 	}
 	ended := make(chan error, 1)
-	if enforced := Go(func() { ended <- child.Run() }); !enforced.Seccomp {
+	if enforced := Go(Veil{}, func() { ended <- child.Run() }); !enforced.Seccomp {
 		<-ended
 		t.Skip("this kernel has no seccomp")
 	}

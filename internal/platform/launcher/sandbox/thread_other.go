@@ -5,4 +5,4 @@ package sandbox
 import "github.com/ferrybook/mayfly/internal/base/linux"
 
 // Go is never reached, since `up` refuses to start.
-func Go(func()) Enforced { panic(linux.ErrOnly) }
+func Go(Veil, func()) Enforced { panic(linux.ErrOnly) }
