@@ -10,6 +10,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/trail"
 )
@@ -93,6 +94,12 @@ func (r Route) Follow(ctx context.Context, from uint64) iter.Seq2[Entry, error] 
 	return r.entries(ctx, from, true)
 }
 
+// A page of the log has as many entries as the last one's pace would bring in pageTime, so that it fits in a try on a slow link too.
+const (
+	leastPage, mostPage = 100, 5000
+	pageTime            = time.Second
+)
+
 func (r Route) entries(ctx context.Context, from uint64, follow bool) iter.Seq2[Entry, error] {
 	type page struct {
 		Entries []Entry `json:"entries"`
@@ -100,9 +107,11 @@ func (r Route) entries(ctx context.Context, from uint64, follow bool) iter.Seq2[
 		RouteID string  `json:"route_id"`
 	}
 	return func(yield func(Entry, error) bool) {
-		var id string
+		id, limit := "", leastPage
 		get := func(from uint64) (trail.Page[Entry], error) {
-			p, err := read[page](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=5000", r.path, from))
+			began := time.Now()
+			p, err := read[page](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=%d", r.path, from, limit))
+			limit = int(min(max(pageTime*time.Duration(len(p.Entries))/max(time.Since(began), 1), leastPage), mostPage))
 			id = cmp.Or(id, p.RouteID)
 			if p.RouteID != "" && p.RouteID != id {
 				err = &Problem{Status: http.StatusNotFound, Code: ErrNoSuchRoute, Detail: "the route has been deleted, and another has its name"}

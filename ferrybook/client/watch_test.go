@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -62,3 +63,36 @@ func TestAForbiddenWriteIsNotUndecided(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLogIsReadOverASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entries, each = 4000, 5 * time.Millisecond
+		link := roundTripper(func(r *http.Request) (*http.Response, error) {
+			from, limit := must(strconv.Atoi(r.FormValue("from"))), must(strconv.Atoi(r.FormValue("limit")))
+			var listed []string
+			for ; from <= entries && len(listed) < limit; from++ {
+				listed = append(listed, fmt.Sprintf(`{"index":%d}`, from))
+			}
+			if time.Sleep(time.Duration(len(listed)) * each); r.Context().Err() != nil {
+				return nil, r.Context().Err()
+			}
+			page := fmt.Sprintf(`{"entries":[%s],"next":%d}`, strings.Join(listed, ","), from)
+			return &http.Response{StatusCode: 200, Header: http.Header{"Mayfly-Index": {fmt.Sprint(entries)}}, Body: io.NopCloser(strings.NewReader(page))}, nil
+		})
+		c := must(client.New(client.Config{Gateways: []string{nobody}, HTTP: &http.Client{Transport: link}}))
+		defer c.Close()
+		var last uint64
+		for e, err := range c.Route("r").Log(t.Context(), 1) {
+			if last++; err != nil || e.Index != last {
+				t.Fatalf("entry %d is %d: %v", last, e.Index, err)
+			}
+		}
+		if last != entries {
+			t.Errorf("it ends at %d", last)
+		}
+	})
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }

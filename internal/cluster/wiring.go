@@ -40,6 +40,7 @@ type links struct {
 	store, mail    auth.Security
 	control        auth.Security // launchers, keepers, agents and every server's figures
 	booking, admin auth.Security
+	page           string         // the token by which the admin port calls a gateway for the live page
 	nats           natsbox.Config // how to log in to outside mailboxes
 }
 
@@ -67,7 +68,7 @@ func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
 	}
 	l = links{
 		store: k.Link("store"), mail: k.Link("mail"), control: k.Link("control"),
-		booking: public(EnvToken, m.booking), admin: public(EnvAdminToken, m.admin),
+		booking: public(EnvToken, m.booking), admin: public(EnvAdminToken, m.admin), page: k.Link("page").Token,
 		nats: natsbox.Config{
 			Security: auth.Security{Token: os.Getenv(envNATSToken), CA: read(m.NATSCA)},
 			User:     os.Getenv(envNATSUser), Password: os.Getenv(envNATSPassword), Credentials: read(m.NATSCredentials),
@@ -110,6 +111,7 @@ func (m *machine) store(bandwidth float64) remote.Config {
 // gateway, or else the cluster's first.
 func (m *machine) gateway() live.Gateway {
 	g := live.Gateway{Address: m.booking.address, Security: m.links.booking.Client(), Demo: m.Demo}
+	g.Security.Token = m.links.page
 	if all := m.topology.Servers[topology.Gateway]; len(all) > 0 && !m.runs(topology.Gateway) {
 		_, port, _ := net.SplitHostPort(m.Listen)
 		g.Address = net.JoinHostPort(all[0].Host, port)
@@ -142,7 +144,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		return child, launcher.Config{
 			Listen: listen, Security: l.control, Host: s.Host, Zone: s.Zone, Up: m.control(), UpSecurity: l.control.Client(),
 			Alone:  len(m.topology.List.Machines) == 1,
-			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart, Capacity: m.launcherCapacity(),
+			Worker: m.Worker, Hidden: m.secretPaths(), Lifetime: m.Lifetime, ColdStart: m.ColdStart, Capacity: m.launcherCapacity(),
 			Weather: platform.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
 		}
 
@@ -169,7 +171,12 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		child.Public = d.address
 		mail := m.mail()
 		mail.Servers = nil
+		pageRights := []auth.Right{auth.Seats}
+		if m.Demo {
+			pageRights = append(pageRights, auth.Schedule, auth.Sell)
+		}
 		return child, gateway.Config{
+			PageToken: l.page, PageRights: pageRights,
 			Listen: d.bind, Shared: shared, Security: l.booking, Internal: control, InternalSecurity: l.control,
 			Admin: m.control(), AdminSecurity: l.control.Client(),
 			Host: s.Host, Zone: s.Zone, Mail: mail, Catalog: catalog.Config{Cluster: m.cluster},
@@ -178,7 +185,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	panic("unknown kind of server: " + s.Kind)
 }
 
-// renewTokens returns a gateway's supervisor.Spec.Renew, which gives it the last good tokens.
+// renewTokens returns a gateway's supervisor.Spec.Renew, which gives it the last good tokens and certificate.
 func renewTokens(cfg any) func() []byte {
 	g, ok := cfg.(gateway.Config)
 	if !ok {

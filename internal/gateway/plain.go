@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"io"
-	"net"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -154,9 +153,16 @@ func (g *Gateway) servePlain(c *conn) (more bool) {
 
 // awaitRequest waits until the last request has its answer, and reports whether another has begun to come.
 func (p *plainConn) awaitRequest(buffer []byte) bool {
-	if len(p.ahead) == 0 {
-		n, _ := p.Conn.Read(buffer)
-		p.ahead = buffer[:n]
+	for skipped := 0; ; skipped++ {
+		if len(p.ahead) == 0 {
+			n, _ := p.Conn.Read(buffer)
+			p.ahead = buffer[:n]
+		}
+		// Some clients end a POST's body with an empty line, which net/http skips too.
+		if len(p.ahead) == 0 || p.ahead[0] != '\r' && p.ahead[0] != '\n' || p.method != http.MethodPost || skipped == len("\r\n\r\n") {
+			break
+		}
+		p.ahead = p.ahead[1:]
 	}
 	p.owed.Wait()
 	return len(p.ahead) > 0 && !p.spent
@@ -265,7 +271,10 @@ func (p *plainConn) send(r *Reply) {
 
 func (p *plainConn) sendRest(r *Reply, head, body []byte) {
 	release := p.holdAnswer(len(body))
-	_, err := (&net.Buffers{head, body}).WriteTo(p.Conn)
+	_, err := p.writeInParts(head)
+	if err == nil {
+		_, err = p.writeInParts(body)
+	}
 	release()
 	p.sent(r, err)
 }

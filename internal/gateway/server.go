@@ -9,10 +9,12 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
 )
@@ -125,6 +127,20 @@ func (c *conn) Read(p []byte) (int, error) {
 	n := copy(p, c.ahead)
 	c.ahead = c.ahead[n:]
 	return n, nil
+}
+
+// writeInParts writes under the deadline that has been set, and moves that on for as long as the client keeps taking.
+func (c *conn) writeInParts(p []byte) (written int, err error) {
+	for part := range slices.Chunk(p, h2.AnswerPart) {
+		if written > 0 {
+			c.SetWriteDeadline(time.Now().Add(listener.WriteTimeout))
+		}
+		n, err := c.Write(part)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (c *conn) Close() error {

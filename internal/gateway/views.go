@@ -257,6 +257,7 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 		v.show(s)
 		beat.Reset(heartbeatEvery)
 	}
+	var sent time.Time     // the last event
 	var changes time.Time  // by time alone, or zero if it never does
 	for ctx.Err() == nil { // the select alone might pick a timer that is due as well
 		recheck := false
@@ -294,7 +295,9 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 		// The leader may have worked that out at any time since. Up to one pace is let pass, which spares a read just before each expiry.
 		expiry.Reset(lasts - max(time.Since(began)-viewPace, 0))
 		if s.err != nil || s.tag != v.shown.tag {
+			time.Sleep(viewPace - time.Since(sent)) // the last read may have been slower than this
 			show(s)
+			sent = time.Now()
 		} else {
 			vs.mu.Lock()
 			v.shown = s // for newcomers: it has a later index

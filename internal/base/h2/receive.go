@@ -216,7 +216,7 @@ func (c *conn) takeHead(s *Stream) bool {
 	if b.size > b.limit {
 		s.Err = ErrHeaderTooLarge
 	}
-	c.charge(s, s.held+streamCost+min(b.size, b.limit))
+	c.charge(s, s.held+streamCost+min(b.size, b.limit)+len(b.fields)*int(Field{}.Size()))
 	return c.end.head(s)
 }
 
@@ -328,7 +328,7 @@ func (b *block) add(fragment []byte, last bool) error {
 }
 
 func (b *block) emit(f Field) {
-	if b.size += int(f.Size()); b.size > b.limit {
+	if b.size += len(f.Name) + len(f.Value) + len(": \r\n"); b.size > b.limit { // as HTTP/1.1 has it
 		b.decoder.SetEmitEnabled(false)
 		return
 	}

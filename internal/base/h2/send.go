@@ -15,6 +15,9 @@ const (
 	// that a large one holds up the small ones behind it for one write at most.
 	maxFramed = 256 << 10
 	maxQueued = 4 * maxFramed
+
+	// AnswerPart is how much of a long body a peer must take in each Timeout.
+	AnswerPart = 64 << 10
 )
 
 // A sender is a connection's way out. It is guarded by the connection's lock.
@@ -61,7 +64,7 @@ func (c *conn) write() {
 		batch, last := c.nextBatch()
 		var err error
 		if len(batch) > 0 {
-			_, err = c.socket.Write(batch)
+			err = c.writeInParts(batch)
 			batch = batch[:0]
 			buffers.Put(&batch)
 		}
@@ -74,6 +77,24 @@ func (c *conn) write() {
 		if last || err != nil {
 			return
 		}
+	}
+}
+
+// writeInParts gives the peer its time for each part of a batch.
+func (c *conn) writeInParts(batch []byte) error {
+	for {
+		n, err := c.socket.Write(batch[:min(len(batch), AnswerPart)])
+		if batch = batch[n:]; err != nil || len(batch) == 0 {
+			return err
+		}
+		c.mu.Lock()
+		c.writingSince = c.ticks
+		for _, s := range c.blocked {
+			if s.window > 0 { // it waits for its turn on the link, and not for its reader
+				s.since = c.ticks
+			}
+		}
+		c.mu.Unlock()
 	}
 }
 
@@ -160,8 +181,10 @@ func (c *conn) resume() {
 			return
 		}
 		c.blocked = slices.DeleteFunc(c.blocked, func(s *Stream) bool {
-			if len(s.unsent) <= most {
-				s.unsent = c.sendBody(s, s.unsent)
+			if left := len(s.unsent); left <= most {
+				if s.unsent = c.sendBody(s, s.unsent); len(s.unsent)/AnswerPart < left/AnswerPart {
+					s.since = c.ticks
+				}
 			}
 			if len(s.unsent) > 0 {
 				return false

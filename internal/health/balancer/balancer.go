@@ -133,7 +133,7 @@ func (b *Balancer) watchAll() {
 // watch pings a server ten times a second, or once a second while there are no new calls.
 // The pauses are uneven, so that they cannot fall into step with a stutter.
 func (b *Balancer) watch(server int) {
-	for last := b.now(); !b.retire(server); {
+	for last := b.now() - health.Tick; !b.retire(server); { // so that the first ping is due
 		select {
 		case <-time.After(health.Retry/2 + rand.N(health.Retry)):
 		case <-b.open.Done():
