@@ -162,6 +162,10 @@ func (m *machine) takePorts() (err error) {
 			return err
 		}
 	}
+	if m.IsLone() && m.ports.kept == nil && m.runsSeveralGateways() {
+		last, _ := datadir.ReadCard(m.Data) // checkCard reports a failure
+		m.ports.keep(last.Gateways)
+	}
 	return m.ports.locate(m.topology)
 }
 
@@ -192,6 +196,11 @@ func (m *machine) card() datadir.Card {
 			name += fmt.Sprintf(" (--store number %d)", place+1)
 		}
 		card.Stores = append(card.Stores, name)
+	}
+	if m.IsLone() && m.runsSeveralGateways() {
+		for _, g := range m.topology.Servers[topology.Gateway] {
+			card.Gateways = append(card.Gateways, g.Address)
+		}
 	}
 	return card
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -222,13 +221,7 @@ func isShare(f float64) bool { return 0 <= f && f <= 1 }
 // Complete fills in, after f has been parsed, the settings that the command line
 // left to the cluster file, and checks them all.
 func (s *Settings) Complete(f *pflag.FlagSet) error {
-	for _, arg := range slices.Concat(s.Stores, s.NATS) {
-		if u, err := url.Parse(arg); err == nil && u.User != nil {
-			if _, exposed := u.User.Password(); exposed {
-				slog.Warn("anyone on this machine can read a password on a command line: put it in the environment or the cluster file", "url", u.Redacted())
-			}
-		}
-	}
+	s.warnOfPasswords()
 	typed := map[string]bool{}
 	f.Visit(func(flag *pflag.Flag) { typed[flag.Name] = true })
 	if err := s.findCluster(f); err != nil {
@@ -239,6 +232,9 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		for i := range list {
 			list[i] = text.Trim(list[i]) // as in "n1:4222, n2:4222"
 		}
+	}
+	if err := s.checkLogins(); err != nil {
+		return err
 	}
 	if err := s.recallShape(f); err != nil {
 		return err
@@ -421,7 +417,7 @@ func (s *Settings) takeSettings(f *pflag.FlagSet, settings map[string][]string) 
 		}
 		for _, value := range settings[name] {
 			if err := f.Set(name, text.Trim(value)); err != nil {
-				return err
+				return WithoutPassword(err)
 			}
 		}
 	}
