@@ -1,0 +1,19 @@
+# K114. A restore took a source back to before its fork
+
+**Found by** a model that listed the manual's caveats. The fork's inherited bytes got 410.
+
+**Cause.** There were three ways.
+
+1. The source had the bytes but not the pin, and freed them at its next trim or deletion.
+2. An append and a fork fell between two dumps of one backup, so it had the fork and not the append.
+3. An accepted loss took the append.
+
+**Fix.** The first is closed by [the one rule for freeing bytes](xc1-a-revert-brought-back-an-empty-fork.md). For the second, a backup [pauses pins](../internal/streams/pause.go) until all its dumps have begun. It wakes no sleeper for that, and proves from the records that it has slept on.
+If it cannot be sure of some group, it begins again.
+
+**Still open.** After three tries the backup goes on, since one silent group must not leave all routes without a backup. Databases that are backed up with their own tools have no pause.
+The third way loses bytes that were stored once, with the operator's consent. Only a copy in each fork would keep them.
+
+**Cost.** A backup logs two commands in each of the eight groups that is awake. Forks wait while its dumps begin, which is 10 s if a shard hangs, and 30 s if the backup dies then. A silent group delays a backup by 12 s.
+
+**Tests.** `TestASourceThatIsRestoredToBeforeItsForkStillKeepsItsBytes`, `TestAForkThatIsMadeDuringABackupIsRestoredWholeOrNotAtAll`, `TestABackupHasNoForkWithoutItsBytes`. What is open has `TestAForkHasBytesThatItsSourceHasLost`.
