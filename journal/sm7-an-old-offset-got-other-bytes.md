@@ -10,6 +10,6 @@ Streams of version 1 give out and take the same offsets as ever.
 A mark of the stream that *stores* the bytes would be simpler, but a new fork of the same source would take the old one's offsets.
 The first try knew only ancestors that had stored something, and the test of random forks refused it.
 
-**Cost.** New offsets have 50 characters in place of 33. A fork gives out other strings than its source for the same place, and lists 128 ancestors at most. Offsets of version 1 name no life, so a fork of such a stream cannot tell two of those apart.
+**Cost.** New offsets have 50 characters in place of 33. A fork gives out other strings than its source for the same place, and lists 128 ancestors at most. A stream of version 1 that ends leaves a digest of its path, and a fork there takes no offset without a life. Nothing is known of those that ended before the upgrade.
 
-**Tests.** `TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath`, `TestOffsetsOfVersion1KeepWorking`.
+**Tests.** `TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath`, `TestAForkTakesNoOffsetOfAnEarlierStreamOfVersion1`, `TestOffsetsOfVersion1KeepWorking`.

@@ -30,17 +30,37 @@ func TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath(t *testing.T) {
 	})
 }
 
+func (r *rig) upgrade() {
+	r.with(func() {
+		for _, g := range r.groups {
+			g.Raise(streams.Version)
+		}
+	})
+}
+
+func TestAForkTakesNoOffsetOfAnEarlierStreamOfVersion1(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.version = 1
+		blue := r.want(201, "PUT", "a", "BLUE 1").next()
+		if green := r.want(201, "PUT", "b", "GREEN1").next(); green != blue {
+			t.Fatalf("the streams end at %s and %s", blue, green)
+		}
+		r.want(204, "POST", "b", "GREEN2")
+		r.upgrade()
+		r.want(204, "DELETE", "a", "")
+		r.want(201, "PUT", "a", "", headerForkedFrom, Prefix+"b")
+		r.want(400, "GET", "a?offset="+blue, "")
+		r.holds("a", "-1", "GREEN1GREEN2")
+	})
+}
+
 func TestOffsetsOfVersion1KeepWorking(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.version = 1
 		one := r.want(201, "PUT", "a", "one").next()
 		two := r.want(204, "POST", "a", "two", "Idempotency-Key", "k").next()
 		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"a", headerTTL, "5")
-		r.with(func() {
-			for _, g := range r.groups {
-				g.Raise(streams.Version)
-			}
-		})
+		r.upgrade()
 		if again := r.want(204, "POST", "a", "two", "Idempotency-Key", "k").next(); again != two || len(two) != 33 {
 			t.Errorf("the repeat got %s, and the first try %s", again, two)
 		}
@@ -50,7 +70,7 @@ func TestOffsetsOfVersion1KeepWorking(t *testing.T) {
 			r.holds(path, one, "two"+path)
 		}
 		r.want(204, "DELETE", "a", "")
-		if r.passHours(); r.stored() != 0 {
+		if r.passHours(); r.stored() != 2*17 { // the digests of the two old paths
 			t.Errorf("%d bytes are stored", r.stored())
 		}
 	})

@@ -1,11 +1,13 @@
 package streamapi
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/streams"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // eachWayToGiveUp runs a test with a source that is to be deleted, and with one that is to be trimmed.
@@ -79,6 +81,21 @@ func TestAForkThatIsMadeDuringABackupIsRestoredWholeOrNotAtAll(t *testing.T) {
 		restoreFork()
 		r.want(404, "GET", "b", "")
 		r.want(201, "PUT", "c", "", headerForkedFrom, Prefix+"source") // the pause is in the backup, and must not hold there
+	})
+}
+
+func TestAForkHasBytesThatItsSourceHasLost(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "source", "early")
+		restore := r.backup("source") // with no pause
+		r.want(204, "POST", "source", "late")
+		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
+		restore()
+		var err error
+		if got := r.do("GET", "b", "").text(); got != "earlylate" {
+			err = errors.New(got)
+		}
+		knownissue.Expect(t, "K114", "inherited_lost", err)
 	})
 }
 

@@ -30,6 +30,7 @@ func (c *change) create() Verdict {
 	}
 	if forks {
 		c.head.Forked, c.head.First, c.head.Base, c.head.Tail = true, c.First, c.At, c.At
+		c.disownOldOffsets()
 		put(c.tx, c.head.ID.row(originRow), &c.Origin, (*Origin).fields)
 		for key, from := range c.Origin.heirRows(&c.head) {
 			if c.old() {
@@ -136,6 +137,7 @@ func (c *change) end() {
 		c.result.Lapses = true
 	}
 	c.giveUp(0)
+	c.noteOldPath()
 	c.tx.Delete(headKey + c.Path)
 	c.head = Head{}
 }

@@ -3,7 +3,7 @@
 //
 // A hash of its path puts a stream in one of a few groups. All of a group's streams share a scope, so that
 // one command can carry appends to many. A stream is a [Head] under its path, and its bytes under its [ID].
-// So an idle stream costs only those rows, and a deleted one leaves none. See journal/streams.md.
+// So an idle stream costs only those rows, and a deleted one leaves at most a digest. See journal/streams.md.
 package streams
 
 import (
@@ -23,6 +23,7 @@ const (
 	lifeKey     = "d" // then an ID, and one of the kinds below
 	headKey     = "h" // then a path
 	heirKey     = "i" // then a group's number, the ID of a stream there, and that of a fork here
+	oldPathKey  = "o" // then the digest of a path
 	doubtKey    = "q" // then a path
 	remainsKey  = "r" // then a time, an ID and a position
 	uploadKey   = "u" // then a token, and a part's number

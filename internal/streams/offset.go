@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -76,6 +77,25 @@ func descend(line []Ancestor, source Life, at uint64) []Ancestor {
 		line[i].Upto = min(line[i].Upto, at)
 	}
 	return append(line, Ancestor{source, at})
+}
+
+// noteOldPath marks the path of a stream that ends, if it has given out offsets with no life.
+func (c *change) noteOldPath() {
+	if !c.old() && c.head.Life == 0 && c.head.Tail.Position > 0 {
+		c.tx.Put(oldPathRow(c.Path), nil)
+	}
+}
+
+// disownOldOffsets keeps a fork at such a path from taking those for the offsets of an ancestor that has no life either.
+func (c *change) disownOldOffsets() {
+	if _, marked := c.tx.Get(oldPathRow(c.Path)); marked {
+		c.Origin.Ancestors = slices.DeleteFunc(c.Origin.Ancestors, func(a Ancestor) bool { return a.Life == 0 })
+	}
+}
+
+func oldPathRow(path string) string {
+	sum := sha256.Sum256([]byte(path))
+	return oldPathKey + string(sum[:digestSize])
 }
 
 // takes reports whether a place is this stream's own, or an ancestor's within what the two share.
