@@ -94,9 +94,9 @@ func (c *call) start() {
 func (c *call) finish(a wire.Answer) {
 	l := c.loop
 	took := l.now() - c.started
-	a.Page = c.request.Query.Cut(a.Page)
+	a.Page = l.auditor.tell(c.request.Query, c.request.Query.Cut(a.Page))
 	for i := range min(len(c.request.Queries), len(a.Parts)) {
-		a.Parts[i].Page = c.request.Queries[i].Cut(a.Parts[i].Page)
+		a.Parts[i].Page = l.auditor.tell(c.request.Queries[i], c.request.Queries[i].Cut(a.Parts[i].Page))
 	}
 	size := a.Page.Size() + store.LeaveOut(a.Parts)
 	if size == 0 || l.budget.take(size) {

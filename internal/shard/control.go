@@ -57,8 +57,8 @@ type Counters struct {
 	FreeBytes *int64 `json:"free_bytes,omitempty"`
 }
 
-// Doubts are the partitions that a shard's own disk cannot be relied on to hold. A shard
-// whose store looks after its disks has none.
+// Doubts are the partitions that a shard cannot be relied on to hold. One whose
+// store looks after its disks has only those that have failed an [Audit].
 type Doubts = diskstore.Doubts
 
 // A Slowdown multiplies the delay of every later call. 1 is normal.
@@ -149,6 +149,9 @@ func (s *Server) Counters() Counters {
 	} else if s.database != nil && s.database.Damage() != nil {
 		c.Trouble = "it is not yet safe to refill it: " + s.database.Damage().Error()
 	}
+	if flawed := len(s.auditor.damaged()); flawed > 0 && c.Trouble == "" {
+		c.Trouble = fmt.Sprintf("it has records that do not read back whole, and are not yet repaired from peers (%d)", flawed)
+	}
 	return c
 }
 
@@ -162,11 +165,12 @@ func diskTrouble(u diskstore.Usage) string {
 	return ""
 }
 
-func (s *Server) doubts() Doubts {
-	if s.disk == nil {
-		return Doubts{}
+func (s *Server) doubts() (d Doubts) {
+	if s.disk != nil {
+		d = s.disk.Doubts()
 	}
-	return s.disk.Doubts()
+	d.Damaged = slices.Compact(slices.Sorted(slices.Values(append(d.Damaged, s.auditor.damaged()...))))
+	return d
 }
 
 // Control returns the control port's handlers. The caller guards them.
@@ -188,6 +192,7 @@ func (s *Server) Control() *http.ServeMux {
 		}
 		httpjson.Answer(w, s.doubts())
 	})
+	mux.HandleFunc("POST "+AuditPath, s.auditor.serveOrder)
 	mux.HandleFunc("GET "+SlowdownPath, func(w http.ResponseWriter, _ *http.Request) {
 		httpjson.Answer(w, Slowdown{s.delays.getSlowdown()})
 	})

@@ -34,6 +34,7 @@ type Server struct {
 	delays   *delays
 	budget   budget
 	meter    meter
+	auditor  *auditor
 	lease    *Lease // nil if there are no witnesses
 }
 
@@ -46,6 +47,7 @@ func NewServer(st store.Store, cfg Config) *Server {
 	s.walker, _ = st.(store.Walker)
 	s.disk, _ = st.(*diskstore.Store)
 	s.database, _ = st.(*pinned)
+	s.auditor = &auditor{store: st, begin: cfg.Audit, flawed: map[string]*finding{}}
 	s.limits = listener.Data()
 	s.budget.limit = int64(s.limits.Bytes)
 	if st, ok := st.(starter); ok {

@@ -60,6 +60,9 @@ type Config struct {
 	SlowTogether bool `json:"slow_together,omitempty"`
 	// SerialWrites keeps the delays of a partition's writes from overlapping.
 	SerialWrites bool `json:"serial_writes,omitempty"`
+
+	// Audit returns a new audit of a partition, or nil if that holds no record.
+	Audit func(partition string) Audit `json:"-"`
 }
 
 // ballastBytes spaces out garbage collections, since a shard allocates all that it keeps
@@ -125,6 +128,8 @@ func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
 		g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
 		g.Go(func() error { return keep(ctx, s.lease) })
 		g.Go(func() error { s.lease.watch(ctx, slog.With("shard", cfg.Number)); return nil })
+		g.Go(func() error { s.auditor.keepAuditing(ctx); return nil })
+		g.Go(func() error { s.auditor.awaitMending(ctx); return nil })
 		return s.Serve(ctx, l)
 	})
 	return g.Wait()

@@ -52,14 +52,24 @@ func Repeat(ctx context.Context, data, series string, o Options, taken func(Mani
 
 	var flawed []int
 	copied := map[string]bool{} // the flaws for which a shard has been copied afresh
-	for wait, retry := time.Duration(0), retryAfter; clock.Sleep(ctx, wait); {
-		for len(troubles) > 0 {
-			err := <-troubles
-			failed(err)
-			if f, ok := errors.AsType[flaw](err); ok && !copied[f.Error()] {
-				flawed, copied[f.Error()] = append(flawed, f.shard), true
+	// rest tells of troubles as they come. A new flaw spoils the latest backup, so it cuts the rest short.
+	rest := func(wait time.Duration) bool {
+		for due := time.After(wait); ; {
+			select {
+			case <-ctx.Done():
+				return false
+			case <-due:
+				return true
+			case err := <-troubles:
+				failed(err)
+				if f, ok := errors.AsType[flaw](err); ok && !copied[f.Error()] {
+					flawed, copied[f.Error()] = append(flawed, f.shard), true
+					due = time.After(leastRest)
+				}
 			}
 		}
+	}
+	for wait, retry := time.Duration(0), retryAfter; ctx.Err() == nil && rest(wait); {
 		var m Manifest
 		began := time.Now()
 		card, err := readCard(data, series, true)

@@ -13,7 +13,7 @@ import (
 
 func TestFormatOfTheManifest(t *testing.T) {
 	g := golden.Open(t, "manifest")
-	g.Unwritten("backup.Manifest.checksum", "backup.Manifest.Dated")
+	g.Unwritten("backup.Manifest.checksum", "backup.Manifest.format", "backup.Manifest.Dated")
 	g.Pin("the files", golden.Table{{ManifestFile, dumpPath("", 3)}}.Bytes())
 	format := golden.Format[Manifest]{
 		Encode: func(m Manifest) []byte { return golden.Must(m.encode()) },
@@ -23,7 +23,7 @@ func TestFormatOfTheManifest(t *testing.T) {
 				t.Fatal(err)
 			}
 			m, err := ReadManifest(dir)
-			m.checksum = ""
+			m.checksum, m.format = "", 0
 			return m, err
 		},
 	}

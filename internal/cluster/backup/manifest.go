@@ -52,7 +52,9 @@ type Manifest struct {
 	// Dated is the date of the last event that any dump shows. Only format 2 has it.
 	Dated uint64 `json:"dated,omitempty"`
 
-	checksum string // set by ReadManifest
+	// These are set by ReadManifest.
+	checksum string
+	format   int
 }
 
 // A Shard is one shard's part of a manifest.
@@ -158,6 +160,6 @@ func ReadManifest(dir string) (m Manifest, err error) {
 	case e.SHA256 != checksum(e.Manifest):
 		return m, fmt.Errorf("%s is damaged, or has been edited", path)
 	}
-	m.checksum = e.SHA256
+	m.checksum, m.format = e.SHA256, e.Format
 	return m, json.Unmarshal(e.Manifest, &m)
 }

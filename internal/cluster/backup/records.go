@@ -15,7 +15,7 @@ import (
 // record may have refilled since the dump's moment, and a read of its head shows no lost value.
 type record struct {
 	intactHead bool          // its newest value reads back, and does not say that the record is lost
-	lostValue  bool          // of its log, or of a table
+	flawed     bool          // a value of its log or of a table is lost, spoilt or missing
 	awaits     *group.Record // the one that it has yet to inherit from, in a move
 	items      []store.Item  // only of the catalog's copy
 }
@@ -26,7 +26,7 @@ type records map[string]record
 // note takes in an item. A log's values come last, and in order.
 func (all records) note(partition string, it store.Item) {
 	r := all[partition]
-	r.lostValue = r.lostValue || string(it.Value) == store.LostValue
+	r.flawed = r.flawed || string(it.Value) == store.LostValue
 	if ofLog, intact := provision.JudgeItem(partition, it); ofLog {
 		r.intactHead, r.awaits = intact, provision.Awaited(partition, it)
 	}
@@ -106,8 +106,8 @@ func (m *Manifest) stopped(g group.Group, dumps []records) bool {
 			continue
 		}
 		s, r := m.Shards[g.Shard(n)], dumps[g.Shard(n)][g.Partition(n)]
-		//guard:backups-lost-values-count-against-it (!r.intactHead || r.lostValue) => !r.intactHead
-		if s.Down || s.Dump != nil && (!r.intactHead || r.lostValue) {
+		//guard:backups-lost-values-count-against-it (!r.intactHead || r.flawed) => !r.intactHead
+		if s.Down || s.Dump != nil && (!r.intactHead || r.flawed) {
 			lost++
 		}
 	}

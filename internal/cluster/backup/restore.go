@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
@@ -39,10 +41,10 @@ func Check(ctx context.Context, dir string) (Manifest, error) {
 // judge reads every dump, and adds to m.Lost. A stored manifest may call a backup whole that is not.
 func (m *Manifest) judge(ctx context.Context, dir string) error {
 	dumps := make([]records, len(m.Shards))
-	err := eachShard(ctx, m.allShards(), func(ctx context.Context, n int) error {
+	err := eachShard(ctx, m.allShards(), m.longestChain(), func(ctx context.Context, n int) error {
 		dumps[n] = records{}
 		return m.readDump(dir, n, func(r io.Reader) (dump.Summary, error) {
-			return dump.Scan(untilDone{ctx, r}, dumps[n].note)
+			return dump.Outline(io.Discard, untilDone{ctx, r}, provision.Family, &auditor{all: dumps[n]})
 		})
 	})
 	//guard:backup-that-is-checked-is-judged-by-its-dumps true
@@ -54,14 +56,14 @@ func (m *Manifest) judge(ctx context.Context, dir string) error {
 }
 
 func (m Manifest) check(ctx context.Context, dir string, shards []int) error {
-	return eachShard(ctx, shards, func(ctx context.Context, n int) error {
+	return eachShard(ctx, shards, m.longestChain(), func(ctx context.Context, n int) error {
 		return m.readDump(dir, n, func(r io.Reader) (dump.Summary, error) { return dump.Check(untilDone{ctx, r}) })
 	})
 }
 
 // readBack is check for files that have just been written. It reads none that they rest on.
 func (m Manifest) readBack(ctx context.Context, dir string, shards []int) error {
-	err := eachShard(ctx, shards, func(ctx context.Context, n int) error {
+	err := eachShard(ctx, shards, 1, func(ctx context.Context, n int) error {
 		return m.readChain(dir, n, func(string) bool { return false }, func(r io.Reader) (dump.Summary, error) { return dump.Check(untilDone{ctx, r}) })
 	})
 	if err != nil {
@@ -80,9 +82,23 @@ func (m Manifest) allShards() (numbers []int) {
 	return numbers
 }
 
-func eachShard(ctx context.Context, shards []int, step func(context.Context, int) error) error {
+// longestChain returns how many files one of the backup's dumps may take.
+func (m Manifest) longestChain() int {
+	if m.Name == "" {
+		return 1
+	}
+	return maxChain
+}
+
+// eachShard takes a step, which opens so many of the backup's files, with a few shards at a time.
+// It leaves half of the files that the process may open to the stores that are being filled.
+func eachShard(ctx context.Context, shards []int, files int, step func(context.Context, int) error) error {
+	var open syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &open); err != nil {
+		return err
+	}
 	steps, ctx := errgroup.WithContext(ctx)
-	steps.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	steps.SetLimit(max(1, min(runtime.GOMAXPROCS(0), int(min(open.Cur/2/uint64(files), 8)))))
 	for _, n := range shards {
 		steps.Go(func() error { return step(ctx, n) })
 	}
@@ -134,7 +150,7 @@ func Restore(ctx context.Context, dir string, m Manifest, t Target) error {
 	if err := data.Write(datadir.RestoringFile, nil); err != nil {
 		return err
 	}
-	err = eachShard(ctx, own, func(ctx context.Context, n int) error {
+	err = eachShard(ctx, own, m.longestChain(), func(ctx context.Context, n int) error {
 		return m.restoreShard(ctx, dir, t.Data, stamp.Stamp{Origin: card.Origin, Number: n})
 	})
 	if err == nil && t.TakeStores != nil {

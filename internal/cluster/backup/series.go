@@ -35,6 +35,8 @@ const (
 	nameTime = "20060102T150405Z"
 	// maxChain bounds the files that a restore has open for a shard. Beyond it, the shard is copied in full.
 	maxChain = 500
+	// auditedFormat is the first whose outlines leave out what is spoilt: see auditor.
+	auditedFormat = 4
 	// lockPoll is how often a lock is tried.
 	lockPoll = 20 * time.Millisecond
 )
@@ -193,7 +195,9 @@ func (m *Manifest) findBases(earlier []Listed) (map[int]base, error) {
 			if found[n] {
 				continue
 			}
-			found[n] = true
+			if found[n] = true; was.format < auditedFormat {
+				continue
+			}
 			c, err := openChain(b.dir, b.Name, n, everyBase)
 			c.close()
 			outline, _ := os.ReadFile(outlinePath(b.dir, n))

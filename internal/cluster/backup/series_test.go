@@ -15,6 +15,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
@@ -43,7 +44,7 @@ func (b *bench) dir(i int) string { return filepath.Join(b.series, b.names[i]) }
 func (b *bench) add(deleted ...int) {
 	t, n := b.t, len(b.names)
 	key := func(table int) []byte { return fmt.Appendf(nil, "p%012d0", table) }
-	batch := store.Batch{Puts: []store.Item{{Key: key(n), Value: fmt.Appendf(nil, "<table %d>", n)}, {Key: fmt.Appendf(nil, "w%d", n)}}}
+	batch := store.Batch{Puts: []store.Item{{Key: key(n), Value: codec.Seal(fmt.Appendf(nil, "<table %d>", n), 1, key(n))}, {Key: fmt.Appendf(nil, "w%d", n)}}}
 	for _, table := range deleted {
 		batch.Deletes = append(batch.Deletes, key(table))
 	}

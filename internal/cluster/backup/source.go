@@ -74,7 +74,7 @@ func (s *source) save(ctx context.Context, dir string, limit *rate.Limiter, seen
 	defer s.body.Close()
 	var outline bytes.Buffer
 	err := writeDump(dumpPath(dir, s.shard), s.label, func(w io.Writer) error {
-		summary, err := dump.Outline(&outline, io.TeeReader(pacedReader{ctx, s, limit}, w), provision.Family, seen.note)
+		summary, err := dump.Outline(&outline, io.TeeReader(pacedReader{ctx, s, limit}, w), provision.Family, &auditor{all: seen})
 		described.Dump = &summary
 		return err
 	})

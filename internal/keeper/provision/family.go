@@ -5,18 +5,22 @@ import (
 	"strings"
 
 	"github.com/ferrybook/mayfly/internal/node/lsm"
-	"github.com/ferrybook/mayfly/internal/node/wal"
 )
 
 // Family is the dump.Family of records: it says which items a backup need not copy twice.
 // A table's name means the same bytes for ever. A log's value is put once
 // under its incarnation and sequence, but a shard that has restarted may have gone back, and given that out again.
 func Family(partition string, key []byte) (prefix []byte, lasting bool) {
-	switch log := wal.Newest(partition).From; {
-	case !strings.Contains(partition, ".") || !strings.Contains(partition, "/"): // see group.Group.Partition
+	switch {
+	case !isRecord(partition):
 		return nil, false
-	case bytes.HasPrefix(key, log):
-		return log, false
+	case bytes.HasPrefix(key, logKey):
+		return logKey, false
 	}
 	return lsm.TablePrefix(key), true
+}
+
+// isRecord reports whether a partition has a name that group.Group.Partition gives.
+func isRecord(partition string) bool {
+	return strings.Contains(partition, ".") && strings.Contains(partition, "/")
 }

@@ -17,15 +17,9 @@ import (
 )
 
 // Check reads a dump to its end, and returns an error unless it is whole.
-func Check(r io.Reader) (Summary, error) { return Scan(r, func(string, store.Item) {}) }
-
-// Scan is Check, and shows each item to see, which must not keep its bytes.
-func Scan(r io.Reader, see func(partition string, it store.Item)) (Summary, error) {
+func Check(r io.Reader) (Summary, error) {
 	d := newReader(r)
 	for d.next() {
-		if d.kind == kindItem {
-			see(d.partition, d.item)
-		}
 	}
 	return d.summary, d.err
 }

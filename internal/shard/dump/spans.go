@@ -67,21 +67,42 @@ type Family func(partition string, key []byte) (prefix []byte, lasting bool)
 // A family that is not lasting is a log, which is trimmed anywhere. What is left of a span is then copied again.
 const logSpanBytes = 32 << 10
 
-// Outline is Scan, and writes to w the spans that a later dump may leave out, as a dump that has nothing else.
+// A Judge is shown a dump as it is read, and says what the next must show again.
+type Judge interface {
+	Partition(name string, f store.Fence)
+	// Item reports whether an item may be left out. It must not keep its bytes.
+	Item(store.Item) bool
+	// Span says that some items have been.
+	Span()
+	// End reports whether any of the partition's may.
+	End() bool
+}
+
+// Outline is Check, and writes to w the spans that a later dump may leave out, as a dump that has nothing else.
 // Lost values and each partition's last item are in no span, so every dump shows those.
-func Outline(w io.Writer, r io.Reader, family Family, see func(partition string, it store.Item)) (Summary, error) {
+func Outline(w io.Writer, r io.Reader, family Family, judge Judge) (Summary, error) {
 	var (
 		in, out = newReader(r), newWriter(w, true)
 		open    span
 		prefix  []byte
 		sum     gauge
 		held    store.Sketch // the latest item, if it is to be in a span
+		spans   []span       // of the partition
+		begun   bool
 	)
 	end := func() {
 		if sum.items > 0 {
 			open.measure = sum.take()
-			out.span(&open)
+			spans = append(spans, open)
 		}
+	}
+	endPartition := func() {
+		if end(); begun && judge.End() {
+			for i := range spans {
+				out.span(&spans[i])
+			}
+		}
+		spans, begun = spans[:0], true
 	}
 	for in.next() {
 		if len(held.Key) > 0 && in.kind != kindPartition {
@@ -89,27 +110,28 @@ func Outline(w io.Writer, r io.Reader, family Family, see func(partition string,
 		}
 		switch held.Key = held.Key[:0]; in.kind {
 		case kindPartition:
-			end()
+			endPartition()
+			judge.Partition(in.partition, in.fence)
 			out.Partition(in.partition, store.Fence{})
 		case kindSpan:
 			end()
-			out.span(&in.span)
+			judge.Span()
+			spans = append(spans, span{bytes.Clone(in.span.first), in.span.measure, in.span.lasting})
 		case kindItem:
-			see(in.partition, in.item)
 			own, lasting := family(in.partition, in.item.Key)
-			fixed := own != nil && string(in.item.Value) != store.LostValue
+			fixed := judge.Item(in.item) && own != nil && string(in.item.Value) != store.LostValue
 			if !fixed || !bytes.Equal(own, prefix) || !lasting && sum.bytes >= logSpanBytes {
 				end()
 			}
 			if sum.items == 0 {
-				open.first, open.lasting, prefix = append(open.first[:0], in.item.Key...), lasting, append(prefix[:0], own...)
+				open.first, open.lasting, prefix = bytes.Clone(in.item.Key), lasting, append(prefix[:0], own...)
 			}
 			if fixed {
 				held = store.Item{Key: append(held.Key, in.item.Key...), Value: in.item.Value}.Sketch()
 			}
 		}
 	}
-	end()
+	endPartition()
 	_, err := out.end()
 	return in.summary, cmp.Or(in.err, err)
 }

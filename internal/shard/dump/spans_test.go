@@ -32,7 +32,7 @@ func (f *follower) take(st store.Walker) {
 	var part, outline bytes.Buffer
 	golden.Must(WriteChanges(&part, st, bytes.NewReader(f.outline), f.boot, func(boot store.Boot) error { f.boot = boot; return nil }, func() {}))
 	f.parts, f.copied = slices.Insert(f.parts, 0, part.Bytes()), nil
-	golden.Must(Outline(&outline, bytes.NewReader(f.parts[0]), byLetter, func(_ string, it store.Item) { f.copied = append(f.copied, string(it.Key)) }))
+	golden.Must(Outline(&outline, bytes.NewReader(f.parts[0]), byLetter, lenient{&f.copied}))
 	f.outline = outline.Bytes()
 }
 
@@ -146,4 +146,16 @@ func TestDamageToAnyPartIsNoticed(t *testing.T) {
 	if _, err := merged(f.parts[0], small(t)); !errors.Is(err, errOtherBase) {
 		t.Errorf("another base gives %v", err)
 	}
+}
+
+// lenient is a Judge that only lists the keys that it is shown.
+type lenient struct{ keys *[]string }
+
+func (lenient) Partition(string, store.Fence) {}
+func (lenient) Span()                         {}
+func (lenient) End() bool                     { return true }
+
+func (l lenient) Item(it store.Item) bool {
+	*l.keys = append(*l.keys, string(it.Key))
+	return true
 }

@@ -31,4 +31,24 @@ var checksumGuards = []guard{
 		test:    test{"internal/node/wal", "TestOneAbandonmentEndsAnyDamageToAKey"},
 		symptom: `the record is still spoilt`,
 	},
+	{
+		name:    "audit-assembles-the-log",
+		test:    test{"internal/keeper/provision", "TestAnAuditFindsWhatTheNextWorkerWouldMiss"},
+		symptom: `a log with a gap`,
+	},
+	{
+		name:    "audit-looks-for-every-table",
+		test:    test{"internal/keeper/provision", "TestAnAuditFindsWhatTheNextWorkerWouldMiss"},
+		symptom: `a record without its snapshot`,
+	},
+	{
+		name:    "backup-audits-its-records",
+		test:    test{"internal/cluster/backup", "TestASpoiltRecordCountsInEveryBackupUntilItIsMended"},
+		symptom: `backup 0 passes for whole`,
+	},
+	{
+		name:    "series-hides-no-flaw-of-an-earlier-dump",
+		test:    test{"internal/cluster/backup", "TestASpoiltRecordCountsInEveryBackupUntilItIsMended"},
+		symptom: `missing, backup 1 passes for whole`,
+	},
 }
