@@ -23,6 +23,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/gateway"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/platform/lambda"
@@ -243,6 +244,12 @@ func runShard(ctx context.Context, cfg shard.Config) error {
 		return err
 	}
 	defer up.Close()
+	cfg.Audit = func(partition string) shard.Audit {
+		if audit := provision.NewAudit(partition); audit != nil {
+			return audit
+		}
+		return nil
+	}
 	return shard.Run(ctx, cfg, progress.Gate(cfg, up))
 }
 
