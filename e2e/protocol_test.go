@@ -119,7 +119,7 @@ func TestProgramsOfTwoProtocolsRefuseEachOther(t *testing.T) {
 		}
 	})
 
-	t.Run("a library client", func(t *testing.T) {
+	t.Run("a library client, and a backup", func(t *testing.T) {
 		other := must(spawn.Begin(spawn.Options{Program: filepath.Join(next, "mayfly"), Dir: filepath.Join(t.TempDir(), "data"), Flags: []string{"--routes", "1"}}))
 		defer other.Stop()
 		check(t, other.WaitReady(deadline(t)))
@@ -130,6 +130,10 @@ func TestProgramsOfTwoProtocolsRefuseEachOther(t *testing.T) {
 			if _, err := library.Read(ctx, "route-1", "morning", nil); err == nil || ctx.Err() != nil || !namesBothProtocols(err.Error()) {
 				t.Fatal("its read ends with:", err)
 			}
+		}
+		// Bug OP11.
+		if out, err := command(t, nil, "backup", "--data", other.Dir, t.TempDir()); err == nil || !namesBothProtocols(out) {
+			t.Errorf("%v: %s", err, out)
 		}
 	})
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
+	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 )
 
 type backupFlags struct {
@@ -57,6 +59,10 @@ copies only what has changed. With --every that goes on until it is stopped.`,
 			case cmd.Flags().Changed("every") && flags.Every < time.Second:
 				return errors.New("--every must be at least 1s")
 			case flags.Every > 0:
+				logs.NeverWait()
+				cmd.SetContext(supervisor.AsService(cmd.Context(), "the backups go on, and have nothing to reload"))
+				out = logs.NonBlocking(out)
+				cmd.SetErr(logs.NonBlocking(cmd.ErrOrStderr()))
 				return backup.Repeat(cmd.Context(), data, args[0], flags.Options, taken, func(err error) { cmd.PrintErrf("mayfly: %v; it will try again\n", err) })
 			case prunes && !flags.Incremental && !backup.IsSeries(args[0]):
 				return errors.New("--keep is for a series: give --incremental or --every")

@@ -52,7 +52,7 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 			os.Setenv(invocation.EnvLogLevel, s.LogLevel.String())
 			logAs("up")
 			logs.NeverWait()
-			cmd.SetContext(supervisor.AsService(cmd.Context()))
+			cmd.SetContext(supervisor.AsService(cmd.Context(), "certificates, token files and the cluster file's machines are reloaded whenever they change; other settings take a restart"))
 			out, began := logs.NonBlocking(cmd.OutOrStdout()), time.Now()
 			return cluster.Up(cmd.Context(), s, cluster.Events{
 				Started: func(info cluster.Info) { announce(out, info) },

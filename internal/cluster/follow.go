@@ -28,9 +28,18 @@ const (
 func (r *running) followList(ctx context.Context) error {
 	var retry <-chan time.Time
 	for {
+		var card <-chan time.Time
+		if r.cardOwed {
+			card = time.After(time.Second)
+		}
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-card:
+			if err := r.writeCard(); err != nil {
+				return err
+			}
+			continue
 		case <-r.member.Changed():
 		case <-retry:
 		}

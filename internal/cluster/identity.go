@@ -13,9 +13,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/full"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
@@ -256,14 +256,21 @@ func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Membe
 // only library clients and backups need the news. The end of a founding is never left unsaid, nor a new format.
 func (m *machine) writeCard() error {
 	err := m.folder.WriteCard(m.card())
-	if !errors.Is(err, syscall.ENOSPC) {
+	if err == nil {
+		m.cardOwed = false
+		m.folder.KeepRoomForCard()
+	}
+	if !full.Disk(err) {
 		return err
 	}
 	last, unread := datadir.ReadCard(m.Data)
 	if unread != nil || last.Founding || last.Format != datadir.Format {
 		return err
 	}
-	slog.Error("library clients and backups will not find the cluster until there is room, and `up` is started again", "err", err)
+	if !m.cardOwed {
+		slog.Error("library clients and backups will not find the cluster until there is room", "err", err)
+	}
+	m.cardOwed = true // so followList tries again
 	return nil
 }
 

@@ -90,6 +90,7 @@ type machine struct {
 	restored      int64        // likewise
 	instance      string       // empty until it has joined one
 	lastInstance  string       // the last one that it has run in
+	cardOwed      bool         // see writeCard
 
 	table   store.Boot     // of the DynamoDB table that its keepers vouch for
 	uptimes []vouch.Uptime // as noted before it started

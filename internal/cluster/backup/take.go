@@ -12,11 +12,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
@@ -155,7 +157,7 @@ func dialControl(card datadir.Card) (*httpjson.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("run this on one of the cluster's machines, as the user of `mayfly up`: %w", err)
 	}
-	return httpjson.NewClient(keyring.New(secret, card.Store.Security.CA != "").Link("control").Client())
+	return httpjson.NewFleetClient(keyring.New(secret, card.Store.Security.CA != "").Link("control").Client())
 }
 
 // download stores the dumps of the shards on disk, and notes them in the manifest.
@@ -194,11 +196,16 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return err
 	}
 	defer shards.Close()
+	var mismatch atomic.Pointer[protocol.MismatchError]
 	open := func(s *source) error {
 		if s.body != nil { // of an earlier try
 			s.body.Close()
 		}
-		m.Shards[s.shard].Down = s.open(ctx, control, card.ShardControls[s.shard]) != nil
+		err := s.open(ctx, control, card.ShardControls[s.shard])
+		if other, ok := errors.AsType[*protocol.MismatchError](err); ok {
+			mismatch.Store(other)
+		}
+		m.Shards[s.shard].Down = err != nil
 		return nil
 	}
 	if len(sources) > 0 {
@@ -208,6 +215,9 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		}
 	}
 	sources = slices.DeleteFunc(sources, func(s *source) bool { return m.Shards[s.shard].Down })
+	if other := mismatch.Load(); len(sources) == 0 && other != nil {
+		return other
+	}
 	if len(sources) == 0 && len(m.Down()) > 0 {
 		return errors.New("no shard answers: a backup is taken while the cluster runs")
 	}

@@ -2,7 +2,7 @@
 // leaves there.
 //
 //	secret        the root of all credentials, unless --secret-file names another
-//	cluster.json  the Card: which cluster this is, its shape, and how to reach it
+//	cluster.json  the Card: which cluster this is, its shape, and how to reach it; room for the next is kept beside it
 //	machines.json the list of machines, as last heard
 //	ca.pem        with --tls, the authority that vouches for its ports
 //	progress      how far the cluster's shards have come
@@ -175,6 +175,16 @@ func (f *Folder) WriteCard(card Card) error {
 		return err
 	}
 	return f.Write(CardFile, append(data, '\n'))
+}
+
+// KeepRoomForCard makes the file in which the next card will be written, so that a disk which fills
+// meanwhile has an inode and blocks for it. A failure costs only that.
+func (f *Folder) KeepRoomForCard() {
+	const growth = 4 << 10
+	path := filepath.Join(f.dir.Name(), CardFile)
+	if card, err := os.Stat(path); err == nil {
+		os.WriteFile(path+stamp.Unfinished, make([]byte, card.Size()+growth), 0o600)
+	}
 }
 
 // Write replaces a file, for its owner's eyes only. A crash leaves the old one

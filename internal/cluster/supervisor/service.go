@@ -14,7 +14,8 @@ import (
 
 // AsService has the process outlive SIGHUP and the reader of its output, and do the
 // work of init if it is a container's first. The context ends if its terminal is closed.
-func AsService(ctx context.Context) context.Context {
+// Any other SIGHUP is logged with some advice.
+func AsService(ctx context.Context, advice string) context.Context {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // the write fails instead
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
@@ -22,7 +23,7 @@ func AsService(ctx context.Context) context.Context {
 	go func(hadTerminal bool) {
 		defer stop()
 		for <-hangUps; !hadTerminal || hasTerminal(); <-hangUps {
-			slog.Warn("SIGHUP: certificates, token files and the cluster file's machines are reloaded whenever they change; other settings take a restart")
+			slog.Warn("SIGHUP: " + advice)
 		}
 	}(hasTerminal())
 	if os.Getpid() == 1 {
