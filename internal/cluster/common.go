@@ -98,6 +98,9 @@ func (r *running) doDuties(ctx context.Context, self string, sweepStreams func(c
 			jobs.Go(func() { sweepStreams(meanwhile) })
 			jobs.Go(func() { r.api.TrustDisksAfter(meanwhile, d.trustAfter) })
 		}
+		if d.seed {
+			jobs.Go(func() { r.glean(meanwhile, self) })
+		}
 		for next == d && ctx.Err() == nil {
 			select {
 			case <-ctx.Done():

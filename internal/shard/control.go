@@ -23,6 +23,8 @@ const (
 	DoubtsPath   = "/v1/doubts"   // GET a [Doubts]
 	ScrubPath    = "/v1/scrub"    // POST to have the disk read afresh, and get a [Doubts]
 	SlowdownPath = "/v1/slowdown" // GET or PUT a [Slowdown]
+	// GET the names of all that have been claimed. A store that cannot list them gives none.
+	PartitionsPath = "/v1/partitions"
 )
 
 // Counters count what a shard has done since it started. Calls are counted
@@ -173,12 +175,25 @@ func (s *Server) doubts() (d Doubts) {
 	return d
 }
 
+func (s *Server) servePartitions(w http.ResponseWriter, r *http.Request) {
+	var names []string
+	if s.lister != nil {
+		var err error
+		if names, err = s.lister.Partitions(r.Context()); err != nil {
+			httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+			return
+		}
+	}
+	httpjson.Answer(w, names)
+}
+
 // Control returns the control port's handlers. The caller guards them.
 func (s *Server) Control() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics(), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET "+DumpPath, s.serveDump)
 	mux.HandleFunc("POST "+DumpPath, s.serveDump)
+	mux.HandleFunc("GET "+PartitionsPath, s.servePartitions)
 	mux.HandleFunc("PUT "+BackupPath, s.noteBackup)
 	mux.HandleFunc("GET "+CountersPath, func(w http.ResponseWriter, _ *http.Request) {
 		httpjson.Answer(w, s.Counters())

@@ -26,6 +26,7 @@ type Server struct {
 	store    starter
 	multi    store.MultiStore // nil if the store is none
 	walker   store.Walker     // nil if the store is none
+	lister   store.Lister     // likewise
 	disk     *diskstore.Store // likewise
 	database *pinned          // likewise
 	security auth.Security
@@ -45,6 +46,7 @@ func NewServer(st store.Store, cfg Config) *Server {
 	s.identity = wire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
 	s.multi, _ = st.(store.MultiStore)
 	s.walker, _ = st.(store.Walker)
+	s.lister, _ = st.(store.Lister)
 	s.disk, _ = st.(*diskstore.Store)
 	s.database, _ = st.(*pinned)
 	s.auditor = &auditor{store: st, begin: cfg.Audit, flawed: map[string]*finding{}}
