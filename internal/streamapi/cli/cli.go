@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -104,13 +105,8 @@ func tail(ctx context.Context, c *client.Client, stream, from string, follow boo
 		}
 		data := page.Body
 		if isJSON(page.Get("Content-Type")) {
-			var messages []json.RawMessage
-			if err := json.Unmarshal(data, &messages); err != nil {
+			if data, err = linesOf(data); err != nil {
 				return err
-			}
-			data = nil
-			for _, m := range messages {
-				data = append(append(data, m...), '\n')
 			}
 		}
 		if _, err := out.Write(data); err != nil || page.Closed() || page.UpToDate() && !follow {
@@ -118,6 +114,20 @@ func tail(ctx context.Context, c *client.Client, stream, from string, follow boo
 		}
 		from = page.Next()
 	}
+}
+
+// linesOf puts each message of a page on a line. It parses them one by one, since the array may be a level too deep for a parser.
+func linesOf(page []byte) (lines []byte, _ error) {
+	rest := bytes.TrimSuffix(bytes.TrimPrefix(page, []byte("[")), []byte("]"))
+	for len(rest) > 0 {
+		var message json.RawMessage
+		d := json.NewDecoder(bytes.NewReader(rest))
+		if err := d.Decode(&message); err != nil {
+			return nil, err
+		}
+		lines, rest = append(append(lines, message...), '\n'), bytes.TrimPrefix(rest[d.InputOffset():], []byte(","))
+	}
+	return lines, nil
 }
 
 func listCommand() *cobra.Command {
