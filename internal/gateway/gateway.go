@@ -56,8 +56,6 @@ type Backend struct {
 	Edition func() uint64
 	// CreateStreams has the groups of the streams made, unless they exist.
 	CreateStreams func(context.Context) error
-	// Final reports whether a route has no accepted loss that could be undone.
-	Final func(name string) bool
 
 	// Dispatch is Courier.Do by callback. It never waits, and nor does done.
 	// Without it, each such call takes a goroutine.

@@ -118,6 +118,7 @@ func TestAPathIsFreeAsSoonAsItsLastForkHasExpired(t *testing.T) {
 		r.want(204, "DELETE", "source", "")
 		time.Sleep(20 * time.Second)
 		r.want(409, "PUT", "source", "")
+		r.with(func() { r.unswept = true })
 		time.Sleep(2100 * time.Millisecond)
 		r.want(201, "PUT", "source", `[ 1, 2 ]`, "Content-Type", jsonType)
 		r.holds("source", "-1", "[1,2]")

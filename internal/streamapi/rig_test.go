@@ -52,6 +52,7 @@ type rig struct {
 	tailFails     error
 	down          string // the name of a group that does not answer
 	stalled       bool   // no group answers, or logs anything
+	unswept       bool   // no sweep comes
 	revertible    bool   // the groups have predecessors
 }
 
@@ -113,7 +114,7 @@ func (r *rig) idle(_ context.Context, name string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	g := r.groups[name]
-	return g == nil || g.Due() == 0 || time.Until(time.UnixMilli(g.Due())) > 5*time.Second
+	return r.unswept || g == nil || g.Due() == 0 || time.Until(time.UnixMilli(g.Due())) > 5*time.Second
 }
 
 func (g *testGroup) catchUp() {
