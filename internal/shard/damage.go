@@ -62,8 +62,8 @@ const (
 	stampEvery    = time.Second
 )
 
-// A diskShard is one Run over a folder.
-type diskShard struct {
+// A shardRun is one Run over a store that can be set aside: a folder, unless it is part of a [databaseShard].
+type shardRun struct {
 	cfg   Config
 	gate  Gate
 	admin *httpjson.Client
@@ -80,7 +80,7 @@ func runOnDisk(ctx context.Context, cfg Config, gate Gate) error {
 		return err
 	}
 	defer admin.Close()
-	p := &diskShard{cfg: cfg, gate: gate, admin: admin, wait: firstAsk}
+	p := &shardRun{cfg: cfg, gate: gate, admin: admin, wait: firstAsk}
 
 	var sweeper sync.WaitGroup
 	defer sweeper.Wait()
@@ -109,7 +109,7 @@ func runOnDisk(ctx context.Context, cfg Config, gate Gate) error {
 
 // refillOrWait sets aside a store that does not open, or else waits a little. The store is tried
 // again before each question, since the disk may have come back or someone may have mended it.
-func (p *diskShard) refillOrWait(ctx context.Context, damage error) {
+func (p *shardRun) refillOrWait(ctx context.Context, damage error) {
 	why := p.setAside(ctx, damage)
 	if why != nil {
 		p.complain(ctx, damage, why)
@@ -118,7 +118,7 @@ func (p *diskShard) refillOrWait(ctx context.Context, damage error) {
 }
 
 // awaitAnotherDisk waits until the files of a folder that has been refused have changed.
-func (p *diskShard) awaitAnotherDisk(ctx context.Context, refusal error) {
+func (p *shardRun) awaitAnotherDisk(ctx context.Context, refusal error) {
 	slog.Error("the shard stays down", "shard", p.cfg.Number, "cause", refusal)
 	explainWhile(ctx, p.cfg, refusal.Error(), func() {
 		// The folder may have changed since it was refused, so it is tried again now and then.
@@ -142,7 +142,7 @@ func listFiles(dir string) string {
 }
 
 // complain logs why the shard is not refilled, when that changes and now and then.
-func (p *diskShard) complain(ctx context.Context, damage, why error) {
+func (p *shardRun) complain(ctx context.Context, damage, why error) {
 	if ctx.Err() != nil || why.Error() == p.complaint && time.Since(p.complained) < complainEvery {
 		return
 	}
@@ -151,7 +151,7 @@ func (p *diskShard) complain(ctx context.Context, damage, why error) {
 }
 
 // serve serves until the store stops.
-func (p *diskShard) serve(ctx context.Context) error {
+func (p *shardRun) serve(ctx context.Context) error {
 	st, err := openDisk(p.cfg)
 	if err != nil {
 		return err
@@ -167,7 +167,7 @@ func (p *diskShard) serve(ctx context.Context) error {
 
 // keepStamped mends the stamp of the folder that has just been opened, until ctx is done. A shard
 // that restarted without one would give up its records, and what deletes one stamp may delete all.
-func (p *diskShard) keepStamped(ctx context.Context) {
+func (p *shardRun) keepStamped(ctx context.Context) {
 	opened, _ := os.Stat(p.cfg.Dir)
 	for clock.Sleep(ctx, stampEvery) {
 		//guard:shard-stamps-no-folder-but-one-that-it-opened os.SameFile(opened, now) || true
@@ -179,7 +179,7 @@ func (p *diskShard) keepStamped(ctx context.Context) {
 }
 
 // mendStamp stamps the folder again if it has lost its stamp. The caller knows whose its records are.
-func (p *diskShard) mendStamp() error {
+func (p *shardRun) mendStamp() error {
 	if _, damage := stamp.ReadFolder(p.cfg.Dir); !lacksStamp(damage) {
 		return nil
 	}
@@ -188,7 +188,7 @@ func (p *diskShard) mendStamp() error {
 }
 
 // setAside empties the shard, which is not serving, or says why not.
-func (p *diskShard) setAside(ctx context.Context, damage error) error {
+func (p *shardRun) setAside(ctx context.Context, damage error) error {
 	//guard:damaged-shard-asks-again-once-it-has-stopped why != nil && damage == nil
 	if why := p.whyNeeded(ctx); why != nil {
 		return why
@@ -206,14 +206,14 @@ func (p *diskShard) setAside(ctx context.Context, damage error) error {
 	return nil
 }
 
-func (p *diskShard) redundancy(ctx context.Context) (r Redundancy, err error) {
+func (p *shardRun) redundancy(ctx context.Context) (r Redundancy, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 40*store.Timeout)
 	defer cancel()
 	err = p.admin.Get(ctx, p.cfg.Admin, fmt.Sprint(RedundancyPath, p.cfg.Number), &r)
 	return r, err
 }
 
-func (p *diskShard) whyNeeded(ctx context.Context) error {
+func (p *shardRun) whyNeeded(ctx context.Context) error {
 	r, err := p.redundancy(ctx)
 	if err == nil && r.Needed != "" {
 		err = errors.New(r.Needed)
@@ -222,13 +222,13 @@ func (p *diskShard) whyNeeded(ctx context.Context) error {
 }
 
 // pause waits before the next question. Chance keeps two shards from asking in step.
-func (p *diskShard) pause(ctx context.Context) {
+func (p *shardRun) pause(ctx context.Context) {
 	clock.Sleep(ctx, p.wait/2+rand.N(p.wait))
 	p.wait = min(p.wait*3/2, lastAsk)
 }
 
 // sweep deletes the stores that were set aside and may go.
-func (p *diskShard) sweep(ctx context.Context) {
+func (p *shardRun) sweep(ctx context.Context) {
 	stores := diskstore.DamagedStores(p.cfg.Dir)
 	var disk unix.Statfs_t
 	if len(stores) == 0 || unix.Statfs(p.cfg.Dir, &disk) != nil {

@@ -62,7 +62,7 @@ func TestAShardAsksAgainOnceItHasStoppedServing(t *testing.T) {
 	cfg := Config{Cluster: "ours", Dir: t.TempDir(), Admin: admin.Listener.Addr().String()}
 	mustOpen(t, cfg).Close()
 
-	p := &diskShard{cfg: cfg, admin: client}
+	p := &shardRun{cfg: cfg, admin: client}
 	why := p.setAside(t.Context(), diskstore.ErrDamaged)
 	if why == nil || !strings.Contains(why.Error(), "meanwhile") || len(diskstore.DamagedStores(cfg.Dir)) > 0 {
 		t.Errorf("its data was not kept for that reason: %v", why)
@@ -83,7 +83,7 @@ func TestAShardThatServesMendsItsOwnStampAndNoOther(t *testing.T) {
 		cfg := Config{Cluster: "ours", Dir: filepath.Join(t.TempDir(), "store-0")}
 		mustOpen(t, cfg).Close()
 		synctest.Test(t, func(t *testing.T) {
-			go (&diskShard{cfg: cfg}).keepStamped(t.Context())
+			go (&shardRun{cfg: cfg}).keepStamped(t.Context())
 			synctest.Wait()
 			if err := c.harm(cfg.Dir); err != nil {
 				t.Fatal(err)

@@ -17,7 +17,7 @@ import (
 // Until it can be spared the shard serves on, since the store fails every call that meets the damage.
 
 // A databaseShard is one Run over a PostgreSQL schema.
-type databaseShard struct{ diskShard }
+type databaseShard struct{ shardRun }
 
 func runOnDatabase(ctx context.Context, cfg Config, gate Gate) error {
 	admin, err := httpjson.NewClient(cfg.ControlSecurity.Client())
@@ -25,7 +25,7 @@ func runOnDatabase(ctx context.Context, cfg Config, gate Gate) error {
 		return err
 	}
 	defer admin.Close()
-	p := &databaseShard{diskShard{cfg: cfg, gate: gate, admin: admin, wait: firstAsk}}
+	p := &databaseShard{shardRun{cfg: cfg, gate: gate, admin: admin, wait: firstAsk}}
 	for ctx.Err() == nil {
 		switch err := p.serve(ctx); {
 		case errors.Is(err, postgres.ErrDamaged):

@@ -26,6 +26,7 @@ type approval struct {
 	loaded time.Time
 	// lacksStandby says that one is away. If a commit ends all the same, one has come, though it may have gone again.
 	lacksStandby bool
+	hasStandby   bool // the note names one
 }
 
 // codeRearranged is the error of the SQL function admit.
@@ -56,6 +57,7 @@ func (s *Store) query(ctx context.Context, sql string, args []any, results ...an
 // transact is query for the statements of one transaction, which it asks for once that may begin.
 func (s *Store) transact(ctx context.Context, statements func() []statement) error {
 	err := s.calls.Do(ctx, func(ctx context.Context) error {
+		defer s.sockets.begin()()
 		began := time.Now()
 		err := s.runAdmitted(ctx, statements())
 		s.pace.observe(time.Since(began))
@@ -166,8 +168,8 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 	for {
 		var text, current string
 		var a arrangement
-		const sql = "SELECT arrangement(), pg_conf_load_time(), " + sessionSQL + ", " + streamedAsSQL
-		if err := c.QueryRow(ctx, sql).Scan(&text, &a.loaded, &current, &a.slot, &a.application); err != nil {
+		const sql = "SELECT arrangement(), pg_conf_load_time(), " + sessionSQL + ", " + streamedAsSQL + ", " + targetSQL
+		if err := c.QueryRow(ctx, sql).Scan(&text, &a.loaded, &current, &a.slot, &a.application, &a.target); err != nil {
 			return approval{}, err
 		}
 		if current != c.PgConn().CustomData()[sessionKey] {
@@ -184,13 +186,17 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 			}
 			continue
 		}
+		if unsafe == nil && len(a.Note.Names) > 0 {
+			//guard:standbys-own-settings-are-looked-at skip
+			unsafe = s.inspector.judge(ctx, a)
+		}
 		if unsafe != nil {
 			return approval{}, s.refuse(unsafe)
 		}
 		if err := s.vetting.vet(ctx, c, a); err != nil {
 			return approval{}, err
 		}
-		approved := approval{text, a.waits(), a.loaded, a.lacksStandby()}
+		approved := approval{text, a.waits(), a.loaded, a.lacksStandby(), len(a.Note.Names) > 0}
 		s.approved.Store(&approved)
 		s.refusal.Store("")
 		return approved, nil

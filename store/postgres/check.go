@@ -65,9 +65,7 @@ func checkPoolerHolds(ctx context.Context, c *pgx.Conn, shards, size int) error 
 // commits had waited for it. One that does not answer, or is not streaming, is not judged.
 func checkStandbysAreNamed(ctx context.Context, primary *pgx.Conn) error {
 	cfg := primary.Config()
-	for _, server := range append(cfg.Fallbacks, &pgconn.FallbackConfig{Host: cfg.Host, Port: cfg.Port, TLSConfig: cfg.TLSConfig}) {
-		one := cfg.Copy()
-		one.Host, one.Port, one.TLSConfig, one.Fallbacks, one.ValidateConnect = server.Host, server.Port, server.TLSConfig, nil, nil
+	for _, one := range eachServer(cfg) {
 		c, err := pgx.ConnectConfig(ctx, one)
 		if err != nil {
 			continue
@@ -85,8 +83,22 @@ func checkStandbysAreNamed(ctx context.Context, primary *pgx.Conn) error {
 		if !slices.ContainsFunc(a.Physical, a.streamedAs) {
 			return fmt.Errorf("the standby at %s:%d would be refused after a failover, since nothing shows it to be one of the primary's %q: "+
 				"make that name its cluster_name (now %q) or its primary_slot_name, or GRANT pg_read_all_settings TO %s, who can then see its application_name",
-				server.Host, server.Port, a.Physical, a.Name, cfg.User)
+				one.Host, one.Port, a.Physical, a.Name, cfg.User)
 		}
 	}
 	return nil
+}
+
+// eachServer returns a way to each of a URL's servers alone, whether or not that takes writes.
+func eachServer(cfg *pgx.ConnConfig) (all []*pgx.ConnConfig) {
+	for _, server := range slices.Concat([]*pgconn.FallbackConfig{{Host: cfg.Host, Port: cfg.Port, TLSConfig: cfg.TLSConfig}}, cfg.Fallbacks) {
+		one := cfg.Copy()
+		one.Host, one.Port, one.TLSConfig, one.Fallbacks, one.ValidateConnect = server.Host, server.Port, server.TLSConfig, nil, nil
+		if n := len(all); n > 0 && all[n-1].Host == one.Host && all[n-1].Port == one.Port { // a second try, as without TLS
+			all[n-1].Fallbacks = append(all[n-1].Fallbacks, server)
+		} else {
+			all = append(all, one)
+		}
+	}
+	return all
 }

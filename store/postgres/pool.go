@@ -111,7 +111,7 @@ func wantedSize(url string, cfg *pgxpool.Config) int32 {
 }
 
 // openPool returns a pool, and how many of its connections may be used at once. It has no more than were.
-func openPool(ctx context.Context, url string, cfg *pgxpool.Config, schema string) (*pgxpool.Pool, int, error) {
+func openPool(ctx context.Context, url string, cfg *pgxpool.Config, schema string, open *sockets) (*pgxpool.Pool, int, error) {
 	var size atomic.Int64
 	var schemaSetup setup
 	cfg.MaxConns = wantedSize(url, cfg)
@@ -126,6 +126,7 @@ func openPool(ctx context.Context, url string, cfg *pgxpool.Config, schema strin
 		if _, err := beginSession(ctx, c, schema); err != nil {
 			return err
 		}
+		open.add(c)
 		return schemaSetup.ensure(ctx, c)
 	}
 	pool, err := pgxpool.NewWithConfig(ctx, cfg)

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,18 +27,22 @@ import (
 
 // A Store is a [store.MultiStore].
 type Store struct {
-	pool     *pgxpool.Pool
-	calls    *limiter.Limiter // runs as many at once as the pool has connections
-	pace     pace
-	repeats  repeats
-	claims   line
-	others   line
-	failover Failover
-	boots    boots
-	approved atomic.Pointer[approval]
-	vetting  *vetting
-	refusal  atomic.Value // the text of the last; nil until the first review
-	damage   atomic.Pointer[error]
+	pool      *pgxpool.Pool
+	calls     *limiter.Limiter // runs as many at once as the pool has connections
+	pace      pace
+	repeats   repeats
+	claims    line
+	others    line
+	failover  Failover
+	boots     boots
+	approved  atomic.Pointer[approval]
+	vetting   *vetting
+	inspector inspector
+	sockets   *sockets
+	watching  sync.WaitGroup
+	stop      context.CancelFunc
+	refusal   atomic.Value // the text of the last; nil until the first review
+	damage    atomic.Pointer[error]
 }
 
 // Describe returns the address of the server that a URL names first, and what the
@@ -103,7 +108,8 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 		return nil, err
 	}
 	cfg.ConnConfig.RuntimeParams["application_name"] = schema
-	pool, size, err := openPool(ctx, url, cfg, schema)
+	open := new(sockets)
+	pool, size, err := openPool(ctx, url, cfg, schema, open)
 	if err != nil {
 		return nil, classify(err)
 	}
@@ -111,6 +117,11 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	s.pace.connections, s.pace.slow = size, slowCall
 	s.repeats.pace.connections, s.repeats.pace.slow, s.repeats.ended = size, slowCall, map[row]chan struct{}{}
 	s.approved.Store(&approval{})
+	s.sockets, s.inspector.cfg = open, cfg.ConnConfig
+	life, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.watching.Go(func() { s.sockets.watch(life, cfg.ConnConfig) })
+	s.watching.Go(func() { s.inspector.watch(life, &s.approved) })
 	if err := s.query(ctx, "SELECT boot()", nil, new(int64)); err != nil {
 		s.Close()
 		return nil, err
@@ -119,7 +130,9 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 }
 
 func (s *Store) Close() error {
+	s.stop()
 	s.calls.Close()
+	s.watching.Wait()
 	s.pool.Close()
 	return nil
 }

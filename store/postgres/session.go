@@ -56,14 +56,20 @@ func beginSession(ctx context.Context, c *pgx.Conn, schema string) (pid uint32, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Config().ConnectTimeout) // a full pooler lets the first statement wait
 	defer cancel()
-	const sql = "SELECT pg_backend_pid(), count(set_config(name, value, false)) FROM unnest($1::text[], $2::text[]) AS s(name, value)"
-	err := c.QueryRow(ctx, sql, unprepared, names, values).Scan(&pid, nil)
+	const sql = `SELECT pg_backend_pid(), CASE WHEN pg_is_in_recovery() THEN '' ELSE extract(epoch FROM pg_postmaster_start_time())::text END,
+		count(set_config(name, value, false)) FROM unnest($1::text[], $2::text[]) AS s(name, value)`
+	var primary string
+	err := c.QueryRow(ctx, sql, unprepared, names, values).Scan(&pid, &primary, nil)
+	c.PgConn().CustomData()[primaryKey] = primary
 	c.PgConn().CustomData()[sessionKey] = fmt.Sprint(pid, path)
 	c.PgConn().CustomData()[beganKey] = time.Now()
 	return pid, err
 }
 
-const beganKey = "began"
+const (
+	beganKey   = "began"
+	primaryKey = "primary" // when its server started, or "" if that is a standby
+)
 
 // endFailingSession follows a call that has failed. A session keeps the settings that its role and database had
 // at the login, such as being read-only, and would fail on once they are mended. Each lasts a second, to spare the server.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 type link struct {
 	t    *testing.T
 	addr string
+	to   atomic.Value // where new connections go
 
 	mu      sync.Mutex
 	sockets []socket
@@ -37,6 +39,7 @@ func newLink(t *testing.T, to string) *link {
 		t.Fatal(err)
 	}
 	l := &link{t: t, addr: listener.Addr().String(), sockets: []socket{listener.(socket)}}
+	l.to.Store(to)
 	t.Cleanup(func() { l.each(socket.Close) })
 	go func() {
 		for {
@@ -44,7 +47,7 @@ func newLink(t *testing.T, to string) *link {
 			if err != nil {
 				return
 			}
-			far, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", to)
+			far, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", l.to.Load().(string))
 			if err != nil {
 				near.Close()
 				continue
@@ -52,7 +55,11 @@ func newLink(t *testing.T, to string) *link {
 			l.mu.Lock()
 			l.sockets = append(l.sockets, near.(socket), far.(socket))
 			l.mu.Unlock()
-			go io.Copy(near, far)
+			go func() {
+				if _, err := io.Copy(near, far); err == nil { // the server has hung up
+					near.(*net.TCPConn).CloseWrite()
+				}
+			}()
 			go io.Copy(far, near)
 		}
 	}()
@@ -126,5 +133,30 @@ func TestAShardLeavesADeadMachineForTheNextInTime(t *testing.T) {
 		t.Errorf("it took %v", took)
 	} else {
 		t.Logf("it took %v", took)
+	}
+}
+
+// Bug ST7. The old connections end at a proxy, whose kernel goes on answering.
+func TestCallsLeaveAServerThatAProxyHasLeft(t *testing.T) {
+	t.Parallel()
+	old, next := pgtest.New(t), pgtest.New(t)
+	proxy := newLink(t, addressOf(t, old))
+	s := mustOpen(t, fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", proxy.addr), "shard")
+	for _, pid := range backends(t, s) {
+		syscall.Kill(pid, syscall.SIGSTOP)
+		defer syscall.Kill(pid, syscall.SIGCONT)
+	}
+	proxy.to.Store(addressOf(t, next))
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // less than a call may run
+	defer cancel()
+	for {
+		if _, err := s.Read(ctx, store.Query{Partition: "p"}); err == nil {
+			break
+		} else if ctx.Err() != nil {
+			t.Fatal("it still waits for the old server")
+		}
+	}
+	if s.Close(); ctx.Err() != nil {
+		t.Error("it waited for the old server as it closed")
 	}
 }

@@ -57,6 +57,7 @@ type arrangement struct {
 	loaded time.Time // when the session that showed it last read the settings
 
 	slot, application string // see streamedAsSQL
+	target            string // see targetSQL
 }
 
 // A note is the row of the table mayfly_server.standbys.
@@ -84,6 +85,11 @@ func (a arrangement) lacksStandby() bool {
 // slot, and its application_name, which only a member of pg_read_all_settings can see.
 const streamedAsSQL = `current_setting('primary_slot_name'), coalesce((
 	SELECT substring(setting FROM '(?:^|[ ?&])application_name *= *''?([^ ''&]+)') FROM pg_settings WHERE name = 'primary_conninfo'), '')`
+
+// targetSQL selects the setting, if any, at which a standby stops replaying. It goes on confirming commits, and its promotion discards them.
+const targetSQL = `coalesce((SELECT min(name || ' = ' || current_setting(name)) FROM
+	unnest(ARRAY['recovery_target', 'recovery_target_lsn', 'recovery_target_name', 'recovery_target_time', 'recovery_target_xid']) AS name
+	WHERE current_setting(name) <> ''), '')`
 
 // slotName spells a standby's name as a slot's, as Patroni does.
 var slotName = strings.NewReplacer("-", "_", ".", "_").Replace
@@ -115,6 +121,9 @@ func (a arrangement) judge(failover Failover) (*note, error) {
 	//guard:promoted-standby-is-one-that-was-waited-for false
 	case !a.streamedAs(last.Names[0]):
 		return last, fmt.Errorf("this server was promoted with the cluster_name %q, and commits waited only for %q, so it may lack acknowledged writes", a.Name, last.Names[0])
+	//guard:standby-that-was-promoted-at-recovery-target-is-refused false
+	case a.target != "":
+		return last, fmt.Errorf("this server was promoted with %s, so it may lack acknowledged writes", a.target)
 	}
 
 	for _, name := range a.Physical {

@@ -513,3 +513,38 @@ func TestAWaiverDoesNotCoverALaterPromotion(t *testing.T) {
 	later.Exec("SET session_replication_role = replica; " + waive) // which runs no trigger
 	wantRefusal("a server that has lost its note")
 }
+
+// Bugs TB1 and TB2. The primary shows nothing of a standby's own settings.
+func TestAStandbyThatCouldLoseWhatItConfirmsIsRefused(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	p.store = p.open(p.primary, p.standby)
+	p.standby.Set("fsync", "off")
+	decided(t, func() error {
+		if err := p.write("unsynced"); !strings.Contains(fmt.Sprint(err), "fsync = off") {
+			return fmt.Errorf("beside a standby that does not sync, a write got %v", err)
+		}
+		return nil
+	})
+	p.standby.Set("fsync", "on")
+	p.save("synced")
+
+	p.standby.Exec("ALTER SYSTEM SET recovery_target_name = 'nightly'")
+	p.standby.Stop()
+	p.primary.Await("NOT EXISTS (SELECT FROM pg_stat_replication)")
+	p.attach()
+	p.wantRefusal(p.write("unreplayed"), "recovery_target_name = nightly")
+}
+
+// Bug TB1. The URL does not name the standby, as behind a proxy.
+func TestAStandbyThatWasPromotedAtARecoveryTargetIsRefused(t *testing.T) {
+	p := newPair(t, "")
+	p.standby.Run("sh", "-c", `echo "recovery_target_name = 'nightly'" >> data/postgresql.auto.conf`)
+	p.synchronize()
+	p.primary.Exec("SELECT pg_create_restore_point('nightly')")
+	p.save("lost")
+	p.primary.Kill()
+	p.standby.Promote()
+	_, err := Open(t.Context(), p.standby.URL+p.options, "shard")
+	p.wantRefusal(err, "recovery_target_name = nightly")
+}

@@ -46,8 +46,8 @@ func (v *view) Read(ctx context.Context, q store.Query) (page store.Page, _ erro
 		return page, err
 	}
 	// It is all one message, so that a caller who is paused holds no lock.
-	sql := fmt.Sprintf("BEGIN; %s SELECT arrangement()::json, %s, boot(), * FROM page_of(decode('%x', 'hex'), decode('%x', 'hex'), decode('%x', 'hex'), %t, %t, %d);",
-		schemaSQL, streamedAsSQL, q.Partition, q.From, upperBound(q), q.Last, q.KeysOnly, q.Limit())
+	sql := fmt.Sprintf("BEGIN; %s SELECT arrangement()::json, %s, %s, boot(), * FROM page_of(decode('%x', 'hex'), decode('%x', 'hex'), decode('%x', 'hex'), %t, %t, %d);",
+		schemaSQL, streamedAsSQL, targetSQL, q.Partition, q.From, upperBound(q), q.Last, q.KeysOnly, q.Limit())
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	//guard:look-at-a-database-is-rolled-back "ROLLBACK" => "COMMIT"
@@ -59,7 +59,7 @@ func (v *view) Read(ctx context.Context, q store.Query) (page store.Page, _ erro
 	var keys, values [][]byte
 	read := results[len(results)-2]
 	if err := pgx.ScanRow(v.conn.TypeMap(), read.FieldDescriptions, read.Rows[0],
-		&a, &a.slot, &a.application, (*uint64)(&page.Boot), (*uint64)(&page.Incarnation), &keys, &values, &page.More); err != nil {
+		&a, &a.slot, &a.application, &a.target, (*uint64)(&page.Boot), (*uint64)(&page.Incarnation), &keys, &values, &page.More); err != nil {
 		return store.Page{}, fmt.Errorf("postgres: %w", err)
 	}
 	if _, unsafe := a.judge(v.failover); unsafe != nil {

@@ -72,4 +72,14 @@ var outsideGuards = []guard{
 		test:    test{"e2e", "TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore"},
 		symptom: `the restore has cut no record back`,
 	},
+	{
+		name:    "standbys-own-settings-are-looked-at",
+		test:    test{"store/postgres", "TestAStandbyThatCouldLoseWhatItConfirmsIsRefused"},
+		symptom: `beside a standby that does not sync, a write got <nil>`,
+	},
+	{
+		name:    "standby-that-was-promoted-at-recovery-target-is-refused",
+		test:    test{"store/postgres", "TestAStandbyThatWasPromotedAtARecoveryTargetIsRefused"},
+		symptom: `got <nil>, want a refusal`,
+	},
 }

@@ -1,0 +1,11 @@
+# ST7. Behind a proxy, bookings came back 27 s after a failover
+
+A model tester cut a primary's power behind HAProxy, which by default leaves old sessions open, and promoted the standby.
+
+**Cause.** Only TCP decided that a server was dead, and the proxy's kernel answered for it. Each old connection held a call for 12 s, and the driver then waited 15 s to close it.
+
+**Fix.** While a call has run for 1.5 s, the store tries a new connection twice a second. Whenever a new connection leads to another primary, the sockets to the old one are closed.
+
+**Cost.** Those connections, while a server is slow. A frozen old primary that comes first in the URL still delays each new connection.
+
+**Test.** `postgres.TestCallsLeaveAServerThatAProxyHasLeft`.
