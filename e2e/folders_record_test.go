@@ -28,6 +28,9 @@ type recorder struct {
 	exchanges []exchange
 	bookings  []string // their paths
 	retired   []string // the paths of sailings
+
+	streamCalls []streamExchange
+	givenUp     []exchange // see givenUpFile
 }
 
 func (r *recorder) write(method, path, body string) (answer map[string]any) {
@@ -86,13 +89,14 @@ func recordFolder(t *testing.T, into string) {
 		t.Fatalf("%s exists, and an old folder is never replaced", into)
 	}
 	// A leader takes a snapshot when its history has waited for a quarter of the retention.
-	// So each round makes one, the eighth starts a merge, and early history is trimmed.
-	const rounds, retention = 11, 8 * time.Second
+	// So each round makes one, some are merged, and early history is trimmed.
+	const rounds, retention = 18, 8 * time.Second
 	r := &recorder{cluster: start(t, "--log-retention", retention.String())}
 	morning, evening, other := "route-1/sailings/"+lastingSailing, "route-1/sailings/evening", "route-2/sailings/noon"
 	r.write("PUT", morning, `{"seats":300}`)
 	r.write("PUT", evening, `{"seats":20}`)
 	r.trade(evening, "an early customer")
+	r.writeStreams("early/")
 	for round := range rounds {
 		r.trade(morning, fmt.Sprint("customer ", round))
 		if round%5 == 0 {
@@ -104,8 +108,18 @@ func recordFolder(t *testing.T, into string) {
 	// All that follows this restart stays in the routes' logs.
 	r.Kill()
 	r.compact("store-*")
-	r.Flags = append(r.Flags, keepHistory...)
+	r.Flags = slices.Concat(r.Flags, keepHistory, []string{"--replicas", "3"})
 	check(t, r.Restart(deadline(t)))
+	addToSeries := func() { succeeds(t, "", "backup", filepath.Join(into, "series"), "--data", r.Dir, "--incremental") }
+	check(t, os.MkdirAll(into, 0o755))
+	addToSeries()
+	r.giveUpASale()
+	addToSeries()
+	r.Kill()
+	r.compact("store-*")
+	r.Flags = append(r.Flags, sleepy...)
+	check(t, r.Restart(deadline(t)))
+	r.writeStreams("late/")
 	r.write("PUT", other, `{"seats":3000}`)
 	r.trade(other, "a customer elsewhere")
 	r.trade(morning, "a late customer")
@@ -120,11 +134,40 @@ func recordFolder(t *testing.T, into string) {
 		}
 	}
 	r.read(fmt.Sprint("route-1/log?from=", r.read("route-1/log")["first"]))
+	r.readStreams()
+	r.awaitSleep()
+	addToSeries()
+	succeeds(t, "Backed up", "backup", filepath.Join(into, "backup"), "--data", r.Dir)
 	first := r.group("route-1")
 	r.Kill()
 	r.compact("store-[^0]") // one keeps its log as the kill left it
 	r.save(into)
 	checkRecord(t, filepath.Join(r.Dir, "store-0"), first, rounds)
+}
+
+// giveUpASale leaves a route with a predecessor, whose disks have come back with a sale that the route lacks.
+func (r *recorder) giveUpASale() {
+	check(r.t, r.admin("PUT", "/v1/routes/"+lostRoute, nil, nil))
+	sailing := lostRoute + "/sailings/noon"
+	r.write("PUT", sailing, `{"seats":10}`)
+	shards, real, standIns := shardsOf(r.settled(lostRoute)), r.t.TempDir(), r.t.TempDir()
+	revive, before := r.keepDead(shards[0]), len(r.exchanges)
+	booking := r.write("POST", sailing+"/bookings", `{"customer":"ada","seats":[1]}`)["booking"]
+	r.write("POST", fmt.Sprint(sailing, "/bookings/", booking, "/sell"), "")
+	r.givenUp, r.exchanges = slices.Clone(r.exchanges[before:]), r.exchanges[:before]
+
+	r.exchangeDisks(real, standIns, r.killWorkers, shards[1:]...)
+	revive()
+	r.waitsForDisks(lostRoute)
+	r.mustAcceptLoss("", lostRoute)
+	r.write("PUT", lostRoute+"/sailings/after-the-loss", `{"seats":10}`)
+	for _, id := range shards[1:] {
+		r.awaitHealth()
+		was := r.settled(lostRoute)
+		r.exchangeDisks(standIns, real, func() {}, id)
+		r.refilled(lostRoute, was, id)
+	}
+	r.awaitHealth()
 }
 
 // compact keeps the sample small: each of a shard's commits takes a page.
@@ -133,7 +176,6 @@ func (r *recorder) compact(shards string) {
 	for _, dir := range must(filepath.Glob(filepath.Join(r.Dir, shards))) {
 		r.vitals(filepath.Base(dir))
 		stores = append(stores, must(diskstore.Open(dir)))
-		defer os.Remove(filepath.Join(dir, "RESERVE"))
 	}
 	for _, st := range stores {
 		eventually(r.t, "the shard is purged", func() bool { return st.Usage().OldestFreed.IsZero() })
@@ -165,14 +207,18 @@ func unplaced(e exchange) exchange {
 func (r *recorder) save(into string) {
 	data := filepath.Join(into, "data")
 	check(r.t, os.CopyFS(data, os.DirFS(r.Dir)))
-	check(r.t, os.RemoveAll(filepath.Join(data, datadir.SecretFile)))
+	for _, needless := range append(must(filepath.Glob(filepath.Join(data, "*", "RESERVE"))), filepath.Join(data, datadir.SecretFile)) {
+		check(r.t, os.RemoveAll(needless))
+	}
 	card := must(os.ReadFile(filepath.Join(data, datadir.CardFile)))
 	card = regexp.MustCompile(`("(?:token|secret_file|path)": )".*"`).ReplaceAll(card, []byte(`$1"removed"`))
 	check(r.t, os.WriteFile(filepath.Join(data, datadir.CardFile), card, 0o644))
-	writeExchanges(r.t, filepath.Join(into, answersFile), r.exchanges)
+	writeLines(r.t, filepath.Join(into, answersFile), r.exchanges)
+	writeLines(r.t, filepath.Join(into, givenUpFile), r.givenUp)
+	writeLines(r.t, filepath.Join(into, streamsFile), r.streamCalls)
 }
 
-func writeExchanges(t *testing.T, path string, exchanges []exchange) {
+func writeLines[T any](t *testing.T, path string, exchanges []T) {
 	var lines []byte
 	for _, e := range exchanges {
 		lines = append(append(lines, must(json.Marshal(e))...), '\n')

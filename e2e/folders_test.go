@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -23,12 +24,18 @@ import (
 const (
 	oldFolders   = "testdata/folders"
 	answersFile  = "answers.jsonl"
-	lostFile     = "lost.jsonl"    // the answers that a restore or an accepted loss has undone, if any
-	databaseFile = "postgres.dump" // for a cluster on PostgreSQL
+	lostFile     = "lost.jsonl"     // the answers that a restore or an accepted loss has undone, if any
+	givenUpFile  = "given-up.jsonl" // the answers that only the predecessor of lostRoute has, if it has one
+	databaseFile = "postgres.dump"  // for a cluster on PostgreSQL
 )
 
 // undecidedCustomer has the holds that were live when a folder was recorded.
 const undecidedCustomer = "an undecided customer"
+
+const lostRoute = "lost"
+
+// sleepy is the flag under which a folder's last calls are recorded.
+var sleepy = []string{"--idle-after", "2s"}
 
 // keepHistory is the flag that keeps an old folder's log from being trimmed.
 var keepHistory = []string{"--log-retention", "2000000h"}
@@ -113,9 +120,9 @@ func (c cluster) wantAllAgain(exchanges []exchange) {
 	callers.Wait()
 }
 
-func readExchanges(t *testing.T, path string) (exchanges []exchange) {
+func readLines[T any](t *testing.T, path string) (exchanges []T) {
 	for line := range bytes.Lines(must(os.ReadFile(path))) {
-		var e exchange
+		var e T
 		check(t, json.Unmarshal(line, &e))
 		exchanges = append(exchanges, e)
 	}
@@ -160,38 +167,68 @@ func (f oldFolder) stores(t *testing.T) []string {
 // asItWas asks for no route, so the old catalog must list them.
 var asItWas = append([]string{"--routes", "0", "--shards", "5", "--random-kills", "0", "--store-latency", "0,0"}, keepHistory...)
 
+// begin starts a cluster on a copy of the data folder.
+func (f oldFolder) begin(t *testing.T, flags ...string) cluster {
+	dir := filepath.Join(t.TempDir(), "data")
+	check(t, os.CopyFS(dir, os.DirFS(f.path("data"))))
+	return beginIn(t, dir, spawn.Options{Flags: slices.Concat(f.stores(t), asItWas, flags)})
+}
+
 // No recorded answer depends on today's date: no read shows a hold that had not ended.
 func TestOldDataFoldersGiveTheirOldAnswers(t *testing.T) {
 	t.Parallel()
 	if *folderToRecord != "" {
 		recordFolder(t, filepath.Join(oldFolders, *folderToRecord))
 	}
-	eachOldFolder(t, "data", func(t *testing.T, old oldFolder) {
-		dir := filepath.Join(t.TempDir(), "data")
-		check(t, os.CopyFS(dir, os.DirFS(old.path("data"))))
-		beginIn(t, dir, spawn.Options{Flags: append(old.stores(t), asItWas...)}).goesOnFrom(old)
-	})
+	eachOldFolder(t, "data", func(t *testing.T, old oldFolder) { old.begin(t).goesOnFrom(old) })
 }
 
 func TestOldBackupsGiveTheirOldAnswers(t *testing.T) {
 	t.Parallel()
-	eachOldFolder(t, "backup", func(t *testing.T, old oldFolder) {
+	restoreEach(t, "backup")
+}
+
+func TestOldBackupsInASeriesGiveTheirOldAnswers(t *testing.T) {
+	t.Parallel()
+	restoreEach(t, "series")
+}
+
+func restoreEach(t *testing.T, backup string) {
+	eachOldFolder(t, backup, func(t *testing.T, old oldFolder) {
 		dir, stores := filepath.Join(t.TempDir(), "data"), old.stores(t)
-		succeeds(t, "", "restore", old.path("backup"), "--data", dir)
+		succeeds(t, "", "restore", old.path(backup), "--data", dir)
 		beginIn(t, dir, spawn.Options{Flags: append(stores, asItWas...)}).goesOnFrom(old)
+	})
+}
+
+func TestOldSleepersWakeAndOldPredecessorsCanBeRevertedTo(t *testing.T) {
+	t.Parallel()
+	eachOldFolder(t, givenUpFile, func(t *testing.T, old oldFolder) {
+		c := old.begin(t, sleepy...)
+		c.goesOnFrom(old)
+		var earlier []admin.Predecessor
+		eventually(t, "the predecessor's log is found", func() bool {
+			earlier = c.predecessors(lostRoute)
+			return len(earlier) == 1 && earlier[0].Returned
+		})
+		succeeds(t, "goes on from that log", c.onPredecessor("revert", lostRoute, earlier[0].ID, "--yes")...)
+		c.wantAllAgain(readLines[exchange](t, old.path(givenUpFile)))
 	})
 }
 
 // goesOnFrom checks that a cluster which is starting has all of an old folder, and can add to it.
 func (c cluster) goesOnFrom(old oldFolder) {
-	t, exchanges := c.t, readExchanges(c.t, old.path(answersFile))
+	t, exchanges := c.t, readLines[exchange](c.t, old.path(answersFile))
 	check(t, c.WaitReady(deadline(t)))
 	c.wantAllAgain(exchanges)
 	c.wantLiveHolds(exchanges)
+	if old.has(streamsFile) {
+		c.wantStreamsAgain(old)
+	}
 
 	given := exchanges
 	if old.has(lostFile) {
-		given = append(readExchanges(t, old.path(lostFile)), exchanges...)
+		given = append(readLines[exchange](t, old.path(lostFile)), exchanges...)
 	}
 	for route, highest := range highestIndexes(given) {
 		if next := must(c.client().Route(route).Sailing("new").Open(deadline(t), 20)).Index; next <= highest {
