@@ -214,7 +214,7 @@ func (r *Replica) stepEarly(force uint64) {
 	for i := 0; i < len(r.early); i++ {
 		if m := r.early[i]; m.GetIndex() <= max(r.cfg.Log.Head().Last, force) {
 			r.early = append(r.early[:i], r.early[i+1:]...)
-			if !r.appendNext(m) {
+			if !r.fromLeader(m) || !r.appendNext(m) {
 				r.step(m)
 			}
 			i = -1

@@ -22,6 +22,7 @@ type plan struct {
 	healing        bool // see Options
 	catalog        bool // the routes are created through one, while faults last
 	raised         bool // routes run the ledger as it is released, and so never at version 1
+	stalls         bool // see stalls.go
 	errands        bool // see errands.go
 	deployments    bool // workers may be started with other programs
 	scale          int  // see snapshot.Config

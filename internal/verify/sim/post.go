@@ -56,6 +56,10 @@ func (w *world) forward(l letter) {
 
 // arrive hands a letter to everyone who listens at its address.
 func (w *world) arrive(l letter) {
+	if waiting, stalled := w.stalled[l.to.Name]; stalled {
+		w.stalled[l.to.Name] = append(waiting, l)
+		return
+	}
 	for _, p := range w.listeners[l.to.Name] {
 		if w.reaches(l.from.host, p.host) && !severed(w.mailCuts, l.from.host, p.host) && !laneLost(l, p.host) {
 			w.passLetter(l, p)

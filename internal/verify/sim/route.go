@@ -45,10 +45,11 @@ type route struct {
 	answeredIn uint64                 // the last term in which a write was answered
 	leaders    map[uint64]*leadership // by term
 
-	chosen    wal.Head         // the last entry that a majority has stored in its own term
-	log       []entry          // committed, by log index; log[0] is the empty state
-	models    []*model         // in order of index
-	decisions []state.Decision // in order
+	starts    map[uint64]uint64 // by term: the log index of the first of its entries that was seen in the mail
+	chosen    wal.Head          // the last entry that a majority has stored in its own term
+	log       []entry           // committed, by log index; log[0] is the empty state
+	models    []*model          // in order of index
+	decisions []state.Decision  // in order
 }
 
 // An entry is one committed place in the log, and what the model made of it.

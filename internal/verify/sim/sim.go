@@ -72,6 +72,8 @@ type Options struct {
 	Moves bool
 	// Sleep has idle routes sleep: see sleep.go.
 	Sleep bool
+	// Stalls has mailboxes keep large entries for several terms: see stalls.go.
+	Stalls bool
 }
 
 // A world is one run.
@@ -115,6 +117,7 @@ type world struct {
 	processes []*process    // that are alive
 	listeners map[string][]*process
 	held      map[string][]letter
+	stalled   map[string][]letter // see stalls.go
 
 	capacity
 
@@ -142,7 +145,7 @@ type director interface {
 func Run(seed uint64, opt Options) Result {
 	d := newDice(seed)
 	p := newPlan(d)
-	for opt.Healing && !p.catalog {
+	for opt.Healing && !p.catalog || opt.Stalls && (p.catalog || len(p.hindrances) > 0 || p.sizes[0] == 1) {
 		p = newPlan(d)
 	}
 	p.healing = opt.Healing
@@ -170,6 +173,9 @@ func Run(seed uint64, opt Options) Result {
 	}
 	if opt.Sleep {
 		p.withSleep(d)
+	}
+	if opt.Stalls {
+		p.withStalls(d)
 	}
 	w := newWorld(d, p, opt)
 	w.leaps, w.successions, w.zones = opt.Leaps, opt.Successions, opt.Zones
@@ -208,7 +214,8 @@ func newWorld(d dice, p plan, opt Options) *world {
 		over:      make(chan struct{}),
 		keepers:   make([]*process, p.keepers),
 		gateways:  make([]*gateway, 2),
-		listeners: map[string][]*process{}, held: map[string][]letter{}, members: map[string]*member{}, byID: map[group.ID]*route{},
+		listeners: map[string][]*process{}, held: map[string][]letter{}, stalled: map[string][]letter{},
+		members: map[string]*member{}, byID: map[group.ID]*route{},
 		needs: map[state.Root][][]byte{}, pieces: map[string][]byte{},
 	}
 	for n := range w.nodeClocks {
@@ -270,6 +277,9 @@ func (w *world) weather() {
 	}
 	if w.plan.healing {
 		w.drainSome()
+	}
+	if w.plan.stalls {
+		w.stallMailboxes()
 	}
 	if w.successions {
 		for range 3 {

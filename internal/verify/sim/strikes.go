@@ -22,6 +22,10 @@ type target struct {
 }
 
 const (
+	workerIsolated  = "worker cut off from the others"
+	workerKilled    = "worker killed"
+	workerSlandered = "live worker said to be gone"
+
 	oldDisk     = "shard back with an old disk"
 	emptyDisk   = "shard back empty"
 	ruinedRoute = "most records emptied or damaged"
@@ -48,7 +52,7 @@ func init() { // the strikes lead back to these tables, so they cannot be initia
 	harms = []strike{
 		{oldDisk + ", and worker replaced", thenSucceed(rollBack)},
 		{emptyDisk + ", and worker replaced", thenSucceed(wipe)},
-		{"live worker said to be gone", slander},
+		{workerSlandered, slander},
 		{"live worker replaced at once", succeed},
 		{oldDisk, rollBack},
 		{ruinedRoute, ruin},
@@ -57,7 +61,7 @@ func init() { // the strikes lead back to these tables, so they cannot be initia
 		{emptyDisk, wipe},
 		{"shard restarted", restartShard},
 		{"every shard restarted", outage},
-		{"worker killed", kill(one)},
+		{workerKilled, kill(one)},
 	}
 	strikes = slices.Concat(hindrances, harms, []strike{
 		{"worker killed, nobody told", func(_ *world, t target) bool { t.worker.unseen = true; t.worker.kill(); return true }},
@@ -73,7 +77,7 @@ func init() { // the strikes lead back to these tables, so they cannot be initia
 		{"gateway killed", kill(gateways)},
 		{"gateway paused", pause(gateways)},
 
-		{"worker cut off from the others", isolate},
+		{workerIsolated, isolate},
 		{"worker cut off from its shard", unplug},
 		{"partition", split(true)},
 		{"one-way partition", split(false)},

@@ -152,6 +152,7 @@ func (w *world) inspectRaft(from *process, m *member, p *mail.Peer) {
 	if kind == raftpb.MsgVoteResp && !p.Raft.GetReject() {
 		w.voted(m, ballot{wal.Epoch(p.Epoch), term}, vote{candidate: group.Node(p.Raft.GetTo())})
 	}
+	w.checkAcknowledgment(from, m, p.Raft)
 	switch {
 	case kind == raftpb.MsgVote:
 		w.tempt(from, atCampaign)
@@ -161,6 +162,25 @@ func (w *world) inspectRaft(from *process, m *member, p *mail.Peer) {
 		w.tempt(from, atAppend)
 	case kind == raftpb.MsgAppResp && !p.Raft.GetReject():
 		w.tempt(from, atAcknowledge)
+	}
+}
+
+// checkAcknowledgment demands that a node acknowledges entries only to the leader of its term, and that
+// it has stored that leader's own, and not just others at their positions.
+func (w *world) checkAcknowledgment(from *process, m *member, msg *raftpb.Message) {
+	r, term, last := m.route, msg.GetTerm(), msg.GetIndex()
+	if r.starts == nil {
+		r.starts = map[uint64]uint64{}
+	}
+	switch start := r.starts[term]; {
+	case w.pastGivenUp, r.givenUp, r.succeeded: // its writes are no longer noted
+	case msg.GetType() == raftpb.MsgApp && start == 0 && len(msg.Entries) > 0 && msg.Entries[len(msg.Entries)-1].GetTerm() == term:
+		r.starts[term] = last + uint64(len(msg.Entries))
+	case msg.GetType() != raftpb.MsgAppResp || msg.GetReject() || last == 0:
+	case r.leaders[term] == nil || uint64(r.leaders[term].who.Node) != msg.GetTo():
+		w.fail(OneLeader, "%s acknowledges entries in term %d to node %d, which has not won it", from, term, msg.GetTo())
+	case start != 0 && last >= start && m.longest[term] < last:
+		w.fail(StoredFirst, "%s acknowledges position %d of term %d, which it has never had in %s", from, last, term, m)
 	}
 }
 
