@@ -1,8 +1,9 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/ferrybook/mayfly/internal/base/memory"
-	"github.com/ferrybook/mayfly/internal/node/replica"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
@@ -109,7 +110,15 @@ func (m *member) proved(from group.Node, term, read uint64) {
 	}
 	//guard:proof-is-only-for-earlier-reads max(ri.proved[from], read) => ri.arrived
 	ri.proved[from] = max(ri.proved[from], read)
-	if upto := replica.Majority(ri.proved, m.cfg.Group.Size()); upto > ri.confirmed {
+	if upto := majority(ri.proved, m.cfg.Group.Size()); upto > ri.confirmed {
 		ri.confirmAndAnswer(upto)
 	}
+}
+
+// majority returns the highest number that a majority of a group's nodes have reached.
+func majority(byNode [group.MaxNodes + 1]uint64, size int) uint64 {
+	numbers := byNode[1 : 1+size]
+	slices.Sort(numbers)
+	//guard:frames-count-majority numbers[size/2] => numbers[min(size/2+1, size-1)]
+	return numbers[size/2]
 }

@@ -4,12 +4,10 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
 type Shared struct {
-	room    mail.RaftRoom
 	reloads reloads
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
 	lobbies [group.MaxNodes + 1]*lobby

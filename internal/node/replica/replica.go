@@ -9,8 +9,7 @@
 //     silences a zombie: it can repeat what its node has promised, and no more.
 //   - Votes count only after their voters' epochs are read again: see ballot.
 //
-// It has no election timer. Its owner decides when to campaign. While a group is in step, its
-// entries go round the library: see steady.go.
+// It has no election timer. Its owner decides when to campaign.
 package replica
 
 import (
@@ -20,6 +19,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/loop"
@@ -47,8 +47,7 @@ const (
 // Config is what a Replica needs.
 type Config struct {
 	Record *record.Access
-	Log    *wal.Log       // of a trusted record
-	Room   *mail.RaftRoom // for the messages that are sent; replicas may share one
+	Log    *wal.Log // of a trusted record
 	Owner  Owner
 }
 
@@ -74,8 +73,7 @@ type Replica struct {
 	cfg     Config
 	held    []held
 	fewHeld [4]held
-	steady
-	raw *raft.RawNode // see use
+	raw     *raft.RawNode
 
 	ballot     ballot
 	installing state.Root // the root behind a snapshot that Raft may ask to store
@@ -88,11 +86,7 @@ type Replica struct {
 // A held message waits for a version of the log to be stored.
 type held struct {
 	version wal.Version
-	term    uint64
 	message *raftpb.Message
-	// With no message, it is the acknowledgment of the log up to logIndex.
-	to       group.Node
-	logIndex uint64
 }
 
 // Init makes a follower of a zero Replica.
@@ -113,7 +107,7 @@ func (r *Replica) boot() {
 		Applied:                   r.Commit,
 		AsyncStorageWrites:        true,
 		HeartbeatTick:             1,
-		ElectionTick:              1 << 30, // it is never ticked, so Raft's own dice never matter
+		ElectionTick:              1 << 30, // only a leader is ticked, so Raft's own dice never matter
 		PreVote:                   true,
 		MaxSizePerMsg:             MaxAppend,
 		MaxCommittedSizePerReady:  1, // see markApplied
@@ -127,21 +121,11 @@ func (r *Replica) boot() {
 	}
 	r.raw, r.held, r.early, r.ballot = raw, nil, nil, ballot{}
 	r.Role, r.Term, r.Leader = raft.StateFollower, r.cfg.Log.Head().Term, 0
-	r.observe()
 }
 
 // Step takes a message from a peer, and does not keep it. epoch is the sender's, if it is a vote.
 func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 	defer r.notify()
-	if m.GetType() == raftpb.MsgHeartbeat {
-		m = r.clampCommit(m)
-	}
-	if r.stepSteadily(m) {
-		if m.GetType() == raftpb.MsgApp {
-			r.stepEarly(0)
-		}
-		return
-	}
 	m = mail.CopyRaft(m)
 	switch m.GetType() {
 	case raftpb.MsgVoteResp:
@@ -162,12 +146,14 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		// Only a zombie can lack what its node has acknowledged. Raft would send the
 		// same probe again at once, to every worker of that node, and so on without end.
 		//guard:zombies-rejections-are-not-answered false
-		if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.progress[m.GetFrom()].match {
+		if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.Match(group.Node(m.GetFrom())) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
 		r.markApplied()
-	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote:
+	case raftpb.MsgHeartbeat:
+		r.clampCommit(m)
+	case raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote:
 	default:
 		return // nothing else is ever mailed
 	}
@@ -178,17 +164,12 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 // share with the leader's. Raft takes it on trust, since the leader sends no more
 // than the node has acknowledged. But that may have been another incarnation,
 // and a zombie's log can be shorter than its successor's, or differ from it.
-func (r *Replica) clampCommit(m *raftpb.Message) *raftpb.Message {
+func (r *Replica) clampCommit(m *raftpb.Message) {
 	shared := r.Commit
 	if head := r.cfg.Log.Head(); head.LastTerm == m.GetTerm() {
 		shared = head.Last
 	}
-	if m.GetCommit() <= shared {
-		return m
-	}
-	m = r.message(raftpb.MsgHeartbeat, group.Node(m.GetFrom()), r.cfg.Record.Self, m.GetTerm())
-	m.Commit = &shared
-	return m
+	*m.Commit = min(m.GetCommit(), shared)
 }
 
 func (r *Replica) isEarly(m *raftpb.Message) bool {
@@ -214,9 +195,8 @@ func (r *Replica) stepEarly(force uint64) {
 	for i := 0; i < len(r.early); i++ {
 		if m := r.early[i]; m.GetIndex() <= max(r.cfg.Log.Head().Last, force) {
 			r.early = append(r.early[:i], r.early[i+1:]...)
-			if !r.fromLeader(m) || !r.appendNext(m) {
-				r.step(m)
-			}
+			//guard:early-append-does-not-outlive-its-term insert *m.Term = r.Term
+			r.step(m)
 			i = -1
 		}
 	}
@@ -229,7 +209,8 @@ func (r *Replica) stepEarly(force uint64) {
 func (r *Replica) Campaign() {
 	defer r.notify()
 	r.markApplied()
-	r.use(false, func() { _ = r.raw.Campaign() })
+	_ = r.raw.Campaign()
+	r.drain(false)
 }
 
 // markApplied tells Raft that all committed entries are applied, which it wants to know only
@@ -245,33 +226,23 @@ func (r *Replica) markApplied() {
 // Propose appends an entry to a leader's log, at the log index after its last.
 func (r *Replica) Propose(data []byte) {
 	defer r.notify()
-	if r.proposeNext(data) {
-		return
+	if err := r.raw.Propose(data); err != nil {
+		panic(err)
 	}
-	r.use(false, func() {
-		if err := r.raw.Propose(data); err != nil {
-			panic(err)
-		}
-	})
+	r.drain(false)
 }
 
 // Heartbeat sends a leader's heartbeats. Their answers make it resend what was lost.
 func (r *Replica) Heartbeat() {
-	if r.Role != raft.StateLeader {
-		return
-	}
-	for _, n := range r.cfg.Record.Group.Nodes() {
-		if self := r.cfg.Record.Self; n != self {
-			//guard:heartbeat-commits-only-what-follower-has-acknowledged min(r.progress[n].match, r.Commit) => r.Commit
-			commit := min(r.progress[n].match, r.Commit)
-			r.cfg.Owner.Send(r.cfg.Room.Fill(mail.RaftFields{Type: raftpb.MsgHeartbeat, From: uint64(self), To: uint64(n), Term: r.Term, Commit: commit}))
-		}
+	if r.Role == raft.StateLeader {
+		r.raw.Tick()
+		r.drain(false)
 	}
 }
 
 // Restarted tells a leader that what it had in flight to n is lost.
 func (r *Replica) Restarted(n group.Node) {
-	r.use(false, func() { r.raw.ReportUnreachable(uint64(n)) })
+	r.raw.ReportUnreachable(uint64(n))
 	r.Heartbeat()
 }
 
@@ -299,23 +270,23 @@ func (r *Replica) TransferLeader(n group.Node) {
 
 // Replicating reports whether a leader is sending n its entries as they come.
 func (r *Replica) Replicating(n group.Node) bool {
-	return r.progress[n].next > r.cfg.Log.Head().Last && r.progress[n].replicating
+	p := r.progress(n)
+	return p.Next > r.cfg.Log.Head().Last && p.State == tracker.StateReplicate
 }
 
 // Match returns how much of a leader's log n has acknowledged.
-func (r *Replica) Match(n group.Node) uint64 { return r.progress[n].match }
+func (r *Replica) Match(n group.Node) uint64 { return r.progress(n).Match }
 
 // NeedsSnapshot reports whether a leader has trimmed the entries that it would send n next.
-func (r *Replica) NeedsSnapshot(n group.Node) bool { return r.progress[n].next < r.cfg.Log.First() }
+func (r *Replica) NeedsSnapshot(n group.Node) bool { return r.progress(n).Next < r.cfg.Log.First() }
 
-// Forget is [wal.Log.Forget] for a log that Raft may yet have to be told of.
-func (r *Replica) Forget(logIndex uint64) {
-	// The library looks at an entry when it learns that it is committed, too.
-	//guard:library-is-told-of-commit-before-entry-is-forgotten logIndex > r.told
-	if logIndex >= r.cfg.Log.First() {
-		r.use(false, func() {})
-	}
-	r.cfg.Log.Forget(logIndex)
+func (r *Replica) progress(n group.Node) (found tracker.Progress) {
+	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(n) {
+			found = p
+		}
+	})
+	return found
 }
 
 // Install points a follower's record at a snapshot whose tables it has, and
@@ -346,33 +317,25 @@ func (r *Replica) Stored() {
 		h := r.held[0]
 		r.held = slices.Delete(r.held, 0, 1)
 		switch {
-		case h.term < r.Term:
-		case len(r.held) > 0 && r.held[0].version <= stored && r.held[0].supersedes(h):
-		case h.message != nil:
-			r.use(false, func() { r.release(h.message) })
+		case h.message.GetTerm() < r.Term:
+		case len(r.held) > 0 && r.held[0].version <= stored && supersedes(r.held[0].message, h.message):
 		default:
-			r.releaseAcknowledgment(h)
+			r.release(h.message)
+			r.drain(false)
 		}
 	}
 }
 
-func (h held) supersedes(earlier held) bool {
-	return h.message == nil && earlier.message == nil && h.to == earlier.to && h.term == earlier.term && h.logIndex >= earlier.logIndex
+func supersedes(m, earlier *raftpb.Message) bool {
+	return accepts(m) && accepts(earlier) && m.GetTo() == earlier.GetTo() && m.GetTerm() == earlier.GetTerm() && m.GetIndex() >= earlier.GetIndex()
 }
 
 func accepts(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
 
 func (r *Replica) step(m *raftpb.Message) {
 	// Step fails only for senders outside the group.
-	r.use(m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject(), func() { _ = r.raw.Step(m) })
-}
-
-// use is the only way into the library. It tells that what it has missed, calls f, and does what it then asks for.
-func (r *Replica) use(probing bool, f func()) {
-	r.catchUp()
-	f()
-	r.drain(probing)
-	r.observe()
+	_ = r.raw.Step(m)
+	r.drain(m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject())
 }
 
 // drain does what Raft asks for. Empty appends are sent only when probing: the
@@ -415,20 +378,20 @@ func (r *Replica) save(rd *raft.Ready) {
 
 // route releases a message now, or holds it until the log as it is now is stored.
 func (r *Replica) route(m *raftpb.Message) {
-	if accepts(m) {
-		r.acknowledge(group.Node(m.GetTo()), m.GetTerm(), m.GetIndex())
-		return
-	}
 	stored, head := r.cfg.Log.Stored()
 	version := r.cfg.Log.Version()
 	var wait bool
-	switch m.GetType() {
-	case raftpb.MsgStorageAppendResp:
+	switch kind := m.GetType(); {
+	case accepts(m):
+		//guard:acknowledgment-is-held-until-it-is-stored false
+		//guard:leaders-own-copy-counts-only-once-it-is-stored m.GetTo() != uint64(r.cfg.Record.Self)
+		wait = true
+	case kind == raftpb.MsgStorageAppendResp:
 		// This only moves entries from Raft's memory to the log's. A leader's own
 		// copy counts towards a commit through its own acknowledgment, which waits.
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+	case kind == raftpb.MsgPreVote, kind == raftpb.MsgPreVoteResp:
 		// A pre-vote promises nothing.
-	case raftpb.MsgVote, raftpb.MsgVoteResp:
+	case kind == raftpb.MsgVote, kind == raftpb.MsgVoteResp:
 		// Raft would send a vote request at once. Then a candidate could win a
 		// term that its record never shows, and its successor could win it again.
 		//guard:vote-is-held-until-it-is-stored skip
@@ -438,36 +401,10 @@ func (r *Replica) route(m *raftpb.Message) {
 		wait = head.Term < m.GetTerm()
 	}
 	if wait && stored < version {
-		r.held = append(r.held, held{version: version, term: m.GetTerm(), message: m})
+		memory.Append(&r.held, r.fewHeld[:], held{version, m})
 		return
 	}
 	r.release(m)
-}
-
-// acknowledge tells a leader, which may be this node, that the log is stored up to an entry, once it is.
-func (r *Replica) acknowledge(to group.Node, term, logIndex uint64) {
-	h := held{version: r.cfg.Log.Version(), term: term, to: to, logIndex: logIndex}
-	stored, _ := r.cfg.Log.Stored()
-	//guard:acknowledgment-is-held-until-it-is-stored false
-	//guard:leaders-own-copy-counts-only-once-it-is-stored stored < h.version && to != r.cfg.Record.Self
-	if stored < h.version {
-		memory.Append(&r.held, r.fewHeld[:], h)
-		return
-	}
-	r.releaseAcknowledgment(h)
-}
-
-func (r *Replica) releaseAcknowledgment(h held) {
-	self := r.cfg.Record.Self
-	fields := mail.RaftFields{Type: raftpb.MsgAppResp, From: uint64(self), To: uint64(h.to), Term: h.term, Index: h.logIndex}
-	switch {
-	case h.to != self:
-		r.cfg.Owner.Send(r.cfg.Room.Fill(fields))
-	case r.inLibrary:
-		_ = r.raw.Step(new(mail.RaftRoom).Fill(fields))
-	case !r.countAcknowledgment(self, h.term, h.logIndex):
-		r.step(new(mail.RaftRoom).Fill(fields))
-	}
 }
 
 func (r *Replica) release(m *raftpb.Message) {

@@ -11,7 +11,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
-	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -24,7 +23,7 @@ func TestEarlyAppendsAreLetInWithinBounds(t *testing.T) {
 		Claim: store.Claim{Incarnation: 1}, Meter: new(mail.Meter),
 	}
 	log := wal.Open(access, wal.Record{}, func() {})
-	r := new(Replica).Init(Config{Record: access, Log: log, Room: new(mail.RaftRoom), Owner: new(twin)})
+	r := new(Replica).Init(Config{Record: access, Log: log, Owner: new(peer)})
 	arrive := func(logIndex uint64) {
 		m := r.message(raftpb.MsgApp, 1, 2, 1)
 		m.Index, m.LogTerm = new(logIndex-1), new(min(logIndex-1, 1))
@@ -46,22 +45,21 @@ func TestEarlyAppendsAreLetInWithinBounds(t *testing.T) {
 	}
 }
 
-// The library looks at an entry when it learns that it is committed.
-func TestEntriesAreForgottenAfterACommitThatWentRoundTheLibrary(t *testing.T) {
-	w := newTwin(group.Group{Shards: make([]int, 1)}, 1, false)
-	w.turn((*twin).Campaign)
-	w.turn((*twin).land)
-	w.turn(func(w *twin) { w.Propose([]byte("entry")) })
-	w.turn(func(w *twin) { w.use(false, func() {}) })
-	for len(w.writing) > 0 {
-		w.turn((*twin).land)
+// An append of term 1 waits for the one before it. Its sender's successor wins term 2, and fills the gap.
+func TestAnEarlyAppendDoesNotOutliveItsTerm(t *testing.T) {
+	p := newParty(5)[2]
+	give := func(term, after, afterTerm uint64, entryTerms ...uint64) {
+		m := p.message(raftpb.MsgApp, 1, 2, term)
+		m.Index, m.LogTerm = &after, &afterTerm
+		for i, each := range entryTerms {
+			m.Entries = append(m.Entries, mail.NewEntry(after+1+uint64(i), each, nil))
+		}
+		p.turn(func() { p.Step(m, 0) })
 	}
-	w.turn(func(w *twin) {
-		w.cfg.Log.SetRoot(state.Root{LogIndex: w.Commit, Term: w.Term})
-		w.Forget(w.Commit)
-		w.use(false, func() {})
-	})
-	if first := w.cfg.Log.First(); first != 3 {
-		t.Errorf("the log begins at %d", first)
+	give(1, 0, 0, 1)
+	give(1, 2, 1, 1, 1) // early; its sender never stored these
+	give(2, 1, 1, 1)    // only entry 2, which fills a message
+	if last := p.cfg.Log.Head().Last; last != 2 {
+		t.Errorf("the log ends at %d, and the leader of its term has sent only entry 2", last)
 	}
 }

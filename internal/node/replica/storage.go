@@ -18,7 +18,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 }
 
 func (s storage) FirstIndex() (uint64, error) { return s.cfg.Log.First(), nil }
-func (s storage) LastIndex() (uint64, error)  { return s.cfg.Log.Head().Last - s.hidden, nil }
+func (s storage) LastIndex() (uint64, error)  { return s.cfg.Log.Head().Last, nil }
 
 func (s storage) Term(logIndex uint64) (uint64, error) {
 	switch log := s.cfg.Log; {

@@ -170,7 +170,7 @@ func (m *Peer) encode(w *codec.Writer) {
 	m.Committed.encode(w)
 }
 
-func (m *Peer) decode(r *codec.Reader, from sender, room *RaftRoom) {
+func (m *Peer) decode(r *codec.Reader, from sender, room *raftRoom) {
 	*m = Peer{From: from.node, Host: from.host, Wall: from.wall, Sent: from.sent, Life: from.life, Load: from.load}
 	m.Group, m.Incarnation, m.Signal = decodeGroup(r), store.Incarnation(r.Uint()), Signal(r.Byte())
 	m.Term, m.Epoch, m.Echo, m.Latency = r.Uint(), r.Uint(), time.Duration(r.Fixed()), milliseconds(r)

@@ -49,37 +49,37 @@ func encodeRaft(w *codec.Writer, m *raftpb.Message) {
 	}
 }
 
-func decodeRaft(r *codec.Reader, from group.Node, room *RaftRoom) *raftpb.Message {
-	m := room.Fill(RaftFields{
+func decodeRaft(r *codec.Reader, from group.Node, room *raftRoom) *raftpb.Message {
+	m := room.fill(raftFields{
 		Type: decodeRaftType(r.Byte()), From: uint64(from), To: uint64(r.Byte()),
 		Term: r.Uint(), LogTerm: r.Uint(), Index: r.Uint(), Commit: r.Uint(), RejectHint: r.Uint(), Reject: r.Bool(),
 	})
 	for range r.Count() {
-		room.AddEntry(r.Uint(), r.Bytes())
+		room.addEntry(r.Uint(), r.Bytes())
 	}
 	return m
 }
 
-// RaftFields are those of a Raft message that are mailed, but for its entries.
-type RaftFields struct {
+// raftFields are those of a Raft message that are mailed, but for its entries.
+type raftFields struct {
 	Type                                               raftpb.MessageType
 	From, To, Term, LogTerm, Index, Commit, RejectHint uint64
 	Reject                                             bool
 }
 
-// A RaftRoom holds one Raft message at a time. The library's messages have a pointer for each
+// A raftRoom holds one Raft message at a time. The library's messages have a pointer for each
 // field, and a room can be filled again and again with no allocation.
-type RaftRoom struct {
+type raftRoom struct {
 	message raftpb.Message
-	fields  RaftFields
+	fields  raftFields
 
 	// The first entry, which is the only one as a rule.
 	entries [1]*raftpb.Entry
-	first   EntryRoom
+	first   entryRoom
 }
 
-// Fill returns a message with no entries, which is good until the next Fill.
-func (room *RaftRoom) Fill(fields RaftFields) *raftpb.Message {
+// fill returns a message with no entries, which is good until the next fill.
+func (room *raftRoom) fill(fields raftFields) *raftpb.Message {
 	m, f := &room.message, &room.fields
 	if m.Type == nil {
 		m.Type, m.From, m.To, m.Term, m.LogTerm = &f.Type, &f.From, &f.To, &f.Term, &f.LogTerm
@@ -89,40 +89,40 @@ func (room *RaftRoom) Fill(fields RaftFields) *raftpb.Message {
 	return m
 }
 
-// AddEntry gives the message one more entry.
-func (room *RaftRoom) AddEntry(term uint64, data []byte) {
+// addEntry gives the message one more entry.
+func (room *raftRoom) addEntry(term uint64, data []byte) {
 	m := &room.message
 	logIndex := room.fields.Index + 1 + uint64(len(m.Entries))
 	if len(m.Entries) > 0 {
 		m.Entries = append(m.Entries, NewEntry(logIndex, term, data))
 		return
 	}
-	room.entries[0], m.Entries = room.first.Fill(logIndex, term, data), room.entries[:]
+	room.entries[0], m.Entries = room.first.fill(logIndex, term, data), room.entries[:]
 }
 
 // CopyRaft returns a message that shares only its entries' data with m.
 func CopyRaft(m *raftpb.Message) *raftpb.Message {
-	room := new(RaftRoom)
-	c := room.Fill(RaftFields{m.GetType(), m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), m.GetReject()})
+	room := new(raftRoom)
+	c := room.fill(raftFields{m.GetType(), m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), m.GetReject()})
 	for _, e := range m.Entries {
-		room.AddEntry(e.GetTerm(), e.Data)
+		room.addEntry(e.GetTerm(), e.Data)
 	}
 	return c
 }
 
 // NewEntry returns a Raft entry, in one allocation.
 func NewEntry(logIndex, term uint64, data []byte) *raftpb.Entry {
-	return new(EntryRoom).Fill(logIndex, term, data)
+	return new(entryRoom).fill(logIndex, term, data)
 }
 
-// An EntryRoom is a RaftRoom for one entry.
-type EntryRoom struct {
+// An entryRoom is a raftRoom for one entry.
+type entryRoom struct {
 	entry          raftpb.Entry
 	logIndex, term uint64
 }
 
-// Fill returns an entry, which is good until the next Fill.
-func (room *EntryRoom) Fill(logIndex, term uint64, data []byte) *raftpb.Entry {
+// fill returns an entry, which is good until the next fill.
+func (room *entryRoom) fill(logIndex, term uint64, data []byte) *raftpb.Entry {
 	room.logIndex, room.term = logIndex, term
 	room.entry.Index, room.entry.Term, room.entry.Data = &room.logIndex, &room.term, data
 	return &room.entry

@@ -32,39 +32,9 @@ var nodeGuards = []guard{
 		name: "leaders-own-copy-counts-only-once-it-is-stored",
 	},
 	{
-		name:    "heartbeat-commits-only-what-follower-has-acknowledged",
-		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
-		symptom: `parts from the library`,
-	},
-	{
-		name:    "library-is-told-of-commit-before-entry-is-forgotten",
-		test:    test{"internal/node/replica", "TestEntriesAreForgottenAfterACommitThatWentRoundTheLibrary"},
-		symptom: `unavailable due to compaction`,
-	},
-	{
-		name:    "steady-append-is-of-present-term",
-		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
-		symptom: `parts from the library`,
-	},
-	{
-		name:    "steady-append-follows-same-entry",
-		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
-		symptom: `parts from the library`,
-	},
-	{
-		name:    "steady-acknowledgment-is-of-present-term",
-		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
-		symptom: `parts from the library`,
-	},
-	{
-		name:    "steady-commit-is-of-entry-of-present-term",
-		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
-		symptom: `parts from the library`,
-	},
-	{
-		name:    "library-counts-no-copy-that-it-is-only-told-of",
-		test:    test{"internal/node/replica", "TestWhatGoesRoundTheLibraryIsWhatItWouldDo"},
-		symptom: `parts from the library`,
+		name:    "early-append-does-not-outlive-its-term",
+		test:    test{"internal/verify/sim", "TestAnEarlyAppendOfAnOldTermCommitsNothing"},
+		symptom: `which it has never had`,
 	},
 	{
 		name: "frames-count-majority",

@@ -1,0 +1,1 @@
+# The fast path round Raft is deleted
