@@ -54,7 +54,7 @@ func TestAChangeOfTheMailboxServersEndsNoCall(t *testing.T) {
 	for {
 		select {
 		case r := <-asked: // a repeat
-			answer := mail.Reply{Group: r.Group, Serial: r.Serial, Verdict: mail.Answered}
+			answer := mail.Reply{Group: r.Group, Serial: r.Serial, Tag: r.Tag, Verdict: mail.Answered}
 			leader.Send(mailbox.Address{Lane: at.Lane, Name: r.Courier}, mail.Encode(&answer))
 		case err := <-ended:
 			if err != nil {

@@ -20,7 +20,7 @@ func (p *promptLeader) Send(_ mailbox.Address, letter []byte) {
 	messages, _ := mail.Decode(letter)
 	for _, m := range messages {
 		r := m.(*mail.Request)
-		reply := &mail.Reply{Group: r.Group, Serial: r.Serial, Verdict: mail.Answered, Leader: 1}
+		reply := &mail.Reply{Group: r.Group, Serial: r.Serial, Tag: r.Tag, Verdict: mail.Answered, Leader: 1}
 		if r.Verb == mail.FindLeader {
 			reply.Verdict = mail.NotLeader
 		}

@@ -45,7 +45,7 @@ func (s *stage) Send(to mailbox.Address, letter []byte) {
 			s.last = time.Now()
 		}
 		if s.leader != 0 && to == three.Slot(s.leader).Address() {
-			reply := mail.Reply{Group: r.Group, Serial: r.Serial, Verdict: mail.Answered, Leader: s.leader, Term: uint64(s.leader), Outcome: state.Outcome{Status: state.Decided}}
+			reply := mail.Reply{Group: r.Group, Serial: r.Serial, Tag: r.Tag, Verdict: mail.Answered, Leader: s.leader, Term: uint64(s.leader), Outcome: state.Outcome{Status: state.Decided}}
 			if r.Verb == mail.FindLeader {
 				reply.Verdict = mail.NotLeader
 			}

@@ -48,6 +48,9 @@ func newRig() *rig {
 
 func (r *rig) hear(reply mail.Reply) {
 	reply.Group = cmp.Or(reply.Group, three.ID)
+	if k := r.calls[reply.Serial]; k != nil {
+		reply.Tag = cmp.Or(reply.Tag, k.Tag)
+	}
 	r.loop.Turn(r.loop.Now(), 0, func() { r.Deliver(mail.Encode(&reply)) })
 }
 

@@ -12,9 +12,8 @@ func (c *Courier) cue(k *call) {
 	if k.Verb != mail.Write || d.relay != 0 || d.answered < 0 || d.gate.tellers == (mail.Tellers{}) {
 		return
 	}
-	// A courier that is resumed from a snapshot of its memory draws the same numbers again, but not at the same nanosecond.
 	//guard:each-cue-has-its-own-nonce 1
-	k.Nonce = (c.loop.Rand().Uint64() ^ uint64(c.loop.Now())) | 1<<63
+	k.Nonce = c.loop.Rand().Uint64() | 1<<63
 	for _, n := range d.gate.tellers {
 		if d.Has(n) {
 			c.out.Send(d.slots[n-1], &mail.Cue{Group: d.ID, Leader: d.leader, Nonce: k.Nonce})

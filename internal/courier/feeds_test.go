@@ -54,7 +54,7 @@ func (f *followed) wait(callers int, d time.Duration) {
 func (f *followed) answer(decisions int) {
 	page := state.Page{Next: 5 + uint64(decisions), Decisions: make([]state.Decision, decisions)}
 	reply := mail.Reply{
-		Group: three.ID, Serial: f.sent[len(f.sent)-1].Serial, Verdict: mail.Answered,
+		Group: three.ID, Serial: f.sent[len(f.sent)-1].Serial, Tag: f.sent[len(f.sent)-1].Tag, Verdict: mail.Answered,
 		Outcome: state.Outcome{Status: state.Decided, Answer: page.Encode()},
 	}
 	f.loop.Turn(f.loop.Now(), 0, func() { f.Deliver(mail.Encode(&reply)) })

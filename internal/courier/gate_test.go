@@ -26,7 +26,7 @@ func TestANewLeaderGetsABacklogAWindowAtATime(t *testing.T) {
 		if answers%batch == 0 {
 			r.loop.Turn(r.loop.Now()+2*targetLag, 0)
 		}
-		r.hear(mail.Reply{Serial: r.groups[three.ID].owed.first.Serial, Verdict: mail.Answered, Leader: 2, Term: 2, Lag: time.Second})
+		r.hear(mail.Reply{Serial: r.groups[three.ID].owed.first.Serial, Tag: r.groups[three.ID].owed.first.Tag, Verdict: mail.Answered, Leader: 2, Term: 2, Lag: time.Second})
 	}
 }
 
@@ -37,7 +37,7 @@ func TestAQuietGroupDoesNotWaitForItsNeighboursBacklog(t *testing.T) {
 	quiet.ID++
 	r.loop.Turn(0, 0, func() { r.Do(quiet, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {}) })
 	for range 2 * batch {
-		r.hear(mail.Reply{Serial: r.groups[three.ID].owed.first.Serial, Verdict: mail.Answered, Leader: 1})
+		r.hear(mail.Reply{Serial: r.groups[three.ID].owed.first.Serial, Tag: r.groups[three.ID].owed.first.Tag, Verdict: mail.Answered, Leader: 1})
 	}
 	if r.groups[quiet.ID].owed.first == nil {
 		t.Error("its call has not been sent")

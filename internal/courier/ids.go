@@ -3,6 +3,8 @@ package courier
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -16,4 +18,14 @@ func (c *Courier) nameWrite(d *destination, w *state.Command, done func(state.Ou
 		d.skew.Heed(c.loop.Wall(), o)
 		done(o, err)
 	}
+}
+
+// tag names a call by chance, and by what it asks. So not even a courier that draws the same number again takes another command's answer.
+func (c *Courier) tag(asked *state.Command) uint64 {
+	var sum xxhash.Digest
+	sum.ResetWithSeed(c.loop.Rand().Uint64())
+	sum.WriteString(asked.Scope)
+	sum.WriteString(asked.ID)
+	sum.Write(asked.Body)
+	return sum.Sum64()
 }

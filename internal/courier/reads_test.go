@@ -45,7 +45,7 @@ func (r *readers) ask(queries ...string) {
 }
 
 func (r *readers) answer(request int, index uint64) {
-	reply := &mail.Reply{Group: three.ID, Serial: r.sent[request].Serial, Verdict: mail.Answered, Outcome: state.Outcome{Index: index}}
+	reply := &mail.Reply{Group: three.ID, Serial: r.sent[request].Serial, Tag: r.sent[request].Tag, Verdict: mail.Answered, Outcome: state.Outcome{Index: index}}
 	r.loop.Turn(r.loop.Now(), 0, func() { r.Deliver(mail.Encode(reply)) })
 }
 

@@ -41,7 +41,7 @@ func (f *fleet) Send(_ mailbox.Address, letter []byte) {
 			f.searches[r.Group]++
 			continue
 		}
-		reply := mail.Encode(&mail.Reply{Group: r.Group, Serial: r.Serial, Verdict: mail.Answered, Leader: 1, Term: 1, From: 1})
+		reply := mail.Encode(&mail.Reply{Group: r.Group, Serial: r.Serial, Tag: r.Tag, Verdict: mail.Answered, Leader: 1, Term: 1, From: 1})
 		f.loop.After(f.delay(r.Group), func() { f.Deliver(reply) })
 	}
 }
@@ -101,7 +101,7 @@ func (m *lateMail) Send(to mailbox.Address, letter []byte) {
 	for _, message := range messages {
 		if r := message.(*mail.Request); r.Verb == mail.FindLeader && to == three.Slot(1).Address() {
 			m.searches++
-			reply := mail.Encode(&mail.Reply{Group: r.Group, Serial: r.Serial, Verdict: mail.NotLeader, Leader: 1, Term: 1, From: 1})
+			reply := mail.Encode(&mail.Reply{Group: r.Group, Serial: r.Serial, Tag: r.Tag, Verdict: mail.NotLeader, Leader: 1, Term: 1, From: 1})
 			m.loop.After(time.Second, func() { m.Deliver(reply) })
 		}
 	}

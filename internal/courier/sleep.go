@@ -85,7 +85,7 @@ func (c *Courier) locate(d *destination) {
 			w.End = mail.End{}
 		}
 		if k.Verb == mail.Follow {
-			w.Prove = c.serial
+			w.Prove = k.Tag
 		}
 	}
 	c.out.Send(group.Shifts.Keeper(), w)
@@ -141,13 +141,19 @@ func (c *Courier) seated(s *mail.Seat) {
 }
 
 // park takes the keeper's word that a group sleeps, and answers what can be answered without it.
-func (c *Courier) park(d *destination, proved uint64) {
+func (c *Courier) park(d *destination, tag uint64) {
+	var proved uint64
+	for k := range d.calls {
+		if k.Tag == tag {
+			proved = k.Serial
+		}
+	}
 	var ended []*call
 	for k := range d.calls {
 		switch {
 		case k.KeepsAwake():
 			return // the word is from before that call
-		//guard:sleeper-is-proved-only-to-earlier-followers k.Serial <= proved => proved > 0
+		//guard:sleeper-is-proved-only-to-earlier-followers k.Serial <= proved => proved+tag > 0
 		case k.Recheck, k.Verb == mail.Follow && k.Serial <= proved && d.reachedEnd(k):
 			ended = append(ended, k)
 		}

@@ -48,7 +48,7 @@ func newVigil() *vigil {
 	v.wait(1, 50*time.Millisecond)
 	v.hear(&mail.Seat{Group: three.ID, Crew: group.Shifts + 1, IdleAfter: time.Second})
 	v.hear(&mail.Reply{
-		Group: three.ID, Serial: v.sent[0].Serial, Verdict: mail.Answered, Leader: 1, Term: bedtime.Term, LogIndex: bedtime.LogIndex, Committed: lastWrite,
+		Group: three.ID, Serial: v.sent[0].Serial, Tag: v.sent[0].Tag, Verdict: mail.Answered, Leader: 1, Term: bedtime.Term, LogIndex: bedtime.LogIndex, Committed: lastWrite,
 		Outcome: state.Outcome{Status: state.Decided, Answer: state.Page{Next: 5}.Encode()},
 	})
 	v.hearAsleep(0)
@@ -85,7 +85,7 @@ func TestASleepersProofServesOnlyThoseItWasAskedFor(t *testing.T) {
 	if last := v.wakes[len(v.wakes)-1]; last.End != (mail.End{}) {
 		t.Error("a follower that is behind lets the group sleep")
 	}
-	v.hearAsleep(v.serial)
+	v.hearAsleep(v.wakes[len(v.wakes)-1].Prove)
 	if v.pass(2 * time.Second); v.ended() > 1 {
 		t.Error("a follower that is behind is told that the log ends")
 	}

@@ -19,7 +19,7 @@ func pageFrom(start, next uint64, size int) state.Outcome {
 
 // reply answers the latest request.
 func (f *followed) reply(o state.Outcome) {
-	reply := mail.Reply{Group: three.ID, Serial: f.sent[len(f.sent)-1].Serial, Verdict: mail.Answered, Outcome: o}
+	reply := mail.Reply{Group: three.ID, Serial: f.sent[len(f.sent)-1].Serial, Tag: f.sent[len(f.sent)-1].Tag, Verdict: mail.Answered, Outcome: o}
 	f.loop.Turn(f.loop.Now(), 0, func() { f.Deliver(mail.Encode(&reply)) })
 }
 

@@ -12,7 +12,7 @@ func TestACallsTimeIsPutDownToWhatItWaitedFor(t *testing.T) {
 	stay := mail.Stay{Entry: 2 * ms, Store: 11 * ms}
 	answer := func(r *rig, after time.Duration, term uint64) Timing {
 		r.loop.Turn(r.loop.Now()+after, 0)
-		r.hear(mail.Reply{Serial: r.groups[three.ID].owed.first.Serial, Verdict: mail.Answered, Leader: 2, Term: term, Stay: stay})
+		r.hear(mail.Reply{Serial: r.groups[three.ID].owed.first.Serial, Tag: r.groups[three.ID].owed.first.Tag, Verdict: mail.Answered, Leader: 2, Term: term, Stay: stay})
 		return r.Timing()
 	}
 	want := func(what string, got, want Timing) {

@@ -87,7 +87,7 @@ func (s *stage) Send(_ mailbox.Address, letter []byte) {
 		}
 		s.working[r.Serial] = true
 		if end, lag := s.work(s.byID[r.Group-1]); end != never {
-			reply := mail.Encode(&mail.Reply{Group: r.Group, Serial: r.Serial, Verdict: mail.Answered, From: 1, Leader: 1, Lag: lag})
+			reply := mail.Encode(&mail.Reply{Group: r.Group, Serial: r.Serial, Tag: r.Tag, Verdict: mail.Answered, From: 1, Leader: 1, Lag: lag})
 			s.at(end, func() {
 				s.inbox = append(s.inbox, func() { delete(s.working, r.Serial); s.courier.Deliver(reply) })
 			})

@@ -22,6 +22,7 @@ type schedule struct {
 	now      time.Duration
 	wall     int64
 	rand     *rand.Rand
+	source   *rand.PCG // of that
 	timers   timers
 	armed    uint64 // breaks ties between timers, so that runs replay
 	deferred []deferred
@@ -38,7 +39,14 @@ type deferred struct {
 
 // New returns a loop whose random numbers follow from seed.
 func New(seed uint64) *Loop {
-	return &Loop{schedule: &schedule{rand: rand.New(rand.NewPCG(seed, 0x6d6179666c79))}}
+	source := rand.NewPCG(seed, 0x6d6179666c79)
+	return &Loop{schedule: &schedule{rand: rand.New(source), source: source}}
+}
+
+// stir makes all later random numbers depend on a time. A process that is resumed from an
+// image of its memory would otherwise draw the names and nonces of its later self again.
+func (l *Loop) stir(now time.Duration) {
+	l.source.Seed(l.source.Uint64(), l.source.Uint64()^uint64(now))
 }
 
 // Child returns a view of the loop that can be closed on its own. It is how a

@@ -449,6 +449,7 @@ func (l *leader) progress() {
 		l.schedule()
 	}
 	l.hearsay.retry()
+	l.readIndex.confirmProved()
 	l.readIndex.answer()
 	l.readIndex.evaluateWaiting()
 	l.tail.advance()

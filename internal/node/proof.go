@@ -25,15 +25,21 @@ type owedProof struct {
 	test       uint64
 	to         group.Node
 	term, read uint64
+	reach      uint64 // see mail.Peer
+}
+
+// A question is one that has been put to the nodes.
+type question struct {
+	nonce uint64 // which they echo
+	upto  uint64 // the last read that it is for
 }
 
 // askProofs begins a confirmation for the reads that have arrived.
 func (ri *readIndex) askProofs() {
 	l := ri.leader
-	if ri.origin == 0 {
-		ri.origin = l.job.Loop.Rand().Uint64() | 1
-	}
-	read := ri.origin + ri.cover()
+	read := l.job.Loop.Rand().Uint64()
+	ri.questions = slices.DeleteFunc(ri.questions, func(q question) bool { return q.upto <= ri.confirmed })
+	ri.questions = append(ri.questions, question{read, ri.cover()})
 	spared := l.spared()
 	for _, n := range l.node.cfg.Group.Nodes() {
 		if n != l.node.cfg.Self && n != spared {
@@ -76,7 +82,7 @@ func (m *member) prove(to group.Node, term, read uint64) {
 		return
 	}
 	m.owed = m.owed[:min(len(m.owed), maxOwed-1)]
-	memory.Append(&m.owed, m.fewOwed[:], owedProof{m.log.TestClaim(), to, term, read})
+	memory.Append(&m.owed, m.fewOwed[:], owedProof{m.log.TestClaim(), to, term, read, reachIn(m.log.Head(), term)})
 	//guard:proof-waits-for-test-of-claim insert m.job.Loop.Defer(m.sendProofs)
 	m.reached(PathProves)
 }
@@ -91,27 +97,28 @@ func (m *member) sendProofs() {
 		p := m.owed[0]
 		m.owed = m.owed[:copy(m.owed, m.owed[1:])]
 		if p.to == m.cfg.Self {
-			m.proved(p.to, p.term, p.read)
+			m.proved(p.to, p.term, p.read, p.reach)
 		} else {
-			m.send(p.to, mail.Peer{Signal: mail.SignalProved, Term: p.term, Read: p.read})
+			m.send(p.to, mail.Peer{Signal: mail.SignalProved, Term: p.term, Read: p.read, Reach: p.reach})
 		}
 	}
 }
 
 // proved counts a node's answer, if it is to one of this leader's questions.
-func (m *member) proved(from group.Node, term, read uint64) {
+func (m *member) proved(from group.Node, term, nonce, reach uint64) {
 	l := m.leader
 	if l == nil || term != l.term {
 		return
 	}
 	ri := &l.readIndex
-	if read -= ri.origin; read > ri.covered || read <= ri.confirmed {
+	i := slices.IndexFunc(ri.questions, func(q question) bool { return q.nonce == nonce })
+	if i < 0 || !ri.witnessed(reach) {
 		return
 	}
-	//guard:proof-is-only-for-earlier-reads max(ri.proved[from], read) => ri.arrived
-	ri.proved[from] = max(ri.proved[from], read)
+	//guard:proof-is-only-for-earlier-reads max(ri.proved[from], ri.questions[i].upto) => ri.arrived
+	ri.proved[from] = max(ri.proved[from], ri.questions[i].upto)
 	if upto := majority(ri.proved, m.cfg.Group.Size()); upto > ri.confirmed {
-		ri.confirmAndAnswer(upto)
+		ri.vouched(upto)
 	}
 }
 

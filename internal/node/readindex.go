@@ -41,6 +41,9 @@ const (
 // a worker to itself. The third rides in a shared worker's frames. It needs the followers' mail,
 // and falls back on the second. That needs a way to their shards, and falls back on the first.
 //
+// Neither of those shows that the leader remembers its whole term: see replica/fork.go. So they count
+// only once it has committed as far as their witnesses' logs reached.
+//
 // A read is evaluated as soon as it can be, while its confirmation is under way. The state
 // then holds all that was committed when the read arrived, and perhaps entries that
 // are not committed yet. So the answer also waits for the commit of the last of those.
@@ -60,8 +63,11 @@ type readIndex struct {
 	timed   uint64 // the last that has left the lobby
 	checker loop.Timer
 
-	origin uint64                     // is added to the numbers that peers echo; it is random, so no other leader's pass
-	proved [group.MaxNodes + 1]uint64 // by node
+	questions []question                 // see proof.go
+	proved    [group.MaxNodes + 1]uint64 // by node
+
+	reach  uint64  // the last entry of this term that a witness has had
+	proofs []proof // that wait for a commit, oldest first
 
 	rounds int // of reading the terms, under way
 	last   time.Duration
@@ -70,6 +76,9 @@ type readIndex struct {
 
 	evaluating loop.Chore // see applier.replaying
 }
+
+// A proof confirms the reads up to a number, once an entry is committed.
+type proof struct{ upto, logIndex uint64 }
 
 type read struct {
 	*mail.Request
@@ -228,11 +237,13 @@ func (ri *readIndex) readTerms() {
 		case v.Term > l.term:
 			l.replica.AdvanceTerm(v.Term)
 			return
+		case !ri.witnessed(reachIn(v.Head, l.term)):
+			return
 		default:
 			if agreed++; agreed == g.Quorum() {
 				ri.rounds--
 				//guard:stored-terms-prove-only-earlier-reads upto => max(upto, ri.arrived)
-				ri.confirmAndAnswer(upto)
+				ri.vouched(upto)
 			}
 		}
 		if waiting == 0 && agreed < g.Quorum() {
@@ -254,8 +265,43 @@ func (ri *readIndex) roundLimit() int {
 	return maxRounds
 }
 
-func (ri *readIndex) confirmAndAnswer(upto uint64) {
-	ri.confirm(upto)
+// reachIn returns a log's last entry if that is of a term, or else 0.
+func reachIn(h wal.Head, term uint64) uint64 {
+	//guard:proof-of-read-names-end-of-log h.LastTerm != term => true
+	if h.LastTerm != term {
+		return 0
+	}
+	return h.Last
+}
+
+// witnessed notes how far a witness has come in this term, and reports whether the node still leads.
+func (ri *readIndex) witnessed(reach uint64) bool {
+	if reach > ri.leader.log.Head().Last {
+		ri.leader.member.Forgot()
+		return false
+	}
+	//guard:proof-of-read-waits-for-what-its-witnesses-had skip
+	ri.reach = max(ri.reach, reach)
+	return true
+}
+
+// confirmProved confirms the reads whose proofs need wait no longer.
+func (ri *readIndex) confirmProved() {
+	for len(ri.proofs) > 0 && ri.proofs[0].logIndex <= ri.leader.replica.Commit {
+		upto := ri.proofs[0].upto
+		ri.proofs = slices.Delete(ri.proofs, 0, 1)
+		ri.confirm(upto)
+	}
+}
+
+// vouched is told that a majority had seen no later term, after the reads up to a number had arrived.
+func (ri *readIndex) vouched(upto uint64) {
+	if last := len(ri.proofs) - 1; last >= 0 && ri.proofs[last].logIndex == ri.reach {
+		ri.proofs[last].upto = max(ri.proofs[last].upto, upto)
+	} else {
+		ri.proofs = append(ri.proofs, proof{upto, ri.reach})
+	}
+	ri.confirmProved()
 	ri.answer()
 	ri.evaluateWaiting()
 	ri.leader.tail.advance()

@@ -30,7 +30,7 @@ func (n *Node) RelayReply(r *mail.Reply) {
 // reply answers a request by the way that it came.
 func (m *member) reply(request *mail.Request, r mail.Reply) {
 	//guard:request-is-for-group-and-not-its-number m.cfg.Group.ID => request.Group
-	r.Group, r.Serial, r.From = m.cfg.Group.ID, request.Serial, m.cfg.Self
+	r.Group, r.Serial, r.Tag, r.From = m.cfg.Group.ID, request.Serial, request.Tag, m.cfg.Self
 	r.Leader, r.Term, r.Lag = m.replica.Leader, m.replica.Term, m.job.Loop.Lag()
 	to := m.courierAddress(request.Courier)
 	switch {

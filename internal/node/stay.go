@@ -15,11 +15,11 @@ type stay struct {
 }
 
 type requestID struct {
-	serial  uint64
-	courier string
+	serial, tag uint64
+	courier     string
 }
 
-func idOf(r *mail.Request) requestID { return requestID{r.Serial, r.Courier} }
+func idOf(r *mail.Request) requestID { return requestID{r.Serial, r.Tag, r.Courier} }
 
 // stays holds one for each request that waits. Most leaders have so few that they need no map, which would be cold memory.
 type stays struct {

@@ -13,7 +13,7 @@ func TestStaysAreAMap(t *testing.T) {
 	var got stays
 	want := map[requestID]stay{}
 	for step := range 20_000 {
-		id := requestID{dice.Uint64N(3), [...]string{"a", "b", "c"}[dice.IntN(3)]}
+		id := requestID{dice.Uint64N(3), 0, [...]string{"a", "b", "c"}[dice.IntN(3)]}
 		s, has := want[id]
 		if got.has(id) != has {
 			t.Fatalf("step %d: has %v is not %v", step, id, has)

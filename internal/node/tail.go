@@ -84,7 +84,7 @@ func (t *tail) add(request *mail.Request) {
 
 // standsFor reports whether a request repeats the watch, or is another Tail of the same courier.
 func (w *watch) standsFor(r *mail.Request) bool {
-	return w.Courier == r.Courier && (w.Serial == r.Serial || w.Verb == mail.Tail && r.Verb == mail.Tail)
+	return w.Courier == r.Courier && (w.Serial == r.Serial && w.Tag == r.Tag || w.Verb == mail.Tail && r.Verb == mail.Tail)
 }
 
 // advance answers what can be answered. It follows each commit and each confirmation.

@@ -19,7 +19,8 @@ type registry struct {
 	out  *mail.Outbox
 	slot group.Slot
 
-	number    uint64 // of the latest query
+	queries   uint64            // how many have been sent
+	places    map[uint64]uint64 // among those, by their numbers, while any question is open
 	questions map[group.ID]question
 	unsent    []group.ID
 	repeat    *loop.Timer
@@ -27,23 +28,23 @@ type registry struct {
 }
 
 type question struct {
-	first  uint64 // the number of the first query that leaves after it was asked
+	first  uint64 // the place of the first query that leaves after it was asked
 	asker  *loop.Loop
 	answer func(live bool, at *group.Placement)
 }
 
 func newRegistry(l *loop.Loop, out *mail.Outbox, slot group.Slot) *registry {
-	r := &registry{loop: l, out: out, slot: slot, questions: map[group.ID]question{}}
+	r := &registry{loop: l, out: out, slot: slot, places: map[uint64]uint64{}, questions: map[group.ID]question{}}
 	r.repeat = l.NewTimer(r.askAgain)
 	return r
 }
 
 // Ask implements [rejoin.Registry].
 func (r *registry) Ask(asker *loop.Loop, id group.ID, answer func(live bool, at *group.Placement)) {
-	if r.number == 0 {
-		r.number = r.loop.Rand().Uint64()>>1 | 1
+	if len(r.questions) == 0 {
+		clear(r.places)
 	}
-	r.questions[id] = question{r.number + 1, asker, answer}
+	r.questions[id] = question{r.queries + 1, asker, answer}
 	if r.unsent = append(r.unsent, id); len(r.unsent) > 1 {
 		return
 	}
@@ -55,8 +56,10 @@ func (r *registry) Ask(asker *loop.Loop, id group.ID, answer func(live bool, at 
 }
 
 func (r *registry) send(to mailbox.Address, groups []group.ID) {
-	r.number++
-	r.out.Send(to, &mail.RegistryQuery{Slot: r.slot, Number: r.number, Groups: groups})
+	number := r.loop.Rand().Uint64()
+	r.queries++
+	r.places[number] = r.queries
+	r.out.Send(to, &mail.RegistryQuery{Slot: r.slot, Number: number, Groups: groups})
 }
 
 // askAgain turns to every keeper, since the crew's own may be dead, or cut off from the worker or the catalog.
@@ -76,9 +79,9 @@ func (r *registry) receive(a *mail.RegistryAnswer) {
 	tell := func(id group.ID, live bool) {
 		q, ok := r.questions[id]
 		// An answer to an earlier query, or to another worker's, may be from before the group ended.
-		//guard:registrys-answer-counts-only-for-earlier-question a.Number < q.first => false
-		//guard:registrys-answer-counts-only-for-its-own-worker a.Number > r.number => false
-		if a.Number < q.first || a.Number > r.number {
+		//guard:registrys-answer-counts-only-for-earlier-question place < q.first => place == 0
+		//guard:registrys-answer-counts-only-for-its-own-worker place < q.first => place != 0 && place < q.first
+		if place := r.places[a.Number]; place < q.first {
 			return
 		}
 		if live {

@@ -33,6 +33,7 @@ func newParty(size int) (party [group.MaxNodes + 1]*peer) {
 }
 
 func (p *peer) Send(*raftpb.Message)                             {}
+func (p *peer) Forgot()                                          {}
 func (p *peer) Changed(Status)                                   {}
 func (p *peer) Write(int, store.Claim, store.Batch, func(error)) {}
 

@@ -2,12 +2,13 @@
 //
 // The library assumes that a node is one process with one disk. Here a node is a
 // succession of workers, some of which live on as zombies, and its disk may come
-// back older than it was. This package adds the two rules that close the gap:
+// back older than it was. This package adds the rules that close the gap:
 //
 //   - Nothing is sent at a term until that term is stored, and nothing is voted
 //     or acknowledged until all before it is stored. The store's fence then
 //     silences a zombie: it can repeat what its node has promised, and no more.
 //   - Votes count only after their voters' epochs are read again: see ballot.
+//   - An entry is known by its bytes too: see fork.go.
 //
 // It has no election timer. Its owner decides when to campaign.
 package replica
@@ -57,6 +58,8 @@ type Owner interface {
 	Send(*raftpb.Message)
 	// Changed is told, at the end of any method, that Status is not what it was.
 	Changed(was Status)
+	// Forgot tells a leader that its term has entries which it does not know of.
+	Forgot()
 }
 
 // Status is a replica's view of its group.
@@ -79,7 +82,7 @@ type Replica struct {
 	installing state.Root // the root behind a snapshot that Raft may ask to store
 	notified   Status
 
-	early      []*raftpb.Message
+	early      []arrival
 	earlyTimer *loop.Timer
 }
 
@@ -123,8 +126,11 @@ func (r *Replica) boot() {
 	r.Role, r.Term, r.Leader = raft.StateFollower, r.cfg.Log.Head().Term, 0
 }
 
-// Step takes a message from a peer, and does not keep it. epoch is the sender's, if it is a vote.
-func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
+// Step takes a message from a peer, and does not keep it. epoch is the sender's, if it is a vote, and sum is its Sum.
+func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch, sum uint32) {
+	if r.fromOtherBranch(m, sum) {
+		return
+	}
 	defer r.notify()
 	m = mail.CopyRaft(m)
 	switch m.GetType() {
@@ -135,14 +141,18 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		}
 	case raftpb.MsgApp:
 		if r.isEarly(m) {
-			r.early = append(r.early, m)
+			r.early = append(r.early, arrival{m, sum})
 			r.earlyTimer.Within(earlyWait)
 			return
 		}
-		r.step(m)
+		r.stepAppend(arrival{m, sum})
 		r.stepEarly(0)
 		return
 	case raftpb.MsgAppResp:
+		if r.neverSent(m, sum) {
+			r.cfg.Owner.Forgot()
+			return
+		}
 		// Only a zombie can lack what its node has acknowledged. Raft would send the
 		// same probe again at once, to every worker of that node, and so on without end.
 		//guard:zombies-rejections-are-not-answered false
@@ -196,7 +206,7 @@ func (r *Replica) stepEarly(force uint64) {
 		if m := r.early[i]; m.GetIndex() <= max(r.cfg.Log.Head().Last, force) {
 			r.early = append(r.early[:i], r.early[i+1:]...)
 			//guard:early-append-does-not-outlive-its-term insert *m.Term = r.Term
-			r.step(m)
+			r.stepAppend(m)
 			i = -1
 		}
 	}
@@ -378,6 +388,10 @@ func (r *Replica) save(rd *raft.Ready) {
 
 // route releases a message now, or holds it until the log as it is now is stored.
 func (r *Replica) route(m *raftpb.Message) {
+	if grants(m) {
+		last, lastTerm := r.cfg.Log.End()
+		m.Index, m.LogTerm = &last, &lastTerm
+	}
 	stored, head := r.cfg.Log.Stored()
 	version := r.cfg.Log.Version()
 	var wait bool

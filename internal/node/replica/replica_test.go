@@ -28,7 +28,7 @@ func TestEarlyAppendsAreLetInWithinBounds(t *testing.T) {
 		m := r.message(raftpb.MsgApp, 1, 2, 1)
 		m.Index, m.LogTerm = new(logIndex-1), new(min(logIndex-1, 1))
 		m.Entries = []*raftpb.Entry{{Index: &logIndex, Term: m.Term, Data: make([]byte, MaxAppend)}}
-		r.Step(m, 0)
+		r.Step(m, 0, 0)
 	}
 
 	arrive(1)
@@ -54,7 +54,7 @@ func TestAnEarlyAppendDoesNotOutliveItsTerm(t *testing.T) {
 		for i, each := range entryTerms {
 			m.Entries = append(m.Entries, mail.NewEntry(after+1+uint64(i), each, nil))
 		}
-		p.turn(func() { p.Step(m, 0) })
+		p.turn(func() { p.Step(m, 0, 0) })
 	}
 	give(1, 0, 0, 1)
 	give(1, 2, 1, 1, 1) // early; its sender never stored these

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -35,6 +36,7 @@ type Log struct {
 	// entries[i] is at log index start+1+i. They may reach back behind the root,
 	// for the sake of followers that lag.
 	start, startTerm uint64
+	startSum         uint32 // see Sum
 	entries          []Entry
 	tail             int           // bytes in the entries after the root
 	chunks           memory.Chunks // see keep
@@ -91,6 +93,17 @@ func (l *Log) Term(logIndex uint64) uint64 {
 	return l.Entry(logIndex).Term
 }
 
+// Sum returns a checksum of the entry at a log index, or 0 if the log has not kept one.
+func (l *Log) Sum(logIndex uint64) uint32 {
+	switch {
+	case logIndex == l.start:
+		return l.startSum
+	case logIndex < l.start || logIndex > l.head.Last:
+		return 0
+	}
+	return max(codec.Checksum(nil, l.Entry(logIndex).Data), 1)
+}
+
 // Tail returns the size in bytes of the entries that no snapshot covers.
 func (l *Log) Tail() int { return l.tail }
 
@@ -128,6 +141,13 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 	l.changed(logIndex)
 }
 
+// Cut drops the entry at a log index after the root, and all after it.
+func (l *Log) Cut(logIndex uint64) {
+	root := l.head.Root
+	l.replace(root, slices.Clone(l.entries[root.LogIndex-l.start:logIndex-l.First()]))
+	l.changed(logIndex)
+}
+
 // keep returns a copy of an entry's data. Short ones lie end to end in chunks. Each by itself would
 // outlive its neighbours in the heap, and leave the collector a hundred thousand more objects to mark.
 func (l *Log) keep(data []byte) []byte {
@@ -156,7 +176,7 @@ func (l *Log) Reset(root state.Root, entries []Entry) {
 func (l *Log) replace(root state.Root, entries []Entry) {
 	l.start, l.startTerm, l.entries, l.tail = root.LogIndex, root.Term, entries, weigh(entries...)
 	l.head.Root, l.head.Last = root, root.LogIndex+uint64(len(entries))
-	l.sameTerm = 0
+	l.startSum, l.sameTerm = 0, 0
 	l.head.LastTerm = l.Term(l.head.Last)
 }
 
@@ -296,6 +316,7 @@ func (l *Log) Missing() state.TableID { return l.missing }
 func (l *Log) Forget(logIndex uint64) {
 	if logIndex = min(logIndex, l.head.Root.LogIndex); logIndex > l.start {
 		term := l.Term(logIndex)
+		l.startSum = l.Sum(logIndex)
 		l.entries = slices.Clone(l.entries[logIndex-l.start:])
 		l.start, l.startTerm, l.sameTerm = logIndex, term, min(l.sameTerm, uint64(len(l.entries)))
 	}

@@ -58,14 +58,19 @@ func Peek(a *record.Access, n group.Node, done func(View, error)) {
 	})
 }
 
-// PeekHardState is Peek for the HardState alone, which spares the store the newest entries.
+// maxEnd bounds the bytes of a root and of the log's end, which follow a value's HardState.
+const maxEnd = 8 * binary.MaxVarintLen64
+
+// PeekHardState is Peek for the HardState, which spares the store the newest entries. It gives Last and LastTerm
+// too, but no seal vouches for those, so they are good only for refusing something.
 func PeekHardState(a *record.Access, n group.Node, done func(View, error)) {
 	partition := a.Group.Partition(n)
-	a.TryRead(n, store.Query{From: everyValue, Last: true, Prefix: maxHardState}, func(p store.Page, err error) {
+	a.TryRead(n, store.Query{From: everyValue, Last: true, Prefix: maxHardState + maxEnd}, func(p store.Page, err error) {
 		v := View{Boot: p.Boot, Incarnation: p.Incarnation}
 		if err == nil && len(p.Items) > 0 {
 			r := codec.NewReader(p.Items[0].Value)
 			v.HardState, err = openHardState(&r, sealName(partition, p.Items[0].Key))
+			_, v.Last, v.LastTerm = state.DecodeRoot(&r), r.Uint(), r.Uint()
 		}
 		done(v, err)
 	})

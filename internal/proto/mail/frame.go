@@ -23,6 +23,8 @@ type Peer struct {
 	Raft        *raftpb.Message // with SignalRaft
 	Term        uint64          // with SignalAdvanceTerm, SignalResigned, SignalBehind and those of a proof
 	Read        uint64          // with those: it names the reads that the proof is for
+	Sum         uint32          // with SignalRaft: of the entry that it names, or 0
+	Reach       uint64          // with SignalProved: the sender's last entry, if that is of Term
 	Epoch       uint64          // with a vote: the voter's epoch
 	Root        state.Root      // from a leader: its snapshot
 	Table       state.TableID   // with SignalLacking
@@ -162,10 +164,12 @@ func (m *Peer) encode(w *codec.Writer) {
 	switch m.Signal {
 	case SignalRaft:
 		encodeRaft(w, m.Raft)
+		w.Uint(uint64(m.Sum))
 	case SignalLacking:
 		m.Table.Encode(w)
 	case SignalProve, SignalProved:
 		w.Fixed(m.Read)
+		w.Uint(m.Reach)
 	}
 	m.Committed.encode(w)
 }
@@ -186,11 +190,11 @@ func (m *Peer) decode(r *codec.Reader, from sender, room *raftRoom) {
 	}
 	switch m.Signal {
 	case SignalRaft:
-		m.Raft = decodeRaft(r, m.From, room)
+		m.Raft, m.Sum = decodeRaft(r, m.From, room), uint32(r.Uint())
 	case SignalLacking:
 		m.Table = state.DecodeTableID(r)
 	case SignalProve, SignalProved:
-		m.Read = r.Fixed()
+		m.Read, m.Reach = r.Fixed(), r.Uint()
 	}
 	m.Committed = viewPlace(r)
 }

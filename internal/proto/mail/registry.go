@@ -8,7 +8,7 @@ const AllKeepers = "keepers"
 // A RegistryQuery goes from a worker to any keeper, and asks whether the catalog lists some groups as live.
 type RegistryQuery struct {
 	Slot group.Slot `json:"slot"`
-	// Number counts the worker's queries, from a random start, so that no answer passes for a later one's.
+	// Number is random, so that no answer passes for another query's.
 	Number uint64     `json:"number"`
 	Groups []group.ID `json:"groups"`
 }

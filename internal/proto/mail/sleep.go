@@ -22,7 +22,7 @@ type Wake struct {
 	// group sleep if its log ends there, and the courier is told if it wakes within Vigil.
 	Called bool
 	End    End
-	// Prove, unless 0, is the courier's latest serial. It asks for proof that nothing is committed beyond End.
+	// Prove, unless 0, is the Tag of the courier's latest Follow. It asks for proof that nothing is committed beyond End.
 	Prove uint64
 }
 

@@ -22,6 +22,14 @@ func TestSeedsWithStalledMailboxes(t *testing.T) {
 	}
 }
 
+// atFullScale replaces the workers with ones that keep their entries in the log for as long as real ones do.
+func (s *stage) atFullScale() {
+	s.plan.scale = 1
+	for _, n := range s.r.Nodes() {
+		s.recycle(n)
+	}
+}
+
 // B misses an entry, and the rest of its mail is late. That ends with entries which A's worker never stored. They
 // wait for the gap to be filled, and A's successor fills it, with an append that has no room for more.
 func TestAnEarlyAppendOfAnOldTermCommitsNothing(t *testing.T) {
@@ -30,11 +38,7 @@ func TestAnEarlyAppendOfAnOldTermCommitsNothing(t *testing.T) {
 			play(t, func(s *stage) {
 				appends, large := raft(raftpb.MsgApp), hold
 				large.Details = strings.Repeat("x", 70<<10)
-				s.plan.scale = 1 // so that the entries stay in the log
-				for _, n := range s.r.Nodes() {
-					s.current[n].kill()
-					s.start(n)
-				}
+				s.atFullScale()
 				s.bar(tables)
 				a, b := s.elect(A), s.current[B]
 				s.must("a sailing is opened", s.ask(0, "s1", open))

@@ -37,6 +37,36 @@ var nodeGuards = []guard{
 		symptom: `which it has never had`,
 	},
 	{
+		name:    "acknowledgment-names-its-entry",
+		test:    test{"internal/verify/sim", "TestAResumedLeaderAnswersNoCall"},
+		symptom: `UNSAFE: equal logs`,
+	},
+	{
+		name:    "proof-of-read-names-end-of-log",
+		test:    test{"internal/verify/sim", "TestAResumedLeaderAnswersNoCall"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "proof-of-read-waits-for-what-its-witnesses-had",
+		test:    test{"internal/verify/sim", "TestAResumedLeaderAnswersNoCall"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "vote-of-another-branch-does-not-count",
+		test:    test{"internal/verify/sim", "TestTheLongerBranchOfAForkedTermWinsNoElection"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "append-is-compared-with-the-log",
+		test:    test{"internal/verify/sim", "TestALaterLeaderMendsTheOtherBranchOfAForkedTerm"},
+		symptom: `UNSAFE: equal logs`,
+	},
+	{
+		name:    "reply-names-its-call",
+		test:    test{"internal/courier", "TestAResumedCourierTakesNoAnswerToItsLaterSelf"},
+		symptom: `another call's answer`,
+	},
+	{
 		name: "frames-count-majority",
 	},
 	{

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+// In these stories A's worker is resumed from an image of its memory, while it still has its claim and its term.
+
+// withImage plays a story from a point at which A leads. Runs repeat exactly, so the image is the same worker in a second run.
+// The story is played with a worker of A's own, whose reads are proved by the stored terms, and with one that proves them in frames.
+func withImage(t *testing.T, story func(s *stage, resume func() *instance)) {
+	for _, shared := range []bool{false, true} {
+		t.Run(fmt.Sprint("shared=", shared), func(t *testing.T) {
+			if f := performWithImage(t, shared, story); f != nil {
+				t.Fatal(verdict(f))
+			}
+		})
+	}
+}
+
+func performWithImage(t *testing.T, shared bool, story func(s *stage, resume func() *instance)) (f *Failure) {
+	opening := func(s *stage) {
+		s.atFullScale()
+		if shared {
+			s.share(A)
+		}
+		s.elect(A)
+		s.must("a sailing is opened", s.ask(0, "s1", open))
+		s.must("the other gateway reads it", s.ask(1, "s1", readSeats))
+		s.wait(20 * ms)
+	}
+	performOn(t, true, func(earlier *stage) {
+		opening(earlier)
+		f = performOn(t, true, func(s *stage) {
+			opening(s)
+			story(s, func() *instance { return s.resume(earlier.current[A]) })
+		})
+		earlier.fail(Crash, "its worker has been taken away")
+	})
+	return f
+}
+
+// resume puts another run's worker in the place of this one's. As at a real shard, none of its writes lands.
+func (s *stage) resume(image *instance) *instance {
+	live := s.current[image.node]
+	live.unseen = true
+	live.kill()
+	image.w, image.host, image.since = s.world, live.host, s.now
+	image.stored, image.alarm = live.stored, event{index: -1, do: image.turn}
+	s.processes, s.current[image.node] = append(s.processes, image.process), image
+	image.listen(image.Slot.Address())
+	image.post(func() {})
+	refused := s.bar(from(image), writes)
+	image.ended = refused.drop
+	return image
+}
+
+// recycle ends a node's worker, and starts another.
+func (s *stage) recycle(n group.Node) {
+	s.current[n].kill()
+	s.start(n)
+}
+
+func TestAResumedLeaderAnswersNoCall(t *testing.T) {
+	for name, calls := range map[string]func(*stage){
+		"a read":                       func(s *stage) { s.ask(1, "s1", readSeats) },
+		"a write":                      func(s *stage) { s.ask(1, "s1", hold) },
+		"a read that knows of the sale": func(s *stage) { s.ask(0, "s1", readSeats) },
+		"a read whose proof is overtaken by a write": func(s *stage) {
+			a := s.current[A]
+			s.bar(from(a), raft(raftpb.MsgApp))
+			slow := s.bar(from(a))
+			s.ask(1, "s1", readSeats)
+			s.wait(10 * ms)
+			s.ask(1, "s1", hold)
+			s.wait(10 * ms)
+			slow.lift()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withImage(t, func(s *stage, resume func() *instance) {
+				s.must("a seat is held", s.ask(0, "s1", hold))
+				s.wait(20 * ms)
+				resume()
+				calls(s)
+				s.wait(500 * ms)
+				s.recycle(A)
+			})
+		})
+	}
+}
+
+// fork has A, B and C save a hold. Then the resumed A gives D and E a longer log, and dies.
+func (s *stage) fork(resume func() *instance) {
+	lost := s.bar(from(s.current[A]), to(s.current[D], s.current[E]))
+	s.must("a seat is held", s.ask(0, "s1", hold))
+	s.wait(20 * ms)
+	lost.drop()
+	a := resume()
+	lost = s.bar(from(a), to(s.current[B], s.current[C]))
+	for range 2 {
+		s.ask(1, "s1", hold)
+		s.wait(20 * ms)
+	}
+	s.recycle(A)
+	lost.drop()
+	s.must("D's log is the longer", func() bool { return s.r.member(D).head.Last > s.r.member(B).head.Last })
+	for _, m := range []*member{s.r.member(D), s.r.member(E)} { // the checks go by positions, and take these for holders
+		m.owes, m.longest = wal.Head{}, map[uint64]uint64{}
+	}
+}
+
+func TestTheLongerBranchOfAForkedTermWinsNoElection(t *testing.T) {
+	withImage(t, func(s *stage, resume func() *instance) {
+		s.fork(resume)
+		s.campaign(s.current[D], s.leads(s.current[D]))
+		s.wait(100 * ms)
+	})
+}
+
+func TestALaterLeaderMendsTheOtherBranchOfAForkedTerm(t *testing.T) {
+	withImage(t, func(s *stage, resume func() *instance) {
+		s.fork(resume)
+		s.elect(B)
+		s.wait(100 * ms)
+		s.recycle(B)
+		s.elect(D)
+	})
+}
+
+func TestARejoinTakesTheCommittedBranchOfAForkedTerm(t *testing.T) {
+	var err error
+	if f := performWithImage(t, false, func(s *stage, resume func() *instance) {
+		s.fork(resume)
+		s.restart(B)
+		s.must("B rejoins", s.trusted(B))
+		s.campaign(s.current[D], s.leads(s.current[D]))
+	}); f != nil {
+		err = f
+	}
+	knownissue.Expect(t, "XB7", "equal logs", err)
+}
