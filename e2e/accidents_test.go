@@ -533,9 +533,9 @@ func TestAGatewayThatStaysUpKnowsThatTheSeedsAreBehind(t *testing.T) {
 // seesRunOn is runsOn for some of the shards.
 func (c cluster) seesRunOn(shards ...int) {
 	c.t.Helper()
-	before := progress.Recall(c.Dir)
+	before := must(progress.Recall(c.Dir))
 	eventually(c.t, "the shards have run on", func() bool {
-		now := progress.Recall(c.Dir)
+		now := must(progress.Recall(c.Dir))
 		return !slices.ContainsFunc(shards, func(n int) bool { return now[n].Count() < before[n].Count()+4 })
 	})
 }
@@ -604,9 +604,9 @@ func TestShardsWhoseUpsAreFrozenAnswerOnlyWhileAWitnessHearsThem(t *testing.T) {
 	}
 	t.Log("three such shards serve on, for longer than a lease, and the others hear of it")
 	freeze(machines[2:]...)
-	before := progress.Recall(c.Dir)
+	before := must(progress.Recall(c.Dir))
 	eventually(t, "a witness notes their counts", func() bool {
-		now := progress.Recall(c.Dir)
+		now := must(progress.Recall(c.Dir))
 		return !slices.ContainsFunc([]int{2, 3, 4}, func(n int) bool { return now[n].Count() < before[n].Count()+6 })
 	})
 	crowd.progress()

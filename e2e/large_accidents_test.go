@@ -48,7 +48,7 @@ func (s largeSite) knowBetter(machines ...int) {
 	secret, _, _ = strings.Cut(secret, `"`)
 	control := must(httpjson.NewFleetClient(keyring.New(must(keyring.ReadSecret(secret)), false).Link("control").Client()))
 	defer control.Close()
-	further := progress.Recall(s.data(s.FirstFront()))
+	further := must(progress.Recall(s.data(s.FirstFront())))
 	for _, h := range further {
 		h[len(h)-1].Count += 60
 	}

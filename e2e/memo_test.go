@@ -33,9 +33,9 @@ func TestTheWorkersOfDisksThatAreBehindRememberABooking(t *testing.T) {
 		copyAll(t, filepath.Join(c.Dir, id), filepath.Join(copies, id))
 		c.signal(c.process(id), syscall.SIGCONT)
 	}
-	copied := progress.Recall(c.Dir)
+	copied := must(progress.Recall(c.Dir))
 	eventually(t, "the copies are seen to be behind", func() bool {
-		now := progress.Recall(c.Dir)
+		now := must(progress.Recall(c.Dir))
 		return !slices.ContainsFunc(g.Shards[:2], func(n int) bool { return now[n].Count() < copied[n].Count()+3 })
 	})
 

@@ -58,11 +58,11 @@ func (c cluster) runsOn() {
 	c.t.Helper()
 	var before map[int]progress.History
 	eventually(c.t, "the shards have counted", func() bool {
-		before = progress.Recall(c.Dir)
+		before = must(progress.Recall(c.Dir))
 		return len(before) > 0
 	})
 	eventually(c.t, "the shards have run on", func() bool {
-		now := progress.Recall(c.Dir)
+		now := must(progress.Recall(c.Dir))
 		for shard, was := range before {
 			if now[shard].Count() < was.Count()+4 {
 				return false

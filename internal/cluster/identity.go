@@ -151,7 +151,11 @@ func (m *machine) checkIdle(ctx context.Context, cfg shard.Config, wantCopy bool
 		return err
 	}
 	defer st.Close()
-	err = progress.CheckIdle(ctx, st, cfg, progress.Recall(m.Data)[cfg.Number], wantCopy)
+	remembered, err := progress.Recall(m.Data)
+	if err != nil {
+		return err
+	}
+	err = progress.CheckIdle(ctx, st, cfg, remembered[cfg.Number], wantCopy)
 	if errors.Is(err, progress.ErrOriginal) {
 		return m.errNeedsCopy(err, m.cluster)
 	}

@@ -24,8 +24,11 @@ import (
 // checkNoTableIsBehind refuses a table that could never serve beside what this machine has witnessed.
 // Other stores have their records marked as lost instead, but a table's cannot be listed.
 func (m *machine) checkNoTableIsBehind(ctx context.Context, stores []shard.Config) error {
-	remembered := progress.Recall(m.Data)
-	err := eachStore(ctx, stores, func(ctx context.Context, cfg shard.Config) error {
+	remembered, err := progress.Recall(m.Data)
+	if err != nil {
+		return err
+	}
+	err = eachStore(ctx, stores, func(ctx context.Context, cfg shard.Config) error {
 		if !cfg.IsTable() {
 			return nil
 		}

@@ -212,10 +212,14 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		Sleepy: m.IdleAfter > 0, MaxRoutes: m.unlessIdle(m.routesThatFit()),
 		Restored: m.restored, Door: m.doorForOthers(),
 	}, m.topology)
+	remembered, err := progress.Recall(m.Data)
+	if err != nil {
+		return err
+	}
 	mirror := progress.NewMirror(progress.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,
 		Trusted: m.ClusterID != "", Nonce: r.member.Nonce(), IsReplaced: r.member.IsReplaced,
-	}, progress.Recall(m.Data))
+	}, remembered)
 	defer mirror.Save() // once the shards have stopped
 	m.lastInstance = m.instance
 	defer r.supervisor.Set(nil)

@@ -30,14 +30,15 @@ import (
 
 // The files in a folder.
 const (
-	SecretFile    = "secret"
-	CardFile      = "cluster.json"
-	MachinesFile  = "machines.json"
-	CAFile        = "ca.pem"
-	ProgressFile  = "progress"
-	NotePrefix    = ProgressFile + "."
-	UptimeFile    = "uptime.json"
-	RestoringFile = "restoring"
+	SecretFile        = "secret"
+	CardFile          = "cluster.json"
+	MachinesFile      = "machines.json"
+	CAFile            = "ca.pem"
+	ProgressFile      = "progress"
+	SpareProgressFile = ProgressFile + ".spare"
+	NotePrefix        = ProgressFile + "."
+	UptimeFile        = "uptime.json"
+	RestoringFile     = "restoring"
 )
 
 // The files in a backup.

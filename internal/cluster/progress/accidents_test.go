@@ -258,14 +258,14 @@ func TestAShardNotesItsCountsWhileItsOnlyWitnessHangs(t *testing.T) {
 			m.mirror.Load().Save()
 			old, wake := newest.copy(), m.freeze()
 			r.counts(1)
-			if got := Recall(m.dir)[0].Count(); got != r.counted {
+			if got := recalled(m.dir)[0].Count(); got != r.counted {
 				t.Errorf("the shard has counted to %d, and the folder says %d", r.counted, got)
 			}
 			if wake(); how == "is killed" {
 				powerOn(m)
 			}
 			m.isFoundOut(old, newest.copy())
-			if m.mirror.Load().Save(); len(notes(m.dir)) > 0 {
+			if m.mirror.Load().Save(); len(golden.Must(notes(m.dir))) > 0 {
 				t.Error("the note is kept for good")
 			}
 		})

@@ -19,25 +19,56 @@ import (
 // saveTimeout is how long a save may hang before the machine stops counting as a witness.
 const saveTimeout = 10 * time.Second
 
-// Recall returns the histories that a data folder remembers, by shard.
-func Recall(dir string) map[int]History {
-	found := notes(dir) // first, since a note goes once the file has what it says
-	histories := readReport(filepath.Join(dir, datadir.ProgressFile))
+// Recall returns the histories that a data folder remembers, by shard. It fails if the folder has lost any
+// to damage: a witness that had forgotten would vouch for old disks.
+func Recall(dir string) (map[int]History, error) {
+	found, lostNote := notes(dir) // first, since a note goes once the file has what it says
+	histories, err := readReport(filepath.Join(dir, datadir.ProgressFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		histories, err = report{}, nil
+	} else if spare, lost := readReport(filepath.Join(dir, datadir.SpareProgressFile)); err != nil && lost == nil {
+		slog.Warn("the data folder's note of how far the shards have come is damaged, so its spare copy is used", "err", err)
+		histories, err = spare, nil
+	}
+	//guard:damaged-witness-is-silent false
+	if err = errors.Join(err, lostNote); err != nil {
+		return nil, fmt.Errorf("the data folder has forgotten how far the shards have come, so it could not tell an old disk: see docs/reference/startup-errors.md: %w", err)
+	}
 	//guard:shard-whose-up-hangs-notes-its-counts skip
 	histories.takeNotes(found)
-	return histories
+	return histories, nil
 }
 
-func readReport(path string) report {
+func readReport(path string) (report, error) {
 	histories := report{}
 	sealed, err := os.ReadFile(path)
-	if err == nil {
-		err = unseal(sealed, datadir.ProgressFile, &histories)
+	if err != nil {
+		return histories, err
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Error("the data folder has forgotten how far the shards have come", "err", err)
+	if err := unseal(sealed, datadir.ProgressFile, &histories); err != nil {
+		return report{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return histories
+	return histories, nil
+}
+
+// write replaces both copies of a report. A spare that cannot be written is removed, so it is never the older.
+func (m *Mirror) write(r report) error {
+	folder, sealed := m.cfg.Folder, seal(r, datadir.ProgressFile)
+	write := func(name string) error {
+		err := folder.Write(name, sealed)
+		//guard:witness-remembers-on-full-disk false
+		if full.Disk(err) {
+			// Logs fill every machine's disk on the same day, and all the witnesses would stand still.
+			err = folder.Overwrite(name, sealed)
+		}
+		return err
+	}
+	if write(datadir.SpareProgressFile) != nil {
+		if err := os.RemoveAll(filepath.Join(folder.Path(), datadir.SpareProgressFile)); err != nil {
+			return err
+		}
+	}
+	return write(datadir.ProgressFile)
 }
 
 // Save returns nil once all that the mirror has been told is on its disk.
@@ -53,13 +84,7 @@ func (m *Mirror) Save() error {
 	if !unsaved {
 		return nil
 	}
-	sealed := seal(all, datadir.ProgressFile)
-	err := m.cfg.Folder.Write(datadir.ProgressFile, sealed)
-	//guard:witness-remembers-on-full-disk false
-	if full.Disk(err) {
-		// Logs fill every machine's disk on the same day, and all the witnesses would stand still.
-		err = m.cfg.Folder.Overwrite(datadir.ProgressFile, sealed)
-	}
+	err := m.write(all)
 	if err == nil && hasShards {
 		dropNotes(m.cfg.Folder.Path(), all)
 	}

@@ -24,8 +24,10 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	//guard:up-that-wakes-reads-its-shards-notes skip
-	m.readNotes()
+	//guard:up-that-wakes-reads-its-shards-notes m.readNotes() => error(nil)
+	if err := m.readNotes(); err != nil {
+		return Verdict{}, err
+	}
 	t, own := m.cfg.Topology(), m.recall(number)
 	// Only the shard's own machine cannot have missed a count. A witness that has stayed up may have
 	// been cut off, and a silent one may be the only one that has not gone back in time.

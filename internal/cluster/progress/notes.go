@@ -1,7 +1,9 @@
 package progress
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,17 +26,20 @@ func (d *disk) note(folder string, h History) error {
 	return nil
 }
 
-// notes returns what shards have noted in a data folder, by the path of each note.
-func notes(dir string) map[string]report {
-	found := map[string]report{}
+// notes returns what shards have noted in a data folder, by the path of each note, and why any cannot be read.
+func notes(dir string) (found map[string]report, lost error) {
+	found = map[string]report{}
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
 		if id, ok := strings.CutPrefix(e.Name(), datadir.NotePrefix); ok && topology.IsID(topology.Store, id) {
 			path := filepath.Join(dir, e.Name())
-			found[path] = readReport(path)
+			var err error
+			if found[path], err = readReport(path); !errors.Is(err, fs.ErrNotExist) {
+				lost = errors.Join(lost, err)
+			}
 		}
 	}
-	return found
+	return found, lost
 }
 
 // takeNotes raises a report to what a data folder's notes say.
@@ -49,16 +54,18 @@ func (r report) takeNotes(found map[string]report) {
 }
 
 // readNotes has the mirror catch up with the counts that it slept through.
-func (m *Mirror) readNotes() {
-	found := notes(m.cfg.Folder.Path())
+func (m *Mirror) readNotes() error {
+	found, err := notes(m.cfg.Folder.Path())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.remembered.takeNotes(found)
+	return err
 }
 
 // dropNotes removes the notes that a saved report has gone beyond.
 func dropNotes(dir string, saved report) {
-	for path, note := range notes(dir) {
+	found, _ := notes(dir) // a damaged one stays
+	for path, note := range found {
 		if number, err := note.onlyShard(); err == nil && note[number].Count() < saved[number].Count() {
 			os.Remove(path) // or else after the next save
 		}

@@ -125,7 +125,7 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func powerOn(machines ...*machine) {
 	for _, m := range machines {
-		m.mirror.Store(NewMirror(m.cfg, Recall(m.dir)))
+		m.mirror.Store(NewMirror(m.cfg, recalled(m.dir)))
 	}
 }
 

@@ -62,7 +62,7 @@ func TestAWitnessRemembersOnAFullDisk(t *testing.T) {
 		if err := errors.Join(m.remember(report{0: h}), m.Save()); err != nil {
 			t.Fatal(err)
 		}
-		if got := Recall(dir)[0]; !reflect.DeepEqual(got, h) {
+		if got := recalled(dir)[0]; !reflect.DeepEqual(got, h) {
 			t.Fatalf("it was told %v, and remembers %v", h, got)
 		}
 	}

@@ -70,8 +70,8 @@ func (s *stage) recycle(n group.Node) {
 
 func TestAResumedLeaderAnswersNoCall(t *testing.T) {
 	for name, calls := range map[string]func(*stage){
-		"a read":                       func(s *stage) { s.ask(1, "s1", readSeats) },
-		"a write":                      func(s *stage) { s.ask(1, "s1", hold) },
+		"a read":                        func(s *stage) { s.ask(1, "s1", readSeats) },
+		"a write":                       func(s *stage) { s.ask(1, "s1", hold) },
 		"a read that knows of the sale": func(s *stage) { s.ask(0, "s1", readSeats) },
 		"a read whose proof is overtaken by a write": func(s *stage) {
 			a := s.current[A]

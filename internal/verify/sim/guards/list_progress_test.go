@@ -3,6 +3,11 @@ package guards
 // The guards of which disk may serve.
 var progressGuards = []guard{
 	{
+		name:    "damaged-witness-is-silent",
+		test:    test{"internal/cluster/progress", "TestADamagedWitnessBelievesNoOldDisk"},
+		symptom: `has lost both copies goes on`,
+	},
+	{
 		name:    "disk-is-behind-within-run",
 		test:    test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
 		symptom: `a copy's disk serves`,
