@@ -6,7 +6,7 @@
 
 **Cause.** A launcher's trouble has a crashed worker's last words, and the admin port cut only the account of a call.
 
-**Fix.** The last words are quoted after a fixed phrase, and the admin port cuts those too. Quoting also keeps their control characters from a terminal.
+**Fix.** The admin port cuts those too, by the phrase that comes before them. Their control characters are also escaped.
 
 **Cost.** None.
 

@@ -35,7 +35,10 @@ type decimal struct{ pflag.Value }
 var decimalForm = regexp.MustCompile(`^(?:\+|(-))?0*([\d.]+(?:[eE][-+]?\d+)?)$`)
 
 func (v decimal) Set(typed string) error {
-	m := decimalForm.FindStringSubmatch(strings.TrimSpace(typed))
+	if typed = strings.TrimSpace(typed); typed == "auto" { // the flag knows whether it takes that
+		return v.Value.Set(typed)
+	}
+	m := decimalForm.FindStringSubmatch(typed)
 	if m == nil {
 		return errors.New("want a decimal number, with no separator between thousands")
 	}

@@ -21,6 +21,9 @@ func TestEveryNumberIsReadAsDecimal(t *testing.T) {
 			if got := strings.Trim(f.Value.String(), "[]"); err != nil || got != "10" && got != "" { // one that is passed on to `up` keeps nothing
 				t.Errorf("%s --%s 010 is %s: %v", cmd.Name(), f.Name, f.Value, err)
 			}
+			if err := f.Value.Set("auto"); (err == nil) != (f.Name == "nodes-per-worker") {
+				t.Errorf("%s --%s auto: %v", cmd.Name(), f.Name, err)
+			}
 			for _, typed := range []string{"0x10", "0b1", "0_10", "NaN", "inf", ""} {
 				if f.Value.Set(typed) == nil {
 					t.Errorf("%s --%s %q is %s", cmd.Name(), f.Name, typed, f.Value)

@@ -1,9 +1,4 @@
 package platform
 
-import "strconv"
-
-// BeforeLastWords comes before them in a Trouble. From there on, a sentence may have a customer's data.
-const BeforeLastWords = ", after it wrote "
-
-// LastWords returns the end of a Trouble that quotes what a worker wrote before it crashed.
-func LastWords(words string) string { return BeforeLastWords + strconv.Quote(words) }
+// WorkerEnded begins the account of a crash in a Trouble. After its colon come the worker's last words, which may have a customer's data.
+const WorkerEnded = "a worker ended with "

@@ -123,7 +123,7 @@ func (w *statusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 // Sentences of many views have them, and those are shared among callers, so each is cut from the JSON, up to the end of its string.
 var (
 	accountOfCall = regexp.MustCompile(state.DescribedCall + restOfString)
-	lastWords     = regexp.MustCompile(platform.BeforeLastWords + restOfString)
+	lastWords     = regexp.MustCompile(`(` + platform.WorkerEnded + `[^:"]*: )` + restOfString)
 )
 
 const restOfString = `(?:\\.|[^"\\])*`
@@ -133,9 +133,11 @@ type discreet struct{ http.ResponseWriter }
 
 func (w discreet) Write(p []byte) (int, error) {
 	told := p
-	if strings.HasSuffix(w.Header().Get("Content-Type"), "json") && bytes.Contains(p, []byte(` \"`)) { // few views quote anything
-		told = accountOfCall.ReplaceAll(p, []byte("a call that only an admin token is shown"))
-		told = lastWords.ReplaceAll(told, []byte(platform.BeforeLastWords+"what only an admin token is shown"))
+	if strings.HasSuffix(w.Header().Get("Content-Type"), "json") {
+		told = lastWords.ReplaceAll(told, []byte("${1}words that only an admin token is shown"))
+		if bytes.Contains(told, []byte(` \"`)) { // few views quote anything
+			told = accountOfCall.ReplaceAll(told, []byte("a call that only an admin token is shown"))
+		}
 	}
 	_, err := w.ResponseWriter.Write(told)
 	return len(p), err

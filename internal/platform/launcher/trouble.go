@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/platform"
 )
 
@@ -48,12 +49,12 @@ func (l *launcher) explain(s platform.Stats) platform.Stats {
 }
 
 func describeCrash(status syscall.WaitStatus, lastWords string) string {
-	what := fmt.Sprint("a worker ended with exit status ", status.ExitStatus())
+	what := fmt.Sprint(platform.WorkerEnded, "exit status ", status.ExitStatus())
 	if status.Signaled() {
-		what = fmt.Sprint("a worker ended with the signal ", status.Signal())
+		what = fmt.Sprint(platform.WorkerEnded, "the signal ", status.Signal())
 	}
 	if lastWords != "" {
-		what += platform.LastWords(lastWords)
+		what += ": " + text.Escape(lastWords)
 	}
 	return what
 }
