@@ -37,9 +37,12 @@ func TestAFlippedBitInTheLastCommitLosesNothing(t *testing.T) {
 		if at > from+2*headerSize && at%7 != 0 && at != to-1 {
 			continue
 		}
-		first, cut := restartOn(t, d.with(firstLog.String(), flip(at)))
-		if second, _ := restartOn(t, cut.with(firstLog.String(), flip(from+100))); !sameItems(first, b.Puts) || !sameItems(second, b.Puts) {
+		shown, cut := restartOn(t, d.with(firstLog.String(), flip(at)))
+		if !sameItems(shown, b.Puts) {
 			t.Fatalf("a confirmed write is gone after a flip in byte %d of its frame", at-from)
+		}
+		if shown, _ = restartOn(t, cut.with(firstLog.String(), flip(from+100))); !sameItems(shown, b.Puts) {
+			t.Fatalf("the flip in byte %d has stayed on the disk, and met a second", at-from)
 		}
 	}
 }

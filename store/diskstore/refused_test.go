@@ -77,3 +77,29 @@ func TestADiskIsFullWhateverItLacks(t *testing.T) {
 		})
 	}
 }
+
+// Another shard on the same disk may take the room between a look and a write. Only checkpoints clear the garbage.
+func TestADiskThatIsShortOfBlocksTriesARefusedCheckpointAgain(t *testing.T) {
+	d, z := newDisk(), tinySizes
+	z.reserve = 64 << 10
+	var lacking atomic.Bool
+	d.before = func(call, name string) error {
+		if call == "write" && name == newCheckpoint && lacking.Swap(false) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	s, err := open(d, z)
+	check(t, err)
+	defer s.Close()
+	d.leave(2 * int(s.needed()))
+	lacking.Store(true)
+	s.BeginScrub()
+	for range 2 {
+		s.clean()
+		s.keepReserve()
+	}
+	if lacking.Load() || s.scrubs.checkpointed.Load() == 0 {
+		t.Error("it has made no checkpoint since:", s.Err())
+	}
+}

@@ -185,6 +185,7 @@ func (s *Store) keepReserve() {
 // askForRoom finds out whether a disk that has refused some has plenty now. No commit must find it taken meanwhile.
 func (s *Store) askForRoom() {
 	if s.folder.free() < 4*s.needed() {
+		s.room.refused.Store(false) // its own count keeps it full, and says how much cleaning fits
 		return
 	}
 	s.committing.Lock()
