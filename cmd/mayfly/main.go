@@ -43,7 +43,7 @@ func rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 
 	// Running a cluster.
-	root.AddCommand(upCommand(), initCommand(), statusCommand(), machinesCommand(), safeToCommand(), drainCommand(), trustDisksCommand(), upgradeCommand(), acceptDivergenceCommand(), backupCommand(), backupsCommand(), restoreCommand(), acceptLossCommand(), predecessorsCommand(), deleteCommand(), secretCommand(), serveCommand())
+	root.AddCommand(upCommand(), initCommand(), statusCommand(), machinesCommand(), safeToCommand(), refilledCommand(), drainCommand(), trustDisksCommand(), upgradeCommand(), acceptDivergenceCommand(), backupCommand(), backupsCommand(), restoreCommand(), acceptLossCommand(), predecessorsCommand(), deleteCommand(), secretCommand(), serveCommand())
 
 	// Booking seats.
 	root.AddCommand(cli.Commands()...)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -39,7 +40,9 @@ MAYFLY_ADMIN_TOKEN.`,
 				return err
 			}
 			what := "safe to " + q.Action + " " + strings.Join(q.Targets, ", ")
-			answer, err := awaitSafety(cmd.Context(), &port, q, wait, cmd.ErrOrStderr())
+			answer, err := awaitSafety(cmd.Context(), wait, cmd.ErrOrStderr(), func(answer *admin.Safety) error {
+				return port.call(cmd.Context(), http.MethodPost, admin.SafetyPath, q, answer)
+			})
 			if err != nil {
 				return err
 			}
@@ -57,12 +60,43 @@ MAYFLY_ADMIN_TOKEN.`,
 	return cmd
 }
 
+func refilledCommand() *cobra.Command {
+	var port adminPort
+	var wait time.Duration
+	cmd := &cobra.Command{
+		Use:   "refilled MACHINE|SHARD",
+		Short: "Say whether a new disk has been refilled, so that the old one can go",
+		Long: `Reads every record of a shard, or of a machine's shards, and exits with 0 only if all
+have caught up, those of sleeping routes too. Ask after the disk has been swapped.
+The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
+		Example: "  mayfly refilled store-3 --wait 1h",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			answer, err := awaitSafety(cmd.Context(), wait, cmd.ErrOrStderr(), func(answer *admin.Safety) error {
+				return port.call(cmd.Context(), http.MethodGet, admin.RefillsPath+url.PathEscape(args[0]), nil, answer)
+			})
+			if err != nil {
+				return err
+			}
+			if !answer.Safe {
+				return fmt.Errorf("%s is not refilled: %s", args[0], answer.Reason)
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is refilled: %s.\n", args[0], answer.Reason)
+			return err
+		},
+	}
+	port.addFlags(cmd)
+	// --wait is off for the same reason as that of safe-to. See journal/safe-to-stop.md.
+	cmd.Flags().DurationVar(&wait, "wait", 0, "ask again for this `long`, until it is refilled")
+	return cmd
+}
+
 // awaitSafety returns the first yes, or the last answer. The machine that is asked may itself be
 // restarting, so only a refusal of the question ends the wait early.
-func awaitSafety(ctx context.Context, port *adminPort, q admin.Question, wait time.Duration, progress io.Writer) (admin.Safety, error) {
+func awaitSafety(ctx context.Context, wait time.Duration, progress io.Writer, ask func(*admin.Safety) error) (admin.Safety, error) {
 	for end, said := time.Now().Add(wait), ""; ; {
 		var answer admin.Safety
-		err := port.call(ctx, http.MethodPost, admin.SafetyPath, q, &answer)
+		err := ask(&answer)
 		problem, refused := errors.AsType[*httpjson.Problem](err)
 		if answer.Safe || refused && problem.Status < http.StatusInternalServerError || !time.Now().Before(end) {
 			return answer, err

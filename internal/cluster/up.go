@@ -210,7 +210,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, MaxWorkers: m.unlessIdle(m.clusterWorkers()),
 		Packing: m.packing, Packed: func() { m.packed.Store(true) },
 		Sleepy: m.IdleAfter > 0, MaxRoutes: m.unlessIdle(m.routesThatFit()),
-		Restored: m.restored, Door: m.doorForOthers(),
+		Restored: m.restored, Host: m.self, Door: m.doorForOthers(),
 	}, m.topology)
 	remembered, err := progress.Recall(m.Data)
 	if err != nil {

@@ -173,6 +173,7 @@ func (k *Keeper) UpdateGroups(changed []group.Group, gone []group.ID) {
 		leave(id)
 		if delete(k.byID, id); k.dormitory != nil {
 			k.endSlumber(id, 0)
+			delete(k.dormitory.rounds.unknowns, id)
 		}
 	}
 	for _, g := range changed {
@@ -207,6 +208,7 @@ func (k *Keeper) enrol(groups []group.Group) {
 		if k.sleeps && !g.IsCatalog() {
 			if k.dormitory != nil {
 				k.dormitory.rounds.enqueue(g.ID, inTurn)
+				k.dormitory.rounds.distrust(g.ID, everyRecord(g))
 			}
 		} else if c := k.crew(g.Crew); c != nil && c.byID[g.ID] == nil {
 			c.add(g)

@@ -39,6 +39,7 @@ type rounds struct {
 	checking int
 	visits   []group.ID // sleepers that are to be woken
 	hurried  []group.ID // in order; see Hurry
+	unknowns map[group.ID]*unknown
 
 	shards []shardWatch
 	asked  time.Duration // when those last were
@@ -144,6 +145,9 @@ func (k *Keeper) watchBoots() {
 			if s.missed || s.boot != 0 && s.boot != p.Boot {
 				k.doubtAll(func(g group.Group) bool { return slices.Contains(g.Shards, shard) })
 			}
+			if s.boot != p.Boot && (s.boot != 0 || s.missed) {
+				k.distrustShard(shard)
+			}
 			*s = shardWatch{boot: p.Boot}
 		})
 	}
@@ -227,7 +231,7 @@ func (k *Keeper) reader() provision.Provisioner {
 // check does without the shards that are silent. Their sleepers are checked again when they answer.
 func (k *Keeper) check(g group.Group) {
 	d := k.dormitory
-	r, before := &d.rounds, d.slumbers[g.ID]
+	r, before, asked := &d.rounds, d.slumbers[g.ID], d.rounds.unknowns[g.ID]
 	nodes := slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool {
 		s := &r.shards[g.Shard(n)]
 		s.missed = s.failures > 0
@@ -241,6 +245,9 @@ func (k *Keeper) check(g group.Group) {
 			r.visits = append(r.visits, g.ID)
 		default:
 			k.noteSlumber(g.ID, end, due)
+			if r.unknowns[g.ID] == asked {
+				delete(r.unknowns, g.ID)
+			}
 		}
 	})
 }

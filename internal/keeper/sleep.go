@@ -118,10 +118,14 @@ func (k *Keeper) openDormitory(b *crewBucket) {
 	}
 	d := &dormitory{
 		loop: b.loop.Child(), opens: now + wait, moves: 1, ticked: now,
-		awake: map[group.ID]*crewGroup{}, slumbers: map[group.ID]*slumber{}, rounds: rounds{queued: map[group.ID]urgency{}},
+		awake: map[group.ID]*crewGroup{}, slumbers: map[group.ID]*slumber{},
+		rounds: rounds{queued: map[group.ID]urgency{}, unknowns: map[group.ID]*unknown{}},
 	}
 	k.dormitory = d
 	k.doubtAll(func(group.Group) bool { return true })
+	for id := range d.rounds.queued {
+		d.rounds.distrust(id, everyRecord(k.byID[id]))
+	}
 	for i := range group.Crew(8 + 2*min(len(k.byID), k.mostAwake())/k.opt.CrewSize) {
 		for _, n := range group.Catalog.Nodes() {
 			k.out.Send(group.Slot{Crew: group.Shifts + 1 + i, Node: n}.Address(), &mail.RollCall{Number: k.rollNumber()})
@@ -171,6 +175,7 @@ func (k *Keeper) checkIdle(c *crew) {
 	for _, g := range c.groups {
 		g.countCalls(now, now-d.ticked)
 		c.rate += g.rate
+		k.noteService(g)
 		if g.served == 0 && !g.down() {
 			g.served, g.callers = now, nil
 		}
@@ -336,5 +341,5 @@ func (k *Keeper) passesForAsleep(g *crewGroup) bool {
 		return false
 	}
 	_, _, serving := g.lead(now)
-	return !serving
+	return !serving && !k.untried(g.Group)
 }

@@ -27,9 +27,11 @@ type Summary struct {
 	Listed  int  `json:"listed"`  // groups in the catalog
 	Groups  int  `json:"groups"`  // those in this keeper's buckets
 	Serving int  `json:"serving"` // those whose leader commits writes
-	// Asleep groups count as serving. Unchecked is how many of them have yet to have their records read, or to be woken for their sake.
+	// Asleep groups count as serving, and the untried are not among them. Unchecked is how many sleepers' records have yet to be found caught up.
 	Asleep    int `json:"asleep,omitempty"`
 	Unchecked int `json:"unchecked,omitempty"`
+	// Boots has the boot of each shard, by number, for which those two hold.
+	Boots []store.Boot `json:"boots,omitempty"`
 
 	Down     map[Cause]int `json:"down"`     // the other groups, by their chief cause
 	Troubled map[Cause]int `json:"troubled"` // nodes with an abnormal cause, whether or not their groups serve
@@ -225,9 +227,8 @@ func (k *Keeper) Summary() Summary {
 		}
 	}
 	s.Nodes[mail.Follower] = followers
-	if d := k.dormitory; d != nil {
-		s.Asleep, s.Unchecked, s.Ready = s.Listed-s.Groups, d.rounds.unchecked(), s.Ready && k.loop.Now() >= d.opens
-		s.Groups, s.Serving = s.Listed, s.Serving+s.Asleep
+	if k.dormitory != nil {
+		k.countSleepers(&s)
 	}
 	return s
 }
@@ -286,7 +287,7 @@ func (k *Keeper) View(name string) View {
 	}
 	if d := k.dormitory; d != nil {
 		for id, g := range k.byID {
-			if (name == "" || name == g.Name) && !g.IsCatalog() && (d.awake[id] == nil || k.passesForAsleep(d.awake[id])) {
+			if (name == "" || name == g.Name) && !g.IsCatalog() && !k.untried(g) && (d.awake[id] == nil || k.passesForAsleep(d.awake[id])) {
 				v.Asleep.Add(g.Number)
 			}
 		}

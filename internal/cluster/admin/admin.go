@@ -45,6 +45,7 @@ type Config struct {
 	MaxRoutes  int    // 0 for no limit
 	Sleepy     bool   // routes with no calls sleep
 	Restored   int64  // see datadir.Card
+	Host       string // this machine's name
 	Door       string // this machine's control port, unless it is a lone one
 }
 
@@ -60,6 +61,7 @@ type Server struct {
 	totals    view[Totals]
 	traffic   view[Traffic]
 	summaries view[[]reply[keeper.Summary]]
+	means     view[means]
 	pulse     view[live.Pulse]
 	ready     view[error]
 	healthy   view[error]
@@ -86,7 +88,7 @@ func New(cfg Config, t topology.Topology) *Server {
 	s := &Server{Config: cfg, keepers: keeperserver.NewClient(cfg.Control), roll: newRoll(), lastTotals: map[string]Totals{}}
 	s.routes.gather, s.processes.gather, s.totals.gather = s.gatherRoutes, s.gatherProcesses, s.gatherTotals
 	s.summaries.gather, s.ready.gather, s.healthy.gather = s.gatherSummaries, s.checkReady, s.checkHealth
-	s.pulse.gather = s.gatherPulse
+	s.pulse.gather, s.means.gather = s.gatherPulse, s.gatherMeans
 	s.traffic.gather = s.gatherTraffic
 	s.SetTopology(t)
 	return s
@@ -128,6 +130,7 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.Handle("POST "+InitPath, Init(refuseInit))
 	api.HandleFunc("GET "+OutagePath, s.getOutage)
 	api.HandleFunc("POST "+SafetyPath, s.postSafety)
+	api.HandleFunc("GET "+RefillsPath+"{target}", s.getRefill)
 	api.HandleFunc("GET "+TrustPath, s.getTrust)
 	api.HandleFunc("POST "+TrustPath, s.postTrust)
 	api.HandleFunc("GET "+MachinesPath, s.getMachines)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -15,6 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
 )
 
 func (s *Server) gatherSummaries(ctx context.Context) []reply[keeper.Summary] {
@@ -25,7 +28,8 @@ func (s *Server) gatherSummaries(ctx context.Context) []reply[keeper.Summary] {
 	return summaries
 }
 
-// checkReady returns nil if every route has a leader that serves.
+// checkReady returns nil if every route is known to be served. It is the one verdict on the cluster:
+// /healthz, `mayfly status` and the live page pass only if it does.
 func (s *Server) checkReady(ctx context.Context) error {
 	_, err := s.checkServing(ctx)
 	return err
@@ -58,7 +62,52 @@ func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], err
 		}
 		return nil, err
 	}
-	return summaries, nil
+	return summaries, s.checkMeans(ctx, summaries)
+}
+
+// means is what the servers say of themselves.
+type means struct {
+	servers serverStates
+	boots   map[string]store.Boot // as in doubts; only where routes sleep
+}
+
+func (s *Server) gatherMeans(ctx context.Context) (m means) {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience/5) // a silent keeper may have had half
+	defer cancel()
+	var aside sync.WaitGroup
+	if s.Sleepy {
+		aside.Go(func() { m.boots = s.askDoubts(ctx, s.roll).boots })
+	}
+	m.servers = s.askServers(ctx, s.roll, topology.Store, topology.Mailbox, topology.Gateway)
+	aside.Wait()
+	return m
+}
+
+// checkMeans looks for what no keeper can know: see diagnose.
+func (s *Server) checkMeans(ctx context.Context, summaries []reply[keeper.Summary]) error {
+	m, _ := s.means.get(context.WithoutCancel(ctx))
+	if lacking := m.servers.lacking(); lacking != nil {
+		return fmt.Errorf("no %s works", lacking[0])
+	}
+	servers := serverStates{topology.Store: slices.Clone(m.servers[topology.Store])}
+	for n := range servers[topology.Store] {
+		if restartedUnseen(n, m.boots, summaries) {
+			servers[topology.Store][n].working = false
+		}
+	}
+	down := 0
+	for c, groups := range s.Catalog().Listed().Cohorts(catalog.Live) {
+		if !servers.canStore(c.Shards()) {
+			down += groups
+		}
+	}
+	switch {
+	case down > 0:
+		return fmt.Errorf("%d routes are not known to have most of their shards", down)
+	case !m.servers.canStore(s.Catalog().Group().Shards):
+		return errors.New("the catalog of routes lacks most of its shards")
+	}
+	return nil
 }
 
 // probe is a command that the catalog refuses. Like any other, it is answered

@@ -74,11 +74,17 @@ func (c *lateCatalog) Scan(from string) iter.Seq2[string, []byte] {
 	}
 }
 
+func wellMeans(context.Context) means {
+	_, servers := fiveWellMachines()
+	return means{servers: servers}
+}
+
 func TestRoutesCreatedDuringTheCheckMustServeToo(t *testing.T) {
 	routes := []string{"a", "b"}
 	readyz := func(readsBeforeCreation, serving int) int {
 		c := &lateCatalog{values: map[string][]byte{}, reads: 3 + readsBeforeCreation} // Create reads the list, the packing and the machines
 		s := New(Config{Courier: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s.means.gather = wellMeans
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
 			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets, Serving: serving}}}
 		}
@@ -104,6 +110,7 @@ func TestAKeeperThatIsSilentDoesNotFailTheHealthCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &lateCatalog{values: map[string][]byte{}, reads: -1} // it never applies the test write
 		s := New(Config{Courier: c}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s.means.gather = wellMeans
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
 			time.Sleep(patience/2 + time.Millisecond)
 			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets}}}
@@ -142,6 +149,7 @@ func TestDeletedRoutesDoNotFailTheChecks(t *testing.T) {
 		}
 		c := &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}
 		s := New(Config{Courier: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s.means.gather = wellMeans
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
 			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets, Serving: 1}}}
 		}

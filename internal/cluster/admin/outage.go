@@ -43,7 +43,8 @@ const (
 		"and see that an outside --store is up, with its synchronous standby if it has one. Empty no disk to hurry it (\"A store outage\" in the runbook)"
 	mendCatalog = "mend what the catalog's nodes name: mount missing disks, and set wrong clocks. If most of its disks are gone for good, " +
 		"stop every machine, and see `mayfly restore --in-place`"
-	mendMail = "see that the mailbox servers, or the NATS servers of --nats, are up, and that keepers and workers can reach them"
+	mendMail     = "see that the mailbox servers, or the NATS servers of --nats, are up, and that keepers and workers can reach them"
+	awaitWorkers = "workers may only be starting. If this lasts, look at the keepers' logs and the machines' load, and " + mendMail
 )
 
 // remedies has the remedy for each cause that a keeper gives.
@@ -64,12 +65,8 @@ func (s *Server) getOutage(w http.ResponseWriter, r *http.Request) {
 	go func() {
 		asked <- s.askServers(r.Context(), s.roll, topology.Store, topology.Mailbox, topology.Keeper, topology.Gateway)
 	}()
-	read := make(chan error, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(r.Context(), patience/2)
-		defer cancel()
-		read <- s.cluster.Load().catalog.Refresh(ctx)
-	}()
+	verdict := make(chan error, 1)
+	go func() { verdict <- s.Ready(r.Context()) }()
 	view, _ := s.routes.get(context.WithoutCancel(r.Context()))
 	routes := append([]Route{view.catalog}, view.groups()...)
 	if names := r.URL.Query()[repeatable]; names != nil {
@@ -92,9 +89,13 @@ func (s *Server) getOutage(w http.ResponseWriter, r *http.Request) {
 		maps.Copy(servers, s.askServers(r.Context(), s.roll, topology.Launcher))
 		o = diagnose(routes, servers)
 	}
-	if errors.Is(<-read, catalog.ErrUnfounded) { // its group serves, and no keeper knows of a route
+	switch err := <-verdict; {
+	case errors.Is(err, catalog.ErrUnfounded): // its group serves, and no keeper knows of a route
 		o.Down = catalog.ErrUnfounded.Error()
 		o.addRemedy("start every shard, and read in the log of the first shard's machine what the founding waits for")
+	case err != nil && o.Down == "" && !r.URL.Query().Has(repeatable):
+		o.Down = err.Error()
+		o.addRemedy(awaitWorkers)
 	}
 	httpjson.Answer(w, o)
 }
@@ -104,11 +105,9 @@ func (s *Server) getOutage(w http.ResponseWriter, r *http.Request) {
 func diagnose(routes []Route, servers serverStates) (o Outage) {
 	down := slices.DeleteFunc(slices.Clone(routes), func(r Route) bool { return r.Serving && servers.canStore(r.shards) })
 	var lacks []string
-	for _, k := range []topology.Kind{topology.Keeper, topology.Mailbox, topology.Gateway} {
-		if servers.noneWorks(k) {
-			lacks = append(lacks, fmt.Sprintf("no %s works", k))
-			o.addRemedy(fmt.Sprintf("start or resume `mayfly up` on a machine with a %s, such as %s", k, servers[k][0].Host))
-		}
+	for _, k := range servers.lacking() {
+		lacks = append(lacks, fmt.Sprintf("no %s works", k))
+		o.addRemedy(fmt.Sprintf("start or resume `mayfly up` on a machine with a %s, such as %s", k, servers[k][0].Host))
 	}
 	if o.Down = strings.Join(append(countDown(down, routes), lacks...), ", and "); o.Down == "" {
 		return o
@@ -135,7 +134,7 @@ func diagnose(routes []Route, servers serverStates) (o Outage) {
 		}
 	}
 	if o.Remedies == nil {
-		o.addRemedy("workers may only be starting. If this lasts, look at the keepers' logs and the machines' load, and " + mendMail)
+		o.addRemedy(awaitWorkers)
 	}
 	return o
 }

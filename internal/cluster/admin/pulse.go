@@ -26,6 +26,11 @@ func (s *Server) gatherPulse(ctx context.Context) live.Pulse {
 	)
 	wg.Go(func() { disks = s.disks(ctx) })
 	wg.Go(func() {
+		if err := s.Ready(context.WithoutCancel(ctx)); err != nil {
+			p.Unready = err.Error()
+		}
+	})
+	wg.Go(func() {
 		routes, _ := s.routes.get(context.WithoutCancel(ctx))
 		c := routes.Counts
 		p.Total, p.Down, p.Asleep, p.Troubled = c.Routes, c.Routes-c.Serving, c.Asleep, c.Troubled

@@ -33,11 +33,12 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 		listed <- s.Catalog().Listed()
 	}()
 	var (
-		view  Routes
-		aside sync.WaitGroup
+		view      Routes
+		summaries []reply[keeper.Summary]
+		aside     sync.WaitGroup
 	)
 	aside.Go(func() {
-		summaries, _ := s.summaries.get(ctx)
+		summaries, _ = s.summaries.get(ctx)
 		view.Avoided = s.avoided(summaries)
 		for _, r := range summaries {
 			view.Counts.Unchecked = max(view.Counts.Unchecked, r.value.Unchecked)
@@ -52,13 +53,14 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	for _, r := range routes {
 		doubts.mark(r)
 	}
-	view.leftOut = leftOut{list: <-listed, asleep: asleep, doubts: doubts}
+	view.leftOut = leftOut{list: <-listed, asleep: asleep, sleepy: s.Sleepy, doubts: doubts}
 	for _, name := range streams.GroupNames() {
 		if g, ok := s.Catalog().Cached(name); ok && routes[g.Number].Nodes == nil && view.leftOut.list.Get(g.Number).ID == g.ID {
 			routes[g.Number] = view.leftOut.describe(g.Number)
 		}
 	}
 	aside.Wait()
+	view.ShardTroubles = append(view.ShardTroubles, doubts.sleepersTroubles(view.leftOut.list, summaries)...)
 	view.Routes, view.Unreachable = []Route{}, silent
 	list, ok := routes[group.Catalog.Number]
 	if !ok {
@@ -182,7 +184,7 @@ func (s *Server) findRoute(ctx context.Context, name string) (Route, error) {
 	if err != nil {
 		return Route{}, err
 	}
-	return leftOut{list: list.Listed(), asleep: asleep}.describe(g.Number), nil
+	return leftOut{list: list.Listed(), asleep: asleep, sleepy: s.Sleepy}.describe(g.Number), nil
 }
 
 // Entries returns the catalog's entries as of now.

@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -168,6 +169,7 @@ func (rm *removal) judge(ctx context.Context, look func(context.Context) (remain
 
 // evidence is what one look has found.
 type evidence struct {
+	machines    members.List // as the catalog has them
 	entries     []catalog.Entry
 	routes      map[group.Number]Route
 	inventories []provision.Inventory // of the groups that the removal touches
@@ -178,11 +180,12 @@ type evidence struct {
 func (rm *removal) look(ctx context.Context) (remainder, error) {
 	listing, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
+	machines, unread := rm.Catalog().Members(listing)
 	entries, err := rm.Entries(listing)
-	if err != nil {
+	if err != nil || unread != nil {
 		return remainder{}, errors.New("the catalog does not answer, so nobody can say which routes there are: see `mayfly status`")
 	}
-	e := evidence{entries: append([]catalog.Entry{rm.cluster.Load().catalog.Own()}, entries...)}
+	e := evidence{machines: machines, entries: append([]catalog.Entry{rm.cluster.Load().catalog.Own()}, entries...)}
 	var asleep group.Numbers
 	e.routes, asleep, _ = rm.askKeepers(ctx, newRoll(), "")
 	groups := catalog.Groups(e.entries, catalog.Live)
@@ -205,6 +208,14 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 	return rm.weigh(e)
 }
 
+// newestList returns the list of machines. This machine's own copy may not yet show a drain.
+func (rm *removal) newestList(e evidence) members.List {
+	if own := rm.Topology().List; own.Revision >= e.machines.Revision {
+		return own
+	}
+	return e.machines
+}
+
 func (rm *removal) takesRecordOf(g group.Group) bool {
 	return slices.ContainsFunc(g.Shards, func(n int) bool { return rm.shards[n] })
 }
@@ -224,13 +235,28 @@ func (rm *removal) weigh(e evidence) (remainder, error) {
 			return left, err
 		}
 	}
-	return left, cmp.Or(rm.checkLaterMoves(e, unfit), rm.checkServers(e))
+	return left, cmp.Or(rm.checkOwnShards(e.servers), rm.checkLaterMoves(e, unfit), rm.checkServers(e))
+}
+
+// checkOwnShards has a machine that has just restarted wait for its shards, however long they take. Only another may take them for dead.
+func (rm *removal) checkOwnShards(servers serverStates) error {
+	list := rm.Topology().List
+	for n, shard := range list.Shards() {
+		if len(list.Machines) == 1 || shard.Host != rm.Host || shard.Draining || shard.Gone || rm.shards[n] {
+			continue
+		}
+		//guard:safe-to-waits-for-its-own-shards false
+		if !servers.works(n) {
+			return fmt.Errorf("this machine is not yet back: %s. If that shard is to stay down, ask at another machine", servers.whyNot(n))
+		}
+	}
+	return nil
 }
 
 // checkLaterMoves demands a majority wherever the records may move, so that the answer needs no reservation.
 // unfit has, for the groups that have been read, how many records elsewhere do not count.
 func (rm *removal) checkLaterMoves(e evidence, unfit map[group.ID]int) error {
-	c, shards := plannerView(rm.Topology().List, len(rm.Stores)), slices.Collect(maps.Keys(rm.shards))
+	c, shards := plannerView(rm.newestList(e), len(rm.Stores)), slices.Collect(maps.Keys(rm.shards))
 	for _, g := range catalog.Groups(e.entries, catalog.Pending, catalog.Live) {
 		down := len(slices.DeleteFunc(slices.Clone(g.Shards), func(n int) bool { return rm.shards[n] || e.servers.works(n) }))
 		// A record that counts leaves its shard only beside a majority of others.
@@ -312,17 +338,21 @@ func (rm *removal) checkGroup(inv provision.Inventory, e evidence, left remainde
 
 // checkServers demands that the other machines can do the rest of what these do.
 func (rm *removal) checkServers(e evidence) error {
+	stays := map[string]bool{}
+	for _, m := range rm.newestList(e).Machines {
+		stays[m.Host] = !m.Draining && !m.Gone
+	}
 	for _, k := range []topology.Kind{topology.Keeper, topology.Mailbox, topology.Gateway, topology.Launcher} {
 		taken, others, room := false, 0, 0
 		for _, server := range e.servers[k] {
 			if rm.hosts[server.Host] {
 				taken = true
-			} else if server.working {
+			} else if server.working && stays[server.Host] {
 				others, room = others+1, room+server.capacity
 			}
 		}
 		if taken && others == 0 {
-			return fmt.Errorf("no other machine has a %s that works", k)
+			return fmt.Errorf("no other machine has a %s that works, and is not being drained", k)
 		}
 		if needed := fewestWorkers(e.entries); taken && k == topology.Launcher && room < needed {
 			return fmt.Errorf("the routes need at least %d workers, and the other machines can run %d", needed, room)

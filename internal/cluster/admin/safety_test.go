@@ -80,6 +80,14 @@ func TestWhatIsSafeToTakeAway(t *testing.T) {
 		"it is being created":              {func(_ *removal, e evidence) { e.entries[0].Stage = catalog.Pending }, "being created"},
 		"the other gateways are down":      {func(_ *removal, e evidence) { e.servers.fail(topology.Gateway, 1, 2, 3, 4) }, "a gateway"},
 		"the other launchers have no room": {func(_ *removal, e evidence) { e.servers.fail(topology.Launcher, 1, 2) }, "at least 6 workers"},
+		"the machine that is asked has yet to start its shard": {func(rm *removal, e evidence) { // bug TC6
+			rm.Host = "b"
+			e.servers.fail(topology.Store, 1)
+		}, "not yet back"},
+		"it is asked about itself": {func(rm *removal, e evidence) {
+			rm.Host = "a"
+			e.servers.fail(topology.Store, 0)
+		}, ""},
 		"its creation waits for a dead one": {func(_ *removal, e evidence) {
 			e.entries[0].Stage = catalog.Pending
 			e.servers.fail(topology.Store, 1)
@@ -107,6 +115,44 @@ func TestWhatIsSafeToTakeAway(t *testing.T) {
 			t.Errorf("%s: it is called safe", name)
 		} else if err != nil && (test.why == "" || !strings.Contains(err.Error(), test.why)) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// Bug MV2. Only the catalog knows of the drain so far.
+func TestNoServerOfADrainingMachineIsCountedOn(t *testing.T) {
+	t.Parallel()
+	for _, k := range []topology.Kind{topology.Keeper, topology.Mailbox, topology.Gateway} {
+		top, servers := fiveWellMachines()
+		rm, _ := New(Config{}, top).newRemoval(Question{Stop, []string{"a"}})
+		newer, _ := fiveWellMachines()
+		e := wellRoute(servers)
+		e.servers.fail(k, 2, 3, 4)
+		e.machines = newer.List
+		e.machines.Revision++
+		for _, e.machines.Machines[1].Draining = range []bool{false, true} {
+			if _, err := rm.weigh(e); (err != nil) != e.machines.Machines[1].Draining {
+				t.Errorf("the other %s is on %+v, and the objection is %v", k, e.machines.Machines[1], err)
+			}
+		}
+	}
+}
+
+// Bugs MV12 and OP13.
+func TestWhenARefillIsOver(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(evidence){
+		"":                        func(e evidence) { e.inventories[0].Records[1].Condition = provision.Empty },
+		"its record is empty":     func(e evidence) { e.inventories[0].Records[0].Condition = provision.Empty },
+		"its record is suspect":   func(e evidence) { e.inventories[0].Records[0].Joined++ },
+		"a table is lost":         func(e evidence) { e.doubts.damaged[placeOf(e.entries[0].Group, 1)] = true },
+		"the shard has restarted": func(e evidence) { e.doubts.boots["store-0"]++ },
+		"the shard is silent":     func(e evidence) { delete(e.doubts.boots, "store-0") },
+	} {
+		e := wellRoute(nil)
+		change(e)
+		if err := e.doubts.checkRefilled(0, e.inventories); (err == nil) != (name == "") {
+			t.Errorf("%s: the objection is %v", name, err)
 		}
 	}
 }

@@ -50,6 +50,11 @@ func (s *Server) askServers(ctx context.Context, roll *rollcall.Roll, kinds ...t
 		}
 		states[servers[i].Kind] = append(states[servers[i].Kind], r.Value)
 	}
+	for _, m := range t.List.Machines { // the map leaves out the gateways of dead machines, though they may be the only ones
+		if numbers := m.Servers[topology.Gateway]; m.Dead && len(numbers) > 0 && len(t.Servers[topology.Gateway]) == 0 && slices.Contains(kinds, topology.Gateway) {
+			states[topology.Gateway] = append(states[topology.Gateway], serverState{Server: topology.Server{Kind: topology.Gateway, Number: numbers[0], Host: m.Host}})
+		}
+	}
 	return states
 }
 
@@ -127,7 +132,12 @@ func (states serverStates) canStore(shards []int) bool {
 	return working > len(shards)/2
 }
 
-// noneWorks reports whether the cluster has servers of a kind, and none that works.
-func (states serverStates) noneWorks(k topology.Kind) bool {
-	return len(states[k]) > 0 && !slices.ContainsFunc(states[k], func(s serverState) bool { return s.working })
+// lacking returns the kinds that every call needs, and of which the cluster has servers, but none that works.
+func (states serverStates) lacking() (kinds []topology.Kind) {
+	for _, k := range []topology.Kind{topology.Keeper, topology.Mailbox, topology.Gateway} {
+		if len(states[k]) > 0 && !slices.ContainsFunc(states[k], func(s serverState) bool { return s.working }) {
+			kinds = append(kinds, k)
+		}
+	}
+	return kinds
 }

@@ -13,7 +13,10 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // Most of a cluster's routes may be asleep. The view of the routes holds those only as numbers, and describes
@@ -30,13 +33,18 @@ type leftOut struct {
 	list    *catalog.List
 	numbers []group.Number // in order
 	asleep  group.Numbers  // no keeper has reported on the rest
+	sleepy  bool           // as in Config
 	doubts  doubts
 }
 
 func (l leftOut) describe(n group.Number) Route {
 	e := l.list.Get(n)
 	if !l.asleep.Has(n) || e.Stage != catalog.Live {
-		return describeListed(e)
+		r := describeListed(e)
+		if l.sleepy && e.Stage == catalog.Live {
+			r.Trouble += ", or it sleeps and has yet to be tried"
+		}
+		return r
 	}
 	r := sleeper(e.Group)
 	l.doubts.mark(r)
@@ -51,6 +59,35 @@ func sleeper(g group.Group) Route {
 		r.Nodes[i].Role, r.Nodes[i].partition = Asleep, g.Partition(n)
 	}
 	return r
+}
+
+// restartedUnseen reports whether a shard has another boot than that for which a keeper counts sleepers as serving.
+func restartedUnseen(shard int, boots map[string]store.Boot, summaries []reply[keeper.Summary]) bool {
+	boot := boots[topology.ID(topology.Store, shard)]
+	return boot != 0 && slices.ContainsFunc(summaries, func(r reply[keeper.Summary]) bool {
+		return r.value.Asleep > 0 && shard < len(r.value.Boots) && r.value.Boots[shard] != boot
+	})
+}
+
+// sleepersTroubles returns a sentence for each shard whose trouble no sleeper has a worker to report.
+func (d doubts) sleepersTroubles(list *catalog.List, summaries []reply[keeper.Summary]) (troubles []string) {
+	if !slices.ContainsFunc(summaries, func(r reply[keeper.Summary]) bool { return r.value.Asleep > 0 }) {
+		return nil
+	}
+	var used []int
+	for c := range list.Cohorts(catalog.Live) {
+		used = append(used, c.Shards()...)
+	}
+	slices.Sort(used)
+	for _, n := range slices.Compact(used) {
+		switch id := topology.ID(topology.Store, n); {
+		case slices.Contains(d.silent, id):
+			troubles = append(troubles, id+" does not answer, so its records of sleepers have yet to be checked")
+		case restartedUnseen(n, d.boots, summaries):
+			troubles = append(troubles, id+" has restarted, and its records of sleepers have yet to be checked")
+		}
+	}
+	return troubles
 }
 
 // addAll takes in the routes that keepers have described, and accounts for the rest of the list.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
@@ -34,7 +35,7 @@ type StateMachine struct {
 	Asleep  int    `json:"asleep,omitempty"` // their versions are not known, and they do not count as Behind
 	// Possible is the highest version that every running worker of its routes has. It is
 	// 0 if one of them lacks the machine, or if a route has no worker that has said.
-	// The catalog's leader speaks for the routes that sleep.
+	// One route whose workers have all said speaks for those that sleep, and is woken if need be.
 	Possible uint32 `json:"possible"`
 }
 
@@ -63,22 +64,55 @@ func (v StateMachines) WriteTable(w io.Writer) error {
 }
 
 func (s *Server) stateMachines(ctx context.Context) (StateMachines, error) {
-	deployments, program, err := s.Catalog().DeploymentsAndProgram(ctx)
+	deployments, err := s.Catalog().Deployments(ctx)
 	if err != nil {
 		return StateMachines{}, err
 	}
 	all := s.gatherRoutes(ctx)
 	routes := append(all.groups(), all.leftOut.standIns()...)
+	ofSleepers := map[string]uint32{} // by machine
 	for _, r := range routes {
-		if i := slices.IndexFunc(program, func(d catalog.Deployment) bool { return d.Name == r.Machine }); r.Asleep && i >= 0 {
-			r.Nodes[0].Newest = program[i].Version
+		if r.allHaveSaid() {
+			ofSleepers[r.Machine] = r.possible()
 		}
+	}
+	for _, r := range routes {
+		if !r.Asleep {
+			continue
+		}
+		if _, known := ofSleepers[r.Machine]; !known {
+			ofSleepers[r.Machine] = s.possibleOnceAwake(ctx, r.Route)
+		}
+		r.Nodes[0].Newest = ofSleepers[r.Machine]
 	}
 	view := StateMachines{StateMachines: []StateMachine{}}
 	for _, d := range deployments {
 		view.StateMachines = append(view.StateMachines, summarize(d, routes))
 	}
 	return view, nil
+}
+
+// possibleOnceAwake wakes a route, and returns the highest version that all its workers have, or 0 unless all say.
+func (s *Server) possibleOnceAwake(ctx context.Context, name string) uint32 {
+	ctx, cancel := context.WithTimeout(ctx, 3*patience)
+	defer cancel()
+	g, listed := s.Catalog().Cached(name)
+	for ; listed && ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
+		s.Courier.Do(ctx, g, mail.Request{Verb: mail.History, From: 1, Limit: 1}) // any answer will do
+		if r, err := s.findRoute(ctx, name); err == nil && r.allHaveSaid() {
+			return r.possible()
+		}
+	}
+	return 0
+}
+
+// hasSaid reports whether Newest is the word of the node's worker.
+func (n Node) hasSaid() bool {
+	return n.Newest != 0 || n.Role != Absent && n.Role != Asleep && n.Role != string(mail.Recovering)
+}
+
+func (r Route) allHaveSaid() bool {
+	return !slices.ContainsFunc(r.Nodes, func(n Node) bool { return !n.hasSaid() })
 }
 
 func summarize(d catalog.Deployment, routes []Route) StateMachine {
@@ -106,7 +140,7 @@ func summarize(d catalog.Deployment, routes []Route) StateMachine {
 func (r Route) possible() uint32 {
 	var newest []uint32
 	for _, n := range r.Nodes {
-		if n.Newest != 0 || n.Role != Absent && n.Role != Asleep && n.Role != string(mail.Recovering) {
+		if n.hasSaid() {
 			newest = append(newest, n.Newest)
 		}
 	}

@@ -119,10 +119,7 @@ func (w *world) startKeeper(i int, h *host) {
 			ShardZones: w.shardZones(), Registry: func(asked []group.ID, done func([]group.Group, error)) { registry(asked, done) },
 		})
 		p.deliver = k.Deliver
-		p.down = func() int {
-			s := k.Summary()
-			return s.Groups - s.Serving
-		}
+		p.summary = k.Summary
 		for i, l := range w.launchers {
 			k.AddLaunchers(keeper.Launcher{Name: l.name, Host: l.host.name, Zone: w.zone(i)})
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox"
@@ -48,8 +49,8 @@ type process struct {
 	addresses []mailbox.Address
 	deliver   func(letter []byte)
 	ended     func()
-	relist    func()     // tells a keeper which routes are live, in a run with no catalog
-	down      func() int // how many routes a keeper shows as down
+	relist    func()                // tells a keeper which routes are live, in a run with no catalog
+	summary   func() keeper.Summary // of a keeper
 
 	// stored is, for a worker, the highest term that it has found in each of its
 	// records or has put there.

@@ -87,8 +87,8 @@ func TestAKeeperThatAbstainsTakesNoSleeperOfItsStandInForDown(t *testing.T) {
 	whileTheKeeperAbstains(t, time.Second, func(d dormitory) {
 		d.runFor(recovery, nil)
 		for _, k := range d.keepers {
-			if k.down() > 0 {
-				d.fail(Liveness, "%s shows %d routes as down", k, k.down())
+			if s := k.summary(); s.Groups > s.Serving {
+				d.fail(Liveness, "%s shows %d routes as down", k, s.Groups-s.Serving)
 			}
 		}
 	})

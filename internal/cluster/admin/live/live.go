@@ -36,6 +36,7 @@ type Pulse struct {
 	Moving      int               `json:"moving"`            // records
 	Notes       []string          `json:"notes,omitempty"`   // as `mayfly status` has them
 	Trouble     string            `json:"trouble,omitempty"` // the catalog's
+	Unready     string            `json:"unready,omitempty"` // why /readyz fails
 	Workers     int               `json:"workers"`
 	Counters    map[string]uint64 `json:"counters"` // as in GET /v1/totals
 	// Gateways holds, for each gateway that answered, the times of all its

@@ -3,6 +3,21 @@ package guards
 // The guards of the operator's commands.
 var adminGuards = []guard{
 	{
+		name:    "safe-to-waits-for-its-own-shards",
+		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		symptom: `has yet to start its shard: it is called safe`,
+	},
+	{
+		name:    "refill-is-over-only-when-records-are-trusted",
+		test:    test{"internal/cluster/admin", "TestWhenARefillIsOver"},
+		symptom: `is suspect: the objection is <nil>`,
+	},
+	{
+		name:    "untried-sleeper-does-not-count-as-serving",
+		test:    test{"internal/verify/sim", "TestANewKeeperCountsNoRouteThatIsDownAsServing"},
+		symptom: `counts the route as serving`,
+	},
+	{
 		name:    "safe-to-foresees-later-moves",
 		test:    test{"internal/cluster/admin", "TestTwoMachinesThatAreSafeToStopStaySoWhileRecordsMove"},
 		symptom: `could lose its majority`,

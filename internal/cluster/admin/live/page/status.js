@@ -8,12 +8,13 @@ export function setStatus(className, text) {
   Object.assign($("status"), { className, textContent: text });
 }
 
-export function drawStatus({ total, down, troubled, trouble, streams_down, machines }) {
+export function drawStatus({ total, down, troubled, trouble, unready, streams_down, machines }) {
   const stopped = [
     down > 0 && `${count(down)} of ${count(total)} routes not serving`,
     trouble && "The catalog of routes is not serving",
     streams_down > 0 && `${counted(streams_down, "group")} of streams not serving`,
   ].filter(Boolean);
+  if (unready && stopped.length === 0) stopped.push(`Not serving: ${unready}`);
   const serving = total > 1 ? `All ${count(total)} routes serving` : total ? "The route is serving" : "No routes yet";
   const lost = losses(machines) || (troubled > 0 ? `${count(troubled)} short of a node` : "");
   if (stopped.length > 0) setStatus("down", [...stopped, lost].filter(Boolean).join(" · "));
