@@ -74,6 +74,8 @@ type BestLog struct {
 	Bytes      int64  `json:"bytes"`    // at most, with its snapshot
 	// Remembered means that its end is from the memos of workers.
 	Remembered bool `json:"remembered,omitempty"`
+	// Partial means that its record is damaged, and that it is only what comes before the damage.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Reverted answers POST /v1/routes/{route}/predecessors/{id}/revert.

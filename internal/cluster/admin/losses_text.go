@@ -22,6 +22,9 @@ func consequence(from *BestLog) string {
 	if from == nil {
 		return "Everything is lost. It starts again empty, and whatever was sold can be sold again."
 	}
+	if from.Partial {
+		return fmt.Sprintf("Only the first part reads back of %v. All that came after the damage is lost, so first see that the disk is not misread.", from)
+	}
 	return fmt.Sprintf("It goes on from %v. Any acknowledged write that had not reached that log is lost.", from)
 }
 

@@ -132,7 +132,7 @@ func bestLog(inv provision.Inventory) *BestLog {
 	}
 	return &BestLog{
 		StoreShard: topology.ID(topology.Store, inv.Group.Shard(best.Node)),
-		Position:   best.Last, Term: best.LastTerm, Bytes: inv.Bytes, Remembered: best.Remembered(),
+		Position:   best.Last, Term: best.LastTerm, Bytes: inv.Bytes, Remembered: best.Remembered(), Partial: best.Partial(),
 	}
 }
 

@@ -115,7 +115,7 @@ func (l Look) missing(inv provision.Inventory) (shards []int) {
 
 // old returns the record that a move's new one inherits from, or has inherited from, unless its shard is absent.
 func (l Look) old(g group.Group, r provision.Record) (_ provision.Record, ok bool) {
-	if r.Replaces == nil || r.Closed() || l.Absent[r.Replaces.Shard] {
+	if r.Replaces == nil || r.Bereft() || r.Closed() || l.Absent[r.Replaces.Shard] {
 		return provision.Record{}, false
 	}
 	n := r.Replaces.Node

@@ -86,8 +86,8 @@ func needsMark(partition string, newest store.Page) bool {
 	}
 	// A head that does not read back is marked too: it may read again after another restart.
 	//guard:record-that-cannot-be-read-is-marked-as-behind-too err != nil || head.Lost()
-	//guard:new-record-on-disk-that-is-behind-is-lost !head.New() => true
-	if head, err := wal.DecodeHead(partition, newest.Items[0]); err == nil && head.Lost() && !head.New() {
+	//guard:new-record-on-disk-that-is-behind-is-lost head.Replaces == nil => true
+	if head, err := wal.DecodeHead(partition, newest.Items[0]); err == nil && head.Lost() && head.Replaces == nil {
 		return false
 	}
 	return true

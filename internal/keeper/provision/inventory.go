@@ -32,16 +32,20 @@ type Record struct {
 	// Only a survey sets these.
 	unusable   bool   // its log or its snapshot does not read back
 	remembered bool   // memos make its log the best, and View ends where they do
+	partial    bool   // what is left before its damage is the best log, and View is that
 	digest     uint64 // of its log, if that is the best
 }
 
 // Remembered reports whether the end of the record's log is from memos.
 func (r Record) Remembered() bool { return r.remembered }
 
+// Partial reports whether the record's log is only what comes before some damage.
+func (r Record) Partial() bool { return r.partial }
+
 func (r Record) intact() bool { return r.Condition == Intact }
 
 func (r Record) hasLog() bool {
-	return !r.unusable && (r.Condition == Intact || r.Condition == Behind || r.Condition == Closed) || r.Remembered()
+	return !r.unusable && (r.Condition == Intact || r.Condition == Behind || r.Condition == Closed) || r.remembered || r.partial
 }
 
 // An Inventory describes each record of a group.

@@ -143,7 +143,7 @@ func (p Provisioner) findSource(g group.Group, source group.Source, done func(wa
 		return
 	}
 	p.readLogs(g, func(found logs) {
-		for i, base := range append(found.records, wal.Record{}) {
+		for i, base := range slices.Concat(found.records, found.remnants, []wal.Record{{}}) {
 			if i < len(found.errs) && found.errs[i] != nil {
 				continue
 			}

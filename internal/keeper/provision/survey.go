@@ -30,27 +30,40 @@ func (p Provisioner) Survey(g group.Group, done func(Inventory)) {
 
 // logs is all that a group's records hold but their tables.
 type logs struct {
-	records []wal.Record // in order of node, and salvaged
-	errs    []error
-	memos   []wal.Memo
+	records  []wal.Record // in order of node, and salvaged
+	errs     []error
+	memos    []wal.Memo
+	remnants []wal.Record // in order of node, and empty unless its record is damaged
 }
 
 func isUnanswered(err error) bool { return err != nil && !errors.Is(err, codec.ErrDamaged) }
 
 // readLogs reads every record of a group whole. One that looks damaged is read again, since that may have happened on the way.
 func (p Provisioner) readLogs(g group.Group, done func(logs)) {
-	found := logs{records: make([]wal.Record, g.Size()), errs: make([]error, g.Size())}
+	found := logs{records: make([]wal.Record, g.Size()), errs: make([]error, g.Size()), remnants: make([]wal.Record, g.Size())}
 	sideBySide(p.Loop, g.Nodes(), func(n group.Node, done func(error)) {
 		note := func(r wal.Record, err error) {
 			found.records[n-1], found.errs[n-1] = salvage(r), err
 			done(nil)
 		}
 		p.load(g, n, func(r wal.Record, err error) {
-			if errors.Is(err, codec.ErrDamaged) || err == nil && r.Abandoned() && r.Former == nil {
-				p.load(g, n, note)
+			if !isBroken(r, err) {
+				note(r, err)
 				return
 			}
-			note(r, err)
+			p.loadRemnant(g, n, func(left wal.Record, err error) {
+				if err != nil {
+					note(r, err)
+					return
+				}
+				p.load(g, n, func(r wal.Record, err error) {
+					//guard:accepted-loss-keeps-what-comes-before-damage false
+					if isBroken(r, err) {
+						found.remnants[n-1] = left
+					}
+					note(r, err)
+				})
+			})
 		})
 	}, func(error) {
 		for _, r := range found.records {
@@ -80,7 +93,7 @@ func (p Provisioner) findBest(inv Inventory, found logs, limit time.Duration, do
 	likely, _ := inv.Best()
 	p.measure(inv.Group, wal.Record{View: likely.View}, func(bytes int64) {
 		p.gate.enterFor(inv.Group.Shard(1), inFlight(bytes), func(leave func()) {
-			p.checkSnapshots(inv, limit, reject, func() {
+			p.checkSnapshots(inv, found.remnants, limit, reject, func() {
 				leave()
 				p.measure(inv.Group, inv.remember(found), func(bytes int64) {
 					inv.Bytes = bytes
@@ -91,8 +104,8 @@ func (p Provisioner) findBest(inv Inventory, found logs, limit time.Duration, do
 	})
 }
 
-// checkSnapshots rejects the logs whose snapshots are on no disk.
-func (p Provisioner) checkSnapshots(inv Inventory, limit time.Duration, reject func(*Record), done func()) {
+// checkSnapshots rejects the logs whose snapshots are on no disk, and empties such remnants.
+func (p Provisioner) checkSnapshots(inv Inventory, remnants []wal.Record, limit time.Duration, reject func(*Record), done func()) {
 	a := p.access(inv.Group, 0)
 	var blamed []state.TableID
 	for _, r := range inv.Records {
@@ -107,6 +120,14 @@ func (p Provisioner) checkSnapshots(inv Inventory, limit time.Duration, reject f
 		case len(rest) == 0:
 			a.Loop.Close()
 			done()
+		case remnants[rest[0].Node-1].Last > 0:
+			left := &remnants[rest[0].Node-1]
+			census.IsGone(left.Root, func(gone bool) {
+				if gone {
+					*left = wal.Record{}
+				}
+				check(rest[1:])
+			})
 		case !rest[0].hasLog():
 			check(rest[1:])
 		default:
@@ -144,8 +165,15 @@ func (inv Inventory) remember(found logs) (best wal.Record) {
 	if holder == nil {
 		offer(&inv.Records[0], wal.Record{})
 	}
-	if holder.digest = best.Digest(); extended {
-		holder.remembered = true
+	partial := false
+	for i, left := range found.remnants {
+		if all := extend(left, found.memos); left.Last > 0 && !best.IsUpToDate(all[len(all)-1].Head) {
+			offer(&inv.Records[i], left)
+			partial = true
+		}
+	}
+	if holder.digest = best.Digest(); extended || partial {
+		holder.remembered, holder.partial = extended, partial
 		holder.Last, holder.LastTerm, holder.Term = best.Last, best.LastTerm, max(holder.Term, best.LastTerm)
 	}
 	return best

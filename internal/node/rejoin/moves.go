@@ -31,28 +31,22 @@ const inheritAfter = health.Doubt
 // returns is told of the witnesses so far, and ends the wait once too many of them are suspects.
 func (r *rejoin) inheritLater(gathering *record.Access) (read func(views)) {
 	old := r.Log.Head().Replaces
+	if r.Log.Head().Bereft() {
+		return r.awaitOldDisk(gathering)
+	}
 	if !r.Log.Head().New() {
 		return func(views) {}
 	}
 	var next *loop.Timer
 	tried := false
 	next = gathering.Loop.After(inheritAfter, func() {
-		if stored, _ := r.Log.Stored(); !r.permit.granted || stored < r.Log.Version() { // a memo may be on its way
+		if !r.mayInherit() {
 			next.Reset(health.Retry)
 			return
 		}
 		tried = true
 		next.Reset(inheritAfter + health.Calls(3, gathering.Latency.Typical()))
-		from := gathering.Job()
-		from.Group = from.Group.With(old.Record)
-		closeAndLoad(from, func(estate wal.Record) {
-			wal.Load(gathering, from.Self, func(own wal.Record, err error) {
-				if err == nil {
-					gathering.Loop.Close()
-					r.inherit(from, estate, own.Memos)
-				}
-			})
-		})
+		r.tryToInherit(gathering, old.Record)
 	})
 	return func(vs views) {
 		possible := gathering.Group.Size() - 1
@@ -65,6 +59,43 @@ func (r *rejoin) inheritLater(gathering *record.Access) (read func(views)) {
 			next.Within(0)
 		}
 	}
+}
+
+// awaitOldDisk is inheritLater for a record that has found the old one lost. It looks again for as long as most of the group's are.
+func (r *rejoin) awaitOldDisk(gathering *record.Access) (read func(views)) {
+	old, stopped := r.Log.Head().Replaces.Record, false
+	var next *loop.Timer
+	next = gathering.Loop.After(inheritAfter, func() {
+		//guard:heir-inherits-from-disk-that-returns true
+		if next.Reset(inheritAfter + health.Calls(4, gathering.Latency.Typical())); !stopped || !r.mayInherit() {
+			return
+		}
+		peekOld(gathering, old, func(v wal.View) {
+			if !v.Lost() || v.Replaces != nil {
+				r.tryToInherit(gathering, old)
+			}
+		})
+	})
+	return func(vs views) { stopped = r.majorityLost(vs) }
+}
+
+func (r *rejoin) mayInherit() bool {
+	stored, _ := r.Log.Stored()
+	return r.permit.granted && stored >= r.Log.Version() // a memo may be on its way
+}
+
+// tryToInherit ends the job of gathering witnesses, if it can read the old record.
+func (r *rejoin) tryToInherit(gathering *record.Access, old group.Record) {
+	from := gathering.Job()
+	from.Group = from.Group.With(old)
+	closeAndLoad(from, func(estate wal.Record) {
+		wal.Load(gathering, from.Self, func(own wal.Record, err error) {
+			if err == nil {
+				gathering.Loop.Close()
+				r.inherit(from, estate, own.Memos)
+			}
+		})
+	})
 }
 
 // closeAndLoad reads a record that can promise no more, or does not call done. One that is damaged is given as empty.
@@ -113,6 +144,10 @@ func (r *rejoin) inherit(from *record.Access, estate wal.Record, memos []wal.Mem
 			r.later(r.begin)
 			return
 		}
+		if lost && r.Log.Head().Bereft() && !(estate.Lost() && estate.Replaces != nil) { // it is as it was
+			r.later(r.begin)
+			return
+		}
 		r.Reached("a new record inherits the old one's log")
 		r.Log.Inherit(estate, lost)
 		r.Inherited()
@@ -149,6 +184,16 @@ func peekOld(a *record.Access, old group.Record, done func(wal.View)) {
 			done(v)
 		}
 	})
+}
+
+// explainBereft names the disks that lost records were being moved from.
+func explainBereft(vs views) (text string) {
+	for n, v := range vs {
+		if v.Bereft() {
+			text += fmt.Sprintf("; node %d's was to come from store-%d", n, v.Replaces.Shard)
+		}
+	}
+	return text
 }
 
 // explainInheritance tells an operator why a new record waits, if it does.

@@ -62,7 +62,7 @@ const advice = "bring the disks back, or see `mayfly accept-loss`"
 
 func (r *rejoin) describeLost(vs views) string {
 	lost := r.lost(vs)
-	return fmt.Sprintf("%d of its %d records are empty or damaged, or on disks that are behind (%s)", len(lost), r.Record.Group.Size(), r.shardsOf(lost))
+	return fmt.Sprintf("%d of its %d records are empty or damaged, or on disks that are behind (%s)", len(lost), r.Record.Group.Size(), r.shardsOf(lost)+explainBereft(vs))
 }
 
 func (r *rejoin) shardsOf(nodes []group.Node) string {

@@ -49,6 +49,8 @@ func TestFormatOfValues(t *testing.T) {
 	placed := HardState{Term: 300, Placement: &group.Placement{{Node: 1, Shard: 7}, {Node: 2, Shard: 130, Born: 6}, {Node: 3, Shard: 4, Born: 5}}}
 	placed.Replaces = &Replacement{group.Record{Node: 2, Shard: 9, Born: 3}, 0xf00f}
 	items.Pin(g, "the new record of a move", keyed{id{1, 1}, value{Head: Head{HardState: placed}, from: 1}})
+	placed.Replaces = &Replacement{placed.Replaces.Record, foundLost}
+	items.Pin(g, "one that has found the old record lost", keyed{id{2, 1}, value{Head: Head{HardState: placed}, from: 1}})
 	placed.Joined, placed.Replaces = hardState.Joined, nil
 	items.Pin(g, "a record of a group that has had a move", keyed{id{2, 1}, value{Head: Head{HardState: placed}, from: 1}})
 

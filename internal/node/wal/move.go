@@ -12,9 +12,16 @@ type Replacement struct {
 	Since store.Boot
 }
 
+// foundLost stands for Since once the old record has been found lost.
+const foundLost = ^store.Boot(0)
+
+// Bereft reports whether the record is lost because the one that it replaces was. It counts as any other loss.
+// But that one's disk may only have been away, and the record inherits again if it returns.
+func (s HardState) Bereft() bool { return s.Replaces != nil && s.Replaces.Since == foundLost }
+
 // New reports whether the record's node has its promises in the one that it replaces. It has
 // no log, like one that is lost, but is no witness at all.
-func (s HardState) New() bool { return s.Replaces != nil && s.Lost() }
+func (s HardState) New() bool { return s.Replaces != nil && s.Lost() && !s.Bereft() }
 
 // Awaits returns the record that a new one has yet to inherit from, or nil.
 func (s HardState) Awaits() *group.Record {
@@ -26,7 +33,7 @@ func (s HardState) Awaits() *group.Record {
 
 // HasInherited reports whether the record has all that the one which it replaces will ever hold.
 func (h Head) HasInherited(old View) bool {
-	return old.Closed() && old.Joined > Provisioned && old.Term < h.Term && h.IsUpToDate(old.Head)
+	return !h.Bereft() && old.Closed() && old.Joined > Provisioned && old.Term < h.Term && h.IsUpToDate(old.Head)
 }
 
 // Generation returns that of the record's placement.
@@ -48,12 +55,17 @@ func (l *Log) Replace(old group.Record, in *group.Placement) {
 // If the other was new itself, this one now replaces the same as that did.
 func (l *Log) Inherit(old Record, lost bool) {
 	joined, replaces := Provisioned, l.head.Replaces
+	if l.head.Bereft() {
+		replaces = &Replacement{Record: replaces.Record}
+	}
 	switch {
 	case old.New():
 		joined, replaces = 0, &Replacement{Record: old.Replaces.Record}
+	case old.Bereft():
+		joined, replaces = 0, old.Replaces
 	//guard:heir-of-lost-record-is-lost false
 	case lost:
-		joined, replaces = 0, nil
+		joined, replaces = 0, &Replacement{replaces.Record, foundLost}
 	}
 	//guard:heir-takes-old-records-log skip
 	l.Reset(old.Root, old.Entries)

@@ -31,6 +31,7 @@ func TestStoriesOfMoves(t *testing.T) {
 		"node moves while it stores a snapshot":     nodeMovesWhileItStoresASnapshot,
 		"loss is accepted in a move":                lossIsAcceptedInAMove,
 		"a move and two rollbacks":                  aMoveAndTwoRollbacks,
+		"old record's volume is mounted late":       oldRecordsVolumeIsMountedLate,
 		"a move and three empty disks":              aMoveAndThreeEmptyDisks,
 		"old record goes on after it is inherited":  oldRecordGoesOnAfterItIsInherited,
 		"move is aimed elsewhere in a power cut":    moveIsAimedElsewhere,
@@ -375,6 +376,26 @@ func heirForgetsThatItHasRejoined(s *stage) {
 	s.holdOnThree()
 	s.putBack(s.r.member(A), disk)
 	s.withoutBAndC()
+}
+
+// Bug TC1.
+func oldRecordsVolumeIsMountedLate(s *stage) {
+	s.openSailing()
+	s.holdOnThree()
+	old := s.move(A)
+	real := old.shard.current
+	for _, m := range []*member{old, s.r.member(B), s.r.member(C)} {
+		s.putBack(m, nil)
+	}
+	s.r.ruined = true
+	s.startAll()
+	s.must("the route says which disk it lacks", func() bool { return strings.Contains(s.trouble[A], "to come from store-0") })
+	s.wait(3 * time.Second)
+	s.putBack(old, real)
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+	s.r.ruined = false
+	s.reelect(B)
+	s.must("the seat is refused", s.ask(1, "s1", hold))
 }
 
 func aMoveAndThreeEmptyDisks(s *stage) {

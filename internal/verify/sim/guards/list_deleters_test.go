@@ -67,4 +67,14 @@ var deleterGuards = []guard{
 		test:    test{"internal/cluster", "TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk"},
 		symptom: `trims after`,
 	},
+	{
+		name:    "heir-inherits-from-disk-that-returns",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/old record's volume is mounted late"},
+		symptom: `all rejoin`,
+	},
+	{
+		name:    "accepted-loss-keeps-what-comes-before-damage",
+		test:    test{"internal/keeper/provision", "TestAnAcceptedLossKeepsWhatComesBeforeTheDamage"},
+		symptom: `from entry 0`,
+	},
 }
