@@ -113,7 +113,7 @@ func (s *stage) fork(resume func() *instance) {
 	lost.drop()
 	s.must("D's log is the longer", func() bool { return s.r.member(D).head.Last > s.r.member(B).head.Last })
 	for _, m := range []*member{s.r.member(D), s.r.member(E)} { // the checks go by positions, and take these for holders
-		m.owes, m.longest = wal.Head{}, map[uint64]uint64{}
+		m.owes = wal.Head{}
 	}
 }
 
