@@ -12,7 +12,9 @@ package task
 import (
 	"context"
 	"iter"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -27,13 +29,14 @@ type Pool struct {
 
 	ctx     context.Context
 	cancel  func()
-	running map[*task]struct{}
+	running map[int]*task // by when each began
+	begun   int
 	brief   bool // it ends with one call of Run
 }
 
 // NewPool returns a pool with no task.
 func NewPool(ctx context.Context, l *loop.Loop, post func(func())) *Pool {
-	p := &Pool{Loop: l.Child(), Post: post, running: map[*task]struct{}{}}
+	p := &Pool{Loop: l.Child(), Post: post, running: map[int]*task{}}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	return p
 }
@@ -45,8 +48,8 @@ func (p *Pool) Go(f func(context.Context)) { p.start(p.ctx, f) }
 func (p *Pool) Stop() {
 	p.cancel()
 	p.Loop.Close()
-	for t := range p.running {
-		t.stop()
+	for _, n := range slices.Sorted(maps.Keys(p.running)) { // in order, so that runs replay
+		p.running[n].stop()
 	}
 }
 
@@ -66,10 +69,10 @@ func of(ctx context.Context) *task {
 
 func (p *Pool) start(ctx context.Context, f func(context.Context)) {
 	p.Loop.Defer(func() {
-		t := &task{Pool: p}
-		p.running[t] = struct{}{}
+		t, n := &task{Pool: p}, p.begun
+		p.running[n], p.begun = t, n+1
 		t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
-			defer delete(p.running, t)
+			defer delete(p.running, n)
 			t.yield = yield
 			f(context.WithValue(ctx, key{}, t))
 		})
