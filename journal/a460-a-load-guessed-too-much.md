@@ -22,3 +22,16 @@ Of that test's first 100 seeds, 88 take exactly as many events as before. The li
 **Left.** Of the next 700 crowded seeds, none was unsafe, and six failed. Five run out of events: 259, 274, 410, 472 and 697.
 The first four of those were traced, and fail without the fix too. Their pages hold one value, and over half a million of their reads still find nothing.
 Seed 413 is late with or without the fix, with 33 nodes on a link of 113 KB/s. It fails in the rush, when the processor is taken. Its cause was not found.
+
+## The guessing is gone
+
+Any change to the nodes gives the seeds another course, and after [XB1's](xb1-a-resumed-leader.md) it was seed 72 that ran out of events. Of its 686,000 reads, 531,000 found nothing.
+
+A load now asks for each incarnation's last key beside its first page, and then for just the pages between them. That costs one more round for a single incarnation of 3 to 33 pages, and saves rounds on longer ones.
+
+| in pages of one value | with guesses | now |
+|---|---|---|
+| 30 incarnations of 3 values | 293 reads in 4 rounds | 121 in 4 |
+| the same, and then one of 100 | 423 in 8 | 222 in 6 |
+
+Seed 72 passes, under the same limit. `wal.TestOneShortIncarnationTakesFewReads`, which was expected to fail, is an ordinary test. The six seeds above were not run again, since their courses have changed.

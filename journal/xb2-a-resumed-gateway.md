@@ -14,3 +14,6 @@ The kernel's random bytes would not do: a virtual machine's image has their stat
 **Cost.** Eight bytes in each request and reply. The protocol changes.
 
 **Tests.** `courier.TestAResumedCourierTakesNoAnswerToItsLaterSelf` and `loop.TestAResumedProcessDrawsOtherNumbers`.
+
+The tester's script had always ended at its first attempt. With the fix it makes a second, and fails in its own code: it shuts down a socket that the first attempt had left shut.
+With that one error ignored, all five attempts pass, as do those of [TA7](ta7-a-resumed-library-client.md).

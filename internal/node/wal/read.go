@@ -127,12 +127,8 @@ func LoadShort(a *record.Access, n group.Node, limit int, done func(Record, erro
 	})
 }
 
-const (
-	// abreast is how many pages of an incarnation are read at once, when one does not hold the record.
-	abreast = 32
-	// boldGuesses is how many times a load guesses at that many pages, however few came before them.
-	boldGuesses = 4
-)
+// abreast is how many incarnations are read at once, and how many pages of each, when one page does not hold the record.
+const abreast = 32
 
 // A loader is one Load. It always ends on a read of everything after the highest
 // key that it has, so the newest value that it has was the record at that moment.
@@ -143,7 +139,6 @@ type loader struct {
 	boot    store.Boot
 	items   []store.Item
 	pending int // parts that are being read
-	guesses int
 }
 
 func (l *loader) end(r Record, err error) {
@@ -220,44 +215,75 @@ func former(partition string, items []store.Item) *Record {
 	return nil
 }
 
-// fan reads what follows a short page, up to a key, in ranges side by side: the next pages of the
-// same incarnation, guessing that each is as long, and then each later incarnation.
+// after returns the first key after a page.
+func after(p store.Page) []byte { return store.After(p.Items[len(p.Items)-1].Key) }
+
+// lastID returns the name of a page's last value, or else the zero id.
+func lastID(p store.Page) (last id) {
+	if len(p.Items) > 0 {
+		last, _ = parseKey(p.Items[len(p.Items)-1].Key)
+	}
+	return last
+}
+
+// fan reads what follows a short page, up to a key, with its incarnations side by side.
 // A store may end its pages early, and a recovery cannot wait for them in turn.
 func (l *loader) fan(p store.Page, to []byte) {
-	from := store.After(p.Items[len(p.Items)-1].Key)
-	var cuts [][]byte
-	if last, err := parseKey(p.Items[len(p.Items)-1].Key); err == nil {
-		for i := range l.guess(last.sequence / uint64(len(p.Items))) {
-			cuts = append(cuts, id{last.incarnation, last.sequence + 1 + (i+1)*uint64(len(p.Items))}.key())
-		}
-		for next := last.incarnation + 1; next <= p.Incarnation && len(cuts) < 2*abreast; next++ {
-			cuts = append(cuts, id{next, 0}.key())
-		}
-	}
-	for _, cut := range cuts {
-		if to == nil || bytes.Compare(cut, to) < 0 {
-			l.part(from, cut)
+	from, first := after(p), lastID(p).incarnation
+	for next := first + 1; first != 0 && next > first && next <= p.Incarnation && next-first <= abreast; next++ {
+		if cut := (id{next, 0}).key(); to == nil || bytes.Compare(cut, to) < 0 {
+			l.survey(from, cut)
 			from = cut
 		}
 	}
-	l.part(from, to)
+	l.survey(from, to)
 }
 
-// guess returns how many more pages to ask for, of an incarnation that has filled so many. A crash loop
-// leaves many short incarnations, and a bold guess at each would flood the store with reads that find nothing.
-func (l *loader) guess(pages uint64) uint64 {
-	if l.guesses++; l.guesses <= boldGuesses {
-		return abreast
-	}
-	return min(4*pages, abreast)
-}
-
-func (l *loader) part(from, to []byte) {
-	l.pending++
-	l.read(store.Query{From: from, To: to}, func(p store.Page) {
-		if l.items = append(l.items, p.Items...); p.More {
-			l.fan(p, to)
+// survey reads a range. It asks for its last key beside its first page, and so for no page that is not there.
+func (l *loader) survey(from, to []byte) {
+	var first, last store.Page
+	answers := 0
+	goOn := func() {
+		switch answers++; {
+		case answers < 2 || !first.More:
+		case lastID(first).incarnation != lastID(last).incarnation:
+			l.fan(first, to)
+		default:
+			l.spread(first, lastID(last), to)
 		}
+	}
+	l.part(store.Query{From: from, To: to}, func(p store.Page) { first = p; goOn() })
+	l.part(store.Query{From: from, To: to, Last: true, KeysOnly: true}, func(p store.Page) { last = p; goOn() })
+}
+
+// spread reads what follows a short page, up to a key, in pages side by side. It guesses that those up to end are as long.
+func (l *loader) spread(p store.Page, end id, to []byte) {
+	from, next := after(p), lastID(p)
+	next.sequence++
+	for pages, last := 0, false; !last; pages++ {
+		cut := to
+		next.sequence += uint64(len(p.Items))
+		last = pages == abreast || next.incarnation != end.incarnation || next.sequence > end.sequence || to != nil && bytes.Compare(next.key(), to) >= 0
+		if !last {
+			cut = next.key()
+		}
+		l.part(store.Query{From: from, To: cut}, func(p store.Page) {
+			if p.More {
+				l.spread(p, end, cut)
+			}
+		})
+		from = cut
+	}
+}
+
+// part makes one of the reads that go side by side. goOn may begin more of them.
+func (l *loader) part(q store.Query, goOn func(store.Page)) {
+	l.pending++
+	l.read(q, func(p store.Page) {
+		if !q.KeysOnly {
+			l.items = append(l.items, p.Items...)
+		}
+		goOn(p)
 		if l.pending--; l.pending == 0 {
 			slices.SortFunc(l.items, func(a, b store.Item) int { return bytes.Compare(a.Key, b.Key) })
 			l.onwards(store.After(l.items[len(l.items)-1].Key))

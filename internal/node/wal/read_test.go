@@ -1,11 +1,9 @@
 package wal
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -79,9 +77,7 @@ func TestALongIncarnationAfterManyShortOnesIsReadSideBySide(t *testing.T) {
 
 func TestOneShortIncarnationTakesFewReads(t *testing.T) {
 	const values = 3
-	var err error
 	if reads, _ := loadInShortPages(t, []int{values}); reads > 4*values {
-		err = fmt.Errorf("%d values took %d reads", values, reads)
+		t.Errorf("%d values took %d reads", values, reads)
 	}
-	knownissue.Expect(t, "A460", "values took", err)
 }
