@@ -224,6 +224,9 @@ func untrusted(err error) bool {
 	return ok
 }
 
+// A headed answer has some of itself in headers.
+type headed interface{ takeHeader(http.Header) }
+
 var errNoIndex = errors.New("the answer to a write has no index, so it is not a gateway's")
 
 func (r *request) decode(resp *http.Response, answer any) error {
@@ -232,11 +235,8 @@ func (r *request) decode(resp *http.Response, answer any) error {
 		return err
 	}
 	if resp.StatusCode/100 == 2 {
-		if end, ok := answer.(*logEnd); ok {
-			if json.Unmarshal([]byte(resp.Header.Get("Mayfly-Index")), end) != nil {
-				return errors.New("the log's page has no Mayfly-Index header, so it is not a gateway's of this release")
-			}
-			return nil
+		if h, ok := answer.(headed); ok {
+			h.takeHeader(resp.Header)
 		}
 		var place Place
 		if r.key != "" && (json.Unmarshal(data, &place) != nil || place.Index == 0) {

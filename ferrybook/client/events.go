@@ -42,6 +42,9 @@ func events[T any](ctx context.Context, c *Client, path string) iter.Seq[*T] {
 				if data := sse.Parse(stream.Bytes()).Data; data != nil && json.Unmarshal(data, &event) != nil {
 					break
 				}
+				if h, ok := any(event).(headed); ok && event != nil {
+					h.takeHeader(resp.Header)
+				}
 				if !yield(event) {
 					return
 				}

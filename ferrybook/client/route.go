@@ -73,12 +73,12 @@ func (r Route) Log(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		// A busy route never gives an empty page.
 		end, err := read[logEnd](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=1", r.path, int64(math.MaxInt64)))
-		if err != nil {
+		if err = cmp.Or(err, end.err); err != nil {
 			yield(Entry{}, err)
 			return
 		}
 		for e, err := range r.entries(ctx, from, false) {
-			if e.Index > uint64(end) || !yield(e, err) {
+			if e.Index > end.index || !yield(e, err) {
 				return
 			}
 		}
@@ -86,7 +86,16 @@ func (r Route) Log(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
 }
 
 // A logEnd is the latest index of a route, as a header of its log's pages gives it.
-type logEnd uint64
+type logEnd struct {
+	index uint64
+	err   error
+}
+
+func (e *logEnd) takeHeader(h http.Header) {
+	if json.Unmarshal([]byte(h.Get("Mayfly-Index")), &e.index) != nil {
+		e.err = errors.New("the log's page has no Mayfly-Index header, so it is not a gateway's of this release")
+	}
+}
 
 // Follow is Log, but goes on with each write as a gateway pushes it, until ctx is done or the
 // route has been out of reach for the client's Patience.

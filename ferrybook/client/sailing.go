@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -153,7 +154,7 @@ func (s Sailing) Seats(ctx context.Context) (SeatMap, error) {
 
 // Watch yields the seat map, and then its newest state after changes, expiries included. It may skip some
 // states, but never goes back. It ends with an error, once ctx is done, the sailing is retired, or the route has
-// been out of reach for the client's Patience.
+// been out of reach for the client's Patience. After a restore or an accepted loss, that error is [ErrRewound].
 func (s Sailing) Watch(ctx context.Context) iter.Seq2[SeatMap, error] {
 	return func(yield func(SeatMap, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -183,19 +184,37 @@ func (s Sailing) Watch(ctx context.Context) iter.Seq2[SeatMap, error] {
 	}
 }
 
-// watch passes on each seat map that it hears of, until a plain read fails.
+// A tracedMap is a seat map, with the mark that changes whenever its route may have lost writes.
+type tracedMap struct {
+	SeatMap
+	lineage string
+}
+
+func (m *tracedMap) takeHeader(h http.Header) { m.lineage = h.Get("Mayfly-Lineage") }
+
+// watch passes on each seat map that it hears of, until a plain read fails or the route is rewound.
 func (s Sailing) watch(ctx context.Context, take func(SeatMap)) error {
+	lineage := ""
+	pass := func(m tracedMap) error {
+		if lineage = cmp.Or(lineage, m.lineage); m.lineage != lineage {
+			return ErrRewound
+		}
+		take(m.SeatMap)
+		return nil
+	}
 	for {
-		for m := range events[SeatMap](ctx, s.client, s.path) {
-			if m != nil {
-				take(*m)
+		for m := range events[tracedMap](ctx, s.client, s.path) {
+			if m != nil && pass(*m) != nil {
+				return ErrRewound
 			}
 		}
-		m, err := s.Seats(ctx)
+		m, err := read[tracedMap](ctx, s.client, s.path)
+		if err == nil {
+			err = pass(m)
+		}
 		if err != nil {
 			return err
 		}
-		take(m)
 	}
 }
 

@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -11,7 +13,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrybook/mayfly/ferrybook/api"
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/gateway"
 )
 
 // An answerer is a gateway that a function plays.
@@ -96,3 +102,34 @@ func TestTheLogIsReadOverASlowLink(t *testing.T) {
 type roundTripper func(*http.Request) (*http.Response, error)
 
 func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// The gateway is replaced by one with another map, which is of the same cluster or of a restored one.
+func TestAWatchEndsAtARestoreAndNotAtARestart(t *testing.T) {
+	for next, want := range map[string]error{"first": nil, "restored": client.ErrRewound} {
+		var gateways []string
+		first, stop := context.WithCancel(t.Context())
+		defer stop()
+		for i, cluster := range []string{"first", next} {
+			l, routes := must(net.Listen("tcp", "127.0.0.1:0")), ledgertest.New("r")
+			g := gateway.New(api.Endpoints, gateway.Backend{Courier: routes, Catalog: routes, Cluster: cluster}, auth.Security{}, gateway.Limits{})
+			go g.Serve([]context.Context{first, t.Context()}[i], l)
+			gateways = append(gateways, l.Addr().String())
+			must(must(client.New(client.Config{Gateways: gateways[i:]})).Route("r").Sailing("s").Open(t.Context(), 1+i))
+		}
+		c := must(client.New(client.Config{Gateways: gateways[:1], HTTP: &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			if first.Err() != nil {
+				r.URL.Host = gateways[1]
+			}
+			return http.DefaultTransport.RoundTrip(r)
+		})}}))
+		defer c.Close()
+		for m, err := range c.Route("r").Sailing("s").Watch(t.Context()) {
+			if stop(); m.Seats != 1 {
+				if !errors.Is(err, want) {
+					t.Errorf("in the cluster %q it is given %q, and %v", next, m.Map, err)
+				}
+				break
+			}
+		}
+	}
+}

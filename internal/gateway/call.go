@@ -36,6 +36,7 @@ type call struct {
 	to *route // nil until it has been looked up
 
 	ifNoneMatch string
+	shared      bool // a web page of another origin may read its answer
 	watches     bool // its answer is server-sent events
 
 	// Of a log call.

@@ -45,9 +45,10 @@ type Endpoint struct {
 	// Serve answers the request by itself, on a goroutine, for what takes more than one call or is no JSON. Only the token, its right and
 	// the body's size have been checked. Its Path may end in {name...}, and needs no {route}. The request's context ends when the
 	// client leaves. The answer may be flushed in parts, and a write fails if the client has not taken it within 10 s.
-	Serve func(*Gateway, http.ResponseWriter, *http.Request)
-	Open  bool   // Serve needs no token
-	Waits string // if the query has this, Serve waits for news, and is not slow for that
+	Serve    func(*Gateway, http.ResponseWriter, *http.Request)
+	Open     bool   // Serve needs no token
+	ForPages bool   // web pages of other origins may read its answers, if they may call at all
+	Waits    string // if the query has this, Serve waits for news, and is not slow for that
 
 	MaxBody int // in bytes, if it is to be more than 64 KiB
 

@@ -95,6 +95,7 @@ func sendEvents(ctx context.Context, w *response, r *Route, due time.Time, next 
 	}
 	w.header.Set("Content-Type", sse.MediaType)
 	w.header.Set("X-Accel-Buffering", "no") // or nginx would hold the events back
+	w.header.Set("Mayfly-Lineage", r.lineage)
 	if r.ID != 0 {
 		w.header.Set("Route-Id", r.RouteID().String())
 	}

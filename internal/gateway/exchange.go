@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 )
 
@@ -59,12 +60,14 @@ func (x *exchange) maxBody() int {
 // could not be had.
 func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	x.start, x.requestID = time.Now(), x.id
-	wrong := x.misdirected
+	// A browser never adds a token by itself, so where one is needed any page may call.
+	wrong, foreign := x.misdirected, !g.guarded() && !x.source.Local()
+	x.shared = x.endpoint != nil && x.endpoint.ForPages && x.source.Origin != "" && !foreign
 	public := x.endpoint != nil && x.endpoint.public()
 	switch open := public || x.endpoint != nil && x.endpoint.Open; {
 	case !open && !x.grant.Valid(): // it may have been revoked while the body came
 		return errUnauthorized
-	case !open && !g.Guarded() && !x.source.Local():
+	case !open && foreign:
 		return errForeign
 	case wrong != nil || unread != nil:
 		return cmp.Or(wrong, unread)
@@ -98,10 +101,16 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	return x.resume(x.lastEventID)
 }
 
+// sharing is the headers that let a web page read an answer.
+var sharing = []h2.Field{{Name: "access-control-allow-origin", Value: "*"}, {Name: "access-control-expose-headers", Value: "*"}}
+
 // conclude makes out the refusal, if there is one, and counts the answer.
 func (g *Gateway) conclude(c *call, refusal error, out *Reply) {
 	if refusal != nil {
 		out.refuse(problemOf(refusal))
+	}
+	if c.shared {
+		out.extra = append(out.extra, sharing...)
 	}
 	g.metrics.count(c.endpoint, out.status, g.account(c, out.status, &out.receipt))
 }

@@ -14,7 +14,10 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -50,6 +53,8 @@ type Backend struct {
 	Catalog Catalog
 	Ready   func(context.Context) error // nil if every route can be served
 
+	// Cluster is its ID, which a restore changes.
+	Cluster string
 	// Refresh, if set, brings the Catalog up to date with all that had changed before the call.
 	Refresh func(context.Context) error
 	// Edition, if set, returns a number above zero that changes whenever the Catalog's answers may have.
@@ -111,6 +116,7 @@ type route struct {
 	calls   share
 	usage   usage
 	group.Group
+	lineage string // see lineageOf
 
 	large, pages, waits, watchers share
 	rendered                      renderedPage
@@ -207,11 +213,18 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 	}
 	g.forgetIdle()
 	found.Machine = unique.Make(found.Machine).Value() // every call reads it
-	fresh := &route{Group: found}
+	fresh := &route{Group: found, lineage: lineageOf(g.backend.Cluster, found)}
 	if r := g.routes.add(fresh); r.ID == found.ID {
 		return r, nil
 	}
 	return fresh, nil // the other is dropped at the next call
+}
+
+// lineageOf returns a mark that changes whenever a route may have lost writes: at a restore, which makes
+// a new cluster, and at an accepted loss or a revert, which make a new group.
+func lineageOf(cluster string, g group.Group) string {
+	sum := sha256.Sum256(fmt.Append(nil, cluster, "/", uint64(g.ID)))
+	return hex.EncodeToString(sum[:6])
 }
 
 // screen refuses a write or read for which there is no room. In a flood that is most calls, and they are not worth parsing first.
@@ -286,6 +299,9 @@ func (g *Gateway) tell(c *call, o state.Outcome, err error, out *Reply) error {
 	}
 	if err = g.render(c, o, out); err == nil && c.ifNoneMatch != "" {
 		out.spare(c.ifNoneMatch, o)
+	}
+	if err == nil && c.endpoint.Watched {
+		out.Header("mayfly-lineage", c.to.lineage)
 	}
 	return err
 }

@@ -114,6 +114,11 @@ func (w *response) WriteHeader(status int) {
 		if w.header["Cache-Control"] == nil {
 			w.header["Cache-Control"] = noStore
 		}
+		if w.exchange.shared {
+			for _, f := range sharing {
+				w.header.Set(f.Name, f.Value)
+			}
+		}
 		w.to.begin(status, w.header)
 	}
 }

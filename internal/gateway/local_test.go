@@ -14,7 +14,8 @@ import (
 // onEveryPath runs a test on the plain path, on net/http's and on that of HTTP/2. Its calls are "METHOD /path", and pairs of headers.
 func onEveryPath(t *testing.T, security auth.Security, test func(*testing.T, func(string, ...string) *http.Response)) {
 	endpoints := slices.Concat(Bookings, []Endpoint{
-		{Name: "served", Method: "GET", Path: "/v1/served", Serve: func(*Gateway, http.ResponseWriter, *http.Request) {}},
+		{Name: "served", Method: "GET", Path: "/v1/served", ForPages: true, Serve: func(*Gateway, http.ResponseWriter, *http.Request) {}},
+		{Name: "preflight", Method: "OPTIONS", Path: "/v1/served", ForPages: true, Open: true, Serve: func(*Gateway, http.ResponseWriter, *http.Request) {}},
 		{Name: "gone", Method: "GET", Path: "/v1/gone", Serve: func(_ *Gateway, w http.ResponseWriter, _ *http.Request) { Refuse(w, &Problem{Status: 410}) }},
 	})
 	for _, path := range []string{"plain", "net-http", "http2"} {
@@ -99,4 +100,19 @@ func TestNoAnswerMayBeCached(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestWebPagesNeedATokenOrThisMachine(t *testing.T) {
+	for _, token := range []string{"", "t"} {
+		onEveryPath(t, auth.Security{Token: token}, func(t *testing.T, do func(string, ...string) *http.Response) {
+			for origin, local := range map[string]bool{"http://localhost:5173": true, "https://localhost.example.com": false, "null": false} {
+				for _, call := range [][2]string{{"OPTIONS /v1/served"}, {"GET /v1/served", "t"}, {"GET /v1/served", "wrong"}, {"GET /v1/gone", "t"}} {
+					resp := do(call[0], "Origin", origin, "Authorization", "Bearer "+call[1])
+					if allowed := resp.Header.Get("Access-Control-Allow-Origin") == "*"; allowed != ((local || token != "") && call[0] != "GET /v1/gone") {
+						t.Errorf("with the token %q, %s may read the answer to %q: %t", token, origin, call, allowed)
+					}
+				}
+			}
+		})
+	}
 }

@@ -8,13 +8,13 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 )
 
-// Guarded reports whether callers need a token.
-func (g *Gateway) Guarded() bool { return g.security.Token != "" }
+// guarded reports whether callers need a token.
+func (g *Gateway) guarded() bool { return g.security.Token != "" }
 
 // admit returns what the bearer of an Authorization header may do, or nil.
 func (g *Gateway) admit(authorization string) *auth.Grant {
 	scheme, token, _ := strings.Cut(authorization, " ")
-	if g.Guarded() && !strings.EqualFold(scheme, "Bearer") {
+	if g.guarded() && !strings.EqualFold(scheme, "Bearer") {
 		return nil
 	}
 	return g.gate.Admit(token)

@@ -24,9 +24,9 @@ func Endpoints() (endpoints []gateway.Endpoint) {
 		}
 		endpoints = append(endpoints, gateway.Endpoint{
 			Name: c.name, Method: c.method, Path: c.path, Machine: streams.Name, Open: c.method == http.MethodOptions,
-			Needs: needs, Lists: c.path == ListPath, Waits: "live=",
+			Needs: needs, Lists: c.path == ListPath, Waits: "live=", ForPages: true,
 			Serve: func(g *gateway.Gateway, w http.ResponseWriter, r *http.Request) {
-				once.Do(func() { s = newServer(behind{g}, g.Guarded()) })
+				once.Do(func() { s = newServer(behind{g}) })
 				s.serve(c.serve, gateway.GrantOf(w), w, r)
 			},
 		})

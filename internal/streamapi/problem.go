@@ -26,7 +26,6 @@ var (
 	errNoGroup = errors.New("no stream has ever been created")
 
 	errNoStream      = problem(404, "no_such_stream", "there is no stream at this path; PUT creates one")
-	errForeignPage   = problem(403, "foreign_origin", "without MAYFLY_TOKEN, only web pages from this machine may use streams")
 	errNoSource      = problem(404, "no_such_stream", "there is no stream at Stream-Forked-From")
 	errSourceDeleted = problem(409, "stream_deleted", "the stream at Stream-Forked-From has been deleted")
 	errInheritedLost = problem(410, "inherited_lost", "the stream from which this fork inherits has been restored to a time before it had these bytes")

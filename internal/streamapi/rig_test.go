@@ -65,7 +65,7 @@ type testGroup struct {
 func inRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, version: streams.Version, grant: auth.Anyone, changed: make(chan struct{})}
-		r.mux = r.newGateway(false)
+		r.mux = r.newGateway()
 		defer time.Sleep(2 * eventsLast)
 		r.sweeper = &upkeep.Sweeper{Groups: upkeep.Groups{Call: r.Do}, Lineage: r.lineage, Idle: r.idle}
 		ctx, stop := context.WithCancel(t.Context())
@@ -75,8 +75,8 @@ func inRig(t *testing.T, test func(*rig)) {
 	})
 }
 
-func (r *rig) newGateway(guarded bool) *http.ServeMux {
-	s, mux := newServer(r, guarded), http.NewServeMux()
+func (r *rig) newGateway() *http.ServeMux {
+	s, mux := newServer(r), http.NewServeMux()
 	for _, c := range calls {
 		mux.HandleFunc(c.method+" "+c.path, func(w http.ResponseWriter, req *http.Request) { s.serve(c.serve, r.grant, w, req) })
 	}

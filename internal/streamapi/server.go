@@ -7,9 +7,7 @@ package streamapi
 
 import (
 	"context"
-	"net"
 	"net/http"
-	"net/url"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -43,14 +41,13 @@ type cluster interface {
 // A server is one gateway's side of the streams.
 type server struct {
 	cluster cluster
-	guarded bool // callers must bear a token
 	groups  [streams.Groups]group
 	long    longAppends
 	upkeep  upkeep.Groups
 }
 
-func newServer(c cluster, guarded bool) *server {
-	s := &server{cluster: c, guarded: guarded, long: longAppends{room: semaphore.NewWeighted(maxLong), held: map[longKey]*longAppend{}}}
+func newServer(c cluster) *server {
+	s := &server{cluster: c, long: longAppends{room: semaphore.NewWeighted(maxLong), held: map[longKey]*longAppend{}}}
 	s.upkeep.Call = c.Do
 	for i, name := range streams.GroupNames() {
 		s.groups[i].init(s, name)
@@ -92,8 +89,8 @@ func (s *server) serve(call func(exchange) error, grant *auth.Grant, w http.Resp
 	x := exchange{s, w, r, r.PathValue("path"), grant, new(*longAppend)}
 	defer x.letGo()
 	w.Header()["X-Content-Type-Options"] = noSniff
-	err := x.checkOrigin()
-	if err == nil && r.URL.Path != ListPath && r.Method != http.MethodOptions {
+	var err error
+	if r.URL.Path != ListPath && r.Method != http.MethodOptions {
 		err = checkPath(x.path)
 	}
 	if err == nil {
@@ -113,29 +110,6 @@ func (x exchange) set(name, value string) { x.w.Header()[name] = []string{value}
 // have left: one that has only closed its sending side still waits for the answer.
 func (x exchange) context() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(x.r.Context()), patience)
-}
-
-// checkOrigin lets a web page of any origin call with the token, which a browser never adds by itself. Where no
-// token is needed, only pages from this machine may call. Otherwise any site could read the streams of its visitors.
-func (x exchange) checkOrigin() error {
-	origin := x.r.Header["Origin"]
-	if len(origin) == 0 {
-		return nil
-	}
-	if !x.guarded && !isLocal(origin[0]) {
-		if x.r.Method == http.MethodOptions {
-			return nil // its answer allows no origin
-		}
-		return errForeignPage
-	}
-	x.set("Access-Control-Allow-Origin", "*")
-	x.set("Access-Control-Expose-Headers", "*")
-	return nil
-}
-
-func isLocal(origin string) bool {
-	u, err := url.Parse(origin)
-	return err == nil && (u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback())
 }
 
 func (x exchange) preflight() error {

@@ -170,7 +170,7 @@ func TestAnUploadThatIsNotWholeLeavesNothing(t *testing.T) {
 		r.holds("a", "-1", "")
 		time.Sleep(2 * time.Minute)
 
-		g := &newServer(r, false).groups[streams.GroupOf("a")]
+		g := &newServer(r).groups[streams.GroupOf("a")]
 		r.with(func() { r.before = nil })
 		g.alone(t.Context(), streams.Op{Verb: streams.Stage, Upload: streams.Upload{Token: 1, Parts: 1}, Data: []byte("second")})
 		g.alone(t.Context(), streams.Op{Verb: streams.Append, Path: "a", ContentType: "text/plain", Upload: streams.Upload{Token: 1, Parts: 2}})
@@ -284,7 +284,6 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 			{400, "PATCH", "a", "", []string{headerFirst, within}, "no such offset"},
 			{400, "GET", ListPath + "?limit=0", "", nil, "limit"},
 			{400, "GET", ListPath + "?prefx=a", "", nil, "prefix"},
-			{403, "POST", "a", "x", []string{"Origin", "https://example.com"}, "MAYFLY_TOKEN"},
 		} {
 			var p struct{ Detail string }
 			a := r.want(c.status, c.method, c.target, c.body, c.headers...)
@@ -294,20 +293,6 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		}
 		if r.holds("a", "-1", "text"); r.stored() != size {
 			t.Errorf("%d bytes are stored, want %d", r.stored(), size)
-		}
-	})
-}
-
-func TestWebPagesNeedATokenOrThisMachine(t *testing.T) {
-	inRig(t, func(r *rig) {
-		allowed := func(method, origin string) bool {
-			return r.do(method, "a", "", "Origin", origin).Header().Get("Access-Control-Allow-Origin") == "*"
-		}
-		if !allowed("GET", "http://localhost:5173") || allowed("OPTIONS", "https://localhost.example.com") || allowed("GET", "null") {
-			t.Error("without a token, the wrong pages are allowed")
-		}
-		if r.mux = r.newGateway(true); !allowed("OPTIONS", "https://example.com") {
-			t.Error("a page may not show the token")
 		}
 	})
 }
@@ -409,7 +394,7 @@ func TestLongAppendsThroughSeveralGatewaysAreAllSaved(t *testing.T) {
 				return nil
 			}
 		})
-		gateways, body := []*http.ServeMux{r.mux, r.newGateway(false), r.newGateway(false)}, strings.Repeat("x", size)
+		gateways, body := []*http.ServeMux{r.mux, r.newGateway(), r.newGateway()}, strings.Repeat("x", size)
 		until := time.Now().Add(2 * writers * size * time.Second / perSecond)
 		var all sync.WaitGroup
 		for i := range writers {
