@@ -40,8 +40,16 @@ func (s *Settings) rankCommon(f *pflag.FlagSet, typed map[string]bool) {
 
 // noteCommon puts the machine's own values in its cache, ranked by what it knew when it last ran.
 func (m *machine) noteCommon(c *membership.Cache) {
-	if last, _ := membership.Read(m.Data); !m.IsLone() { // findCluster has reported a failure
-		m.own = m.started.Since(last.Own, last.List.Settings)
+	if m.IsLone() {
+		return
+	}
+	last, _ := membership.Read(m.Data) // findCluster has reported a failure
+	m.own = m.started.Since(last.Own, last.List.Settings)
+	// Nobody has had a reason to keep these up to date on a machine that is no seed, and has no keeper.
+	if self, _ := c.List.Machine(c.Self.Host); last.Own == nil && c.Self.Roles.Keepers == 0 && !c.List.IsSeed(self) {
+		for name, s := range m.own {
+			m.own[name] = members.Setting{Value: s.Value, Rank: min(s.Rank, members.Defaulted)}
+		}
 	}
 	c.Own = m.own
 }
@@ -53,7 +61,7 @@ func (m *machine) takeCommon(l members.List) {
 	}
 	all := l.Settings.With(m.own)
 	for name, value := range m.common() {
-		//guard:machine-goes-by-the-clusters-settings ok => ok && false
+		//guard:machine-goes-by-the-clusters-settings ok && => ok && false &&
 		if s, ok := all[name]; ok && s.Value != *value {
 			slog.Warn("this machine goes by the cluster's --"+name, "value", s.Value, "its_own", m.started[name].Value)
 			*value = s.Value

@@ -18,10 +18,11 @@ type settler struct {
 	folder  *datadir.Folder
 	file    string // empty if it has joined
 	cluster *members.Settings
+	roles   members.Roles
 }
 
 func newSettler(t *testing.T, cluster *members.Settings, file string) settler {
-	s := settler{t, golden.Must(datadir.Lock(t.TempDir())), file, cluster}
+	s := settler{t, golden.Must(datadir.Lock(t.TempDir())), file, cluster, members.Roles{Keepers: 1}}
 	t.Cleanup(s.folder.Unlock)
 	return s
 }
@@ -40,7 +41,7 @@ func (s settler) run(settings table, args ...string) Settings {
 	}
 	m.cached.Settings = settings
 	m.rankCommon(flags, typed)
-	var c membership.Cache
+	c := membership.Cache{Self: members.Spec{Roles: s.roles}}
 	m.noteCommon(&c)
 	m.takeCommon(members.List{Settings: *s.cluster})
 	*s.cluster = s.cluster.With(c.Own)
@@ -68,6 +69,19 @@ func TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk(t *testing.T) {
 		if s.Retention != time.Hour || s.TrustDisksAfter != 0 {
 			t.Errorf("%s trims after %v, and trusts after %v", name, s.Retention, s.TrustDisksAfter)
 		}
+	}
+}
+
+func TestAnUpgradeGivesNoForceToAGatewaysOldFile(t *testing.T) {
+	var cluster members.Settings
+	seed, gateway := newSettler(t, &cluster, "file"), newSettler(t, &cluster, "file")
+	gateway.roles = members.Roles{Gateways: 1}
+	seed.run(table{})
+	for range 2 {
+		gateway.run(table{"log-retention": {"5s"}, "trust-disks-after": {"5s"}})
+	}
+	if s := seed.run(table{}); s.Retention != 7*24*time.Hour || s.TrustDisksAfter != 0 {
+		t.Errorf("the cluster trims after %v, and trusts after %v", s.Retention, s.TrustDisksAfter)
 	}
 }
 

@@ -21,7 +21,7 @@ type Rank uint64
 // The ranks of a value that a machine has had from the start.
 const (
 	Inherited Rank = iota + 1 // from the machine that it has joined by
-	Defaulted                 // its cluster file does not name the setting
+	Defaulted                 // its cluster file does not name the setting, or it is no seed and has no keeper
 	Given                     // by its file, or a flag
 )
 
@@ -55,12 +55,12 @@ func (all Settings) Since(last, heard Settings) Settings {
 	for name, s := range all {
 		switch had, ok := last[name]; {
 		case !ok, had.Rank == Inherited && s.Rank != Given:
-		case s.Value == had.Value && s.Rank <= had.Rank:
+		case s.Value == had.Value && had.Rank != Inherited:
 			s = had
 		// Its flag has been taken away. What it inherits may be out of date, so that can only make the cluster do less.
 		case s.Rank == Inherited && !s.waitsLonger(had):
 			s = had
-		case s.Value != had.Value || had.Rank == Inherited:
+		default:
 			s.Rank = max(Given, had.Rank, heard[name].Rank) + 1
 		}
 		own[name] = s
