@@ -80,3 +80,19 @@ func TestATTLCountsFromWhenALiveReaderLeaves(t *testing.T) {
 		})
 	}
 }
+
+// A dawdler takes seconds over each write.
+type dawdler struct{ *httptest.ResponseRecorder }
+
+func (w dawdler) Write(p []byte) (int, error) {
+	time.Sleep(8 * time.Second)
+	return len(p), nil
+}
+
+func TestASlowReaderKeepsItsStreamAlive(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "a", "data", headerTTL, "5")
+		r.mux.ServeHTTP(dawdler{httptest.NewRecorder()}, httptest.NewRequest("GET", Prefix+"a?offset=-1&live=sse", nil))
+		r.want(200, "HEAD", "a", "")
+	})
+}

@@ -3,6 +3,7 @@ package streamapi
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,6 +95,23 @@ func TestAForkOfARevertedSourceGivesNoOtherBytes(t *testing.T) {
 		r.holds("b", "-1", "open;to bob")
 		revert()
 		r.want(410, "GET", "b", "")
+	})
+}
+
+func TestAForksPageIsOfOneMoment(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "0", "0")
+		var base string
+		for i := 1; i <= 5; i++ { // a page of the last takes eleven queries
+			base = r.want(201, "PUT", fmt.Sprint(i), fmt.Sprint(i), headerForkedFrom, fmt.Sprint(Prefix, i-1)).next()
+		}
+		first := r.want(200, "HEAD", "0", "").next()
+		read := r.later("GET", "5", "")
+		r.want(204, "PATCH", "5", "", headerFirst, first)
+		r.want(204, "POST", "5", "new", "If-Match", base)
+		if got := read().text(); got == "" || !strings.HasPrefix("012345", got) {
+			t.Errorf("a read has got %q, which the fork never held", got)
+		}
 	})
 }
 
@@ -200,6 +218,7 @@ func TestAForkWhoseLossIsUndoneHasItsBytes(t *testing.T) {
 }
 
 func TestAForkWhoseGroupIsDownIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
 	inRig(t, func(r *rig) {
 		r.want(201, "PUT", "source", "data")
 		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
@@ -229,6 +248,7 @@ func (m *model) from(i int) (data string) {
 }
 
 func TestRandomForksTrimsAndDeletionsMatchAModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		inRig(t, func(r *rig) {
 			rng := rand.New(rand.NewPCG(seed, 0))

@@ -24,8 +24,7 @@ type follower struct {
 	exchange
 	watcher *watcher
 	last    page
-	recheck time.Time // when it must read again, to renew the stream or see it expire; zero if never
-	waited  bool      // since its last read
+	leave   chan struct{} // ends keepAlive, if that runs
 }
 
 // follow returns a follower whose last page is the answer to q. It must be closed.
@@ -50,27 +49,39 @@ func (f *follower) read(q streams.Query) error {
 	if f.last.head.ID != 0 && p.head.ID != f.last.head.ID {
 		return errNoStream // it has been deleted, and made again
 	}
-	f.last, f.waited = p, false
-	if e := p.head.Expiry; e.Kind == streams.Sliding {
-		// So about a whole TTL is left if this gateway dies.
-		f.recheck = time.Now().Add(time.Duration(max(e.Slack(), min(e.Millis/2, 1000))) * time.Millisecond)
-	}
+	f.last = p
 	return nil
 }
 
-// close ends the following. That has been a use of the stream until now, so a TTL counts from here.
 func (f *follower) close() {
-	f.watcher.close()
-	if !f.waited || f.recheck.IsZero() {
+	if f.watcher.close(); f.leave != nil {
+		close(f.leave)
+	}
+}
+
+// keepAlive renews a sliding expiry until the follower is closed, and once more then, however slow its client is.
+// It does so often enough that about a whole TTL is left if this gateway dies.
+func (f *follower) keepAlive() {
+	g, path, head := f.groupOf(f.path), f.path, f.last.head
+	if head.Expiry.Kind != streams.Sliding {
 		return
 	}
-	go func(g *group, path string, id streams.ID) {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
-		defer cancel()
-		if a, _, _ := g.ask(ctx, streams.Query{Kind: streams.Stat, Path: path}); a.Renew {
-			g.batched(&streams.Op{Verb: streams.Renew, Path: path, ID: id})
+	every := time.Duration(max(head.Expiry.Slack(), min(head.Expiry.Millis/2, 1000))) * time.Millisecond
+	f.leave = make(chan struct{})
+	go func() {
+		for left := false; !left; {
+			select {
+			case <-time.After(every):
+			case <-f.leave:
+				left = true
+			}
+			ctx, cancel := context.WithTimeout(context.Background(), patience)
+			if a, _, _ := g.ask(ctx, streams.Query{Kind: streams.Stat, Path: path}); a.Renew {
+				g.batched(&streams.Op{Verb: streams.Renew, Path: path, ID: head.ID})
+			}
+			cancel()
 		}
-	}(f.groupOf(f.path), f.path, f.last.head.ID)
+	}()
 }
 
 // advance waits for the page after the last. That is empty if nothing has come by a time, or the client has left.
@@ -80,8 +91,7 @@ func (f *follower) advance(until time.Time) error {
 	f.last.from, f.last.data = f.last.next, nil
 	f.letGo()
 	for len(f.last.data) == 0 && !f.last.ended() {
-		due := !f.recheck.IsZero() && !time.Now().Before(f.recheck)
-		if due || !f.last.upToDate() || !f.watcher.extend(&f.last) {
+		if !f.last.upToDate() || !f.watcher.extend(&f.last) {
 			if len(f.last.data) > 0 {
 				f.watcher.doubt()
 				break
@@ -94,12 +104,6 @@ func (f *follower) advance(until time.Time) error {
 		if len(f.last.data) > 0 || f.last.ended() || !time.Now().Before(until) {
 			break
 		}
-		if wake := f.recheck; !wake.IsZero() && wake.Before(until) {
-			timer.Reset(time.Until(wake))
-		} else {
-			timer.Reset(time.Until(until))
-		}
-		f.waited = true
 		select {
 		case <-f.watcher.bell:
 		case <-timer.C:
@@ -118,6 +122,7 @@ func (x exchange) poll(q streams.Query, cursor string) error {
 	}
 	defer f.close()
 	if len(f.last.data) == 0 {
+		f.keepAlive()
 		if err := f.advance(until); err != nil {
 			return err
 		}
@@ -156,6 +161,7 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 		return err
 	}
 	defer f.close()
+	f.keepAlive()
 	var before seam
 	plain := isText(f.last.head.ContentType) && !isJSON(f.last.head.ContentType)
 	if plain && (len(f.last.data) > 0 || !f.last.ended()) {

@@ -93,7 +93,7 @@ func (x exchange) view(q streams.Query) (page, error) {
 	p, err := x.read(ctx, q)
 	for err == nil && !p.upToDate() && p.next.Position <= p.head.Base.Position && len(p.data) < joinBytes && time.Since(began) < joinTime {
 		more, err := x.read(ctx, p.following(q.Path))
-		if err != nil || more.head.ID != p.head.ID || *x.holds != nil { // a long append is shared, and not copied
+		if err != nil || more.head.ID != p.head.ID || more.head.First.Position > p.from.Position || *x.holds != nil { // a long append is shared, and not copied
 			break // the client will meet that when it asks for more
 		}
 		more.from, more.data = p.from, append(p.data, more.data...)

@@ -380,6 +380,7 @@ func FuzzRequests(f *testing.F) {
 }
 
 func TestLongAppendsThroughSeveralGatewaysAreAllSaved(t *testing.T) {
+	t.Parallel()
 	const writers, size, perSecond = 30, streams.MaxAppend, 3_000_000
 	inRig(t, func(r *rig) {
 		r.want(201, "PUT", "a", "")
