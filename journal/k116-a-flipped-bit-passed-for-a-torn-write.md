@@ -15,7 +15,7 @@
 That is right even if it was never confirmed, since a write with an unknown outcome may land.
 
 **What remains.** Wider damage to that one frame, or a last log file that is cut short, leaves the same bytes as a torn write or an older disk. No store can tell those apart by itself.
-They count as an older disk: the record is suspect after the restart, and witnesses notice a loss of more than a second.
+They count as an older disk: the record is suspect after the restart, and witnesses notice a loss of more than a second. `TestALostSectorInTheLastCommitIsNoticed` is expected to fail.
 
 **Cost.** Eight bytes and one pass of XXH64 for each commit, in folder format 5. Older frames are read as before.
 

@@ -14,6 +14,8 @@
 
 Two other ways were weighed. `up` could read the records itself, as it did for outside stores, but they would all cross one link, and nobody would tell the nodes. The disk's own scrub could open the seals, but would miss what is absent, and PostgreSQL.
 
+A backup that the tester's script took under `6a125c19`, which called it whole, is now refused. At 2,500 writes a second on three routes, with workers that lived 12 s, 25 questions and 52 backups raised no false alarm.
+
 **Cost.** A disk is read twice a day in place of once, at 5 MB/s, and a PostgreSQL shard once in place of never. An audit keeps one record's log, and a key for each of its pieces, in memory. A series is copied in full once after the upgrade.
 
 **Tests.** The tester's script now passes because the flip is caught on the link, which shows nothing of this. So the tests have a store keep spoilt bytes faithfully:
