@@ -95,16 +95,27 @@ func (l *leader) needsAnchors() bool {
 }
 
 // checked reports whether another machine's clock has a part in the group's time, as a node's or through the launcher's word.
-func (c *clock) checked() bool { return c.word != nil || c.machines(c.loop.Now()) > 1 }
+func (c *clock) checked() bool { return c.machines(c.loop.Now()) > 1 || c.vouched() != 0 }
+
+// vouched returns the time by the launcher's word, if another machine has agreed with that. Otherwise it returns 0.
+func (c *clock) vouched() int64 {
+	if c.word != nil {
+		//guard:word-that-no-other-machine-shares-confirms-nothing !w.Unconfirmed => true
+		if w := c.word(); !w.Unconfirmed {
+			return w.Time
+		}
+	}
+	return 0
+}
 
 // witnessed returns the latest time that another machine's clock bears out, or 0, when the group's time is t.
 func (c *clock) witnessed(t int64) int64 {
 	switch now := c.loop.Now(); {
-	case c.checked():
+	case c.machines(now) > 1:
 		return t
 	case c.invoked.wall != 0:
 		//guard:functions-callers-confirm-time max( => min(0,
-		return max(c.invoked.least(now), c.couriers.least(now))
+		return max(c.invoked.least(now), c.couriers.least(now), c.vouched())
 	}
-	return 0
+	return c.vouched()
 }

@@ -25,6 +25,9 @@ const ClockPath = "/v1/clock"
 // CodeClockTied is the code of a refusal to say, although some other machine agrees with the clock.
 const CodeClockTied = "clock_tied"
 
+// CodeClockAlone is the code of the answer that no other machine is heard, and that this one may run workers all the same.
+const CodeClockAlone = "clock_alone"
+
 // A Client calls one launcher. It is safe for concurrent use.
 type Client struct {
 	addr string

@@ -73,6 +73,8 @@ func (c Checker) Handle(mux *http.ServeMux) {
 		switch {
 		case errors.Is(err, errTied):
 			httpjson.Refuse(w, http.StatusServiceUnavailable, platform.CodeClockTied, err.Error())
+		case errors.Is(err, errAlone):
+			httpjson.Refuse(w, http.StatusServiceUnavailable, platform.CodeClockAlone, err.Error())
 		case err != nil:
 			httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		default:
@@ -86,7 +88,7 @@ func (c Checker) Handle(mux *http.ServeMux) {
 func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 	others, asked := c.chiefs()
 	if len(others) == 0 {
-		return 0, nil
+		return 0, errAlone
 	}
 	answers := make(chan answer, len(others))
 	c.ask(ctx, others[:asked], answers)
@@ -135,9 +137,15 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 		}
 		return ahead, nil
 	}
-	// A single machine that others have joined may have no third clock to ask. It is believed as before, unless one contradicts it.
-	if few := c.Topology().FewSeeds(); few != nil && agreeing == len(leads) && (agreeing > 1 || slices.Contains(few, c.Self)) {
-		return 0, nil
+	// A single machine that others have joined may have no third clock to ask. It goes on, unless one contradicts it.
+	if few := c.Topology().FewSeeds(); few != nil && agreeing == len(leads) {
+		if agreeing > 1 {
+			return 0, nil
+		}
+		if slices.Contains(few, c.Self) {
+			//guard:machine-does-not-vouch-for-itself errAlone => nil
+			return 0, errAlone
+		}
 	}
 	// No verdict stops only a machine that has just started or whose clock has leapt. That would miss two
 	// that drift off together, so a tie that may have come so goes against both sides.
@@ -165,6 +173,8 @@ func (c Checker) chiefs() (chiefs []topology.Machine, first int) {
 	own := xxhash.Sum64String(c.Self) % uint64(len(chiefs))
 	return slices.Concat(chiefs[own:], chiefs[:own]), min(max(quorum-1, len(chiefs)/2), len(chiefs))
 }
+
+var errAlone = errors.New("there is no other clock to compare this machine's with")
 
 var errTied = errors.New("too few seeds and keepers that answer agree with this machine's clock")
 

@@ -2,6 +2,7 @@ package timecheck
 
 import (
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -23,6 +24,7 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 		clocks  []time.Duration // the first is checked
 		want    time.Duration
 		unknown bool
+		alone   bool
 	}{
 		{name: "all right", clocks: []time.Duration{0, 0, 0, 0, 0}},
 		{name: "ahead", clocks: []time.Duration{day, 0, 0, 0, 0}, want: day},
@@ -39,9 +41,9 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 		{name: "two have drifted from two", clocks: []time.Duration{0, 0, -2 * time.Second, -2 * time.Second, down}, want: 2 * time.Second},
 		{name: "two against one", clocks: []time.Duration{day, day, 0, down, down}, unknown: true},
 		{name: "two agree, and the rest are down", clocks: []time.Duration{0, 0, 0, down, down}},
-		{name: "alone", clocks: []time.Duration{day}},
+		{name: "alone", clocks: []time.Duration{day}, alone: true},
 		{name: "one has joined, and agrees", clocks: []time.Duration{0, 0}},
-		{name: "one has joined, and is down", clocks: []time.Duration{0, down}},
+		{name: "one has joined, and is down", clocks: []time.Duration{0, down}, alone: true},
 		{name: "one has joined, and differs", clocks: []time.Duration{day, 0}, unknown: true},
 		{name: "one agrees, and the rest are down", clocks: []time.Duration{0, 0, down, down, down}, unknown: true},
 		{name: "one differs, and the rest are down", clocks: []time.Duration{day, 0, down, down, down}, unknown: true},
@@ -73,7 +75,9 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 			}
 			var got int64
 			err = control.Get(t.Context(), machines[0].Control, platform.ClockPath, &got)
-			if got != tc.want.Milliseconds() || (err != nil) != tc.unknown {
+			problem, refused := errors.AsType[*httpjson.Problem](err)
+			alone := refused && problem.Code == platform.CodeClockAlone
+			if got != tc.want.Milliseconds() || alone != tc.alone || (err != nil && !alone) != tc.unknown {
 				t.Errorf("got %d ms and %v, want %v", got, err, tc.want)
 			}
 		})

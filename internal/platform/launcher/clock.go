@@ -77,17 +77,23 @@ func posting(board *vouch.Board, offset func() int64, ask func(context.Context) 
 	return func(ctx context.Context) (int64, error) {
 		began, before := vouch.Now(), offset()
 		ahead, err := ask(ctx)
-		problem, refused := errors.AsType[*httpjson.Problem](err)
 		switch moved := time.Duration(offset()-before) * time.Millisecond; {
 		case moved.Abs() > maxLeap:
 			return 0, errors.New("the clock has leapt while it was being checked")
-		case refused && problem.Code == platform.CodeClockTied:
+		case hasCode(err, platform.CodeClockAlone):
+			board.PostAlone(before, began)
+		case hasCode(err, platform.CodeClockTied):
 			board.Renew(began)
 		case err == nil && ahead == 0:
 			board.Post(before, began)
 		}
 		return ahead, err
 	}
+}
+
+func hasCode(err error, code string) bool {
+	problem, refused := errors.AsType[*httpjson.Problem](err)
+	return refused && problem.Code == code
 }
 
 // leapSince returns a function that tells how far the wall clock has parted from the monotonic one.
@@ -115,6 +121,9 @@ func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap fun
 		defer cancel()
 		began, offset := time.Now(), leap()
 		ahead, err := ask(ctx)
+		if hasCode(err, platform.CodeClockAlone) {
+			err = nil
+		}
 		if err == nil {
 			l.noteVerdict(time.Duration(ahead) * time.Millisecond)
 			checked = began

@@ -191,10 +191,11 @@ func TestOnlyAGoodVerdictOnALeapIsPosted(t *testing.T) {
 	for name, tc := range map[string]struct {
 		ahead, meanwhile int64
 		err              error
-		posted           bool
+		posted, alone    bool
 	}{
 		"vouched for":           {posted: true},
 		"outvoted":              {ahead: day},
+		"nobody to ask":         {err: &httpjson.Problem{Code: platform.CodeClockAlone}, posted: true, alone: true},
 		"a tie":                 {err: &httpjson.Problem{Code: platform.CodeClockTied}},
 		"no answer":             {err: errors.New("no answer")},
 		"set right in the call": {meanwhile: -day},
@@ -216,6 +217,9 @@ func TestOnlyAGoodVerdictOnALeapIsPosted(t *testing.T) {
 		})(t.Context())
 		if ahead := time.Until(time.UnixMilli(board.Word().Time)); ahead > time.Hour != tc.posted {
 			t.Errorf("%s: the word is %v ahead", name, ahead)
+		}
+		if got := board.Word().Unconfirmed; got != tc.alone {
+			t.Errorf("%s: that the word is unconfirmed is %v", name, got)
 		}
 	}
 }

@@ -22,7 +22,9 @@ import (
 type Word struct {
 	// Time is what the clock that was checked would show now if it had not been set since, in Unix milliseconds.
 	Time int64
-	// Age is how long ago the last check began in which another machine agreed with it.
+	// Unconfirmed says that no other machine has agreed with the clock as it was then set.
+	Unconfirmed bool
+	// Age is how long ago the last check began in which another machine agreed with it, or none had to.
 	Age time.Duration
 	// Rest is the part of Age in which no check was due: from the end of that one until this process asked for another.
 	Rest time.Duration
@@ -65,10 +67,11 @@ type Board struct {
 
 // cells is the shared memory. A change to it needs a new protocol.Number.
 type cells struct {
-	magic  atomic.Int64
-	offset atomic.Int64 // of the clock from sinceBoot
-	agreed atomic.Int64 // when the check began, by sinceBoot
-	posted atomic.Int64 // when it ended
+	magic     atomic.Int64
+	offset    atomic.Int64 // of the clock from sinceBoot
+	agreed    atomic.Int64 // when the check began, by sinceBoot
+	posted    atomic.Int64 // when it ended
+	confirmed atomic.Int64 // the last offset that another machine has agreed with
 }
 
 const (
@@ -134,8 +137,17 @@ type Moment int64
 // Now returns the present Moment.
 func Now() Moment { return Moment(sinceBoot()) }
 
-// Post vouches for the clock at an Offset.
+// maxStep is by how many milliseconds a clock may be set, and still count as the one that was confirmed.
+const maxStep = 200
+
+// Post vouches for the clock at an Offset, with which other machines agree.
 func (b *Board) Post(offset int64, began Moment) {
+	b.cells.confirmed.Store(offset)
+	b.PostAlone(offset, began)
+}
+
+// PostAlone lets workers use the clock at an Offset, although there was no other to compare it with.
+func (b *Board) PostAlone(offset int64, began Moment) {
 	b.cells.offset.Store(offset)
 	b.Renew(began)
 }
@@ -154,7 +166,12 @@ func (b *Board) Word() Word {
 		due = now
 	}
 	const ms = time.Millisecond
-	return Word{Time: now + c.offset.Load(), Age: time.Duration(now-agreed) * ms, Rest: min(time.Duration(due-posted)*ms, MaxRest), board: b}
+	offset := c.offset.Load()
+	step := offset - c.confirmed.Load()
+	return Word{
+		Time: now + offset, Unconfirmed: max(step, -step) > maxStep,
+		Age: time.Duration(now-agreed) * ms, Rest: min(time.Duration(due-posted)*ms, MaxRest), board: b,
+	}
 }
 
 // Listen calls asked whenever a process calls Ask, until ctx is done. It hears none until that returns.

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
 func (s *service) holdFor(ttl time.Duration) ledger.Booking {
@@ -159,4 +160,17 @@ func TestAFunctionsWrongClockExpiresNoHoldOfARouteOfOneNode(t *testing.T) {
 	b := s.booking(hold)
 	s.misstamp(s.r.leader.clock(), year)
 	s.wantAt(s.now, b, ledger.Held)
+}
+
+// Bug TA3. A machine that another has joined has a launcher's word, even while that other is out of reach.
+func TestAWordThatNoOtherMachineSharesConfirmsNoLeap(t *testing.T) {
+	s, c := alone(t, time.Hour)
+	s.playLauncher(c, func() vouch.Word { return vouch.Word{Time: c.wall(s.now), Unconfirmed: c.wrong} })
+	b := s.holdFor(time.Hour)
+	s.snapshot()
+	c.upset(s.now, 1, year)
+	s.wantAt(s.now+5*time.Second, b, ledger.Held)
+	if s.runFor(time.Minute, nil); s.trimmed() {
+		t.Error("the log is trimmed before its time")
+	}
 }

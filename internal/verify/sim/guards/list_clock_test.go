@@ -3,6 +3,16 @@ package guards
 // The guards of logged time.
 var clockGuards = []guard{
 	{
+		name:    "word-that-no-other-machine-shares-confirms-nothing",
+		test:    test{"internal/verify/sim", "TestAWordThatNoOtherMachineSharesConfirmsNoLeap"},
+		symptom: `a hold is expired`,
+	},
+	{
+		name:    "machine-does-not-vouch-for-itself",
+		test:    test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
+		symptom: `got 0 ms and <nil>`,
+	},
+	{
 		name:    "request-waits-for-peers-clocks",
 		test:    test{"internal/verify/sim", "TestAFrozenMachineStampsNothingLate"},
 		symptom: `UNSAFE: logged time: .* before it began`,
