@@ -10,4 +10,4 @@
 
 **Cost.** 30 bytes on each read of a sailing or booking. A watch ends at any restore, even one that lost nothing.
 
-**Test.** `client.TestAWatchEndsAtARestoreAndNotAtARestart`.
+**Test.** `client.TestAWatchEndsAtARestoreAndNotAtARestart` and `e2e.TestARestoreChangesARoutesLineage`.
