@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +57,8 @@ func (d *dialer) connect(instance string) (*connection, error) {
 	c := &connection{instance: instance, courier: courier.NewClient(life, post)}
 	c.catalog = catalog.NewClient(c.courier, catalog.Config{
 		Cluster: card.Cluster, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards,
-		Deleted: c.courier.Forget, Moved: c.courier.Move,
+		Databases: len(slices.Compact(slices.Sorted(slices.Values(card.Stores)))),
+		Deleted:   c.courier.Forget, Moved: c.courier.Move,
 	})
 	c.close = func() error { stop(); return errors.Join(post.Close(), hangUp()) }
 	return c, nil

@@ -93,10 +93,10 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	if _, err := c.Members(ctx); err != nil {
 		return err
 	}
-	cr.after, cr.sites = c.Listed().last(), c.sites()
+	cr.after, cr.sites, cr.databases = c.Listed().last(), c.sites(), max(c.cfg.Databases, 1)
 	c.markDown(ctx, cr.sites)
 	if usual != (Deployment{}) { // a creation of no names only lists its machine
-		if err := c.write(ctx, creation{replicas: cr.replicas, nodesPerWorker: 1, crews: 1, sites: cr.sites, machine: usual}.encode()); err != nil {
+		if err := c.write(ctx, creation{replicas: cr.replicas, nodesPerWorker: 1, crews: 1, sites: cr.sites, databases: cr.databases, machine: usual}.encode()); err != nil {
 			return err
 		}
 	}

@@ -55,6 +55,8 @@ type Config struct {
 	// ShardHosts and ShardZones say where each store shard is. Only Create needs them, and
 	// there need be no zones.
 	ShardHosts, ShardZones []string `json:"-"`
+	// Databases is how many --store URLs the shards are dealt over, in turn.
+	Databases int `json:"-"`
 	// Shards, if set, hold the copies of the catalog. A client that has no right to the
 	// shards can have a Fallback in their place.
 	Shards   Shards `json:"-"`

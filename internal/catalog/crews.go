@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
 // This file is the machine's side of crews: it keeps count of their groups, and gives each new group a place.
@@ -78,11 +79,12 @@ func (c change) addToRoster(e Entry, groups int) {
 type seating struct {
 	creation
 	head    *head
+	where   members.Sites
 	rosters []roster // of the crews whose groups have as many nodes
 }
 
 func (c change) seating(cr creation) *seating {
-	s := &seating{creation: cr, head: c.head}
+	s := &seating{creation: cr, head: c.head, where: cr.places()}
 	if cr.crews == 0 || cr.nodesPerWorker == 1 {
 		return s
 	}
@@ -99,28 +101,33 @@ func (c change) seating(cr creation) *seating {
 
 // seat returns the crew and the shards of a new group. That is the smallest crew with room, so groups that are
 // made together, and are often busy together, go round the crews like cards. But it is a new crew while there are too
-// few, or if that would wait for fewer shards that are down. No crew's number is used twice.
+// few, or if that would wait for fewer shards that are down, or keep its records further apart. No crew's number is used twice.
 func (s *seating) seat(name string, n group.Number) (group.Crew, []int) {
 	if s.crews == 0 { // as in stored logs, whose entries have no crew
-		return 0, s.head.place(group.Crew((int(n)-1)/s.nodesPerWorker+1), s.replicas, s.sites)
+		return 0, s.head.place(group.Crew((int(n)-1)/s.nodesPerWorker+1), s.replicas, s.sites, s.where)
 	}
-	next := *s.head
-	shards := next.place(next.crew+1, s.replicas, s.sites)
+	crew := s.head.crew + 1
+	shards := s.where.Place(s.replicas, s.head.offers(crew, s.sites))
 	if !sharesWorkers(name) {
-		return next.crew, shards
+		return crew, shards
 	}
 	var best *roster
 	for i, least := 0, s.down(shards); i < len(s.rosters) && len(s.rosters) >= s.crews; i++ {
-		if r := &s.rosters[i]; r.groups < s.nodesPerWorker && (best == nil || r.groups < best.groups) && s.down(r.shards) <= least {
+		if r := &s.rosters[i]; r.groups < s.nodesPerWorker && (best == nil || r.groups < best.groups) && s.down(r.shards) <= least && s.asFarApart(r.shards, shards) {
 			best = r
 		}
 	}
 	if best == nil {
-		s.rosters = append(s.rosters, roster{crew: next.crew, shards: shards})
+		s.rosters = append(s.rosters, roster{crew: crew, shards: shards})
 		best = &s.rosters[len(s.rosters)-1]
 	}
 	best.groups++
 	return best.crew, best.shards
+}
+
+// asFarApart reports whether a crew's shards are as far apart as fresh ones. The creations in stored logs do not ask.
+func (s *seating) asFarApart(crews, fresh []int) bool {
+	return s.databases == 0 || slices.Max(crews) < len(s.where) && !s.where.Crowding(crews).Worse(s.where.Crowding(fresh))
 }
 
 // down returns how many of some shards are. One that is closed outweighs any number.

@@ -30,6 +30,7 @@ type creation struct {
 	replicas, nodesPerWorker int
 	crews                    int          // that there should be for groups of this size; 0 only in stored logs
 	sites                    []site       // by shard
+	databases                int          // over which those are dealt; 0 only in stored logs
 	after                    group.Number // the last that the sender knows to have been used
 	machine                  Deployment   // its version counts only if the catalog has not met its name
 	seed                     uint64       // random; the groups' IDs come from it
@@ -61,6 +62,7 @@ const (
 	opChooseAgainKeeping
 	opDelete       // a step, whose ID is the route's
 	opUnlistNoting // is opUnlist, which only stored logs have, and sets Entry.Former
+	opEnterApart   // is opEnter, which only stored logs have, with the number of databases
 )
 
 // The steps of a move. A group's number and ID follow, and a record.
@@ -170,6 +172,10 @@ func (c creation) encode() []byte {
 		w.Bool(c.onlyNew)
 		w.Uint(uint64(c.crews))
 	}
+	if c.crews > 0 && c.databases > 0 {
+		w[0] = byte(opEnterApart)
+		w.Uint(uint64(c.databases))
+	}
 	w.Uint(uint64(c.replicas))
 	w.Uint(uint64(c.nodesPerWorker))
 	w.Uint(uint64(len(c.sites)))
@@ -196,6 +202,8 @@ func decodeCreation(command []byte) (creation, error) {
 		c.onlyNew = true
 	case opEnter:
 		c.onlyNew, c.crews = r.Bool(), readInt(&r)
+	case opEnterApart:
+		c.onlyNew, c.crews, c.databases = r.Bool(), readInt(&r), readInt(&r)
 	default:
 		r.Fail()
 	}

@@ -55,6 +55,8 @@ func TestFormatOfEntries(t *testing.T) {
 	moved.Crew, moved.Moves = 200, 2
 	entries.Pin(g, "an entry with its crew", []Entry{moved})
 	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
+		Pin(g, "a creation over databases", creation{replicas: 3, nodesPerWorker: 20, crews: 4, databases: 3, sites: sites, machine: machine, seed: 77, names: []string{"a"}})
+	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
 		Pin(g, "a creation in crews", creation{replicas: 3, nodesPerWorker: 20, crews: 4, sites: sites, after: 9, machine: machine, seed: 77, onlyNew: true, names: []string{"a"}})
 	golden.Format[roster]{Encode: roster.encode, Decode: decodeRoster}.Pin(g, "a roster", roster{crew: 200, groups: 9, shards: []int{7, 0, 130}})
 	golden.Format[repacking]{Encode: repacking.encode, Decode: decodeRepacking}.
@@ -216,6 +218,10 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		enter(3, plain, "d", "e", "f"),
 		enter(3, zoned, "g", "h"),
 	})
+	apart := func(databases int, sites []site, names ...string) pinnedCommand {
+		return pinnedCommand{opEnterApart, creation{replicas: 3, nodesPerWorker: 3, crews: 1, databases: databases, sites: sites, machine: machine, seed: 77, names: names}.encode()[1:]}
+	}
+	pinRun(g, "records are kept apart", "", []pinnedCommand{apart(1, plain[:3], "a"), apart(1, plain, "b"), apart(3, plain, "c", "d"), apart(4, zoned, "e", "f", "g", "h")})
 }
 
 func pinRun(g *golden.File, name, cluster string, commands []pinnedCommand) {

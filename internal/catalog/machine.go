@@ -111,7 +111,7 @@ func apply(tx state.Tx, command []byte) error {
 	}
 	c := change{tx, &h, floor}
 	switch kind {
-	case opCreate, opCreateNew, opEnter:
+	case opCreate, opCreateNew, opEnter, opEnterApart:
 		err = c.create(command)
 	case opRepack:
 		err = c.repack(command)

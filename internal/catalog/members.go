@@ -171,19 +171,18 @@ func (c *Client) ChangeMembers(ctx context.Context, change func(*members.List) e
 
 // sites returns where the shards are. Config says so only for a cluster that no `up` runs.
 func (c *Client) sites() []site {
-	hosts, zones := c.cfg.ShardHosts, c.cfg.ShardZones
-	if l := c.KnownMembers(); l.Issued[members.Store] >= len(hosts) {
-		hosts, zones = nil, nil
-		for _, s := range l.Shards() {
-			hosts, zones = append(hosts, s.Host), append(zones, s.Zone)
+	shards := c.KnownMembers().Shards()
+	if len(shards) < len(c.cfg.ShardHosts) {
+		shards = make([]members.Shard, len(c.cfg.ShardHosts))
+		for n, host := range c.cfg.ShardHosts {
+			if shards[n].Host = host; n < len(c.cfg.ShardZones) {
+				shards[n].Zone = c.cfg.ShardZones[n]
+			}
 		}
 	}
-	sites := make([]site, len(hosts))
-	for shard, host := range hosts {
-		sites[shard].host = slices.Index(hosts, host)
-		if shard < len(zones) {
-			sites[shard].zone = slices.Index(zones, zones[shard])
-		}
+	sites := make([]site, len(shards))
+	for n, at := range members.SitesOf(shards, c.cfg.Databases) {
+		sites[n] = site{zone: at.Zone, host: at.Host}
 	}
 	return sites
 }

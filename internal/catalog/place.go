@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
 // A head is what the catalog remembers in order to enter the next group.
@@ -45,52 +46,29 @@ func (h *head) survey(sites []site) {
 
 // place chooses the shards of a new group, among at least replicas sites that have been
 // surveyed. A crew's groups share their shards, so that a shared worker writes to one.
-func (h *head) place(crew group.Crew, replicas int, sites []site) []int {
+func (h *head) place(crew group.Crew, replicas int, sites []site, places members.Sites) []int {
 	if crew != h.crew {
 		h.crew, h.shards = crew, nil
 	}
 	for len(h.shards) < replicas {
-		h.shards = append(h.shards, h.pick(replicas, sites))
+		h.shards = append(h.shards, places.Next(h.shards, replicas, h.offers(crew, sites)))
 	}
 	return h.shards[:replicas]
 }
 
-// pick returns one more shard for the crew.
-func (h *head) pick(replicas int, sites []site) int {
-	best, lowest := -1, cost{}
-	for s := range sites {
-		if slices.Contains(h.shards, s) || sites[s].closed {
-			continue
-		}
-		c := h.cost(s, replicas, sites)
-		if best < 0 || slices.Compare(c[:], lowest[:]) < 0 {
-			best, lowest = s, c
-		}
+// offers returns what speaks against each shard as one of a crew's.
+func (h *head) offers(crew group.Crew, sites []site) func(int) members.Offer {
+	return func(shard int) members.Offer {
+		return members.Offer{Closed: sites[shard].closed, Down: sites[shard].down, Load: h.load[shard], Lot: lot(crew, shard)}
 	}
-	return best
 }
 
-// A cost lists the reasons against a shard, the gravest first.
-type cost [7]int
-
-// cost weighs a shard as the crew's next. A group would
-// rather wait for a shard that is down than depend on one zone or host for a majority.
-func (h *head) cost(shard, replicas int, sites []site) cost {
-	at := sites[shard]
-	inZone, onHost, down := 1, 1, 0
-	for _, taken := range h.shards {
-		if sites[taken].zone == at.zone {
-			inZone++
-		}
-		if sites[taken].host == at.host {
-			onHost++
-		}
+// places returns where the creation's shards are.
+func (c creation) places() (places members.Sites) {
+	for n, s := range c.sites {
+		places = append(places, members.Site{Zone: s.zone, Host: s.host, Database: n % max(c.databases, 1)})
 	}
-	if at.down {
-		down = 1
-	}
-	minority := replicas / 2
-	return cost{max(inZone-minority, 0), max(onHost-minority, 0), down, inZone, onHost, h.load[shard], lot(h.crew, shard)}
+	return places
 }
 
 // lot breaks ties, differently for each crew, so that the peers of a lost shard's nodes,

@@ -100,7 +100,7 @@ func (s *Settings) joinedSpec(f *pflag.FlagSet, host string) members.Spec {
 			*role, _ = f.GetInt(name)
 		}
 	}
-	spec.Zone, spec.Exact = cmp.Or(s.Zone, spec.Zone), !s.StandIn
+	spec.Zone, spec.Exact = cmp.Or(members.TrimZone(s.Zone), spec.Zone), !s.StandIn
 	return spec
 }
 

@@ -36,7 +36,7 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b b
 	}
 	s.Roles.Shards, s.cached = len(b.Shards), membership.Cache{}
 	for _, shard := range b.Shards {
-		s.restoredHosts = append(s.restoredHosts, shard.Host)
+		s.restoredHosts, s.restoredZones = append(s.restoredHosts, shard.Host), append(s.restoredZones, shard.Zone)
 	}
 	m := &machine{Settings: s, origin: b.Origin()}
 	if _, err = m.survey(); err != nil {

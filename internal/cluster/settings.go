@@ -93,6 +93,7 @@ type Settings struct {
 	shared        map[string][]string // for machines that join by this one
 	started       members.Settings    // its own values of those that the cluster has once
 	restoredHosts []string            // of the shards in the backup that is being restored
+	restoredZones []string            // likewise
 
 	TLS                     bool
 	CertFile, KeyFile       string

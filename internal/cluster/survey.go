@@ -82,7 +82,7 @@ func (s *Settings) surveyFile(c *membership.Cache, hostname string) error {
 		for i := range first {
 			first[i].Exact = !s.StandIn
 		}
-		list := members.Restored(first, s.originHosts())
+		list := members.Restored(first, s.originHosts(), s.restoredZones...)
 		list.SetCatalog(&c.List.Catalog)
 		*c = membership.Cache{List: list}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -253,16 +254,29 @@ func (rm *removal) checkOwnShards(servers serverStates) error {
 	return nil
 }
 
-// checkLaterMoves demands a majority wherever the records may move, so that the answer needs no reservation.
+// checkLaterMoves demands a majority wherever the records may move, and for a route that has yet to be created, so that the answer needs no reservation.
 // unfit has, for the groups that have been read, how many records elsewhere do not count.
 func (rm *removal) checkLaterMoves(e evidence, unfit map[group.ID]int) error {
 	c, shards := plannerView(rm.newestList(e), len(rm.Stores)), slices.Collect(maps.Keys(rm.shards))
-	for _, g := range catalog.Groups(e.entries, catalog.Pending, catalog.Live) {
+	for n := range c.Shards {
+		c.Shards[n].Answers = e.servers.works(n)
+	}
+	groups := catalog.Groups(e.entries, catalog.Pending, catalog.Live)
+	//guard:safe-to-foresees-later-routes fresh != nil => fresh != nil && false
+	if fresh := c.Fresh(rm.Replicas, shards); fresh != nil {
+		groups = append(groups, group.Group{ID: math.MaxUint64, Name: "a route that is created meanwhile", Shards: fresh})
+	}
+	mostOn := map[string]int{} // by a group's shards, which most share with many others
+	for _, g := range groups {
+		key := fmt.Sprint(g.Shards)
+		if _, known := mostOn[key]; !known {
+			mostOn[key] = c.MostOn(g, shards)
+		}
 		down := len(slices.DeleteFunc(slices.Clone(g.Shards), func(n int) bool { return rm.shards[n] || e.servers.works(n) }))
 		// A record that counts leaves its shard only beside a majority of others.
-		fit := max(g.Size()-max(down, unfit[g.ID]), g.Quorum()+1)
+		fit := max(g.Size()-max(down, unfit[g.ID]), min(g.Quorum()+1, g.Size()))
 		//guard:safe-to-foresees-later-moves kept < g.Quorum() => kept < 0
-		if kept := fit - c.MostOn(g, shards); kept < g.Quorum() {
+		if kept := fit - mostOn[key]; kept < g.Quorum() {
 			return fmt.Errorf("%s needs %d of its %d records, and would be left with %d if some moved there meanwhile: take fewer at a time, or drain them first",
 				g.Name, g.Quorum(), g.Size(), max(kept, 0))
 		}

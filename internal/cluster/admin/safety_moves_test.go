@@ -61,3 +61,19 @@ func TestWhatIsSafeWhereverRecordsMove(t *testing.T) {
 		}
 	}
 }
+
+// Bug K111. The one route so far has five nodes.
+func TestWhatIsSafeToStopStaysSoForARouteThatIsCreatedLater(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		replicas int
+		targets  string
+		safe     bool
+	}{{5, "de", true}, {3, "de", false}, {3, "e", true}, {1, "e", false}} {
+		top, servers := fiveWellMachines()
+		rm, _ := New(Config{Replicas: test.replicas}, top).newRemoval(Question{Stop, strings.Split(test.targets, "")})
+		if _, err := rm.weigh(wellRoute(servers)); (err == nil) != test.safe {
+			t.Errorf("%+v: the objection is %v", test, err)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type Moves struct {
 	ToMove int `json:"to_move,omitempty"` // records on shards that are silent or draining
 	// Waiting says why one of those cannot move.
 	Waiting string `json:"waiting,omitempty"`
+	// Crowded counts the routes, and the catalog, whose records are closer together than they need be.
+	Crowded int `json:"crowded,omitempty"`
 }
 
 // A Shard is one store shard. It also answers PUT and DELETE /v1/shards/{id}/drain.
@@ -52,6 +54,10 @@ func (m Moves) lines() (lines []string) {
 	}
 	if m.Waiting != "" {
 		lines = append(lines, m.Waiting)
+	}
+	if m.Crowded > 0 {
+		lines = append(lines, fmt.Sprintf("routes with more records on one machine, or in one zone or database, than need be: %d. "+
+			"They are parted once every shard is up and one has room, unless --move-after is 0", m.Crowded))
 	}
 	return lines
 }
@@ -142,6 +148,15 @@ func (s *Server) countRecords(listed members.List) Shards {
 	for _, e := range entries {
 		if e.Moving() {
 			view.Moving++
+		}
+	}
+	crowded := plannerView(listed, len(s.Stores)).Crowded()
+	if crowded(s.Catalog().Group().Shards) {
+		view.Crowded++
+	}
+	for c, groups := range s.Catalog().Listed().Cohorts(catalog.Pending, catalog.Live) {
+		if crowded(c.Shards()) {
+			view.Crowded += groups
 		}
 	}
 	if err := checkMovable(listed, entries, leaving); err != nil {

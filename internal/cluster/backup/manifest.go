@@ -59,7 +59,8 @@ type Manifest struct {
 
 // A Shard is one shard's part of a manifest.
 type Shard struct {
-	Host  string        `json:"host"`           // empty for one that has left the cluster, which is Down too
+	Host  string        `json:"host"` // empty for one that has left the cluster, which is Down too
+	Zone  string        `json:"zone,omitempty"`
 	Store string        `json:"store"`          // as in datadir.Card
 	Dump  *dump.Summary `json:"dump,omitempty"` // nil for an outside store
 	// Down says that it did not answer. It has no dump, and refills after a restore.

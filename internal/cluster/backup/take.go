@@ -108,6 +108,9 @@ func newManifest(card datadir.Card) Manifest {
 	m := Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker, Restored: card.Restored}
 	for n, host := range card.ShardHosts {
 		m.Shards = append(m.Shards, Shard{Host: host, Store: card.Stores[n], Down: host == ""})
+		if n < len(card.ShardZones) {
+			m.Shards[n].Zone = card.ShardZones[n]
+		}
 	}
 	return m
 }

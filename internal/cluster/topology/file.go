@@ -9,6 +9,8 @@ import (
 	"strconv"
 
 	"github.com/BurntSushi/toml"
+
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
 // maxMachines bounds what a slip in a range can allocate.
@@ -45,6 +47,7 @@ func Parse(text []byte) (File, error) {
 	}
 	index := map[string]int{}
 	for i, table := range doc.Machines {
+		table.Zone = members.TrimZone(table.Zone)
 		hosts, err := expandAll(table.Hosts)
 		if err == nil && (table.Zone == "" || table.Roles != Roles{}) { // a table may give only a zone
 			err = table.Roles.Check()
@@ -70,6 +73,12 @@ func Parse(text []byte) (File, error) {
 	}
 	if len(f.Machines) == 0 {
 		return File{}, errors.New("there are no [[machines]]")
+	}
+	var names members.Spelling
+	for _, m := range f.Machines {
+		if err := names.Add(m.Host, m.Zone); err != nil {
+			return File{}, err
+		}
 	}
 	return f, nil
 }

@@ -1,7 +1,7 @@
 // Package planner decides which records move, and where to. It is a pure function of the catalog and of what has been measured.
 //
-// A record moves because its shard is silent, because that is draining, or to even the shards out. No promise rests on
-// the plan: any move is safe. What rests on it is that zones and machines can still be lost, that disks do not
+// A record moves because its shard is silent, because that is draining, to part it from another of its group, or to even the shards out.
+// No promise rests on the plan: any move is safe. What rests on it is that zones and machines can still be lost, that disks do not
 // fill, and that customers hardly notice. See journal/healing.md.
 package planner
 
@@ -21,7 +21,7 @@ type Cluster struct {
 	// Databases is how many --store URLs the shards are dealt over, in turn.
 	Databases int
 
-	// Even has the shards evened out, once nothing is left to rebuild or drain.
+	// Even has crowded records parted and the shards evened out, once nothing is left to rebuild or drain.
 	Even bool
 	// Allowance is how much time the plan's moves may take up. The last may go beyond it.
 	Allowance time.Duration
@@ -63,10 +63,11 @@ type Cause int
 const (
 	Rebuild Cause = iota
 	Drain
+	Part
 	Even
 )
 
-func (c Cause) String() string { return [...]string{"rebuild", "drain", "even out"}[c] }
+func (c Cause) String() string { return [...]string{"rebuild", "drain", "part", "even out"}[c] }
 
 // A Move is one to begin now.
 type Move struct {
@@ -76,7 +77,7 @@ type Move struct {
 }
 
 // Each move costs its route an election. pace is the share of the cluster's traffic that may meet one each second.
-var pace = [...]float64{Rebuild: 0.1, Drain: 0.02, Even: 0.03}
+var pace = [...]float64{Rebuild: 0.1, Drain: 0.02, Part: 0.03, Even: 0.03}
 
 const (
 	// lightLoad is the traffic, in entries a second, below which a cluster's moves go faster.
@@ -96,6 +97,7 @@ const (
 func Plan(c Cluster) (moves []Move, waiting error) {
 	p := newPlan(c)
 	if pending := p.evacuate(); c.Even && !pending {
+		p.part()
 		p.evenOut()
 	}
 	return p.moves, p.waiting
@@ -105,6 +107,7 @@ func Plan(c Cluster) (moves []Move, waiting error) {
 type plan struct {
 	Cluster
 	shards   []shard
+	sites    members.Sites
 	promised map[string]int64 // bytes on their way, by host, since its shards may share a disk
 	planned  map[group.ID]bool
 	traffic  float64
@@ -129,7 +132,7 @@ type record struct {
 }
 
 func newPlan(c Cluster) *plan {
-	p := &plan{Cluster: c, promised: map[string]int64{}, planned: map[group.ID]bool{}}
+	p := &plan{Cluster: c, sites: c.sites(), promised: map[string]int64{}, planned: map[group.ID]bool{}}
 	for n, s := range c.Shards {
 		p.shards = append(p.shards, shard{Shard: s, number: n, slots: map[group.Slot]int{}})
 	}
@@ -192,48 +195,6 @@ func (s *shard) serves(r record) bool { return s.slots[r.Slot(r.node)] > 0 }
 func (p *plan) hasRoom(r record, to *shard) bool {
 	//guard:move-respects-room true
 	return to.Free == nil || *to.Free >= 2*(p.promised[to.Host]+r.Bytes)+spareBytes
-}
-
-// keepsApart reports whether a group could still lose any machine, zone and database that it can now, with a record on another
-// shard. A move that is not needed puts no more records together at all. MostOn rests on this.
-func (p *plan) keepsApart(r record, to *shard, why Cause) bool {
-	if slices.Contains(r.Shards, to.number) {
-		return false
-	}
-	//guard:move-respects-databases false
-	if p.Databases > 1 && p.mostInOneDatabase(r.With(group.Record{Node: r.node, Shard: to.number})) > p.mostInOneDatabase(r.Entry.Group) {
-		return false
-	}
-	wasOnHost, mayInZone := p.company(r, &p.shards[r.Shard(r.node)])
-	if why != Even {
-		mayInZone = max(mayInZone, r.Size()/2)
-	}
-	onHost, inZone := p.company(r, to)
-	//guard:move-respects-machines onHost <= wasOnHost => onHost <= wasOnHost+1
-	//guard:move-respects-zones inZone <= mayInZone => inZone <= mayInZone+1
-	return onHost <= wasOnHost && inZone <= mayInZone
-}
-
-func (p *plan) mostInOneDatabase(g group.Group) int {
-	records := make([]int, p.Databases)
-	for _, shard := range g.Shards {
-		records[shard%p.Databases]++
-	}
-	return slices.Max(records)
-}
-
-// company returns how many of a group's records a shard's machine and zone have, if that shard has one of them.
-func (p *plan) company(r record, at *shard) (onHost, inZone int) {
-	for _, n := range r.Nodes() {
-		other := &p.shards[r.Shard(n)]
-		if n == r.node || other.Host == at.Host {
-			onHost++
-		}
-		if n == r.node || other.Zone == at.Zone {
-			inZone++
-		}
-	}
-	return onHost, inZone
 }
 
 // openShards returns the shards that may be given records, and what each would hold if all were even.

@@ -67,6 +67,20 @@ func (c *Cluster) settle(t testing.TB) (all []Move) {
 	}
 }
 
+// company returns how many of a group's records a shard's machine and zone have, if that shard has one of them.
+func (p *plan) company(r record, at *shard) (onHost, inZone int) {
+	for _, n := range r.Nodes() {
+		other := &p.shards[r.Shard(n)]
+		if n == r.node || other.Host == at.Host {
+			onHost++
+		}
+		if n == r.node || other.Zone == at.Zone {
+			inZone++
+		}
+	}
+	return onHost, inZone
+}
+
 // unevenness returns how far from the mean the furthest open shard is, as a share of that.
 func (c *Cluster) unevenness(m measure) (worst float64) {
 	open, mean := newPlan(*c).openShards()

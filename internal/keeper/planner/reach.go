@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
 // MostOn bounds how many of a group's records any series of plans could bring onto some shards. It follows from keepsApart,
@@ -15,15 +16,28 @@ func (c Cluster) MostOn(g group.Group, shards []int) int {
 	if slices.Max(g.Shards) >= len(c.Shards) { // the list of shards is the older of the two
 		return min(len(shards), g.Size())
 	}
+	sites := c.sites()
 	return min(g.Size(),
-		mostBy(func(n int) string { return c.Shards[n].Host }, 1, g.Shards, shards),
-		mostBy(func(n int) string { return c.Shards[n].Zone }, g.Size()/2, g.Shards, shards),
-		mostBy(func(n int) int { return n % max(c.Databases, 1) }, 1, g.Shards, shards))
+		mostBy(func(n int) int { return sites[n].Host }, 1, g.Shards, shards),
+		mostBy(func(n int) int { return sites[n].Zone }, g.Size()/2, g.Shards, shards),
+		mostBy(func(n int) int { return sites[n].Database }, 1, g.Shards, shards))
+}
+
+// Fresh returns shards that a group of some size could be given if it were created now, with as many of the
+// preferred ones as the rule allows. It returns nil if none could be created.
+func (c Cluster) Fresh(size int, preferred []int) []int {
+	return c.sites().Place(size, func(n int) members.Offer {
+		o := members.Offer{Closed: c.Shards[n].Draining, Down: !c.Shards[n].Answers}
+		if !slices.Contains(preferred, n) {
+			o.Load = 1
+		}
+		return o
+	})
 }
 
 // mostBy is MostOn for one kind of place, each of which may have so many records in any case.
-func mostBy[P comparable](placeOf func(shard int) P, allowed int, present, shards []int) (most int) {
-	count := map[P]int{}
+func mostBy(placeOf func(shard int) int, allowed int, present, shards []int) (most int) {
+	count := map[int]int{}
 	for _, n := range present {
 		count[placeOf(n)]++
 		allowed = max(allowed, count[placeOf(n)])

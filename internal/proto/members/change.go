@@ -75,6 +75,9 @@ func (l *List) Admit(s Spec) error {
 	if err := s.Roles.Check(); err != nil {
 		return err
 	}
+	if err := l.checkSpelling(s); err != nil {
+		return err
+	}
 	isNew := !l.Has(s.Host)
 	for _, m := range l.Machines {
 		switch {

@@ -1,12 +1,16 @@
 package members
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Restored is First for a cluster that is made from a backup. hosts has the machine that each shard was on, or "" if it was gone.
 //
 // Shards are numbered as they come, which no order of a file may match. So each machine gets the shards that it had, if the file names
 // them all. Otherwise they are numbered as in First, unless that would put two machines' shards on one, and another way would not.
-func Restored(specs []Spec, hosts []string) List {
+// The same goes for two zones' shards, if zones has those that they were in.
+func Restored(specs []Spec, hosts []string, zones ...string) List {
 	var retired []int
 	var origins []string
 	had := map[string][]int{}
@@ -21,6 +25,8 @@ func Restored(specs []Spec, hosts []string) List {
 	isLacking := func(host string) bool { m, _ := l.Machine(host); return m.Roles.Shards < len(had[host]) }
 	if !slices.ContainsFunc(origins, isLacking) {
 		l.renumber(had, len(hosts))
+	} else if given := l.dealByZone(origins, had, zones); given != nil && !(l.keepsApart(hosts) && l.keepsZonesApart(zones)) {
+		l.renumber(given, len(hosts))
 	} else if !l.keepsApart(hosts) {
 		l.renumber(l.deal(origins, had), len(hosts))
 	}
@@ -37,6 +43,53 @@ func (l List) keepsApart(hosts []string) bool {
 		}
 	}
 	return true
+}
+
+// keepsZonesApart reports whether no zone has shards that were in different ones.
+func (l List) keepsZonesApart(zones []string) bool {
+	origins := map[string]string{}
+	for n, s := range l.Shards() {
+		if n >= len(zones) || s.Gone {
+			continue
+		}
+		if origin, ok := origins[s.Zone]; ok && origin != fold(zones[n]) {
+			return false
+		}
+		origins[s.Zone] = fold(zones[n])
+	}
+	return true
+}
+
+// dealByZone is deal, but gives the origins of each zone to a zone of their own: the most first, and each to the smallest that they fit.
+func (l List) dealByZone(origins []string, had map[string][]int, zones []string) map[string][]int {
+	if len(zones) == 0 {
+		return nil
+	}
+	from := groupBy(origins, func(host string) string { return fold(zones[had[host][0]]) })
+	to := groupBy(l.Machines, func(m Machine) string { return m.Zone })
+	given := map[string][]int{}
+	for _, origins := range slices.Backward(from) {
+		i := slices.IndexFunc(to, func(zone []Machine) bool { return List{Machines: zone}.deal(origins, had) != nil })
+		if i < 0 {
+			return nil
+		}
+		maps.Copy(given, List{Machines: to[i]}.deal(origins, had))
+		to = slices.Delete(to, i, i+1)
+	}
+	return given
+}
+
+// groupBy returns the items of each zone, the fewest first.
+func groupBy[T any](items []T, zoneOf func(T) string) (zones [][]T) {
+	for _, item := range items {
+		if i := slices.IndexFunc(zones, func(zone []T) bool { return zoneOf(zone[0]) == zoneOf(item) }); i >= 0 {
+			zones[i] = append(zones[i], item)
+		} else {
+			zones = append(zones, []T{item})
+		}
+	}
+	slices.SortStableFunc(zones, func(a, b []T) int { return len(a) - len(b) })
+	return zones
 }
 
 // deal gives each origin's shards to a machine of its own, the most first. It returns nil if they do not fit.

@@ -3,6 +3,11 @@ package guards
 // The guards of the operator's commands.
 var adminGuards = []guard{
 	{
+		name:    "safe-to-foresees-later-routes",
+		test:    test{"internal/cluster/admin", "TestWhatIsSafeToStopStaysSoForARouteThatIsCreatedLater"},
+		symptom: `the objection is <nil>`,
+	},
+	{
 		name:    "safe-to-waits-for-its-own-shards",
 		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `has yet to start its shard: it is called safe`,

@@ -3,6 +3,11 @@ package guards
 // The guards of choosing moves, and of carrying them out.
 var healingGuards = []guard{
 	{
+		name:    "crowded-records-are-parted",
+		test:    test{"internal/keeper/planner", "TestCrowdedRecordsAreParted"},
+		symptom: `stay together`,
+	},
+	{
 		name:    "moves-are-paced",
 		test:    test{"internal/keeper/planner", "TestADrainDisturbsLittleOfTheTrafficAtATime"},
 		symptom: `meets an election in one second`,
