@@ -110,11 +110,15 @@ type Tx = interface {
 	// rests on a time that has passed on the clock but not in the log, the log
 	// is brought up to date and the query is run again.
 	Reached(t int64) bool
-	// Deadline returns when a lease or a timeout that was to end at t does end. That is t,
+	// Deadline returns when something that was to end at the date t does end. That is t,
 	// unless the clock has leapt over t with nothing to confirm it, as across a lone
-	// machine's reboot: the lease then lasts for the rest of its time. Set one to
-	// Deadline(Now()+length), and test it with Reached(Deadline(t)).
+	// machine's reboot: it then lasts for the rest of its time. A leap that stops short
+	// of t brings it nearer, so test a lease with DeadlineSince.
 	Deadline(t int64) int64
+	// DeadlineSince is Deadline for a lease or a timeout that began at the logged time since.
+	// No such leap shortens it. Store Now() and Deadline(Now()+length), and test them with
+	// Reached(DeadlineSince(since, t)). With a since of 0 it may end late, but never early.
+	DeadlineSince(since, t int64) int64
 
 	// Get returns the value of one of the scope's keys.
 	Get(key string) (value []byte, ok bool)

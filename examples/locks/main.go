@@ -21,6 +21,9 @@ func main() { mayflylambda.Main(locks{}) }
 
 type locks struct{}
 
+// Version 2 stores when a lease began, so that no leap of the clock shortens it.
+func (locks) Versions() (oldest, newest int) { return 1, 2 }
+
 func (locks) Apply(tx mayfly.Tx, command []byte) []byte {
 	var verb, owner string
 	var lease uint32
@@ -29,7 +32,11 @@ func (locks) Apply(tx mayfly.Tx, command []byte) []byte {
 	case holder != "" && holder != owner:
 		return []byte("held by " + holder)
 	case verb == "acquire" && lease > 0:
-		tx.Put("lease", fmt.Appendln(nil, owner, tx.Deadline(tx.Now()+int64(lease))))
+		stored := fmt.Appendln(nil, owner, tx.Deadline(tx.Now()+int64(lease)))
+		if tx.Version() >= 2 {
+			stored = fmt.Appendln(stored, tx.Now())
+		}
+		tx.Put("lease", stored)
 		// The index only grows, so what the lock guards can turn old owners away.
 		return fmt.Append(nil, "acquired with token ", tx.Index())
 	case verb == "release":
@@ -48,9 +55,14 @@ func (locks) Query(tx mayfly.Tx, _ []byte) []byte {
 
 // holder returns the owner of a lease that has not run out, if there is one.
 func holder(tx mayfly.Tx) (owner string) {
-	var expires int64
+	var expires, since int64
 	lease, _ := tx.Get("lease")
-	if _, err := fmt.Sscan(string(lease), &owner, &expires); err != nil || tx.Reached(tx.Deadline(expires)) {
+	fmt.Sscan(string(lease), &owner, &expires, &since) // what is missing stays zero
+	ends := tx.Deadline(expires)
+	if tx.Version() >= 2 {
+		ends = tx.DeadlineSince(since, expires)
+	}
+	if tx.Reached(ends) {
 		return ""
 	}
 	return owner

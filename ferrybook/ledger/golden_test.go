@@ -83,4 +83,8 @@ func TestFormatOfTheLedger(t *testing.T) {
 	}
 	answers(ledger.Command{Op: ledger.ListSailings}).
 		Pin(g, "a list that goes on", ledger.Answer{Next: "b", Sailings: []ledger.Listing{{Sailing: "a", Capacity: 130, OpenedAt: 5000}}})
+
+	marked.Leap(1000)
+	marked.do(t, ledger.Command{Op: ledger.Hold, Seats: []int{77}, Customer: "eve", TTL: 1000})
+	g.Pin("when a hold after a leap began", marked.Values("r", "s")["$77"])
 }

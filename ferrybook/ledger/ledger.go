@@ -20,7 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 )
 
-// seatsKey holds a sailing's seats. Every other key is a booking's name, and
+// seatsKey holds a sailing's seats. Every other key but a startKey is a booking's name, and
 // this is not a valid one.
 const seatsKey = "$"
 
@@ -107,6 +107,7 @@ func hold(tx mayfly.Tx, c Command) (Booking, Code) {
 	}
 	b := newBooking(c, wanted, tx.Index(), tx.Now())
 	b.ExpiresAt = tx.Deadline(b.ExpiresAt)
+	noteStart(tx, &b)
 	//guard:bookings-name-has-mark false
 	if tx.Version() >= 2 {
 		b.Name += markSeparator + mark(c, tx.Now())
@@ -139,7 +140,8 @@ func change(tx mayfly.Tx, c Command) (Booking, Code) {
 	case c.Op == Refund && before.State == Sold:
 		after.State = Refunded
 	case c.Op == Extend && before.State == Held:
-		after.ExpiresAt = max(tx.Deadline(before.ExpiresAt), tx.Deadline(tx.Now()+c.TTL))
+		after.ExpiresAt = max(holdEnds(tx, before.Seats[0], before.ExpiresAt), tx.Deadline(tx.Now()+c.TTL))
+		noteStart(tx, &after)
 	default:
 		return before, WrongState
 	}
@@ -206,7 +208,7 @@ func loadBooking(tx mayfly.Tx, name string) (Booking, Code) {
 	if finish(&r) != nil || len(b.Seats) == 0 {
 		return Booking{}, Damaged
 	}
-	if b.State == Held && tx.Reached(tx.Deadline(b.ExpiresAt)) {
+	if b.State == Held && tx.Reached(holdEnds(tx, b.Seats[0], b.ExpiresAt)) {
 		b.State = Expired
 	}
 	return b, OK

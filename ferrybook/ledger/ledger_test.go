@@ -305,6 +305,7 @@ func (frozen) Quote(uint64)                    {}
 func (frozen) Index() uint64                   { return 1 << 20 }
 func (frozen) Now() int64                      { return ledgertest.Epoch }
 func (frozen) Version() int                    { return 2 }
+func (frozen) DeadlineSince(_, t int64) int64  { return t }
 func (frozen) Deadline(t int64) int64          { return t }
 func (frozen) Reached(int64) bool              { return false }
 

@@ -153,7 +153,7 @@ func decodeSeats(value []byte, tx mayfly.Tx) (s seats, ok bool) {
 		case !s.exists(l.seat()):
 			return seats{}, false
 			//guard:unconfirmed-leap-frees-no-seat true
-		case tx.Reached(tx.Deadline(l.expiresAt())):
+		case tx.Reached(holdEnds(tx, l.seat(), l.expiresAt())):
 			s.held.unset(l.seat())
 		default:
 			putOff = binary.BigEndian.AppendUint64(putOff, uint64(l))

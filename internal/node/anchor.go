@@ -8,7 +8,7 @@ import (
 
 // A machine whose clock has been set a day ahead reads the same as one that was off or frozen for a day. Stamps
 // follow the clock either way. But unless something confirms that the time has passed, the log records a leap,
-// which ends no deadline and ages no history: see state.Timeline.
+// which shortens no hold and ages no history: see state.Timeline.
 //
 // Another machine's clock confirms it. So does this machine's monotonic clock, from the log's last anchor on.
 
@@ -63,6 +63,10 @@ func (l *leader) anchor(b *state.Batch, t int64) {
 	if confirmed != b.Anchor.Time {
 		l.node.reached("the clock has leapt, and nothing confirms it")
 		b.ClockLeap = state.ClockLeap{From: confirmed, To: b.Anchor.Time}
+		//guard:leap-puts-off-holds-that-end-beyond-it awaited > confirmed => awaited < 0
+		if awaited := l.applier.state.Timeline().Awaited; awaited > confirmed {
+			b.ClockLeap.Until = awaited
+		}
 	}
 }
 
@@ -77,8 +81,12 @@ func (l *leader) keepAnchored() {
 	if !known || l.ahead { // keepTimeLogged then logs the time itself
 		return
 	}
-	_, anchored := l.confirmedTime(t)
+	confirmed, anchored := l.confirmedTime(t)
 	line := s.Timeline()
+	//guard:idle-group-does-not-anchor-clock-that-is-behind confirmed > t+maxDoubt => confirmed < 0
+	if confirmed > t+maxDoubt && line.Unstamped(s.At()) == 0 {
+		return // the clock has gone back, and from an anchor there its return would be a leap
+	}
 	logged := max(s.At(), line.Anchor.Time)
 	//guard:idle-group-anchors-while-deadlines-wait logged < line.Awaited => false
 	forDeadlines := logged < line.Awaited && t >= min(logged+anchorForDeadlines.Milliseconds(), line.Awaited)

@@ -72,7 +72,7 @@ func (c *Cluster) Pass(ms int64) {
 func (c *Cluster) Leap(ms int64) {
 	c.mu.Lock()
 	for _, r := range c.routes {
-		r.timeline = r.timeline.After(state.Batch{ClockLeap: state.ClockLeap{From: r.now, To: r.now + ms}}, r.now)
+		r.timeline = r.timeline.After(state.Batch{ClockLeap: state.ClockLeap{From: r.now, To: r.now + ms, Until: r.now + r.timeline.Skipped + ledger.MaxTTL}}, r.now)
 	}
 	c.mu.Unlock()
 	c.Pass(ms)
@@ -210,6 +210,8 @@ func (t *tx) Delete(key string)            { delete(t.scope.values, key) }
 func (t *tx) Keep()                        { t.scope.kept[t.route.index] = t.body }
 func (t *tx) Quote(index uint64)           { t.quote = index }
 func (t *tx) List(label []byte)            { t.route.listed[t.name] = label }
+
+func (t *tx) DeadlineSince(since, at int64) int64 { return t.route.timeline.DeadlineSince(since, at) }
 
 func (t *tx) Get(key string) ([]byte, bool) {
 	value, ok := t.scope.values[key]

@@ -70,6 +70,9 @@ func TestFormatOfPlainBytes(t *testing.T) {
 		Anchor: state.Anchor{Boot: 0xc1c2c3c4c5c6c7c9, Uptime: 70_000, Time: 9000}, Leaps: []state.ClockLeap{{From: 1000, To: 8000}}, Skipped: 7500, Awaited: 12_000,
 	}
 	manifests.Pin(g, "a manifest with a timeline", extended)
+	extended.Timeline.Leaps[0].Until = 11_000
+	manifests.Pin(g, "a manifest with a leap while deadlines were pending", extended)
+	extended.Timeline.Leaps[0].Until = 0
 	manifests.Pin(g, "a manifest with cuts, a timer and receipts that expire", markedManifest())
 	erasing := markedManifest()
 	erasing.deleted, erasing.erasing = 1_799_999_990_000, true

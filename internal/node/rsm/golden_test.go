@@ -84,6 +84,8 @@ func TestFormatOfReceipts(t *testing.T) {
 	timed.Add("a timer in the queue", queueKey(at, "morning", "lease"))
 	timed.Add("the body that puts a timer off", putOff)
 	g.Pin("the keys of timers, and of IDs that expire", timed.Bytes())
+	golden.Format[timer]{Encode: timer.encode, Decode: func(sample []byte) (timer, error) { return decodeTimer(sample), nil }}.
+		Pin(g, "a timer that was set after a leap", timer{due: at, since: at - 2000, command: []byte("expire")})
 }
 
 func FuzzNoteAndTimer(f *testing.F) {

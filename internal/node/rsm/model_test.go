@@ -105,6 +105,7 @@ func (m *model) Scope() string                                { return m.scope }
 func (m *model) Index() uint64                                { return m.index }
 func (m *model) Version() int                                 { return 1 }
 func (m *model) Now() int64                                   { return m.at }
+func (m *model) DeadlineSince(_, t int64) int64               { return t }
 func (m *model) Deadline(t int64) int64                       { return t }
 func (m *model) Reached(t int64) bool                         { return t <= m.at }
 func (m *model) Put(key string, value []byte)                 { m.data[m.scope][key] = value }

@@ -262,3 +262,20 @@ func TestALeapThatNothingConfirmsPutsOffATimer(t *testing.T) {
 		t.Errorf("%+v fired, after a leap to %d", fired, now)
 	}
 }
+
+// Bug K102.
+func TestALeapPutsOffOnlyTheTimersFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	n := loneLeader(t, func(*world) {})
+	n.do("s", "1", "timer before 100000 put_k_1")
+	n.sleep(time.Minute)
+	now := n.loop.Wall()
+	draft := n.state.Draft(0, 1)
+	draft.Anchor, draft.ClockLeap = state.Anchor{Boot: 1, Time: now}, state.ClockLeap{From: epoch + 1000, To: now, Until: now + 3_600_000}
+	draft.Close(1)
+	n.do("s", "2", "timer after 20000 put_k_2")
+	fired := n.unattended(2 * time.Minute)
+	if len(fired) != 2 || fired[0].At > now+25_000 || fired[1].At < now+99_000 {
+		t.Errorf("%+v fired, after a leap to %d", fired, now)
+	}
+}

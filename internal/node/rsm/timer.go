@@ -50,11 +50,15 @@ func queued(key []byte) state.Command {
 type timer struct {
 	due     int64 // for when it is queued
 	failing int64 // since when its command has failed, or 0
+	since   int64 // when it was queued, if a leap before then would otherwise put it off; or 0
 	command []byte
 }
 
 func (t timer) encode() []byte {
 	w := make(codec.Writer, 0, 16+len(t.command))
+	if t.since != 0 {
+		w.Int(-t.since) // due is never negative
+	}
 	w.Int(t.due)
 	w.Int(t.failing)
 	return append(w, t.command...)
@@ -63,7 +67,13 @@ func (t timer) encode() []byte {
 // decodeTimer returns the zero timer for no row.
 func decodeTimer(row []byte) timer {
 	r := codec.NewReader(row)
-	return timer{r.Int(), r.Int(), rest(row, &r)}
+	t := timer{due: r.Int()}
+	if t.due < 0 {
+		t.since, t.due = -t.due, r.Int()
+	}
+	t.failing = r.Int()
+	t.command = rest(row, &r)
+	return t
 }
 
 func (t *tx) timerKey(name string) []byte {
@@ -90,6 +100,9 @@ func (t *tx) StopTimer(name string) {
 }
 
 func (t *tx) putTimer(name string, m timer) {
+	if t.timeline.DeadlineSince(0, m.due) != t.timeline.DeadlineSince(t.now, m.due) {
+		m.since = t.now
+	}
 	t.txn.Put(t.timerKey(name), m.encode())
 	t.txn.Put(queueKey(m.due, t.scope, name), []byte{})
 	t.earliest = earlier(t.earliest, m.due)
@@ -119,7 +132,7 @@ func (t *tx) fire(c state.Command, apply func(state.Tx, []byte) []byte) (o state
 		m = decodeTimer(t.txn.Get(t.timerKey(c.ID)))
 	}
 	t.id, t.isNew = c.ID, !t.txn.Missed()
-	switch deadline := t.timeline.Deadline(c.Due); {
+	switch deadline := t.timeline.DeadlineSince(m.since, c.Due); {
 	//guard:timer-that-was-stopped-or-moved-does-not-fire false
 	case m.due != c.Due:
 		t.txn.Put(queueKey(c.Due, t.scope, c.ID), nil)

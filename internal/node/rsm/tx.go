@@ -183,8 +183,13 @@ func (t *tx) Reached(at int64) bool {
 	return at <= t.now
 }
 
-func (t *tx) Deadline(at int64) int64 {
-	at = t.timeline.Deadline(at)
+func (t *tx) Deadline(at int64) int64 { return t.await(t.timeline.Deadline(at)) }
+
+func (t *tx) DeadlineSince(since, at int64) int64 {
+	return t.await(t.timeline.DeadlineSince(since, at))
+}
+
+func (t *tx) await(at int64) int64 {
 	t.timeline.Awaited = max(t.timeline.Awaited, at)
 	return at
 }

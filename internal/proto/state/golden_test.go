@@ -64,4 +64,8 @@ func TestFormatOfEntries(t *testing.T) {
 	timed.Add("an ID that expires", first.Name())
 	g.Cover(Expired, TimerLimit)
 	g.Pin("the numbers of timers, and of IDs that expire", timed.Bytes())
+
+	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry with a leap while deadlines are pending", Batch{
+		Version: 6, Anchor: Anchor{Boot: 9, Uptime: 70_000, Time: at}, ClockLeap: ClockLeap{From: at - 90_000, To: at, Until: at + 5000},
+	})
 }

@@ -18,6 +18,7 @@ type (
 		Now() int64
 		Reached(t int64) bool
 		Deadline(t int64) int64
+		DeadlineSince(since, t int64) int64
 
 		Get(key string) (value []byte, ok bool)
 		Put(key string, value []byte)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -15,7 +16,14 @@ type Anchor struct {
 }
 
 // A ClockLeap is a move of the clock that nothing has confirmed, from the time that it should have shown.
-type ClockLeap struct{ From, To int64 }
+type ClockLeap struct {
+	From, To int64
+	// Until is the last deadline that was pending, or 0. Leaps that earlier releases logged have none.
+	Until int64
+}
+
+// reach returns the last deadline that the leap can put off.
+func (l ClockLeap) reach() int64 { return max(l.To, l.Until) }
 
 // A Timeline is what the log knows of the clock behind its stamps. See journal/clock-leaps.md.
 type Timeline struct {
@@ -25,21 +33,34 @@ type Timeline struct {
 	Awaited int64       // no deadline that a command has named falls due after this
 }
 
-// Deadline returns when a deadline falls due. Each leap over it puts it off by the leap's length.
-func (t *Timeline) Deadline(deadline int64) int64 {
+// Deadline returns when a date falls due. Each leap over it puts it off by the leap's length.
+func (t *Timeline) Deadline(date int64) int64 { return t.DeadlineSince(math.MaxInt64, date) }
+
+// DeadlineSince returns when a deadline falls due that was set at the logged time since. Each leap that
+// began between the two puts it off by the leap's length.
+func (t *Timeline) DeadlineSince(since, deadline int64) int64 {
 	for _, l := range t.Leaps {
-		if l.From < deadline && deadline <= l.To {
+		//guard:leap-puts-off-no-later-hold since <= l.From => true
+		if l.From < deadline && (deadline <= l.To || since <= l.From && deadline <= l.Until) {
 			deadline += l.To - l.From
 		}
 	}
 	return deadline
 }
 
+// Unstamped returns how much of the leaps lies beyond the logged time at, and so can still be taken back.
+func (t *Timeline) Unstamped(at int64) (length int64) {
+	for _, l := range t.Leaps {
+		length += max(l.To-max(l.From, at), 0)
+	}
+	return length
+}
+
 // lastDue returns a time by which every deadline up to one has fallen due.
 func lastDue(deadline int64, leaps ...ClockLeap) int64 {
 	for _, l := range leaps {
 		if l.From < deadline {
-			deadline = max(deadline, min(deadline, l.To)+l.To-l.From)
+			deadline = max(deadline, min(deadline, l.reach())+l.To-l.From)
 		}
 	}
 	return deadline
@@ -65,7 +86,7 @@ func (t Timeline) After(b Batch, at int64) Timeline {
 	}
 	t.Anchor, t.Leaps = b.Anchor, nil
 	for i, l := range leaps {
-		if l.From < l.To && lastDue(l.To, leaps[i:]...) > at {
+		if l.From < l.To && lastDue(l.reach(), leaps[i:]...) > at {
 			t.Leaps = append(t.Leaps, l)
 		}
 	}
@@ -80,12 +101,25 @@ func (a Anchor) encode(w *codec.Writer) {
 
 func decodeAnchor(r *codec.Reader) Anchor { return Anchor{r.Fixed(), r.Int(), r.Int()} }
 
+// hasUntil comes first in a stored leap that has one. No time is negative.
+const hasUntil = -1
+
 func (l ClockLeap) encode(w *codec.Writer) {
+	if l.Until != 0 {
+		w.Int(hasUntil)
+		w.Int(l.Until)
+	}
 	w.Int(l.From)
 	w.Int(l.To)
 }
 
-func decodeClockLeap(r *codec.Reader) ClockLeap { return ClockLeap{r.Int(), r.Int()} }
+func decodeClockLeap(r *codec.Reader) ClockLeap {
+	first := r.Int()
+	if first == hasUntil {
+		return ClockLeap{Until: r.Int(), From: r.Int(), To: r.Int()}
+	}
+	return ClockLeap{From: first, To: r.Int()}
+}
 
 // Encode appends the timeline to w.
 func (t Timeline) Encode(w *codec.Writer) {

@@ -20,7 +20,7 @@ func TestNoLeapEndsADeadlineOrBringsOneBack(t *testing.T) {
 			if ran {
 				clock += random.Int64N(40)
 			} else {
-				b.ClockLeap = ClockLeap{clock, max(clock+random.Int64N(90)-30, at)}
+				b.ClockLeap = ClockLeap{From: clock, To: max(clock+random.Int64N(90)-30, at)}
 			}
 			before, from := line, clock
 			if line = line.After(b, at); !ran {
@@ -46,11 +46,44 @@ func TestNoLeapEndsADeadlineOrBringsOneBack(t *testing.T) {
 }
 
 func TestALeapIsUndoneOnlyAsFarAsNoStampHasFollowedIt(t *testing.T) {
-	leapt := Timeline{}.After(Batch{ClockLeap: ClockLeap{100, 900}}, 50)
+	leapt := Timeline{}.After(Batch{ClockLeap: ClockLeap{From: 100, To: 900}}, 50)
 	for at, want := range map[int64]int64{50: 130, 400: 430} {
-		line := leapt.After(Batch{ClockLeap: ClockLeap{1000, 200}}, at)
+		line := leapt.After(Batch{ClockLeap: ClockLeap{From: 1000, To: 200}}, at)
 		if got := line.Deadline(130); got != want {
 			t.Errorf("after a stamp of %d, the deadline falls due at %d, not %d", at, got, want)
+		}
+	}
+}
+
+// Bug K102. Leases begin before, between and after the leaps.
+func TestALeaseLastsForItsLengthInConfirmedTime(t *testing.T) {
+	type lease struct{ since, deadline, ends int64 }
+	for seed := range uint64(400) {
+		random, back := rand.New(rand.NewPCG(seed, 0)), int64(seed%2)*30
+		var (
+			line           Timeline
+			at, clock, ran int64
+			leases         []lease
+			ended          = map[lease]bool{}
+		)
+		for range 200 {
+			switch step := 1 + random.Int64N(90); random.IntN(3) {
+			case 0:
+				clock, ran = clock+step, ran+step
+			case 1:
+				l := ClockLeap{From: clock, To: max(clock+step-back, at), Until: line.Awaited}
+				line, clock = line.After(Batch{ClockLeap: l}, at), l.To
+			default:
+				at = clock
+				leases, line.Awaited = append(leases, lease{at, at + 5*step, ran + 5*step}), max(line.Awaited, at+5*step)
+				for _, l := range leases {
+					due := line.DeadlineSince(l.since, l.deadline) <= at
+					if due && ran < l.ends || !due && (ended[l] || back == 0 && ran >= l.ends) {
+						t.Fatalf("seed %d: after %d ms, that %+v is due is %v", seed, ran, l, due)
+					}
+					ended[l] = due
+				}
+			}
 		}
 	}
 }

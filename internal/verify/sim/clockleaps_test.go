@@ -80,7 +80,8 @@ var unconfirmedLeaps = map[string]func(s *service, c *clock, by time.Duration){
 	"across a reboot": (*service).rebootClock,
 }
 
-func TestOnlyADeadlineThatWasLeaptOverIsPutOff(t *testing.T) {
+// Bug K102.
+func TestALeapPutsOffExactlyTheHoldsThatWerePending(t *testing.T) {
 	for name, leap := range unconfirmedLeaps {
 		t.Run(name, func(t *testing.T) {
 			s, c := alone(t, time.Minute)
@@ -88,11 +89,16 @@ func TestOnlyADeadlineThatWasLeaptOverIsPutOff(t *testing.T) {
 			over, leapt, beyond := s.holdFor(50*time.Second), s.holdFor(5*time.Minute), s.holdFor(13*time.Minute)
 			s.runFor(time.Minute, nil)
 			leap(s, c, 10*time.Minute)
-			s.wantAt(began+3*time.Minute+2*time.Second, beyond, ledger.Expired) // the first call since
+			s.wantAt(began+3*time.Minute+2*time.Second, beyond, ledger.Held) // the first call since
 			s.wantAt(s.now, over, ledger.Expired)
+			made, later := s.now, s.holdFor(90*time.Second)
 			s.snapshot()
+			s.wantAt(made+89*time.Second, later, ledger.Held)
+			s.wantAt(made+92*time.Second, later, ledger.Expired)
 			s.wantAt(began+5*time.Minute-time.Second, leapt, ledger.Held)
 			s.wantAt(began+5*time.Minute+10*time.Second, leapt, ledger.Expired)
+			s.wantAt(began+13*time.Minute-time.Second, beyond, ledger.Held)
+			s.wantAt(began+13*time.Minute+10*time.Second, beyond, ledger.Expired)
 		})
 	}
 }
@@ -173,4 +179,15 @@ func TestAWordThatNoOtherMachineSharesConfirmsNoLeap(t *testing.T) {
 	if s.runFor(time.Minute, nil); s.trimmed() {
 		t.Error("the log is trimmed before its time")
 	}
+}
+
+// Bug K104.
+func TestAClockThatIsBehindWhileNobodyCallsRevivesNoHold(t *testing.T) {
+	s, c := alone(t, time.Hour)
+	b := s.holdFor(time.Minute)
+	s.runFor(2*time.Minute, nil)
+	c.upset(s.now, 1, -100*time.Second)
+	s.runFor(15*time.Second, nil)
+	c.setRight()
+	s.wantAt(s.now+5*time.Second, b, ledger.Expired)
 }

@@ -93,8 +93,8 @@ func (op *operation) expiresTooFarAhead() bool {
 
 // A timer is one that the model has set.
 type timer struct {
-	due     int64
-	command []byte
+	since, due int64
+	command    []byte
 }
 
 // A firing is a timer's command in the log, and the model's index and leaps there.
@@ -110,7 +110,7 @@ func (t tx) DeleteRange(from, to string) {
 }
 
 func (t tx) SetTimer(name string, at int64, command []byte) {
-	t.s.timers[name] = timer{max(at, t.m.at), command}
+	t.s.timers[name] = timer{t.m.at, max(at, t.m.at), command}
 }
 
 func (t tx) StopTimer(name string) { delete(t.s.timers, name) }
@@ -123,8 +123,8 @@ func (m *model) fire(c state.Command) (*model, state.Outcome) {
 	if s.retired || t.due != c.Due {
 		return next, state.Outcome{Status: state.Expired}
 	}
-	if deadline := (tx{m: m}).Deadline(t.due); deadline > m.at {
-		s.timers[c.ID] = timer{deadline, t.command}
+	if deadline := (tx{m: m}).DeadlineSince(t.since, t.due); deadline > m.at {
+		s.timers[c.ID] = timer{m.at, deadline, t.command}
 		return next, state.Outcome{Status: state.Expired}
 	}
 	delete(s.timers, c.ID)
@@ -154,7 +154,7 @@ func (w *world) awaitTimers() {
 		fired := func() bool {
 			for _, s := range r.latest().scopes {
 				for _, t := range s.timers {
-					if (tx{m: r.latest()}).Deadline(t.due) < limit {
+					if (tx{m: r.latest()}).DeadlineSince(t.since, t.due) < limit {
 						return false
 					}
 				}

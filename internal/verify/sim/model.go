@@ -170,6 +170,10 @@ func (t tx) Deadline(at int64) int64 {
 	return (&state.Timeline{Leaps: t.m.leaps}).Deadline(at)
 }
 
+func (t tx) DeadlineSince(since, at int64) int64 {
+	return (&state.Timeline{Leaps: t.m.leaps}).DeadlineSince(since, at)
+}
+
 func (t tx) Get(key string) ([]byte, bool) {
 	value, ok := t.s.keys[key]
 	return bytes.Clone(value), ok

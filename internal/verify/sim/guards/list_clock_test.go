@@ -3,6 +3,21 @@ package guards
 // The guards of logged time.
 var clockGuards = []guard{
 	{
+		name:    "idle-group-does-not-anchor-clock-that-is-behind",
+		test:    test{"internal/verify/sim", "TestAClockThatIsBehindWhileNobodyCallsRevivesNoHold"},
+		symptom: `a hold is held`,
+	},
+	{
+		name:    "leap-puts-off-holds-that-end-beyond-it",
+		test:    test{"internal/verify/sim", "TestALeapPutsOffExactlyTheHoldsThatWerePending"},
+		symptom: `a hold is expired`,
+	},
+	{
+		name:    "leap-puts-off-no-later-hold",
+		test:    test{"ferrybook/ledger", "TestALeapPutsOffOnlyTheHoldsFromBeforeIt"},
+		symptom: `the seats are HHHH`,
+	},
+	{
 		name:    "word-that-no-other-machine-shares-confirms-nothing",
 		test:    test{"internal/verify/sim", "TestAWordThatNoOtherMachineSharesConfirmsNoLeap"},
 		symptom: `a hold is expired`,
@@ -190,12 +205,12 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "unconfirmed-by-another-boots-clock",
-		test:    test{"internal/verify/sim", "TestOnlyADeadlineThatWasLeaptOverIsPutOff"},
+		test:    test{"internal/verify/sim", "TestALeapPutsOffExactlyTheHoldsThatWerePending"},
 		symptom: `a hold is expired, and should be held`,
 	},
 	{
 		name:    "idle-group-anchors-while-deadlines-wait",
-		test:    test{"internal/verify/sim", "TestOnlyADeadlineThatWasLeaptOverIsPutOff"},
+		test:    test{"internal/verify/sim", "TestALeapPutsOffExactlyTheHoldsThatWerePending"},
 		symptom: `a hold is held, and should be expired`,
 	},
 	{
@@ -225,7 +240,7 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "unconfirmed-leaps-are-in-snapshot",
-		test:    test{"internal/verify/sim", "TestOnlyADeadlineThatWasLeaptOverIsPutOff"},
+		test:    test{"internal/verify/sim", "TestALeapPutsOffExactlyTheHoldsThatWerePending"},
 		symptom: `UNSAFE: right answer: .* read_booking`,
 	},
 	{

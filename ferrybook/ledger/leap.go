@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"strconv"
+
+	"github.com/ferrybook/mayfly"
+)
+
+// A leap of the clock that nothing confirms puts off the holds from before it, and no later one. So a
+// later hold notes when it began, but only while that makes a difference. A note that is missing, or
+// is left from an earlier hold of the seat, can only make a hold last longer.
+
+// startKey holds the note of a seat.
+func startKey(seat int) string { return seatsKey + strconv.Itoa(seat) }
+
+func startMatters(tx mayfly.Tx, expiresAt int64) bool {
+	return tx.DeadlineSince(0, expiresAt) != tx.Deadline(expiresAt)
+}
+
+// noteStart follows each setting of a booking's ExpiresAt.
+func noteStart(tx mayfly.Tx, b *Booking) {
+	if startMatters(tx, b.ExpiresAt) {
+		for _, seat := range b.Seats {
+			tx.Put(startKey(seat), binary.AppendVarint(nil, tx.Now()))
+		}
+	}
+}
+
+// holdEnds returns when the hold of a seat does end.
+func holdEnds(tx mayfly.Tx, seat int, expiresAt int64) int64 {
+	var since int64
+	if startMatters(tx, expiresAt) {
+		note, _ := tx.Get(startKey(seat))
+		since, _ = binary.Varint(note)
+	}
+	return tx.DeadlineSince(since, expiresAt)
+}
