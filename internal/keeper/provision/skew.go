@@ -80,10 +80,11 @@ func readSkewed(ctx context.Context, st store.Store, partition string) (r skewed
 	for _, it := range read(store.Query{Partition: partition, To: log, KeysOnly: true}) {
 		keys[string(it.Key)] = true
 	}
-	get := func(key []byte) store.Item { return append(read(store.Key(partition, key)), store.Item{Key: key})[0] }
+	get := func(key []byte) []byte { return append(read(store.Key(partition, key)), store.Item{})[0].Value }
 	r.whole = wal.WholePrefix(partition, r.values, func(root state.Root) bool {
 		if _, known := held[root]; !known {
-			held[root] = lsm.Holds(root, keys, get)
+			needed, unlisted := lsm.Keys(root, get)
+			held[root] = unlisted == nil && !slices.ContainsFunc(needed, func(key []byte) bool { return !keys[string(key)] })
 		}
 		return held[root]
 	})
