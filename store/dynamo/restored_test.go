@@ -157,3 +157,11 @@ func TestUndeleteBringsBackTheRowsThatCanBeRead(t *testing.T) {
 	golden.Must(0, s.Undelete(t.Context(), c))
 	wantCount(t, s, 2)
 }
+
+func TestFormatOfATablesOrigins(t *testing.T) {
+	original, restored := twoTables(t)
+	page := golden.Must(restored.Read(t.Context(), store.Query{Partition: "$origins"}))
+	if want := fmt.Sprintf("%016x", uint64(original.boot)); len(page.Items) != 1 || string(page.Items[0].Key) != want {
+		t.Errorf("the origins are %q, and other versions look for the key %s", page.Items, want)
+	}
+}
