@@ -8,4 +8,4 @@ A model tester found this by reading the manual's steps against AWS's documentat
 
 **Cost.** None. The stack keeps its first table.
 
-**Test.** `deploy.TestTheStackCanUseARestoredTable` settles the template's conditions, and reads what is granted. The template has never been deployed.
+**Test.** `deploy.TestTheStackCanUseARestoredTable` settles the template's conditions, and reads what is granted. The template has never been deployed, and `cfn-lint` was not run on this change.

@@ -2,7 +2,7 @@ AWSTemplateFormatVersion: "2010-09-09"
 Description: >-
   Mayfly's worker function, and what it and the servers need to reach each other. The records
   are on the servers' disks, unless DynamoPrefixList is given.
-  See docs/operate/aws.md. This template has been linted, and never deployed.
+  See docs/operate/aws.md. This template has never been deployed.
 
 Parameters:
   CodeBucket:
