@@ -29,10 +29,10 @@ const (
 	// maxWaiting bounds the bytes of a group's writes that are in this gateway. Each counts for opCost more.
 	maxWaiting = 32 << 20
 	opCost     = 2 << 10
-	// maxUploads is how many of the longest appends a gateway stages in a group at once. If all that wait shared
-	// the group's rate, none might be whole in time. One waits turnWait for its turn, and then leaves no trace.
-	maxUploads = 2
-	turnWait   = 5 * time.Second
+	// partsAtOnce is about as many parts as a leader has room for. More would only be refused, and back off for ever longer.
+	partsAtOnce = 4
+	// turnWait is how long a long append waits for its turn to be staged.
+	turnWait = 6500 * time.Millisecond
 	// maxReads bounds a group's reads that are on their way.
 	maxReads = 4096
 	// idLasts is how long a command may take effect for, and so leaves a receipt for.
@@ -48,7 +48,8 @@ type group struct {
 
 	waiting, reads atomic.Int64
 
-	uploads *semaphore.Weighted
+	uploads *semaphore.Weighted // the bytes that are being staged
+	staging atomic.Int64        // how long the last upload took
 
 	mu       sync.Mutex
 	queue    []*queued
@@ -67,7 +68,7 @@ type queued struct {
 
 func (g *group) init(s *server, name string) {
 	g.server, g.name, g.inFlight = s, name, make(chan struct{}, window)
-	g.uploads = semaphore.NewWeighted(maxUploads * streams.MaxAppend)
+	g.uploads = semaphore.NewWeighted(streams.MaxAppend)
 	g.feed.init(g)
 }
 

@@ -54,16 +54,24 @@ func (g *group) upload(ctx context.Context, op streams.Op) (streams.Result, erro
 	}
 }
 
-// stage turns an op's bytes into an upload, when it is its turn.
+// stage turns an op's bytes into an upload, when it is its turn. If all that wait shared the group's rate, none
+// might be whole in time. For the same reason, one whose turn comes too late is not begun.
 func (g *group) stage(ctx context.Context, op *streams.Op) error {
 	waiting, stop := context.WithTimeout(ctx, turnWait)
 	defer stop()
-	if g.uploads.Acquire(waiting, int64(len(op.Data))) != nil {
+	weight := int64(min(len(op.Data), streams.MaxAppend)) // a JSON message has gained a line end
+	if g.uploads.Acquire(waiting, weight) != nil {
 		return errOverloaded
 	}
-	defer g.uploads.Release(int64(len(op.Data)))
+	defer g.uploads.Release(weight)
+	began, needs := time.Now(), min(2*time.Duration(g.staging.Load()), patience-time.Second)
+	if deadline, _ := ctx.Deadline(); deadline.Sub(began) < needs {
+		return errOverloaded
+	}
+	defer func() { g.staging.Store(int64(time.Since(began))) }()
 	op.Upload.Token = newToken()
 	var staging errgroup.Group
+	staging.SetLimit(partsAtOnce)
 	for part := range slices.Chunk(op.Data, maxInline) {
 		stage := streams.Op{Verb: streams.Stage, Upload: op.Upload, Data: part}
 		op.Upload.Parts++

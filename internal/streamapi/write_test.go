@@ -16,6 +16,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/streams"
 )
@@ -384,13 +386,11 @@ func TestLongAppendsThroughSeveralGatewaysAreAllSaved(t *testing.T) {
 	const writers, size, perSecond = 30, streams.MaxAppend, 3_000_000
 	inRig(t, func(r *rig) {
 		r.want(201, "PUT", "a", "")
-		var free time.Time // when the group has taken the last part
+		intake := rate.NewLimiter(perSecond, 512<<10) // as a leader, it has room for a few parts while it works on one
 		r.with(func() {
 			r.before = func(op streams.Op) error {
-				if len(op.Data) > 0 && time.Now().Before(free) {
+				if !intake.AllowN(time.Now(), len(op.Data)) {
 					return courier.ErrBusy
-				} else if len(op.Data) > 0 {
-					free = time.Now().Add(time.Duration(len(op.Data)) * time.Second / perSecond)
 				}
 				return nil
 			}
