@@ -7,13 +7,22 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // A Transport sends no token in the clear to a port that speaks TLS, and none to where it is redirected
 // unless that is the same host and port, and no less secure. It is safe for concurrent use.
 type Transport struct {
 	Base  http.RoundTripper
-	clear sync.Map // has each host:port that has answered in the clear, and not failed since
+	hosts sync.Map // of *host, by host:port
+}
+
+type host struct {
+	clear    atomic.Bool         // it has answered in the clear, and not failed since
+	knocking *semaphore.Weighted // so that a burst of calls is not a burst of strangers
 }
 
 // RoundTrip asks a host without the token first. If that is how it learns of TLS, it returns the host's refusal.
@@ -25,22 +34,29 @@ func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.URL.Scheme != "http" || req.Header.Get("Authorization") == "" {
 		return t.Base.RoundTrip(req)
 	}
-	host := req.URL.Host
+	h := t.host(req.URL.Host)
 	//guard:no-token-in-the-clear-to-a-tls-port false
-	if _, known := t.clear.Load(host); !known {
-		if refusal, err := t.knock(req.Context(), host); refusal != nil || err != nil {
+	if !h.clear.Load() {
+		if refusal, err := t.knock(req.Context(), h, req.URL.Host); refusal != nil || err != nil {
 			if req.Body != nil {
 				req.Body.Close()
 			}
 			return refusal, err
 		}
-		t.clear.Store(host, true)
 	}
 	resp, err := t.Base.RoundTrip(req)
-	if err != nil || wantsTLS(resp) { // another server may take its place
-		t.clear.Delete(host)
+	if err != nil && req.Context().Err() == nil || err == nil && wantsTLS(resp) { // another server may take its place
+		h.clear.Store(false)
 	}
 	return resp, err
+}
+
+func (t *Transport) host(name string) *host {
+	h, known := t.hosts.Load(name)
+	if !known {
+		h, _ = t.hosts.LoadOrStore(name, &host{knocking: semaphore.NewWeighted(1)})
+	}
+	return h.(*host)
 }
 
 // strayed reports whether redirects have led a request away from where it was sent.
@@ -52,15 +68,27 @@ func strayed(req *http.Request) bool {
 	return req.URL.Host != first.URL.Host || req.URL.Scheme == "http" && first.URL.Scheme == "https"
 }
 
+// turnPatience is how long a call waits for another's knock. At a dead host, each would otherwise fail only in its turn.
+const turnPatience = 500 * time.Millisecond
+
 // knock asks for a path that no port has. It returns the answer only if that asks for TLS.
-func (t *Transport) knock(ctx context.Context, host string) (*http.Response, error) {
-	req := &http.Request{Method: http.MethodGet, URL: &url.URL{Scheme: "http", Host: host, Path: "/v1/"}, Header: http.Header{}}
+func (t *Transport) knock(ctx context.Context, h *host, name string) (*http.Response, error) {
+	turn, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	if h.knocking.Acquire(turn, 1) == nil {
+		defer h.knocking.Release(1)
+	}
+	if h.clear.Load() {
+		return nil, nil
+	}
+	req := &http.Request{Method: http.MethodGet, URL: &url.URL{Scheme: "http", Host: name, Path: "/v1/"}, Header: http.Header{}}
 	resp, err := t.Base.RoundTrip(req.WithContext(valueless{ctx}))
 	if err != nil || wantsTLS(resp) {
 		return resp, err
 	}
 	io.CopyN(io.Discard, resp.Body, 4<<10) // so that the connection may be used again
 	resp.Body.Close()
+	h.clear.Store(true)
 	return nil, nil
 }
 

@@ -127,6 +127,7 @@ func AddBooking(mux *http.ServeMux, g Gateway) {
 				u.Scheme = "https"
 			}
 			u.Path, u.RawPath = "/v1"+strings.TrimPrefix(u.Path, "/v1/live"), ""
+			r.Out.Header.Del("Origin") // the admin port has judged it
 			r.Out.Header.Set("Authorization", "Bearer "+g.Security.Token)
 		},
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
 )
 
@@ -66,5 +67,18 @@ func TestRangesAreIgnored(t *testing.T) {
 	mux.ServeHTTP(w, r)
 	if w.Code != http.StatusOK {
 		t.Errorf("status %d, with %s", w.Code, w.Header().Get("Content-Type"))
+	}
+}
+
+// With an admin token, the page may be at any name.
+func TestAGatewayWithNoTokenDoesNotTakeThePageForAnotherSite(t *testing.T) {
+	gateway := httptest.NewServer(httpjson.Guard(auth.Security{}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+	defer gateway.Close()
+	mux := http.NewServeMux()
+	live.AddBooking(mux, live.Gateway{Address: gateway.Listener.Addr().String(), Demo: true})
+	r, w := httptest.NewRequest("PUT", "http://admin.test/v1/live/routes/r/sailings/live-demo-1", nil), httptest.NewRecorder()
+	r.Header.Set("Origin", "http://admin.test")
+	if mux.ServeHTTP(w, r); w.Code != http.StatusOK {
+		t.Errorf("%d %s", w.Code, w.Body)
 	}
 }
