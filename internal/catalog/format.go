@@ -60,9 +60,10 @@ const (
 	// These are opSucceed and opChooseAgain, which only stored logs have, but keep a successor that they replace.
 	opSucceedKeeping
 	opChooseAgainKeeping
-	opDelete       // a step, whose ID is the route's
-	opUnlistNoting // is opUnlist, which only stored logs have, and sets Entry.Former
-	opEnterApart   // is opEnter, which only stored logs have, with the number of databases
+	opDelete        // a step, whose ID is the route's
+	opUnlistNoting  // is opUnlist, which only stored logs have, and sets Entry.Former
+	opEnterApart    // is opEnter, which only stored logs have, with the number of databases
+	opChooseRaising // is opChoose, which only stored logs have, and gives the successor its machine's present version
 )
 
 // The steps of a move. A group's number and ID follow, and a record.
@@ -104,7 +105,7 @@ func (s step) encode() []byte {
 	case opPlaceAgain:
 		w.Fixed(uint64(s.successor))
 		s.record.Encode(&w)
-	case opChoose:
+	case opChoose, opChooseRaising:
 		writeSource(&w, s.source)
 	}
 	return w
@@ -120,7 +121,7 @@ func decodeStep(command []byte) (step, error) {
 		s.successor = readID(&r)
 	case opPlaceAgain:
 		s.successor, s.record = readID(&r), group.DecodeRecord(&r)
-	case opChoose:
+	case opChoose, opChooseRaising:
 		s.source = readSource(&r)
 	}
 	return s, r.Err()

@@ -211,6 +211,13 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		take(step{op: opPlaceAgain, number: 1, id: first.ID, successor: 5, record: group.Record{Node: 2, Shard: 8}}),
 		take(step{op: opPlaceAgain, number: 1, id: first.ID, successor: 6, record: group.Record{Node: 2, Shard: 9}}),
 	})
+	pinRun(g, "a successor is raised", "", []pinnedCommand{
+		enter(1, plain, "a"),
+		{opAdvance, encodeEntries(Entry{Group: first, Stage: Live})},
+		{opUpgrade, encodeDeployments([]Deployment{{machine.Name, machine.Version + 1}})},
+		take(step{op: opSucceedKeeping, number: 1, id: first.ID, from: first.ID, successor: 5}),
+		take(step{op: opChooseRaising, number: 1, id: 5, source: *pinnedSuccessor.Source}),
+	})
 	pinRun(g, "crews", "", []pinnedCommand{
 		{opCreate, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"a", "b", "c"}}.encode()[1:]},
 		{opRepack, repacking{Packing{Most: 2}, [][]mover{{{2, 0}, {1, 0}}, {{1, 0}}, {{3, 0}}}}.encode()[1:]},

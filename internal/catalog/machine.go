@@ -119,7 +119,7 @@ func apply(tx state.Tx, command []byte) error {
 		err = c.eachEntry(command, c.adopt)
 	case opFound:
 		err = c.found(command)
-	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist, opPlaceAgain, opSucceedKeeping, opChooseAgainKeeping, opDelete, opUnlistNoting:
+	case opSucceed, opChoose, opChooseRaising, opChooseAgain, opDrop, opUnlist, opPlaceAgain, opSucceedKeeping, opChooseAgainKeeping, opDelete, opUnlistNoting:
 		err = c.takeStep(command)
 	case opBeginMove, opCancelMove, opSwitchMove, opFinishMove, opForget, opSwitchFrom:
 		err = c.takeMoves(command)

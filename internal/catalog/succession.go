@@ -49,7 +49,7 @@ func (c *Client) Succeed(ctx context.Context, g group.Group, from group.ID, leas
 // Choose stores the log that a successor begins with, unless it has one. The caller has closed
 // all the records of the group that ended, and has read the logs since.
 func (c *Client) Choose(ctx context.Context, successor group.Group, source group.Source) error {
-	return c.take(ctx, step{op: opChoose, number: successor.Number, id: successor.ID, source: source})
+	return c.take(ctx, step{op: opChooseRaising, number: successor.Number, id: successor.ID, source: source})
 }
 
 // ChooseAgain replaces a successor whose source has vanished, unless it has gone live.
@@ -96,6 +96,7 @@ func (c change) takeStep(command []byte) error {
 	}
 	e := listed
 	isPending := e.ID == s.id && e.Succeeding()
+	chooses := s.op == opChoose || s.op == opChooseRaising
 	i := slices.IndexFunc(e.Predecessors, func(p Predecessor) bool { return p.ID == s.id })
 	switch succeeds := s.op == opSucceed || s.op == opSucceedKeeping; {
 	case s.op == opDelete:
@@ -110,12 +111,12 @@ func (c change) takeStep(command []byte) error {
 		s.from, s.least = e.From, e.Least
 		return c.succeed(listed, s)
 		//guard:succession-excuses-no-later-loss false
-	case s.op == opChoose && isPending && e.Source == nil && EndOf(s.source).Compare(e.Least) < 0:
+	case chooses && isPending && e.Source == nil && EndOf(s.source).Compare(e.Least) < 0:
 		return ErrWorseLog
 		//guard:successors-log-is-chosen-once e.Source == nil => true
-	case s.op == opChoose && isPending && e.Source == nil:
+	case chooses && isPending && e.Source == nil:
 		e.Source = &s.source
-		if s.source.Last == 0 { // nothing ties it to its predecessor's version
+		if s.source.Last == 0 || s.op == opChooseRaising { // an upgrade may be among what was lost
 			d, err := deploy(c.tx, Deployment{e.Machine, e.Version})
 			if err != nil {
 				return err

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -45,6 +46,8 @@ type eligibility struct {
 func (e *eligibility) start(m *member) {
 	e.m = m
 	e.release, e.missing = m.cfg.Program.Find(m.cfg.Group.Machine)
+	//guard:successor-takes-no-command-below-its-version skip
+	e.release.Least = max(e.release.Least, m.cfg.Group.Version)
 	e.report()
 }
 
@@ -57,7 +60,7 @@ func (e *eligibility) unfit() error {
 		return e.missing
 	}
 	lowest, highest := e.versions()
-	if err := e.release.Supports(highest); err != nil {
+	if err := e.release.Supports(max(highest, e.release.Least)); err != nil {
 		return err
 	}
 	return e.release.Supports(lowest)
@@ -70,7 +73,7 @@ func (e *eligibility) versions() (lowest, highest uint32) {
 	head, last := log.Head(), e.lastStamped()
 	if last == 0 {
 		//guard:snapshot-remembers-its-version e.m.cfg.Group.Version
-		version := max(head.Root.Version, e.m.cfg.Group.Version)
+		version := cmp.Or(head.Root.Version, e.m.cfg.Group.Version)
 		return version, version
 	}
 	for logIndex := head.Root.LogIndex + 1; lowest == 0; logIndex++ {

@@ -237,7 +237,15 @@ func (u *upgrades) Do(_ context.Context, _ group.Group, r mail.Request) (state.O
 func TestASuccessorIsGivenBackAnUpgradeThatWasLost(t *testing.T) {
 	l := newEnding(t)
 	l.check(l.client.Upgrade(t.Context(), catalog.Deployment{Name: "m", Version: 2}))
+	if e := l.finish(); e.Version != 2 { // bug TC8
+		t.Errorf("it goes live at version %d", e.Version)
+	}
+}
+
+func TestASuccessorIsOrderedToALaterUpgrade(t *testing.T) {
+	l := newEnding(t)
 	e, orders := l.finish(), upgrades{}
+	l.check(l.client.Upgrade(t.Context(), catalog.Deployment{Name: "m", Version: 2}))
 	r := &raiser{l.client, &orders, map[group.ID]bool{}}
 	for range 4 {
 		if r.mayBeBehind(e) {

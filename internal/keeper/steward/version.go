@@ -12,8 +12,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// A raiser takes successors to the version that the catalog has for their machine, since the upgrade may be among
-// what was lost. The order is harmless to repeat, so each keeper gives it once to each successor that it staffs.
+// A raiser takes successors to the version that the catalog has for their machine, in case that was raised
+// after their logs were chosen. The order is harmless to repeat, so each keeper gives it once to each successor that it staffs.
 type raiser struct {
 	catalog *catalog.Client
 	courier catalog.Courier

@@ -8,6 +8,7 @@ package rsm
 
 import (
 	"bytes"
+	"cmp"
 	"strconv"
 	"time"
 
@@ -88,7 +89,7 @@ const entryOverhead = 64
 func Open(cfg Config, root state.Root) *State {
 	s := &State{
 		cfg:     cfg,
-		applied: lsm.Progress{LogIndex: root.LogIndex, Term: root.Term, Version: max(root.Version, cfg.Version)},
+		applied: lsm.Progress{LogIndex: root.LogIndex, Term: root.Term, Version: cmp.Or(root.Version, cfg.Version)},
 		saved:   root.LogIndex,
 		holds:   map[commandName]*lsm.Hold{},
 		quoting: map[uint64]*lsm.Hold{},
@@ -230,6 +231,9 @@ func (s *State) under(b state.Batch) lsm.Progress {
 	p := s.applied
 	if b.Anchor.Boot != 0 && s.next == 0 {
 		p.Timeline = p.Timeline.After(b, p.At)
+	}
+	if p.Index == 0 { // a successor's log may begin below its group's version
+		p.Version = cmp.Or(b.Version, p.Version)
 	}
 	p.At, p.Version = max(p.At, b.Stamp), max(p.Version, b.Version)
 	return p

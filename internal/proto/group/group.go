@@ -40,7 +40,7 @@ type Group struct {
 	Born [MaxNodes]Generation `json:"born,omitzero"`
 
 	Machine string `json:"machine"` // the name of its state machine
-	Version uint32 `json:"version"` // of that machine when the group was made; its log may raise it
+	Version uint32 `json:"version"` // of that machine when the group was made. Its log may raise it, and a successor's may begin below it
 
 	// Floor, unless 0, is the index that the group leaps to before it takes a command. It is above
 	// all that were given out under its name by another group, or in another cluster.

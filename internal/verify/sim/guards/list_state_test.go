@@ -175,6 +175,11 @@ var stateGuards = []guard{
 		symptom: `\d+ logs are offered that the route cannot go on from`,
 	},
 	{
+		name:    "successor-takes-no-command-below-its-version",
+		test:    test{"internal/verify/sim", "TestASuccessorIsRaisedBeforeItsFirstCommand"},
+		symptom: `is decided as version 1`,
+	},
+	{
 		name:    "leader-raises-least-version",
 		test:    test{"internal/verify/sim", "TestARouteAtVersion1IsRaisedBeforeItsNextCommand"},
 		symptom: `should have a mark`,
