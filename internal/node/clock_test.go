@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -257,6 +258,20 @@ func TestAClockThatHasLeaptSinceTheLaunchersWordIsNotBelieved(t *testing.T) {
 			if believed := c.consult(sole); believed != (leap == 0) {
 				t.Errorf("after a leap of %d ms, as the sole clock (%v), it is believed: %v", leap, sole, believed)
 			}
+		}
+	}
+}
+
+// Bug TA9. A letter to one worker may be delivered to any later worker of its node.
+func TestNoWorkerTakesAnothersEchoForItsOwn(t *testing.T) {
+	var origins []time.Duration
+	for seed := range uint64(2000) {
+		origins = append(origins, new(Shared).lobby(&Config{Loop: loop.New(seed), Group: group.Catalog}).clock.origin)
+	}
+	slices.Sort(origins)
+	for i, origin := range origins[1:] {
+		if gap := origin - origins[i]; gap < 10*maxRoundTrip {
+			t.Fatalf("two workers' echoes are only %v apart", gap)
 		}
 	}
 }

@@ -1,9 +1,8 @@
 package node
 
 import (
-	"time"
-
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
@@ -19,7 +18,7 @@ func (s *Shared) lobby(cfg *Config) *lobby {
 	if *b == nil {
 		*b = &lobby{crew: cfg.Crew, clock: &clock{
 			loop: cfg.Loop, group: cfg.Group, self: cfg.Self, host: cfg.Host, word: cfg.Word,
-			origin:  time.Duration(1+cfg.Loop.Rand().IntN(1<<26)) * time.Millisecond,
+			origin:  mail.NewOrigin(cfg.Loop.Rand()),
 			invoked: reading{wall: cfg.Invoked, heard: cfg.Loop.Now()},
 		}}
 		(*b).timer = cfg.Loop.NewTimer((*b).serve)

@@ -1,6 +1,7 @@
 package mail
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -27,6 +28,13 @@ type Echo struct {
 	took   time.Duration // that one
 	debt   health.Debt
 	again  *loop.Timer // runs until one has come back, since any may be lost
+}
+
+// NewOrigin draws what a process adds to the times that are echoed to it. It is one of 140 years' microseconds,
+// so that an echo which was meant for another process does not pass for fresh.
+func NewOrigin(random *rand.Rand) time.Duration {
+	//guard:workers-echoes-are-far-apart 1<<52 => 1<<36
+	return time.Duration(1+random.Int64N(1<<52)) * time.Microsecond
 }
 
 // NewEcho returns an Echo. Its owner gives Receive the pulses that are from no node.

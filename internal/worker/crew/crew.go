@@ -95,7 +95,7 @@ type worker struct {
 
 // New returns a monitor.
 func New(cfg Config) *Monitor {
-	m := &Monitor{cfg: cfg, origin: time.Duration(1+cfg.Loop.Rand().IntN(1<<20)) * time.Second}
+	m := &Monitor{cfg: cfg, origin: mail.NewOrigin(cfg.Loop.Rand())}
 	m.surveyed, m.echo = m.now(), mail.NewEcho(cfg.Outbox, m.origin, health.Stall) // workers are many, and their letters pile up
 	m.timer = cfg.Loop.NewTimer(m.sample)
 	for n := range m.nodes {

@@ -3,6 +3,11 @@ package guards
 // The guards of logged time.
 var clockGuards = []guard{
 	{
+		name:    "workers-echoes-are-far-apart",
+		test:    test{"internal/node", "TestNoWorkerTakesAnothersEchoForItsOwn"},
+		symptom: `echoes are only`,
+	},
+	{
 		name:    "idle-group-does-not-anchor-clock-that-is-behind",
 		test:    test{"internal/verify/sim", "TestAClockThatIsBehindWhileNobodyCallsRevivesNoHold"},
 		symptom: `a hold is held`,
