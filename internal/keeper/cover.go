@@ -94,6 +94,9 @@ func (w *worker) doubts(shard int) bool {
 func (k *Keeper) alive() *mail.Alive {
 	c, now := &k.cover, k.loop.Now()
 	a := &mail.Alive{Keeper: k.opt.Name, Deaf: k.deaf(), Short: k.short(), Places: k.shortage.wanted, Sleepless: k.sleeplessFor()}
+	if k.sleeps {
+		a.Clock = k.loop.Wall()
+	}
 	for _, shard := range slices.Sorted(maps.Keys(c.shards)) {
 		if p := k.shards[shard]; now < c.shards[shard] && p != nil && p.timer.Active() && p.Owed(now) >= health.Retry {
 			a.Shards = append(a.Shards, mail.Link{Shard: shard, Silent: p.Owed(now)})

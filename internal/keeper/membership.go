@@ -28,6 +28,7 @@ const (
 // A membership is a keeper's share of the cluster, and its standing to judge it.
 type membership struct {
 	keepers map[string]time.Duration // when each was last heard
+	clocks  map[string]int64         // the offsets of the others': see reckoning
 	shared  []string                 // those that the buckets were last shared among
 	buckets [group.Buckets]crewBucket
 
@@ -50,7 +51,7 @@ type crewBucket struct {
 }
 
 func (k *Keeper) startMembership() {
-	k.membership.keepers = map[string]time.Duration{}
+	k.membership.keepers, k.membership.clocks = map[string]time.Duration{}, map[string]int64{}
 	k.membership.ticked, k.membership.resumed = k.loop.Now(), k.loop.Now()
 	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: mail.AllKeepers})
 	k.tick()
@@ -69,6 +70,7 @@ func (k *Keeper) tick() {
 		maps.DeleteFunc(m.keepers, func(name string, heard time.Duration) bool {
 			return name != k.opt.Name && k.loop.Now()-max(heard, m.since) > aliveFor
 		})
+		maps.DeleteFunc(m.clocks, func(name string, _ int64) bool { return m.keepers[name] == 0 })
 		k.share()
 		k.checkHearing()
 		k.checkSleep()
@@ -169,6 +171,9 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 	m.keepers[name] = k.loop.Now()
 	switch {
 	case name != k.opt.Name:
+		if a.Clock != 0 {
+			m.clocks[name] = a.Clock - k.loop.Now().Milliseconds()
+		}
 		if !known && active {
 			k.announce() // a newcomer must soon learn that it is not alone
 			k.share()

@@ -188,7 +188,12 @@ func (k *Keeper) followShift(c *crew, r *mail.Report) {
 			continue
 		}
 		listed, known := k.byID[n.Group]
-		switch asleep := d.slumbers[n.Group]; {
+		asleep := d.slumbers[n.Group]
+		//guard:sleeper-is-checked-after-its-stragglers false
+		if asleep != nil {
+			k.heardStraggler(asleep, n)
+		}
+		switch {
 		case !known || n.Leaving || asleep != nil && asleep.left == theirs:
 			continue
 		case g == nil:

@@ -49,6 +49,7 @@ type dormitory struct {
 	proving  int
 	crowd    crowd
 	rounds   rounds
+	time     reckoning
 }
 
 // A stay is one group's time awake.
@@ -70,6 +71,8 @@ type stay struct {
 type slumber struct {
 	end      mail.End
 	left     seating
+	due      int64       // see mail.Sleeper
+	recheck  *loop.Timer // see heardStraggler
 	alarm    *loop.Timer // nil if it never has work of its own
 	watchers []watcher
 	proving  bool
@@ -90,6 +93,7 @@ func (k *Keeper) checkSleep() {
 	}
 	if d := k.dormitory; d != nil && k.judges() {
 		k.watchBoots()
+		k.reviewAlarms()
 		if now >= d.opens+health.Tick { // a roll call may have been lost
 			for _, c := range k.shifts() {
 				k.checkIdle(c)
@@ -281,7 +285,8 @@ func (k *Keeper) putToSleep(g *crewGroup) mail.Sleeper {
 	leader := k.leaderOfSound(g)
 	s := mail.Sleeper{Group: g.ID, Moves: g.Moves + 1, End: mail.End{Term: leader.report.Term, LogIndex: leader.report.Commit}}
 	if due := leader.report.Due; due != 0 {
-		s.Due = k.loop.Wall() + (leader.worker.heard + due - k.loop.Now()).Milliseconds()
+		s.Due = leader.report.Clock + due.Milliseconds()
+		k.toldTime(leader.report.Clock, leader.worker.heard)
 	}
 	k.unseat(g)
 	r := k.noteSlumber(g.ID, s.End, s.Due)
@@ -304,16 +309,28 @@ func (k *Keeper) noteSlumber(id group.ID, end mail.End, due int64) *slumber {
 	r.end = end
 	//guard:sleeper-is-woken-for-its-timers false
 	if due != 0 {
-		if r.alarm == nil {
-			r.alarm = d.loop.NewTimer(func() {
-				if k.wake(id) == nil {
-					r.alarm.Reset(d.loop.Jitter(health.Tick))
-				}
-			})
-		}
-		r.alarm.Reset(max(time.Duration(due-k.loop.Wall())*time.Millisecond-3*k.opt.ColdStart-health.Tick, 0))
+		r.due = due
+		k.setAlarm(id, r)
 	}
 	return r
+}
+
+// heardStraggler is given the report of a sleeper's node. Those that have missed the order serve on, and
+// may take a write until they leave. So the sleeper is checked if one shows that, and once they are silent.
+func (k *Keeper) heardStraggler(r *slumber, n *mail.NodeReport) {
+	if r.end == (mail.End{}) { // see letGo
+		return
+	}
+	d, id := k.dormitory, n.Group
+	if n.Commit > r.end.LogIndex {
+		d.rounds.enqueue(id, soon)
+	}
+	if !n.Leaving {
+		if r.recheck == nil {
+			r.recheck = d.loop.NewTimer(func() { d.rounds.enqueue(id, soon) })
+		}
+		r.recheck.Reset(health.Absence)
+	}
 }
 
 // endSlumber forgets a sleeper, and tells those who follow it of its crew, if it has one.
@@ -324,6 +341,9 @@ func (k *Keeper) endSlumber(id group.ID, crew group.Crew) {
 	}
 	if delete(k.dormitory.slumbers, id); r.alarm != nil {
 		r.alarm.Stop()
+	}
+	if r.recheck != nil {
+		r.recheck.Stop()
 	}
 	for _, w := range r.watchers {
 		if k.loop.Now() < w.until {

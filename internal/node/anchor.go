@@ -45,6 +45,18 @@ func (l *leader) confirmedTime(t int64) (confirmed int64, anchored bool) {
 	return confirmed, false
 }
 
+// sinceStamp returns how long ago the last stamp was, at least, by this machine's monotonic clock.
+// That is exact while logged time is ahead, since each entry then has an anchor.
+func (l *leader) sinceStamp() time.Duration {
+	s, now := l.applier.state, l.anchorAt(0)
+	line := s.Timeline()
+	if line.Anchor.Boot != now.Boot {
+		now.Uptime = l.node.cfg.Boot.Reached(line.Anchor.Boot).Milliseconds()
+	}
+	confirmed := line.Anchor.Time + max(now.Uptime-line.Anchor.Uptime, 0) - line.Unstamped(s.At())
+	return time.Duration(max(confirmed-s.At(), 0)) * time.Millisecond
+}
+
 func near(a, b int64) bool { return max(a-b, b-a) <= maxDoubt }
 
 func (l *leader) anchorAt(t int64) state.Anchor {
@@ -55,7 +67,7 @@ func (l *leader) anchorAt(t int64) state.Anchor {
 // anchor gives an entry that is made at time t what the log has yet to learn of the clock.
 func (l *leader) anchor(b *state.Batch, t int64) {
 	confirmed, anchored := l.confirmedTime(t)
-	if anchored && b.Stamp != 0 {
+	if anchored && b.Stamp != 0 && !l.ahead { // see sinceStamp
 		return
 	}
 	b.Anchor = l.anchorAt(t)

@@ -8,7 +8,7 @@ const (
 	maxLead = 5000
 	// Beyond that it runs on, slower than they do by one part in slew, until they have caught up.
 	slew = 100
-	// leadTick is how often an idle group logs the time meanwhile. The next leader can only go
+	// leadTick is how often an idle group logs the time meanwhile. A leader on another machine can only go
 	// on from the last entry, so with no entries a hold could outlast one leader after another.
 	leadTick = 10 * time.Second
 )
@@ -31,10 +31,15 @@ func (l *leader) loggedTime() (int64, bool) {
 	at := l.applier.state.At()
 	//guard:logged-time-that-is-far-ahead-runs-on at-t > maxLead => false
 	if l.ahead = at-t > maxLead; !l.ahead {
+		l.lead = reading{}
 		return t, true
 	}
+	if l.applier.state.LogIndex() < l.termStart { // there may be later stamps
+		return at, true
+	}
 	if at > l.runOn() {
-		l.lead = reading{wall: at, heard: l.now()}
+		//guard:logged-time-that-is-ahead-runs-on-between-leaders l.sinceStamp() => 0
+		l.lead = reading{wall: at, heard: l.now() - l.sinceStamp()}
 	}
 	return l.runOn(), true
 }

@@ -51,7 +51,12 @@ func (n *Node) Stint() mail.Stint {
 	root := m.log.Head().Root
 	s.Covered, s.Snapshot = root.LogIndex, uint32(root.Manifest.Maker)+root.Manifest.Serial
 	if m.leader != nil {
-		s.Due = m.leader.due()
+		clock, known := n.clock.now(m.leader.began)
+		if s.Due = m.leader.due(); !known {
+			s.Due = atOnce
+		} else if s.Due > atOnce {
+			s.Clock = clock
+		}
 	}
 	return s
 }
@@ -61,6 +66,10 @@ func (l *leader) due() time.Duration {
 	s := l.applier.state
 	now, known := l.loggedTime()
 	if !known || !l.replayed || s.Busy() || l.requests.len() > 0 || len(l.applier.uncommitted) > 0 {
+		return atOnce
+	}
+	//guard:group-stays-awake-where-sleep-would-stop-its-time false
+	if l.ahead && l.mustCountTime() {
 		return atOnce
 	}
 	due := s.WorkDue()
@@ -73,4 +82,14 @@ func (l *leader) due() time.Duration {
 	}
 	const longest = 365 * 24 * time.Hour
 	return time.Duration(min(max(due-now, 1), longest.Milliseconds())) * time.Millisecond
+}
+
+// mustCountTime reports whether a group must stay awake while its logged time is ahead. In sleep that
+// stands still, unless the next leader is under the boot of the last anchor.
+func (l *leader) mustCountTime() bool {
+	s := l.applier.state
+	if l.needsAnchors() {
+		return s.Timeline().Anchor.Boot != l.node.cfg.Boot.ID
+	}
+	return s.At() < s.Timeline().Awaited || s.Due() != 0
 }

@@ -49,7 +49,7 @@ type Sleeper struct {
 	Group group.ID `json:"group,string"`
 	Moves uint32   `json:"moves"` // as in a GiveUp
 	End   End      `json:"end"`
-	Due   int64    `json:"due,omitempty"` // when it must be woken, in Unix milliseconds, or 0
+	Due   int64    `json:"due,omitempty"` // when it must be woken, in Unix milliseconds by its nodes' clocks, or 0
 }
 
 // A Stint is what a node in a shift adds to its report.
@@ -60,6 +60,7 @@ type Stint struct {
 	Covered  uint64        // the log index of its snapshot
 	Snapshot uint32        // tells its snapshot from others at that log index
 	Due      time.Duration // until it has work that no call causes, or 0 if it never will
+	Clock    int64         // what the group's clocks show, in Unix milliseconds, if it could sleep until Due; or 0
 }
 
 func (*Wake) kind() kind  { return kindWake }
@@ -103,6 +104,7 @@ func (s Stint) encode(w *codec.Writer) {
 		w.Uint(s.Covered)
 		w.Uint(uint64(s.Snapshot))
 		w.Int(int64(s.Due))
+		w.Int(s.Clock)
 	}
 }
 
@@ -111,5 +113,5 @@ func decodeStint(r *codec.Reader) Stint {
 	if moves == 0 {
 		return Stint{}
 	}
-	return Stint{Moves: moves, Leaving: r.Bool(), Calls: r.Uint(), Covered: r.Uint(), Snapshot: uint32(r.Uint()), Due: time.Duration(r.Int())}
+	return Stint{Moves: moves, Leaving: r.Bool(), Calls: r.Uint(), Covered: r.Uint(), Snapshot: uint32(r.Uint()), Due: time.Duration(r.Int()), Clock: r.Int()}
 }

@@ -3,6 +3,31 @@ package guards
 // The guards of routes that sleep.
 var sleepGuards = []guard{
 	{
+		name:    "sleeper-is-checked-after-its-stragglers",
+		test:    test{"internal/verify/sim", "TestATimerFiresThatWasSetLongAfterTheOrderToSleep"},
+		symptom: `the timer fires`,
+	},
+	{
+		name:    "alarms-follow-keepers-clock-that-is-set-right",
+		test:    test{"internal/verify/sim", "TestAKeepersWrongClockDelaysNoSleepersTimer"},
+		symptom: `the timer fires`,
+	},
+	{
+		name:    "keepers-outvote-one-keepers-clock",
+		test:    test{"internal/verify/sim", "TestAKeepersWrongClockDelaysNoSleepersTimer"},
+		symptom: `the timer fires`,
+	},
+	{
+		name:    "group-stays-awake-where-sleep-would-stop-its-time",
+		test:    test{"internal/verify/sim", "TestLoggedTimeThatIsAheadRunsOnAcrossSleep"},
+		symptom: `a hold is held`,
+	},
+	{
+		name:    "logged-time-that-is-ahead-runs-on-between-leaders",
+		test:    test{"internal/verify/sim", "TestLoggedTimeThatIsAheadRunsOnAcrossSleep"},
+		symptom: `a hold is held`,
+	},
+	{
 		name:    "keeper-that-abstains-recalls-nothing-from-shifts",
 		test:    test{"internal/verify/sim", "TestAKeeperThatAbstainsSendsAwayNoNodeOfItsStandIn"},
 		symptom: `has no answer`,

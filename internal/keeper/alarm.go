@@ -1,0 +1,77 @@
+package keeper
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// A sleeper's work is due by its nodes' clocks, which are checked. Nothing checks a keeper's. So it goes by the
+// last leader that it has put to sleep, and until there is one by most keepers. An alarm only ever moves to an
+// earlier time: a group that is woken too soon says when its work is really due.
+
+// maxStep is by how many milliseconds the time may move unexpectedly, and the alarms stay as they are.
+const maxStep = 1000
+
+// A reckoning is what a keeper knows of the time. Each field is an offset: a time of day in Unix
+// milliseconds, less the keeper's monotonic clock.
+type reckoning struct {
+	own  int64 // of its wall clock
+	told int64 // of a leader's, since its own last leapt; or 0
+	set  int64 // no alarm rests on a lower one
+}
+
+// offset returns the one that the keeper believes.
+func (k *Keeper) offset() int64 {
+	t, own := &k.dormitory.time, k.loop.Wall()-k.loop.Now().Milliseconds()
+	if max(own-t.own, t.own-own) > maxStep {
+		t.told = 0 // its monotonic clock may have stood still
+	}
+	if t.own = own; t.told != 0 {
+		return t.told
+	}
+	//guard:keepers-outvote-one-keepers-clock true
+	if len(k.membership.clocks) < 2 {
+		return own
+	}
+	all := slices.AppendSeq([]int64{own}, maps.Values(k.membership.clocks))
+	slices.Sort(all)
+	return all[len(all)/2]
+}
+
+// toldTime notes what a leader's clocks showed, in a report that was heard at some moment.
+func (k *Keeper) toldTime(clock int64, heard time.Duration) {
+	k.dormitory.time.told = clock - heard.Milliseconds()
+}
+
+// setAlarm has a sleeper woken in time for its work.
+func (k *Keeper) setAlarm(id group.ID, r *slumber) {
+	d, offset := k.dormitory, k.offset()
+	if r.alarm == nil {
+		r.alarm = d.loop.NewTimer(func() {
+			if k.wake(id) == nil {
+				r.alarm.Reset(d.loop.Jitter(health.Tick))
+			}
+		})
+	}
+	d.time.set = min(d.time.set, offset)
+	r.alarm.Within(max(time.Duration(r.due-offset)*time.Millisecond-k.loop.Now()-3*k.opt.ColdStart-health.Tick, 0))
+}
+
+// reviewAlarms is called at each tick. It sets them all again if the time is later than they took it to be.
+func (k *Keeper) reviewAlarms() {
+	d, offset := k.dormitory, k.offset()
+	//guard:alarms-follow-keepers-clock-that-is-set-right true
+	if offset-d.time.set <= maxStep {
+		return
+	}
+	d.time.set = offset
+	for _, id := range slices.Sorted(maps.Keys(d.slumbers)) {
+		if r := d.slumbers[id]; r.due != 0 {
+			k.setAlarm(id, r)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// Bug TA5.
+func TestLoggedTimeThatIsAheadRunsOnAcrossSleep(t *testing.T) {
+	for _, machines := range []int{1, 5} {
+		withSleepers(t, 1, func(p *plan) { p.machines = machines }, func(d dormitory) {
+			for _, l := range d.launchers[:machines] {
+				l.host.clock.upset(d.now, 1, time.Hour)
+			}
+			d.runFor(recovery, nil)
+			d.holdFor(time.Second)
+			for _, l := range d.launchers {
+				l.host.clock.setRight()
+			}
+			d.runFor(recovery, nil)
+			began, short, long := d.now, d.holdFor(time.Minute), d.holdFor(70*time.Second)
+			if machines == 1 {
+				d.fallAsleep()
+			}
+			d.wantAt(began+65*time.Second, short, ledger.Expired)
+			d.wantAt(began+69*time.Second, long, ledger.Held)
+			d.runFor(15*time.Second, nil)
+			d.fallAsleep()
+		})
+	}
+}
+
+// Bug TA6.
+func TestAKeepersWrongClockDelaysNoSleepersTimer(t *testing.T) {
+	for name, tc := range map[string]struct {
+		keepers               int
+		noting, reading, then time.Duration // the clock's error
+	}{
+		"behind as it starts":      {keepers: 1, reading: -time.Hour},
+		"ahead as the route left":  {keepers: 1, noting: time.Hour},
+		"behind, and never mended": {keepers: 3, reading: -time.Hour, then: -time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSleepers(t, 1, func(p *plan) { p.errands, p.keepers = true, tc.keepers }, func(d dormitory) {
+				keeper, c := d.listeners[group.Shifts.Keeper().Name][0], &clock{name: 100, rate: 1, skew: tc.noting}
+				keeper.host.clock = c
+				d.askNow(d.setTimer(time.Minute), 0)
+				due := d.now + time.Minute
+				d.fallAsleep()
+				d.stayAsleep("a timer that is not yet due", recovery)
+				c.skew = tc.reading
+				keeper.kill()
+				d.runFor(12*time.Second, nil)
+				c.skew = tc.then
+				d.demand("the timer fires", due+time.Second-d.now, d.timerHasFired)
+			})
+		})
+	}
+}
+
+// Bug XB3. Only the first node hears the order to sleep, and the keeper hears of no call.
+func TestATimerFiresThatWasSetLongAfterTheOrderToSleep(t *testing.T) {
+	withSleepers(t, 1, withErrands, func(d dormitory) {
+		d.call(hold, recovery)
+		d.runFor(time.Second, nil)
+		keeper := d.keepers[0].host.place
+		hearing := keeper | d.gateways[0].host.place
+		for i := range group.Crew(8) {
+			for _, p := range d.listeners[group.Slot{Crew: group.Shifts + 1 + i, Node: 1}.Address().Name] {
+				hearing |= p.host.place
+			}
+		}
+		d.mailCuts = []*cut{{keeper, ^hearing}, {d.gateways[0].host.place, keeper}}
+		slept := d.result.Paths[pathFallsAsleep]
+		d.demand("a node falls asleep", patience, func() bool { return d.result.Paths[pathFallsAsleep] > slept })
+		d.runFor(3*time.Second, nil)
+		d.askNow(d.setTimer(20*time.Second), 0)
+		d.mailCuts = nil
+		d.demand("the timer fires", 21*time.Second, d.timerHasFired)
+	})
+}
