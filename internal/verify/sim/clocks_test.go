@@ -233,7 +233,9 @@ func TestOneMachineWithAStalledLauncherExpiresNoHold(t *testing.T) {
 				if slices.ContainsFunc(s.workers, func(k *instance) bool { return k.launcher == l }) {
 					s.launchCuts = append(s.launchCuts, &cut{^places(0), l.host.place})
 				} else {
-					l.host.clock = &clock{name: uint32(100 + i), rate: 1} // the other machines are back
+					other := &clock{name: uint32(100 + i), rate: 1} // the other machines are back, with launchers that are well
+					other.word = func() vouch.Word { return vouch.Word{Time: other.wall(s.now)} }
+					l.host.clock = other
 				}
 			}
 			stalled = s.now
