@@ -17,7 +17,7 @@ func (d *door) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Header.Get("Authorization") == "" {
 		d.knocks.Add(1)
 	}
-	if time.Sleep(time.Second); r.Context().Err() != nil {
+	if time.Sleep(turnPatience / 5); r.Context().Err() != nil {
 		return nil, r.Context().Err()
 	}
 	return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
