@@ -25,4 +25,4 @@ Leaps in older logs name no deadline, so nothing new is stored or answered for t
 **Tests.** `sim.TestOnlyADeadlineThatWasLeaptOverIsPutOff` demanded the bug. `sim.TestALeapPutsOffExactlyTheHoldsThatWerePending` replaces it, and bounds each hold's end on both sides. The ledger's test of a leap demanded it too, and now checks that hold's end to the millisecond.
 Also `state.TestALeaseLastsForItsLengthInConfirmedTime`, `ledger.TestALeapPutsOffOnlyTheHoldsFromBeforeIt` and `rsm.TestALeapPutsOffOnlyTheTimersFromBeforeIt`.
 
-The fix tripped `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`. The machines that came back there had no launcher's word, unlike any real machine of a cluster. A leader that was heard on one of them alone logged a leap of 3.6 s, which now counted. They have a word now, and the test's limits are unchanged.
+The fix tripped `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`. The machines that came back there had no launcher's word, unlike any real machine of a cluster. A leader that was heard on one of them alone logged a leap of 3.6 s, which now counted. They have a word now, and the test's limits are unchanged. It also checks the stamps now, since a logged leap would save its hold even without the launcher's word.

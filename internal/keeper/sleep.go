@@ -72,7 +72,7 @@ type slumber struct {
 	end      mail.End
 	left     seating
 	due      int64       // see mail.Sleeper
-	recheck  *loop.Timer // see heardStraggler
+	recheck  *loop.Timer // see checkAfterLeaving
 	alarm    *loop.Timer // nil if it never has work of its own
 	watchers []watcher
 	proving  bool
@@ -292,8 +292,7 @@ func (k *Keeper) putToSleep(g *crewGroup) mail.Sleeper {
 	r := k.noteSlumber(g.ID, s.End, s.Due)
 	r.left = g.seating()
 	// A write may overtake the order, and set a timer, or be what a follower waits for.
-	//guard:sleeper-is-checked-for-a-write-that-raced skip
-	k.doubtSoon(g.ID, health.Absence)
+	k.dormitory.checkAfterLeaving(g.ID, r)
 	k.totals.Sleeps++
 	return s
 }
@@ -326,11 +325,17 @@ func (k *Keeper) heardStraggler(r *slumber, n *mail.NodeReport) {
 		d.rounds.enqueue(id, soon)
 	}
 	if !n.Leaving {
-		if r.recheck == nil {
-			r.recheck = d.loop.NewTimer(func() { d.rounds.enqueue(id, soon) })
-		}
-		r.recheck.Reset(health.Absence)
+		d.checkAfterLeaving(id, r)
 	}
+}
+
+// checkAfterLeaving has a sleeper checked once its nodes have had time to leave.
+func (d *dormitory) checkAfterLeaving(id group.ID, r *slumber) {
+	if r.recheck == nil {
+		r.recheck = d.loop.NewTimer(func() { d.rounds.enqueue(id, soon) })
+	}
+	//guard:sleeper-is-checked-for-a-write-that-raced skip
+	r.recheck.Reset(health.Absence)
 }
 
 // endSlumber forgets a sleeper, and tells those who follow it of its crew, if it has one.

@@ -242,6 +242,9 @@ func TestOneMachineWithAStalledLauncherExpiresNoHold(t *testing.T) {
 			c.upset(s.now, fault.rate, fault.jump)
 			longest := s.keepCalling(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: ledger.MinTTL}, patience, 40*time.Second)
 			t.Log("the longest wait is", longest)
+			if ahead := time.Duration(s.r.latest().at-genesis)*ms - s.now; ahead > clockSlack {
+				t.Errorf("logged time is %v ahead", ahead)
+			}
 			s.runFor(began+57*time.Second-s.now, nil)
 			if got := s.stateOf(b); got != ledger.Held {
 				t.Errorf("a hold for a minute is %v after 57 s", got)

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug TA5.
@@ -59,6 +61,21 @@ func TestAKeepersWrongClockDelaysNoSleepersTimer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOnlyKeeperWhoseClockStaysBehindDelaysNoTimer(t *testing.T) {
+	var err error
+	withSleepers(t, 1, withErrands, func(d dormitory) {
+		d.askNow(d.setTimer(time.Minute), 0)
+		d.fallAsleep()
+		d.keepers[0].host.clock = &clock{name: 100, rate: 1, skew: -time.Minute}
+		d.keepers[0].kill()
+		if !d.runFor(time.Minute, d.timerHasFired) {
+			err = errors.New("the timer is late")
+		}
+		d.demand("the timer fires", time.Minute, d.timerHasFired)
+	})
+	knownissue.Expect(t, "TA6", "is late", err)
 }
 
 // Bug XB3. Only the first node hears the order to sleep, and the keeper hears of no call.

@@ -171,7 +171,7 @@ var clockGuards = []guard{
 	{
 		name:    "leap-needs-launchers-word",
 		test:    test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
-		symptom: `a hold for a minute is expired after \d+ s`,
+		symptom: `logged time is \d+h\S+ ahead`,
 	},
 	{
 		name:    "launchers-word-on-only-clock-grows-old",
