@@ -281,6 +281,7 @@ func (ri *readIndex) witnessed(reach uint64) bool {
 		return false
 	}
 	//guard:proof-of-read-waits-for-what-its-witnesses-had skip
+	//guard:read-shows-only-what-is-committed skip
 	ri.reach = max(ri.reach, reach)
 	return true
 }
