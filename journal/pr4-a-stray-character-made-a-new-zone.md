@@ -9,3 +9,4 @@
 **Cost.** A cluster file with two such spellings must be corrected.
 
 **Test.** `TestAnotherSpellingMakesNoNewZoneOrMachine`, `TestAFileHasOneSpellingOfEachName` and a case of `TestCrowdedRecordsAreParted`.
+Staged again on real processes, "North" was refused, and the other machine joined the north, which had two records of each route 45 s later.

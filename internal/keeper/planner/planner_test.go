@@ -45,8 +45,8 @@ func (c *Cluster) weigh() {
 	}
 }
 
-// settle carries out plans until one is empty, and returns their moves.
-func (c *Cluster) settle(t testing.TB) (all []Move) {
+// settle carries out plans until one is empty, and returns their moves. The checks follow each plan, whose mistakes the next might mend.
+func (c *Cluster) settle(t testing.TB, checks ...func()) (all []Move) {
 	t.Helper()
 	for {
 		moves, _ := Plan(*c)
@@ -63,6 +63,9 @@ func (c *Cluster) settle(t testing.TB) (all []Move) {
 			}
 			g.Planned++
 			g.Group = g.With(group.Record{Node: m.Node, Shard: m.Shard, Born: g.Planned})
+		}
+		for _, check := range checks {
+			check()
 		}
 	}
 }
@@ -165,17 +168,19 @@ func TestNoMovePutsTooManyRecordsTogether(t *testing.T) {
 	for seed := range uint64(30) {
 		c, dice := newCluster(9, 3, 45, 9), rand.New(rand.NewPCG(seed, 1))
 		c.Shards = append(c.Shards, c.Shards[:dice.IntN(9)]...) // some machines get a second
-		for range 3 {
-			c.Shards[dice.IntN(len(c.Shards))].Silent = true
-			c.settle(t)
-		}
-		p := newPlan(*c)
-		for _, s := range p.shards {
-			for _, r := range s.records {
-				if onHost, inZone := p.company(r, &s); onHost > 1 || inZone > 2 {
-					t.Fatalf("%s has %d records on one machine, and %d in one zone", r.Name, onHost, inZone)
+		check := func() {
+			p := newPlan(*c)
+			for _, s := range p.shards {
+				for _, r := range s.records {
+					if onHost, inZone := p.company(r, &s); onHost > 1 || inZone > 2 {
+						t.Fatalf("%s has %d records on one machine, and %d in one zone", r.Name, onHost, inZone)
+					}
 				}
 			}
+		}
+		for range 3 {
+			c.Shards[dice.IntN(len(c.Shards))].Silent = true
+			c.settle(t, check)
 		}
 	}
 }
@@ -184,15 +189,19 @@ func TestNoMovePutsTwoRecordsInOneDatabase(t *testing.T) {
 	c := newCluster(5, 1, 20, 4)
 	c.grow(10, 1)
 	c.Databases, c.Shards[2].Silent = 5, true
-	c.settle(t)
-	for _, g := range c.Groups {
-		databases := map[int]bool{}
-		for _, shard := range g.Shards {
-			databases[shard%5] = true
+	c.settle(t, func() {
+		for _, g := range c.Groups {
+			databases := map[int]bool{}
+			for _, shard := range g.Shards {
+				databases[shard%5] = true
+			}
+			if len(databases) < 5 {
+				t.Fatalf("%s is in %d databases, on shards %v", g.Name, len(databases), g.Shards)
+			}
 		}
-		if len(databases) < 5 || slices.Contains(g.Shards, 2) {
-			t.Errorf("%s is in %d databases, on shards %v", g.Name, len(databases), g.Shards)
-		}
+	})
+	if left := len(newPlan(*c).shards[2].records); left > 0 {
+		t.Errorf("%d records stay on the silent shard", left)
 	}
 }
 
