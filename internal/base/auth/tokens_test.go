@@ -52,6 +52,9 @@ func TestABadTokenFileIsRefusedAndNotQuoted(t *testing.T) {
 			t.Errorf("%q: %v", line, err)
 		}
 	}
+	if _, err := fromFile(t, "name=p,allow=monitor,token=sesame"); err == nil {
+		t.Error("a mistyped grant is accepted as a file's only token")
+	}
 }
 
 func TestAPrefixCoversOnlyWhatIsUnderIt(t *testing.T) {

@@ -132,16 +132,16 @@ func Decode(data []byte) (Payload, error) {
 	if err := json.Unmarshal(data, &p); err != nil && (p.Version == 0 || p.Version == Version) {
 		return p, fmt.Errorf("payload: %w", err)
 	}
+	if err := protocol.Check("the keeper", p.Version); err != nil {
+		return p, err
+	}
 	var m members
 	json.Unmarshal(data, &m) // as above
 	sum := m[sumMember]
 	delete(m, sumMember)
 	//guard:orders-have-a-checksum false
-	if (sum != nil || p.Version == Version) && !bytes.Equal(sum, m.sum()) {
+	if !bytes.Equal(sum, m.sum()) {
 		return Payload{}, fmt.Errorf("payload: %w", codec.ErrDamaged)
-	}
-	if err := protocol.Check("the keeper", p.Version); err != nil {
-		return p, err
 	}
 	if len(p.Orders.Assignments) == 0 {
 		return p, errors.New("payload assigns no node")
