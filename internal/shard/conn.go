@@ -157,7 +157,9 @@ func (l *loop) resume(call *call) {
 	c, was := call.conn, call.conn.session
 	c.call, c.session = nil, l.sessions.join(call.request.Session)
 	l.sessions.leave(was)
-	c.last = c.session.last
+	if !call.request.Opens { // or else its calls may be older than those of another connection
+		c.last = c.session.last
+	}
 	l.answer(c, &wire.Answer{Number: call.request.Number, Mark: c.last})
 	l.release(call)
 }

@@ -78,14 +78,14 @@ func newConn(client *Client, shard int, address string, dialAt time.Time, s *ses
 		grace:   store.Grace,
 	}
 	if s != nil {
-		c.enter(s)
+		c.enter(s, false)
 		c.opening, c.unsent = c.unsent, nil
 	}
 	return c
 }
 
-func (c *conn) enter(s *session) {
-	resume := wire.Call{Number: resumeNumber, Op: wire.Resume, Session: s.id}
+func (c *conn) enter(s *session, opens bool) {
+	resume := wire.Call{Number: resumeNumber, Op: wire.Resume, Session: s.id, Opens: opens}
 	c.session, c.unsent = s, resume.Append(c.unsent)
 }
 
@@ -128,7 +128,7 @@ func (c *conn) send(call *wire.Call, done callback) bool {
 	now := time.Now()
 	call.Number, call.Clock, call.Critical = c.number, now.UnixMilli(), call.HasCriticalPart()
 	if call.Op == wire.Claim && c.session == nil {
-		c.enter(&session{id: chance.Source{}.Uint64()})
+		c.enter(&session{id: chance.Source{}.Uint64()}, true)
 	}
 	p := pending{sent: now, done: done}
 	if c.unsent = call.Append(c.unsent); c.session != nil {

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 // A claimant is a process that has a claim.
@@ -100,4 +102,22 @@ func TestASessionOutlastsConnectionsThatEndAmidCalls(t *testing.T) {
 	if kept := len(p.image().conns[0].session.marks); kept != 1 {
 		t.Errorf("the marks of %d calls are kept, and all have been answered", kept)
 	}
+}
+
+// The kernel goes on sending for a connection that its process has given up.
+func TestASessionsFirstCallsMayComeLast(t *testing.T) {
+	p := newClaimant(t)
+	p.mustPut("a sale")
+	late, err := net.Dial("tcp", p.cfg.Shards[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer late.Close()
+	opening := wire.Call{Number: resumeNumber, Op: wire.Resume, Session: p.conns[0].session.id, Opens: true}
+	bid := wire.Call{Number: 1, Op: wire.Claim, Bid: store.Bid{Partition: "p", Incarnation: 1, Token: 1}}
+	late.Write(bid.Append(opening.Append(wire.Hello{}.Append(nil))))
+	for range 2 { // until both are answered, or the shard hangs up
+		wire.ReadBody(late, wire.MaxAnswer)
+	}
+	p.mustPut("another")
 }

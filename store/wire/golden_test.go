@@ -48,7 +48,7 @@ func TestFormatOfFrames(t *testing.T) {
 		{Claim: store.Claim{Partition: "route-2/2", Boot: boot, Incarnation: 4}},
 	})}})
 	calls.Pin(g, "a multi-read", Call{Number: 306, Op: MultiRead, Queries: []store.Query{{Partition: partition, Last: true}, {Partition: "route-2/2"}}})
-	calls.Pin(g, "a session", Call{Number: 307, Op: Resume, Session: 0xb1b2b3b4b5b6b7b8})
+	calls.Pin(g, "a session", Call{Number: 307, Op: Resume, Session: 0xb1b2b3b4b5b6b7b8, Opens: true})
 
 	answers := framed((*Answer).Append, (*Answer).Parse)
 	answers.Pin(g, "written", Answer{Number: 301})

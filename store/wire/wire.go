@@ -60,6 +60,7 @@ type Call struct {
 	Frames  []WriteFrame
 	Queries []store.Query
 	Session uint64
+	Opens   bool // the session is new, so calls follow before the answer has come
 
 	Clock    int64 // the caller's when it sent the call, in Unix milliseconds
 	Critical bool  // see HasCriticalPart
@@ -227,6 +228,7 @@ func (c *Call) Append(dst []byte) []byte {
 		writeParts(&w, c.Queries, writeQuery)
 	case Resume:
 		w.Fixed(c.Session)
+		w.Bool(c.Opens)
 	}
 	return end(w, len(dst))
 }
@@ -329,7 +331,7 @@ func (c *Call) Parse(body []byte) error {
 	case MultiRead:
 		c.Queries = readParts(&r, readQuery)
 	case Resume:
-		c.Session = r.Fixed()
+		c.Session, c.Opens = r.Fixed(), r.Bool()
 	default:
 		r.Fail()
 	}
