@@ -359,6 +359,7 @@ func TestAnOldCardDoesNotFoundItsClusterAgain(t *testing.T) {
 	check(t, folder.WriteCard(card))
 	folder.Unlock()
 	check(t, os.Remove(filepath.Join(c.Dir, datadir.ProgressFile)))
+	check(t, os.Remove(filepath.Join(c.Dir, datadir.SpareProgressFile)))
 	var mounts []func()
 	for i, m := range machines {
 		mounts = append(mounts, m.unmount(fmt.Sprint("store-", i)))

@@ -7,7 +7,7 @@
 **Cause.** A file that could not be read counted as an empty one, which is what a restored folder has. The same went for a shard's note.
 
 **Fix.** The file has a spare copy, which is written first and used if the file is damaged. With neither, or with a damaged note, `up` does not start, so the machine is silent to the others too.
-A file that is missing still means that an operator has moved it away, as the runbook has them do.
+If [both are missing](td2-a-whole-spare-was-passed-over.md), an operator has moved them away, as the runbook has them do.
 
 We also thought of a witness that runs, but says nothing of a shard until it has heard that one itself. That needs a new state in every answer, for a case that takes two damaged files.
 

@@ -37,7 +37,7 @@ func Init(dir string) error {
 		return err
 	}
 	for _, e := range entries {
-		if _, err := os.Stat(filepath.Join(dir, e.Name(), stamp.File)); err == nil || e.Name() == ProgressFile {
+		if _, err := os.Stat(filepath.Join(dir, e.Name(), stamp.File)); err == nil || e.Name() == ProgressFile || e.Name() == SpareProgressFile {
 			return fmt.Errorf("the cluster exists already: %s has lost its %s, but holds %s. See `mayfly up --cluster-id`", dir, CardFile, e.Name())
 		}
 	}

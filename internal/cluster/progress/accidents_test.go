@@ -290,6 +290,7 @@ func TestAFileThatIsSetAsideIsNoNote(t *testing.T) {
 	powerOff(m)
 	file := filepath.Join(m.dir, datadir.ProgressFile)
 	os.Rename(file, file+".old")
+	os.Remove(filepath.Join(m.dir, datadir.SpareProgressFile))
 	powerOn(m)
 	r = m.run(old)
 	r.mustBeIntact()

@@ -24,11 +24,11 @@ const saveTimeout = 10 * time.Second
 func Recall(dir string) (map[int]History, error) {
 	found, lostNote := notes(dir) // first, since a note goes once the file has what it says
 	histories, err := readReport(filepath.Join(dir, datadir.ProgressFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		histories, err = report{}, nil
-	} else if spare, lost := readReport(filepath.Join(dir, datadir.SpareProgressFile)); err != nil && lost == nil {
-		slog.Warn("the data folder's note of how far the shards have come is damaged, so its spare copy is used", "err", err)
-		histories, err = spare, nil
+	if spare, lost := readReport(filepath.Join(dir, datadir.SpareProgressFile)); err != nil && !errors.Is(lost, fs.ErrNotExist) {
+		slog.Warn("the data folder's note of how far the shards have come cannot be read, so its spare copy is tried", "err", err)
+		histories, err = spare, lost
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
 	//guard:damaged-witness-is-silent false
 	if err = errors.Join(err, lostNote); err != nil {

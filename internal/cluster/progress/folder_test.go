@@ -37,6 +37,17 @@ func TestADamagedWitnessBelievesNoOldDisk(t *testing.T) {
 	}
 }
 
+func TestAWitnessWhoseFileIsGoneGoesByItsSpare(t *testing.T) {
+	m, disk := newSite(t, withAll)[0], newVolume(t)
+	r := m.run(disk)
+	old := disk.copy()
+	r.counts(3)
+	powerOff(m)
+	os.Remove(filepath.Join(m.dir, datadir.ProgressFile))
+	powerOn(m)
+	m.run(old).mustBeLost()
+}
+
 func TestAWitnessWithADamagedNoteDoesNotGoOn(t *testing.T) {
 	dir := t.TempDir()
 	os.WriteFile(filepath.Join(dir, datadir.NotePrefix+"store-0"), nil, 0o600)
