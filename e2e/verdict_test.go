@@ -1,14 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug CL8.
@@ -65,4 +68,20 @@ func TestSleepersAreNotUpgradedBeyondTheProgramThatWouldWakeThem(t *testing.T) {
 	if out, err := d.mayfly("upgrade", "bank", "2"); err == nil || !strings.Contains(out, "not every worker") {
 		t.Fatalf("%v:\n%s", err, out)
 	}
+}
+
+func TestNoCheckPassesWhileNoProgramCanRunTheSleepers(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, "bank1", "--routes", "1", "--idle-after", "1s")
+	d.awaitSleep()
+	eventually(t, "the sleeper has been checked", func() bool { return get[admin.Routes](d.cluster, "/v1/routes").Counts.Unchecked == 0 })
+	d.roll("mayfly-worker", true) // which has no bank
+	d.settled("$catalog")
+	var err error
+	for end := time.Now().Add(20 * time.Second); err == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if code, _ := d.request("GET", d.AdminURL()+"/readyz", ""); code == http.StatusOK {
+			err = errors.New("/readyz passes")
+		}
+	}
+	knownissue.Expect(t, "K144", "/readyz passes", err)
 }
