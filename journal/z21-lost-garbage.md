@@ -11,6 +11,6 @@ a first attempt waited for the next two ticks, and the gate stayed shut at 10 s.
 
 **Cost.** A peer that was copying an older snapshot may have to ask another node, or start again.
 
-**Limits.** A worker first lists its partition after 5 to 7.5 s, so repairs are slow with lives of 10 s, and a follower that never lives that long makes none. Such workers still collect no other garbage, nor the volumes of a bundle that is garbage. Raise `--lifetime` then.
+**Limits.** A worker first listed its partition after 5 to 7.5 s, so repairs were slow with lives of 10 s, and a follower that never lived that long made none. Such workers collected no other garbage, nor the volumes of a bundle that was garbage. That was K125. It ended when the first listing and the grace period were [fitted to the worker's life](../internal/node/lsm/limits.go), as `rsm.TestWorkersWithShortLivesRepairAndCollectGarbage` shows.
 
 **Test.** `rsm.TestLostGarbageIsDeletedByWorkersWithShortLives`, with a guard. In the tester's scene at 10 s, the gate opened some 50 and 100 s after the disk was back, in two runs on busy cores.

@@ -1,0 +1,9 @@
+# RE1. After a restart beside a dead machine, a shard waited 4.8 s for nothing
+
+**Found by** a model tester, on real processes. A machine with a shard was dead and healed. The others restarted, one seed a moment late. In 5 power cuts of 13, the first write came 5.5 to 7.3 s after the last start. With no dead machine it took 1.2 to 2.0 s.
+
+**Cause.** A shard that has not heard every seed [asks whether its routes could do without it](../internal/cluster/progress/warrant.go), and is not judged again until it has the answer. With the catalog down, [that](../internal/cluster/admin/redundancy.go) reads every shard's copy three times in a row, and each waits 1.5 s for the dead one.
+
+**Not yet fixed.** [Limitations](../docs/limitations.md) has the remedy.
+
+**Test.** `progress.TestAShardStartsAsSoonAsTheLastSeedHasCome` is expected to fail. It delays that answer itself, so it shows only that the shard sits it out.
