@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+)
+
+// Each shard's URL has its share of the server's connections, which a join changes.
+func TestAJoinRestartsNoShardOnPostgreSQL(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 0\nstore = %q", pgtest.New(t).URL), "mailboxes = 1"))
+	c := s.foundAll()[0]
+	check(t, c.WaitReady(deadline(t)))
+	c.allSettled()
+	pid := c.pidOf("store-0")
+	check(t, s.join(5, c).WaitReady(deadline(t)))
+	var err error
+	for ctx := deadline(t); err == nil && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if !alive(pid) {
+			err = errors.New("store-0 has been restarted")
+		}
+	}
+	knownissue.Expect(t, "ST4", "has been restarted", err)
+}
+
+// These are the steps of "The catalog is lost", on a seed that has no cluster file.
+func TestAJoinedSeedThatHasLostItsFolderIsRestoredInPlace(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 0", "mailboxes = 1"))
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	joined := s.join(5, c)
+	c.awaitMachine(s.host(5), admin.MachineUp)
+	succeeds(t, "", "drain", s.host(4), "--admin", c.Admin)
+	killAll(machines)
+	restore := joined.inPlace("--cluster-id", c.id())
+	check(t, errors.Join(os.RemoveAll(joined.Dir), os.Mkdir(joined.Dir, 0o700)))
+	out, err := command(t, nil, restore...)
+	if err != nil {
+		err = errors.New(out)
+	}
+	knownissue.Expect(t, "OP9", "none of this machine's stores belongs to cluster", err)
+}

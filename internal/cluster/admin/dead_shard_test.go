@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/members"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+// The deletion waits until the shard answers or is gone, and the shard is gone only after the deletion.
+// This shows what the operator is told meanwhile.
+func TestADrainThatWaitsForADeletionSaysSo(t *testing.T) {
+	d := newDrainer(t, 6, 1)
+	dead, drain := d.route().Shard(1), d.firstShard()
+	golden.Must(d.list.ChangeMembers(t.Context(), func(l *members.List) error { l.SetSilent(dead, true); return nil }))
+	d.expect("PUT", drain, 409, "delete the route")
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	d.list.Delete(ctx, "route", giveUp)
+	if d.check(d.list.Refresh(t.Context())); len(d.list.Known(catalog.Deleting)) != 1 {
+		t.Fatal("the deletion has not begun")
+	}
+	d.expect("PUT", drain, 202, `"draining":true`)
+
+	view := d.describeShards(t.Context(), golden.Must(d.list.Members(t.Context())))
+	if slices.Contains(d.list.Group().Shards, dead) {
+		view.ToMove-- // the catalog's record, which can move
+	}
+	var err error
+	if view.ToMove > 0 && view.Waiting == "" {
+		err = errors.New("the drain waits for the deleted route's record, and gives no reason")
+	}
+	knownissue.Expect(t, "MV6", "gives no reason", err)
+}
+
+// A record has moved since the loss was accepted, so the predecessor does not have the shard that is dead.
+func TestNoRevertEndsAGroupWhoseShardIsDead(t *testing.T) {
+	var verdict error
+	withWreck(t, 1, func(w *wreck) {
+		w.disks = append(w.disks, memstore.NewShards(1)...)
+		first := w.routes[0]
+		w.goesOn(w.disks)
+		w.putBackLog(first)
+		entry := func() catalog.Entry {
+			w.must(w.list.Refresh(w.Context()))
+			e, _ := w.list.Entry(first.Name)
+			return e
+		}
+		w.must(w.list.BeginMove(w.Context(), catalog.Move{Entry: entry(), Node: 5, Shard: 5}))
+		w.must(w.list.SwitchMove(w.Context(), entry()))
+		w.must(w.list.FinishMove(w.Context(), entry()))
+		serving := entry().Group
+		if serving.Shard(5) != 5 {
+			w.Fatal("the record has not moved")
+		}
+		w.disks[5].Store(nil)
+
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		_, err := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil)).revert(ctx, first.Name, first.ID.String())
+		if entry().Succeeding() {
+			verdict = fmt.Errorf("the group has ended, and none serves in its place: %w", err)
+		}
+	})
+	knownissue.Expect(t, "OP5", "none serves in its place", verdict)
+}

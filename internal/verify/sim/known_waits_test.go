@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/node/rejoin"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+// Three of a route's shards restart with all that they had.
+func TestRecordsCatchUpWithoutTheCatalog(t *testing.T) {
+	var err error
+	play(t, func(s *stage) {
+		s.openSailing()
+		s.catalogDown = forever
+		s.restartAll(A, B, C)
+		held := s.mayHold()
+		if !held() {
+			err = fmt.Errorf("no answer in 5 s: %s", s.trouble[A])
+		}
+		s.catalogDown = 0
+		s.must("a seat is held", held)
+	})
+	knownissue.Expect(t, "K120", string(rejoin.AwaitsCatalog), err)
+}
+
+// There is room for a majority of each route, and a route whose shards have all restarted needs all five workers.
+func TestShardsRestartInTimeAtFullLaunchers(t *testing.T) {
+	t.Parallel()
+	play := func(spare int) (err error) {
+		fleet{routes: 8, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}.serve(t, func(s *service) {
+			for _, k := range slices.Clone(s.workers) {
+				if k.Slot.Node > 3 {
+					k.kill()
+				}
+			}
+			s.mostWorkers = len(s.workers) + spare
+			if s.countServing() < len(s.routes) {
+				t.Error("routes are down before the restart")
+			}
+			for _, sh := range s.shards {
+				s.reboot(sh)
+			}
+			if late := len(s.routes) - s.countServing(); late > 0 {
+				err = fmt.Errorf("%d routes have no answer after 5s", late)
+			}
+			if s.runFor(6*recovery, nil); s.countServing() < len(s.routes) {
+				err = errors.New("a route stays down")
+			}
+			s.mostWorkers = 0
+		})
+		return err
+	}
+	if err := play(100); err != nil {
+		t.Error(err)
+	}
+	knownissue.Expect(t, "MV8", "no answer after 5s", play(2))
+	knownissue.Expect(t, "MV8", "a route stays down", play(1))
+}
+
+// The launchers have room for two routes' workers. Only a lone machine's keeper is told so.
+func TestIdleRoutesMakeRoomWhereTheRoomIsNotKnown(t *testing.T) {
+	t.Parallel()
+	play := func(known int) (err error) {
+		withSleepers(t, 4, func(p *plan) {
+			p.nodesPerWorker, p.idleAfter, p.mostAwake, p.mostShifts = 1, 20*time.Second, known, known
+		}, func(d dormitory) {
+			d.mostWorkers = 10
+			for i, r := range d.routes {
+				op := r.operation("s1", hold)
+				d.begin(op, d.gateways[0], func() {})
+				if !d.runFor(2*recovery, func() bool { return op.answered }) {
+					err = fmt.Errorf("%d idle routes keep their workers, and the next has no answer", i)
+					break
+				}
+			}
+			d.mostWorkers = 0
+		})
+		return err
+	}
+	if err := play(2); err != nil {
+		t.Error(err)
+	}
+	knownissue.Expect(t, "MV11", "idle routes keep their workers", play(0))
+}
