@@ -34,7 +34,7 @@ const (
 
 // ErrRewound means that a route's log no longer has the last entry that [Route.Log] or [Route.Follow]
 // read, or has a new one behind them. The route has been restored from a backup, or its loss has been
-// accepted. Some writes are undone, and others take their indexes. [Sailing.Watch] ends with it after either.
+// accepted. Some writes are undone, and no index is given out again. [Sailing.Watch] ends with it after either.
 var ErrRewound = trail.ErrRewound
 
 // A Problem is a refusal.
