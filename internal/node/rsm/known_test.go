@@ -26,6 +26,9 @@ func failure(o state.Outcome) error {
 }
 
 func TestAScanPassesDeletedValues(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	story := func(size int) error {
 		n, value := running(t, script{}), strings.Repeat("v", size)
@@ -48,6 +51,9 @@ func TestAScanPassesDeletedValues(t *testing.T) {
 }
 
 func TestSmallValuesAreReadWithoutTheirLargeNeighbours(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	story := func(bodyKey string) error {
 		n, body := running(t, script{}), strings.Repeat("v", 400<<10)
@@ -134,6 +140,9 @@ func (n *node) fill(keys int) {
 }
 
 func TestACommandThatWasQuickIsReplayedInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	const keys = 12_000
 	story := func(lookUps int) error {
@@ -182,6 +191,9 @@ func (c *counter) Query(tx state.Tx, _ []byte) []byte {
 
 // The world's time leaves out the processor's, so this counts rows.
 func TestAColdScanIsNotBegunAgainAndAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	const keys = 12_000
 	c := new(counter)
