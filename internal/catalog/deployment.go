@@ -165,6 +165,10 @@ func (c *Client) resolve(ctx context.Context, machine string) (d, usual Deployme
 	if err != nil {
 		return d, usual, err
 	}
+	// One that was listed only to be the default has no claim once the program has dropped it.
+	if i := find(deployed, ""); i >= 0 && find(program, deployed[i].Name) < 0 && !c.Listed().hasRun(deployed[i].Name) {
+		deployed = slices.Delete(deployed, i, i+1)
+	}
 	if first := find(program, ""); first >= 0 && first != find(program, machine) && find(deployed, "") < 0 && !group.BuiltIn(machine) {
 		usual = program[first]
 	}
@@ -174,6 +178,16 @@ func (c *Client) resolve(ctx context.Context, machine string) (d, usual Deployme
 		}
 	}
 	return d, usual, fmt.Errorf("%w: the worker program has no state machine named %.200q", ErrInvalid, machine)
+}
+
+// hasRun reports whether any entry is of a machine.
+func (l *List) hasRun(machine string) bool {
+	for e := range l.All() {
+		if e.Machine == machine {
+			return true
+		}
+	}
+	return false
 }
 
 // checkMachine refuses names that are known to belong to groups of another machine.
