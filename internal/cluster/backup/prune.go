@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,7 +25,12 @@ func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(List
 		length time.Duration
 	}
 	names, hasWhole := map[string]bool{}, map[period]bool{} // the latter has each period with a backup that stays
-	latestWhole, ages := "", agesOf(all, keep, now)
+	longest := max(time.Hour, min(keep, 48*time.Hour))
+	if keep == 0 {
+		longest = math.MaxInt64
+	}
+	latestWhole, ages := "", agesOf(all, longest, now)
+	amongAll, amongHourly := agesOf(all, time.Hour, now), agesOf(all, 2*time.Hour, now)
 	for i, b := range all {
 		age, whole := ages[i], isWhole(b)
 		hour, day := period{b.Began.Truncate(time.Hour), time.Hour}, period{b.Began.Truncate(24 * time.Hour), 24 * time.Hour}
@@ -32,7 +38,7 @@ func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(List
 			wholeBefore, anyBefore := hasWhole[p]
 			return !anyBefore || whole && !wholeBefore
 		}
-		kept := age <= keep && (age <= time.Hour || isFirstOf(day) || age <= 24*time.Hour && isFirstOf(hour))
+		kept := age <= keep && (amongAll[i] <= time.Hour || isFirstOf(day) || amongHourly[i] <= 24*time.Hour && isFirstOf(hour))
 		if kept {
 			hasWhole[hour], hasWhole[day] = hasWhole[hour] || whole, hasWhole[day] || whole
 		}
@@ -47,9 +53,9 @@ func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(List
 	return names
 }
 
-// agesOf returns how old the backups count as. A lapse does not count: a gap that no thinning leaves, and that is over twice
+// agesOf returns how old the backups count as. A lapse does not count: a gap beyond the longest that thinning leaves, and over twice
 // as long as those beside it. It is a leap of the clock or an outage, and after either the backups from before are wanted most.
-func agesOf(all []Listed, keep time.Duration, now time.Time) []time.Duration {
+func agesOf(all []Listed, longest time.Duration, now time.Time) []time.Duration {
 	gaps := make([]time.Duration, len(all)+2) // gaps[i+1] follows all[i]
 	for i, b := range slices.Backward(all) {
 		gaps[i+1], now = now.Sub(b.Began), b.Began
@@ -57,7 +63,7 @@ func agesOf(all []Listed, keep time.Duration, now time.Time) []time.Duration {
 	ages, age := make([]time.Duration, len(all)), time.Duration(0)
 	for i := range slices.Backward(all) {
 		//guard:lapse-ages-no-backup true
-		if gap := gaps[i+1]; keep == 0 || gap <= max(time.Hour, min(keep, 48*time.Hour), 2*gaps[i], 2*gaps[i+2]) {
+		if gap := gaps[i+1]; gap <= max(longest, 2*gaps[i], 2*gaps[i+2]) {
 			age += max(gap, 0)
 		}
 		ages[i] = age

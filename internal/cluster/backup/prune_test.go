@@ -50,6 +50,22 @@ func TestALeapOfTheClockOrAnOutageDoesNotEmptyASeries(t *testing.T) {
 	}
 }
 
+// Bug TE5.
+func TestALeapOfSomeHoursThinsNothingOut(t *testing.T) {
+	for _, leap := range []time.Duration{61 * time.Minute, 2 * time.Hour, 14 * time.Hour, 30 * time.Hour} {
+		c := calendar{keep: 7 * 24 * time.Hour, now: time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)}
+		c.add(20*6, 10*time.Minute)
+		before := len(c.all)
+		c.now = c.now.Add(leap)
+		if c.add(1, 0); len(c.all) != before+1 {
+			t.Errorf("after a leap of %v, %d of %d backups are left", leap, len(c.all)-1, before)
+		}
+		if c.add(48*6, 10*time.Minute); len(c.all) > 4+24+7 {
+			t.Errorf("two days after a leap of %v, %d are kept", leap, len(c.all))
+		}
+	}
+}
+
 func TestRareBackupsAgeAsAnyOthers(t *testing.T) {
 	const week = 7 * 24 * time.Hour
 	c := calendar{keep: 4*week + time.Hour, now: time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)}
