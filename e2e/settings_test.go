@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/membership"
@@ -68,4 +69,16 @@ func TestSettingsThatOneMachineChangesAreTheClusters(t *testing.T) {
 	}
 	crowd.progress()
 	crowd.audit()
+}
+
+// Bug TE7.
+func TestARunningMachineLearnsThatRoutesSleep(t *testing.T) {
+	t.Parallel()
+	machines := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")).foundAll()
+	c, last := machines[0], machines[4]
+	check(t, c.WaitReady(deadline(t)))
+	last.Kill()
+	last.Flags = append(last.Flags, "--idle-after", "1h")
+	check(t, last.Restart(deadline(t)))
+	eventually(t, "another machine's admin server has heard", func() bool { return get[live.Pulse](c, "/v1/live/pulse").Sleepy })
 }

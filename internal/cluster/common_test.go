@@ -41,7 +41,7 @@ func (s settler) run(settings table, args ...string) Settings {
 	}
 	m.cached.Settings = settings
 	m.rankCommon(flags, typed)
-	c := membership.Cache{Self: members.Spec{Roles: s.roles}}
+	c := membership.Cache{Self: members.Spec{Host: s.folder.Path(), Roles: s.roles}}
 	m.noteCommon(&c)
 	m.takeCommon(members.List{Settings: *s.cluster})
 	*s.cluster = s.cluster.With(c.Own)
@@ -107,4 +107,83 @@ func TestAChangeOnAnyOneMachineIsTheClusters(t *testing.T) {
 	expect("a joined machine's flag", 3*time.Second)
 	joined.run(table{})
 	expect("the removal of that", 0)
+}
+
+// see has the running machine hear the cluster's settings, and then read its file.
+func (s settler) see(file table) {
+	c := golden.Must(membership.Read(s.folder.Path()))
+	c.List.Settings = *s.cluster
+	if err := new(Settings).noteEdits(membership.NewStore(s.folder, c), file); err != nil {
+		s.Fatal(err)
+	}
+}
+
+// Bug TE1.
+func TestARestartUndoesNoLaterChange(t *testing.T) {
+	old, edited := table{"log-retention": {"5s"}}, table{"log-retention": {"6s"}}
+	for name, story := range map[string]func(other, joined settler, raise func()){
+		"an earlier edit": func(other, _ settler, raise func()) {
+			other.run(old)
+			other.see(edited)
+			raise()
+			other.see(edited)
+			other.run(edited)
+		},
+		"a joined machine's first file": func(_, joined settler, raise func()) {
+			raise()
+			joined.run(old)
+			joined.file = "file"
+			joined.run(old)
+			joined.run(old)
+		},
+		"the removal of a flag that was overruled": func(_, joined settler, raise func()) {
+			joined.run(old, "--log-retention=4s")
+			raise()
+			joined.run(old, "--log-retention=4s")
+			joined.run(old)
+		},
+		"the removal of a later flag": func(_, joined settler, raise func()) {
+			raise()
+			joined.run(old)
+			joined.run(old, "--log-retention=2h")
+			joined.run(old, "--log-retention=3h")
+			joined.run(old)
+		},
+	} {
+		var cluster members.Settings
+		seed := newSettler(t, &cluster, "file")
+		seed.run(old)
+		story(newSettler(t, &cluster, "file"), newSettler(t, &cluster, ""), func() { seed.run(old, "--log-retention=1h") })
+		if got := cluster["log-retention"].Value; got != time.Hour {
+			t.Errorf("after %s, the cluster trims after %v", name, got)
+		}
+	}
+}
+
+func TestAnEditThatARunningMachineHasSeenCountsAtItsNextStart(t *testing.T) {
+	var cluster members.Settings
+	a, b, edited := newSettler(t, &cluster, "file"), newSettler(t, &cluster, "file"), table{"log-retention": {"5s"}}
+	a.run(table{})
+	b.run(table{})
+	a.run(edited)
+	a.run(edited, "--log-retention=1h")
+	b.see(edited)
+	if got := b.run(edited).Retention; got != 5*time.Second {
+		t.Errorf("the cluster trims after %v", got)
+	}
+}
+
+// Bug TE2.
+func TestTheFlagOfJoinedMachinesCanBeTakenBack(t *testing.T) {
+	var cluster members.Settings
+	file, joined := table{"move-after": {"3s"}}, []settler{newSettler(t, &cluster, ""), newSettler(t, &cluster, "")}
+	newSettler(t, &cluster, "file").run(file)
+	for _, flags := range [][]string{nil, {"--move-after=0"}, nil, nil} {
+		for _, m := range joined {
+			m.run(file, flags...)
+		}
+		if got := cluster["move-after"].Value; (got == 3*time.Second) != (flags == nil) {
+			t.Errorf("with the flags %v, the cluster heals after %v", flags, got)
+		}
+	}
 }

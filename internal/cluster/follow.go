@@ -97,7 +97,7 @@ func (r *running) tend(ctx context.Context, m *machine) {
 		r.api.Control.Get(ctx, m.ports.of(host, 0), "/v1/processes", &running) // nobody can use the workers of a silent one
 		return slices.ContainsFunc(running.Processes, func(p admin.Process) bool { return p.Kind == admin.KindWorker })
 	}
-	t := membership.Tender{Catalog: r.api.Catalog(), Store: m.cache, Peers: r.member, HasWorkers: hasWorkers}
+	t := membership.Tender{Catalog: r.api.Catalog(), Store: m.cache, Peers: r.member, HasWorkers: hasWorkers, CheckLastLogs: r.api.CheckLastLogs}
 	t.Run(ctx)
 }
 
@@ -128,6 +128,11 @@ func (r *running) followFile(ctx context.Context, m *machine) {
 func (r *running) takeFile(ctx context.Context, m *machine) error {
 	s := m.Settings
 	s.cached = m.cache.Get()
+	if file, err := readFile(s.File); err == nil { // or else fileSpecs says why not
+		if err := s.noteEdits(m.cache, file.Settings); err != nil {
+			return err
+		}
+	}
 	specs, err := s.fileSpecs()
 	if err != nil || slices.Equal(specs, s.cached.File) {
 		return err

@@ -92,6 +92,7 @@ type Settings struct {
 	joinPatience  time.Duration       // the least that any call of a join is given; only tests set it
 	shared        map[string][]string // for machines that join by this one
 	started       members.Settings    // its own values of those that the cluster has once
+	typed         map[string]bool     // the flags that its command line has set
 	restoredHosts []string            // of the shards in the backup that is being restored
 	restoredZones []string            // likewise
 

@@ -209,8 +209,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		Cluster: m.cluster, Stores: m.storeURLs(),
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, MaxWorkers: m.unlessIdle(m.clusterWorkers()),
 		Packing: m.packing, Packed: func() { m.packed.Store(true) },
-		Sleepy: m.IdleAfter > 0, MaxRoutes: m.unlessIdle(m.routesThatFit()),
-		Restored: m.restored, Host: m.self, Door: m.doorForOthers(),
+		MaxRoutes: m.routesThatFit(),
+		Restored:  m.restored, Host: m.self, Door: m.doorForOthers(),
 	}, m.topology)
 	remembered, err := progress.Recall(m.Data)
 	if err != nil {
@@ -323,6 +323,7 @@ func (r *running) apply() error {
 	r.sites.set(site)
 	r.agent.SetChildren(children)
 	r.api.SetTopology(r.topology)
+	r.api.SetSleepy(r.IdleAfter > 0)
 	r.setDuty()
 	r.supervisor.Set(specs)
 	return nil

@@ -42,8 +42,7 @@ type Config struct {
 	Packing    func(topology.Topology, catalog.Packing) catalog.Packing
 	Packed     func() // if set, is told each time that the catalog has been given that
 	MaxWorkers int    // see catalog.Config
-	MaxRoutes  int    // 0 for no limit
-	Sleepy     bool   // routes with no calls sleep
+	MaxRoutes  int    // unless routes sleep; 0 for no limit
 	Restored   int64  // see datadir.Card
 	Host       string // this machine's name
 	Door       string // this machine's control port, unless it is a lone one
@@ -66,6 +65,7 @@ type Server struct {
 	ready     view[error]
 	healthy   view[error]
 
+	sleepy         atomic.Bool // see SetSleepy
 	lacksLaunchers atomic.Bool // see room
 	made           atomic.Bool // all of Routes have been created. A deleted one keeps its entry
 
@@ -107,6 +107,9 @@ func (s *Server) SetTopology(t topology.Topology) {
 	}
 	s.cluster.Store(&cluster{Topology: t, catalog: catalog.NewClient(s.Courier, cfg)})
 }
+
+// SetSleepy tells the server whether routes with no calls now sleep.
+func (s *Server) SetSleepy(sleepy bool) { s.sleepy.Store(sleepy) }
 
 // Catalog returns the machine's client of the catalog.
 func (s *Server) Catalog() *catalog.Client { return s.cluster.Load().catalog }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,4 +73,36 @@ func TestNoRevertEndsAGroupWhoseShardIsDead(t *testing.T) {
 		}
 	})
 	knownissue.Expect(t, "OP5", "none serves in its place", verdict)
+}
+
+// Bug TE3. A record has moved to store-5 and on again, and then the route has lost its present ones.
+func TestADiskThatMayHaveALastLogIsNotLetGo(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		w.disks = append(w.disks, memstore.NewShards(2)...)
+		entry := func() catalog.Entry {
+			w.must(w.list.Refresh(w.Context()))
+			e, _ := w.list.Entry(w.routes[0].Name)
+			return e
+		}
+		for _, to := range []int{5, 6} {
+			w.must(w.list.BeginMove(w.Context(), catalog.Move{Entry: entry(), Node: 5, Shard: to}))
+			w.must(w.list.SwitchMove(w.Context(), entry()))
+			w.must(w.list.FinishMove(w.Context(), entry()))
+		}
+		top := topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 7}}})
+		top.List.Draining = []int{5}
+		s := New(Config{Courier: w.courier, Shards: w.disks}, top)
+		w.must(s.Catalog().Refresh(w.Context()))
+		if s.countRecords(w.Context(), top.List).Shards[5].Records == 0 {
+			w.Fatal("the disk is let go by a drain")
+		}
+		rm := golden.Must(s.newRemoval(Question{Destroy, []string{"store-5"}}))
+		if _, err := rm.look(w.Context()); !strings.Contains(fmt.Sprint(err), "its last log") {
+			w.Errorf("the disk is let go by safe-to: %v", err)
+		}
+		w.provide(entry().Group)
+		if view := s.countRecords(w.Context(), top.List); view.Shards[5].Records != 0 {
+			w.Errorf("the drain waits for a sound route: %s", view.Waiting)
+		}
+	})
 }

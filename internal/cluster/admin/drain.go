@@ -93,7 +93,7 @@ func (s *Server) drain(w http.ResponseWriter, r *http.Request, change func(*memb
 	case err != nil:
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error()+"; the call can be repeated")
 	}
-	return s.countRecords(listed), err == nil
+	return s.countRecords(ctx, listed), err == nil
 }
 
 func checkListed(l members.List) error {

@@ -57,7 +57,7 @@ func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], err
 	}
 	if !ready || beats < group.Buckets || serving < groups {
 		err := fmt.Errorf("%d of %d routes are known to be serving", min(serving, groups), groups)
-		if s.MaxRoutes > 0 && c.Listed().Routes() > s.MaxRoutes { // they were made with --idle-after, or on a larger machine
+		if s.MaxRoutes > 0 && !s.sleepy.Load() && c.Listed().Routes() > s.MaxRoutes { // they were made with --idle-after, or on a larger machine
 			err = fmt.Errorf("%w, and %w", err, TooManyRoutes(s.MaxRoutes))
 		}
 		return nil, err
@@ -75,7 +75,7 @@ func (s *Server) gatherMeans(ctx context.Context) (m means) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience/5) // a silent keeper may have had half
 	defer cancel()
 	var aside sync.WaitGroup
-	if s.Sleepy {
+	if s.sleepy.Load() {
 		aside.Go(func() { m.boots = s.askDoubts(ctx, s.roll).boots })
 	}
 	m.servers = s.askServers(ctx, s.roll, topology.Store, topology.Mailbox, topology.Gateway)

@@ -16,7 +16,7 @@ import (
 // gatherPulse boils the other views down to what the live page draws.
 func (s *Server) gatherPulse(ctx context.Context) live.Pulse {
 	p := live.Pulse{
-		At: time.Now().UnixMilli(), StandIn: len(s.servers(topology.Launcher)) > 0, Demo: s.Gateway.Demo, Sleepy: s.Sleepy,
+		At: time.Now().UnixMilli(), StandIn: len(s.servers(topology.Launcher)) > 0, Demo: s.Gateway.Demo, Sleepy: s.sleepy.Load(),
 		Routes: []live.Route{}, Gateways: map[string]map[string][]live.Bucket{},
 	}
 	var (

@@ -50,3 +50,17 @@ func TestARouteBeyondTheLimitIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Bug TE7.
+func TestTheLimitOnRoutesFollowsAChangeOfSleep(t *testing.T) {
+	list := &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}
+	s := New(Config{Courier: list, Replicas: 5, MaxRoutes: 1}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+	s.SetSleepy(true)
+	if err := s.Create(t.Context(), "", "a", "b"); err != nil {
+		t.Errorf("with sleep: %v", err)
+	}
+	s.SetSleepy(false)
+	if err := s.Create(t.Context(), "", "c"); err != TooManyRoutes(1) {
+		t.Errorf("without: %v", err)
+	}
+}

@@ -72,6 +72,30 @@ func (s *Server) inspectShard(ctx context.Context, number int) (_ []provision.In
 	return inventories[:len(groups)], irreplaceable, nil
 }
 
+// CheckLastLogs returns an error if moves have left, on some shards, a record of a live group that is not seen to be sound.
+func (s *Server) CheckLastLogs(ctx context.Context, entries []catalog.Entry, shards ...int) error {
+	var departed []group.Group
+	for _, e := range entries {
+		if e.Stage == catalog.Live && slices.ContainsFunc(e.Earlier(e.Group), func(r group.Record) bool { return slices.Contains(shards, r.Shard) }) {
+			departed = append(departed, e.Group)
+		}
+	}
+	if len(departed) == 0 {
+		return nil
+	}
+	inventories, err := provision.Inspect(ctx, s.Shards, departed...)
+	if err != nil {
+		return fmt.Errorf("read the records that have moved off that disk: %w", err)
+	}
+	for _, inv := range inventories {
+		//guard:disk-with-a-last-log-is-not-let-go false
+		if !inv.Sound() {
+			return fmt.Errorf("%s lacks records, and that disk may have its last log: see `mayfly status`", inv.Group.Name)
+		}
+	}
+	return nil
+}
+
 // liveGroups returns the catalog's group and those that it lists, and whether that is its own word or the shards' copies'.
 func (s *Server) liveGroups(ctx context.Context) (_ []group.Group, fresh bool, _ error) {
 	list := s.cluster.Load().catalog

@@ -53,7 +53,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	for _, r := range routes {
 		doubts.mark(r)
 	}
-	view.leftOut = leftOut{list: <-listed, asleep: asleep, sleepy: s.Sleepy, doubts: doubts}
+	view.leftOut = leftOut{list: <-listed, asleep: asleep, sleepy: s.sleepy.Load(), doubts: doubts}
 	for _, name := range streams.GroupNames() {
 		if g, ok := s.Catalog().Cached(name); ok && routes[g.Number].Nodes == nil && view.leftOut.list.Get(g.Number).ID == g.ID {
 			routes[g.Number] = view.leftOut.describe(g.Number)
@@ -184,7 +184,7 @@ func (s *Server) findRoute(ctx context.Context, name string) (Route, error) {
 	if err != nil {
 		return Route{}, err
 	}
-	return leftOut{list: list.Listed(), asleep: asleep, sleepy: s.Sleepy}.describe(g.Number), nil
+	return leftOut{list: list.Listed(), asleep: asleep, sleepy: s.sleepy.Load()}.describe(g.Number), nil
 }
 
 // Entries returns the catalog's entries as of now.
@@ -315,7 +315,7 @@ func (most TooManyRoutes) Error() string {
 
 // checkRouteCount refuses to add routes beyond MaxRoutes.
 func (s *Server) checkRouteCount(ctx context.Context, routes []string) error {
-	if s.MaxRoutes == 0 {
+	if s.MaxRoutes == 0 || s.sleepy.Load() {
 		return nil
 	}
 	list := s.cluster.Load().catalog

@@ -187,6 +187,11 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 		return remainder{}, errors.New("the catalog does not answer, so nobody can say which routes there are: see `mayfly status`")
 	}
 	e := evidence{machines: machines, entries: append([]catalog.Entry{rm.cluster.Load().catalog.Own()}, entries...)}
+	if rm.destroys {
+		if err := rm.CheckLastLogs(ctx, e.entries, slices.Collect(maps.Keys(rm.shards))...); err != nil {
+			return remainder{}, err
+		}
+	}
 	var asleep group.Numbers
 	e.routes, asleep, _ = rm.askKeepers(ctx, newRoll(), "")
 	groups := catalog.Groups(e.entries, catalog.Live)

@@ -108,7 +108,7 @@ func (s *Server) getShards(w http.ResponseWriter, r *http.Request) {
 
 // describeShards goes by the entries that were last read.
 func (s *Server) describeShards(ctx context.Context, listed members.List) Shards {
-	view := s.countRecords(listed)
+	view := s.countRecords(ctx, listed)
 	if view.ToMove > 0 && view.Waiting == "" {
 		summaries, _ := s.summaries.get(ctx)
 		for _, r := range summaries {
@@ -134,10 +134,15 @@ func (s *Server) notableEntries() []catalog.Entry {
 	return append(list.Unsettled(), s.Catalog().Own())
 }
 
-func (s *Server) countRecords(listed members.List) Shards {
+func (s *Server) countRecords(ctx context.Context, listed members.List) Shards {
 	view, records, entries := Shards{Shards: []Shard{}}, s.records(), s.notableEntries()
 	var leaving []int
 	for n, shard := range listed.Shards() {
+		if shard.Draining && !shard.Gone && records[n] == 0 {
+			if err := s.CheckLastLogs(ctx, entries, n); err != nil {
+				records[n], view.Waiting = 1, members.ID(members.Store, n)+": "+err.Error()
+			}
+		}
 		if !shard.Gone {
 			view.Shards = append(view.Shards, Shard{members.ID(members.Store, n), records[n], shard.Draining, shard.Host, shard.Zone, shard.Silent})
 		}

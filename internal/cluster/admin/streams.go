@@ -39,7 +39,7 @@ func (s *Server) StreamSweeper() (*upkeep.Sweeper, http.HandlerFunc) {
 		if missing(ctx, name) {
 			return true
 		}
-		if _, before := met.LoadOrStore(name, true); !before || !s.Sleepy {
+		if _, before := met.LoadOrStore(name, true); !before || !s.sleepy.Load() {
 			return false
 		}
 		route, err := s.findRoute(ctx, name)

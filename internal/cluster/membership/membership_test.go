@@ -129,7 +129,8 @@ func newWorld(t *testing.T, hosts string) *world {
 	w, specs := &world{t: t, values: map[string][]byte{}, agreed: true}, file(hosts)
 	w.Tender = &Tender{
 		Catalog: w.client(), Peers: w, HasWorkers: func(context.Context, string) bool { return false },
-		Store: NewStore(folder, Cache{Self: specs[0], List: members.First(specs, nil), File: specs, Own: members.Settings{MoveAfter: {Value: time.Minute, Rank: members.Given}}}),
+		CheckLastLogs: func(context.Context, []catalog.Entry, ...int) error { return nil },
+		Store:         NewStore(folder, Cache{Self: specs[0], List: members.First(specs, nil), File: specs, Own: members.Settings{MoveAfter: {Value: time.Minute, Rank: members.Given}}}),
 	}
 	return w
 }
@@ -209,6 +210,37 @@ func TestAMachineLeavesOnlyOnceItHasNoRecord(t *testing.T) {
 	}
 }
 
+// Bug TE3.
+func TestAMachineThatMayHaveALastLogDoesNotLeave(t *testing.T) {
+	w := newWorld(t, "ABCDEF")
+	w.silent = []string{"F"}
+	w.step()
+	w.drain("F", true)
+	w.CheckLastLogs = func(context.Context, []catalog.Entry, ...int) error { return errors.New("it may") }
+	if !w.step().Has("F") {
+		t.Error("it has left")
+	}
+}
+
+// Bug TE2.
+func TestTrustInDisksGoesWithTheMachineWhoseFlagItWas(t *testing.T) {
+	w := newWorld(t, "ABCDEF")
+	w.silent = []string{"F"}
+	w.step()
+	flag := members.Setting{Value: time.Hour, Rank: members.Given + 1, Flag: members.Flag{Host: "F", BeforeRank: members.Defaulted}}
+	golden.Must(w.client().ChangeMembers(t.Context(), func(l *members.List) error {
+		l.Settings = l.Settings.With(members.Settings{TrustDisksAfter: flag, "log-retention": flag})
+		return nil
+	}))
+	if w.step().Settings[TrustDisksAfter] != flag {
+		t.Error("it has gone before its machine")
+	}
+	w.drain("F", true)
+	if s := w.step().Settings; s[TrustDisksAfter].Value != 0 || s["log-retention"] != flag {
+		t.Errorf("the machine has left %+v behind", s)
+	}
+}
+
 func TestAShardGoesToAnotherHostOnlyOnceThatRunsIt(t *testing.T) {
 	w := newWorld(t, "ABCDEF")
 	w.step()
@@ -241,6 +273,8 @@ func TestFormatOfTheCache(t *testing.T) {
 	g := golden.Open(t, "cache")
 	settings := members.Settings{"a": {Value: time.Hour, Rank: members.Inherited}, "b": {Rank: members.Defaulted}, MoveAfter: {Rank: members.Given}}
 	golden.JSON[Cache]().Pin(g, "one with the cluster's settings", Cache{Own: settings, List: members.List{Settings: settings, NodesPerWorker: new(20)}})
+	flag := members.Setting{Rank: 5, Flag: members.Flag{Host: "db1", Before: time.Hour, BeforeRank: 4}}
+	golden.JSON[Cache]().Pin(g, "one with a flag and an edit", Cache{Own: members.Settings{"a": flag}, Edited: members.Settings{"b": {Rank: 4}}})
 	golden.JSON[Cache]().Pin(g, datadir.MachinesFile, Cache{
 		Self: spec, File: []members.Spec{spec}, Settings: map[string][]string{"tls": {"true"}}, Contact: "db2:8081",
 		Edits: Edits{{Rename: Rename{"db1", "db9"}}, {Set: spec, Stayed: true}, {Drop: "w1"}},

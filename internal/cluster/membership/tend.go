@@ -45,6 +45,8 @@ type Tender struct {
 	Peers   Peers
 	// HasWorkers reports whether a machine says that it runs any.
 	HasWorkers func(ctx context.Context, host string) bool
+	// CheckLastLogs returns an error if what moves have left on some shards may yet be needed.
+	CheckLastLogs func(ctx context.Context, entries []catalog.Entry, shards ...int) error
 
 	draining map[string]time.Time // since when
 	refusals rate.Sometimes
@@ -124,6 +126,8 @@ func (t *Tender) Step(ctx context.Context) error {
 		*l = ready.On(*l)
 		t.speakFor(l, c)
 		asSeed(l)
+		//guard:trust-goes-with-the-machine-that-gave-it skip
+		l.Withdraw(TrustDisksAfter)
 		return nil
 	})
 	if err != nil {
@@ -220,6 +224,7 @@ func (t *Tender) survey(ctx context.Context, listed members.List) (func(*members
 		}
 		//guard:machine-with-records-does-not-leave false && needed != nil
 		hasRecords := slices.ContainsFunc(m.Servers[members.Store], func(n int) bool { return needed[n] > 0 })
+		hasRecords = hasRecords || t.CheckLastLogs(ctx, append(routes.Unsettled(), own), m.Servers[members.Store]...) != nil
 		if !hasRecords && (m.Dead || time.Since(since[m.Host]) >= linger && !t.HasWorkers(ctx, m.Host)) {
 			drained = append(drained, m.Host)
 		}

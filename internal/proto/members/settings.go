@@ -12,6 +12,14 @@ type Settings map[string]Setting
 type Setting struct {
 	Value time.Duration `json:"value"`
 	Rank  Rank          `json:"rank"`
+	Flag  Flag          `json:"flag,omitzero"`
+}
+
+// A Flag says whose command line has given a value, and what the cluster had until then. That has no rank if it is unknown.
+type Flag struct {
+	Host       string        `json:"host"`
+	Before     time.Duration `json:"before,omitempty"`
+	BeforeRank Rank          `json:"before_rank,omitempty"`
 }
 
 // A Rank orders the values that machines have for a setting. Each change by an operator ranks
@@ -24,6 +32,9 @@ const (
 	Defaulted                 // its cluster file does not name the setting, or it is no seed and has no keeper
 	Given                     // by its file, or a flag
 )
+
+// Above returns the rank of a change by a machine that has one value, and has heard another.
+func Above(own, heard Setting) Rank { return max(Given, own.Rank, heard.Rank) + 1 }
 
 // Overrules reports whether s counts, and not another. Of two with one rank, that is the one which does less.
 func (s Setting) Overrules(other Setting) bool {
@@ -53,17 +64,42 @@ func (all Settings) With(others Settings) Settings {
 func (all Settings) Since(last, heard Settings) Settings {
 	own := Settings{}
 	for name, s := range all {
-		switch had, ok := last[name]; {
-		case !ok, had.Rank == Inherited && s.Rank != Given:
+		had, ok := last[name]
+		now, isFlag := heard[name], s.Flag != Flag{}
+		if isFlag {
+			s.Flag.Before, s.Flag.BeforeRank = now.Value, now.Rank
+			if now.Flag.Host == s.Flag.Host || now.Flag.Host != "" && now.Value == s.Value {
+				s.Flag.Before, s.Flag.BeforeRank = now.Flag.Before, now.Flag.BeforeRank
+			}
+		}
+		switch changed := Above(had, now); {
+		case !ok:
+		//guard:first-file-of-a-joined-machine-is-no-change false
+		case had.Rank == Inherited && !isFlag:
+			s.Rank = min(s.Rank, Defaulted)
 		case s.Value == had.Value && had.Rank != Inherited:
 			s = had
-		// Its flag has been taken away. What it inherits may be out of date, so that can only make the cluster do less.
-		case s.Rank == Inherited && !s.waitsLonger(had):
+		case s.Rank != Inherited:
+			s.Rank = changed
+		// The flag that the cluster goes by has been taken away. What the machine inherits may be out of date.
+		//guard:overruled-flag-goes-without-a-change !now.Overrules(had) => true
+		case had.Flag != Flag{} && !now.Overrules(had):
+			if before := (Setting{Value: had.Flag.Before}); had.Flag.BeforeRank != 0 && before.waitsLonger(s) {
+				s = before
+			}
+			s.Rank = changed
+		case had.Overrules(now): // the list has yet to take it
 			s = had
-		default:
-			s.Rank = max(Given, had.Rank, heard[name].Rank) + 1
 		}
 		own[name] = s
 	}
 	return own
+}
+
+// Withdraw turns a setting off if the machine whose flag gave it has gone. Another that has the flag too then puts it back.
+func (l *List) Withdraw(name string) {
+	flag := l.Settings[name].Flag
+	if m, _ := l.Machine(flag.Host); m.Gone {
+		l.Settings[name] = Setting{Rank: flag.BeforeRank}
+	}
 }

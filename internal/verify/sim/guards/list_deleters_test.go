@@ -63,6 +63,31 @@ var deleterGuards = []guard{
 		symptom: `trims after`,
 	},
 	{
+		name:    "first-file-of-a-joined-machine-is-no-change",
+		test:    test{"internal/cluster", "TestARestartUndoesNoLaterChange"},
+		symptom: `trims after`,
+	},
+	{
+		name:    "overruled-flag-goes-without-a-change",
+		test:    test{"internal/cluster", "TestARestartUndoesNoLaterChange"},
+		symptom: `trims after`,
+	},
+	{
+		name:    "edit-ranks-as-of-when-it-was-seen",
+		test:    test{"internal/cluster", "TestARestartUndoesNoLaterChange"},
+		symptom: `trims after`,
+	},
+	{
+		name:    "trust-goes-with-the-machine-that-gave-it",
+		test:    test{"internal/cluster/membership", "TestTrustInDisksGoesWithTheMachineWhoseFlagItWas"},
+		symptom: `behind`,
+	},
+	{
+		name:    "disk-with-a-last-log-is-not-let-go",
+		test:    test{"internal/cluster/admin", "TestADiskThatMayHaveALastLogIsNotLetGo"},
+		symptom: `is let go`,
+	},
+	{
 		name:    "machine-goes-by-the-clusters-settings",
 		test:    test{"internal/cluster", "TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk"},
 		symptom: `trims after`,
