@@ -4,12 +4,14 @@ import "github.com/ferrybook/mayfly/internal/proto/state"
 
 // A TTL is for time in which nobody uses a stream, and not for time in which nobody can. So only the stream's timer
 // ends it, and that fires at each quarter of the TTL on its way. A group that cannot commit fires no timer.
-// One that fires late has thus met an outage, and the stream is given that time back.
+// So time in which one is due and none fires is an outage, and the streams whose timers it held up are given it back.
+// A timer that only waits its turn gets nothing, or a long queue of them would put itself off for ever.
 
 // These are in milliseconds.
 const (
 	maxSlack = 60_000 // how late a sliding expiry may be
 	onTime   = 100    // how late a timer may fire with no outage
+	inTurn   = 1000   // how long a group that works through a queue of timers may take from one to the next
 	// After an outage, clients have as long as it lasted to come back, within these.
 	leastGrace, mostGrace = 1000, 10_000
 )
@@ -39,6 +41,41 @@ func (h *Head) expired(tx state.Tx) bool {
 	return h.Deadline != 0 && !h.runsDown(tx) && tx.Reached(tx.Deadline(h.Deadline))
 }
 
+// A stall is the last stretch in which a group checked no TTL. It was an outage for any timer that was due by then.
+type stall struct {
+	Checked int64 // when the timer of a TTL last fired
+	Ended   int64
+	Length  int64 // with that of any before it whose timers were still queued
+}
+
+func (s *stall) fields(c *coder) {
+	number(c, &s.Checked)
+	number(c, &s.Ended)
+	number(c, &s.Length)
+}
+
+// heldUp notes that a timer fires, and returns how much of the time since it was due was an outage.
+func (c *change) heldUp(due int64) int64 {
+	s, _ := get(c.tx, stallKey, (*stall).fields)
+	now, usual := c.tx.Now(), int64(onTime)
+	if due <= s.Checked {
+		usual = inTurn
+	}
+	if silence := now - s.Checked; silence > usual {
+		if due >= s.Ended {
+			s.Length = 0
+		}
+		s.Ended, s.Length = now, s.Length+silence
+	}
+	if s.Checked != now {
+		s.Checked = now
+		put(c.tx, stallKey, &s, (*stall).fields)
+		// This fires behind all the timers that the row is of use to, and deletes it.
+		c.tx.SetTimer(stallKey, now+onTime, (&Op{Verb: Expire}).AppendTo(nil))
+	}
+	return max(min(s.Length, s.Ended-due), 0)
+}
+
 // expire carries out the timer's op.
 func (c *change) expire() Verdict {
 	h, now := &c.head, c.tx.Now()
@@ -48,7 +85,7 @@ func (c *change) expire() Verdict {
 			due = h.Deadline
 		}
 		//guard:outage-runs-down-no-ttl late > onTime => late < 0 && late > 0
-		if late := now - due; late > onTime {
+		if late := c.heldUp(due); late > onTime {
 			whole := now + h.Expiry.Millis + h.Expiry.Slack()
 			h.Deadline = c.tx.Deadline(max(min(h.Deadline+late, whole), now+min(max(late, leastGrace), mostGrace), h.Deadline))
 			c.save()

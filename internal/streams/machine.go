@@ -26,6 +26,7 @@ const (
 	oldPathKey  = "o" // then the digest of a path
 	doubtKey    = "q" // then a path
 	remainsKey  = "r" // then a time, an ID and a position
+	stallKey    = "s" // alone
 	uploadKey   = "u" // then a token, and a part's number
 	deletionKey = "x" // then the digest of a path and a deletion's key
 )
@@ -115,6 +116,11 @@ func (c *change) apply() Verdict {
 			c.remind(c.tx.Now())
 		}
 		return Done
+	case Expire:
+		if c.Path == "" { // see heldUp
+			c.tx.Delete(stallKey)
+			return Done
+		}
 	case Pause:
 		return c.pause()
 	case Resume:

@@ -1,0 +1,64 @@
+package streams
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A slowGroup keeps its timers in a queue, for a test to fire at its own pace.
+type slowGroup struct {
+	state.Tx
+	now   int64
+	rows  map[string][]byte
+	queue []Op
+}
+
+func (g *slowGroup) Now() int64                   { return g.now }
+func (g *slowGroup) Version() int                 { return Version }
+func (g *slowGroup) Deadline(at int64) int64      { return at }
+func (g *slowGroup) Put(key string, value []byte) { g.rows[key] = slices.Clone(value) }
+func (g *slowGroup) StopTimer(string)             {}
+
+func (g *slowGroup) Get(key string) ([]byte, bool) {
+	value, ok := g.rows[key]
+	return value, ok
+}
+
+func (g *slowGroup) SetTimer(_ string, _ int64, command []byte) {
+	if ops, _ := DecodeOps(command); ops[0].Path != "" {
+		g.queue = append(g.queue, ops[0])
+		slices.SortStableFunc(g.queue, func(a, b Op) int { return int(a.Due - b.Due) })
+	}
+}
+
+func TestAQueueOfTimersIsNoOutage(t *testing.T) {
+	const streams, ttl, pace = 200, 2000, 20
+	for _, outage := range []int64{0, 60_000} {
+		g := &slowGroup{now: 1_800_000_000_000, rows: map[string][]byte{}}
+		for i := range streams {
+			// With a fork, a stream that ends is only marked.
+			c := change{tx: g, Op: &Op{Path: fmt.Sprint(i)}, head: Head{ID: ID(i + 1), Forks: 1, Expiry: Expiry{Kind: Sliding, Millis: ttl}}}
+			c.renew()
+			c.setTimer()
+			c.save()
+		}
+		g.now += outage
+		for fired := 0; len(g.queue) > 0; fired++ {
+			if fired == 5*streams {
+				t.Fatalf("%d of %d streams are left after five checks of each, and an outage of %d ms", len(g.queue), streams, outage)
+			}
+			op := g.queue[0]
+			g.queue, g.now = g.queue[1:], g.now+pace
+			if fired%50 == 49 { // the next entry is slow to come
+				g.now += 400
+			}
+			c := change{tx: g, Op: &op, head: headOf(g, op.Path)}
+			if c.expire() == Gone && outage > 0 && fired < streams {
+				t.Fatalf("stream %s was not given the outage back", op.Path)
+			}
+		}
+	}
+}
