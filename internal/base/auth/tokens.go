@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/url"
 	"regexp"
 	"slices"
@@ -95,9 +96,14 @@ func (l *tokenList) succeed(last *tokenList) *tokenList {
 }
 
 func reloadTokens(last *tokenList, file ...[]byte) (*tokenList, error) {
-	l, err := parseTokenFile(file[0])
+	// A line is judged by the others. Taking one out must not bring another into doubt, for then nothing would be revoked.
+	bare := slices.DeleteFunc(slices.Clone(last.tokens), func(token string) bool { return last.grants[digestOf(token)].Name != unnamed().Name })
+	l, err := parseTokenFile(file[0], bare...)
 	if err != nil {
 		return nil, err
+	}
+	if _, err := parseTokenFile(file[0]); err != nil {
+		slog.Error("the token file is in force, but no command will start with it", "err", err)
 	}
 	return l.succeed(last), nil
 }
@@ -105,7 +111,8 @@ func reloadTokens(last *tokenList, file ...[]byte) (*tokenList, error) {
 var comment = regexp.MustCompile(`(?m)(^|\r)[\t\pZ\x{feff}\x{200b}]*#[^\r\n]*`)
 
 // parseTokenFile admits no comment or title as a token, nor one with a remark beside it, since anyone could guess that.
-func parseTokenFile(file []byte) (*tokenList, error) {
+// It has no doubt of the trusted words.
+func parseTokenFile(file []byte, trusted ...string) (*tokenList, error) {
 	l, err := parseTokens(string(comment.ReplaceAll(file, []byte("$1"))))
 	if err == errBlank && comment.Match(file) {
 		err = fmt.Errorf("%w (a line that begins with # is a comment)", err)
@@ -122,6 +129,7 @@ func parseTokenFile(file []byte) (*tokenList, error) {
 		case l.grants[digestOf(line)] == nil:
 		case strings.ContainsFunc(line, unicode.IsSpace):
 			return l, fmt.Errorf("line %d has several words: %s", i+1, advice)
+		case slices.Contains(trusted, line):
 		//guard:heading-is-no-token false
 		case len(l.tokens) > 1:
 			if doubt := doubtOf(line, above, longest); doubt != "" {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -95,5 +96,20 @@ func BenchmarkAdmit(b *testing.B) {
 		if !gate.Admit(token).Allows(Sell, "route-1") {
 			b.Fatal("refused")
 		}
+	}
+}
+
+func TestRemovingALineRevokesItsTokenWhateverItsNeighbours(t *testing.T) {
+	short, gone, bare := strings.Repeat("a1", 16), strings.Repeat("b2", 32), strings.Repeat("c3", 32)
+	first := "name=a allow=seats token=" + short + "\n"
+	last, err := reloadTokens(new(tokenList), []byte(first+"name=b allow=seats token="+gone+"\n"+bare))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := reloadTokens(last, []byte(first+gone+"\n"+bare)); err == nil {
+		t.Error("a secret that has lost the start of its line has gained every right")
+	}
+	if l, err := reloadTokens(last, []byte(first+bare)); err != nil || !slices.Equal(l.tokens, []string{short, bare}) {
+		t.Errorf("the token is not revoked: %v", err)
 	}
 }
