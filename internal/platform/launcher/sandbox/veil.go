@@ -14,6 +14,7 @@ import (
 // the veil is imposed. What is later made or replaced in a folder on that way is hidden too.
 type Veil struct {
 	program string
+	file    os.FileInfo // the program's, if it has one: Landlock allows a file, and not its name
 	given   []string
 	hidden  []string         // given, without symbolic links
 	ways    map[string]int64 // the folders above those, and when each last changed
@@ -22,6 +23,7 @@ type Veil struct {
 // NewVeil returns a veil over some absolute paths, which leaves a program readable wherever it is.
 func NewVeil(program string, paths []string) Veil {
 	v := Veil{program: program, given: paths, ways: map[string]int64{}}
+	v.file, _ = os.Stat(program)
 	for _, path := range paths {
 		if real, err := filepath.EvalSymlinks(path); err == nil {
 			path = real
@@ -46,7 +48,8 @@ func (v Veil) hides(path string) bool {
 // Renewed returns the veil as it would be made now, and reports whether that may differ.
 func (v Veil) Renewed() (_ Veil, changed bool) {
 	now := NewVeil(v.program, v.given)
-	return now, !slices.Equal(now.hidden, v.hidden) || !maps.Equal(now.ways, v.ways)
+	replaced := now.file != nil && !os.SameFile(now.file, v.file)
+	return now, replaced || !slices.Equal(now.hidden, v.hidden) || !maps.Equal(now.ways, v.ways)
 }
 
 // shown returns the files and folders that may be read. None is to be followed if it is a symbolic link.
