@@ -300,3 +300,15 @@ func TestRandomForksTrimsAndDeletionsMatchAModel(t *testing.T) {
 		})
 	}
 }
+
+func TestADeletionTakesNoOffsetOfTheSource(t *testing.T) {
+	inRig(t, func(r *rig) {
+		at := r.want(201, "PUT", "a", "data").next()
+		own := r.want(201, "PUT", "b", "", "Stream-Forked-From", Prefix+"a").next()
+		r.want(204, "DELETE", "b", "", "If-Match", own)
+		r.want(201, "PUT", "b", "", "Stream-Forked-From", Prefix+"a")
+		r.want(412, "DELETE", "b", "", "If-Match", own)
+		r.want(412, "DELETE", "b", "", "If-Match", at)
+		r.want(204, "DELETE", "b", "", "If-Match", r.want(200, "GET", "b", "").Header().Get("ETag"))
+	})
+}

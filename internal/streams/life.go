@@ -105,6 +105,8 @@ func (c *change) delete() Verdict {
 		return Gone
 	case c.moved():
 		return Moved
+	case c.HasAt && c.At != (Offset{}) && c.Life != c.head.Life: // an ancestor's offset would fit the path's next fork too
+		return Moved
 	//guard:deletion-ends-only-the-stream-that-it-names false
 	case c.otherLife():
 		return Missing // so it was, between the two
