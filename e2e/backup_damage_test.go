@@ -5,16 +5,15 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
@@ -104,21 +103,18 @@ func TestABackupIsJudgedByWhatItHolds(t *testing.T) {
 		c := start(t, "--routes", "1", "--shards", "8")
 		held := c.holdSome(func(made int) bool { return made < 10 })
 		own := shardsOf(c.settled("route-1"))
-		var other admin.Process
-		for n := 7; other.PID == 0; n-- {
-			if id := fmt.Sprint("store-", n); !slices.Contains(own, id) {
-				other = c.process(id)
-			}
+		other := 7
+		for slices.Contains(own, fmt.Sprint("store-", other)) {
+			other--
 		}
 		slices.Sort(own)
 		revivals := []func(){c.keepDead(own[4]), c.keepDead(own[3])}
 		c.wipe(own[2])
 		time.Sleep(3 * time.Second)
-		c.signal(other, syscall.SIGSTOP) // the backup waits ten seconds for it
-		defer c.signal(other, syscall.SIGCONT)
+		stand := c.withControl(other, func(net.Conn) { <-t.Context().Done() }) // the backup waits ten seconds for it
 		defer time.AfterFunc(2*time.Second, func() { revivals[0](); revivals[1]() }).Stop()
 		backup := filepath.Join(t.TempDir(), "backup")
-		output, err := command(t, nil, "backup", "--data", c.Dir, backup)
+		output, err := command(t, nil, "backup", "--data", stand, backup)
 		c.restoresIfWhole(backup, output, err, held)
 	})
 }

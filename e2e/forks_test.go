@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	streamclient "github.com/ferrybook/mayfly/internal/streamapi/client"
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -95,6 +98,57 @@ func TestABackupHasNoForkWithoutItsBytes(t *testing.T) {
 	if c.onStream("HEAD", fork) != 404 {
 		c.streamHolds(fork, "earlylate")
 	}
+}
+
+// withControl returns a stand-in for the data folder, by which a shard's control port leads to handle.
+func (c cluster) withControl(shard int, handle func(net.Conn)) string {
+	card, dir := must(datadir.ReadCard(c.Dir)), c.t.TempDir()
+	card.ShardControls[shard] = serveEach(c.t, handle)
+	folder := must(datadir.Lock(dir))
+	defer folder.Unlock()
+	check(c.t, folder.WriteCard(card))
+	return dir
+}
+
+// forkPromptly fails unless a fork of "source" is made within 5 s.
+func (c cluster) forkPromptly() {
+	began := time.Now()
+	status := c.onStream("PUT", fmt.Sprint("fork", began.UnixNano()), "Stream-Forked-From", "/v1/stream/source")
+	if took := time.Since(began); status != 201 || took > 5*time.Second {
+		c.t.Errorf("a fork got %d after %v", status, took)
+	}
+}
+
+func TestNoForkWaitsForABackupThatIsInterruptedOrHeldUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "0", "--store-latency", "0,0")
+	c.appendTo("source", "data")
+	for _, name := range streams.GroupNames() {
+		c.settled(name)
+	}
+
+	t.Log("the backup is interrupted as it asks for a dump")
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	stand := c.withControl(0, func(net.Conn) { interrupt() })
+	if _, err := backup.Take(ctx, stand, filepath.Join(t.TempDir(), "b"), backup.Options{}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the backup ended with %v", err)
+	}
+	c.forkPromptly()
+
+	t.Log("a shard hangs")
+	shard := c.process("store-2")
+	c.signal(shard, syscall.SIGSTOP)
+	defer c.signal(shard, syscall.SIGCONT)
+	done := make(chan error, 1)
+	go func() {
+		_, err := backup.Take(t.Context(), c.Dir, filepath.Join(t.TempDir(), "b"), backup.Options{})
+		done <- err
+	}()
+	for time.Sleep(3 * time.Second); len(done) == 0; time.Sleep(time.Second / 4) {
+		c.forkPromptly()
+	}
+	check(t, <-done)
 }
 
 func TestSleepingStreamsAreSweptAndSleepOn(t *testing.T) {

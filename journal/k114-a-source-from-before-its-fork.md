@@ -14,6 +14,6 @@ If it cannot be sure of some group, it begins again.
 **Still open.** After three tries the backup goes on, since one silent group must not leave all routes without a backup. Databases that are backed up with their own tools have no pause.
 The third way loses bytes that were stored once, with the operator's consent. Only a copy in each fork would keep them.
 
-**Cost.** A backup logs two commands in each of the eight groups that is awake. Forks wait while its dumps begin, which is 10 s if a shard hangs, and 30 s if the backup dies then. A silent group delays a backup by 12 s.
+**Cost.** A backup logs two commands in each of the eight groups that is awake. Forks wait while its dumps begin, which is 10 s if a shard begins to hang just then, and 30 s if the backup is killed outright. A silent group delays a backup by 12 s.
 
 **Tests.** `TestASourceThatIsRestoredToBeforeItsForkStillKeepsItsBytes`, `TestAForkThatIsMadeDuringABackupIsRestoredWholeOrNotAtAll`, `TestABackupHasNoForkWithoutItsBytes`. What is open has `TestAForkHasBytesThatItsSourceHasLost`.

@@ -30,13 +30,13 @@ func withoutForks(ctx context.Context, card datadir.Card, shards catalog.Shards,
 		return begin()
 	}
 	defer post.Close()
-	ctx, cancel := context.WithCancel(ctx)
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx)) // a backup that is interrupted still ends its pauses
 	defer cancel()
-	c := upkeep.Cluster{Courier: courier.NewClient(ctx, post)}
+	c := upkeep.Cluster{Courier: courier.NewClient(lasting, post)}
 	c.Catalog = catalog.NewClient(c.Courier, catalog.Config{Cluster: card.Cluster, Shards: shards})
 	groups := upkeep.Groups{Call: c.Call}
 
-	eachGroup := func(step func(ctx context.Context, n int, name string)) {
+	eachGroup := func(ctx context.Context, step func(ctx context.Context, n int, name string)) {
 		ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
 		defer cancel()
 		var steps sync.WaitGroup
@@ -48,8 +48,9 @@ func withoutForks(ctx context.Context, card datadir.Card, shards catalog.Shards,
 	for try := 1; ; try++ {
 		var resumes [streams.Groups]func(context.Context) (held bool)
 		var unsure [streams.Groups]bool
-		eachGroup(func(ctx context.Context, _ int, name string) { c.Catalog.Lookup(ctx, name) })
-		eachGroup(func(ctx context.Context, n int, name string) {
+		eachGroup(ctx, func(ctx context.Context, _ int, name string) { c.Catalog.Lookup(ctx, name) })
+		// A pause that was not waited for could be logged after its end.
+		eachGroup(lasting, func(ctx context.Context, n int, name string) {
 			g, exists := c.Catalog.Cached(name)
 			if !exists {
 				return
@@ -61,7 +62,7 @@ func withoutForks(ctx context.Context, card datadir.Card, shards catalog.Shards,
 			}
 		})
 		err := begin()
-		eachGroup(func(ctx context.Context, n int, _ string) { unsure[n] = resumes[n] != nil && !resumes[n](ctx) })
+		eachGroup(lasting, func(ctx context.Context, n int, _ string) { unsure[n] = resumes[n] != nil && !resumes[n](ctx) })
 		if err != nil || !slices.Contains(unsure[:], true) || try == pauseTries {
 			return err
 		}

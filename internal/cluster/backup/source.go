@@ -60,13 +60,25 @@ func (s *source) open(ctx context.Context, control *httpjson.Client, addr string
 // then no record lacks more in the backup than it did at one moment in the cluster.
 // Without it, three shards could each be caught empty, at three different times.
 func (s *source) confirm(ctx context.Context, shards store.Shards) error {
-	page, err := store.Await(ctx, func(done func(store.Page, error)) {
-		shards.Read(s.shard, store.Query{Partition: "$", KeysOnly: true}, done)
-	})
+	page, err := s.probe(ctx, shards)
 	if err == nil && page.Boot != s.boot {
 		return errors.New("it restarted as the backup began: try again")
 	}
 	return err
+}
+
+// answers reports whether the shard answers a read promptly.
+func (s *source) answers(ctx context.Context, shards store.Shards) bool {
+	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
+	defer cancel()
+	_, err := s.probe(ctx, shards)
+	return err == nil
+}
+
+func (s *source) probe(ctx context.Context, shards store.Shards) (store.Page, error) {
+	return store.Await(ctx, func(done func(store.Page, error)) {
+		shards.Read(s.shard, store.Query{Partition: "$", KeysOnly: true}, done)
+	})
 }
 
 // save checks the dump as it arrives, stores it in a folder, and describes it.

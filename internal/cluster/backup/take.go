@@ -211,13 +211,22 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		m.Shards[s.shard].Down = err != nil
 		return nil
 	}
+	down := func(s *source) bool { return m.Shards[s.shard].Down }
 	if len(sources) > 0 {
 		updateCopies(ctx, card, shards)
+		// Forks are not kept waiting for a shard that hangs.
+		each(func(s *source) error {
+			if s.answers(ctx, shards) {
+				return nil
+			}
+			return open(s)
+		})
+		sources = slices.DeleteFunc(sources, down)
 		if err := withoutForks(ctx, card, shards, func() error { return each(open) }); err != nil {
 			return err
 		}
 	}
-	sources = slices.DeleteFunc(sources, func(s *source) bool { return m.Shards[s.shard].Down })
+	sources = slices.DeleteFunc(sources, down)
 	if other := mismatch.Load(); len(sources) == 0 && other != nil {
 		return other
 	}
