@@ -37,5 +37,5 @@ The hello and the refusal of protocols 1 to 3 are still read without a seal, so 
 
 ## What is not covered
 
-- Links to people's clients, to PostgreSQL and to AWS are theirs. Values have seals there, but keys and queries have only what TLS gives.
+- Links to people's clients and to AWS are theirs. Values have seals there, but keys and queries have only what TLS gives. For PostgreSQL, see [TD3](td3-a-flip-on-the-way-to-postgresql.md).
 - A subscription that is changed on its way to a mailbox server hears nothing there until it connects again. That is lost mail.

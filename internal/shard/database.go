@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 
@@ -136,4 +137,21 @@ func dropDamagedStamp(ctx context.Context, cfg Config) error {
 	}
 	slog.Error("the database's stamp is damaged, and is written again", "shard", cfg.Number)
 	return postgres.Drop(ctx, cfg.URL, clusterSchema)
+}
+
+// renewNote is stampShared for a database that has lost its note of standbys. That is damage to each of its
+// shards, until the last has set its schema aside. A new note then vouches for no record.
+func renewNote(ctx context.Context, cfg Config, damage error) error {
+	found, wanted, err := Inspect(ctx, cfg)
+	if err == nil && found.Stamp != wanted {
+		err = errors.New("nothing shows that the database is this shard's")
+	}
+	if err == nil {
+		//guard:lost-note-is-renewed-only-when-no-shard-is-left schemaPrefix => "none"
+		err = postgres.RenewNote(ctx, cfg.URL, schemaPrefix)
+	}
+	if err != nil {
+		return fmt.Errorf("%v: %v", damage, err) // which is no reason to set the shard's own schema aside
+	}
+	return applySharedStamp(ctx, cfg)
 }

@@ -65,3 +65,38 @@ func TestOnlyItsOwnShardMendsTheStampOfADatabase(t *testing.T) {
 		t.Errorf("it was not stamped again: %v", err)
 	}
 }
+
+// Bug TF2.
+func TestALostNoteOfStandbysIsRenewedOnceEveryShardIsSetAside(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.NewWithSmallCache(t)
+	shards := []Config{{Cluster: "ours", URL: pg.URL}, {Cluster: "ours", URL: pg.URL, Number: 1}}
+	open := func(cfg Config) error {
+		st, err := Open(t.Context(), cfg)
+		if err == nil {
+			st.Close()
+		}
+		return err
+	}
+	openAll := func() {
+		for _, cfg := range shards {
+			mustOpen(t, cfg).Close()
+		}
+	}
+	openAll()
+	for _, relation := range []string{"standbys", "standbys_pkey"} {
+		for _, harm := range []func([]byte){pgtest.Blank, pgtest.Flip} {
+			pg.Damage("mayfly_server."+relation, harm)
+			if err := open(Config{Cluster: "theirs", URL: pg.URL}); err == nil || errors.Is(err, postgres.ErrDamaged) {
+				t.Fatalf("a stranger would take the schema, or set it aside: %v", err)
+			}
+			for _, cfg := range shards {
+				if err := open(shards[0]); !errors.Is(err, postgres.ErrDamaged) {
+					t.Fatalf("while shard %d has records, a damaged %s gives %v", cfg.Number, relation, err)
+				}
+				golden.Must(postgres.SetAside(t.Context(), cfg.URL, cfg.schema()))
+			}
+			openAll()
+		}
+	}
+}

@@ -53,7 +53,9 @@ func (cfg Config) IsAt(ctx context.Context, location string) bool {
 	return location != "" && cfg.Location() != "" && postgres.SameLocation(ctx, location, cfg.Location())
 }
 
-func (cfg Config) schema() string { return fmt.Sprint("mayfly_shard_", cfg.Number) }
+const schemaPrefix = "mayfly_shard_"
+
+func (cfg Config) schema() string { return fmt.Sprint(schemaPrefix, cfg.Number) }
 
 // shardStamp is the stamp of the shard's own folder or schema.
 func (cfg Config) shardStamp() stamp.Stamp {
@@ -106,6 +108,9 @@ func (cfg Config) open(ctx context.Context, schema string) (store.Store, error) 
 // stampShared stamps the shard's database or table, or checks its stamp.
 func stampShared(ctx context.Context, cfg Config) error {
 	damage := applySharedStamp(ctx, cfg)
+	if errors.Is(damage, postgres.ErrNoteLost) {
+		return renewNote(ctx, cfg, damage)
+	}
 	if !errors.Is(damage, postgres.ErrDamaged) {
 		return damage
 	}

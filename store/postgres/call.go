@@ -112,7 +112,7 @@ func run(ctx context.Context, c *pgx.Conn, approved approval, statements []state
 	batch.Queue("BEGIN")
 	batch.Queue(admit, approved.text, approved.waits, approved.loaded, own).QueryRow(func(row pgx.Row) error { return row.Scan(&loaded) })
 	for _, st := range statements {
-		batch.Queue(st.sql, st.args...).QueryRow(func(row pgx.Row) error { return row.Scan(st.results...) })
+		st.queue(&batch)
 	}
 	batch.Queue("COMMIT")
 	batch.Queue("SELECT pg_conf_load_time()").QueryRow(func(row pgx.Row) error { return row.Scan(&loadedAfter) })
@@ -168,8 +168,8 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 	for {
 		var text, current string
 		var a arrangement
-		const sql = "SELECT arrangement(), pg_conf_load_time(), " + sessionSQL + ", " + streamedAsSQL + ", " + targetSQL
-		if err := c.QueryRow(ctx, sql).Scan(&text, &a.loaded, &current, &a.slot, &a.application, &a.target); err != nil {
+		const sql = "SELECT arrangement(), pg_conf_load_time(), " + sessionSQL + ", " + streamedAsSQL + ", " + targetSQL + ", mayfly_server.system()"
+		if err := c.QueryRow(ctx, sql).Scan(&text, &a.loaded, &current, &a.slot, &a.application, &a.target, &a.system); err != nil {
 			return approval{}, err
 		}
 		if current != c.PgConn().CustomData()[sessionKey] {
@@ -180,13 +180,18 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 			return approval{}, err
 		}
 		next, unsafe := a.judge(s.failover)
+		if errors.Is(unsafe, ErrNoteLost) {
+			return approval{}, unsafe
+		}
 		if !next.equals(a.Note) {
-			if _, err := c.Exec(ctx, "SELECT take_note($1, $2, $3)", text, next.Timeline, next.Names); err != nil {
+			if _, err := c.Exec(ctx, "SELECT take_note($1, $2, $3)", text, next.Timeline, next.Names); isDamage(err) {
+				return approval{}, fmt.Errorf("%w: %w", ErrNoteLost, err)
+			} else if err != nil {
 				return approval{}, err
 			}
 			continue
 		}
-		if unsafe == nil && len(a.Note.Names) > 0 {
+		if unsafe == nil {
 			//guard:standbys-own-settings-are-looked-at skip
 			unsafe = s.inspector.judge(ctx, a)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // ErrDamaged means that a call has met a page that does not read back, or has found that rows have vanished.
@@ -14,9 +15,28 @@ import (
 // a bad page can be neither read nor vacuumed, and its index leads to the wrong rows. See [SetAside].
 var ErrDamaged = errors.New("the database is damaged")
 
+// ErrNoteLost is the [ErrDamaged] of a database whose note of standbys is gone or cannot be read.
+// Nothing then shows that its schemas are not those of a stale copy, so every call fails. See [RenewNote].
+var ErrNoteLost = fmt.Errorf("%w: the note of its standbys is lost, so it may lack acknowledged writes (see docs/operate/postgres.md)", ErrDamaged)
+
+// isDamage reports whether the server has failed to read a table or an index.
+func isDamage(err error) bool {
+	pg, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok {
+		return false
+	}
+	switch pg.Code {
+	case "XX001", "XX002": // data_corrupted, index_corrupted
+		return true
+	case "58030", "58P01": // io_error, undefined_file
+		return pg.File == "md.c" // which has the files of relations. No refill mends a missing library.
+	}
+	return false
+}
+
 // classify returns the package's error for the driver's.
 func classify(err error) error {
-	if code := codeOf(err); code == "XX001" || code == "XX002" { // data_corrupted, index_corrupted
+	if isDamage(err) {
 		return fmt.Errorf("postgres: %w: %w", ErrDamaged, err)
 	}
 	return fmt.Errorf("postgres: %w", err)
@@ -46,6 +66,16 @@ func (s *Store) Asides(ctx context.Context) ([]string, error) {
 		return nil, err
 	}
 	return names, nil
+}
+
+// RenewNote replaces a lost note with that of a new database, unless a schema is left whose name is prefix and a number.
+func RenewNote(ctx context.Context, url, prefix string) error {
+	return execute(ctx, url, `DO $$ BEGIN
+		PERFORM pg_advisory_xact_lock(hashtext('mayfly_server'), 0);
+		IF mayfly_server.note() IS NULL AND NOT EXISTS (SELECT FROM pg_namespace WHERE nspname ~ '^`+prefix+`[0-9]+$') THEN
+			TRUNCATE mayfly_server.standbys;
+		END IF;
+	END $$`)
 }
 
 // Drop deletes a schema for good.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
@@ -109,6 +111,31 @@ func TestATruncatedShardIsEmptyAndNotDamaged(t *testing.T) {
 		pg.Exec("TRUNCATE " + tables)
 		if page, err := mustOpen(t, pg.URL, "shard").Read(t.Context(), store.Query{Partition: "p"}); err != nil || len(page.Items) > 0 || page.Boot == c.Boot {
 			t.Errorf("without %s it reads %+v, %v", tables, page, err)
+		}
+	}
+}
+
+// Bug TF1.
+func TestATableWhoseFileCannotBeReadIsDamaged(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	s := mustOpen(t, pg.URL, "shard")
+	var file string
+	if err := s.query(t.Context(), "SELECT pg_relation_filepath('items')", nil, &file); err != nil {
+		t.Fatal(err)
+	}
+	pg.Stop()
+	pg.Run("sh", "-c", "rm data/"+file)
+	pg.Start()
+	if _, err := Open(t.Context(), pg.URL, "shard"); !errors.Is(err, ErrDamaged) {
+		t.Errorf("without the file, it opens with %v", err)
+	}
+	for err, want := range map[*pgconn.PgError]bool{
+		{Code: "58030", File: "md.c", Message: "could not read block 0"}:                   true,
+		{Code: "58P01", File: "dfmgr.c", Message: "could not access file $libdir/plpgsql"}: false,
+	} {
+		if got := classify(err); errors.Is(got, ErrDamaged) != want {
+			t.Errorf("got %v", got)
 		}
 	}
 }

@@ -48,6 +48,7 @@ func TestFormatOfTheLayout(t *testing.T) {
 	g := golden.Open(t, "layout")
 	written := mustOpen(t, pg.URL, "mayfly_shard_3")
 	storetest.WriteSample(t, written)
+	pg.Exec("UPDATE mayfly_server.standbys SET system = 7 WHERE system = mayfly_server.system()") // each server has its own
 	for database, sample := range map[string][]byte{
 		"format2": g.Recall("tables and rows", nil),
 		"format3": g.Pin("tables and rows, with copies", dump(t, written)),

@@ -26,7 +26,13 @@ type inspector struct {
 	mu      sync.Mutex
 	noted   []string       // as in the last arrangement
 	senders map[int]string // likewise
-	faults  map[int]error  // by a server's place in the URL
+	faults  map[int]fault  // by a server's place in the URL
+}
+
+// A fault is an unsafe setting of a noted standby.
+type fault struct {
+	standby arrangement // has only what shows its name
+	err     error
 }
 
 // judge returns an error if one of an arrangement's standbys could lose what it confirms.
@@ -44,7 +50,7 @@ func (in *inspector) fault() error {
 	if len(in.faults) == 0 {
 		return nil
 	}
-	return in.faults[slices.Min(slices.Collect(maps.Keys(in.faults)))]
+	return in.faults[slices.Min(slices.Collect(maps.Keys(in.faults)))].err
 }
 
 // watch withdraws the approval whenever a standby is at fault, until ctx is done.
@@ -63,44 +69,49 @@ func (in *inspector) watch(ctx context.Context, approved *atomic.Pointer[approva
 
 func (in *inspector) inspect(ctx context.Context) {
 	if in.faults == nil {
-		in.faults = map[int]error{}
+		in.faults = map[int]fault{}
 	}
-	if len(in.senders) == 0 || !namesSeveralServers(in.cfg) {
+	maps.DeleteFunc(in.faults, func(_ int, f fault) bool { return !slices.ContainsFunc(in.noted, f.standby.streamedAs) })
+	if len(in.noted) == 0 || len(in.senders) == 0 || !namesSeveralServers(in.cfg) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, inspectEvery)
 	defer cancel()
 	servers := eachServer(in.cfg)
-	settings, errs := make([]string, len(servers)), make([]error, len(servers))
+	found, errs := make([]fault, len(servers)), make([]error, len(servers))
 	var looks sync.WaitGroup
 	for i, server := range servers {
-		looks.Go(func() { settings[i], errs[i] = unsafeSetting(ctx, server, in.noted) })
+		looks.Go(func() { found[i], errs[i] = findFault(ctx, server, in.noted) })
 	}
 	looks.Wait()
-	for i, server := range servers {
-		if settings[i] != "" {
-			in.faults[i] = fmt.Errorf("the standby at %s:%d has %s, so a failover to it could lose the commits that it confirms", server.Host, server.Port, settings[i])
+	for i, f := range found {
+		if f.err != nil {
+			in.faults[i] = f
 		} else if errs[i] == nil {
 			delete(in.faults, i)
 		}
 	}
 }
 
-// unsafeSetting returns one that a server has, if that is among some standbys.
-func unsafeSetting(ctx context.Context, server *pgx.ConnConfig, standbys []string) (setting string, _ error) {
+// findFault returns one that a server has, if that is among some standbys.
+func findFault(ctx context.Context, server *pgx.ConnConfig, standbys []string) (fault, error) {
 	c, err := pgx.ConnectConfig(ctx, server)
 	if err != nil {
-		return "", err
+		return fault{}, err
 	}
 	defer c.Close(ctx)
 	var a arrangement
+	var setting string
 	const sql = "SELECT current_setting('cluster_name'), " + streamedAsSQL + `, CASE
 		WHEN current_setting('fsync') = 'off' THEN 'fsync = off'
 		WHEN current_setting('data_sync_retry') = 'on' THEN 'data_sync_retry = on'
 		ELSE ` + targetSQL + " END WHERE pg_is_in_recovery()"
 	err = c.QueryRow(ctx, sql, unprepared).Scan(&a.Name, &a.slot, &a.application, &setting)
-	if errors.Is(err, pgx.ErrNoRows) || err == nil && !slices.ContainsFunc(standbys, a.streamedAs) {
-		return "", nil
+	if errors.Is(err, pgx.ErrNoRows) || err == nil && (setting == "" || !slices.ContainsFunc(standbys, a.streamedAs)) {
+		return fault{}, nil
 	}
-	return setting, err
+	if err != nil {
+		return fault{}, err
+	}
+	return fault{a, fmt.Errorf("the standby at %s:%d has %s, so a failover to it could lose the commits that it confirms", server.Host, server.Port, setting)}, nil
 }

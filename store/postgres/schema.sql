@@ -298,6 +298,15 @@ BEGIN
   END LOOP;
 END $$;
 
+-- checked returns the hash of a statement's answer, or undoes the statement if its arguments are not those that were sent. See checksum.go.
+CREATE OR REPLACE FUNCTION checked(as_sent boolean, hash bytea) RETURNS bytea LANGUAGE plpgsql AS $$
+BEGIN
+  IF as_sent THEN
+    RETURN hash;
+  END IF;
+  RAISE 'the call was changed on its way to the server';
+END $$;
+
 -- arrangement says how the server is replicated, for standbys.go to judge.
 CREATE OR REPLACE FUNCTION arrangement() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
@@ -309,7 +318,7 @@ BEGIN
       'physical', array_agg(application_name ORDER BY application_name) FILTER (WHERE datid IS NULL),
       'senders', json_object_agg(sender.pid, application_name ORDER BY sender.pid) FILTER (WHERE datid IS NULL),
       'logical', array_agg(application_name ORDER BY application_name) FILTER (WHERE datid IS NOT NULL),
-      'note', (SELECT json_build_object('timeline', timeline, 'names', names) FROM mayfly_server.standbys WHERE one))
+      'note', mayfly_server.note())
     FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid));
 END $$;
 
@@ -341,8 +350,8 @@ END $$;
 CREATE OR REPLACE FUNCTION take_note(judged text, new_timeline bigint, new_names text[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('mayfly_server'), 0);
-  INSERT INTO mayfly_server.standbys SELECT true, new_timeline, new_names WHERE arrangement() = judged
-    ON CONFLICT (one) DO UPDATE SET timeline = new_timeline, names = new_names;
+  INSERT INTO mayfly_server.standbys SELECT true, new_timeline, new_names, mayfly_server.system() WHERE arrangement() = judged
+    ON CONFLICT (one) DO UPDATE SET timeline = new_timeline, names = new_names, system = excluded.system;
 END $$;
 
 -- A server that refuses what every call needs is left as it was.
@@ -354,18 +363,27 @@ SELECT boot();
 -- An operator deletes it to vouch for the server as it is now. That leaves an empty
 -- note of the present timeline, so that it vouches for no copy that is promoted later.
 DO $$ BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('mayfly_server.standbys') AND tgname = 'renew_note') THEN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('mayfly_server.standbys') AND tgname = 'renew_note')
+    OR to_regproc('mayfly_server.note') IS NULL THEN
     PERFORM pg_advisory_xact_lock(hashtext('mayfly_server'), 0);
     CREATE SCHEMA IF NOT EXISTS mayfly_server;
     CREATE TABLE IF NOT EXISTS mayfly_server.standbys (
       one      boolean PRIMARY KEY CHECK (one),
       timeline bigint NOT NULL,
       names    text[] NOT NULL);
+    ALTER TABLE mayfly_server.standbys ADD IF NOT EXISTS system bigint; -- which format 2 lacks
+    CREATE OR REPLACE FUNCTION mayfly_server.system() RETURNS bigint LANGUAGE sql AS 'SELECT system_identifier FROM pg_control_system()';
+    -- Every caller goes by the index, so that all agree on whether the note is lost.
+    CREATE OR REPLACE FUNCTION mayfly_server.note() RETURNS json SET enable_seqscan = off LANGUAGE plpgsql AS $f$ BEGIN
+      RETURN (SELECT to_json(standbys) FROM mayfly_server.standbys WHERE one);
+    EXCEPTION WHEN data_corrupted OR index_corrupted OR io_error OR undefined_file THEN
+      RETURN NULL;
+    END $f$;
     CREATE OR REPLACE FUNCTION mayfly_server.timeline() RETURNS bigint LANGUAGE plpgsql AS $f$ BEGIN
       RETURN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint;
     END $f$;
     CREATE OR REPLACE FUNCTION mayfly_server.renew_note() RETURNS trigger LANGUAGE plpgsql AS $f$ BEGIN
-      INSERT INTO mayfly_server.standbys VALUES (true, mayfly_server.timeline(), '{}') ON CONFLICT DO NOTHING;
+      INSERT INTO mayfly_server.standbys VALUES (true, mayfly_server.timeline(), '{}', mayfly_server.system()) ON CONFLICT DO NOTHING;
       RETURN NULL;
     END $f$;
     CREATE OR REPLACE TRIGGER renew_note AFTER DELETE OR TRUNCATE ON mayfly_server.standbys

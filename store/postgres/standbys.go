@@ -58,16 +58,28 @@ type arrangement struct {
 
 	slot, application string // see streamedAsSQL
 	target            string // see targetSQL
+	system            int64  // the server's system identifier, which its copies share
 }
 
 // A note is the row of the table mayfly_server.standbys.
 type note struct {
 	Timeline int64    `json:"timeline"`
-	Names    []string `json:"names"` // of the standbys seen on that timeline, in order
+	Names    []string `json:"names"`  // of the standbys seen on that timeline, in order
+	System   int64    `json:"system"` // whose timeline that is; 0 in format 2
+}
+
+// timelineOn returns the last timeline of a system that the note vouches for. After
+// pg_upgrade, or a restore of a dump, the note is in another system, which counts from 1 again.
+func (n *note) timelineOn(system int64) int64 {
+	//guard:note-of-another-system-vouches-for-no-promotion false
+	if n.System != 0 && n.System != system {
+		return 1
+	}
+	return n.Timeline
 }
 
 func (n *note) equals(other *note) bool {
-	return n == other || n != nil && other != nil && n.Timeline == other.Timeline && slices.Equal(n.Names, other.Names)
+	return n == other || n != nil && other != nil && n.Timeline == other.Timeline && n.System == other.System && slices.Equal(n.Names, other.Names)
 }
 
 // notStandby matches the names of those who stream the log and are never promoted.
@@ -105,14 +117,14 @@ func (a arrangement) streamedAs(name string) bool {
 
 // judge returns the note that must be stored, and why the shard may not serve.
 func (a arrangement) judge(failover Failover) (*note, error) {
-	next := &note{Timeline: a.Timeline, Names: []string{}}
+	next := &note{Timeline: a.Timeline, Names: []string{}, System: a.system}
 	if failover != Synchronous {
 		return next, nil
 	}
 	switch last := a.Note; {
 	case last == nil:
-		return nil, errors.New("the note of this server's standbys is gone, so it may lack acknowledged writes")
-	case a.Timeline <= last.Timeline:
+		return nil, ErrNoteLost
+	case a.Timeline <= last.timelineOn(a.system):
 		next.Names = append(next.Names, last.Names...)
 	case len(last.Names) == 0:
 		return last, errors.New("this server was promoted or recovered from a copy that commits did not wait for, so it may lack acknowledged writes")

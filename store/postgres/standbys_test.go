@@ -548,3 +548,51 @@ func TestAStandbyThatWasPromotedAtARecoveryTargetIsRefused(t *testing.T) {
 	_, err := Open(t.Context(), p.standby.URL+p.options, "shard")
 	p.wantRefusal(err, "recovery_target_name = nightly")
 }
+
+// Bug TF3.
+func TestAStandbysFaultGoesWhenItIsGivenUp(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	p.store = p.open(p.primary, p.standby)
+	p.standby.Set("fsync", "off")
+	decided(t, func() error {
+		if err := p.write("unsynced"); !errors.Is(err, ErrUnsafeFailover) {
+			return fmt.Errorf("beside a standby that does not sync, a write got %v", err)
+		}
+		return nil
+	})
+	p.standby.Kill()
+	p.primary.Await("NOT EXISTS (SELECT FROM pg_stat_replication)")
+	p.primary.Set("synchronous_standby_names", "")
+	p.primary.Exec("DELETE FROM mayfly_server.standbys")
+	p.save("alone")
+
+	p.standby = pgtest.Reserve(t)
+	p.standby.CopyFrom(p.primary, "sound")
+	p.attach()
+	p.primary.Set("synchronous_standby_names", "sound")
+	p.save("synchronous again")
+}
+
+// Bug TF4. The dump takes the note from timeline 2 to a server on timeline 1, as pg_upgrade does.
+func TestANoteFromAnotherSystemHidesNoPromotion(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	p.failOver()
+	upgraded, backup := pgtest.New(t), pgtest.Reserve(t)
+	dump := p.standby.Dir + "/dump"
+	p.standby.Run("pg_dump", "--no-owner", "-f", dump, p.standby.URL)
+	p.standby.Run("psql", "-v", "ON_ERROR_STOP=1", "-f", dump, upgraded.URL)
+	backup.CopyFrom(upgraded, "nightly")
+	mustOpen(t, upgraded.URL, "shard").Close()
+	upgraded.Kill()
+	backup.Start()
+	backup.Promote()
+	s, err := Open(t.Context(), backup.URL, "shard")
+	if err == nil {
+		s.Close()
+	}
+	p.wantRefusal(err, "may lack acknowledged writes")
+	backup.Exec("DELETE FROM mayfly_server.standbys")
+	mustOpen(t, backup.URL, "shard")
+}

@@ -46,7 +46,7 @@ func (v *view) Read(ctx context.Context, q store.Query) (page store.Page, _ erro
 		return page, err
 	}
 	// It is all one message, so that a caller who is paused holds no lock.
-	sql := fmt.Sprintf("BEGIN; %s SELECT arrangement()::json, %s, %s, boot(), * FROM page_of(decode('%x', 'hex'), decode('%x', 'hex'), decode('%x', 'hex'), %t, %t, %d);",
+	sql := fmt.Sprintf("BEGIN; %s SELECT arrangement()::json, %s, %s, mayfly_server.system(), boot(), * FROM page_of(decode('%x', 'hex'), decode('%x', 'hex'), decode('%x', 'hex'), %t, %t, %d);",
 		schemaSQL, streamedAsSQL, targetSQL, q.Partition, q.From, upperBound(q), q.Last, q.KeysOnly, q.Limit())
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -59,10 +59,10 @@ func (v *view) Read(ctx context.Context, q store.Query) (page store.Page, _ erro
 	var keys, values [][]byte
 	read := results[len(results)-2]
 	if err := pgx.ScanRow(v.conn.TypeMap(), read.FieldDescriptions, read.Rows[0],
-		&a, &a.slot, &a.application, &a.target, (*uint64)(&page.Boot), (*uint64)(&page.Incarnation), &keys, &values, &page.More); err != nil {
+		&a, &a.slot, &a.application, &a.target, &a.system, (*uint64)(&page.Boot), (*uint64)(&page.Incarnation), &keys, &values, &page.More); err != nil {
 		return store.Page{}, fmt.Errorf("postgres: %w", err)
 	}
-	if _, unsafe := a.judge(v.failover); unsafe != nil {
+	if _, unsafe := a.judge(v.failover); unsafe != nil && !errors.Is(unsafe, ErrNoteLost) { // only the owner may mend that
 		return store.Page{}, fmt.Errorf("postgres: %w", errUnsafe(unsafe))
 	}
 	page.Items = itemsOf(keys, values)

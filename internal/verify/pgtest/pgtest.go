@@ -92,7 +92,10 @@ func (s *Server) CopyFrom(primary *Server, name string) {
 }
 
 // Promote makes a running standby a primary.
-func (s *Server) Promote() { s.Exec("SELECT pg_promote()") }
+func (s *Server) Promote() {
+	s.Exec("SELECT pg_promote(wait => false)") // the snapshot of one that waited could hold up the replay that it waited for
+	s.Await("NOT pg_is_in_recovery()")
+}
 
 // Set changes a setting, and waits until the server has reloaded it.
 func (s *Server) Set(name, value string) {

@@ -67,6 +67,26 @@ var storeGuards = []guard{
 		test: test{"store/postgres", "TestAPoolerThatChangesItsModeMixesNoShards"}, symptom: `ran in the schema "s`,
 	},
 	{
+		name:    "postgres-checks-hash-of-arguments",
+		test:    test{"store/postgres", "TestACallThatIsChangedOnTheWayFails"},
+		symptom: `a changed put was accepted`,
+	},
+	{
+		name:    "postgres-checks-hash-of-answer",
+		test:    test{"store/postgres", "TestACallThatIsChangedOnTheWayFails"},
+		symptom: `a changed page was accepted`,
+	},
+	{
+		name:    "note-of-another-system-vouches-for-no-promotion",
+		test:    test{"store/postgres", "TestANoteFromAnotherSystemHidesNoPromotion"},
+		symptom: `got <nil>, want a refusal`,
+	},
+	{
+		name:    "lost-note-is-renewed-only-when-no-shard-is-left",
+		test:    test{"internal/shard", "TestALostNoteOfStandbysIsRenewedOnceEveryShardIsSetAside"},
+		symptom: `has records, a damaged standbys gives <nil>`,
+	},
+	{
 		name:    "promoted-standby-is-one-that-was-waited-for",
 		test:    test{"store/postgres", "TestWhichArrangementsAreSafe"},
 		symptom: `in the noted standby's place: .* with the error <nil>`,
