@@ -18,7 +18,7 @@ var (
 	cores = strings.Fields(`
 		./internal/node/... ./internal/worker ./internal/worker/crew ./internal/courier ./internal/keeper
 		./internal/keeper/provision ./internal/keeper/steward ./internal/keeper/planner ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
-		./ferrybook/ledger`)
+		./internal/shard/tally ./ferrybook/ledger`)
 	// These files connect a core to the world, and the simulator takes their place.
 	edges = strings.Fields(`
 		internal/loop/runner.go internal/courier/client.go internal/keeper/provision/behind.go`)

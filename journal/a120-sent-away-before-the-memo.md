@@ -1,6 +1,6 @@
 # A120. At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 
-**Fixed** for a worker that has been a member of its group, and for any whose shard fails before its last write. **Open** for one that has only read a suspect record.
+**Fixed** for a worker that has been a member of its group, and for any whose shard fails before its last write. For one that has only read a suspect record, it is fixed by [steps](steps.md), which also has their cost: the disk that went back is now found behind, and the route waits.
 
 It is a gap in the fix for [L60](l60-the-last-to-know-made-room.md).
 
@@ -44,7 +44,7 @@ One that leaves has left its writes on a majority, as at any end of a worker's l
 The last three rows are of five seeds each. The last is [A430](a430-every-worker-remembers.md). The new rule must cost something that these runs missed: beside a dead shard, a busy crew will often have such an entry.
 If every stuck crew has, none makes room until a worker's life ends, or the shard is back.
 
-**What is left.** A worker that has never been a member still goes. Take two histories in which a new worker finds its record suspect, with an entry that no other has.
+**What that left.** A worker that has never been a member still goes. Take two histories in which a new worker finds its record suspect, with an entry that no other has.
 
 1. The power was cut as the leader wrote that entry. Nothing is lost.
 2. It was committed, its workers died, and the other disks that had it went back, or are still down. This disk is lost next.
@@ -53,4 +53,4 @@ The records and the processes are the same in both. The first is every busy crew
 A copy of the log on another disk would not close the gap, since the disks that answer may be those that are lost next.
 
 **Test.** `sim.TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites`, `TestNoWorkerMakesRoomBeforeItsMemoIsStored`, `TestNoWorkerMakesRoomJustAfterItsShardHasRestarted` and `TestNoWorkerMakesRoomJustAfterItsShardHasDied`, each with a guard. It has not been staged on real processes.
-`sim.TestMembersMakeRoomAfterAPlainLossOfWorkers` is the first row of the table. `sim.TestAShardIsLostJustAfterItsWorkerHasMadeRoom` is expected to fail.
+`sim.TestMembersMakeRoomAfterAPlainLossOfWorkers` is the first row of the table. `sim.TestAShardIsLostJustAfterItsWorkerHasMadeRoom` has the disk judged by its step, and fails without that.

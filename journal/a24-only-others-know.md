@@ -1,6 +1,6 @@
 # A24. A disk lost its last second with its worker, and only other processes knew of the writes
 
-**Fixed** from when a worker or a gateway that knows is heard. **Open** before that, and in the cases below, where no fix is possible.
+**Fixed** by [steps](steps.md), which also has their cost. Every case needs one disk that went back unseen, and that disk is now found behind. What follows is the earlier fix. It stays for what is left of [N3](n3-the-last-second.md).
 
 **Showed.** In the simulator, in a check of the argument for [N3](n3-the-last-second.md). A booking was on three disks. Two were wiped under workers that ran on. The third went back to just before the booking, and its worker died. The route went on without it.
 
@@ -61,4 +61,4 @@ A leader whose log has no decision reads a piece or two more before its first an
 
 **Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`.
 For gateways and paused workers, the stories in `sim/hearsay_test.go`, which has one for each gap above, and others in which the route must go on. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
-`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` is expected to fail.
+`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` has the disk judged by its step, and failed without that.

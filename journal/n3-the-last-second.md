@@ -1,16 +1,18 @@
 # N3. Most disks lose their last second, and the workers go too
 
-**Open.**
+**Fixed** where a data folder that saved the write's step is whole. **Open** where all of those lose it too, and for a moment after a refill: see [what is left](steps.md#what-is-left).
 
 **Showed.** A PostgreSQL primary and all of Mayfly were killed together, and a copy that lagged by 0.1 s was promoted under the standby's name. All six routes sold on, and 56 holds of 1,488 were lost.
 
-**Found by** the first search of `52f117e`.
+**Found by** the first search of `52f117e`. A model tester later sold a seat twice on a single machine, whose data folder was whole.
 
-**Cause.** A shard's count is as a rule up to a second old ([promises.md](../docs/internals/rollbacks.md) has the longer cases), and the [workers](a4-worker-forgot-its-record.md) who knew better are gone. It is the same if they reach the end of their lifetimes before the shards are back.
+**Cause.** A shard's count was as a rule up to a second old, its witnesses saved it a second later still, and the [workers](a4-worker-forgot-its-record.md) who knew better are gone. It is the same if they reach the end of their lifetimes before the shards are back.
 
-**Fix.** None is possible afterwards. Three disks confirm a write, the power goes, and they lose it; or the power goes just before the write. Both leave the same bytes and no process, and the second must serve.
-To have a witness store each write before it is confirmed would only be one more disk that must not lose it. That holds only if *every* process that knew has gone. Where one is left, see [A23](a23-too-few-workers-to-stop-a-route.md) and [A24](a24-only-others-know.md). What can be seen beforehand is [refused](w1-unseen-failovers.md).
+**Fix.** A shard answers only once its witnesses have [saved a step](steps.md) that it stored after the write. A disk that lacks the write is then behind, and a route with three such disks waits for the right ones.
 
-**Cost.** None.
+We had argued that no fix was possible, since a witness "would only be one more disk that must not lose it". But in the failover that showed the bug, every data folder was whole.
 
-**Test.** `sim.TestAMajorityGoesBackAndItsWorkersDie`, which is expected to fail.
+**Cost.** Two more syncs in a row before each answer, and two more round trips to PostgreSQL: see [the numbers](steps.md#cost).
+
+**Test.** `e2e.TestARouteWhoseDisksLoseTheirLastWriteWaitsForThem`, `progress.TestADiskThatLacksOneConfirmedWriteIsBehind` and `sim.TestAMajorityGoesBackAndItsWorkersDie`.
+The tester's script passes. So does the same on five machines, where three lose their shard's folder or their whole data folder. The last sold the seat twice before.

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
@@ -35,6 +36,8 @@ type progress struct {
 	arrived  time.Duration
 	started  time.Duration
 	ticket   ticket
+	changes  bool       // the tally has been told that it may
+	step     tally.Step // that its answer waits for
 	finished bool
 }
 
@@ -77,8 +80,12 @@ func (c *call) start() {
 	}
 	switch st, r := c.loop.store, &c.request; r.Op {
 	case wire.Claim:
+		//guard:claim-waits-for-step skip
+		c.willChange()
 		st.StartClaim(r.Bid, c.claimed)
 	case wire.Write:
+		//guard:write-waits-for-step skip
+		c.willWrite(&r.Batch)
 		st.StartWrite(r.Claim, r.Batch, c.written)
 	case wire.Read:
 		st.StartRead(r.Query, c.read)

@@ -106,6 +106,10 @@ func (c *call) startFrames() {
 			continue
 		}
 		l.meter.countParts(writes...)
+		for i := range writes {
+			//guard:frame-waits-for-step &writes[i].Batch => &store.Batch{Critical: i < 0}
+			c.willWrite(&writes[i].Batch)
+		}
 		l.startWrites(writes, landing.end)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -29,6 +30,9 @@ type Lease struct {
 	Critical Turnstile
 	lookout  atomic.Pointer[func() time.Duration]
 	leisure  atomic.Int64
+
+	tally atomic.Pointer[tally.Tally] // see steps.go
+	stall atomic.Pointer[error]
 
 	attachments func() uint64 // of the store's standbys; nil if it can have none
 	covered     atomic.Uint64
@@ -99,7 +103,7 @@ func (l *Lease) watch(ctx context.Context, log *slog.Logger) {
 	var complaint string
 	var complained time.Time
 	for wait := leaseTime; clock.Sleep(ctx, wait); wait = time.Second {
-		err := l.Err()
+		err := l.trouble()
 		if brief := l.lapse.Swap(nil); brief != nil && complaint == "" {
 			err = *brief
 		}

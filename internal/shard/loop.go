@@ -126,8 +126,12 @@ func (l *loop) runAgenda(now time.Duration) {
 			c.start()
 		//guard:answer-waits-until-its-call-is-cleared l.lease.clears(c.ticket) => true
 		//guard:answers-wait-until-new-standby-is-covered l.lease.IsCovered() => true
-		case l.lease.clears(c.ticket) && l.lease.IsCovered():
+		//guard:answer-waits-until-its-step-is-saved c.isWitnessed() => true
+		case l.lease.clears(c.ticket) && l.lease.IsCovered() && c.isWitnessed():
 			l.answer(c.conn, &c.answer)
+			l.release(c)
+		case now-c.due > stepPatience && !c.isWitnessed():
+			l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errUnwitnessed})
 			l.release(c)
 		case l.lease.holds():
 			l.agenda.add(now+clearPoll, c)
@@ -143,6 +147,7 @@ func (l *loop) collect() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, c := range l.finished {
+		c.findStep()
 		l.agenda.add(c.due, c)
 		l.leisure.took(c.due-c.arrived, c.parts())
 	}

@@ -75,6 +75,23 @@ func Listen(addr string, link auth.Security) (*Server, error) {
 
 // Serve answers questions, one at a time, until ctx is done. It then closes the port. answer may return nil for none.
 func (s *Server) Serve(ctx context.Context, answer func(question []byte) []byte) {
+	s.ServeAskers(ctx, func(question []byte, _ Asker) []byte { return answer(question) })
+}
+
+// An Asker is where a question came from.
+type Asker struct {
+	socket  syscall.RawConn
+	answers key
+	at      address
+}
+
+// Answer sends an answer that was not ready at once. Any goroutine may call it.
+func (a Asker) Answer(reply []byte) {
+	a.socket.Control(func(fd uintptr) { sendTo(int(fd), a.answers.seal(new(packet), reply), &a.at) })
+}
+
+// ServeAskers is Serve for one who gives some answers later.
+func (s *Server) ServeAskers(ctx context.Context, answer func(question []byte, from Asker) []byte) {
 	defer s.conn.Close()
 	defer context.AfterFunc(ctx, func() { s.conn.Close() })()
 	socket, err := s.conn.(syscall.Conn).SyscallConn()
@@ -92,7 +109,7 @@ func (s *Server) Serve(ctx context.Context, answer func(question []byte) []byte)
 			}
 			//guard:datagram-needs-links-key ; ok => ; ok || err == nil
 			if question, ok := questions.open(in[:n]); ok {
-				if reply := answer(question); reply != nil {
+				if reply := answer(question, Asker{socket, answers, from}); reply != nil {
 					sendTo(int(fd), answers.seal(&out, reply), &from)
 				}
 			}

@@ -36,6 +36,7 @@ const (
 	CAFile            = "ca.pem"
 	ProgressFile      = "progress"
 	SpareProgressFile = ProgressFile + ".spare"
+	StepsFile         = ProgressFile + ".steps"
 	NotePrefix        = ProgressFile + "."
 	UptimeFile        = "uptime.json"
 	RestoringFile     = "restoring"

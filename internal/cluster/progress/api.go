@@ -20,6 +20,7 @@ const (
 	recallPath = "/v1/progress/recall" // answers with a sighting of the one shard
 	mirrorPath = "/v1/progress/mirror" // has the histories remembered, and answers with those of the witness's own shards
 	directPath = "/v1/progress/direct" // is a shard's own call of its circle while its `up` hangs
+	stepPath   = "/v1/progress/step"   // is a shard's own call of a witness, and answers with a mark once it has saved one
 	tablePath  = "/v1/progress/table"  // is a bystander's call of a chief; see relay.go
 	objectPath = "/v1/progress/object" // likewise
 
@@ -52,7 +53,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		if given.Digest == r.URL.Query().Get(digestParameter) {
 			given.Rest = nil
 		}
-		given.Warrant = m.warrantOf(body)
+		given.Warrant, given.Panel = m.warrantOf(body), m.panel()
 		return given, err
 	})
 	handle(mux, recallPath, func(_ *http.Request, body report) (any, error) {
@@ -65,6 +66,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		return struct{}{}, nil
 	})
 	mux.HandleFunc("POST "+directPath, m.serveDirect)
+	handle(mux, stepPath, func(r *http.Request, k mark) (any, error) { return m.awaitAttest(r.Context(), k) })
 	handle(mux, tablePath, func(_ *http.Request, shapes []uint32) (any, error) { return m.table(shapes), nil })
 	handle(mux, objectPath, func(_ *http.Request, objections map[int]recollection) (any, error) {
 		m.noteObjections(objections)

@@ -12,7 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// This file is a call to recallPath, in two datagrams.
+// This file is a call to recallPath or stepPath, in two datagrams.
 
 // A sighting is a machine's answer to a look.
 type sighting struct {
@@ -120,7 +120,7 @@ func (m *Mirror) ServeDatagrams(ctx context.Context, addr string, link auth.Secu
 	for {
 		server, err := datagram.Listen(addr, link)
 		if err == nil {
-			server.Serve(ctx, m.respond)
+			server.ServeAskers(ctx, m.serveDatagram)
 			return
 		}
 		slog.Warn("other machines' store calls cost more than they need, because this one cannot take datagrams", "err", err)
@@ -128,6 +128,20 @@ func (m *Mirror) ServeDatagrams(ctx context.Context, addr string, link auth.Secu
 			return
 		}
 	}
+}
+
+// serveDatagram takes a mark, or else a query, which is always shorter.
+func (m *Mirror) serveDatagram(question []byte, from datagram.Asker) []byte {
+	k, err := decodeMark(question)
+	if err != nil {
+		return m.respond(question)
+	}
+	m.attest(k, func(saved mark, err error) {
+		if err == nil {
+			from.Answer(saved.encode())
+		}
+	})
+	return nil
 }
 
 func (m *Mirror) respond(question []byte) []byte {

@@ -26,6 +26,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/witness"
 	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/postgres"
@@ -130,8 +131,9 @@ type disk struct {
 	whole    atomic.Bool     // every group has been seen to have its record here
 	warrant  witness.Warrant // that the store has
 
-	lookout  *lookout
-	askedAll time.Time // when every machine last was
+	firstStep tally.Step // that the store had when it was judged
+	lookout   *lookout
+	askedAll  time.Time // when every machine last was
 
 	telling  sync.Mutex // is held for a round, so that none overtakes another
 	disowned error      // why the shard may not speak for its `up` until that answers again
@@ -159,6 +161,13 @@ func (d *disk) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	steps, err := d.Read(ctx, store.Counter(stepsOf(d.cfg.Number)))
+	if err != nil {
+		return err
+	}
+	d.firstStep = max(tally.Step(steps.Incarnation), tally.First)
+	//guard:disk-is-judged-by-its-step skip
+	found.History = found.History.at(d.firstStep)
 	var v Verdict
 	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
 		return err
@@ -266,8 +275,11 @@ func (d *disk) markLosses(ctx context.Context, found entry, v Verdict) error {
 	var marked atomic.Bool
 	marks, marking := errgroup.WithContext(ctx)
 	marks.SetLimit(32)
+	// A record takes writes as soon as it has refilled, and its run lists it only later.
+	//guard:disk-that-lacks-step-loses-records-that-its-run-has-yet-to-list false
+	wentBack := found.History.lacksSteps(v.Missed)
 	for _, p := range partitions {
-		if v.Loses(p) {
+		if wentBack || v.Loses(p) {
 			marks.Go(func() error {
 				wasIntact, err := mark(marking, d, p)
 				if wasIntact {
@@ -314,7 +326,14 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	refills, first := make(chan []string), d.history
 	looking.Go(func() { d.watchRefills(ctx, first, refills) })
 	d.lookout.tended = d.askedAll
-	lease.SetLookout(func() time.Duration { return d.lookout.tend(ctx, lease) })
+	steps := newStepper(d)
+	looking.Go(func() { <-ctx.Done(); steps.close() })
+	// A table cannot go back, and any copy of one is refused.
+	//guard:shard-takes-steps false
+	if !d.cfg.IsTable() {
+		lease.SetTally(steps.tally)
+	}
+	lease.SetLookout(func() time.Duration { return min(d.lookout.tend(ctx, lease), steps.tend(ctx, lease)) })
 	looking.Go(func() { d.lookout.settleDoubts(ctx, func() error { return d.repeat(ctx, lease) }) })
 
 	var refilled []string
@@ -664,5 +683,8 @@ func CheckNotBehind(ctx context.Context, st store.Store, number int, remembered 
 }
 
 func showBehind(found, missed History) string {
+	if found.Count() >= missed.Count() && found.lacksSteps(missed) {
+		return fmt.Sprintf("it has counted to %d, but lacks writes that the shard has been seen to make", found.Count())
+	}
 	return fmt.Sprintf("it has counted to %d, and the shard has been seen to count to %d", found.Count(), missed.Count())
 }

@@ -30,12 +30,15 @@ func Recall(dir string) (map[int]History, error) {
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
+	marks, lostMark := readMarks(dir)
 	//guard:damaged-witness-is-silent false
-	if err = errors.Join(err, lostNote); err != nil {
+	if err = errors.Join(err, lostNote, lostMark); err != nil {
 		return nil, fmt.Errorf("the data folder has forgotten how far the shards have come, so it could not tell an old disk: see docs/reference/startup-errors.md: %w", err)
 	}
 	//guard:shard-whose-up-hangs-notes-its-counts skip
 	histories.takeNotes(found)
+	//guard:witness-that-restarts-recalls-steps marks... => marks[:0]...
+	histories.takeMarks(marks...)
 	return histories, nil
 }
 
@@ -124,7 +127,7 @@ func (m *Mirror) remember(r report) error {
 // its caller waits, so the caller's next try must not need another.
 func (r report) beginsARun(saved report) bool {
 	for number, h := range r {
-		if len(h) > 0 && h.last().Count == 0 && saved[number].index(h.last().Boot) < 0 {
+		if len(h) > 0 && saved[number].index(h.last().Boot) < 0 {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
@@ -31,6 +32,10 @@ func TestFormatOfHistories(t *testing.T) {
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with its database", entry{History: h, Boot: 7, Database: "7301/mayfly"})
 	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's", report{3: h})
 	sealed[report](datadir.ProgressFile).Reads(g, "a data folder's, after a restore", report{3: {{Boot: 7, Count: 100, Ended: true}, {Boot: 8}}})
+	sealed[entry](partitionOf(3)).Pin(g, "its own, with a run's last step", entry{History: History{{Boot: 7, Count: 100, Step: 9000, Ended: true}, {Boot: 8}}, Boot: 8})
+	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's, with a step", report{3: {{Boot: 7, Count: 100, Step: 9000}}})
+	g.Pin("where shard 130's steps are", golden.Table{{stepsOf(130), datadir.StepsFile, fmt.Sprint(slotsOf(130))}}.Bytes())
+	golden.Format[mark]{Encode: mark.encode, Decode: decodeMark}.Pin(g, "a mark", mark{Shard: 3, Boot: 7, Step: 9000, To: 2})
 	golden.JSON[recollection]().Pin(g, "a seed's answer", recollection{History: h, FirstHand: true})
 	g.Pin("the paths between machines", golden.Table{{recallPath, mirrorPath}}.Bytes())
 }

@@ -359,7 +359,7 @@ func (*promptPost) close()      {}
 
 func (p *promptPost) send(address string, q query) {
 	to := p.site[slices.IndexFunc(p.site, func(m *machine) bool { return m.address == address })]
-	p.answers = append(p.answers, golden.Must(decodeResponse(to.respond(q.encode()))))
+	p.answers = append(p.answers, golden.Must(decodeResponse(to.respond(q.encode(), datagram.Asker{}))))
 }
 
 func (p *promptPost) receive() (a response, ok bool) {

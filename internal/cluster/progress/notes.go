@@ -53,13 +53,16 @@ func (r report) takeNotes(found map[string]report) {
 	}
 }
 
-// readNotes has the mirror catch up with the counts that it slept through.
+// readNotes has the mirror catch up with the counts that it slept through, and with its own shards' steps.
 func (m *Mirror) readNotes() error {
 	found, err := notes(m.cfg.Folder.Path())
+	marks, lostMark := readMarks(m.cfg.Folder.Path())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.remembered.takeNotes(found)
-	return err
+	//guard:disk-is-judged-by-steps-that-its-shard-saved-at-home marks... => marks[:0]...
+	m.remembered.takeMarks(marks...)
+	return errors.Join(err, lostMark)
 }
 
 // dropNotes removes the notes that a saved report has gone beyond.

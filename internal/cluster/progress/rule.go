@@ -7,6 +7,8 @@
 // [shard.Lease]) unless its counts are noted by witnesses: the seeds, and the machines with a keeper
 // or a gateway. Only those are waited for, and have a vote.
 //
+// Between two counts it takes steps, and each answer waits until one has been saved: see package tally.
+//
 // Before a shard serves, its disk is judged by what every machine that answers
 // knows. One that is behind has its records marked as lost,
 // and package rejoin does the rest: a minority refills, and a majority waits. One that has run
@@ -23,6 +25,7 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/proto/witness"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -32,6 +35,9 @@ type Run struct {
 	// Count goes on from run to run. It is zero until the witnesses know of the run, so that
 	// no crash leaves a disk with a past that they have never heard of.
 	Count uint64 `json:"count"`
+	// Step is the last that the run is known to have stored. A shard that is serving leaves it zero, since
+	// its steps overtake its counts. Its disk's is filled in when that is judged.
+	Step tally.Step `json:"step,omitempty"`
 	// Ended says that the same disk went on from exactly Count, under another boot.
 	Ended bool `json:"ended,omitempty"`
 	// Partial says that the disk was still refilling, and has had only the records in Holds.
@@ -96,9 +102,28 @@ func (h History) reaches(r Run) bool {
 	//guard:disk-gives-up-its-records-once-for-run false
 	case known && !own.Ended && own.Boot != h.last().Boot:
 		return true // the disk gave up its records for this run once, however far it went
+	case own.Step.Lacks(r.Step):
+		return false
 	}
 	//guard:disk-is-behind-within-run known
 	return r.Count <= own.Count
+}
+
+// at returns a disk's history with the step that the disk has.
+func (h History) at(step tally.Step) History {
+	h = slices.Clone(h)
+	if h.last().Count > 0 {
+		h[len(h)-1].Step = step
+	}
+	return h
+}
+
+// lacksSteps reports whether a disk with this history has gone back within one of some runs.
+func (h History) lacksSteps(runs History) bool {
+	return slices.ContainsFunc(runs, func(r Run) bool {
+		own, _ := h.find(r.Boot)
+		return own.Step.Lacks(r.Step)
+	})
 }
 
 // heldRecords reports whether any of the runs can have taken a write.
@@ -132,7 +157,7 @@ func (h History) outran(disk History) bool {
 	return slices.ContainsFunc(disk, func(r Run) bool {
 		seen, _ := h.find(r.Boot)
 		//guard:witness-that-saw-run-go-on-is-not-outvoted false
-		return r.Ended && r.Count < seen.Count
+		return r.Ended && (r.Count < seen.Count || r.Step.Lacks(seen.Step))
 	})
 }
 
@@ -245,7 +270,7 @@ func (v Verdict) Begin(disk History, boot store.Boot) History {
 
 	h := merge(disk, slices.Concat(v.Missed, v.Heard))
 	switch i := h.index(own.Boot); {
-	case i < 0 || h[i].Count != own.Count: // the disk is empty, or the run went on without it
+	case i < 0 || h[i].Count != own.Count || own.Step.Lacks(h[i].Step): // the disk is empty, or the run went on without it
 	case own.Count == 0:
 		h = slices.Delete(h, i, i+1) // so that a shard that keeps crashing forgets nothing
 	default:
@@ -274,8 +299,12 @@ func merge(a, b History) History {
 	slices.SortStableFunc(all, func(x, y Run) int { return cmp.Compare(y.Count, x.Count) })
 	var merged History
 	for _, r := range all {
-		if merged.index(r.Boot) < 0 {
+		switch i := merged.index(r.Boot); {
+		case i < 0:
 			merged = append(merged, r)
+		case merged[i].Step < r.Step: // a witness saves steps sooner than counts
+			merged[i].Ended = merged[i].Ended && !merged[i].Step.Lacks(r.Step)
+			merged[i].Step = r.Step
 		}
 	}
 	slices.Reverse(merged)

@@ -73,7 +73,7 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 		t.Cleanup(server.Close)
 		m.address = server.Listener.Addr().String()
 		if datagrams, err := datagram.Listen(m.address, auth.Security{}); err == nil { // or else calls will do
-			go datagrams.Serve(t.Context(), m.respond)
+			go datagrams.ServeAskers(t.Context(), m.respond)
 		}
 		listed, site = append(listed, topology.Machine{Host: m.cfg.Self, Roles: r, Control: m.address}), append(site, m)
 	}
@@ -88,7 +88,7 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 }
 
 // respond has a datagram meet what a call would.
-func (m *machine) respond(question []byte) []byte {
+func (m *machine) respond(question []byte, from datagram.Asker) []byte {
 	if m.deaf.Load() {
 		return nil
 	}
@@ -98,7 +98,7 @@ func (m *machine) respond(question []byte) []byte {
 		(*hold)()
 	}
 	if mirror := m.mirror.Load(); mirror != nil && !m.cutOff.Load() && !m.joining.Load() {
-		return mirror.respond(question)
+		return mirror.serveDatagram(question, from)
 	}
 	return nil
 }
@@ -110,7 +110,7 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	mirror := m.mirror.Load()
 	switch {
-	case mirror == nil, m.cutOff.Load() && (slices.Contains([]string{recallPath, mirrorPath, directPath, tablePath, objectPath}, r.URL.Path) || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
+	case mirror == nil, m.cutOff.Load() && (slices.Contains([]string{recallPath, mirrorPath, directPath, stepPath, tablePath, objectPath}, r.URL.Path) || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
 		panic(http.ErrAbortHandler)
 	case m.joining.Load():
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", "")

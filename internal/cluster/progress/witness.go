@@ -90,6 +90,10 @@ type Mirror struct {
 	saved      report       // what the last Save that succeeded wrote
 	ahead      map[int]bool // its own shards whose disks have been found ahead
 
+	pending   []pendingMark // see attest.go
+	attesting bool          // a goroutine is saving those, and it alone uses marks
+	marks     markFile
+
 	heard      map[int]relayed         // see relay.go
 	objections map[int]recollection    // likewise
 	inquiries  map[int]inquiry         // by its own shard
@@ -101,7 +105,7 @@ func NewMirror(cfg Config, remembered map[int]History) *Mirror {
 	return &Mirror{
 		cfg: cfg, started: time.Now(), roll: newRoll(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{},
 		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{}, failedChiefs: map[string]time.Time{},
-		warrants: map[int]witness.Warrant{},
+		warrants: map[int]witness.Warrant{}, saved: maps.Clone(remembered),
 	}
 }
 
@@ -185,10 +189,14 @@ func (m *Mirror) hear(r report) (err error) {
 
 // take replaces what the mirror remembers of a shard. The caller holds mu.
 func (m *Mirror) take(number int, h History) {
-	if known := m.remembered[number]; !m.firstHand[number] && !h.reaches(known.latest()) {
+	known := m.remembered[number]
+	if !m.firstHand[number] && !h.reaches(known.latest()) {
 		slog.Error("a shard serves without work that this machine remembers: either its disk is behind, or this data folder is from a copy", "shard", number, "count", known.Count())
 	}
 	m.remembered[number], m.firstHand[number], m.unsaved = h, true, true
+	run, _ := known.find(h.latest().Boot)
+	//guard:count-makes-no-witness-forget-step run.Step => 0
+	m.remembered.takeMarks(mark{Shard: number, Boot: run.Boot, Step: run.Step})
 }
 
 // A receipt says that a count has been noted.
@@ -203,6 +211,7 @@ type receipt struct {
 	// Folder is where the shard may note its counts while `up` hangs, and need do no more. Only a lone machine gives one.
 	Folder string `json:"folder,omitempty"`
 	Proxy  *proxy `json:"proxy,omitempty"` // any other gives this
+	Panel  *panel `json:"panel,omitempty"`
 	// Warrant is for the shard to store.
 	Warrant witness.Warrant `json:"warrant,omitzero"`
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -26,6 +27,7 @@ type version struct {
 	partition string
 	fence     store.Fence
 	batch     store.Batch
+	step      tally.Step // that was stored after it, if any
 }
 
 func (d *disk) partition(name string) *partition {
@@ -38,7 +40,7 @@ func (d *disk) partition(name string) *partition {
 }
 
 func (d *disk) change(name string, fence store.Fence, b store.Batch) {
-	d.current = &version{d.current, name, fence, b}
+	d.current = &version{before: d.current, partition: name, fence: fence, batch: b}
 	d.versions = append(d.versions, d.current)
 	d.partition(name).apply(d.current)
 }

@@ -8,30 +8,55 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// This is the story "majority is mended from memory", but the workers die with the
-// disks. The simulator's shards do not count, so here each rollback is one within a second.
-func TestAMajorityGoesBackAndItsWorkersDie(t *testing.T) {
-	var err error
-	if f := perform(t, func(s *stage) {
-		old := s.disks(A, B, C)
-		s.openOnBareMajority()
-		for _, n := range s.r.Nodes() {
+// judge marks a shard's records as lost if its disk lacks a step that its witnesses have saved.
+func (w *world) judge(s *shard) {
+	if !s.current.stepOf().Lacks(s.witnessed) {
+		return
+	}
+	for _, m := range w.membersOn(s) {
+		if _, values := m.items(); len(values) > 0 {
+			mark := golden.Must(wal.MarkLostInPlace(m.name, values[len(values)-1], 1))
+			s.change(m.name, m.partition().fence, store.Batch{Puts: []store.Item{mark}})
+			m.rereadHead()
+		}
+	}
+}
+
+// stopsUntilDisksAreBack has some workers die while the disks of A, B and C go back, and are judged.
+func (s *stage) stopsUntilDisksAreBack(old map[group.Node]*version, dying ...group.Node) {
+	whole := s.disks(A, B, C)
+	mount := func(disks map[group.Node]*version, judged bool) {
+		for _, n := range dying {
 			s.current[n].kill()
 		}
-		s.failOver(old)
-		for _, n := range s.r.Nodes() {
+		s.failOver(disks)
+		for _, n := range dying {
+			if judged {
+				s.judge(s.r.member(n).shard)
+			}
 			s.start(n)
 		}
-		s.wait(time.Second)
-	}); f != nil {
-		err = f
 	}
-	knownissue.Expect(t, "N3", "is committed, and only", err)
+	mount(old, true)
+	s.wait(time.Second)
+	s.staysDown()
+	mount(whole, false) // the others have refilled nothing
+}
+
+// Bug N3. This is the story "majority is mended from memory", but the workers die with the disks.
+func TestAMajorityGoesBackAndItsWorkersDie(t *testing.T) {
+	play(t, func(s *stage) {
+		old := s.disks(A, B, C)
+		s.openOnBareMajority()
+		s.stopsUntilDisksAreBack(old, A, B, C, D, E)
+	})
 }
 
 // The power is cut, and four machines of five come back with all that they had.
@@ -111,24 +136,13 @@ func TestAMajorityGoesBackAndOnlyOtherWorkersKnow(t *testing.T) {
 	}
 }
 
-// The same, but the workers of A and B die too. Only the gateway that passed the answer on is left, and it makes no call.
+// Bug A24. The same, but the workers of A and B die too. Only the gateway that passed the answer on is left, and it makes no call.
 func TestAMajorityGoesBackAndOnlyAGatewayKnows(t *testing.T) {
-	var err error
-	if f := perform(t, func(s *stage) {
+	play(t, func(s *stage) {
 		old := s.backup(C)
 		s.openOnBareMajority()
-		for _, n := range []group.Node{A, B, C} {
-			s.current[n].kill()
-		}
-		s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
-		for _, n := range []group.Node{A, B, C} {
-			s.start(n)
-		}
-		s.wait(time.Second)
-	}); f != nil {
-		err = f
-	}
-	knownissue.Expect(t, "A24", "is committed, and only", err)
+		s.stopsUntilDisksAreBack(map[group.Node]*version{A: nil, B: nil, C: old}, A, B, C)
+	})
 }
 
 // This is the story "only a paused leader knows the term", but one disk from shortly before that

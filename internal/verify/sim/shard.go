@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -14,6 +15,8 @@ type shard struct {
 	disk
 	host *host
 	boot store.Boot
+
+	witnessed tally.Step // the last that its witnesses have saved
 
 	// Each of these troubles lasts until the time given.
 	down, hung, slow, full time.Duration
@@ -206,6 +209,7 @@ func (w *world) claim(c *call) (store.Claim, error) {
 		return store.Claim{}, err
 	}
 	s.change(b.Partition, fence, store.Batch{})
+	s.takeStep()
 	m := w.members[b.Partition]
 	owner := store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}
 	if b.Partition == catalog.CopyPartition {
@@ -234,6 +238,7 @@ func (w *world) write(c *call) error {
 	switch err {
 	case nil:
 		s.change(c.claim.Partition, fence, c.batch)
+		s.takeStep()
 		if c.claim.Partition != catalog.CopyPartition {
 			w.written(c)
 		}

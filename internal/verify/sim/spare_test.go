@@ -129,7 +129,7 @@ func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
 // Bug A120. In that story the shard of the worker that remembers stays up. The keeper sends the worker away
 // if it has only read its record. The story is then played again, and the shard comes back empty from a restart just before that moment.
 func TestNoWorkerMakesRoomJustAfterItsShardHasRestarted(t *testing.T) {
-	if err := loseShardAsWorkerLeaves(t, 20*ms, 0); err != nil {
+	if err := loseShardAsWorkerLeaves(t, 20*ms, 0, false); err != nil {
 		t.Error(err)
 	}
 }
@@ -137,22 +137,24 @@ func TestNoWorkerMakesRoomJustAfterItsShardHasRestarted(t *testing.T) {
 // The same, but the shard dies then, and is back only after the worker's last call has failed.
 func TestNoWorkerMakesRoomJustAfterItsShardHasDied(t *testing.T) {
 	t.Parallel()
-	if err := loseShardAsWorkerLeaves(t, 20*ms, recovery); err != nil {
+	if err := loseShardAsWorkerLeaves(t, 20*ms, recovery, false); err != nil {
 		t.Error(err)
 	}
 }
 
-// What is left of bug A120. The shard is lost once it has confirmed the worker's last write.
+// Bug A120. The shard is lost once it has confirmed the worker's last write. Only the old disk's step shows the loss then.
 func TestAShardIsLostJustAfterItsWorkerHasMadeRoom(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, "A120", "is committed, and only 2 disks can have it", loseShardAsWorkerLeaves(t, -ms, 0))
+	if err := loseShardAsWorkerLeaves(t, -ms, 0, true); err != nil {
+		t.Error(err)
+	}
 }
 
 // Bug A120. The worker that remembers has had a part in the booking. Its shard is lost as soon as it has left, or after a long wait for that.
 func TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites(t *testing.T) {
 	t.Parallel()
 	fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 5}.serve(t, func(s *service) {
-		besideARouteThatLacksAPlace(s, false, func(remembers *instance, loseShard func(time.Duration)) {
+		besideARouteThatLacksAPlace(s, false, false, func(remembers *instance, loseShard func(time.Duration)) {
 			s.runFor(4*recovery, func() bool { return remembers.dead })
 			s.runFor(ms, nil)
 			loseShard(0)
@@ -161,10 +163,10 @@ func TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites(t *testing.T) {
 }
 
 // loseShardAsWorkerLeaves loses the shard so long before its worker would have ended, and keeps it down for a while.
-func loseShardAsWorkerLeaves(t *testing.T, before, down time.Duration) error {
+func loseShardAsWorkerLeaves(t *testing.T, before, down time.Duration, judged bool) error {
 	var sentAway time.Duration
 	story := func(s *service) {
-		besideARouteThatLacksAPlace(s, true, func(remembers *instance, loseShard func(time.Duration)) {
+		besideARouteThatLacksAPlace(s, true, judged, func(remembers *instance, loseShard func(time.Duration)) {
 			if sentAway == 0 {
 				if !s.runFor(4*recovery, func() bool { return remembers.dead }) {
 					t.Fatal("the worker keeps its place")
@@ -183,7 +185,8 @@ func loseShardAsWorkerLeaves(t *testing.T, before, down time.Duration) error {
 
 // besideARouteThatLacksAPlace leaves a booking on one disk and with one worker, whose place another route wants.
 // That is the leader, or if it is replaced a successor that has read the record, and cannot rejoin.
-func besideARouteThatLacksAPlace(s *service, replaced bool, then func(remembers *instance, loseShard func(down time.Duration))) {
+// If the disk that goes back is judged, the route must stop until a whole one returns.
+func besideARouteThatLacksAPlace(s *service, replaced, judged bool, then func(remembers *instance, loseShard func(down time.Duration))) {
 	leader, others := s.roles()
 	remembers := s.r.leader
 	s.loseWorkers(s.r, others[2:]...)
@@ -197,6 +200,9 @@ func besideARouteThatLacksAPlace(s *service, replaced bool, then func(remembers 
 	}
 	s.loseWorkers(s.routes[1], leader, others[0], others[1])
 	s.comeBackWith(others[1].shard, old)
+	if judged {
+		s.judge(others[1].shard)
+	}
 	for _, r := range s.routes {
 		s.begin(r.operation("s1", hold), s.gateways[0], func() {})
 	}
@@ -208,8 +214,12 @@ func besideARouteThatLacksAPlace(s *service, replaced bool, then func(remembers 
 		s.comeBackWith(leader.shard, nil)
 		s.runFor(recovery, nil)
 	})
+	whole := others[0].shard.current
 	s.comeBackWith(others[0].shard, nil)
-	s.mostWorkers = 0
+	if s.mostWorkers = 0; judged {
+		s.runFor(2*recovery, nil)
+		s.comeBackWith(others[0].shard, whole)
+	}
 	s.call(hold, 2*recovery)
 }
 

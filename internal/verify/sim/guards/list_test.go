@@ -13,7 +13,7 @@ var guards = slices.Concat(
 	diskstoreGuards,
 	healingGuards, keeperGuards, crewGuards, moveGuards,
 	nodeGuards,
-	progressGuards,
+	progressGuards, stepGuards,
 	circleGuards,
 	provisionGuards,
 	readGuards,

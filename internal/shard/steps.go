@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
+)
+
+// This file holds each answer until the witnesses have saved a step that covers it: see package tally.
+
+// stepPatience is how long an answer is held before its call is refused. Its caller has given up by then.
+const stepPatience = 2 * (store.Timeout + store.Grace)
+
+var errUnwitnessed = errors.New("it confirms no write until its witnesses have saved how far it has come")
+
+// SetTally has answers wait for a tally's steps. It is called before the first Renew. From then on
+// only the shard's loop may use the tally, as its lookout does.
+func (l *Lease) SetTally(t *tally.Tally) { l.tally.Store(t) }
+
+// Stall is told why steps are not being saved, or nil once they are.
+func (l *Lease) Stall(cause error) {
+	if cause == nil {
+		l.stall.Store(nil)
+	} else {
+		l.stall.Store(new(fmt.Errorf("%w: %w", errUnwitnessed, cause)))
+	}
+}
+
+// trouble says why the shard confirms no writes, if it does not.
+func (l *Lease) trouble() error {
+	if err := l.Err(); err != nil || l == nil {
+		return err
+	}
+	if stall := l.stall.Load(); stall != nil {
+		return *stall
+	}
+	return nil
+}
+
+func (l *Lease) steps() *tally.Tally {
+	if l == nil {
+		return nil
+	}
+	return l.tally.Load()
+}
+
+// willChange is called before the store is given anything to change for the call.
+func (c *call) willChange() {
+	if t := c.loop.lease.steps(); t != nil && !c.changes {
+		c.changes = true
+		t.Begin()
+	}
+}
+
+// willWrite is willChange for a batch, which may only test a claim.
+func (c *call) willWrite(b *store.Batch) {
+	if !c.changes && len(b.Puts)+len(b.Deletes) > 0 {
+		c.willChange()
+	}
+}
+
+// findStep gives a call that the store has finished the step for its answer.
+func (c *call) findStep() {
+	switch t := c.loop.lease.steps(); {
+	case c.changes:
+		c.step = t.End(!c.wasRefused())
+	//guard:answers-to-reads-and-copies-wait-for-steps-too false
+	case t != nil:
+		c.step = t.Read()
+	}
+}
+
+func (c *call) isWitnessed() bool { return c.step == 0 || c.loop.lease.steps().IsClear(c.step) }
+
+// wasRefused reports whether a call has surely changed nothing. A disk with no room for a step then still answers reads.
+func (c *call) wasRefused() bool {
+	refused := func(err error) bool {
+		return errors.Is(err, diskstore.ErrFull) || errors.Is(err, store.ErrFenced) || errors.Is(err, store.ErrRestarted)
+	}
+	for _, frame := range c.answer.Verdicts {
+		for i := range max(len(frame), 1) {
+			if !refused(frame.Of(i)) {
+				return false
+			}
+		}
+	}
+	return len(c.answer.Verdicts) > 0 || refused(c.answer.Err)
+}

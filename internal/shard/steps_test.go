@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/wire"
+)
+
+func (r *rig) takeSteps() (save func()) {
+	steps := tally.New(tally.First)
+	steps.Seat(tally.Panel{})
+	r.lease = new(Lease)
+	r.lease.SetTally(steps)
+	r.lease.Renew(time.Now())
+	save = func() { steps.SavedAtHome(steps.Take()) }
+	save()
+	return save
+}
+
+func TestWhichAnswersWaitForAStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 0)
+		save, c, other := r.takeSteps(), r.connect(), r.connect()
+		boot := c.do(read).Page.Boot
+		frame := func(number uint64, size int) wire.Call {
+			w := write(boot, size)
+			return wire.Call{Op: wire.WriteFrames, Frames: []wire.WriteFrame{wire.NewWriteFrame(number, []store.Write{{Claim: w.Claim, Batch: w.Batch}})}}
+		}
+		for _, s := range []struct {
+			name  string
+			call  wire.Call
+			waits bool
+		}{
+			{"a claim", bid(1), true},
+			{"a write", write(boot, 1), true},
+			{"a frame", frame(1, 1), true},
+			{"a late copy of it", frame(1, 1), false},
+			{"a test of a claim", write(boot, 0), false},
+			{"a frame of such", frame(2, 0), false},
+			{"another claim", bid(2), true},
+			{"a write that is fenced", write(boot, 1), false},
+			{"a frame that is", frame(3, 1), false},
+		} {
+			c.send(s.call)
+			r.pass(ms)
+			other.send(read)
+			if r.pass(time.Second); (c.heard.Len() == 0) != s.waits || (other.heard.Len() == 0) != s.waits {
+				t.Fatalf("%s: that it waits is %v, and that the next read does is %v", s.name, c.heard.Len() == 0, other.heard.Len() == 0)
+			}
+			save()
+			c.await()
+			other.await()
+		}
+	})
+}
+
+func TestAWriteThatNobodyWitnessesIsRefusedInTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 0)
+		r.takeSteps()
+		r.lease.Stall(errors.New("start m1"))
+		c := r.connect()
+		c.send(bid(1))
+		r.pass(stepPatience)
+		if err, trouble := c.await().Err, r.Counters().Trouble; err == nil || !strings.Contains(trouble, "start m1") {
+			t.Errorf("got %v, and the trouble is %q", err, trouble)
+		}
+	})
+}

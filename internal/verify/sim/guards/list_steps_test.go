@@ -1,0 +1,145 @@
+package guards
+
+// The guards of the steps that answers wait for.
+var stepGuards = []guard{
+	{
+		name:    "disk-that-lacks-saved-step-is-behind",
+		test:    test{"internal/verify/sim", "TestAShardIsLostJustAfterItsWorkerHasMadeRoom"},
+		symptom: `is committed, and only`,
+	},
+	{
+		name:    "write-waits-for-step-that-is-taken-after-it",
+		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		symptom: `too few would see`,
+	},
+	{
+		name:    "read-waits-for-write-that-it-may-have-seen",
+		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		symptom: `too few would see`,
+	},
+	{
+		name:    "first-read-waits-for-writes-of-last-run",
+		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		symptom: `too few would see`,
+	},
+	{
+		name:    "step-is-stored-before-it-is-told",
+		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		symptom: `a whole disk would be found behind|too few would see`,
+	},
+	{
+		name:    "step-is-saved-at-home-too",
+		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		symptom: `too few would see`,
+	},
+	{
+		name:    "step-is-saved-by-another-machine",
+		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		symptom: `too few would see`,
+	},
+	{
+		name:    "claim-waits-for-step",
+		test:    test{"internal/shard", "TestWhichAnswersWaitForAStep"},
+		symptom: `a claim: that it waits is false`,
+	},
+	{
+		name:    "write-waits-for-step",
+		test:    test{"internal/shard", "TestWhichAnswersWaitForAStep"},
+		symptom: `a write: that it waits is false`,
+	},
+	{
+		name:    "frame-waits-for-step",
+		test:    test{"internal/shard", "TestWhichAnswersWaitForAStep"},
+		symptom: `a frame: that it waits is false`,
+	},
+	{
+		name:    "answer-waits-until-its-step-is-saved",
+		test:    test{"internal/shard", "TestWhichAnswersWaitForAStep"},
+		symptom: `that it waits is false`,
+	},
+	{
+		name:    "answers-to-reads-and-copies-wait-for-steps-too",
+		test:    test{"internal/shard", "TestWhichAnswersWaitForAStep"},
+		symptom: `the next read does is false`,
+	},
+	{
+		name:    "steps-need-witness-besides-own-folder",
+		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		symptom: `its step is not saved`,
+	},
+	{
+		name:    "step-that-store-refuses-is-not-told",
+		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		symptom: `its step is not saved`,
+	},
+	{
+		name:    "step-that-own-folder-refuses-clears-nothing",
+		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		symptom: `its step is not saved`,
+	},
+	{
+		name:    "witness-that-cannot-save-attests-no-step",
+		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		symptom: `its step is not saved`,
+	},
+	{
+		name:    "witness-saves-steps-only-of-run-that-it-has-saved",
+		test:    test{"internal/cluster/progress", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
+		symptom: `a restart would forget`,
+	},
+	{
+		name:    "witness-saves-no-step-of-earlier-run",
+		test:    test{"internal/cluster/progress", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
+		symptom: `the folder has step`,
+	},
+	{
+		name:    "late-step-sets-no-witness-back",
+		test:    test{"internal/cluster/progress", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
+		symptom: `the folder has step 8`,
+	},
+	{
+		name:    "witness-that-restarts-recalls-steps",
+		test:    test{"internal/cluster/progress", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
+		symptom: `the folder has step 0`,
+	},
+	{
+		name:    "witness-that-has-lost-step-is-silent",
+		test:    test{"internal/cluster/progress", "TestAWitnessOutlastsDamageToOneCopyOfAStep"},
+		symptom: `has lost both copies goes on`,
+	},
+	{
+		name:    "step-shows-that-its-run-has-counted",
+		test:    test{"internal/cluster/progress", "TestADiskFromBeforeARunThatHasOnlyJustBegunIsBehind"},
+		symptom: `passes for unused`,
+	},
+	{
+		name:    "count-makes-no-witness-forget-step",
+		test:    test{"internal/cluster/progress", "TestAMachineThatLosesItsFoldersLastStepTooIsFoundOutByAnother"},
+		symptom: `an old disk's record passes for intact`,
+	},
+	{
+		name:    "disk-is-judged-by-steps-that-its-shard-saved-at-home",
+		test:    test{"internal/cluster/progress", "TestADiskThatLacksOneConfirmedWriteIsBehind"},
+		symptom: `an old disk's record passes for intact`,
+	},
+	{
+		name:    "disk-is-judged-by-its-step",
+		test:    test{"internal/cluster/progress", "TestADiskThatLacksOneConfirmedWriteIsBehind"},
+		symptom: `an old disk's record passes for intact`,
+	},
+	{
+		name:    "disk-that-lacks-step-loses-records-that-its-run-has-yet-to-list",
+		test:    test{"internal/cluster/progress", "TestAStandInThatLacksAWriteToARecordThatHasJustRefilledIsBehind"},
+		symptom: `an old disk's record passes for intact`,
+	},
+	{
+		name:    "run-takes-no-step-before-its-first-count",
+		test:    test{"internal/cluster/progress", "TestAWriteBeforeARunsFirstCountPutsNoWholeDiskBehind"},
+		symptom: `the newest disk's record counts as lost`,
+	},
+	{
+		name:    "shard-takes-steps",
+		test:    test{"e2e", "TestARouteWhoseDisksLoseTheirLastWriteWaitsForThem"},
+		symptom: `taken no step`,
+	},
+}
