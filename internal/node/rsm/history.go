@@ -31,7 +31,7 @@ func (s *State) history(txn *lsm.Txn, from uint64, limit, size int) state.Outcom
 	}
 	l := list(txn, from, s.applied.Index, limit, size)
 	if txn.Missed() {
-		txn.Anticipate(l.next, from+uint64(limit)-1, size-len(l.body))
+		txn.Anticipate(l.next, l.next+uint64(limit-l.count)-1, size-len(l.body))
 		return state.Outcome{}
 	}
 	return state.Outcome{Status: state.Decided, Index: s.applied.Index, At: s.applied.At, Answer: l.page()}

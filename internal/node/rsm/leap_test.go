@@ -1,8 +1,10 @@
 package rsm_test
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -46,5 +48,34 @@ func TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex(t *testing.T) {
 		if again := next.do("s", id, "put k0 "+id); !reflect.DeepEqual(again, first) {
 			t.Errorf("a retry got %+v after %+v", again, first)
 		}
+	}
+}
+
+func TestAPageThatSpansALeapIsFetchedSideBySide(t *testing.T) {
+	t.Parallel()
+	const tables = 30
+	n := newWorld(t, 1, 1, func(w *world) { w.scale = 1024 }).nodes[0]
+	n.lead()
+	first := n.do("s", "before", "put k before")
+	leap := n.state.Draft(n.loop.Wall(), 1)
+	leap.Leap(state.Floor(epoch))
+	leap.Close(1)
+	for i := range tables {
+		n.do("s", fmt.Sprint(i), "put k after")
+		n.state.Cover(n.state.LogIndex())
+		n.settle()
+	}
+	n.restart()
+	n.lead()
+	var o state.Outcome
+	waits := -1
+	n.retry("the page", func() (ok bool) {
+		n.sleep(time.Second) // for all the fetches of the last try
+		waits++
+		o, ok = n.state.HistoryWithin(first.Index, 2*tables, state.MaxHistory)
+		return ok
+	})
+	if page, _ := state.DecodePage(o.Answer); len(page.Decisions) != tables+1 || waits > tables/3 {
+		t.Errorf("%d decisions took %d fetches in a row", len(page.Decisions), waits)
 	}
 }
