@@ -149,6 +149,9 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [abstaining-keeper.md](abstaining-keeper.md) | a keeper that abstained kept sleepers down for ten seconds |
 | [earlier-checks.md](earlier-checks.md), [soak.txt](soak.txt) | the tallies of soaks and independent checks |
 | [promise-list.md](promise-list.md) | every promise of `52f117e`, with what an independent check found |
+| [no-fast-path.md](no-fast-path.md) | deleting the hand-written path round Raft, and what that costs |
+| [checksums-on-every-link.md](checksums-on-every-link.md) | where each checksum goes |
+| [steps.md](steps.md) | answering a write only once it is witnessed; the pace of that, and its cost |
 
 ## Bugs
 
@@ -157,40 +160,78 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Open, worst first
 
-[The manual](../docs/limitations.md) has their symptoms, remedies and tests.
+[The manual](../docs/limitations.md) has their symptoms, remedies and tests. Some are fixed in part.
 
 - [N1](n1-all-who-knew-went-back.md) Disks go back, and so has everyone who knew better; J1 and N6 are cases of it
 - [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
-- [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
-- [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
+- [TB2](tb2-a-standby-without-fsync.md) A standby with `fsync = off` confirmed commits that a power cut lost
+- [XA6](xa6-rows-that-vanish-from-postgresql.md) Rows vanished from one PostgreSQL database, and a seat was sold twice
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
+- [XB7](xb7-a-rejoin-takes-the-wrong-branch.md) After a resumed leader has forked its term, a rejoin can take the wrong branch
+- [TD5](td5-a-resumed-gateway-appends-again.md) A resumed gateway made answered appends a second time
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
+- [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
+- [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
+- [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
+- [K102](k102-leap-shortens-a-hold.md) A leap of a single machine's clock shortened the holds that ended beyond it
+- [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
+- [XE7](xe7-a-retired-scope-leaves-traces.md) A retired scope's timers and expiring answers stayed in the records
+- [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
+- [TD4](td4-a-shard-at-its-quota-exits.md) A shard whose quota stayed full exited again and again
+- [SM1](sm1-a-scan-fetches-deleted-values.md) A scan over deleted keys failed for reading too much
+- [XE5](xe5-small-reads-beside-large-values.md) A call that read 750 bytes failed for reading too much
+- [XB5](xb5-deleted-ranges-fill-a-group.md) Deleted ranges made a small group refuse writes as full
+- [RC2](rc2-a-nearly-full-disk-stores-no-term.md) A nearly full disk stored no term, so a minority's restart stopped the route
+- [RC3](rc3-a-leader-without-snapshots-stays.md) A leader that could take no snapshot stayed, and refused every write
+- [XB6](xb6-reads-hide-stuck-writes.md) One reader kept a leader in office whose writes were all stuck
+- [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
+- [PR1](pr1-one-wrong-mtu.md) One machine of five with a wrong MTU stopped every route
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
+- [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
+- [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
+- [MV7](mv7-no-witness-remembers-an-absent-disk.md) A returning disk is refused if every other machine was replaced meanwhile
+- [MV9](mv9-rejoined-names-leave-no-mailbox.md) Drained machines that join again take the last mailbox server away
+- [MV10](mv10-an-edit-leaves-no-mailbox.md) One edit of the cluster file leaves no mailbox server
+- [ST4](st4-a-join-restarts-every-shard.md) On PostgreSQL, a join restarts every shard of the server
+- [MV1](mv1-a-dead-machine-is-not-taken-back.md) A dead machine that returns is not used, if the catalog needs it
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
+- [MV4](mv4-routes-beyond-the-room.md) On several machines, `PUT` accepts routes that have no room
+- [MV11](mv11-idle-routes-keep-their-places.md) On several machines, idle routes make no room for one that is called
+- [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
+- [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
+- [MV13](mv13-a-cut-off-machine-asks-its-old-seeds.md) A machine that was cut off never finds the new seeds
+- [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
+- [OP9](op9-a-joined-seed-without-its-folder.md) A restore in place leads nowhere if a joined seed has lost its folder
+- [OP5](op5-a-revert-beside-a-dead-shard.md) `predecessors revert` stops a serving route if one of its shards is dead
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
+- [OP8](op8-no-backup-beside-a-dead-machine.md) Beside a dead machine, no backup succeeds while routes are being created
+- [MV6](mv6-a-drain-waits-for-a-deletion.md) A drain that waits for a deletion never ends, and gives no reason
+- [MV14](mv14-a-late-edit-revives-a-machine.md) An edit that arrives late brings a drained machine back
+- [RE1](re1-a-shard-waits-for-nothing.md) After a restart beside a dead machine, a shard waited 4.8 s for nothing
+- [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s
+- [SM12](sm12-a-cold-scan-times-out.md) A scan within the limits timed out after a change of leader
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
+- [A402](a402-a-restart-reads-whole-logs.md) A restart of busy shared workers is late when cores, disks or links are short
+- [A441](a441-a-restart-reads-the-whole-list.md) With very many routes, a restart waits for the whole list
 - [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
 - [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
-- [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
-- [A460](a460-a-load-guessed-too-much.md) A load in short pages makes many reads that find nothing
-- [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
-- [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
-- [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
-- [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
-- [A402](a402-a-restart-reads-whole-logs.md) A restart of busy shared workers is late when cores, disks or links are short
-- [A403](a400-a-backlog-fills-the-link.md#what-is-left-a403) After an outage of the store, a write to a busy route waits behind that route's backlog
-- [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
-- [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
-- [A441](a441-a-restart-reads-the-whole-list.md) With very many routes, a restart waits for the whole list
 - [A442](a442-a-gap-before-the-verdict.md) A gap in a worker's mail puts off the verdict on its dead links
 - [A443](a443-launches-that-are-never-heard.md) A keeper finds machines without mail one launch at a time
+- [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
+- [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
+- [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
+- [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
+- [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
+- [CL6](cl6-a-burst-that-fits-is-refused.md) A burst that fitted got 429s, and so did other customers
+- [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
+- [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
 
 ### Fixed: lost data and wrong answers
 
@@ -511,3 +552,148 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [F8](f8-a-reservation-that-held-nothing.md) A port that had been reserved was sometimes in use
 - [F10](f10-the-simulators-tests-outran-gos-limit.md) The simulator's tests together outran Go's limit on a package
 - [T4](t4-guards-uncaught.md) With O1's fix two guards were no longer caught
+
+### Fixed since `6a125c19`
+
+- [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
+- [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
+- [A403](a400-a-backlog-fills-the-link.md#what-is-left-a403) After an outage of the store, a write to a busy route waits behind that route's backlog
+- [A460](a460-a-load-guessed-too-much.md) A load in short pages makes many reads that find nothing
+- [CL1](cl1-the-log-right-was-not-enough.md) A token with the right `log` could not use `mayfly log`
+- [CL2](cl2-a-revoked-admin-watched-on.md) A revoked admin token went on watching
+- [CL3](cl3-a-slow-link-never-got-the-log.md) Over a slow link, the log could never be read
+- [CL4](cl4-watchers-heard-a-silent-route.md) Watchers were told that a silent route answers
+- [CL5](cl5-a-slow-watcher-got-old-maps.md) A slow consumer of Watch was given ever older seat maps
+- [CL7](cl7-a-gateway-went-back-to-its-first-certificate.md) A restarted gateway went back to the first certificate
+- [CL8](cl8-the-live-page-was-green-without-a-gateway.md) The live page was green while no gateway ran
+- [CL9](cl9-a-leading-zero-meant-octal.md) The commands read a number with a leading zero as octal
+- [CL10](cl10-a-403-was-undecided.md) The Go client reported a 403 as undecided
+- [CL11](cl11-caches-kept-answers.md) Caches served stale reads
+- [CL12](cl12-six-small-breaks.md) Six small breaks in the gateway and its client
+- [CL13](cl13-a-watch-denied-a-remade-route.md) A watch got 404 for a route that exists
+- [CL14](cl14-a-rotation-failed-the-live-page.md) Rotating the booking token failed the live page's calls
+- [CL15](cl15-gateways-moved-at-a-restart.md) After a lone machine restarted, its gateways' own addresses were dead
+- [F11](f11-tasks-stopped-in-any-order.md) A simulation did not replay, because tasks stopped in any order
+- [K104](k104-hold-outlasts-its-end.md) A hold can outlast its `expires_at`
+- [K110](k110-new-routes-ignored-databases.md) New routes were placed without regard to databases
+- [K111](k111-safe-to-ignored-later-routes.md) `safe-to` did not weigh a route that was created after its answer
+- [K112](k112-an-old-records-log-was-not-offered.md) An accepted loss did not offer the log that a move had left
+- [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent
+- [K140](k140-other-sites-booked-seats.md) With no token, another site's page read customers' names and held a seat
+- [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files
+- [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
+- [K146](k146-a-view-was-read-with-no-watcher.md) A view was read again after its last watcher had left
+- [L73](l73-a-page-across-a-leap.md) A page of the log that spanned a leap of the index was fetched a table at a time
+- [MV2](mv2-safe-to-counted-a-draining-machine.md) `safe-to stop` counted on a machine that was being drained
+- [MV3](mv3-later-seeds-trusted-no-disk.md) `--trust-disks-after` never acted once the first seeds had been replaced
+- [MV5](mv5-a-moved-record-stayed.md) A moved record stayed for good on a disk that returned
+- [MV12](mv12-status-called-a-refill-over.md) With sleep, `status` called a refill over before it had begun
+- [MV15](mv15-a-new-seed-ended-all-sleep.md) A healing ended all sleep
+- [MV16](mv16-two-records-on-one-machine.md) A restart of one machine left routes with two records on one machine, for good
+- [MV17](mv17-a-joined-machine-kept-old-settings.md) A joined machine kept old settings once its contact had left
+- [OP1](op1-deleted-records-on-a-disk-that-was-away.md) A deleted route stayed for good on a disk that was away
+- [OP2](op2-nobody-swept-an-idle-group.md) A deleted stream was never erased if its last fork expired
+- [OP3](op3-no-backup-after-a-start-on-a-full-disk.md) After `up` had started on a full disk, every backup failed
+- [OP4](op4-upgrade-beside-old-workers.md) While routes slept, `mayfly upgrade` raised a version that most workers lacked
+- [OP6](op6-damage-was-named-an-interval-late.md) `backup --every` kept damage to itself for a whole interval
+- [OP7](op7-a-restore-put-a-majority-in-one-zone.md) A restore on new machines put most of a route's records in one zone
+- [OP10](op10-a-backup-forgot-the-packing.md) A backup forgot a change of `--nodes-per-worker`
+- [OP11](op11-a-backup-of-another-release-said-try-again.md) `backup` said "try again" to a cluster of another release
+- [OP12](op12-a-backup-lacked-an-upgrade.md) A backup that began just after `mayfly upgrade` restored half of the upgrade
+- [OP13](op13-the-manual-let-a-disk-go-too-soon.md) Step 5 of "Replace a disk" passed while nothing could refill
+- [PR2](pr2-no-inodes-and-no-backup.md) With no inode left, shards exited, and after a restart no backup could be taken
+- [PR3](pr3-backups-died-with-their-reader.md) `backup --every` died or stood still with the reader of its output
+- [PR4](pr4-a-stray-character-made-a-new-zone.md) A zone's name with a stray character was a new zone
+- [PR5](pr5-events-split-a-character.md) Events garbled a character that was split between two appends
+- [PR6](pr6-two-misfits-of-streams.md) Streams refused a client that had stopped sending, and a weak `ETag`
+- [PR7](pr7-a-damaged-key-spoilt-a-record-for-good.md) A bit that flipped in a key spoilt a record for good
+- [RC1](rc1-an-early-append-outlived-its-term.md) An early append outlived its term, and a seat was sold twice
+- [RE7](re7-healthy-while-a-busy-route-was-down.md) With `--idle-after`, `/healthz` and `/readyz` passed while a busy route was down
+- [SM2](sm2-a-sweep-read-deleted-streams.md) After many small streams were deleted, no source was freed
+- [SM3](sm3-a-read-renewed-nothing.md) A read got 200, and its stream expired at once
+- [SM4](sm4-a-stale-close-succeeded.md) A close with a stale `If-Match` succeeded on a closed stream
+- [SM5](sm5-a-browser-kept-a-410.md) A browser kept a stream's 410 for good
+- [SM6](sm6-a-path-stayed-taken.md) A deleted source's path stayed taken after its last fork had expired
+- [SM8](sm8-a-stall-ran-down-a-ttl.md) A stall deleted streams that had a live reader
+- [SM9](sm9-long-appends-starved-each-other.md) Long appends through several gateways starved each other
+- [SM10](sm10-a-revoked-reader-read-on.md) A live reader that stayed behind read on after its token was removed
+- [SM11](sm11-tail-stopped-at-deep-json.md) One deeply nested message stopped `mayfly tail` for good
+- [SM13](sm13-the-default-machine.md) Which machine `Create` picked depended on which group came first
+- [ST1](st1-deleted-rows-stayed-in-the-table.md) A deleted route's bookings stayed in the DynamoDB table
+- [ST2](st2-functions-never-swept-after-a-restore.md) On Lambda, a restored cluster never deleted an unused object again
+- [ST3](st3-a-reload-between-check-and-commit.md) A reload between a write's check and its commit was missed
+- [ST5](st5-dynamodb-reads-starved.md) While Queries were slow, a busy route's old bookings could not be read
+- [ST6](st6-one-recovering-database-kept-up-down.md) `up` started nothing while one of several databases was recovering
+- [ST7](st7-a-failover-behind-a-proxy-was-late.md) Behind a proxy, bookings came back 27 s after a failover
+- [TA1](ta1-a-late-creation-undid-a-deletion.md) A late creation undid a deletion
+- [TA2](ta2-a-resumed-follower.md) A follower that was resumed from an image of its memory elected a short log
+- [TA3](ta3-machine-vouches-for-itself.md) A machine that another had joined confirmed its own wrong clock
+- [TA5](ta5-logged-time-stands-still-in-sleep.md) Logged time that was ahead stood still while its route slept
+- [TA7](ta7-a-resumed-library-client.md) A library client that was resumed from an image of its memory took another read's answer
+- [TA9](ta9-late-letters-set-the-time-back.md) Two repeated letters to an earlier worker made a leader stamp a minute in the past
+- [TB1](tb1-a-standby-with-a-recovery-target.md) A standby with a recovery target confirmed commits that its promotion discarded
+- [TB3](tb3-live-reading-counted-half.md) A stream expired within its TTL of a live reader's leaving
+- [TB4](tb4-a-trim-refused-calls-with-no-offset.md) A trim refused calls that named no offset
+- [TB5](tb5-a-watch-spanned-a-restore.md) The Go client's Watch went back across a restore
+- [TB6](tb6-watchers-stayed-at-a-deaf-gateway.md) Go watchers stayed behind at a gateway that had lost its mail
+- [TB7](tb7-a-401-had-no-cors-header.md) A web page could not read a stream's 401
+- [TB8](tb8-a-page-of-two-moments.md) A fork's page mixed two moments
+- [TC1](tc1-a-move-inherited-from-an-empty-folder.md) A move inherited from a volume that was not mounted, and the real one never counted again
+- [TC2](tc2-a-stopped-routes-last-log-was-swept.md) A returning disk with a stopped route's last log was erased
+- [TC3](tc3-pruning-after-a-lapse.md) One backup after a leap of the clock or an outage removed all the others
+- [TC4](tc4-partial-backups-were-all-pruned.md) A series of partial backups kept no hourly or daily one
+- [TC6](tc6-safe-to-did-not-wait-for-its-own-shard.md) `safe-to --wait` at a restarted machine did not wait for that machine's shard
+- [TC7](tc7-a-fork-read-other-bytes-after-a-revert.md) After a revert of its source's group, a fork read bytes that it never had
+- [TC8](tc8-a-successor-answered-as-the-old-version.md) After an accepted loss, new writes were answered as the version before `mayfly upgrade`
+- [TC9](tc9-pruning-missed-damage.md) Pruning removed the last backup before a damaged one
+- [TC10](tc10-one-bad-entry-cost-a-snapshot.md) One bad entry made `accept-loss` give up a whole snapshot
+- [TD1](td1-a-late-first-bid.md) A late first bid made a sound worker end itself
+- [TD2](td2-a-whole-spare-was-passed-over.md) A witness whose file had gone passed over its spare copy
+- [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
+- [XA5](xa5-a-bad-page-stopped-a-route.md) One bad page in one of five databases stopped a route for good
+- [XA7](xa7-fences-that-vanish-from-postgresql.md) After a blank page of fences, a trusted record hid all that it went on to acknowledge
+- [XA8](xa8-a-damaged-witness.md) A witness whose file was damaged believed old disks
+- [XB1](xb1-a-resumed-leader.md) A leader that was resumed from an image of its memory sold a seat twice
+- [XB2](xb2-a-resumed-gateway.md) A gateway that was resumed from an image of its memory confirmed holds with other customers' answers
+- [XB3](xb3-sleeper-never-fires-its-timer.md) A route that took a write after its order to sleep never fired that write's timer
+- [XB4](xb4-a-shard-without-inodes-kept-exiting.md) A shard whose disk had no inodes exited again and again
+- [XC1](xc1-a-revert-brought-back-an-empty-fork.md) A revert brought back a fork whose inherited bytes had been freed
+- [XC2](xc2-a-damaged-shard-deleted-a-predecessor.md) A damaged shard deleted the last copy of a predecessor
+- [XC3](xc3-the-sweep-took-a-predecessors-record.md) The sweep erased a predecessor's last whole record
+- [XC4](xc4-a-backup-had-an-empty-fork.md) A backup had a fork, but not the bytes that it inherited
+- [XC5](xc5-a-successors-copies-were-erased.md) A keeper erased the last copies of a log
+- [XC6](xc6-settings-that-differ.md) A joined machine's keeper trimmed logs by a retention that had been raised
+- [XC7](xc7-a-late-call-on-a-route.md) A late deletion took the next route of its name, and a late creation undid a deletion
+- [XC7](xc7-a-late-deletion-took-the-next-stream.md) A late try of a stream's deletion took the next stream at its path
+- [XD1](xd1-other-sites-read-streams.md) With no token, another site's page listed and read every stream
+- [XD2](xd2-commands-gave-tokens-away.md) Pressing Tab sent the admin token in the clear to any local user
+- [XD3](xd3-a-monitor-read-last-words.md) A monitor token was shown a customer's data when a panic ended a worker
+- [XD4](xd4-one-admin-call-took-gigabytes.md) One admin call of 15 MB took `up` to 2 GB
+- [XD5](xd5-streams-printed-terminal-controls.md) `mayfly streams` printed a writer's control characters
+- [XD6](xd6-passwords-reached-the-log.md) Some passwords reached the log, and some got no warning
+- [XD7](xd7-admin-port-served-other-sites.md) With no token, the admin port carried out any GET of another site's page
+- [XD8](xd8-a-slow-body-outlasted-its-token.md) A revoked token was shown a booking made 16 s later
+- [XE2](xe2-a-repeated-key-stalled-its-producer.md) A repeated key did not move its producer on
+- [XE3](xe3-a-repeated-key-got-another-answer.md) A repeat by key got another answer than the first
+- [XE4](xe4-a-fork-at-minus-one.md) A fork at `-1` of a trimmed stream got 410
+- [XE6](xe6-the-list-walked-deleted-streams.md) After many deletions, the list of streams timed out
+- [XF1](xf1-a-dead-connection-to-lambda.md) One dead connection to Lambda's API kept every worker from starting
+- [XF2](xf2-bytea-output.md) With `bytea_output = 'escape'`, `up` served once and never started again
+- [XF3](xf3-hung-s3-stopped-dynamodb-calls.md) While S3 hung, routes that needed only DynamoDB stopped too
+- [XF4](xf4-a-sleeper-kept-its-objects.md) Deleted bytes stayed in S3 for as long as their group slept
+- [XF5](xf5-a-table-that-became-global.md) A table that became global was not refused
+- [XF6](xf6-a-promoted-copy-without-a-note.md) A promoted copy with no note of standbys was accepted
+- [XF8](xf8-one-worker-out-of-memory-stopped-the-unit.md) One worker out of memory would stop its machine's whole unit
+- [XF9](xf9-a-base-backup-answered-for-the-standby.md) A base backup confirmed commits in the standby's place
+- [XF10](xf10-a-restored-table-with-skew.md) A DynamoDB backup from amid writes restored a busy route with nothing left
+- [XF11](xf11-the-stack-could-not-use-a-restored-table.md) The AWS stack could not use a restored table, and left it with no backups
+- [XG1](xg1-a-flipped-count-shortened-a-record.md) One flipped bit made a trusted record forget a write
+- [XG2](xg2-flipped-orders-misplaced-a-record.md) A flipped bit in a worker's orders put its record on another shard
+- [XG3](xg3-flipped-orders-trimmed-the-log.md) A flipped bit in a worker's orders deleted nine tenths of the log
+- [XG4](xg4-a-spoilt-record-passed-for-whole.md) `safe-to destroy`, `backup` and `restore --check` took a spoilt record for a whole one
+- [XG5](xg5-flipped-counts-condemned-sound-disks.md) Flips on one machine's link had three sound disks marked as lost
+- [XG6](xg6-a-flipped-revision-froze-the-list.md) A flipped revision froze the list of machines
+- [XG7](xg7-a-long-series-needed-too-many-files.md) A long series could not be restored under a limit of 1,024 open files
+- [XG8](xg8-one-link-spoilt-two-records.md) With three replicas, one bad link sold a seat twice
+- [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
+- [Z11](z11-fixed-by-noting-a-tables-origin.md) After a DynamoDB restore, a deleted route's older objects stayed in S3

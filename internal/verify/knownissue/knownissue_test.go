@@ -3,8 +3,10 @@ package knownissue_test
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,9 +41,20 @@ func TestTheManualListsWhatIsExpectedToFail(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	readme, err := fs.ReadFile(project, "README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
 	untested := map[string]bool{}
 	for _, line := range regexp.MustCompile(`(?m)^- \*\*(\w+)\.`).FindAllStringSubmatch(string(page), -1) {
 		untested[line[1]] = true
+	}
+	inReadme := map[string]bool{}
+	for _, line := range regexp.MustCompile(`(?m)^- ([A-Z]+\d+): `).FindAllStringSubmatch(string(readme), -1) {
+		inReadme[line[1]] = true
+	}
+	if !maps.Equal(inReadme, untested) {
+		t.Errorf("the README's known issues are %v, and docs/limitations.md lists %v", slices.Sorted(maps.Keys(inReadme)), slices.Sorted(maps.Keys(untested)))
 	}
 
 	expect := regexp.MustCompile(`knownissue\.Expect\(t, "(\w+)"`)
