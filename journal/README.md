@@ -177,6 +177,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
 - [XE7](xe7-a-retired-scope-leaves-traces.md) A retired scope's timers and expiring answers stayed in the records
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
+- [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
+- [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [TD4](td4-a-shard-at-its-quota-exits.md) A shard whose quota stayed full exited again and again
 - [SM1](sm1-a-scan-fetches-deleted-values.md) A scan over deleted keys failed for reading too much
 - [XE5](xe5-small-reads-beside-large-values.md) A call that read 750 bytes failed for reading too much
@@ -649,6 +651,24 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TC10](tc10-one-bad-entry-cost-a-snapshot.md) One bad entry made `accept-loss` give up a whole snapshot
 - [TD1](td1-a-late-first-bid.md) A late first bid made a sound worker end itself
 - [TD2](td2-a-whole-spare-was-passed-over.md) A witness whose file had gone passed over its spare copy
+- [TD3](td3-a-flip-on-the-way-to-postgresql.md) A bit that flipped on the way to PostgreSQL sold a seat twice
+- [TE1](te1-a-restart-undid-a-raised-retention.md) A restart undid a raised `log-retention`
+- [TE2](te2-a-flag-could-not-be-taken-back.md) A joined machine's flag stayed in force after it was taken away
+- [TE3](te3-a-last-log-was-let-go.md) `safe-to destroy` and `drain` let the disk with a route's last log go
+- [TE5](te5-a-clock-ahead-thinned-a-series.md) A clock that was two hours ahead removed the last hour's backups
+- [TE6](te6-a-default-that-no-group-ran.md) The default state machine was one that no group had run
+- [TE7](te7-streams-did-not-stay-asleep.md) With `--idle-after` from one machine, groups of streams did not stay asleep
+- [TF1](tf1-a-bad-sector-under-postgresql.md) A bad sector in one of five databases stopped a route
+- [TF2](tf2-a-damaged-note-of-standbys.md) A damaged note of standbys in one of five databases stopped everything
+- [TF3](tf3-the-fault-of-a-destroyed-standby.md) A sound standby was refused for the setting of a destroyed one
+- [TF4](tf4-a-note-from-before-pg-upgrade.md) After pg_upgrade, a promoted backup was accepted
+- [TG1](tg1-ttls-kept-each-other-from-ending.md) Many streams with a TTL kept each other from expiring
+- [TG2](tg2-a-replaced-worker-could-not-start.md) A worker program that was replaced in the data folder could not start
+- [TG3](tg3-removing-a-line-revoked-nothing.md) Removing a token's line left the token valid
+- [TG4](tg4-a-repeated-deletion-took-the-next-fork.md) A repeated deletion with If-Match took the next fork at its path
+- [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
+- [TG6](tg6-an-interrupted-backup-stopped-forks.md) An interrupted backup stopped forks for 30 s
+- [TG7](tg7-a-hung-shard-stopped-forks.md) A backup beside a shard that hung failed forks for 10 s
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
 - [XA5](xa5-a-bad-page-stopped-a-route.md) One bad page in one of five databases stopped a route for good
 - [XA7](xa7-fences-that-vanish-from-postgresql.md) After a blank page of fences, a trusted record hid all that it went on to acknowledge

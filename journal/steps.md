@@ -44,7 +44,7 @@ Both tables are of a first version, whose steps were 2 ms apart. The runs of thi
 | their cores | 13.6, 12.3, 12.5 | 19.7, 19.9, 20.3 |
 
 With the other fixes alone, peaks of 40 s had a p50 of 19 to 20 ms and a p99 of 37 to 44, on 20.3 cores.
-Seven cores for 32 shards would not have let 1,000 machines fit that VM. So steps are now at least 4 ms apart, and 0.5 ms for each shard: 16 ms for those 32.
+Seven cores for 32 shards would not have let 1,000 machines fit that VM. So steps are now at least 4 ms apart, and 0.5 ms for each shard: 16 ms for those 32. [The manual](../docs/reference/performance.md#what-the-present-code-takes) has the figures at that pace. The peak's p99 has not been traced.
 
 Next are one client's writes in a row, with every process on the same three cores of a busy machine. These are single runs.
 

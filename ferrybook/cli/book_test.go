@@ -36,13 +36,12 @@ func trimmedLog(pages int64) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		from, _ := strconv.Atoi(r.FormValue("from"))
 		switch {
-		case !strings.HasSuffix(r.URL.Path, "/log"):
-			fmt.Fprint(w, `{"index":9}`)
 		case served.Add(1) > pages && from < 7:
 			w.Header().Set("Content-Type", "application/problem+json")
 			w.WriteHeader(http.StatusGone)
 			fmt.Fprint(w, `{"status":410,"code":"log_trimmed","first":7}`)
 		default:
+			w.Header().Set("Mayfly-Index", "9")
 			var entries []string
 			for i := from; i < min(from+2, 10); i++ {
 				entries = append(entries, fmt.Sprintf(`{"index":%d,"op":"open","status":201}`, i))
