@@ -58,6 +58,7 @@ func TestABackupBesideADeadShardOutlastsTheCreationOfRoutes(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "0", "--shards", "6")
 	c.allSettled()
+	eventually(t, "the drain has begun", func() bool { return c.admin("PUT", "/v1/shards/store-5/drain", nil, nil) == nil })
 	succeeds(t, "can be thrown away", "drain", "--admin", c.Admin, "store-5")
 	card := must(datadir.ReadCard(c.Dir))
 	var begun sync.WaitGroup

@@ -36,7 +36,7 @@ func trimmedLog(pages int64) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		from, _ := strconv.Atoi(r.FormValue("from"))
 		switch {
-		case served.Add(1) > pages && from < 7:
+		case from < 7 && served.Add(1) > pages:
 			w.Header().Set("Content-Type", "application/problem+json")
 			w.WriteHeader(http.StatusGone)
 			fmt.Fprint(w, `{"status":410,"code":"log_trimmed","first":7}`)

@@ -161,8 +161,16 @@ func (s *Settings) askContact(to contact, host string, f *pflag.FlagSet) (string
 		return "", fmt.Errorf("every machine needs the same --base-port, and the cluster's is %s", basePort)
 	}
 	var w welcome
-	if err := get(to.patience, to.control, door.Control, welcomePath, &w); err != nil {
-		return "", explainContact(err, "give --secret-file a copy of the cluster's secret")
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		if err := get(to.patience, to.control, door.Control, welcomePath, &w); err != nil {
+			return "", explainContact(err, "give --secret-file a copy of the cluster's secret")
+		}
+		if w.List.Cluster != "" || len(s.cached.List.Machines) > 0 {
+			break
+		}
+		if w = (welcome{}); time.Since(began) > to.patience {
+			return "", errors.New("that cluster is starting, and its catalog has yet to list its machines: try again")
+		}
 	}
 	if f.Changed("tls") && !s.TLS && strings.Join(w.Settings["tls"], "") == "true" {
 		return "", errors.New("the cluster has TLS, so every machine needs --tls")

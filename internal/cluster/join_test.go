@@ -28,7 +28,8 @@ type joiner struct {
 	t               *testing.T
 	folder          *datadir.Folder
 	contact, secret string
-	replaced        atomic.Bool // another service has the contact's address
+	replaced        atomic.Bool  // another service has the contact's address
+	unlisted        atomic.Int32 // so many more welcomes come before the catalog has listed the machines
 }
 
 func newJoiner(t *testing.T) *joiner {
@@ -43,6 +44,8 @@ func newJoiner(t *testing.T) *joiner {
 			http.NotFound(w, r)
 		case r.URL.Path == admin.JoinPath:
 			httpjson.Answer(w, admin.Door{Cluster: "ours", Control: j.contact})
+		case j.unlisted.Add(-1) >= 0:
+			httpjson.Answer(w, welcome{Settings: map[string][]string{}})
 		default:
 			httpjson.Answer(w, welcome{map[string][]string{"lifetime": {"1m"}}, members.List{Cluster: "ours", Revision: 1}, true})
 		}
@@ -75,6 +78,14 @@ func TestAJoinThatCouldNeverEndIsRefused(t *testing.T) {
 		if _, err := j.complete("--secret-file", j.secret, flag); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", flag, err)
 		}
+	}
+}
+
+func TestAJoinWaitsForANewClustersList(t *testing.T) {
+	j := newJoiner(t)
+	j.unlisted.Store(2)
+	if s, err := j.complete("--secret-file", j.secret); err != nil || s.cached.List.Cluster != "ours" {
+		t.Errorf("it would start with the list %+v: %v", s.cached.List, err)
 	}
 }
 
