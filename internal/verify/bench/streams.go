@@ -42,6 +42,8 @@ const (
 	mostWaiting = 100_000
 	// streamPatience is how long calls get to end, once the load has.
 	streamPatience = 30 * time.Second
+	// offsetRoom is the length of the longest offset that the record of an append holds.
+	offsetRoom = 64
 )
 
 // Check says what is wrong with the workload.
@@ -91,7 +93,8 @@ type appended struct {
 	due, began, ended time.Duration
 	stream            int32
 	accepted, repeats uint8
-	next              [len(streamcheck.Beginning)]byte
+	nextLength        uint8
+	next              [offsetRoom]byte
 }
 
 // appendsAtOnce is for how many records room is made at a time.
@@ -308,6 +311,15 @@ func (c *appendCall) send() {
 
 func (c *appendCall) heard(answer *h2.Stream) { c.next = answer.Get("stream-next-offset") }
 
+// recordOffset keeps the answer's offset whole, or fails the run.
+func (c *appendCall) recordOffset() {
+	if c.next == "" || len(c.next) > offsetRoom {
+		c.stream.odd("message %d got offset %q, and the generator takes only those of 1 to %d bytes", c.serial, c.next, offsetRoom)
+		return
+	}
+	c.record.nextLength = uint8(copy(c.record.next[:], c.next))
+}
+
 func (c *appendCall) answered(status int, body []byte, err error) {
 	l, r := c.load, c.record
 	c.tries++
@@ -324,7 +336,7 @@ func (c *appendCall) answered(status int, body []byte, err error) {
 	case status == http.StatusOK || status == http.StatusNoContent && c.tries > 1:
 		if status == http.StatusOK {
 			r.accepted++
-			copy(r.next[:], c.next)
+			c.recordOffset()
 		}
 		if r.ended != 0 {
 			r.repeats++

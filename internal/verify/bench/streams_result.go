@@ -126,7 +126,7 @@ func (l *StreamLoad) finish() *streamcheck.History {
 		}
 		told := streamcheck.Append{Serial: serial, Began: a.began, Ended: a.ended, Accepted: int(a.accepted), Repeats: int(a.repeats)}
 		if a.accepted > 0 {
-			told.Next = string(a.next[:])
+			told.Next = string(a.next[:a.nextLength])
 		}
 		h.Streams[a.stream].Appends = append(h.Streams[a.stream].Appends, told)
 	})
