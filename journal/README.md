@@ -576,6 +576,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [CL14](cl14-a-rotation-failed-the-live-page.md) Rotating the booking token failed the live page's calls
 - [CL15](cl15-gateways-moved-at-a-restart.md) After a lone machine restarted, its gateways' own addresses were dead
 - [F11](f11-tasks-stopped-in-any-order.md) A simulation did not replay, because tasks stopped in any order
+- [F12](f12-the-generator-cut-offsets-short.md) After its fix, the load generator cut offsets short
+- [J2](j2-a-join-in-the-first-second.md) A machine that joined in a cluster's first second panicked
 - [K104](k104-hold-outlasts-its-end.md) A hold can outlast its `expires_at`
 - [K110](k110-new-routes-ignored-databases.md) New routes were placed without regard to databases
 - [K111](k111-safe-to-ignored-later-routes.md) `safe-to` did not weigh a route that was created after its answer

@@ -1,4 +1,4 @@
-# SM7. After its fix, the load generator cut offsets short
+# F12. After its fix, the load generator cut offsets short
 
 **Found by** CI. `TestPromisesHoldForStreams` said that "never a wrong answer" was broken: one place had two offsets, of 50 characters and of their first 33.
 
