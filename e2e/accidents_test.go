@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,11 +26,6 @@ import (
 
 // This file has the accidents that would pass off an old or an empty disk as the ledger.
 // To rename a folder stands for mounting a volume.
-
-func copyAll(t *testing.T, from, to string) {
-	t.Helper()
-	check(t, exec.Command("cp", "-a", from, to).Run())
-}
 
 // mountOver puts a folder at a path, and keeps what was there under another name.
 func mountOver(t *testing.T, path, volume, hidden string) {
@@ -358,8 +352,7 @@ func TestAnOldCardDoesNotFoundItsClusterAgain(t *testing.T) {
 	folder := must(datadir.Lock(c.Dir))
 	check(t, folder.WriteCard(card))
 	folder.Unlock()
-	check(t, os.Remove(filepath.Join(c.Dir, datadir.ProgressFile)))
-	check(t, os.Remove(filepath.Join(c.Dir, datadir.SpareProgressFile)))
+	c.forgetProgress()
 	var mounts []func()
 	for i, m := range machines {
 		mounts = append(mounts, m.unmount(fmt.Sprint("store-", i)))
@@ -509,9 +502,7 @@ func TestAGatewayThatStaysUpKnowsThatTheSeedsAreBehind(t *testing.T) {
 	gateway.group("route-1")
 	gateway.allSettled("route-1")
 	killAll(seeds[3:])
-	for _, m := range seeds[:3] {
-		m.copyTo(m.Dir + ".snapshot")
-	}
+	copyTogether(seeds[:3], func(i int) string { return seeds[i].Dir + ".snapshot" })
 	gateway.seatIsFree("route-1")
 	gateway.seesRunOn(0, 1, 2)
 	killAll(seeds[:3])

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -237,11 +236,7 @@ func TestTwoClustersOnOneNATSNeverHearEachOther(t *testing.T) {
 			runbook.run("Backup", 0)
 			runbook.run("Testing a backup", 0)
 		},
-		"a copy of every byte": func(t *testing.T, original cluster, dir string) {
-			original.Signal(syscall.SIGSTOP)
-			defer original.Signal(syscall.SIGCONT)
-			check(t, exec.Command("cp", "-a", original.Dir, dir).Run())
-		},
+		"a copy of every byte": func(_ *testing.T, original cluster, dir string) { original.copyTo(dir) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -269,10 +264,8 @@ func TestACopyOfFiveMachinesIsNotLetIn(t *testing.T) {
 	crowd := gather(t, original.client(), "route-1")
 
 	theirs := newSite(t, strings.Replace(text, `"NET[1-5]"`, `"NET[1-4]", "`+ours.host(4)+`"`, 1))
-	for i, m := range machines {
-		m.Signal(syscall.SIGSTOP)
-		check(t, exec.Command("cp", "-a", m.Dir, theirs.data(i)).Run())
-		m.Signal(syscall.SIGCONT)
+	copyTogether(machines, theirs.data)
+	for i := range machines {
 		// The copy's machines are to think that they always had their names.
 		card := filepath.Join(theirs.data(i), datadir.CardFile)
 		renamed := strings.ReplaceAll(string(must(os.ReadFile(card))), ours.network, theirs.network)
@@ -293,10 +286,15 @@ func TestACopyOfFiveMachinesIsNotLetIn(t *testing.T) {
 
 	t.Log("its file is mended, and the last machine joins it")
 	check(t, os.WriteFile(theirs.file(), []byte(strings.ReplaceAll(text, "NET", theirs.network)), 0o600))
-	theirs.begin(4)
+	copies = append(copies, theirs.begin(4))
 	check(t, copies[0].WaitReady(deadline(t)))
 	sideBySide(t, original, copies[0])
 	crowd.audit()
+	for _, c := range copies {
+		if strings.Contains(c.Output(), "the shard's disk is behind") {
+			t.Errorf("the whole disk in %s was found behind", c.Dir)
+		}
+	}
 }
 
 func TestAMachineIsAddedAndOutlastsEverySeed(t *testing.T) {

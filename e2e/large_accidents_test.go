@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -105,15 +104,7 @@ func TestABystanderKnowsThatALargeClustersDisksAreBehind(t *testing.T) {
 			knows, reverted := machines[i], slices.Delete(slices.Clone(machines), i, i+1)
 			front.group("route-1")
 			front.allSettled("route-1")
-			for _, m := range reverted { // the shards' first, and all before any runs on, or some snapshots would know better
-				m.Signal(syscall.SIGSTOP)
-			}
-			for _, m := range reverted {
-				copyAll(t, m.Dir, m.Dir+".snapshot")
-			}
-			for _, m := range reverted {
-				m.Signal(syscall.SIGCONT)
-			}
+			copyTogether(reverted, func(i int) string { return reverted[i].Dir + ".snapshot" })
 			front.seatIsFree("route-1")
 			knows.runsOn()
 

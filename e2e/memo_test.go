@@ -29,9 +29,7 @@ func TestTheWorkersOfDisksThatAreBehindRememberABooking(t *testing.T) {
 	behind, away := shards[:2], shards[3:]
 	g, goBack := c.group("route-1"), c.remember("route-1", 3)
 	for _, id := range behind {
-		c.signal(c.process(id), syscall.SIGSTOP)
-		copyAll(t, filepath.Join(c.Dir, id), filepath.Join(copies, id))
-		c.signal(c.process(id), syscall.SIGCONT)
+		c.copyDisk(c.process(id), filepath.Join(copies, id))
 	}
 	copied := must(progress.Recall(c.Dir))
 	eventually(t, "the copies are seen to be behind", func() bool {

@@ -45,13 +45,6 @@ func succeeds(t *testing.T, want string, args ...string) {
 	}
 }
 
-// copyTo copies the folder of a running machine.
-func (c cluster) copyTo(dir string) {
-	c.Signal(syscall.SIGSTOP)
-	defer c.Signal(syscall.SIGCONT)
-	check(c.t, exec.Command("cp", "-a", c.Dir, dir).Run())
-}
-
 // runsOn waits until a machine's folder has seen each shard come further than it has now, by
 // more than any witness lags.
 func (c cluster) runsOn() {

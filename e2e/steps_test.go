@@ -17,10 +17,10 @@ func TestARouteWhoseDisksLoseTheirLastWriteWaitsForThem(t *testing.T) {
 	g := c.group("route-1")
 	c.runsOn()
 	for i, id := range shards {
-		p := c.process(id)
-		if c.signal(p, syscall.SIGSTOP); i < 3 {
-			copyAll(t, filepath.Join(c.Dir, id), filepath.Join(copies, id))
-			c.signal(p, syscall.SIGCONT)
+		if p := c.process(id); i < 3 {
+			c.copyDisk(p, filepath.Join(copies, id))
+		} else {
+			c.signal(p, syscall.SIGSTOP)
 		}
 	}
 	c.seatIsFree("route-1")
