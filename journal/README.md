@@ -152,6 +152,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [no-fast-path.md](no-fast-path.md) | deleting the hand-written path round Raft, and what that costs |
 | [checksums-on-every-link.md](checksums-on-every-link.md) | where each checksum goes |
 | [steps.md](steps.md) | answering a write only once it is witnessed; the pace of that, and its cost |
+| [copies-of-five-moments.md](copies-of-five-moments.md) | why machines that are copied one by one are found behind |
 
 ## Bugs
 
