@@ -51,6 +51,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/proto/witness"
+	"github.com/ferrybook/mayfly/store"
 )
 
 const (
@@ -102,6 +103,7 @@ type rejoin struct {
 	target    uint64        // the term asked for
 	voucher   wal.Epoch     // of the old record, once it has vouched
 	gathering time.Duration // since when it has been looking for witnesses
+	restarted bool          // the last read of its own record showed another boot than the claim's
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
 	polls    [group.MaxNodes + 1]poll
@@ -146,6 +148,12 @@ func (r *rejoin) begin() {
 		if r.trustedMajority(vs) && r.Record.Loop.Now() < r.NotBefore {
 			r.Reached("rejoin waits for its shard to stay up")
 			r.Record.Loop.After(lastPoll, r.begin)
+			return
+		}
+		// The shard has not stayed up. To learn that by storing a term would depose the leader for nothing.
+		//guard:rejoin-that-waited-notices-another-restart false
+		if r.trustedMajority(vs) && r.NotBefore != 0 && r.restarted {
+			r.Record.Fenced(store.ErrRestarted)
 			return
 		}
 		if r.awaitsElection(vs) {
@@ -289,6 +297,9 @@ func (r *rejoin) gather(done func(views)) {
 	mayInherit := r.inheritLater(job)
 	read = func(n group.Node) {
 		wal.Peek(job, n, func(v wal.View, err error) {
+			if n == r.Record.Self && err == nil {
+				r.restarted = v.Boot != r.Record.Claim.Boot
+			}
 			r.awaits[n] = v.Awaits()
 			if r.failed[n] = !r.usable(n, &v, err); !r.failed[n] {
 				vs[n] = v

@@ -193,6 +193,20 @@ func TestHoldsEndAfterLoggedTimeHasBeenDraggedAhead(t *testing.T) {
 	}
 }
 
+// No anchor helps a leader under another boot. It goes on from the last time that was logged.
+func TestAnIdleRouteKeepsTimeThatRanOnAcrossAReboot(t *testing.T) {
+	s, c := alone(t, time.Hour)
+	s.misstamp(c, year)
+	began, b := s.now, s.holdFor(3*time.Minute)
+	s.runFor(2*time.Minute, nil)
+	s.rebootClock(c, 0)
+	s.wantAt(began+179*time.Second, b, ledger.Held)
+	s.wantAt(began+205*time.Second, b, ledger.Expired) // the ten seconds between entries, before the reboot and after
+	if f := s.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
+	}
+}
+
 func TestTheClocksCatchUpWithLoggedTime(t *testing.T) {
 	s, c := alone(t, time.Hour)
 	s.misstamp(c, 10*time.Second)

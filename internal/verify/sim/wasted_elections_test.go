@@ -69,6 +69,29 @@ func TestANewWorkerCountsTheRestartOfItsShard(t *testing.T) {
 	})
 }
 
+// Bug A470. B's rejoin waits for its shard to stay up. The shard restarts again, and B's tests of its claim are late.
+func TestARestartWhileARejoinWaitsCostsNoElection(t *testing.T) {
+	play(t, func(s *stage) {
+		s.current[B].kill()
+		s.restart(B)
+		s.must("B rejoins", s.trusted(B))
+		s.openSailing()
+		s.wait(time.Second) // or B would have a snapshot to copy, which tests its claim too
+		b, term := s.r.member(B), s.term(A)
+		was := b.partition().fence.Incarnation
+		s.reboot(b.shard)
+		s.must("B claims again", func() bool { return b.partition().fence.Incarnation > was })
+		tests := s.bar(from(s.current[B]), probes)
+		s.wait(health.Absence / 2)
+		s.reboot(b.shard)
+		if s.wait(health.Absence); s.term(A) != term {
+			t.Errorf("the term has gone from %d to %d", term, s.term(A))
+		}
+		tests.lift()
+		s.must("B rejoins", s.trusted(B))
+	})
+}
+
 // A new group's records rejoin too, though no shard has restarted. The first restart is then no crash loop.
 func TestAGroupsFirstRejoinIsNoRestart(t *testing.T) {
 	play(t, func(s *stage) {

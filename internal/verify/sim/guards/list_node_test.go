@@ -150,8 +150,8 @@ var nodeGuards = []guard{
 	},
 	{
 		name:    "idle-group-logs-time-that-runs-on",
-		test:    test{"internal/verify/sim", "TestHoldsEndAfterLoggedTimeHasBeenDraggedAhead"},
-		symptom: `a hold for \w+ is held, .* after its time`,
+		test:    test{"internal/verify/sim", "TestAnIdleRouteKeepsTimeThatRanOnAcrossAReboot"},
+		symptom: `a hold is held, and should be expired`,
 	},
 	{
 		name:    "reads-of-tables-are-rationed",
@@ -297,6 +297,11 @@ var nodeGuards = []guard{
 	{
 		name:    "new-worker-counts-its-shards-restart",
 		test:    test{"internal/verify/sim", "TestANewWorkerCountsTheRestartOfItsShard"},
+		symptom: `the term has gone from \d+ to \d+`,
+	},
+	{
+		name:    "rejoin-that-waited-notices-another-restart",
+		test:    test{"internal/verify/sim", "TestARestartWhileARejoinWaitsCostsNoElection"},
 		symptom: `the term has gone from \d+ to \d+`,
 	},
 	{
