@@ -196,6 +196,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV9](mv9-rejoined-names-leave-no-mailbox.md) Drained machines that join again take the last mailbox server away
 - [MV10](mv10-an-edit-leaves-no-mailbox.md) One edit of the cluster file leaves no mailbox server
 - [ST4](st4-a-join-restarts-every-shard.md) On PostgreSQL, a join restarts every shard of the server
+- [TI2](ti2-a-drain-ends-the-files-trust.md) A drain turns off the `trust-disks-after` that every file has
 - [MV1](mv1-a-dead-machine-is-not-taken-back.md) A dead machine that returns is not used, if the catalog needs it
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
@@ -235,6 +236,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [CL6](cl6-a-burst-that-fits-is-refused.md) A burst that fitted got 429s, and so did other customers
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
+- [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
+- [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
+- [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 
 ### Fixed: lost data and wrong answers
 
@@ -562,6 +566,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [A403](a400-a-backlog-fills-the-link.md#what-is-left-a403) After an outage of the store, a write to a busy route waits behind that route's backlog
 - [A460](a460-a-load-guessed-too-much.md) A load in short pages makes many reads that find nothing
+- [A470](a470-a-rejoin-under-an-ended-claim.md) A rejoin deposed the leader, although its shard had restarted again
 - [CL1](cl1-the-log-right-was-not-enough.md) A token with the right `log` could not use `mayfly log`
 - [CL2](cl2-a-revoked-admin-watched-on.md) A revoked admin token went on watching
 - [CL3](cl3-a-slow-link-never-got-the-log.md) Over a slow link, the log could never be read
@@ -669,9 +674,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TG2](tg2-a-replaced-worker-could-not-start.md) A worker program that was replaced in the data folder could not start
 - [TG3](tg3-removing-a-line-revoked-nothing.md) Removing a token's line left the token valid
 - [TG4](tg4-a-repeated-deletion-took-the-next-fork.md) A repeated deletion with If-Match took the next fork at its path
-- [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 - [TG6](tg6-an-interrupted-backup-stopped-forks.md) An interrupted backup stopped forks for 30 s
 - [TG7](tg7-a-hung-shard-stopped-forks.md) A backup beside a shard that hung failed forks for 10 s
+- [TI1](ti1-a-flag-took-the-retention-with-it.md) To take a joined machine's flag away undid a seed's longer retention
+- [TI3](ti3-a-mode-in-the-url.md) With `default_query_exec_mode=exec` in its URL, no shard started
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
 - [XA5](xa5-a-bad-page-stopped-a-route.md) One bad page in one of five databases stopped a route for good
 - [XA7](xa7-fences-that-vanish-from-postgresql.md) After a blank page of fences, a trusted record hid all that it went on to acknowledge

@@ -187,3 +187,16 @@ func TestTheFlagOfJoinedMachinesCanBeTakenBack(t *testing.T) {
 		}
 	}
 }
+
+func TestNoFlagThatIsTakenAwayShortensTheRetention(t *testing.T) {
+	var cluster members.Settings
+	file, seed, joined := table{"log-retention": {"5s"}}, newSettler(t, &cluster, "file"), newSettler(t, &cluster, "")
+	seed.run(file)
+	joined.run(file)
+	seed.run(file, "--log-retention=1h")
+	joined.run(file, "--log-retention=1h")
+	joined.run(file)
+	if got := cluster["log-retention"].Value; got != time.Hour {
+		t.Errorf("logs are trimmed after %v, though a seed's flag says an hour", got)
+	}
+}

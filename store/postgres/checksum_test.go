@@ -74,3 +74,11 @@ func TestACallThatIsChangedOnTheWayFails(t *testing.T) {
 		t.Errorf("afterwards it reads %q, %v, with the damage %v", page.Items, err, s.Damage())
 	}
 }
+
+func TestAURLMayNameAModeOfTheDrivers(t *testing.T) {
+	t.Parallel()
+	s := mustOpen(t, pgtest.New(t).URL+"&default_query_exec_mode=exec", "shard")
+	if _, err := s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1, Token: 1}); err != nil {
+		t.Error(err)
+	}
+}

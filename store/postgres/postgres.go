@@ -80,6 +80,9 @@ func parse(url string) (*pgxpool.Config, Failover, error) {
 	if err != nil {
 		return nil, "", errors.New("postgres: malformed URL") // err may quote the password
 	}
+	if c := cfg.ConnConfig; c.DefaultQueryExecMode == unprepared {
+		c.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec // which keeps no statement either, and gets the binary rows that are hashed
+	}
 	f := cmp.Or(Failover(cfg.ConnConfig.RuntimeParams["failover"]), Synchronous)
 	delete(cfg.ConnConfig.RuntimeParams, "failover")
 	delete(cfg.ConnConfig.RuntimeParams, "insecure") // see CheckTLS

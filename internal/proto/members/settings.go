@@ -87,6 +87,10 @@ func (all Settings) Since(last, heard Settings) Settings {
 			if before := (Setting{Value: had.Flag.Before}); had.Flag.BeforeRank != 0 && before.waitsLonger(s) {
 				s = before
 			}
+			// Another machine's flag may still stand, and a trim cannot be undone.
+			if name == "log-retention" && had.waitsLonger(s) {
+				s.Value = had.Value
+			}
 			s.Rank = changed
 		case had.Overrules(now): // the list has yet to take it
 			s = had

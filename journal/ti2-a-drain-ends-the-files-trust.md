@@ -1,0 +1,11 @@
+# TI2. A drain turns off the `trust-disks-after` that every file has
+
+**Found by** a model tester, on real processes. TE2's fix caused it.
+
+**Shows.** A machine that had the setting as a flag is drained. After a power cut beside a dead machine, routes then wait for an operator.
+
+**Cause.** `Withdraw` writes 0 at the files' own rank, and 0 wins a tie.
+
+**Not fixed, and not tried.** The fix of TE2 stays, since without it a drained machine's flag would go on trusting disks.
+
+**Test.** `members.TestTheFilesValueOutlastsADrainedMachinesFlag`, which is expected to fail.

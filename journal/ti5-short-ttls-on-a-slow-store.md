@@ -1,0 +1,9 @@
+# TI5. On a slow store, a short TTL runs late
+
+**Found by** a model tester, on real processes.
+
+**Shows.** With `--store-latency 400ms,800ms`, a TTL of 2 s lasted 3.3 to 12.2 s in six runs. Before TG1's fix that was 3.4 to 6.5 s, and at `6a125c19` 2.2 s.
+
+**Cause.** Not traced. By reading, each slow commit counts as an outage, and is given back to the stream.
+
+**Not fixed, and not tried.** No test shows it.
