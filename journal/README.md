@@ -236,6 +236,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [CL6](cl6-a-burst-that-fits-is-refused.md) A burst that fitted got 429s, and so did other customers
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
+- [TH2](th2-slow-syncs-stop-a-shard.md) Slow syncs, which used to be ridden out, stop a cluster
 - [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
@@ -676,6 +677,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TG4](tg4-a-repeated-deletion-took-the-next-fork.md) A repeated deletion with If-Match took the next fork at its path
 - [TG6](tg6-an-interrupted-backup-stopped-forks.md) An interrupted backup stopped forks for 30 s
 - [TG7](tg7-a-hung-shard-stopped-forks.md) A backup beside a shard that hung failed forks for 10 s
+- [TH1](th1-the-sandbox-held-deleted-files.md) The workers' sandbox kept a deleted file's room
 - [TI1](ti1-a-flag-took-the-retention-with-it.md) To take a joined machine's flag away undid a seed's longer retention
 - [TI3](ti3-a-mode-in-the-url.md) With `default_query_exec_mode=exec` in its URL, no shard started
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

@@ -61,10 +61,20 @@ func (v Veil) shown() (paths []string) {
 		entries, _ := os.ReadDir(way) // what cannot be listed stays hidden
 		for _, e := range entries {
 			path := filepath.Join(way, e.Name())
-			if _, leadsOn := v.ways[path]; !leadsOn && !v.hides(path) {
+			if _, leadsOn := v.ways[path]; !leadsOn && !v.hides(path) && !isBulky(e) {
 				paths = append(paths, path)
 			}
 		}
 	}
 	return paths
+}
+
+// isBulky reports whether an entry is a large file that is no program. It is hidden too, since a rule
+// would keep its room on the disk after an operator has deleted it.
+func isBulky(e os.DirEntry) bool {
+	if !e.Type().IsRegular() {
+		return false
+	}
+	info, err := e.Info()
+	return err == nil && info.Size() > 16<<20 && info.Mode()&0o111 == 0
 }

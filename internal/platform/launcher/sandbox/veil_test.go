@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -25,5 +26,17 @@ func TestAVeilIsRenewedWhenItsProgramIsReplacedInAHiddenFolder(t *testing.T) {
 	}
 	if _, changed := veil.Renewed(); changed {
 		t.Error("the veil is renewed though nothing has changed")
+	}
+}
+
+func TestAVeilHoldsNoLargeFileThatMayBeDeletedToMakeRoom(t *testing.T) {
+	dir, _ := filepath.EvalSymlinks(t.TempDir())
+	small, large := filepath.Join(dir, "hosts"), filepath.Join(dir, "ballast")
+	if err := errors.Join(os.WriteFile(small, nil, 0o600), os.WriteFile(large, nil, 0o600), os.Truncate(large, 100<<20)); err != nil {
+		t.Fatal(err)
+	}
+	shown := NewVeil("", []string{filepath.Join(dir, "data")}).shown()
+	if !slices.Contains(shown, small) || slices.Contains(shown, large) {
+		t.Errorf("it has a rule for the small file: %v, and for the large one: %v", slices.Contains(shown, small), slices.Contains(shown, large))
 	}
 }
