@@ -124,7 +124,7 @@ func TestEveryKindOfOutageIsToldAndPages(t *testing.T) {
 			c.installWorker(worker, "echo 'fatal error: no timetable' >&2; echo 'main.go:1' >&2; exit 2")
 		}, []string{"exit status 2: fatal error: no timetable", "remedy: install a --worker program"}},
 		"a program of another protocol": {func(c cluster, worker string) {
-			c.installWorker(worker, `sed 's/"version":[0-9]*/"version":999/' | `+program("mayfly-worker"))
+			c.installWorker(worker, `sed 's/"version":[0-9]*/"version":999/g' | `+program("mayfly-worker"))
 		}, []string{"protocol 999", "from the same release"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,3 +9,5 @@
 **Fix.** No flag that is taken away shortens the retention. The other three settings can still be undone that way. The ranks have now had five bugs, so a plain command that sets a value in the catalog should replace them.
 
 **Test.** `cluster.TestNoFlagThatIsTakenAwayShortensTheRetention`.
+
+**A test changed.** One story of `TestARestartUndoesNoLaterChange` expected the retention to fall from 3 hours back to 1 when a flag went. It is now `TestTheRemovalOfALaterFlagKeepsTheLongestRetention`, and expects 3 hours.

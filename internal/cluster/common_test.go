@@ -142,13 +142,6 @@ func TestARestartUndoesNoLaterChange(t *testing.T) {
 			joined.run(old, "--log-retention=4s")
 			joined.run(old)
 		},
-		"the removal of a later flag": func(_, joined settler, raise func()) {
-			raise()
-			joined.run(old)
-			joined.run(old, "--log-retention=2h")
-			joined.run(old, "--log-retention=3h")
-			joined.run(old)
-		},
 	} {
 		var cluster members.Settings
 		seed := newSettler(t, &cluster, "file")
@@ -157,6 +150,20 @@ func TestARestartUndoesNoLaterChange(t *testing.T) {
 		if got := cluster["log-retention"].Value; got != time.Hour {
 			t.Errorf("after %s, the cluster trims after %v", name, got)
 		}
+	}
+}
+
+func TestTheRemovalOfALaterFlagKeepsTheLongestRetention(t *testing.T) {
+	var cluster members.Settings
+	file, seed, joined := table{"log-retention": {"5s"}}, newSettler(t, &cluster, "file"), newSettler(t, &cluster, "")
+	seed.run(file)
+	seed.run(file, "--log-retention=1h")
+	joined.run(file)
+	joined.run(file, "--log-retention=2h")
+	joined.run(file, "--log-retention=3h")
+	joined.run(file)
+	if got := cluster["log-retention"].Value; got != 3*time.Hour {
+		t.Errorf("the cluster trims after %v", got)
 	}
 }
 
