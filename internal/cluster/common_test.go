@@ -153,17 +153,19 @@ func TestARestartUndoesNoLaterChange(t *testing.T) {
 	}
 }
 
-func TestTheRemovalOfALaterFlagKeepsTheLongestRetention(t *testing.T) {
-	var cluster members.Settings
-	file, seed, joined := table{"log-retention": {"5s"}}, newSettler(t, &cluster, "file"), newSettler(t, &cluster, "")
-	seed.run(file)
-	seed.run(file, "--log-retention=1h")
-	joined.run(file)
-	joined.run(file, "--log-retention=2h")
-	joined.run(file, "--log-retention=3h")
-	joined.run(file)
-	if got := cluster["log-retention"].Value; got != 3*time.Hour {
-		t.Errorf("the cluster trims after %v", got)
+func TestTheRemovalOfALaterFlagUndoesNoEarlierChange(t *testing.T) {
+	for name, want := range map[string]time.Duration{"move-after": time.Hour, "log-retention": 3 * time.Hour} {
+		var cluster members.Settings
+		file, seed, joined := table{name: {"5s"}}, newSettler(t, &cluster, "file"), newSettler(t, &cluster, "")
+		seed.run(file)
+		seed.run(file, "--"+name+"=1h")
+		joined.run(file)
+		joined.run(file, "--"+name+"=2h")
+		joined.run(file, "--"+name+"=3h")
+		joined.run(file)
+		if got := cluster[name].Value; got != want {
+			t.Errorf("%s is %v, want %v", name, got, want)
+		}
 	}
 }
 
