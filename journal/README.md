@@ -210,6 +210,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV13](mv13-a-cut-off-machine-asks-its-old-seeds.md) A machine that was cut off never finds the new seeds
 - [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
 - [OP9](op9-a-joined-seed-without-its-folder.md) A restore in place leads nowhere if a joined seed has lost its folder
+- [XF7](xf7-no-series-on-nfs.md) No series of backups can be kept on NFS
 - [OP5](op5-a-revert-beside-a-dead-shard.md) `predecessors revert` stops a serving route if one of its shards is dead
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [OP8](op8-no-backup-beside-a-dead-machine.md) Beside a dead machine, no backup succeeds while routes are being created
