@@ -168,7 +168,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TB2](tb2-a-standby-without-fsync.md) A standby with `fsync = off` confirmed commits that a power cut lost
 - [XA6](xa6-rows-that-vanish-from-postgresql.md) Rows vanished from one PostgreSQL database, and a seat was sold twice
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
-- [XB7](xb7-a-rejoin-takes-the-wrong-branch.md) After a resumed leader has forked its term, a rejoin can take the wrong branch
 - [TD5](td5-a-resumed-gateway-appends-again.md) A resumed gateway made answered appends a second time
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
@@ -236,11 +235,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
 - [CL6](cl6-a-burst-that-fits-is-refused.md) A burst that fitted got 429s, and so did other customers
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
-- [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
-- [TH2](th2-slow-syncs-stop-a-shard.md) Slow syncs, which used to be ridden out, stop a cluster
-- [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
+- [TH2](th2-slow-syncs-stop-a-shard.md) Slow syncs, which used to be ridden out, stop a cluster
+- [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
 
 ### Fixed: lost data and wrong answers
 
@@ -620,6 +618,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [PR6](pr6-two-misfits-of-streams.md) Streams refused a client that had stopped sending, and a weak `ETag`
 - [PR7](pr7-a-damaged-key-spoilt-a-record-for-good.md) A bit that flipped in a key spoilt a record for good
 - [RC1](rc1-an-early-append-outlived-its-term.md) An early append outlived its term, and a seat was sold twice
+- [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
 - [RE7](re7-healthy-while-a-busy-route-was-down.md) With `--idle-after`, `/healthz` and `/readyz` passed while a busy route was down
 - [SM2](sm2-a-sweep-read-deleted-streams.md) After many small streams were deleted, no source was freed
 - [SM3](sm3-a-read-renewed-nothing.md) A read got 200, and its stream expired at once
@@ -689,6 +688,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XB2](xb2-a-resumed-gateway.md) A gateway that was resumed from an image of its memory confirmed holds with other customers' answers
 - [XB3](xb3-sleeper-never-fires-its-timer.md) A route that took a write after its order to sleep never fired that write's timer
 - [XB4](xb4-a-shard-without-inodes-kept-exiting.md) A shard whose disk had no inodes exited again and again
+- [XB7](xb7-a-rejoin-takes-the-wrong-branch.md) After a resumed leader had forked its term, a rejoin could take the wrong branch
 - [XC1](xc1-a-revert-brought-back-an-empty-fork.md) A revert brought back a fork whose inherited bytes had been freed
 - [XC2](xc2-a-damaged-shard-deleted-a-predecessor.md) A damaged shard deleted the last copy of a predecessor
 - [XC3](xc3-the-sweep-took-a-predecessors-record.md) The sweep erased a predecessor's last whole record

@@ -28,4 +28,4 @@ proofs of reads compared only terms, and the shard took other bytes under old ke
 
 **Tests.** `sim.TestAResumedLeaderAnswersNoCall`, `sim.TestTheLongerBranchOfAForkedTermWinsNoElection`, `sim.TestALaterLeaderMendsTheOtherBranchOfAForkedTerm`, `remote.TestAResumedProcessWritesNothing` and `remote.TestOnlyOneOfTwoClonesWrites`.
 
-**Left.** [XB7](xb7-a-rejoin-takes-the-wrong-branch.md).
+**Left,** and fixed since: [XB7](xb7-a-rejoin-takes-the-wrong-branch.md).

@@ -219,7 +219,10 @@ func (a *applier) releaseCommitted() {
 	//guard:snapshot-holds-only-what-is-committed a.roots[0].LogIndex <= commit => true
 	for len(a.roots) > 0 && a.roots[0].LogIndex <= commit {
 		//guard:each-snapshot-waits-for-its-own-commit insert a.roots = a.roots[len(a.roots)-1:]
-		a.log.SetRoot(a.roots[0])
+		root := a.roots[0]
+		//guard:root-names-its-last-entry skip
+		root.Sum = a.log.Sum(root.LogIndex)
+		a.log.SetRoot(root)
 		a.roots = a.roots[1:]
 	}
 }

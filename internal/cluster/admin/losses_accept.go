@@ -83,8 +83,20 @@ func (s *Server) inspect(ctx context.Context, names []string) (inspection, error
 	groups := append([]group.Group{s.cluster.Load().catalog.Group()}, catalog.Groups(entries, catalog.Live)...)
 	routes, _, _ := s.askKeepers(ctx, newRoll(), "")
 	inventories, err := provision.Inspect(ctx, s.Shards, groups...)
+	noteForks := func() {
+		for i, inv := range inventories {
+			r := routes[inv.Group.Number]
+			for _, n := range r.Nodes {
+				if n.Trouble == mail.Forked && r.ID == inv.Group.ID.String() {
+					inventories[i].NoteFork(group.Node(n.Node), store.Incarnation(n.Incarnation))
+				}
+			}
+		}
+	}
 	if err == nil {
+		noteForks()
 		err = s.surveyStopped(ctx, inventories)
+		noteForks() // a survey reads the records anew
 	}
 	for _, inv := range inventories {
 		r := routes[inv.Group.Number]

@@ -64,6 +64,8 @@ type Inventory struct {
 
 	gap bool // a memo has shown that the intact records lack what may be committed, and cannot be given it
 
+	forked bool // see NoteFork
+
 	unsearched bool // the group has stopped, and a record became unreachable as its memos were read
 }
 
@@ -87,9 +89,17 @@ func (inv Inventory) NoteLostSnapshot(n group.Node, by store.Incarnation) {
 	}
 }
 
+// NoteFork takes a node's word that it cannot tell which of two logs is committed, which the heads of
+// the records do not show. It counts only while that incarnation has yet to rejoin.
+func (inv *Inventory) NoteFork(n group.Node, by store.Incarnation) {
+	if r := inv.Records[n-1]; r.Incarnation == by && !r.Trusted() {
+		inv.forked = true
+	}
+}
+
 // Stopped reports whether so much is lost that the group waits for its disks.
 func (inv Inventory) Stopped() bool {
-	return inv.gap || inv.unsearched || inv.lost() >= inv.Group.Quorum()
+	return inv.gap || inv.forked || inv.unsearched || inv.lost() >= inv.Group.Quorum()
 }
 
 // Sound reports whether the group is seen to need no record but its present ones.

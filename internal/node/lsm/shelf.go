@@ -293,7 +293,7 @@ func (s *Shelf) Stored(root state.Root) {
 	if len(s.editions) == 1 {
 		return // it is told after every write, so this saves a cache miss
 	}
-	if i := slices.IndexFunc(s.editions, func(e edition) bool { return e.root == root }); i > 0 {
+	if i := slices.IndexFunc(s.editions, func(e edition) bool { return e.root.Manifest == root.Manifest }); i > 0 {
 		s.editions = slices.Delete(s.editions, 0, i)
 		s.unread, s.nextScan = state.TableID{}, 0
 	}

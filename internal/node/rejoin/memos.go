@@ -30,7 +30,7 @@ func (r *rejoin) search(vs views, n group.Node) {
 			return
 		}
 		vs[n], r.searched[n], r.memos = rec.View, true, append(r.memos, rec.Memos...)
-		r.choose(vs, 0, wal.Record{})
+		r.choose(vs, offer{})
 	})
 }
 

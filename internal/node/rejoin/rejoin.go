@@ -16,6 +16,7 @@
 //  4. Take the most up-to-date log of that set, and store it in one step that also
 //     marks the record as trusted. Its snapshot comes too, unless the node's own is of
 //     a prefix of that log. The log of a record that is known to be lost is never taken, nor kept, nor is its era.
+//     If the witnesses are on several branches of one term, the longest need not be the best: see fork.go.
 //
 // A set of every record holds each committed entry only if at most a minority has
 // lost anything. So it does not count while a majority is known to be lost, being
@@ -115,7 +116,7 @@ type rejoin struct {
 	// Since step 1: which lost records have been searched for memos, and what was found.
 	searched [group.MaxNodes + 1]bool
 	memos    []wal.Memo
-	gap      string // what an operator is told while one of them stops the group
+	gap      string // what an operator is told while one of them, or a fork, stops the group
 }
 
 // A poll is the wait to read again a record that is no witness yet.
@@ -191,12 +192,19 @@ func (r *rejoin) askForTerm(n group.Node) {
 }
 
 func (r *rejoin) witness() {
-	r.gather(func(vs views) { r.choose(vs, 0, wal.Record{}) })
+	r.gather(func(vs views) { r.choose(vs, offer{}) })
 }
 
-// choose finishes from the second witness set. loaded is the whole record of the
-// node from, whose view is in vs, if from is not 0.
-func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
+// An offer is the whole record of a witness. The zero offer is none.
+type offer struct {
+	from    group.Node
+	loaded  wal.Record
+	settled bool // it has been chosen among the branches of a forked term
+}
+
+// choose finishes from the second witness set, which has the offer's view.
+func (r *rejoin) choose(vs views, o offer) {
+	from, loaded := o.from, o.loaded
 	if !r.suffice(vs) {
 		r.later(r.witness)
 		return
@@ -213,6 +221,9 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 	}
 	r.gap = ""
 	best, term := r.best(vs)
+	if o.settled {
+		best = from
+	}
 	//guard:rejoin-reads-logs-after-raising-term insert best, _ = r.best(r.first)
 	//guard:best-log-is-latest-not-longest loaded.IsUpToDate(vs[best].Head) => loaded.Last >= vs[best].Last
 	//guard:loaded-log-is-judged-again best != 0 && from != 0
@@ -222,6 +233,9 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 	case r.someMemo(vs, func(m wal.Memo) bool { return m.ShowsGap(vs[:]) }):
 		r.Reached("rejoin finds a committed entry in no log")
 		r.waitForDisks(vs, "the rest lack acknowledged writes that a worker remembered")
+	//guard:rejoin-notices-a-forked-term !o.settled => false
+	case !o.settled && (best == 0 && r.someWitness(vs, r.Log.Rivals) || hasBest && r.someWitness(vs, loaded.Rivals)):
+		r.settleFork()
 	case best == 0 && r.someMemo(vs, r.Log.CannotTake), hasBest && r.someMemo(vs, loaded.CannotTake):
 		r.waitForDisks(vs, "the rest cannot take the writes that a worker remembered, which may be acknowledged")
 	case best == 0:
@@ -249,7 +263,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 			}
 			//guard:loaded-log-is-judged-again skip
 			vs[best] = rec.View
-			r.choose(vs, best, rec)
+			r.choose(vs, offer{from: best, loaded: rec})
 		})
 	}
 }

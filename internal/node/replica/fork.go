@@ -17,6 +17,7 @@ import (
 //   - A leader counts no acknowledgment of an entry that it does not have, and gives up.
 //   - A follower keeps its branch against the leader of that term, and gives it up to a later one.
 //   - A candidate counts no vote from another branch. So if one is committed, only that one can win.
+//   - A follower gives up its branch for a snapshot of another, which is committed.
 
 // Sum returns what goes with a message that is being sent.
 func (r *Replica) Sum(m *raftpb.Message) uint32 {
@@ -30,25 +31,19 @@ func grants(m *raftpb.Message) bool {
 	return (m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp) && !m.GetReject()
 }
 
-// differs reports whether the log has an entry of a term at a position, and one with another sum.
-func (r *Replica) differs(logIndex, term uint64, sum uint32) bool {
-	own := r.cfg.Log.Sum(logIndex)
-	return sum != 0 && own != 0 && own != sum && r.cfg.Log.Term(logIndex) == term
-}
-
 // neverSent reports whether m acknowledges an entry of this leader's term that is not in its log.
 func (r *Replica) neverSent(m *raftpb.Message, sum uint32) bool {
 	if r.Role != raft.StateLeader || m.GetTerm() != r.Term || m.GetReject() {
 		return false
 	}
 	//guard:acknowledgment-names-its-entry false
-	return m.GetIndex() > r.cfg.Log.Head().Last || r.differs(m.GetIndex(), r.Term, sum)
+	return m.GetIndex() > r.cfg.Log.Head().Last || r.cfg.Log.Differs(m.GetIndex(), r.Term, sum)
 }
 
 // fromOtherBranch reports whether m is the vote of one whose log ends in the same term as this, and is no prefix of it.
 func (r *Replica) fromOtherBranch(m *raftpb.Message, sum uint32) bool {
 	//guard:vote-of-another-branch-does-not-count false
-	return grants(m) && m.GetLogTerm() == r.cfg.Log.Head().LastTerm && r.differs(m.GetIndex(), m.GetLogTerm(), sum)
+	return grants(m) && m.GetLogTerm() == r.cfg.Log.Head().LastTerm && r.cfg.Log.Differs(m.GetIndex(), m.GetLogTerm(), sum)
 }
 
 // An arrival is an append, and the sum of the entry that it follows.
@@ -59,7 +54,7 @@ type arrival struct {
 
 // fork returns the first position at which an append shows that this log is on another branch, or 0.
 func (r *Replica) fork(a arrival) uint64 {
-	if r.differs(a.GetIndex(), a.GetLogTerm(), a.sum) {
+	if r.cfg.Log.Differs(a.GetIndex(), a.GetLogTerm(), a.sum) {
 		return a.GetIndex()
 	}
 	log := r.cfg.Log

@@ -312,6 +312,11 @@ func (r *Replica) Install(root state.Root) {
 	m.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		Index: &root.LogIndex, Term: &root.Term, ConfState: r.voters(),
 	}}
+	//guard:snapshot-of-another-branch-replaces-the-log false
+	if log := r.cfg.Log; root.LogIndex > r.Commit && log.Differs(root.LogIndex, root.Term, root.Sum) {
+		log.Cut(root.LogIndex) // or Raft would keep the entries after it
+		r.boot()
+	}
 	r.installing = root
 	r.step(m)
 	if have := r.cfg.Log.Head().Root; root != have && root.LogIndex >= have.LogIndex {

@@ -59,6 +59,7 @@ func TestLoadAheadGivesWhatLoadDoes(t *testing.T) {
 		"a later root":   {func(own, other *rig) { other.stores(func() { other.SetRoot(state.Root{LogIndex: 9, Term: 1}) }) }, true},
 		"far ahead":      {func(own, other *rig) { other.grow(300, 1, "") }, false},
 		"another ending": {func(own, other *rig) { own.grow(102, 1, ""); other.grow(103, 2, "") }, false},
+		"another branch": {func(own, other *rig) { own.grow(102, 1, "another branch") }, false},
 		"many terms": {func(own, other *rig) {
 			other.grow(103, 1, "")
 			for range spareValues {
@@ -70,11 +71,13 @@ func TestLoadAheadGivesWhatLoadDoes(t *testing.T) {
 		}, false},
 		"lost": {func(own, other *rig) {
 			own.stores(func() { own.Reset(state.Root{}, nil); own.Lose() })
-			own.grow(100, 1, "another history")
+			own.grow(99, 1, "another history")
+			own.grow(100, 1, "")
 		}, false},
 		"another era": {func(own, other *rig) {
 			own.stores(func() { own.Reset(state.Root{}, nil); own.SetEra(1) })
-			own.grow(100, 1, "another history")
+			own.grow(99, 1, "another history")
+			own.grow(100, 1, "")
 		}, false},
 	} {
 		own, other := newRig(t, &disk{items: map[string][]byte{}}, 1), newRig(t, &disk{items: map[string][]byte{}}, 1)

@@ -39,6 +39,11 @@ func TestFormatOfValues(t *testing.T) {
 		Head: Head{HardState: hardState, Root: root, Last: 1012, LastTerm: 299},
 		base: id{8, 650}, from: 1011, entries: []Entry{{Term: 298, Data: []byte("entry")}, {Term: 299}},
 	}})
+	summed := root
+	summed.Sum = 0xb1b2b3b4
+	items.Pin(g, "a head with sums", keyed{id{9, 701}, value{
+		Head: Head{HardState: hardState, Root: summed, Last: 1012, LastTerm: 299, LastSum: 0xc1c2c3c4}, base: id{9, 700}, from: 1013,
+	}})
 	items.Pin(g, "a provisioned record", keyed{id{1, 2}, value{Head: Head{HardState: HardState{Joined: Provisioned}}, from: 1}})
 	items.Pin(g, "a record after an accepted loss", keyed{id{1, 2}, value{Head: Head{HardState: HardState{Term: 300, Joined: Provisioned, Era: 0x01d1d2d3d4d5}}, from: 1}})
 	items.Pin(g, "a memo", keyed{id{3, memoSequence}, value{

@@ -11,10 +11,10 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -66,6 +66,7 @@ func (l *Log) Init(a *record.Access, r Record, owner Owner) *Log {
 	//guard:new-worker-remembers-its-vote insert r.Vote = 0
 	l.head, l.missing = r.Head, r.Missing
 	l.replace(r.Root, r.Entries)
+	l.head.LastSum = cmp.Or(l.head.LastSum, r.LastSum) // a root of an earlier release has none
 	l.writer.open(l, a, r, owner)
 	return l
 }
@@ -101,7 +102,12 @@ func (l *Log) Sum(logIndex uint64) uint32 {
 	case logIndex < l.start || logIndex > l.head.Last:
 		return 0
 	}
-	return max(codec.Checksum(nil, l.Entry(logIndex).Data), 1)
+	return l.Entry(logIndex).sum()
+}
+
+// Differs reports whether the log has an entry of a term at a log index, and one with another sum.
+func (l *Log) Differs(logIndex, term uint64, sum uint32) bool {
+	return sumsDiffer(l.Sum(logIndex), sum) && l.Term(logIndex) == term
 }
 
 // Tail returns the size in bytes of the entries that no snapshot covers.
@@ -136,7 +142,7 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 	keep := logIndex - l.First()
 	l.tail += weigh(e) - weigh(l.entries[keep:]...)
 	l.entries = append(l.entries[:keep], Entry{e.Term, l.keep(e.Data)})
-	l.head.Last, l.head.LastTerm = logIndex, e.Term
+	l.head.Last, l.head.LastTerm, l.head.LastSum = logIndex, e.Term, e.sum()
 	l.access.Meter.BytesLogged += uint64(len(e.Data))
 	l.changed(logIndex)
 }
@@ -176,14 +182,18 @@ func (l *Log) Reset(root state.Root, entries []Entry) {
 func (l *Log) replace(root state.Root, entries []Entry) {
 	l.start, l.startTerm, l.entries, l.tail = root.LogIndex, root.Term, entries, weigh(entries...)
 	l.head.Root, l.head.Last = root, root.LogIndex+uint64(len(entries))
-	l.startSum, l.sameTerm = 0, 0
-	l.head.LastTerm = l.Term(l.head.Last)
+	l.startSum, l.sameTerm = root.Sum, 0
+	l.head.LastTerm, l.head.LastSum = l.Term(l.head.Last), l.Sum(l.head.Last)
 }
 
 // Reaches reports whether the log, as far as it can tell alone, holds all that a snapshot does.
 func (l *Log) Reaches(root state.Root) bool {
 	//guard:lost-record-does-not-keep-its-snapshot l.head.Lost() => false
 	if l.head.Lost() || root.LogIndex > l.head.Last {
+		return false
+	}
+	//guard:log-of-another-branch-reaches-no-snapshot false
+	if l.Differs(root.LogIndex, root.Term, root.Sum) {
 		return false
 	}
 	//guard:suspect-keeps-its-snapshot-only-if-its-log-has-end-of-others l.Term(root.LogIndex) == root.Term => true
@@ -275,7 +285,7 @@ func (l *Log) Mend(m Mark) bool {
 		return false // an acceptance in place left the epoch of an intact record as it was
 	}
 	//guard:only-prefix-is-mended had.Term(last) != l.head.LastTerm => false
-	if last < had.start || last > had.head.Last || had.Term(last) != l.head.LastTerm {
+	if last < had.start || last > had.head.Last || had.Term(last) != l.head.LastTerm || had.Differs(last, l.head.LastTerm, l.head.LastSum) {
 		return false
 	}
 	//guard:mended-log-fits-one-write false

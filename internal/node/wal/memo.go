@@ -47,7 +47,7 @@ func (l *Log) Remember(m Mark, stored []Memo) {
 		start++
 	}
 	memo := value{Head: had.head, entries: had.entries[start-had.start:]}
-	memo.HardState, memo.Root = HardState{Era: had.head.Era}, state.Root{LogIndex: start, Term: had.Term(start)}
+	memo.HardState, memo.Root = HardState{Era: had.head.Era}, state.Root{LogIndex: start, Term: had.Term(start), Sum: had.Sum(start)}
 	at := id{l.access.Claim.Incarnation, memoSequence}
 	l.memo = &store.Batch{Puts: []store.Item{memo.item(l.access.Claim.Partition, at)}}
 	l.values = append(l.values, kept{id: at})
@@ -128,19 +128,15 @@ func (l *Log) CannotTake(m Memo) bool {
 
 // CannotTake is [Log.CannotTake] for a record's log.
 func (r Record) CannotTake(m Memo) bool {
-	var l Log
-	l.replace(r.Root, r.Entries)
-	return l.CannotTake(m)
+	return logOf(r.Root, r.Entries).CannotTake(m)
 }
 
 // Extended is [Log.Extend] for a record's log. It returns a copy.
 func (r Record) Extended(m Memo) (_ Record, ok bool) {
-	var l Log
-	l.replace(r.Root, r.Entries)
-	if r.Entries, ok = l.extension(m); !ok {
+	if r.Entries, ok = logOf(r.Root, r.Entries).extension(m); !ok {
 		return Record{}, false
 	}
-	r.Last, r.LastTerm = m.Last, m.LastTerm
+	r.Last, r.LastTerm, r.LastSum = m.Last, m.LastTerm, m.LastSum
 	return r, true
 }
 
@@ -151,6 +147,11 @@ func (l *Log) splice(m Memo) (_ []Entry, ok bool) {
 	seam := max(root.LogIndex, m.Root.LogIndex)
 	//guard:memo-extends-only-log-that-it-joins l.Term(seam) != m.term(seam) => false
 	if seam > min(l.head.Last, m.Last) || l.Term(seam) != m.term(seam) {
+		return nil, false
+	}
+	// Only a later term can have settled which branch of a fork stands.
+	remembered := logOf(m.Root, m.Entries)
+	if l.Differs(seam, m.term(seam), remembered.Sum(seam)) || remembered.Rivals(l.head) {
 		return nil, false
 	}
 	return slices.Concat(l.entries[root.LogIndex-l.start:seam-l.start], m.Entries[seam-m.Root.LogIndex:]), true

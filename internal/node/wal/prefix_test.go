@@ -10,7 +10,7 @@ import (
 func TestWhichPrefixOfARecordIsWhole(t *testing.T) {
 	// Value n adds entry n to value n-1.
 	at := func(n, root uint64, joined Epoch) store.Item {
-		v := value{Head: Head{HardState{Term: 1, Joined: joined}, state.Root{LogIndex: root, Term: min(root, 1)}, n, 1}, base: id{1, n - 1}, entries: []Entry{{Term: 1}}}
+		v := value{Head: Head{HardState{Term: 1, Joined: joined}, state.Root{LogIndex: root, Term: min(root, 1)}, n, 1, 0}, base: id{1, n - 1}, entries: []Entry{{Term: 1}}}
 		return v.item("p", id{1, n})
 	}
 	for name, c := range map[string]struct {

@@ -49,7 +49,7 @@ func remnant(partition string, items []store.Item) Record {
 			ends, broken = append(ends, len(whole)), false
 		}
 	}
-	r := Record{View: View{Head: Head{HardState{Term: term}, root, root.LogIndex, root.Term}}}
+	r := Record{View: View{Head: Head{HardState{Term: term}, root, root.LogIndex, root.Term, root.Sum}}}
 	for _, end := range slices.Backward(ends) {
 		was, err := Assemble(partition, whole[:end])
 		if err != nil {
@@ -57,8 +57,8 @@ func remnant(partition string, items []store.Item) Record {
 		}
 		// The snapshot may be from after the damage. The tables of an older one are gone by now.
 		covered := root.LogIndex - was.Root.LogIndex
-		if was.Last > root.LogIndex && (covered == 0 || was.Entries[covered-1].Term == root.Term) {
-			r.Entries, r.Last, r.LastTerm, r.Era = was.Entries[covered:], was.Last, was.LastTerm, was.Era
+		if was.Last > root.LogIndex && (covered == 0 || was.Entries[covered-1].ends(root)) {
+			r.Entries, r.Last, r.LastTerm, r.LastSum, r.Era = was.Entries[covered:], was.Last, was.LastTerm, was.LastSum, was.Era
 		}
 		break
 	}

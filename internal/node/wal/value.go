@@ -14,7 +14,11 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-const version = 1
+const (
+	version = 1
+	// summedVersion is that of a value whose head has a LastSum.
+	summedVersion = 2
+)
 
 // An Entry is one place in a Raft log.
 type Entry struct {
@@ -71,6 +75,7 @@ type Head struct {
 	HardState
 	Root           state.Root
 	Last, LastTerm uint64 // of the last entry, or of Root if there is none
+	LastSum        uint32 // likewise; see [Log.Sum]
 }
 
 // IsUpToDate reports whether h's log is at least as up to date as other's.
@@ -187,7 +192,7 @@ func (v *value) item(partition string, at id) store.Item { return v.itemIn(nil, 
 
 // itemIn takes the item's memory from chunks, unless that is nil.
 func (v *value) itemIn(chunks *memory.Chunks, partition string, at id) store.Item {
-	size := 112 + v.maxSize() - maxUnmoved
+	size := 128 + v.maxSize() - maxUnmoved
 	for _, e := range v.entries {
 		size += len(e.Data) + 8
 	}
@@ -199,6 +204,11 @@ func (v *value) itemIn(chunks *memory.Chunks, partition string, at id) store.Ite
 	v.Root.Encode(&w)
 	w.Uint(v.Last)
 	w.Uint(v.LastTerm)
+	format := byte(version)
+	if v.LastSum != 0 {
+		format = summedVersion
+		w.Uint(uint64(v.LastSum))
+	}
 	w.Uint(uint64(v.base.incarnation))
 	w.Uint(v.base.sequence)
 	w.Uint(uint64(len(v.entries)))
@@ -209,13 +219,17 @@ func (v *value) itemIn(chunks *memory.Chunks, partition string, at id) store.Ite
 	if v.Abandoned() && v.missing != (state.TableID{}) {
 		v.missing.Encode(&w)
 	}
-	return store.Item{Key: key, Value: codec.Seal(w, version, name)}
+	return store.Item{Key: key, Value: codec.Seal(w, format, name)}
 }
 
 // open checks an item, and decodes it up to its entries.
 func open(partition string, it store.Item) (value, codec.Reader, error) {
 	name := sealName(partition, it.Key)
-	body, err := codec.Open(it.Value, version, name)
+	body, err := codec.Open(it.Value, summedVersion, name)
+	summed := err == nil
+	if errors.Is(err, codec.ErrVersion) {
+		body, err = codec.Open(it.Value, version, name)
+	}
 	if err != nil {
 		return value{}, codec.Reader{}, fmt.Errorf("value %x: %w", it.Key, err)
 	}
@@ -224,10 +238,11 @@ func open(partition string, it store.Item) (value, codec.Reader, error) {
 	if err != nil {
 		return value{}, codec.Reader{}, fmt.Errorf("value %x: %w", it.Key, err)
 	}
-	v := value{
-		Head: Head{hardState, state.DecodeRoot(&r), r.Uint(), r.Uint()},
-		base: id{store.Incarnation(r.Uint()), r.Uint()},
+	v := value{Head: Head{HardState: hardState, Root: state.DecodeRoot(&r), Last: r.Uint(), LastTerm: r.Uint()}}
+	if summed {
+		v.LastSum = uint32(r.Uint())
 	}
+	v.base = id{store.Incarnation(r.Uint()), r.Uint()}
 	return v, r, r.Err()
 }
 

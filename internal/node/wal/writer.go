@@ -119,7 +119,7 @@ func (w *writer) Mark(earlier Mark) Mark {
 		return earlier
 	}
 	l := w.log
-	return Mark{w.confirmed.id, w.confirmed.head, &Log{head: l.head, start: l.start, startTerm: l.startTerm, entries: l.entries}}
+	return Mark{w.confirmed.id, w.confirmed.head, &Log{head: l.head, start: l.start, startTerm: l.startTerm, startSum: l.startSum, entries: l.entries}}
 }
 
 // Lacks reports whether the log has gone back in time since a mark, by however little. No one

@@ -37,6 +37,7 @@ func TestFormatOfEntries(t *testing.T) {
 		},
 	}
 	roots.Pin(g, "a root", Root{LogIndex: 900, Term: 12, Manifest: TableID{Maker: 0xa1a2a3a4a5a6a7a8, Serial: 500, Pieces: 3}, Version: 6})
+	roots.Pin(g, "a root with a sum", Root{LogIndex: 900, Term: 12, Version: 6, Sum: 0xb1b2b3b4})
 	roots.Pin(g, "the empty root", Root{})
 
 	statuses, limits := []Status{Decided, Reused, Retired, Trimmed, OverLimit, Failed, Overloaded}, []Limit{KeyLimit, ValueLimit, AnswerLimit, WrittenLimit}

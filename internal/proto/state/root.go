@@ -37,6 +37,8 @@ type Root struct {
 	// Version is that of the state machine at LogIndex. It is here so that a
 	// node knows whether it may lead without reading the snapshot.
 	Version uint32
+	// Sum is a checksum of the entry at LogIndex, or 0 in a root of an earlier release.
+	Sum uint32
 }
 
 // Encode appends the root to w.
@@ -47,7 +49,7 @@ func (r Root) Encode(w *codec.Writer) {
 	}
 	w.Uint(r.Term)
 	r.Manifest.Encode(w)
-	w.Uint(uint64(r.Version))
+	w.Uint(uint64(r.Sum)<<32 | uint64(r.Version))
 }
 
 // DecodeRoot undoes Root.Encode.
@@ -56,5 +58,6 @@ func DecodeRoot(r *codec.Reader) Root {
 	if logIndex == 0 {
 		return Root{}
 	}
-	return Root{logIndex, r.Uint(), DecodeTableID(r), uint32(r.Uint())}
+	term, manifest, packed := r.Uint(), DecodeTableID(r), r.Uint()
+	return Root{logIndex, term, manifest, uint32(packed), uint32(packed >> 32)}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // In these stories A's worker is resumed from an image of its memory, while it still has its claim and its term.
@@ -18,24 +17,28 @@ import (
 func withImage(t *testing.T, story func(s *stage, resume func() *instance)) {
 	for _, shared := range []bool{false, true} {
 		t.Run(fmt.Sprint("shared=", shared), func(t *testing.T) {
-			if f := performWithImage(t, shared, story); f != nil {
+			opening := func(s *stage) {
+				s.atFullScale()
+				if shared {
+					s.share(A)
+				}
+				s.openForBothGateways()
+			}
+			if f := performWithImage(t, opening, story); f != nil {
 				t.Fatal(verdict(f))
 			}
 		})
 	}
 }
 
-func performWithImage(t *testing.T, shared bool, story func(s *stage, resume func() *instance)) (f *Failure) {
-	opening := func(s *stage) {
-		s.atFullScale()
-		if shared {
-			s.share(A)
-		}
-		s.elect(A)
-		s.must("a sailing is opened", s.ask(0, "s1", open))
-		s.must("the other gateway reads it", s.ask(1, "s1", readSeats))
-		s.wait(20 * ms)
-	}
+func (s *stage) openForBothGateways() {
+	s.elect(A)
+	s.must("a sailing is opened", s.ask(0, "s1", open))
+	s.must("the other gateway reads it", s.ask(1, "s1", readSeats))
+	s.wait(20 * ms)
+}
+
+func performWithImage(t *testing.T, opening func(*stage), story func(s *stage, resume func() *instance)) (f *Failure) {
 	performOn(t, true, func(earlier *stage) {
 		opening(earlier)
 		f = performOn(t, true, func(s *stage) {
@@ -102,8 +105,8 @@ func (s *stage) fork(resume func() *instance) {
 	lost := s.bar(from(s.current[A]), to(s.current[D], s.current[E]))
 	s.must("a seat is held", s.ask(0, "s1", hold))
 	s.wait(20 * ms)
-	lost.drop()
 	a := resume()
+	lost.drop()
 	lost = s.bar(from(a), to(s.current[B], s.current[C]))
 	for range 2 {
 		s.ask(1, "s1", hold)
@@ -136,14 +139,55 @@ func TestALaterLeaderMendsTheOtherBranchOfAForkedTerm(t *testing.T) {
 }
 
 func TestARejoinTakesTheCommittedBranchOfAForkedTerm(t *testing.T) {
-	var err error
-	if f := performWithImage(t, false, func(s *stage, resume func() *instance) {
-		s.fork(resume)
-		s.restart(B)
-		s.must("B rejoins", s.trusted(B))
-		s.campaign(s.current[D], s.leads(s.current[D]))
-	}); f != nil {
-		err = f
+	for _, n := range []group.Node{B, D} {
+		withImage(t, func(s *stage, resume func() *instance) {
+			s.fork(resume)
+			s.restart(n)
+			s.must("it rejoins", s.trusted(n))
+			s.campaign(s.current[D], s.leads(s.current[D]))
+		})
 	}
-	knownissue.Expect(t, "XB7", "equal logs", err)
+}
+
+// The hold is in a snapshot that ends with it, so no log of its branch has the entry any more.
+func TestASnapshotNamesItsBranchOfAForkedTerm(t *testing.T) {
+	for name, story := range map[string]func(s *stage){
+		"to a rejoin": func(s *stage) {
+			s.restart(D)
+			s.must("D rejoins", s.trusted(D))
+			if s.r.member(D).head.LastSum != s.r.member(B).head.LastSum {
+				s.t.Fatal("UNSAFE: D has rejoined on the other branch")
+			}
+			s.elect(D)
+		},
+		"to a follower": func(s *stage) {
+			d, root := s.r.member(D), s.r.member(B).head.Root
+			s.bar(to(s.current[D]), raft(raftpb.MsgApp))
+			s.bar(from(s.current[B]), tables)
+			s.elect(B)
+			s.must("D copies the snapshot", func() bool { return d.head.Root == root })
+			if d.head.Last != root.LogIndex {
+				s.t.Error("UNSAFE: D has kept an entry of the other branch")
+			}
+		},
+	} {
+		opening := func(s *stage) {
+			s.openForBothGateways()
+			s.wait(1500 * ms) // all copy the snapshot
+		}
+		f := performWithImage(t, opening, func(s *stage, resume func() *instance) {
+			// Each delete has its record checked, which the other branch would fail.
+			trims := s.bar(writes, func(p *packet) bool { return len(p.call.batch.Deletes) > 0 })
+			s.fork(func() *instance {
+				b := s.r.member(B)
+				s.must("a snapshot ends with the hold", func() bool { return b.head.Root.LogIndex == b.head.Last })
+				return resume()
+			})
+			story(s)
+			trims.drop()
+		})
+		if f != nil {
+			t.Error(name, ": ", verdict(f))
+		}
+	}
 }

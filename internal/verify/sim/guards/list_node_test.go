@@ -52,6 +52,36 @@ var nodeGuards = []guard{
 		symptom: `UNSAFE`,
 	},
 	{
+		name:    "rejoin-notices-a-forked-term",
+		test:    test{"internal/verify/sim", "TestARejoinTakesTheCommittedBranchOfAForkedTerm"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "log-of-another-branch-reaches-no-snapshot",
+		test:    test{"internal/verify/sim", "TestASnapshotNamesItsBranchOfAForkedTerm"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "snapshot-of-another-branch-replaces-the-log",
+		test:    test{"internal/verify/sim", "TestASnapshotNamesItsBranchOfAForkedTerm"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "root-names-its-last-entry",
+		test:    test{"internal/verify/sim", "TestASnapshotNamesItsBranchOfAForkedTerm"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "branch-is-given-up-only-if-majority-denies-it",
+		test:    test{"internal/keeper/provision", "TestSuspectsTakeTheBranchThatMayBeCommittedOrWait"},
+		symptom: `the nodes say ""`,
+	},
+	{
+		name:    "suspect-that-lacks-an-entry-does-not-deny-it",
+		test:    test{"internal/keeper/provision", "TestSuspectsTakeTheBranchThatMayBeCommittedOrWait"},
+		symptom: `the nodes say ""`,
+	},
+	{
 		name:    "vote-of-another-branch-does-not-count",
 		test:    test{"internal/verify/sim", "TestTheLongerBranchOfAForkedTermWinsNoElection"},
 		symptom: `UNSAFE`,
