@@ -19,7 +19,9 @@ import (
 
 // run runs a command against a gateway, and returns what it printed.
 func run(t *testing.T, cmd *cobra.Command, gateway http.HandlerFunc, args ...string) (string, error) {
-	server := httptest.NewServer(gateway)
+	routes := http.NewServeMux() // the client's probes, which come at any time, are not calls
+	routes.Handle("/v1/routes/", gateway)
+	server := httptest.NewServer(routes)
 	defer server.Close()
 	var out strings.Builder
 	cmd.SetOut(&out)
