@@ -154,8 +154,9 @@ func TestNoForkWaitsForABackupThatIsInterruptedOrHeldUp(t *testing.T) {
 func TestSleepingStreamsAreSweptAndSleepOn(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "0", "--store-latency", "0,0", "--idle-after", "2s", "--nodes-per-worker", "auto")
+	flushes := time.Now().Add(27 * time.Second) // a group is woken to flush its first write, 30 s after that
 	c.appendTo("source", "data")
-	ends := time.Now().Add(15 * time.Second)
+	ends := time.Now().Add(10 * time.Second)
 	c.onStream("PUT", "b", "Stream-Forked-From", "/v1/stream/source", "Stream-Expires-At", ends.Format(time.RFC3339Nano))
 	c.onStream("DELETE", "source")
 	if status := c.onStream("HEAD", "source"); status != 410 && time.Now().Before(ends) {
@@ -170,7 +171,7 @@ func TestSleepingStreamsAreSweptAndSleepOn(t *testing.T) {
 	eventually(t, "the groups of streams are asleep", asleep)
 	rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "B=backups/monday"}}.run("Backup", 0)
 	for range 5 {
-		if time.Sleep(time.Second); !asleep() && time.Since(ends) < 50*time.Second { // at a minute, the source's bytes are due to go
+		if time.Sleep(time.Second); !asleep() && time.Now().Before(flushes) {
 			t.Fatal("a sweep or a backup has woken a group that has no chores")
 		}
 	}
