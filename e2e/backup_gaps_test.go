@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
@@ -41,8 +44,8 @@ func relayTo(t *testing.T, target string, back func(near, far net.Conn)) string 
 }
 
 // backUpBy begins a series, of the cluster as a card shows it.
-func backUpBy(t *testing.T, card datadir.Card) <-chan error {
-	dir, into, result := t.TempDir(), t.TempDir(), make(chan error, 1)
+func backUpBy(t *testing.T, card datadir.Card, into string) <-chan error {
+	dir, result := t.TempDir(), make(chan error, 1)
 	folder := must(datadir.Lock(dir))
 	check(t, folder.WriteCard(card))
 	folder.Unlock()
@@ -80,7 +83,7 @@ func TestABackupBesideADeadShardOutlastsTheCreationOfRoutes(t *testing.T) {
 		case <-t.Context().Done():
 		}
 	})
-	for n, result := 0, backUpBy(t, card); ; n++ {
+	for n, result := 0, backUpBy(t, card, t.TempDir()); ; n++ {
 		select {
 		case <-waits:
 			name := fmt.Sprint("new-", n)
@@ -88,7 +91,7 @@ func TestABackupBesideADeadShardOutlastsTheCreationOfRoutes(t *testing.T) {
 			c.seatIsFree(name)
 			created <- struct{}{}
 		case err := <-result:
-			knownissue.Expect(t, "OP8", "most of the records of new-", err)
+			check(t, err)
 			return
 		}
 	}
@@ -104,7 +107,36 @@ func TestASeriesDoesWithoutAShardThatHangsAmidItsDump(t *testing.T) {
 		io.CopyN(near, far, 600)
 		<-t.Context().Done()
 	})
-	knownissue.Expect(t, "K126", "it has stopped answering", <-backUpBy(t, card))
+	check(t, <-backUpBy(t, card, t.TempDir()))
+}
+
+func TestABackupOutlastsOnlyAMinorityThatDiesAmidItsDumps(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "10", "--shards", "5")
+	c.allSettled("route-10")
+	check(t, c.holdSeat(deadline(t), "route-10", "ada"))
+	card, series := must(datadir.ReadCard(c.Dir)), t.TempDir()
+	dies := func(n int) {
+		card.ShardControls[n] = relayTo(t, card.ShardControls[n], func(near, far net.Conn) { io.CopyN(near, far, 600) })
+	}
+	dies(0)
+	dies(1)
+	check(t, <-backUpBy(t, card, series))
+	if down := must(must(backup.List(series))[0].Manifest()).Down(); len(down) != 2 {
+		t.Errorf("the backup does without %v", down)
+	}
+	dies(2)
+	if err := <-backUpBy(t, card, series); err == nil || !strings.Contains(err.Error(), "most of the records") {
+		t.Errorf("with three dumps cut short, the backup ended with %v", err)
+	}
+
+	dir := filepath.Join(t.TempDir(), "data")
+	succeeds(t, "", "restore", series, "--data", dir)
+	restored := beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "10"}})
+	check(t, restored.WaitReady(deadline(t)))
+	if err := restored.holdSeat(deadline(t), "route-10", "bob"); !errors.Is(err, client.ErrSeatTaken) {
+		t.Errorf("a hold of the seat that was taken before the backup ended with %v", err)
+	}
 }
 
 func TestABackupWithoutTheCatalogHasARouteThatHasYetToServe(t *testing.T) {

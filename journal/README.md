@@ -209,10 +209,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV13](mv13-a-cut-off-machine-asks-its-old-seeds.md) A machine that was cut off never finds the new seeds
 - [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
 - [OP9](op9-a-joined-seed-without-its-folder.md) A restore in place leads nowhere if a joined seed has lost its folder
-- [XF7](xf7-no-series-on-nfs.md) No series of backups can be kept on NFS
 - [OP5](op5-a-revert-beside-a-dead-shard.md) `predecessors revert` stops a serving route if one of its shards is dead
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
-- [OP8](op8-no-backup-beside-a-dead-machine.md) Beside a dead machine, no backup succeeds while routes are being created
 - [MV6](mv6-a-drain-waits-for-a-deletion.md) A drain that waits for a deletion never ends, and gives no reason
 - [MV14](mv14-a-late-edit-revives-a-machine.md) An edit that arrives late brings a drained machine back
 - [RE1](re1-a-shard-waits-for-nothing.md) After a restart beside a dead machine, a shard waited 4.8 s for nothing
@@ -588,6 +586,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K110](k110-new-routes-ignored-databases.md) New routes were placed without regard to databases
 - [K111](k111-safe-to-ignored-later-routes.md) `safe-to` did not weigh a route that was created after its answer
 - [K112](k112-an-old-records-log-was-not-offered.md) An accepted loss did not offer the log that a move had left
+- [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
 - [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent
 - [K140](k140-other-sites-booked-seats.md) With no token, another site's page read customers' names and held a seat
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files
@@ -607,6 +606,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [OP4](op4-upgrade-beside-old-workers.md) While routes slept, `mayfly upgrade` raised a version that most workers lacked
 - [OP6](op6-damage-was-named-an-interval-late.md) `backup --every` kept damage to itself for a whole interval
 - [OP7](op7-a-restore-put-a-majority-in-one-zone.md) A restore on new machines put most of a route's records in one zone
+- [OP8](op8-no-backup-beside-a-dead-machine.md) Beside a dead machine, no backup succeeds while routes are being created
 - [OP10](op10-a-backup-forgot-the-packing.md) A backup forgot a change of `--nodes-per-worker`
 - [OP11](op11-a-backup-of-another-release-said-try-again.md) `backup` said "try again" to a cluster of another release
 - [OP12](op12-a-backup-lacked-an-upgrade.md) A backup that began just after `mayfly upgrade` restored half of the upgrade
@@ -715,6 +715,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XF4](xf4-a-sleeper-kept-its-objects.md) Deleted bytes stayed in S3 for as long as their group slept
 - [XF5](xf5-a-table-that-became-global.md) A table that became global was not refused
 - [XF6](xf6-a-promoted-copy-without-a-note.md) A promoted copy with no note of standbys was accepted
+- [XF7](xf7-no-series-on-nfs.md) No series of backups can be kept on NFS
 - [XF8](xf8-one-worker-out-of-memory-stopped-the-unit.md) One worker out of memory would stop its machine's whole unit
 - [XF9](xf9-a-base-backup-answered-for-the-standby.md) A base backup confirmed commits in the standby's place
 - [XF10](xf10-a-restored-table-with-skew.md) A DynamoDB backup from amid writes restored a busy route with nothing left

@@ -4,6 +4,9 @@
 
 **Cause.** The live shards' dumps are fixed at once. The backup then waits ten seconds for the dead one, and judges the dumps by the routes of that later moment.
 
-**Not yet fixed.** `e2e.TestABackupBesideADeadShardOutlastsTheCreationOfRoutes`, expected to fail.
+**Fix.** Nothing waits for a dead shard between the dumps' moment and the listing of the routes. If a shard fails to begin its dump, the others begin theirs again. The listing calls no shard that is left out.
+The tester suggested judging only the routes from before the dumps. That would bring back [M3](m3-created-as-a-backup-began.md). So a route that is created in the very moment of the dumps still fails that backup, with or without a dead machine.
 
-**Test.** It could judge only the routes from before the dumps and those that the dumps list, and not wait for a shard that is listed as dead.
+**Cost.** None while every shard answers.
+
+**Test.** `e2e.TestABackupBesideADeadShardOutlastsTheCreationOfRoutes`.

@@ -6,6 +6,8 @@
 
 **Cause.** `lock` opens its file for reading, and NFS gives an exclusive lock only on a file that is open for writing.
 
-**Still open.** No fix has been tried. To open the file for writing is not enough: pruning and restoring lock the series' folder, so those locks must move to a file too.
+**Fix.** A file is opened for writing if its lock is exclusive. The lock that readers share has moved from the folder to a file, `READING`, since NFS keeps a folder's lock to one client. A series that lacks that file and cannot be written is read with no lock: nothing can prune it.
 
-**Test.** `backup.TestASeriesIsLockedAsNFSRequires`, which is expected to fail.
+**Cost.** A pruning by an older program does not see a newer one's restore.
+
+**Tests.** `backup.TestASeriesIsLockedAsNFSRequires`, `backup.TestAReaderOfASeriesLocksAFile`.

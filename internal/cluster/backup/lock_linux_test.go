@@ -4,9 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // NFS gives an exclusive lock only on a file that is open for writing.
@@ -35,5 +34,24 @@ func TestASeriesIsLockedAsNFSRequires(t *testing.T) {
 			verdict = errors.New("the locked file is open only for reading")
 		}
 	}
-	knownissue.Expect(t, "XF7", "open only for reading", verdict)
+	if verdict != nil {
+		t.Error(verdict)
+	}
+}
+
+// NFS shows other machines the lock on a file, and not that on a folder.
+func TestAReaderOfASeriesLocksAFile(t *testing.T) {
+	series := t.TempDir()
+	err := errors.Join(os.WriteFile(filepath.Join(series, seriesFile), nil, 0o600), os.Mkdir(filepath.Join(series, "00000001-20270108T173914Z"), 0o700))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, release, err := Choose(t.Context(), series)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	if _, err := lock(t.Context(), filepath.Join(series, "READING"), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+		t.Errorf("a pruning's try for the lock ended with %v", err)
+	}
 }

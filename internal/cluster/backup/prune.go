@@ -77,9 +77,6 @@ func Prune(ctx context.Context, series string, o Options) (removed int, _ error)
 	if _, err := List(series); err != nil {
 		return 0, err
 	}
-	if err := os.WriteFile(filepath.Join(series, pruningFile), nil, 0o600); err != nil {
-		return 0, err
-	}
 	unlock, err := lock(ctx, filepath.Join(series, pruningFile), syscall.LOCK_EX)
 	if err != nil {
 		return 0, err
@@ -177,7 +174,7 @@ func (c chain) absorb(ctx context.Context, work string, limit *rate.Limiter) err
 
 // removeUnneeded removes the doomed backups, and is done, unless another rests on one of them.
 func (p *pruning) removeUnneeded(ctx context.Context) (removed int, done bool, _ error) {
-	unlock, err := lock(ctx, p.series, syscall.LOCK_EX)
+	unlock, err := lock(ctx, filepath.Join(p.series, readingFile), syscall.LOCK_EX)
 	if err != nil {
 		return 0, false, err
 	}

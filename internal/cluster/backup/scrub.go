@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"golang.org/x/time/rate"
 )
@@ -28,7 +27,7 @@ func scrub(ctx context.Context, series string, limit *rate.Limiter, report func(
 // openLatest opens the chain of a shard's latest dump, if there is one, and reports whether there are shards with higher numbers.
 // Open files can be read after they are pruned, so it keeps no lock.
 func openLatest(ctx context.Context, series string, shard int) (c chain, more bool, _ error) {
-	unlock, err := lock(ctx, series, syscall.LOCK_SH)
+	unlock, err := lockToRead(ctx, series)
 	if err != nil {
 		return c, false, err
 	}

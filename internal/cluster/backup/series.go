@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -24,13 +25,14 @@ import (
 //
 //	SERIES                        says so; whoever adds a backup locks it
 //	PRUNING                       whoever prunes locks it
+//	READING                       whoever reads or adds a backup shares its lock, and none is removed meanwhile
 //	00000042-20270108T173914Z/    a backup, which is given its name once it is whole
 //	taking/, pruning/             work that is under way, or was cut short
 //
-// Whoever reads or adds a backup shares the lock on the folder itself, and no backup is removed meanwhile.
+// The locks are on files, since NFS keeps that of a folder to one client.
 const (
-	seriesFile, pruningFile = datadir.SeriesFile, "PRUNING"
-	takingDir, pruningDir   = "taking", "pruning"
+	seriesFile, pruningFile, readingFile = datadir.SeriesFile, "PRUNING", "READING"
+	takingDir, pruningDir                = "taking", "pruning"
 
 	nameTime = "20060102T150405Z"
 	// maxChain bounds the files that a restore has open for a shard. Beyond it, the shard is copied in full.
@@ -96,7 +98,7 @@ func Choose(ctx context.Context, path string) (dir string, release func(), err e
 		}
 		dir = real
 	}
-	if release, err = lock(ctx, series, syscall.LOCK_SH); err != nil || dir != "" {
+	if release, err = lockToRead(ctx, series); err != nil || dir != "" {
 		return dir, release, err
 	}
 	all, err := List(series)
@@ -107,9 +109,23 @@ func Choose(ctx context.Context, path string) (dir string, release func(), err e
 	return all[len(all)-1].dir, release, nil
 }
 
-// lock waits for a lock on a file or folder, unless how has LOCK_NB.
+// lockToRead keeps a series' backups from being removed.
+func lockToRead(ctx context.Context, series string) (unlock func(), _ error) {
+	path := filepath.Join(series, readingFile)
+	unlock, err := lock(ctx, path, syscall.LOCK_SH)
+	if _, missing := os.Stat(path); err != nil && errors.Is(missing, fs.ErrNotExist) {
+		return func() {}, nil // the folder cannot be written, and so cannot be pruned
+	}
+	return unlock, err
+}
+
+// lock makes a file if need be, and waits for a lock on it, unless how has LOCK_NB.
 func lock(ctx context.Context, path string, how int) (unlock func(), _ error) {
-	file, err := os.Open(path)
+	access := os.O_RDONLY
+	if how&syscall.LOCK_EX != 0 {
+		access = os.O_RDWR // as NFS demands
+	}
+	file, err := os.OpenFile(path, access|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +157,7 @@ func lockSeries(ctx context.Context, series string) (unlock func(), _ error) {
 
 // add takes the next backup of a series that is locked. It copies in full the shards that are flawed.
 func add(ctx context.Context, card datadir.Card, series string, o Options, flawed ...int) (Manifest, error) {
-	unlock, err := lock(ctx, series, syscall.LOCK_SH)
+	unlock, err := lockToRead(ctx, series)
 	if err != nil {
 		return Manifest{}, err
 	}

@@ -30,6 +30,7 @@ type source struct {
 	body  io.ReadCloser
 	// watchdog breaks the connection when it fires.
 	watchdog *time.Timer
+	broken   bool // the shard has died or hung amid the dump
 }
 
 var errStalled = errors.New("it has stopped answering")
@@ -102,7 +103,9 @@ func (s *source) save(ctx context.Context, dir string, limit *rate.Limiter, seen
 func (s *source) Read(p []byte) (int, error) {
 	s.watchdog.Reset(stallTimeout)
 	defer s.watchdog.Stop()
-	return s.body.Read(p)
+	n, err := s.body.Read(p)
+	s.broken = s.broken || err != nil && err != io.EOF
+	return n, err
 }
 
 // A pacedReader reads within a rate limit.

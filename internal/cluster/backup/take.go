@@ -222,11 +222,18 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 			return open(s)
 		})
 		sources = slices.DeleteFunc(sources, down)
-		if err := withoutForks(ctx, card, shards, func() error { return each(open) }); err != nil {
+		err := withoutForks(ctx, card, shards, func() error {
+			for { // the routes are listed next, and the dumps must not be older than that by a wait for a shard
+				if err := each(open); err != nil || !slices.ContainsFunc(sources, down) {
+					return err
+				}
+				sources = slices.DeleteFunc(sources, down)
+			}
+		})
+		if err != nil {
 			return err
 		}
 	}
-	sources = slices.DeleteFunc(sources, down)
 	if other := mismatch.Load(); len(sources) == 0 && other != nil {
 		return other
 	}
@@ -234,9 +241,10 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return errors.New("no shard answers: a backup is taken while the cluster runs")
 	}
 	var groups []group.Group
+	var entries []catalog.Entry
 	if len(sources) > 0 {
 		//guard:backup-asks-the-catalog-itself askCatalog(ctx, card) => nil
-		groups, err = m.findLosses(ctx, shards, askCatalog(ctx, card))
+		groups, entries, err = m.findLosses(ctx, card.Store, askCatalog(ctx, card))
 		if err != nil {
 			return err
 		}
@@ -250,11 +258,21 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	dumps := make([]records, len(m.Shards))
 	err = each(func(s *source) error {
 		dumps[s.shard] = records{}
-		return s.save(ctx, into, limit, dumps[s.shard], &m.Shards[s.shard])
+		described := m.Shards[s.shard]
+		if err := s.save(ctx, into, limit, dumps[s.shard], &described); !s.broken {
+			m.Shards[s.shard] = described
+			return err
+		}
+		m.Shards[s.shard].Down, dumps[s.shard] = true, nil
+		return os.Remove(dumpPath(into, s.shard))
 	})
 	if err != nil {
 		return err
 	}
+	if len(sources) > 0 && len(m.allShards()) == 0 {
+		return errors.New("every shard has stopped answering")
+	}
+	m.noteUnfinished(entries)
 	m.noteStopped(groups, dumps)
 	if m.Name != "" { // nobody checks each of these, and a route may have been deleted between two of the dumps
 		m.noteStopped(liveGroups(m.listedIn(dumps)), dumps)
@@ -272,19 +290,30 @@ func (m *Manifest) refuseLosses(o Options) error {
 		"If such a route was just then being created, deleted or repaired, try again", m.Incomplete())
 }
 
-// findLosses returns all the live groups, and adds to m.Lost those of which a majority of the records are
+// findLosses returns all the live groups and the entries, and adds to m.Lost the groups of which a majority of the records are
 // lost, or on shards that are left out. That spares a long copy. The dumps have the last word.
 //
 // It fails if a route has a record beyond the shards that are being copied. A machine's
 // list of machines may be behind those of the others.
-func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed []catalog.Entry) ([]group.Group, error) {
+func (m *Manifest) findLosses(ctx context.Context, where remote.Config, listed []catalog.Entry) ([]group.Group, []catalog.Entry, error) {
+	where.Shards = slices.Clone(where.Shards)
+	for n, s := range m.Shards {
+		if s.Down { // a route that was created during a wait for it would be in no dump
+			where.Shards[n] = ""
+		}
+	}
+	shards, err := remote.Dial(where)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer shards.Close()
 	entries, err := m.listRoutes(ctx, shards)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	copied := catalog.NewClient(nil, catalog.Config{Cluster: m.Cluster, Shards: shards})
 	if err := copied.Recall(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	groups := liveGroups(copied.Group(), entries)
 	for _, g := range catalog.Groups(listed, catalog.Live) {
@@ -294,7 +323,7 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed
 	}
 	for _, g := range groups {
 		if last := slices.Max(g.Shards); last >= shards.Count() {
-			return nil, fmt.Errorf("%s has a record on %s, of which this machine has yet to hear", g.Name, topology.ID(topology.Store, last))
+			return nil, nil, fmt.Errorf("%s has a record on %s, of which this machine has yet to hear", g.Name, topology.ID(topology.Store, last))
 		}
 	}
 	inventories, err := provision.Inspect(ctx, shards, groups...)
@@ -308,11 +337,12 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed
 		case inv.Stopped():
 			m.Lost = append(m.Lost, inv.Group.Name)
 		case inv.Count(provision.Intact) < inv.Group.Quorum():
-			return nil, fmt.Errorf("too few of the records of %s could be read: try again", inv.Group.Name)
+			return nil, nil, fmt.Errorf("too few of the records of %s could be read: try again", inv.Group.Name)
 		}
 	}
-	m.noteUnfinished(slices.Concat(entries, listed))
-	return groups, err
+	entries = slices.Concat(entries, listed)
+	m.noteUnfinished(entries)
+	return groups, entries, err
 }
 
 // askCatalog returns the catalog's own list, or nothing if it does not answer. The copies lag, and a
