@@ -657,18 +657,37 @@ func (c cluster) seatIsSoldAgain(route string) error {
 	return nil
 }
 
+// sellsAndGoesBack has a lone machine sell a seat, kills it, and puts back an earlier copy of its folder.
+func (c cluster) sellsAndGoesBack() {
+	c.Kill()
+	copyAll(c.t, c.Dir, c.Dir+".snapshot")
+	check(c.t, c.Restart(deadline(c.t)))
+	c.seatIsFree("route-1")
+	c.runsOn()
+	c.Kill()
+	mountOver(c.t, c.Dir, c.Dir+".snapshot", c.Dir+".newer")
+}
+
 // It leaves the same bytes as a power cut at the moment of the snapshot.
-func TestALoneMachinesWholeFolderGoesBack(t *testing.T) {
+func TestALoneMachineGoesBackWhole(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1")
-	c.Kill()
-	copyAll(t, c.Dir, c.Dir+".snapshot")
-	check(t, c.Restart(deadline(t)))
-	c.seatIsFree("route-1")
-	c.Kill()
-	mountOver(t, c.Dir, c.Dir+".snapshot", c.Dir+".newer")
+	c.sellsAndGoesBack()
 	check(t, c.Restart(deadline(t)))
 	knownissue.Expect(t, "N1", "a seat is sold twice", c.seatIsSoldAgain("route-1"))
+}
+
+func TestALoneMachinesWholeFolderGoesBack(t *testing.T) {
+	t.Parallel()
+	c := startWith(t, spawn.Options{StateHome: stateHome(), Flags: []string{"--routes", "1"}})
+	c.sellsAndGoesBack()
+	check(t, c.BeginAgain())
+	c.waitsForDisks("$catalog")
+	c.says("the data folder is older than this machine remembers")
+	c.Kill()
+	mountOver(t, c.Dir, c.Dir+".newer", c.Dir+".snapshot")
+	check(t, c.Restart(deadline(t)))
+	c.seatIsTaken("route-1")
 }
 
 // It leaves the same bytes as the first day, so only `init` can tell the two apart.
@@ -834,7 +853,7 @@ func TestAFolderThatLagsDoesNotRefuseItsOwnDisks(t *testing.T) {
 func TestAnOlderDataFolderDoesNotRefuseItsDatabase(t *testing.T) {
 	t.Parallel()
 	db := pgtest.New(t)
-	c := start(t, "--routes", "1", "--store", db.URL)
+	c := startWith(t, spawn.Options{StateHome: stateHome(), Flags: []string{"--routes", "1", "--store", db.URL}})
 	c.runsOn()
 	c.copyTo(c.Dir + ".snapshot")
 	c.Kill()

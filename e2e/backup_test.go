@@ -222,11 +222,12 @@ type site struct {
 	t       *testing.T
 	network string
 	dir     string // holds cluster.toml
+	state   string // as in spawn.Options
 }
 
 // newSite writes a cluster file. Its text has NET for the site's network.
 func newSite(t *testing.T, text string) site {
-	s := site{t, fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), t.TempDir()}
+	s := site{t, fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), t.TempDir(), ""}
 	if !strings.Contains(text, "nodes-per-worker") {
 		text = strings.Replace(text, "[settings]\n", fmt.Sprintf("[settings]\nnodes-per-worker = %q\n", packing(t)), 1)
 	}
@@ -240,7 +241,7 @@ func (s site) data(i int) string { return filepath.Join(s.dir, s.host(i)) }
 
 func (s site) begin(i int) cluster {
 	host := s.host(i)
-	return beginIn(s.t, s.data(i), spawn.Options{Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", s.file(), "--machine", host, "--random-kills", "0"}})
+	return beginIn(s.t, s.data(i), spawn.Options{StateHome: s.state, Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", s.file(), "--machine", host, "--random-kills", "0"}})
 }
 
 func (s site) beginAll() (machines []cluster) {

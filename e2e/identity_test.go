@@ -306,7 +306,7 @@ func TestAMachineIsAddedAndOutlastsEverySeed(t *testing.T) {
 
 	t.Log("a new machine joins, though only its own file lists it")
 	grown := strings.ReplaceAll(text+"[[machines]]\nhosts = ['NET6']\nshards = 1\nlaunchers = 1\ngateways = 1\n", "NET", s.network)
-	own := site{t, s.network, t.TempDir()}
+	own := site{t, s.network, t.TempDir(), ""}
 	check(t, os.WriteFile(own.file(), []byte(grown), 0o600))
 	sixth := own.begin(5)
 	check(t, sixth.WaitReady(deadline(t)))

@@ -38,6 +38,7 @@ func run(m *testing.M) int {
 	var err error
 	if bin, err = os.MkdirTemp("", "mayfly-bin"); err == nil {
 		defer os.RemoveAll(bin)
+		os.Setenv("XDG_STATE_HOME", stateHome())
 		_, err = spawn.Build(context.Background(), bin, "../examples/...", "./testdata/bank1", "./testdata/bank2", "./testdata/careless", "./testdata/noextend")
 	}
 	if err != nil {
@@ -46,6 +47,9 @@ func run(m *testing.M) int {
 	}
 	return m.Run()
 }
+
+// stateHome is where commands look for landmarks, and where a machine that is given it as its StateHome keeps them.
+func stateHome() string { return filepath.Join(bin, "state") }
 
 func program(name string) string { return filepath.Join(bin, name) }
 

@@ -69,7 +69,7 @@ func TestTwoMachinesThatAreAddedNeverRunOneShard(t *testing.T) {
 	t.Parallel()
 	text := fiveMachines(t, "routes = 1", "mailboxes = 1")
 	most := newSite(t, text)
-	few := site{t, most.network, t.TempDir()}
+	few := site{t, most.network, t.TempDir(), ""}
 	list := func(s site, added string) {
 		check(t, os.WriteFile(s.file(), []byte(strings.ReplaceAll(text+added, "NET", s.network)), 0o600))
 	}

@@ -6,6 +6,7 @@ cd "$(dirname "$0")/.." || exit
 [[ ${1:-} =~ ^with(out)?$ ]] || { echo "usage: $0 with|without [bench flags]" >&2 && exit 2; }
 make -s build || exit
 dir=$(mktemp -d)
+export XDG_STATE_HOME=$dir/state
 trap 'rm -rf "$dir"' EXIT
 bin/mayfly init --data "$dir/data" >/dev/null || exit
 bin/mayfly bench --data "$dir/data" --routes 500 --gateways 4 --rate 10000 --lifetime 2m --warmup 10s --duration 1m "${@:2}" >"$dir/report" &

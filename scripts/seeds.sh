@@ -8,6 +8,7 @@ cd "$(dirname "$0")/.." || exit
 seconds=${1:?usage: $0 SECONDS [bench flags]}
 shift
 dir=$(mktemp -d) net=127.77.$((RANDOM % 256)) pids=()
+export XDG_STATE_HOME=$dir/state
 # signal NAME MACHINE...: a process that has ended is passed over, since another may have its ID by now.
 signal() {
 	local i

@@ -11,12 +11,14 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 func initCommand() *cobra.Command {
 	var port adminPort
 	var data string
+	var replaces []string
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Found a new cluster",
@@ -28,14 +30,15 @@ Machines with a cluster file wait for it instead: run it against any of them, wh
 the first five with shards are all up. Others may come later. The ledger is
 empty, unless "mayfly restore" has been run on them.
 
-Never put it in a script that starts machines: it cannot tell new machines from
-old ones whose volumes are all unmounted.
+It fails if a machine remembers a cluster whose folder is away, as when its volume
+is not mounted, unless --replace names that. Still, never put it in a script that
+starts machines: a new machine remembers nothing.
 The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		Example: "  mayfly init --data data\n  mayfly init --admin store1:8081",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("data") {
-				if err := datadir.Init(data); err != nil {
+				if err := datadir.Init(data, replaces...); err != nil {
 					return err
 				}
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "The next `mayfly up` in %s founds a new cluster.\n", data)
@@ -44,7 +47,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 			defer cancel()
 			var id string
-			if err := port.call(ctx, http.MethodPost, admin.InitPath, nil, &id); err != nil {
+			if err := port.call(ctx, http.MethodPost, admin.InitPath+instance.Replacing(replaces), nil, &id); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Founded cluster %s.\n", id)
@@ -52,6 +55,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "", "the data `folder` of a lone machine, which is not running")
+	cmd.Flags().StringSliceVar(&replaces, "replace", nil, "give up the cluster with this `ID`, which has run in the same folders")
 	port.addFlags(cmd)
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagsMutuallyExclusive("data", "admin")

@@ -51,6 +51,9 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if card.Cluster == "" && !m.IsLone() {
 		m.founding = false // the seeds decide
 	}
+	if err := m.checkFormer(card); err != nil {
+		return err
+	}
 	if card.Cluster == "" && card.Origin != (stamp.Origin{}) {
 		m.awaitsCatalog = true
 		if err := m.finishRestore(ctx); err != nil {
@@ -109,7 +112,7 @@ func inStore(cfg shard.Config, err error) error {
 // checkStore checks one folder, database or table, and reports whether it is in use. One that
 // this machine has restored is not.
 func (m *machine) checkStore(ctx context.Context, cfg shard.Config, card datadir.Card) (stamped bool, _ error) {
-	copied := card.Cluster != "" && card.Path != m.Data
+	copied := card.Cluster != "" && m.isCopy(card)
 	found, wanted, err := shard.Inspect(ctx, cfg)
 	_, unreachable := errors.AsType[net.Error](err)
 	switch {
@@ -217,6 +220,7 @@ func (m *machine) identifyTable(ctx context.Context) error {
 func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
 	self, cache, at := m.self, m.cache, (&ports{basePort: m.ports.basePort}).of
 	var member *instance.Member
+	former := datadir.ReadLandmark(m.Data)
 	cfg := instance.Config{
 		Self: self, List: cache.Get().List, Control: control, Last: m.lastInstance,
 		Draw: func(l members.List) topology.Topology {
@@ -246,6 +250,9 @@ func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Membe
 			}
 			return nil
 		},
+	}
+	if m.cluster == "" && !m.IsLone() {
+		cfg.State.Former, cfg.State.FormerIsAway = former.Cluster, former.IsAway()
 	}
 	if m.isNew() {
 		cfg.Apply = func(ctx context.Context, seed topology.Machine, nonce string) error {
@@ -306,7 +313,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 		defer answering.Unlock()
 		member.ServeFound(w, r)
 		http.NewResponseController(w).Flush()
-	})))
+	}, instance.ReplaceParameter)))
 	explain.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		detail := "this machine has not joined its cluster"
 		if httpjson.Authorized(m.links.admin, r) {
@@ -338,6 +345,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	if err != nil {
 		return err
 	}
+	m.leaveLandmark()
 	m.instance, m.links.control.Instance, m.restored = state.Instance, state.Instance, state.Restored
 	if err := m.goBy(member.List()); err != nil {
 		return err

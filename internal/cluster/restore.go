@@ -96,13 +96,12 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 
 // checkInPlace returns an error unless a folder with this card may be restored from some stores.
 func (m *machine) checkInPlace(ctx context.Context, card datadir.Card, stores []shard.Config) error {
-	copied := card.Path != m.Data
 	switch {
 	case m.origin.Cluster == "":
 		return fmt.Errorf("%s holds no cluster: see that its volume is mounted. If it is lost, name the cluster with --cluster-id", m.Data)
 	case card.Cluster == "" && card.Origin.Backup != "":
 		return fmt.Errorf("%s has just been %v", m.Data, card.Origin)
-	case !copied && isRunning(ctx, card.Store):
+	case card.Path == m.Data && isRunning(ctx, card.Store):
 		return fmt.Errorf("cluster %s is running: stop `up` on every machine first", card.Cluster)
 	//guard:no-restore-in-place-during-a-founding false
 	case card.AwaitsCatalog && card.Cluster != "" && m.ClusterID == "":
@@ -113,7 +112,7 @@ func (m *machine) checkInPlace(ctx context.Context, card datadir.Card, stores []
 	if err := cmp.Or(m.checkCard(), m.checkNoDiskIsLeft()); err != nil {
 		return err
 	}
-	err := m.checkRestore(ctx, stores, copied)
+	err := m.checkRestore(ctx, stores, m.isCopy(card))
 	if errors.Is(err, stamp.ErrWrong) && m.ClusterID == "" {
 		return fmt.Errorf("%w. To go on from another cluster's stores, put only those in place, and name it with --cluster-id on every machine", err)
 	} else if err != nil {

@@ -164,13 +164,13 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 // InitPath is where `mayfly init` is posted. A machine that waits for it has no Server yet.
 const InitPath = "/v1/init"
 
-// Init passes a call of InitPath on, unless it has a parameter or a body, which would be ignored.
-func Init(next http.HandlerFunc) http.Handler {
+// Init passes a call of InitPath on, unless it has another parameter or a body, which would be ignored.
+func Init(next http.HandlerFunc, parameters ...string) http.Handler {
 	return strictly(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if httpjson.NoBody(w, r) {
 			next(w, r)
 		}
-	}))
+	}), parameters...)
 }
 
 func refuseInit(w http.ResponseWriter, _ *http.Request) {

@@ -65,6 +65,8 @@ type Card struct {
 	// Founding says that this machine drew that ID, and has yet to open its catalog.
 	// With no ID yet, it says that a lone machine has been told to draw one.
 	Founding bool `json:"founding,omitempty"`
+	// Replaces has the clusters that a lone machine has been told to give up for that: see Landmark.
+	Replaces []string `json:"replaces,omitempty"`
 	// Origin is what the cluster was restored from.
 	Origin stamp.Origin `json:"origin,omitzero"`
 	// AwaitsCatalog says that this machine has been restored, and has yet to see the new cluster's catalog open.
@@ -75,6 +77,8 @@ type Card struct {
 	LastInstance string `json:"last_instance,omitempty"`
 	// Path is where the folder was when `up` last ran in it. A restored one has none.
 	Path string `json:"path"`
+	// Birth is that of the folder then: see BirthOf.
+	Birth string `json:"birth,omitempty"`
 
 	Listen string `json:"listen,omitempty"` // this machine's gateways
 	Admin  string `json:"admin"`

@@ -6,15 +6,27 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // Init lets the next `up` of a lone machine found a cluster in dir. It refuses a
 // folder that shows any sign of a cluster, and may be repeated until there is one.
-func Init(dir string) error {
+// It also refuses the path of a cluster whose folder is away, unless replaces names that.
+func Init(dir string, replaces ...string) error {
 	if dir == "" {
 		return errors.New("--data must name a folder")
+	}
+	path, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	if former := ReadLandmark(path); former.Cluster != "" && !slices.Contains(replaces, former.Cluster) {
+		if card, _ := ReadCard(dir); card.Cluster == "" && former.IsAway() {
+			return former.Objection()
+		}
+		replaces = append(replaces, former.Cluster)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -29,6 +41,9 @@ func Init(dir string) error {
 		return fmt.Errorf("the cluster exists already: %s belongs to cluster %s", dir, card.Cluster)
 	case err == nil && !card.Founding:
 		return fmt.Errorf("%s is one of several machines' folders: start them all, and run `mayfly init --admin ADDRESS`", dir)
+	case err == nil:
+		card.Replaces = append(card.Replaces, replaces...)
+		return folder.WriteCard(card)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
@@ -41,5 +56,5 @@ func Init(dir string) error {
 			return fmt.Errorf("the cluster exists already: %s has lost its %s, but holds %s. See `mayfly up --cluster-id`", dir, CardFile, e.Name())
 		}
 	}
-	return folder.WriteCard(Card{Founding: true})
+	return folder.WriteCard(Card{Founding: true, Replaces: replaces})
 }

@@ -19,5 +19,6 @@ func TestFormatOfQuestions(t *testing.T) {
 	golden.JSON[State]().Pin(g, "its answer", State{Cluster: "cluster", Stamped: true, Instance: "instance", Began: 1_800_000_000_000})
 	golden.JSON[State]().Pin(g, "an answer after a restore", State{Cluster: "cluster", Restored: 1_800_000_000_000})
 	golden.JSON[State]().Pin(g, "the answer of one that has run", State{Cluster: "cluster", Last: "instance"})
+	golden.JSON[State]().Pin(g, "the answer of one that misses its folder", State{Former: "earlier", FormerIsAway: true})
 	golden.JSON[State]().Pin(g, "a founder's answer", State{Cluster: "cluster", Founding: true, Origin: stamp.Origin{Cluster: "original", Backup: "backup"}})
 }

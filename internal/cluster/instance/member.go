@@ -8,6 +8,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -76,7 +77,8 @@ type Member struct {
 	naming      sync.Mutex // is held while the cluster's ID is learned or drawn, and taken before mu
 	sawFounding atomic.Bool
 
-	isNew atomic.Bool // it has never been in an instance
+	isNew      atomic.Bool // it has never been in an instance
+	supplanted atomic.Bool // the last poll has shown errSupplanted, so the next hears every seed out
 
 	listing sync.Mutex   // is held while the list is replaced, and taken before mu
 	kept    members.List // from which the view is drawn
@@ -181,6 +183,7 @@ func (m *Member) learn(ctx context.Context, seed State) error {
 }
 
 func (m *Member) remember(ctx context.Context, own State) error {
+	own.Former, own.FormerIsAway = "", false
 	if err := m.cfg.Remember(ctx, own); err != nil {
 		return err
 	}
@@ -202,7 +205,8 @@ func (m *Member) EndFounding() {
 // It needs every seed, since a silent one may be the only one whose volume is mounted, and it
 // fails if any machine that answers knows better. Restored seeds need only agree among
 // themselves: a machine that the restore left out belongs to another cluster.
-func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
+// replaces names the clusters that are given up, though machines miss their folders.
+func (m *Member) Found(ctx context.Context, replaces ...string) (cluster string, _ error) {
 	_, t := m.snapshot()
 	seeds := m.poll(ctx, t.Seeds())
 	if err := cmp.Or(seeds.evidence(), m.catchUp(ctx, seeds)); err != nil {
@@ -214,7 +218,7 @@ func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
 	}
 	// The first seed decides, in case two operators ask at once.
 	if seeds.rank != 0 {
-		err := m.cfg.Control.Do(ctx, http.MethodPost, t.Seeds()[0].Control, foundPath, nil, &cluster)
+		err := m.cfg.Control.Do(ctx, http.MethodPost, t.Seeds()[0].Control, foundPath+Replacing(replaces), nil, &cluster)
 		return cluster, err
 	}
 
@@ -233,15 +237,30 @@ func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
 	if err := cmp.Or(p.evidence(), seeds.checkOrigin(own.Origin, m.cfg.Self), p.checkOrigin(own.Origin, m.cfg.Self)); err != nil {
 		return "", err
 	}
+	if err := cmp.Or(seeds.checkFormer(replaces), p.checkFormer(replaces)); err != nil {
+		return "", err
+	}
 	own.Cluster, own.Founding, own.Restored = group.NewClusterID(), true, seeds.restored()
 	return own.Cluster, m.remember(ctx, own)
 }
 
+// ReplaceParameter is the one parameter that ServeFound takes.
+const ReplaceParameter = "replace"
+
+// Replacing returns the query by which ServeFound is told to give up some clusters.
+func Replacing(clusters []string) string {
+	if len(clusters) == 0 {
+		return ""
+	}
+	return "?" + url.Values{ReplaceParameter: {strings.Join(clusters, " ")}}.Encode()
+}
+
 // ServeFound answers a call with the outcome of Found.
 func (m *Member) ServeFound(w http.ResponseWriter, r *http.Request) {
-	cluster, err := m.Found(r.Context())
+	replaces := strings.Fields(r.URL.Query().Get(ReplaceParameter))
+	cluster, err := m.Found(r.Context(), replaces...)
 	if errors.Is(err, errNewList) {
-		cluster, err = m.Found(r.Context())
+		cluster, err = m.Found(r.Context(), replaces...)
 	}
 	if problem, ok := errors.AsType[*httpjson.Problem](err); ok {
 		err = errors.New(problem.Detail)
@@ -315,6 +334,7 @@ func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	fresh := p.own
 	fresh.Instance = group.WithLineageOf(p.last(), newName())
 	next, cause := p.instance(fresh)
+	m.supplanted.Store(errors.Is(cause, errSupplanted))
 	draws := next.Instance == fresh.Instance
 	if draws {
 		survivor, err := m.survivor(ctx)
@@ -406,7 +426,7 @@ func (m *Member) pollAs(ctx context.Context, seeds []topology.Machine, v view) p
 		case refused && problem.Code == codeUnlisted:
 			p.disowned, p.unlisted = p.disowned+1, append(p.unlisted, seeds[r.rank])
 		}
-		if own.Instance == "" && offered && p.answered() >= p.majority()+min(p.rank+1, 1) {
+		if own.Instance == "" && offered && !m.supplanted.Load() && p.answered() >= p.majority()+min(p.rank+1, 1) {
 			break
 		}
 	}

@@ -114,3 +114,59 @@ func TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster(t *testing.T) {
 		}
 	}
 }
+
+// K105.
+func TestNoClusterIsFoundedWhileAMachineMissesItsFolder(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	boxes[2].former = "earlier"
+	startAll(boxes, boxes)
+	boxes[1].doesNotFound("--replace earlier")
+	if _, err := boxes[1].member.Load().Found(t.Context(), "another"); err == nil {
+		t.Fatal("any ID will do")
+	}
+	eventually(t, func() error {
+		_, err := boxes[1].member.Load().Found(t.Context(), "another", "earlier")
+		return err
+	})
+	agreed(t, boxes)
+}
+
+// K106.
+func TestAClusterStopsWhileASeedIsRestoredInItsPlace(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	original := foundAll(t, boxes)
+	seed, from := boxes[0], stamp.Origin{Cluster: original.Cluster, Backup: "monday"}
+	verdict := func() error {
+		m := boxes[1].member.Load()
+		_, v := m.snapshot()
+		_, err := m.poll(t.Context(), v.Seeds()).instance(State{})
+		return err
+	}
+	seed.restore(boxes, from)
+	if err := verdict(); err != nil {
+		t.Fatalf("a trial stops its original: %v", err)
+	}
+
+	seed.former = original.Cluster
+	seed.restore(boxes, from)
+	if verdict() == nil {
+		t.Fatal("the old cluster sells on")
+	}
+	for _, b := range boxes[1:] {
+		eventually(t, func() error {
+			if b.state().Instance != "" {
+				return fmt.Errorf("%s runs on", b.host)
+			}
+			return nil
+		})
+		b.staysOut(errSupplanted.Error())
+	}
+
+	t.Log("it was a mistake, and the seed gets an empty folder")
+	seed.restore(boxes, stamp.Origin{})
+	if now := agreed(t, boxes); now.Cluster != original.Cluster {
+		t.Errorf("%+v goes on as %+v", original, now)
+	}
+}

@@ -43,6 +43,10 @@ type State struct {
 	Founding bool         `json:"founding,omitempty"`
 	Origin   stamp.Origin `json:"origin,omitzero"`
 	Restored int64        `json:"restored,omitempty"`
+	// Former is the cluster that last ran at the path of its data folder, if it has none now. FormerIsAway says that
+	// that one's folder may still exist. See datadir.Landmark.
+	Former       string `json:"former,omitempty"`
+	FormerIsAway bool   `json:"former_is_away,omitempty"`
 
 	Instance string `json:"instance"` // empty while it is in none
 	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds
@@ -177,6 +181,30 @@ func (p poll) evidence() error {
 	return nil
 }
 
+// checkFormer returns an error if some machine that has answered misses a cluster's folder, unless that cluster is to be replaced.
+func (p poll) checkFormer(replaces []string) error {
+	for rank, a := range p.answers {
+		//guard:no-founding-while-a-machine-misses-its-folder false
+		if a != nil && a.FormerIsAway && !a.awaitsFounding() && !slices.Contains(replaces, a.Former) {
+			return fmt.Errorf("cluster %s has run on %s: mount the data volumes, and start `up` again. To give it up for an empty ledger, add --replace %[1]s", a.Former, p.seeds[rank])
+		}
+	}
+	return nil
+}
+
+var errSupplanted = errors.New("a restore has begun, and would lose whatever is sold now")
+
+// supplanted returns an error if a seed has a restored folder in the place of this cluster's. A trial's is elsewhere.
+func (p poll) supplanted() error {
+	for rank, a := range p.answers {
+		//guard:old-cluster-stops-once-a-seed-is-restored false
+		if a != nil && a.awaitsFounding() && a.Former == p.own.Cluster {
+			return fmt.Errorf("%w: %s has been %v. Restore every machine, or else stop that one, and give it its old folder or an empty one", errSupplanted, p.seeds[rank], a.Origin)
+		}
+	}
+	return nil
+}
+
 // checkOrigin returns an error unless every machine that has answered is of an origin.
 func (p poll) checkOrigin(origin stamp.Origin, of string) error {
 	for rank, a := range p.answers {
@@ -203,7 +231,7 @@ func (p poll) restored() int64 {
 // that state with an instance that was just drawn. An error says why the machine
 // is in no instance.
 func (p poll) instance(fresh State) (State, error) {
-	if err := p.rejection(); err != nil {
+	if err := cmp.Or(p.supplanted(), p.rejection()); err != nil {
 		return State{}, err
 	}
 	if err := p.confirmation(); err != nil && p.own.Instance == "" {

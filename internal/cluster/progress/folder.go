@@ -39,6 +39,8 @@ func Recall(dir string) (map[int]History, error) {
 	histories.takeNotes(found)
 	//guard:witness-that-restarts-recalls-steps marks... => marks[:0]...
 	histories.takeMarks(marks...)
+	//guard:machine-remembers-what-its-reverted-folder-does-not skip
+	histories.takeLandmark(dir)
 	return histories, nil
 }
 
@@ -66,6 +68,7 @@ func (m *Mirror) write(r report) error {
 		}
 		return err
 	}
+	defer m.copyReport(sealed)
 	if write(datadir.SpareProgressFile) != nil {
 		if err := os.RemoveAll(filepath.Join(folder.Path(), datadir.SpareProgressFile)); err != nil {
 			return err

@@ -62,8 +62,21 @@ func slotsOf(shard int) [2]int {
 	return [2]int{at, at + pageSize}
 }
 
+func (k mark) writeTo(file *os.File) error {
+	sealed := k.encode()
+	for _, at := range slotsOf(k.Shard) {
+		if _, err := file.WriteAt(sealed, int64(at)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // A markFile is one writer's way to the file. It is not safe for concurrent use.
-type markFile struct{ listed bool }
+type markFile struct {
+	listed bool
+	copier datadir.Copier
+}
 
 // save returns nil once some marks are on the disk of a data folder.
 func (f *markFile) save(dir string, marks ...mark) error {
@@ -78,11 +91,9 @@ func (f *markFile) save(dir string, marks ...mark) error {
 	}
 	defer file.Close()
 	for _, k := range marks {
-		sealed := k.encode()
-		for _, at := range slotsOf(k.Shard) {
-			if _, err := file.WriteAt(sealed, int64(at)); err != nil {
-				return err
-			}
+		f.copyMark(dir, k)
+		if err := k.writeTo(file); err != nil {
+			return err
 		}
 	}
 	if err := syncData(file); err != nil || f.listed {

@@ -77,6 +77,7 @@ type Mirror struct {
 	saving  sync.Mutex // is taken before mu
 	roll    *rollcall.Roll
 	circles circle.Cache
+	copier  datadir.Copier
 
 	failedChiefs map[string]time.Time // by host; only fetch uses it
 

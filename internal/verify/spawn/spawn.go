@@ -3,6 +3,7 @@
 package spawn
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,6 +41,9 @@ type Options struct {
 	Listen, Admin string
 	// NoInit leaves out the `mayfly init` that a lone machine's new folder otherwise gets.
 	NoInit bool
+	// StateHome is the machine's XDG_STATE_HOME. By default it has no volume but its data folder, so a
+	// copy of that stands for a snapshot of the whole machine, and nothing is left in the user's home.
+	StateHome string
 	// Cores, if set, are the only ones that the cluster runs on.
 	Cores *unix.CPUSet
 }
@@ -110,16 +114,23 @@ func (c *Cluster) initFolder() error {
 	if c.NoInit || len(entries) > 0 || slices.ContainsFunc(c.Flags, namesCluster) {
 		return nil
 	}
-	if out, err := exec.Command(c.Program, "init", "--data", c.Dir).CombinedOutput(); err != nil {
+	cmd := exec.Command(c.Program, "init", "--data", c.Dir)
+	cmd.Env = c.environ()
+	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("mayfly init: %w\n%s", err, out)
 	}
 	return nil
 }
 
+func (c *Cluster) environ() []string {
+	state, _ := filepath.Abs(cmp.Or(c.StateHome, c.Dir))
+	return slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + state}, c.Env)
+}
+
 func (c *Cluster) run() error {
 	up := []string{"up", "--data", c.Dir, "--listen", c.Listen, "--admin", c.Admin}
 	cmd := exec.Command(c.Program, slices.Concat(up, imitation, c.Flags)...)
-	cmd.Env = append(os.Environ(), c.Env...)
+	cmd.Env = c.environ()
 	c.output = &tail{also: c.Log}
 	cmd.Stdout, cmd.Stderr = c.output, c.output
 	cmd.WaitDelay = 5 * time.Second

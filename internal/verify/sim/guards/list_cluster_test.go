@@ -68,6 +68,26 @@ var clusterGuards = []guard{
 		symptom: `a new folder joins original: true`,
 	},
 	{
+		name:    "no-founding-while-a-machine-misses-its-folder",
+		test:    test{"internal/cluster/instance", "TestNoClusterIsFoundedWhileAMachineMissesItsFolder"},
+		symptom: `a cluster is founded, although`,
+	},
+	{
+		name:    "old-cluster-stops-once-a-seed-is-restored",
+		test:    test{"internal/cluster/instance", "TestAClusterStopsWhileASeedIsRestoredInItsPlace"},
+		symptom: `the old cluster sells on`,
+	},
+	{
+		name:    "folder-whose-volume-is-missing-is-not-deleted",
+		test:    test{"internal/cluster/datadir", "TestInitTellsAFolderThatIsAwayFromOneThatIsDeleted"},
+		symptom: `an empty ledger is founded`,
+	},
+	{
+		name:    "machine-remembers-what-its-reverted-folder-does-not",
+		test:    test{"internal/cluster/progress", "TestAFolderThatGoesBackIsRaisedByItsLandmark"},
+		symptom: `the machine has forgotten`,
+	},
+	{
 		name:    "founding-needs-one-origin",
 		test:    test{"internal/cluster/instance", "TestOnlySeedsThatWereRestoredAlikeFoundACluster"},
 		symptom: `a cluster is founded, although`,

@@ -1,0 +1,125 @@
+package datadir
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+)
+
+// A folder cannot tell that its own volume is old, or not mounted. So a machine keeps a landmark
+// for each path of a data folder, in its user's state directory:
+//
+//	mayfly/HASH/landmark.json  which cluster last ran at that path, and on which volume
+//	mayfly/HASH/CLUSTER/       copies of the folder's progress and progress.steps
+//
+// A landmark only adds to what is known. Nothing waits for one, and nothing fails for want of one.
+
+const landmarkFile = "landmark.json"
+
+// A Landmark says what last ran at a path on this machine. It is zero if nothing is known to have.
+type Landmark struct {
+	Path    string `json:"path"`
+	Cluster string `json:"cluster"`
+	Birth   string `json:"birth"`  // of the folder: see BirthOf
+	Volume  string `json:"volume"` // the mount point above it, and its birth
+}
+
+// landmarksOf returns where the landmark of an absolute path is kept.
+func landmarksOf(dir string) (string, error) {
+	state := os.Getenv("XDG_STATE_HOME")
+	if !filepath.IsAbs(state) {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return "", err
+		}
+		state = filepath.Join(home, ".local", "state")
+	}
+	if inside, err := filepath.Rel(dir, state); err != nil || filepath.IsLocal(inside) {
+		return "", fmt.Errorf("%s is not outside the data folder", state)
+	}
+	return filepath.Join(state, "mayfly", fmt.Sprintf("%.12x", sha256.Sum256([]byte(dir)))), nil
+}
+
+// ReadLandmark returns the landmark of an absolute path.
+func ReadLandmark(dir string) (l Landmark) {
+	place, err := landmarksOf(dir)
+	if err != nil {
+		return Landmark{}
+	}
+	if data, err := os.ReadFile(filepath.Join(place, landmarkFile)); err != nil || json.Unmarshal(data, &l) != nil {
+		return Landmark{}
+	}
+	return l
+}
+
+// LeaveLandmark notes that a cluster runs in the folder.
+func (f *Folder) LeaveLandmark(cluster string) error {
+	place, err := landmarksOf(f.Path())
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(place, cluster), 0o700); err != nil {
+		return err
+	}
+	l := Landmark{f.Path(), cluster, BirthOf(f.Path()), volumeOf(f.Path())}
+	if ReadLandmark(f.Path()) == l {
+		return nil
+	}
+	data, _ := json.Marshal(l)
+	return stamp.WriteFile(place, landmarkFile, append(data, '\n'))
+}
+
+// Copies returns where the machine keeps copies of a data folder's files, or "" if
+// it does not know that the folder's cluster has run at that path.
+func Copies(dir string) string {
+	card, unread := ReadCard(dir)
+	place, err := landmarksOf(dir)
+	if errors.Join(unread, err) != nil || card.Cluster == "" {
+		return ""
+	}
+	place = filepath.Join(place, card.Cluster)
+	if _, err := os.Stat(place); err != nil {
+		return ""
+	}
+	return place
+}
+
+// IsAway reports whether the cluster's folder, which is not at its path, may still exist. It has
+// been deleted only if its volume is mounted, and has it under no other name beside that path.
+func (l Landmark) IsAway() bool {
+	if l.Cluster == "" {
+		return false
+	}
+	parent := filepath.Dir(l.Path)
+	siblings, _ := os.ReadDir(parent)
+	//guard:folder-whose-volume-is-missing-is-not-deleted volumeOf(l.Path) != l.Volume => false
+	return volumeOf(l.Path) != l.Volume || slices.ContainsFunc(siblings, func(e os.DirEntry) bool {
+		path := filepath.Join(parent, e.Name())
+		return e.IsDir() && path != l.Path && BirthOf(path) == l.Birth
+	})
+}
+
+// Objection says why no cluster is founded at the path of a lone machine's landmark.
+func (l Landmark) Objection() error {
+	return fmt.Errorf("cluster %s has run in %s: mount its volume, or put its folder back. To give it up for an empty ledger, run `mayfly init --data %[2]s --replace %[1]s`", l.Cluster, l.Path)
+}
+
+// volumeOf names the volume on which a path is, or would be made.
+func volumeOf(path string) string {
+	for {
+		if resolved, err := filepath.EvalSymlinks(path); err == nil {
+			path = resolved
+		}
+		parent := filepath.Dir(path)
+		if parent == path || isMountPoint(path) {
+			return path + " " + BirthOf(path)
+		}
+		path = parent
+	}
+}

@@ -1,0 +1,62 @@
+package datadir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// K105.
+func TestInitTellsAFolderThatIsAwayFromOneThatIsDeleted(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	plain := func(dir string) error { return os.Mkdir(dir, 0o700) }
+	mounted := func(dir string) error { return os.Symlink("/proc", dir) } // a volume that takes no privilege
+	for name, c := range map[string]struct {
+		make, lose func(dir string) error
+		away       bool
+	}{
+		"deleted":         {plain, os.Remove, false},
+		"emptied":         {plain, func(string) error { return nil }, false},
+		"with its parent": {plain, func(dir string) error { return os.RemoveAll(filepath.Dir(dir)) }, false},
+		"set aside":       {plain, func(dir string) error { return os.Rename(dir, dir+".old") }, true},
+		"unmounted":       {mounted, os.Remove, true},
+	} {
+		dir := filepath.Join(t.TempDir(), "data")
+		check(t, c.make(dir))
+		folder := &Folder{golden.Must(os.Open(dir))}
+		check(t, folder.LeaveLandmark("first"), c.lose(dir))
+		folder.Unlock()
+		switch err := Init(dir, "another"); {
+		case c.away && err == nil:
+			t.Errorf("%s: an empty ledger is founded", name)
+		case err != nil && !(c.away && strings.Contains(err.Error(), "--replace first")):
+			t.Errorf("%s: %v", name, err)
+		}
+		check(t, Init(dir, "first"))
+	}
+}
+
+func TestAMachineWithNoPlaceForALandmarkKeepsNone(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("XDG_STATE_HOME", "")
+	for _, home := range []string{"", dir} {
+		t.Setenv("HOME", home)
+		check(t, Init(dir))
+		folder := golden.Must(Lock(dir))
+		if folder.LeaveLandmark("first") == nil {
+			t.Errorf("one is kept with HOME=%q", home)
+		}
+		folder.Unlock()
+	}
+}

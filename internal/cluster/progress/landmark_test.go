@@ -1,0 +1,54 @@
+package progress
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+// N1, where only the data volume goes back.
+func TestAFolderThatGoesBackIsRaisedByItsLandmark(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	for name, later := range map[string]History{
+		"a step":  {{Boot: 1, Count: 5}},
+		"a count": {{Boot: 1, Count: 6}},
+		"a run":   {{Boot: 1, Count: 5, Ended: true}, {Boot: 2}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			check := func(errs ...error) {
+				t.Helper()
+				if err := errors.Join(errs...); err != nil {
+					t.Fatal(err)
+				}
+			}
+			dir, snapshot := t.TempDir(), t.TempDir()
+			folder := golden.Must(datadir.Lock(dir))
+			defer folder.Unlock()
+			check(folder.WriteCard(datadir.Card{Cluster: "ours"}), folder.LeaveLandmark("ours"))
+			m := &Mirror{cfg: Config{Folder: folder}}
+			comeTo := func(h History, step tally.Step) History {
+				check(m.write(report{0: h}), m.marks.save(dir, mark{Boot: h.last().Boot, Step: step}))
+				synctest.Wait() // for the copies
+				return golden.Must(Recall(dir))[0]
+			}
+			comeTo(History{{Boot: 1, Count: 5}}, 10)
+			check(os.CopyFS(snapshot, os.DirFS(dir)))
+			newest := comeTo(later, 11)
+			check(os.RemoveAll(dir), os.Rename(snapshot, dir))
+			if lost := golden.Must(Recall(dir))[0].lacks(newest); len(lost) > 0 {
+				t.Errorf("the machine has forgotten %s: %+v", name, lost)
+			}
+
+			check(os.WriteFile(filepath.Join(datadir.Copies(dir), datadir.ProgressFile), []byte("torn"), 0o600))
+			if found, err := Recall(dir); err != nil || found[0].Count() != 5 {
+				t.Errorf("with a damaged landmark it recalls %+v, %v", found, err)
+			}
+		})
+	}
+}
