@@ -152,6 +152,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [no-fast-path.md](no-fast-path.md) | deleting the hand-written path round Raft, and what that costs |
 | [checksums-on-every-link.md](checksums-on-every-link.md) | where each checksum goes |
 | [steps.md](steps.md) | answering a write only once it is witnessed; the pace of that, and its cost |
+| [landmark.md](landmark.md) | what a machine remembers outside its data folder, and why nothing waits for it |
 | [copies-of-five-moments.md](copies-of-five-moments.md) | why machines that are copied one by one are found behind |
 
 ## Bugs
@@ -177,6 +178,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
 - [XE7](xe7-a-retired-scope-leaves-traces.md) A retired scope's timers and expiring answers stayed in the records
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
+- [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
+- [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
+- [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [TD4](td4-a-shard-at-its-quota-exits.md) A shard whose quota stayed full exited again and again

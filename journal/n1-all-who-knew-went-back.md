@@ -11,6 +11,8 @@ Only the time of day differs, and a power cut may last any time. Promise 5 oblig
 **Fix.** None is possible within the cluster: a program that refuses the first history refuses the second. Customers remember their bookings, but nobody can ask them before selling a seat.
 It is narrower than it was, since [more machines are witnesses](a13-a-gateway-knew.md).
 
+Where only the data volumes go back, the two histories do differ, on the machines' other volumes. [The landmark](landmark.md) catches that case.
+
 A second reader checked the argument. It holds only if *no* machine that can be reached has run on past the snapshot. One that has could have been told, whatever its roles:
 see [A31](a31-a-bystander-knew.md) and [A32](a32-beyond-the-seeds.md). Nor does it cover a machine that comes later, knows better and is overruled. That cannot be told from a folder that was in a copy
 of the cluster, which is another pair of histories, and the loss has happened by then.
@@ -25,4 +27,4 @@ A thousand machines cannot all call five times a second. But a list that lacks a
 **J1 and N6** are the same pair of histories. Seeds that were replaced, and return from snapshots, read just what they would after a power cut at the time of those. Every machine that they can name is gone or has gone back too.
 Only a call from outside could tell them, and [the drained are not called](machines-in-the-catalog.md#seeds-that-come-back), since their addresses may be another's by now. Such calls would narrow the case, and leave it open for seeds that are out of reach.
 
-**Test.** `progress.TestADiskGoesBackWithEveryWitnessThatAnswers` and `e2e.TestALoneMachinesWholeFolderGoesBack`, which are expected to fail.
+**Test.** `progress.TestADiskGoesBackWithEveryWitnessThatAnswers` and `e2e.TestALoneMachineGoesBackWhole`, which are expected to fail. `e2e.TestALoneMachinesWholeFolderGoesBack` and `progress.TestAFolderThatGoesBackIsRaisedByItsLandmark` pass.

@@ -1,11 +1,13 @@
 package instance
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // restore does as `up` does in a folder that has just been restored. The zero Origin gives a new folder.
@@ -169,4 +171,20 @@ func TestAClusterStopsWhileASeedIsRestoredInItsPlace(t *testing.T) {
 	if now := agreed(t, boxes); now.Cluster != original.Cluster {
 		t.Errorf("%+v goes on as %+v", original, now)
 	}
+}
+
+// It is just what a trial does.
+func TestARestoreOnOtherMachinesStopsTheOldCluster(t *testing.T) {
+	t.Parallel()
+	old, boxes := newBoxes(t), newBoxes(t)
+	restoreAll(boxes, boxes, stamp.Origin{Cluster: foundAll(t, old).Cluster, Backup: "monday"})
+	eventually(t, boxes[0].found)
+	agreed(t, boxes)
+	m := old[0].member.Load()
+	_, v := m.snapshot()
+	var err error
+	if _, stops := m.poll(t.Context(), v.Seeds()).instance(State{}); stops == nil {
+		err = errors.New("the old cluster sells on")
+	}
+	knownissue.Expect(t, "K106", "sells on", err)
 }
