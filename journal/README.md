@@ -90,6 +90,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [load-generator.md](load-generator.md) | open-loop load and the checker; how they flattered, and a heavier day |
 | [wrong-stores.md](wrong-stores.md) | accidents around restores on PostgreSQL and DynamoDB: a check changes no database, and a stored lineage is kept |
 | [machines-in-the-catalog.md](machines-in-the-catalog.md) | the list of machines: joins, edits of a file, dead machines, and seeds that are replaced and come back |
+| [settings-without-ranks.md](settings-without-ranks.md) | whose value of a setting counts, and why no machine shortens the retention alone |
 | [new-cluster.md](new-cluster.md) | only `init` founds a cluster, and every restore makes a new one |
 | [catalog-only-advances.md](catalog-only-advances.md) | why nobody's memory of the catalog is ever written back |
 | [one-protocol.md](one-protocol.md) | one protocol number, in place of allowances for older programs |
@@ -199,7 +200,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV9](mv9-rejoined-names-leave-no-mailbox.md) Drained machines that join again take the last mailbox server away
 - [MV10](mv10-an-edit-leaves-no-mailbox.md) One edit of the cluster file leaves no mailbox server
 - [ST4](st4-a-join-restarts-every-shard.md) On PostgreSQL, a join restarts every shard of the server
-- [TI2](ti2-a-drain-ends-the-files-trust.md) A drain turns off the `trust-disks-after` that every file has
 - [MV1](mv1-a-dead-machine-is-not-taken-back.md) A dead machine that returns is not used, if the catalog needs it
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
@@ -240,7 +240,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 - [TH2](th2-slow-syncs-stop-a-shard.md) Slow syncs, which used to be ridden out, stop a cluster
-- [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
 
 ### Fixed: lost data and wrong answers
 
@@ -683,7 +682,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TG7](tg7-a-hung-shard-stopped-forks.md) A backup beside a shard that hung failed forks for 10 s
 - [TH1](th1-the-sandbox-held-deleted-files.md) The workers' sandbox kept a deleted file's room
 - [TI1](ti1-a-flag-took-the-retention-with-it.md) To take a joined machine's flag away undid a seed's longer retention
+- [TI2](ti2-a-drain-ends-the-files-trust.md) A drain turns off the `trust-disks-after` that every file has
 - [TI3](ti3-a-mode-in-the-url.md) With `default_query_exec_mode=exec` in its URL, no shard started
+- [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
 - [XA5](xa5-a-bad-page-stopped-a-route.md) One bad page in one of five databases stopped a route for good
 - [XA7](xa7-fences-that-vanish-from-postgresql.md) After a blank page of fences, a trusted record hid all that it went on to acknowledge

@@ -10,3 +10,5 @@ To pass over every value that the cluster has had and left would also have ignor
 **Cost.** `machines.json` has a new member. An old edit that reaches a running machine only after a later change still counts as new. So does a changed command line, which nothing shows before the start, also where a flag's removal uncovers an old file's value.
 
 **Tests.** `TestARestartUndoesNoLaterChange`, `TestAnEditThatARunningMachineHasSeenCountsAtItsNextStart`.
+
+The ranks [have since been replaced](settings-without-ranks.md).

@@ -10,3 +10,5 @@ The other three stay, or a drain could trim logs, or end all sleep ([MV15](mv15-
 **Cost.** The list of machines has a new member. If two joined machines give different values in turn, the removal of the second can bring back the first, if that waits longer. `status` still does not show these settings.
 
 **Tests.** `TestTheFlagOfJoinedMachinesCanBeTakenBack`, `TestTrustInDisksGoesWithTheMachineWhoseFlagItWas`.
+
+The ranks [have since been replaced](settings-without-ranks.md).

@@ -11,3 +11,5 @@
 **Test.** `cluster.TestNoFlagThatIsTakenAwayShortensTheRetention`.
 
 **A test changed.** One story of `TestARestartUndoesNoLaterChange` expected the retention to fall from 3 hours back to 1 when a flag went. It is now `TestTheRemovalOfALaterFlagUndoesNoEarlierChange`, and expects 3 hours. A model tester saw that this alone would hide the way back, so the story also runs with `move-after` and expects 1 hour.
+
+The ranks [have since been replaced](settings-without-ranks.md).

@@ -6,6 +6,8 @@
 
 **Cause.** `Withdraw` writes 0 at the files' own rank, and 0 wins a tie.
 
-**Not fixed, and not tried.** The fix of TE2 stays, since without it a drained machine's flag would go on trusting disks.
+**Fix.** The catalog [notes what each machine says](settings-without-ranks.md). When a flag goes, the files' value is there to go back to.
 
-**Test.** `members.TestTheFilesValueOutlastsADrainedMachinesFlag`, which is expected to fail.
+**Cost.** As there.
+
+**Test.** `membership.TestTrustInDisksGoesWithTheMachineWhoseFlagItWas`.

@@ -6,4 +6,8 @@
 
 **Cause.** The waiting edit's rank is in no list, so the later change gets the same one, and the longer wait wins the tie.
 
-**Not fixed, and not tried.** No test shows it.
+**Fix.** [The ranks are gone](settings-without-ranks.md). A flag overrules files while it stands.
+
+**Cost.** As there.
+
+**Test.** `cluster.TestFlagsOverruleFilesForAsLongAsTheyStand`.

@@ -19,3 +19,5 @@ Values from a first start rank lowest: inherited, then defaulted, then given. So
 **Cost.** A change restarts every keeper once, at about the same time, while workers serve on. Running workers keep their retention until they are replaced, as before. `machines.json` has new members.
 
 **Tests.** `TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk`, `TestAChangeOnAnyOneMachineIsTheClusters`, `TestSettingsThatOneMachineChangesAreTheClusters`.
+
+The ranks [have since been replaced](settings-without-ranks.md).

@@ -3,13 +3,9 @@ package cluster
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"sync"
 	"time"
 
-	"github.com/spf13/pflag"
-
-	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 )
@@ -20,84 +16,22 @@ import (
 // common returns those settings, by the names of their flags.
 func (s *Settings) common() map[string]*time.Duration {
 	return map[string]*time.Duration{
-		"log-retention": &s.Retention, membership.TrustDisksAfter: &s.TrustDisksAfter, "idle-after": &s.IdleAfter, membership.MoveAfter: &s.MoveAfter,
+		members.LogRetention: &s.Retention, members.TrustDisksAfter: &s.TrustDisksAfter, members.IdleAfter: &s.IdleAfter, members.MoveAfter: &s.MoveAfter,
 	}
 }
 
-// rankCommon notes the machine's own values, which f has in the end. Its command line has set the flags that are typed.
-func (s *Settings) rankCommon(f *pflag.FlagSet, typed map[string]bool) {
-	s.started, s.typed = members.Settings{}, typed
+// noteCommon notes the machine's own values, once they are complete. Its command line has set the flags that are typed.
+func (s *Settings) noteCommon(typed map[string]bool) {
+	s.started = map[string]members.Word{}
 	for name, value := range s.common() {
-		rank := members.Defaulted
-		switch {
-		case typed[name], s.File != "" && f.Changed(name):
-			rank = members.Given
-		case s.File == "":
-			rank = members.Inherited
+		source := members.FromFile
+		if typed[name] {
+			source = members.FromFlag
+		} else if s.File == "" {
+			source = members.FromContact
 		}
-		s.started[name] = members.Setting{Value: *value, Rank: rank}
+		s.started[name] = members.Word{Value: *value, Source: source}
 	}
-}
-
-// noteCommon puts the machine's own values in its cache, ranked by what it knew when it last ran.
-func (m *machine) noteCommon(c *membership.Cache) {
-	if m.IsLone() {
-		return
-	}
-	last, _ := membership.Read(m.Data) // findCluster has reported a failure
-	started, heard := maps.Clone(m.started), last.List.Settings
-	if last.Own == nil {
-		heard = c.List.Settings
-	}
-	for name, s := range started {
-		if m.typed[name] {
-			s.Flag.Host = c.Self.Host
-			started[name] = s
-		}
-	}
-	m.own = started.Since(last.Own, heard)
-	for name, s := range last.Edited {
-		//guard:edit-ranks-as-of-when-it-was-seen !m.typed[name] => false
-		if !m.typed[name] && s.Value == started[name].Value {
-			m.own[name] = s
-		}
-	}
-	// Nobody has had a reason to keep these up to date on a machine that is no seed, and has no keeper.
-	if self, _ := c.List.Machine(c.Self.Host); last.Own == nil && c.Self.Roles.Keepers == 0 && !c.List.IsSeed(self) {
-		for name, s := range m.own {
-			s.Rank = min(s.Rank, members.Defaulted)
-			m.own[name] = s
-		}
-	}
-	c.Own, c.Edited = m.own, nil
-}
-
-// noteEdits ranks the values that a running machine's file now has, so that its next start undoes no change that comes after them.
-func (s *Settings) noteEdits(cache *membership.Store, file map[string][]string) error {
-	next, f := Settings{}, pflag.NewFlagSet("", pflag.ContinueOnError)
-	next.Bind(f)
-	file = maps.Clone(file)
-	maps.DeleteFunc(file, func(name string, _ []string) bool { return next.common()[name] == nil || s.typed[name] })
-	if err := next.takeSettings(f, file); err != nil {
-		return err
-	}
-	cache.Update(func(c *membership.Cache) {
-		edited := members.Settings{}
-		for name, value := range next.common() {
-			own, heard := c.Own[name], c.List.Settings[name]
-			switch seen, ok := c.Edited[name]; {
-			case s.typed[name] || *value == own.Value:
-			case ok && *value == seen.Value:
-				edited[name] = seen
-			case heard.Rank > members.Given && *value == heard.Value && heard.Flag == members.Flag{}: // another has been started with it
-				edited[name] = heard
-			default:
-				edited[name] = members.Setting{Value: *value, Rank: members.Above(own, heard)}
-			}
-		}
-		c.Edited = edited
-	})
-	return nil
 }
 
 // takeCommon has the machine go by a list's settings, and by those of its own that the list has yet to take.
@@ -105,10 +39,10 @@ func (m *machine) takeCommon(l members.List) {
 	if m.IsLone() {
 		return
 	}
-	all := l.Settings.With(m.own)
+	l.Hear(m.self, m.started)
 	for name, value := range m.common() {
 		//guard:machine-goes-by-the-clusters-settings ok && => ok && false &&
-		if s, ok := all[name]; ok && s.Value != *value {
+		if s, ok := l.Settings[name]; ok && s.Value != *value {
 			slog.Warn("this machine goes by the cluster's --"+name, "value", s.Value, "its_own", m.started[name].Value)
 			*value = s.Value
 		}

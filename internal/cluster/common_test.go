@@ -1,27 +1,27 @@
 package cluster
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
 
-// A settler is one machine's folder, and its cluster's settings.
+// A settler is one machine's folder, and its cluster's list.
 type settler struct {
 	*testing.T
 	folder  *datadir.Folder
 	file    string // empty if it has joined
-	cluster *members.Settings
+	cluster *members.List
 	roles   members.Roles
 }
 
-func newSettler(t *testing.T, cluster *members.Settings, file string) settler {
+func newSettler(t *testing.T, cluster *members.List, file string) settler {
 	s := settler{t, golden.Must(datadir.Lock(t.TempDir())), file, cluster, members.Roles{Keepers: 1}}
 	t.Cleanup(s.folder.Unlock)
 	return s
@@ -40,19 +40,20 @@ func (s settler) run(settings table, args ...string) Settings {
 		s.Fatal(err)
 	}
 	m.cached.Settings = settings
-	m.rankCommon(flags, typed)
-	c := membership.Cache{Self: members.Spec{Host: s.folder.Path(), Roles: s.roles}}
-	m.noteCommon(&c)
-	m.takeCommon(members.List{Settings: *s.cluster})
-	*s.cluster = s.cluster.With(c.Own)
-	c.List = members.List{Revision: 1, Settings: *s.cluster}
-	membership.NewStore(s.folder, c)
+	m.noteCommon(typed)
+	m.self = s.folder.Path()
+	if !s.cluster.Has(m.self) {
+		servers := map[members.Kind][]int{members.Keeper: make([]int, s.roles.Keepers)}
+		s.cluster.Machines = append(s.cluster.Machines, members.Machine{Spec: members.Spec{Host: m.self}, Servers: servers})
+	}
+	m.takeCommon(*s.cluster)
+	s.cluster.Hear(m.self, m.started)
 	return m.Settings
 }
 
 // Bugs XC6 and MV17.
 func TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk(t *testing.T) {
-	var cluster members.Settings
+	var cluster members.List
 	old, between, now := table{"log-retention": {"5s"}, "trust-disks-after": {"5s"}}, table{"log-retention": {"9s"}, "trust-disks-after": {"9s"}}, table{"log-retention": {"1h"}}
 	seed, joined, lagging, away := newSettler(t, &cluster, "file"), newSettler(t, &cluster, ""), newSettler(t, &cluster, "file"), newSettler(t, &cluster, "file")
 	for _, m := range []settler{joined, seed, lagging, away} {
@@ -73,20 +74,21 @@ func TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk(t *testing.T) {
 }
 
 func TestAnUpgradeGivesNoForceToAGatewaysOldFile(t *testing.T) {
-	var cluster members.Settings
+	var cluster members.List
 	seed, gateway := newSettler(t, &cluster, "file"), newSettler(t, &cluster, "file")
 	gateway.roles = members.Roles{Gateways: 1}
 	seed.run(table{})
 	for range 2 {
 		gateway.run(table{"log-retention": {"5s"}, "trust-disks-after": {"5s"}})
 	}
+	gateway.run(table{}, "--trust-disks-after=5s")
 	if s := seed.run(table{}); s.Retention != 7*24*time.Hour || s.TrustDisksAfter != 0 {
 		t.Errorf("the cluster trims after %v, and trusts after %v", s.Retention, s.TrustDisksAfter)
 	}
 }
 
 func TestAChangeOnAnyOneMachineIsTheClusters(t *testing.T) {
-	var cluster members.Settings
+	var cluster members.List
 	a, b, joined := newSettler(t, &cluster, "file"), newSettler(t, &cluster, "file"), newSettler(t, &cluster, "")
 	expect := func(step string, want time.Duration) {
 		t.Helper()
@@ -95,9 +97,10 @@ func TestAChangeOnAnyOneMachineIsTheClusters(t *testing.T) {
 		}
 	}
 	joined.run(table{"idle-after": {"1s"}})
+	a.run(table{})
 	expect("an upgrade that a joined machine has begun", 0)
 	a.run(table{}, "--idle-after=2s")
-	expect("a first start with the flag", 2*time.Second) // bug MV15
+	expect("a flag", 2*time.Second)
 	a.run(table{}, "--idle-after=1s")
 	expect("a change", time.Second)
 	a.run(table{})
@@ -107,15 +110,10 @@ func TestAChangeOnAnyOneMachineIsTheClusters(t *testing.T) {
 	expect("a joined machine's flag", 3*time.Second)
 	joined.run(table{})
 	expect("the removal of that", 0)
-}
-
-// see has the running machine hear the cluster's settings, and then read its file.
-func (s settler) see(file table) {
-	c := golden.Must(membership.Read(s.folder.Path()))
-	c.List.Settings = *s.cluster
-	if err := new(Settings).noteEdits(membership.NewStore(s.folder, c), file); err != nil {
-		s.Fatal(err)
-	}
+	newSettler(t, &cluster, "file").run(table{}, "--idle-after=2s")
+	expect("a first start with the flag", 2*time.Second)
+	newSettler(t, &cluster, "file").run(table{})
+	expect("a new seed without it", 2*time.Second) // bug MV15
 }
 
 // Bug TE1.
@@ -124,9 +122,7 @@ func TestARestartUndoesNoLaterChange(t *testing.T) {
 	for name, story := range map[string]func(other, joined settler, raise func()){
 		"an earlier edit": func(other, _ settler, raise func()) {
 			other.run(old)
-			other.see(edited)
 			raise()
-			other.see(edited)
 			other.run(edited)
 		},
 		"a joined machine's first file": func(_, joined settler, raise func()) {
@@ -143,11 +139,11 @@ func TestARestartUndoesNoLaterChange(t *testing.T) {
 			joined.run(old)
 		},
 	} {
-		var cluster members.Settings
+		var cluster members.List
 		seed := newSettler(t, &cluster, "file")
 		seed.run(old)
 		story(newSettler(t, &cluster, "file"), newSettler(t, &cluster, ""), func() { seed.run(old, "--log-retention=1h") })
-		if got := cluster["log-retention"].Value; got != time.Hour {
+		if got := cluster.Settings["log-retention"].Value; got != time.Hour {
 			t.Errorf("after %s, the cluster trims after %v", name, got)
 		}
 	}
@@ -155,7 +151,7 @@ func TestARestartUndoesNoLaterChange(t *testing.T) {
 
 func TestTheRemovalOfALaterFlagUndoesNoEarlierChange(t *testing.T) {
 	for name, want := range map[string]time.Duration{"move-after": time.Hour, "log-retention": 3 * time.Hour} {
-		var cluster members.Settings
+		var cluster members.List
 		file, seed, joined := table{name: {"5s"}}, newSettler(t, &cluster, "file"), newSettler(t, &cluster, "")
 		seed.run(file)
 		seed.run(file, "--"+name+"=1h")
@@ -163,49 +159,88 @@ func TestTheRemovalOfALaterFlagUndoesNoEarlierChange(t *testing.T) {
 		joined.run(file, "--"+name+"=2h")
 		joined.run(file, "--"+name+"=3h")
 		joined.run(file)
-		if got := cluster[name].Value; got != want {
+		if got := cluster.Settings[name].Value; got != want {
 			t.Errorf("%s is %v, want %v", name, got, want)
 		}
 	}
 }
 
-func TestAnEditThatARunningMachineHasSeenCountsAtItsNextStart(t *testing.T) {
-	var cluster members.Settings
-	a, b, edited := newSettler(t, &cluster, "file"), newSettler(t, &cluster, "file"), table{"log-retention": {"5s"}}
-	a.run(table{})
-	b.run(table{})
-	a.run(edited)
-	a.run(edited, "--log-retention=1h")
-	b.see(edited)
-	if got := b.run(edited).Retention; got != 5*time.Second {
-		t.Errorf("the cluster trims after %v", got)
+// play has five machines start with the first value in their files, and then restarts some for each step, which is
+// as in "ab:5s" for a file's value, or "ab:5s:1h" with a flag too. It returns the cluster's value.
+func play(t *testing.T, name, story string) time.Duration {
+	var cluster members.List
+	machines := map[rune]settler{}
+	for step := range strings.FieldsSeq("abcde:" + story) {
+		parts := strings.Split(step, ":")
+		if len(parts) > 2 {
+			parts[2] = "--" + name + "=" + parts[2]
+		}
+		for _, host := range parts[0] {
+			if machines[host].T == nil {
+				machines[host] = newSettler(t, &cluster, "file")
+			}
+			machines[host].run(table{name: {parts[1]}}, parts[2:]...)
+		}
+	}
+	return cluster.Settings[name].Value
+}
+
+func TestTheRetentionShortensOnlyWhenTheMachinesChangeToIt(t *testing.T) {
+	for story, want := range map[string]time.Duration{
+		"1h abcde:5s":                        5 * time.Second,
+		"1h abcde:1h:5s":                     5 * time.Second,
+		"5s abcde:5s:1h abcde:5s":            5 * time.Second,
+		"5s a:5s:1h a:5s abc:5s:5s":          5 * time.Second,
+		"1h abcde:5s f:1h f:5s":              5 * time.Second, // a new seed's old file is mended
+		"1h abcd:5s abcd:1h e:5s":            time.Hour,       // an old edit comes late
+		"5s a:5s:1h a:5s":                    time.Hour,       // a flag is taken away
+		"5s a:5s:1h bcde:1h a:5s":            time.Hour,       // likewise, and uncovers an old file
+		"5s a:6s:1h bcde:6s":                 time.Hour,       // an earlier edit has waited for a power cut
+		"5s abcde:1h fghijk:5s fghijk:5s:5s": time.Hour,
+	} {
+		if got := play(t, members.LogRetention, story); got != want {
+			t.Errorf("%s: the cluster trims after %v", story, got)
+		}
+	}
+}
+
+func TestFlagsOverruleFilesForAsLongAsTheyStand(t *testing.T) {
+	for story, want := range map[string]time.Duration{
+		"10m a:0s:3s bcde:0s":        3 * time.Second, // bug TI4
+		"10m a:0s:3s bcde:0s a:0s":   0,
+		"10m a:10m:3s bcde:4s a:10m": 4 * time.Second,
+		"10m a:3s bcd:4s":            4 * time.Second,
+	} {
+		if got := play(t, members.MoveAfter, story); got != want {
+			t.Errorf("%s: the cluster heals after %v", story, got)
+		}
 	}
 }
 
 // Bug TE2.
 func TestTheFlagOfJoinedMachinesCanBeTakenBack(t *testing.T) {
-	var cluster members.Settings
+	var cluster members.List
 	file, joined := table{"move-after": {"3s"}}, []settler{newSettler(t, &cluster, ""), newSettler(t, &cluster, "")}
 	newSettler(t, &cluster, "file").run(file)
 	for _, flags := range [][]string{nil, {"--move-after=0"}, nil, nil} {
 		for _, m := range joined {
 			m.run(file, flags...)
 		}
-		if got := cluster["move-after"].Value; (got == 3*time.Second) != (flags == nil) {
+		if got := cluster.Settings["move-after"].Value; (got == 3*time.Second) != (flags == nil) {
 			t.Errorf("with the flags %v, the cluster heals after %v", flags, got)
 		}
 	}
 }
 
 func TestNoFlagThatIsTakenAwayShortensTheRetention(t *testing.T) {
-	var cluster members.Settings
+	var cluster members.List
 	file, seed, joined := table{"log-retention": {"5s"}}, newSettler(t, &cluster, "file"), newSettler(t, &cluster, "")
 	seed.run(file)
 	joined.run(file)
 	seed.run(file, "--log-retention=1h")
 	joined.run(file, "--log-retention=1h")
 	joined.run(file)
-	if got := cluster["log-retention"].Value; got != time.Hour {
+	if got := cluster.Settings["log-retention"].Value; got != time.Hour {
 		t.Errorf("logs are trimmed after %v, though a seed's flag says an hour", got)
 	}
 }

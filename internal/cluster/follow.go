@@ -128,11 +128,6 @@ func (r *running) followFile(ctx context.Context, m *machine) {
 func (r *running) takeFile(ctx context.Context, m *machine) error {
 	s := m.Settings
 	s.cached = m.cache.Get()
-	if file, err := readFile(s.File); err == nil { // or else fileSpecs says why not
-		if err := s.noteEdits(m.cache, file.Settings); err != nil {
-			return err
-		}
-	}
 	specs, err := s.fileSpecs()
 	if err != nil || slices.Equal(specs, s.cached.File) {
 		return err

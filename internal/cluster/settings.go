@@ -88,13 +88,12 @@ type Settings struct {
 	Join, JoinCA, Zone        string
 	StandIn                   bool
 
-	cached        membership.Cache    // from the data folder, or from the machine at Join
-	joinPatience  time.Duration       // the least that any call of a join is given; only tests set it
-	shared        map[string][]string // for machines that join by this one
-	started       members.Settings    // its own values of those that the cluster has once
-	typed         map[string]bool     // the flags that its command line has set
-	restoredHosts []string            // of the shards in the backup that is being restored
-	restoredZones []string            // likewise
+	cached        membership.Cache        // from the data folder, or from the machine at Join
+	joinPatience  time.Duration           // the least that any call of a join is given; only tests set it
+	shared        map[string][]string     // for machines that join by this one
+	started       map[string]members.Word // its own values of those that the cluster has once
+	restoredHosts []string                // of the shards in the backup that is being restored
+	restoredZones []string                // likewise
 
 	TLS                     bool
 	CertFile, KeyFile       string
@@ -229,7 +228,7 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	if err := s.findCluster(f); err != nil {
 		return err
 	}
-	s.rankCommon(f, typed)
+	s.noteCommon(typed)
 	for _, list := range [][]string{s.Stores, s.NATS, s.Functions} {
 		for i := range list {
 			list[i] = text.Trim(list[i]) // as in "n1:4222, n2:4222"

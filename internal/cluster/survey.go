@@ -52,7 +52,9 @@ func (m *machine) survey() (c membership.Cache, err error) {
 		return c, fmt.Errorf("the cluster has no machine called %s, and %s has been %s's: check --machine, or give a new machine an empty folder",
 			c.Self.Host, m.Data, cmp.Or(last.Self.Host, "another"))
 	}
-	m.noteCommon(&c)
+	if !m.IsLone() {
+		c.Own = m.started
+	}
 	m.self, m.topology = c.Self.Host, topology.Of(list, c.Self.Host)
 	return c, nil
 }

@@ -38,7 +38,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
-	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -95,8 +94,7 @@ type machine struct {
 	table   store.Boot     // of the DynamoDB table that its keepers vouch for
 	uptimes []vouch.Uptime // as noted before it started
 
-	own    members.Settings // see membership.Cache
-	packed *atomic.Bool     // its --nodes-per-worker has had its turn: see packing
+	packed *atomic.Bool // its --nodes-per-worker has had its turn: see packing
 }
 
 // Up runs this machine's servers until ctx is done. If it fails to start them,

@@ -29,16 +29,8 @@ type Cache struct {
 	// Contact is the --join that gave them.
 	Contact string `json:"contact,omitempty"`
 	// Own has the values that it was last started with, for the settings that the cluster has once.
-	Own members.Settings `json:"own,omitempty"`
-	// Edited has those that its file has been given since, each ranked as of when it saw the edit. They wait for its next start.
-	Edited members.Settings `json:"edited,omitempty"`
+	Own map[string]members.Word `json:"own,omitempty"`
 }
-
-// MoveAfter names the setting after which a silent machine counts as dead.
-const MoveAfter = "move-after"
-
-// TrustDisksAfter names the setting that accepts a risk, and so does not outlast a machine whose flag it is.
-const TrustDisksAfter = "trust-disks-after"
 
 // Read returns the cache in a data folder, or the zero Cache if there is none.
 func Read(dir string) (c Cache, _ error) {

@@ -130,7 +130,7 @@ func newWorld(t *testing.T, hosts string) *world {
 	w.Tender = &Tender{
 		Catalog: w.client(), Peers: w, HasWorkers: func(context.Context, string) bool { return false },
 		CheckLastLogs: func(context.Context, []catalog.Entry, ...int) error { return nil },
-		Store:         NewStore(folder, Cache{Self: specs[0], List: members.First(specs, nil), File: specs, Own: members.Settings{MoveAfter: {Value: time.Minute, Rank: members.Given}}}),
+		Store:         NewStore(folder, Cache{Self: specs[0], List: members.First(specs, nil), File: specs, Own: map[string]members.Word{members.MoveAfter: {Value: time.Minute, Source: members.FromFile}}}),
 	}
 	return w
 }
@@ -222,22 +222,27 @@ func TestAMachineThatMayHaveALastLogDoesNotLeave(t *testing.T) {
 	}
 }
 
-// Bug TE2.
+// Bugs TE2 and TI2.
 func TestTrustInDisksGoesWithTheMachineWhoseFlagItWas(t *testing.T) {
-	w := newWorld(t, "ABCDEF")
-	w.silent = []string{"F"}
-	w.step()
-	flag := members.Setting{Value: time.Hour, Rank: members.Given + 1, Flag: members.Flag{Host: "F", BeforeRank: members.Defaulted}}
-	golden.Must(w.client().ChangeMembers(t.Context(), func(l *members.List) error {
-		l.Settings = l.Settings.With(members.Settings{TrustDisksAfter: flag, "log-retention": flag})
-		return nil
-	}))
-	if w.step().Settings[TrustDisksAfter] != flag {
-		t.Error("it has gone before its machine")
-	}
-	w.drain("F", true)
-	if s := w.step().Settings; s[TrustDisksAfter].Value != 0 || s["log-retention"] != flag {
-		t.Errorf("the machine has left %+v behind", s)
+	const trust, retention = members.TrustDisksAfter, members.LogRetention
+	for _, inFile := range []time.Duration{0, time.Minute, time.Hour} {
+		w := newWorld(t, "ABCDEF")
+		w.silent = []string{"F"}
+		w.step()
+		flag := members.Word{Value: time.Hour, Source: members.FromFlag}
+		golden.Must(w.client().ChangeMembers(t.Context(), func(l *members.List) error {
+			err := l.Admit(members.Spec{Host: "F", Roles: members.Roles{Shards: 1, Launchers: 1, Keepers: 1}})
+			l.Hear("B", map[string]members.Word{trust: {Value: inFile, Source: members.FromFile}, retention: {Value: time.Second, Source: members.FromFile}})
+			l.Hear("F", map[string]members.Word{trust: flag, retention: flag})
+			return err
+		}))
+		if w.step().Settings[trust].Value != time.Hour {
+			t.Error("it has gone before its machine")
+		}
+		w.drain("F", true)
+		if s := w.step().Settings; s[trust].Value != inFile || s[retention].Value != time.Hour {
+			t.Errorf("the machine has left %+v behind", s)
+		}
 	}
 }
 
@@ -271,10 +276,9 @@ func TestADamagedCacheIsNoticed(t *testing.T) {
 func TestFormatOfTheCache(t *testing.T) {
 	spec := members.Spec{Host: "db1", Zone: "north", Roles: members.Roles{Shards: 1, Mailboxes: 2, Launchers: 3, Keepers: 4, Gateways: 5}, Exact: true}
 	g := golden.Open(t, "cache")
-	settings := members.Settings{"a": {Value: time.Hour, Rank: members.Inherited}, "b": {Rank: members.Defaulted}, MoveAfter: {Rank: members.Given}}
-	golden.JSON[Cache]().Pin(g, "one with the cluster's settings", Cache{Own: settings, List: members.List{Settings: settings, NodesPerWorker: new(20)}})
-	flag := members.Setting{Rank: 5, Flag: members.Flag{Host: "db1", Before: time.Hour, BeforeRank: 4}}
-	golden.JSON[Cache]().Pin(g, "one with a flag and an edit", Cache{Own: members.Settings{"a": flag}, Edited: members.Settings{"b": {Rank: 4}}})
+	words := map[string]members.Word{"a": {Value: time.Hour, Source: members.FromContact}, "b": {Source: members.FromFile}, "c": {Source: members.FromFlag, Vote: true}}
+	settings := members.Settings{members.MoveAfter: {Value: time.Hour, Words: words}}
+	golden.JSON[Cache]().Pin(g, "one with the cluster's settings", Cache{Own: words, List: members.List{Settings: settings, NodesPerWorker: new(20)}})
 	golden.JSON[Cache]().Pin(g, datadir.MachinesFile, Cache{
 		Self: spec, File: []members.Spec{spec}, Settings: map[string][]string{"tls": {"true"}}, Contact: "db2:8081",
 		Edits: Edits{{Rename: Rename{"db1", "db9"}}, {Set: spec, Stayed: true}, {Drop: "w1"}},

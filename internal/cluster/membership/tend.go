@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -78,9 +77,7 @@ func (t *Tender) Run(ctx context.Context) {
 func (t *Tender) hasWork() bool {
 	c := t.Store.Get()
 	own, _ := c.List.Machine(c.Self.Host)
-	// The first settings are a seed's to give, or a thousand machines would all bring the same.
-	listed := c.List.Settings
-	hasNews := len(listed) > 0 && !maps.Equal(listed, listed.With(c.Own))
+	hasNews := len(c.List.Settings) > 0 && c.List.Hear(c.Self.Host, c.Own) // the first are a seed's to give
 	return hasNews || len(c.Edits) > 0 || own.Spec != c.Self || own.Dead || t.isSeed()
 }
 
@@ -126,8 +123,7 @@ func (t *Tender) Step(ctx context.Context) error {
 		*l = ready.On(*l)
 		t.speakFor(l, c)
 		asSeed(l)
-		//guard:trust-goes-with-the-machine-that-gave-it skip
-		l.Withdraw(TrustDisksAfter)
+		l.ForgetWords()
 		return nil
 	})
 	if err != nil {
@@ -173,7 +169,7 @@ func (r Rename) ErrRunning() error {
 
 // speakFor gives the machine the roles that it has been started with, says that it is alive, and passes on its settings.
 func (t *Tender) speakFor(l *members.List, c Cache) {
-	l.Settings = l.Settings.With(c.Own)
+	l.Hear(c.Self.Host, c.Own)
 	own, _ := l.Machine(c.Self.Host)
 	if own.Dead {
 		l.SetDead(own.Host, false)
@@ -200,7 +196,9 @@ func (c Cache) Ask(l *members.List) error {
 // survey returns a seed's change to a list that it has just read.
 func (t *Tender) survey(ctx context.Context, listed members.List) (func(*members.List), error) {
 	var silent, drained []string
-	if wait := listed.Settings.With(t.Store.Get().Own)[MoveAfter].Value; wait > 0 {
+	c := t.Store.Get()
+	listed.Hear(c.Self.Host, c.Own)
+	if wait := listed.Settings[members.MoveAfter].Value; wait > 0 {
 		silent = t.Peers.Silent(ctx, wait)
 	}
 	// These are read after the list. So no record that they lack can be on a shard that is draining there.

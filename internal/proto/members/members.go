@@ -177,7 +177,7 @@ func (l List) Check() error {
 // Clone returns a list that shares nothing with l.
 func (l List) Clone() List {
 	l.Machines, l.Issued, l.Draining = slices.Clone(l.Machines), maps.Clone(l.Issued), slices.Clone(l.Draining)
-	l.Silent, l.Settings = slices.Clone(l.Silent), maps.Clone(l.Settings)
+	l.Silent = slices.Clone(l.Silent)
 	for i, m := range l.Machines {
 		l.Machines[i].Servers = maps.Clone(m.Servers)
 		for k, numbers := range m.Servers {

@@ -58,24 +58,24 @@ var deleterGuards = []guard{
 		symptom: `stopped route`,
 	},
 	{
-		name:    "setting-that-is-out-of-date-undoes-nothing",
+		name:    "only-keepers-and-seeds-have-a-say",
+		test:    test{"internal/cluster", "TestAnUpgradeGivesNoForceToAGatewaysOldFile"},
+		symptom: `trusts after 5s`,
+	},
+	{
+		name:    "late-edit-of-a-setting-undoes-nothing",
 		test:    test{"internal/cluster", "TestAMachineThatIsOutOfDateTrimsNoLogAndTrustsNoDisk"},
-		symptom: `trims after`,
+		symptom: `trusts after 9s`,
 	},
 	{
-		name:    "first-file-of-a-joined-machine-is-no-change",
-		test:    test{"internal/cluster", "TestARestartUndoesNoLaterChange"},
-		symptom: `trims after`,
+		name:    "longer-retention-of-a-live-machine-stands",
+		test:    test{"internal/cluster", "TestTheRetentionShortensOnlyWhenTheMachinesChangeToIt"},
+		symptom: `trims after 6s`,
 	},
 	{
-		name:    "overruled-flag-goes-without-a-change",
-		test:    test{"internal/cluster", "TestARestartUndoesNoLaterChange"},
-		symptom: `trims after`,
-	},
-	{
-		name:    "edit-ranks-as-of-when-it-was-seen",
-		test:    test{"internal/cluster", "TestARestartUndoesNoLaterChange"},
-		symptom: `trims after`,
+		name:    "no-machine-shortens-the-retention-alone",
+		test:    test{"internal/cluster", "TestTheRetentionShortensOnlyWhenTheMachinesChangeToIt"},
+		symptom: `trims after 5s`,
 	},
 	{
 		name:    "trust-goes-with-the-machine-that-gave-it",
