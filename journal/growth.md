@@ -32,7 +32,7 @@ worker's memory. Rows that say *new* were unbounded, or could pass their limit.
 | a table's pieces and bytes | a table ends at 1 MB or 10,000 keys, so it has some 65 pieces of the 95 allowed | `lsm.TestATableOfAnyRowsFitsOneWrite` |
 | scopes in a table's index | *new:* only those of 8 KB or more are listed | the same |
 | what a follower copies at once | *new:* about 2 MB. It was a count of pieces, or 24 MB with large values | none of its own |
-| what one call fetches and keeps | *new:* at 32 MiB the call fails | `rsm.TestACallCannotFetchMoreThanAWorkerHolds` |
+| what one call reads | *new:* at 32 MiB the call fails | `rsm.TestACallCannotFetchMoreThanAWorkerHolds` |
 | what all calls wait for | *new:* 70 ms of bandwidth a node ([cold-leader.md](cold-leader.md)) | `rsm.TestCallsBeyondTheBandwidthAreRefusedAndHoldUpNoOthers` |
 | the tables that a shelf has deleted | *new:* at 100,000 the node claims again, which costs a leader an election | `lsm.TestAShelfDoesNotRememberDeletedTablesForEver` |
 | tables' serial numbers | *new:* after 2³² the shelf draws another maker | `lsm.TestNamesDoNotRepeatWhenSerialsRunOut` |

@@ -4,6 +4,8 @@
 
 **Cause.** [A miss in a scan](../internal/node/lsm/txn.go) fetches eight blocks, and the machine is then run from its start. So the work grows with the square of the scan.
 
-**Not yet fixed.** [Limitations](../docs/limitations.md) has the remedy.
+**Fix.** After a miss, each [cursor](../internal/node/lsm/cursor.go) that has passed 256 KiB asks for twice what it has passed, up to 8 MiB for the call. A replay of such a command now waits for all of that, where it ran again after each fetch.
 
-**Test.** `rsm.TestAColdScanIsNotBegunAgainAndAgain` is expected to fail. It counts the rows that the machine is given, and not the time.
+**Cost.** A long scan that stops early may have fetched three times what it read.
+
+**Test.** `rsm.TestAColdScanIsNotBegunAgainAndAgain`. It counts the rows that the machine is given, and not the time.

@@ -121,7 +121,7 @@ func (t *Tree) staleAt() int64 {
 func (t *Tree) flushDue() bool {
 	a, staleAt := t.active, t.staleAt()
 	stale := staleAt != 0 && t.now >= staleAt
-	laborious := a.read >= replayBytes || len(a.history)+a.passed >= replayCommands
+	laborious := a.chained || a.read >= replayBytes || len(a.history)+a.passed >= replayCommands
 	return a.logged >= t.flushSize() || a.logged > 0 && (stale || laborious) || t.swollen() || t.trimDue()
 }
 
@@ -178,6 +178,10 @@ func (t *Tree) checkpoint(f *flush) {
 	t.writing = true
 	t.shelf.put(t.job.Write, parcels, func() {
 		t.adopt(m)
+		for _, e := range t.excerpts {
+			//guard:excerpt-follows-flushes &t.frozen.memtable => &memtable{}
+			e.apply(&t.frozen.memtable)
+		}
 		if t.cfg.Bulk != nil {
 			t.recent.add(t.frozen.history, m.trimmed, t.limits.scale)
 		}

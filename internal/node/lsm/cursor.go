@@ -18,6 +18,7 @@ type cursor struct {
 	i     int
 
 	passed int // tables that it has walked to their ends
+	walked int // about how many bytes of blocks it has loaded
 
 	row  row // the present one, after a load that succeeded
 	done bool
@@ -59,6 +60,7 @@ func (c *cursor) load(src source) bool {
 				return false
 			}
 			c.i, _ = c.block.find(c.from)
+			c.walked += c.tables[0].whole().each
 		}
 	}
 }
@@ -148,6 +150,29 @@ func (cs cursors) seek(key []byte, src source) bool {
 		ok = ok && loaded
 	}
 	return ok
+}
+
+// longWalk is the bytes after which a cursor has come far.
+const longWalk = 256 << 10
+
+// runAhead follows a miss. Each cursor that has come far asks for twice as much as it has passed.
+// A call begins again after each miss, so with steps of one size its work would grow with the square of the walk.
+func (cs cursors) runAhead(src source) {
+	for _, c := range cs {
+		if c.done || c.walked < longWalk {
+			continue
+		}
+		left, n := 2*c.walked, c.n
+		for i := 0; i < len(c.tables) && left > 0; i, n = i+1, 0 {
+			tb := &c.tables[i]
+			if i > 0 && !bytes.HasPrefix(tb.first, c.family) {
+				break
+			}
+			for ; n < int(tb.id.Pieces) && left > 0 && !tb.void(); n, left = n+1, left-tb.whole().each {
+				src(tb, n)
+			}
+		}
+	}
 }
 
 // anticipate follows a miss. In each run it asks for the start of as many further tables as all the cursors have

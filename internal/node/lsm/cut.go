@@ -43,6 +43,12 @@ func (cs cuts) over(key []byte) (to string, hidden bool) {
 	return cs[i].to, true
 }
 
+// within returns the cuts that hide any key from one up to another.
+func (cs cuts) within(from, to string) cuts {
+	cs = cs[sort.Search(len(cs), func(i int) bool { return cs[i].to > from }):]
+	return cs[:sort.Search(len(cs), func(i int) bool { return cs[i].from >= to })]
+}
+
 func (cs cuts) size() (n int) {
 	for _, c := range cs {
 		n += len(c.from) + len(c.to) + 2
@@ -72,13 +78,12 @@ func decodeCuts(r *codec.Reader) (cs cuts) {
 // mark adds the parts of the cuts that lie within the table.
 func (t *table) mark(cs cuts) {
 	first, end := string(t.first), string(t.last)+"\x00"
-	cs = cs[sort.Search(len(cs), func(i int) bool { return cs[i].to > first }):]
-	if len(cs) == 0 || cs[0].from >= end {
+	if cs = cs.within(first, end); len(cs) == 0 {
 		return
 	}
 	t.cuts, t.measured = slices.Clone(t.cuts), false // older manifests share the list
-	for ; len(cs) > 0 && cs[0].from < end; cs = cs[1:] {
-		t.cuts = t.cuts.with(cut{max(cs[0].from, first), min(cs[0].to, end)})
+	for _, c := range cs {
+		t.cuts = t.cuts.with(cut{max(c.from, first), min(c.to, end)})
 	}
 }
 
@@ -122,7 +127,7 @@ func (x *Txn) Cut(from, to []byte) {
 		return
 	}
 	x.writes.cut(d.cut)
-	if d.few = x.fetched < maxFetched/4; d.few {
+	if d.few = x.fetched < maxAwaited; d.few {
 		rows, room, older := fewRows/x.tree.limits.scale+2, fewBytes, x.memtables()
 		//guard:small-range-is-listed-as-the-tree-has-it older[1:] => older[:]
 		for key, value := range x.rows(older[1:], from, 2) {

@@ -35,6 +35,16 @@ func familyOf(key []byte) []byte {
 	return key[:min(1+int(key[0]), len(key))]
 }
 
+// endOf returns the least string that is beyond all the keys of a family.
+func endOf(family []byte) string {
+	end := bytes.Clone(family)
+	for end[len(end)-1] == 0xff { // no kind is
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return string(end)
+}
+
 // tombstones is the family that has a key for each retired one. It sorts before all
 // others, and its keys are in the order of the families that they name.
 var tombstones = []byte{0}

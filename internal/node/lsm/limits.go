@@ -8,12 +8,19 @@ const (
 	// no bundle. That leaves an upgrade half an hour on the busiest route, before the first is written.
 	bundleFrom = 160_000
 	// A new leader applies the log after the snapshot again, and must fetch every
-	// block that it read. A log that has read so many is flushed without a pause.
+	// block that it read. A log that has read so many is flushed without a pause, and at once if one command has.
 	replayBlocks = 64
 	// replayBytes is how much it may have read, however short it is.
 	replayBytes = 32 << 20
 	// replayCommands is how many commands it may hold, however short they are.
 	replayCommands = 4096
+
+	// maxAwaited is how many bytes one call may have on their way, give or take a fetch.
+	maxAwaited = 8 << 20
+	// maxUnread is how many it may keep and not read, before it makes an excerpt: see Hold.
+	maxUnread = 2 * maxAwaited
+	// maxDead is how many bytes of deleted rows on end a scan passes before it cuts them.
+	maxDead = 1 << 20
 
 	// tableKeys is the keys at which a table ends, so that its filter takes under a
 	// millisecond to build, and no more to fetch than two blocks.

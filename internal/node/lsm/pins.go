@@ -3,7 +3,7 @@ package lsm
 import "slices"
 
 // maxPinned is how much the calls of one worker may keep in memory before only the eldest may
-// fetch more. That one always ends, within maxFetched, so a crowd of them does not starve.
+// fetch more. That one always ends, within maxRead, so a crowd of them does not starve.
 const maxPinned = 32 << 20
 
 // pins counts what the holds of a worker's calls keep, whatever its cache evicts.
@@ -33,18 +33,17 @@ func (ps *pins) roomFor(h *Hold, awaited int) bool {
 // Crowds reports whether the calls of h's worker keep so much that only the eldest may fetch.
 func (h *Hold) Crowds() bool { return h.tree != nil && h.tree.cache.pins.size >= maxPinned }
 
-// Release is told that a call has ended. h may be nil.
-func (h *Hold) Release() {
-	if h == nil || h.tree == nil {
-		return
+func (ps *pins) remove(p piece) {
+	if ps.counts[p]--; ps.counts[p] == 0 {
+		delete(ps.counts, p)
+		ps.size -= p.weight()
 	}
-	ps := &h.tree.cache.pins
+}
+
+func (ps *pins) release(h *Hold) {
 	for _, p := range h.pieces {
-		if ps.counts[p]--; ps.counts[p] == 0 {
-			delete(ps.counts, p)
-			ps.size -= p.weight()
-		}
+		ps.remove(p)
 	}
+	ps.size -= h.pinned
 	ps.calls = slices.DeleteFunc(ps.calls, func(other *Hold) bool { return other == h })
-	h.tree, h.pieces = nil, nil
 }

@@ -209,8 +209,14 @@ type builder struct {
 	warm   bool
 }
 
+// largeRow is the size from which a value has a block of its own, so that its neighbours are read without it.
+const largeRow = 64 << 10
+
 // add appends a row. A block with a warm row is kept for the cache.
 func (b *builder) add(r row, warm bool) {
+	if b.filtered && len(r.value) >= largeRow {
+		b.endBlock()
+	}
 	if b.plain == nil {
 		b.plain = make(codec.Writer, 0, b.limits.block+b.limits.block/8)
 	}

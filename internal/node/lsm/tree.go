@@ -51,6 +51,8 @@ type Tree struct {
 	fetches map[pieceID]*fetch
 	awaited int // about how many bytes those take that calls may wait for
 
+	excerpts []*excerpt // of the holds that have one
+
 	warming
 	upkeep
 }
@@ -64,6 +66,7 @@ type changes struct {
 	passed   int              // commands that have left no note
 	blocks   map[pieceID]bool // that it has read
 	read     int              // about how many bytes those take
+	chained  bool             // one command has read so many that a replay has no time to fetch them in turn
 	progress Progress         // at the end of the last whole entry
 	logged   int              // bytes of log
 	since    int64            // the running time of the first entry with a command, or 0
@@ -86,34 +89,8 @@ func (f *fetch) await(h *Hold) {
 	if h != nil && !slices.Contains(f.holds, h) {
 		f.holds = append(f.holds, h)
 		h.pending++
+		h.awaited += f.span.size()
 		h.fetched += f.span.size()
-	}
-}
-
-// A Hold keeps the pieces that one call has asked for, whatever the cache
-// evicts. So each try of the call gets further than the last, however small or
-// busy the cache is. The zero Hold is empty.
-type Hold struct {
-	tree     *Tree // if it is a call's, until that ends; see pins
-	pieces   map[pieceID]piece
-	pending  int  // fetches
-	admitted bool // see Txn.objection
-	fetched  int  // likewise
-}
-
-// Waiting reports whether a piece that the call has asked for is still on its way.
-// Until it is here, trying the call again is a waste of time.
-func (h *Hold) Waiting() bool { return h.pending > 0 }
-
-func (h *Hold) keep(id pieceID, p piece) {
-	if h.pieces == nil {
-		h.pieces = map[pieceID]piece{}
-	}
-	if h.pieces[id] != nil {
-		return
-	}
-	if h.pieces[id] = p; h.tree != nil {
-		h.tree.cache.pins.add(p)
 	}
 }
 
@@ -215,6 +192,7 @@ func (t *Tree) fetch(sp span, priority record.Priority) *fetch {
 		t.awaited -= awaited
 		for _, h := range f.holds {
 			h.pending--
+			h.awaited -= sp.size()
 		}
 		for n := sp.from; n < sp.to; n++ {
 			if id := (pieceID{sp.table, n}); t.fetches[id] == f {

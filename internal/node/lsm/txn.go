@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // A Txn is one try of one call. It sees its own writes, and the tree sees them
@@ -23,6 +23,9 @@ type Txn struct {
 	retired   []string
 	deletions []deletion
 	blocks    []span // that it has read, one each
+	read      tally
+	layers    [4]*memtable // see memtables
+	excerpt   *excerpt     // its hold's, if it adds to that
 
 	// These decide whether it may fetch. See objection.
 	priority record.Priority
@@ -35,11 +38,8 @@ type Txn struct {
 // A client's call is refused for one of these reasons. Their text is for that client.
 var (
 	ErrNoBandwidth = errors.New("there is no bandwidth to fetch what the call needs")
-	ErrTooMuch     = errors.New("the call reads more than 32 MiB that is not in memory")
+	ErrTooMuch     = errors.New("the call reads more than 32 MiB")
 )
-
-// maxFetched bounds what one call fetches, all of which it keeps in memory until it ends.
-const maxFetched = 32 << 20
 
 // Begin starts a transaction for a command that is in the log, and abandons the worker's last
 // transaction. Its fetches go first, and are never refused. h may be nil.
@@ -50,9 +50,13 @@ func (t *Tree) BeginCall(h *Hold) *Txn { return t.begin(h, record.Call) }
 
 func (t *Tree) begin(h *Hold, p record.Priority) *Txn {
 	x := &t.cache.txn
-	*x = Txn{Scratch: x.Scratch, tree: t, hold: h, writes: x.writes, blocks: x.blocks[:0], priority: p, backlog: t.awaited}
+	*x = Txn{Scratch: x.Scratch, tree: t, hold: h, writes: x.writes, blocks: x.blocks[:0], read: x.read.emptied(), priority: p, backlog: t.awaited}
+	x.layers = [...]*memtable{&x.writes, &t.active.memtable, &t.frozen.memtable, nil}
 	if h != nil {
-		x.admitted, x.fetched = h.admitted, h.fetched
+		x.admitted, x.fetched, x.excerpt = h.admitted, h.fetched, h.beginTry(t)
+		if h.excerpt != nil {
+			x.layers[3] = &h.excerpt.memtable
+		}
 	}
 	x.writes.reset()
 	return x
@@ -61,8 +65,8 @@ func (t *Tree) begin(h *Hold, p record.Priority) *Txn {
 // Missed reports whether anything that the transaction has read may be wrong.
 func (x *Txn) Missed() bool { return x.missed }
 
-// Refusal returns why the transaction was not let fetch a piece that it missed, or nil.
-// No Wake is owed for that piece, so the call must be refused.
+// Refusal returns why the transaction was not let have something that it missed, or nil.
+// No Wake is owed for that, so the call must be refused.
 func (x *Txn) Refusal() error { return x.refusal }
 
 // NewHold returns a hold for the later tries of a call that has missed without one.
@@ -93,7 +97,9 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 	if p := t.lookUp(tb, n, x.hold); p != nil {
 		return p
 	}
-	x.missed = true
+	if x.missed = true; x.sated() {
+		return nil
+	}
 	f := t.fetches[id]
 	if f == nil {
 		indexOnly := n == 0 && count <= smallTable
@@ -111,6 +117,27 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 	}
 	f.await(x.hold)
 	return nil
+}
+
+// sated reports whether this try should ask for nothing more. It has then been refused, or is owed a Wake.
+func (x *Txn) sated() bool {
+	awaited := x.fetched
+	if x.hold != nil {
+		awaited = x.hold.awaited
+	}
+	return awaited >= maxAwaited || x.read.size > maxRead
+}
+
+// charge counts a row that a client's call reads, and reports whether it may have it. Where the row was
+// found makes no difference. After a miss the machine may be reading what it never would, so that refuses nothing.
+func (x *Txn) charge(hash uint64, r row) bool {
+	if x.priority != record.Call || r.value == nil || x.read.add(hash, len(r.key)+len(r.value)) {
+		return true
+	}
+	if !x.missed {
+		x.missed, x.refusal = true, ErrTooMuch
+	}
+	return false
 }
 
 // eager reports whether a look-up may spend store calls to save time: a customer waits, and they are cheap.
@@ -145,8 +172,6 @@ func (x *Txn) objection(indexOnly bool) error {
 	switch {
 	case x.priority != record.Call:
 		return nil
-	case x.fetched >= maxFetched:
-		return ErrTooMuch
 	//guard:calls-beyond-bandwidth-are-refused allowance < 0
 	case !x.admitted && x.backlog > allowance:
 		return ErrNoBandwidth
@@ -163,8 +188,12 @@ func (x *Txn) admit() {
 	}
 }
 
-func (x *Txn) memtables() [3]*memtable {
-	return [...]*memtable{&x.writes, &x.tree.active.memtable, &x.tree.frozen.memtable}
+// memtables returns what the transaction reads before the tables, newest first.
+func (x *Txn) memtables() []*memtable {
+	if x.layers[3] == nil {
+		return x.layers[:3]
+	}
+	return x.layers[:]
 }
 
 // smallTable is how many pieces a table may have to be fetched whole, which
@@ -174,6 +203,13 @@ const smallTable = 4
 // Get returns the value of a key, or nil. It holds until the key is next written.
 func (x *Txn) Get(key []byte) []byte {
 	hash := hashKey(key)
+	if value := x.get(key, hash); x.charge(hash, row{key, value}) {
+		return value
+	}
+	return nil
+}
+
+func (x *Txn) get(key []byte, hash uint64) []byte {
 	for _, m := range x.memtables() {
 		if value, ok := m.get(key, hash); ok {
 			return value
@@ -182,6 +218,27 @@ func (x *Txn) Get(key []byte) []byte {
 			return nil
 		}
 	}
+	value, sure := x.stored(key, hash)
+	if sure {
+		x.found(row{key, value})
+	}
+	return value
+}
+
+// found is told what the tables have under a key that no memtable hides.
+func (x *Txn) found(r row) {
+	if x.hold != nil && r.value != nil {
+		x.hold.used += len(r.key) + len(r.value)
+	}
+	if e := x.excerpt; e != nil {
+		if e.cover(string(r.key), string(r.key)+"\x00"); r.value != nil {
+			e.put(r.key, r.value, false)
+		}
+	}
+}
+
+// stored returns the value of a key in the tables, unless it misses.
+func (x *Txn) stored(key []byte, hash uint64) (value []byte, sure bool) {
 	runs, filters, sure := x.tree.manifest.runs, x.tree.filters, true
 	for i := len(runs) - 1; i >= 0; i-- {
 		if !filters[i].mayHold(hash) {
@@ -195,7 +252,7 @@ func (x *Txn) Get(key []byte) []byte {
 		if _, hidden := tb.cuts.over(key); hidden {
 			continue
 		}
-		if tb.id.Pieces <= smallTable {
+		if tb.id.Pieces <= smallTable && tb.size < largeRow {
 			count = smallTable
 		}
 		index, _ := x.piece(tb, 0, count).(*index)
@@ -213,15 +270,42 @@ func (x *Txn) Get(key []byte) []byte {
 		if n == len(index.lasts) {
 			continue
 		}
+		missed, fetched := x.missed, x.fetched
 		block, _ := x.piece(tb, 1+n, 1).(*block)
+		if !missed && x.fetched > fetched && x.hold != nil {
+			x.widen(tb)
+		}
 		if block == nil || !sure {
-			return nil
+			return nil, false
 		}
 		if i, ok := block.find(key); ok {
-			return block.stored(block.starts[i]).value
+			return block.stored(block.starts[i]).value, true
 		}
 	}
-	return nil
+	return nil, sure
+}
+
+// A call fetches a table whole once so many of its tries have stopped for a block, in all and in that table.
+const manyStops, tableStops = 16, 3
+
+// widen follows a try's first miss, which was in a table. A machine that goes on
+// only with the value would otherwise wait for each of the table's blocks in turn.
+func (x *Txn) widen(tb *table) {
+	h := x.hold
+	if tb.whole().each > largeRow/2 {
+		return // such blocks take longer to come than to ask for
+	}
+	if h.misses == nil {
+		h.misses = map[state.TableID]int{}
+	}
+	h.stops++
+	if h.misses[tb.id]++; h.misses[tb.id] < tableStops || h.stops < manyStops {
+		return
+	}
+	delete(h.misses, tb.id)
+	for n := range int(tb.id.Pieces) {
+		x.piece(tb, n, readAhead)
+	}
 }
 
 // Put sets the value of a key, or deletes the key if value is nil. It copies both.
@@ -281,70 +365,6 @@ func (x *Txn) Retired(family []byte) bool {
 
 const maxLiving = 1024
 
-// Scan yields the keys of from's family, and their values, starting at from.
-func (x *Txn) Scan(from []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		for key, value := range x.Rows(from) {
-			if value != nil && !yield(key, value) {
-				return
-			}
-		}
-	}
-}
-
-// Rows is Scan, but also yields, with no value, the deleted keys that it has to pass. Which those are
-// depends on the merges so far, so they may only bound the caller's work.
-func (x *Txn) Rows(from []byte) iter.Seq2[[]byte, []byte] {
-	all := x.memtables()
-	return x.rows(all[:], from, readAhead/2)
-}
-
-// rows walks some memtables, newest first, and the tables. At a miss it fetches so many pieces.
-func (x *Txn) rows(memtables []*memtable, from []byte, ahead int) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		family := familyOf(from)
-		begin, _ := past(memtables, from)
-		var cs cursors
-		for _, r := range slices.Backward(x.tree.manifest.runs) {
-			cs = append(cs, newCursor(&r, begin, family))
-		}
-		src := func(tb *table, n int) piece { return x.piece(tb, n, ahead) }
-		for next, ok := bytes.Clone(from), cs.load(src); ok; {
-			least := leastIn(memtables, next)
-			if c := cs.least(); c != nil && (least.key == nil || compareRow(c.row, least.key) < 0) {
-				if to, hidden := past(memtables, c.row.key); hidden {
-					ok = cs.skip(to, src)
-					continue
-				}
-				least = c.row
-			}
-			if !bytes.HasPrefix(least.key, family) || !yield(least.key, least.value) {
-				return
-			}
-			next, ok = append(append(next[:0], least.key...), 0), cs.pass(least.key, src)
-		}
-		cs.anticipate(src)
-	}
-}
-
-// leastIn returns the newest row of the least key, from one on, that the memtables show.
-func leastIn(memtables []*memtable, from []byte) (least row) {
-	for i, m := range memtables {
-		r, ok := m.seek(from)
-		for ok {
-			to, hidden := past(memtables[:i], r.key)
-			if !hidden {
-				break
-			}
-			r, ok = m.seek(to)
-		}
-		if ok && (least.key == nil || compareRow(r, least.key) < 0) {
-			least = r
-		}
-	}
-	return least
-}
-
 // Commit makes the writes of a transaction that has not missed part of the tree.
 func (x *Txn) Commit() {
 	if x.missed {
@@ -376,6 +396,13 @@ func (x *Txn) countReads() {
 			active.blocks[id] = true
 			active.read += sp.size()
 		}
+	}
+	if len(x.blocks) >= replayBlocks && !active.chained {
+		own := map[span]bool{}
+		for _, sp := range x.blocks {
+			own[sp] = true
+		}
+		active.chained = len(own) >= replayBlocks
 	}
 }
 

@@ -41,8 +41,7 @@ func (s *State) attempt(hold *lsm.Hold, run func(*lsm.Txn)) (next *lsm.Hold, ref
 	return hold, nil
 }
 
-// refused returns the outcome of a call that was not let fetch. It depends on what is in
-// memory, which another leader would not find the same, so it is never remembered.
+// refused returns the outcome of a call that was not let fetch or read. It is never logged or remembered.
 func refused(refusal error) state.Outcome {
 	if errors.Is(refusal, lsm.ErrNoBandwidth) {
 		return state.Outcome{Status: state.Overloaded}

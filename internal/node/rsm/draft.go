@@ -85,4 +85,7 @@ func (d *Draft) Close(term uint64) state.Batch {
 }
 
 // forget lets go of what has been fetched for a command that missed.
-func (s *State) forget(c state.Command) { delete(s.holds, nameOf(c)) }
+func (s *State) forget(c state.Command) {
+	s.holds[nameOf(c)].Release()
+	delete(s.holds, nameOf(c))
+}

@@ -32,6 +32,9 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 			return false, nil
 		}
 		c := b.Commands[s.next]
+		if hold := s.holds[nameOf(c)]; hold != nil && hold.Waiting() && hold.Long() {
+			return false, nil
+		}
 		o, first := s.try(c, s.under(b))
 		if s.tx.txn.Missed() {
 			return false, nil
@@ -53,7 +56,10 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 		s.noteDivergence(b)
 	}
 	if b.Stamp == 0 {
-		clear(s.holds) // a new term may have overwritten what was anticipated
+		for _, hold := range s.holds { // a new term may have overwritten what was anticipated
+			hold.Release()
+		}
+		clear(s.holds)
 	}
 	s.finish(term, b)
 	return true, nil

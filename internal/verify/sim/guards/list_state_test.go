@@ -199,4 +199,24 @@ var stateGuards = []guard{
 		test:    test{"internal/node/rsm", "TestAHistoryThatTakesLongerToReadThanAWorkerLivesIsTrimmed"},
 		symptom: `bytes of \d+ are left`,
 	},
+	{
+		name:    "excerpt-follows-flushes",
+		test:    test{"internal/node/rsm", "TestACallThatPassesMuchAgreesWithTheModel"},
+		symptom: `another answer than the model's`,
+	},
+	{
+		name:    "excerpt-leaves-out-what-its-try-has-deleted",
+		test:    test{"internal/node/rsm", "TestACallThatPassesMuchAgreesWithTheModel"},
+		symptom: `another answer than the model's`,
+	},
+	{
+		name:    "scan-learns-nothing-under-its-own-writes",
+		test:    test{"internal/node/rsm", "TestACallThatPassesMuchAgreesWithTheModel"},
+		symptom: `another answer than the model's`,
+	},
+	{
+		name:    "scan-cuts-nothing-that-only-its-try-has-deleted",
+		test:    test{"internal/node/rsm", "TestACallThatPassesMuchAgreesWithTheModel"},
+		symptom: `another answer than the model's`,
+	},
 }

@@ -169,7 +169,7 @@ var streamGuards = []guard{
 	},
 	{
 		name:    "scan-of-streams-ends-at-a-deleted-row",
-		test:    test{"internal/streams", "TestASweepReadsNoDeletedStreams"},
-		symptom: `reads more than 32 MiB`,
+		test:    test{"internal/streams", "TestAPageOfTheListPassesFewDeletedStreams"},
+		symptom: `1 pages have passed`,
 	},
 }
