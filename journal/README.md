@@ -185,9 +185,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [TD4](td4-a-shard-at-its-quota-exits.md) A shard whose quota stayed full exited again and again
-- [SM1](sm1-a-scan-fetches-deleted-values.md) A scan over deleted keys failed for reading too much
-- [XE5](xe5-small-reads-beside-large-values.md) A call that read 750 bytes failed for reading too much
-- [XB5](xb5-deleted-ranges-fill-a-group.md) Deleted ranges made a small group refuse writes as full
 - [RC2](rc2-a-nearly-full-disk-stores-no-term.md) A nearly full disk stored no term, so a minority's restart stopped the route
 - [RC3](rc3-a-leader-without-snapshots-stays.md) A leader that could take no snapshot stayed, and refused every write
 - [XB6](xb6-reads-hide-stuck-writes.md) One reader kept a leader in office whose writes were all stuck
@@ -218,8 +215,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV6](mv6-a-drain-waits-for-a-deletion.md) A drain that waits for a deletion never ends, and gives no reason
 - [MV14](mv14-a-late-edit-revives-a-machine.md) An edit that arrives late brings a drained machine back
 - [RE1](re1-a-shard-waits-for-nothing.md) After a restart beside a dead machine, a shard waited 4.8 s for nothing
-- [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s
-- [SM12](sm12-a-cold-scan-times-out.md) A scan within the limits timed out after a change of leader
+- [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
 - [A402](a402-a-restart-reads-whole-logs.md) A restart of busy shared workers is late when cores, disks or links are short
@@ -623,6 +619,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [RC1](rc1-an-early-append-outlived-its-term.md) An early append outlived its term, and a seat was sold twice
 - [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
 - [RE7](re7-healthy-while-a-busy-route-was-down.md) With `--idle-after`, `/healthz` and `/readyz` passed while a busy route was down
+- [SM1](sm1-a-scan-fetches-deleted-values.md) A scan over deleted keys failed for reading too much
 - [SM2](sm2-a-sweep-read-deleted-streams.md) After many small streams were deleted, no source was freed
 - [SM3](sm3-a-read-renewed-nothing.md) A read got 200, and its stream expired at once
 - [SM4](sm4-a-stale-close-succeeded.md) A close with a stale `If-Match` succeeded on a closed stream
@@ -632,6 +629,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [SM9](sm9-long-appends-starved-each-other.md) Long appends through several gateways starved each other
 - [SM10](sm10-a-revoked-reader-read-on.md) A live reader that stayed behind read on after its token was removed
 - [SM11](sm11-tail-stopped-at-deep-json.md) One deeply nested message stopped `mayfly tail` for good
+- [SM12](sm12-a-cold-scan-times-out.md) A scan within the limits timed out after a change of leader
 - [SM13](sm13-the-default-machine.md) Which machine `Create` picked depended on which group came first
 - [ST1](st1-deleted-rows-stayed-in-the-table.md) A deleted route's bookings stayed in the DynamoDB table
 - [ST2](st2-functions-never-swept-after-a-restore.md) On Lambda, a restored cluster never deleted an unused object again
@@ -693,6 +691,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XB2](xb2-a-resumed-gateway.md) A gateway that was resumed from an image of its memory confirmed holds with other customers' answers
 - [XB3](xb3-sleeper-never-fires-its-timer.md) A route that took a write after its order to sleep never fired that write's timer
 - [XB4](xb4-a-shard-without-inodes-kept-exiting.md) A shard whose disk had no inodes exited again and again
+- [XB5](xb5-deleted-ranges-fill-a-group.md) Deleted ranges made a small group refuse writes as full
 - [XB7](xb7-a-rejoin-takes-the-wrong-branch.md) After a resumed leader had forked its term, a rejoin could take the wrong branch
 - [XC1](xc1-a-revert-brought-back-an-empty-fork.md) A revert brought back a fork whose inherited bytes had been freed
 - [XC2](xc2-a-damaged-shard-deleted-a-predecessor.md) A damaged shard deleted the last copy of a predecessor
@@ -713,6 +712,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XE2](xe2-a-repeated-key-stalled-its-producer.md) A repeated key did not move its producer on
 - [XE3](xe3-a-repeated-key-got-another-answer.md) A repeat by key got another answer than the first
 - [XE4](xe4-a-fork-at-minus-one.md) A fork at `-1` of a trimmed stream got 410
+- [XE5](xe5-small-reads-beside-large-values.md) A call that read 750 bytes failed for reading too much
 - [XE6](xe6-the-list-walked-deleted-streams.md) After many deletions, the list of streams timed out
 - [XF1](xf1-a-dead-connection-to-lambda.md) One dead connection to Lambda's API kept every worker from starting
 - [XF2](xf2-bytea-output.md) With `bytea_output = 'escape'`, `up` served once and never started again

@@ -47,4 +47,4 @@ Tiny tables are only part of the cause. With every worker ended in a burst of ca
 **Cost.** More reads at once from a store that gives short pages, and for a copy of tables under 64 KB: up to 256, within the same 2 MB. On a slow store, a leader whose tables cannot be copied is replaced later: after 3.6 s and not 1.1 s, by arithmetic, at 0.12 s a call. A node that has rejoined may have an older snapshot than its peers, as any follower may, until it has copied the leader's.
 
 **Test.** `sim.TestRecoveryMakesFewCallsInARow`, `sim.TestARejoinThatHasLostNothingIsQuick`, `wal.TestALogFollowsOnlyOneThatItMeets`, `wal.TestEveryLogThatFollowsAnotherBecomesIt` (every two logs of up to five entries), `rsm.TestManyMakersDoNotMakeAListingLong`,
-`rsm.TestHundredsOfMakersDoNotMakeAListingLong` and `sim.TestAFollowerThatMustCopyIsQuick`. `sim.TestARecoveryFromABurstIsQuickOnASlowStore`, `sim.TestAReplayIsQuickOnASlowStoreWithWholePages` and `sim.TestAPageOfTheHistoryOutlastsItsLeaderOnASlowStore` are expected to fail.
+`rsm.TestHundredsOfMakersDoNotMakeAListingLong` and `sim.TestAFollowerThatMustCopyIsQuick`. `sim.TestARecoveryFromABurstIsQuickOnASlowStore` and `sim.TestAReplayIsQuickOnASlowStoreWithWholePages` are expected to fail. `sim.TestAPageOfTheHistoryOutlastsItsLeaderOnASlowStore` passes since [L73](l73-a-page-across-a-leap.md).

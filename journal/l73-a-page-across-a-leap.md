@@ -4,12 +4,10 @@
 
 **Cause.** A page that misses fetches ahead, up to its first index plus its limit. Beyond a leap, as after any restore, no table was within that.
 
-**Fix.** Beyond a leap, it fetches ahead from where the page has come to, by as many decisions as it still lacks.
+**Fix.** It fetches ahead from where the page has come to, by as many decisions as it still lacks.
 
 **What failed.** We first did so for every page, since ordinary gaps cut the fetches short too. That brought one case of [L5](l5-calls-in-a-row.md) within its time. But it gave two other runs a course that failed:
 seed 322 of `sim.TestSeedsWithErrands` ran out of events, and in seed 11 of `rsm.TestStateAgreesWithModelThroughFaults` the leader kept 47,259 items to another node's 2,647.
-In the first, the leader wrote some 100 small tables with each of 50 checkpoints a second. By reading, those are the parts of a swollen manifest, written again for each table that is swept, which is XB5's cause.
-
-**That bug is not fixed: the narrower change only avoids it.** To see it again, take out the test against `leastLeap`. That test can go for good once XB5 has.
+So for a time it did so only beyond a leap. [XB5](xb5-deleted-ranges-fill-a-group.md) has the cause, and with that fixed the exception has gone.
 
 **Test.** `rsm.TestAPageThatSpansALeapIsFetchedSideBySide`.

@@ -162,9 +162,7 @@ func (t *Tree) checkpoint(f *flush) {
 	}
 	if stepped {
 		replaced = t.step.install(m, t.limits)
-		if t.step.draft != nil {
-			tables = append(tables, t.step.draft)
-		}
+		tables = append(tables, t.step.drafts...)
 	}
 	parcels := t.bundleOne(m)
 	for i, d := range slices.Concat(history, tables) {

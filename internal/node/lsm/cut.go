@@ -99,6 +99,17 @@ func (m *manifest) mark(cs cuts) {
 	}
 }
 
+// overcut reports whether the manifest's cuts take as much room as its tables may. Sweeps are then due.
+func (m *manifest) overcut(l limits) bool {
+	count, size := 0, 0
+	for _, r := range m.runs {
+		for _, t := range r.tables {
+			count, size = count+len(t.cuts), size+t.cuts.size()
+		}
+	}
+	return size >= l.listed && count > maxCuts/l.scale
+}
+
 // void reports whether a cut hides all of the table.
 func (t *table) void() bool {
 	to, hidden := t.cuts.over(t.first)

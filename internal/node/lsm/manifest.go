@@ -146,11 +146,11 @@ func (m *manifest) hasDead() bool {
 	})
 }
 
-// listed returns about how many bytes the manifest spends on the tables of state.
+// listed returns about how many bytes the manifest spends on the tables of state, but for their cuts.
 func (m *manifest) listed() (n int) {
 	for _, r := range m.runs {
 		for _, t := range r.tables {
-			n += len(t.first) + len(t.last) + 16 + t.cuts.size()
+			n += len(t.first) + len(t.last) + 16
 		}
 	}
 	return n

@@ -4,23 +4,24 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A step makes at most one table, which a checkpoint then installs. It is either
-// the next stretch of a merge, or a sweep, which rewrites one table without its
-// retired families and the rows that its cuts hide.
+// A step makes a few tables, which a checkpoint then installs. It is either
+// the next stretch of a merge, or a sweep, which rewrites neighbouring tables without their
+// retired families and the rows that their cuts hide.
 //
 // Runs are named by their place in the manifest. That holds from planning to
 // installing, since all that can come between is a flush, which appends.
 type step struct {
 	merge    *merge
 	from, to int  // the input runs
-	swept    int  // the table's place in run from, or -1 in a merge
-	sweptTo  int  // the end of the void tables after it, which go too
+	swept    int  // the first table's place in run from, or -1 in a merge
+	sweptTo  int  // the end of the tables that it sweeps
 	oldest   bool // no older run has rows for a deletion to hide
 	erases   bool // it is part of a merge of all runs: see planErasure
 
@@ -31,11 +32,12 @@ type step struct {
 
 	builder builder
 	waiting bool // for a piece
+	began   time.Duration
 
-	ready bool
-	draft *draft          // nil if no row was left
-	moved []state.TableID // tables of the inputs that follow the draft in the output, as they are
-	floor []byte          // where the next step starts; nil after the last
+	ready  bool
+	drafts []*draft
+	moved  []state.TableID // tables of the inputs that follow the drafts in the output, as they are
+	floor  []byte          // where the next step starts; nil after the last
 }
 
 // A merge is the cursors over a step's inputs, and what they have read ahead.
@@ -44,6 +46,19 @@ type merge struct {
 	cursors cursors
 	ahead   map[pieceID]store.Item // with no key while on its way
 	batch   int                    // how many pieces of a table it reads at once
+}
+
+const (
+	// mostStepTables bounds the memory of a step.
+	mostStepTables = 8
+	// longestStep is after how long a merge's step begins no further table, so that a short-lived leader gets somewhere.
+	longestStep = 500 * time.Millisecond
+)
+
+// stepTables returns how many tables a step should make. Its checkpoint writes the whole manifest, each
+// part of which is about as large as a table. With one table a step, a large tree would write little else.
+func (t *Tree) stepTables() int {
+	return min(max(len(t.manifest.parts), 1), mostStepTables*t.limits.scale)
 }
 
 // plan starts the most pressing step, if any is due.
@@ -115,7 +130,7 @@ func (t *Tree) start(s *step) {
 	s.reaper = newReaper(t.manifest.runs, s.from, s.to)
 	s.retired, s.cuts = slices.Clone(t.frozen.retired), slices.Clone(t.frozen.cuts)
 	s.deletes = t.frozen.deletes
-	t.step = s
+	t.step, s.began = s, t.job.Loop.Now()
 	t.yield(t.work)
 }
 
@@ -134,8 +149,12 @@ func (t *Tree) work() {
 			loaded = cs.load(src)
 			continue
 		}
-		if c == nil || s.swept < 0 && s.builder.full() || len(s.moved) > 0 {
+		if c == nil || len(s.moved) > 0 || s.builder.full() && t.lastTable(s) {
 			t.yield(func() { t.finish(c) })
+			return
+		}
+		if s.builder.full() {
+			t.yield(func() { t.endTable(s); t.yield(t.work) })
 			return
 		}
 		if done.full() {
@@ -164,17 +183,27 @@ func (t *Tree) work() {
 	}
 }
 
+// lastTable reports whether a step should end with the table that it has filled.
+func (t *Tree) lastTable(s *step) bool {
+	return s.swept < 0 && (len(s.drafts)+1 >= t.stepTables() || t.job.Loop.Now()-s.began >= longestStep)
+}
+
+func (t *Tree) endTable(s *step) {
+	if !s.builder.empty() {
+		s.drafts = append(s.drafts, s.builder.finish(t.shelf))
+	}
+	s.builder = builder{limits: t.limits, filtered: true}
+}
+
 func (t *Tree) finish(next *cursor) {
 	s := t.step
-	if !s.builder.empty() {
-		s.draft = s.builder.finish(t.shelf)
-	}
+	t.endTable(s)
 	if next != nil {
 		s.floor = bytes.Clone(next.row.key)
 	} else if s.swept < 0 {
 		t.merges[t.manifest.runs[s.from].level] = nil
 	}
-	s.ready, s.builder = true, builder{}
+	s.ready = true
 	t.Maintain(t.now)
 }
 
@@ -227,7 +256,7 @@ func (t *Tree) readAhead(m *merge, tb *table, first int) {
 func (s *step) install(m *manifest, l limits) (replaced []state.TableID) {
 	inputs := m.runs[s.from:s.to]
 	var made []table
-	if d := s.draft; d != nil {
+	for _, d := range s.drafts {
 		// A flush may have retired more since the step began.
 		for _, name := range s.retired {
 			family := []byte(name)
@@ -235,7 +264,7 @@ func (s *step) install(m *manifest, l limits) (replaced []state.TableID) {
 		}
 		//guard:step-inherits-cuts-made-while-it-ran skip
 		d.mark(s.cuts)
-		made = []table{d.table}
+		made = append(made, d.table)
 	}
 	if s.swept >= 0 {
 		r := &inputs[0]

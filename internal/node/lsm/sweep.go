@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/store"
@@ -38,21 +39,27 @@ func (t *Tree) planSweep() *step {
 	return nil
 }
 
-// sweepOf returns the step that sweeps table j of run i, and drops the void ones that follow it.
+// sweepOf returns the step that sweeps table j of run i. It takes in as many of the next as a step
+// should, up to the last that has anything to lose, and drops those that follow and have nothing to keep.
 func (t *Tree) sweepOf(i, j int) *step {
 	tables := t.manifest.runs[i].tables
 	s := &step{from: i, to: i + 1, swept: j, sweptTo: j + 1, oldest: i == 0}
-	for s.sweptTo < len(tables) && tables[s.sweptTo].void() {
+	for n := j + 1; n < min(j+t.stepTables(), j+mostStepTables, len(tables)); n++ {
+		if tables[n].dead > 0 || len(tables[n].cuts) > 0 {
+			s.sweptTo = n + 1
+		}
+	}
+	for s.sweptTo < len(tables) && t.spent(tables[s.sweptTo]) {
 		s.sweptTo++
 	}
-	if tb := &tables[j]; tb.dead > 0 && bytes.HasPrefix(tb.last, familyOf(tb.first)) {
-		// Only a retired family in the table's range counts as dead, and this
-		// range has just one. So there is no need to read it.
-		s.merge = newMerge(nil)
-	} else {
-		s.merge = newMerge([]run{{tables: tables[j : j+1]}})
-	}
+	s.merge = newMerge([]run{{tables: slices.DeleteFunc(slices.Clone(tables[j:s.sweptTo]), t.spent)}})
 	return s
+}
+
+// spent reports whether a table can be dropped unread. Only a retired family in
+// its range counts as dead, so if that range has just one, all its rows are.
+func (t *Tree) spent(tb table) bool {
+	return tb.void() || tb.dead > 0 && bytes.HasPrefix(tb.last, familyOf(tb.first))
 }
 
 // hidden returns about how many of a table's bytes its cuts hide. If that takes an index

@@ -40,6 +40,7 @@ type Tree struct {
 
 	manifest *manifest
 	outgrown bool
+	overcut  bool
 	// filters has one for each run: that of its only table if a call has used it lately, and else one that admits
 	// all. A new ID is looked for in every run, and this spares it a dozen cache misses in each.
 	filters []filter
@@ -123,7 +124,11 @@ func Open(cfg TreeConfig, root state.Root) *Tree {
 
 func (t *Tree) adopt(m *manifest) {
 	t.manifest, t.outgrown, t.filters = m, m.listed() >= t.limits.listed, make([]filter, len(m.runs))
+	t.overcut = m.overcut(t.limits)
 }
+
+// Overcut reports whether so many deleted ranges wait for their sweeps that further ones should wait too.
+func (t *Tree) Overcut() bool { return t.overcut }
 
 // Outgrown reports whether the tree has so many tables that it must grow no further.
 // Every node holds their list in memory. That takes some 100 GB or 800 million rows

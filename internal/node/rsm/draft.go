@@ -61,6 +61,8 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 		return o, true
 	case first && s.Outgrown() && !s.tx.retiring && !s.tx.cutting:
 		return state.Outcome{Status: state.Failed, Answer: []byte(OutgrownReason)}, true
+	case first && s.tx.cutting && s.tree.Overcut():
+		return state.Outcome{Status: state.Overloaded}, true
 	}
 	before := s.tree.Unflushed()
 	o = s.take(d.Batch, c, o, first)

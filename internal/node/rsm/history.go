@@ -25,20 +25,13 @@ func (s *State) HistoryWithin(from uint64, limit, size int) (o state.Outcome, ok
 	return s.read(name, func(txn *lsm.Txn) state.Outcome { return s.history(txn, from, limit, size) })
 }
 
-// leastLeap is more indexes than a page can span, unless the index has leapt in it.
-const leastLeap = 1 << 32
-
 func (s *State) history(txn *lsm.Txn, from uint64, limit, size int) state.Outcome {
 	if trimmed := s.tree.Trimmed(); from <= trimmed {
 		return state.Outcome{Status: state.Trimmed, Index: trimmed + 1, At: s.applied.At}
 	}
 	l := list(txn, from, s.applied.Index, limit, size)
 	if txn.Missed() {
-		last := from + uint64(limit) - 1
-		if l.next-from > leastLeap {
-			last = l.next + uint64(limit-l.count) - 1
-		}
-		txn.Anticipate(l.next, last, size-len(l.body))
+		txn.Anticipate(l.next, l.next+uint64(limit-l.count)-1, size-len(l.body))
 		return state.Outcome{}
 	}
 	return state.Outcome{Status: state.Decided, Index: s.applied.Index, At: s.applied.At, Answer: l.page()}

@@ -4,47 +4,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // The tests in this file show open bugs. Each also plays its story without the trigger, which must pass.
-
-func TestDeletedRangesDoNotFillAGroup(t *testing.T) {
-	t.Parallel()
-	story := func(nameLength int) error {
-		n := loneLeader(t, small)
-		var folders, cuts []string
-		for range 100 {
-			folder := n.noise(nameLength)
-			folders, cuts = append(folders, folder, n.noise(nameLength)), append(cuts, "cut "+folder+"/ "+folder+"0")
-		}
-		for file := range 5 {
-			var puts []string
-			for _, folder := range folders {
-				puts = append(puts, fmt.Sprintf("put %s/%d v", folder, file))
-			}
-			n.do("s", fmt.Sprint(file), strings.Join(puts, ";"))
-			n.settle()
-		}
-		if err := failure(n.do("s", "cuts", strings.Join(cuts, ";"))); err != nil {
-			t.Fatal("before anything is deleted: ", err)
-		}
-		before := n.stored
-		n.state.Flush()
-		n.await("a checkpoint", func() bool { return n.stored != before })
-		return failure(n.do("other", "1", "put k v"))
-	}
-	if err := story(18); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, "XB5", rsm.OutgrownReason, story(998))
-}
 
 func TestARetiredScopeLeavesNoTimerOrAnswer(t *testing.T) {
 	t.Parallel()
@@ -68,4 +35,16 @@ func TestARetiredScopeLeavesNoTimerOrAnswer(t *testing.T) {
 	}
 	knownissue.Expect(t, "XE7", "still has the text", story(fmt.Sprintf("timer %%s %d put_k_v", month), 0))
 	knownissue.Expect(t, "XE7", "still has the text", story("put k %s;get k", epoch+month))
+}
+
+// The leader dies before any snapshot can cover the command. Tables are 32 KB here.
+func TestACommandThatLooksIntoManyTablesIsReplayedInTime(t *testing.T) {
+	t.Parallel()
+	story := func(lookUps int) error {
+		return loneLeader(t, func(w *world) { w.scale = 4 }).replayLookUps(lookUps, recovery)
+	}
+	if err := story(20); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, "XE1", "the replay took", story(700))
 }

@@ -251,8 +251,13 @@ func TestDeletedValuesThatAScanHasPassedAreFreed(t *testing.T) {
 // Bug XE1. The leader dies before any snapshot can cover the command.
 func TestAReplayDoesNotWaitForEachBlockInTurn(t *testing.T) {
 	t.Parallel()
-	const keys, lookUps = 12_000, 700
-	n := running(t, script{})
+	if err := running(t, script{}).replayLookUps(700, recovery/2); err != nil {
+		t.Error(err)
+	}
+}
+
+func (n *node) replayLookUps(lookUps int, limit time.Duration) error {
+	const keys = 12_000
 	n.fill(keys)
 	var needs []string
 	for _, i := range n.rand.Perm(lookUps) {
@@ -262,9 +267,10 @@ func TestAReplayDoesNotWaitForEachBlockInTurn(t *testing.T) {
 	n.restart()
 	n.lead()
 	began := n.loop.Now()
-	if _, err := n.replay(entry); err != nil || n.loop.Now()-began > recovery/2 {
-		t.Errorf("the replay took %v: %v", n.loop.Now()-began, err)
+	if _, err := n.replay(entry); err != nil || n.loop.Now()-began <= limit {
+		return err
 	}
+	return fmt.Errorf("the replay took %v", n.loop.Now()-began)
 }
 
 // Long calls write and delete amid their reading, and some then fail. Between their tries, others change what they have read.
@@ -320,5 +326,17 @@ func TestACallThatPassesMuchAgreesWithTheModel(t *testing.T) {
 			}
 			run(ops(keys, "get"))
 		}
+	}
+}
+
+func TestAScanDeletesNothingForACommandThatFails(t *testing.T) {
+	t.Parallel()
+	n := loneLeader(t, small)
+	n.do("s", "1", fmt.Sprintf("put a %s;put b v;put c %[1]s", n.noise(10_000)))
+	n.settle()
+	n.do("s", "2", "delete a;delete c")
+	n.do("s", "3", "cut b b0;scan;need nothing")
+	if err := failure(n.query("s", []byte("need b"))); err != nil {
+		t.Error("the key has gone: ", err)
 	}
 }

@@ -261,7 +261,9 @@ func TestAPageOfTheHistoryOutlastsItsLeaderOnASlowStore(t *testing.T) {
 			s.fail(Liveness, "%v has no answer after %v", op, recovery)
 		}
 	})
-	knownissue.Expect(t, "L5", "has no answer after 5s", err)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // sendCalls begins calls at a steady pace, and waits for none.

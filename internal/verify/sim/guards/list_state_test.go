@@ -216,7 +216,7 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "scan-cuts-nothing-that-only-its-try-has-deleted",
-		test:    test{"internal/node/rsm", "TestACallThatPassesMuchAgreesWithTheModel"},
-		symptom: `another answer than the model's`,
+		test:    test{"internal/node/rsm", "TestAScanDeletesNothingForACommandThatFails"},
+		symptom: `the key has gone`,
 	},
 }
