@@ -16,5 +16,4 @@ A node must not do this for itself: outside a restore, a hole may hide what it h
 
 **Tests.** `e2e.TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore`, `wal.TestWhichPrefixOfARecordIsWhole`, `provision.TestARestoreRaisesAFenceThatIsOlderThanItsRecord`, `dynamo.TestUndeleteBringsBackTheRowsThatCanBeRead`. None has run on AWS.
 
-**Seen since.** In one of five later runs of the tester's script, the route served, but 3 of 1,094 holds could not be read. That was not traced. The script has three clients, so they were probably the last before the earlier moment:
-a value that was then only in its head, and in a row by the later moment, is in neither half of the copy.
+**Seen since.** In one of five later runs of the tester's script, the route served, but 3 of 1,094 holds could not be read. That was [TK1](tk1-old-writes-only-in-the-head.md).

@@ -68,6 +68,7 @@ type Store struct {
 	tasks  sync.WaitGroup
 	sweeps singleflight.Group // of erased partitions
 	quiet  time.Duration      // quietTime, but in tests
+	linger time.Duration      // lingerTime, likewise
 
 	mu      sync.Mutex
 	writers map[string]*writer // by partition
@@ -103,7 +104,7 @@ func OpenServed(ctx context.Context, rawURL string, served Served) (*Store, erro
 	transport := cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport()
 	transport.DialContext = resolve.Dialer(limiter.Dialer())
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxRequests
-	s := &Store{http: &http.Client{Transport: transport}, requests: limiter.New(maxRequests), objects: limiter.New(maxRequests), reads: limiter.New(maxRequests), writers: map[string]*writer{}, quiet: quietTime}
+	s := &Store{http: &http.Client{Transport: transport}, requests: limiter.New(maxRequests), objects: limiter.New(maxRequests), reads: limiter.New(maxRequests), writers: map[string]*writer{}, quiet: quietTime, linger: lingerTime}
 	cfg.HTTPClient = newSender(s.http, s.requests)
 	if at.endpoint != "" {
 		cfg.BaseEndpoint = &at.endpoint

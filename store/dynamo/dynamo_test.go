@@ -36,6 +36,7 @@ func open(t testing.TB, url string) *Store {
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.linger = time.Hour // many tests count its calls, or edit its table
 	t.Cleanup(func() { s.Close() })
 	return s
 }
@@ -58,6 +59,11 @@ func claim(t testing.TB, s *Store, partition string, n store.Incarnation) store.
 
 func TestConformance(t *testing.T) {
 	cloud := awstest.StartStorage(t)
+	open := func(t *testing.T, url string) *Store {
+		s := open(t, url)
+		s.linger = lingerTime
+		return s
+	}
 	storetest.Run(t, func(t *testing.T) storetest.Subject {
 		_, url := cloud.NewStore(t)
 		return storetest.Subject{Store: open(t, url), Break: func() { cloud.Down.Store(true) }, Restart: func() store.Store {
