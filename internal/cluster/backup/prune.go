@@ -86,10 +86,48 @@ func Prune(ctx context.Context, series string, o Options) (removed int, _ error)
 	if err != nil {
 		return 0, err
 	}
-	return remove(ctx, series, o.limiter(), outdated(all, o.Keep, time.Now(), func(b Listed) bool {
-		m, err := b.Manifest()
-		return err == nil && m.Incomplete() == nil
-	}))
+	limit, now, spoilt := o.limiter(), time.Now(), map[string]bool{}
+	for {
+		doomed := outdated(all, o.Keep, now, func(b Listed) bool {
+			m, err := b.Manifest()
+			return err == nil && m.Incomplete() == nil && !spoilt[b.Name]
+		})
+		if !noteSpoilt(ctx, all, doomed, limit, spoilt) {
+			return remove(ctx, series, limit, doomed)
+		}
+	}
+}
+
+// noteSpoilt reads each dump that is to stay while a later full copy of its shard goes, since damage may have been the reason for that copy.
+// If it has a flaw, so have all before that copy. It reports whether it has found more.
+func noteSpoilt(ctx context.Context, all []Listed, doomed map[string]bool, limit *rate.Limiter, spoilt map[string]bool) bool {
+	kept := -1
+	for i, b := range all {
+		if !doomed[b.Name] {
+			kept = i
+		}
+		if kept < 0 || kept == i || spoilt[all[kept].Name] {
+			continue
+		}
+		m, _ := all[kept].Manifest()
+		for _, shard := range m.allShards() {
+			later, err := openChain(b.dir, b.Name, shard, func(string) bool { return false })
+			if later.close(); err != nil || later.Base != "" {
+				continue
+			}
+			c, err := openChain(all[kept].dir, all[kept].Name, shard, everyBase)
+			if err == nil {
+				err = c.check(ctx, limit)
+			}
+			if c.close(); err != nil && ctx.Err() == nil {
+				for _, b := range all[kept:i] {
+					spoilt[b.Name] = true
+				}
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // A pruning is the removal of some backups.

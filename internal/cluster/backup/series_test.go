@@ -30,6 +30,8 @@ type bench struct {
 	disk   *diskstore.Store
 	names  []string
 	held   map[string]dump.Summary // what the shard had at each
+
+	apart time.Duration // by their names
 }
 
 func newBench(t *testing.T) *bench {
@@ -51,7 +53,7 @@ func (b *bench) add(deleted ...int) {
 	must(t, b.disk.Write(t.Context(), golden.Must(b.disk.Claim(t.Context(), store.Bid{Partition: group.Catalog.Partition(1), Incarnation: store.Incarnation(n + 1)})), batch))
 
 	m := manifestOf("a")
-	m.Name = fmt.Sprintf("%08d-20200101T000000Z", n)
+	m.Name = fmt.Sprintf("%08d-%s", n, time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(n)*b.apart).Format(nameTime))
 	from := golden.Must(m.findBases(golden.Must(List(b.series))))[0]
 	s := source{label: label{m.Cluster, m.Name, 0, from.name}, base: from, watchdog: time.NewTimer(time.Hour)}
 	var sent bytes.Buffer
@@ -126,6 +128,27 @@ func TestPruningErasesWhatOnlyTheRemovedHadAndHarmsNoOther(t *testing.T) {
 	golden.Must(Prune(t.Context(), b.series, Options{}))
 	wants([]int{6}, 0, 0, 1, 0, 1, 1, 1)
 	must(t, Restore(t.Context(), b.dir(6), golden.Must(ReadManifest(b.dir(6))), Target{Data: t.TempDir(), Self: "a"}))
+}
+
+func TestPruningKeepsASoundBackupBesideAnHoursDamagedFirst(t *testing.T) {
+	b := newBench(t)
+	b.apart = 15 * time.Minute
+	b.add()
+	b.add()
+	damaged := golden.Must(os.ReadFile(dumpPath(b.dir(0), 0)))
+	damaged[len(damaged)-40] ^= 1
+	must(t, os.WriteFile(dumpPath(b.dir(0), 0), damaged, 0o600))
+	must(t, os.Remove(outlinePath(b.dir(1), 0))) // so that the shard is copied afresh, as after a scrub
+	for range 10 {
+		b.add()
+	}
+	for range 2 {
+		golden.Must(Prune(t.Context(), b.series, Options{Keep: 7 * 24 * time.Hour}))
+		must(t, b.read(2))
+	}
+	if b.read(3) == nil {
+		t.Error("the hour's other backups are kept too")
+	}
 }
 
 func TestAFlawIsNamedAndHarmsNoOtherBackup(t *testing.T) {
