@@ -683,6 +683,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TI2](ti2-a-drain-ends-the-files-trust.md) A drain turns off the `trust-disks-after` that every file has
 - [TI3](ti3-a-mode-in-the-url.md) With `default_query_exec_mode=exec` in its URL, no shard started
 - [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
+- [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
+- [TL1](tl1-pruning-keeps-the-damaged-backup.md) Pruning kept an hour's damaged backup, and removed its sound ones
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
 - [XA5](xa5-a-bad-page-stopped-a-route.md) One bad page in one of five databases stopped a route for good
 - [XA7](xa7-fences-that-vanish-from-postgresql.md) After a blank page of fences, a trusted record hid all that it went on to acknowledge
