@@ -177,7 +177,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
 - [K102](k102-leap-shortens-a-hold.md) A leap of a single machine's clock shortened the holds that ended beyond it
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
-- [XE7](xe7-a-retired-scope-leaves-traces.md) A retired scope's timers and expiring answers stayed in the records
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
@@ -716,6 +715,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XE4](xe4-a-fork-at-minus-one.md) A fork at `-1` of a trimmed stream got 410
 - [XE5](xe5-small-reads-beside-large-values.md) A call that read 750 bytes failed for reading too much
 - [XE6](xe6-the-list-walked-deleted-streams.md) After many deletions, the list of streams timed out
+- [XE7](xe7-a-retired-scope-leaves-traces.md) A retired scope's timers and expiring answers stayed in the records
 - [XF1](xf1-a-dead-connection-to-lambda.md) One dead connection to Lambda's API kept every worker from starting
 - [XF2](xf2-bytea-output.md) With `bytea_output = 'escape'`, `up` served once and never started again
 - [XF3](xf3-hung-s3-stopped-dynamodb-calls.md) While S3 hung, routes that needed only DynamoDB stopped too

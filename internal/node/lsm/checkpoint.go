@@ -157,12 +157,18 @@ func (t *Tree) checkpoint(f *flush) {
 		if len(f.changes.retired) > 0 && !t.manifest.hasDead() {
 			m.buried = m.lastNoted()
 		}
+		if len(f.changes.retired) > 0 && m.orphaned == 0 {
+			m.orphaned = m.lastNoted()
+		}
 		//guard:flush-trims-only-history-whose-rows-it-has insert m.trim(t.active.salvaged)
 		tables, history = f.tables, f.history
 	}
 	if stepped {
 		replaced = t.step.install(m, t.limits)
 		tables = append(tables, t.step.drafts...)
+	}
+	if stepped || t.step == nil {
+		t.buryOrphans(m)
 	}
 	parcels := t.bundleOne(m)
 	for i, d := range slices.Concat(history, tables) {

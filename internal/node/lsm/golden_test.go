@@ -77,6 +77,8 @@ func TestFormatOfPlainBytes(t *testing.T) {
 	erasing := markedManifest()
 	erasing.deleted, erasing.erasing = 1_799_999_990_000, true
 	manifests.Pin(g, "a manifest with rows to erase", erasing)
+	erasing.orphaned = 2500
+	manifests.Pin(g, "a manifest with shared families to sweep", erasing)
 
 	series := &bundle{[]volume{{state.TableID{Maker: 8, Serial: 1, Pieces: 2}, 1000, 5000, 4}, {state.TableID{Maker: 8, Serial: 2, Pieces: 3}, 3000, 9000, 40}}}
 	name := state.TableID{Maker: 8, Serial: 0x8000_0002, Pieces: 1}

@@ -30,10 +30,11 @@ type Expiring struct {
 // A manifest lists the tables of a snapshot. It never changes once stored.
 type manifest struct {
 	Progress
-	runs    []run    // oldest first, so levels never rise along the list
-	volumes []volume // the history, oldest first; some may be bundles
-	trimmed uint64   // the last index that the history has given up
-	buried  uint64   // once it has given up this index too, no table may keep a retired family's rows
+	runs     []run    // oldest first, so levels never rise along the list
+	volumes  []volume // the history, oldest first; some may be bundles
+	trimmed  uint64   // the last index that the history has given up
+	buried   uint64   // once it has given up this index too, no table may keep a retired family's rows
+	orphaned uint64   // likewise for their rows in shared families, or 0
 	// These are for a bulk tree. A deletion is erased by a merge of all runs that begins after its flush.
 	deleted int64 // the running time of the first that waits for one, or 0
 	erasing bool  // the oldest run is the output of such a merge
@@ -187,8 +188,11 @@ const marked = 1 << 32
 // Likewise, one is set if the manifest goes on with the time deleted, and the other if it is erasing.
 const hasDeleted, isErasing = 1 << 33, 1 << 34
 
+// And this one if it then goes on with the index orphaned.
+const hasOrphaned = 1 << 35
+
 func (m *manifest) isMarked() bool {
-	return m.deleted != 0 || m.erasing || m.Timer != 0 || m.Expiring != Expiring{} || slices.ContainsFunc(m.runs, func(r run) bool {
+	return m.orphaned != 0 || m.deleted != 0 || m.erasing || m.Timer != 0 || m.Expiring != Expiring{} || slices.ContainsFunc(m.runs, func(r run) bool {
 		return slices.ContainsFunc(r.tables, func(t table) bool { return len(t.cuts) > 0 })
 	})
 }
@@ -212,6 +216,9 @@ func (m *manifest) encode() []byte {
 	if m.erasing {
 		head |= isErasing
 	}
+	if m.orphaned != 0 {
+		head |= hasOrphaned
+	}
 	if w.Uint(head); head&extended != 0 {
 		m.Timeline.Encode(&w)
 		w.Uint(m.buried)
@@ -224,6 +231,9 @@ func (m *manifest) encode() []byte {
 	}
 	if head&hasDeleted != 0 {
 		w.Int(m.deleted)
+	}
+	if head&hasOrphaned != 0 {
+		w.Uint(m.orphaned)
 	}
 	w.Uint(m.trimmed)
 	var id state.TableID
@@ -273,6 +283,9 @@ func decodeManifest(plain []byte) (*manifest, error) {
 	}
 	if m.erasing = head&isErasing != 0; head&hasDeleted != 0 {
 		m.deleted = r.Int()
+	}
+	if head&hasOrphaned != 0 {
+		m.orphaned = r.Uint()
 	}
 	m.trimmed = r.Uint()
 	var id state.TableID

@@ -197,6 +197,7 @@ func (t *Tree) endTable(s *step) {
 
 func (t *Tree) finish(next *cursor) {
 	s := t.step
+	s.reaper.hold.Release()
 	t.endTable(s)
 	if next != nil {
 		s.floor = bytes.Clone(next.row.key)

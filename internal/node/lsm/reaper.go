@@ -19,6 +19,10 @@ type reaper struct {
 
 	tombstone []byte // of the family that was last judged
 	dead      bool
+
+	// See Tree.orphan.
+	hold     *Hold
+	fetching bool
 }
 
 // newReaper returns the reaper for a step whose inputs are runs[from:to].
@@ -44,6 +48,9 @@ func (r *reaper) judge(t *Tree, at *cursor) (dead, known bool) {
 	family := familyOf(at.row.key)
 	if !r.tainted[at.tables[0].id] || bytes.Equal(family, tombstones) {
 		return false, true
+	}
+	if t.shared(family) {
+		return t.orphan(r, at.row)
 	}
 	if r.tombstone != nil && bytes.Equal(r.tombstone[len(tombstones):], family) {
 		return r.dead, true

@@ -57,9 +57,11 @@ func (t *Tree) sweepOf(i, j int) *step {
 }
 
 // spent reports whether a table can be dropped unread. Only a retired family in
-// its range counts as dead, so if that range has just one, all its rows are.
+// its range counts as dead, so if that range has just one, and that is not shared, all its rows are.
 func (t *Tree) spent(tb table) bool {
-	return tb.void() || tb.dead > 0 && bytes.HasPrefix(tb.last, familyOf(tb.first))
+	family := familyOf(tb.first)
+	//guard:shared-table-is-not-dropped-unread !t.shared(family) => true
+	return tb.void() || tb.dead > 0 && bytes.HasPrefix(tb.last, family) && !t.shared(family)
 }
 
 // hidden returns about how many of a table's bytes its cuts hide. If that takes an index

@@ -21,6 +21,9 @@ type TreeConfig struct {
 	// The cache prefers other rows.
 	Rare func(key []byte) bool
 	Bulk *Bulk // nil for most trees
+	// Shared lists the families whose rows belong to others, and Owner returns a row's, or nil. See shared.go.
+	Shared [][]byte
+	Owner  func(key, value []byte) (family []byte)
 	// Opened is told how far the root had got. Until then the tree is unusable.
 	Opened func(Progress)
 	// Wake is told that a fetch has ended.
@@ -223,6 +226,7 @@ func (t *Tree) fetch(sp span, priority record.Priority) *fetch {
 			next()
 		}
 		t.resumeSalvage()
+		t.resumeStep()
 		t.cfg.Wake()
 	})
 	return f

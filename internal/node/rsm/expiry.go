@@ -30,7 +30,7 @@ func appendExpiry(key []byte, at int64) []byte {
 	return binary.BigEndian.AppendUint64(append(key, expiring...), uint64(at))
 }
 
-// expiringKey has a digest for the scope and the ID, so that a retired scope leaves no name there.
+// expiringKey has a digest for the scope and the ID, so that a retired scope leaves no ID there.
 func (t *tx) expiringKey(id string, expires int64) []byte {
 	t.archiveBuf = append(t.archive(), id...)
 	sum := sha256.Sum256(t.archiveBuf)

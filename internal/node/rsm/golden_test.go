@@ -71,6 +71,10 @@ func TestFormatOfReceipts(t *testing.T) {
 	expiring.Expires, fired.Due = at+60_000, at-3
 	notes.Pin(g, "a row of history with an ID that expires", noted{state.Decision{Index: 300, At: at, Command: expiring, Status: state.Decided, Answer: []byte("held")}, false})
 	notes.Pin(g, "a row of history for a timer", noted{state.Decision{Index: 300, At: at, Command: fired, Status: state.Decided, Answer: []byte("held")}, false})
+	owned := g.Pin("a full receipt that expires", note{scope: []byte("morning"), expires: at, body: []byte("hold"), outcome: outcome}.fullReceipt())
+	if _, o := decodeReceipt(owned); !reflect.DeepEqual(o, outcome) || string(owner(call.receiptKey("order-7", at), owned)) != "\x08smorning" {
+		t.Errorf("it is read as %+v", o)
+	}
 	expiring.Body = []byte("seventeen bytes..")
 	abridged := decodeNote(300, g.Pin("a row of history without its body", abridge(300, encodeNote(expiring, outcome, false))))
 	if abridged.expires != expiring.Expires || abridged.due != 0 || abridged.body != nil || string(abridged.digest) != string(appendDigest(nil, expiring.Body)) {

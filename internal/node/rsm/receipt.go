@@ -33,9 +33,26 @@ func appendDigest[T string | []byte](b []byte, data T) []byte {
 
 func appendShortReceipt(b []byte, index uint64) []byte { return binary.AppendUvarint(b, index) }
 
+// hasScope begins the full receipt of an ID that expires, whose key does not name its scope. No index is 0.
+const hasScope = 0
+
+// cutScope splits a receipt that names its scope. Those that earlier releases wrote do not.
+func cutScope(receipt []byte) (scope string, after []byte, found bool) {
+	if len(receipt) == 0 || receipt[0] != hasScope {
+		return "", receipt, false
+	}
+	r := codec.NewReader(receipt[1:])
+	scope = r.String()
+	return scope, rest(receipt, &r), true
+}
+
 func (n note) fullReceipt() []byte {
 	o := n.outcome
 	w := make(codec.Writer, 0, 40+len(o.Answer))
+	if n.expires != 0 {
+		w.Byte(hasScope)
+		w.Bytes(n.scope)
+	}
 	w.Uint(o.Index)
 	w.Byte(byte(o.Status))
 	w.Int(o.At)
@@ -47,6 +64,7 @@ func (n note) fullReceipt() []byte {
 // decodeReceipt returns the digest of a full receipt's body, and its outcome. That of a
 // short receipt has only an index, and no status.
 func decodeReceipt(b []byte) (digest []byte, o state.Outcome) {
+	_, b, _ = cutScope(b)
 	r := codec.NewReader(b)
 	o.Index = r.Uint()
 	if r.Len() == 0 {

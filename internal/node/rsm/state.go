@@ -100,6 +100,8 @@ func Open(cfg Config, root state.Root) *State {
 		Retention:    time.Duration(earlier(int64(cfg.Retention), int64(cfg.Release.Retention))),
 		Salvage:      s.salvage,
 		Rare:         archived,
+		Shared:       [][]byte{expiring, queue},
+		Owner:        owner,
 		Bulk:         bulkOf(cfg),
 		Opened:       s.opened,
 		Wake:         cfg.Wake,

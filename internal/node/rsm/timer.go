@@ -213,6 +213,10 @@ func (s *State) seek(now int64) {
 		head, due = nil, nil
 		rows := 0
 		for key, value := range txn.Rows(from) {
+			// Its firing would store a retired scope's timer anew, in the log and as a deleted key.
+			if value != nil && txn.Retired(owner(key, value)) {
+				value = nil
+			}
 			if rows++; head == nil && (value != nil || rows == seekRows) {
 				head = bytes.Clone(key)
 			}

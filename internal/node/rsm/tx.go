@@ -34,6 +34,18 @@ func archived(key []byte) bool {
 	return kind == archiveFamily || kind == expiringFamily
 }
 
+// owner returns the family of the scope that has a timer in the queue, or a full receipt that expires.
+func owner(key, value []byte) []byte {
+	scope, _, named := cutScope(value)
+	if lsm.KindOf(key) == queueFamily {
+		scope, named = queued(key).Scope, true
+	}
+	if !named {
+		return nil
+	}
+	return lsm.AppendFamily(nil, scopeFamily, scope)
+}
+
 var directory = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey)
 
 // These two are after the directory's scopes, where no machine looks.

@@ -219,4 +219,9 @@ var stateGuards = []guard{
 		test:    test{"internal/node/rsm", "TestAScanDeletesNothingForACommandThatFails"},
 		symptom: `the key has gone`,
 	},
+	{
+		name:    "shared-table-is-not-dropped-unread",
+		test:    test{"internal/node/rsm", "TestOnlyRetiredScopesLoseTheirTimersAndAnswers"},
+		symptom: `has lost its answer`,
+	},
 }

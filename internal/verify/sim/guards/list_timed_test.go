@@ -21,7 +21,7 @@ var timedGuards = []guard{
 	{name: "timer-that-was-stopped-or-moved-does-not-fire", test: timedModel, symptom: modelDiffer},
 	{name: "timers-outlive-snapshot", test: test{"internal/node/rsm", "TestATimerThatPanicsIsTriedAgainAndHoldsUpNoOther"}, symptom: `once it could, \[\] fired`},
 	{name: "earlier-timer-moves-head-of-queue", test: test{"internal/node/rsm", "TestOneTimerAmongManyIsFoundAtOnce"}, symptom: `said to be due at`},
-	{name: "retired-scope-fires-no-timer", test: test{"internal/node/rsm", "TestTimersAndLimits"}, symptom: `Status:1 .* fired`},
+	{name: "retired-scope-fires-no-timer", test: test{"internal/node/rsm", "TestATimerThatIsFoundDueDoesNotFireOnceItsScopeIsRetired"}, symptom: `Status:1 .* fired`},
 	{name: "unconfirmed-leap-fires-no-timer", test: test{"internal/node/rsm", "TestALeapThatNothingConfirmsPutsOffATimer"}, symptom: `fired, after a leap`},
 
 	{name: "expired-id-is-refused", test: expiryTest, symptom: `once it has expired a retry got {Status:1 `},
