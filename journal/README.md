@@ -181,8 +181,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
 - [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
-- [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
-- [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [TD4](td4-a-shard-at-its-quota-exits.md) A shard whose quota stayed full exited again and again
 - [RC2](rc2-a-nearly-full-disk-stores-no-term.md) A nearly full disk stored no term, so a minority's restart stopped the route
 - [RC3](rc3-a-leader-without-snapshots-stays.md) A leader that could take no snapshot stayed, and refused every write
@@ -234,7 +232,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
-- [TH2](th2-slow-syncs-stop-a-shard.md) Slow syncs, which used to be ridden out, stop a cluster
 
 ### Fixed: lost data and wrong answers
 
@@ -618,6 +615,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [RC1](rc1-an-early-append-outlived-its-term.md) An early append outlived its term, and a seat was sold twice
 - [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
 - [RE7](re7-healthy-while-a-busy-route-was-down.md) With `--idle-after`, `/healthz` and `/readyz` passed while a busy route was down
+- [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
+- [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [SM1](sm1-a-scan-fetches-deleted-values.md) A scan over deleted keys failed for reading too much
 - [SM2](sm2-a-sweep-read-deleted-streams.md) After many small streams were deleted, no source was freed
 - [SM3](sm3-a-read-renewed-nothing.md) A read got 200, and its stream expired at once
@@ -678,6 +677,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TG6](tg6-an-interrupted-backup-stopped-forks.md) An interrupted backup stopped forks for 30 s
 - [TG7](tg7-a-hung-shard-stopped-forks.md) A backup beside a shard that hung failed forks for 10 s
 - [TH1](th1-the-sandbox-held-deleted-files.md) The workers' sandbox kept a deleted file's room
+- [TH2](th2-slow-syncs-stop-a-shard.md) Slow syncs, which used to be ridden out, stop a cluster
 - [TI1](ti1-a-flag-took-the-retention-with-it.md) To take a joined machine's flag away undid a seed's longer retention
 - [TI2](ti2-a-drain-ends-the-files-trust.md) A drain turns off the `trust-disks-after` that every file has
 - [TI3](ti3-a-mode-in-the-url.md) With `default_query_exec_mode=exec` in its URL, no shard started

@@ -7,16 +7,21 @@
 - The machine's data folder cannot be written, and each step must be saved there.
 - The shard has restarted with no room for a count, and a run takes no step before its first count.
 
-**Not yet fixed.** [Limitations](../docs/limitations.md#routes-that-stop) has the remedy. Each small change is unsafe, so none was tried.
+**Fix.** Reads still wait, and the step is now saved in both cases.
+
+- A shard whose folder refuses a step gives it to its `up`. That remembers it, and has two other seeds save it, or else tries the file `progress`.
+  A disk is judged either by an `up` that has stayed up, or after a wait for every seed. So the step is heard of, and still has two copies.
+- A full disk keeps its last room for steps, and for the two counts that begin a run.
+
+**Cost.** With such a folder, each step takes five calls. A single machine whose folder takes no write at all still stops, as it did before steps, since nothing can witness its counts.
+
+Each of these smaller changes is unsafe:
 
 | option | what stands against it |
 |---|---|
 | Let reads pass | A rejoin takes a term that it reads as stored, and the disk could still lose that unseen. |
-| Let another witness stand in for the folder | Only the shard's own folder is always heard when its disk is judged. A single machine has no other. |
+| Let any other witness stand in for the folder | Only the shard's own folder is always heard when its disk is judged. A single machine has no other. |
 | Let a run's first reads pass if the disk has the step that witnesses saved | A write may have landed after that step. |
 | Take steps before the first count | That [put whole disks behind](steps.md#wrong-turns). |
 
-A sound fix might hold only the reads of partitions that have an unwitnessed write, and keep room for a run's first counts.
-
-**Tests.** `progress.TestAShardAnswersReadsWhileItsDataFolderCannotBeWritten` and `TestAShardThatRestartsWithNoRoomForACountAnswersReads` are expected to fail.
-They run the real stepper in fake time, and also demand that reads go on once the fault has ended.
+**Tests.** `progress.TestAShardAnswersWhileItsDataFolderTakesNoStep`, `progress.TestAShardThatRestartsWithNoRoomForACountAnswersReads` and `diskstore.TestAFullDiskTakesStepsAndARunsFirstCountsLongestOfAll`.

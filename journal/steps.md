@@ -58,10 +58,9 @@ Next are one client's writes in a row, with every process on the same three core
 | 0.6 s away | 18 | 1 |
 | 1.2 s away | 9 | 0 |
 
-- **A very slow database now stops its shard** ([S19](s19-three-round-trips.md)). A step there is a read, which finds a database that has gone back under its boot, and a bid. With the write, that outlasts a caller from about 0.6 s each, where [1.2 s used to serve](s15-a-pool-that-runs-out.md).
-  To send the step behind the write, in the same round trip, would win most of that back. It has not been tried.
+- A very slow database at first stopped its shard, as the last rows show: [S19](s19-three-round-trips.md). A step there is a read, which finds a database that has gone back under its boot, and a bid.
 - A disk that lacks one write refills whole. If most do, the route waits, unless its workers' memos have the writes.
-- A shard answers nothing while its own data folder cannot be written, or while its disk has no room even for a bid and its last write has no step. Nor does one that has restarted with no room for a count. Such disks used to answer reads: [S20](s20-no-step-no-read.md).
+- A shard at first answered nothing while its own data folder could not be written, or after a restart on a full disk: [S20](s20-no-step-no-read.md).
 - There is a new file, `progress.steps`, a counter in each store, and a member in each run. Older data has none, and opens as it is.
 
 ## What is left

@@ -60,6 +60,7 @@ type Batch struct {
 	Deletes [][]byte
 	// Critical marks one of the rare calls by which a single store that has gone back in time
 	// could do harm. A shard takes more care over those, and a store takes no notice.
+	// On a shard's own count it asks for the last of a full disk's room.
 	Critical bool
 	// Fleeting is how many of the last puts will probably be deleted long before the others. It is only a hint.
 	Fleeting uint8
@@ -144,6 +145,16 @@ const Timeout = 1500 * time.Millisecond
 // Grace is how much longer it may wait for a shard that is not known to be quick. A shard whose
 // store takes nearly all of Timeout also keeps each call waiting for its turn on a connection.
 const Grace = Timeout / 4
+
+// Longest is how long a call waits in all, while its shard keeps saying that the store is done and the answer awaits
+// its witnesses. That takes two more syncs or round trips in a row, and each of the three may queue behind another.
+const Longest = 7 * Timeout
+
+// Holding is implemented by [Shards] whose calls may take that long.
+type Holding interface {
+	// IsHolding reports whether a shard has said so within the last two Timeouts.
+	IsHolding(shard int) bool
+}
 
 // Shards reaches every shard of a cluster, by number, without blocking. Each
 // call ends in exactly one call of done, never before the method has returned

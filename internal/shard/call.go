@@ -35,6 +35,7 @@ type progress struct {
 	due      time.Duration // when to answer
 	arrived  time.Duration
 	started  time.Duration
+	reminded time.Duration
 	ticket   ticket
 	changes  bool       // the tally has been told that it may
 	step     tally.Step // that its answer waits for

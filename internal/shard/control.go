@@ -143,7 +143,7 @@ func (s *Server) Counters() Counters {
 		BytesIn: m.bytesIn.Load(), BytesOut: m.bytesOut.Load(), Service: time.Duration(m.service.Load()),
 		Items: m.items.Load(), WriteParts: m.writeParts.Load(), ReadParts: m.readParts.Load(), Connections: m.connections.Load(),
 	}
-	if err := s.lease.trouble(); err != nil {
+	if err := s.lease.Trouble(); err != nil {
 		c.Trouble, c.Unwritable = err.Error(), true
 	} else if s.disk != nil {
 		usage := s.disk.Usage()

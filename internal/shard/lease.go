@@ -103,7 +103,7 @@ func (l *Lease) watch(ctx context.Context, log *slog.Logger) {
 	var complaint string
 	var complained time.Time
 	for wait := leaseTime; clock.Sleep(ctx, wait); wait = time.Second {
-		err := l.trouble()
+		err := l.Trouble()
 		if brief := l.lapse.Swap(nil); brief != nil && complaint == "" {
 			err = *brief
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/rawio"
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
@@ -130,10 +131,12 @@ func (l *loop) runAgenda(now time.Duration) {
 		case l.lease.clears(c.ticket) && l.lease.IsCovered() && c.isWitnessed():
 			l.answer(c.conn, &c.answer)
 			l.release(c)
-		case now-c.due > stepPatience && !c.isWitnessed():
+		case now-c.due > store.Longest && !c.isWitnessed():
 			l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errUnwitnessed})
 			l.release(c)
 		case l.lease.holds():
+			//guard:shard-says-that-it-holds-answer skip
+			c.remind(now)
 			l.agenda.add(now+clearPoll, c)
 		default: // it may have taken effect, as after any such error
 			l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errLapsed})

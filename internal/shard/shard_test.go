@@ -112,6 +112,9 @@ func (c *caller) await() (a wire.Answer) {
 	if body, err := wire.ReadBody(&c.heard, wire.MaxAnswer); err != nil || a.Parse(body) != nil {
 		c.Fatalf("a bad answer: %v", err)
 	}
+	if a.Held {
+		return c.await()
+	}
 	return a
 }
 

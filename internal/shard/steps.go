@@ -1,18 +1,21 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 // This file holds each answer until the witnesses have saved a step that covers it: see package tally.
 
-// stepPatience is how long an answer is held before its call is refused. Its caller has given up by then.
-const stepPatience = 2 * (store.Timeout + store.Grace)
+// remindEvery is how often a caller is told that its answer is held, so that it goes on waiting.
+const remindEvery = store.Timeout / 2
 
 var errUnwitnessed = errors.New("it confirms no write until its witnesses have saved how far it has come")
 
@@ -29,8 +32,8 @@ func (l *Lease) Stall(cause error) {
 	}
 }
 
-// trouble says why the shard confirms no writes, if it does not.
-func (l *Lease) trouble() error {
+// Trouble says why the shard confirms no writes, if it does not.
+func (l *Lease) Trouble() error {
 	if err := l.Err(); err != nil || l == nil {
 		return err
 	}
@@ -50,8 +53,11 @@ func (l *Lease) steps() *tally.Tally {
 // willChange is called before the store is given anything to change for the call.
 func (c *call) willChange() {
 	if t := c.loop.lease.steps(); t != nil && !c.changes {
-		c.changes = true
-		t.Begin()
+		if c.changes = true; c.request.Op == wire.Claim {
+			t.BeginBid()
+		} else {
+			t.Begin()
+		}
 	}
 }
 
@@ -64,9 +70,13 @@ func (c *call) willWrite(b *store.Batch) {
 
 // findStep gives a call that the store has finished the step for its answer.
 func (c *call) findStep() {
-	switch t := c.loop.lease.steps(); {
+	switch t, q := c.loop.lease.steps(), &c.request.Query; {
+	case c.changes && c.request.Op == wire.Claim:
+		c.step = t.EndBid(!c.wasRefused())
 	case c.changes:
 		c.step = t.End(!c.wasRefused())
+	case t != nil && c.request.Op == wire.Read && len(q.To) > 0 && bytes.Equal(q.From, q.To):
+		c.step = t.ReadCounter()
 	//guard:answers-to-reads-and-copies-wait-for-steps-too false
 	case t != nil:
 		c.step = t.Read()
@@ -74,6 +84,14 @@ func (c *call) findStep() {
 }
 
 func (c *call) isWitnessed() bool { return c.step == 0 || c.loop.lease.steps().IsClear(c.step) }
+
+// remind tells a caller to go on waiting, if that is due. A shard whose steps have stalled is given up as soon as a dead one.
+func (c *call) remind(now time.Duration) {
+	if now-max(c.arrived, c.reminded) >= remindEvery && !c.isWitnessed() && c.loop.lease.stall.Load() == nil {
+		c.reminded = now
+		c.loop.answer(c.conn, &wire.Answer{Number: c.request.Number, Held: true})
+	}
+}
 
 // wasRefused reports whether a call has surely changed nothing. A disk with no room for a step then still answers reads.
 func (c *call) wasRefused() bool {

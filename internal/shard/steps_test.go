@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"testing"
@@ -50,8 +51,8 @@ func TestWhichAnswersWaitForAStep(t *testing.T) {
 			c.send(s.call)
 			r.pass(ms)
 			other.send(read)
-			if r.pass(time.Second); (c.heard.Len() == 0) != s.waits || (other.heard.Len() == 0) != s.waits {
-				t.Fatalf("%s: that it waits is %v, and that the next read does is %v", s.name, c.heard.Len() == 0, other.heard.Len() == 0)
+			if r.pass(time.Second); c.waits() != s.waits || other.waits() != s.waits {
+				t.Fatalf("%s: that it waits is %v, and that the next read does is %v", s.name, c.waits(), other.waits())
 			}
 			save()
 			c.await()
@@ -67,9 +68,42 @@ func TestAWriteThatNobodyWitnessesIsRefusedInTheEnd(t *testing.T) {
 		r.lease.Stall(errors.New("start m1"))
 		c := r.connect()
 		c.send(bid(1))
-		r.pass(stepPatience)
+		if r.pass(store.Longest - time.Second); c.reminders() > 0 {
+			t.Error("a shard that has stalled keeps its caller waiting")
+		}
 		if err, trouble := c.await().Err, r.Counters().Trouble; err == nil || !strings.Contains(trouble, "start m1") {
 			t.Errorf("got %v, and the trouble is %q", err, trouble)
+		}
+	})
+}
+
+// reminders takes the messages that only say that an answer is held, and counts them.
+func (c *caller) reminders() (n int) {
+	for ; ; n++ {
+		var a wire.Answer
+		body, err := wire.ReadBody(bytes.NewReader(c.heard.Bytes()), wire.MaxAnswer)
+		if err != nil || a.Parse(body) != nil || !a.Held {
+			return n
+		}
+		c.heard.Next(wire.Header + len(body))
+	}
+}
+
+func (c *caller) waits() bool { c.reminders(); return c.heard.Len() == 0 }
+
+// Bug S19.
+func TestACallerHearsInEachTimeoutThatItsAnswerIsHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 0)
+		save, c := r.takeSteps(), r.connect()
+		c.send(bid(1))
+		for range 6 {
+			if r.pass(store.Timeout - store.Grace); c.reminders() == 0 || !c.waits() {
+				t.Fatal("its caller has gone")
+			}
+		}
+		if save(); c.await().Err != nil {
+			t.Error("the call is refused")
 		}
 	})
 }

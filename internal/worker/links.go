@@ -35,6 +35,7 @@ type link struct {
 
 	calls  health.Debt  // of every kind
 	writes health.Gauge // claims and writes
+	held   bool         // the shard holds answers for its witnesses, for longer than store.Timeout
 
 	// Probes go where the latest calls went.
 	partition string
@@ -156,13 +157,29 @@ func (l *link) end(answered bool) {
 
 func (l *link) endWrite(began time.Duration, answered bool) {
 	if answered {
-		l.writes.Answered(min(l.now()-began, store.Timeout))
+		l.measure(l.now() - began)
 	} else {
 		l.links.failed()
 	}
 	l.end(answered)
-	if answered && l.writes.Falling() {
+	if answered && !l.held && l.writes.Falling() {
 		l.probeWrites() // so that the timers which a slow store has stretched do not outlast it
+	}
+}
+
+// measure is told how long a write took. Beyond what the shard is given, that was a pause of the worker's.
+func (l *link) measure(took time.Duration) {
+	if took > store.Timeout || l.held {
+		s, ok := l.links.shards.(store.Holding)
+		l.held = ok && s.IsHolding(l.shard)
+	}
+	switch {
+	case !l.held:
+		l.writes.Answered(min(took, store.Timeout))
+	case took > health.Stall:
+		l.writes.Answered(min(took, store.Longest))
+	default: // a probe or a copy needs no step of its own, and says nothing of what a vote will take
+		l.writes.Pay()
 	}
 }
 

@@ -108,6 +108,18 @@ func (s *Store) fitsCheckpoint() bool {
 }
 func (s *Store) fitsMove() bool { return s.look() >= s.needed()-s.sizes.reserve/2 }
 
+// fitsStep reports whether there is room for a vital change, which outlasts that for other frames.
+func (s *Store) fitsStep() bool { return s.look() >= s.sizes.reserve/32 }
+
+// isVital reports whether the shard answers no read without a change: it is a step, or one of a run's first counts.
+func (c *change) isVital() bool {
+	if c.bid != nil {
+		return strings.HasPrefix(c.bid.Partition, CountPrefix)
+	}
+	//guard:full-disk-takes-runs-first-counts c.batch.Critical => false
+	return c.batch.Critical && strings.HasPrefix(c.claim.Partition, CountPrefix)
+}
+
 // fitsTerm reports whether a full disk takes a batch all the same, because it is too small to be more
 // than a term. After a cluster's restart no node rejoins until every record has stored a new one.
 func (s *Store) fitsTerm(b store.Batch) bool {

@@ -115,3 +115,22 @@ func TestAFullDiskTakesATermAndForLongerTheCount(t *testing.T) {
 		t.Errorf("it took the last term with %d bytes free, and the last count with %d", lastTerm, lastCount)
 	}
 }
+
+// Bug S20. A shard answers no read without those.
+func TestAFullDiskTakesStepsAndARunsFirstCountsLongestOfAll(t *testing.T) {
+	d := newDisk()
+	s, err := open(d, roomySizes)
+	check(t, err)
+	defer s.Close()
+	counter := mustClaim(t, s, CountPrefix+"0")
+	s.folder.remove(reserveName)
+	d.leave(int(roomySizes.reserve/16 - 1))
+	count := table("history", 1, 1000)
+	if _, err := s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1}); !errors.Is(err, ErrFull) || !errors.Is(s.Write(t.Context(), counter, count), ErrFull) {
+		t.Fatalf("it takes another claim, or a later count: %v", err)
+	}
+	if count.Critical = true; s.Write(t.Context(), counter, count) != nil {
+		t.Error("no run can begin")
+	}
+	mustClaim(t, s, CountPrefix+"0/steps")
+}

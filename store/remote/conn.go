@@ -48,6 +48,7 @@ type conn struct {
 	number  uint64 // of the latest call
 	pending map[uint64]pending
 	heard   time.Time     // when the shard last answered
+	held    time.Time     // when it last said that it holds an answer
 	grace   time.Duration // for its calls: none after a quick answer, so that a link which dies is given up no later
 	timer   *time.Timer   // for the oldest pending call, or else for linger
 
@@ -57,6 +58,7 @@ type conn struct {
 
 type pending struct {
 	sent  time.Time
+	held  time.Duration // from then until the shard last said that it holds the answer
 	done  callback
 	place int // in the session
 }
@@ -218,6 +220,11 @@ func (c *conn) receive(socket net.Conn) error {
 			}
 			continue
 		}
+		if a.Held {
+			//guard:caller-waits-for-answer-that-is-held skip
+			c.extend(a.Number)
+			continue
+		}
 		c.boot.CompareAndSwap(0, uint64(a.Page.Boot))
 		done, ok := c.settle(a.Number, a.Err == nil)
 		switch {
@@ -235,6 +242,18 @@ func (c *conn) everAnswered() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return !c.heard.IsZero()
+}
+
+// extend gives a call its time again.
+func (c *conn) extend(number uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	c.heard, c.held, c.grace = now, now, store.Grace
+	if p, ok := c.pending[number]; ok {
+		p.held = min(c.heard.Sub(p.sent), store.Longest-store.Timeout-store.Grace)
+		c.pending[number] = p
+	}
 }
 
 // settle takes an answered call off the pending ones.
@@ -271,7 +290,7 @@ func (c *conn) expire() {
 		fatal = errIdle
 	}
 	for number, p := range c.pending {
-		if left := store.Timeout + c.grace - now.Sub(p.sent); left > 0 {
+		if left := store.Timeout + c.grace + p.held - now.Sub(p.sent); left > 0 {
 			next = min(next, max(left, sweep))
 			continue
 		}

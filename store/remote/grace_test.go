@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 // Bug S15. A database that takes nearly all of store.Timeout keeps a call waiting for its turn too.
@@ -60,5 +61,45 @@ func TestOnlyAQuickSuccessEndsTheGrace(t *testing.T) {
 	}
 	if c.settle(1, true); c.grace != store.Grace {
 		t.Errorf("after an answer that came too late the grace is %v", c.grace)
+	}
+}
+
+// Bug S19. The shard says once a second that it holds the answer.
+func TestACallWaitsWhileItsShardHoldsTheAnswer(t *testing.T) {
+	for _, s := range []struct {
+		reminders int
+		answers   bool
+		ends      time.Duration
+	}{
+		{8, true, 8 * time.Second},
+		{2, false, 2*time.Second + store.Timeout + store.Grace},
+		{20, true, store.Longest},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var links sync.WaitGroup
+			defer links.Wait()
+			client := dial(t, Config{Shards: []string{"shard"}})
+			defer client.Close()
+			client.dial = func(context.Context, string, ...string) (net.Conn, error) {
+				near, far := net.Pipe()
+				links.Go(func() {
+					wire.ReadBody(far, wire.MaxHello)
+					body, _ := wire.ReadBody(far, wire.MaxCall)
+					for range s.reminders {
+						time.Sleep(time.Second)
+						far.Write((&wire.Answer{Number: wire.NumberOf(body), Held: true}).Append(nil))
+					}
+					if s.answers {
+						far.Write((&wire.Answer{Number: wire.NumberOf(body)}).Append(nil))
+					}
+				})
+				return near, nil
+			}
+			began := time.Now()
+			err := client.Write(t.Context(), store.Claim{Partition: "p", Boot: 1, Incarnation: 1}, store.Batch{})
+			if took := time.Since(began); took != s.ends || (err == nil) != (s.answers && s.ends < store.Longest) || !client.IsHolding(0) {
+				t.Errorf("%+v: the call ends after %v, with %v", s, took, err)
+			}
+		})
 	}
 }

@@ -89,6 +89,19 @@ func (c *Client) SetShards(addresses []string) { c.shards.Store(&addresses) }
 // Count returns how many shards there are, or have been.
 func (c *Client) Count() int { return len(*c.shards.Load()) }
 
+// IsHolding implements [store.Holding].
+func (c *Client) IsHolding(shard int) bool {
+	c.mu.Lock()
+	conn := c.conns[shard]
+	c.mu.Unlock()
+	if conn == nil {
+		return false
+	}
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	return time.Since(conn.held) < 2*store.Timeout
+}
+
 // Close ends every call with an unknown outcome.
 func (c *Client) Close() error {
 	c.mu.Lock()

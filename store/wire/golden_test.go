@@ -62,5 +62,6 @@ func TestFormatOfFrames(t *testing.T) {
 	}})
 	answers.Pin(g, "the verdicts of frames", Answer{Number: 306, Verdicts: []store.Verdicts{nil, {nil, store.ErrFenced}}})
 	answers.Pin(g, "a session's last call", Answer{Number: 307, Mark: 0xc1c2c3c4})
+	answers.Pin(g, "an answer that is held", Answer{Number: 308, Held: true})
 	answers.Pin(g, "another instance", Answer{Err: &OtherInstanceError{Running: "instance"}})
 }

@@ -83,6 +83,8 @@ type Answer struct {
 	Verdicts []store.Verdicts
 	// Mark answers a Resume: it is that of the session's last call, or 0 if there is none.
 	Mark uint32
+	// Held says only that the store is done with the call, and that its answer is yet to come.
+	Held bool
 }
 
 // Partitions lists the partition that each of the call's parts touches.
@@ -347,6 +349,7 @@ const (
 	inParts       = 0xfe // each part of a multi-read has its own
 	inFrames      = 0xfa // and so has each write of each frame
 	withMark      = 0xf9 // a session has had a call
+	stillHeld     = 0xf8 // there is none yet
 	withPage      = 0xfd // a part has succeeded, and has a page
 	leftOut       = 0xfc // store.ErrLeftOut
 	otherProtocol = 0xfb // a [protocol.MismatchError]; every protocol must say this alike
@@ -364,6 +367,10 @@ func (a *Answer) Append(dst []byte) []byte {
 	if a.Err == nil && len(a.Verdicts) > 0 {
 		w.Byte(inFrames)
 		writeParts(&w, a.Verdicts, writeVerdicts)
+		return end(w, len(dst))
+	}
+	if a.Held {
+		w.Byte(stillHeld)
 		return end(w, len(dst))
 	}
 	if a.Mark != 0 {
@@ -389,6 +396,9 @@ func (a *Answer) Parse(body []byte) error {
 	switch outcome {
 	case inParts:
 		a.Parts = readParts(&r, readResult)
+		return r.Err()
+	case stillHeld:
+		a.Held = true
 		return r.Err()
 	case withMark:
 		a.Mark = uint32(r.Uint())

@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 
 // This file is a witness's part in the steps of other machines' shards.
@@ -84,4 +88,38 @@ func (m *Mirror) awaitAttest(ctx context.Context, k mark) (mark, error) {
 	case r := <-outcome:
 		return r.answer, r.err
 	}
+}
+
+// standIn returns nil once a step of one of the machine's own shards is as sure to be heard of as if the shard had
+// saved it at home. While this `up` runs, it remembers. Once it has restarted, the disk waits for every seed, and
+// enough of those have the step that there are as many copies as ever. Failing that, the report must take it.
+func (m *Mirror) standIn(ctx context.Context, k mark) error {
+	m.mu.Lock()
+	isPresent := m.remembered[k.Shard].last().Boot == k.Boot
+	//guard:up-remembers-step-that-its-folder-refuses skip
+	m.remembered.takeMarks(k)
+	m.unsaved = true
+	m.mu.Unlock()
+	if !isPresent {
+		return errUnknownRun
+	}
+	seeds := slices.DeleteFunc(slices.Clone(m.cfg.Topology().Seeds()), func(s topology.Machine) bool { return s.Host == m.cfg.Self })
+	outcomes := make(chan error, len(seeds))
+	for _, seed := range seeds {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout) // so that the slower keep their connections
+			defer cancel()
+			outcomes <- m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, stepPath, k, nil)
+		}()
+	}
+	//guard:seed-that-stands-in-for-folder-is-one-more m.panel().Need + 1 => 1
+	need := m.panel().Need + 1
+	for range seeds {
+		if <-outcomes == nil {
+			if need--; need == 0 {
+				return nil
+			}
+		}
+	}
+	return m.Save()
 }

@@ -531,6 +531,9 @@ func (d *disk) store(ctx context.Context) error {
 	}
 	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance), d.database}, d.claim.Partition)
 	batch := store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}
+	// A run takes no step before its first count, and so answers no read. Later counts leave a full disk's room to deletes.
+	//guard:runs-first-counts-ask-for-last-room skip
+	batch.Critical = d.storedAt.IsZero() || d.stored.last().Count == 0 && d.history.last().Count > 0
 	warrant, isNew := d.nextWarrant()
 	if isNew {
 		batch.Puts = append(batch.Puts, warrant.Item())

@@ -2,19 +2,20 @@ package progress
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
-// This file shows the shards that stop because their answers wait for steps.
+// This file has the faults that hold steps up, and must stop no shard.
 
 // callerPatience is the longest that a worker waits for a shard's answer to a read or a write.
 const callerPatience = store.Timeout + store.Grace
@@ -41,71 +42,79 @@ func (d distant) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	return d.Store.Claim(ctx, b)
 }
 
-// A shard on PostgreSQL also reads before each bid. That is left out here, since the promise is broken even without it.
+// Bug S19. On PostgreSQL a step is two round trips. Callers are told to wait for as long as the shard has not stalled.
 func TestAWriteToASlowDatabaseIsAnsweredWhileItsCallerWaits(t *testing.T) {
 	t.Parallel()
-	write := func(trip time.Duration) (err error) {
-		r := newSite(t, withAll)[0].run(newVolume(t))
-		r.Store = distant{r.Store, trip}
-		r.inFakeTime(func(_ *testing.T, s stepping) {
-			began := time.Now()
-			s.steps.tally.Begin()
-			s.turns(trip, func() bool { return false })
-			step := s.steps.tally.End(true)
-			if !s.turns(time.Minute, func() bool { return s.steps.tally.IsClear(step) }) {
-				s.t.Fatalf("the write is never confirmed: %v", s.steps.trouble)
-			}
-			if took := time.Since(began); took > callerPatience {
-				err = fmt.Errorf("with round trips of %v the answer takes %v, and its caller has gone", trip, took)
-			}
-		})
-		return err
-	}
-	if err := write(300 * time.Millisecond); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, "S19", "its caller has gone", write(1200*time.Millisecond))
-}
-
-func TestAShardAnswersReadsWhileItsDataFolderCannotBeWritten(t *testing.T) {
-	t.Parallel()
-	m := newSite(t, withAll)[0]
-	m.run(newVolume(t)).inFakeTime(func(t *testing.T, s stepping) {
-		s.confirms()
-		golden.Must(0, os.Remove(m.stepsFile()))
-		golden.Must(0, os.Mkdir(m.stepsFile(), 0o700))
-		s.confirmsNothing()
-		var err error
-		if !s.answersARead() {
-			err = fmt.Errorf("no read is answered: %w", s.steps.trouble)
+	r := newSite(t, withAll)[0].run(newVolume(t))
+	r.Store = distant{r.Store, 2 * store.Timeout}
+	r.inFakeTime(func(t *testing.T, s stepping) {
+		s.steps.tally.Begin()
+		s.turns(store.Timeout, func() bool { return false })
+		step := s.steps.tally.End(true)
+		s.turns(store.Longest-store.Timeout, func() bool { return s.steps.tally.IsClear(step) || s.lease.Trouble() != nil })
+		if !s.steps.tally.IsClear(step) {
+			t.Errorf("its caller has gone: %v", s.lease.Trouble())
 		}
-		golden.Must(0, os.Remove(m.stepsFile()))
-		if !s.answersARead() {
-			t.Fatalf("no read is answered once the folder is mended: %v", s.steps.trouble)
-		}
-		knownissue.Expect(t, "S20", "no read is answered: its machine's data folder cannot be written", err)
 	})
 }
 
+// makeReadOnly has a machine's data folder refuse steps and counts, until mend is called.
+func (m *machine) makeReadOnly() (mend func()) {
+	spare := filepath.Join(m.dir, datadir.ProgressFile+".new")
+	golden.Must(0, errors.Join(os.RemoveAll(m.stepsFile()), os.Mkdir(m.stepsFile(), 0o700), os.Mkdir(spare, 0o700)))
+	return func() { os.Remove(m.stepsFile()); os.Remove(spare) }
+}
+
+// Bug S20.
+func TestAShardAnswersWhileItsDataFolderTakesNoStep(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func([]*machine){
+		"its `up` stays, and those who stood in have forgotten": func(site []*machine) { emptyFolders(site[1:3]...); powerOn(site[1:]...) },
+		"the power is cut, and one of those has forgotten":      func(site []*machine) { emptyFolders(site[1]); cutPower(site...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			site, disk := newSite(t, fiveAnd()...), newVolume(t)
+			s, old := site[0].run(disk).stepping(), disk.copy()
+			powerOff(site[3:]...)
+			mend := site[0].makeReadOnly()
+			s.confirms()
+			mend()
+			then(site)
+			site[0].isFoundOut(old, disk.copy())
+		})
+	}
+	t.Run("a single machine", func(t *testing.T) {
+		m, disk := newSite(t, withAll)[0], newVolume(t)
+		s, old := m.run(disk).stepping(), disk.copy()
+		golden.Must(0, os.Mkdir(m.stepsFile(), 0o700))
+		s.confirms()
+		golden.Must(0, os.Remove(m.stepsFile()))
+		cutPower(m)
+		m.isFoundOut(old, disk.copy())
+	})
+}
+
+// Bug S20.
 func TestAShardThatRestartsWithNoRoomForACountAnswersReads(t *testing.T) {
 	t.Parallel()
 	m, disk := newSite(t, withAll)[0], newVolume(t)
 	m.run(disk).inFakeTime(func(_ *testing.T, s stepping) { s.confirms() })
 	disk = disk.copy()
-	disk.before = func(store.Claim, store.Batch) error { return diskstore.ErrFull }
-	r := m.run(disk) // which checks that its lease holds
-	var err error
-	r.inFakeTime(func(_ *testing.T, s stepping) {
-		if !s.answersARead() {
-			err = fmt.Errorf("no read is answered in a run whose count is %d", s.lookout.own().Count)
+	var taken int
+	disk.before = func(_ store.Claim, b store.Batch) error {
+		if !b.Critical {
+			return diskstore.ErrFull
 		}
-	})
-	disk.before = nil
-	r.counts(1)
+		taken++
+		return nil
+	}
+	r := m.run(disk)
+	if r.counts(3); taken > 2 {
+		t.Errorf("%d counts have taken the room that deletes need", taken)
+	}
 	r.inFakeTime(func(t *testing.T, s stepping) {
 		if !s.answersARead() {
-			t.Fatalf("no read is answered once there is room: %v", s.steps.trouble)
+			t.Errorf("no read is answered in a run whose count is %d", s.lookout.own().Count)
 		}
 	})
-	knownissue.Expect(t, "S20", "no read is answered in a run whose count is 0", err)
 }

@@ -27,6 +27,8 @@ const (
 	minStepGap, maxStepGap = 4 * time.Millisecond, 100 * time.Millisecond
 	// stepLate is how long a step may be with the store before the next is taken, and with the witnesses before all are told.
 	stepLate = 25 * time.Millisecond
+	// stagePatience is how long a step may be with the store, and then with a data folder, before the shard counts as stalled.
+	stagePatience = 2 * (store.Timeout + store.Grace)
 	// maxStoring bounds the steps that are with the store.
 	maxStoring = 8
 	// toldAtOnce is how many prompt witnesses are told of each step. Whichever three machines go back, another has been told.
@@ -109,6 +111,7 @@ type stepper struct {
 
 	awaited tally.Step // the oldest that is known to be held up,
 	since   time.Time  // and from when
+	stage   time.Time  // when it was first awaited, or else stored
 	trouble error      // the last failure since
 }
 
@@ -206,6 +209,9 @@ func (s *stepper) take(ctx context.Context, now time.Time) {
 		return func() {
 			//guard:step-that-store-refuses-is-not-told err == nil => true
 			if s.storing--; err == nil {
+				if s.tally.ToTell() < s.awaited {
+					s.stage = time.Now()
+				}
 				s.tally.Stored(step)
 			} else {
 				s.tally.Failed(step)
@@ -232,6 +238,9 @@ func (s *stepper) saveAtHome(ctx context.Context, k mark) {
 	folder := s.panel.Folder
 	s.start(ctx, func() func() {
 		err := s.home.save(folder, k)
+		if err != nil && s.d.saveThroughUp(ctx, k) == nil {
+			err = nil
+		}
 		if err != nil {
 			time.Sleep(stepLate) // before the next try
 		}
@@ -245,6 +254,12 @@ func (s *stepper) saveAtHome(ctx context.Context, k mark) {
 			}
 		}
 	})
+}
+
+func (d *disk) saveThroughUp(ctx context.Context, k mark) error {
+	ctx, cancel := context.WithTimeout(ctx, stagePatience)
+	defer cancel()
+	return d.up.Do(ctx, http.MethodPost, d.cfg.Admin, homePath, k, nil)
 }
 
 // tell sends a mark to the first few witnesses, or to all.
@@ -270,7 +285,7 @@ func (s *stepper) call(ctx context.Context, a *attester, k mark) {
 	a.calling, a.called = true, k.Step
 	s.post.Find(a.Control)
 	s.start(ctx, func() func() {
-		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		ctx, cancel := context.WithTimeout(ctx, stagePatience)
 		defer cancel()
 		var saved mark
 		err := s.d.others.Do(ctx, http.MethodPost, a.Control, stepPath, k, &saved)
@@ -307,12 +322,12 @@ func (s *stepper) hear(a *attester, saved mark) {
 
 var errUnsaved = errors.New("its store, its machine's data folder or its witnesses are very slow, or cannot be reached")
 
-// watch tells the lease when no step has been cleared for as long as a caller waits.
+// watch tells the lease when a step has stalled, as opposed to being slow.
 func (s *stepper) watch(now time.Time, lease *shard.Lease) {
 	if s.tally.IsClear(s.awaited) {
-		s.awaited, s.since, s.trouble = s.tally.Awaited(), now, nil
+		s.awaited, s.since, s.stage, s.trouble = s.tally.Awaited(), now, now, nil
 	}
-	if now.Sub(s.since) > store.Timeout {
+	if now.Sub(s.stage) > stagePatience {
 		lease.Stall(cmp.Or(s.trouble, errUnsaved))
 	} else {
 		lease.Stall(nil)

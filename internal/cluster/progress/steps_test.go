@@ -171,8 +171,11 @@ func TestNoWriteIsConfirmedUntilItsStepIsSaved(t *testing.T) {
 		return func() { os.Remove(machines[0].stepsFile()) }
 	}
 	for name, fault := range map[string]func([]*machine, stepping) (mend func()){
-		"its own folder cannot be written": func(site []*machine, _ stepping) func() { return spoil(site[0]) },
-		"no other can":                     func(site []*machine, _ stepping) func() { return spoil(site[1:5]...) },
+		"its own folder cannot be written, and only one other can": func(site []*machine, _ stepping) func() {
+			spoil(site[2:5]...)
+			return site[0].makeReadOnly()
+		},
+		"no other can": func(site []*machine, _ stepping) func() { return spoil(site[1:5]...) },
 		"no witness is reached": func(site []*machine, _ stepping) func() {
 			cutOff(true, site[1:5]...)
 			return func() { cutOff(false, site[4]) }

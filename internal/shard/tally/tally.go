@@ -30,6 +30,8 @@ type Panel struct {
 type Tally struct {
 	changing int  // calls that may be changing the store
 	covers   Step // the step that follows every change which has ended
+	bidding  int  // those of the calls that are bids
+	fences   Step // the step that follows every bid which has ended
 	wanted   Step // the last that an answer waits for
 
 	taken, stored, cleared Step
@@ -43,7 +45,7 @@ type Tally struct {
 // It clears nothing until it has a panel.
 func New(at Step) *Tally {
 	//guard:first-read-waits-for-writes-of-last-run covers: at + 1 => covers: 0
-	return &Tally{taken: at, covers: at + 1, abroad: map[string]Step{}}
+	return &Tally{taken: at, covers: at + 1, fences: at + 1, abroad: map[string]Step{}}
 }
 
 // Begin is told of a call that may change the store, before the store is.
@@ -69,6 +71,28 @@ func (t *Tally) Read() Step {
 	}
 	t.wanted = max(t.wanted, s)
 	return s
+}
+
+// BeginBid is Begin for a call that may raise a partition's counter.
+func (t *Tally) BeginBid() { t.bidding++; t.Begin() }
+
+// EndBid is End for such a call.
+func (t *Tally) EndBid(changed bool) Step {
+	s := t.End(changed)
+	if t.bidding--; changed {
+		t.fences = s
+	}
+	return s
+}
+
+// ReadCounter is Read for a call that shows only a counter. So a probe is not held up by others' writes.
+func (t *Tally) ReadCounter() Step {
+	//guard:counter-waits-for-bid-that-it-may-have-seen false
+	if t.bidding > 0 {
+		return t.Read()
+	}
+	t.wanted = max(t.wanted, t.fences)
+	return t.fences
 }
 
 // IsDue reports whether an answer waits for a step that has not been taken.

@@ -16,6 +16,7 @@ type world struct {
 	faulty bool
 
 	writes int          // that have reached the disk
+	bid    int          // the last of those that was one
 	step   Step         // on the disk
 	had    map[Step]int // the writes that the disk had when it took each step
 	saved  map[string]Step
@@ -33,19 +34,25 @@ func (w *world) later(event func()) { w.events = append(w.events, event) }
 func (w *world) fails() bool        { return w.faulty && w.IntN(4) == 0 }
 
 func (w *world) call() {
+	begin, end, read, shows := w.tally.Begin, w.tally.End, w.tally.Read, w.writes
+	ofCounter := w.IntN(3) == 0
+	if ofCounter {
+		begin, end, read, shows = w.tally.BeginBid, w.tally.EndBid, w.tally.ReadCounter, w.bid
+	}
 	if w.IntN(2) == 0 {
-		shows := w.writes
-		w.later(func() { w.held = append(w.held, answer{w.tally.Read(), shows}) })
+		w.later(func() { w.held = append(w.held, answer{read(), shows}) })
 		return
 	}
-	w.tally.Begin()
+	begin()
 	w.later(func() {
 		changed := !w.fails()
 		if changed {
-			w.writes++
+			if w.writes++; ofCounter {
+				w.bid = w.writes
+			}
 		}
 		shows := w.writes
-		w.later(func() { w.held = append(w.held, answer{w.tally.End(changed), shows}) })
+		w.later(func() { w.held = append(w.held, answer{end(changed), shows}) })
 	})
 }
 
@@ -119,7 +126,7 @@ func TestNoAnswerShowsAWriteThatCouldBeLostUnseen(t *testing.T) {
 	for seed := range uint64(600) {
 		w := &world{
 			T: t, Rand: rand.New(rand.NewPCG(seed, 0)), tally: New(7), panel: Panel{[]string{"a", "b", "c"}, int(seed % 4)}, faulty: true,
-			writes: 1, step: 7, had: map[Step]int{}, saved: map[string]Step{},
+			writes: 1, bid: 1, step: 7, had: map[Step]int{}, saved: map[string]Step{},
 		}
 		w.later(func() { w.tally.Seat(w.panel) })
 		for range 300 {
@@ -145,5 +152,16 @@ func TestAStepThatTheShardHasNotTakenShowsThatItHasGoneBack(t *testing.T) {
 	tally.SavedAtHome(s)
 	if !tally.Saved("a", s+1) || tally.IsClear(s) {
 		t.Error("the shard answers on")
+	}
+}
+
+// Bug S19. A keeper moves a worker whose probes are late.
+func TestAProbeWaitsForNoWrite(t *testing.T) {
+	tally := New(7)
+	tally.Seat(Panel{})
+	tally.SavedAtHome(tally.Take())
+	tally.Begin()
+	if tally.End(true); !tally.IsClear(tally.ReadCounter()) {
+		t.Error("the probe is held")
 	}
 }

@@ -142,4 +142,39 @@ var stepGuards = []guard{
 		test:    test{"e2e", "TestARouteWhoseDisksLoseTheirLastWriteWaitsForThem"},
 		symptom: `taken no step`,
 	},
+	{
+		name:    "caller-waits-for-answer-that-is-held",
+		test:    test{"store/remote", "TestACallWaitsWhileItsShardHoldsTheAnswer"},
+		symptom: `the call ends after`,
+	},
+	{
+		name:    "shard-says-that-it-holds-answer",
+		test:    test{"internal/shard", "TestACallerHearsInEachTimeoutThatItsAnswerIsHeld"},
+		symptom: `its caller has gone`,
+	},
+	{
+		name:    "up-remembers-step-that-its-folder-refuses",
+		test:    test{"internal/cluster/progress", "TestAShardAnswersWhileItsDataFolderTakesNoStep"},
+		symptom: `passes for intact`,
+	},
+	{
+		name:    "seed-that-stands-in-for-folder-is-one-more",
+		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		symptom: `its step is not saved`,
+	},
+	{
+		name:    "full-disk-takes-runs-first-counts",
+		test:    test{"store/diskstore", "TestAFullDiskTakesStepsAndARunsFirstCountsLongestOfAll"},
+		symptom: `no run can begin`,
+	},
+	{
+		name:    "runs-first-counts-ask-for-last-room",
+		test:    test{"internal/cluster/progress", "TestAShardThatRestartsWithNoRoomForACountAnswersReads"},
+		symptom: `no read is answered`,
+	},
+	{
+		name:    "counter-waits-for-bid-that-it-may-have-seen",
+		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		symptom: `whose loss too few would see`,
+	},
 }
