@@ -35,3 +35,14 @@ func TestAMachineRefusesRoutesWhoseNodesItCannotRun(t *testing.T) {
 		t.Errorf("up says %q, and ends with %v", out, err)
 	}
 }
+
+// Bug MV4. Each launcher has four places.
+func TestSeveralMachinesRefuseARouteThatHasNoRoom(t *testing.T) {
+	t.Parallel()
+	c := newSite(t, fiveMachines(t, "routes = 1\nnodes-per-worker = 1\nmax-workers = 3", "mailboxes = 1")).foundAll()[0]
+	check(t, c.WaitReady(deadline(t)))
+	check(t, c.admin("PUT", "/v1/routes/second", nil, nil))
+	if err := c.admin("PUT", "/v1/routes/third", nil, nil); err == nil || !strings.Contains(err.Error(), "they would need 20") {
+		t.Errorf("a route beyond the limit: %v", err)
+	}
+}

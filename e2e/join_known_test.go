@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 )
 
-// Each shard's URL has its share of the server's connections, which a join changes.
+// Each shard has its share of the server's connections, which a join changes.
 func TestAJoinRestartsNoShardOnPostgreSQL(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 0\nstore = %q", pgtest.New(t).URL), "mailboxes = 1"))
@@ -21,13 +20,11 @@ func TestAJoinRestartsNoShardOnPostgreSQL(t *testing.T) {
 	c.allSettled()
 	pid := c.pidOf("store-0")
 	check(t, s.join(5, c).WaitReady(deadline(t)))
-	var err error
-	for ctx := deadline(t); err == nil && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if !alive(pid) {
-			err = errors.New("store-0 has been restarted")
-		}
+	c.awaitMachine(s.host(5), admin.MachineUp)
+	succeeds(t, "", "drain", "store-4", "--admin", c.Admin) // which the new shard must serve for
+	if !alive(pid) {
+		t.Error("store-0 has been restarted")
 	}
-	knownissue.Expect(t, "ST4", "has been restarted", err)
 }
 
 // These are the steps of "The catalog is lost", on a seed that has no cluster file.

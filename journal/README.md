@@ -191,26 +191,17 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [MV7](mv7-no-witness-remembers-an-absent-disk.md) A returning disk is refused if every other machine was replaced meanwhile
-- [MV9](mv9-rejoined-names-leave-no-mailbox.md) Drained machines that join again take the last mailbox server away
-- [MV10](mv10-an-edit-leaves-no-mailbox.md) One edit of the cluster file leaves no mailbox server
-- [ST4](st4-a-join-restarts-every-shard.md) On PostgreSQL, a join restarts every shard of the server
-- [MV1](mv1-a-dead-machine-is-not-taken-back.md) A dead machine that returns is not used, if the catalog needs it
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
-- [MV4](mv4-routes-beyond-the-room.md) On several machines, `PUT` accepts routes that have no room
-- [MV11](mv11-idle-routes-keep-their-places.md) On several machines, idle routes make no room for one that is called
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
-- [MV13](mv13-a-cut-off-machine-asks-its-old-seeds.md) A machine that was cut off never finds the new seeds
 - [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
 - [OP9](op9-a-joined-seed-without-its-folder.md) A restore in place leads nowhere if a joined seed has lost its folder
 - [OP5](op5-a-revert-beside-a-dead-shard.md) `predecessors revert` stops a serving route if one of its shards is dead
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
-- [MV6](mv6-a-drain-waits-for-a-deletion.md) A drain that waits for a deletion never ends, and gives no reason
-- [MV14](mv14-a-late-edit-revives-a-machine.md) An edit that arrives late brings a drained machine back
 - [RE1](re1-a-shard-waits-for-nothing.md) After a restart beside a dead machine, a shard waited 4.8 s for nothing
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
@@ -588,10 +579,18 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K146](k146-a-view-was-read-with-no-watcher.md) A view was read again after its last watcher had left
 - [L73](l73-a-page-across-a-leap.md) A page of the log that spanned a leap of the index was fetched a table at a time
+- [MV1](mv1-a-dead-machine-is-not-taken-back.md) A dead machine that returns is not used, if the catalog needs it
 - [MV2](mv2-safe-to-counted-a-draining-machine.md) `safe-to stop` counted on a machine that was being drained
 - [MV3](mv3-later-seeds-trusted-no-disk.md) `--trust-disks-after` never acted once the first seeds had been replaced
+- [MV4](mv4-routes-beyond-the-room.md) On several machines, `PUT` accepts routes that have no room
 - [MV5](mv5-a-moved-record-stayed.md) A moved record stayed for good on a disk that returned
+- [MV6](mv6-a-drain-waits-for-a-deletion.md) A drain that waits for a deletion never ends, and gives no reason
+- [MV9](mv9-rejoined-names-leave-no-mailbox.md) Drained machines that join again take the last mailbox server away
+- [MV10](mv10-an-edit-leaves-no-mailbox.md) One edit of the cluster file leaves no mailbox server
+- [MV11](mv11-idle-routes-keep-their-places.md) On several machines, idle routes make no room for one that is called
 - [MV12](mv12-status-called-a-refill-over.md) With sleep, `status` called a refill over before it had begun
+- [MV13](mv13-a-cut-off-machine-asks-its-old-seeds.md) A machine that was cut off never finds the new seeds
+- [MV14](mv14-a-late-edit-revives-a-machine.md) An edit that arrives late brings a drained machine back
 - [MV15](mv15-a-new-seed-ended-all-sleep.md) A healing ended all sleep
 - [MV16](mv16-two-records-on-one-machine.md) A restart of one machine left routes with two records on one machine, for good
 - [MV17](mv17-a-joined-machine-kept-old-settings.md) A joined machine kept old settings once its contact had left
@@ -632,6 +631,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [ST1](st1-deleted-rows-stayed-in-the-table.md) A deleted route's bookings stayed in the DynamoDB table
 - [ST2](st2-functions-never-swept-after-a-restore.md) On Lambda, a restored cluster never deleted an unused object again
 - [ST3](st3-a-reload-between-check-and-commit.md) A reload between a write's check and its commit was missed
+- [ST4](st4-a-join-restarts-every-shard.md) On PostgreSQL, a join restarts every shard of the server
 - [ST5](st5-dynamodb-reads-starved.md) While Queries were slow, a busy route's old bookings could not be read
 - [ST6](st6-one-recovering-database-kept-up-down.md) `up` started nothing while one of several databases was recovering
 - [ST7](st7-a-failover-behind-a-proxy-was-late.md) Behind a proxy, bookings came back 27 s after a failover

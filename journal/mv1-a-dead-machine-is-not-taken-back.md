@@ -4,6 +4,9 @@
 
 **Cause.** `topology.Of` leaves out a dead machine's servers unless the list shows their kind to be scarce. Only the catalog can change the list, and it cannot run without those servers.
 
-**Not yet fixed.** `membership.TestADeadMachinesMailboxIsALastResort`, expected to fail. It shows only the map.
+**Fix.** Seeds and keepers' machines ask the dead each second, and use the servers of those that answer. The list and the witnesses stay as they are until the catalog runs.
+To keep all such servers on the map would have dealt each lane a dead mailbox server for good.
 
-**Test.** They could stay in the map as a last resort, or count as soon as a seed hears their machine.
+**Cost.** Up to sixteen calls a second from each of those machines, while any is dead.
+
+**Test.** `instance.TestTheServersOfADeadMachineAreUsedWhileItAnswers`. It replaces `TestADeadMachinesMailboxIsALastResort`, which demanded that other design.

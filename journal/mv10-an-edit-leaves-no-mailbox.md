@@ -4,6 +4,9 @@
 
 **Cause.** `Edits.On` makes the removals at once, but a machine with shards must be admitted by the catalog, which takes mail. The file is checked as a whole, and the list that results is not.
 
-**Not yet fixed.** `membership.TestAnEditThatMovesTheMailboxesToNewMachinesLeavesOne`, expected to fail.
+**Fix.** What a file takes away now passes `IfSpared`, as drains and flags do. What it adds counts at once. A machine keeps a server that cannot be spared, says so, and asks again each second.
+Only the machine itself may give up a kind for an outside service, since only it knows that it has been started with one.
 
-**Test.** An edit that `IfSpared` would refuse could wait for the machines that make up for it.
+**Cost.** A server that the file no longer has may run on while other machines are dead or have yet to join.
+
+**Test.** `membership.TestAnEditThatMovesTheMailboxesToNewMachinesLeavesOne`, `TestAMachineGivesUpItsMailboxServerOnlyOnceOthersRunThem`.

@@ -4,6 +4,9 @@
 
 **Cause.** The keeper sends idle routes to sleep early only at its limit of routes that are awake. On several machines that is 20,000, whatever the launchers refuse.
 
-**Not yet fixed.** `sim.TestIdleRoutesMakeRoomWhereTheRoomIsNotKnown`, expected to fail.
+**Fix.** A called route that full launchers keep down now has the same effect as that limit. That alone is too little: a route that has given up the workers beyond its majority is never at rest, so it never slept.
+Such a route now leaves too when it is idle, unless it has work due within 30 s. The rounds look at it after that time.
 
-**Test.** A lasting shortage could have the same effect as that limit.
+**Cost.** None where there is room.
+
+**Test.** `sim.TestIdleRoutesMakeRoomWhereTheRoomIsNotKnown`, `TestIdleRoutesWithBareMajoritiesMakeRoom`.

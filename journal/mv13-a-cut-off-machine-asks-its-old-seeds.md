@@ -4,6 +4,8 @@
 
 **Cause.** `Member.Watch` asks only the seeds that it knows. The new ones do call, but `noteCaller` passes over a caller that is on the machine's list.
 
-**Not yet fixed.** `instance.TestAMachineThatWasCutOffFindsTheNewSeeds`, expected to fail.
+**Fix.** A machine that is no seed calls back any other that names a newer list, unless that is one of its seeds. The new seeds call it, whether it counts as dead or not.
 
-**Test.** `Watch` could ask around while most seeds are silent, as `Join` does.
+**Cost.** None that we know of.
+
+**Test.** `instance.TestAMachineThatWasCutOffFindsTheNewSeeds`.

@@ -4,6 +4,8 @@
 
 **Cause.** The late machine sees the host as new to the file, and `Edits.On` spares a gone machine only if the file had it before.
 
-**Not yet fixed.** `membership.TestAnEditThatArrivesLateUndoesNoDrain`, expected to fail.
+**Fix.** No edit brings back a machine that is gone. Only the machine itself does, with an empty folder, as the manual says.
 
-**Test.** Only the machine itself, with an empty folder, should end its being gone.
+**Cost.** A machine without shards that is taken out of the file and later put back needs an empty data folder.
+
+**Test.** `membership.TestAnEditThatArrivesLateUndoesNoDrain`.

@@ -4,6 +4,9 @@
 
 **Cause.** A creation checks only `Config.MaxWorkers`, which is 0 on several machines.
 
-**Not yet fixed.** `catalog.TestNoRouteIsCreatedBeyondTheLaunchersRoom`, expected to fail.
+**Fix.** A creation that adds workers asks the launchers, unless routes sleep. `PUT` leaves a sixth of their places for successors. The routes of `--routes` are not checked: they are made all or none, and a refusal left a cluster with no route where some had served.
+A silent launcher counts as an average one, so that a restart refuses nothing. Creators that race can still pass the limit by what each creates.
 
-**Test.** It should ask the launchers, as [a repacking](o20-a-repacking-with-no-room.md) does.
+**Cost.** One call to each launcher, for such a creation.
+
+**Test.** `catalog.TestNoRouteIsCreatedBeyondTheLaunchersRoom`, `e2e.TestSeveralMachinesRefuseARouteThatHasNoRoom`.

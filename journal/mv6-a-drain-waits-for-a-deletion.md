@@ -4,6 +4,9 @@
 
 **Cause.** The deletion waits until the shard answers or is gone, and the shard is gone only after the deletion. `checkMovable` passes over a route that is being deleted, but `catalog.Needed` counts it.
 
-**Not yet fixed.** `admin.TestADrainThatWaitsForADeletionSaysSo`, expected to fail. It shows what the operator is told, and runs no keeper.
+**Fix.** The drain and `status` now name the deletion and its silent shards, and say to start those, with empty disks if need be.
+The drain still waits. To count a silent shard as closed would free the name while a machine that is only cut off may serve the old route.
 
-**Test.** A deletion could count a dead, draining shard as closed, or the drain could name a remedy that works.
+**Cost.** None.
+
+**Test.** `admin.TestADrainThatWaitsForADeletionSaysSo`.

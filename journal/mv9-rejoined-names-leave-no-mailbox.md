@@ -4,6 +4,8 @@
 
 **Cause.** `members.standIns` counts the mailbox servers that the cluster has had from the listed machines, the gone ones too. A name that returns replaces its old entry, and an admission does not go through `IfSpared`.
 
-**Not yet fixed.** `membership.TestSeedsGoOnStandingInWhenDrainedNamesJoinAgain`, expected to fail.
+**Fix.** The list counts the roles of the machines that it forgets, so an admission takes no stand-in away. A keeper is stood in for even if no machine was ever given one, as when seeds with `--stand-in=false` replace the others.
 
-**Test.** The list could keep the wanted counts itself, and no change should leave a need unmet.
+**Cost.** The list has a new member.
+
+**Test.** `membership.TestSeedsGoOnStandingInWhenDrainedNamesJoinAgain`.

@@ -4,6 +4,8 @@
 
 **Cause.** A shard's URL carries its share of the server's connections, and the supervisor restarts a child whose input has changed. Under those two settings each start draws a new boot, which makes L3 out of a healthy majority.
 
-**Not yet fixed.** `e2e.TestAJoinRestartsNoShardOnPostgreSQL`, expected to fail. It shows the restart.
+**Fix.** The share is no longer in a shard's input. The shard follows its `up`'s list of servers, as a keeper does, and shrinks its pool when more shards come.
 
-**Test.** A running shard could be told its new share over its control port. Keeping the old shares would lock the new shards out.
+**Cost.** The shard makes its connections again within a second of a join. Until then a server that is full may refuse the newcomer.
+
+**Test.** `e2e.TestAJoinRestartsNoShardOnPostgreSQL`, `postgres.TestARunningShardLeavesConnectionsToThoseThatJoin`.

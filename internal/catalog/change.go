@@ -24,7 +24,7 @@ const batchSize = 256
 // ErrDeleting means that a name is still held by a group that is being deleted.
 var ErrDeleting = errors.New("it is being deleted, which takes a keeper and most of its shards")
 
-// ErrFull means that new groups would need more workers than Config.MaxWorkers.
+// ErrFull means that new groups would need more workers than there is room for.
 var ErrFull = errors.New("the machine cannot run the workers of more routes")
 
 // MaxRoutes is how many routes a cluster can have. Creators that race may take it past that by what each creates.
@@ -82,7 +82,7 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 		return err
 	}
 	before, after := packing.fit(&cr, c.Listed(), missing)
-	if err := checkRoom(before, after, c.cfg.MaxWorkers); err != nil {
+	if err := checkRoom(before, after, c.roomFor(ctx, cr, after > before)); err != nil {
 		return err
 	}
 
@@ -114,6 +114,16 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 		return err
 	}
 	return c.checkMachine(names, machine)
+}
+
+// roomFor returns the most workers that a creation may bring the groups to, or 0 for any number.
+// The routes of --routes are made while launchers may still be starting, and as many as fit then serve.
+func (c *Client) roomFor(ctx context.Context, cr creation, addsWorkers bool) int {
+	if c.cfg.MaxWorkers != 0 || c.cfg.Places == nil || !addsWorkers || cr.onlyNew {
+		return c.cfg.MaxWorkers
+	}
+	places := c.cfg.Places(ctx)
+	return places - places/(group.MaxNodes+1)
 }
 
 func (c *Client) markDown(ctx context.Context, sites []site) {

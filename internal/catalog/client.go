@@ -52,6 +52,8 @@ type Config struct {
 	MaxWorkers int `json:"-"`
 	// Room stands in for a MaxWorkers of 0 in Repack, which asks it only before it adds workers.
 	Room func(context.Context) int `json:"-"`
+	// Places does so in Create. It returns how many workers the launchers can run, successors included, or 0 for no limit.
+	Places func(context.Context) int `json:"-"`
 	// ShardHosts and ShardZones say where each store shard is. Only Create needs them, and
 	// there need be no zones.
 	ShardHosts, ShardZones []string `json:"-"`

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // On several machines, only the launchers know how many workers fit.
@@ -24,5 +23,7 @@ func TestNoRouteIsCreatedBeyondTheLaunchersRoom(t *testing.T) {
 		return fmt.Errorf("the routes need %d workers, and 20 fit", workersOf(golden.Must(c.List(t.Context()))))
 	}
 	check(t, play(Config{MaxWorkers: 20}))
-	knownissue.Expect(t, "MV4", "need 75 workers", play(Config{Room: func(context.Context) int { return 20 }}))
+	if err := play(Config{Places: func(context.Context) int { return 20 }}); err != nil {
+		t.Error(err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -45,6 +46,7 @@ func (r *running) followList(ctx context.Context) error {
 		}
 		next := *r.machine
 		list := r.member.List()
+		next.returned = r.member.Returned()
 		if !list.Has(r.self) {
 			continue // which ends its instance
 		}
@@ -83,7 +85,7 @@ func logChanges(before, after members.List) {
 
 // goBy maps the cluster from a list, takes its settings, and reserves this machine's ports.
 func (m *machine) goBy(list members.List) error {
-	m.topology = topology.Of(list, m.self)
+	m.topology = topology.Of(list, m.self, m.returned...)
 	m.takeCommon(list)
 	return m.takePorts()
 }
@@ -98,6 +100,7 @@ func (r *running) tend(ctx context.Context, m *machine) {
 		return slices.ContainsFunc(running.Processes, func(p admin.Process) bool { return p.Kind == admin.KindWorker })
 	}
 	t := membership.Tender{Catalog: r.api.Catalog(), Store: m.cache, Peers: r.member, HasWorkers: hasWorkers, CheckLastLogs: r.api.CheckLastLogs}
+	t.Replaced = slices.Collect(maps.Keys(m.outside()))
 	t.Run(ctx)
 }
 

@@ -350,7 +350,6 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	if err := m.goBy(member.List()); err != nil {
 		return err
 	}
-	m.pooled = len(m.topology.Servers[topology.Store])
 	return m.checkNoDiskIsLeft()
 }
 

@@ -74,7 +74,7 @@ type machine struct {
 	self           string
 	topology       topology.Topology
 	cache          *membership.Store
-	pooled         int // how many shards shared the databases when its servers started
+	returned       []string // see instance.Member.Returned
 	folder         *datadir.Folder
 	ports          ports
 	booking, admin door

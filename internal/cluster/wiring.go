@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/collector"
@@ -135,8 +136,8 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	switch s.Kind {
 	case topology.Store:
 		cfg := m.configureShard(s)
-		child.DataDir = cfg.Dir
-		return child, cfg
+		child.DataDir, cfg.URL = cfg.Dir, m.storeURL(s.Number)
+		return child, shardConfig{cfg, m.storeURLs()}
 
 	case topology.Mailbox:
 		return child, mailserver.Config{Listen: listen, Security: l.mail, Status: control, StatusSecurity: l.control}
@@ -238,7 +239,26 @@ func Serve(ctx context.Context, kind topology.Kind, input io.Reader, endpoints [
 	return fmt.Errorf("unknown kind of server %q", kind)
 }
 
-func runShard(ctx context.Context, cfg shard.Config) error {
+// A shardConfig lacks the shard's share of a PostgreSQL server's connections, since a machine that joins must restart no shard.
+type shardConfig struct {
+	shard.Config
+	URLs []string `json:"urls"` // over which the shards are dealt
+}
+
+func runShard(ctx context.Context, given shardConfig) error {
+	cfg := given.Config
+	if storeKind(cfg.URL) == "postgres" {
+		feed, site, err := openSiteFeed(ctx, cfg.Admin, cfg.ControlSecurity.Client())
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		var url atomic.Pointer[string]
+		stores := Settings{Stores: given.URLs}
+		share := func(s keeperserver.Site) { url.Store(new(stores.pooledURL(given.Number, len(s.Shards)))) }
+		share(site)
+		go feed.follow(ctx, share)
+		cfg.URL, cfg.LatestURL = *url.Load(), func() string { return *url.Load() }
+	}
 	up, err := httpjson.NewClient(cfg.ControlSecurity.Client())
 	if err != nil {
 		return err

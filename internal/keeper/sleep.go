@@ -95,6 +95,9 @@ func (k *Keeper) checkSleep() {
 		k.watchBoots()
 		k.reviewAlarms()
 		if now >= d.opens+health.Tick { // a roll call may have been lost
+			if slices.ContainsFunc(k.shifts(), k.keepsCallsWaiting) {
+				d.crowded = now + health.Tick
+			}
 			for _, c := range k.shifts() {
 				k.checkIdle(c)
 			}
@@ -185,7 +188,7 @@ func (k *Keeper) checkIdle(c *crew) {
 		}
 		if g.served != 0 && now >= max(g.served+visitFor, g.mending) && (g.called == 0 || now >= g.called+patience) && k.atRest(g) {
 			idle = append(idle, g)
-		} else if k.inTheWay(g) {
+		} else if k.inTheWay(g) || k.cannotRest(c, g) {
 			stuck = append(stuck, g)
 		}
 	}
@@ -213,6 +216,27 @@ func (k *Keeper) inTheWay(g *crewGroup) bool {
 	wanted := now < d.crowded || g.round && len(d.rounds.visits) > 0
 	//guard:routes-that-are-down-give-other-sleepers-their-turn wanted && => wanted && false &&
 	return wanted && now >= max(g.since, g.called, g.mending)+stuckAfter && k.leaderOfSound(g) == nil && !g.copying(now)
+}
+
+// lacksPlaces reports whether full launchers keep some of a shift's workers out.
+func (k *Keeper) lacksPlaces(c *crew) bool {
+	now := k.loop.Now()
+	return k.shortage.lasts(now) && c.count(func(s *slot) bool { return s.keptOut(now, health.Doubt+health.Retry) }) > 0
+}
+
+// keepsCallsWaiting reports whether a group that is called is down for that reason.
+func (k *Keeper) keepsCallsWaiting(c *crew) bool {
+	return k.lacksPlaces(c) && slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return g.called != 0 && g.down() })
+}
+
+// cannotRest reports whether an idle group's place is wanted, while it has too few workers ever to be at rest. The rounds see to it later.
+func (k *Keeper) cannotRest(c *crew, g *crewGroup) bool {
+	now := k.loop.Now()
+	if now >= k.dormitory.crowded || g.served == 0 || now < max(g.served, g.called, g.mending)+health.Absence || !k.lacksPlaces(c) {
+		return false
+	}
+	_, leader, serving := g.lead(now)
+	return serving && cmp.Or(g.nodes[leader-1].report.Due, stuckAfter) >= stuckAfter
 }
 
 // copying reports whether the group's nodes have lately stored more than votes, as in the refill of a large record.

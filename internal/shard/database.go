@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -45,6 +46,9 @@ func runOnDatabase(ctx context.Context, cfg Config, gate Gate) error {
 
 // serve serves until the store stops, or is damaged and can be spared.
 func (p *databaseShard) serve(ctx context.Context) error {
+	if p.cfg.LatestURL != nil {
+		p.cfg.URL = p.cfg.LatestURL()
+	}
 	st, err := Open(ctx, p.cfg)
 	if err != nil {
 		return err
@@ -56,6 +60,7 @@ func (p *databaseShard) serve(ctx context.Context) error {
 	serving, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	watching.Go(func() { stop(p.awaitDamage(serving, db)) })
+	watching.Go(func() { p.followShare(serving, db) })
 	watching.Go(func() {
 		for p.dropAsides(serving, db) && clock.Sleep(serving, sweepEvery) {
 		}
@@ -68,6 +73,15 @@ func (p *databaseShard) serve(ctx context.Context) error {
 		db.EndBoot(ctx, db.boot) // if this fails, the gate still marks what is behind
 	}
 	return err
+}
+
+// followShare leaves connections to the shards that join, until ctx is done.
+func (p *databaseShard) followShare(ctx context.Context, db *pinned) {
+	for url := p.cfg.URL; p.cfg.LatestURL != nil && clock.Sleep(ctx, time.Second); {
+		if latest := p.cfg.LatestURL(); latest != url && db.Reshare(ctx, latest) == nil {
+			url = latest
+		}
+	}
 }
 
 // awaitDamage returns the store's damage once its records can be spared, or nil when ctx is done.

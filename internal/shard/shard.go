@@ -61,6 +61,8 @@ type Config struct {
 	// SerialWrites keeps the delays of a partition's writes from overlapping.
 	SerialWrites bool `json:"serial_writes,omitempty"`
 
+	// LatestURL, if set, returns URL with the shard's present share of a PostgreSQL server's connections.
+	LatestURL func() string `json:"-"`
 	// Audit returns a new audit of a partition, or nil if that holds no record.
 	Audit func(partition string) Audit `json:"-"`
 }

@@ -139,3 +139,25 @@ func openPool(ctx context.Context, url string, cfg *pgxpool.Config, schema strin
 	}
 	return pool, int(size.Load()), nil
 }
+
+// Reshare gives up the connections beyond the share in a later URL from [Share]. No call fails for that, and the boot stays.
+// It must not be called during another Reshare, or Close.
+func (s *Store) Reshare(ctx context.Context, url string) error {
+	cfg, _, err := parse(url)
+	if err != nil {
+		return err
+	}
+	var size int
+	err = s.calls.Do(ctx, func(ctx context.Context) error {
+		return s.pool.AcquireFunc(ctx, func(c *pgxpool.Conn) (err error) {
+			size, _, err = poolSize(ctx, c.Conn(), url, wantedSize(url, cfg))
+			return err
+		})
+	})
+	if err == nil && s.calls.Shrink(ctx, size) {
+		s.pace.setConnections(size)
+		s.repeats.pace.setConnections(size)
+		s.pool.Reset()
+	}
+	return err
+}

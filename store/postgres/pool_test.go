@@ -166,3 +166,27 @@ func TestAStoreRecoversFromASettingThatItsSessionsBeganWith(t *testing.T) {
 	pg.Exec("ALTER USER plain RESET default_transaction_read_only")
 	awaitCode("")
 }
+
+// Bug ST4.
+func TestARunningShardLeavesConnectionsToThoseThatJoin(t *testing.T) {
+	pg, url := withPlainUser(t, "ALTER USER plain CONNECTION LIMIT 20")
+	url += "&failover=accept-loss"
+	s := mustOpen(t, Share(url, []string{url, url}), "mayfly_shard_0")
+	c := mustClaim(t, s, 1)
+	work := func() {
+		var calls errgroup.Group
+		for range 9 {
+			calls.Go(func() error { return s.query(t.Context(), "SELECT pg_sleep(0.05)", nil, nil) })
+		}
+		calls.Go(func() error { return s.Write(t.Context(), c, put("key")) })
+		if err := calls.Wait(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	work()
+	if err := s.Reshare(t.Context(), oneOfFive(url)); err != nil {
+		t.Fatal(err)
+	}
+	work()
+	pg.Await("(SELECT count(*) <= 4 FROM pg_stat_activity WHERE usename = 'plain')")
+}

@@ -28,11 +28,11 @@ const (
 
 // A pace knows how long the server takes.
 type pace struct {
-	connections int
-	slow        time.Duration // slowCall, but in tests
+	slow time.Duration // slowCall, but in tests
 
-	mu   sync.Mutex
-	took [8]time.Duration // the latest transactions, the last first
+	mu          sync.Mutex
+	connections int
+	took        [8]time.Duration // the latest transactions, the last first
 }
 
 func (p *pace) observe(took time.Duration) {
@@ -51,6 +51,12 @@ func (p *pace) interval() time.Duration {
 		return 0
 	}
 	return min(least, store.Timeout) / time.Duration(p.connections)
+}
+
+func (p *pace) setConnections(n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.connections = n
 }
 
 // A load is what a transaction does. One with bids has nothing else, since it

@@ -103,7 +103,7 @@ func (s *Server) SetTopology(t topology.Topology) {
 	cfg := catalog.Config{
 		Cluster: s.Cluster, MaxWorkers: s.MaxWorkers, Placement: &t.List.Catalog,
 		ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards,
-		Databases: len(s.Stores), Room: s.room,
+		Databases: len(s.Stores), Room: s.room, Places: s.places,
 	}
 	s.cluster.Store(&cluster{Topology: t, catalog: catalog.NewClient(s.Courier, cfg)})
 }

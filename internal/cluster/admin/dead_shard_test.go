@@ -40,7 +40,9 @@ func TestADrainThatWaitsForADeletionSaysSo(t *testing.T) {
 	if view.ToMove > 0 && view.Waiting == "" {
 		err = errors.New("the drain waits for the deleted route's record, and gives no reason")
 	}
-	knownissue.Expect(t, "MV6", "gives no reason", err)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // A record has moved since the loss was accepted, so the predecessor does not have the shard that is dead.

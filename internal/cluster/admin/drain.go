@@ -149,3 +149,21 @@ func checkMovable(l members.List, entries []catalog.Entry, shards []int) error {
 	}
 	return nil
 }
+
+// checkDeletions returns an error if one of some shards has a record of a route whose deletion cannot end. Silence does
+// not close a record: its machine may only be cut off, and serve the route still.
+func checkDeletions(l members.List, entries []catalog.Entry, shards []int) error {
+	all := l.Shards()
+	for _, g := range catalog.Groups(entries, catalog.Deleting) {
+		var silent []string
+		for _, n := range g.Shards {
+			if n < len(all) && !all[n].Gone && (all[n].Silent || all[n].Dead) {
+				silent = append(silent, members.ID(members.Store, n))
+			}
+		}
+		if g.Size()-len(silent) < g.Quorum() && slices.ContainsFunc(g.Shards, func(n int) bool { return slices.Contains(shards, n) }) {
+			return fmt.Errorf("the deletion of %s waits until most of its shards answer: start %s, with an empty disk or on a new machine of the same name if need be", g.Name, strings.Join(silent, ", "))
+		}
+	}
+	return nil
+}

@@ -61,6 +61,23 @@ func (s *Server) room(ctx context.Context) int {
 	return capacity * group.MaxNodes / (group.MaxNodes + 1)
 }
 
+// places is [catalog.Config.Places]. A launcher that is silent, but not yet dead, counts as an average one. Sleepers need no places.
+func (s *Server) places(ctx context.Context) int {
+	if isLone := s.Door == ""; isLone || s.sleepy.Load() {
+		return 0
+	}
+	staying, answered, capacity := 0, 0, 0
+	for _, l := range s.askServers(ctx, s.roll, topology.Launcher)[topology.Launcher] {
+		if l.Draining {
+			continue
+		}
+		if staying++; l.answered {
+			answered, capacity = answered+1, capacity+l.capacity
+		}
+	}
+	return capacity * staying / max(answered, 1)
+}
+
 // KeepPacked calls Pack until ctx is done.
 func (s *Server) KeepPacked(ctx context.Context) {
 	for clock.Sleep(ctx, time.Second) {

@@ -164,7 +164,7 @@ func (s *Server) countRecords(ctx context.Context, listed members.List) Shards {
 			view.Crowded += groups
 		}
 	}
-	if err := checkMovable(listed, entries, leaving); err != nil {
+	if err := cmp.Or(checkMovable(listed, entries, leaving), checkDeletions(listed, entries, leaving)); err != nil {
 		view.Waiting = err.Error()
 	}
 	return view

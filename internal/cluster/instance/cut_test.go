@@ -2,13 +2,14 @@ package instance
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 
 // The machine's `up` runs on behind a cut link, while the catalog moves to five others that are on its list.
@@ -60,5 +61,30 @@ func TestAMachineThatWasCutOffFindsTheNewSeeds(t *testing.T) {
 	if agreed(t, boxes[5:]); away.member.Load().List().Version() != last.Version() {
 		t.Error("a restart does not help")
 	}
-	knownissue.Expect(t, "MV13", "only its old seeds", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// Bug MV1. The list cannot change while the catalog lacks the machine's servers.
+func TestTheServersOfADeadMachineAreUsedWhileItAnswers(t *testing.T) {
+	t.Parallel()
+	boxes := makeBoxes(t, 6)
+	l, back := listOf(boxes), boxes[5]
+	l.Cluster, l.Revision, l.Machines[5].Roles.Gateways = "ours", 1, 1
+	l.SetDead(back.host, true)
+	give(boxes, l)
+	startAll(boxes, boxes)
+	expect := func(want bool) {
+		eventually(t, func() error {
+			seed := boxes[0].member.Load()
+			if hosts := topology.Of(seed.List(), boxes[0].host, seed.Returned()...).Hosts(topology.Gateway); slices.Contains(hosts, back.host) != want {
+				return fmt.Errorf("a seed uses the servers of %v", hosts)
+			}
+			return nil
+		})
+	}
+	expect(true)
+	back.stop()
+	expect(false)
 }

@@ -63,7 +63,7 @@ func (m *Member) List() members.List {
 	return v.List
 }
 
-// Changed has a value when List may have changed.
+// Changed has a value when List or Returned may have changed.
 func (m *Member) Changed() <-chan struct{} { return m.changed }
 
 // Offer takes up a list, if it overrules the machine's. One that lacks this machine has yet to hear of its new name.
@@ -98,6 +98,10 @@ func (m *Member) setTopology(t topology.Topology) {
 	defer m.mu.Unlock()
 	m.view = v
 	m.expect(t.List)
+	m.noteChange()
+}
+
+func (m *Member) noteChange() {
 	select {
 	case m.changed <- struct{}{}:
 	default:

@@ -91,6 +91,7 @@ type Member struct {
 	found    map[string]string    // the nonce that was last found at each address
 	disputed map[string]string    // the last objection that was logged, by host
 	heard    map[string]time.Time // of each machine that is not dead
+	returned []string             // see Returned
 }
 
 // New returns a member that is in no instance.
@@ -285,6 +286,7 @@ func (m *Member) Watch(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patrol.Go(func() { m.patrol(ctx) })
+	patrol.Go(func() { m.watchTheDead(ctx) })
 	patrol.Go(func() {
 		outdated = m.callBackOutsiders(ctx)
 		cancel()

@@ -56,13 +56,15 @@ func (m *Member) outsiders(v view) (found []topology.Machine) {
 	return found
 }
 
-// noteCaller remembers an outsider that has named a newer list in a question.
+// noteCaller remembers a machine that has named a newer list in a question, unless this one would ask it anyway.
+// One that is no seed asks only its seeds, which may all have been replaced while it was cut off.
 func (m *Member) noteCaller(q question) {
 	own, v := m.snapshot()
 	if !q.List.overrules(v.edition, own) || own.Cluster == "" {
 		return
 	}
-	if _, isAsked := v.Machine(q.Host); !isAsked {
+	isSeed := func(host string) bool { machine, _ := v.List.Machine(host); return v.List.IsSeed(machine) }
+	if _, isMapped := v.Machine(q.Host); !isMapped || !isSeed(q.Host) && !isSeed(m.cfg.Self) {
 		select {
 		case m.callers <- m.cfg.Locate(q.Host):
 		default:

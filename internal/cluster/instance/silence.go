@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/proto/members"
@@ -43,6 +45,47 @@ func (m *Member) Answers(ctx context.Context, host string) bool {
 	own, v := m.snapshot()
 	a, err := m.ask(ctx, m.cfg.Locate(host), v)
 	return err == nil && a.Instance != "" && a.Instance == own.Instance
+}
+
+// Returned lists the machines that count as dead, and answer. The catalog may need their servers, in order to hear that they are back.
+func (m *Member) Returned() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.returned
+}
+
+// watchTheDead has a seed, or a machine with a keeper, look for those until ctx is done.
+func (m *Member) watchTheDead(ctx context.Context) {
+	const atOnce = 16 // beside those that answered last time
+	for clock.Sleep(ctx, m.watchPause()) {
+		l, before := m.List(), m.Returned()
+		if own, _ := l.Machine(m.cfg.Self); own.Runs().Keepers == 0 && !l.IsSeed(own) && before == nil {
+			continue
+		}
+		var mu sync.Mutex
+		var calls sync.WaitGroup
+		var returned []string
+		asked := 0
+		for _, i := range rand.Perm(len(l.Machines)) {
+			if host := l.Machines[i].Host; l.Machines[i].Dead && (asked < atOnce || slices.Contains(before, host)) {
+				asked++
+				calls.Go(func() {
+					if m.Answers(ctx, host) {
+						mu.Lock()
+						defer mu.Unlock()
+						returned = append(returned, host)
+					}
+				})
+			}
+		}
+		calls.Wait()
+		if slices.Sort(returned); !slices.Equal(returned, before) {
+			m.mu.Lock()
+			m.returned = returned
+			m.mu.Unlock()
+			m.noteChange()
+		}
+	}
 }
 
 // OtherName returns a listed host whose address leads to a process that is not listed yet, or "" if there is none.

@@ -14,7 +14,7 @@ type Edit struct {
 	Rename Rename `json:"rename,omitzero"`
 	// Set gives a machine other roles or another zone. It adds one only if that has no shards. Those are for a machine itself to ask for.
 	Set members.Spec `json:"set,omitzero"`
-	// Stayed goes with Set, if the file had the machine before. One that has been drained is then not added again.
+	// Stayed goes with Set, in stored edits of older programs. Nothing reads it.
 	Stayed bool `json:"stayed,omitempty"`
 	// Drop drains a machine that has no shards.
 	Drop string `json:"drop,omitempty"`
@@ -41,7 +41,7 @@ func Diff(before, after []members.Spec) (edits Edits, omitted []string) {
 	}
 	for _, s := range after {
 		if s != was[s.Host] {
-			edits = append(edits, Edit{Set: s, Stayed: was[s.Host].Host != ""})
+			edits = append(edits, Edit{Set: s})
 		}
 	}
 	for _, s := range before {
@@ -89,7 +89,7 @@ func (edits Edits) On(l members.List) members.List {
 	l = l.Clone()
 	var specs []members.Spec
 	flush := func() {
-		l.Respecify(specs)
+		l.Respecify(l.Spare(specs))
 		specs = nil
 	}
 	for _, e := range edits {
@@ -98,7 +98,7 @@ func (edits Edits) On(l members.List) members.List {
 		case s.Host != "" && l.Has(s.Host):
 			s.Roles.Shards, s.Exact = listed.Roles.Shards, listed.Exact
 			specs = append(specs, s)
-		case e.Stayed && listed.Gone:
+		case listed.Gone: // the edit may be older than the drain, so only the machine itself can come back
 		case s.Host != "" && s.Roles.Shards == 0:
 			specs = append(specs, s)
 		case e.Drop != "" && listed.Roles.Shards == 0:

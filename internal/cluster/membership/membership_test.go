@@ -68,8 +68,11 @@ func TestAnEditOfItsRolesDoesNotBringADrainedMachineBack(t *testing.T) {
 	if edits, _ := Diff(file("ABCDEx"), edited); edits.On(l).Has("x") {
 		t.Error("a file that was out of date has undone the drain")
 	}
-	if edits, _ := Diff(file("ABCDE"), edited); !edits.On(l).Has("x") {
-		t.Error("it cannot be added to the file again")
+	if edits, _ := Diff(file("ABCDE"), edited); edits.On(l).Has("x") {
+		t.Error("a file that came late has undone the drain")
+	}
+	if err := l.Admit(edited[5]); err != nil || !l.Has("x") {
+		t.Errorf("it cannot join again: %v", err)
 	}
 }
 
@@ -279,6 +282,7 @@ func TestFormatOfTheCache(t *testing.T) {
 	words := map[string]members.Word{"a": {Value: time.Hour, Source: members.FromContact}, "b": {Source: members.FromFile}, "c": {Source: members.FromFlag, Vote: true}}
 	settings := members.Settings{members.MoveAfter: {Value: time.Hour, Words: words}}
 	golden.JSON[Cache]().Pin(g, "one with the cluster's settings", Cache{Own: words, List: members.List{Settings: settings, NodesPerWorker: new(20)}})
+	golden.JSON[Cache]().Pin(g, "one with forgotten machines", Cache{List: members.List{Forgotten: map[members.Kind]int{members.Mailbox: 3}}})
 	golden.JSON[Cache]().Pin(g, datadir.MachinesFile, Cache{
 		Self: spec, File: []members.Spec{spec}, Settings: map[string][]string{"tls": {"true"}}, Contact: "db2:8081",
 		Edits: Edits{{Rename: Rename{"db1", "db9"}}, {Set: spec, Stayed: true}, {Drop: "w1"}},

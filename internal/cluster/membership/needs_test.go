@@ -8,7 +8,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // withMailboxes is file, with a mailbox server on each of some machines.
@@ -50,7 +49,9 @@ func TestSeedsGoOnStandingInWhenDrainedNamesJoinAgain(t *testing.T) {
 	if err := play("uvw"); err != nil {
 		t.Error(err)
 	}
-	knownissue.Expect(t, "MV9", "no mailbox server", play("xyz"))
+	if err := play("xyz"); err != nil {
+		t.Error(err)
+	}
 }
 
 // Machines with shards must ask the catalog to admit them, which takes mail.
@@ -63,22 +64,27 @@ func TestAnEditThatMovesTheMailboxesToNewMachinesLeavesOne(t *testing.T) {
 	if err := play("fg"); err != nil {
 		t.Error(err)
 	}
-	knownissue.Expect(t, "MV10", "no mailbox server", play("FG"))
-}
-
-// The list cannot change while there is no mail. So the map must have x's server already, for when x is back and the others are down.
-func TestADeadMachinesMailboxIsALastResort(t *testing.T) {
-	play := func(dead bool) error {
-		l := members.First(withMailboxes("ABCDExy", "xy"), nil)
-		if l.SetDead("x", dead); !strings.Contains(mailboxHosts(l), "x") {
-			return errors.New("nobody would call its server")
-		}
-		return nil
-	}
-	if err := play(false); err != nil {
+	if err := play("FG"); err != nil {
 		t.Error(err)
 	}
-	knownissue.Expect(t, "MV1", "nobody would call", play(true))
+}
+
+func TestAMachineGivesUpItsMailboxServerOnlyOnceOthersRunThem(t *testing.T) {
+	for name, relieve := range map[string]func(*world){
+		"an outside service": func(w *world) { w.Replaced = []members.Kind{members.Mailbox} },
+		"a new machine": func(w *world) {
+			golden.Must(w.client().ChangeMembers(t.Context(), func(l *members.List) error { return l.Admit(withMailboxes("F", "F")[0]) }))
+		},
+	} {
+		w := newWorld(t, "ABCDE")
+		w.Offer(members.First(withMailboxes("ABCDE", "A"), nil))
+		if err := checkMail(w.step()); err != nil {
+			t.Error(err)
+		}
+		if relieve(w); w.step().Machines[0].Roles.Mailboxes > 0 {
+			t.Errorf("it keeps its server beside %s", name)
+		}
+	}
 }
 
 // The seed is off while x is added to the file, and until x has been drained.
@@ -96,5 +102,7 @@ func TestAnEditThatArrivesLateUndoesNoDrain(t *testing.T) {
 	if w.step().Has("x") {
 		err = errors.New("the drained machine is back")
 	}
-	knownissue.Expect(t, "MV14", "is back", err)
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -42,6 +42,8 @@ type Tender struct {
 	Catalog *catalog.Client
 	Store   *Store
 	Peers   Peers
+	// Replaced has the kinds of server in whose place this machine uses an outside service.
+	Replaced []members.Kind
 	// HasWorkers reports whether a machine says that it runs any.
 	HasWorkers func(ctx context.Context, host string) bool
 	// CheckLastLogs returns an error if what moves have left on some shards may yet be needed.
@@ -175,17 +177,23 @@ func (t *Tender) speakFor(l *members.List, c Cache) {
 		l.SetDead(own.Host, false)
 	}
 	if l.Has(c.Self.Host) && own.Spec != c.Self {
-		if err := c.Ask(l); err != nil {
+		if err := c.Ask(l, t.Replaced...); err != nil {
 			t.refusals.Do(func() { slog.Error("this machine keeps the roles that it had", "err", err) })
+		} else if own, _ = l.Machine(c.Self.Host); own.Spec != c.Self {
+			t.refusals.Do(func() {
+				slog.Warn("this machine keeps servers that its cluster file takes away, until enough other machines run them")
+			})
 		}
 	}
 }
 
-// Ask puts the machine on a list, with its roles. A cluster file has been checked as a whole, and may
-// replace every launcher or mailbox server with an outside service. Flags have not.
-func (c Cache) Ask(l *members.List) error {
+// Ask puts the machine on a list, with its roles. Flags that take away what the cluster needs are refused, and a file waits.
+func (c Cache) Ask(l *members.List, replaced ...members.Kind) error {
 	if c.File != nil {
-		return l.Admit(c.Self)
+		if !slices.ContainsFunc(c.File, func(s members.Spec) bool { return s.Roles.Gateways > 0 }) {
+			replaced = append(slices.Clip(replaced), members.Gateway) // by library clients
+		}
+		return l.Admit(l.Spare([]members.Spec{c.Self}, replaced...)[0])
 	}
 	if own, _ := l.Machine(c.Self.Host); own.Zone == "" && c.Self.Zone != "" {
 		return errors.New("--zone: the cluster has no zones")

@@ -72,8 +72,8 @@ type Topology struct {
 	Servers map[Kind][]Server
 }
 
-// Of returns the map by which a machine goes.
-func Of(l members.List, self string) Topology {
+// Of returns the map by which a machine goes. It has heard from some hosts that the list still calls dead.
+func Of(l members.List, self string, returned ...string) Topology {
 	t := Topology{List: l, Servers: map[Kind][]Server{}}
 	for n := range l.Issued[Store] {
 		t.Servers[Store] = append(t.Servers[Store], Server{Kind: Store, Number: n})
@@ -96,7 +96,7 @@ func Of(l members.List, self string) Topology {
 				switch s := (Server{Kind: k, Number: n, Host: m.Host, Zone: m.Zone, Draining: m.Draining, Place: place}); {
 				case k == Store:
 					t.Servers[k][n] = s
-				case !m.Dead || m.Host == self || scarce[k]: // the catalog may need it, in order to hear that its machine is back
+				case !m.Dead || m.Host == self || scarce[k] || slices.Contains(returned, m.Host): // the catalog may need it, in order to hear that its machine is back
 					t.Servers[k] = append(t.Servers[k], s)
 				}
 			}

@@ -99,7 +99,7 @@ func (l *List) Admit(s Spec) error {
 func (l *List) Respecify(specs []Spec) {
 	for _, s := range specs {
 		if !l.Has(s.Host) {
-			l.Machines = slices.DeleteFunc(l.Machines, func(m Machine) bool { return m.Host == s.Host })
+			l.forget(s.Host)
 			l.Machines = append(l.Machines, Machine{Spec: s, Servers: map[Kind][]int{}})
 		}
 		l.find(s.Host).Spec = s
@@ -107,6 +107,17 @@ func (l *List) Respecify(specs []Spec) {
 	if len(specs) > 0 {
 		l.settle()
 	}
+}
+
+// forget takes a machine that has left off the list. Those that stand in for it go on.
+func (l *List) forget(host string) {
+	gone, _ := l.Machine(host)
+	for k := range keptUpTo {
+		if gone.Roles.Count(k) > 0 {
+			l.Forgotten = with(l.Forgotten, k, l.Forgotten[k]+1)
+		}
+	}
+	l.Machines = slices.DeleteFunc(l.Machines, func(m Machine) bool { return m.Host == host })
 }
 
 // Drain begins to drain a machine, or with on false calls that off. It refuses one that the cluster cannot do without.

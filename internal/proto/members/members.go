@@ -25,6 +25,8 @@ type List struct {
 	Machines []Machine    `json:"machines"`           // in the order that they came
 	Issued   map[Kind]int `json:"issued"`             // how many numbers have been given out
 	Draining []int        `json:"draining,omitempty"` // shards that are drained by themselves, and not with their machines
+	// Forgotten counts the machines that were given a kind of server, and have left, and whose names are in use again.
+	Forgotten map[Kind]int `json:"forgotten,omitempty"`
 
 	// Silent has the shards that no keeper has reached for --move-after. Their records are rebuilt on others.
 	Silent []int `json:"silent,omitempty"`
@@ -177,7 +179,7 @@ func (l List) Check() error {
 // Clone returns a list that shares nothing with l.
 func (l List) Clone() List {
 	l.Machines, l.Issued, l.Draining = slices.Clone(l.Machines), maps.Clone(l.Issued), slices.Clone(l.Draining)
-	l.Silent = slices.Clone(l.Silent)
+	l.Silent, l.Forgotten = slices.Clone(l.Silent), maps.Clone(l.Forgotten)
 	for i, m := range l.Machines {
 		l.Machines[i].Servers = maps.Clone(m.Servers)
 		for k, numbers := range m.Servers {

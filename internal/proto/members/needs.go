@@ -68,6 +68,35 @@ func (l *List) IfSpared(change func(*List) error) error {
 	return nil
 }
 
+// Spare returns some specs as far as the cluster can afford them now. If IfSpared refuses what they take away of one
+// kind of server, their machines keep that. A file is sound as a whole, but it may count on machines that have yet to join.
+func (l List) Spare(specs []Spec, needless ...Kind) []Spec {
+	granted := slices.Clone(specs)
+	for i, s := range specs {
+		if m := l.find(s.Host); m != nil && !m.Gone {
+			for _, k := range Kinds[1:] {
+				*granted[i].Roles.of(k) = max(s.Roles.Count(k), m.Roles.Count(k))
+			}
+		}
+	}
+	for _, k := range Kinds[1:] { // no shard is ever taken away
+		fewer := slices.Clone(granted)
+		for i, s := range specs {
+			*fewer[i].Roles.of(k) = s.Roles.Count(k)
+		}
+		if slices.Equal(fewer, granted) {
+			continue
+		}
+		trial := l.Clone()
+		trial.Respecify(granted)
+		//guard:edit-takes-no-server-that-is-needed slices.Contains(needless, k) => true
+		if slices.Contains(needless, k) || trial.IfSpared(func(l *List) error { l.Respecify(fewer); return nil }) == nil {
+			granted = fewer
+		}
+	}
+	return granted
+}
+
 // Meets reports whether enough machines that stay have the servers of a need.
 func (l List) Meets(n Need) bool {
 	_, zones := l.supply(n.Kind, false)
@@ -110,7 +139,7 @@ func (l *List) settle() {
 // standIns returns the machines that are to run a server of a kind, although their Specs have none.
 func (l *List) standIns(k Kind) (chosen []*Machine) {
 	var willing []*Machine
-	given, staying, inZone := 0, 0, map[string]int{}
+	given, staying, inZone := l.Forgotten[k], 0, map[string]int{}
 	for i := range l.Machines {
 		m := &l.Machines[i]
 		asSeed := k == Keeper && m.Roles.Keepers == 0 && !m.Exact && l.IsSeed(*m)
@@ -134,7 +163,7 @@ func (l *List) standIns(k Kind) (chosen []*Machine) {
 		return 1
 	}
 	slices.Reverse(willing) // the youngest are the least likely to be replaced next
-	for ; given > 0 && staying < min(max(given, 2), keptUpTo[k]) && len(willing) > 0; staying++ {
+	for ; (given > 0 || k == Keeper) && staying < min(max(given, 2), keptUpTo[k]) && len(willing) > 0; staying++ {
 		best := slices.MinFunc(willing, func(a, b *Machine) int {
 			return cmp.Or(len(b.Servers[k])-len(a.Servers[k]), isNoSeed(a)-isNoSeed(b), inZone[a.Zone]-inZone[b.Zone])
 		})

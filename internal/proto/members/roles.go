@@ -36,18 +36,20 @@ type Roles struct {
 const MaxPerKind = 100
 
 // Count returns how many servers of a kind there are.
-func (r Roles) Count(k Kind) int {
+func (r Roles) Count(k Kind) int { return *r.of(k) }
+
+func (r *Roles) of(k Kind) *int {
 	switch k {
 	case Store:
-		return r.Shards
+		return &r.Shards
 	case Mailbox:
-		return r.Mailboxes
+		return &r.Mailboxes
 	case Launcher:
-		return r.Launchers
+		return &r.Launchers
 	case Keeper:
-		return r.Keepers
+		return &r.Keepers
 	}
-	return r.Gateways
+	return &r.Gateways
 }
 
 // Plus returns the sum of two machines' roles.

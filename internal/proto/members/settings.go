@@ -168,7 +168,7 @@ func (l List) isAlive(host string) bool { return l.Has(host) && !l.find(host).De
 func wait(d time.Duration) time.Duration { return cmp.Or(d, math.MaxInt64) }
 
 // with returns a copy of a map, with one more entry.
-func with[M ~map[string]V, V any](m M, key string, value V) M {
+func with[M ~map[K]V, K comparable, V any](m M, key K, value V) M {
 	next := M{}
 	maps.Copy(next, m)
 	next[key] = value

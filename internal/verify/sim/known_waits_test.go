@@ -85,5 +85,27 @@ func TestIdleRoutesMakeRoomWhereTheRoomIsNotKnown(t *testing.T) {
 	if err := play(2); err != nil {
 		t.Error(err)
 	}
-	knownissue.Expect(t, "MV11", "idle routes keep their workers", play(0))
+	if err := play(0); err != nil {
+		t.Error(err)
+	}
+}
+
+// Busy routes have given up the workers beyond their majorities, so their other records cannot catch up before they sleep.
+func TestIdleRoutesWithBareMajoritiesMakeRoom(t *testing.T) {
+	t.Parallel()
+	withSleepers(t, 4, func(p *plan) { p.nodesPerWorker, p.idleAfter = 1, 20*time.Second }, func(d dormitory) {
+		d.mostWorkers = 5 + 3*3
+		defer func() { d.mostWorkers = 0 }()
+		for range 15 {
+			for _, r := range d.routes[:3] {
+				d.begin(r.operation("s1", hold), d.gateways[0], func() {})
+			}
+			d.runFor(time.Second, nil)
+		}
+		op := d.routes[3].operation("s1", hold)
+		d.begin(op, d.gateways[0], func() {})
+		if !d.runFor(2*recovery, func() bool { return op.answered }) {
+			t.Error("idle routes keep their workers, and the next has no answer")
+		}
+	})
 }

@@ -52,6 +52,7 @@ type Limiter struct {
 
 	mu       sync.Mutex
 	withheld int // a late call withholds places, and timely ones give them back
+	givenUp  int // places that Shrink has taken for good
 	slow     int // calls that were in time, and not quick
 }
 
@@ -129,7 +130,7 @@ func (l *Limiter) leave(took time.Duration) {
 	}
 }
 
-func (l *Limiter) mayWithhold() bool { return cap(l.places)-l.withheld > leastCalls }
+func (l *Limiter) mayWithhold() bool { return cap(l.places)-l.givenUp-l.withheld > leastCalls }
 
 // withholdFree takes the places that are free, so that no more calls can run than are running now.
 func (l *Limiter) withholdFree() {
@@ -143,12 +144,32 @@ func (l *Limiter) withholdFree() {
 	}
 }
 
+// Shrink waits until at most so many calls can run at once, and reports whether more could before.
+// It must not be called during another Shrink, or Close.
+func (l *Limiter) Shrink(ctx context.Context, calls int) (shrunk bool) {
+	l.mu.Lock()
+	surplus := max(cap(l.places)-l.givenUp-calls, 0)
+	held := min(surplus, l.withheld)
+	l.withheld, l.givenUp = l.withheld-held, l.givenUp+held
+	l.mu.Unlock()
+	for range surplus - held {
+		select {
+		case l.places <- struct{}{}:
+			l.mu.Lock()
+			l.givenUp++
+			l.mu.Unlock()
+		case <-ctx.Done():
+		}
+	}
+	return surplus > 0
+}
+
 // Close cancels the calls that are running, and waits for them. Later calls fail.
 func (l *Limiter) Close() {
 	l.close.Do(func() {
 		l.end()
 		l.mu.Lock()
-		rest := cap(l.places) - l.withheld
+		rest := cap(l.places) - l.givenUp - l.withheld
 		l.withheld = 0 // so that none is given back
 		l.mu.Unlock()
 		for range rest {

@@ -78,6 +78,11 @@ var deleterGuards = []guard{
 		symptom: `trims after 5s`,
 	},
 	{
+		name:    "edit-takes-no-server-that-is-needed",
+		test:    test{"internal/cluster/membership", "TestAnEditThatMovesTheMailboxesToNewMachinesLeavesOne"},
+		symptom: `no mailbox server`,
+	},
+	{
 		name:    "trust-goes-with-the-machine-that-gave-it",
 		test:    test{"internal/cluster/membership", "TestTrustInDisksGoesWithTheMachineWhoseFlagItWas"},
 		symptom: `behind`,
