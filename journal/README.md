@@ -182,11 +182,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
 - [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
 - [TD4](td4-a-shard-at-its-quota-exits.md) A shard whose quota stayed full exited again and again
-- [RC2](rc2-a-nearly-full-disk-stores-no-term.md) A nearly full disk stored no term, so a minority's restart stopped the route
-- [RC3](rc3-a-leader-without-snapshots-stays.md) A leader that could take no snapshot stayed, and refused every write
-- [XB6](xb6-reads-hide-stuck-writes.md) One reader kept a leader in office whose writes were all stuck
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
-- [PR1](pr1-one-wrong-mtu.md) One machine of five with a wrong MTU stopped every route
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
@@ -605,6 +601,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [OP11](op11-a-backup-of-another-release-said-try-again.md) `backup` said "try again" to a cluster of another release
 - [OP12](op12-a-backup-lacked-an-upgrade.md) A backup that began just after `mayfly upgrade` restored half of the upgrade
 - [OP13](op13-the-manual-let-a-disk-go-too-soon.md) Step 5 of "Replace a disk" passed while nothing could refill
+- [PR1](pr1-one-wrong-mtu.md) One machine of five with a wrong MTU stopped every route
 - [PR2](pr2-no-inodes-and-no-backup.md) With no inode left, shards exited, and after a restart no backup could be taken
 - [PR3](pr3-backups-died-with-their-reader.md) `backup --every` died or stood still with the reader of its output
 - [PR4](pr4-a-stray-character-made-a-new-zone.md) A zone's name with a stray character was a new zone
@@ -612,6 +609,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [PR6](pr6-two-misfits-of-streams.md) Streams refused a client that had stopped sending, and a weak `ETag`
 - [PR7](pr7-a-damaged-key-spoilt-a-record-for-good.md) A bit that flipped in a key spoilt a record for good
 - [RC1](rc1-an-early-append-outlived-its-term.md) An early append outlived its term, and a seat was sold twice
+- [RC2](rc2-a-nearly-full-disk-stores-no-term.md) A nearly full disk stored no term, so a minority's restart stopped the route
+- [RC3](rc3-a-leader-without-snapshots-stays.md) A leader that could take no snapshot stayed, and refused every write
 - [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
 - [RE7](re7-healthy-while-a-busy-route-was-down.md) With `--idle-after`, `/healthz` and `/readyz` passed while a busy route was down
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
@@ -693,6 +692,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XB3](xb3-sleeper-never-fires-its-timer.md) A route that took a write after its order to sleep never fired that write's timer
 - [XB4](xb4-a-shard-without-inodes-kept-exiting.md) A shard whose disk had no inodes exited again and again
 - [XB5](xb5-deleted-ranges-fill-a-group.md) Deleted ranges made a small group refuse writes as full
+- [XB6](xb6-reads-hide-stuck-writes.md) One reader kept a leader in office whose writes were all stuck
 - [XB7](xb7-a-rejoin-takes-the-wrong-branch.md) After a resumed leader had forked its term, a rejoin could take the wrong branch
 - [XC1](xc1-a-revert-brought-back-an-empty-fork.md) A revert brought back a fork whose inherited bytes had been freed
 - [XC2](xc2-a-damaged-shard-deleted-a-predecessor.md) A damaged shard deleted the last copy of a predecessor

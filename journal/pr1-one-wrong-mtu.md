@@ -4,7 +4,19 @@
 
 **Cause.** [The keeper's probe](../internal/keeper/probe.go) of a shard is short, and gets through. So it [blames the sound machines](../internal/keeper/relocate.go) whose workers' calls to that shard hang, and moves those workers. The bad machine is then given several of a crew, which claim their records and cannot read them.
 
-**Not yet fixed.** [Limitations](../docs/limitations.md) has the remedy.
+**Fix.** In [the hosts' scores](../internal/keeper/host.go):
 
-**Test.** `sim.TestOneMachineThatLosesLongPacketsStopsNoRoute` is expected to fail. It demands a late write and a sound worker replaced, as five of the first eight seeds have.
-A first version lost only the long messages, and not what followed on their connections. No worker was moved then, and yet writes waited for 6 to 23 s in five seeds of eight. That was not traced, and may be a second cause.
+- A shard that another host has lost too is not held against a host, unless that has lost a second shard. Only the workers that need that shard avoid the host.
+- While their routes serve, even they prefer it to a host that is in real trouble.
+- A host counts as troubled while the report of one of the crew's workers there is overdue.
+
+In the simulator, nine seeds of twelve had a write wait over 5 s. The first rule alone left two of twelve, and all three none of 60.
+To move no such worker unless some host was in good standing did as well, but after an outage none is, and the keeper then gave up after one move.
+A long probe would have needed a long item on every shard, and would miss a loss in the other direction.
+
+**Cost.** If two hosts have lost one shard, and every other is in trouble, that shard's node may stay out until a score has faded, or its route needs it.
+
+**Not traced.** A first version of the test lost only the long messages, and not what followed on their connections, as TCP would. No worker was moved then, and yet writes waited for 6 to 23 s in five seeds of eight.
+The tester also saw `mayfly status` call a sound group "not serving" while only one machine's outgoing long packets were lost. Neither was staged again.
+
+**Test.** `sim.TestOneMachineThatLosesLongPacketsStopsNoRoute`.

@@ -4,6 +4,10 @@
 
 **Cause.** A full disk takes values of up to 192 bytes, for the sake of terms. But [each value of the log](../internal/node/wal/writer.go) carries all that is unconfirmed, so after one refused entry every later one is too long. The rejoining nodes wait for that term.
 
-**Not yet fixed.** [Limitations](../docs/limitations.md) has the remedy.
+**Fix.** A node with no leader, whose shard has refused its new term for a second and takes an empty write, [claims again](../internal/node/member.go). That drops only entries that it never acknowledged, and its next value is the bare head.
+A bare head on top of the confirmed value would have been quicker. But it could hide a value that lands late and is then acknowledged.
+The node must have no leader, or two full disks would have each other rejoin, and so raise the term, without end.
 
-**Test.** `sim.TestAMinorityRestartsBesideANearlyFullDisk` is expected to fail.
+**Cost.** Such a route is back after one or two seconds more than with room. No format changes.
+
+**Test.** `sim.TestAMinorityRestartsBesideANearlyFullDisk`.

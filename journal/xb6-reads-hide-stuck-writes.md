@@ -4,6 +4,8 @@
 
 **Cause.** [The watchdog](../internal/node/watchdog.go) takes any fetch for progress of both reads and writes, so a read's fetch wipes out what the writes are owed.
 
-**Not yet fixed.** [Limitations](../docs/limitations.md) has the remedy.
+**Fix.** That of [RC3](rc3-a-leader-without-snapshots-stays.md). While writes wait for a full state to be stored, only that snapshot's progress counts for them.
 
-**Test.** `sim.TestAReaderKeepsNoLeaderWhoseWritesAreStuck` is expected to fail.
+**Cost.** None but RC3's.
+
+**Test.** `sim.TestAReaderKeepsNoLeaderWhoseWritesAreStuck`.

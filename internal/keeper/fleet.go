@@ -121,7 +121,7 @@ func (k *Keeper) choose(s *slot) (best *launcherState) {
 		if len(open) > shortlist {
 			i = k.loop.Rand().IntN(len(open))
 		}
-		r := k.rank(open[i], peers, home)
+		r := k.rank(s, open[i], peers, home)
 		if best == nil || slices.Compare(r[:], bestRank[:]) < 0 {
 			best, bestRank = open[i], r
 		}
@@ -173,7 +173,7 @@ type rank [8]int
 // let the launch time out. A host that has lately failed is worse than any crowding, and a mere doubt is better.
 // A worker runs in the zone of its shard, so that a lost zone takes the workers and the records of the same nodes, which are a
 // minority. Failing that, a crew is spread evenly over the zones.
-func (k *Keeper) rank(at *launcherState, peers []*launcherState, home string) rank {
+func (k *Keeper) rank(s *slot, at *launcherState, peers []*launcherState, home string) rank {
 	var noProbe, owes, abroad, sameZone, sameHost, doubtful int
 	if at.Host == k.opt.Host && k.alone() {
 		noProbe = 1
@@ -192,7 +192,7 @@ func (k *Keeper) rank(at *launcherState, peers []*launcherState, home string) ra
 			sameHost++
 		}
 	}
-	trouble := at.host.trouble(k.loop.Now())
+	trouble := at.host.troubleFor(s, k.loop.Now())
 	if trouble > linkInDoubt/2 {
 		doubtful = 1
 	}

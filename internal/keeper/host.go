@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // troubleHalfLife is how fast a host's score fades.
@@ -23,12 +24,25 @@ type hostState struct {
 	// Signs that come together have one cause, and only the weightiest counts.
 	burst      float64
 	burstUntil time.Duration
+
+	lost deadLink // the last
+}
+
+// rememberLinkFor is about how long linkDead takes to fade.
+const rememberLinkFor = 4 * troubleHalfLife
+
+// A deadLink is a shard that a slot's worker could not reach, though the keeper could.
+type deadLink struct {
+	slot  group.Slot
+	shard int
+	until time.Duration // when it is forgotten
 }
 
 // These are the weights of the signs of trouble: the surer, the more.
 const (
 	linkInDoubt   = 0.25 // the shard may be at fault
 	launchUnheard = 1    // so may the platform, or the worker's program
+	linkShared    = 1    // so may a shard that other hosts have lost too
 	workerSlow    = 2    // so may the one process
 	hostSilent    = 4
 	linkDead      = 8
@@ -58,6 +72,52 @@ func (h *hostState) doubt(now time.Duration) {
 	if h != nil {
 		h.score, h.scoredAt = max(h.trouble(now), linkInDoubt), now
 	}
+}
+
+// blameLinks holds a worker's dead links against its host, unless the shard is the likelier cause: other hosts have lost
+// that too, and this one has lost no other. The keeper's probe is short, and may pass where longer calls do not. If every
+// host that tried such a shard were blamed, the shard's own would soon seem the best for all workers.
+func (k *Keeper) blameLinks(w *worker) {
+	h, now := k.hostOf(w), k.loop.Now()
+	if h == nil {
+		return
+	}
+	for _, shard := range w.cutOff {
+		if !k.lostElsewhere(shard, h) || h.lost.shard != shard && now < h.lost.until {
+			h.blame(linkDead, now)
+		}
+		h.lost = deadLink{w.slot.Slot, shard, now + rememberLinkFor}
+	}
+}
+
+// lostElsewhere reports whether another host than h has lately lost a shard.
+func (k *Keeper) lostElsewhere(shard int, h *hostState) bool {
+	for _, other := range k.fleet.hosts {
+		//guard:shard-that-several-hosts-lose-is-not-their-fault other != h => false
+		if other != h && other.lost.shard == shard && k.loop.Now() < other.lost.until {
+			return true
+		}
+	}
+	return false
+}
+
+// troubleFor is trouble, with a peer there whose report is overdue, and a dead link that the slot's next worker
+// would meet again. While the slot's groups serve, that costs only one node, so any real trouble is worse.
+func (h *hostState) troubleFor(s *slot, now time.Duration) float64 {
+	trouble := h.trouble(now)
+	switch l := h.lost; {
+	case now >= l.until || l.slot != s.Slot && !s.storesOn(l.shard):
+	case s.crew.down():
+		trouble = max(trouble, linkDead*math.Exp2(float64(l.until-rememberLinkFor-now)/float64(troubleHalfLife)))
+	default:
+		trouble = max(trouble, linkShared)
+	}
+	for i := range s.crew.slots {
+		if w := s.crew.slots[i].holder; w != nil && w.launcher != nil && w.launcher.host == h && now-w.heard > health.Silence {
+			return trouble + workerSlow
+		}
+	}
+	return trouble
 }
 
 // hostOf returns where a worker runs. One that no known launcher started still names its host.

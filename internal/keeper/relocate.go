@@ -33,7 +33,7 @@ func (k *Keeper) checkLinks(w *worker) {
 	switch {
 	case len(w.cutOff) > 0 && !known:
 		k.opt.Logger.Warn("a worker cannot reach a healthy shard", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host, "shards", w.cutOff)
-		k.hostOf(w).blame(linkDead, k.loop.Now())
+		k.blameLinks(w)
 	case len(w.Links) > 0:
 		k.hostOf(w).doubt(k.loop.Now())
 		k.tryLaunchers() // if this keeper could not move the worker, another must begin to watch the shard now

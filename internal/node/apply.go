@@ -224,6 +224,9 @@ func (a *applier) releaseCommitted() {
 		root.Sum = a.log.Sum(root.LogIndex)
 		a.log.SetRoot(root)
 		a.roots = a.roots[1:]
+		if a.leader != nil {
+			a.leader.watchdog.trimmed()
+		}
 	}
 }
 

@@ -171,6 +171,10 @@ func (l *leader) serve(request *mail.Request) {
 	case repeated:
 	case l.requests.len() >= maxRequests, write && l.full(request):
 		l.node.reached("busy")
+		//guard:write-that-is-turned-away-is-owed false
+		if write && maxTail-l.log.Tail() < roomFor(request) {
+			l.watchdog.turnedAway()
+		}
 		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
 	case write:
 		l.backlog += request.Size()
@@ -214,12 +218,14 @@ func (l *leader) upgrade(request *mail.Request) {
 	l.readIndex.addAfterTick(request)
 }
 
-// full reports whether there is no room for a write. Large ones are refused sooner,
-// so that a crowd of them cannot shut out the rest.
+// full reports whether there is no room for a write.
 func (l *leader) full(request *mail.Request) bool {
-	room := min(maxBacklog-l.backlog, maxTail-l.log.Tail())
-	return room < min(16*request.Size(), maxBacklog/2+request.Size())
+	return min(maxBacklog-l.backlog, maxTail-l.log.Tail()) < roomFor(request)
 }
+
+// roomFor returns the room that a write must find. Large ones are refused sooner,
+// so that a crowd of them cannot shut out the rest.
+func roomFor(request *mail.Request) int { return min(16*request.Size(), maxBacklog/2+request.Size()) }
 
 // admit queues a write for the next entry. While the leader is still replaying, it
 // starts the write's fetches, which then overlap those of the replay.

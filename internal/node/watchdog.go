@@ -27,6 +27,10 @@ type watchdog struct {
 	reads, writes account
 	overdue       bool          // at the last check
 	slowUntil     time.Duration // see fetched
+
+	// Writes that only a snapshot can make room for are turned away, and so are in neither account.
+	shutOut health.Debt
+	moved   time.Duration // when the writes last made progress
 }
 
 // An account is the calls of one kind that wait.
@@ -68,7 +72,27 @@ func (w *watchdog) answered(r *mail.Request) {
 	a := w.account(r)
 	a.waiting--
 	a.progress(w.leader.now())
-	if w.reads.waiting+w.writes.waiting == 0 {
+	if a == &w.writes {
+		w.moved = w.leader.now()
+	}
+	w.rest()
+}
+
+// turnedAway notes that a write has been refused, because the log is too long.
+func (w *watchdog) turnedAway() {
+	w.shutOut.Ask(w.leader.now())
+	w.timer.Within(health.Doubt)
+}
+
+// trimmed notes that the log has a new snapshot.
+func (w *watchdog) trimmed() {
+	w.shutOut.Pay()
+	w.rest()
+}
+
+// rest stops the checks if nothing is owed.
+func (w *watchdog) rest() {
+	if w.reads.waiting+w.writes.waiting == 0 && !w.shutOut.Owing() {
 		w.overdue = false
 		w.timer.Stop()
 	}
@@ -87,13 +111,41 @@ func (w *watchdog) fetched() {
 	if l.commitOwed() < health.Doubt && !l.awaitingClock && l.now() >= w.slowUntil {
 		w.reads.progress(l.now())
 		w.writes.progress(l.now())
+		w.moved = l.now()
 	}
 }
 
 // owed returns for how long calls of some kind have waited, and none been answered.
-func (w *watchdog) owed() time.Duration {
+func (w *watchdog) owed() time.Duration { return max(w.answerOwed(), w.snapshotOwed()) }
+
+func (w *watchdog) answerOwed() time.Duration {
 	now := w.leader.now()
 	return max(w.reads.Owed(now), w.writes.Owed(now))
+}
+
+// snapshotOwed returns for how long writes have needed a snapshot that has come no nearer.
+// While one is being written, no fetch and no answer brings it nearer.
+func (w *watchdog) snapshotOwed() time.Duration {
+	s, now := w.leader.applier.state, w.leader.now()
+	moved, writing := s.Writing()
+	switch {
+	case !writing:
+		moved = w.moved
+	//guard:fetch-does-not-excuse-a-stuck-snapshot false
+	case w.writes.waiting > 0 && s.Full():
+		return now - moved
+	}
+	return min(w.shutOut.Owed(now), now-moved)
+}
+
+// snapshotPatience returns how many times the limit a snapshot is given. It is more
+// after a resignation, since every shard may be as bad, and each election holds up the reads.
+func (w *watchdog) snapshotPatience() time.Duration {
+	l := w.leader
+	if m := l.member; m.resignations > 0 && l.began-m.resignedAt < health.Absence {
+		return 2
+	}
+	return 1
 }
 
 // check acts on the second overdue check in a row. A majority that has only just come back
@@ -110,7 +162,7 @@ func (w *watchdog) check() {
 	if w.owed() >= health.Retry {
 		limit = max(limit, health.Doubt+l.node.cfg.Crew.Allowance()) // no leader does better than the mail
 	}
-	w.overdue = w.owed() >= limit
+	w.overdue = w.answerOwed() >= limit || w.snapshotOwed()/w.snapshotPatience() >= limit
 	if was && w.overdue && l.node.cfg.Group.Size() > 1 { // a lone node would only begin its replay again
 		l.node.reached("resigned for want of progress")
 		l.resign()

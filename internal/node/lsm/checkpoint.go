@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -17,8 +18,9 @@ import (
 type upkeep struct {
 	now       int64 // the running time, as of the last Maintain
 	writing   bool
-	owed      bool          // a flush is due, and waits for the entry's end
-	nextFlush time.Duration // see limits.pause
+	upload    *record.Upload // once its tables are made
+	owed      bool           // a flush is due, and waits for the entry's end
+	nextFlush time.Duration  // see limits.pause
 	step      *step
 	measuring bool // see Tree.hidden
 	salvage   *salvage
@@ -146,6 +148,14 @@ func (t *Tree) Flush() {
 // Busy reports whether upkeep is under way.
 func (t *Tree) Busy() bool { return t.writing || t.step != nil || t.salvage != nil || t.measuring }
 
+// Writing reports whether a checkpoint is under way, and when that last came nearer its end.
+func (t *Tree) Writing() (moved time.Duration, ok bool) {
+	if t.upload != nil {
+		return t.upload.Moved(), true
+	}
+	return t.job.Loop.Now(), t.writing
+}
+
 // checkpoint writes the next snapshot, with a flush if f is not nil, and a step if one is ready.
 func (t *Tree) checkpoint(f *flush) {
 	m, stepped := t.manifest.clone(), t.stepped()
@@ -179,8 +189,8 @@ func (t *Tree) checkpoint(f *flush) {
 	parcels = append(parcels, m.pack(root.Manifest, t.shelf)...)
 	t.shelf.stamp(t.shelf.begin(root), root.Manifest, m)
 
-	t.writing = true
-	t.shelf.put(t.job.Write, parcels, func() {
+	t.writing, t.upload = true, t.job.Upload()
+	t.shelf.put(t.upload.Write, parcels, func() {
 		t.adopt(m)
 		for _, e := range t.excerpts {
 			//guard:excerpt-follows-flushes &t.frozen.memtable => &memtable{}
@@ -189,7 +199,7 @@ func (t *Tree) checkpoint(f *flush) {
 		if t.cfg.Bulk != nil {
 			t.recent.add(t.frozen.history, m.trimmed, t.limits.scale)
 		}
-		t.frozen, t.writing = &changes{}, false
+		t.frozen, t.writing, t.upload = &changes{}, false, nil
 		if stepped {
 			t.step = nil
 		}

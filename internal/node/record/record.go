@@ -114,10 +114,14 @@ func (a *Access) stands(err error) bool {
 
 // Write repeats a fenced write until it lands. Earlier tries may land again
 // after done, so the batch must be harmless to repeat.
-func (a *Access) Write(b store.Batch, done func()) {
+func (a *Access) Write(b store.Batch, done func()) { a.repeat(b, func() {}, done) }
+
+// repeat is Write, and tells of each try that fails.
+func (a *Access) repeat(b store.Batch, failed, done func()) {
 	a.TryWrite(b, func(err error) {
 		if err != nil {
-			a.retry(b, health.Retry, func() { a.Write(b, done) })
+			failed()
+			a.retry(b, health.Retry, func() { a.repeat(b, failed, done) })
 			return
 		}
 		done()

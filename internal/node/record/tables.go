@@ -1,6 +1,10 @@
 package record
 
-import "github.com/ferrybook/mayfly/internal/loop"
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+)
 
 // A tableLine is where the large writes for one shard, other than its logs', wait for room on the link.
 // After an outage, all of a worker's leaders take a snapshot at once.
@@ -9,6 +13,7 @@ type tableLine struct {
 	timer   *loop.Timer
 	budget  budget
 	waiting []tableWrite
+	moved   time.Duration // when a write last landed
 }
 
 type tableWrite struct {
@@ -28,6 +33,9 @@ func (t *tableLine) add(w tableWrite) {
 }
 
 func (t *tableLine) ended(size int, err error) {
+	if err == nil {
+		t.moved = t.loop.Now()
+	}
 	t.budget.ended(size, Judged(err))
 	t.dispatch()
 }

@@ -73,6 +73,8 @@ type writer struct {
 	unsent       bool          // the first of those, or else newest, is not under way
 	calls, bytes int           // under way
 	resting      loop.Timer    // runs after a failure
+	sentAt       time.Duration // when a value last went
+	refused      bool          // see Refused
 
 	// Tests of the claim are numbered as they are asked for. Any write that is begun later will do for one.
 	testAsked, testSent, testPassed uint64
@@ -140,6 +142,9 @@ func (w *writer) Stalled() time.Duration {
 	}
 	return 0
 }
+
+// Refused reports whether the newest value has failed too soon for the store to be merely slow or silent.
+func (w *writer) Refused() bool { return w.refused }
 
 func (w *writer) changed(logIndex uint64) {
 	w.version++
@@ -230,7 +235,7 @@ func (w source) Next(room record.Room) (next record.Write, ok bool) {
 		}
 		size := next.Size()
 		next.Ticket = record.Ticket{Sequence: w.sequence, Parts: int32(len(w.parts)), Bytes: int32(size)}
-		next.Urgent = w.urgent && !w.dirty
+		next.Urgent, w.sentAt = w.urgent && !w.dirty, w.access.Loop.Now()
 		w.unsent, w.urgent, w.calls, w.bytes = false, w.urgent && w.dirty, w.calls+1, w.bytes+size
 	case w.testSent < w.testAsked && w.tests < maxTests:
 		w.tests++
@@ -255,6 +260,9 @@ func (w source) Ended(t record.Ticket, err error) {
 		w.tests--
 	} else {
 		w.calls, w.bytes = w.calls-1, w.bytes-int(t.Bytes)
+	}
+	if w.isNewest(t) {
+		w.refused = err != nil && w.access.Loop.Now()-w.sentAt < health.Stall
 	}
 	if err != nil {
 		w.unsent = w.unsent || w.isNewest(t)

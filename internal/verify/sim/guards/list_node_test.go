@@ -82,6 +82,26 @@ var nodeGuards = []guard{
 		symptom: `the nodes say ""`,
 	},
 	{
+		name:    "refused-entries-hold-back-no-term",
+		test:    test{"internal/verify/sim", "TestAMinorityRestartsBesideANearlyFullDisk"},
+		symptom: `the full disk has stored no new term`,
+	},
+	{
+		name:    "write-that-is-turned-away-is-owed",
+		test:    test{"internal/verify/sim", "TestALeaderThatCanTakeNoSnapshotHandsOver"},
+		symptom: `the same leader refuses writes`,
+	},
+	{
+		name:    "fetch-does-not-excuse-a-stuck-snapshot",
+		test:    test{"internal/verify/sim", "TestAReaderKeepsNoLeaderWhoseWritesAreStuck"},
+		symptom: `the leader has not resigned`,
+	},
+	{
+		name:    "shard-that-several-hosts-lose-is-not-their-fault",
+		test:    test{"internal/verify/sim", "TestOneMachineThatLosesLongPacketsStopsNoRoute"},
+		symptom: `on sound machines were replaced`,
+	},
+	{
 		name:    "vote-of-another-branch-does-not-count",
 		test:    test{"internal/verify/sim", "TestTheLongerBranchOfAForkedTermWinsNoElection"},
 		symptom: `UNSAFE`,

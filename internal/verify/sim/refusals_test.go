@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+)
+
+// In these stories a disk takes some writes, and refuses others.
+
+// withOrWithout plays a story that must pass both with its trigger and without.
+func withOrWithout(t *testing.T, story func(s *stage, trigger bool) error) {
+	t.Helper()
+	if err := withAndWithout(t, story); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAMinorityRestartsBesideANearlyFullDisk(t *testing.T) {
+	t.Parallel()
+	withOrWithout(t, func(s *stage, booking bool) error {
+		s.rerun(ledger.Ledger{}, 1)
+		s.openSailing()
+		s.wait(time.Second)
+		s.refuse(refusedWhenFull(s.r.member(E).shard))
+		if booking {
+			s.must("a seat is held", s.ask(0, "s1", s.longHold()))
+		}
+		term := s.term(E)
+		s.restartAll(B, C)
+		err := s.answersWithin(recovery, hold)
+		if err != nil && s.term(E) == term {
+			return fmt.Errorf("%w, and the full disk has stored no new term", err)
+		}
+		return err
+	})
+}
+
+// The disk takes the log and refuses tables, as one does that fills just as the log's tail is at its limit.
+func TestALeaderThatCanTakeNoSnapshotHandsOver(t *testing.T) {
+	t.Parallel()
+	withOrWithout(t, func(s *stage, leaders bool) error {
+		s.rerun(ledger.Ledger{}, 1)
+		leader, sick := s.openSailing(), s.current[E]
+		if leaders {
+			sick = leader
+		}
+		s.refuse(from(sick), tables)
+		s.silence.drop()
+		defer func() { s.r.writes = nil }() // the audit need not repeat them
+		for range 30 {
+			for range 100 {
+				s.ask(0, "s1", s.longHold())
+			}
+			if err := s.answersWithin(recovery, s.longHold()); err != nil {
+				if s.r.leader == leader && s.result.Paths["busy"] > 0 {
+					return fmt.Errorf("%w: the same leader refuses writes", err)
+				}
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func TestAReaderKeepsNoLeaderWhoseWritesAreStuck(t *testing.T) {
+	t.Parallel()
+	withOrWithout(t, func(s *stage, reader bool) error {
+		s.plan.cache = 1
+		s.rerun(wellRead{}, 16)
+		leader := s.openSailing()
+		past := s.sellAll(4, 50)
+		s.bar(from(leader), tables)
+		if reader {
+			s.offer(25, s.now+3*recovery, func() {
+				b := pick(s.dice, past...)
+				s.ask(1, b.sailing, ledger.Command{Op: ledger.ReadBooking, Booking: b.name})
+			})
+		}
+		for i := range 40 {
+			c := hold
+			c.Customer, c.Details = "writer", fmt.Sprint(i)
+			if err := s.answersWithin(recovery, c); err != nil {
+				if s.r.leader == leader && s.result.Paths["busy"]+s.result.Paths["resigned for want of progress"] == 0 {
+					return fmt.Errorf("%w, and the leader has not resigned", err)
+				}
+				return err
+			}
+		}
+		if s.r.leader == leader {
+			t.Fatal("the writes were never stuck")
+		}
+		return nil
+	})
+}
+
+// Each of its writes of tables takes most of a second, and more writes come than that can make room for.
+func TestALeaderWhoseSnapshotsAreOnlySlowStays(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		s.rerun(ledger.Ledger{}, 1)
+		leader := s.openSailing()
+		term := s.r.term
+		s.bar(from(leader), tables, func(p *packet) bool {
+			s.after(800*ms, p.deliver)
+			p.deliver = func() {}
+			return true
+		})
+		c := hold
+		c.Details = strings.Repeat("d", 100<<10)
+		for range 120 {
+			s.ask(0, "s1", c)
+			s.wait(30 * ms)
+		}
+		s.await(patience, s.r.operations)
+		s.r.writes = nil // the audit need not repeat them
+		if busy := s.result.Paths["busy"]; busy == 0 || s.r.term != term || s.result.Paths["resigned for want of progress"] > 0 {
+			t.Errorf("%d writes were turned away, and the leader resigned %d times", busy, s.result.Paths["resigned for want of progress"])
+		}
+	})
+}
