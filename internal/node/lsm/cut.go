@@ -49,24 +49,47 @@ func (cs cuts) within(from, to string) cuts {
 	return cs[:sort.Search(len(cs), func(i int) bool { return cs[i].from >= to })]
 }
 
-func (cs cuts) size() (n int) {
-	for _, c := range cs {
-		n += len(c.from) + len(c.to) + 2
-	}
-	return n
-}
-
-func (cs cuts) encode(w *codec.Writer) {
+// encode has each bound written by a function.
+func (cs cuts) encode(w *codec.Writer, bound func(string)) {
 	w.Uint(uint64(len(cs)))
 	for _, c := range cs {
-		w.String(c.from)
-		w.String(c.to)
+		bound(c.from)
+		bound(c.to)
 	}
 }
 
-func decodeCuts(r *codec.Reader) (cs cuts) {
+// numberBounds returns a function that writes a new bound after a 0, and in the place of any
+// other its number, from 1. A cut is marked on a table of every run, and its bounds may be long.
+func numberBounds(w *codec.Writer) func(string) {
+	numbers := map[string]uint64{}
+	return func(bound string) {
+		n := numbers[bound]
+		if w.Uint(n); n == 0 {
+			w.String(bound)
+			numbers[bound] = uint64(len(numbers) + 1)
+		}
+	}
+}
+
+// numberedBounds returns a function that reads those.
+func numberedBounds(r *codec.Reader) func() string {
+	var bounds []string
+	return func() string {
+		n := r.Uint()
+		if n == 0 {
+			bounds = append(bounds, r.String())
+			n = uint64(len(bounds))
+		} else if n > uint64(len(bounds)) {
+			r.Fail()
+			return ""
+		}
+		return bounds[n-1]
+	}
+}
+
+func decodeCuts(r *codec.Reader, bound func() string) (cs cuts) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		c := cut{r.String(), r.String()}
+		c := cut{bound(), bound()}
 		if c.from >= c.to || len(cs) > 0 && c.from <= cs[len(cs)-1].to {
 			r.Fail()
 		}
@@ -99,15 +122,33 @@ func (m *manifest) mark(cs cuts) {
 	}
 }
 
-// overcut reports whether the manifest's cuts take as much room as its tables may. Sweeps are then due.
-func (m *manifest) overcut(l limits) bool {
-	count, size := 0, 0
+// marks returns how many cuts the manifest's tables have in all.
+func (m *manifest) marks() (n int) {
 	for _, r := range m.runs {
 		for _, t := range r.tables {
-			count, size = count+len(t.cuts), size+t.cuts.size()
+			n += len(t.cuts)
 		}
 	}
-	return size >= l.listed && count > maxCuts/l.scale
+	return n
+}
+
+// markSize is the memory that each of those takes, but for its bounds.
+const markSize = 32
+
+// overcut reports whether the manifest's cuts take twice the room that its tables may. Sweeps are then due.
+func (m *manifest) overcut(l limits) bool {
+	if m.marks() <= maxCuts/l.scale {
+		return false
+	}
+	size, seen := markSize*m.marks(), map[cut]bool{}
+	for t := range m.tables() {
+		for _, c := range t.cuts {
+			if !seen[c] {
+				seen[c], size = true, size+len(c.from)+len(c.to)
+			}
+		}
+	}
+	return size >= 2*l.listed
 }
 
 // void reports whether a cut hides all of the table.

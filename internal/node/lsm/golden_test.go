@@ -79,6 +79,13 @@ func TestFormatOfPlainBytes(t *testing.T) {
 	manifests.Pin(g, "a manifest with rows to erase", erasing)
 	erasing.orphaned = 2500
 	manifests.Pin(g, "a manifest with shared families to sweep", erasing)
+	many := pinnedManifest()
+	for _, r := range many.runs {
+		for _, c := range "123456" {
+			r.tables[0].cuts = append(r.tables[0].cuts, cut{"b" + string(c), "b" + string(c) + "z"})
+		}
+	}
+	manifests.Pin(g, "a manifest whose cuts have numbered bounds", many)
 
 	series := &bundle{[]volume{{state.TableID{Maker: 8, Serial: 1, Pieces: 2}, 1000, 5000, 4}, {state.TableID{Maker: 8, Serial: 2, Pieces: 3}, 3000, 9000, 40}}}
 	name := state.TableID{Maker: 8, Serial: 0x8000_0002, Pieces: 1}

@@ -191,6 +191,12 @@ const hasDeleted, isErasing = 1 << 33, 1 << 34
 // And this one if it then goes on with the index orphaned.
 const hasOrphaned = 1 << 35
 
+// And this one if the bounds of its cuts are numbered: see numberBounds.
+const numbered = 1 << 36
+
+// fewMarks is how many are not worth that.
+const fewMarks = 16
+
 func (m *manifest) isMarked() bool {
 	return m.orphaned != 0 || m.deleted != 0 || m.erasing || m.Timer != 0 || m.Expiring != Expiring{} || slices.ContainsFunc(m.runs, func(r run) bool {
 		return slices.ContainsFunc(r.tables, func(t table) bool { return len(t.cuts) > 0 })
@@ -218,6 +224,10 @@ func (m *manifest) encode() []byte {
 	}
 	if m.orphaned != 0 {
 		head |= hasOrphaned
+	}
+	bound := w.String
+	if m.marks() > fewMarks {
+		head, bound = head|numbered, numberBounds(&w)
 	}
 	if w.Uint(head); head&extended != 0 {
 		m.Timeline.Encode(&w)
@@ -251,7 +261,7 @@ func (m *manifest) encode() []byte {
 			w.Uint(uint64(t.largest))
 			w.Uint(uint64(t.dead))
 			if head&marked != 0 {
-				t.cuts.encode(&w)
+				t.cuts.encode(&w, bound)
 			}
 		}
 	}
@@ -288,6 +298,10 @@ func decodeManifest(plain []byte) (*manifest, error) {
 		m.orphaned = r.Uint()
 	}
 	m.trimmed = r.Uint()
+	bound := r.String
+	if head&numbered != 0 {
+		bound = numberedBounds(&r)
+	}
 	var id state.TableID
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		run := run{level: int(r.Byte()), role: role(r.Byte()), floor: r.Bytes()}
@@ -295,7 +309,7 @@ func decodeManifest(plain []byte) (*manifest, error) {
 			t := table{id: readID(&r, &id), first: r.Bytes(), last: r.Bytes()}
 			t.size, t.largest, t.dead = readSize(&r), readSize(&r), readSize(&r)
 			if head&marked != 0 {
-				t.cuts = decodeCuts(&r)
+				t.cuts = decodeCuts(&r, bound)
 			}
 			run.tables = append(run.tables, t)
 		}

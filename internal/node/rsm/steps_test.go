@@ -1,6 +1,7 @@
 package rsm_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -34,14 +35,7 @@ func TestDeletedRangesDoNotFillAGroup(t *testing.T) {
 		before := n.stored
 		n.state.Flush()
 		n.await("a checkpoint", func() bool { return n.stored != before })
-		if err := failure(n.do("other", "1", "put k v")); err != nil {
-			return err
-		}
-		if o := n.do("other", "2", "cut a b"); (o.Status == state.Overloaded) != (nameLength > 500) {
-			return fmt.Errorf("before the sweeps, one more range got %+v", o)
-		}
-		n.settle()
-		return failure(n.do("other", "2", "cut a b"))
+		return errors.Join(failure(n.do("other", "1", "put k v")), failure(n.do("other", "2", "cut a b")))
 	}
 	if err := story(18); err != nil {
 		t.Fatal(err)
@@ -67,5 +61,31 @@ func TestALargeTreeDoesNotWriteItsManifestForEachTable(t *testing.T) {
 	}
 	if checkpoints > flushes*tables/3 {
 		t.Errorf("merging some %d tables took %d checkpoints", flushes*tables, checkpoints)
+	}
+}
+
+// The ranges are empty, but look full until the first flush.
+func TestFurtherRangesWaitWhileTooManyAreUnswept(t *testing.T) {
+	t.Parallel()
+	n := loneLeader(t, small)
+	n.do("s", "ends", "put 0 v;put z v")
+	n.settle()
+	var ops []string
+	for i := range 300 {
+		ops = append(ops, fmt.Sprintf("put a%03d/1 v;put a%03[1]d/2 v;put a%03[1]d/3 v;put a%03[1]d/4 v", i))
+	}
+	put := state.Command{Scope: "s", ID: "put", Body: []byte(strings.Join(ops, ";"))}
+	for i := range ops {
+		ops[i] = fmt.Sprintf("cut a%03d/%01000d a%03[1]d/9%01000[2]d", i, 0)
+	}
+	before := n.stored
+	n.run(put, state.Command{Scope: "s", ID: "cut", Body: []byte(strings.Join(ops, ";"))})
+	n.await("a checkpoint", func() bool { return n.stored != before })
+	if cut, put := n.do("t", "1", "cut a b"), n.do("t", "2", "put k v"); cut.Status != state.Overloaded || put.Status != state.Decided {
+		t.Errorf("one more range got %+v, and another write %+v", cut, put)
+	}
+	n.settle()
+	if err := failure(n.do("t", "1", "cut a b")); err != nil {
+		t.Error("after the sweeps, ", err)
 	}
 }
