@@ -110,14 +110,14 @@ type Tx = interface {
 	// rests on a time that has passed on the clock but not in the log, the log
 	// is brought up to date and the query is run again.
 	Reached(t int64) bool
-	// Deadline returns when something that was to end at the date t does end. That is t,
-	// unless the clock has leapt over t with nothing to confirm it, as across a lone
-	// machine's reboot: it then lasts for the rest of its time. A leap that stops short
-	// of t brings it nearer, so test a lease with DeadlineSince.
+	// Deadline returns when a lease or a timeout that was to end at t does end. That is t,
+	// unless the clock has leapt with nothing to confirm it, as across a lone machine's
+	// reboot: the lease then lasts for the rest of its time. Set one to Deadline(Now()+length),
+	// and test it, in the same scope, with Reached(Deadline(t)). On a lone machine, the
+	// group stores each time that a command gets from this, until that time has come.
 	Deadline(t int64) int64
-	// DeadlineSince is Deadline for a lease or a timeout that began at the logged time since.
-	// No such leap shortens it. Store Now() and Deadline(Now()+length), and test them with
-	// Reached(DeadlineSince(since, t)). With a since of 0 it may end late, but never early.
+	// DeadlineSince is Deadline for a lease that is known to have begun at the logged time
+	// since, and stores nothing. DeadlineSince(t, t) suits a date: only a leap over t puts it off.
 	DeadlineSince(since, t int64) int64
 
 	// Get returns the value of one of the scope's keys.

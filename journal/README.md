@@ -175,7 +175,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
-- [K102](k102-leap-shortens-a-hold.md) A leap of a single machine's clock shortened the holds that ended beyond it
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
@@ -564,6 +563,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [F11](f11-tasks-stopped-in-any-order.md) A simulation did not replay, because tasks stopped in any order
 - [F12](f12-the-generator-cut-offsets-short.md) After its fix, the load generator cut offsets short
 - [J2](j2-a-join-in-the-first-second.md) A machine that joined in a cluster's first second panicked
+- [K102](k102-leap-shortens-a-hold.md) A leap of a single machine's clock shortened the holds that ended beyond it
 - [K104](k104-hold-outlasts-its-end.md) A hold can outlast its `expires_at`
 - [K110](k110-new-routes-ignored-databases.md) New routes were placed without regard to databases
 - [K111](k111-safe-to-ignored-later-routes.md) `safe-to` did not weigh a route that was created after its answer

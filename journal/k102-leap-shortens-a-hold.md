@@ -20,9 +20,19 @@ Leaps in older logs name no deadline, so nothing new is stored or answered for t
 **Cost.**
 - After a single machine's reboot, every pending hold ends later by the outage: see [K104](k104-hold-outlasts-its-end.md).
 - New forms of a leap and of a timer's row, and up to one small row for each seat until the sailing is retired. With no leap there are no more bytes or reads.
-- `Tx` has one more method. A machine that goes on testing leases with `Deadline` behaves as before. `examples/locks` has a version 2 that uses the new one. `examples/kv` still treats a key's expiry as a date.
+- `Tx` has one more method. `examples/locks` has a version 2 that uses the new one.
 
 **Tests.** `sim.TestOnlyADeadlineThatWasLeaptOverIsPutOff` demanded the bug. `sim.TestALeapPutsOffExactlyTheHoldsThatWerePending` replaces it, and bounds each hold's end on both sides. The ledger's test of a leap demanded it too, and now checks that hold's end to the millisecond.
 Also `state.TestALeaseLastsForItsLengthInConfirmedTime`, `ledger.TestALeapPutsOffOnlyTheHoldsFromBeforeIt` and `rsm.TestALeapPutsOffOnlyTheTimersFromBeforeIt`.
 
 The fix tripped `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`. The machines that came back there had no launcher's word, unlike any real machine of a cluster. A leader that was heard on one of them alone logged a leap of 3.6 s, which now counted. They have a word now, and the test's limits are unchanged. It also checks the stamps now, since a logged leap would save its hold even without the launcher's word.
+
+## Machines that know only `Deadline`
+
+That fix left them as they were. Two leases with one end, from before and after a leap, cannot be told apart unless something was stored before the leap. So the state now [notes](../internal/node/rsm/deadline.go) when a scope's command first got each deadline, and `Deadline` goes by that note. A program needs no change.
+
+The notes are in no digest. An entry says whether its commands make any, so a node that replays an old entry and one whose snapshot covers it have the same state. A leader says so only while no other machine confirms its clock. The ledger and the streams make none.
+
+**Cost.** On a single machine, a look-up for each call of `Deadline` in a command, and a row of some 30 bytes for each deadline until it has passed, even if its lease was renewed. The rows go with later leases. A new lease that ends in the same millisecond as one of its scope from before a leap lasts longer too. A date that is tested with `Deadline` is now put off like a lease. A lease that an earlier release gave has no note until a command tests it.
+
+**Tests.** `rsm.TestALeapShortensNoLeaseWhoseStartIsNotGiven`, with two guards, replaces a test of `Timeline` alone. Also `sim.TestALoneMachinesLeaderNotesWhenALeaseBegins`, `rsm.TestTheStartsOfLeasesThatHaveEndedTakeNoRoom` and `rsm.TestATimerForALeaseThatWasPutOffWaitsForIt`.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"math"
 	"strconv"
 
 	"github.com/ferrybook/mayfly"
@@ -14,8 +15,11 @@ import (
 // startKey holds the note of a seat.
 func startKey(seat int) string { return seatsKey + strconv.Itoa(seat) }
 
+// fromNow returns the end of a hold that begins now. Tx.Deadline would store a note for each.
+func fromNow(tx mayfly.Tx, expiresAt int64) int64 { return tx.DeadlineSince(math.MaxInt64, expiresAt) }
+
 func startMatters(tx mayfly.Tx, expiresAt int64) bool {
-	return tx.DeadlineSince(0, expiresAt) != tx.Deadline(expiresAt)
+	return tx.DeadlineSince(0, expiresAt) != fromNow(tx, expiresAt)
 }
 
 // noteStart follows each setting of a booking's ExpiresAt.

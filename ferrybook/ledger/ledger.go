@@ -106,7 +106,7 @@ func hold(tx mayfly.Tx, c Command) (Booking, Code) {
 		return Booking{}, SeatTaken
 	}
 	b := newBooking(c, wanted, tx.Index(), tx.Now())
-	b.ExpiresAt = tx.Deadline(b.ExpiresAt)
+	b.ExpiresAt = fromNow(tx, b.ExpiresAt)
 	noteStart(tx, &b)
 	//guard:bookings-name-has-mark false
 	if tx.Version() >= 2 {
@@ -140,7 +140,7 @@ func change(tx mayfly.Tx, c Command) (Booking, Code) {
 	case c.Op == Refund && before.State == Sold:
 		after.State = Refunded
 	case c.Op == Extend && before.State == Held:
-		after.ExpiresAt = max(holdEnds(tx, before.Seats[0], before.ExpiresAt), tx.Deadline(tx.Now()+c.TTL))
+		after.ExpiresAt = max(holdEnds(tx, before.Seats[0], before.ExpiresAt), fromNow(tx, tx.Now()+c.TTL))
 		noteStart(tx, &after)
 	default:
 		return before, WrongState

@@ -66,6 +66,7 @@ func (l *leader) anchorAt(t int64) state.Anchor {
 
 // anchor gives an entry that is made at time t what the log has yet to learn of the clock.
 func (l *leader) anchor(b *state.Batch, t int64) {
+	b.NotesStarts = l.node.clock.mayLeap()
 	confirmed, anchored := l.confirmedTime(t)
 	if anchored && b.Stamp != 0 && !l.ahead { // see sinceStamp
 		return
@@ -110,9 +111,11 @@ func (l *leader) keepAnchored() {
 }
 
 func (l *leader) needsAnchors() bool {
-	c := l.node.clock
-	return l.replayed && l.applier.state.At() != 0 && c.invoked.wall == 0 && !c.checked()
+	return l.replayed && l.applier.state.At() != 0 && l.node.clock.mayLeap()
 }
+
+// mayLeap reports whether nothing would confirm a move of this machine's clock.
+func (c *clock) mayLeap() bool { return c.invoked.wall == 0 && !c.checked() }
 
 // checked reports whether another machine's clock has a part in the group's time, as a node's or through the launcher's word.
 func (c *clock) checked() bool { return c.machines(c.loop.Now()) > 1 || c.vouched() != 0 }

@@ -27,6 +27,7 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 		}
 	}
 	mayDiverge := s.applied.LogIndex < s.mayDiverge
+	s.notesStarts = b.NotesStarts
 	for s.next < len(b.Commands) {
 		if s.cfg.MayReplay != nil && !s.cfg.MayReplay() {
 			return false, nil

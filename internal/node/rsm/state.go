@@ -49,6 +49,10 @@ type State struct {
 	purged  int64 // and at the last purge
 	timers
 
+	// See deadline.go.
+	notesStarts  bool  // in the entry whose commands are being run
+	startsPurged int64 // a logged time
+
 	// See Name.
 	lastOpened uint64  // the index of the last decision in the snapshot that was opened, or 0
 	named      Written // that snapshot's end
@@ -211,6 +215,7 @@ func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o st
 	tx, at := &s.tx, before
 	at.Index++
 	tx.begin(txn, c.Scope, at, true)
+	tx.notesStarts = s.notesStarts
 	if c.Due != 0 {
 		return tx.fire(c, s.cfg.Release.Apply)
 	}
@@ -303,6 +308,7 @@ func (s *State) finish(term uint64, b state.Batch) {
 	}
 	s.next, s.digest, s.decided, s.ended = 0, 0, 0, s.applied.At
 	s.purge()
+	s.purgeStarts(b)
 	s.tree.Advance(s.applied, size)
 }
 

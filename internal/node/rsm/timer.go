@@ -85,6 +85,9 @@ func (t *tx) SetTimer(name string, at int64, command []byte) {
 	if t.StopTimer(name); len(command) > state.MaxTimer {
 		t.breach(state.TimerLimit)
 	}
+	if ends, noted := t.ends(at); noted {
+		at = ends
+	}
 	t.putTimer(name, timer{due: max(at, t.now, 1), command: command})
 	t.weigh()
 }

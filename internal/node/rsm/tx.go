@@ -14,13 +14,14 @@ import (
 // The key space. A scope is two families, which are retired together: its data, and its
 // archive. Nearly every look into an archive is for a new ID, and ends at a filter. Kept
 // apart, the data fills a third as many blocks, and only those need be in memory. The
-// directory is one more family, and so are the queue of timers and the receipts that expire.
+// directory is one more family, and so are the queue of timers, the receipts that expire and the starts of leases.
 const (
 	scopeFamily     = 's'
 	archiveFamily   = 'a'
 	directoryFamily = 'd'
 	queueFamily     = 't'
 	expiringFamily  = 'e'
+	startFamily     = 'l'
 
 	dataKey    = 'k' // then the machine's key, or in the directory a scope
 	receiptKey = 'r' // in an archive, and then the digest of a request ID
@@ -84,6 +85,9 @@ type tx struct {
 	breached state.Limit  // the first that the machine broke
 	panicked *state.Panic // if the machine did
 
+	notesStarts bool     // see deadline.go
+	begun       [][]byte // the keys of the notes that it is to make
+
 	buf        []byte // the scope's family, then the key last asked for
 	family     int    // its length
 	archiveBuf []byte // the key last asked for in its archive
@@ -140,7 +144,7 @@ func (t *tx) run(method func(state.Tx, []byte) []byte, input []byte) state.Outco
 		return o
 	}
 	t.txn.Discard()
-	t.retiring, t.keeping, t.cutting, t.earliest = false, false, false, 0
+	t.retiring, t.keeping, t.cutting, t.earliest, t.begun = false, false, false, 0, nil
 	if t.breached != 0 {
 		return t.outcome(state.OverLimit, []byte{byte(t.breached)})
 	}
@@ -171,6 +175,7 @@ func (t *tx) breach(l state.Limit) {
 
 // commit makes the machine's writes, and the receipt of c, part of the state.
 func (t *tx) commit(c state.Command) {
+	t.noteStarts()
 	if t.retiring {
 		t.txn.Retire(t.buf[:t.family])
 		t.txn.Retire(t.archive())
@@ -193,17 +198,6 @@ func (t *tx) Reached(at int64) bool {
 		t.until = at
 	}
 	return at <= t.now
-}
-
-func (t *tx) Deadline(at int64) int64 { return t.await(t.timeline.Deadline(at)) }
-
-func (t *tx) DeadlineSince(since, at int64) int64 {
-	return t.await(t.timeline.DeadlineSince(since, at))
-}
-
-func (t *tx) await(at int64) int64 {
-	t.timeline.Awaited = max(t.timeline.Awaited, at)
-	return at
 }
 
 func (t *tx) Get(key string) ([]byte, bool) {

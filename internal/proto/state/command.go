@@ -51,11 +51,13 @@ type Batch struct {
 	// Few entries have an Anchor, and only those a ClockLeap. Both count before the commands run.
 	Anchor    Anchor
 	ClockLeap ClockLeap
-	Commands  []Command
+	// NotesStarts is set if the state notes when the commands' deadlines were first named, in case the clock leaps.
+	NotesStarts bool
+	Commands    []Command
 }
 
-// hasAnchor is set in the stored version of such an entry. No machine's version is so high.
-const hasAnchor = 1 << 31
+// These are set in the stored version of such entries. No machine's version is so high.
+const hasAnchor, notesStarts = 1 << 31, 1 << 32
 
 // A Status says what became of a call.
 type Status uint8
@@ -171,7 +173,11 @@ func (b Batch) Encode() []byte {
 	if b.Anchor.Boot != 0 {
 		b.Version |= hasAnchor
 	}
-	w.Uint(uint64(b.Version))
+	head := uint64(b.Version)
+	if b.NotesStarts {
+		head |= notesStarts
+	}
+	w.Uint(head)
 	w.Fixed(b.Digest)
 	w.Uint(uint64(b.Weight))
 	if b.Anchor.Boot != 0 {
@@ -199,7 +205,8 @@ func DecodeBatch(data []byte) (Batch, error) {
 }
 
 func decodeHeader(r *codec.Reader) Batch {
-	b := Batch{Stamp: r.Int(), Version: uint32(r.Uint()), Digest: r.Fixed(), Weight: int(uint32(r.Uint()))}
+	stamp, head := r.Int(), r.Uint()
+	b := Batch{Stamp: stamp, Version: uint32(head), NotesStarts: head&notesStarts != 0, Digest: r.Fixed(), Weight: int(uint32(r.Uint()))}
 	if b.Version&hasAnchor != 0 {
 		b.Version, b.Anchor, b.ClockLeap = b.Version&^hasAnchor, decodeAnchor(r), decodeClockLeap(r)
 	}

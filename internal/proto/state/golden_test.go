@@ -15,6 +15,7 @@ func TestFormatOfEntries(t *testing.T) {
 	second := Command{Scope: "evening", ID: "order-8"}
 	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.
 		Pin(g, "a log entry", Batch{Stamp: at, Version: 6, Digest: 0x0102030405060708, Weight: 400, Commands: []Command{first, second}})
+	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry that notes the starts of leases", Batch{Stamp: at, Version: 6, NotesStarts: true})
 	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry with an anchor", Batch{
 		Stamp: at, Version: 6, Digest: 0x0102030405060708, Weight: 400, Commands: []Command{first},
 		Anchor: Anchor{Boot: 0xc1c2c3c4c5c6c7c9, Uptime: 70_000, Time: at}, ClockLeap: ClockLeap{From: at - 90_000, To: at},

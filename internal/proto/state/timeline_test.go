@@ -1,11 +1,8 @@
 package state
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // The clock runs, and leaps either way, and only some entries are stamped.
@@ -89,13 +86,4 @@ func TestALeaseLastsForItsLengthInConfirmedTime(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestALeapShortensNoLeaseWhoseStartIsNotGiven(t *testing.T) {
-	line := Timeline{}.After(Batch{ClockLeap: ClockLeap{From: 100, To: 125, Until: 140}}, 100)
-	var err error
-	if line.Deadline(140) < 165 {
-		err = errors.New("the lease ends early")
-	}
-	knownissue.Expect(t, "K102", "ends early", err)
 }

@@ -224,4 +224,14 @@ var stateGuards = []guard{
 		test:    test{"internal/node/rsm", "TestOnlyRetiredScopesLoseTheirTimersAndAnswers"},
 		symptom: `has lost its answer`,
 	},
+	{
+		name:    "leap-puts-off-lease-whose-start-is-not-given",
+		test:    test{"internal/node/rsm", "TestALeapShortensNoLeaseWhoseStartIsNotGiven"},
+		symptom: `the lease "long" ends at`,
+	},
+	{
+		name:    "start-of-lease-is-kept-while-leaps-put-it-off",
+		test:    test{"internal/node/rsm", "TestALeapShortensNoLeaseWhoseStartIsNotGiven"},
+		symptom: `the lease "short" ends at`,
+	},
 }

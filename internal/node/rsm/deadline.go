@@ -1,0 +1,70 @@
+package rsm
+
+import (
+	"encoding/binary"
+
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A leap of the clock puts off the leases from before it, and no later one. Deadline is not told when a lease
+// began, so the state notes when a scope's command was first given each deadline. The notes are one family,
+// in the order of those deadlines. They are in no digest, and only an entry with Batch.NotesStarts makes any.
+
+var starts = lsm.AppendFamily(nil, startFamily, "")
+
+func startKey(deadline int64, scope string) []byte {
+	return appendDigest(binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), starts...), uint64(deadline)), scope)
+}
+
+func (t *tx) Deadline(at int64) int64 {
+	ends, _ := t.ends(at)
+	if t.notesStarts && ends > t.now {
+		if key := startKey(ends, t.scope); t.txn.Peek(key) == nil {
+			t.begun = append(t.begun, key)
+		}
+	}
+	return t.await(ends)
+}
+
+// ends returns when a deadline falls due, and whether a note has had a say in that.
+func (t *tx) ends(at int64) (ends int64, noted bool) {
+	if ends = t.timeline.Deadline(at); ends == t.timeline.DeadlineSince(0, at) {
+		return ends, false
+	}
+	since, size := binary.Varint(t.txn.Peek(startKey(at, t.scope)))
+	//guard:leap-puts-off-lease-whose-start-is-not-given true
+	if size == 0 {
+		return ends, false
+	}
+	return t.timeline.DeadlineSince(since, at), true
+}
+
+func (t *tx) DeadlineSince(since, at int64) int64 {
+	return t.await(t.timeline.DeadlineSince(since, at))
+}
+
+func (t *tx) await(at int64) int64 {
+	t.timeline.Awaited = max(t.timeline.Awaited, at)
+	return at
+}
+
+func (t *tx) noteStarts() {
+	for _, key := range t.begun {
+		t.txn.Put(key, binary.AppendVarint(nil, t.now))
+	}
+}
+
+// purgeStarts deletes the notes that no leap so far, and no later one, can give a say. It comes at the end of an entry.
+func (s *State) purgeStarts(b state.Batch) {
+	past := s.applied.At
+	if !b.NotesStarts || past < s.startsPurged+purgeEvery {
+		return
+	}
+	s.startsPurged = past
+	if leaps := s.applied.Timeline.Leaps; len(leaps) > 0 {
+		//guard:start-of-lease-is-kept-while-leaps-put-it-off skip
+		past = min(past, leaps[0].From)
+	}
+	s.tree.Cut(starts, startKey(past+1, ""))
+}

@@ -1,0 +1,114 @@
+package rsm_test
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// leases knows only Deadline. The command "k 100" takes the lease k for so long, and "k" or the query "k" says when it ends.
+type leases struct{}
+
+func (m leases) Apply(tx state.Tx, command []byte) []byte {
+	var name string
+	var length int64
+	if _, err := fmt.Sscan(string(command), &name, &length); err == nil {
+		tx.Put(name, fmt.Append(nil, tx.Deadline(tx.Now()+length)))
+	}
+	return m.Query(tx, []byte(name))
+}
+
+func (leases) Query(tx state.Tx, name []byte) []byte {
+	stored, _ := tx.Get(string(name))
+	ends, _ := strconv.ParseInt(string(stored), 10, 64)
+	return fmt.Append(nil, tx.Deadline(ends)-epoch)
+}
+
+// Bug K102.
+func TestALeapShortensNoLeaseWhoseStartIsNotGiven(t *testing.T) {
+	t.Parallel()
+	n := running(t, leases{})
+	var log []state.Batch
+	do := func(leapFrom, at int64, command string) {
+		draft := n.state.Draft(epoch+at, 1)
+		if draft.NotesStarts = true; leapFrom != 0 {
+			draft.Anchor = state.Anchor{Boot: 1, Time: draft.Stamp}
+			draft.ClockLeap = state.ClockLeap{From: epoch + leapFrom, To: draft.Stamp, Until: n.state.Timeline().Awaited}
+		}
+		draft.Add(state.Command{Scope: "s", ID: fmt.Sprint(len(log)), Body: []byte(command)})
+		log = append(log, draft.Close(1))
+	}
+	do(0, 0, "long 400000")
+	do(0, 0, "short 20000")
+	do(10_000, 35_000, "later 3000")
+	do(0, 36_000, "long")
+	do(40_000, 42_000, "last 100000")
+	check := func(when string) {
+		for name, want := range map[string]string{"long": "427000", "short": "47000", "later": "38000", "last": "142000"} {
+			if got := n.query("s", []byte(name)).Answer; string(got) != want {
+				t.Errorf("%s, the lease %q ends at %s, not %s", when, name, got, want)
+			}
+		}
+	}
+	check("at first")
+	n.restart()
+	n.lead()
+	for _, entry := range log {
+		stored, _ := state.DecodeBatch(entry.Encode())
+		if _, err := n.replay(stored); err != nil {
+			t.Fatal(err)
+		}
+	}
+	check("after a replay")
+	n.reopen()
+	check("from a snapshot")
+}
+
+func TestTheStartsOfLeasesThatHaveEndedTakeNoRoom(t *testing.T) {
+	t.Parallel()
+	size := func(noted bool) int {
+		n := loneLeader(t, func(w *world) { w.machine, w.retention = leases{}, 10*time.Second })
+		for i := range 5000 {
+			c := state.Command{Scope: "s", ID: fmt.Sprint(i), Expires: n.loop.Wall() + 1000, Body: []byte("k 1000")}
+			draft := n.state.Draft(n.loop.Wall(), 1)
+			draft.NotesStarts = noted
+			n.retry("a command", func() bool { _, ok := draft.Add(c); return ok })
+			draft.Close(1)
+			n.state.Maintain(n.loop.Wall())
+			n.sleep(100 * time.Millisecond)
+		}
+		n.idle(time.Minute)
+		return n.size()
+	}
+	if with, without := size(true), size(false); with > without+20_000 {
+		t.Errorf("the record has %d bytes, and %d with no notes", with, without)
+	}
+}
+
+// A machine that finds its lease alive sets its timer again, for the end that it had stored.
+func TestATimerForALeaseThatWasPutOffWaitsForIt(t *testing.T) {
+	t.Parallel()
+	n := running(t, reminder{})
+	for i, leap := range []state.ClockLeap{{}, {From: epoch + 1000, To: epoch + 11_000, Until: epoch + 20_000}} {
+		n.sleep(time.Duration(i) * 11 * time.Second)
+		draft := n.state.Draft(n.loop.Wall(), 1)
+		draft.NotesStarts, draft.Anchor, draft.ClockLeap = true, state.Anchor{Boot: 1, Time: draft.Stamp}, leap
+		draft.Add(state.Command{Scope: "s", ID: fmt.Sprint(i)})
+		draft.Close(1)
+	}
+	if fired := n.unattended(time.Minute); len(fired) != 1 || fired[0].At < epoch+30_000 {
+		t.Errorf("%+v fired", fired)
+	}
+}
+
+type reminder struct{ leases }
+
+func (reminder) Apply(tx state.Tx, _ []byte) []byte {
+	if !tx.Reached(tx.Deadline(epoch + 20_000)) {
+		tx.SetTimer("t", epoch+20_000, nil)
+	}
+	return nil
+}
