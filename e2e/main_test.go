@@ -35,6 +35,7 @@ func TestMain(m *testing.M) { os.Exit(run(m)) }
 func run(m *testing.M) int {
 	os.Unsetenv("MAYFLY_TOKEN")
 	os.Unsetenv("MAYFLY_ADMIN_TOKEN")
+	os.Setenv("MAYFLY_VMCLOCK", os.DevNull)
 	var err error
 	if bin, err = os.MkdirTemp("", "mayfly-bin"); err == nil {
 		defer os.RemoveAll(bin)

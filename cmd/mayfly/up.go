@@ -15,6 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/linux"
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
+	"github.com/ferrybook/mayfly/internal/base/vmclock"
 	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
@@ -111,6 +112,7 @@ func serveCommand() *cobra.Command {
 		Args:   cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			supervisor.AsChild()
+			vmclock.Arm()
 			logAs(args[0])
 			// The program's file may have been replaced while `up` ran.
 			if err := protocol.Check("the running `up`", parent); err != nil {

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrybook/mayfly/internal/base/vmclock"
 )
 
 // Read reads a socket that never blocks. It returns 0 with any error. Unlike read(2), recv(2) does
@@ -19,6 +21,7 @@ func readPipe(fd int, b []byte) (int, error)  { return transfer(unix.SYS_READ, f
 func writePipe(fd int, b []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, b, 0) }
 
 func transfer(trap uintptr, fd int, b []byte, flags uintptr) (int, error) {
+	vmclock.Check() // every store call, letter and answer passes here
 	n, _, errno := syscall.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno

@@ -23,6 +23,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/port"
+	"github.com/ferrybook/mayfly/internal/base/vmclock"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 )
 
@@ -124,7 +125,8 @@ func (c *Cluster) initFolder() error {
 
 func (c *Cluster) environ() []string {
 	state, _ := filepath.Abs(cmp.Or(c.StateHome, c.Dir))
-	return slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + state}, c.Env)
+	// A host that is saved and resumed in the middle of a run must add no fault to it.
+	return slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + state, vmclock.EnvDevice + "=" + os.DevNull}, c.Env)
 }
 
 func (c *Cluster) run() error {
