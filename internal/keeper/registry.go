@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -33,6 +34,13 @@ func (r *registry) add(q registryQuery) {
 }
 
 func (k *Keeper) heardQuery(q *mail.RegistryQuery) {
+	// The catalog cannot be read while it rejoins. It is told the newest placement that the keeper has heard of.
+	if i := slices.IndexFunc(q.Groups, func(id group.ID) bool { return k.byID[id].IsCatalog() }); i >= 0 {
+		own, rest := *q, *q
+		own.Groups, rest.Groups = q.Groups[i:i+1], slices.Concat(q.Groups[:i], q.Groups[i+1:])
+		k.answerQueries([]registryQuery{{RegistryQuery: &own}}, []group.Group{k.byID[q.Groups[i]]})
+		q = &rest
+	}
 	if k.registry.add(registryQuery{q, k.loop.Now()}); !k.registry.reading {
 		k.registry.reading = true
 		k.loop.Defer(k.readRegistry)

@@ -16,7 +16,8 @@ import (
 type registryRig struct {
 	*Keeper
 	reads   []func([]group.Group, error)
-	answers map[uint64]bool // by number: whether the group is live
+	answers map[uint64]bool               // by number: whether the group is live
+	moved   map[group.ID]*group.Placement // in the last answer
 }
 
 var listedGroup = []group.Group{{ID: 7}}
@@ -37,7 +38,7 @@ func (r *registryRig) Send(_ mailbox.Address, letter []byte) {
 	messages, _ := mail.Decode(letter)
 	for _, m := range messages {
 		if a, ok := m.(*mail.RegistryAnswer); ok {
-			r.answers[a.Number] = len(a.Live) > 0
+			r.answers[a.Number], r.moved = len(a.Live) > 0, a.Moved
 		}
 	}
 }
@@ -77,5 +78,18 @@ func TestAReadThatFailsAnswersNoQuery(t *testing.T) {
 	r.loop.Turn(150*time.Millisecond, 0)
 	if r.endRead(listedGroup, nil); !r.answers[1] || len(r.reads) != 2 {
 		t.Errorf("after %d reads the answers are %v", len(r.reads), r.answers)
+	}
+}
+
+// N6.
+func TestTheCatalogIsToldItsPlacementWithoutBeingRead(t *testing.T) {
+	r, first := newRegistryRig(), group.CatalogOf("ours")
+	r.byID[first.ID] = first.With(group.Record{Node: 1, Shard: 5, Born: 1})
+	r.loop.Turn(0, 0, func() { r.Receive([]mail.Message{&mail.RegistryQuery{Number: 1, Groups: []group.ID{7, first.ID}}}) })
+	if !r.answers[1] || r.moved[first.ID].Generation() != 1 {
+		t.Errorf("the answer is %v, with %v", r.answers, r.moved)
+	}
+	if len(r.reads) != 1 {
+		t.Error("the other group's question is dropped")
 	}
 }

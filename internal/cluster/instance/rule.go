@@ -199,7 +199,7 @@ func (p poll) supplanted() error {
 	for rank, a := range p.answers {
 		//guard:old-cluster-stops-once-a-seed-is-restored false
 		if a != nil && a.awaitsFounding() && a.Former == p.own.Cluster {
-			return fmt.Errorf("%w: %s has been %v. Restore every machine, or else stop that one, and give it its old folder or an empty one", errSupplanted, p.seeds[rank], a.Origin)
+			return fmt.Errorf("%w: %w. Restore every machine, or else stop that one, and give it its old folder or an empty one", p.errStranger(rank), errSupplanted)
 		}
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 // either reaches this record, or finds its shard under a later boot, which has ended the claim.
 //
 // It also knows each group's newest placement. So a record that has forgotten a move never rejoins in the placement before it.
+// Of the catalog's own it knows only the newest that a keeper has heard of, from the machines' lists and the shards' copies.
 type Registry interface {
 	// Ask calls answer with what has been true at some moment since. It does so again and again,
 	// until the group is found live or asker is closed. The placement is nil if it is the first.
@@ -23,6 +24,7 @@ type Registry interface {
 // What an operator is told while a rejoin waits for the registry.
 const (
 	AwaitsCatalog = "its record cannot rejoin until the catalog says that the route is live: see that `$catalog` serves, and that a keeper runs"
+	awaitsKeeper  = "its record cannot rejoin until a keeper says where the catalog's records are: see that one runs"
 	NotLive       = "its record does not rejoin, because the route has been deleted, or has gone on as a new group"
 )
 
@@ -39,12 +41,9 @@ type permit struct {
 
 func (r *rejoin) askRegistry() {
 	p := &r.permit
-	if r.Record.Group.IsCatalog() { // it ends only with its cluster
-		p.granted = true
-		return
+	if p.complain = r.Record.Loop.NewTimer(r.complain); !r.Record.Group.IsCatalog() { // for which see whenLive
+		r.ask()
 	}
-	p.complain = r.Record.Loop.NewTimer(r.complain)
-	r.ask()
 }
 
 func (r *rejoin) ask() {
@@ -82,12 +81,18 @@ func (r *rejoin) mayBeInherited(n group.Node) bool {
 	return !r.permit.placed[n]
 }
 
-// whenLive goes on once the registry has said that the group is live.
-func (r *rejoin) whenLive(then func()) {
+// whenLive goes on once the registry has said that the group is live. The catalog ends only with its cluster.
+// But without a trusted majority its whole placement may be an old one, which none of its records would show.
+func (r *rejoin) whenLive(vs views, then func()) {
+	isCatalog := r.Record.Group.IsCatalog()
 	//guard:rejoin-asks-registry true
-	if r.permit.granted {
+	//guard:catalogs-suspects-ask-for-its-placement r.trustedMajority(vs) => true
+	if r.permit.granted || isCatalog && r.trustedMajority(vs) {
 		then()
 		return
+	}
+	if isCatalog {
+		defer r.ask()
 	}
 	r.permit.then = then
 	r.permit.complain.Reset(health.Absence)
@@ -100,5 +105,9 @@ func (r *rejoin) complain() {
 		return
 	}
 	r.Reached("rejoin waits for the registry")
+	if r.Record.Group.IsCatalog() {
+		r.Trouble(awaitsKeeper)
+		return
+	}
 	r.Trouble(AwaitsCatalog)
 }

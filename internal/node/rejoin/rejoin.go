@@ -162,7 +162,7 @@ func (r *rejoin) begin() {
 			r.Record.Loop.After(health.Retry, r.begin)
 			return
 		}
-		r.whenLive(func() { r.raiseTerm(vs) })
+		r.whenLive(vs, func() { r.raiseTerm(vs) })
 	})
 }
 

@@ -44,6 +44,8 @@ type stage struct {
 	current    [group.MaxNodes + 1]*instance
 	trouble    [group.MaxNodes + 1]string    // as each node last reported it
 	role       [group.MaxNodes + 1]mail.Role // likewise
+
+	keeperFollowsCatalog bool // or else it has heard of no move of the catalog's records
 }
 
 // A packet is one message for one process, or one store call.
@@ -146,6 +148,9 @@ func (s *stage) answerQuery(asker *process, q *mail.RegistryQuery) {
 			a.NotLive = append(a.NotLive, id)
 		} else {
 			a.Live, a.Moved[id] = append(a.Live, id), s.byID[id].Placement()
+		}
+		if s.byID[id].IsCatalog() && !s.keeperFollowsCatalog {
+			delete(a.Moved, id)
 		}
 	}
 	l := letter{s.launchers[0], q.Slot.Address(), mail.Encode(a)}

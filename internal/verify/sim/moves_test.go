@@ -75,7 +75,7 @@ func (s *stage) moveWhole(n group.Node) *member {
 	return old
 }
 
-// becomeCatalog has the rest of the story played by a group that asks no registry.
+// becomeCatalog has the rest of the story played by a group that asks the registry only for want of a trusted majority.
 func (s *stage) becomeCatalog() {
 	s.killWorkers()
 	g := s.r.Group
@@ -264,14 +264,20 @@ func threeRetiredSeedsReturn(s *stage) {
 }
 
 func TestAWholePlacementOfTheCatalogThatGoesBackIsRefused(t *testing.T) {
-	f := perform(t, func(s *stage) {
-		s.becomeCatalog()
-		oldDisksFoundASecondGroup(s)
-	})
-	if f == nil {
-		t.Fatal("N6 has gone")
+	story := func(keeperKnows bool) error {
+		if f := perform(t, func(s *stage) {
+			s.keeperFollowsCatalog = keeperKnows
+			s.becomeCatalog()
+			oldDisksFoundASecondGroup(s)
+		}); f != nil {
+			return f
+		}
+		return nil
 	}
-	knownissue.Expect(t, "N6", "one placement", f)
+	if err := story(true); err != nil {
+		t.Fatal("beside a keeper that knows better: ", err)
+	}
+	knownissue.Expect(t, "N6", "one placement", story(false))
 }
 
 // The route waits for the old shard, and needs no operator once that answers.

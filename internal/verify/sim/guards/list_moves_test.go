@@ -83,6 +83,11 @@ var moveGuards = []guard{
 		symptom: `UNSAFE`,
 	},
 	{
+		name:    "catalogs-suspects-ask-for-its-placement",
+		test:    test{"internal/verify/sim", "TestAWholePlacementOfTheCatalogThatGoesBackIsRefused"},
+		symptom: `beside a keeper that knows better`,
+	},
+	{
 		name:    "new-record-is-no-witness",
 		test:    test{"internal/verify/sim", "TestStoriesOfMoves/a move and two rollbacks"},
 		symptom: `UNSAFE`,
