@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/chance"
+	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -17,6 +19,7 @@ import (
 func Endpoints() (endpoints []gateway.Endpoint) {
 	var s *server
 	var once sync.Once
+	sender := chance.Source{}.Uint64() // before any request is read
 	for _, c := range calls {
 		needs := auth.StreamWrite
 		if c.method == http.MethodGet || c.method == http.MethodHead {
@@ -26,7 +29,7 @@ func Endpoints() (endpoints []gateway.Endpoint) {
 			Name: c.name, Method: c.method, Path: c.path, Machine: streams.Name, Open: c.method == http.MethodOptions,
 			Needs: needs, Lists: c.path == ListPath, Waits: "live=", ForPages: true,
 			Serve: func(g *gateway.Gateway, w http.ResponseWriter, r *http.Request) {
-				once.Do(func() { s = newServer(behind{g}) })
+				once.Do(func() { s = newServer(behind{g}, sender, endResumed) })
 				s.serve(c.serve, gateway.GrantOf(w), w, r)
 			},
 		})
@@ -35,6 +38,11 @@ func Endpoints() (endpoints []gateway.Endpoint) {
 		}
 	}
 	return endpoints
+}
+
+// endResumed ends the process, since it may have acted already on any request that it has read.
+func endResumed() {
+	logs.Fatal("the gateway ends, because it has been resumed from an image of its memory")
 }
 
 // behind is the cluster behind a gateway.

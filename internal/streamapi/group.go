@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxInline is the most bytes that an op carries itself. The rest of a command is room for its other fields.
+	// maxInline is the most bytes that an op carries itself. The rest of a command is room for its other fields, and a trail.
 	maxInline = state.MaxBody - 8<<10
 	// pace is the least time between a gateway's batches to a group. A leader's entries are further apart
 	// than that, so it delays little. An append to a quiet group goes at once.
@@ -45,6 +45,7 @@ type group struct {
 	name   string
 	feed   feed
 	skew   state.Skew
+	trail  trail
 
 	waiting, reads atomic.Int64
 
@@ -116,12 +117,12 @@ func (g *group) batch() {
 	}
 }
 
-// take removes as many ops from the queue as fit in a command.
+// take removes as many ops from the queue as fit in a command, beside its trail.
 func (g *group) take() (ops []*queued, size int, more bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	n := 0
-	for ; n < min(len(g.queue), streams.MaxOps) && size+len(g.queue[n].encoded) <= state.MaxBody; n++ {
+	for ; n < min(len(g.queue), streams.MaxOps-1) && size+len(g.queue[n].encoded) <= state.MaxBody-streams.MaxTrailBytes; n++ {
 		size += len(g.queue[n].encoded)
 	}
 	if ops, g.queue = g.queue[:n], g.queue[n:]; len(g.queue) == 0 {
@@ -134,11 +135,11 @@ func (g *group) take() (ops []*queued, size int, more bool) {
 func (g *group) send(ops []*queued, size int) {
 	ctx, cancel := context.WithDeadline(context.Background(), ops[0].began.Add(patience))
 	defer cancel()
-	command := make([]byte, 0, size)
+	command := make([]byte, 0, size+512) // and a usual trail
 	for _, q := range ops {
 		command = append(command, q.encoded...)
 	}
-	results, err := g.command(ctx, command, len(ops))
+	results, err := g.traced(ctx, command, len(ops))
 	for i, q := range ops {
 		if q.err = err; err == nil {
 			q.result = results[i]
@@ -149,7 +150,11 @@ func (g *group) send(ops []*queued, size int) {
 
 // alone carries out an op in a command of its own. That is for those which may write or answer much.
 func (g *group) alone(ctx context.Context, op streams.Op) (streams.Result, error) {
-	results, err := g.command(ctx, op.AppendTo(nil), 1)
+	send := g.command
+	if op.Verb == streams.Append {
+		send = g.traced
+	}
+	results, err := send(ctx, op.AppendTo(nil), 1)
 	if err != nil {
 		return streams.Result{}, err
 	}

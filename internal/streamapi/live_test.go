@@ -75,7 +75,7 @@ func TestFollowersAtTheTailAskTheGroupNothing(t *testing.T) {
 func TestAReaderFromBeforeTheFeedReadsAgain(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.want(201, "PUT", "a", "")
-		s := newServer(r)
+		s := r.newServer()
 		watch := func() (*watcher, page) {
 			w, _ := s.groupOf("a").feed.watch("a")
 			p, _ := exchange{server: s, holds: new(*longAppend)}.read(t.Context(), streams.Query{Kind: streams.Stat, Path: "a"})

@@ -1,51 +1,60 @@
 package streamapi
 
 import (
-	"fmt"
+	"net/http/httptest"
 	"slices"
-	"sync"
+	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/streams"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// The image of the gateway's memory is its queue, taken while an append waits there for the next batch.
+// TD5. The image of the gateway's memory is taken when it has read an append, and has yet to send it.
 func TestAResumedGatewayAppendsNothingAgain(t *testing.T) {
-	story := func(headers ...string) (err error) {
+	for _, data := range []string{"once;", pattern(maxInline + 1)} {
 		inRig(t, func(r *rig) {
-			var op streams.Op // what a gateway makes of the request
 			r.want(201, "PUT", "a", "")
-			r.with(func() { r.before = func(o streams.Op) error { op = o; return errUnavailable } })
-			r.want(503, "POST", "a", "once;", headers...)
-			r.with(func() { r.before = nil })
-
-			g := newServer(r).groupOf("a")
-			g.batching = true // the last batch has just left
-			var client sync.WaitGroup
-			client.Go(func() { g.batched(&op) })
-			synctest.Wait()
-			g.mu.Lock()
-			image := slices.Clone(g.queue)
-			g.mu.Unlock()
-			g.batch()
-			client.Wait()
-			r.holds("a", "-1", "once;")
-
-			g.queue = image
-			image[0].done.Add(1)
-			g.batch()
-			time.Sleep(time.Second)
-			if got := r.do("GET", "a", "").text(); got != "once;" {
-				err = fmt.Errorf("the stream holds %q", got)
+			post := func(s *server, data string) error {
+				_, err := exchange{server: s, r: httptest.NewRequest("POST", "/", nil)}.write(&streams.Op{Verb: streams.Append, Path: "a", ContentType: "text/plain", Data: []byte(data)})
+				return err
 			}
+			first, ended := r.newServer(), false
+			if err := post(first, "before;"); err != nil {
+				r.t.Fatal(err)
+			}
+			image := newServer(r, first.sender, func() { ended = true })
+			from, to := &first.groupOf("a").trail, &image.groupOf("a").trail
+			to.sent, to.reached, to.ended = from.sent, from.reached, slices.Clone(from.ended)
+			if err := post(first, data); err != nil {
+				r.t.Fatal(err)
+			}
+			if post(image, data) == nil || !ended {
+				r.t.Error("the resumed gateway goes on")
+			}
+			r.holds("a", "-1", "before;"+data)
 		})
-		return err
 	}
-	if err := story("Idempotency-Key", "k"); err != nil {
-		t.Fatal("with a key, ", err)
+}
+
+func TestTheLongestTrailFitsBesideTheLongestOp(t *testing.T) {
+	trail := trail{sent: 1 << 40}
+	for n := range 2 * streams.MaxTrail {
+		links := trail.extend()
+		trail.end(links[len(links)-1], n == 0)
 	}
-	knownissue.Expect(t, "TD5", "once;once;", story())
+	var links []streams.Link
+	for range window + maxWaiting/maxInline {
+		links = trail.extend()
+	}
+	trace := (&streams.Op{Verb: streams.Trace, Trail: streams.Trail{Sender: 1 << 63, Links: links}}).AppendTo(nil)
+	if _, err := streams.DecodeOps(trace); err != nil || len(trace) > streams.MaxTrailBytes {
+		t.Errorf("a trail has %d links in %d bytes: %v", len(links), len(trace), err)
+	}
+	label := strings.Repeat("x", streams.MaxLabel)
+	op := streams.Op{Path: strings.Repeat("x", streams.MaxPath), ContentType: label, Seq: label, Key: label, Producer: streams.Producer{ID: label}, Data: make([]byte, maxInline)}
+	const numbers = 256
+	if size := len(op.AppendTo(nil)) + numbers; size+streams.MaxTrailBytes > state.MaxBody {
+		t.Errorf("an op of %d bytes would never leave its queue", size)
+	}
 }

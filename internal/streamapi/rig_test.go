@@ -2,6 +2,7 @@ package streamapi
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -20,7 +21,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/solo"
 )
 
-// counting is the machine, but answers an empty query with the bytes in its rows.
+// counting is the machine, but answers an empty query with the bytes in its rows, but for the one that each gateway has.
 type counting struct{ streams.Machine }
 
 func (m counting) Query(tx state.Tx, query []byte) []byte {
@@ -29,7 +30,9 @@ func (m counting) Query(tx state.Tx, query []byte) []byte {
 	}
 	size := 0
 	for key, value := range tx.Scan("") {
-		size += len(key) + len(value)
+		if !strings.HasPrefix(key, "t") {
+			size += len(key) + len(value)
+		}
 	}
 	return []byte(strconv.Itoa(size))
 }
@@ -75,8 +78,12 @@ func inRig(t *testing.T, test func(*rig)) {
 	})
 }
 
+func (r *rig) newServer() *server {
+	return newServer(r, rand.Uint64(), func() { r.t.Error("a gateway is taken for a resumed one") })
+}
+
 func (r *rig) newGateway() *http.ServeMux {
-	s, mux := newServer(r), http.NewServeMux()
+	s, mux := r.newServer(), http.NewServeMux()
 	for _, c := range calls {
 		mux.HandleFunc(c.method+" "+c.path, func(w http.ResponseWriter, req *http.Request) { s.serve(c.serve, r.grant, w, req) })
 	}

@@ -44,10 +44,12 @@ type server struct {
 	groups  [streams.Groups]group
 	long    longAppends
 	upkeep  upkeep.Groups
+	sender  uint64 // of its trails
+	resumed func() // is told that the process has been, from an image of its memory
 }
 
-func newServer(c cluster) *server {
-	s := &server{cluster: c, long: longAppends{room: semaphore.NewWeighted(maxLong), held: map[longKey]*longAppend{}}}
+func newServer(c cluster, sender uint64, resumed func()) *server {
+	s := &server{cluster: c, sender: sender, resumed: resumed, long: longAppends{room: semaphore.NewWeighted(maxLong), held: map[longKey]*longAppend{}}}
 	s.upkeep.Call = c.Do
 	for i, name := range streams.GroupNames() {
 		s.groups[i].init(s, name)

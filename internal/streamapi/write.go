@@ -3,7 +3,6 @@ package streamapi
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -13,12 +12,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/base/chance"
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
 // newToken returns a name for an upload or a fork.
-func newToken() uint64 { return max(rand.Uint64(), 1) }
+func newToken() uint64 { return max(chance.Source{}.Uint64(), 1) }
 
 // write carries out an op of any size. A trim may have to fetch much first, so like a deletion it shares no command.
 func (x exchange) write(op *streams.Op) (streams.Result, error) {

@@ -172,7 +172,7 @@ func TestAnUploadThatIsNotWholeLeavesNothing(t *testing.T) {
 		r.holds("a", "-1", "")
 		time.Sleep(2 * time.Minute)
 
-		g := &newServer(r).groups[streams.GroupOf("a")]
+		g := &r.newServer().groups[streams.GroupOf("a")]
 		r.with(func() { r.before = nil })
 		g.alone(t.Context(), streams.Op{Verb: streams.Stage, Upload: streams.Upload{Token: 1, Parts: 1}, Data: []byte("second")})
 		g.alone(t.Context(), streams.Op{Verb: streams.Append, Path: "a", ContentType: "text/plain", Upload: streams.Upload{Token: 1, Parts: 2}})

@@ -241,6 +241,17 @@ func (o *Op) fields(c *coder) {
 	number(c, &o.Due)
 	o.Remains.fields(c)
 	o.Origin.laterFields(c)
+	o.Trail.fields(c)
+}
+
+func (t *Trail) fields(c *coder) {
+	number(c, &t.Sender)
+	list(c, &t.Links, MaxTrail, (*Link).fields)
+}
+
+func (l *Link) fields(c *coder) {
+	number(c, &l.Number)
+	number(c, &l.Nonce)
 }
 
 func (r *Result) fields(c *coder) {

@@ -111,6 +111,8 @@ var laterOps = []Op{
 	{Verb: Free},
 	{Verb: Free},
 	{Verb: Delete, Path: "c"},
+	{Verb: Trace, Trail: Trail{7, []Link{{1, 10}, {2, 20}}}},
+	{Verb: Trace, Trail: Trail{7, []Link{{2, 21}}}},
 }
 
 func (g *testGroup) ask(q Query) Answer {
@@ -174,7 +176,7 @@ func TestFormatOfTheStreams(t *testing.T) {
 	for i, q := range pinnedQueries {
 		formatOf((*Query).fields).Pin(g, fmt.Sprintf("query %d", i+1), q)
 	}
-	for v := Done; v <= Paused; v++ {
+	for v := Done; v <= Twinned; v++ {
 		formatOf((*Result).fields).Pin(g, fmt.Sprintf("verdict %d", v), Result{Verdict: v})
 	}
 	formatOf((*Result).fields).Pin(g, "a result", Result{Gap, 2, "a/b", Offset{3, 4}, Offset{5, 6}, true, 7, 8, []Segment{source}, true, 0, nil})

@@ -27,6 +27,7 @@ const (
 	doubtKey    = "q" // then a path
 	remainsKey  = "r" // then a time, an ID and a position
 	stallKey    = "s" // alone
+	trailKey    = "t" // then a sender's slot
 	uploadKey   = "u" // then a token, and a part's number
 	deletionKey = "x" // then the digest of a path and a deletion's key
 )
@@ -80,9 +81,13 @@ func (Machine) Apply(tx state.Tx, command []byte) (answer []byte) {
 		return nil
 	}
 	answer = make([]byte, 0, 40*len(ops))
+	//guard:resumed-gateways-commands-are-refused !ops[len(ops)-1].Trail.follow(tx) => false
+	twinned := len(ops) > 0 && !ops[len(ops)-1].Trail.follow(tx)
 	for i := range ops {
 		c := change{tx: tx, Op: &ops[i], fresh: ID(tx.Index()*MaxOps + uint64(i))}
-		c.result.Verdict = c.apply()
+		if c.result.Verdict = Twinned; !twinned {
+			c.result.Verdict = c.apply()
+		}
 		answer = encode(answer, &c.result, (*Result).fields)
 	}
 	return answer
@@ -103,6 +108,8 @@ func (c *change) old() bool { return c.tx.Version() == 1 }
 
 func (c *change) apply() Verdict {
 	switch c.Verb {
+	case Trace:
+		return Done
 	case Create, Append, Stage, Claim, Pin:
 	default:
 		// A group that is full takes only commands that delete a range. These are steps towards making room, or take none.

@@ -143,6 +143,7 @@ const (
 	Remind                  // a timer's: keeps the group awake while it has chores
 	Pause                   // refuses pins while a backup begins: see pause.go
 	Resume                  // undoes a Pause
+	Trace                   // ends a command with its Trail
 )
 
 // An Op is one change to one stream. A command is a list of them, which take effect in order.
@@ -165,6 +166,7 @@ type Op struct {
 	Life        Life  // for Append and Delete, that of At
 	Due         int64 // for Expire: when its timer was to fire
 	Remains     Remains
+	Trail       Trail
 }
 
 // A Verdict says what became of an op or a query. With any but the first two, nothing has changed.
@@ -191,6 +193,7 @@ const (
 	Lapsed               // the upload or claim has been given up, since it took too long
 	Malformed            // no gateway sends this
 	Paused               // a backup is beginning, so the pin must wait
+	Twinned              // another run of the sender has been heard: see trail.go
 )
 
 // A Result answers an Op.

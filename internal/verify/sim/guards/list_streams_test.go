@@ -3,6 +3,11 @@ package guards
 // The guards of streams.
 var streamGuards = []guard{
 	{
+		name:    "resumed-gateways-commands-are-refused",
+		test:    test{"internal/streamapi", "TestAResumedGatewayAppendsNothingAgain"},
+		symptom: `before;once;once;`,
+	},
+	{
 		name:    "source-outlives-deletion-while-forks-read-it",
 		test:    test{"internal/streamapi", "TestAPathIsFreeAsSoonAsItsLastForkHasExpired"},
 		symptom: `got 201, want 409`,
