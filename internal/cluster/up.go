@@ -256,6 +256,12 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		end()
 		return nil
 	})
+	tasks.Go(func() error {
+		if awaitResumption(ctx) {
+			end()
+		}
+		return nil
+	})
 	links, door := m.links, m.admin
 	tasks.Go(func() error { return httpjson.ServeUnguarded(ctx, door.bind, links.admin, r.api.Handler(links.admin)) })
 	tasks.Go(func() error { r.agent.Sample(ctx); return nil })

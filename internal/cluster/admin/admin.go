@@ -54,6 +54,7 @@ type Server struct {
 	keepers keeperserver.Client
 	cluster atomic.Pointer[cluster]
 	roll    *rollcall.Roll // of the views
+	shown   shownLosses
 
 	routes    view[Routes]
 	processes view[Processes]

@@ -13,7 +13,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
@@ -47,7 +46,6 @@ func TestADrainThatWaitsForADeletionSaysSo(t *testing.T) {
 
 // A record has moved since the loss was accepted, so the predecessor does not have the shard that is dead.
 func TestNoRevertEndsAGroupWhoseShardIsDead(t *testing.T) {
-	var verdict error
 	withWreck(t, 1, func(w *wreck) {
 		w.disks = append(w.disks, memstore.NewShards(1)...)
 		first := w.routes[0]
@@ -71,10 +69,12 @@ func TestNoRevertEndsAGroupWhoseShardIsDead(t *testing.T) {
 		defer cancel()
 		_, err := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil)).revert(ctx, first.Name, first.ID.String())
 		if entry().Succeeding() {
-			verdict = fmt.Errorf("the group has ended, and none serves in its place: %w", err)
+			w.Error("the group has ended, and none serves in its place")
+		}
+		if !strings.Contains(fmt.Sprint(err), "store-5") {
+			w.Errorf("the revert gets %v", err)
 		}
 	})
-	knownissue.Expect(t, "OP5", "none serves in its place", verdict)
 }
 
 // Bug TE3. A record has moved to store-5 and on again, and then the route has lost its present ones.

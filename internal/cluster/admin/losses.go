@@ -143,6 +143,7 @@ var recoveryRefusals = []struct {
 	{errCatalogLost, http.StatusConflict, "catalog_lost"},
 	{trust.ErrNotNeeded, http.StatusConflict, "not_needed"},
 	{trust.ErrCannotHelp, http.StatusConflict, "cannot_help"},
+	{errNotShown, http.StatusConflict, "loss_changed"},
 	{errNoLog, http.StatusConflict, "no_log"},
 }
 

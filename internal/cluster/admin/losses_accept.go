@@ -21,6 +21,7 @@ var errCatalogLost = errors.New("the loss of " + group.Catalog.Name + ", the lis
 // losses describes the losses of the named routes, or of all.
 func (s *Server) losses(ctx context.Context, names []string) (Losses, error) {
 	found, err := s.inspect(ctx, names)
+	s.shown.add(found.orders())
 	return found.describe(), err
 }
 
@@ -34,18 +35,14 @@ func (s *Server) accept(ctx context.Context, names []string) (Losses, error) {
 	if err != nil {
 		return Losses{}, err
 	}
-	var orders []succession
-	for _, inv := range found.inventories {
-		switch {
-		//guard:only-a-stopped-route-has-its-loss-accepted !inv.Stopped() && inv.Group.IsCatalog()
-		case !inv.Stopped():
-		case inv.Group.IsCatalog():
-			return Losses{}, errCatalogLost
-		default:
-			orders = append(orders, succession{ends: inv.Group, from: inv, log: bestLog(inv)})
-		}
+	if found.inventories[0].Stopped() {
+		return Losses{}, errCatalogLost
 	}
-	orders = append(orders, found.stalled...)
+	orders := found.orders()
+	//guard:only-the-loss-that-was-shown-is-accepted s.shown.check(orders) => error(nil)
+	if err := s.shown.check(orders); err != nil {
+		return Losses{}, err
+	}
 	view := found.describe()
 	if err := s.succeed(ctx, orders); err != nil {
 		return Losses{}, err
@@ -72,6 +69,17 @@ type inspection struct {
 	entries     []catalog.Entry
 	inventories []provision.Inventory // of the catalog, and of the entries that are live
 	stalled     []succession          // would replace those that have lost their logs
+}
+
+// orders returns those that would accept every loss but the catalog's.
+func (found inspection) orders() (orders []succession) {
+	for _, inv := range found.inventories {
+		//guard:only-a-stopped-route-has-its-loss-accepted inv.Stopped() => true
+		if inv.Stopped() && !inv.Group.IsCatalog() {
+			orders = append(orders, succession{ends: inv.Group, from: inv, log: bestLog(inv)})
+		}
+	}
+	return append(orders, found.stalled...)
 }
 
 // inspect reads the records of the named routes, or of all, and adds what their nodes have found.

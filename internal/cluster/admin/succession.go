@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,7 +41,17 @@ func (s *Server) succeed(ctx context.Context, orders []succession) error {
 		if err := checkAnswered(o.from); err != nil {
 			return err
 		}
-		surveys = append(surveys, o.from)
+		// The present group is closed, and its successor made, on shards that a predecessor may not have had.
+		if !slices.Equal(o.ends.Shards, o.from.Group.Shards) {
+			present, err := provision.Inspect(ctx, s.Shards, o.ends)
+			if err == nil {
+				err = checkAnswered(present[0])
+			}
+			if err != nil {
+				return err
+			}
+		}
+		surveys = append(surveys, provision.Inventory{Group: o.ends, Bytes: o.from.Bytes})
 	}
 	if err := steward.CheckRoom(surveys, s.freeBytes(ctx, newRoll())); err != nil {
 		return err
@@ -54,6 +65,7 @@ func (s *Server) succeed(ctx context.Context, orders []succession) error {
 			if err := s.cluster.Load().catalog.Succeed(ctx, o.ends, o.from.Group.ID, o.log.end()); err != nil {
 				return fmt.Errorf("%s: %w", o.ends.Name, err)
 			}
+			s.shown.forget(o.ends.ID)
 			return nil
 		})
 	}

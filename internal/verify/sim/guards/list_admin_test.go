@@ -3,6 +3,11 @@ package guards
 // The guards of the operator's commands.
 var adminGuards = []guard{
 	{
+		name:    "only-the-loss-that-was-shown-is-accepted",
+		test:    test{"internal/cluster/admin", "TestARouteThatWasNotShownHasNoLossAccepted"},
+		symptom: `more is given up than was shown`,
+	},
+	{
 		name:    "safe-to-foresees-later-routes",
 		test:    test{"internal/cluster/admin", "TestWhatIsSafeToStopStaysSoForARouteThatIsCreatedLater"},
 		symptom: `the objection is <nil>`,

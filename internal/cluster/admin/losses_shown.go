@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+var errNotShown = errors.New("nothing has been changed, because more would be lost than was last shown")
+
+// mostUnshown bounds the routes in that refusal.
+const mostUnshown = 20
+
+// shownLosses remembers the losses that an admin port has described, and has yet to accept. Disks may come and go
+// while an operator reads of them. One who has been shown none accepts whatever there is.
+type shownLosses struct {
+	mu   sync.Mutex
+	logs map[group.ID]*BestLog
+}
+
+func (s *shownLosses) add(orders []succession) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.logs == nil {
+		s.logs = map[group.ID]*BestLog{}
+	}
+	for _, o := range orders {
+		s.logs[o.ends.ID] = o.log
+	}
+}
+
+// check refuses orders that give up more. It describes those, so they have then been shown.
+func (s *shownLosses) check(orders []succession) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var news []string
+	for _, o := range orders {
+		if log, shown := s.logs[o.ends.ID]; len(s.logs) > 0 && len(news) < mostUnshown && (!shown || compareLogs(o.log, log) < 0) {
+			s.logs[o.ends.ID], news = o.log, append(news, o.ends.Name+": "+consequence(o.log))
+		}
+	}
+	if len(news) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w. %s See all of it with `mayfly accept-loss --all`", errNotShown, strings.Join(news, " "))
+}
+
+// forget is told that a group has ended.
+func (s *shownLosses) forget(id group.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.logs, id)
+}

@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+func TestARouteThatWasNotShownHasNoLossAccepted(t *testing.T) {
+	withWreck(t, 2, func(w *wreck) {
+		s := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil))
+		accept := func() (live int, err error) {
+			ctx, cancel := context.WithTimeout(w.Context(), time.Minute) // there is no keeper
+			defer cancel()
+			_, err = s.accept(ctx, nil)
+			w.must(w.list.Refresh(w.Context()))
+			return len(w.list.Known(catalog.Live)), err
+		}
+		_, err := s.losses(w.Context(), []string{w.routes[0].Name})
+		w.must(err)
+		if live, err := accept(); live != 2 || !errors.Is(err, errNotShown) {
+			w.Fatalf("more is given up than was shown: %v", err)
+		}
+		if live, err := accept(); live != 0 {
+			w.Errorf("the refusal has shown the rest, and yet: %v", err)
+		}
+	})
+}
+
+func TestNoShorterLogIsAcceptedThanWasShown(t *testing.T) {
+	from := func(log *BestLog) []succession { return []succession{{ends: group.Group{ID: 1}, log: log}} }
+	for log, refused := range map[*BestLog]bool{nil: true, {Term: 2, Position: 8}: true, {Term: 2, Position: 9}: false, {Term: 2, Position: 10}: false} {
+		var shown shownLosses
+		shown.add(from(&BestLog{Term: 2, Position: 9}))
+		if err := shown.check(from(log)); (err != nil) != refused {
+			t.Errorf("%v gets %v", log, err)
+		}
+	}
+}
