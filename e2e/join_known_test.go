@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 )
 
@@ -40,9 +39,17 @@ func TestAJoinedSeedThatHasLostItsFolderIsRestoredInPlace(t *testing.T) {
 	killAll(machines)
 	restore := joined.inPlace("--cluster-id", c.id())
 	check(t, errors.Join(os.RemoveAll(joined.Dir), os.Mkdir(joined.Dir, 0o700)))
-	out, err := command(t, nil, restore...)
-	if err != nil {
-		err = errors.New(out)
+	succeeds(t, "--join", restore...)
+	for i := range 4 {
+		succeeds(t, "Restored in place", machines[i].inPlace("--cluster", s.file(), "--machine", s.host(i))...)
 	}
-	knownissue.Expect(t, "OP9", "none of this machine's stores belongs to cluster", err)
+	for i := range 4 {
+		machines[i] = s.begin(i)
+	}
+	c = machines[0]
+	c.says("has not joined its cluster")
+	check(t, joined.BeginAgain())
+	c.found()
+	check(t, c.WaitReady(deadline(t)))
+	c.awaitMachine(s.host(5), admin.MachineUp)
 }

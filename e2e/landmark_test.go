@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -88,4 +90,21 @@ func TestACopyAtTheSamePathIsRefusedTheOriginalsDatabase(t *testing.T) {
 	t.Log("on the original's own machine, it has only been moved to another volume")
 	check(t, c.Restart(deadline(t)))
 	c.seatIsFree("route-1")
+}
+
+// K115. The old cluster ran for a day after its backup, and the clock has then gone back.
+func TestARestoreIsDatedAfterTheLastClusterOnItsMachine(t *testing.T) {
+	t.Parallel()
+	c := startWith(t, spawn.Options{StateHome: stateHome(), Flags: []string{"--routes", "1"}})
+	c.allSettled("route-1")
+	saved, tomorrow := filepath.Join(t.TempDir(), "backup"), time.Now().Add(24*time.Hour)
+	succeeds(t, "Backed up", "backup", "--data", c.Dir, saved)
+	c.Kill()
+	check(t, errors.Join(os.Chtimes(filepath.Join(datadir.Copies(c.Dir), datadir.ProgressFile), tomorrow, tomorrow), os.Rename(c.Dir, c.Dir+".old")))
+	succeeds(t, "Restored", "restore", saved, "--data", c.Dir)
+	check(t, c.Restart(deadline(t)))
+	opened := must(c.client().Route("route-1").Sailing("noon").Open(deadline(t), 10))
+	if given := state.Floor(uint64(tomorrow.UnixMilli())); opened.Index <= given {
+		t.Errorf("it goes on from index %d, and %d may have been given out", opened.Index, given)
+	}
 }

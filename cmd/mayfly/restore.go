@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 )
 
 func restoreCommand() *cobra.Command {
@@ -76,6 +77,9 @@ If the command is cut short, run it again.`,
 				from, empty, err := cluster.RestoreInPlace(cmd.Context(), s)
 				if err != nil {
 					return err
+				}
+				if card, _ := datadir.ReadCard(s.Data); s.IsLone() && !card.Founding {
+					next = "It holds nothing, so it can go on only with `mayfly up --join`, at a restored machine that has kept its folder."
 				}
 				fmt.Fprintf(out, "Restored in place: %s no longer belongs to cluster %s.\n%s\n", s.Data, from, next)
 				for _, dir := range empty {

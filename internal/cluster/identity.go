@@ -56,6 +56,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	}
 	if card.Cluster == "" && card.Origin != (stamp.Origin{}) {
 		m.awaitsCatalog = true
+		m.dateAfterFormer()
 		if err := m.finishRestore(ctx); err != nil {
 			return err
 		}
@@ -217,12 +218,12 @@ func (m *machine) identifyTable(ctx context.Context) error {
 }
 
 // newMember returns this machine's part in agreeing on the cluster and its instance.
-func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
+func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *instance.Member {
 	self, cache, at := m.self, m.cache, (&ports{basePort: m.ports.basePort}).of
 	var member *instance.Member
 	former := datadir.ReadLandmark(m.Data)
 	cfg := instance.Config{
-		Self: self, List: cache.Get().List, Control: control, Last: m.lastInstance,
+		Self: self, List: cache.Get().List, Control: control, Tokenless: tokenless, Key: m.links.control.Token, Last: m.lastInstance,
 		Draw: func(l members.List) topology.Topology {
 			t := topology.Of(cache.Get().Edits.On(l), self)
 			t.Locate(at)
@@ -314,6 +315,9 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 		member.ServeFound(w, r)
 		http.NewResponseController(w).Flush()
 	}, instance.ReplaceParameter)))
+	if m.awaitsFoundingInPlace() {
+		explain.Handle("GET "+admin.JoinPath, admin.Guard(m.links.admin, admin.UnfoundedDoor(m.doorForOthers())))
+	}
 	explain.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		detail := "this machine has not joined its cluster"
 		if httpjson.Authorized(m.links.admin, r) {

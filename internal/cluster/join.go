@@ -153,6 +153,10 @@ func (s *Settings) askContact(to contact, host string, f *pflag.FlagSet) (string
 	card, _ := datadir.ReadCard(s.Data) // recallShape reports a failure
 	_, basePort, _ := net.SplitHostPort(door.Control)
 	switch {
+	// It awaits a founding, which is of use only to a machine that has been restored with no list of machines.
+	case door.Cluster == "" && (card.Origin.Cluster == "" || len(s.cached.List.Machines) > 0):
+		return "", fmt.Errorf("%w: it has been restored in place, and awaits `mayfly init`", errNoContact)
+	case door.Cluster == "":
 	case card.Cluster != "" && card.Cluster != door.Cluster:
 		return "", fmt.Errorf("that is cluster %s, and %s belongs to cluster %s: a machine joins with an empty data folder", door.Cluster, s.Data, card.Cluster)
 	case s.ClusterID != "" && s.ClusterID != door.Cluster:

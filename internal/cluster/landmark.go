@@ -27,6 +27,11 @@ func (m *machine) checkFormer(card datadir.Card) error {
 	return nil
 }
 
+// dateAfterFormer has a restored cluster's indexes leap past those of the last that ran here, though the clock has since gone back.
+func (m *machine) dateAfterFormer() {
+	m.restored = max(m.restored, datadir.ReadLandmark(m.Data).RanUntil())
+}
+
 // isCopy reports whether a folder with this card may have left its original where that can still run. A copy that has
 // taken the original's place has not: one at its path on the same machine, or under its name among several machines.
 func (m *machine) isCopy(card datadir.Card) bool {

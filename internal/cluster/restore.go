@@ -75,6 +75,9 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 		return "", nil, err
 	}
 	m.origin.Cluster = cmp.Or(m.ClusterID, card.Cluster, card.Origin.Cluster)
+	if m.hasLostAll(card) {
+		return m.origin.Cluster, []string{m.Data}, m.folder.WriteCard(datadir.Card{Origin: m.origin})
+	}
 	stores := append(m.outsideStores(), m.ownDisks()...)
 	if err := m.checkInPlace(ctx, card, stores); err != nil {
 		return "", nil, err
@@ -92,6 +95,16 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 		}
 	}
 	return m.origin.Cluster, empty, takeStores(ctx, stores)
+}
+
+// hasLostAll reports whether a machine with no cluster file has nothing left of the cluster that is named. It can
+// then go on only as one that has joined, and `up --join` learns the rest.
+func (m *machine) hasLostAll(card datadir.Card) bool {
+	return m.IsLone() && m.ClusterID != "" && card.Cluster == "" && len(m.outsideStores()) == 0 && len(m.shardFolders()) == 0
+}
+
+func (m *machine) awaitsFoundingInPlace() bool {
+	return m.cluster == "" && m.origin.Cluster != "" && m.origin.Backup == ""
 }
 
 // checkInPlace returns an error unless a folder with this card may be restored from some stores.

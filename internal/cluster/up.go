@@ -116,12 +116,24 @@ func Up(ctx context.Context, s Settings, on Events) error {
 		return err
 	}
 	defer control.Close()
+	anonymous := m.links.control
+	anonymous.Token = ""
+	tokenless, err := httpjson.NewFleetClient(anonymous)
+	if err != nil {
+		return err
+	}
+	defer tokenless.Close()
 	m.uptimes = readUptimes(m.Data)
 	on.Started(m.info())
 
 	// The control port outlasts instances, since it is how the next one is found.
-	member := m.newMember(control, on)
+	member := m.newMember(control, tokenless, on)
 	var api switchable
+	if m.awaitsFoundingInPlace() { // a seed that has joined, and has lost its folder, needs the list for that
+		early := http.NewServeMux()
+		m.handleWelcome(early, member)
+		api.Store(new(http.Handler(early)))
+	}
 	mux := http.NewServeMux()
 	mux.Handle("/", &api)
 	member.Handle(mux)
@@ -237,9 +249,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
 	inside.Handle("GET "+sitePath, &r.sites)
 	inside.Handle("POST "+admitPath, r.admissions(m))
-	inside.HandleFunc("GET "+welcomePath, func(w http.ResponseWriter, _ *http.Request) {
-		httpjson.Answer(w, welcome{m.shared, r.member.List(), m.File != ""})
-	})
+	m.handleWelcome(inside, r.member)
 	mirror.Handle(inside)
 	timecheck.Checker{Self: m.self, Topology: r.api.Topology, Control: control, Now: time.Now}.Handle(inside)
 	tasks.Go(func() error { mirror.Run(ctx); return nil })
@@ -392,4 +402,10 @@ func (m *machine) info() Info {
 		info.CA = m.links.booking.CA
 	}
 	return info
+}
+
+func (m *machine) handleWelcome(mux *http.ServeMux, member *instance.Member) {
+	mux.HandleFunc("GET "+welcomePath, func(w http.ResponseWriter, _ *http.Request) {
+		httpjson.Answer(w, welcome{m.shared, member.List(), m.File != ""})
+	})
 }

@@ -43,8 +43,18 @@ func ServeFleet(ctx context.Context, addr string, s auth.Security, h http.Handle
 	if err != nil {
 		return err
 	}
-	return serve(ctx, l, listener.Data(), s, Guard(s, mux))
+	guarded := Guard(s, mux)
+	return serve(ctx, l, listener.Data(), s, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && r.RequestURI == NoticePath {
+			mux.ServeHTTP(w, r)
+			return
+		}
+		guarded.ServeHTTP(w, r)
+	}))
 }
+
+// NoticePath is the one call that [ServeFleet] passes on with no token. Its body must vouch for itself.
+const NoticePath = "/v1/notice"
 
 // ServeUnguarded is Serve for a handler that calls [Guard] itself, because some
 // of its paths are open to all.

@@ -155,3 +155,8 @@ func (s *Server) getDoor(w http.ResponseWriter, r *http.Request) {
 	caller, _, _ := net.SplitHostPort(r.RemoteAddr)
 	httpjson.Answer(w, Door{s.Cluster, s.Door, caller})
 }
+
+// UnfoundedDoor serves JoinPath for a machine that has no cluster yet, and so no Server.
+func UnfoundedDoor(control string) http.Handler {
+	return strictly(http.HandlerFunc((&Server{Config: Config{Door: control}}).getDoor))
+}

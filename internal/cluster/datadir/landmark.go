@@ -105,6 +105,19 @@ func (l Landmark) IsAway() bool {
 	})
 }
 
+// RanUntil returns when the cluster was last seen to run, by the clock of that time, in Unix milliseconds, or 0.
+func (l Landmark) RanUntil() int64 {
+	place, err := landmarksOf(l.Path)
+	if err != nil {
+		return 0
+	}
+	saved, err := os.Stat(filepath.Join(place, l.Cluster, ProgressFile))
+	if err != nil {
+		return 0
+	}
+	return saved.ModTime().UnixMilli()
+}
+
 // Objection says why no cluster is founded at the path of a lone machine's landmark.
 func (l Landmark) Objection() error {
 	return fmt.Errorf("cluster %s has run in %s: mount its volume, or put its folder back. To give it up for an empty ledger, run `mayfly init --data %[2]s --replace %[1]s`", l.Cluster, l.Path)

@@ -52,6 +52,7 @@ func (m *Member) Handle(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+foundPath, m.ServeFound)
 	mux.HandleFunc("POST "+listPath, m.serveList)
 	mux.HandleFunc("POST "+unheardPath, m.serveUnheard)
+	mux.HandleFunc("POST "+noticePath, m.serveNotice)
 }
 
 func (m *Member) serveState(w http.ResponseWriter, r *http.Request) {

@@ -15,6 +15,7 @@ func TestFormatOfQuestions(t *testing.T) {
 	listed := edition{"cluster", members.Version{Generation: 2, Revision: 9}, 1<<63 + 1}
 	golden.JSON[question]().Pin(g, "a newcomer's question", question{Host: "host-1", List: listed, New: true})
 	golden.JSON[question]().Pin(g, "a question for one host", question{Host: "host-1", To: "host-2"})
+	golden.JSON[notice]().Pin(g, "a notice", notice{question{Host: "host-1", To: "host-2", List: listed}, []byte("seal")})
 	golden.JSON[answer]().Pin(g, "a dispute", answer{State{Cluster: "cluster"}, listed, "why"})
 	golden.JSON[State]().Pin(g, "its answer", State{Cluster: "cluster", Stamped: true, Instance: "instance", Began: 1_800_000_000_000})
 	golden.JSON[State]().Pin(g, "an answer after a restore", State{Cluster: "cluster", Restored: 1_800_000_000_000})

@@ -167,7 +167,7 @@ func (b *box) boot(file []*box, control *httpjson.Client) *Member {
 		return topology.Machine{Host: host}
 	}
 	cfg := Config{
-		Self: b.host, List: listOf(file), State: State{Cluster: b.cluster, Origin: b.origin, Former: b.former, FormerIsAway: b.former != ""}, Last: b.last, Control: control,
+		Self: b.host, List: listOf(file), State: State{Cluster: b.cluster, Origin: b.origin, Former: b.former, FormerIsAway: b.former != ""}, Last: b.last, Control: control, Tokenless: control, Key: "ours",
 		Remember: func(_ context.Context, s State) error { b.cluster, b.origin = s.Cluster, s.Origin; return nil },
 		Locate:   locate, Keep: func(l members.List) { b.kept = l }, Apply: b.apply,
 		File: func() (specs []members.Spec) {

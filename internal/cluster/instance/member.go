@@ -44,6 +44,9 @@ type Config struct {
 	List    members.List // that it starts by
 	State   State        // with no instance
 	Control *httpjson.Client
+	// Tokenless is Control without its token, and Key is that token.
+	Tokenless *httpjson.Client
+	Key       string
 	// Last is the instance that the machine was last in, if any.
 	Last string
 	// Remember stores the machine's state, once its cluster's ID has been learned or drawn, or
@@ -286,6 +289,7 @@ func (m *Member) Watch(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patrol.Go(func() { m.patrol(ctx) })
+	patrol.Go(func() { m.callDrained(ctx) })
 	patrol.Go(func() { m.watchTheDead(ctx) })
 	patrol.Go(func() {
 		outdated = m.callBackOutsiders(ctx)

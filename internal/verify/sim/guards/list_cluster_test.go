@@ -3,6 +3,11 @@ package guards
 // The guards of the cluster's identity and its backups.
 var clusterGuards = []guard{
 	{
+		name:    "notice-needs-the-clusters-key",
+		test:    test{"internal/cluster/instance", "TestAStrangersNoticeHasNobodyCalledBack"},
+		symptom: `a call back is true`,
+	},
+	{
 		name:    "founding-needs-every-seed",
 		test:    test{"internal/cluster/instance", "TestEmptySeedsFoundNothingWhileAnotherIsSilent"},
 		symptom: `founding it again: <nil>`,
