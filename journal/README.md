@@ -170,8 +170,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TB2](tb2-a-standby-without-fsync.md) A standby with `fsync = off` confirmed commits that a power cut lost
 - [XA6](xa6-rows-that-vanish-from-postgresql.md) Rows vanished from one PostgreSQL database, and a seat was sold twice
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
-- [TD5](td5-a-resumed-gateway-appends-again.md) A resumed gateway made answered appends a second time
+- [N6](n6-an-old-placement-of-the-catalog.md) A whole old placement of the catalog founded a second one
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
+- [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
@@ -194,8 +195,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
 - [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
-- [OP9](op9-a-joined-seed-without-its-folder.md) A restore in place leads nowhere if a joined seed has lost its folder
-- [OP5](op5-a-revert-beside-a-dead-shard.md) `predecessors revert` stops a serving route if one of its shards is dead
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [RE1](re1-a-shard-waits-for-nothing.md) After a restart beside a dead machine, a shard waited 4.8 s for nothing
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
@@ -594,9 +593,11 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [OP2](op2-nobody-swept-an-idle-group.md) A deleted stream was never erased if its last fork expired
 - [OP3](op3-no-backup-after-a-start-on-a-full-disk.md) After `up` had started on a full disk, every backup failed
 - [OP4](op4-upgrade-beside-old-workers.md) While routes slept, `mayfly upgrade` raised a version that most workers lacked
+- [OP5](op5-a-revert-beside-a-dead-shard.md) `predecessors revert` stops a serving route if one of its shards is dead
 - [OP6](op6-damage-was-named-an-interval-late.md) `backup --every` kept damage to itself for a whole interval
 - [OP7](op7-a-restore-put-a-majority-in-one-zone.md) A restore on new machines put most of a route's records in one zone
 - [OP8](op8-no-backup-beside-a-dead-machine.md) Beside a dead machine, no backup succeeds while routes are being created
+- [OP9](op9-a-joined-seed-without-its-folder.md) A restore in place leads nowhere if a joined seed has lost its folder
 - [OP10](op10-a-backup-forgot-the-packing.md) A backup forgot a change of `--nodes-per-worker`
 - [OP11](op11-a-backup-of-another-release-said-try-again.md) `backup` said "try again" to a cluster of another release
 - [OP12](op12-a-backup-lacked-an-upgrade.md) A backup that began just after `mayfly upgrade` restored half of the upgrade
@@ -659,6 +660,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TD1](td1-a-late-first-bid.md) A late first bid made a sound worker end itself
 - [TD2](td2-a-whole-spare-was-passed-over.md) A witness whose file had gone passed over its spare copy
 - [TD3](td3-a-flip-on-the-way-to-postgresql.md) A bit that flipped on the way to PostgreSQL sold a seat twice
+- [TD5](td5-a-resumed-gateway-appends-again.md) A resumed gateway made answered appends a second time
 - [TE1](te1-a-restart-undid-a-raised-retention.md) A restart undid a raised `log-retention`
 - [TE2](te2-a-flag-could-not-be-taken-back.md) A joined machine's flag stayed in force after it was taken away
 - [TE3](te3-a-last-log-was-let-go.md) `safe-to destroy` and `drain` let the disk with a route's last log go

@@ -95,3 +95,9 @@ nodes bears, and a route of one does not notice.
 `mayfly chaos --profile light --routes 8 --rate 100 --faults unmount-shards,flip-bit --repeat 3`, on the same busy VM: with 5 to 7 of 8 volumes
 missing, every route wrote 1.4 to 1.6 s after they were back. A shard with a flipped bit had set its data aside after 0.4 s. These shards held
 little: the scrub reads 5 MB a second at most.
+
+## `--yes` accepts only what was shown
+
+A model tester lost a second disk between the dry run and `--yes`, which then gave up routes that nobody had been shown. The admin port now [remembers](../internal/cluster/admin/losses_shown.go) each loss that it has described, and refuses once to give up more.
+A token that the dry run prints and `--yes` demands would also work across machines and restarts, but would break every script that has only `--yes`. Those still accept whatever there is, if nothing has been shown.
+`admin.TestARouteThatWasNotShownHasNoLossAccepted` and `TestNoShorterLogIsAcceptedThanWasShown` test it.

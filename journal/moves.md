@@ -87,6 +87,6 @@ After the last mend, 3,000 fresh seeds passed with moves in each, and so did 1,0
 
 ## What is open
 
-- **N6.** If a whole old placement of the catalog goes back, it founds a second one. Three retired seeds alone cannot, since the other two records send them forward. Nothing on five old disks can tell, and to ask other machines would make each restart wait for them.
+- **N6.** If a whole old placement of the catalog goes back, it founds a second one. Three retired seeds alone cannot, since the other two records send them forward. Nothing on five old disks can tell, so [a keeper is now asked](n6-an-old-placement-of-the-catalog.md).
 - If the new record's disk is lost before it has rejoined, that is one loss, though the old record is whole. With two more, `accept-loss` does not then offer the old record's log.
 - A group of one node does not move. It could, by inheriting.

@@ -25,6 +25,7 @@ A thousand machines cannot all call five times a second. But a list that lacks a
 `instance.TestInALargeClusterTheLastToJoinCallWhileTheSeedsListen` checks their pace. It has not been staged on real processes.
 
 **J1 and N6** are the same pair of histories. Seeds that were replaced, and return from snapshots, read just what they would after a power cut at the time of those. Every machine that they can name is gone or has gone back too.
-Only a call from outside could tell them, and [the drained are not called](machines-in-the-catalog.md#seeds-that-come-back), since their addresses may be another's by now. Such calls would narrow the case, and leave it open for seeds that are out of reach.
+Only a call from outside can tell them. The drained were not called, since their addresses may be another's by now, and a call has the control port's token. Each seed now sends them [a sealed notice](../internal/cluster/instance/drained.go) without it, five a second for as long as any is listed (`instance.TestDrainedSeedsThatReturnFromSnapshotsAreRetired`).
+A notice only has them call back, so a hand-made copy [still cannot stop the original](machines-in-the-catalog.md#seeds-that-come-back). The case stays open for seeds that are out of reach, or cannot call back.
 
 **Test.** `progress.TestADiskGoesBackWithEveryWitnessThatAnswers` and `e2e.TestALoneMachineGoesBackWhole`, which are expected to fail. `e2e.TestALoneMachinesWholeFolderGoesBack` and `progress.TestAFolderThatGoesBackIsRaisedByItsLandmark` pass.

@@ -12,6 +12,11 @@ and must serve.
 
 If its clocks hide the pause, *reaching* a machine means that it [answers in time](a19-hidden-pause.md).
 
-A second reader checked this. It assumes that the hypervisor says nothing. Some tell their guests of a snapshot by a generation ID, which Mayfly does not read, and we had none to try it on.
+A second reader checked this. It assumes that the hypervisor says nothing.
+
+**Where the hypervisor speaks,** it is fixed. Every server and worker [maps the vmclock device](../internal/base/vmclock/vmclock.go), compares its generation before each read or write of a socket on the write path, and exits if that has changed. `up` then restarts its servers, and forgets what it had seen at first hand.
+That costs one read of memory a system call. A machine that is saved and resumed only once, which loses nothing, is restarted too, since its guest cannot know that.
+The older vmgenid device is not used. Linux tells of it only by an event, some time after the guest runs again, so it would narrow the case and not close it.
+`e2e.TestNoProcessActsOnceItsMachineHasBeenResumed` has a file in place of the device. No real snapshot has been tried. The layout is that of Linux's header. One copy of the specification has the flag at bit 7, where the header has 8.
 
 **Test.** `progress.TestAMachineGoesBackWithItsMemory`, of which one half is expected to fail, as is the last case of `TestALookoutClearsNoCallOnceAMachineKnowsBetter`.

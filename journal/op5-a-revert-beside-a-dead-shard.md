@@ -2,8 +2,8 @@
 
 **Found by** a model tester, on real processes. A record had moved since the loss was accepted, and its new shard was dead. The command ended the group and hung, and the route answered 504.
 
-**Cause.** `Server.succeed` checks only the predecessor's shards. Closing the present group and making its successor need the present ones.
+**Cause.** `Server.succeed` checked only the predecessor's shards. Closing the present group and making its successor need the present ones.
 
-**Not yet fixed.** `admin.TestNoRevertEndsAGroupWhoseShardIsDead`, expected to fail.
+**Fix.** It now reads the present group's records too, and refuses with `shard_unreachable`. Room is measured on the present shards, which get the copy. That costs one read of each record.
 
-**Test.** It should check those too. `steward.CheckRoom` likewise measures the wrong shards.
+**Test.** `admin.TestNoRevertEndsAGroupWhoseShardIsDead`.
