@@ -4,6 +4,9 @@
 
 **Cause.** After a refusal the store [takes it that its reserve's room is free](../store/diskstore/room.go), for good. So it goes on writing frames, and the first that is refused twice stops it.
 
-**Not yet fixed.** [Limitations](../docs/limitations.md) has the remedy.
+**Fix.** A frame that is refused twice [is answered with `disk full`](../store/diskstore/commit.go), and the next goes over whatever part of it was written. A log file whose final frame is refused stays the last, and its successor waits.
+The store then takes no frame at all until a reserve's room is granted again. Otherwise a term could be confirmed just after the shard's count had been refused.
 
-**Test.** `diskstore.TestAStoreOutlastsAQuotaThatStaysFull` is expected to fail.
+**Cost.** Meanwhile the shard only reads, as on a disk with no byte left. No format changes.
+
+**Test.** `diskstore.TestAStoreOutlastsAQuotaThatStaysFull`.

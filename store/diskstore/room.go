@@ -17,7 +17,8 @@ import (
 // give up. None of this bears on safety: a write that fails all the same stops the store.
 //
 // A disk's count of its room says nothing of inodes and quotas. So it is also full from when it refuses
-// a file or a write, and until it grants room again. The reserve is then given up at once.
+// a file or a write, and until it grants room again. The reserve is then given up at once. If somebody
+// else takes that room, there is none for any frame until as much is granted again.
 
 // ErrFull means that a call was refused for want of room. It may be tried again.
 var ErrFull = errors.New("disk full")
@@ -54,6 +55,7 @@ func (s *Store) heedRefusal(err error) bool {
 type room struct {
 	full       atomic.Bool  // so puts are refused
 	refused    atomic.Bool  // see heedRefusal
+	exhausted  atomic.Bool  // the reserve's room has been refused too
 	checkpoint atomic.Int64 // at most the size of one that was written now
 
 	// Only the cleaner uses these.
@@ -86,6 +88,9 @@ func (s *Store) measureCheckpoint() {
 func (s *Store) look() (free int64) {
 	if free = s.folder.free(); s.room.refused.Load() {
 		free = min(free, s.needed()) // which the reserve had
+	}
+	if s.room.exhausted.Load() {
+		free = 0
 	}
 	if free < 3*s.needed() && !s.room.full.Swap(true) {
 		slog.Error("disk full: the shard has no space for new data", "free_bytes", free)
@@ -172,7 +177,7 @@ func (seg *segment) usableGaps() int64 {
 // keepReserve gives up the reserve file when the cleaner needs its room, and makes it again when
 // there is plenty. A failure costs only the reserve, and the next tick tries again.
 func (s *Store) keepReserve() {
-	if s.room.refused.Load() {
+	if s.room.refused.Load() || s.room.exhausted.Load() {
 		s.room.reserved = 0
 		s.askForRoom()
 	}
@@ -196,14 +201,19 @@ func (s *Store) keepReserve() {
 
 // askForRoom finds out whether a disk that has refused some has plenty now. No commit must find it taken meanwhile.
 func (s *Store) askForRoom() {
-	if s.folder.free() < 4*s.needed() {
-		s.room.refused.Store(false) // its own count keeps it full, and says how much cleaning fits
-		return
-	}
 	s.committing.Lock()
 	defer s.committing.Unlock()
-	s.room.refused.Store(full.Disk(s.allocate(reserveName, 3*s.needed())))
-	s.folder.remove(reserveName)
+	if s.room.exhausted.Load() && s.refuses(s.needed()) {
+		return
+	}
+	s.room.exhausted.Store(false)
+	// If its own count keeps it full, that also says how much cleaning fits.
+	s.room.refused.Store(s.folder.free() >= 4*s.needed() && s.refuses(3*s.needed()))
+}
+
+func (s *Store) refuses(size int64) bool {
+	defer s.folder.remove(reserveName)
+	return full.Disk(s.allocate(reserveName, size))
 }
 
 func (s *Store) allocate(name string, size int64) error {
