@@ -1,6 +1,4 @@
-# A440. A gateway that alone has heard of a change of crews cannot call the routes
-
-**Open.**
+# A440. A gateway that alone had heard of a change of crews could not call the routes
 
 **Found by** going through the manual's limits, where it stood with no test.
 
@@ -17,6 +15,8 @@ A courier that hears no node [tries the crew's keeper](a130-only-the-keeper-hear
 
 We first tried it with one keeper, and so thought that the bug had gone. Why some calls get through in the end was not traced.
 
-**Fix.** None has been tried. A courier could go on asking the old crew until it has heard the new one.
+**Fix.** Until it has heard the new crew, a courier's searches [ask both](../internal/courier/crews.go). Its calls go back to the old one if that names a leader, and on to the new one as soon as that answers.
 
-**Test.** `sim.TestAGatewayThatAloneHasHeardOfAMoveIsAnswered` is expected to fail.
+**Cost.** Five more letters in each search during a move.
+
+**Test.** `sim.TestAGatewayThatAloneHasHeardOfAMoveIsAnswered`.

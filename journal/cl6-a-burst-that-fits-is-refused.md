@@ -4,6 +4,9 @@
 
 **Cause.** A leader takes 1 MB of commands, but [the courier's window](../internal/courier/gate.go) counts calls and not bytes. The courier hands the leader's refusal to the caller at once.
 
-**Not yet fixed.** [Limitations](../docs/limitations.md) has the remedy.
+**Fix.** A leader that lacks room for a write's bytes says so, and the courier [puts the write back in its line](../internal/courier/room.go). The line then sends no more bytes than it had on their way, and twice as many with each round of answers.
+Such a write is refused only by the usual rule for overload, or if it is turned away after five seconds. A fixed window of bytes would not do: several gateways share a leader's room, and a late snapshot takes it away.
 
-**Test.** `sim.TestABurstOfLongWritesOnlyWaits` is expected to fail.
+**Cost.** A write that is turned away is mailed again. The protocol has one more verdict.
+
+**Test.** `sim.TestABurstOfLongWritesOnlyWaits`.

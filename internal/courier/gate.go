@@ -45,6 +45,8 @@ type line struct {
 	turn  *gate         // at which it has one, if any
 	late  int           // calls that have left it, and are overdue
 	heard time.Duration // when one was last answered
+	bytes int           // in the calls that have left it
+	room  room
 }
 
 // silent reports whether enough of the line's calls go unanswered. More would only be worked on when their callers have gone.
@@ -82,7 +84,7 @@ func (c *Courier) offer(k *call) {
 	if !silent {
 		g.came++
 	}
-	if g.open() && len(g.turns) == 0 && !silent {
+	if g.open() && len(g.turns) == 0 && !silent && l.fits() {
 		c.pass(k)
 		return
 	}
@@ -94,7 +96,7 @@ func (c *Courier) offer(k *call) {
 }
 
 func (c *Courier) awaitTurn(l *line, g *gate) {
-	if l.turn != g && l.first != nil && !l.silent(c.loop.Now()) {
+	if l.turn != g && l.first != nil && !l.silent(c.loop.Now()) && l.fits() {
 		l.turn, g.turns = g, append(g.turns, l)
 		c.wake(g)
 	}
@@ -116,6 +118,7 @@ func (c *Courier) pass(k *call) {
 	k.queue, k.passed, k.counted, k.sent = &k.to.owed, g, true, c.loop.Now()
 	k.queue.push(k)
 	g.inFlight++
+	k.line().bytes += k.Size()
 	k.timer.Reset(min(k.wait, k.began+Deadline-k.sent))
 	c.cue(k)
 	c.ask(k)
@@ -167,7 +170,7 @@ func (c *Courier) pump(g *gate) {
 		if l.first == nil || l.first.to.gate != g {
 			continue
 		}
-		for n := 0; n < batch && l.first != nil; n++ {
+		for n := 0; n < batch && l.first != nil && l.fits(); n++ {
 			k := g.next(l, c.loop.Now())
 			l.remove(k)
 			c.waiting.Add(-1)
@@ -195,7 +198,7 @@ func (c *Courier) unqueue(k *call) {
 	}
 	if k.inLine() {
 		c.waiting.Add(-1)
-	} else if !k.counted {
+	} else if k.line().bytes -= k.Size(); !k.counted {
 		k.line().late--
 	}
 	c.release(k)
@@ -207,6 +210,7 @@ func (g *gate) heardOf(k *call, lag, now time.Duration) {
 	g.heard, k.line().heard = now, now
 	g.newest = max(g.newest, k.sent)
 	g.answers++
+	k.line().room.widen(k.Size())
 	g.answered(now-k.sent, lag)
 }
 

@@ -89,6 +89,7 @@ func (c *Courier) runSearches() {
 		if next.of.answered < next.since {
 			q.spent = max(q.spent, now) + c.searchCost()
 			c.askWhoLeads(next.of, next.of.slots...)
+			c.askOtherCrew(next.of)
 		}
 	}
 }

@@ -169,13 +169,16 @@ func (l *leader) serve(request *mail.Request) {
 	case request.Verb.Waits():
 		l.tail.add(request)
 	case repeated:
-	case l.requests.len() >= maxRequests, write && l.full(request):
+	case l.requests.len() >= maxRequests:
+		l.node.reached("busy")
+		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
+	case write && l.full(request):
 		l.node.reached("busy")
 		//guard:write-that-is-turned-away-is-owed false
-		if write && maxTail-l.log.Tail() < roomFor(request) {
+		if maxTail-l.log.Tail() < roomFor(request) {
 			l.watchdog.turnedAway()
 		}
-		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
+		l.member.reply(request, mail.Reply{Verdict: mail.Later})
 	case write:
 		l.backlog += request.Size()
 		fallthrough

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
-	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
@@ -131,27 +129,6 @@ func TestAnOldDiskCatchesUpInTheRoomThatAnEmptyOneNeeds(t *testing.T) {
 			return errors.New("the record has not caught up in three minutes, and its disk is full")
 		}
 		return errors.New("the record has not caught up")
-	}))
-}
-
-func TestABurstOfLongWritesOnlyWaits(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, "CL6", "were refused as busy", withAndWithout(t, func(s *stage, long bool) error {
-		s.rerun(ledger.Ledger{}, 1)
-		s.openSailing()
-		c := hold
-		if long {
-			c.Details = strings.Repeat("d", 120<<10)
-		}
-		for range 8 {
-			s.ask(0, "s1", c)
-		}
-		s.await(time.Second, s.r.operations)
-		s.r.writes = nil // the audit need not repeat them
-		if refused := s.result.Paths["client: "+courier.ErrBusy.Error()]; refused > 0 {
-			return fmt.Errorf("%d calls were refused as busy, though all were decided within a second", refused)
-		}
-		return nil
 	}))
 }
 

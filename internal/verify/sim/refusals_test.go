@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/courier"
 )
 
-// In these stories a disk takes some writes, and refuses others.
+// In these stories a disk or a leader takes some writes, and refuses others.
 
 // withOrWithout plays a story that must pass both with its trigger and without.
 func withOrWithout(t *testing.T, story func(s *stage, trigger bool) error) {
@@ -120,5 +121,26 @@ func TestALeaderWhoseSnapshotsAreOnlySlowStays(t *testing.T) {
 		if busy := s.result.Paths["busy"]; busy == 0 || s.r.term != term || s.result.Paths["resigned for want of progress"] > 0 {
 			t.Errorf("%d writes were turned away, and the leader resigned %d times", busy, s.result.Paths["resigned for want of progress"])
 		}
+	})
+}
+
+func TestABurstOfLongWritesOnlyWaits(t *testing.T) {
+	t.Parallel()
+	withOrWithout(t, func(s *stage, long bool) error {
+		s.rerun(ledger.Ledger{}, 1)
+		s.openSailing()
+		c := hold
+		if long {
+			c.Details = strings.Repeat("d", 120<<10)
+		}
+		for range 8 {
+			s.ask(0, "s1", c)
+		}
+		s.await(time.Second, s.r.operations)
+		s.r.writes = nil // the audit need not repeat them
+		if refused := s.result.Paths["client: "+courier.ErrBusy.Error()]; refused > 0 {
+			return fmt.Errorf("%d calls were refused as busy, though all were decided within a second", refused)
+		}
+		return nil
 	})
 }

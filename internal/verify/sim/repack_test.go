@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // moveAll deals every route to some new crews, in one change of the catalog.
@@ -49,7 +48,7 @@ func TestRoutesThatMoveTwiceInARowAreSoonBack(t *testing.T) {
 func TestAGatewayThatAloneHasHeardOfAMoveIsAnswered(t *testing.T) {
 	t.Parallel()
 	const routes, first = 6, 10
-	err := fleet{routes: routes, nodesPerWorker: routes, lifetime: time.Hour, seeds: 3, moves: true}.play(t, func(s *service) {
+	fleet{routes: routes, nodesPerWorker: routes, lifetime: time.Hour, seeds: 3, moves: true}.serve(t, func(s *service) {
 		for i := 1; i < 3; i++ {
 			s.keepers = append(s.keepers, nil)
 			s.startKeeper(i, s.newHost("keeper%d", i+1))
@@ -64,6 +63,9 @@ func TestAGatewayThatAloneHasHeardOfAMoveIsAnswered(t *testing.T) {
 		}
 		s.holdEverywhere(recovery)
 		s.moveAll(first, routes) // the catalog is back
+		for range 5 {
+			s.runFor(300*ms, nil)
+			s.holdEverywhere(recovery)
+		}
 	})
-	knownissue.Expect(t, "A440", "has no answer after 5s", err)
 }
