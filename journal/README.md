@@ -181,7 +181,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
 - [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
-- [TD4](td4-a-shard-at-its-quota-exits.md) A shard whose quota stayed full exited again and again
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
@@ -194,7 +193,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
-- [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [RE1](re1-a-shard-waits-for-nothing.md) After a restart beside a dead machine, a shard waited 4.8 s for nothing
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
@@ -213,7 +211,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
 - [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
 - [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
-- [CL6](cl6-a-burst-that-fits-is-refused.md) A burst that fitted got 429s, and so did other customers
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
@@ -543,6 +540,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [A403](a400-a-backlog-fills-the-link.md#what-is-left-a403) After an outage of the store, a write to a busy route waits behind that route's backlog
+- [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
 - [A460](a460-a-load-guessed-too-much.md) A load in short pages makes many reads that find nothing
 - [A470](a470-a-rejoin-under-an-ended-claim.md) A rejoin deposed the leader, although its shard had restarted again
 - [CL1](cl1-the-log-right-was-not-enough.md) A token with the right `log` could not use `mayfly log`
@@ -550,6 +548,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [CL3](cl3-a-slow-link-never-got-the-log.md) Over a slow link, the log could never be read
 - [CL4](cl4-watchers-heard-a-silent-route.md) Watchers were told that a silent route answers
 - [CL5](cl5-a-slow-watcher-got-old-maps.md) A slow consumer of Watch was given ever older seat maps
+- [CL6](cl6-a-burst-that-fits-is-refused.md) A burst that fitted got 429s, and so did other customers
 - [CL7](cl7-a-gateway-went-back-to-its-first-certificate.md) A restarted gateway went back to the first certificate
 - [CL8](cl8-the-live-page-was-green-without-a-gateway.md) The live page was green while no gateway ran
 - [CL9](cl9-a-leading-zero-meant-octal.md) The commands read a number with a leading zero as octal
@@ -660,6 +659,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TD1](td1-a-late-first-bid.md) A late first bid made a sound worker end itself
 - [TD2](td2-a-whole-spare-was-passed-over.md) A witness whose file had gone passed over its spare copy
 - [TD3](td3-a-flip-on-the-way-to-postgresql.md) A bit that flipped on the way to PostgreSQL sold a seat twice
+- [TD4](td4-a-shard-at-its-quota-exits.md) A shard whose quota stayed full exited again and again
 - [TD5](td5-a-resumed-gateway-appends-again.md) A resumed gateway made answered appends a second time
 - [TE1](te1-a-restart-undid-a-raised-retention.md) A restart undid a raised `log-retention`
 - [TE2](te2-a-flag-could-not-be-taken-back.md) A joined machine's flag stayed in force after it was taken away

@@ -14,9 +14,13 @@ In the simulator, nine seeds of twelve had a write wait over 5 s. The first rule
 To move no such worker unless some host was in good standing did as well, but after an outage none is, and the keeper then gave up after one move.
 A long probe would have needed a long item on every shard, and would miss a loss in the other direction.
 
+**A second cause.** The script still failed three times of three, with gaps of up to 11.9 s. The simulator's keeper has a machine of its own, but here the bad machine has one too.
+That keeper rightly stood back, and came back ten seconds later, since the others' word no longer reached it. Its launches got only to its own launcher, where they evicted most of each crew. Now it [stays back](../internal/keeper/hearing.go) until it hears its crews.
+And no keeper launches on its own host while half of the others leave its launches unanswered, though they live.
+
 **Cost.** If two hosts have lost one shard, and every other is in trouble, that shard's node may stay out until a score has faded, or its route needs it.
 
 **Not traced.** A first version of the test lost only the long messages, and not what followed on their connections, as TCP would. No worker was moved then, and yet writes waited for 6 to 23 s in five seeds of eight.
 The tester also saw `mayfly status` call a sound group "not serving" while only one machine's outgoing long packets were lost. Neither was staged again.
 
-**Test.** `sim.TestOneMachineThatLosesLongPacketsStopsNoRoute`.
+**Tests.** `sim.TestOneMachineThatLosesLongPacketsStopsNoRoute`, `keeper.TestAKeeperStaysBackThoughItIsNoLongerToldThatItIsDeaf` and `keeper.TestAKeeperWhoseLaunchesAreLostStartsNoCrewOnItsOwnHost`.

@@ -37,6 +37,8 @@ type fleet struct {
 	tried   time.Duration    // see tryLaunchers
 	untried []*launcherState // since then
 	inLine  []*launcherState // failing ones that wait to be asked again; see retrySample
+
+	owing int // launchers that have left a launch unanswered
 }
 
 // mostlyFailing reports whether the keeper may be cut off from the fleet.
@@ -62,6 +64,8 @@ type launcherState struct {
 	idle                 bool          // its latest listing had no worker
 	unlisted             bool          // it cannot list its workers
 	answeredAt, failedAt time.Duration // its latest listing, and its latest failure of any kind
+
+	launches health.Debt // like calls, but no listing pays it
 }
 
 func (s *launcherState) load() int { return len(s.workers) + s.starting }
@@ -117,6 +121,10 @@ func deleted[T comparable](list []T, item T) []T {
 func (k *Keeper) choose(s *slot) (best *launcherState) {
 	var bestRank rank
 	open, peers, home := k.fleet.open, s.peerLaunchers(), k.homeZone(s)
+	//guard:keeper-whose-launches-get-nowhere-fills-no-host false
+	if k.hemmedIn() {
+		open = slices.DeleteFunc(slices.Clone(open), func(at *launcherState) bool { return at.Host == k.opt.Host })
+	}
 	for i := range min(len(open), shortlist) {
 		if len(open) > shortlist {
 			i = k.loop.Rand().IntN(len(open))
@@ -202,10 +210,19 @@ func (k *Keeper) rank(s *slot, at *launcherState, peers []*launcherState, home s
 // ask passes a launch to a launcher, and learns from its answer.
 func (k *Keeper) ask(s *launcherState, o invocation.Orders, done func(error)) {
 	s.asking++
+	asked := k.loop.Now()
+	if !s.launches.Owing() {
+		k.fleet.owing++
+	}
+	s.launches.Ask(asked)
 	s.calls.Ask(k.loop.Now())
 	k.reconsider(s)
 	k.opt.Platform.Launch(s.Name, o, func(err error) {
 		s.asking--
+		if s.launches.Owing() && (err == nil || k.loop.Now()-asked < health.Stall) {
+			k.fleet.owing--
+			s.launches.Pay()
+		}
 		if err == nil || errors.Is(err, platform.ErrThrottled) {
 			s.calls.Pay()
 		}

@@ -107,6 +107,11 @@ func (k *Keeper) checkHearing() {
 			b.stop = nil
 		}
 	}
+	// Mail that is bad enough does not bring the other keepers' word again.
+	//guard:keeper-abstains-until-it-hears-its-workers false
+	if now < h.deafUntil && len(k.unheardSlots()) > 0 {
+		h.deafUntil = now + abstainFor
+	}
 	was := h.abstaining
 	if h.abstaining = now < h.deafUntil && len(k.sharers()) > 1; was && !h.abstaining {
 		k.forgive()
@@ -115,4 +120,23 @@ func (k *Keeper) checkHearing() {
 	if h.abstaining {
 		h.abstained = now
 	}
+}
+
+// hemmedIn reports whether half of the other hosts' launchers leave this keeper's launches unanswered, and yet do not seem dead.
+// Its own machine's links are then the likely fault. It would evict sound workers, and gather their successors there.
+func (k *Keeper) hemmedIn() bool {
+	if k.fleet.hosts[k.opt.Host] == nil || 2*k.fleet.owing+1 < len(k.fleet.hosts) {
+		return false
+	}
+	now, others, mute := k.loop.Now(), 0, 0
+	for _, s := range k.fleet.byName {
+		if s.Host == k.opt.Host {
+			continue
+		}
+		owed := s.launches.Owed(now)
+		if others++; owed >= health.Doubt && (!s.failing || now-s.answeredAt < min(owed, abstainFor)) {
+			mute++
+		}
+	}
+	return mute >= 2 && 2*mute >= others
 }

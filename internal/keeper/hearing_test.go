@@ -63,3 +63,42 @@ func TestAStopOfAllMailMakesNoKeeperAbstain(t *testing.T) {
 		}
 	}
 }
+
+// Bug PR1. Its machine loses long packets, and so in time all the mail from other machines.
+func TestAKeeperStaysBackThoughItIsNoLongerToldThatItIsDeaf(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30, 1, 5)
+	k := w.startKeepers("a", "b")[0]
+	launches := len(w.launches)
+	k.loses = isReport
+	w.until("it abstains", 3*time.Second, func() bool { return k.hearing.abstaining })
+	k.loses = func(letter []mail.Message) bool {
+		a, ok := letter[0].(*mail.Alive)
+		if ok {
+			a.Found = nil
+		}
+		return !ok
+	}
+	if w.run(3 * abstainFor); len(w.launches) > launches {
+		t.Errorf("it has evicted workers, with %d launches", len(w.launches)-launches)
+	}
+}
+
+// Bug PR1. It hears no other machine, and their launchers answer only its listings.
+func TestAKeeperWhoseLaunchesAreLostStartsNoCrewOnItsOwnHost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, 5)
+	k := w.startKeepers("a")[0]
+	own, launches := w.launchers[0], len(w.launches)
+	k.opt.Host, k.loses, k.narrow = own.Host, isReport, true
+	w.run(2 * abstainFor)
+	slots := map[group.Crew]map[group.Node]bool{}
+	for _, l := range w.launches[launches:] {
+		if slots[l.Slot.Crew] == nil {
+			slots[l.Slot.Crew] = map[group.Node]bool{}
+		}
+		if slots[l.Slot.Crew][l.Slot.Node] = true; len(slots[l.Slot.Crew]) > 2 {
+			t.Fatal("it has evicted most of a crew")
+		}
+	}
+}

@@ -209,6 +209,7 @@ type fakeKeeper struct {
 	ownShards    []int // that it reaches even when islanded
 	lostShards   []int // that do not answer it
 	islanded     bool  // it reaches only itself, by mail, and the first launcher
+	narrow       bool  // its launches reach only that launcher
 
 	loses func(letter []mail.Message) bool // on its way to this keeper
 }
@@ -313,7 +314,7 @@ func (k *fakeKeeper) timeOut(done func()) { k.world.loop.After(time.Second, func
 
 func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(error)) {
 	w := k.world
-	if w.hung[launcher] {
+	if w.hung[launcher] || k.narrow && launcher != w.launchers[0].Name {
 		k.timeOut(func() { done(errDown) })
 		return
 	}

@@ -102,6 +102,16 @@ var nodeGuards = []guard{
 		symptom: `on sound machines were replaced`,
 	},
 	{
+		name:    "keeper-abstains-until-it-hears-its-workers",
+		test:    test{"internal/keeper", "TestAKeeperStaysBackThoughItIsNoLongerToldThatItIsDeaf"},
+		symptom: `it has evicted`,
+	},
+	{
+		name:    "keeper-whose-launches-get-nowhere-fills-no-host",
+		test:    test{"internal/keeper", "TestAKeeperWhoseLaunchesAreLostStartsNoCrewOnItsOwnHost"},
+		symptom: `it has evicted`,
+	},
+	{
 		name:    "vote-of-another-branch-does-not-count",
 		test:    test{"internal/verify/sim", "TestTheLongerBranchOfAForkedTermWinsNoElection"},
 		symptom: `UNSAFE`,
