@@ -7,6 +7,8 @@
 **Fix.** A called route that full launchers keep down now has the same effect as that limit. That alone is too little: a route that has given up the workers beyond its majority is never at rest, so it never slept.
 Such a route now leaves too when it is idle, unless it has work due within 30 s. The rounds look at it after that time.
 
+Our first test of that passed without the rule. A mended one showed that the rule never fired, since such a shift does not wait for places: it yields them.
+
 **Cost.** None where there is room.
 
 **Test.** `sim.TestIdleRoutesMakeRoomWhereTheRoomIsNotKnown`, `TestIdleRoutesWithBareMajoritiesMakeRoom`.

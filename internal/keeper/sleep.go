@@ -218,25 +218,22 @@ func (k *Keeper) inTheWay(g *crewGroup) bool {
 	return wanted && now >= max(g.since, g.called, g.mending)+stuckAfter && k.leaderOfSound(g) == nil && !g.copying(now)
 }
 
-// lacksPlaces reports whether full launchers keep some of a shift's workers out.
-func (k *Keeper) lacksPlaces(c *crew) bool {
-	now := k.loop.Now()
-	return k.shortage.lasts(now) && c.count(func(s *slot) bool { return s.keptOut(now, health.Doubt+health.Retry) }) > 0
-}
-
-// keepsCallsWaiting reports whether a group that is called is down for that reason.
+// keepsCallsWaiting reports whether a group that is called is down, while full launchers keep its shift's workers out.
 func (k *Keeper) keepsCallsWaiting(c *crew) bool {
-	return k.lacksPlaces(c) && slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return g.called != 0 && g.down() })
+	now := k.loop.Now()
+	return k.shortage.lasts(now) && c.count(func(s *slot) bool { return s.keptOut(now, health.Doubt+health.Retry) }) > 0 &&
+		slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return g.called != 0 && g.down() })
 }
 
 // cannotRest reports whether an idle group's place is wanted, while it has too few workers ever to be at rest. The rounds see to it later.
 func (k *Keeper) cannotRest(c *crew, g *crewGroup) bool {
 	now := k.loop.Now()
-	if now >= k.dormitory.crowded || g.served == 0 || now < max(g.served, g.called, g.mending)+health.Absence || !k.lacksPlaces(c) {
+	if now >= k.dormitory.crowded || g.served == 0 || now < max(g.served, g.called, g.mending)+health.Absence ||
+		!k.shortage.lasts(now) || c.count((*slot).unplaced) == 0 {
 		return false
 	}
 	_, leader, serving := g.lead(now)
-	return serving && cmp.Or(g.nodes[leader-1].report.Due, stuckAfter) >= stuckAfter
+	return serving && !c.suspect() && cmp.Or(g.nodes[leader-1].report.Due, stuckAfter) >= stuckAfter
 }
 
 // copying reports whether the group's nodes have lately stored more than votes, as in the refill of a large record.

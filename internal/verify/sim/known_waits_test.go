@@ -94,14 +94,17 @@ func TestIdleRoutesMakeRoomWhereTheRoomIsNotKnown(t *testing.T) {
 func TestIdleRoutesWithBareMajoritiesMakeRoom(t *testing.T) {
 	t.Parallel()
 	withSleepers(t, 4, func(p *plan) { p.nodesPerWorker, p.idleAfter = 1, 20*time.Second }, func(d dormitory) {
-		d.mostWorkers = 5 + 3*3
-		defer func() { d.mostWorkers = 0 }()
-		for range 15 {
-			for _, r := range d.routes[:3] {
-				d.begin(r.operation("s1", hold), d.gateways[0], func() {})
-			}
-			d.runFor(time.Second, nil)
+		for _, r := range d.routes[:3] {
+			d.begin(r.operation("s1", hold), d.gateways[0], func() {})
 		}
+		d.runFor(recovery, nil)
+		for _, k := range slices.Clone(d.workers) {
+			if k.Slot.Node > 3 {
+				k.kill()
+			}
+		}
+		d.mostWorkers = len(d.workers)
+		defer func() { d.mostWorkers = 0 }()
 		op := d.routes[3].operation("s1", hold)
 		d.begin(op, d.gateways[0], func() {})
 		if !d.runFor(2*recovery, func() bool { return op.answered }) {
