@@ -217,6 +217,7 @@ func TestTheOriginalsDiskIsRefusedByACopyThatHasRun(t *testing.T) {
 	check(t, trial.WaitReady(deadline(t)))
 	trial.Kill()
 	c.runsOn()
+	c.runsOn() // by more than its folder can have lagged at the copy, too
 	c.Kill()
 	swap(t, filepath.Join(c.Dir, "store-3"), filepath.Join(copied, "store-3"))
 	trial.keepsDown("store-3", "it was last used by another copy")

@@ -183,9 +183,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
-- [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
-- [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
-- [MV7](mv7-no-witness-remembers-an-absent-disk.md) A returning disk is refused if every other machine was replaced meanwhile
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
@@ -194,7 +191,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
-- [RE1](re1-a-shard-waits-for-nothing.md) After a restart beside a dead machine, a shard waited 4.8 s for nothing
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
@@ -579,6 +575,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV4](mv4-routes-beyond-the-room.md) On several machines, `PUT` accepts routes that have no room
 - [MV5](mv5-a-moved-record-stayed.md) A moved record stayed for good on a disk that returned
 - [MV6](mv6-a-drain-waits-for-a-deletion.md) A drain that waits for a deletion never ends, and gives no reason
+- [MV7](mv7-no-witness-remembers-an-absent-disk.md) A returning disk is refused if every other machine was replaced meanwhile
 - [MV9](mv9-rejoined-names-leave-no-mailbox.md) Drained machines that join again take the last mailbox server away
 - [MV10](mv10-an-edit-leaves-no-mailbox.md) One edit of the cluster file leaves no mailbox server
 - [MV11](mv11-idle-routes-keep-their-places.md) On several machines, idle routes make no room for one that is called
@@ -611,6 +608,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [RC1](rc1-an-early-append-outlived-its-term.md) An early append outlived its term, and a seat was sold twice
 - [RC2](rc2-a-nearly-full-disk-stores-no-term.md) A nearly full disk stored no term, so a minority's restart stopped the route
 - [RC3](rc3-a-leader-without-snapshots-stays.md) A leader that could take no snapshot stayed, and refused every write
+- [RE1](re1-a-shard-waits-for-nothing.md) After a restart beside a dead machine, a shard waited 4.8 s for nothing
 - [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
 - [RE7](re7-healthy-while-a-busy-route-was-down.md) With `--idle-after`, `/healthz` and `/readyz` passed while a busy route was down
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
@@ -683,8 +681,11 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TI2](ti2-a-drain-ends-the-files-trust.md) A drain turns off the `trust-disks-after` that every file has
 - [TI3](ti3-a-mode-in-the-url.md) With `default_query_exec_mode=exec` in its URL, no shard started
 - [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
+- [TJ1](tj1-a-list-that-outgrew-its-count.md) With many routes, a shard whose disk had been away never served again
 - [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
 - [TL1](tl1-pruning-keeps-the-damaged-backup.md) Pruning kept an hour's damaged backup, and removed its sound ones
+- [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
+- [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
 - [XA5](xa5-a-bad-page-stopped-a-route.md) One bad page in one of five databases stopped a route for good
 - [XA7](xa7-fences-that-vanish-from-postgresql.md) After a blank page of fences, a trusted record hid all that it went on to acknowledge

@@ -4,6 +4,6 @@
 
 **Cause.** A new folder learns only the counts of shards that run. So the absent shard's own machine alone remembers it, and `progress.Judge` does not let that one vouch.
 
-**Not yet fixed.** `progress.TestADiskServesThoughEveryOtherMachineWasReplacedWhileItWasOff`, expected to fail.
+**Fix and cost.** Those of [XA1](xa1-two-lost-disks-condemn-a-third.md): a run needs no other witness once all who had saved it have lost their folders.
 
-**Test.** A new witness could fetch the histories of absent shards. That is untried, and would not help with [XA1](xa1-two-lost-disks-condemn-a-third.md).
+**Test.** `progress.TestADiskServesThoughEveryOtherMachineWasReplacedWhileItWasOff`.

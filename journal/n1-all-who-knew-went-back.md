@@ -17,6 +17,9 @@ A second reader checked the argument. It holds only if *no* machine that can be 
 see [A31](a31-a-bystander-knew.md) and [A32](a32-beyond-the-seeds.md). Nor does it cover a machine that comes later, knows better and is overruled. That cannot be told from a folder that was in a copy
 of the cluster, which is another pair of histories, and the loss has happened by then.
 
+With a landmark it can be told: the machine notes there, outside its folder, which runs it has heard of itself. After a restart it then still has the disk found behind, where it used to log what it knew and overwrite it.
+That costs a small file, which is written when a shard restarts. `progress.TestAMachineThatRestartsAndComesLateKeepsWhatItKnew` shows it. It has not been staged on real processes.
+
 **A machine that joined after the snapshots** is in no list that the seeds have, so they cannot ask it. They can only [listen for its call](attack-on-joins.md).
 In the harmless history nobody has joined and no call comes, so every restart pays the whole wait, and no length of it is enough for a machine that is slower still.
 

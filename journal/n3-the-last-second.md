@@ -1,6 +1,6 @@
 # N3. Most disks lose their last second, and the workers go too
 
-**Fixed** where a data folder that saved the write's step is whole. **Open** where all of those lose it too, and for a moment after a refill: see [what is left](steps.md#what-is-left).
+**Fixed** where a data folder that saved the write's step is whole. **Open** where all of those lose it too: see [what is left](steps.md#what-is-left).
 
 **Showed.** A PostgreSQL primary and all of Mayfly were killed together, and a copy that lagged by 0.1 s was promoted under the standby's name. All six routes sold on, and 56 holds of 1,488 were lost.
 
@@ -11,6 +11,9 @@
 **Fix.** A shard answers only once its witnesses have [saved a step](steps.md) that it stored after the write. A disk that lacks the write is then behind, and a route with three such disks waits for the right ones.
 
 We had argued that no fix was possible, since a witness "would only be one more disk that must not lose it". But in the failover that showed the bug, every data folder was whole.
+
+A step does not say which records were written. So a disk that was put back just after a stand-in had refilled a record kept its own old one. A stand-in's step now first reads the unlisted records that it covers.
+If one is intact, it waits until a count that lists it has been saved. That costs a refilling shard a count for each such step: `progress.TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled`.
 
 **Cost.** Two more syncs in a row before each answer, and two more round trips to PostgreSQL: see [the numbers](steps.md#cost).
 

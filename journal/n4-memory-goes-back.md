@@ -19,4 +19,19 @@ That costs one read of memory a system call. A machine that is saved and resumed
 The older vmgenid device is not used. Linux tells of it only by an event, some time after the guest runs again, so it would narrow the case and not close it.
 `e2e.TestNoProcessActsOnceItsMachineHasBeenResumed` has a file in place of the device. No real snapshot has been tried. The layout is that of Linux's header. One copy of the specification has the flag at bit 7, where the header has 8.
 
+**Cases that had a fix.** None of these has been staged on real virtual machines, and their costs are worked out.
+
+| case | fix | cost |
+|---|---|---|
+| Beyond a burst, critical calls asked no machine | They wait, and share the next canvass | Up to 250 ms on 1,000 machines, and eight times the datagrams in a storm |
+| A firewall drops UDP | A canvass calls the machines that send no datagram | 250 ms once for each machine that dies |
+| The shard counts past the one machine that knows | Counts have tags. One that differs is remembered as a run that the disk lacks | 8 bytes a shard in each fetch, and a call after a gap. A single count's tag is the same by chance once in 65,536 times |
+| A minority of seeds goes back, and the rest answer late | Only most seeds' answers cut a machine's second short | One stall of a second when most seeds fall silent |
+
+The tags are random, not a hash of the writes. Only a shard that has gone back takes a count twice, so the write path need hash nothing.
+
+**A peer that answers late** has no whole fix. Take a run in which the one machine that knows answers after six seconds, and another in which it has died and nothing went back. For five seconds every live process sees the same, and in the second run the route must answer within those.
+We weighed a saved set of witnesses, from which only most seeds can drop one, and did not build it. Where most seeds have gone back too, they consent, and the timeout grants as before.
+Where three seeds have died, it stops routes whose own majority is well, which must answer. What remains of it is the table's last row. Every machine could be given a second or more, at the price of that stall on every shard for each machine that hangs. That has not been tried.
+
 **Test.** `progress.TestAMachineGoesBackWithItsMemory`, of which one half is expected to fail, as is the last case of `TestALookoutClearsNoCallOnceAMachineKnowsBetter`.

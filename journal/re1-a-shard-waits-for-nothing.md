@@ -4,6 +4,8 @@
 
 **Cause.** A shard that has not heard every seed [asks whether its routes could do without it](../internal/cluster/progress/warrant.go), and is not judged again until it has the answer. With the catalog down, [that](../internal/cluster/admin/redundancy.go) reads every shard's copy three times in a row, and each waits 1.5 s for the dead one.
 
-**Not yet fixed.** [Limitations](../docs/limitations.md) has the remedy.
+**Fix.** While it waits for that answer, the disk is judged again four times a second. The first verdict that has heard everyone ends the wait.
 
-**Test.** `progress.TestAShardStartsAsSoonAsTheLastSeedHasCome` is expected to fail. It delays that answer itself, so it shows only that the shard sits it out.
+**Cost.** Those calls, while a seed is silent.
+
+**Test.** `progress.TestAShardStartsAsSoonAsTheLastSeedHasCome`.

@@ -66,8 +66,6 @@ Next are one client's writes in a row, with every process on the same three core
 ## What is left
 
 - **Every folder that had saved the step loses it too.** The bytes are then a power cut's. To wait for more witnesses would narrow this. `progress.TestALargeClusterGoesBackBeforeABystandersTurn` is expected to fail.
-- **A stand-in has just refilled a record, and the first disk is put back.** That disk loses only the records which the stand-in's run lists, and the list travels with the counts. This can be fixed: hold the write that ends a refill until a count that lists its record has been saved.
-  It has not been tried. `progress.TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled` is expected to fail.
 - **A shard that is resumed with its memory** stops if a witness answers with a step that it has not taken. One that has gone back by a single step takes that number again, and passes. That is N4.
 
 ## Tests

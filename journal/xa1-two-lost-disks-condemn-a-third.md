@@ -4,6 +4,9 @@
 
 **Cause.** A new run counts once one other witness has saved it. `progress.Judge` wants another witness to know of the run, and all who did have lost their folders.
 
-**Not yet fixed.** `progress.TestAnIntactDiskServesThoughTheWitnessesOfItsLastRunAreLost`, expected to fail.
+**Fix.** A disk keeps the names of the witnesses that saved its run before it counted. It may serve unvouched if its own folder knows the run, every seed has answered, some witness remembers nothing of the shard, and none of those named remembers anything.
+To let any empty folder vouch would have been simpler, and would have let in a disk from a trial of the cluster.
 
-**Test.** A run could note which witnesses saved it, or count only once three have. Neither has been tried.
+**Cost.** A new member in the shard's count. If those named come back with old folders, not empty ones, the disk is still refused: a trial on those three machines leaves the same bytes.
+
+**Tests.** `progress.TestAnIntactDiskServesThoughTheWitnessesOfItsLastRunAreLost` and `TestAnEmptyFolderVouchesForNoCopy`.

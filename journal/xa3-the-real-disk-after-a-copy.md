@@ -4,6 +4,8 @@
 
 **Cause.** The witness saves counts up to a second late, so the copy seems to lack nothing, and its run is marked as ended there. The real disk has one more count, which looks like a fork.
 
-**Not yet fixed.** `progress.TestARealDiskRefillsAfterACopyThatLaggedByOneCount`, expected to fail.
+**Fix.** A disk that is at most three counts past such an end, and has taken no [step](steps.md) since, has confirmed nothing that the copy lacks. It is let in as behind, and drops those counts.
 
-**Test.** A disk that is only a few counts past such an end could be let in as behind. That is untried.
+**Cost.** None. One that has a later step is still refused, since it may have confirmed a write elsewhere.
+
+**Tests.** `progress.TestARealDiskRefillsAfterACopyThatLaggedByOneCount` and `TestADiskThatHasWrittenSinceItWasCopiedIsRefusedByTheCopy`.

@@ -40,6 +40,8 @@ type progress struct {
 	changes  bool       // the tally has been told that it may
 	step     tally.Step // that its answer waits for
 	finished bool
+
+	partitions []string // that Written has been told of
 }
 
 // admit returns a call with room for n bytes, or nil if the budget has none.
@@ -82,11 +84,11 @@ func (c *call) start() {
 	switch st, r := c.loop.store, &c.request; r.Op {
 	case wire.Claim:
 		//guard:claim-waits-for-step skip
-		c.willChange()
+		c.willChange(r.Bid.Partition)
 		st.StartClaim(r.Bid, c.claimed)
 	case wire.Write:
 		//guard:write-waits-for-step skip
-		c.willWrite(&r.Batch)
+		c.willWrite(r.Claim.Partition, &r.Batch)
 		st.StartWrite(r.Claim, r.Batch, c.written)
 	case wire.Read:
 		st.StartRead(r.Query, c.read)

@@ -108,7 +108,7 @@ func (c *call) startFrames() {
 		l.meter.countParts(writes...)
 		for i := range writes {
 			//guard:frame-waits-for-step &writes[i].Batch => &store.Batch{Critical: i < 0}
-			c.willWrite(&writes[i].Batch)
+			c.willWrite(writes[i].Claim.Partition, &writes[i].Batch)
 		}
 		l.startWrites(writes, landing.end)
 	}

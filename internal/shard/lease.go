@@ -34,6 +34,8 @@ type Lease struct {
 	tally atomic.Pointer[tally.Tally] // see steps.go
 	stall atomic.Pointer[error]
 
+	Written Written
+
 	attachments func() uint64 // of the store's standbys; nil if it can have none
 	covered     atomic.Uint64
 }

@@ -51,7 +51,8 @@ func (l *Lease) steps() *tally.Tally {
 }
 
 // willChange is called before the store is given anything to change for the call.
-func (c *call) willChange() {
+func (c *call) willChange(partition string) {
+	c.noteWritten(partition)
 	if t := c.loop.lease.steps(); t != nil && !c.changes {
 		if c.changes = true; c.request.Op == wire.Claim {
 			t.BeginBid()
@@ -62,14 +63,17 @@ func (c *call) willChange() {
 }
 
 // willWrite is willChange for a batch, which may only test a claim.
-func (c *call) willWrite(b *store.Batch) {
-	if !c.changes && len(b.Puts)+len(b.Deletes) > 0 {
-		c.willChange()
+func (c *call) willWrite(partition string, b *store.Batch) {
+	if len(b.Puts)+len(b.Deletes) > 0 {
+		c.willChange(partition)
 	}
 }
 
 // findStep gives a call that the store has finished the step for its answer.
 func (c *call) findStep() {
+	for _, p := range c.partitions {
+		c.loop.lease.Written.End(p)
+	}
 	switch t, q := c.loop.lease.steps(), &c.request.Query; {
 	case c.changes && c.request.Op == wire.Claim:
 		c.step = t.EndBid(!c.wasRefused())

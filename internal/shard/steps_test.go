@@ -28,6 +28,7 @@ func TestWhichAnswersWaitForAStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 0)
 		save, c, other := r.takeSteps(), r.connect(), r.connect()
+		r.lease.Written.Follow(true)
 		boot := c.do(read).Page.Boot
 		frame := func(number uint64, size int) wire.Call {
 			w := write(boot, size)
@@ -53,6 +54,9 @@ func TestWhichAnswersWaitForAStep(t *testing.T) {
 			other.send(read)
 			if r.pass(time.Second); c.waits() != s.waits || other.waits() != s.waits {
 				t.Fatalf("%s: that it waits is %v, and that the next read does is %v", s.name, c.waits(), other.waits())
+			}
+			if written := r.lease.Written.Take(); s.waits && len(written) != 1 || len(r.lease.Written.Take()) > 0 {
+				t.Fatalf("%s: it has written %q", s.name, written)
 			}
 			save()
 			c.await()

@@ -734,7 +734,7 @@ func (m *machine) snapshotMemory(r *running, v *volume) (resume func() *running)
 	data, remembered := v.data.Load().Restart(), report{m.shard.Number: slices.Clone(r.history)}
 	again := &running{t: m.t, disk: &disk{
 		Store: v, lister: v, cfg: r.cfg, up: r.up, claim: r.claim, history: r.history, stored: r.stored, counted: r.counted,
-		others: r.others, roll: newRoll(), lookout: newLookout(newQuestioner(r.cfg, r.others)),
+		life: r.life, others: r.others, roll: newRoll(), lookout: newLookout(newQuestioner(r.cfg, r.others)),
 	}}
 	m.t.Cleanup(again.lookout.close)
 	again.lookout.told.Store(r.lookout.told.Load())

@@ -22,6 +22,7 @@ const (
 	directPath = "/v1/progress/direct" // is a shard's own call of its circle while its `up` hangs
 	stepPath   = "/v1/progress/step"   // is a shard's own call of a witness, and answers with a mark once it has saved one
 	homePath   = "/v1/progress/home"   // is a shard's call of its own `up`, with a mark that their folder has refused
+	trailPath  = "/v1/progress/trail"  // asks a shard's machine whether it disowns a count; see trail.go
 	tablePath  = "/v1/progress/table"  // is a bystander's call of a chief; see relay.go
 	objectPath = "/v1/progress/object" // likewise
 
@@ -69,6 +70,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+directPath, m.serveDirect)
 	handle(mux, stepPath, func(r *http.Request, k mark) (any, error) { return m.awaitAttest(r.Context(), k) })
 	handle(mux, homePath, func(r *http.Request, k mark) (any, error) { return struct{}{}, m.standIn(r.Context(), k) })
+	handle(mux, trailPath, func(_ *http.Request, body report) (any, error) { return m.disowns(body) })
 	handle(mux, tablePath, func(_ *http.Request, shapes []uint32) (any, error) { return m.table(shapes), nil })
 	handle(mux, objectPath, func(_ *http.Request, objections map[int]recollection) (any, error) {
 		m.noteObjections(objections)

@@ -2,13 +2,14 @@ package progress
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/circle"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // This file has the corners of the circle and of its datagrams.
@@ -33,32 +34,57 @@ func TestACriticalCallWaitsForEveryMachineOfACircleThatHasThemAll(t *testing.T) 
 	}
 }
 
-// This is given up. A canvass has only datagrams, and a firewall drops those.
-func TestACriticalCallDoesNotWaitForAMachineThatGetsNoDatagrams(t *testing.T) {
+// Bug N4.
+func TestACriticalCallWaitsForAMachineThatGetsNoDatagrams(t *testing.T) {
 	t.Parallel()
 	s := newLarge(t)
 	r := s.goBackUnseen(s.but(s.bystander())...)
 	s.bystander().deaf.Store(true)
-	var served error
-	for try := 0; try < 3 && served == nil; try++ {
-		if r.answersCritical() {
-			served = errors.New("an old disk serves")
-		}
+	if r.answersCritical() {
+		t.Error("an old disk serves")
 	}
-	knownissue.Expect(t, "N4", "an old disk serves", served)
 }
 
-// This is given up too. By the time that the bystander's objection is weighed, the shard has counted as far again.
-func TestAShardCountsPastABystanderThatKnowsLittleMore(t *testing.T) {
+// Bug N4. By the time that the one machine which knows better is heard, the shard has counted as far again.
+func TestAShardDoesNotCountPastAMachineThatKnowsLittleMore(t *testing.T) {
 	t.Parallel()
-	s := newLarge(t)
-	r := s.own.run(newVolume(t))
-	s.bystander().mirror.Load().hear(report{r.cfg.Number: r.history.Advance(nil, true).Advance(nil, true)})
-	var unseen error
-	if s.pass(r, 5) == nil {
-		unseen = errors.New("an old disk serves")
+	for _, isLarge := range []bool{false, true} {
+		for _, unheardFor := range []int{3, 4, 3 + 2*trailLength} {
+			for _, goesBack := range []bool{true, false} {
+				var s *large
+				if isLarge {
+					s = newLargeOf(t, 8)
+				} else {
+					all := newSite(t, fiveAnd(withLauncher)...)
+					s = &large{all: all, own: all[1], rest: all[5:]}
+				}
+				disk, knows := newVolume(t), s.bystander()
+				r := s.own.run(disk)
+				resume, remembered := s.own.snapshotMemory(r, disk), report{r.cfg.Number: r.history}
+				if s.mustPass(r, 3); goesBack {
+					for _, m := range s.but(knows) {
+						m.mirror.Store(NewMirror(m.cfg, maps.Clone(remembered)))
+					}
+					r = resume()
+				}
+				cutOff(true, knows)
+				s.mustPass(r, unheardFor-1)
+				cutOff(false, knows)
+				s.pass(r, 1)
+				knows.mirror.Load().closeGap(t.Context())
+				switch err := s.pass(r, 2); {
+				case !goesBack && err != nil:
+					t.Fatal("a machine that was only cut off stops the shard:", err)
+				case goesBack && !errors.Is(err, store.ErrRestarted):
+					t.Fatalf("an old disk serves, on %d machines and after %d counts: %v", len(s.all), unheardFor, err)
+				case goesBack:
+					r = s.own.run(disk.copy())
+					r.mustBeLost()
+					s.mustPass(r, 2)
+				}
+			}
+		}
 	}
-	knownissue.Expect(t, "N4", "an old disk serves", unseen)
 }
 
 // No datagram reaches the machine that knows better: a firewall drops them, or its name has another address by now.

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -57,6 +56,8 @@ type entry struct {
 	Lineage string `json:"lineage,omitempty"` // see group.LineageOf
 	// Database is the identity of the one that it was written to.
 	Database string `json:"database,omitempty"`
+	// Noters are those of the latest run that has counted: see Run.
+	Noters []string `json:"noters,omitempty"`
 }
 
 // nextRun returns the boot under which the store is to count. An outside store keeps its boot when
@@ -131,6 +132,11 @@ type disk struct {
 	whole    atomic.Bool     // every group has been seen to have its record here
 	warrant  witness.Warrant // that the store has
 
+	refills chan []string           // records for the next count to list
+	noted   atomic.Pointer[History] // the last that the witnesses have
+	noters  []string                // see entry
+	life    uint32                  // see Run
+
 	firstStep tally.Step // that the store had when it was judged
 	lookout   *lookout
 	askedAll  time.Time // when every machine last was
@@ -142,6 +148,7 @@ type disk struct {
 
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
 	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64(), roll: newRoll()}
+	d.refills, d.life = make(chan []string), rand.Uint32()|1
 	d.lister, _ = st.(store.Lister)
 	d.lookout = newLookout(newQuestioner(cfg, d.others))
 	return d
@@ -168,14 +175,11 @@ func (d *disk) admit(ctx context.Context) error {
 	d.firstStep = max(tally.Step(steps.Incarnation), tally.First)
 	//guard:disk-is-judged-by-its-step skip
 	found.History = found.History.at(d.firstStep)
-	var v Verdict
-	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
+	v, err := d.awaitVerdict(ctx, found, page.Boot)
+	if err != nil {
 		return err
 	}
-	d.boot, d.askedAll = page.Boot, time.Now()
-	if err := d.awaitUnheard(ctx, v, found, page.Boot); err != nil {
-		return err
-	}
+	d.boot, d.askedAll, d.noters = page.Boot, time.Now(), found.Noters
 	// A database keeps its boot when its shard restarts, so a damaged entry does not show that it has a new one.
 	//guard:databases-damaged-entry-does-not-show-that-its-boot-is-new found.Boot != 0 => true
 	d.rebooted = found.Boot != page.Boot && (found.Boot != 0 || d.cfg.Location() == "")
@@ -323,14 +327,15 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// A look at every record can take longer than the lease lasts, so no count waits for one.
-	refills, first := make(chan []string), d.history
-	looking.Go(func() { d.watchRefills(ctx, first, refills) })
+	first := d.history
+	looking.Go(func() { d.watchRefills(ctx, first, d.refills) })
 	d.lookout.tended = d.askedAll
 	steps := newStepper(d)
 	looking.Go(func() { <-ctx.Done(); steps.close() })
 	// A table cannot go back, and any copy of one is refused.
 	//guard:shard-takes-steps false
 	if !d.cfg.IsTable() {
+		lease.Written.Follow(steps.lists)
 		lease.SetTally(steps.tally)
 	}
 	lease.SetLookout(func() time.Duration { return min(d.lookout.tend(ctx, lease), steps.tend(ctx, lease)) })
@@ -356,7 +361,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 		case <-ctx.Done():
 			return nil
 		case <-due:
-		case more := <-refills:
+		case more := <-d.refills:
 			refilled = append(refilled, more...)
 		}
 	}
@@ -395,7 +400,10 @@ func (d *disk) count(ctx context.Context, lease *shard.Lease, refilled []string)
 			return err
 		}
 	}
-	d.history = d.history.Advance(refilled, d.whole.Load())
+	if d.history.last().Count == 0 {
+		d.noters = d.lookout.given.Load().Noters
+	}
+	d.history = d.history.Advance(refilled, d.whole.Load()).tagged(d.life, newTag())
 	err := d.publish(ctx, lease)
 	d.unnoted = err != nil
 	return err
@@ -455,6 +463,7 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 	if err != nil {
 		return err
 	}
+	d.noted.Store(&h)
 	d.lookout.follow(began, given)
 	//guard:shards-calls-are-screened-while-another-machine-answers skip
 	lease.Screen(len(given.Others) > 0)
@@ -529,7 +538,7 @@ func (d *disk) store(ctx context.Context) error {
 	if d.history.last().Count > 0 {
 		d.cluster = d.cfg.Cluster
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance), d.database}, d.claim.Partition)
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance), d.database, d.noters}, d.claim.Partition)
 	batch := store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}
 	// A run takes no step before its first count, and so answers no read. Later counts leave a full disk's room to deletes.
 	//guard:runs-first-counts-ask-for-last-room skip
@@ -569,52 +578,6 @@ func (d *disk) renewClaim(ctx context.Context) error {
 	return nil
 }
 
-// watchRefills sends the records that a partial run comes to hold, until it is whole or ctx is done.
-func (d *disk) watchRefills(ctx context.Context, h History, refills chan<- []string) {
-	held := map[string]bool{}
-	for _, p := range h.last().Holds {
-		held[p] = true
-	}
-	beginToAsk := sync.OnceFunc(func() { go d.awaitWhole(ctx) })
-	for h.last().Partial && !d.whole.Load() && ctx.Err() == nil {
-		began := time.Now()
-		refilled := d.refilled(ctx, held)
-		pause := max(refillPoll, 10*time.Since(began)) // so that a slow store is not kept busy with looking
-		if len(refilled) > 0 {
-			if len(h) == 1 { // the shard has never had another disk, so it owes nothing
-				d.whole.Store(true)
-			}
-			beginToAsk()
-			select {
-			case <-ctx.Done():
-			case refills <- refilled:
-			}
-		}
-		clock.Sleep(ctx, pause)
-	}
-}
-
-// refilled returns the intact records that held lacks, and adds them to it. A failure leaves one for the next look.
-func (d *disk) refilled(ctx context.Context, held map[string]bool) []string {
-	partitions, _ := d.partitions(ctx)
-	return slices.DeleteFunc(partitions, func(p string) bool {
-		if held[p] {
-			return true
-		}
-		held[p], _ = provision.IsIntact(ctx, d, p)
-		return !held[p]
-	})
-}
-
-// awaitWhole waits until every group that is placed on the shard has its record there. The
-// store alone cannot tell, since it has no trace of a group that has not run on it.
-func (d *disk) awaitWhole(ctx context.Context) {
-	for wait := CountEvery; !d.whole.Load() && clock.Sleep(ctx, wait); wait = min(2*wait, wholePoll) {
-		r, err := d.redundancy(ctx)
-		d.whole.Store(err == nil && r.Refilled)
-	}
-}
-
 var errAnotherTable = errors.New("its --store is not the table that it last served, but a copy, which may lack bookings. Give the right one, or restore the data folders too: see \"A shard stays down\" in the runbook")
 
 var errOtherLineage = errors.New("its --store was last used by another copy of this cluster, on the other side of a restore. Give the right one, or an empty one")
@@ -637,9 +600,8 @@ var (
 // Two sets of workers on one store would fence each other. That gives no wrong answer, but
 // it stalls bookings, and makes a trial's real.
 func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered History, wantCopy bool) error {
-	const lag = 3 // steps by which a machine's own folder may have been behind when it was killed
 	first, page, err := readEntry(ctx, st, cfg.Number)
-	if err != nil || len(first.History) == 0 || !wantCopy && len(remembered) > 0 && first.History.Count() <= remembered.Count()+lag {
+	if err != nil || len(first.History) == 0 || !wantCopy && len(remembered) > 0 && first.History.Count() <= remembered.Count()+maxLag {
 		return err
 	}
 	clock.Sleep(ctx, 5*CountEvery/2)

@@ -91,6 +91,7 @@ func (m *Mirror) Save() error {
 		return nil
 	}
 	err := m.write(all)
+	m.copyHeard()
 	if err == nil && hasShards {
 		dropNotes(m.cfg.Folder.Path(), all)
 	}
@@ -103,7 +104,7 @@ func (m *Mirror) Save() error {
 	return err
 }
 
-// remember is hear for a caller that relies on it. A new run is saved before it returns, and it
+// remember is hear for a caller that relies on it. A new run or record is saved before it returns, and it
 // fails for as long as saving fails or hangs.
 func (m *Mirror) remember(r report) error {
 	if err := m.hear(r); err != nil {
@@ -117,7 +118,8 @@ func (m *Mirror) remember(r report) error {
 	//guard:witness-whose-disk-hangs-keeps-no-lease false
 	case !began.IsZero() && time.Since(began) > saveTimeout:
 		err = errors.New("its disk hangs")
-	case r.beginsARun(saved):
+	//guard:count-that-lists-record-is-saved-at-once r.listsMore(saved) => false
+	case r.beginsARun(saved), r.listsMore(saved):
 		err = m.Save()
 	}
 	if err != nil {
@@ -131,6 +133,16 @@ func (m *Mirror) remember(r report) error {
 func (r report) beginsARun(saved report) bool {
 	for number, h := range r {
 		if len(h) > 0 && saved[number].index(h.last().Boot) < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// listsMore reports whether a stand-in has come to hold records since it was last saved.
+func (r report) listsMore(saved report) bool {
+	for number, h := range r {
+		if was, _ := saved[number].find(h.last().Boot); len(h) > 1 && was.Partial && (!h.last().Partial || len(was.Holds) < len(h.last().Holds)) {
 			return true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -51,4 +52,42 @@ func (r report) takeLandmark(dir string) {
 	if older > 0 {
 		slog.Error("the data folder is older than this machine remembers it: its volume has been reverted, or it is a copy", "shards", older, "landmark", copies)
 	}
+}
+
+// heardHere returns the shards whose last run in a data folder is in its landmark too. The
+// machine has then heard of that run itself, and its folder has not brought it from a copy of the cluster.
+func heardHere(folder *datadir.Folder, r report) map[int]bool {
+	heard := map[int]bool{}
+	if folder == nil {
+		return heard
+	}
+	if copies := datadir.Copies(folder.Path()); copies != "" {
+		known, _ := readReport(filepath.Join(copies, heardFile)) // one that is lost shows nothing
+		for number, h := range known {
+			heard[number] = h.index(r[number].latest().Boot) >= 0
+		}
+	}
+	return heard
+}
+
+// heardFile, in a landmark, has the last two runs of each shard that the machine has heard of first hand.
+const heardFile = datadir.ProgressFile + ".heard"
+
+// copyHeard brings that file up to date. The caller holds saving.
+func (m *Mirror) copyHeard() {
+	heard := report{}
+	m.mu.Lock()
+	for number, h := range m.remembered {
+		if m.firstHand[number] {
+			heard[number] = History{{Boot: h.latest().Boot}, {Boot: h.last().Boot}}
+		}
+	}
+	m.mu.Unlock()
+	if maps.EqualFunc(heard, m.copiedHeard, func(a, b History) bool { return a[0].Boot == b[0].Boot && a[1].Boot == b[1].Boot }) {
+		return
+	}
+	m.copiedHeard = heard
+	m.copier.Do(m.cfg.Folder.Path(), 1, func(copies string) error {
+		return stamp.WriteFile(copies, heardFile, seal(heard, datadir.ProgressFile))
+	})
 }

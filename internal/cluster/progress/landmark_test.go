@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/shard/tally"
@@ -48,6 +49,34 @@ func TestAFolderThatGoesBackIsRaisedByItsLandmark(t *testing.T) {
 			check(os.WriteFile(filepath.Join(datadir.Copies(dir), datadir.ProgressFile), []byte("torn"), 0o600))
 			if found, err := Recall(dir); err != nil || found[0].Count() != 5 {
 				t.Errorf("with a damaged landmark it recalls %+v, %v", found, err)
+			}
+		})
+	}
+}
+
+// Bug N1. The snapshots are of stopped shards, so the machine's folder reads just like one from a copy of the cluster.
+func TestAMachineThatRestartsAndComesLateKeepsWhatItKnew(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	for _, heardItself := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			folder := golden.Must(datadir.Lock(t.TempDir()))
+			defer folder.Unlock()
+			golden.Must(0, errors.Join(folder.WriteCard(datadir.Card{Cluster: "ours"}), folder.LeaveLandmark("ours")))
+			stopped := restart(nil, 1)
+			lost, reverted := restart(stopped, 2), restart(stopped, 3)
+			m := NewMirror(Config{Folder: folder}, report{0: lost})
+			if m.hear(report{1: stopped}); heardItself {
+				m.hear(report{0: lost})
+			}
+			golden.Must(0, m.Save())
+			time.Sleep(time.Minute) // for the copies
+
+			m = NewMirror(m.cfg, golden.Must(Recall(folder.Path())))
+			switch objects := isBehind(m.hear(report{0: reverted})); {
+			case heardItself && !objects:
+				t.Error("an old disk serves")
+			case !heardItself && objects:
+				t.Error("a folder from a copy stops the shard")
 			}
 		})
 	}

@@ -206,6 +206,7 @@ func TestACriticalCallWaitsForEveryMachine(t *testing.T) {
 			s = newLarge(t)
 			r = s.goBackUnseen(s.but(s.bystander())...)
 			befall(s.bystander())
+			r.lookout.contacts[s.bystander().cfg.Self] = contact{datagram: time.Now()} // so no call makes up for it
 			served = r.answersCritical()
 		}
 		if served {
@@ -223,7 +224,7 @@ func TestACanvassClearsCallsOnlyIfNobodyKnowsBetter(t *testing.T) {
 		call := lease.Critical.Admit()
 		l.canvass = canvass{calls: call, to: make([]topology.Machine, 1), heard: []bool{true}, cursor: 1, sent: time.Now()}
 		l.behind.Store(behind)
-		l.tendCanvass(time.Now(), &lease.Critical)
+		l.tendCanvass(t.Context(), time.Now(), &lease.Critical)
 		if cleared := lease.Critical.IsClear(call); cleared && behind {
 			t.Error("an old disk serves")
 		} else if !cleared && !behind {
@@ -246,19 +247,39 @@ func TestAShardWhoseClocksShowThePauseAsksEveryMachine(t *testing.T) {
 	}
 }
 
-// This is given up too, or a storm of elections would be slowed, and would feed an overload.
-func TestCriticalCallsBeyondABurstWaitForNoCanvass(t *testing.T) {
-	t.Parallel()
-	s := newLarge(t)
-	r := s.goBackUnseen(s.but(s.bystander())...)
-	r.lookout.canvass.owes = time.Now().Add(time.Hour)
-	var served error
-	for try := 0; try < 3 && served == nil; try++ {
-		if r.answersCritical() {
-			served = errors.New("an old disk serves")
+// Bug N4.
+func TestCriticalCallsBeyondABurstWaitForTheNextCanvass(t *testing.T) {
+	watch(t, 8, func(t *testing.T, w *watched) {
+		w.Critical.Screen(true)
+		w.lookout.mu.Lock()
+		w.lookout.canvass.owes = time.Now().Add(time.Second)
+		w.lookout.mu.Unlock()
+		var last uint64
+		for range 100 {
+			last = w.Critical.Admit()
+			if time.Sleep(time.Millisecond); w.Critical.IsClear(last) {
+				t.Fatal("an old disk serves: nobody has been asked")
+			}
 		}
-	}
-	knownissue.Expect(t, "N4", "an old disk serves", served)
+		if time.Sleep(time.Second); !w.Critical.IsClear(last) || w.peers[7].asked.Load() != 1 {
+			t.Errorf("the calls do not share one canvass: a machine was asked %d times", w.peers[7].asked.Load())
+		}
+	})
+}
+
+func TestDeadMachinesHoldUpOnlyOneCanvass(t *testing.T) {
+	watch(t, 300, func(t *testing.T, w *watched) {
+		w.Critical.Screen(true)
+		for i := range 100 {
+			w.peers[i].takes(time.Hour)
+		}
+		for _, within := range []time.Duration{2 * lookPatience, 2 * canvassPatience, CountEvery, lookPatience} {
+			call := w.Critical.Admit()
+			if time.Sleep(within); !w.Critical.IsClear(call) {
+				t.Fatal("a call still waits after", within)
+			}
+		}
+	})
 }
 
 // Bug A32. The bystander has heard only from the chiefs, and only a second after the snapshots.

@@ -69,7 +69,9 @@ type lookout struct {
 	retry   time.Time // when one is due for the calls that have been left waiting
 	wary    time.Time // when a glance last fell short; zero once a whole look has passed since
 	swept   time.Time // when the whole circle was last asked
-	canvass canvass
+
+	canvass  canvass
+	contacts map[string]contact // by host
 
 	roundTrip time.Duration // to the last look's first answer
 	tended    time.Time
@@ -84,13 +86,15 @@ type look struct {
 
 	due      map[*other]time.Time // each until it answers or fails
 	fronts   map[*other]bool      // see promptFronts
+	quorum   int                  // how many more seeds must answer, before a machine that has been prompt is done without
+	prompt   map[*other]bool      // those, until they answer or fail
 	answered bool
 	failed   bool
 }
 
 // newLookout returns the lookout of a shard, which has nobody to ask until it is given a receipt.
 func newLookout(q questioner) *lookout {
-	l := &lookout{patience: lookPatience, doubts: make(chan struct{}, 1), questioner: q, others: map[string]*other{}}
+	l := &lookout{patience: lookPatience, doubts: make(chan struct{}, 1), questioner: q, others: map[string]*other{}, contacts: map[string]contact{}}
 	l.given.Store(&receipt{})
 	return l
 }
@@ -117,7 +121,7 @@ func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 	if l.chase(ctx, now) {
 		again = min(again, stragglerPoll)
 	}
-	if again = min(again, l.tendCanvass(now, &lease.Critical)); len(l.looks) > 0 {
+	if again = min(again, l.tendCanvass(ctx, now, &lease.Critical)); len(l.looks) > 0 {
 		return 0
 	}
 	return again
@@ -148,7 +152,12 @@ func (l *lookout) begin(calls uint64, now time.Time, leisure time.Duration) {
 		//guard:glance-needs-every-seat seated => seated[:1]
 		k.isGlance, asked = true, seated
 	} else {
-		k.fronts = promptFronts(asked)
+		k.fronts, k.quorum, k.prompt = promptFronts(asked), l.given.Load().Quorum, map[*other]bool{}
+		for _, o := range asked {
+			if !o.failed && !o.wasLate() {
+				k.prompt[o] = true
+			}
+		}
 	}
 	for _, o := range asked {
 		k.due[o] = now.Add(l.patience)
@@ -218,6 +227,9 @@ func promptFronts(machines []*other) map[*other]bool {
 func (k *look) hear(o *other, answered bool) {
 	k.answered, k.failed = k.answered || answered, k.failed || !answered
 	delete(k.due, o)
+	if delete(k.prompt, o); answered && o.isSeed {
+		k.quorum--
+	}
 	if delete(k.fronts, o); answered && o.Shards == 0 {
 		clear(k.fronts)
 	}
@@ -236,7 +248,8 @@ func (l *lookout) conclude(k *look, now time.Time, lease *shard.Lease) (over boo
 	case len(k.due) == 0:
 		//guard:look-needs-answer k.answered => true
 		over, passed = true, k.answered
-	case k.answered && len(k.fronts) == 0 && k.isOverdue(now):
+	//guard:only-most-seeds-cut-machines-time-short k.quorum <= 0 => true
+	case k.answered && len(k.fronts) == 0 && (k.quorum <= 0 || len(k.prompt) == 0) && k.isOverdue(now):
 		for o := range k.due {
 			o.giveUp()
 		}
@@ -289,6 +302,7 @@ func (l *lookout) follow(began time.Time, given receipt) {
 	l.noted, l.retry, l.circle, l.seats = began, time.Time{}, nil, make([][]*other, len(given.Seats))
 	for _, m := range given.Others {
 		o := l.other(m.Host)
+		o.isSeed = slices.Contains(given.Seeds, m.Host)
 		if l.circle = append(l.circle, o); o.Machine != m {
 			o.Machine = m
 			l.post.find(m.Control)

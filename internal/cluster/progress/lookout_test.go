@@ -109,6 +109,7 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 			}
 			return post.recall(ctx, m, own)
 		}
+		l.recallOnce = l.recall
 		l.told.Store(&own)
 		w.lookout = l
 		for _, m := range given.Others { // it has been running for a while
@@ -403,5 +404,22 @@ func TestALookoutAsksNoMoreOnceEveryAnswerIsLate(t *testing.T) {
 		}
 		aSecond()
 		w.keepsClearing(t, 2*lookEvery)
+	})
+}
+
+// Bug N4. The shard's machine is a seed, and goes back with one other. Two have died, and its connection to the fifth is stale.
+func TestOnlyMostSeedsCutAMachinesTimeShort(t *testing.T) {
+	watch(t, 4, func(t *testing.T, w *watched) {
+		given := *w.lookout.given.Load()
+		given.Seeds, given.Quorum = []string{"m0", "m1", "m2", "m3"}, 2
+		w.lookout.follow(time.Now(), given)
+		w.peers[2].takes(time.Hour)
+		w.peers[3].takes(time.Hour)
+		w.keepsClearing(t, lookPatience+2*lookEvery)
+		w.peers[1].takes(askTimeout - 10*time.Millisecond)
+		w.peers[1].knowsBetter.Store(true)
+		if w.clears(3 * CountEvery) {
+			t.Error("an old disk serves")
+		}
 	})
 }

@@ -18,6 +18,7 @@ const (
 // An other is what a lookout has learnt of another machine.
 type other struct {
 	topology.Machine
+	isSeed     bool
 	open       []*question // oldest first
 	sent       time.Time   // when the last of those was
 	resent     bool

@@ -33,18 +33,23 @@ type questioner struct {
 	shard  int
 	post   post
 	recall func(context.Context, topology.Machine, Run) (sighting, error)
+	// recallOnce keeps no connection.
+	recallOnce func(context.Context, topology.Machine, Run) (sighting, error)
 
 	asked  uint64      // the number of the last question
 	recent []*question // those of the last askTimeout, in order
 }
 
 func newQuestioner(cfg shard.Config, control *httpjson.Client) questioner {
+	through := func(c *httpjson.Client) func(context.Context, topology.Machine, Run) (sighting, error) {
+		return func(ctx context.Context, of topology.Machine, own Run) (known sighting, err error) {
+			err = c.Do(ctx, http.MethodPost, of.Control, recallPath, report{cfg.Number: {own}}, &known)
+			return known, err
+		}
+	}
 	return questioner{
 		shard: cfg.Number, post: datagrams{datagram.NewClient(cfg.ControlSecurity)}, asked: rand.Uint64(),
-		recall: func(ctx context.Context, of topology.Machine, own Run) (known sighting, err error) {
-			err = control.Do(ctx, http.MethodPost, of.Control, recallPath, report{cfg.Number: {own}}, &known)
-			return known, err
-		},
+		recall: through(control), recallOnce: through(control.Once()),
 	}
 }
 
@@ -82,7 +87,7 @@ func (l *lookout) collect() {
 			continue
 		}
 		l.weigh(a.recollection)
-		l.canvass.hear(a.number)
+		l.hearCanvassed(a.number)
 		if age := l.asked - a.number; age < uint64(len(l.recent)) {
 			q := l.recent[len(l.recent)-1-int(age)]
 			l.settle(q, a.Time)

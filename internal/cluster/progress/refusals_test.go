@@ -41,7 +41,9 @@ func TestAnIntactDiskServesThoughTheWitnessesOfItsLastRunAreLost(t *testing.T) {
 	if err := play(false); err != nil {
 		t.Error(err)
 	}
-	knownissue.Expect(t, "XA1", ErrAhead.Error(), play(true))
+	if err := play(true); err != nil {
+		t.Error(err)
+	}
 }
 
 // The power fails before the witness has saved the disk's last count, and a copy that lacks only that count serves for a while.
@@ -57,13 +59,20 @@ func TestARealDiskRefillsAfterACopyThatLaggedByOneCount(t *testing.T) {
 		}
 		powerOn(m)
 		m.run(lagging).counts(3)
-		_, err := m.judge(real.copy())
+		back, err := m.judge(real.copy())
+		if err == nil && !saved {
+			back.counts(1)
+			back.mustBeLost()
+			m.run(lagging.copy()) // which is let in again
+		}
 		return err
 	}
 	if err := play(true); err != nil {
 		t.Error(err)
 	}
-	knownissue.Expect(t, "XA3", ErrForked.Error()+":", play(false))
+	if err := play(false); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestADiskServesThoughEveryOtherMachineWasReplacedWhileItWasOff(t *testing.T) {
@@ -83,7 +92,35 @@ func TestADiskServesThoughEveryOtherMachineWasReplacedWhileItWasOff(t *testing.T
 	if err := play(3); err != nil {
 		t.Error(err)
 	}
-	knownissue.Expect(t, "MV7", ErrAhead.Error(), play(4))
+	if err := play(4); err != nil {
+		t.Error(err)
+	}
+}
+
+// A machine comes back from a trial with its folder and its disk, and two others have lost their folders.
+func TestAnEmptyFolderVouchesForNoCopy(t *testing.T) {
+	t.Parallel()
+	site, disk := newSite(t, fiveAnd()...), newVolume(t)
+	site[0].run(disk)
+	revert, trial := snapshot(site[1:]...), disk.copy()
+	site[0].run(trial)
+	revert()
+	emptyFolders(site[1:3]...)
+	powerOn(site...)
+	site[0].staysDown(trial.copy(), ErrAhead.Error())
+}
+
+func TestADiskThatHasWrittenSinceItWasCopiedIsRefusedByTheCopy(t *testing.T) {
+	copied := restart(nil, 1).at(7)
+	trial := restart(copied, 2)
+	witnesses := []Witness{{History: trial, Vouches: true}}
+	idle := copied.Advance(nil, true)
+	if _, err := Judge(idle.at(8), witnesses, true); err == nil {
+		t.Error("the original's disk is let in")
+	}
+	if lacked := trial.lacks(golden.Must(Judge(idle, witnesses, false)).Begin(idle, 3)); len(lacked) > 0 {
+		t.Errorf("a disk that had only idled puts the copy behind, by %+v", lacked)
+	}
 }
 
 // No loss has been accepted, but the runs of format 3 cannot show that.

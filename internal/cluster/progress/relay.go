@@ -25,10 +25,10 @@ type relayed struct {
 	shape uint32
 }
 
-// shapeOf names all of a history but the count of its last run, which is all that changes as a rule. It is never zero.
+// shapeOf names all of a history but the count and trail of its last run, which are all that change as a rule. It is never zero.
 func shapeOf(h History) uint32 {
 	h = slices.Clone(h)
-	h[len(h)-1].Count = 0
+	h[len(h)-1].Count, h[len(h)-1].Trail = 0, 0
 	text, _ := json.Marshal(h)
 	return uint32(xxhash.Sum64(text)) | 1
 }
@@ -43,19 +43,20 @@ func (m *Mirror) noteHeard(number int, h History) {
 // A table is a chief's answer to a list of the shapes that a machine has, by shard.
 type table struct {
 	Counts []uint64 `json:"counts"`          // by shard; zero unless the chief has the same shape
+	Trails []uint64 `json:"trails"`          // of those counts
 	Others report   `json:"others,omitzero"` // where it has another
 }
 
 func (m *Mirror) table(shapes []uint32) table {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	t := table{make([]uint64, len(shapes)), report{}}
+	t := table{make([]uint64, len(shapes)), make([]uint64, len(shapes)), report{}}
 	for number, shape := range shapes {
 		//guard:chief-passes-on-nothing-from-its-folder m.heard[number]; => (relayed{m.remembered[number], 2}), true;
 		switch heard, is := m.heard[number]; {
 		case !is:
 		case heard.shape == shape:
-			t.Counts[number] = heard.last().Count
+			t.Counts[number], t.Trails[number] = heard.last().Count, heard.last().Trail
 		default:
 			t.Others[number] = heard.History
 		}
@@ -98,7 +99,7 @@ func (m *Mirror) fetchFrom(ctx context.Context, chief string, shards int) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var t table
-	if err := m.cfg.Control.Do(ctx, http.MethodPost, chief, tablePath, shapes, &t); err != nil || len(t.Counts) != shards {
+	if err := m.cfg.Control.Do(ctx, http.MethodPost, chief, tablePath, shapes, &t); err != nil || len(t.Counts) != shards || len(t.Trails) != shards {
 		return false
 	}
 	objections := map[int]recollection{}
@@ -108,7 +109,8 @@ func (m *Mirror) fetchFrom(ctx context.Context, chief string, shards int) bool {
 			got = relayed{h, shapeOf(h)}
 		} else if count > 0 && got.shape != 0 {
 			got.History = slices.Clone(got.History)
-			got.History[len(got.History)-1].Count = count
+			last := &got.History[len(got.History)-1]
+			last.Count, last.Trail = count, t.Trails[number]
 		} else {
 			continue
 		}
@@ -127,6 +129,7 @@ func (m *Mirror) fetchFrom(ctx context.Context, chief string, shards int) bool {
 func (m *Mirror) hearRelayed(number int, got relayed) (known recollection, knowsBetter bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.checkTrail(number, got.History)
 	known = recollection{m.remembered[number], m.firstHand[number]}
 	//guard:chief-that-is-behind-sets-no-bystander-back false
 	if known.knowsBetter(got.History) {

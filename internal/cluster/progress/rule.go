@@ -46,6 +46,11 @@ type Run struct {
 	Holds   []string `json:"holds,omitempty"` // partitions, sorted
 	// Format is that of the data folder when the run began. Before format 4 it was not noted.
 	Format int `json:"format,omitempty"`
+	// Life names the process that took the last count, and Trail has a tag of each of its last few. See trail.go.
+	Life  uint32 `json:"life,omitempty"`
+	Trail uint64 `json:"trail,omitempty"`
+	// Noters is filled in when a disk is judged. It has the run's own machine, and then the witnesses that saved the run before it counted.
+	Noters []string `json:"noters,omitempty"`
 }
 
 // A History lists a shard's runs, on whatever disks, with the latest last. An empty disk has none.
@@ -53,6 +58,9 @@ type History []Run
 
 // maxRuns bounds a history. A disk from before so many restarts of its shard is refused.
 const maxRuns = 64
+
+// maxHolds bounds the records that a history lists, so that two of them fit a write. A run that has refilled more counts as having them all.
+const maxHolds = store.MaxBatch / store.MaxPartition * 3 / 8
 
 // Count returns how far the shard has come.
 func (h History) Count() (count uint64) {
@@ -148,7 +156,16 @@ func (h History) lacks(other History) History {
 func (h History) explains(r Run) bool {
 	seen, known := h.find(r.Boot)
 	//guard:disk-that-has-run-on-is-refused !(seen.Ended && seen.Count < r.Count) => seen.Boot != 0
-	return r.Count == 0 || known && !(seen.Ended && seen.Count < r.Count)
+	return r.Count == 0 || known && !(seen.Ended && seen.Count < r.Count) || r.idledPast(seen)
+}
+
+// maxLag is by how many counts a folder may be behind when its machine is killed.
+const maxLag = 3
+
+// idledPast reports whether a disk's run went on for a moment beyond where a copy took over from it, and changed nothing.
+func (r Run) idledPast(end Run) bool {
+	//guard:disk-that-has-written-since-its-copy-is-refused r.Step <= end.Step => true
+	return end.Ended && end.Count < r.Count && r.Count <= end.Count+maxLag && r.Step != 0 && r.Step <= end.Step
 }
 
 // outran reports whether a witness with this history saw a run go on beyond where a disk's history
@@ -168,7 +185,7 @@ type Witness struct {
 	// Vouches says that its word is enough for a run. A machine's own is not, unless it is the
 	// only one: the whole data folder may have come from a copy.
 	Vouches bool
-	// FirstHand says that the machine has heard from the shard in this instance, and so not in a copy.
+	// FirstHand says that the machine has heard from the shard itself, and so not in a copy.
 	FirstHand bool
 }
 
@@ -194,6 +211,8 @@ type Verdict struct {
 	Restored bool `json:"restored,omitempty"`
 	// Ahead says that witnesses remember the shard, and none has heard of the disk's last run, counted or not.
 	Ahead bool `json:"ahead,omitempty"`
+	// End, if not zero, is the count at which another disk took over from the disk's last run, which idled past that.
+	End uint64 `json:"end,omitempty"`
 }
 
 // Judge decides whether a disk may serve. With trusted, one that is only ahead may.
@@ -224,6 +243,9 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 		}
 		//guard:run-needs-witness-besides-its-own-folder w.Vouches => true
 		vouched = vouched || w.Vouches && explained
+		if end, _ := w.History.find(last.Boot); last.idledPast(end) && len(missed) > 0 {
+			v.End = end.Count
+		}
 		v.Missed = merge(v.Missed, missed)
 		v.Heard = merge(v.Heard, slices.DeleteFunc(slices.Clone(w.History), func(r Run) bool { return r.Count > 0 }))
 	}
@@ -241,6 +263,26 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 	return v, nil
 }
 
+// isOrphaned reports whether a run lacks a witness only because all that had saved it have lost their folders.
+// The first of the witnesses is the disk's own machine. If a run does not say who saved it, any of the rest may have.
+func (r Run) isOrphaned(witnesses []Witness) bool {
+	own, others := witnesses[0], witnesses[1:]
+	isBlank := func(w Witness) bool { return len(w.History) == 0 }
+	shouldKnow := func(w Witness) bool { return !isBlank(w) && (len(r.Noters) < 2 || slices.Contains(r.Noters, w.Host)) }
+	isOwn := own.History.explains(r) && (len(r.Noters) == 0 || r.Noters[0] == own.Host)
+	//guard:witness-that-should-know-of-run-keeps-it-out shouldKnow) => func(w Witness) bool { return shouldKnow(w) && false })
+	return isOwn && slices.ContainsFunc(others, isBlank) && !slices.ContainsFunc(others, shouldKnow)
+}
+
+// notedBy returns a disk's history with the Noters of its latest run.
+func (h History) notedBy(hosts []string) History {
+	h = slices.Clone(h)
+	if i := h.index(h.latest().Boot); i >= 0 {
+		h[i].Noters = hosts
+	}
+	return h
+}
+
 func refusal(reason error, last Run, witnesses []Witness) error {
 	evidence := fmt.Sprintf("it counted to %d under boot %x", last.Count, last.Boot)
 	for _, w := range witnesses {
@@ -252,17 +294,27 @@ func refusal(reason error, last Run, witnesses []Witness) error {
 
 // Loses reports whether a record has been kept, for a time, on another disk than the one judged.
 func (v Verdict) Loses(partition string) bool {
-	return slices.ContainsFunc(v.Missed, func(r Run) bool {
-		_, held := slices.BinarySearch(r.Holds, partition)
-		//guard:stand-in-replaces-what-it-has-refilled held => false
-		//guard:stand-in-replaces-nothing-else !r.Partial => true
-		return held || !r.Partial
-	})
+	return slices.ContainsFunc(v.Missed, func(r Run) bool { return r.holds(partition) })
 }
+
+func (r Run) holds(partition string) bool {
+	_, held := slices.BinarySearch(r.Holds, partition)
+	//guard:stand-in-replaces-what-it-has-refilled held => false
+	//guard:stand-in-replaces-nothing-else !r.Partial => true
+	return held || !r.Partial
+}
+
+// standsIn reports whether a disk is refilling, and another may have some records that it has not.
+func (h History) standsIn() bool { return len(h) > 1 && h.last().Partial }
 
 // Begin returns the history with which a disk goes on under a boot, once the records that
 // it has lost are marked. It takes in what the disk missed, so each loss is marked once.
 func (v Verdict) Begin(disk History, boot store.Boot) History {
+	if v.End != 0 { // or else the other disk would lack those counts, and lose every record for them
+		disk = slices.Clone(disk)
+		idled := &disk[disk.index(disk.latest().Boot)]
+		idled.Count, idled.Life, idled.Trail = v.End, 0, 0
+	}
 	own := disk.last()
 	//guard:disk-that-is-refilling-says-so len(v.Missed) > 0 => false
 	//guard:disk-notes-each-run insert boot = cmp.Or(own.Boot, boot)
@@ -316,10 +368,16 @@ func merge(a, b History) History {
 func (h History) Advance(holds []string, whole bool) History {
 	next := slices.Clone(h)
 	run := &next[len(next)-1]
-	run.Count = h.Count() + 1
+	run.Count, run.Trail = h.Count()+1, run.Trail<<tagBits
 	if run.Partial && !whole {
 		run.Holds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(run.Holds, holds))))
-		return next
+		listed := 0
+		for _, r := range next {
+			listed += len(r.Holds)
+		}
+		if listed <= maxHolds {
+			return next
+		}
 	}
 	// Whoever lacks an earlier run lacks this one too, so their lists have no more use.
 	for i := range next {

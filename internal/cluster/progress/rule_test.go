@@ -291,3 +291,25 @@ func TestAHistoryForgetsItsOldestRuns(t *testing.T) {
 		t.Error("a disk from long ago may serve")
 	}
 }
+
+// Bug TJ1. The shard restarts once while it refills.
+func TestTheListOfRefilledRecordsNeverOutgrowsAWrite(t *testing.T) {
+	first := restart(nil, 1)
+	h := Verdict{Missed: first}.Begin(nil, 2)
+	for round := range 10 {
+		if round == 2 {
+			h = Verdict{}.Begin(h, 3)
+		}
+		var refilled []string
+		for i := range 5000 {
+			refilled = append(refilled, fmt.Sprintf("%0*d", store.MaxPartition, round*5000+i))
+		}
+		h = h.Advance(refilled, false)
+		if size := len(seal(entry{History: h}, "")); size > store.MaxBatch {
+			t.Fatalf("a count takes %d bytes", size)
+		}
+		if !(Verdict{Missed: first.lacks(h)}).Loses(refilled[0]) {
+			t.Fatal("an old record passes for intact")
+		}
+	}
+}

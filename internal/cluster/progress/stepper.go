@@ -101,6 +101,9 @@ type stepper struct {
 	seated    []*attester
 	attesters []*attester // all that have ever been, by number
 
+	lists    bool     // the disk stands in for another, so a step waits until the records that it covers are listed
+	unlisted []string // those of a step that has failed
+
 	storing      int
 	taken        time.Time // when the last step was
 	toldAt       time.Time // when the witnesses began to owe an answer, or were last all told
@@ -116,7 +119,7 @@ type stepper struct {
 }
 
 func newStepper(d *disk) *stepper {
-	return &stepper{d: d, tally: tally.New(d.firstStep), post: datagram.NewClient(d.cfg.ControlSecurity), ended: make(chan func(), 64)}
+	return &stepper{d: d, lists: d.history.standsIn(), tally: tally.New(d.firstStep), post: datagram.NewClient(d.cfg.ControlSecurity), ended: make(chan func(), 64)}
 }
 
 // start runs a job in the background, and then what that returns in a turn.
@@ -153,7 +156,7 @@ func (s *stepper) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 	if run.Count == 0 {
 		return stepLate
 	}
-	s.take(ctx, now)
+	s.take(ctx, now, &lease.Written)
 	k := mark{Shard: s.d.cfg.Number, Boot: run.Boot, Step: s.tally.ToTell()}
 	if s.tally.IsClear(s.told) {
 		s.toldAt = now // the witnesses are not late for the time that the store has taken
@@ -194,18 +197,24 @@ func (s *stepper) seat(p *panel) {
 }
 
 // take stores a step, if one is due.
-func (s *stepper) take(ctx context.Context, now time.Time) {
+func (s *stepper) take(ctx context.Context, now time.Time, w *shard.Written) {
 	gap := s.panel.Every
 	if s.storing > 0 {
 		gap = max(gap, stepLate)
 	}
-	if !s.tally.IsDue() || s.storing == maxStoring || now.Sub(s.taken) < s.pause(now, gap) {
+	if !s.tally.IsDue() || s.storing == maxStoring || s.lists && s.storing > 0 || now.Sub(s.taken) < s.pause(now, gap) {
 		return
+	}
+	var written []string
+	if s.lists {
+		written = slices.Compact(slices.Sorted(slices.Values(append(w.Take(), s.unlisted...))))
+		s.lists, s.unlisted = s.d.noted.Load().standsIn(), nil
+		w.Follow(s.lists)
 	}
 	step := s.tally.Take()
 	s.storing, s.taken = s.storing+1, now
 	s.start(ctx, func() func() {
-		err := s.d.storeStep(ctx, step)
+		err := s.d.storeStep(ctx, step, written)
 		return func() {
 			//guard:step-that-store-refuses-is-not-told err == nil => true
 			if s.storing--; err == nil {
@@ -215,16 +224,20 @@ func (s *stepper) take(ctx context.Context, now time.Time) {
 				s.tally.Stored(step)
 			} else {
 				s.tally.Failed(step)
-				s.trouble = fmt.Errorf("its store does not take the step: %w", err)
+				s.unlisted, s.trouble = written, fmt.Errorf("its store does not take the step: %w", err)
 			}
 		}
 	})
 }
 
-func (d *disk) storeStep(ctx context.Context, step tally.Step) error {
+func (d *disk) storeStep(ctx context.Context, step tally.Step, written []string) error {
 	ctx, cancel := context.WithCancel(ctx) // with no deadline, as for a count
 	defer cancel()
 	defer time.AfterFunc(storePatience, cancel).Stop()
+	//guard:write-to-refilled-record-waits-until-that-is-listed written => nil
+	if err := d.awaitListed(ctx, written); err != nil {
+		return err
+	}
 	_, err := d.Claim(ctx, store.Bid{Partition: stepsOf(d.cfg.Number), Incarnation: store.Incarnation(step), Token: d.token, Boot: d.boot})
 	return err
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -32,12 +31,21 @@ func (s stepping) turns(patience time.Duration, until func() bool) bool {
 	for began := time.Now(); !until() && time.Since(began) < patience; time.Sleep(time.Millisecond) {
 		s.lease.Renew(time.Now())
 		s.steps.tend(s.t.Context(), &s.lease)
+		select {
+		case refilled := <-s.refills:
+			for s.count(s.t.Context(), &s.lease, refilled) != nil && time.Since(began) < patience {
+				s.lease.Renew(time.Now())
+			}
+		default:
+		}
 	}
 	return until()
 }
 
 // confirmsIn reports whether a write is answered within a time.
 func (s stepping) confirmsIn(patience time.Duration) bool {
+	s.lease.Written.Begin(route.Partition(1))
+	s.lease.Written.End(route.Partition(1))
 	s.steps.tally.Begin()
 	step := s.steps.tally.End(true)
 	return s.turns(patience, func() bool { return s.steps.tally.IsClear(step) })
@@ -147,6 +155,8 @@ func TestAWitnessThatComesLateWithAStepHasTheDiskJudgedAgain(t *testing.T) {
 	site, disk := newSite(t, fiveAnd(withGateway)...), newVolume(t)
 	s := site[0].run(disk).stepping()
 	powerOff(site[1:5]...)
+	panel := s.lookout.given.Load().Panel
+	panel.Witnesses = panel.Witnesses[4:] // a message to the others might be read only once they are back
 	old := disk.copy()
 	s.confirms()
 	powerOff(site[5])
@@ -246,21 +256,27 @@ func (m *machine) standIn(disk *volume) stepping {
 
 func TestAStandInThatLacksAWriteToARecordThatHasJustRefilledIsBehind(t *testing.T) {
 	t.Parallel()
-	m, disk := newSite(t, withAll)[0], newVolume(t)
-	m.run(newVolume(t))
-	s := m.standIn(disk)
-	old := disk.copy()
-	s.confirms()
-	cutPower(m)
-	m.run(old).mustBeLost()
+	for _, isFirst := range []bool{false, true} {
+		m, disk := newSite(t, withAll)[0], newVolume(t)
+		if !isFirst {
+			m.run(newVolume(t))
+		}
+		s := m.standIn(disk)
+		old := disk.copy()
+		s.confirms()
+		cutPower(m)
+		m.run(old).mustBeLost()
+	}
 }
 
-// This is left of N3. A step does not say which records were written, and only the next count would have listed this one.
+// Bug N3. A step does not say which records were written.
 func TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled(t *testing.T) {
 	t.Parallel()
-	m, first := newSite(t, withAll)[0], newVolume(t)
-	m.run(first)
-	m.standIn(newVolume(t)).confirms()
-	cutPower(m)
-	knownissue.Expect(t, "N3", "an old disk serves", m.run(first.copy()).servesOldData())
+	for _, roles := range [][]topology.Roles{{withAll}, fiveAnd()} {
+		site, first := newSite(t, roles...), newVolume(t)
+		site[0].run(first)
+		site[0].standIn(newVolume(t)).confirms()
+		cutPower(site...)
+		site[0].run(first.copy()).mustBeLost()
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/witness"
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -55,11 +56,37 @@ func (m *Mirror) shardsOfSilentSeeds(unheard []string, silent []reply[recollecti
 	return shards
 }
 
+// judgeEvery is how often a disk is judged again, while its `up` finds out whether the routes could do without it.
+const judgeEvery = 250 * time.Millisecond
+
+// awaitVerdict returns a verdict under which the disk may serve.
+func (d *disk) awaitVerdict(ctx context.Context, found entry, boot store.Boot) (Verdict, error) {
+	judge := func() (v Verdict, err error) {
+		err = d.call(ctx, judgePath, found.History.notedBy(found.Noters), &v)
+		return v, err
+	}
+	first, err := judge()
+	if err != nil || len(first.Unheard) == 0 {
+		return first, err
+	}
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	excused := make(chan error, 1)
+	go func() { excused <- d.awaitUnheard(asking, first, found, boot) }()
+	for {
+		select {
+		case err := <-excused:
+			return first, err
+		case <-time.After(judgeEvery):
+		}
+		if v, err := judge(); err == nil && len(v.Unheard) == 0 {
+			return v, nil
+		}
+	}
+}
+
 // awaitUnheard returns an error while the disk, which has a boot, cannot do without the witnesses that have not answered.
 func (d *disk) awaitUnheard(ctx context.Context, v Verdict, found entry, boot store.Boot) error {
-	if len(v.Unheard) == 0 {
-		return nil
-	}
 	if len(v.Absent) > 0 && v.Warrant.InPlaceOf(boot, v.Absent...) > 0 {
 		slog.Warn("the shard starts on a trusted disk, without the word of some seeds", "shard", d.cfg.Number, "seeds", v.Unheard)
 		return nil

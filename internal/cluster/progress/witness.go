@@ -38,8 +38,8 @@ func (r report) onlyShard() (int, error) {
 // A recollection is what one machine knows of a shard.
 type recollection struct {
 	History History `json:"history"`
-	// FirstHand says that the shard has told it so since the machine started. Otherwise it is
-	// from the data folder, which may have gone back in time.
+	// FirstHand says that the shard has told it so since the machine started, or that its landmark says so.
+	// Otherwise it is from the data folder, which may have been in a copy of the cluster.
 	FirstHand bool `json:"first_hand,omitempty"`
 }
 
@@ -80,6 +80,7 @@ type Mirror struct {
 	copier  datadir.Copier
 
 	failedChiefs map[string]time.Time // by host; only fetch uses it
+	copiedHeard  report               // see landmark.go; only Save uses it
 
 	mu         sync.Mutex
 	remembered report
@@ -95,6 +96,9 @@ type Mirror struct {
 	attesting bool          // a goroutine is saving those, and it alone uses marks
 	marks     markFile
 
+	trails map[int]*[keptTrails]footprint // see trail.go
+	gaps   map[int]gap
+
 	heard      map[int]relayed         // see relay.go
 	objections map[int]recollection    // likewise
 	inquiries  map[int]inquiry         // by its own shard
@@ -103,10 +107,12 @@ type Mirror struct {
 
 // NewMirror returns a mirror that knows what Recall has found.
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
+	//guard:machine-that-has-only-restarted-is-not-outvoted cfg.Folder => nil
+	firstHand := heardHere(cfg.Folder, remembered)
 	return &Mirror{
-		cfg: cfg, started: time.Now(), roll: newRoll(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{},
+		cfg: cfg, started: time.Now(), roll: newRoll(), remembered: remembered, firstHand: firstHand, own: report{}, ahead: map[int]bool{},
 		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{}, failedChiefs: map[string]time.Time{},
-		warrants: map[int]witness.Warrant{}, saved: maps.Clone(remembered),
+		warrants: map[int]witness.Warrant{}, saved: maps.Clone(remembered), trails: map[int]*[keptTrails]footprint{}, gaps: map[int]gap{},
 	}
 }
 
@@ -115,6 +121,11 @@ func (m *Mirror) Run(ctx context.Context) {
 	if !circle.IsSmall(m.cfg.Topology()) {
 		clock.Sleep(ctx, rand.N(CountEvery)) // machines join together, and must not call the chiefs together
 	}
+	go func() {
+		for clock.Sleep(ctx, CountEvery) {
+			m.closeGap(ctx)
+		}
+	}()
 	var failing bool
 	for turn := rand.IntN(len(m.cfg.Topology().Machines)); clock.Sleep(ctx, CountEvery); turn++ {
 		heard := make(chan struct{})
@@ -177,6 +188,7 @@ func (m *Mirror) hear(r report) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for number, h := range r {
+		m.checkTrail(number, h)
 		//guard:chief-refuses-count-that-bystander-has-objected-to m.objections[number].knowsBetter(h) => false
 		if (recollection{m.remembered[number], m.firstHand[number]}).knowsBetter(h) || m.objections[number].knowsBetter(h) {
 			err = errBehind
@@ -205,6 +217,10 @@ type receipt struct {
 	// Others are the members of the shard's circle, which its lookout asks.
 	Others    []topology.Machine `json:"others,omitempty"`
 	Witnesses []string           `json:"witnesses,omitempty"` // among those
+	Noters    []string           `json:"noters,omitempty"`    // this machine, and then those of them that have noted the count
+	// Seeds are the others, and Quorum is how many of those are most seeds, with this machine if it is one.
+	Seeds  []string `json:"seeds,omitempty"`
+	Quorum int      `json:"quorum,omitempty"`
 	// These are as in [circle.Circle]. Rest is left out on the way if the shard has it.
 	Seats  [][]string         `json:"seats,omitempty"`
 	Rest   []topology.Machine `json:"rest,omitempty"`
@@ -230,6 +246,15 @@ func (m *Mirror) receipt(replies []reply[report]) receipt {
 	given := receipt{Others: c.Members, Seats: c.Seats, Rest: c.Rest, Digest: c.Digest, Proxy: &proxy{m.cfg.Folder.Path(), sender{m.cfg.Self, m.cfg.Nonce}}}
 	ofWitnesses, _ := byRank(c.Witnesses, replies)
 	given.Witnesses = hosts(ofWitnesses)
+	seeds := m.cfg.Topology().Seeds()
+	given.Quorum = len(seeds)/2 + 1
+	for _, seed := range seeds {
+		if seed.Host == m.cfg.Self {
+			given.Quorum--
+		} else {
+			given.Seeds = append(given.Seeds, seed.Host)
+		}
+	}
 	return given
 }
 
@@ -242,6 +267,7 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 	}
 	m.mu.Lock()
 	maps.Copy(m.own, r)
+	m.keepTrails(r)
 	m.mu.Unlock()
 
 	replies, err := m.tellOthers(ctx, r)
@@ -251,9 +277,10 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 	given = m.receipt(replies)
 	//guard:only-witness-keeps-lease replies, _ = byRank( => _, _ = byRank(
 	replies, _ = byRank(m.otherWitnesses(), replies)
-	noted := slices.ContainsFunc(replies, reply[report].succeeded)
+	noters := slices.DeleteFunc(slices.Clone(replies), func(r reply[report]) bool { return !r.succeeded() })
+	given.Noters = append([]string{m.cfg.Self}, hosts(noters)...)
 	switch {
-	case noted, own == nil && m.isOwnWitness():
+	case len(noters) > 0, own == nil && m.isOwnWitness():
 		return given, nil
 	case m.isOwnWitness():
 		return given, fmt.Errorf("%s: %w", m.cfg.Self, own)

@@ -214,4 +214,19 @@ var circleGuards = []guard{
 		test:    test{"internal/platform/launcher", "TestALeapIsCheckedAtOnceAndSilenceChangesNothing"},
 		symptom: `a leap waits for the next regular check`,
 	},
+	{
+		name:    "canvass-calls-machine-that-gets-no-datagrams",
+		test:    test{"internal/cluster/progress", "TestACriticalCallWaitsForAMachineThatGetsNoDatagrams"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "critical-call-beyond-burst-waits-its-turn",
+		test:    test{"internal/cluster/progress", "TestCriticalCallsBeyondABurstWaitForTheNextCanvass"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "only-most-seeds-cut-machines-time-short",
+		test:    test{"internal/cluster/progress", "TestOnlyMostSeedsCutAMachinesTimeShort"},
+		symptom: `an old disk serves`,
+	},
 }

@@ -177,4 +177,39 @@ var stepGuards = []guard{
 		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
 		symptom: `whose loss too few would see`,
 	},
+	{
+		name:    "write-to-refilled-record-waits-until-that-is-listed",
+		test:    test{"internal/cluster/progress", "TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled"},
+		symptom: `passes for intact`,
+	},
+	{
+		name:    "count-that-lists-record-is-saved-at-once",
+		test:    test{"internal/cluster/progress", "TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled"},
+		symptom: `passes for intact`,
+	},
+	{
+		name:    "witness-that-should-know-of-run-keeps-it-out",
+		test:    test{"internal/cluster/progress", "TestAnEmptyFolderVouchesForNoCopy"},
+		symptom: `want an error`,
+	},
+	{
+		name:    "disk-that-has-written-since-its-copy-is-refused",
+		test:    test{"internal/cluster/progress", "TestADiskThatHasWrittenSinceItWasCopiedIsRefusedByTheCopy"},
+		symptom: `is let in`,
+	},
+	{
+		name:    "count-that-was-taken-twice-puts-disk-behind",
+		test:    test{"internal/cluster/progress", "TestAShardDoesNotCountPastAMachineThatKnowsLittleMore"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "machine-that-has-missed-counts-checks-its-last",
+		test:    test{"internal/cluster/progress", "TestAShardDoesNotCountPastAMachineThatKnowsLittleMore"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "machine-that-has-only-restarted-is-not-outvoted",
+		test:    test{"internal/cluster/progress", "TestAMachineThatRestartsAndComesLateKeepsWhatItKnew"},
+		symptom: `an old disk serves`,
+	},
 }
