@@ -42,7 +42,16 @@ func (k *Keeper) untried(g group.Group) bool {
 	}
 	u := k.dormitory.rounds.unknowns[g.ID]
 	//guard:untried-sleeper-does-not-count-as-serving u != nil => u != nil && false
-	return u != nil && !u.served && g.Size()-bits.OnesCount8(u.records) < g.Quorum()
+	return u != nil && !u.served && g.Size()-bits.OnesCount8(u.records|k.dormitory.rounds.silentRecords(g)) < g.Quorum()
+}
+
+func (r *rounds) silentRecords(g group.Group) (records uint8) {
+	for i, shard := range g.Shards {
+		if shard < len(r.shards) && r.shards[shard].failures > 0 {
+			records |= 1 << i
+		}
+	}
+	return records
 }
 
 // noteService takes in whether a group that is awake serves.

@@ -75,10 +75,12 @@ func (s *Server) gatherMeans(ctx context.Context) (m means) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience/5) // a silent keeper may have had half
 	defer cancel()
 	var aside sync.WaitGroup
+	kinds := []topology.Kind{topology.Store, topology.Mailbox, topology.Gateway}
 	if s.sleepy.Load() {
+		kinds = append(kinds, topology.Launcher)
 		aside.Go(func() { m.boots = s.askDoubts(ctx, s.roll).boots })
 	}
-	m.servers = s.askServers(ctx, s.roll, topology.Store, topology.Mailbox, topology.Gateway)
+	m.servers = s.askServers(ctx, s.roll, kinds...)
 	aside.Wait()
 	return m
 }
@@ -88,6 +90,9 @@ func (s *Server) checkMeans(ctx context.Context, summaries []reply[keeper.Summar
 	m, _ := s.means.get(context.WithoutCancel(ctx))
 	if lacking := m.servers.lacking(); lacking != nil {
 		return fmt.Errorf("no %s works", lacking[0])
+	}
+	if m.servers.lacks(topology.Launcher) && someSleep(summaries) {
+		return errors.New("no launcher works, so no route that sleeps can be woken")
 	}
 	servers := serverStates{topology.Store: slices.Clone(m.servers[topology.Store])}
 	for n := range servers[topology.Store] {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
@@ -43,8 +44,18 @@ func describePredecessor(e catalog.Entry, inv provision.Inventory) Predecessor {
 	return Predecessor{
 		Route: e.Name, ID: p.ID.String(), EndedAt: p.EndedAt, Dropped: p.Dropped,
 		Records: describeRecords(inv), Log: bestLog(inv),
-		Returned: e.From == p.ID && e.Source != nil && compareLogs(bestLog(inv), sourceLog(e)) > 0,
+		Returned: hasReturned(e, inv),
 	}
+}
+
+// hasReturned reports whether a predecessor has a better log than its route went on from.
+func hasReturned(e catalog.Entry, inv provision.Inventory) bool {
+	if e.From == inv.Group.ID {
+		return e.Source != nil && compareLogs(bestLog(inv), sourceLog(e)) > 0
+	}
+	// The catalog has only the latest source. An earlier one was the best of the records that were closed for it.
+	closed := provision.Inventory{Group: inv.Group, Records: slices.DeleteFunc(slices.Clone(inv.Offer().Records), func(r provision.Record) bool { return r.Condition != provision.Closed })}
+	return compareLogs(bestLog(inv), bestLog(closed)) > 0
 }
 
 // findPredecessor asks the catalog for a route, and its predecessor with an ID.

@@ -135,9 +135,13 @@ func (states serverStates) canStore(shards []int) bool {
 // lacking returns the kinds that every call needs, and of which the cluster has servers, but none that works.
 func (states serverStates) lacking() (kinds []topology.Kind) {
 	for _, k := range []topology.Kind{topology.Keeper, topology.Mailbox, topology.Gateway} {
-		if len(states[k]) > 0 && !slices.ContainsFunc(states[k], func(s serverState) bool { return s.working }) {
+		if states.lacks(k) {
 			kinds = append(kinds, k)
 		}
 	}
 	return kinds
+}
+
+func (states serverStates) lacks(k topology.Kind) bool {
+	return len(states[k]) > 0 && !slices.ContainsFunc(states[k], func(s serverState) bool { return s.working })
 }

@@ -69,9 +69,13 @@ func restartedUnseen(shard int, boots map[string]store.Boot, summaries []reply[k
 	})
 }
 
+func someSleep(summaries []reply[keeper.Summary]) bool {
+	return slices.ContainsFunc(summaries, func(r reply[keeper.Summary]) bool { return r.value.Asleep > 0 })
+}
+
 // sleepersTroubles returns a sentence for each shard whose trouble no sleeper has a worker to report.
 func (d doubts) sleepersTroubles(list *catalog.List, summaries []reply[keeper.Summary]) (troubles []string) {
-	if !slices.ContainsFunc(summaries, func(r reply[keeper.Summary]) bool { return r.value.Asleep > 0 }) {
+	if !someSleep(summaries) {
 		return nil
 	}
 	var used []int

@@ -23,7 +23,9 @@ func TestTheVerdictKnowsWhatNoKeeperDoes(t *testing.T) {
 		"three are":               {func(m means) { m.servers.fail(topology.Store, 0, 1, 2) }, false},
 		"three have just started": {func(m means) { m.boots["store-0"], m.boots["store-1"], m.boots["store-2"] = 8, 8, 8 }, false},
 		"one gateway works":       {func(m means) { m.servers.fail(topology.Gateway, 0, 1, 2, 3) }, true},
-		"none does":               {func(m means) { m.servers.fail(topology.Gateway, 0, 1, 2, 3, 4) }, false},
+		"one launcher works":      {func(m means) { m.servers.fail(topology.Launcher, 0, 1, 2, 3) }, true},
+		"no launcher does":        {func(m means) { m.servers.fail(topology.Launcher, 0, 1, 2, 3, 4) }, false},
+		"no gateway does":         {func(m means) { m.servers.fail(topology.Gateway, 0, 1, 2, 3, 4) }, false},
 	} {
 		top, servers := fiveWellMachines()
 		s, m := New(Config{Courier: newFakeCatalog()}, top), means{servers, map[string]store.Boot{"store-4": 7}}

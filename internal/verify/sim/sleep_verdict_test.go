@@ -24,6 +24,24 @@ func TestANewKeeperCountsNoRouteThatIsDownAsServing(t *testing.T) {
 	})
 }
 
+// Bug TL4.
+func TestASleeperDoesNotCountAsServingAfterARestartBesideTwoDeadShards(t *testing.T) {
+	withSleepers(t, 1, func(p *plan) { p.moves = false }, func(d dormitory) {
+		d.runFor(recovery, nil)
+		for _, n := range d.r.Shards[1:3] {
+			d.shards[n].down = d.now + 4*recovery
+		}
+		d.runFor(2*recovery, nil)
+		restarted := d.r.Shard(1)
+		before := d.keepers[0].summary().Boots[restarted]
+		d.reboot(d.shards[restarted])
+		if d.runFor(3*recovery/2, func() bool { s := d.keepers[0].summary(); return s.Boots[restarted] != before && s.Serving > 0 }) {
+			d.fail(Liveness, "the keeper has seen the restart, and counts the route as serving")
+		}
+		d.demand("it counts as serving once its shards are back", 2*recovery, func() bool { return d.keepers[0].summary().Serving > 0 })
+	})
+}
+
 // Bug MV12.
 func TestASleeperIsUncheckedUntilItsRecordHasCaughtUp(t *testing.T) {
 	withSleepers(t, 1, func(p *plan) { p.moves = false }, func(d dormitory) {
