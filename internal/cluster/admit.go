@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/spf13/pflag"
@@ -75,7 +76,17 @@ func (m *machine) isNew() bool {
 // An application is the body of a call of admitPath.
 type application struct {
 	members.Spec
-	Nonce string `json:"nonce"`
+	Nonce  string `json:"nonce"`
+	Stores string `json:"stores"` // see storeKinds
+}
+
+// storeKinds must be the same on all machines. Each takes its own stores for every shard's, in backups and in `safe-to`.
+func (s *Settings) storeKinds() string {
+	var kinds []string
+	for _, url := range s.storeURLs() {
+		kinds = append(kinds, storeKind(url))
+	}
+	return strings.Join(kinds, ", ")
 }
 
 // askAdmission is [instance.Config.Apply].
@@ -99,6 +110,10 @@ func (r *running) admissions(m *machine) http.HandlerFunc {
 		}
 		if err := topology.CheckHost(a.Host); err != nil {
 			httpjson.Refuse(w, http.StatusConflict, codeRefused, err.Error())
+			return
+		}
+		if a.Roles.Shards > 0 && a.Stores != m.storeKinds() {
+			httpjson.Refuse(w, http.StatusConflict, codeRefused, fmt.Sprintf("its --store is %.80s, and that of %s is %s: give it the same --store or $%s", a.Stores, m.self, m.storeKinds(), envStore))
 			return
 		}
 		if reached, err := r.member.CallBack(req.Context(), a.Host, a.Nonce); err != nil || !reached {

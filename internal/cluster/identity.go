@@ -257,7 +257,7 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	}
 	if m.isNew() {
 		cfg.Apply = func(ctx context.Context, seed topology.Machine, nonce string) error {
-			return askAdmission(ctx, control, seed, application{cache.Get().Self, nonce})
+			return askAdmission(ctx, control, seed, application{cache.Get().Self, nonce, m.storeKinds()})
 		}
 	}
 	member = instance.New(cfg)

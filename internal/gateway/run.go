@@ -101,6 +101,9 @@ func (c copies) Since(ctx context.Context, since catalog.Revision) (*catalog.Lis
 // StreamGroupsPath is where a gateway asks its machine's `up` for the groups of the streams.
 const StreamGroupsPath = "/v1/stream-groups"
 
+// MailPath is where the internal port says whether the gateway has any mailbox server.
+const MailPath = "/v1/mail"
+
 // protocols are offered in the TLS handshake.
 var protocols = []string{"h2", "http/1.1", "http/1.0"}
 
@@ -167,6 +170,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	if cfg.Internal != "" {
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", g.Metrics())
+		mux.HandleFunc("GET "+MailPath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, post.Connected()) })
 		mux.HandleFunc("GET "+TrafficPath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, g.Traffic()) })
 		servers.Go(func() error { return httpjson.Serve(ctx, cfg.Internal, cfg.InternalSecurity, mux) })
 	}

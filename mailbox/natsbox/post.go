@@ -81,6 +81,13 @@ func (p *Post) Send(to mailbox.Address, letter []byte) {
 // Reached reports whether the post has ever been connected to a server.
 func (p *Post) Reached() bool { return p.reached.Load() }
 
+// Connected reports whether it is now.
+func (p *Post) Connected() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.servers, (*server).isConnected)
+}
+
 func (p *Post) now() time.Duration { return time.Since(p.began) }
 
 func (p *Post) send(to mailbox.Address, letter []byte) {

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
@@ -82,7 +83,9 @@ func (s *Server) askServer(ctx context.Context, server topology.Server) (serverS
 	case topology.Keeper:
 		_, err = s.keepers.Summary(ctx, server.Control)
 	case topology.Gateway:
-		err = s.Control.Get(ctx, server.Control, "/metrics", nil)
+		if err = s.Control.Get(ctx, server.Control, gateway.MailPath, &state.working); !state.working {
+			state.trouble, state.remedy = "it reaches no mailbox server", "see that the gateway's machine can reach the mailbox servers' ports"
+		}
 	}
 	switch problem, refused := errors.AsType[*httpjson.Problem](err); {
 	case refused && problem.Code == shard.CodeStaysDown:

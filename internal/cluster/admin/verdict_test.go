@@ -2,12 +2,20 @@ package admin
 
 import (
 	"context"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/port"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -54,4 +62,28 @@ func TestTheOnlyGatewayIsStillMissedOnceItsMachineCountsAsDead(t *testing.T) {
 	if New(Config{}, topology.Of(list, "a")).askServers(t.Context(), newRoll(), topology.Gateway).lacking() == nil {
 		t.Error("nothing is lacking")
 	}
+}
+
+func TestAGatewayWithoutMailDoesNotWork(t *testing.T) {
+	t.Parallel()
+	control, err := httpjson.NewClient(auth.Security{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer control.Close()
+	internal, mail := golden.Must(port.Reserve("127.0.0.1:0")), golden.Must(port.Reserve("127.0.0.1:0"))
+	defer internal.Release()
+	defer mail.Release()
+	go gateway.Run(t.Context(), nil, gateway.Config{Listen: "127.0.0.1:0", Internal: internal.Address, Mail: natsbox.Config{Servers: []natsbox.Server{{URL: mail.Address}}}.In("test")})
+	s := New(Config{Control: control}, topology.Topology{})
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		var state serverState
+		if state, err = s.askServer(t.Context(), topology.Server{Kind: topology.Gateway, Host: "a", Control: internal.Address}); err == nil {
+			if state.working || !strings.Contains(state.trouble, "no mailbox server") {
+				t.Errorf("its state is %+v", state)
+			}
+			return
+		}
+	}
+	t.Fatal(err)
 }

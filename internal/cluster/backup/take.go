@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -174,6 +175,9 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
 
+	if err := m.checkStores(ctx, card, control); err != nil {
+		return err
+	}
 	var sources []*source
 	for n, s := range m.Shards {
 		if s.isDumped() && !s.Down {
@@ -280,6 +284,23 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	cache, _ := membership.Read(card.Path) // without which a dead shard is only left out
 	m.retireHealed(cache.List.Shards(), groups, dumps)
 	return m.refuseLosses(o)
+}
+
+// checkStores fails if a shard that would be left to a database's tools says that it is on its own disk.
+func (m *Manifest) checkStores(ctx context.Context, card datadir.Card, control *httpjson.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for n, s := range m.Shards {
+		calls.Go(func() error {
+			var said shard.Counters
+			if s.isDumped() || s.Down || control.Get(ctx, card.ShardControls[n], shard.CountersPath, &said) != nil || said.FreeBytes == nil {
+				return nil
+			}
+			return fmt.Errorf("%s keeps its records on %s's disk, and this machine's --store is %s, so no backup would have them: drain it", topology.ID(topology.Store, n), s.Host, s.Store)
+		})
+	}
+	return calls.Wait()
 }
 
 func (m *Manifest) refuseLosses(o Options) error {
