@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 	"unicode/utf8"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestEventsSplitNoCharacterOrLineEnd(t *testing.T) {
@@ -54,4 +56,21 @@ func TestACloseSendsACharacterThatWasNeverFinished(t *testing.T) {
 			t.Errorf("the follower has had %q", got)
 		}
 	})
+}
+
+func TestAPageGoesOnFromEventsThatEndWithinACharacter(t *testing.T) {
+	const text = "12€ paid"
+	var err error
+	inRig(t, func(r *rig) {
+		offset := r.want(201, "PUT", "a", text[:4]).next()
+		events := r.want(200, "GET", "a?offset=-1&live=sse", "").text()
+		if _, id, found := strings.Cut(events, "\nid:"); found {
+			offset, _, _ = strings.Cut(id, "\n")
+		}
+		r.want(204, "POST", "a", text[4:])
+		if got := dataOf(events) + r.want(200, "GET", "a?offset="+offset, "").text(); got != text {
+			err = fmt.Errorf("the reader has had %q", got)
+		}
+	})
+	knownissue.Expect(t, "TK3", "the reader has had", err)
 }
