@@ -172,11 +172,13 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
 - [N6](n6-an-old-placement-of-the-catalog.md) A whole old placement of the catalog founded a second one
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
+- [TK2](tk2-skew-around-a-snapshot.md) A DynamoDB backup with skew loses a route that was taking a snapshot
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
+- [TK3](tk3-events-and-pages-disagree.md) Events and pages disagree about an offset within a character
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
@@ -205,10 +207,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
+- [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
 - [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
-- [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 
 ### Fixed: lost data and wrong answers
@@ -684,6 +686,11 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TJ1](tj1-a-list-that-outgrew-its-count.md) With many routes, a shard whose disk had been away never served again
 - [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
 - [TL1](tl1-pruning-keeps-the-damaged-backup.md) Pruning kept an hour's damaged backup, and removed its sound ones
+- [TL2](tl2-green-while-the-gateway-had-no-mail.md) Every check passed while the only gateway had no mail
+- [TL3](tl3-a-route-created-during-a-stop-waits.md) The manual promised too much for routes that are created during a stop
+- [TL4](tl4-ready-while-a-sleeper-was-down.md) The checks passed while a sleeper could not be served
+- [TL5](tl5-a-second-loss-hid-returned-disks.md) After a second accepted loss, nothing said that the first one's disks were back
+- [TL6](tl6-a-machines-own-store-was-in-no-backup.md) A machine on another kind of store was in no backup
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

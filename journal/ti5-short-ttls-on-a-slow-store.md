@@ -6,4 +6,6 @@
 
 **Cause.** Not traced. By reading, each slow commit counts as an outage, and is given back to the stream.
 
-**Not fixed, and not tried.** No test shows it.
+**Not fixed, and not tried.** A grace only for stalls of over a second would end it, but a shorter stall could then take a stream from its reader.
+
+**Test.** `streams.TestASlowGroupEndsAStreamInTime`, expected to fail. It shows that cause in a model of a slow group.
