@@ -183,7 +183,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
 - [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
-- [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
+- [PR1](pr1-one-wrong-mtu.md) One machine of five with a wrong MTU stopped every route
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
@@ -600,7 +600,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [OP11](op11-a-backup-of-another-release-said-try-again.md) `backup` said "try again" to a cluster of another release
 - [OP12](op12-a-backup-lacked-an-upgrade.md) A backup that began just after `mayfly upgrade` restored half of the upgrade
 - [OP13](op13-the-manual-let-a-disk-go-too-soon.md) Step 5 of "Replace a disk" passed while nothing could refill
-- [PR1](pr1-one-wrong-mtu.md) One machine of five with a wrong MTU stopped every route
 - [PR2](pr2-no-inodes-and-no-backup.md) With no inode left, shards exited, and after a restart no backup could be taken
 - [PR3](pr3-backups-died-with-their-reader.md) `backup --every` died or stood still with the reader of its output
 - [PR4](pr4-a-stray-character-made-a-new-zone.md) A zone's name with a stray character was a new zone
@@ -692,6 +691,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TL5](tl5-a-second-loss-hid-returned-disks.md) After a second accepted loss, nothing said that the first one's disks were back
 - [TL6](tl6-a-machines-own-store-was-in-no-backup.md) A machine on another kind of store was in no backup
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
+- [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
 - [XA5](xa5-a-bad-page-stopped-a-route.md) One bad page in one of five databases stopped a route for good

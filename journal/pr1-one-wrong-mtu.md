@@ -20,6 +20,9 @@ And no keeper launches on its own host while half of the others leave its launch
 
 **Cost.** If two hosts have lost one shard, and every other is in trouble, that shard's node may stay out until a score has faded, or its route needs it.
 
+**Left.** `/readyz` still failed for 28 s in one run, while no hold waited over 1.1 s. By the logs, the bad machine's keeper kept its buckets, and could not be asked about them.
+`admin.TestAKeeperThatCannotBeAskedLeavesTheClusterReady` is expected to fail.
+
 **Not traced.** A first version of the test lost only the long messages, and not what followed on their connections, as TCP would. No worker was moved then, and yet writes waited for 6 to 23 s in five seeds of eight.
 The tester also saw `mayfly status` call a sound group "not serving" while only one machine's outgoing long packets were lost. Neither was staged again.
 

@@ -4,6 +4,11 @@
 
 **Cause.** A rejoin copies the new snapshot beside the old, and only [a member that has caught up](../internal/node/member.go) deletes tables.
 
-**Not yet fixed.** [Limitations](../docs/limitations.md) has the remedy.
+**Fix.** A rejoin [gives its record up](../internal/node/rejoin/room.go) if the shard has refused its copy for three seconds, and a quarter of the record's snapshot is of no use to that copy.
+A majority of the other records must be trusted, and each as up to date as this one. It then deletes the tables that the new snapshot lacks, those of earlier copies too, and goes on as on an empty disk.
 
-**Test.** `sim.TestAnOldDiskCatchesUpInTheRoomThatAnEmptyOneNeeds` is expected to fail.
+**Cost.** Until it has caught up, that record counts as one of the two that a route may lose. No format changes.
+
+**Left, by reading.** A follower that falls as far behind with no restart of its shard still needs room for both, until that shard is restarted. And two damaged disks that are over half full each wait for the other before they delete their damaged files.
+
+**Tests.** `sim.TestAnOldDiskCatchesUpInTheRoomThatAnEmptyOneNeeds` and `sim.TestAnOldDiskKeepsItsRecordUntilAMajorityHasItsLog`.

@@ -184,13 +184,24 @@ func (n *Node) abandon(cause error) {
 	}
 	n.access.Logger.Error("the record is damaged: rebuilding it from peers", "error", cause)
 	n.reached("record abandoned")
-	n.leave()
-	n.phase = abandoning
-	n.log.Abandon()
+	n.empty()
 	if lost := (*lsm.LostError)(nil); errors.As(cause, &lost) {
 		//guard:record-names-table-that-its-node-missed skip
 		n.log.Blame(lost.Table)
 	}
+}
+
+// abandonForRoom gives up a record whose snapshot is in the way of a newer one.
+func (n *Node) abandonForRoom() {
+	n.access.Logger.Warn("the disk has no room for the old record beside the new: rebuilding it from peers")
+	n.reached("record abandoned for want of room")
+	n.empty()
+}
+
+func (n *Node) empty() {
+	n.leave()
+	n.phase = abandoning
+	n.log.Abandon()
 }
 
 // resume goes on from a record that is all in the store.
@@ -218,6 +229,7 @@ func (n *Node) resume() {
 	n.peerArrived = rejoin.Start(rejoin.Config{
 		Record: n.recordAccess, Log: n.log, Shelf: n.tables, Registry: n.cfg.Registry, NotBefore: n.rejoinAt,
 		Trouble: n.setTrouble, Reached: n.reached, Done: n.join, Moved: n.learn, Inherited: n.inherited, Remember: n.remember,
+		Abandon: n.abandonForRoom,
 		AdvanceTerm: func(to group.Node, term uint64) {
 			if to == n.cfg.Self {
 				n.advanceTerm(term)

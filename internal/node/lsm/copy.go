@@ -35,6 +35,7 @@ func IsGone(err error) bool { return lacks(err) }
 func (s *Shelf) copy(root state.Root, g group.Group, sources []group.Node, from group.Node, done func(error)) (cancel func()) {
 	c := &copier{shelf: s, job: s.access.Job(), root: root, edition: s.begin(root), sources: sources, done: done}
 	c.job.Needed, s.needed = s.needed, false
+	c.job.Refused = func() { s.refusals++ }
 	if c.reader = c.job; g.ID != s.access.Group.ID || g.Born != s.access.Group.Born {
 		c.reader = c.job.Job()
 		c.reader.Group, c.reader.Self = g, 0
@@ -51,6 +52,42 @@ func (s *Shelf) copy(root state.Root, g group.Group, sources []group.Node, from 
 		s.list(c.start)
 	}
 	return c.job.Loop.Close
+}
+
+// Refusals counts the writes of copies that have failed at once, as they do on a full disk.
+func (s *Shelf) Refusals() int { return s.refusals }
+
+// IfCluttered calls then if the shelf holds much that is of no use to the last copy, which has begun to write.
+// That is a quarter of the record's snapshot, or any table at all if the record has none.
+func (s *Shelf) IfCluttered(job *record.Access, then func()) {
+	useful := func(id state.TableID) bool { return s.stock[id].stamp == s.latest }
+	if own := s.editions[0].root; own.LogIndex != 0 {
+		s.loadManifest(job, own.Manifest, func(m *manifest) {
+			all, useless := 0, 0
+			for t := range m.tables() {
+				if all += t.size; !useful(t.id) {
+					useless += t.size
+				}
+			}
+			if 4*useless > all {
+				then()
+			}
+		})
+		return
+	}
+	bundles := s.bundles()
+	for id, st := range s.stock {
+		if st.present && !useful(id) && !bundles.cover(id, useful) {
+			then()
+			return
+		}
+	}
+}
+
+// Clear deletes that, and then has the node claim again. The copy must have been cancelled, and the stored record have no snapshot.
+func (s *Shelf) Clear() {
+	s.editions = s.editions[len(s.editions)-1:]
+	s.TidyNow(s.cfg.Reclaim)
 }
 
 // A copier is one Copy. Its reads and writes overlap, within a window that bounds its memory.

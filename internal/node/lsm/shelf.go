@@ -87,7 +87,8 @@ type Shelf struct {
 	reading  bool          // the unread manifest
 	hurried  bool          // the listing has named a lost table that may be garbage
 
-	needed bool // see Hurry
+	needed   bool // see Hurry
+	refusals int
 }
 
 // stock is what the shelf knows of a table that is needed or may be present.

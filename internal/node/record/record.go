@@ -40,6 +40,7 @@ type Access struct {
 	Memory    memory.Chain    // what its log's verdicts will need; may be nil
 	Critical  bool            // its reads are; see store.Query
 	Needed    bool            // its group has no quorum until its background work is done
+	Refused   func()          // if set, is told each time a WriteYielding fails at once
 
 	refused bool // an invalid write has been logged
 }
@@ -161,6 +162,9 @@ func (a *Access) writeYielding(b store.Batch, pause time.Duration, done func()) 
 		case err == nil:
 			done()
 		case a.Loop.Now()-began < health.Stall:
+			if a.Refused != nil {
+				a.Refused()
+			}
 			again(health.Retry)
 		default:
 			a.TryWrite(smallWrite, func(err error) {

@@ -84,6 +84,8 @@ type Config struct {
 	Trouble func(reason string)
 	// Reached is told of rare paths.
 	Reached func(path string)
+	// Abandon has the node empty its record, and ends the rejoin.
+	Abandon func()
 	// Done is told once the log in memory is trusted.
 	Done func()
 
@@ -400,7 +402,9 @@ func (r *rejoin) copy(from group.Node, root state.Root, failed, done func()) {
 		done()
 		return
 	}
-	r.Shelf.Copy(root, from, func(err error) {
+	watch := r.Record.Job()
+	cancel := r.Shelf.Copy(root, from, func(err error) {
+		watch.Loop.Close()
 		if err != nil {
 			r.Record.Logger.Warn("cannot copy a snapshot yet", "from", from, "error", err)
 			r.later(failed)
@@ -408,6 +412,7 @@ func (r *rejoin) copy(from group.Node, root state.Root, failed, done func()) {
 		}
 		done()
 	})
+	r.watchRoom(watch, cancel)
 }
 
 func (r *rejoin) later(f func()) { r.Record.Loop.After(r.Record.Loop.Jitter(health.Retry), f) }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
-	"github.com/ferrybook/mayfly/store"
 )
 
 // The tests in this file show open bugs.
@@ -85,50 +83,6 @@ func TestARouteWithThreeFullShardsAnswersReads(t *testing.T) {
 		s.ask(0, "s1", s.longHold())
 		s.wait(time.Second)
 		return s.answersWithin(4*recovery, readSeats)
-	}))
-}
-
-// While E is away, every document is written anew. Its disk has room for one and a half times the live data.
-func TestAnOldDiskCatchesUpInTheRoomThatAnEmptyOneNeeds(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, "XA2", "its disk is full", withAndWithout(t, func(s *stage, old bool) error {
-		s.rerun(wellRead{}, 1024)
-		s.openSailing()
-		writeAll := func() {
-			for i := range 10 {
-				c := hold
-				c.Customer, c.Details = "writer", fmt.Sprint(i)
-				s.must("a document is written", s.ask(0, "s1", c))
-			}
-			s.wait(2 * time.Minute) // garbage goes
-		}
-		e := s.r.member(E)
-		used := func(m *member) int { return store.Page{Items: m.partition().items}.Size() }
-		writeAll()
-		s.current[E].kill()
-		writeAll()
-		writeAll() // which brings the merge that drops the older ones
-		room, refused := max(used(e), used(s.r.member(A)))*3/2, 0
-		s.refuse(refusedWhenFull(e.shard), func(p *packet) bool {
-			full := used(e)+p.call.batch.Size() > room
-			if full {
-				refused++
-			}
-			return full
-		})
-		if old {
-			s.restart(E)
-		} else {
-			s.wipe(E)
-		}
-		s.silence.drop()
-		switch last := s.r.member(A).head.Last; {
-		case s.runFor(3*time.Minute, func() bool { return e.trusted() && e.head.Last >= last }):
-			return nil
-		case refused > 0:
-			return errors.New("the record has not caught up in three minutes, and its disk is full")
-		}
-		return errors.New("the record has not caught up")
 	}))
 }
 

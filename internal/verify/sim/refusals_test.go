@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // In these stories a disk or a leader takes some writes, and refuses others.
@@ -142,5 +145,75 @@ func TestABurstOfLongWritesOnlyWaits(t *testing.T) {
 			return fmt.Errorf("%d calls were refused as busy, though all were decided within a second", refused)
 		}
 		return nil
+	})
+}
+
+// outdateE writes every document anew while E is away. Its disk has room for one and a half times the live data.
+func (s *stage) outdateE() (wasFull func() bool) {
+	s.rerun(wellRead{}, 1024)
+	s.openSailing()
+	writeAll := func() {
+		for i := range 10 {
+			c := hold
+			c.Customer, c.Details = "writer", fmt.Sprint(i)
+			s.must("a document is written", s.ask(0, "s1", c))
+		}
+		s.wait(2 * time.Minute) // garbage goes
+	}
+	e := s.r.member(E)
+	used := func(m *member) int { return store.Page{Items: m.partition().items}.Size() }
+	writeAll()
+	s.current[E].kill()
+	writeAll()
+	writeAll() // which brings the merge that drops the older ones
+	room, refused := max(used(e), used(s.r.member(A)))*3/2, 0
+	s.refuse(refusedWhenFull(e.shard), func(p *packet) bool {
+		full := used(e)+p.call.batch.Size() > room
+		if full {
+			refused++
+		}
+		return full
+	})
+	return func() bool { return refused > 0 }
+}
+
+func TestAnOldDiskCatchesUpInTheRoomThatAnEmptyOneNeeds(t *testing.T) {
+	t.Parallel()
+	withOrWithout(t, func(s *stage, old bool) error {
+		e, refused := s.r.member(E), s.outdateE()
+		if old {
+			s.restart(E)
+		} else {
+			s.wipe(E)
+		}
+		s.silence.drop()
+		switch last := s.r.member(A).head.Last; {
+		case s.runFor(3*time.Minute, func() bool { return e.trusted() && e.head.Last >= last }):
+			return nil
+		case refused():
+			return errors.New("the record has not caught up in three minutes, and its disk is full")
+		}
+		return errors.New("the record has not caught up")
+	})
+}
+
+// C and D are suspects, so only two records are known to have what E's does.
+func TestAnOldDiskKeepsItsRecordUntilAMajorityHasItsLog(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		refused := s.outdateE()
+		for _, n := range []group.Node{C, D} {
+			s.current[n].kill()
+			s.reboot(s.r.member(n).shard)
+		}
+		s.restart(E)
+		s.must("its disk is full", refused)
+		if s.wait(10 * time.Second); s.r.member(E).head.Lost() {
+			t.Fatal("UNSAFE: the record has been given up")
+		}
+		s.start(C)
+		s.start(D)
+		s.silence.drop()
+		s.runFor(time.Minute, s.trusted(C, D, E))
 	})
 }

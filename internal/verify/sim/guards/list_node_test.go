@@ -112,6 +112,11 @@ var nodeGuards = []guard{
 		symptom: `it has evicted`,
 	},
 	{
+		name:    "record-makes-room-only-if-majority-has-its-log",
+		test:    test{"internal/verify/sim", "TestAnOldDiskKeepsItsRecordUntilAMajorityHasItsLog"},
+		symptom: `UNSAFE`,
+	},
+	{
 		name:    "vote-of-another-branch-does-not-count",
 		test:    test{"internal/verify/sim", "TestTheLongerBranchOfAForkedTermWinsNoElection"},
 		symptom: `UNSAFE`,
