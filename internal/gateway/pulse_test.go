@@ -61,6 +61,42 @@ func TestAWatchShowsLifeOnlyWhileItsRouteAnswers(t *testing.T) {
 	}
 }
 
+// A dawdling cluster's reads are slow, and each is due again at once.
+type dawdling struct{ *ledgertest.Cluster }
+
+func (c dawdling) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	o, err := c.Cluster.Do(ctx, g, r)
+	if r.Verb == mail.Read {
+		time.Sleep(700 * time.Millisecond)
+		o.Lasts = time.Millisecond
+	}
+	return o, err
+}
+
+func TestAWatchShowsLifeDuringSlowReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		routes := dawdling{ledgertest.New("r")}
+		backend := backendOf(routes.Cluster)
+		backend.Courier = routes
+		conn := openHTTP1(t, New(Bookings, backend, auth.Security{}, Limits{}))
+		defer conn.Close()
+		go io.WriteString(conn, put+five+"GET /v1/routes/r/sailings/s HTTP/1.0\r\nAccept: text/event-stream\r\n\r\n")
+		last, signs := time.Now(), 0
+		for lines := bufio.NewScanner(conn); signs < 10 && lines.Scan(); last = time.Now() {
+			if gap := time.Since(last); gap > heartbeatEvery+viewPace {
+				t.Errorf("it was silent for %v", gap)
+			}
+			if lines.Text() == ":" {
+				signs++
+			}
+		}
+		if signs < 10 {
+			t.Errorf("it ended after %d signs of life", signs)
+		}
+	})
+}
+
 // A laggingCatalog lists what a name used to stand for, until it has caught up.
 type laggingCatalog struct {
 	Catalog

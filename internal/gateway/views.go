@@ -257,6 +257,11 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 		v.show(s)
 		beat.Reset(heartbeatEvery)
 	}
+	showAgain := func() {
+		if !r.silent() {
+			show(v.shown)
+		}
+	}
 	var sent time.Time     // the last event
 	var changes time.Time  // by time alone, or zero if it never does
 	for ctx.Err() == nil { // the select alone might pick a timer that is due as well
@@ -265,9 +270,7 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 		case <-ctx.Done():
 			return
 		case <-beat.C:
-			if !r.silent() {
-				show(v.shown)
-			}
+			showAgain()
 			continue
 		case <-v.stale:
 		case <-expiry.C:
@@ -280,7 +283,19 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 		vs.mu.Unlock()
 
 		began := time.Now()
-		s, lasts := r.look(ctx, v, recheck)
+		var s sight
+		var lasts time.Duration
+		looked := make(chan bool)
+		go func() { s, lasts = r.look(ctx, v, recheck); looked <- true }()
+		for done := false; !done; {
+			select {
+			case <-beat.C:
+				if !sent.IsZero() {
+					showAgain()
+				}
+			case done = <-looked:
+			}
+		}
 		switch {
 		case s.err == courier.ErrAsleep:
 			s = v.shown
