@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -92,6 +93,22 @@ func TestCopiesFindGroupsButNeverDenyThem(t *testing.T) {
 			t.Errorf("an unknown name: %v", err)
 		}
 	})
+}
+
+// On DynamoDB there is one copy, and a backup may have neither the old nor the new item of a page.
+func TestACopyThatLacksAPageIsNotReadAsWhole(t *testing.T) {
+	_, shards, groups := established(t, names("route-%d", 600))
+	st := shards[0].Load()
+	claim, err := st.Claim(t.Context(), store.Bid{Partition: CopyPartition, Incarnation: 9})
+	check(t, err)
+	last, err := st.Read(t.Context(), store.Query{Partition: CopyPartition, Last: true})
+	check(t, err)
+	check(t, st.Write(t.Context(), claim, store.Batch{Deletes: [][]byte{last.Items[0].Key}}))
+	var verdict error
+	if entries, err := ReadCopy(t.Context(), st); err == nil && len(entries) < len(groups) {
+		verdict = errors.New("routes are missing, with no error")
+	}
+	knownissue.Expect(t, "TK4", "routes are missing", verdict)
 }
 
 func TestAnEmptyShardGetsACopyAgain(t *testing.T) {
