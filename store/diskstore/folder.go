@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/ferrybook/mayfly/internal/base/durable"
 	"time"
 )
 
@@ -91,6 +93,9 @@ type osFolder struct {
 
 func openFolder(dir string) (*osFolder, error) {
 	if err := makeFolder(dir, syncFolder); err != nil {
+		return nil, err
+	}
+	if err := durable.Folder(dir); err != nil {
 		return nil, err
 	}
 	f, err := lockFolder(dir)
