@@ -193,7 +193,7 @@ func (g *gate) next(l *line, now time.Duration) *call {
 // unqueue takes a call out of its queue, and out of its window.
 func (c *Courier) unqueue(k *call) {
 	k.queue.remove(k)
-	if !k.gated() {
+	if !k.gated() || k.isAside() {
 		return
 	}
 	if k.inLine() {

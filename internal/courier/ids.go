@@ -21,11 +21,13 @@ func (c *Courier) nameWrite(d *destination, w *state.Command, done func(state.Ou
 }
 
 // tag names a call by chance, and by what it asks. So not even a courier that draws the same number again takes another command's answer.
-func (c *Courier) tag(asked *state.Command) uint64 {
-	var sum xxhash.Digest
-	sum.ResetWithSeed(c.loop.Rand().Uint64())
-	sum.WriteString(asked.Scope)
-	sum.WriteString(asked.ID)
-	sum.Write(asked.Body)
-	return sum.Sum64()
+func (c *Courier) tag(asked *state.Command) uint64 { return sum(c.loop.Rand().Uint64(), asked) }
+
+func sum(seed uint64, asked *state.Command) uint64 {
+	var d xxhash.Digest
+	d.ResetWithSeed(seed)
+	d.WriteString(asked.Scope)
+	d.WriteString(asked.ID)
+	d.Write(asked.Body)
+	return d.Sum64()
 }
