@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -43,7 +42,8 @@ type docket struct {
 	suspicions map[uint64]*suspicion // by the sums of their commands
 	aside      queue
 	onTrial    int    // calls
-	serving    uint64 // the last term whose leader has answered a probe
+	greeted    uint64 // the last term whose leader has answered a probe
+	serving    uint64 // the same, or 0 if that was too long ago
 	probing    bool
 }
 
@@ -106,7 +106,7 @@ func (c *Courier) leaderLost(d *destination, heard time.Duration) {
 	if len(failed) == 1 {
 		s := failed[0]
 		s.bar = min(max(8*s.bar, firstBar), longestBar)
-		s.barEnds = c.loop.Now() + s.bar
+		s.barEnds = c.loop.Now() + c.loop.Jitter(s.bar)
 	}
 }
 
@@ -127,6 +127,8 @@ func (c *Courier) review(k *call) {
 	next := k.began + Deadline
 	if ends := k.suspicion.barEnds; ends > c.loop.Now() {
 		next = min(next, ends)
+	} else if ends != 0 {
+		k.to.serving = 0 // another courier's suspect may have ended the leader meanwhile
 	}
 	k.timer.Reset(next - c.loop.Now())
 	c.nextTrial(k.to)
@@ -140,31 +142,60 @@ func (c *Courier) nextTrial(d *destination) {
 		return
 	}
 	if d.serving != d.term {
-		d.probing = true
-		c.start(d.Group, harmless, func(_ state.Outcome, err error) {
-			if d.probing = false; err != ErrTimeout {
-				d.serving = d.term
-			}
-			c.loop.Defer(func() { c.nextTrial(d) })
-		})
+		c.probe(d)
 		return
 	}
-	var due []*call
-	least := math.MaxInt
-	for k := d.aside.last; k != nil; k = k.prev { // the oldest was there before the trouble began
-		if k.suspicion.barEnds <= c.loop.Now() {
-			due, least = append(due, k), min(least, k.suspicion.failed)
+	chosen := d.choose(c.loop.Now())
+	for k, next := d.aside.first, (*call)(nil); k != nil; k = next {
+		if next = k.next; chosen[k.suspicion] {
+			c.unqueue(k)
+			k.onTrial, k.suspicion.tried = true, c.loop.Now()
+			d.onTrial++
+			c.offer(k)
 		}
 	}
-	if due = slices.DeleteFunc(due, func(k *call) bool { return k.suspicion.failed > least }); least > 0 || d.Size() == 1 {
-		due = due[:(len(due)+1)/2]
+}
+
+// probe finds out when the leader serves.
+func (c *Courier) probe(d *destination) {
+	d.probing = true
+	c.start(d.Group, harmless, func(_ state.Outcome, err error) {
+		c.loop.Defer(func() { c.nextTrial(d) })
+		if d.probing = false; err == ErrTimeout {
+			return
+		}
+		// Every courier learns of a new leader at once. If their trials began together, they would all fail by one call.
+		for k := d.aside.first; k != nil && d.greeted != d.term; k = k.next {
+			if s := k.suspicion; s.bar > 0 {
+				s.barEnds = max(s.barEnds, c.loop.Now()+c.loop.Jitter(firstBar))
+				k.timer.Reset(0)
+			}
+		}
+		d.serving, d.greeted = d.term, d.term
+	})
+}
+
+// choose returns the suspects that are not barred, and have failed the fewest trials. If they have failed any, or another
+// loss would be dear, it returns the newer half: the older were there when the trouble began.
+func (d *destination) choose(now time.Duration) map[*suspicion]bool {
+	var due []*suspicion
+	chosen, least := map[*suspicion]bool{}, math.MaxInt
+	for k := d.aside.first; k != nil; k = k.next {
+		if s := k.suspicion; s.barEnds <= now {
+			least = min(least, s.failed)
+		}
 	}
-	for _, k := range slices.Backward(due) {
-		c.unqueue(k)
-		k.onTrial, k.suspicion.tried = true, c.loop.Now()
-		d.onTrial++
-		c.offer(k)
+	for k := d.aside.first; k != nil; k = k.next {
+		if s := k.suspicion; s.barEnds <= now && s.failed == least && !chosen[s] {
+			due, chosen[s] = append(due, s), true
+		}
 	}
+	if least > 0 || d.Size() == 1 {
+		for _, s := range due[:len(due)/2] {
+			delete(chosen, s)
+		}
+	}
+	return chosen
 }
 
 // endTrial is told of a call that has ended, or whose leader has gone.

@@ -15,7 +15,7 @@ const alarmRetry = 10 * time.Millisecond
 // leader looks again when it will be. now is the group's time, less any leap that is not yet logged.
 func (l *leader) watchTimers(now int64) {
 	s := l.applier.state
-	if s.Due() == 0 || l.holdsTimers() {
+	if s.Due() == 0 || l.holdsTimers() || l.awaitsTrace(now) {
 		return
 	}
 	if now = max(now, s.At()); s.NeedsEntry(now) {
@@ -36,9 +36,25 @@ func (l *leader) holdsTimers() bool {
 	return owed > health.Doubt && owed > health.Calls(3, l.node.cfg.Shard.Typical())+2*l.node.cfg.Crew.Delay()
 }
 
+// inherits reports whether the first timer that is due was so before this node came to lead. It is
+// then left out of the leader's first entry, in case it has ended the last leader: see rsm/fatal.go.
+func (l *leader) inherits(now int64) bool {
+	s := l.applier.state
+	return s.FirstDue() != 0 && s.FirstDue() <= now-(l.now()-l.began).Milliseconds()
+}
+
+// awaitsTrace reports whether timers wait for the commit of that entry, or of one that is fired by itself.
+func (l *leader) awaitsTrace(now int64) bool {
+	s, commit := l.applier.state, l.replica.Commit
+	return l.inherits(now) && s.LogIndex() > l.termStart && commit <= l.termStart || commit < s.FiredSingly()
+}
+
 // fireTimers adds the timers that are due to an entry, after its clients' writes.
 func (l *leader) fireTimers(draft *rsm.Draft, e *execution) {
 	if !l.tickDue || l.holdsTimers() { // without a tick, the entry may yet be dropped
+		return
+	}
+	if s := l.applier.state; l.awaitsTrace(draft.Stamp) || l.inherits(draft.Stamp) && s.LogIndex() == l.termStart {
 		return
 	}
 	draft.Fire(l.executing.MayStep, func(o state.Outcome) {

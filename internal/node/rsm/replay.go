@@ -63,6 +63,7 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 		clear(s.holds)
 	}
 	s.finish(term, b)
+	s.noteVigil(term, b)
 	return true, nil
 }
 

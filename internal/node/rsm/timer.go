@@ -165,6 +165,11 @@ func (t *tx) fire(c state.Command, apply func(state.Tx, []byte) []byte) (o state
 type timers struct {
 	head   []byte          // if set, the queue has no timer before this key, which is of the time Progress.Timer
 	firing []state.Command // that were due, and have yet to be logged
+
+	// See fatal.go.
+	vigils      []vigil // of the last few terms since any timer was fired
+	singly      bool    // until firing is empty
+	firedSingly uint64
 }
 
 // queuedAt is told the earliest time for which a command has queued a timer.
@@ -249,10 +254,13 @@ func (s *State) seek(now int64) {
 // the first it goes on only while mayStep allows. One that misses waits for a later entry, and holds up no other.
 func (d *Draft) Fire(mayStep func() bool, added func(state.Outcome)) {
 	s, first := d.state, true
+	if len(s.firing) > 0 {
+		s.suspectFirst()
+	}
 	left := s.firing[:0]
-	for _, c := range s.firing {
+	for i, c := range s.firing {
 		o, ok := state.Outcome{}, false
-		if c.Due <= max(d.Stamp, s.applied.At) && (first || !d.Full() && mayStep()) {
+		if c.Due <= max(d.Stamp, s.applied.At) && (i == 0 || !s.singly) && (first || !d.Full() && mayStep()) {
 			o, ok = d.Add(c)
 		}
 		if ok && o.Status == state.Failed {
@@ -263,10 +271,12 @@ func (d *Draft) Fire(mayStep func() bool, added func(state.Outcome)) {
 			left = append(left, c)
 			continue
 		}
-		first = false
+		if first = false; s.singly {
+			s.firedSingly = s.applied.LogIndex + 1
+		}
 		added(o)
 	}
 	if s.firing = left; len(left) == 0 {
-		s.firing = nil
+		s.firing, s.singly = nil, false
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -95,6 +96,7 @@ func (op *operation) expiresTooFarAhead() bool {
 type timer struct {
 	since, due int64
 	command    []byte
+	failing    int64 // since when it has been put off, or 0
 }
 
 // A firing is a timer's command in the log, and the model's index and leaps there.
@@ -110,7 +112,7 @@ func (t tx) DeleteRange(from, to string) {
 }
 
 func (t tx) SetTimer(name string, at int64, command []byte) {
-	t.s.timers[name] = timer{t.m.at, max(at, t.m.at), command}
+	t.s.timers[name] = timer{t.m.at, max(at, t.m.at), command, 0}
 }
 
 func (t tx) StopTimer(name string) { delete(t.s.timers, name) }
@@ -124,7 +126,12 @@ func (m *model) fire(c state.Command) (*model, state.Outcome) {
 		return next, state.Outcome{Status: state.Expired}
 	}
 	if deadline := (tx{m: m}).DeadlineSince(t.since, t.due); deadline > m.at {
-		s.timers[c.ID] = timer{m.at, deadline, t.command}
+		s.timers[c.ID] = timer{m.at, deadline, t.command, t.failing}
+		return next, state.Outcome{Status: state.Expired}
+	}
+	if len(c.Body) > 0 { // the leader has put it off
+		failing := cmp.Or(t.failing, m.at)
+		s.timers[c.ID] = timer{m.at, m.at + min(max(m.at-failing, 1000), time.Hour.Milliseconds()), t.command, failing}
 		return next, state.Outcome{Status: state.Expired}
 	}
 	delete(s.timers, c.ID)

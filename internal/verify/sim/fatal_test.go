@@ -1,55 +1,101 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// beFatal installs a ledger that hangs or exits for one customer. It returns how often that has happened.
-func (s *service) beFatal(hangs bool) (m *fatal, ends *int) {
-	m, ends = new(fatal), new(int)
-	s.program = programOf(m)
-	s.killWorkers()
-	s.call(hold, recovery)
-	m.exit = func() {
-		if leader := s.r.leader; !leader.paused {
-			*ends++
-			if leader.pause(false); !hangs { // nothing of this turn leaves
-				s.after(0, leader.kill)
+// A deadly machine hangs or exits for an errand that ends with "fatal".
+type deadly struct {
+	errandLedger
+	s            *service
+	hangs, cured bool
+	ends         int // workers, so far
+}
+
+func (m *deadly) Apply(tx state.Tx, command []byte) []byte {
+	if leader := m.s.r.leader; bytes.HasSuffix(command, []byte("fatal")) || string(command) == fatalTimer {
+		if !m.cured && !leader.paused {
+			m.ends++
+			if leader.pause(false); !m.hangs { // nothing of this turn leaves
+				m.s.after(0, leader.kill)
 			}
 		}
 	}
-	return m, ends
+	return m.errandLedger.Apply(tx, command)
 }
 
-func (s *service) sendFatal() {
-	c := hold
-	c.Customer = "fatal"
-	s.begin(s.r.operation("s1", c), s.gateways[0], func() {})
+// fatalTimer is the command of the timer that "clear-later 1 2" sets.
+const fatalTimer = "clear 1 2\n"
+
+func (s *service) sendErrand(body string) {
+	op := &operation{route: s.r, Request: mail.Request{Verb: mail.Write}}
+	op.Command = state.Command{Scope: errandScope, ID: s.r.nextKey(), Body: []byte(body)}
+	s.begin(op, s.gateways[0], func() {})
 }
 
-// Bug K121. Its caller never gives up.
+// besideFatal has trouble begin, and demands that the writes of the next 20 s are each answered in time. No caller gives up.
+func besideFatal(t *testing.T, hangs bool, mostEnds int, trouble func(*service)) error {
+	return fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 4, errands: true}.play(t, func(s *service) {
+		m := &deadly{s: s, hangs: hangs}
+		s.program = programOf(m)
+		s.killWorkers()
+		s.call(hold, recovery)
+		trouble(s)
+		for range 200 {
+			other := s.r.operation("s1", hold)
+			s.begin(other, s.gateways[0], func() {})
+			s.after(recovery, func() {
+				if !other.answered {
+					s.fail(Liveness, "another write has no answer in 5 s, and %d workers have ended", m.ends)
+				}
+			})
+			s.runFor(100*ms, nil)
+		}
+		if m.ends < 3 || m.ends > mostEnds {
+			s.fail(Liveness, "%d workers have ended", m.ends)
+		}
+		m.cured = true
+		s.runFor(time.Minute, nil) // every wait ends
+	})
+}
+
+// Bug K121. Each of the two gateways must find the call for itself.
 func TestACallThatHangsOrEndsItsWorkerStopsNoOther(t *testing.T) {
 	t.Parallel()
 	for _, hangs := range []bool{false, true} {
-		fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 10}.serve(t, func(s *service) {
-			m, ends := s.beFatal(hangs)
-			s.sendFatal()
-			for range 200 {
-				other := s.r.operation("s1", hold)
-				s.begin(other, s.gateways[0], func() {})
-				s.after(recovery, func() {
-					if !other.answered {
-						s.fail(Liveness, "another write has no answer in 5 s, and one call has ended %d workers; it hangs: %t", *ends, hangs)
-					}
-				})
-				s.runFor(100*ms, nil)
-			}
-			if *ends < 3 || *ends > 8*len(s.gateways) {
-				t.Errorf("one call has ended %d workers in 20 s", *ends)
-			}
-			m.exit = nil
-			s.runFor(time.Minute, nil) // its bar ends
-		})
+		if err := besideFatal(t, hangs, 16, func(s *service) { s.sendErrand("fatal") }); err != nil {
+			t.Errorf("if it hangs is %t: %v", hangs, err)
+		}
 	}
+}
+
+// Bug K121. Two harmless timers are due with it.
+func TestATimerThatHangsOrEndsItsWorkerStopsNoCall(t *testing.T) {
+	t.Parallel()
+	for _, hangs := range []bool{false, true} {
+		err := besideFatal(t, hangs, 30, func(s *service) {
+			for timer := range 3 {
+				s.sendErrand(fmt.Sprint("clear-later ", timer, " 2 500"))
+			}
+		})
+		if err != nil {
+			t.Errorf("if it hangs is %t: %v", hangs, err)
+		}
+	}
+}
+
+func TestManyDifferentCallsThatHangStopNoOther(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, "K121", "another write has no answer", besideFatal(t, true, 100, func(s *service) {
+		for i := range 100 {
+			s.after(time.Duration(i)*200*ms, func() { s.sendErrand(fmt.Sprint(i, " fatal")) })
+		}
+	}))
 }

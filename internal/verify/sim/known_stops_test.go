@@ -86,46 +86,6 @@ func TestARouteWithThreeFullShardsAnswersReads(t *testing.T) {
 	}))
 }
 
-// A fatal ledger calls exit when it is asked to hold a seat for the customer "fatal".
-type fatal struct {
-	ledger.Ledger
-	exit func()
-}
-
-func (m *fatal) Apply(tx state.Tx, command []byte) []byte {
-	if c, _ := ledger.DecodeCommand(command); c.Customer == "fatal" && m.exit != nil {
-		m.exit()
-	}
-	return m.Ledger.Apply(tx, command)
-}
-
-func TestACallThatEndsItsWorkerStopsNoOther(t *testing.T) {
-	t.Parallel()
-	var err error
-	fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 3}.serve(t, func(s *service) {
-		m, exits := new(fatal), 0
-		s.program = programOf(m)
-		s.killWorkers()
-		s.call(hold, recovery)
-		m.exit = func() {
-			exits++
-			s.r.leader.pause(false) // nothing of this turn leaves
-			s.after(0, s.r.leader.kill)
-		}
-		c := hold
-		c.Customer = "fatal"
-		s.begin(s.r.operation("s1", c), s.gateways[0], func() {})
-		s.runFor(time.Second, nil)
-		other := s.r.operation("s1", hold)
-		s.begin(other, s.gateways[0], func() {})
-		if !s.runFor(recovery, func() bool { return other.answered }) && exits > 1 {
-			err = fmt.Errorf("another write has no answer in 5 s, and one call has ended %d workers", exits)
-		}
-		m.exit = nil
-	})
-	knownissue.Expect(t, "K121", "one call has ended", err)
-}
-
 // This is A430 with every route's shards in one order. Two of the four records that answer lack each route's last write.
 func TestBusyCrewsMakeRoomBesideADeadShard(t *testing.T) {
 	t.Parallel()

@@ -30,6 +30,7 @@ type fleet struct {
 	machines               int     // see plan
 	moves                  bool    // likewise
 	bandwidth              float64 // likewise
+	errands                bool    // likewise
 }
 
 // serve runs a test on services of one route.
@@ -58,7 +59,7 @@ func (f fleet) play(t *testing.T, test func(*service)) error {
 		usual := delay.Latency{P50: 10 * ms, P99: 80 * ms}
 		w := newWorld(newDice(seed), plan{
 			sizes: slices.Repeat([]int{5}, f.routes), nodesPerWorker: f.nodesPerWorker, keepers: 1, scale: 1,
-			retention: time.Hour, lifetime: f.lifetime, coldStart: 200 * ms, storeDelay: usual, mailDelay: ms, wary: true, machines: f.machines, moves: f.moves, bandwidth: f.bandwidth,
+			retention: time.Hour, lifetime: f.lifetime, coldStart: 200 * ms, storeDelay: usual, mailDelay: ms, wary: true, machines: f.machines, moves: f.moves, bandwidth: f.bandwidth, errands: f.errands,
 		}, opt)
 		w.startKeeper(0, w.newHost("keeper1"))
 		s := &service{w, t, w.routes[0]}
