@@ -133,6 +133,7 @@ func (r *running) inspectCatalog(ctx context.Context) (provision.Inventory, erro
 // openCatalog gives the catalog the routes of the cluster's origin, if it has one, and lets it serve.
 func (r *running) openCatalog(ctx context.Context) error {
 	founding := steward.Founding{Cluster: r.cluster, From: r.origin.Cluster, After: uint64(r.restored), Placement: &r.topology.List.Catalog}
+	founding.Dumps = r.origin.Backup != "" && len(r.Stores) > 1
 	// A machine that had long been dead has no copy that the others lack, and is not waited for.
 	cfg := r.store(0)
 	for n, s := range r.topology.List.Shards() {

@@ -2,6 +2,7 @@ package steward
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,8 @@ type Founding struct {
 	Cluster string // its ID
 	From    string // the ID of the cluster that its disks were restored from, or "" if they are empty
 	After   uint64 // the latest time that is known of that cluster, in Unix milliseconds
+	// Dumps says that the stores are backups, which may have been made at different times.
+	Dumps bool
 	// Placement is where the catalog's records have been created, if not on shards 0 to 4.
 	Placement *group.Placement
 }
@@ -46,7 +49,8 @@ func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, 
 	if used := shardsOf(groups); len(used) > 0 && used[len(used)-1] >= shards.Count() {
 		return nil, fmt.Errorf("a route has a record on store-%d, and this cluster has only %d shards", used[len(used)-1], shards.Count())
 	}
-	if stopped, err = findStopped(ctx, shards, origin.Entries); err != nil {
+	stopped, unborn, err := findStopped(ctx, shards, origin.Entries, f.Dumps)
+	if err != nil {
 		return nil, err
 	}
 	earlier := []uint64{f.After, origin.Time()}
@@ -60,7 +64,7 @@ func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, 
 	if err != nil {
 		return nil, fmt.Errorf("read how far the routes' indexes have come: %w", err)
 	}
-	return stopped, open(ctx, c, shards, origin, state.Floor(state.Date(task.Wall(ctx), append(earlier, latest)...)))
+	return stopped, open(ctx, c, shards, origin, state.Floor(state.Date(task.Wall(ctx), append(earlier, latest)...)), unborn...)
 }
 
 // followRecords takes each live entry to the latest placement that its records show. The copies may have been
@@ -96,8 +100,8 @@ func followRecords(ctx context.Context, shards catalog.Shards, entries []catalog
 	return nil
 }
 
-// findStopped names the routes that have run, and lost most of their records.
-func findStopped(ctx context.Context, shards catalog.Shards, entries []catalog.Entry) (stopped []string, _ error) {
+// findStopped names the routes that have run, and lost most of their records. In dumps it tells those from the ones that were created meanwhile.
+func findStopped(ctx context.Context, shards catalog.Shards, entries []catalog.Entry, dumps bool) (stopped []string, unborn []group.Group, _ error) {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(e catalog.Entry) bool { return e.Stage > catalog.Live })
 	inventories, err := provision.Inspect(ctx, shards, catalog.Groups(entries, catalog.Pending, catalog.Live)...)
 	for i, inv := range inventories {
@@ -105,17 +109,34 @@ func findStopped(ctx context.Context, shards catalog.Shards, entries []catalog.E
 		if e.Source != nil {
 			inv.Source = *e.Source
 		}
+		if inv.Stopped() && dumps {
+			if is, err := isUnborn(ctx, shards, e, inv); err != nil {
+				return nil, nil, err
+			} else if is {
+				unborn = append(unborn, e.Group)
+				continue
+			}
+		}
 		if inv.Stopped() && (e.Stage == catalog.Live || inv.Used()) { // the copies may not have heard that it went live
 			stopped = append(stopped, e.Name)
 		}
 	}
-	return stopped, err
+	return stopped, unborn, err
 }
 
 // open opens the catalog, and has the copies show that. The catalog's keeper brings them to the shards that miss this.
-func open(ctx context.Context, c *catalog.Client, shards catalog.Shards, origin catalog.Origin, floor uint64) error {
+// Each unborn group goes on from whatever log it has.
+func open(ctx context.Context, c *catalog.Client, shards catalog.Shards, origin catalog.Origin, floor uint64, unborn ...group.Group) error {
 	if err := c.Found(ctx, origin, floor); err != nil {
 		return err
+	}
+	for _, g := range unborn {
+		if err := c.Advance(ctx, catalog.Live, g); err != nil { // as in findStopped
+			return err
+		}
+		if err := c.Succeed(ctx, g, 0, catalog.LogEnd{}); err != nil && !errors.Is(err, catalog.ErrChanged) {
+			return err
+		}
 	}
 	snapshot, err := c.Snapshot(ctx)
 	if err == nil {

@@ -3,6 +3,11 @@ package guards
 // The guards of new groups and accepted losses.
 var provisionGuards = []guard{
 	{
+		name:    "only-a-dump-from-before-a-route-excuses-its-record",
+		test:    test{"internal/keeper/steward", "TestARestoreTellsARouteThatWasUnbornFromOneThatIsLost"},
+		symptom: `a loss is covered up`,
+	},
+	{
 		name:    "record-that-cannot-be-read-is-marked-as-behind-too",
 		test:    test{"internal/keeper/provision", "TestARecordThatCannotBeReadIsMarkedToo"},
 		symptom: `the records are iii, and not bbb`,
