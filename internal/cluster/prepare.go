@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/platform/lambda"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // prepare finds every mistake that can be found beforehand, and only then
@@ -96,6 +97,9 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 		if m.folder, err = datadir.Lock(m.Data); err != nil {
 			return err
 		}
+	}
+	if err := stamp.SyncFolder(m.Data); err != nil {
+		return fmt.Errorf("--data: %w", err)
 	}
 	m.cache = membership.NewStore(m.folder, cache)
 	if isNew {

@@ -200,6 +200,9 @@ func openDisk(cfg Config) (*diskstore.Store, error) {
 	if cfg.Dir == "" {
 		return nil, errors.New("a shard on disk needs a folder")
 	}
+	if err := stamp.SyncFolder(cfg.Dir); err != nil {
+		return nil, err
+	}
 	err := cfg.shardStamp().ApplyToFolder(cfg.Dir, cfg.shardStamp().From(cfg.Origin))
 	if lacksStamp(err) {
 		err = fmt.Errorf("%w: %w", diskstore.ErrDamaged, err)
