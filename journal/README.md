@@ -194,7 +194,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
-- [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
@@ -685,6 +684,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TI3](ti3-a-mode-in-the-url.md) With `default_query_exec_mode=exec` in its URL, no shard started
 - [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
 - [TJ1](tj1-a-list-that-outgrew-its-count.md) With many routes, a shard whose disk had been away never served again
+- [TJ2](tj2-a-copied-folder-was-never-synced.md) `up` confirmed writes on copied files that it had never synced
 - [TJ2](tj2-copied-files-were-served-unsynced.md) Writes were confirmed on copied files that nobody had synced
 - [TJ3](tj3-a-watch-missed-its-comments.md) A watch missed its comments while reads were slow
 - [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
@@ -749,5 +749,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XG6](xg6-a-flipped-revision-froze-the-list.md) A flipped revision froze the list of machines
 - [XG7](xg7-a-long-series-needed-too-many-files.md) A long series could not be restored under a limit of 1,024 open files
 - [XG8](xg8-one-link-spoilt-two-records.md) With three replicas, one bad link sold a seat twice
+- [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [Z11](z11-fixed-by-noting-a-tables-origin.md) After a DynamoDB restore, a deleted route's older objects stayed in S3

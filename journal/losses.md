@@ -101,3 +101,4 @@ little: the scrub reads 5 MB a second at most.
 A model tester lost a second disk between the dry run and `--yes`, which then gave up routes that nobody had been shown. The admin port now [remembers](../internal/cluster/admin/losses_shown.go) each loss that it has described, and refuses once to give up more.
 A token that the dry run prints and `--yes` demands would also work across machines and restarts, but would break every script that has only `--yes`. Those still accept whatever there is, if nothing has been shown.
 `admin.TestARouteThatWasNotShownHasNoLossAccepted` and `TestNoShorterLogIsAcceptedThanWasShown` test it.
+The tester's script still exits with 1, since it counts every route that the command names as taken, and the refusal names the new ones.

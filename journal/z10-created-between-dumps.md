@@ -6,7 +6,10 @@
 
 **Cause.** The catalog comes back from the late dumps, with the route in it, and most of the route's records from the early ones. [M3](m3-created-as-a-backup-began.md)'s fix is in `mayfly backup`, which does not see these dumps.
 
-**Not fixed.** The route could be let go on if the early shards' copies of the catalog do not list it. But the copies lag, and a shard that was refilling looks the same, so that would sometimes accept a real loss in silence. We did not build it.
-The runbook now says to create and delete no route between the dumps, and what to do otherwise.
+**Fix.** A route runs only once the copies of the list on most of its shards have it. So if most of its records are empty, each beside an undamaged copy from before the route, it had no write when the first of those dumps was made.
+[The founding](../internal/keeper/steward/unborn.go) then lets it go on from its best log, as `accept-loss` would. A shard that was refilling has no copy, or one that lists the route, so a real loss still stops it.
+That is done only for a backup with several `--store`s, and a route that has never moved or had a loss accepted.
 
-**Test.** `e2e.TestARouteThatIsCreatedBetweenTwoDumpsServesAfterTheRestore` is expected to fail. It also shows that `accept-loss` brings the route back.
+**Cost.** Such a route has a predecessor to drop. If the first seed dies just as the catalog opens, the route may still wait for `accept-loss`.
+
+**Tests.** `e2e.TestARouteThatIsCreatedBetweenTwoDumpsServesAfterTheRestore` and `steward.TestARestoreTellsARouteThatWasUnbornFromOneThatIsLost`.

@@ -32,6 +32,7 @@ const (
 type permit struct {
 	granted  bool
 	refused  bool
+	heard    bool        // the registry itself has granted it
 	then     func()      // waits for it
 	complain *loop.Timer // about that wait
 
@@ -41,9 +42,11 @@ type permit struct {
 
 func (r *rejoin) askRegistry() {
 	p := &r.permit
-	if p.complain = r.Record.Loop.NewTimer(r.complain); !r.Record.Group.IsCatalog() { // for which see whenLive
-		r.ask()
+	if p.complain = r.Record.Loop.NewTimer(r.complain); r.Record.Group.IsCatalog() { // it ends only with its cluster
+		p.granted = true
+		return
 	}
+	r.ask()
 }
 
 func (r *rejoin) ask() {
@@ -56,7 +59,7 @@ func (r *rejoin) ask() {
 			r.Moved(at)
 			return
 		}
-		p.granted, p.refused, p.placed = live, !live, closed
+		p.granted, p.heard, p.refused, p.placed = live, live, !live, closed
 		switch {
 		case p.then == nil:
 		case p.granted:
@@ -81,13 +84,13 @@ func (r *rejoin) mayBeInherited(n group.Node) bool {
 	return !r.permit.placed[n]
 }
 
-// whenLive goes on once the registry has said that the group is live. The catalog ends only with its cluster.
-// But without a trusted majority its whole placement may be an old one, which none of its records would show.
+// whenLive goes on once the registry has said that the group is live. The catalog asks only for want of
+// a trusted majority. Its whole placement may then be an old one, which none of its records would show.
 func (r *rejoin) whenLive(vs views, then func()) {
 	isCatalog := r.Record.Group.IsCatalog()
 	//guard:rejoin-asks-registry true
 	//guard:catalogs-suspects-ask-for-its-placement r.trustedMajority(vs) => true
-	if r.permit.granted || isCatalog && r.trustedMajority(vs) {
+	if r.permit.heard || isCatalog && r.trustedMajority(vs) {
 		then()
 		return
 	}
