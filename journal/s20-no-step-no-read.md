@@ -12,8 +12,10 @@
 - A shard whose folder refuses a step gives it to its `up`. That remembers it, and has two other seeds save it, or else tries the file `progress`.
   A disk is judged either by an `up` that has stayed up, or after a wait for every seed. So the step is heard of, and still has two copies.
 - A full disk keeps its last room for steps, and for the two counts that begin a run.
+- Another program may take even that, just after a write. Once steps have stalled, for 3.75 s, the shard answers tests of claims, and reads of the partitions that have no unwitnessed write.
+  The rest wait for room, as does any that shares one of 4,096 hashes with those: `shard.TestAShardThatHasStalledAnswersWhatShowsNoUnwitnessedWrite`.
 
-**Cost.** With such a folder, each step takes five calls. A single machine whose folder takes no write at all still stops, as it did before steps, since nothing can witness its counts.
+**Cost.** Each write hashes its partition's name. With such a folder, each step takes five calls. A single machine whose folder takes no write at all still stops, as it did before steps, since nothing can witness its counts.
 
 Each of these smaller changes is unsafe:
 

@@ -22,6 +22,8 @@ type call struct {
 	read    func(store.Page, error)
 	parted  func([]store.Result)
 
+	changing []*changes // until the store has finished
+
 	progress
 }
 
@@ -40,6 +42,7 @@ type progress struct {
 	changes  bool       // the tally has been told that it may
 	step     tally.Step // that its answer waits for
 	finished bool
+	isCopy   bool // one of its frames has another call's verdicts
 
 	partitions []string // that Written has been told of
 }

@@ -98,6 +98,7 @@ func (c *call) startFrames() {
 		// A disk's commits are in order. On any other store a copy may be the faster, which is what it is for.
 		landing := c.landings[i]
 		if !landing.await(func(v store.Verdicts) { all.end(i, v) }, l.disk != nil) {
+			c.isCopy = c.isCopy || f.Changes
 			continue
 		}
 		writes, err := f.Writes()

@@ -35,6 +35,7 @@ type Lease struct {
 	stall atomic.Pointer[error]
 
 	Written Written
+	changes [4096]changes // see stalled.go
 
 	attachments func() uint64 // of the store's standbys; nil if it can have none
 	covered     atomic.Uint64

@@ -53,6 +53,10 @@ func (l *Lease) steps() *tally.Tally {
 // willChange is called before the store is given anything to change for the call.
 func (c *call) willChange(partition string) {
 	c.noteWritten(partition)
+	if l := c.loop.lease; l != nil {
+		to := l.changesTo(partition)
+		to.underWay, c.changing = to.underWay+1, append(c.changing, to)
+	}
 	if t := c.loop.lease.steps(); t != nil && !c.changes {
 		if c.changes = true; c.request.Op == wire.Claim {
 			t.BeginBid()
@@ -79,12 +83,20 @@ func (c *call) findStep() {
 		c.step = t.EndBid(!c.wasRefused())
 	case c.changes:
 		c.step = t.End(!c.wasRefused())
-	case t != nil && c.request.Op == wire.Read && len(q.To) > 0 && bytes.Equal(q.From, q.To):
+	case t != nil && c.request.Op == wire.Read && len(q.To) > 0 && bytes.Equal(q.From, q.To),
+		t != nil && c.loop.lease.stall.Load() != nil && c.showsNothingNew():
 		c.step = t.ReadCounter()
 	//guard:answers-to-reads-and-copies-wait-for-steps-too false
 	case t != nil:
 		c.step = t.Read()
 	}
+	changed := len(c.changing) > 0 && !c.wasRefused()
+	for _, to := range c.changing {
+		if to.underWay--; changed {
+			to.step = c.step
+		}
+	}
+	c.changing = c.changing[:0]
 }
 
 func (c *call) isWitnessed() bool { return c.step == 0 || c.loop.lease.steps().IsClear(c.step) }

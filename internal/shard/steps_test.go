@@ -111,3 +111,39 @@ func TestACallerHearsInEachTimeoutThatItsAnswerIsHeld(t *testing.T) {
 		}
 	})
 }
+
+// Bug S20. The disk has taken a write, and has no room for its step.
+func TestAShardThatHasStalledAnswersWhatShowsNoUnwitnessedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 0)
+		save, c := r.takeSteps(), r.connect()
+		c.send(bid(1))
+		r.pass(ms)
+		save()
+		boot := c.await().Page.Boot
+		w := write(boot, 1)
+		frame := wire.Call{Op: wire.WriteFrames, Frames: []wire.WriteFrame{wire.NewWriteFrame(1, []store.Write{{Claim: w.Claim, Batch: w.Batch}})}}
+		r.lease.Stall(errors.New("disk full"))
+		elsewhere := store.Query{Partition: "q"}
+		for _, s := range []struct {
+			name  string
+			call  wire.Call
+			waits bool
+		}{
+			{"the write", frame, true},
+			{"a copy of it", frame, true},
+			{"a read of it", read, true},
+			{"a multi-read of it", wire.Call{Op: wire.MultiRead, Queries: []store.Query{elsewhere, read.Query}}, true},
+			{"a read of another partition", wire.Call{Op: wire.Read, Query: elsewhere}, false},
+			{"a test of the claim", write(boot, 0), false},
+		} {
+			c.send(s.call)
+			if r.pass(100 * ms); c.waits() != s.waits {
+				t.Fatalf("%s: that it waits is %v", s.name, c.waits())
+			}
+			if !s.waits {
+				c.await()
+			}
+		}
+	})
+}

@@ -212,4 +212,14 @@ var stepGuards = []guard{
 		test:    test{"internal/cluster/progress", "TestAMachineThatRestartsAndComesLateKeepsWhatItKnew"},
 		symptom: `an old disk serves`,
 	},
+	{
+		name:    "stalled-shard-shows-no-unwitnessed-write",
+		test:    test{"internal/shard", "TestAShardThatHasStalledAnswersWhatShowsNoUnwitnessedWrite"},
+		symptom: `that it waits is false`,
+	},
+	{
+		name:    "stalled-shard-confirms-no-copy-of-frame",
+		test:    test{"internal/shard", "TestAShardThatHasStalledAnswersWhatShowsNoUnwitnessedWrite"},
+		symptom: `that it waits is false`,
+	},
 }
