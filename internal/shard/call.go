@@ -23,6 +23,7 @@ type call struct {
 	parted  func([]store.Result)
 
 	changing []*changes // until the store has finished
+	tests    [][2]int   // likewise: the frame and the place of each write that only tests a claim, in order
 
 	progress
 }

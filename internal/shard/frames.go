@@ -107,7 +107,11 @@ func (c *call) startFrames() {
 			continue
 		}
 		l.meter.countParts(writes...)
+		frame := i
 		for i := range writes {
+			if b := &writes[i].Batch; len(b.Puts)+len(b.Deletes) == 0 {
+				c.tests = append(c.tests, [2]int{frame, i})
+			}
 			//guard:frame-waits-for-step &writes[i].Batch => &store.Batch{Critical: i < 0}
 			c.willWrite(writes[i].Claim.Partition, &writes[i].Batch)
 		}

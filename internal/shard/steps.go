@@ -78,25 +78,27 @@ func (c *call) findStep() {
 	for _, p := range c.partitions {
 		c.loop.lease.Written.End(p)
 	}
+	changed := c.changes && !c.wasRefused()
 	switch t, q := c.loop.lease.steps(), &c.request.Query; {
 	case c.changes && c.request.Op == wire.Claim:
-		c.step = t.EndBid(!c.wasRefused())
+		c.step = t.EndBid(changed)
 	case c.changes:
-		c.step = t.End(!c.wasRefused())
-	case t != nil && c.request.Op == wire.Read && len(q.To) > 0 && bytes.Equal(q.From, q.To),
-		t != nil && c.loop.lease.stall.Load() != nil && c.showsNothingNew():
+		c.step = t.End(changed)
+	case t != nil && c.request.Op == wire.Read && len(q.To) > 0 && bytes.Equal(q.From, q.To):
 		c.step = t.ReadCounter()
 	//guard:answers-to-reads-and-copies-wait-for-steps-too false
 	case t != nil:
 		c.step = t.Read()
 	}
-	changed := len(c.changing) > 0 && !c.wasRefused()
+	if c.step != 0 && !changed && c.loop.lease.stall.Load() != nil && c.showsNothingNew() {
+		c.step = c.loop.lease.steps().ReadCounter()
+	}
 	for _, to := range c.changing {
 		if to.underWay--; changed {
 			to.step = c.step
 		}
 	}
-	c.changing = c.changing[:0]
+	c.changing, c.tests = c.changing[:0], c.tests[:0]
 }
 
 func (c *call) isWitnessed() bool { return c.step == 0 || c.loop.lease.steps().IsClear(c.step) }
@@ -114,9 +116,12 @@ func (c *call) wasRefused() bool {
 	refused := func(err error) bool {
 		return errors.Is(err, diskstore.ErrFull) || errors.Is(err, store.ErrFenced) || errors.Is(err, store.ErrRestarted)
 	}
-	for _, frame := range c.answer.Verdicts {
-		for i := range max(len(frame), 1) {
-			if !refused(frame.Of(i)) {
+	tests := c.tests
+	for f, frame := range c.answer.Verdicts {
+		for i := range max(c.request.Frames[f].Parts, 1) {
+			if len(tests) > 0 && tests[0] == [2]int{f, i} {
+				tests = tests[1:]
+			} else if !refused(frame.Of(i)) {
 				return false
 			}
 		}

@@ -124,6 +124,10 @@ func TestAShardThatHasStalledAnswersWhatShowsNoUnwitnessedWrite(t *testing.T) {
 		w := write(boot, 1)
 		frame := wire.Call{Op: wire.WriteFrames, Frames: []wire.WriteFrame{wire.NewWriteFrame(1, []store.Write{{Claim: w.Claim, Batch: w.Batch}})}}
 		r.lease.Stall(errors.New("disk full"))
+		mixed := func(number uint64, as store.Incarnation) wire.Call {
+			writes := []store.Write{{Claim: w.Claim}, {Claim: store.Claim{Partition: "p", Boot: boot, Incarnation: as}, Batch: w.Batch}}
+			return wire.Call{Op: wire.WriteFrames, Frames: []wire.WriteFrame{wire.NewWriteFrame(number, writes)}}
+		}
 		elsewhere := store.Query{Partition: "q"}
 		for _, s := range []struct {
 			name  string
@@ -136,6 +140,8 @@ func TestAShardThatHasStalledAnswersWhatShowsNoUnwitnessedWrite(t *testing.T) {
 			{"a multi-read of it", wire.Call{Op: wire.MultiRead, Queries: []store.Query{elsewhere, read.Query}}, true},
 			{"a read of another partition", wire.Call{Op: wire.Read, Query: elsewhere}, false},
 			{"a test of the claim", write(boot, 0), false},
+			{"one beside a write that is refused", mixed(2, 7), false},
+			{"one beside a write that is not", mixed(3, 1), true},
 		} {
 			c.send(s.call)
 			if r.pass(100 * ms); c.waits() != s.waits {

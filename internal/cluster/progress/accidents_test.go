@@ -789,7 +789,7 @@ func TestAShardThatNobodyHearsDoesNotCountPastThoseWhoKnow(t *testing.T) {
 	r.counts(3)
 	r = resume()
 	cutOff(true, site...)
-	for range 5 {
+	for range 5 + trailLength { // so that the tags would show it only later
 		says(t, r.step(), "see that one of")
 	}
 	cutOff(false, site...)
