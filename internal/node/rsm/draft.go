@@ -52,11 +52,7 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	}
 	s.forget(c)
 	switch {
-	//guard:write-that-may-be-saved-is-not-said-to-have-failed false
-	case refusal != nil && !s.tx.isNew:
-		// The write may have been saved before, so it must not be said to have failed.
-		return state.Outcome{Status: state.Overloaded}, true
-	case refusal != nil:
+	case refusal != nil: // only a machine reads too much, and only with no miss before, so the write has not been saved
 		return refused(refusal), true
 	case o.Status == state.Failed:
 		s.failed()

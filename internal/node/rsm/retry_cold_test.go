@@ -18,9 +18,8 @@ func (blobs) Apply(tx state.Tx, command []byte) []byte {
 	return []byte("stored")
 }
 
-// To find a request ID, a new leader consults a table of each run. A table of few pieces is fetched
-// whole, and counts against the 32 MiB that a call may read. Merges lag behind a burst of long
-// values, so that is not enough, and the retry of a saved write is told that it has failed.
+// To find a request ID, a new leader consults a table of each run, and merges lag behind a burst of long
+// values. What it fetches for that must not count against the 32 MiB that a call may read.
 func TestTheRetryOfASavedWriteNeverFailsForReadingTooMuch(t *testing.T) {
 	w := newWorld(t, 1, 1, func(w *world) { w.machine = blobs{} })
 	n := w.nodes[0]

@@ -229,7 +229,7 @@ func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o st
 	if before, found := tx.recall(c); found {
 		return before, false
 	}
-	tx.id, tx.isNew = c.ID, !txn.Missed()
+	tx.id = c.ID
 	return tx.run(s.cfg.Release.Apply, c.Body), true
 }
 

@@ -134,7 +134,7 @@ func (t *tx) fire(c state.Command, apply func(state.Tx, []byte) []byte) (o state
 	if !t.retired() {
 		m = decodeTimer(t.txn.Get(t.timerKey(c.ID)))
 	}
-	t.id, t.isNew = c.ID, !t.txn.Missed()
+	t.id = c.ID
 	switch deadline := t.timeline.DeadlineSince(m.since, c.Due); {
 	//guard:timer-that-was-stopped-or-moved-does-not-fire false
 	case m.due != c.Due:

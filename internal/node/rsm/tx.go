@@ -68,7 +68,6 @@ type tx struct {
 	txn      *lsm.Txn
 	scope    string
 	id       string // of a command
-	isNew    bool   // its ID is known to have no receipt
 	index    uint64
 	now      int64
 	version  uint32

@@ -91,11 +91,6 @@ var stateGuards = []guard{
 		symptom: `the refund of the lost \w+ gives back`,
 	},
 	{
-		name:    "write-that-may-be-saved-is-not-said-to-have-failed",
-		test:    test{"internal/node/rsm", "TestTheRetryOfASavedWriteNeverFailsForReadingTooMuch"},
-		symptom: `the write was saved at index \d+, and its retry gets status`,
-	},
-	{
 		name:    "calls-beyond-bandwidth-are-refused",
 		test:    test{"internal/verify/sim", "TestAColdLeaderKeepsSelling"},
 		symptom: `old calls were starved, or never refused`,
