@@ -54,7 +54,7 @@ var crewGuards = []guard{
 	},
 	{
 		name:    "courier-follows-only-later-move",
-		test:    test{"internal/verify/sim", "TestRoutesChangeCrewsUnderLoad"},
-		symptom: `has no answer`,
+		test:    test{"internal/courier", "TestACallerThatHasNotHeardOfAMoveLeadsNoCourierBack"},
+		symptom: `call 2 has gone astray`,
 	},
 }
