@@ -174,6 +174,9 @@ func TestAColdScanIsNotBegunAgainAndAgain(t *testing.T) {
 
 // Bug XE5.
 func TestTheLimitOnReadingIsTheSameWithAnyCache(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	n := loneLeader(t, func(w *world) { w.cache = 1 << 30 })
 	var needs []string
@@ -198,6 +201,9 @@ func TestTheLimitOnReadingIsTheSameWithAnyCache(t *testing.T) {
 
 // Bug XE5. These values are too short for blocks of their own. It measures the heap, so it runs alone.
 func TestACallKeepsLittleOfWhatItPasses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	n := loneLeader(t, func(w *world) { w.cache = 1 << 20 })
 	var gets []string
 	for i := range 2000 {
