@@ -23,7 +23,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/collector"
-	"github.com/ferrybook/mayfly/internal/base/durable"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -111,9 +110,6 @@ func Up(ctx context.Context, s Settings, on Events) error {
 		return nil // it was told to stop
 	} else if err != nil {
 		return err
-	}
-	if err := durable.Folder(m.Data); err != nil {
-		return fmt.Errorf("--data: %w", err)
 	}
 	control, err := httpjson.NewFleetClient(m.links.control)
 	if err != nil {

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
-
-	"github.com/ferrybook/mayfly/internal/base/durable"
 	"time"
 )
 
@@ -93,9 +91,6 @@ type osFolder struct {
 
 func openFolder(dir string) (*osFolder, error) {
 	if err := makeFolder(dir, syncFolder); err != nil {
-		return nil, err
-	}
-	if err := durable.Folder(dir); err != nil {
 		return nil, err
 	}
 	f, err := lockFolder(dir)
