@@ -162,16 +162,20 @@ func TestSleepingStreamsAreSweptAndSleepOn(t *testing.T) {
 	if status := c.onStream("HEAD", "source"); status != 410 && time.Now().Before(ends) {
 		t.Fatalf("the deleted source got %d", status)
 	}
+	var excused []string
 	asleep := func() bool {
 		var view admin.Routes
 		return c.admin("GET", "/v1/routes", nil, &view) == nil && len(view.StreamGroups) == streams.Groups &&
-			!slices.ContainsFunc(view.StreamGroups, func(r admin.Route) bool { return !r.Asleep })
+			!slices.ContainsFunc(view.StreamGroups, func(r admin.Route) bool { return !r.Asleep && !slices.Contains(excused, r.Route) })
 	}
 	time.Sleep(time.Until(ends) + 2*time.Second)
 	eventually(t, "the groups of streams are asleep", asleep)
 	rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "B=backups/monday"}}.run("Backup", 0)
 	for range 5 {
-		if time.Sleep(time.Second); !asleep() && time.Now().Before(flushes) {
+		if time.Sleep(time.Second); time.Now().After(flushes) {
+			excused = []string{streams.GroupNames()[streams.GroupOf("source")], streams.GroupNames()[streams.GroupOf("b")]}
+		}
+		if !asleep() && time.Since(ends) < 50*time.Second { // at a minute, the source's bytes are due to go
 			t.Fatal("a sweep or a backup has woken a group that has no chores")
 		}
 	}
