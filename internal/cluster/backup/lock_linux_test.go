@@ -55,3 +55,20 @@ func TestAReaderOfASeriesLocksAFile(t *testing.T) {
 		t.Errorf("a pruning's try for the lock ended with %v", err)
 	}
 }
+
+func TestRootLeavesASeriesLockToItsOwner(t *testing.T) {
+	const nobody = 65534
+	series := t.TempDir()
+	if err := os.Chown(series, nobody, nobody); err != nil {
+		t.Skip("it must run as root: ", err)
+	}
+	unlock, err := lockToRead(t.Context(), series)
+	if err != nil {
+		t.Fatal(err)
+	}
+	unlock()
+	var file syscall.Stat_t
+	if err := syscall.Stat(filepath.Join(series, readingFile), &file); err != nil || file.Uid != nobody {
+		t.Errorf("it belongs to user %d (%v)", file.Uid, err)
+	}
+}

@@ -125,9 +125,13 @@ func lock(ctx context.Context, path string, how int) (unlock func(), _ error) {
 	if how&syscall.LOCK_EX != 0 {
 		access = os.O_RDWR // as NFS demands
 	}
-	file, err := os.OpenFile(path, access|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, access|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
+	}
+	var folder syscall.Stat_t
+	if os.Geteuid() == 0 && syscall.Stat(filepath.Dir(path), &folder) == nil {
+		file.Chown(int(folder.Uid), int(folder.Gid)) // or a check by root would lock the series' owner out
 	}
 	for {
 		if err = syscall.Flock(int(file.Fd()), how|syscall.LOCK_NB); err == nil {
