@@ -572,6 +572,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K146](k146-a-view-was-read-with-no-watcher.md) A view was read again after its last watcher had left
 - [L73](l73-a-page-across-a-leap.md) A page of the log that spanned a leap of the index was fetched a table at a time
+- [L74](l74-moves-that-helped-were-backed-off.md) The last worker was left on a bad machine, since the others had been moved
 - [MV1](mv1-a-dead-machine-is-not-taken-back.md) A dead machine that returns is not used, if the catalog needs it
 - [MV2](mv2-safe-to-counted-a-draining-machine.md) `safe-to stop` counted on a machine that was being drained
 - [MV3](mv3-later-seeds-trusted-no-disk.md) `--trust-disks-after` never acted once the first seeds had been replaced
@@ -685,7 +686,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
 - [TJ1](tj1-a-list-that-outgrew-its-count.md) With many routes, a shard whose disk had been away never served again
 - [TJ2](tj2-a-copied-folder-was-never-synced.md) `up` confirmed writes on copied files that it had never synced
-- [TJ2](tj2-copied-files-were-served-unsynced.md) Writes were confirmed on copied files that nobody had synced
 - [TJ3](tj3-a-watch-missed-its-comments.md) A watch missed its comments while reads were slow
 - [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
 - [TL1](tl1-pruning-keeps-the-damaged-backup.md) Pruning kept an hour's damaged backup, and removed its sound ones
@@ -694,6 +694,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TL4](tl4-ready-while-a-sleeper-was-down.md) The checks passed while a sleeper could not be served
 - [TL5](tl5-a-second-loss-hid-returned-disks.md) After a second accepted loss, nothing said that the first one's disks were back
 - [TL6](tl6-a-machines-own-store-was-in-no-backup.md) A machine on another kind of store was in no backup
+- [TO4](to4-root-locked-the-owner-out.md) A check by root locked a series' owner out
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused

@@ -316,7 +316,7 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 }
 
 func (k *Keeper) launch(s *slot, at *launcherState) {
-	o, reason, backoff := k.orders(s, at), s.launch.reason, k.reasonToMove(s)
+	o, reason, backoff, leaving := k.orders(s, at), s.launch.reason, k.reasonToMove(s), s.holder
 	s.launch.invocation, s.launch.at, s.launch.launcher = o.Invocation, k.loop.Now(), at
 	k.transition(s, asking, reason)
 	s.settle() // for the newcomers in its orders
@@ -332,7 +332,7 @@ func (k *Keeper) launch(s *slot, at *launcherState) {
 			s.erredTill = k.loop.Now() + health.Absence
 		}
 		if err == nil && reason == relocation && backoff != nil {
-			backoff.moved(k.loop.Now())
+			backoff.moved(k.loop.Now(), leaving)
 		}
 		if s.awaits(o.Invocation) {
 			k.answered(s, err)

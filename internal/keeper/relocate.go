@@ -233,14 +233,22 @@ func (s *slot) storesOn(shard int) bool {
 // nodes. A crew has one for the rest: its peers' shards, which whoever leads needs, and
 // its slow workers.
 type moveBackoff struct {
-	moves int // in a row
+	moves int    // in a row
+	from  string // the host that the last one left
 	until time.Duration
 }
 
 // moved notes a move. After two in a row that did not help, each doubles the wait for the next.
-func (b *moveBackoff) moved(now time.Duration) {
+// Those who merely follow it off that host say nothing of whether it helped.
+func (b *moveBackoff) moved(now time.Duration, w *worker) {
 	if now > b.until+troubleHalfLife/2 {
-		b.moves = 0
+		*b = moveBackoff{}
+	}
+	if w != nil {
+		if b.moves > 0 && w.Host == b.from && len(w.cutOff) > 0 && w.launchedFor != relocation {
+			return
+		}
+		b.from = w.Host
 	}
 	b.moves++
 	b.until = now
