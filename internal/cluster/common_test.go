@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -166,7 +167,7 @@ func TestTheRemovalOfALaterFlagUndoesNoEarlierChange(t *testing.T) {
 }
 
 // play has five machines start with the first value in their files, and then restarts some for each step, which is
-// as in "ab:5s" for a file's value, or "ab:5s:1h" with a flag too. It returns the cluster's value.
+// as in "ab:5s" for a file's value, or "ab:5s:1h" with a flag too. "ab:dead" and "ab:drained" take them away. It returns the cluster's value.
 func play(t *testing.T, name, story string) time.Duration {
 	var cluster members.List
 	machines := map[rune]settler{}
@@ -179,7 +180,14 @@ func play(t *testing.T, name, story string) time.Duration {
 			if machines[host].T == nil {
 				machines[host] = newSettler(t, &cluster, "file")
 			}
-			machines[host].run(table{name: {parts[1]}}, parts[2:]...)
+			switch self := machines[host].folder.Path(); parts[1] {
+			case "dead", "drained":
+				m := &cluster.Machines[slices.IndexFunc(cluster.Machines, func(m members.Machine) bool { return m.Host == self })]
+				m.Dead, m.Gone = parts[1] == "dead", parts[1] == "drained"
+			default:
+				machines[host].run(table{name: {parts[1]}}, parts[2:]...)
+			}
+			cluster.ForgetWords()
 		}
 	}
 	return cluster.Settings[name].Value
@@ -200,6 +208,31 @@ func TestTheRetentionShortensOnlyWhenTheMachinesChangeToIt(t *testing.T) {
 	} {
 		if got := play(t, members.LogRetention, story); got != want {
 			t.Errorf("%s: the cluster trims after %v", story, got)
+		}
+	}
+}
+
+// Bugs TO2 and TO3.
+func TestTheRetentionWhenAMachineIsLost(t *testing.T) {
+	for story, want := range map[string]time.Duration{
+		"2h abcde:5s f:1h f:lost g:5s":      time.Hour, // a new machine's file has raised it
+		"2h abcde:5s f:1h f:lost g:1h g:5s": time.Hour,
+		"2h abcde:5s f:9s g:1h f:lost g:5s": time.Hour,
+		"5s a:5s:1h a:lost":                 time.Hour,
+		"5s a:6s:1h bcde:6s a:lost f:6s":    time.Hour, // an earlier edit came late
+		"5s a:1h bcde:6s a:lost":            time.Hour,
+		"1h a:5s:1h bcde:5s a:lost":         time.Hour, // a flag has held the files back
+		"1h abcd:5s a:1h ae:lost":           time.Hour, // the edit was being taken back
+		"1h ab:5s cde:lost":                 time.Hour,
+		"1h abcd:5s e:lost":                 5 * time.Second,
+		"5s abcde:1h abcd:5s e:lost":        5 * time.Second,
+		"1h:1h abcd:1h:5s e:lost":           5 * time.Second,
+	} {
+		for _, how := range []string{"dead", "drained"} {
+			story := strings.ReplaceAll(story, "lost", how)
+			if got := play(t, members.LogRetention, story); got != want {
+				t.Errorf("%s: the cluster trims after %v", story, got)
+			}
 		}
 	}
 }

@@ -20,10 +20,15 @@ const (
 type Settings map[string]Setting
 
 // A Setting is how long the cluster waits before it does something by itself, with 0 for never.
-// Its value changes only when a word does, so a machine that merely keeps an old one undoes nothing.
+// Only a change of a word chooses a value, so a machine that merely keeps an old one undoes nothing.
 type Setting struct {
 	Value time.Duration   `json:"value"`
 	Words map[string]Word `json:"words,omitempty"` // by host, of those that have had a keeper or been seeds
+	// RaisedBy is the new machine whose file has lengthened the retention. That may be out of date, so the
+	// earlier votes stand for as long as the machine is there to be mended.
+	RaisedBy string `json:"raised_by,omitempty"`
+	// Next, unless 0, is a shorter retention that most have changed to from this one. It waits only for those that lag.
+	Next time.Duration `json:"next,omitempty"`
 }
 
 // A Word is the value that one machine was last started with.
@@ -32,6 +37,8 @@ type Word struct {
 	Source Source        `json:"source"`
 	// Vote says that the machine has changed to it, and that the cluster has taken no other since.
 	Vote bool `json:"vote,omitempty"`
+	// Informed says that the machine had the cluster's retention until it voted, so its edit is the later one.
+	Informed bool `json:"informed,omitempty"`
 }
 
 // A Source says where a machine has a value from.
@@ -51,7 +58,7 @@ func (l *List) Hear(host string, words map[string]Word) (news bool) {
 		had, known := s.Words[host]
 		//guard:only-keepers-and-seeds-have-a-say known || m.Runs().Keepers > 0 || l.IsSeed(m) => known || true
 		hasSay := known || m.Runs().Keepers > 0 || l.IsSeed(m)
-		if had.Vote = false; had == w || m.Gone || !hasSay {
+		if had.Vote, had.Informed = false, false; had == w || m.Gone || !hasSay {
 			continue
 		}
 		_, isSet := l.Settings[name]
@@ -89,21 +96,51 @@ func (s *Setting) hear(l List, host string, had Word) {
 // hearRetention is hear for the one setting whose work cannot be undone. Any machine lengthens it, and none shortens it alone:
 // one cannot tell an old edit that comes late from a new one.
 func (s *Setting) hearRetention(l List, host string, had Word) {
-	w := s.Words[host]
+	s.keepRaise(l)
 	if had.Source != 0 {
 		s.vote(host, had)
 	}
-	objections := s.count(func(host string, other Word) bool { return l.isAlive(host) && wait(other.Value) > wait(w.Value) })
+	w := s.Words[host]
+	w.Informed = w.Vote && had.Value == s.Value
+	s.Words[host] = w
+	if w.Source != FromContact && wait(w.Value) > s.Next {
+		s.Next = 0
+	}
+	objections := s.objections(l, w.Value)
 	switch longer := wait(w.Value) > wait(s.Value); {
-	case longer && had.Source == 0 && w.Source != FromFlag:
-		s.Value = w.Value // it may be out of date, so the votes stand
+	case longer && had.Source == 0 && w.Source != FromFlag && s.RaisedBy == "":
+		s.Value, s.RaisedBy, s.Next = w.Value, host, 0
 	case longer:
 		s.take(w.Value)
+	case !w.Vote:
 	//guard:longer-retention-of-a-live-machine-stands objections > 0 => objections < 0
 	case objections > 0:
+		if s.isNext(l, w) {
+			s.Next = w.Value
+		}
 	//guard:no-machine-shortens-the-retention-alone s.isVoted(l, w.Value) => true
 	case s.isVoted(l, w.Value):
 		s.take(w.Value)
+	}
+}
+
+// objections counts the live machines that have a longer retention.
+func (s Setting) objections(l List, value time.Duration) int {
+	return s.count(func(host string, w Word) bool { return l.isAlive(host) && wait(w.Value) > wait(value) })
+}
+
+// isNext reports whether most have changed to a word's retention from the cluster's, and no flag holds their files back.
+func (s Setting) isNext(l List, w Word) bool {
+	flags := s.count(func(_ string, other Word) bool { return other.Source == FromFlag && wait(other.Value) > wait(w.Value) })
+	return s.RaisedBy == "" && w.Value != s.Value && s.most(l, func(other Word) bool {
+		return other.Vote && other.Informed && other.Value == w.Value && (flags == 0 || other.Source == FromFlag)
+	})
+}
+
+// keepRaise ends the votes that a new machine has overruled, once that has died or left.
+func (s *Setting) keepRaise(l List) {
+	if s.RaisedBy != "" && !l.isAlive(s.RaisedBy) {
+		s.take(s.Value)
 	}
 }
 
@@ -116,12 +153,16 @@ func (s *Setting) vote(host string, had Word) {
 
 // isVoted reports whether most of the live machines that have a say have changed to a value.
 func (s Setting) isVoted(l List, value time.Duration) bool {
-	votes := s.count(func(host string, w Word) bool { return l.isAlive(host) && w.Vote && w.Value == value })
-	return 2*votes > s.count(func(host string, _ Word) bool { return l.isAlive(host) })
+	return s.most(l, func(w Word) bool { return w.Vote && w.Value == value })
+}
+
+func (s Setting) most(l List, is func(Word) bool) bool {
+	n := s.count(func(host string, w Word) bool { return l.isAlive(host) && is(w) })
+	return 2*n > s.count(func(host string, _ Word) bool { return l.isAlive(host) })
 }
 
 func (s *Setting) take(value time.Duration) {
-	s.Value = value
+	s.Value, s.RaisedBy, s.Next = value, "", 0
 	for host, w := range s.Words {
 		w.Vote = w.Vote && w.Value == value
 		s.Words[host] = w
@@ -147,7 +188,8 @@ func (s Setting) count(is func(host string, w Word) bool) (n int) {
 	return n
 }
 
-// ForgetWords drops those of machines that have left. The values stay, but for a flag that has accepted a risk.
+// ForgetWords drops those of machines that have left. The values stay, but for a flag that has accepted a risk,
+// and a retention whose successor has waited only for machines that have left or died.
 func (l *List) ForgetWords() {
 	for name, s := range l.Settings {
 		holds := func(_ string, w Word) bool { return w.Source == FromFlag && w.Value == s.Value }
@@ -157,6 +199,10 @@ func (l *List) ForgetWords() {
 		//guard:trust-goes-with-the-machine-that-gave-it flags > 0 => flags < 0
 		if name == TrustDisksAfter && flags > 0 && s.count(holds) == 0 {
 			s.take(s.usual())
+		}
+		s.keepRaise(*l)
+		if s.Next != 0 && s.objections(*l, s.Next) == 0 && s.isVoted(*l, s.Next) {
+			s.take(s.Next)
 		}
 		l.Settings = with(l.Settings, name, s)
 	}
