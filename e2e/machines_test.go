@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
@@ -47,13 +48,22 @@ func TestAClusterOfSeveralMachines(t *testing.T) {
 
 	t.Log("any machine shows them all, and a route's records and workers are apart")
 	for _, name := range []string{"route-1", "route-2", "route-3"} {
-		workers, records := map[string]bool{}, map[string]bool{}
-		for _, n := range machines[4].settled(name).Nodes {
-			workers[machines[4].process(n.Worker).Host] = true
-			records[machines[4].process(n.StoreShard).Host] = true
-		}
-		if len(workers) != 5 || len(records) != 5 {
-			t.Errorf("%s has its workers on %v and its records on %v", name, workers, records)
+		// The first workers go to the launchers that are up by then. A keeper then parts those that are a majority.
+		// That may wait for a slow host to be forgiven, which takes up to four minutes.
+		for limit := time.Now().Add(4*time.Minute + patience); ; time.Sleep(100 * time.Millisecond) {
+			workers, records, most := map[string]int{}, map[string]bool{}, 0
+			for _, n := range machines[4].settled(name).Nodes {
+				host := machines[4].process(n.Worker).Host
+				workers[host]++
+				most = max(most, workers[host])
+				records[machines[4].process(n.StoreShard).Host] = true
+			}
+			if len(records) == 5 && !records[""] && workers[""] == 0 && most <= 2 {
+				break
+			}
+			if time.Now().After(limit) {
+				t.Fatalf("%s has its workers on %v and its records on %v", name, workers, records)
+			}
 		}
 	}
 

@@ -64,6 +64,21 @@ func TestAKeeperThatWasCutOffBlamesNoHostForItsOwnShard(t *testing.T) {
 	}
 }
 
+func TestACrewStartsOnFiveHostsIfAllAreUp(t *testing.T) {
+	w := newWorld(t, 20, 1, 5)
+	w.steady()
+	hosts := map[group.Crew][]string{}
+	w.each(func(f *fakeWorker) { hosts[f.Slot.Crew] = append(hosts[f.Slot.Crew], f.launcher) })
+	if len(hosts) < 20 {
+		t.Fatalf("only %d crews have workers", len(hosts))
+	}
+	for crew, at := range hosts {
+		if len(slices.Compact(slices.Sorted(slices.Values(at)))) != 5 {
+			t.Errorf("crew %d runs on %v", crew, at)
+		}
+	}
+}
+
 // Only one launcher was up when the workers were needed. Its machine must not stay a majority.
 func TestCrewsThatStartedOnOneHostAreSpreadAgain(t *testing.T) {
 	w := newWorld(t, 20, 1, 5)
