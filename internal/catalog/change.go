@@ -46,6 +46,18 @@ func (c *Client) CreateNew(ctx context.Context, machine string, names []string, 
 }
 
 func (c *Client) create(ctx context.Context, machine string, cr creation) error {
+	for raced := false; ; raced = true {
+		try := cr
+		err := c.createOnce(ctx, machine, &try, raced)
+		if !errors.Is(err, errRoomTaken) || raced && try.after == cr.after {
+			return err
+		}
+		cr.after = try.after
+	}
+}
+
+// createOnce fails with errRoomTaken if rivals have overtaken its check of the room.
+func (c *Client) createOnce(ctx context.Context, machine string, cr *creation, raced bool) error {
 	cr.nodesPerWorker, cr.sites, cr.machine.Name = 1, c.sites(), machine
 	if err := cr.check(); err != nil {
 		return err
@@ -81,8 +93,10 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	if err != nil {
 		return err
 	}
-	before, after := packing.fit(&cr, c.Listed(), missing)
-	if err := checkRoom(before, after, c.roomFor(ctx, cr, after > before)); err != nil {
+	known := c.Listed()
+	before, after := packing.fit(cr, known, missing)
+	most := c.roomFor(ctx, *cr, before, after > before || raced)
+	if err := checkRoom(before, after, most); err != nil {
 		return err
 	}
 
@@ -94,6 +108,10 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 		return err
 	}
 	cr.after, cr.sites, cr.databases = c.Listed().last(), c.sites(), max(c.cfg.Databases, 1)
+	bounded := most > 0
+	if bounded {
+		cr.after = known.last() // any later group is a rival's
+	}
 	c.markDown(ctx, cr.sites)
 	if usual != (Deployment{}) { // a creation of no names only lists its machine
 		if err := c.write(ctx, creation{replicas: cr.replicas, nodesPerWorker: 1, crews: 1, sites: cr.sites, databases: cr.databases, machine: usual}.encode()); err != nil {
@@ -102,7 +120,11 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	}
 	for batch := range slices.Chunk(missing, batchSize) {
 		cr.names, cr.seed = batch, c.cfg.Random()
-		if err := c.write(ctx, cr.encode()); err != nil {
+		command := cr.encode()
+		if bounded { // the later batches would take the first for a rival
+			command, bounded = boundOf(known, most-before).encode(*cr), false
+		}
+		if err := c.write(ctx, command); err != nil {
 			return err
 		}
 	}
@@ -118,9 +140,12 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 
 // roomFor returns the most workers that a creation may bring the groups to, or 0 for any number.
 // The routes of --routes are made while launchers may still be starting, and as many as fit then serve.
-func (c *Client) roomFor(ctx context.Context, cr creation, addsWorkers bool) int {
-	if c.cfg.MaxWorkers != 0 || c.cfg.Places == nil || !addsWorkers || cr.onlyNew {
+func (c *Client) roomFor(ctx context.Context, cr creation, workers int, addsWorkers bool) int {
+	if c.cfg.MaxWorkers != 0 || c.cfg.Places == nil || cr.onlyNew {
 		return c.cfg.MaxWorkers
+	}
+	if !addsWorkers {
+		return workers // so no launcher need be asked
 	}
 	places := c.cfg.Places(ctx)
 	return places - places/(group.MaxNodes+1)

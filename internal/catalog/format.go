@@ -64,6 +64,7 @@ const (
 	opUnlistNoting  // is opUnlist, which only stored logs have, and sets Entry.Former
 	opEnterApart    // is opEnter, which only stored logs have, with the number of databases
 	opChooseRaising // is opChoose, which only stored logs have, and gives the successor its machine's present version
+	opEnterWithin   // a bound, and a command that creates
 )
 
 // The steps of a move. A group's number and ID follow, and a record.

@@ -229,6 +229,10 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		return pinnedCommand{opEnterApart, creation{replicas: 3, nodesPerWorker: 3, crews: 1, databases: databases, sites: sites, machine: machine, seed: 77, names: names}.encode()[1:]}
 	}
 	pinRun(g, "records are kept apart", "", []pinnedCommand{apart(1, plain[:3], "a"), apart(1, plain, "b"), apart(3, plain, "c", "d"), apart(4, zoned, "e", "f", "g", "h")})
+	within := func(name string) pinnedCommand {
+		return pinnedCommand{opEnterWithin, bound{workers: 6}.encode(creation{replicas: 3, nodesPerWorker: 2, crews: 1, databases: 1, sites: plain, machine: machine, seed: 77, names: []string{name}})[1:]}
+	}
+	pinRun(g, "rivals take the room", "", []pinnedCommand{within("a"), within("b"), within("c"), within("d"), within("e"), within("a")})
 }
 
 func pinRun(g *golden.File, name, cluster string, commands []pinnedCommand) {

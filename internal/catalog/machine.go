@@ -113,6 +113,8 @@ func apply(tx state.Tx, command []byte) error {
 	switch kind {
 	case opCreate, opCreateNew, opEnter, opEnterApart:
 		err = c.create(command)
+	case opEnterWithin:
+		err = c.createWithin(command)
 	case opRepack:
 		err = c.repack(command)
 	case opImport:
