@@ -192,6 +192,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
+- [TO1](to1-parallel-puts-pass-the-room.md) Routes that were created at once all passed the check of the room
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
@@ -694,6 +695,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TL4](tl4-ready-while-a-sleeper-was-down.md) The checks passed while a sleeper could not be served
 - [TL5](tl5-a-second-loss-hid-returned-disks.md) After a second accepted loss, nothing said that the first one's disks were back
 - [TL6](tl6-a-machines-own-store-was-in-no-backup.md) A machine on another kind of store was in no backup
+- [TO2](to2-a-join-undoes-a-raised-retention.md) A join undid a raised retention
+- [TO3](to3-a-shorter-retention-never-counts.md) A shorter retention never counted
 - [TO4](to4-root-locked-the-owner-out.md) A check by root locked a series' owner out
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up

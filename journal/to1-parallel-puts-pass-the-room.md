@@ -11,3 +11,5 @@ A model tester found it. Twenty `PUT`s at once got 200 where six routes fitted, 
 **Not covered.** The catalog does not count a rival that is a group of streams, and checks only the first 256 names of a creation.
 
 **Test.** `TestRivalsDoNotShareTheLastRoom`.
+
+**A second cause is open.** The launchers of a spare machine that has never run count as average ones, since the list does not say which machines have run. `TestALauncherThatHasNeverRunGivesNoRoom` shows it.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Four routes need 25 workers at one node a worker, and each of two launchers has room for 15.
@@ -68,4 +70,28 @@ func TestAMachineThatKeepsThePackingUndoesNoRivalsChange(t *testing.T) {
 	if stored := golden.Must(rival.Packing(t.Context())); stored != given {
 		t.Errorf("the packing has gone back to %+v", stored)
 	}
+}
+
+func TestALauncherThatHasNeverRunGivesNoRoom(t *testing.T) {
+	top := topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5, Launchers: 2}}})
+	for n := range top.Servers[topology.Launcher] {
+		port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if n == 1 {
+				panic(http.ErrAbortHandler)
+			}
+			httpjson.Answer(w, platform.Stats{Capacity: 18})
+		}))
+		t.Cleanup(port.Close)
+		top.Servers[topology.Launcher][n].Address = port.Listener.Addr().String()
+	}
+	s := New(Config{Control: golden.Must(httpjson.NewClient(auth.Security{})), Replicas: 5, Door: "m"}, top)
+	places := 0
+	for tries := 0; places == 0 && tries < 100; tries++ { // the first launcher may be slow
+		places = s.places(t.Context())
+	}
+	var err error
+	if places != 18 {
+		err = fmt.Errorf("%d places are counted, of 18", places)
+	}
+	knownissue.Expect(t, "TO1", "36 places are counted", err)
 }
