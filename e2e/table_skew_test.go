@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,8 +14,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
+	"github.com/ferrybook/mayfly/store/dynamo"
 )
 
 // Bug XF10. A backup of DynamoDB is no snapshot. This one has its heads from a later moment than its rows.
@@ -75,6 +79,53 @@ func TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore(t *testing.T) {
 	for seat := 1; seat <= holds-8; seat++ { // the last few were only in the heads of the first moment
 		if status := hold("grace", seat); status != 409 {
 			t.Errorf("a second hold of seat %d gets %d", seat, status)
+		}
+	}
+}
+
+// Bugs TK4 and TK2.
+func TestARestoreSaysWhatATableLacks(t *testing.T) {
+	ctx, cloud, dir := t.Context(), awstest.StartStorage(t), t.TempDir()
+	name, url := cloud.NewStore(t)
+	db := dynamodb.NewFromConfig(must(config.LoadDefaultConfig(ctx, config.WithBaseEndpoint(cloud.Endpoint))))
+	c := beginIn(t, filepath.Join(dir, "old"), spawn.Options{Flags: []string{"--routes", "1", "--store", url}})
+	check(t, c.WaitReady(deadline(t)))
+	original := must(dynamo.Open(ctx, url))
+	defer original.Close()
+	var records []string
+	eventually(t, "the table has the live route, and all its records", func() bool {
+		records = nil
+		for _, g := range catalog.Groups(must(catalog.ReadCopy(ctx, original)), catalog.Live) {
+			for _, n := range g.Nodes() {
+				if g.Name == "route-1" && len(must(original.Read(ctx, wal.Newest(g.Partition(n)))).Items) > 0 {
+					records = append(records, g.Partition(n))
+				}
+			}
+		}
+		return len(records) == 5
+	})
+	must(command(t, nil, "backup", "--data", filepath.Join(dir, "old"), filepath.Join(dir, "shape")))
+	check(t, c.Stop())
+	var items []map[string]types.AttributeValue
+	for pages := dynamodb.NewScanPaginator(db, &dynamodb.ScanInput{TableName: &name}); pages.HasMorePages(); {
+		items = append(items, must(pages.NextPage(ctx)).Items...)
+	}
+
+	const success = "Restored and checked"
+	for want, lacking := range map[string][]string{
+		"a page of the list of routes is missing": {catalog.CopyPartition},
+		"no majority of whole records of route-1": records[:3],
+		success: records[:2],
+	} {
+		copied, url := cloud.NewStore(t)
+		for _, item := range items {
+			if !slices.Contains(lacking, item["pk"].(*types.AttributeValueMemberS).Value) {
+				must(db.PutItem(ctx, &dynamodb.PutItemInput{TableName: &copied, Item: item}))
+			}
+		}
+		out, err := command(t, nil, "restore", filepath.Join(dir, "shape"), "--data", filepath.Join(dir, copied), "--store", url)
+		if ok := want == success; !strings.Contains(fmt.Sprint(out, err), want) || ok != (err == nil) || ok != strings.Contains(out, success) {
+			t.Errorf("without %s, want %q: %v\n%s", lacking, want, err, out)
 		}
 	}
 }

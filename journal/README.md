@@ -172,7 +172,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
 - [N6](n6-an-old-placement-of-the-catalog.md) A whole old placement of the catalog founded a second one
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
-- [TK4](tk4-skew-loses-a-page-of-routes.md) A DynamoDB backup with skew loses a page of the list of routes
 - [TK2](tk2-skew-around-a-snapshot.md) A DynamoDB backup with skew loses a route that was taking a snapshot
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
@@ -689,6 +688,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TJ2](tj2-a-copied-folder-was-never-synced.md) `up` confirmed writes on copied files that it had never synced
 - [TJ3](tj3-a-watch-missed-its-comments.md) A watch missed its comments while reads were slow
 - [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
+- [TK4](tk4-skew-loses-a-page-of-routes.md) A DynamoDB backup with skew loses a page of the list of routes
 - [TL1](tl1-pruning-keeps-the-damaged-backup.md) Pruning kept an hour's damaged backup, and removed its sound ones
 - [TL2](tl2-green-while-the-gateway-had-no-mail.md) Every check passed while the only gateway had no mail
 - [TL3](tl3-a-route-created-during-a-stop-waits.md) The manual promised too much for routes that are created during a stop

@@ -10,4 +10,6 @@
 - Mark a row as gone in place, and delete it two minutes later. A restore can then bring it back. But a load of the log must pass two minutes of marked rows, and somebody must delete those of a worker that has died.
 - Have nodes on DynamoDB keep the old log and tables for two minutes. That has the same costs, and short lives would never delete any.
 
+`mayfly restore` used to say "Restored and checked". It now names the route, and exits with 1: `e2e.TestARestoreSaysWhatATableLacks`.
+
 **Test.** `dynamo.TestACopyWithSkewHasALogOrTheSnapshotThatReplacedIt`, expected to fail.

@@ -2,8 +2,12 @@
 
 **Found by** a model tester, on real processes and the emulator. One of 300 routes was deleted during the backup. The restore passed, `--routes` made `route-1` again, and its seat was sold twice.
 
-**Cause.** A restored catalog is founded from the shards' copies, and on DynamoDB they share one. A change puts its page under a new key and deletes the old, so a backup can have neither. Nothing checks that the pages are all there.
+**Cause.** A restored catalog is founded from the shards' copies, and on DynamoDB they share one. A change puts its page under a new key and deletes the old, so a backup can have neither. Nothing checked that the pages were all there.
 
-**Still open. No fix has been tried.** It has the cause of [TK2](tk2-skew-around-a-snapshot.md), and rows that are only marked as gone for two minutes would mend both. A check for gaps would miss the last page, which is where routes are created.
+**Fix.** A restore refuses such a table, before it changes a record. A check for gaps alone would miss the last page, which is where routes are created.
+So if the list has a gap, is empty, or ends with a full page, the restore scans the table for records of a route that is not listed. That works on backups that were taken before the fix, too.
 
-**Test.** `catalog.TestACopyThatLacksAPageIsNotReadAsWhole`, expected to fail.
+**Cost.** That backup cannot be restored, though the routes' records are in it: it takes one from another moment. The same holds, needlessly, for one that caught the creation of a page's first route.
+The template allows `dynamodb:Scan`. A running cluster does nothing new. The tester's script expects a restore, so it now stops at the refusal.
+
+**Tests.** `catalog.TestACopyThatLacksAPageIsNotReadAsWhole`, `e2e.TestARestoreSaysWhatATableLacks`.

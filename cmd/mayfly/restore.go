@@ -73,10 +73,17 @@ If the command is cut short, run it again.`,
 			if !s.IsLone() {
 				next = "Once every machine is restored, start them, and run `mayfly init` to found a new cluster."
 			}
+			advise := func(err error) error {
+				if !errors.Is(err, cluster.ErrPartial) {
+					return err
+				}
+				return fmt.Errorf("%w.\nSee that the bucket's deleted objects are back, and restore the table as of another moment.\n"+
+					"Or go on with %s, where those routes will wait for `mayfly accept-loss`. %s", err, s.Data, next)
+			}
 			if inPlace {
 				from, empty, err := cluster.RestoreInPlace(cmd.Context(), s)
 				if err != nil {
-					return err
+					return advise(err)
 				}
 				if card, _ := datadir.ReadCard(s.Data); s.IsLone() && !card.Founding {
 					next = "It holds nothing, so it can go on only with `mayfly up --join`, at a restored machine that has kept its folder."
@@ -89,7 +96,7 @@ If the command is cut short, run it again.`,
 			}
 			m, err := cluster.Restore(cmd.Context(), s, upFlags, args[0])
 			if err != nil {
-				return err
+				return advise(err)
 			}
 			fmt.Fprintf(out, "Restored and checked: %s\n%s is ready. %s\n", describe(m), s.Data, next)
 			warnOfLosses(out, m)

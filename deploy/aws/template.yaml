@@ -112,6 +112,7 @@ Resources:
               - dynamodb:GetItem
               - dynamodb:PutItem
               - dynamodb:Query
+              - dynamodb:Scan
               - dynamodb:UpdateItem
             Resource: !If
               - HasRestoredTable

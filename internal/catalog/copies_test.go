@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -97,18 +97,31 @@ func TestCopiesFindGroupsButNeverDenyThem(t *testing.T) {
 
 // On DynamoDB there is one copy, and a backup may have neither the old nor the new item of a page.
 func TestACopyThatLacksAPageIsNotReadAsWhole(t *testing.T) {
-	_, shards, groups := established(t, names("route-%d", 600))
-	st := shards[0].Load()
-	claim, err := st.Claim(t.Context(), store.Bid{Partition: CopyPartition, Incarnation: 9})
-	check(t, err)
-	last, err := st.Read(t.Context(), store.Query{Partition: CopyPartition, Last: true})
-	check(t, err)
-	check(t, st.Write(t.Context(), claim, store.Batch{Deletes: [][]byte{last.Items[0].Key}}))
-	var verdict error
-	if entries, err := ReadCopy(t.Context(), st); err == nil && len(entries) < len(groups) {
-		verdict = errors.New("routes are missing, with no error")
+	for _, routes := range []int{150, 255, 256, 600} {
+		_, shards, groups := established(t, names("route-%d", routes))
+		unerased := func() ([]string, error) {
+			partitions := []string{CopyPartition, store.CountPrefix + "1", group.Catalog.Partition(1)}
+			for _, g := range groups {
+				partitions = append(partitions, g.Partition(1))
+			}
+			return partitions, nil
+		}
+		items := readCopy(t.Context(), shards, 0, store.Query{}).items
+		check(t, CheckWhole(InCopies(items), unerased))
+		refused := 0
+		for i := range items {
+			entries := InCopies(slices.Delete(slices.Clone(items), i, i+1))
+			err := CheckWhole(entries, unerased)
+			if errors.Is(err, ErrLacksPage) != (len(entries) < routes) {
+				t.Errorf("with %d of %d routes: %v", len(entries), routes, err)
+			} else if err != nil {
+				refused++
+			}
+		}
+		if want := routes/copyItemSize + 1; refused != want {
+			t.Errorf("%d copies of %d routes are refused, want %d", refused, routes, want)
+		}
 	}
-	knownissue.Expect(t, "TK4", "routes are missing", verdict)
 }
 
 func TestAnEmptyShardGetsACopyAgain(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -46,14 +47,19 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b b
 	if len(m.topology.Machines) > 1 {
 		target.ShardHosts = m.topology.Hosts(topology.Store)
 	}
+	var lost []string
 	if b.Outside() != "" {
 		stores := m.outsideStores()
 		if err := m.checkRestore(ctx, stores, true); err != nil {
 			return b, err
 		}
-		target.TakeStores = func(ctx context.Context) error { return takeStores(ctx, stores) }
+		target.TakeStores = func(ctx context.Context) (err error) {
+			lost, err = takeStores(ctx, stores)
+			return err
+		}
 	}
-	return b, backup.Restore(ctx, dir, b, target)
+	err = backup.Restore(ctx, dir, b, target)
+	return b, cmp.Or(err, partial(lost))
 }
 
 // RestoreInPlace restores this machine from its own stores, and returns the cluster that they were of, and the
@@ -94,7 +100,8 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 			empty = append(empty, disk.Dir)
 		}
 	}
-	return m.origin.Cluster, empty, takeStores(ctx, stores)
+	lost, err := takeStores(ctx, stores)
+	return m.origin.Cluster, empty, cmp.Or(err, partial(lost))
 }
 
 // hasLostAll reports whether a machine with no cluster file has nothing left of the cluster that is named. It can
@@ -154,22 +161,33 @@ func (m *machine) finishRestore(ctx context.Context) error {
 	if err := m.checkRestore(ctx, stores, true); err != nil {
 		return err
 	}
-	return takeStores(ctx, stores)
+	lost, err := takeStores(ctx, stores)
+	if len(lost) > 0 {
+		slog.Error("some routes will wait for `mayfly accept-loss`", "cause", partial(lost))
+	}
+	return err
 }
 
 // takeStores takes some stores out of their cluster. The stamps come last, so no cluster is founded on a table that has yet to be mended.
-func takeStores(ctx context.Context, stores []shard.Config) error {
+// It returns the routes that a table does not bring back.
+func takeStores(ctx context.Context, stores []shard.Config) (lost []string, _ error) {
 	mended := map[string]bool{}
 	for _, cfg := range stores {
+		//guard:restored-table-gives-each-record-its-whole-prefix cfg.IsTable() => false
 		if cfg.IsTable() && !mended[cfg.URL] {
 			mended[cfg.URL] = true
-			//guard:restored-table-gives-each-record-its-whole-prefix skip
-			if err := mendTable(ctx, cfg); err != nil {
-				return inStore(cfg, err)
+			shards := map[int]bool{}
+			for _, other := range stores {
+				shards[other.Number] = other.URL == cfg.URL
 			}
+			routes, err := mendTable(ctx, cfg, shards)
+			if err != nil {
+				return nil, inStore(cfg, err)
+			}
+			lost = append(lost, routes...)
 		}
 	}
-	return eachStore(ctx, stores, shard.Restore)
+	return lost, eachStore(ctx, stores, shard.Restore)
 }
 
 // mayBeFounded reports whether a restored machine shares a store with others that may have founded its cluster

@@ -317,7 +317,8 @@ func TestTemplateGrantsWhatTheStoreUsesAndNoMore(t *testing.T) {
 	}
 	err := s.Write(t.Context(), c, store.Batch{Puts: value("a", maxInline+1)})
 	_, read := s.Read(t.Context(), store.Query{Partition: "p"})
-	err = errors.Join(err, read,
+	_, scanned := s.Unerased(t.Context())
+	err = errors.Join(err, read, scanned,
 		s.Write(t.Context(), c, store.Batch{Deletes: [][]byte{[]byte("a")}}),
 		s.Write(t.Context(), c, store.Batch{Puts: value("b", lightHead)}))
 	claim(t, s, "p", 2)

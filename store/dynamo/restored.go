@@ -82,6 +82,9 @@ func (s *Store) Undelete(ctx context.Context, c store.Claim) error {
 	}
 }
 
+// Unerased returns the partitions that have been written to, and not closed for good. It reads the whole table.
+func (s *Store) Unerased(ctx context.Context) ([]string, error) { return s.table.unerased(ctx) }
+
 // LacksObject reports whether a read has failed because a value is not in the bucket.
 func LacksObject(err error) bool {
 	_, lacks := errors.AsType[*types.NoSuchKey](err)

@@ -158,6 +158,17 @@ func TestUndeleteBringsBackTheRowsThatCanBeRead(t *testing.T) {
 	wantCount(t, s, 2)
 }
 
+func TestWhichPartitionsAreUnerased(t *testing.T) {
+	_, process := start(t)
+	s := process()
+	claim(t, s, "only claimed", 1)
+	writeAll(t, s, claim(t, s, "living", 1), heavyValue("a"), heavyValue("b"))
+	erase(t, s)
+	if got := golden.Must(s.Unerased(t.Context())); !slices.Equal(got, []string{"living"}) {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestFormatOfATablesOrigins(t *testing.T) {
 	original, restored := twoTables(t)
 	page := golden.Must(restored.Read(t.Context(), store.Query{Partition: "$origins"}))

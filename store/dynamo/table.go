@@ -160,6 +160,24 @@ func (t table) next(ctx context.Context, s *scan, limit int) (map[string]cell, e
 	return rows, err
 }
 
+// unerased is [Store.Unerased]. Only a head that has been written has a seq.
+func (t table) unerased(ctx context.Context) (partitions []string, _ error) {
+	for in := (dynamodb.ScanInput{TableName: t.name, ConsistentRead: aws.Bool(true)}); ; {
+		out, err := persist(ctx, t.db.Scan, new(in))
+		if err != nil {
+			return nil, err
+		}
+		for _, it := range out.Items {
+			if it["seq"] != nil && textOf(it["inc"]) != textOf(number(uint64(store.LastIncarnation))) {
+				partitions = append(partitions, textOf(it["pk"]))
+			}
+		}
+		if in.ExclusiveStartKey = out.LastEvaluatedKey; len(in.ExclusiveStartKey) == 0 {
+			return partitions, nil
+		}
+	}
+}
+
 func classify(err error) error {
 	if err == nil {
 		return nil

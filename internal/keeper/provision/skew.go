@@ -54,6 +54,14 @@ func CutBack(ctx context.Context, st store.Store, partition string, token uint64
 	return cut, nil
 }
 
+// HasLog reports whether a record has any value. That of a live group has one from its creation on.
+func HasLog(ctx context.Context, st store.Store, partition string) (bool, error) {
+	q := wal.Newest(partition)
+	q.KeysOnly = true
+	page, err := st.Read(ctx, q)
+	return len(page.Items) > 0, err
+}
+
 // A skewed is a record as such a backup has it.
 type skewed struct {
 	counter  store.Incarnation

@@ -68,6 +68,11 @@ var catalogGuards = []guard{
 		symptom: `without a shard`,
 	},
 	{
+		name:    "list-that-lacks-a-page-is-not-restored",
+		test:    test{"internal/catalog", "TestACopyThatLacksAPageIsNotReadAsWhole"},
+		symptom: `routes: <nil>`,
+	},
+	{
 		name:    "founding-needs-some-copy",
 		test:    test{"internal/keeper/steward", "TestOnlyAnEmptyClusterIsFoundedWithNoCopy"},
 		symptom: `empty disks is founded`,
