@@ -55,9 +55,11 @@ func TestSmallValuesAreReadWithoutTheirLargeNeighbours(t *testing.T) {
 		t.Skip("it is slow")
 	}
 	t.Parallel()
-	story := func(bodyKey string) error {
-		n := running(t, script{})
-		body := n.noise(400 << 10)
+	story := func(bodyKey string, compresses bool) error {
+		n, body := running(t, script{}), strings.Repeat("v", 400<<10)
+		if !compresses {
+			body = n.noise(len(body))
+		}
 		var gets []string
 		for i := range 100 {
 			n.do("s", fmt.Sprint(i), fmt.Sprintf("put doc/%03d/author ann;put "+bodyKey+" %s", i, i, body))
@@ -72,11 +74,13 @@ func TestSmallValuesAreReadWithoutTheirLargeNeighbours(t *testing.T) {
 		}
 		return err
 	}
-	if err := story("text/%03d"); err != nil {
+	if err := story("text/%03d", false); err != nil {
 		t.Fatal(err)
 	}
-	if err := story("doc/%03d/body"); err != nil {
-		t.Error(err)
+	for _, compresses := range []bool{false, true} {
+		if err := story("doc/%03d/body", compresses); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

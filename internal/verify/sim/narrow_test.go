@@ -71,7 +71,7 @@ func (n narrowLink) dial(c *call) {
 // Five machines have a shard and a launcher each. Six routes take three long holds a second each.
 func TestOneMachineThatLosesLongPacketsStopsNoRoute(t *testing.T) {
 	t.Parallel()
-	story := func(seed uint64, catalog bool) error {
+	story := func(seed uint64, catalog bool, fault func(w *world, bad *host)) error {
 		w := newWorld(newDice(seed), plan{
 			sizes: slices.Repeat([]int{5}, 6), nodesPerWorker: 6, keepers: 1, scale: 1, retention: time.Hour, wary: true, catalog: catalog,
 			lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
@@ -98,13 +98,13 @@ func TestOneMachineThatLosesLongPacketsStopsNoRoute(t *testing.T) {
 		w.runFor(recovery, nil)
 		bad := w.shards[0].host
 		sound := slices.DeleteFunc(slices.Clone(w.workers), func(k *instance) bool { return k.host == bad })
-		w.director = narrowLink{w, bad, map[socket]time.Duration{}}
+		fault(w, bad)
 		for range 120 {
 			callAll(w.longHold())
 			w.runFor(time.Second/3, nil)
 		}
 		replaced := len(slices.DeleteFunc(sound, func(k *instance) bool { return !k.dead }))
-		w.director = nil
+		w.director, w.cuts = nil, nil
 		w.await(patience, all)
 		if f := w.finish().Failure; f != nil {
 			t.Fatal(verdict(f))
@@ -114,8 +114,15 @@ func TestOneMachineThatLosesLongPacketsStopsNoRoute(t *testing.T) {
 		}
 		return nil
 	}
+	losesAll := func(w *world, bad *host) { w.cuts = []*cut{{bad.place, ^bad.place}, {^bad.place, bad.place}} }
+	losesLong := func(w *world, bad *host) { w.director = narrowLink{w, bad, map[socket]time.Duration{}} }
+	for _, seed := range []uint64{0, 1, 2, 12} {
+		if err := story(seed, seed >= 12, losesAll); err != nil {
+			t.Errorf("seed %d, if the machine loses all its packets: %v", seed, err)
+		}
+	}
 	for seed := range uint64(16) { // it turns on where the workers land
-		if err := story(seed, seed >= 12); err != nil {
+		if err := story(seed, seed >= 12, losesLong); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
