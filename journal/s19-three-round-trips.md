@@ -30,3 +30,4 @@ After a kill of every worker there, the first hold came after 19 s, against 21. 
 
 **Tests.** `remote.TestACallWaitsWhileItsShardHoldsTheAnswer`, `shard.TestACallerHearsInEachTimeoutThatItsAnswerIsHeld`, `progress.TestAWriteToASlowDatabaseIsAnsweredWhileItsCallerWaits`,
 `tally.TestAProbeWaitsForNoWrite` and `worker.TestAShardThatHoldsItsAnswersIsMeasuredByThose`.
+The three calls are still open: `progress.TestASlowDatabaseCostsAWriteOnlyOneRoundTrip` is expected to fail.

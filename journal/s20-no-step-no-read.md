@@ -27,3 +27,4 @@ Each of these smaller changes is unsafe:
 | Take steps before the first count | That [put whole disks behind](steps.md#wrong-turns). |
 
 **Tests.** `progress.TestAShardAnswersWhileItsDataFolderTakesNoStep`, `progress.TestAShardThatRestartsWithNoRoomForACountAnswersReads` and `diskstore.TestAFullDiskTakesStepsAndARunsFirstCountsLongestOfAll`.
+The read of an unwitnessed write is still open: `progress.TestAShardWithNoRoomForAStepAnswersReads` is expected to fail.

@@ -10,3 +10,4 @@ To let any empty folder vouch would have been simpler, and would have let in a d
 **Cost.** A new member in the shard's count. If those named come back with old folders, not empty ones, the disk is still refused: a trial on those three machines leaves the same bytes.
 
 **Tests.** `progress.TestAnIntactDiskServesThoughTheWitnessesOfItsLastRunAreLost` and `TestAnEmptyFolderVouchesForNoCopy`.
+The case of old folders is still open: `progress.TestAnIntactDiskServesThoughTheWitnessesOfItsLastRunGoBack` is expected to fail.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A crowd is a connection whose calls are all in the socket, at a gateway whose courier takes turns when it is told to.
@@ -165,4 +167,29 @@ func TestAFloodThatEndsAtOnceIsForgotten(t *testing.T) {
 			t.Errorf("%d calls of a later burst were refused", refused)
 		}
 	})
+}
+
+// There is no room for either call, and this second has had all its prompt refusals.
+func TestTheRefusalOfALongPollIsHeldInAFlood(t *testing.T) {
+	story := func(path string) (err error) {
+		synctest.Test(t, func(t *testing.T) {
+			g := troubledGateway(Limits{}, func(context.Context, group.Group) error { return nil })
+			direct(g, "GET", "r/sailings/s", "", "") // which finds the route
+			g.calls.inside.Add(defaultCalls)
+			g.waits.inside.Add(maxWaits)
+			g.refusals.prompt.Store(promptRefusals)
+			began := time.Now()
+			if w := direct(g, "GET", path, "", ""); w.Code != 429 {
+				t.Fatalf("%s gets %d %s", path, w.Code, w.Body)
+			}
+			if time.Since(began) == 0 {
+				err = errors.New("it is refused at once, and so comes back at once")
+			}
+		})
+		return err
+	}
+	if err := story("r/sailings/s"); err != nil {
+		t.Fatal("a read: ", err)
+	}
+	knownissue.Expect(t, "K132", "refused at once", story("r/log?from=1&wait_ms=5000"))
 }

@@ -131,3 +131,25 @@ func TestADiskThatWasReplacedBeforeTheUpgradeRefills(t *testing.T) {
 	err := d.markLosses(t.Context(), entry{History: History{{Boot: 1, Count: 5}}}, Verdict{Missed: History{{Boot: 2, Count: 9}}})
 	knownissue.Expect(t, "K124", errReplaced.Error(), err)
 }
+
+// Only two other machines hear of the shard's last run, and their folders go back to before it.
+func TestAnIntactDiskServesThoughTheWitnessesOfItsLastRunGoBack(t *testing.T) {
+	t.Parallel()
+	play := func(goBack int) error {
+		site, disk := newSite(t, fiveAnd()...), newVolume(t)
+		site[0].run(disk).counts(3)
+		revert := snapshot(site[1 : 1+goBack]...)
+		powerOff(site[3:]...)
+		disk = disk.copy()
+		site[0].run(disk).counts(3)
+		powerOff(site[:3]...)
+		revert()
+		powerOn(site...)
+		_, err := site[0].judge(disk.copy())
+		return err
+	}
+	if err := play(0); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, "XA1", ErrAhead.Error(), play(2))
+}

@@ -3,14 +3,17 @@ package progress
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
@@ -117,4 +120,65 @@ func TestAShardThatRestartsWithNoRoomForACountAnswersReads(t *testing.T) {
 			t.Errorf("no read is answered in a run whose count is %d", s.lookout.own().Count)
 		}
 	})
+}
+
+// The store and each half of a step take a second, which is within store.Timeout.
+func TestASlowDatabaseCostsAWriteOnlyOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	const trip = time.Second
+	write := func(step time.Duration) (err error) {
+		r := newSite(t, withAll)[0].run(newVolume(t))
+		r.Store = distant{r.Store, step}
+		r.inFakeTime(func(t *testing.T, s stepping) {
+			began := time.Now()
+			s.steps.tally.Begin()
+			s.turns(trip, func() bool { return false })
+			step := s.steps.tally.End(true)
+			if !s.turns(store.Longest, func() bool { return s.steps.tally.IsClear(step) }) {
+				t.Fatalf("the write is never confirmed: %v", s.steps.trouble)
+			}
+			if trips := int(time.Since(began) / trip); trips > 1 {
+				err = fmt.Errorf("the answer takes %d round trips", trips)
+			}
+		})
+		return err
+	}
+	if err := write(0); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, "S19", "takes 3 round trips", write(2*trip))
+}
+
+// Another program takes the disk's last room just after a write has landed. A read that could show the write waits for its step.
+func TestAShardWithNoRoomForAStepAnswersReads(t *testing.T) {
+	t.Parallel()
+	r := newSite(t, withAll)[0].run(newVolume(t))
+	disk := &brimming{Store: r.Store}
+	r.Store = disk
+	var err error
+	r.inFakeTime(func(t *testing.T, s stepping) {
+		s.confirms()
+		disk.full.Store(true)
+		s.confirmsNothing()
+		if s.turns(2*stagePatience, func() bool { return false }); !s.answersARead() {
+			err = fmt.Errorf("no read is answered: %w", s.steps.trouble)
+		}
+		if disk.full.Store(false); !s.answersARead() {
+			t.Fatalf("no read is answered once there is room: %v", s.steps.trouble)
+		}
+	})
+	knownissue.Expect(t, "S20", "no read is answered: its store does not take the step", err)
+}
+
+// A brimming store takes no bid while it is full.
+type brimming struct {
+	store.Store
+	full atomic.Bool
+}
+
+func (b *brimming) Claim(ctx context.Context, bid store.Bid) (store.Claim, error) {
+	if b.full.Load() {
+		return store.Claim{}, diskstore.ErrFull
+	}
+	return b.Store.Claim(ctx, bid)
 }

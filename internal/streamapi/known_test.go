@@ -1,0 +1,53 @@
+package streamapi
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+// The tests in this file show open bugs. Each also plays its story without the trigger, which must pass.
+
+func TestALateCreationBringsBackNoDeletedStream(t *testing.T) {
+	story := func(late bool) (err error) {
+		inRig(t, func(r *rig) {
+			r.want(201, "PUT", "a", "secret", "Idempotency-Key", "k")
+			retry := func() { r.do("PUT", "a", "secret", "Idempotency-Key", "k") }
+			retry()
+			if r.want(204, "DELETE", "a", ""); late {
+				retry()
+			}
+			if got := r.do("GET", "a", ""); got.Code != 404 {
+				err = fmt.Errorf("a read of the deleted stream gets %d %s", got.Code, got.text())
+			}
+		})
+		return err
+	}
+	if err := story(false); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, "K147", "gets 200 secret", story(true))
+}
+
+// The stream's first check is due after 15 s.
+func TestAnOutageBetweenTwoChecksUsesUpNoTTL(t *testing.T) {
+	story := func(outage time.Duration) (err error) {
+		inRig(t, func(r *rig) {
+			r.want(201, "PUT", "a", "data", headerTTL, "60")
+			r.stall(outage)
+			time.Sleep(45 * time.Second)
+			r.want(200, "HEAD", "a", "")
+			time.Sleep(14 * time.Second)
+			if status := r.do("HEAD", "a", "").Code; status != 200 {
+				err = fmt.Errorf("after 59 s in which it could be used, the stream gets %d", status)
+			}
+		})
+		return err
+	}
+	if err := story(0); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, "K149", "gets 404", story(12*time.Second))
+}
