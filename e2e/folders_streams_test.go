@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 )
 
 // streamsFile has what an old folder's streams answered, if it has any.
@@ -41,12 +42,16 @@ func (c cluster) callStream(method, path, body string, headers ...string) (a str
 		for h := range slices.Chunk(headers, 2) {
 			req.Header.Set(h[0], h[1])
 		}
+		began := time.Now()
 		resp := must(c.http().Do(req))
 		defer resp.Body.Close()
 		header := resp.Header.Get
 		a = streamAnswer{resp.StatusCode, header("Stream-Next-Offset"), header("Stream-Closed"), header("Stream-TTL"), header("Stream-Expires-At"), ""}
 		if method == "GET" && a.Status == 200 {
 			a.SHA256 = fmt.Sprintf("%x", sha256.Sum256(must(io.ReadAll(resp.Body))))
+			if header("Stream-Up-To-Date") == "" && time.Since(began) >= time.Second {
+				return false // a fork's page is cut short by then, as when a source's group must wake
+			}
 		}
 		return a.Status < 500 && a.Status != 429
 	})

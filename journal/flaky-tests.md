@@ -47,3 +47,5 @@ Both were faults of the tests.
 
 - **`cli.TestLogStartsAfterATrimAndNeverJumpsOverOne`.** The client probes for HTTP/2 in the background, and the stand-in gateway counted the probe as a page of the log if it came first. The stand-in now serves only a route's paths. The test failed several times in 1,500 runs before, and never in 1,500 after.
 - **`e2e.TestSleepingStreamsAreSweptAndSleepOn`.** It took any waking within 65 s of its start for the backup's doing. But a group of streams is woken to flush its first write, 30 s after it: 28 traced runs all showed that, and no other waking after the backup. A slow run was still looking then. The fork now expires sooner, and from the flush on, the test excuses the two groups that were written to. At first it stopped looking then, which a model tester found too weak.
+
+`e2e.TestOldSleepersWakeAndOldPredecessorsCanBeRevertedTo` failed once later. A fork's page stops at the end of a source once the read has taken a second, and by reading, that source's group was waking. The test now repeats a read that was both that slow and cut short.
