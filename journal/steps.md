@@ -73,3 +73,8 @@ Next are one client's writes in a row, with every process on the same three core
 `tally.TestNoAnswerShowsAWriteThatCouldBeLostUnseen` drives the rule through random orders of writes, reads, late bids and lost messages.
 The simulator's shards take steps too, but in no time, and only three stories have a disk judged. So its seeds run as before, and still test the nodes' own defences against rollbacks that nobody sees.
 Those three stories used to expect a loss. They now demand that the route waits, and goes on with its booking once a whole disk is back.
+
+## Measured again at `e4df6fad`
+
+At `54b7bf5d`, write p99 at the peak was 103, 52 and 64 ms. After the later fixes it was [higher](../docs/reference/performance.md#what-the-present-code-takes), on a host where `6a125c19` was a few milliseconds slower too. The two were not run in turn, so we do not know how much is the fixes'.
+Six runs on 1,000 machines gave no figure. We gave them the load of 160, which overloaded the host under both releases.
