@@ -175,6 +175,7 @@ func (f *Folder) Path() string { return f.dir.Name() }
 
 // WriteCard replaces the card.
 func (f *Folder) WriteCard(card Card) error {
+	f.disownLandmark(card.Cluster) // first, since the card ends the folder's being new
 	card.Format = Format
 	data, err := json.MarshalIndent(card, "", "  ")
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +23,9 @@ import (
 // A landmark only adds to what is known. Nothing waits for one, and nothing fails for want of one.
 
 const landmarkFile = "landmark.json"
+
+// HeardFile, among a landmark's copies, has the last two runs of each shard that the machine has heard of first hand.
+const HeardFile = ProgressFile + ".heard"
 
 // A Landmark says what last ran at a path on this machine. It is zero if nothing is known to have.
 type Landmark struct {
@@ -73,6 +78,21 @@ func (f *Folder) LeaveLandmark(cluster string) error {
 	}
 	data, _ := json.Marshal(l)
 	return stamp.WriteFile(place, landmarkFile, append(data, '\n'))
+}
+
+// disownLandmark keeps a folder that is new to a cluster from knowing at first hand what an
+// earlier one at its path heard. That may have run in a copy of the cluster, which has the same ID.
+func (f *Folder) disownLandmark(cluster string) {
+	place, err := landmarksOf(f.Path())
+	if err != nil || cluster == "" {
+		return
+	}
+	if last, err := ReadCard(f.Path()); last.Cluster != "" || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	if err := os.Remove(filepath.Join(place, cluster, HeardFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("the landmark of an earlier data folder cannot be changed: delete it if that ran in a copy of the cluster", "err", err)
+	}
 }
 
 // Copies returns where the machine keeps copies of a data folder's files, or "" if

@@ -62,16 +62,13 @@ func heardHere(folder *datadir.Folder, r report) map[int]bool {
 		return heard
 	}
 	if copies := datadir.Copies(folder.Path()); copies != "" {
-		known, _ := readReport(filepath.Join(copies, heardFile)) // one that is lost shows nothing
+		known, _ := readReport(filepath.Join(copies, datadir.HeardFile)) // one that is lost shows nothing
 		for number, h := range known {
 			heard[number] = h.index(r[number].latest().Boot) >= 0
 		}
 	}
 	return heard
 }
-
-// heardFile, in a landmark, has the last two runs of each shard that the machine has heard of first hand.
-const heardFile = datadir.ProgressFile + ".heard"
 
 // copyHeard brings that file up to date. The caller holds saving.
 func (m *Mirror) copyHeard() {
@@ -88,6 +85,6 @@ func (m *Mirror) copyHeard() {
 	}
 	m.copiedHeard = heard
 	m.copier.Do(m.cfg.Folder.Path(), 1, func(copies string) error {
-		return stamp.WriteFile(copies, heardFile, seal(heard, datadir.ProgressFile))
+		return stamp.WriteFile(copies, datadir.HeardFile, seal(heard, datadir.ProgressFile))
 	})
 }

@@ -81,3 +81,37 @@ func TestAMachineThatRestartsAndComesLateKeepsWhatItKnew(t *testing.T) {
 		})
 	}
 }
+
+// Bug TM1. A trial on copied folders has the cluster's ID, and its landmark outlives its folder.
+func TestANewFolderKnowsNothingAtFirstHand(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	for _, wiped := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			dir := t.TempDir()
+			stopped := restart(nil, 1)
+			trial, original := restart(stopped, 2), restart(stopped, 3)
+			golden.Must(0, witnessIn(dir, report{0: trial, 1: {{Boot: 1, Count: 9}}}))
+			if wiped {
+				golden.Must(0, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)))
+			}
+			if objects := isBehind(witnessIn(dir, report{0: original})); objects == wiped {
+				t.Errorf("wiped: %v, objects to the other side of a fork: %v", wiped, objects)
+			}
+			if !isBehind(witnessIn(dir, report{1: {{Boot: 1, Count: 5}}})) {
+				t.Errorf("wiped: %v, and a disk that has plainly gone back serves", wiped)
+			}
+		})
+	}
+}
+
+// witnessIn runs a witness in dir for as long as it takes to hear a report, and returns its answer.
+func witnessIn(dir string, r report) error {
+	folder := golden.Must(datadir.Lock(dir))
+	defer folder.Unlock()
+	golden.Must(0, errors.Join(folder.WriteCard(datadir.Card{Cluster: "ours"}), folder.LeaveLandmark("ours")))
+	m := NewMirror(Config{Folder: folder}, golden.Must(Recall(dir)))
+	answer := m.hear(r)
+	golden.Must(0, m.Save())
+	time.Sleep(time.Minute) // for the copies
+	return answer
+}
