@@ -177,9 +177,12 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
+- [K148](k148-a-late-deletion-with-no-id.md) A late deletion with no ID takes the next route of its name
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
+- [K147](k147-a-late-creation-of-a-stream.md) A late try of a creation brings back a deleted stream
 - [TK3](tk3-events-and-pages-disagree.md) Events and pages disagree about an offset within a character
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
+- [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
 - [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
@@ -194,6 +197,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TO1](to1-parallel-puts-pass-the-room.md) Routes that were created at once all passed the check of the room
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
+- [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
+- [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
+- [K150](k150-an-upgrade-asks-no-idle-machine.md) `mayfly upgrade` does not ask a machine that runs no worker
+- [TO5](to5-a-replacement-on-another-store.md) A replacement of the same name runs on another kind of store
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
@@ -208,9 +215,13 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
+- [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that is cut amid a TLS handshake is dialled again late
+- [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
+- [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
 - [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
+- [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 
@@ -614,8 +625,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [RE1](re1-a-shard-waits-for-nothing.md) After a restart beside a dead machine, a shard waited 4.8 s for nothing
 - [RE6](re6-no-backup-beside-a-dead-machine.md) Backups fail beside a dead machine while routes are being created
 - [RE7](re7-healthy-while-a-busy-route-was-down.md) With `--idle-after`, `/healthz` and `/readyz` passed while a busy route was down
-- [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
-- [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [SM1](sm1-a-scan-fetches-deleted-values.md) A scan over deleted keys failed for reading too much
 - [SM2](sm2-a-sweep-read-deleted-streams.md) After many small streams were deleted, no source was freed
 - [SM3](sm3-a-read-renewed-nothing.md) A read got 200, and its stream expired at once
@@ -695,10 +704,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TL4](tl4-ready-while-a-sleeper-was-down.md) The checks passed while a sleeper could not be served
 - [TL5](tl5-a-second-loss-hid-returned-disks.md) After a second accepted loss, nothing said that the first one's disks were back
 - [TL6](tl6-a-machines-own-store-was-in-no-backup.md) A machine on another kind of store was in no backup
+- [TM1](tm1-a-wiped-trial-machine-condemned-every-disk.md) A wiped machine that had run in a trial joined the original, and every disk was condemned
 - [TO2](to2-a-join-undoes-a-raised-retention.md) A join undid a raised retention
 - [TO3](to3-a-shorter-retention-never-counts.md) A shorter retention never counted
 - [TO4](to4-root-locked-the-owner-out.md) A check by root locked a series' owner out
-- [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

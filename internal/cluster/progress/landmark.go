@@ -50,7 +50,7 @@ func (r report) takeLandmark(dir string) {
 		}
 	}
 	if older > 0 {
-		slog.Error("the data folder is older than this machine remembers it: its volume has been reverted, or it is a copy", "shards", older, "landmark", copies)
+		slog.Error("the data folder is older than this machine remembers it: its volume has been reverted, or it is a copy. If this is the newest folder, and only a trial has run here, stop `up` and delete the landmark", "shards", older, "landmark", copies)
 	}
 }
 

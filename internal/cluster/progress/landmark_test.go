@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // N1, where only the data volume goes back.
@@ -102,6 +103,23 @@ func TestANewFolderKnowsNothingAtFirstHand(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug TM2.
+func TestAFolderMovesToWhereItsCopyWasTried(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		from, to := t.TempDir(), t.TempDir()
+		stopped := restart(nil, 1)
+		trial, original := restart(stopped, 2), restart(stopped, 3)
+		golden.Must(0, errors.Join(witnessIn(to, report{0: trial}), witnessIn(from, report{0: original}), os.RemoveAll(to), os.Rename(from, to)))
+		moved := report{0: restart(original, 4)}
+		refusal := witnessIn(to, moved)
+		if err := errors.Join(os.RemoveAll(datadir.Copies(to)), witnessIn(to, moved)); err != nil {
+			t.Errorf("with the landmark deleted: %v", err)
+		}
+		knownissue.Expect(t, "TM2", "seen to come further", refusal)
+	})
 }
 
 // witnessIn runs a witness in dir for as long as it takes to hear a report, and returns its answer.
