@@ -186,6 +186,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
 - [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
+- [TM2](tm2-a-rehearsed-move-is-refused.md) After a rehearsal, a single machine's real move is refused
 - [K121](k121-a-call-that-ends-its-worker.md) One call that hung or ended its worker kept its whole group down (partly open)
 - [PR1](pr1-one-wrong-mtu.md) One machine of five with a wrong MTU stopped every route
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
@@ -584,6 +585,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K146](k146-a-view-was-read-with-no-watcher.md) A view was read again after its last watcher had left
 - [L73](l73-a-page-across-a-leap.md) A page of the log that spanned a leap of the index was fetched a table at a time
 - [L74](l74-moves-that-helped-were-backed-off.md) The last worker was left on a bad machine, since the others had been moved
+- [L75](l75-calls-waited-though-a-relay-was-found.md) Calls waited out their timers although a relay had been found
 - [MV1](mv1-a-dead-machine-is-not-taken-back.md) A dead machine that returns is not used, if the catalog needs it
 - [MV2](mv2-safe-to-counted-a-draining-machine.md) `safe-to stop` counted on a machine that was being drained
 - [MV3](mv3-later-seeds-trusted-no-disk.md) `--trust-disks-after` never acted once the first seeds had been replaced
