@@ -156,6 +156,16 @@ func (w *world) step() members.List {
 	return golden.Must(w.client().Members(w.t.Context()))
 }
 
+// kill has a machine listed as dead, so that its drain does not linger.
+func (w *world) kill(host string) {
+	w.t.Helper()
+	w.step() // the catalog gets its first list
+	w.silent = []string{host}
+	if m, _ := w.step().Machine(host); !m.Dead {
+		w.t.Fatalf("%s is not dead", host)
+	}
+}
+
 func (w *world) drain(host string, on bool) {
 	golden.Must(w.client().ChangeMembers(w.t.Context(), func(l *members.List) error { return l.Drain(host, on) }))
 }
@@ -193,8 +203,7 @@ func TestTheSeedsFollowTheCatalog(t *testing.T) {
 
 func TestAMachineLeavesOnlyOnceItHasNoRecord(t *testing.T) {
 	w := newWorld(t, "ABCDEF")
-	w.silent = []string{"F"}
-	w.step()
+	w.kill("F")
 	w.drain("F", true)
 	var c *catalog.Client
 	w.meanwhile = func() {
@@ -216,12 +225,15 @@ func TestAMachineLeavesOnlyOnceItHasNoRecord(t *testing.T) {
 // Bug TE3.
 func TestAMachineThatMayHaveALastLogDoesNotLeave(t *testing.T) {
 	w := newWorld(t, "ABCDEF")
-	w.silent = []string{"F"}
-	w.step()
+	w.kill("F")
 	w.drain("F", true)
 	w.CheckLastLogs = func(context.Context, []catalog.Entry, ...int) error { return errors.New("it may") }
 	if !w.step().Has("F") {
 		t.Error("it has left")
+	}
+	w.CheckLastLogs = func(context.Context, []catalog.Entry, ...int) error { return nil }
+	if w.step().Has("F") {
+		t.Error("it stays")
 	}
 }
 
