@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/ferrybook/api/apitest"
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/mayflytest"
 )
 
@@ -32,12 +33,16 @@ func (e echo) Apply(tx mayfly.Tx, command []byte) []byte {
 	return e.Query(tx, command)
 }
 
+// tooLong is made once. Under the race detector on busy cores, to allocate it in
+// each of a call's rehearsals can take longer than the cluster lets a leader live.
+var tooLong = make([]byte, state.MaxAnswer+1)
+
 func (echo) Query(tx mayfly.Tx, query []byte) []byte {
 	switch string(query) {
 	case "panic":
 		panic("as told")
 	case "much":
-		return make([]byte, 1<<20)
+		return tooLong
 	case "nothing":
 		return nil
 	}

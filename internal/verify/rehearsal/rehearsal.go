@@ -72,7 +72,7 @@ func (m machine) call(kind string, method func(state.Machine, state.Tx, []byte) 
 	undo := rsm.Mark(tx)
 	perform := func(by state.Machine) run {
 		undo()
-		answer := bytes.Clone(method(by, tx, bytes.Clone(input)))
+		answer := method(by, tx, bytes.Clone(input))
 		effects, whole := rsm.EffectsOf(tx)
 		return run{answer, effects, !whole}
 	}
@@ -81,6 +81,7 @@ func (m machine) call(kind string, method func(state.Machine, state.Tx, []byte) 
 	if first.missed {
 		return nil
 	}
+	first.answer = bytes.Clone(first.answer) // the only one that must outlast another run
 	check := func(again run, cause string) {
 		if how := difference(first, again); how != "" && !again.missed {
 			m.judge.once.Do(func() {
@@ -97,9 +98,8 @@ func (m machine) call(kind string, method func(state.Machine, state.Tx, []byte) 
 		underAnotherClock(later, func() { elsewhen = perform(novice) })
 		check(elsewhen, "The second run was under another clock. Take the time from tx.Now.")
 	}
-	last := perform(m.veteran)
-	check(last, "The first run was by a new machine, as after a failover. Keep all state in the Tx, and none in fields.")
-	return last.answer
+	check(perform(m.veteran), "The first run was by a new machine, as after a failover. Keep all state in the Tx, and none in fields.")
+	return first.answer
 }
 
 // difference says how two runs differ, if they do.
