@@ -77,4 +77,4 @@ Those three stories used to expect a loss. They now demand that the route waits,
 ## Measured again at `e4df6fad`
 
 At `54b7bf5d`, write p99 at the peak was 103, 52 and 64 ms. After the later fixes it was [higher](../docs/reference/performance.md#what-the-present-code-takes), on a host where `6a125c19` was a few milliseconds slower too. The two were not run in turn, so we do not know how much is the fixes'.
-Six runs on 1,000 machines gave no figure. We left out the flags that limit their shards and gateways, and the host was overloaded under both releases.
+On 1,000 machines it had been 47 to 50 ms, and rose likewise. Six earlier runs there gave no figure. We left out the flags that limit their shards and gateways, and the host was overloaded under both releases.
