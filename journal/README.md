@@ -173,6 +173,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [N6](n6-an-old-placement-of-the-catalog.md) A whole old placement of the catalog founded a second one
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [TK2](tk2-skew-around-a-snapshot.md) A DynamoDB backup with skew loses a route that was taking a snapshot
+- [TP1](tp1-yes-accepts-unshown-losses.md) `accept-loss --all --yes` accepts losses that were never shown
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
@@ -199,6 +200,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
+- [MV7](mv7-no-witness-remembers-an-absent-disk.md) A returning disk is refused if every other machine was replaced meanwhile
+- [TP2](tp2-the-second-yes-is-refused.md) A repeated `--yes` is refused again beyond twenty routes
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [K150](k150-an-upgrade-asks-no-idle-machine.md) `mayfly upgrade` does not ask a machine that runs no worker
 - [TO5](to5-a-replacement-on-another-store.md) A replacement of the same name runs on another kind of store
@@ -592,7 +595,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV4](mv4-routes-beyond-the-room.md) On several machines, `PUT` accepts routes that have no room
 - [MV5](mv5-a-moved-record-stayed.md) A moved record stayed for good on a disk that returned
 - [MV6](mv6-a-drain-waits-for-a-deletion.md) A drain that waits for a deletion never ends, and gives no reason
-- [MV7](mv7-no-witness-remembers-an-absent-disk.md) A returning disk is refused if every other machine was replaced meanwhile
 - [MV9](mv9-rejoined-names-leave-no-mailbox.md) Drained machines that join again take the last mailbox server away
 - [MV10](mv10-an-edit-leaves-no-mailbox.md) One edit of the cluster file leaves no mailbox server
 - [MV11](mv11-idle-routes-keep-their-places.md) On several machines, idle routes make no room for one that is called
@@ -710,6 +712,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TO2](to2-a-join-undoes-a-raised-retention.md) A join undid a raised retention
 - [TO3](to3-a-shorter-retention-never-counts.md) A shorter retention never counted
 - [TO4](to4-root-locked-the-owner-out.md) A check by root locked a series' owner out
+- [TP3](tp3-a-reverted-machine-vouched-for-itself.md) A reverted machine vouched for itself, and a seat was sold twice
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

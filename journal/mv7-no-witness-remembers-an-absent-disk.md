@@ -4,6 +4,6 @@
 
 **Cause.** A new folder learns only the counts of shards that run. So the absent shard's own machine alone remembers it, and `progress.Judge` does not let that one vouch.
 
-**Fix and cost.** Those of [XA1](xa1-two-lost-disks-condemn-a-third.md): a run needs no other witness once all who had saved it have lost their folders.
+**Still open.** [XA1](xa1-two-lost-disks-condemn-a-third.md)'s fix mended it too, but was undone.
 
-**Test.** `progress.TestADiskServesThoughEveryOtherMachineWasReplacedWhileItWasOff`.
+**Test.** `progress.TestADiskServesThoughEveryOtherMachineWasReplacedWhileItWasOff`, expected to fail.

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestARouteThatWasNotShownHasNoLossAccepted(t *testing.T) {
@@ -41,4 +42,27 @@ func TestNoShorterLogIsAcceptedThanWasShown(t *testing.T) {
 			t.Errorf("%v gets %v", log, err)
 		}
 	}
+}
+
+func TestNoUnshownLossIsAcceptedAfterAShownOne(t *testing.T) {
+	var shown shownLosses
+	shown.add([]succession{{ends: group.Group{ID: 1}}})
+	shown.forget(1)
+	var err error
+	if shown.check([]succession{{ends: group.Group{ID: 2}}}) == nil {
+		err = errors.New("it is accepted")
+	}
+	knownissue.Expect(t, "TP1", "it is accepted", err)
+}
+
+func TestTheSecondYesAcceptsManyUnshownLosses(t *testing.T) {
+	var shown shownLosses
+	var orders []succession
+	for id := range group.ID(30) {
+		orders = append(orders, succession{ends: group.Group{ID: id + 1}})
+	}
+	if shown.add(orders[:1]); shown.check(orders) == nil {
+		t.Fatal("the first is accepted")
+	}
+	knownissue.Expect(t, "TP2", errNotShown.Error(), shown.check(orders))
 }

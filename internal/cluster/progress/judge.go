@@ -45,9 +45,6 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	if alone && errors.Is(err, ErrAhead) && m.mostAreAhead(number) { // then it is the one witness that is old
 		v, err = Judge(r[number], witnesses, true)
 	}
-	if errors.Is(err, ErrAhead) && len(m.awaited(silent)) == 0 && r[number].latest().isOrphaned(witnesses) {
-		v, err = Judge(r[number], witnesses, true)
-	}
 	//guard:disk-is-judged-by-objections-too objections => objections[:0]
 	tips, joining := m.tips(slices.Concat(ofOthers, objections), r[number])
 	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })

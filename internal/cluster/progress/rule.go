@@ -263,17 +263,6 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 	return v, nil
 }
 
-// isOrphaned reports whether a run lacks a witness only because all that had saved it have lost their folders.
-// The first of the witnesses is the disk's own machine. If a run does not say who saved it, any of the rest may have.
-func (r Run) isOrphaned(witnesses []Witness) bool {
-	own, others := witnesses[0], witnesses[1:]
-	isBlank := func(w Witness) bool { return len(w.History) == 0 }
-	shouldKnow := func(w Witness) bool { return !isBlank(w) && (len(r.Noters) < 2 || slices.Contains(r.Noters, w.Host)) }
-	isOwn := own.History.explains(r) && (len(r.Noters) == 0 || r.Noters[0] == own.Host)
-	//guard:witness-that-should-know-of-run-keeps-it-out shouldKnow) => func(w Witness) bool { return shouldKnow(w) && false })
-	return isOwn && slices.ContainsFunc(others, isBlank) && !slices.ContainsFunc(others, shouldKnow)
-}
-
 // notedBy returns a disk's history with the Noters of its latest run.
 func (h History) notedBy(hosts []string) History {
 	h = slices.Clone(h)

@@ -188,11 +188,6 @@ var stepGuards = []guard{
 		symptom: `passes for intact`,
 	},
 	{
-		name:    "witness-that-should-know-of-run-keeps-it-out",
-		test:    test{"internal/cluster/progress", "TestAnEmptyFolderVouchesForNoCopy"},
-		symptom: `want an error`,
-	},
-	{
 		name:    "disk-that-has-written-since-its-copy-is-refused",
 		test:    test{"internal/cluster/progress", "TestADiskThatHasWrittenSinceItWasCopiedIsRefusedByTheCopy"},
 		symptom: `is let in`,
