@@ -16,6 +16,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -183,8 +184,8 @@ func TestAGroupThatHasEndedAnswersNothing(t *testing.T) {
 	for _, p := range sleepers {
 		c.signal(p, syscall.SIGCONT)
 	}
-	// The successor's log ends with ada's sale until its next entry, which leaps.
-	isOfSuccessor := func(index uint64) bool { return index == ada.Index || index > before }
+	// The successor's log ends with ada's sale, or a note of the time after that, until its next entry, which leaps.
+	isOfSuccessor := func(index uint64) bool { return index >= ada.Index && !state.HasLeapt(index) || index > before }
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	readers.Go(func() {

@@ -49,3 +49,7 @@ Both were faults of the tests.
 - **`e2e.TestSleepingStreamsAreSweptAndSleepOn`.** It took any waking within 65 s of its start for the backup's doing. But a group of streams is woken to flush its first write, 30 s after it: 28 traced runs all showed that, and no other waking after the backup. A slow run was still looking then. The fork now expires sooner, and from the flush on, the test excuses the two groups that were written to. At first it stopped looking then, which a model tester found too weak.
 
 `e2e.TestOldSleepersWakeAndOldPredecessorsCanBeRevertedTo` failed once later. A fork's page stops at the end of a source once the read has taken a second, and by reading, that source's group was waking. The test now repeats a read that was both that slow and cut short.
+
+`e2e.TestAGroupThatHasEndedAnswersNothing` once read at index 4 after a revert, and demanded the last sale's. By reading, the old group had logged the time after that sale. The test now takes any later index from before the leap. All those of the group that ended are beyond it.
+
+The chaos test of lost disks once took 6.2 s to recover, for 5. Its generator was half a second late too, and we were building and testing on the same disk just then. That is the likely cause, but is not shown. The test is unchanged.
