@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -51,8 +52,12 @@ func (s largeSite) knowBetter(machines ...int) {
 	for _, h := range further {
 		h[len(h)-1].Count += 60
 	}
-	for _, i := range machines {
-		check(s.t, control.Do(deadline(s.t), http.MethodPost, s.host(i)+":12000", "/v1/progress/mirror", further, nil))
+	for told, i := range machines {
+		err := control.Do(deadline(s.t), http.MethodPost, s.host(i)+":12000", "/v1/progress/mirror", further, nil)
+		// The first may have stopped a shard already, and this one have heard of its next run.
+		if p, ok := errors.AsType[*httpjson.Problem](err); told == 0 || !ok || p.Code != "behind" {
+			check(s.t, err)
+		}
 	}
 }
 

@@ -53,3 +53,5 @@ Both were faults of the tests.
 `e2e.TestAGroupThatHasEndedAnswersNothing` once read at index 4 after a revert, and demanded the last sale's. By reading, the old group had logged the time after that sale. The test now takes any later index from before the leap. All those of the group that ended are beyond it.
 
 The chaos test of lost disks once took 6.2 s to recover, for 5. Its generator was half a second late too, and we were building and testing on the same disk just then. That is the likely cause, but is not shown. The test is unchanged.
+
+`e2e.TestALargeClusterGoesBackWithItsMemory` once failed in its staging, which tells three machines of a later count in turn. One refused that as behind. By reading, the first had already made a shard start a new run. The staging now allows that of all but the first. What the test demands is unchanged.
