@@ -1,6 +1,6 @@
 # U40. A route that is heard only on frozen machines stamps a hold too early
 
-**Fixed where other machines can outvote them, but for a late launcher on a route that is heard on two. Open otherwise.** It is what was left of [M10](m10-two-frozen-machines.md).
+**No such hold is [cut short](#the-hold-lasts-its-time) any more. The stamp is right where other machines can outvote them, but for a late launcher on a route that is heard on two. Otherwise it cannot be fixed.** It is what was left of [M10](m10-two-frozen-machines.md).
 
 **Showed.** By reading, and then on five real machines, of which two ran the workers. All were stopped for 6 s, and a `time.Now` that leaves that time out hid it on those two. All 20 holds that came next were stamped about 6 s early.
 
@@ -46,3 +46,25 @@ leader after leader on its machine waited and left, and in one placement of five
 A worker cannot tell that word from a right one. Finish the upgrade.
 
 **Test.** `sim.TestAFrozenMachineWithAllTheWorkersStampsNothingLate`, and `TestAFrozenMachineWithALateLauncherStampsNothingLate`, in which the test plays the launcher, and `timecheck.TestAHungWitnessDelaysNoVerdictAgainstAClock`. For what is left, `node.TestALeaderThatHearsOnlyFrozenMachinesStampsNothingLate`, which is expected to fail.
+
+## The hold lasts its time
+
+The pair of runs above shows that the stamp cannot be right in both. But the harm comes later, when the right time arrives and ends the hold. There the two runs do differ: the group's time moves further than the monotonic clock of the machine that stamped.
+
+**Fix.** Each entry whose time too few machines have told has an anchor that is [marked as doubted](../internal/node/doubt.go). From there on only that machine's monotonic clock confirms that time has passed, and the rest is a [leap](clock-leaps.md), which puts off every pending deadline.
+
+| option | |
+|---|---|
+| Only a leader on the anchor's machine can confirm | On three machines with one down, every failover of over 1.8 s and every sleep would lengthen holds. Not built. |
+| A follower notes when it received the anchor | No new bytes, but it fails when all workers are replaced, or sleep. Not built. |
+| **Each frame shows its sender's boot and uptime** | Chosen. Any worker on the anchor's machine confirms for any leader. |
+
+Two mistakes were found while writing it. A peer may carry a reading on by its own clock only if the reading is later than the anchor, or the freeze may lie between them. So every doubted entry has an anchor, and not only the first.
+And a third machine's answer from before the freeze may arrive between a call's round and its stamp, so only answers that were asked for after the call count.
+
+**What is left.** `at` and `expires_at` are early. Three machines that hide the same freeze confirm each other, as do two for a route of three nodes and one for a route of one, unless a launcher finds it out.
+
+**Cost.** About 13 bytes in each frame, and 20 in each doubted entry. A route in doubt whose next leader has not heard from the last one's machine puts its holds off by the gap, if that is over 1.8 s. Seeds 24 and 53 did so, by 2.5 and 2.9 s.
+The simulator's oracle now allows just that leap: after a doubted anchor, and under another boot. `sim.TestOneMachineWithAStalledLauncherExpiresNoHold` has such a gap, of 3.6 s, which no process can tell from a freeze. It now demands that the hold is put off by no more than the gap.
+
+**Tests.** `sim.TestAHoldThatFrozenMachinesStampedLastsItsTime`, `sim.TestAHoldFromTwoMachinesEndsOnTime`, and two in `node/doubt_test.go`.

@@ -10,7 +10,7 @@ import (
 // follow the clock either way. But unless something confirms that the time has passed, the log records a leap,
 // which shortens no hold and ages no history: see state.Timeline.
 //
-// Another machine's clock confirms it. So does this machine's monotonic clock, from the log's last anchor on.
+// This machine's monotonic clock confirms it, from the log's last anchor on. So does another machine's clock, but see doubt.go.
 
 // Across a reboot only the log shows how long the machine had run. So an idle group that has
 // no other machine's clock logs an anchor this often. One that sleeps goes by vouch.Boot.Known.
@@ -35,10 +35,14 @@ func (l *leader) confirmedTime(t int64) (confirmed int64, anchored bool) {
 		if near(confirmed, now.Time) {
 			return now.Time, true
 		}
-	} else if reached := l.node.cfg.Boot.Reached(last.Boot); reached > 0 {
-		confirmed = max(confirmed, min(now.Time, confirmed+reached.Milliseconds()-last.Uptime))
+	} else if reached := max(l.node.cfg.Boot.Reached(last.Boot).Milliseconds(), l.node.clock.reachedSince(last)); reached > 0 {
+		confirmed = max(confirmed, min(now.Time, confirmed+reached-last.Uptime))
 	}
-	confirmed = max(confirmed, s.At(), min(now.Time, l.node.clock.witnessed(t)))
+	confirmed = max(confirmed, s.At())
+	//guard:no-wall-clock-confirms-time-since-doubted-stamp true
+	if !last.Doubted || !l.awaitsTimeAfter(confirmed) {
+		confirmed = max(confirmed, min(now.Time, l.node.clock.witnessed(t)))
+	}
 	if near(confirmed, now.Time) {
 		confirmed = now.Time
 	}
@@ -60,18 +64,21 @@ func (l *leader) sinceStamp() time.Duration {
 func near(a, b int64) bool { return max(a-b, b-a) <= maxDoubt }
 
 func (l *leader) anchorAt(t int64) state.Anchor {
-	boot := l.node.cfg.Boot
-	return state.Anchor{Boot: boot.ID, Uptime: (boot.Uptime + l.now()).Milliseconds(), Time: max(t, l.applier.state.At())}
+	return state.Anchor{Boot: l.node.cfg.Boot.ID, Uptime: l.node.uptime(), Time: max(t, l.applier.state.At())}
 }
+
+func (n *Node) uptime() int64 { return (n.cfg.Boot.Uptime + n.now()).Milliseconds() }
 
 // anchor gives an entry that is made at time t what the log has yet to learn of the clock.
 func (l *leader) anchor(b *state.Batch, t int64) {
-	b.NotesStarts = l.node.clock.mayLeap()
+	doubted := l.doubtsTime()
+	b.NotesStarts = doubted || l.node.clock.mayLeap()
 	confirmed, anchored := l.confirmedTime(t)
-	if anchored && b.Stamp != 0 && !l.ahead { // see sinceStamp
+	if anchored && b.Stamp != 0 && !l.ahead && !doubted && !l.doubtIsLogged() { // see sinceStamp and reachedSince
 		return
 	}
 	b.Anchor = l.anchorAt(t)
+	b.Anchor.Doubted = doubted
 	//guard:unconfirmed-leap-is-logged false
 	if confirmed != b.Anchor.Time {
 		l.node.reached("the clock has leapt, and nothing confirms it")
@@ -87,7 +94,8 @@ func (l *leader) anchor(b *state.Batch, t int64) {
 // that is wrong while nobody calls leaves logged time alone.
 func (l *leader) keepAnchored() {
 	s := l.applier.state
-	if !l.needsAnchors() {
+	doubted := l.replayed && l.doubtIsLogged() && l.awaitsTimeAfter(s.Timeline().Anchor.Time)
+	if !l.needsAnchors() && !doubted {
 		return
 	}
 	t, known := l.loggedTime()
@@ -104,7 +112,8 @@ func (l *leader) keepAnchored() {
 	//guard:idle-group-anchors-while-deadlines-wait logged < line.Awaited => false
 	forDeadlines := logged < line.Awaited && t >= min(logged+anchorForDeadlines.Milliseconds(), line.Awaited)
 	forHistory := s.Ages() && t >= logged+anchorForHistory.Milliseconds()
-	if !anchored || forDeadlines || forHistory {
+	//guard:idle-group-logs-end-of-doubt doubted && !l.doubtsTime() => false
+	if !anchored || forDeadlines || forHistory || doubted && !l.doubtsTime() {
 		l.anchorDue = true
 		l.schedule()
 	}

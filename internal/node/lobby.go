@@ -63,6 +63,7 @@ func (l *leader) receive(r *mail.Request) {
 	b, c := l.node.lobby, l.node.clock
 	//guard:request-from-another-machine-waits-for-peers-clocks c.selfSufficient(l.now()) => r.Host != c.host || c.selfSufficient(l.now())
 	if c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) {
+		c.doubt(l.now() + 1)
 		l.begin(r)
 		return
 	}
@@ -118,6 +119,7 @@ func (b *lobby) serve() {
 				return
 			}
 			cleared = first.at
+			c.doubt(first.at)
 		case now >= first.at+maxRoundTrip+2*b.crew.Delay(): // the round under way came too soon for it
 			c.forgetBefore(first.at)
 		default:

@@ -73,8 +73,8 @@ func (l *leader) due() time.Duration {
 		return atOnce
 	}
 	due := s.WorkDue()
-	// Only an anchor would show, after a lone machine's reboot, that its deadlines have passed.
-	if line := s.Timeline(); l.needsAnchors() && max(s.At(), line.Anchor.Time) < line.Awaited && (due == 0 || line.Awaited < due) {
+	// Only an anchor would show, after a reboot, that the deadlines of a lone machine or of a doubted stamp have passed.
+	if line := s.Timeline(); (l.needsAnchors() || l.doubtIsLogged()) && max(s.At(), line.Anchor.Time) < line.Awaited && (due == 0 || line.Awaited < due) {
 		due = line.Awaited
 	}
 	if due == 0 {

@@ -36,6 +36,8 @@ type Peer struct {
 	Wall       int64
 	Sent, Echo time.Duration
 	Host       uint32        // a hash of the name of the machine whose clock Wall is, or 0 if it is not known
+	Boot       uint64        // of that machine's kernel: see vouch.Boot
+	Uptime     int64         // under that boot, in milliseconds
 	Life       time.Duration // left to the sender's worker
 	// Latency is that of the sender's shard, counting a call that is under way. Stalled says that it has hung.
 	Latency time.Duration
@@ -90,13 +92,15 @@ type sender struct {
 	wall       int64
 	sent, life time.Duration
 	load       int
+	boot       uint64
+	uptime     int64
 }
 
 // addPeer begins a frame, unless the letter ends with one that has the same sender.
 func (d *draft) addPeer(m *Peer) {
 	d.index(m.Group)
 	w := &d.body
-	if from := (sender{m.From, m.Host, m.Wall, m.Sent, m.Life, m.Load}); !d.framed || from != d.from {
+	if from := (sender{m.From, m.Host, m.Wall, m.Sent, m.Life, m.Load, m.Boot, m.Uptime}); !d.framed || from != d.from {
 		d.framed, d.from = true, from
 		w.Byte(byte(kindFrame))
 		from.encode(w)
@@ -112,10 +116,12 @@ func (s sender) encode(w *codec.Writer) {
 	w.Int(int64(s.sent))
 	w.Int(s.life.Milliseconds())
 	w.Int(int64(s.load))
+	w.Fixed(s.boot)
+	w.Int(s.uptime)
 }
 
 func decodeSender(r *codec.Reader) sender {
-	return sender{group.Node(r.Byte()), uint32(r.Uint()), r.Int(), time.Duration(r.Int()), milliseconds(r), int(r.Int())}
+	return sender{group.Node(r.Byte()), uint32(r.Uint()), r.Int(), time.Duration(r.Int()), milliseconds(r), int(r.Int()), r.Fixed(), r.Int()}
 }
 
 func milliseconds(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
@@ -175,7 +181,7 @@ func (m *Peer) encode(w *codec.Writer) {
 }
 
 func (m *Peer) decode(r *codec.Reader, from sender, room *raftRoom) {
-	*m = Peer{From: from.node, Host: from.host, Wall: from.wall, Sent: from.sent, Life: from.life, Load: from.load}
+	*m = Peer{From: from.node, Host: from.host, Wall: from.wall, Sent: from.sent, Life: from.life, Load: from.load, Boot: from.boot, Uptime: from.uptime}
 	m.Group, m.Incarnation, m.Signal = decodeGroup(r), store.Incarnation(r.Uint()), Signal(r.Byte())
 	m.Term, m.Epoch, m.Echo, m.Latency = r.Uint(), r.Uint(), time.Duration(r.Fixed()), milliseconds(r)
 	flags := r.Byte()

@@ -70,4 +70,7 @@ func TestFormatOfEntries(t *testing.T) {
 	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry with a leap while deadlines are pending", Batch{
 		Version: 6, Anchor: Anchor{Boot: 9, Uptime: 70_000, Time: at}, ClockLeap: ClockLeap{From: at - 90_000, To: at, Until: at + 5000},
 	})
+	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry whose time is in doubt", Batch{
+		Stamp: at, Version: 6, Anchor: Anchor{Boot: 9, Uptime: 70_000, Time: at, Doubted: true},
+	})
 }

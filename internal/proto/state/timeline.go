@@ -13,6 +13,8 @@ type Anchor struct {
 	Boot   uint64 // 0 if there is no anchor
 	Uptime int64  // in milliseconds
 	Time   int64  // in Unix milliseconds
+	// Doubted says that too few machines told the time. All of them may have hidden a freeze.
+	Doubted bool
 }
 
 // A ClockLeap is a move of the clock that nothing has confirmed, from the time that it should have shown.
@@ -93,13 +95,25 @@ func (t Timeline) After(b Batch, at int64) Timeline {
 	return t
 }
 
+// isDoubted comes before the uptime of such an anchor. No uptime is negative.
+const isDoubted = -1
+
 func (a Anchor) encode(w *codec.Writer) {
-	w.Fixed(a.Boot)
+	if w.Fixed(a.Boot); a.Doubted {
+		w.Int(isDoubted)
+	}
 	w.Int(a.Uptime)
 	w.Int(a.Time)
 }
 
-func decodeAnchor(r *codec.Reader) Anchor { return Anchor{r.Fixed(), r.Int(), r.Int()} }
+func decodeAnchor(r *codec.Reader) Anchor {
+	a := Anchor{Boot: r.Fixed(), Uptime: r.Int()}
+	if a.Uptime == isDoubted {
+		a.Doubted, a.Uptime = true, r.Int()
+	}
+	a.Time = r.Int()
+	return a
+}
 
 // hasUntil comes first in a stored leap that has one. No time is negative.
 const hasUntil = -1

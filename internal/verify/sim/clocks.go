@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/node"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
@@ -136,4 +137,15 @@ func (w *world) timely(r *route) bool {
 		wrong++
 	}
 	return wrong < r.Quorum() && !r.misled
+}
+
+// mayHideFreeze reports whether an entry's leap covers no more than the time since a stamp that too few
+// machines told, and comes from a leader that cannot read that stamp's monotonic clock.
+func (w *world) mayHideFreeze(r *route, b state.Batch) bool {
+	for _, e := range slices.Backward(r.log) {
+		if last := state.PeekBatch(e.Data).Anchor; last.Boot != 0 {
+			return last.Doubted && last.Boot != b.Anchor.Boot && b.ClockLeap.From >= last.Time
+		}
+	}
+	return false
 }

@@ -130,7 +130,7 @@ func (w *world) commit(r *route, e wal.Entry) {
 	if l := b.ClockLeap; l.From != l.To {
 		by := time.Duration(l.To-l.From) * ms
 		missed := w.uptimeLost > 0 && by <= w.uptimeLost+clockSlack
-		if by > 0 && !missed && w.wrongClocks(r) == 0 {
+		if by > 0 && !missed && !w.mayHideFreeze(r, b) && w.wrongClocks(r) == 0 {
 			w.fail(LoggedTime, "%s puts deadlines off by %v, and no clock has leapt by over %v", r.Name, by, w.uptimeLost)
 		}
 		m.leap(l)

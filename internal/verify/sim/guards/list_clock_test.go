@@ -224,6 +224,31 @@ var clockGuards = []guard{
 		symptom: `and should be held`,
 	},
 	{
+		name:    "no-wall-clock-confirms-time-since-doubted-stamp",
+		test:    test{"internal/verify/sim", "TestAHoldThatFrozenMachinesStampedLastsItsTime"},
+		symptom: `and should be held`,
+	},
+	{
+		name:    "peers-uptime-confirms-time",
+		test:    test{"internal/verify/sim", "TestAHoldFromTwoMachinesEndsOnTime"},
+		symptom: `and should be expired`,
+	},
+	{
+		name:    "idle-group-logs-end-of-doubt",
+		test:    test{"internal/verify/sim", "TestAHoldFromTwoMachinesEndsOnTime"},
+		symptom: `and should be expired`,
+	},
+	{
+		name:    "late-answer-ends-no-doubt",
+		test:    test{"internal/node", "TestAnAnswerFromBeforeACallEndsNoDoubt"},
+		symptom: `an old answer ends the doubt`,
+	},
+	{
+		name:    "uptime-from-before-anchor-confirms-nothing",
+		test:    test{"internal/node", "TestAnUptimeFromBeforeAnAnchorConfirmsNothing"},
+		symptom: `the frozen clock`,
+	},
+	{
 		name:    "monotonic-clock-confirms-time",
 		test:    test{"internal/verify/sim", "TestTimeThatIsConfirmedEndsAHold"},
 		symptom: `puts deadlines off by`,
