@@ -14,6 +14,7 @@ import (
 	"github.com/nats-io/nats.go"
 	"golang.org/x/time/rate"
 
+	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/mailbox"
 )
@@ -145,6 +146,7 @@ func (l *line) serve(connected func()) error {
 		return err
 	}
 	defer conn.Close()
+	lan.GiveUpAfter(d.tcp, 0)
 	if p.cfg.User != "" || p.cfg.Credentials != "" { // an account's own limit is announced just after the login
 		if err := conn.FlushTimeout(giveUpAfter); err != nil {
 			return err

@@ -21,6 +21,7 @@ const maxBacklog = 4 << 20
 // is done.
 type dialer struct {
 	ctx    context.Context
+	tcp    net.Conn
 	socket *socket
 }
 
@@ -35,12 +36,13 @@ func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	lan.Tune(conn)
+	lan.GiveUpAfter(conn, giveUpAfter/2) // until the login, since the NATS client waits far longer for a handshake
 	context.AfterFunc(d.ctx, func() { conn.Close() })
 	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	d.socket = &socket{Conn: rawio.Conn(conn), raw: raw}
+	d.tcp, d.socket = conn, &socket{Conn: rawio.Conn(conn), raw: raw}
 	return d.socket, nil
 }
 

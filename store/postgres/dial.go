@@ -10,8 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/internal/limiter"
 )
 
 // A URL that names several servers is there for a failover, and routes must be back within five
@@ -36,7 +36,7 @@ type impatientDialer struct {
 }
 
 // oneOfSeveral is the process's, since a shard opens new stores after a failover.
-var oneOfSeveral = &impatientDialer{dial: limiter.DialerWithin(store.Timeout).DialContext}
+var oneOfSeveral = &impatientDialer{dial: lan.Dialer(store.Timeout).DialContext}
 
 var errSilent = errors.New("it has just been silent")
 

@@ -11,8 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/ferrybook/mayfly/internal/verify/linktest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -77,14 +76,7 @@ func (l *link) each(do func(socket) error) {
 }
 
 func (l *link) cut() {
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	l.each(func(s socket) (err error) {
-		raw, _ := s.SyscallConn()
-		raw.Control(func(fd uintptr) {
-			err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-		})
-		return err
-	})
+	l.each(func(s socket) error { return linktest.Deafen(s) })
 }
 
 func addressOf(t *testing.T, pg *pgtest.Server) string {

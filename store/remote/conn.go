@@ -199,10 +199,13 @@ func (c *conn) dial() (net.Conn, error) {
 
 func (c *conn) receive(socket net.Conn) error {
 	r := bufio.NewReaderSize(socket, readBuffer)
-	for {
+	for first := true; ; first = false {
 		body, err := wire.ReadBody(r, wire.MaxAnswer)
 		if err != nil {
 			return err
+		}
+		if first { // from now on, expire notices a dead link
+			lan.Relax(c.socket)
 		}
 		var a wire.Answer
 		if err := a.Parse(body); err != nil {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
@@ -76,7 +77,7 @@ func Dial(cfg Config) (*Client, error) {
 		return nil, err
 	}
 	dial := func(ctx context.Context, addr string, _ ...string) (net.Conn, error) {
-		return cfg.Security.DialWith(ctx, &net.Dialer{Timeout: store.Timeout}, addr)
+		return cfg.Security.DialWith(ctx, lan.Dialer(store.Timeout), addr)
 	}
 	c := &Client{cfg: cfg, dial: dial, halt: halt, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}
 	c.SetShards(cfg.Shards)

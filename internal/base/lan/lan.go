@@ -9,6 +9,7 @@ package lan
 import (
 	"crypto/tls"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -20,16 +21,41 @@ const minRetransmit = 20 * time.Millisecond
 // before Linux 6.15.
 func Tune(c net.Conn) { control(c, setMinRetransmit) }
 
-// GiveUpAfter has c fail once the other end's kernel has left bytes unacknowledged for so long. It does nothing but on Linux.
+// GiveUpAfter has c fail once the other end's kernel has left bytes unacknowledged for so long, or with 0 for as long as the system allows. It does nothing but on Linux.
 func GiveUpAfter(c net.Conn, patience time.Duration) {
 	control(c, func(fd uintptr) { setUserTimeout(fd, patience) })
 }
 
-func control(c net.Conn, set func(fd uintptr)) {
+// Dialer returns a dialer whose connections fail once the server's kernel has been silent for so long.
+// That tells a server which is gone or cut off from a slow one, whose kernel still answers.
+func Dialer(silence time.Duration) *net.Dialer {
+	return &net.Dialer{
+		Timeout:         silence,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 2},
+		Control: func(_, _ string, socket syscall.RawConn) error { // TCP sends no keep-alives while data is unacknowledged
+			return socket.Control(func(fd uintptr) { setUserTimeout(fd, silence) })
+		},
+	}
+}
+
+// Relax gives a connection from [Dialer] the patience of any other, and spares it a probe each second.
+func Relax(c net.Conn) {
+	GiveUpAfter(c, 0)
+	if tcp, ok := tcpUnder(c); ok {
+		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
+	}
+}
+
+func tcpUnder(c net.Conn) (*net.TCPConn, bool) {
 	if secured, ok := c.(*tls.Conn); ok {
 		c = secured.NetConn()
 	}
 	tcp, ok := c.(*net.TCPConn)
+	return tcp, ok
+}
+
+func control(c net.Conn, set func(fd uintptr)) {
+	tcp, ok := tcpUnder(c)
 	if !ok {
 		return
 	}

@@ -7,18 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/ferrybook/mayfly/internal/verify/linktest"
 )
-
-// deafen makes a socket drop all that arrives, as if its machine had lost power.
-func deafen(c net.Conn) (err error) {
-	raw, _ := c.(*net.TCPConn).SyscallConn()
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	raw.Control(func(fd uintptr) {
-		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-	})
-	return err
-}
 
 func TestOnlyADeadServerLosesItsConnection(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -47,7 +37,7 @@ func TestOnlyADeadServerLosesItsConnection(t *testing.T) {
 			check(err)
 			defer server.Close()
 			if test.dead {
-				check(deafen(server))
+				check(linktest.Deafen(server.(syscall.Conn)))
 			}
 			client.Write([]byte(test.request))
 			client.SetReadDeadline(time.Now().Add(5 * time.Second))
