@@ -92,3 +92,31 @@ func TestAStandbyThatAttachesAgainBesideADeadShardStopsNoRoute(t *testing.T) {
 	crowd.progress()
 	crowd.audit()
 }
+
+// Bug K109. Last night's backup of the standby has its name, and the note that commits wait for it.
+func TestAnOldCopyWithTheStandbysNameSellsNothing(t *testing.T) {
+	t.Parallel()
+	primary, standby, old := pgtest.New(t), pgtest.Reserve(t), pgtest.Reserve(t)
+	c := startWith(t, spawn.Options{Env: []string{"MAYFLY_STORE=" + pgtest.URLOfAny(primary, standby, old)}})
+	standby.CopyFrom(primary, "spare")
+	primary.Set("synchronous_standby_names", "spare")
+	standby.Start()
+	standby.Await("EXISTS (SELECT FROM mayfly_server.standbys WHERE names = '{spare}')")
+	c.seatIsFree("route-1")
+	old.CopyFrom(primary, "spare")
+	c.seatIsFree("route-2")
+	primary.Kill()
+	revive := c.withoutWorkers() // which would know of the sale
+	promote := func(s *pgtest.Server) {
+		s.Set("synchronous_standby_names", "") // as the manual says
+		s.Promote()
+	}
+	old.Start()
+	promote(old)
+	revive()
+	c.waitsForDisks("route-2")
+
+	old.Kill()
+	promote(standby)
+	c.seatIsTaken("route-2")
+}

@@ -177,7 +177,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
-- [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
 - [K148](k148-a-late-deletion-with-no-id.md) A late deletion with no ID takes the next route of its name
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
 - [K147](k147-a-late-creation-of-a-stream.md) A late try of a creation brings back a deleted stream
@@ -219,7 +218,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
-- [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that is cut amid a TLS handshake is dialled again late
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
@@ -577,10 +575,13 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [J2](j2-a-join-in-the-first-second.md) A machine that joined in a cluster's first second panicked
 - [K102](k102-leap-shortens-a-hold.md) A leap of a single machine's clock shortened the holds that ended beyond it
 - [K104](k104-hold-outlasts-its-end.md) A hold can outlast its `expires_at`
+- [K109](k109-a-copy-with-the-standbys-name.md) PostgreSQL failed over to an old copy that had the standby's name
 - [K110](k110-new-routes-ignored-databases.md) New routes were placed without regard to databases
 - [K111](k111-safe-to-ignored-later-routes.md) `safe-to` did not weigh a route that was created after its answer
 - [K112](k112-an-old-records-log-was-not-offered.md) An accepted loss did not offer the log that a move had left
+- [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
 - [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
+- [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that was cut amid a TLS handshake was dialled again late
 - [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent
 - [K140](k140-other-sites-booked-seats.md) With no token, another site's page read customers' names and held a seat
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files

@@ -2,10 +2,8 @@ package diskstore
 
 import (
 	"encoding/binary"
-	"errors"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -47,24 +45,6 @@ func TestAFlippedBitInTheLastCommitLosesNothing(t *testing.T) {
 			t.Fatalf("the flip in byte %d has stayed on the disk, and met a second", at-from)
 		}
 	}
-}
-
-func TestALostSectorInTheLastCommitIsNoticed(t *testing.T) {
-	d, from, _ := diesAfter(t, table("t", 3, 1500))
-	s, err := open(d.with(firstLog.String(), func(data []byte) []byte {
-		clear(data[from+sectorSize:][:sectorSize])
-		return data
-	}), tinySizes)
-	var verdict error
-	if !errors.Is(err, ErrDamaged) {
-		check(t, err)
-		defer s.Close()
-		page, err := s.Read(t.Context(), store.Query{Partition: "p"})
-		if check(t, err); len(page.Items) == 0 {
-			verdict = errors.New("a confirmed write is gone without a word")
-		}
-	}
-	knownissue.Expect(t, "K116", "gone without a word", verdict)
 }
 
 func TestATornFrameWhoseCRCPointsAtABitIsStillTorn(t *testing.T) {

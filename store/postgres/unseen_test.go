@@ -11,26 +11,6 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// Last night's backup of the standby has its name, and the note that commits wait for it.
-func TestAnOldCopyWithTheStandbysNameIsRefusedWhenPromoted(t *testing.T) {
-	p, old := newPair(t, ""), pgtest.Reserve(t)
-	p.synchronize()
-	old.CopyFrom(p.primary, "spare")
-	p.save("sale")
-	p.primary.Kill()
-	old.Start()
-	old.Promote()
-	old.Set("synchronous_standby_names", "") // as the manual says after a failover
-	s, err := Open(t.Context(), old.URL+p.options, "shard")
-	if err == nil {
-		defer s.Close()
-		err = readSale(t, s)
-	} else if errors.Is(err, ErrUnsafeFailover) {
-		err = nil
-	}
-	knownissue.Expect(t, "K109", "gone without a word", err)
-}
-
 // readSale returns an error unless the store has the key "sale", or says that it is damaged.
 func readSale(t *testing.T, s *Store) error {
 	page, err := s.Read(t.Context(), store.Query{Partition: "p"})
