@@ -37,18 +37,18 @@ var ErrTooMany = fmt.Errorf("%w: a cluster can have %d routes, so delete some or
 // state machine, or with an empty name the cluster's first. After ErrInvalid or
 // ErrDeleting nothing has changed, unless a rival took one name while the others were being created.
 func (c *Client) Create(ctx context.Context, machine string, names []string, replicas int) error {
-	return c.create(ctx, machine, creation{replicas: replicas, names: names})
+	return c.create(ctx, machine, creation{replicas: replicas, names: names}, "")
 }
 
 // CreateNew is Create for those of the names that no group has ever had.
 func (c *Client) CreateNew(ctx context.Context, machine string, names []string, replicas int) error {
-	return c.create(ctx, machine, creation{replicas: replicas, names: names, onlyNew: true})
+	return c.create(ctx, machine, creation{replicas: replicas, names: names, onlyNew: true}, "")
 }
 
-func (c *Client) create(ctx context.Context, machine string, cr creation) error {
+func (c *Client) create(ctx context.Context, machine string, cr creation, key string) error {
 	for raced := false; ; raced = true {
 		try := cr
-		err := c.createOnce(ctx, machine, &try, raced)
+		err := c.tryToCreate(ctx, machine, &try, key, raced)
 		if !errors.Is(err, errRoomTaken) || raced && try.after == cr.after {
 			return err
 		}
@@ -56,8 +56,8 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	}
 }
 
-// createOnce fails with errRoomTaken if rivals have overtaken its check of the room.
-func (c *Client) createOnce(ctx context.Context, machine string, cr *creation, raced bool) error {
+// tryToCreate fails with errRoomTaken if rivals have overtaken its check of the room.
+func (c *Client) tryToCreate(ctx context.Context, machine string, cr *creation, key string, raced bool) error {
 	cr.nodesPerWorker, cr.sites, cr.machine.Name = 1, c.sites(), machine
 	if err := cr.check(); err != nil {
 		return err
@@ -74,6 +74,9 @@ func (c *Client) createOnce(ctx context.Context, machine string, cr *creation, r
 		return err
 	}
 	missing := c.missing(names)
+	if len(missing) == 0 && key != "" {
+		return c.write(ctx, once("create", names[0], key, nil))
+	}
 	if len(missing) == 0 {
 		return nil
 	}
@@ -123,6 +126,9 @@ func (c *Client) createOnce(ctx context.Context, machine string, cr *creation, r
 		command := cr.encode()
 		if bounded { // the later batches would take the first for a rival
 			command, bounded = boundOf(known, most-before).encode(*cr), false
+		}
+		if key != "" {
+			command = once("create", names[0], key, command)
 		}
 		if err := c.write(ctx, command); err != nil {
 			return err

@@ -65,6 +65,7 @@ const (
 	opEnterApart    // is opEnter, which only stored logs have, with the number of databases
 	opChooseRaising // is opChoose, which only stored logs have, and gives the successor its machine's present version
 	opEnterWithin   // a bound, and a command that creates
+	opOnce          // a key, and perhaps a command
 )
 
 // The steps of a move. A group's number and ID follow, and a record.

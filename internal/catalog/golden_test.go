@@ -233,6 +233,11 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		return pinnedCommand{opEnterWithin, bound{workers: 6}.encode(creation{replicas: 3, nodesPerWorker: 2, crews: 1, databases: 1, sites: plain, machine: machine, seed: 77, names: []string{name}})[1:]}
 	}
 	pinRun(g, "rivals take the room", "", []pinnedCommand{within("a"), within("b"), within("c"), within("d"), within("e"), within("a")})
+	keyed := func(key string, inner []byte) pinnedCommand {
+		return pinnedCommand{opOnce, once("delete", "a", key, inner)[1:]}
+	}
+	deletion := step{op: opDelete, number: 1, id: first.ID}.encode()
+	pinRun(g, "keys", "", []pinnedCommand{keyed("early", nil), within("a"), keyed("early", deletion), keyed("k", deletion), keyed("k", nil)})
 }
 
 func pinRun(g *golden.File, name, cluster string, commands []pinnedCommand) {

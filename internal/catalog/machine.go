@@ -35,6 +35,7 @@ const (
 	prefixCrew     = "crew/"     // the rosters
 	prefixDeleted  = "deleted/"  // has the name been deleted? Only for opCreateNew, whose sender checks the older deletions
 	prefixEnded    = "ended/"    // the number of the name's last route that opDelete has ended
+	prefixKey      = "key/"      // the answer to a repeat of an opOnce
 	prefixName     = "name/"     // is the name taken?
 	prefixNumber   = "number/"   // the key of each group's entry
 	prefixRevision = "revision/" // the entries, in the order of their last change, after all other keys
@@ -129,6 +130,8 @@ func apply(tx state.Tx, command []byte) error {
 		err = c.eachEntry(command, c.advance)
 	case opReinstate:
 		err = c.eachEntry(command, c.reinstate)
+	case opOnce:
+		return applyOnce(tx, command)
 	case opMembers:
 		return applyMembers(tx, command)
 	case opUpgrade:

@@ -2,18 +2,13 @@ package admin
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -23,40 +18,6 @@ import (
 )
 
 // The tests in this file show open bugs. Each also plays its story without the trigger, which must pass.
-
-func TestARepeatedDeletionSparesTheNextRouteOfItsName(t *testing.T) {
-	story := func(byID bool) (err error) {
-		synctest.Test(t, func(t *testing.T) {
-			d, url := newDrainer(t, 5, 5), "http://localhost/v1/routes/route"
-			if byID {
-				url += "?id=" + d.route().RouteID().String()
-			}
-			send := func() int {
-				w, r := httptest.NewRecorder(), httptest.NewRequest("DELETE", url, nil)
-				r.Header.Set("Idempotency-Key", "k")
-				var call sync.WaitGroup
-				call.Go(func() { d.Handler(auth.Security{}).ServeHTTP(w, r) })
-				time.Sleep(time.Second)
-				d.check(d.list.Advance(t.Context(), catalog.Deleted, d.list.Known(catalog.Deleting)...)) // as a keeper does
-				call.Wait()
-				return w.Code
-			}
-			if status := send(); status != 200 {
-				t.Fatal("the first try gets", status)
-			}
-			d.check(d.Create(t.Context(), "", "route"))
-			d.check(d.list.Advance(t.Context(), catalog.Live, d.route()))
-			if status := send(); len(golden.Must(d.list.List(t.Context()))) == 0 {
-				err = fmt.Errorf("the late try gets %d, and the new route has gone", status)
-			}
-		})
-		return err
-	}
-	if err := story(true); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, "K148", "the new route has gone", story(false))
-}
 
 // Machines a, b and c have version 2 of the state machine. Nothing says that d has, and its launcher may start the next worker.
 func TestAnUpgradeWaitsForAMachineThatRunsNoWorker(t *testing.T) {

@@ -210,19 +210,37 @@ func (s *Server) ServeCopies(w http.ResponseWriter, r *http.Request) {
 	httpjson.Answer(w, list)
 }
 
+// maxKey is in bytes.
+const maxKey = 255
+
+// keyOf returns a call's Idempotency-Key, if it has one. It refuses a call with a bad one.
+func keyOf(w http.ResponseWriter, r *http.Request) (key string, ok bool) {
+	keys := r.Header.Values("Idempotency-Key")
+	if len(keys) == 0 {
+		return "", true
+	}
+	if ok = len(keys) == 1 && keys[0] != "" && len(keys[0]) <= maxKey; !ok {
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", fmt.Sprintf("Idempotency-Key may be given once, with 1 to %d bytes", maxKey))
+	}
+	return keys[0], ok
+}
+
 func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
-	if !httpjson.NoBody(w, r) {
+	key, ok := keyOf(w, r)
+	if !ok || !httpjson.NoBody(w, r) {
 		return
 	}
 	var route Route
 	name := r.PathValue("route")
-	err := s.Create(r.Context(), r.URL.Query().Get("machine"), name)
+	err := s.createOnce(r.Context(), r.URL.Query().Get("machine"), name, key)
 	if err == nil {
 		route, err = s.findRoute(r.Context(), name)
 	}
 	switch {
 	case errors.Is(err, catalog.ErrNotFound):
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", name+" has been deleted meanwhile; the call can be repeated")
+	case errors.Is(err, catalog.ErrEnded):
+		httpjson.Refuse(w, http.StatusGone, "route_deleted", err.Error()+"; a new one takes a new Idempotency-Key")
 	case errors.Is(err, catalog.ErrTooMany):
 		httpjson.Refuse(w, http.StatusConflict, "too_many_routes", err.Error())
 	case errors.Is(err, catalog.ErrInvalid):
@@ -242,7 +260,8 @@ func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
 const deleteTimeout = 10 * time.Second
 
 func (s *Server) deleteRoute(w http.ResponseWriter, r *http.Request) {
-	if !httpjson.NoBody(w, r) {
+	key, ok := keyOf(w, r)
+	if !ok || !httpjson.NoBody(w, r) {
 		return
 	}
 	name := r.PathValue("route")
@@ -260,7 +279,7 @@ func (s *Server) deleteRoute(w http.ResponseWriter, r *http.Request) {
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "id must be the route's, as GET gives it")
 		return
 	}
-	switch err := s.delete(r.Context(), name, group.ID(id)); {
+	switch err := s.delete(r.Context(), name, group.ID(id), key); {
 	case errors.Is(err, catalog.ErrNotFound) && id != 0:
 		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("no route %q has had the id %v", name, group.ID(id)))
 	case errors.Is(err, catalog.ErrNotFound):
@@ -274,10 +293,15 @@ func (s *Server) deleteRoute(w http.ResponseWriter, r *http.Request) {
 
 // delete deletes a route, which must be the one with id unless that is 0, and gives the gateways time to notice. One that has not would
 // keep calls waiting on the old route, but could get no answer from it.
-func (s *Server) delete(ctx context.Context, route string, id group.ID) error {
+func (s *Server) delete(ctx context.Context, route string, id group.ID, key string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
-	if err := s.cluster.Load().catalog.DeleteLife(ctx, route, id, s.catalogChanged); err != nil {
+	if list := s.cluster.Load().catalog; id == 0 && key != "" {
+		err = list.DeleteOnce(ctx, route, key, s.catalogChanged)
+	} else {
+		err = list.DeleteLife(ctx, route, id, s.catalogChanged)
+	}
+	if err != nil {
 		return err
 	}
 	time.Sleep(3 * catalog.WatchEvery / 2)
@@ -291,6 +315,18 @@ func (s *Server) Create(ctx context.Context, machine string, routes ...string) e
 		return err
 	}
 	return s.create(ctx, s.cluster.Load().catalog.Create, machine, routes)
+}
+
+// createOnce is Create for one route, under a key unless that is empty.
+func (s *Server) createOnce(ctx context.Context, machine, route, key string) error {
+	if err := s.checkRouteCount(ctx, []string{route}); err != nil {
+		return err
+	}
+	if err := s.cluster.Load().catalog.CreateOnce(ctx, machine, route, key, s.Replicas); err != nil {
+		return err
+	}
+	s.catalogChanged()
+	return nil
 }
 
 // CreateNew is Create, but leaves out the routes that have been deleted.

@@ -38,6 +38,11 @@ var deleterGuards = []guard{
 		symptom: `made again is gone`,
 	},
 	{
+		name:    "catalog-acts-once-for-a-key",
+		test:    test{"internal/cluster/admin", "TestALateCallWithAKeyChangesNoRoute"},
+		symptom: `a deletion: call 4 gets 200, and the route exists: false`,
+	},
+	{
 		name:    "late-creation-does-not-outlive-deletion",
 		test:    test{"internal/catalog", "TestALateCreationDoesNotBringBackADeletedRoute"},
 		symptom: `deleted route is back`,

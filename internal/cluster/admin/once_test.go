@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/catalog"
+)
+
+// Bug K148.
+func TestALateCallWithAKeyChangesNoRoute(t *testing.T) {
+	type call struct {
+		method, route, key string
+		status             int
+		exists             bool // afterwards
+	}
+	for name, calls := range map[string][]call{
+		"a deletion": {
+			{"DELETE", "route", "k", 200, false}, {"DELETE", "route", "k", 200, false}, {"PUT", "route", "k", 200, true},
+			{"DELETE", "route", "k", 200, true}, {"DELETE", "route", "next", 200, false},
+		},
+		"a deletion that found it deleted": {
+			{"DELETE", "route", "", 200, false}, {"DELETE", "route", "k", 200, false}, {"PUT", "route", "", 200, true}, {"DELETE", "route", "k", 200, true},
+		},
+		"a deletion that was refused": {
+			{"DELETE", "b", "k", 404, false}, {"PUT", "b", "", 200, true}, {"DELETE", "b", "k", 404, true}, {"DELETE", "route", "k", 200, false},
+		},
+		"a creation": {
+			{"PUT", "b", "k", 200, true}, {"PUT", "b", "k", 200, true}, {"DELETE", "b", "", 200, false}, {"PUT", "b", "k", 410, false}, {"PUT", "b", "next", 200, true},
+		},
+		"a creation that found it made": {{"PUT", "route", "k", 200, true}, {"PUT", "route", "k", 200, true}, {"DELETE", "route", "", 200, false}, {"PUT", "route", "k", 410, false}},
+		"a key that is too long":        {{"DELETE", "route", strings.Repeat("k", 256), 400, true}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDrainer(t, 5, 5)
+			d.Replicas = 5
+			for i, c := range calls {
+				w, r := httptest.NewRecorder(), httptest.NewRequest(c.method, "http://localhost/v1/routes/"+c.route, nil)
+				if c.key != "" {
+					r.Header.Set("Idempotency-Key", c.key)
+				}
+				var calling sync.WaitGroup
+				calling.Go(func() { d.Handler(auth.Security{}).ServeHTTP(w, r) })
+				time.Sleep(time.Second)
+				d.check(d.list.Advance(t.Context(), catalog.Deleted, d.list.Known(catalog.Deleting)...)) // as a keeper does
+				calling.Wait()
+				d.check(d.list.Refresh(t.Context()))
+				if _, exists := d.list.Entry(c.route); w.Code != c.status || exists != c.exists {
+					t.Errorf("%s: call %d gets %d, and the route exists: %v. %s", name, i+1, w.Code, exists, w.Body)
+				}
+			}
+		})
+	}
+}
