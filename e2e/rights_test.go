@@ -20,10 +20,11 @@ import (
 func TestTokensAreLimitedAndRotatedAsTheManualSays(t *testing.T) {
 	t.Parallel()
 	manual := string(must(os.ReadFile("../docs/operate/secure.md")))
+	made := strings.NewReplacer("SECRET-1", strings.Repeat("5ec1", 16)) // which is alone on its line
 	example := func(name string) string {
 		return regexp.MustCompile(`# /etc/mayfly/` + name + `(\n    .*)+`).FindString(manual)
 	}
-	save := func(file, text string) { check(t, os.WriteFile(file, []byte(text), 0o600)) }
+	save := func(file, text string) { check(t, os.WriteFile(file, []byte(made.Replace(text)), 0o600)) }
 	s := newSite(t, fiveMachines(t, "routes = 2", "mailboxes = 1"))
 	var machines []cluster
 	for i := range 5 {
@@ -37,7 +38,7 @@ func TestTokensAreLimitedAndRotatedAsTheManualSays(t *testing.T) {
 	}
 	c := machines[0]
 	call := func(secret int, method, url, body string, headers ...string) int {
-		status, _ := c.request(method, url, body, append(headers, "Authorization", fmt.Sprint("Bearer SECRET-", secret), "Idempotency-Key", method)...)
+		status, _ := c.request(method, url, body, append(headers, "Authorization", made.Replace(fmt.Sprint("Bearer SECRET-", secret)), "Idempotency-Key", method)...)
 		return status
 	}
 	want := func(status, secret int, method, url, body string, headers ...string) {
@@ -153,7 +154,7 @@ func TestTokensAreLimitedAndRotatedAsTheManualSays(t *testing.T) {
 	})
 	want(401, 4, "GET", sailing, "")
 	want(200, 7, "GET", sailing, "")
-	if strings.Contains(c.Output(), "SECRET-") {
+	if strings.Contains(c.Output(), "SECRET-") || strings.Contains(c.Output(), made.Replace("SECRET-1")) {
 		t.Error("a secret is logged")
 	}
 }

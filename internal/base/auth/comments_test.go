@@ -9,13 +9,13 @@ import (
 )
 
 func TestACommentInATokenFileIsNoToken(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "tokens")
-	if err := os.WriteFile(file, []byte("# new\r\nfirst#001\u00a0\r\n\r\n  # old\r\nsecond-2\r\n#"), 0o600); err != nil {
+	file, second := filepath.Join(t.TempDir(), "tokens"), strings.Repeat("2", 64)
+	if err := os.WriteFile(file, []byte("# new\r\nname=a allow=all token=first#001\u00a0\r\n\r\n  # old\r\n"+second+"\r\n#"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv("TOKEN_FILE", file)
 	s, err := FromEnv("TOKEN")
-	if err != nil || s.Token != "first#001" || !slices.Equal(s.Gate().list.Load().tokens, []string{"first#001", "second-2"}) {
+	if err != nil || s.Token != "first#001" || !slices.Equal(s.Gate().list.Load().tokens, []string{"first#001", second}) {
 		t.Errorf("it presents %q, and admits %q: %v", s.Token, s.Gate().list.Load().tokens, err)
 	}
 }
@@ -27,7 +27,7 @@ func TestAHeadingInATokenFileIsNoToken(t *testing.T) {
 		}
 	}
 	for _, token := range []string{"0k3//x+Qm1vZ8aT4w5bYg==", "x--_Q3k9", "p4$$w0rd[!", "user:secret", "logbook7"} {
-		if s, err := fromFile(t, "1"+token+"\n"+token); err != nil || !s.Admits(token) {
+		if s, err := fromFile(t, token+"\n"); err != nil || !s.Admits(token) {
 			t.Errorf("%q is no token: %v", token, err)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/ferrybook/mayfly/internal/base/text"
 )
@@ -111,19 +110,14 @@ func reloadTokens(last *tokenList, file ...[]byte) (*tokenList, error) {
 var comment = regexp.MustCompile(`(?m)(^|\r)[\t\pZ\x{feff}\x{200b}]*#[^\r\n]*`)
 
 // parseTokenFile admits no comment or title as a token, nor one with a remark beside it, since anyone could guess that.
-// It has no doubt of the trusted words.
+// It has no doubt of the trusted words, nor of a file that is nothing but a secret.
 func parseTokenFile(file []byte, trusted ...string) (*tokenList, error) {
 	l, err := parseTokens(string(comment.ReplaceAll(file, []byte("$1"))))
 	if err == errBlank && comment.Match(file) {
 		err = fmt.Errorf("%w (a line that begins with # is a comment)", err)
 	}
 	const advice = `begin a comment with #, or else write name=NAME allow=RIGHT,RIGHT token="SECRET" on one line (allow=all gives every right)`
-	longest, above := 0, ""
-	for _, token := range l.tokens {
-		if !strings.ContainsFunc(token, unicode.IsSpace) { // or a remark would put the blame on another line
-			longest = max(longest, utf8.RuneCountInString(token))
-		}
-	}
+	above := ""
 	for i, line := range strings.Split(l.text, "\n") {
 		switch line = text.Trim(line); {
 		case l.grants[digestOf(line)] == nil:
@@ -131,8 +125,8 @@ func parseTokenFile(file []byte, trusted ...string) (*tokenList, error) {
 			return l, fmt.Errorf("line %d has several words: %s", i+1, advice)
 		case slices.Contains(trusted, line):
 		//guard:heading-is-no-token false
-		case len(l.tokens) > 1:
-			if doubt := doubtOf(line, above, longest); doubt != "" {
+		case line != text.Trim(string(file)) || beginsField(line):
+			if doubt := doubtOf(line, above); doubt != "" {
 				return l, fmt.Errorf("line %d would be a token with every right, but %s: %s", i+1, doubt, advice)
 			}
 		}
@@ -141,37 +135,23 @@ func parseTokenFile(file []byte, trusted ...string) (*tokenList, error) {
 	return l, err
 }
 
-// Lengths of secrets. The manual's are usual, and a long one is too long for a title.
-const (
-	shortSecret = 8
-	longSecret  = 32
-	usualSecret = 64
-)
+// madeSecret matches what `openssl rand -hex 32` makes, and nothing that anybody would type.
+var madeSecret = regexp.MustCompile(`^[[:xdigit:]]{64,}$`)
 
-// doubtOf says why a word that is alone on its line may not be meant as a token, given the line above it and
-// the length of the file's longest secret. It returns "" if the word can pass for one of the file's secrets.
-func doubtOf(word, above string, longest int) string {
-	length := utf8.RuneCountInString(word)
-	secretAbove, _, _ := parseLine(above)
-	switch {
-	case secretAbove != above && (length < usualSecret || len(word) != len(secretAbove)):
+// doubtOf says why a word that is alone on its line may not be meant as a token, given the line above it, or returns "".
+func doubtOf(word, above string) string {
+	switch secretAbove, _, _ := parseLine(above); {
+	case !madeSecret.MatchString(word):
+		return "may be a slip, since it is not a secret of 64 hexadecimal digits"
+	case secretAbove != above && len(word) != len(secretAbove):
 		return "may be the rest of the line above"
-	case heading.MatchString(word) || isRights(word):
-		return "looks like a heading, a comment or a right"
-	case length < min(shortSecret, longest), length < longSecret && length+shortSecret <= longest:
-		return "is too short to pass for one of the file's secrets"
 	}
 	return ""
 }
 
-// heading matches a plain word, and the headings, rules and comments of other kinds of file.
-var heading = regexp.MustCompile(`^([\pL\pM]{1,31}|[\pP\pS].*|.*:)$`)
-
-// isRights reports whether a line could be the rest of an allow= that was wrapped.
-func isRights(line string) bool {
-	first, _, _ := strings.Cut(strings.TrimPrefix(line, ","), ",")
-	_, err := parsePermit(first)
-	return err == nil
+// beginsField reports whether a word may be all that is left of a line with rights.
+func beginsField(word string) bool {
+	return slices.ContainsFunc([]string{"name", "allow", "token"}, func(f string) bool { return strings.HasPrefix(f, strings.ToLower(word)) })
 }
 
 var errBlank = errors.New("the token is blank")

@@ -47,7 +47,7 @@ func TestABadTokenFileIsRefusedAndNotQuoted(t *testing.T) {
 		"name=p allow=log: token=sesame", "name=p allow=log:a*b token=sesame", "name=p allow=log:a/* token=sesame", "name=p allow=admin:route-1 token=sesame",
 		"name=p allow=stream-read:/v1/stream/a/* token=sesame", "name=p allow=stream-read:%zz token=sesame", "sesame\rother", "s\x00e\x00",
 	} {
-		if _, err := fromFile(t, "# tokens\n\nfirst-one\n"+line); err == nil {
+		if _, err := fromFile(t, "# tokens\n\nname=a allow=all token=first-one\n"+line); err == nil {
 			t.Errorf("%q is accepted", line)
 		} else if !strings.Contains(err.Error(), "TOKEN_FILE: line 4") || strings.Contains(err.Error(), "sesame") {
 			t.Errorf("%q: %v", line, err)
@@ -68,7 +68,8 @@ func TestAPrefixCoversOnlyWhatIsUnderIt(t *testing.T) {
 }
 
 func TestAReloadRevokesOnlyWhatHasChanged(t *testing.T) {
-	l, _ := reloadTokens(new(tokenList), []byte("one-kept\none-gone\nname=n allow=log token=narrowed"))
+	kept, gone, added := strings.Repeat("1", 64), strings.Repeat("2", 64), strings.Repeat("3", 64)
+	l, _ := reloadTokens(new(tokenList), []byte(kept+"\n"+gone+"\nname=n allow=log token=narrowed"))
 	watches := map[string]context.Context{}
 	for _, token := range l.tokens {
 		ctx, cancel := l.grants[digestOf(token)].Bound(t.Context())
@@ -78,9 +79,9 @@ func TestAReloadRevokesOnlyWhatHasChanged(t *testing.T) {
 	if _, err := reloadTokens(l, []byte("other\nname=n")); err == nil {
 		t.Error("a bad file is accepted")
 	}
-	reloadTokens(l, []byte("a-new-one\none-kept\nname=n allow=log:r token=narrowed"))
+	reloadTokens(l, []byte(added+"\n"+kept+"\nname=n allow=log:r token=narrowed"))
 	for token, watch := range watches {
-		if ended := l.grants[digestOf(token)].life.Err() != nil; ended != (token != "one-kept") {
+		if ended := l.grants[digestOf(token)].life.Err() != nil; ended != (token != kept) {
 			t.Errorf("%s has ended: %t", token, ended)
 		} else if ended {
 			<-watch.Done()
