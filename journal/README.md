@@ -177,10 +177,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
-- [K148](k148-a-late-deletion-with-no-id.md) A late deletion with no ID takes the next route of its name
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
-- [K147](k147-a-late-creation-of-a-stream.md) A late try of a creation brings back a deleted stream
-- [TK3](tk3-events-and-pages-disagree.md) Events and pages disagree about an offset within a character
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
@@ -222,7 +219,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
-- [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
 - [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
@@ -584,9 +580,12 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that was cut amid a TLS handshake was dialled again late
 - [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent
 - [K140](k140-other-sites-booked-seats.md) With no token, another site's page read customers' names and held a seat
+- [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K146](k146-a-view-was-read-with-no-watcher.md) A view was read again after its last watcher had left
+- [K147](k147-a-late-creation-of-a-stream.md) A late try of a creation brings back a deleted stream
+- [K148](k148-a-late-deletion-with-no-id.md) A late deletion with no ID takes the next route of its name
 - [L73](l73-a-page-across-a-leap.md) A page of the log that spanned a leap of the index was fetched a table at a time
 - [L74](l74-moves-that-helped-were-backed-off.md) The last worker was left on a bad machine, since the others had been moved
 - [L75](l75-calls-waited-though-a-relay-was-found.md) Calls waited out their timers although a relay had been found
@@ -702,6 +701,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TJ2](tj2-a-copied-folder-was-never-synced.md) `up` confirmed writes on copied files that it had never synced
 - [TJ3](tj3-a-watch-missed-its-comments.md) A watch missed its comments while reads were slow
 - [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
+- [TK3](tk3-events-and-pages-disagree.md) Events and pages disagree about an offset within a character
 - [TK4](tk4-skew-loses-a-page-of-routes.md) A DynamoDB backup with skew loses a page of the list of routes
 - [TL1](tl1-pruning-keeps-the-damaged-backup.md) Pruning kept an hour's damaged backup, and removed its sound ones
 - [TL2](tl2-green-while-the-gateway-had-no-mail.md) Every check passed while the only gateway had no mail

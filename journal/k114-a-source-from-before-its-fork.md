@@ -12,7 +12,13 @@
 If it cannot be sure of some group, it begins again.
 
 **Still open.** After three tries the backup goes on, since one silent group must not leave all routes without a backup. Databases that are backed up with their own tools have no pause.
-The third way loses bytes that were stored once, with the operator's consent. Only a copy in each fork would keep them.
+The third way loses bytes that were stored once, with the operator's consent.
+
+**No fix exists for these while forks share bytes.** Take two runs that differ only in which bytes the lost append had. The fork's group holds positions and indexes, which are the same in both, and the source's group has gone back to before the append.
+So all that is left is the same, and a read must give different bytes in each. It can only refuse, as it does, and it never gives other bytes.
+Nor can a fork wait out a dump by a database's own tools, of which Mayfly is not told.
+
+A copy in each fork would keep them, but the manual promises that a fork copies nothing, and a call ends in 10 s. At the 6 MB a second that a group takes, a copy could fork 60 MB of the 100 GB that a group holds. A copy in the background would leave the same loss until it was done.
 
 **Cost.** A backup logs two commands in each of the eight groups that is awake. Forks wait while its dumps begin, which is 10 s if a shard begins to hang just then, and 30 s if the backup is killed outright. A silent group delays a backup by 12 s.
 

@@ -2,8 +2,13 @@
 
 **Found by** reading, and then staged by a model tester on real processes. A `PUT` that was repeated with its key after a `DELETE` made the stream again, with its first body.
 
-**Cause.** A creation ignores its `Idempotency-Key`. It can be repeated only because it finds the stream there.
+**Cause.** A creation ignored its `Idempotency-Key`. It could be repeated only because it found the stream there.
 
-**Still open. No fix has been tried.** A keyed creation needs a receipt that outlives the stream, as a keyed deletion has.
+**Fix.** A keyed creation that makes or finds its stream leaves a digest of the path and the key, which outlives the stream. That key then makes no other, and gets 410. Forks are checked at their claim, and again when they are made.
+To repeat the first answer would take the stream's content type, and would tell a client that reuses a key that it has a stream. A refusal leaves the key unused, as an append's does.
 
-**Test.** `streamapi.TestALateCreationBringsBackNoDeletedStream`, expected to fail.
+A bare `PUT` has the very bytes of a new one, which must create. So no fix exists for that.
+
+**Cost.** 17 bytes for each key, for good. A client that sent one key with every `PUT` of a path must vary it.
+
+**Test.** `streamapi.TestALateCreationBringsBackNoDeletedStream`.

@@ -10,6 +10,12 @@ Streams of version 1 give out and take the same offsets as ever.
 A mark of the stream that *stores* the bytes would be simpler, but a new fork of the same source would take the old one's offsets.
 The first try knew only ancestors that had stored something, and the test of random forks refused it.
 
-**Cost.** New offsets have 50 characters in place of 33. A fork gives out other strings than its source for the same place, and lists 128 ancestors at most. A stream of version 1 that ends leaves a digest of its path, and a fork there takes no offset without a life. Nothing is known of those that ended before the upgrade.
+**Cost.** New offsets have 50 characters in place of 33. A fork gives out other strings than its source for the same place, and lists 128 ancestors at most. A stream of version 1 that ends leaves a digest of its path, and a fork there takes no offset without a life.
 
-**Tests.** `TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath`, `TestAForkTakesNoOffsetOfAnEarlierStreamOfVersion1`, `TestOffsetsOfVersion1KeepWorking`.
+**No fix exists for a stream that ended before the upgrade.** Take two runs. In one, version 1 makes and deletes a stream at path `a`. In the other it does so at another path of the same group. In both, `b` has given out the same offset as that stream, and after the upgrade it is forked to `a`.
+Version 1 leaves nothing of a deleted stream, and the groups keep two minutes of history. So the runs have the same state, and now get the same request: that offset, at `a`.
+In the second run it can only be `b`'s, and both the protocol and the manual say that a fork takes it. So it is served in the first too.
+
+To refuse every old offset on every new fork would end the wrong answer. But it would break that promise for each fork of each old stream, and this bug takes two streams with the same position and the same index.
+
+**Tests.** `TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath`, `TestAForkTakesNoOffsetOfAnEarlierStreamOfVersion1`, `TestOffsetsOfVersion1KeepWorking`, which demands the answer of the second run. `TestAForkTakesNoOffsetOfAStreamThatEndedBeforeTheUpgrade` is the first, and is expected to fail.

@@ -2,8 +2,19 @@
 
 **Found by** a model tester, on real processes. A reader that went from events to pages lost the first bytes of a character, and one that went the other way had them twice.
 
-**Cause.** [PR5](pr5-events-split-a-character.md)'s fix. An event holds back a character that is unfinished, but its offset is that of the append's end.
+**Cause.** [PR5](pr5-events-split-a-character.md)'s fix. An event held back a character that was unfinished, but its offset was that of the append's end.
 
-**Still open. No fix has been tried.** Events would have to give offsets within an append, and reads and trims take them. PR5 was worse: it garbled such text for every reader of events.
+**Fix.** An offset means one place, however it is used. Such an event now gives the position before the character, with the index of the command that appended the byte before it. That is what every offset is, so it needs no new form, and one from a lost history is still refused.
+Reads, trims and forks of `text/*` take an offset within an append, if a character of several bytes begins there. Events from a named offset begin exactly there. Only those from `now` go back to the start of a character.
 
-**Test.** `streamapi.TestAPageGoesOnFromEventsThatEndWithinACharacter`, expected to fail.
+| option | why not |
+|---|---|
+| The append's end, with a count of bytes to go back | One place would have two offsets, and a trim to one would refuse the other. |
+| An earlier append's end, with a count of bytes to skip | After a restore, the skipped bytes could be others. |
+| Pages hold the character back too | They would hide the last byte of a text in Latin-1. |
+
+**Cost.** One more read for an event that ends within a character. A trim to such an offset keeps up to 32 KiB stored until the next trim.
+A reader that goes from a page to events within a character gets its last bytes in the first event, and must join bytes before it decodes them.
+
+**Tests.** `streamapi.TestAPageGoesOnFromEventsThatEndWithinACharacter`, `TestEventsFromNowBeginWithAWholeCharacter`, `TestOnlyTextHasOffsetsWithinAnAppend`.
+`TestEventsSplitNoCharacterOrLineEnd` resumed from the offsets that the writer was given, and now does so from the reader's own.

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -56,19 +55,15 @@ func writeArray(w *bufio.Writer, lines []byte) {
 // arrayLength returns how many bytes writeArray writes.
 func arrayLength(lines []byte) int { return max(len(lines), 1) + 1 }
 
-func isText(contentType string) bool {
-	return isJSON(contentType) || strings.HasPrefix(streams.MediaType(contentType), "text/")
-}
-
-// writeEvents writes a page as a data event, unless it is empty, and a control event.
-func writeEvents(w *bufio.Writer, p page, cursor string) {
-	next := p.next.In(p.head.Life)
+// writeEvents writes a page as a data event, unless it is empty, and a control event. They give the offset end.
+func writeEvents(w *bufio.Writer, p page, end streams.Offset, cursor string) {
+	next := end.In(p.head.Life)
 	if len(p.data) > 0 {
 		w.WriteString("event: data\ndata:")
 		switch {
 		case isJSON(p.head.ContentType):
 			writeArray(w, p.data)
-		case isText(p.head.ContentType):
+		case p.head.IsPlainText():
 			writeLines(w, p.data)
 		default:
 			encoder := base64.NewEncoder(base64.StdEncoding, w)

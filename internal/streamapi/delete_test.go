@@ -75,3 +75,26 @@ func TestABareDeletionWhoseClientHasLeftIsNotBegun(t *testing.T) {
 		r.holds("a", "-1", "new")
 	})
 }
+
+// Bug K147.
+func TestALateCreationBringsBackNoDeletedStream(t *testing.T) {
+	for _, body := range []string{"secret", pattern(2 * maxInline)} {
+		for _, kind := range [][]string{nil, {headerForkedFrom, Prefix + "source"}} {
+			for _, first := range []int{201, 200} {
+				inRig(t, func(r *rig) {
+					keyed := append([]string{headerKey, "k"}, kind...)
+					if r.want(201, "PUT", "source", "", headerKey, "k"); first == 200 {
+						r.want(201, "PUT", "a", body, kind...)
+					}
+					r.want(first, "PUT", "a", body, keyed...)
+					r.want(200, "PUT", "a", body, keyed...)
+					r.want(204, "DELETE", "a", "")
+					r.want(410, "PUT", "a", body, keyed...)
+					r.want(404, "GET", "a", "")
+					r.want(201, "PUT", "a", "new", headerKey, "next")
+					r.holds("a", "-1", "new")
+				})
+			}
+		}
+	}
+}

@@ -10,27 +10,6 @@ import (
 
 // The tests in this file show open bugs. Each also plays its story without the trigger, which must pass.
 
-func TestALateCreationBringsBackNoDeletedStream(t *testing.T) {
-	story := func(late bool) (err error) {
-		inRig(t, func(r *rig) {
-			r.want(201, "PUT", "a", "secret", "Idempotency-Key", "k")
-			retry := func() { r.do("PUT", "a", "secret", "Idempotency-Key", "k") }
-			retry()
-			if r.want(204, "DELETE", "a", ""); late {
-				retry()
-			}
-			if got := r.do("GET", "a", ""); got.Code != 404 {
-				err = fmt.Errorf("a read of the deleted stream gets %d %s", got.Code, got.text())
-			}
-		})
-		return err
-	}
-	if err := story(false); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, "K147", "gets 200 secret", story(true))
-}
-
 // The stream's first check is due after 15 s.
 func TestAnOutageBetweenTwoChecksUsesUpNoTTL(t *testing.T) {
 	story := func(outage time.Duration) (err error) {

@@ -163,27 +163,30 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 	defer f.close()
 	f.keepAlive()
 	var before seam
-	plain := isText(f.last.head.ContentType) && !isJSON(f.last.head.ContentType)
+	plain := f.last.head.IsPlainText()
 	if plain && (len(f.last.data) > 0 || !f.last.ended()) {
-		if before, err = x.seamBefore(f.last); err != nil {
+		if before, err = x.seamBefore(f.last, q.Kind == streams.Stat); err != nil {
 			return err
 		}
 	}
 	x.set("Content-Type", "text/event-stream")
 	x.set("Cache-Control", "no-cache")
 	x.set("X-Accel-Buffering", "no") // for nginx
-	if !isText(f.last.head.ContentType) {
+	if !plain && !isJSON(f.last.head.ContentType) {
 		x.set("Stream-Sse-Data-Encoding", "base64")
 	}
 	x.w.WriteHeader(http.StatusOK)
 	cursor = nextCursor(cursor, time.Now())
 	// After an error the client connects again, and is told of it then.
 	for {
-		p := f.last
+		p, end := f.last, f.last.next
 		if plain {
 			p.data = before.join(p.data, p.ended())
+			if end, err = x.endOfEvent(p, before); err != nil {
+				return nil
+			}
 		}
-		err := sendBody(x.w, func(w *bufio.Writer) { writeEvents(w, p, cursor) })
+		err := sendBody(x.w, func(w *bufio.Writer) { writeEvents(w, p, end, cursor) })
 		if err != nil || http.NewResponseController(x.w).Flush() != nil || f.last.ended() || time.Now().After(until) {
 			return nil
 		}

@@ -144,7 +144,7 @@ func FuzzTextEvents(f *testing.F) {
 	f.Add(" a\r\n\r\nevent: control\rdata: b\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		events := written(func(w *bufio.Writer) {
-			writeEvents(w, page{head: streams.Head{ContentType: "text/plain"}, data: []byte(text)}, "1")
+			writeEvents(w, page{head: streams.Head{ContentType: "text/plain"}, data: []byte(text)}, streams.Offset{}, "1")
 		})
 		if want := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text); dataOf(events) != want || strings.Contains(events, "\r") {
 			t.Errorf("%q is sent as %q", text, events)

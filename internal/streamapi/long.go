@@ -28,9 +28,9 @@ type longAppends struct {
 }
 
 type longKey struct {
-	group     uint64
-	id        streams.ID
-	next, cut streams.Offset
+	group           uint64
+	id              streams.ID
+	from, next, cut streams.Offset
 }
 
 type longAppend struct {
@@ -46,7 +46,7 @@ type longAppend struct {
 // complete fetches the rest of a long append. The exchange holds it until letGo.
 func (x exchange) complete(ctx context.Context, begun streams.Answer) (streams.Answer, error) {
 	x.letGo()
-	key := longKey{group: begun.Rest.Group, id: begun.Rest.ID, next: begun.Next}
+	key := longKey{group: begun.Rest.Group, id: begun.Rest.ID, from: begun.From, next: begun.Next}
 	//guard:fork-shares-no-read-beyond-its-cut begun.Rest.To.Index == begun.Next.Index => false
 	if begun.Rest.To.Index == begun.Next.Index { // a fork may have only the append's beginning
 		key.cut = begun.Rest.To

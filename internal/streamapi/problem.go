@@ -40,6 +40,7 @@ var (
 var refusals = map[streams.Verdict]error{
 	streams.Missing:      errNoStream,
 	streams.Gone:         problem(410, "stream_deleted", "the stream has been deleted, and is kept only for its forks"),
+	streams.Ended:        problem(410, "stream_deleted", "the stream that was created with this Idempotency-Key has since been deleted, or has expired; a new one takes a new key"),
 	streams.Differs:      problem(409, "stream_exists", "the path is taken by a stream with another content type, expiry, closure or source, or by a deleted one that still has forks"),
 	streams.Closed:       problem(409, "stream_closed", "the stream is closed"),
 	streams.Moved:        problem(412, "offset_moved", "the stream does not end at If-Match; Stream-Next-Offset says where it does"),

@@ -14,7 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
-// A page is a stretch of a stream that begins and ends between appends.
+// A page is a stretch of a stream that begins at an offset, and ends between appends.
 type page struct {
 	head       streams.Head
 	from, next streams.Offset
@@ -48,7 +48,7 @@ func (x exchange) tryRead(ctx context.Context, q streams.Query) (page, error) {
 	}
 	p := page{head: a.Head, from: a.From, index: index, renew: a.Renew}
 	if a.Rest.ID != 0 && !a.Within { // the bytes are inherited
-		a, _, err = x.groups[a.Rest.Group].ask(ctx, streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, One: q.One})
+		a, _, err = x.groups[a.Rest.Group].ask(ctx, streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, One: q.One, Text: a.Head.IsPlainText()})
 	}
 	if a.Within {
 		a, err = x.complete(ctx, a)

@@ -204,7 +204,7 @@ func (x exchange) body() ([]byte, error) {
 
 func (x exchange) parseCreate() (streams.Op, error) {
 	h := headers{all: x.r.Header}
-	op := streams.Op{Verb: streams.Create, Path: x.path, ContentType: h.label("Content-Type"), Close: h.closes(), Expiry: h.expiry()}
+	op := streams.Op{Verb: streams.Create, Path: x.path, ContentType: h.label("Content-Type"), Close: h.closes(), Expiry: h.expiry(), Key: h.label(headerKey)}
 	h.origin(&op)
 	h.refuse("If-Match", "If-None-Match", "If-Unmodified-Since")
 	if media, _, err := mime.ParseMediaType(op.ContentType); op.ContentType != "" && (err != nil || !strings.Contains(media, "/")) {

@@ -1,14 +1,16 @@
 package streamapi
 
 import (
+	"context"
 	"fmt"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 	"unicode/utf8"
 
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/streams"
 )
 
 func TestEventsSplitNoCharacterOrLineEnd(t *testing.T) {
@@ -19,27 +21,32 @@ func TestEventsSplitNoCharacterOrLineEnd(t *testing.T) {
 			r.want(201, "PUT", "a", "")
 			r.want(201, "PUT", "fork0", "")
 			follower := r.later("GET", "a?offset=-1&live=sse", "")
-			var offsets, inForks []string
+			// A reader of each path leaves after each piece.
+			type reader struct{ path, had, offset string }
+			var readers []reader
+			fork := "fork0" // which has each piece from another stream
 			for piece := range slices.Chunk([]byte(text), size) {
-				time.Sleep(time.Second / 2)
-				n := len(offsets)
-				offsets = append(offsets, r.want(204, "POST", "a", string(piece)).next())
-				inForks = append(inForks, r.want(201, "PUT", fmt.Sprint("fork", n+1), string(piece), headerForkedFrom, fmt.Sprint(Prefix, "fork", n)).next())
+				source := fork
+				fork = fmt.Sprint("fork", len(readers)+1)
+				r.want(204, "POST", "a", string(piece))
+				r.want(201, "PUT", fork, string(piece), headerForkedFrom, Prefix+source)
+				for _, path := range []string{"a", fork} {
+					had, offset := r.events(path, "-1")
+					readers = append(readers, reader{path, had, offset})
+				}
 			}
-			fork := fmt.Sprint("fork", len(offsets)) // which has each piece from another stream
 			r.want(204, "POST", "a", "", headerClosed, "true")
 			r.want(204, "POST", fork, "", headerClosed, "true")
-			events := follower().text()
-			if dataOf(events) != want || !utf8.ValidString(events) {
+			if events := follower().text(); dataOf(events) != want || !utf8.ValidString(events) {
 				t.Fatalf("pieces of %d bytes are sent as %q", size, events)
 			}
-			for i, offset := range offsets {
-				had, _, _ := strings.Cut(events, "\nid:"+offset)
-				for path, from := range map[string]string{"a": offset, fork: inForks[i]} {
-					rest := r.want(200, "GET", path+"?live=sse&offset="+from, "").text()
-					if dataOf(had)+dataOf(rest) != want || !utf8.ValidString(rest) {
-						t.Errorf("a reader of %s that has had %q resumes with %q", path, dataOf(had), dataOf(rest))
-					}
+			for _, reader := range readers {
+				if reader.path != "a" {
+					reader.path = fork
+				}
+				rest := r.want(200, "GET", reader.path+"?live=sse&offset="+reader.offset, "").text()
+				if reader.had+dataOf(rest) != want || !utf8.ValidString(rest) {
+					t.Errorf("a reader of %s that has had %q resumes with %q", reader.path, reader.had, dataOf(rest))
 				}
 			}
 		})
@@ -58,19 +65,83 @@ func TestACloseSendsACharacterThatWasNeverFinished(t *testing.T) {
 	})
 }
 
+// events follows a stream for a moment, and returns its text and the last offset.
+func (r *rig) events(path, from string) (text, next string) {
+	ctx, leave := context.WithTimeout(r.t.Context(), time.Second/2)
+	defer leave()
+	w := httptest.NewRecorder()
+	r.mux.ServeHTTP(w, httptest.NewRequestWithContext(ctx, "GET", Prefix+path+"?live=sse&offset="+from, nil))
+	if !strings.Contains(w.Body.String(), `"upToDate":true`) {
+		r.t.Errorf("the reader of %s is never up to date", path)
+	}
+	ids := strings.Split(w.Body.String(), "\nid:")
+	return dataOf(w.Body.String()), strings.TrimSpace(ids[len(ids)-1])
+}
+
+func (r *rig) page(path, from string) (text, next string) {
+	a := r.want(200, "GET", path+"?offset="+from, "")
+	return a.text(), a.next()
+}
+
+// Bug TK3. The long ones split the character between two chunks of an append too.
 func TestAPageGoesOnFromEventsThatEndWithinACharacter(t *testing.T) {
-	const text = "12€ paid"
-	var err error
-	inRig(t, func(r *rig) {
-		offset := r.want(201, "PUT", "a", text[:4]).next()
-		events := r.want(200, "GET", "a?offset=-1&live=sse", "").text()
-		if _, id, found := strings.Cut(events, "\nid:"); found {
-			offset, _, _ = strings.Cut(id, "\n")
+	ways := map[string]func(*rig, string, string) (string, string){"events": (*rig).events, "a page": (*rig).page}
+	for _, before := range []int{0, 2, 32<<10 - 1, 32 << 10, 256 << 10} {
+		for first, readFirst := range ways {
+			for then, readRest := range ways {
+				inRig(t, func(r *rig) {
+					text := strings.Repeat("1", before) + "€ paid"
+					r.want(201, "PUT", "a", text[:before+2])
+					had, offset := readFirst(r, "a", "-1")
+					r.want(204, "POST", "a", text[before+2:])
+					goesOn := func(path, from string) {
+						t.Helper()
+						if rest, _ := readRest(r, path, from); had+rest != text {
+							t.Errorf("the reader has had %d of %d bytes by %s, and then %q by %s", len(had), len(text), first, rest, then)
+						}
+					}
+					goesOn("a", offset)
+					r.want(201, "PUT", "cut", text[len(had):], headerForkedFrom, Prefix+"a", headerForkOffset, offset)
+					r.holds("cut", "-1", text)
+					r.want(201, "PUT", "whole", "", headerForkedFrom, Prefix+"a")
+					for _, path := range []string{"cut", "whole", "a"} {
+						goesOn(path, offset)
+						r.want(204, "PATCH", path, "", headerFirst, offset)
+						time.Sleep(2 * time.Minute) // in which the bytes are freed
+						goesOn(path, offset)
+						goesOn(path, "-1")
+						r.want(204, "DELETE", path, "")
+					}
+				})
+			}
 		}
-		r.want(204, "POST", "a", text[4:])
-		if got := dataOf(events) + r.want(200, "GET", "a?offset="+offset, "").text(); got != text {
-			err = fmt.Errorf("the reader has had %q", got)
+	}
+}
+
+func TestEventsFromNowBeginWithAWholeCharacter(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "a", "12\xe2\x82")
+		_, offset := r.events("a", "now")
+		follower := r.later("GET", "a?offset=now&live=sse", "")
+		time.Sleep(time.Second)
+		r.want(204, "POST", "a", "\xac!", headerClosed, "true")
+		if got := dataOf(follower().text()); got != "€!" {
+			t.Errorf("the follower has had %q", got)
+		}
+		r.holds("a", offset, "€!")
+	})
+}
+
+func TestOnlyTextHasOffsetsWithinAnAppend(t *testing.T) {
+	inRig(t, func(r *rig) {
+		for path, status := range map[string]int{"text/plain": 200, jsonType: 400, defaultType: 400} {
+			end, _ := streams.ParseOffset(r.want(201, "PUT", path, `"€"`, "Content-Type", path).next())
+			at := func(position, index uint64) string {
+				return path + "?offset=" + streams.Offset{Position: position, Index: index}.In(end.Life)
+			}
+			r.want(status, "GET", at(1, end.Index), "")
+			r.want(400, "GET", at(2, end.Index), "")
+			r.want(400, "GET", at(1, end.Index+1), "")
 		}
 	})
-	knownissue.Expect(t, "TK3", "the reader has had", err)
 }

@@ -281,6 +281,7 @@ func (q *Query) fields(c *coder) {
 	number(c, &q.Limit)
 	number(c, &q.Life)
 	list(c, &q.Remains, maxRemains, (*Remains).fields)
+	c.flag(&q.Text)
 }
 
 func (e *Entry) fields(c *coder) {

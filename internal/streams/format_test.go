@@ -113,6 +113,9 @@ var laterOps = []Op{
 	{Verb: Delete, Path: "c"},
 	{Verb: Trace, Trail: Trail{7, []Link{{1, 10}, {2, 20}}}},
 	{Verb: Trace, Trail: Trail{7, []Link{{2, 21}}}},
+	{Verb: Create, Path: "e", Key: "k"},
+	{Verb: Delete, Path: "e"},
+	{Verb: Create, Path: "e", Key: "k"},
 }
 
 func (g *testGroup) ask(q Query) Answer {
@@ -146,6 +149,7 @@ var pinnedQueries = []Query{
 	{Kind: Inherited, Segment: Segment{Group: 3}, Remains: []Remains{{source.ID, 6, 7}}},
 	{Kind: Chores},
 	{Kind: Peek, Path: "a", From: Offset{Position: 4}, Limit: 3},
+	{Kind: Fetch, Segment: source, From: Offset{5, 4}, Text: true},
 }
 
 // The log has a digest of what each command answered and wrote. So what the machine does
@@ -176,7 +180,7 @@ func TestFormatOfTheStreams(t *testing.T) {
 	for i, q := range pinnedQueries {
 		formatOf((*Query).fields).Pin(g, fmt.Sprintf("query %d", i+1), q)
 	}
-	for v := Done; v <= Twinned; v++ {
+	for v := Done; v <= Ended; v++ {
 		formatOf((*Result).fields).Pin(g, fmt.Sprintf("verdict %d", v), Result{Verdict: v})
 	}
 	formatOf((*Result).fields).Pin(g, "a result", Result{Gap, 2, "a/b", Offset{3, 4}, Offset{5, 6}, true, 7, 8, []Segment{source}, true, 0, nil})

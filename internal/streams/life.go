@@ -1,8 +1,35 @@
 package streams
 
-import "encoding/binary"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
 
 // This file has a stream's beginning and its end.
+
+// createOnce makes no stream for a key that has made or found one at the path. That one has ended, and this is a late try.
+func (c *change) createOnce() Verdict {
+	if c.Key == "" {
+		return c.create()
+	}
+	key := c.keyAtPath(creationKey)
+	_, used := c.tx.Get(key)
+	//guard:creation-with-key-is-made-once used && c.head.ID == 0 => false
+	if used && c.head.ID == 0 {
+		return Ended
+	}
+	verdict := c.create()
+	if !used && (verdict == Done || verdict == Repeated) {
+		c.tx.Put(key, nil)
+	}
+	return verdict
+}
+
+// keyAtPath names a row for the op's key that outlives the stream, and reveals nothing of it.
+func (c *change) keyAtPath(kind string) string {
+	sum := sha256.Sum256((&Op{Path: c.Path, Key: c.Key}).AppendTo(nil))
+	return kind + string(sum[:digestSize])
+}
 
 func (c *change) create() Verdict {
 	if c.head.ID != 0 {
@@ -65,7 +92,7 @@ func (c *change) matches() bool {
 		(!c.HasAt || c.Origin.At == origin.At || c.Origin.AtFirst && origin.AtFirst)
 }
 
-// A deletion is what a group remembers under a deletion's key. It outlives the stream, and holds nothing of it.
+// A deletion is what a group remembers under a deletion's key.
 type deletion struct {
 	Verdict Verdict
 	Digest  string // of its condition
@@ -81,7 +108,7 @@ func (c *change) deleteOnce() Verdict {
 	if c.Key == "" {
 		return c.delete()
 	}
-	key, asked := deletionKey+c.digest((&Op{Path: c.Path, Key: c.Key}).AppendTo(nil)), ""
+	key, asked := c.keyAtPath(deletionKey), ""
 	if c.HasAt {
 		asked = c.digest((&Op{ID: c.ID, At: c.At, Life: c.Life}).AppendTo(nil))
 	}

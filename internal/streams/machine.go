@@ -23,6 +23,7 @@ const (
 	lifeKey     = "d" // then an ID, and one of the kinds below
 	headKey     = "h" // then a path
 	heirKey     = "i" // then a group's number, the ID of a stream there, and that of a fork here
+	creationKey = "n" // then the digest of a path and a creation's key
 	oldPathKey  = "o" // then the digest of a path
 	doubtKey    = "q" // then a path
 	remainsKey  = "r" // then a time, an ID and a position
@@ -156,7 +157,7 @@ func (c *change) apply() Verdict {
 func (c *change) applyToStream() Verdict {
 	switch c.Verb {
 	case Create, Claim:
-		return c.create()
+		return c.createOnce()
 	case Delete:
 		return c.deleteOnce()
 	case Unpin:

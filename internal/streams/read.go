@@ -2,6 +2,7 @@ package streams
 
 import (
 	"encoding/binary"
+	"unicode/utf8"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -113,7 +114,8 @@ func (a *Answer) peek(tx state.Tx, q Query) Verdict {
 		if left > uint64(len(k.data)) || k.index > s.To.Index || !s.sameHistory(tx) { // see fetch
 			break
 		}
-		a.Data = k.data[uint64(len(k.data))-left:][:min(left, q.Limit)]
+		a.Data = k.data[uint64(len(k.data))-left:][:min(left, q.Limit, s.To.Position-at)]
+		a.Next = Offset{at + uint64(len(a.Data)), k.index}
 		return Done
 	}
 	return Trimmed
@@ -150,7 +152,7 @@ func (a *Answer) look(tx state.Tx, q Query) Verdict {
 		a.Rest = segment
 		return Done
 	}
-	q.Within = false
+	q.Within, q.Text = false, h.IsPlainText()
 	return a.fetch(tx, segment, q)
 }
 
@@ -181,28 +183,36 @@ func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
 	if q.Kind == Fetch && !s.sameHistory(tx) { // else the segment is from this very state
 		return Trimmed
 	}
-	// The chunk that ends at the offset vouches for it. No such chunk is kept where the segment begins.
+	// The chunk with the last byte before the offset vouches for it. That may be gone where the segment begins.
 	vouched, start := q.From == s.From, q.From.Position
 	if vouched {
 		start++
 	}
-	at, whole := q.From, 0
+	at, whole, inside := q.From, 0, false
 	for end, value := range rows(tx, s.ID.row(chunkRow), s.ID.chunk(start)) {
 		if value == nil { // chunks are deleted from the first on, so the one that is wanted has gone too
 			break
 		}
 		k := decodeChunk(value)
 		next := Offset{binary.BigEndian.Uint64([]byte(end)), k.index}
+		begins := next.Position - uint64(len(k.data))
 		if !vouched {
-			//guard:offset-of-lost-history-is-refused next != q.From => next.Position != q.From.Position
-			if next != q.From || k.more != q.Within {
+			inside = next.Position != at.Position || k.more != q.Within
+			//guard:offset-of-lost-history-is-refused next.Index != at.Index => false
+			if next.Index != at.Index || begins >= at.Position || inside && !q.Text {
 				return NoSuchOffset
 			}
-			vouched = true
-			continue
+			if vouched = true; next == at {
+				continue
+			}
+		}
+		if at == q.From && begins <= at.Position {
+			if k.data, begins = k.data[at.Position-begins:], at.Position; inside && utf8.FullRune(k.data[:1]) {
+				return NoSuchOffset
+			}
 		}
 		//guard:fork-reads-no-bytes-of-restored-source k.index > s.To.Index => false
-		if next.Position-uint64(len(k.data)) != at.Position || k.index > s.To.Index {
+		if begins != at.Position || k.index > s.To.Index {
 			break
 		}
 		if len(a.Data)+len(k.data) > pageSize {

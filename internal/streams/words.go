@@ -75,6 +75,10 @@ type Head struct {
 	Unshared    bool   // it is known never to have been pinned
 }
 
+// IsPlainText reports whether the stream's events are text that an append may split within a character.
+// Such an event ends before that character, so the stream has offsets within its appends.
+func (h *Head) IsPlainText() bool { return strings.HasPrefix(MediaType(h.ContentType), "text/") }
+
 // An Origin says where a fork came from.
 type Origin struct {
 	Source string
@@ -158,7 +162,7 @@ type Op struct {
 	Expiry      Expiry
 	Seq         string
 	Producer    Producer
-	Key         string // an append or a deletion is carried out once for each key
+	Key         string // a creation, an append or a deletion is carried out once for each key
 	HasAt       bool
 	At          Offset // for Append and Delete, the tail that is expected; for Trim and Pin, where; for a fork, its Base
 	First       Offset // for a fork, the source's
@@ -194,6 +198,7 @@ const (
 	Malformed            // no gateway sends this
 	Paused               // a backup is beginning, so the pin must wait
 	Twinned              // another run of the sender has been heard: see trail.go
+	Ended                // the stream that a creation with this key has made or found is no more
 )
 
 // A Result answers an Op.
@@ -224,7 +229,7 @@ const (
 	DueRemains                      // some remains that are to be judged
 	Inherited                       // those of the Remains, of Segment's group, that a stream here needs
 	Chores                          // Done if there are lapses, doubts or remains that are due; else Missing
-	Peek                            // 1 to Limit bytes from any position, of the stream at Path or else of Segment
+	Peek                            // 1 to Limit bytes from any position, of the stream at Path or else of Segment, and the offset after them
 )
 
 // A Query is one read.
@@ -240,6 +245,7 @@ type Query struct {
 	Limit   uint64  // likewise
 	Life    Life    // for Read, that of From
 	Remains []Remains
+	Text    bool // for Fetch: the stream [Head.IsPlainText]
 }
 
 // An Answer answers a Query.

@@ -40,7 +40,7 @@ var deleterGuards = []guard{
 	{
 		name:    "catalog-acts-once-for-a-key",
 		test:    test{"internal/cluster/admin", "TestALateCallWithAKeyChangesNoRoute"},
-		symptom: `a deletion: call 4 gets 200, and the route exists: false`,
+		symptom: `gets 200, and the route exists`,
 	},
 	{
 		name:    "late-creation-does-not-outlive-deletion",

@@ -148,6 +148,11 @@ var streamGuards = []guard{
 		symptom: `got 404, want 200`,
 	},
 	{
+		name:    "creation-with-key-is-made-once",
+		test:    test{"internal/streamapi", "TestALateCreationBringsBackNoDeletedStream"},
+		symptom: `got 200, want 404`,
+	},
+	{
 		name:    "deletion-with-key-is-made-once",
 		test:    test{"internal/streamapi", "TestADeletionsKeyTakesNoLaterStream"},
 		symptom: `got 404, want 200`,
