@@ -77,3 +77,21 @@ func TestTrustDisksAfterCoversOneDeadMachine(t *testing.T) {
 	crowd.progress()
 	crowd.audit()
 }
+
+// Bug L3.
+func TestShardsThatCrashBesideADeadMachineNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	machines := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")).foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+	crowd.progress()
+	succeeds(t, "", "safe-to", "stop", "--wait", patience.String(), "store-1", "store-2", "--admin", c.Admin) // so every record has caught up
+
+	machines[4].Kill()
+	first, second := c.keepDead("store-1"), c.keepDead("store-2")
+	first()
+	second()
+	crowd.progress()
+	crowd.audit()
+}

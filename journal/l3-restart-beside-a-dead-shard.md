@@ -1,6 +1,6 @@
 # L3. One dead or full shard, and a restart of others, stops routes until an operator acts
 
-**Open by default.** An operator can now [trust the disks](trust-disks.md), at the time or beforehand.
+**[Fixed](#shards-that-crash-on-machines-that-run-on) where only shards' processes restart beside one dead shard. Otherwise open by default.** An operator can now [trust the disks](trust-disks.md), at the time or beforehand.
 
 **Showed.** After a power cut, four machines of five came back. No route answered in 30 s. It is the same if the fifth is up with no room at all, and if one shard restarts while two are dead.
 
@@ -34,3 +34,27 @@ A wrong answer is worse than a wait. `mayfly status` and the runbook now name th
 **Cost.** None.
 
 **Test.** `sim.TestARestartBesideADeadShard`, which is expected to fail, and then takes the way out; `sim.TestFourDisksCannotTellAPowerCutFromALostBooking`, which plays the second history; `admin.TestSuspectsThatWaitForAShardNameTheWayOut`.
+
+## Shards that crash on machines that run on
+
+**Found by** a model tester, as RE2 with `STORY=shards`. One machine of five died, and later two shards' processes were killed together. No route wrote in 40 s.
+
+The two histories above need every process to be gone. Here the machines' `up` has run throughout, so its memory can tell them apart.
+
+| what might prove the disks whole | verdict |
+|---|---|
+| A worker that finds its record as it left it | Still unsound: it may be a zombie. It also fails when workers are replaced. |
+| The [steps](steps.md) in the data folders of the machines that answer | A step is saved at home and on one other machine, which may be the dead one. The home folder may go back with the disk. |
+| The same, if the dead shard's machine answers too | Two machines that go back together may have been each other's only witness. It would not cover a dead machine either. |
+| `up`'s own memory of the counts | It is a second behind. To tell it of each step would make answers wait for an `up` that hangs. |
+| Keep the boot if the disk has its last step | No rejoin at all, but one mistake in that proof would lose a write after any crash. |
+| **Each step goes into a file in memory, which `up` holds** | Chosen. [The manual](../docs/internals/rollbacks.md#a-shard-that-crashes-on-a-machine-that-runs-on) has the rule. |
+
+Two whole records are demanded of each quorum, where one would do if the proof held against every fault. It rests on a disk that has a step having all that came before, and promise 1 lets records be lost in any way.
+So a crash beside two dead shards still waits, and so does a route of three nodes. A write is lost only if two shards of its quorum both go back in a way that memory does not show, while the third is silent. Two machines that are resumed from snapshots without the hypervisor's word are such a case, and one is enough for N4.
+
+The script's routes now write after 2.0 s. Its default story is the power cut, and still waits. Steps do not change that proof: in the second history A, B and E saved each other's, A and B go back with their folders, and E is dead.
+
+**Cost.** One write to memory for each step, one small value in the store after each crash, and up to four reads in a rejoin that lacks one record for 0.3 s.
+
+**Tests.** Four in `sim/streaks_test.go`, `progress.TestOnlyADiskThatHasLostNothingKeepsItsStreak` and `e2e.TestShardsThatCrashBesideADeadMachineNeedNoOperator`, with eight guards.

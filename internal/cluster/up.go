@@ -323,6 +323,7 @@ func (r *running) apply() error {
 		}
 		children = append(children, child)
 		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID(), fmt.Sprint("--protocol=", protocol.Number)}, Input: input, Renew: renewTokens(cfg)}
+		spec.Remembers = s.Kind == topology.Store
 		if s.Kind == topology.Launcher && len(r.uptimes) > 0 {
 			known, _ := json.Marshal(r.uptimes)
 			spec.Env = []string{invocation.EnvUptimes + "=" + string(known)} // its workers inherit that

@@ -22,6 +22,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
+	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
@@ -270,6 +271,7 @@ func runShard(ctx context.Context, given shardConfig) error {
 		}
 		return nil
 	}
+	cfg.Memory = supervisor.Memory()
 	return shard.Run(ctx, cfg, progress.Gate(cfg, up))
 }
 

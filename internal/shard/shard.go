@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 	"time"
 
@@ -65,6 +66,8 @@ type Config struct {
 	LatestURL func() string `json:"-"`
 	// Audit returns a new audit of a partition, or nil if that holds no record.
 	Audit func(partition string) Audit `json:"-"`
+	// Memory, if set, is a file that is on no disk, and outlives this process for as long as its `up` runs.
+	Memory *os.File `json:"-"`
 }
 
 // ballastBytes spaces out garbage collections, since a shard allocates all that it keeps

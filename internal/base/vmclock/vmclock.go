@@ -79,3 +79,11 @@ func Check() {
 		os.Exit(1) // it logs nothing, since that can wait while other threads go on
 	}
 }
+
+// Generation returns the one in which this process was armed, or 0.
+func Generation() uint64 {
+	if page := armed.Load(); page != nil {
+		return page.first
+	}
+	return 0
+}

@@ -138,6 +138,7 @@ type disk struct {
 	life    uint32                  // see Run
 
 	firstStep tally.Step // that the store had when it was judged
+	memory    memory
 	lookout   *lookout
 	askedAll  time.Time // when every machine last was
 
@@ -218,7 +219,10 @@ func (d *disk) admit(ctx context.Context) error {
 	}
 	d.whole.Store(d.lister == nil)
 	d.claim, err = d.Claim(ctx, store.Bid{Partition: partitionOf(d.cfg.Number), Incarnation: page.Incarnation + 1, Token: d.token})
-	return err
+	if err != nil {
+		return err
+	}
+	return d.storeStreak(ctx, found, v)
 }
 
 func (d *disk) redundancy(ctx context.Context) (r shard.Redundancy, err error) {
@@ -353,6 +357,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 			//guard:shard-gives-up-store-that-another-has-taken nil
 			return ErrInUse
 		case errors.Is(err, store.ErrRestarted):
+			d.memory.forget()
 			return err
 		default:
 			lease.Miss(err)

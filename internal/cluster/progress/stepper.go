@@ -239,7 +239,11 @@ func (d *disk) storeStep(ctx context.Context, step tally.Step, written []string)
 		return err
 	}
 	_, err := d.Claim(ctx, store.Bid{Partition: stepsOf(d.cfg.Number), Incarnation: store.Incarnation(step), Token: d.token, Boot: d.boot})
-	return err
+	if err != nil {
+		return err
+	}
+	//guard:step-is-noted-in-memory d.memory.note(step) => nil
+	return d.memory.note(step)
 }
 
 // saveAtHome writes the data folder itself, so that an `up` which hangs holds up no answer.

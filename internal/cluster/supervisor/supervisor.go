@@ -34,7 +34,20 @@ type Spec struct {
 	Input []byte
 	// Renew, if set, returns what takes the place of Input at each start. A change in that restarts nothing.
 	Renew func() []byte
+	// Remembers gives the child a [Memory].
+	Remembers bool
 }
+
+const envMemory = "MAYFLY_SUPERVISOR_MEMORY"
+
+// Memory returns a child's file that is on no disk, or nil if it has none. Each run finds there what the last has left.
+// It is empty once the supervisor has restarted, or has itself stopped the child.
+var Memory = sync.OnceValue(func() *os.File {
+	if os.Getenv(envMemory) == "" {
+		return nil
+	}
+	return os.NewFile(3, "memory")
+})
 
 // A Status describes a child.
 type Status struct {
@@ -116,7 +129,8 @@ func (s *Supervisor) Signal(id string, sig syscall.Signal, down time.Duration) b
 type child struct {
 	spec           Spec
 	quit, finished chan struct{}
-	flush          func() // waits for the output of its last run
+	flush          func()   // waits for the output of its last run
+	memory         *os.File // see Memory
 
 	mu        sync.Mutex
 	status    Status
@@ -136,6 +150,10 @@ func (c *child) supervise() {
 	// it ends. So that must be a thread that lasts.
 	runtime.LockOSThread()
 	defer close(c.finished)
+	if c.spec.Remembers {
+		c.memory, _ = linux.MemoryFile(c.spec.ID) // without one, each run is like the first
+		defer c.memory.Close()
+	}
 	for wait := firstWait; ; wait = min(2*wait, lastWait) {
 		began := time.Now()
 		ran, err := c.run()
@@ -182,6 +200,9 @@ func (c *child) launch() (*exec.Cmd, error) {
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(c.spec.Input), os.Stderr, os.Stderr
 	if c.spec.Renew != nil {
 		cmd.Stdin = bytes.NewReader(c.spec.Renew())
+	}
+	if c.memory != nil {
+		cmd.ExtraFiles, cmd.Env = []*os.File{c.memory}, append(cmd.Env, envMemory+"=1")
 	}
 	if !logs.IsFile() {
 		out, flush, err := logs.ForChild()

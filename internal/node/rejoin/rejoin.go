@@ -32,6 +32,7 @@
 // can its node acknowledge anything again, which is all that the term is asked for.
 //
 // A set may lack records only under a [witness.Warrant], by which an operator says that the other disks have not gone back.
+// Or their machines may know that: see streaks.go.
 //
 // The witnesses are the records of one placement, and in step 3 have entered it. For a move's new record, see moves.go.
 //
@@ -110,10 +111,13 @@ type rejoin struct {
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
 	polls    [group.MaxNodes + 1]poll
-	failed   [group.MaxNodes + 1]bool          // the last read of it gave no witness
-	awaits   [group.MaxNodes + 1]*group.Record // as that read showed: see [witness.Record]
-	warrants map[int]witness.Warrant           // by shard
-	replaced map[group.Record]wal.View         // the records from which witnesses have inherited
+	failed   [group.MaxNodes + 1]bool           // the last read of it gave no witness
+	awaits   [group.MaxNodes + 1]*group.Record  // as that read showed: see [witness.Record]
+	warrants map[int]witness.Warrant            // by shard
+	streaks  [group.MaxNodes + 1]witness.Streak // of each node's shard
+	reading  [group.MaxNodes + 1]bool           // that streak
+	spared   group.Node                         // the only record that was missing, when those were last sought
+	replaced map[group.Record]wal.View          // the records from which witnesses have inherited
 
 	// Since step 1: which lost records have been searched for memos, and what was found.
 	searched [group.MaxNodes + 1]bool
@@ -346,6 +350,7 @@ func (r *rejoin) gather(done func(views)) {
 		read(n)
 	}
 	r.seekWarrants(job, &vs, check)
+	r.seekStreaks(job, &vs, check)
 }
 
 // usable reports whether a read can be a witness, and asks for the cure if not. It empties

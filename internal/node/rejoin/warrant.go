@@ -44,7 +44,11 @@ func (r *rejoin) missing(vs views) []group.Node {
 
 // logWarrant says so if a rejoin has needed one.
 func (r *rejoin) logWarrant(vs views) {
-	if !r.trustedMajority(vs) && !r.everyRecord(vs) {
+	switch {
+	case r.trustedMajority(vs) || r.everyRecord(vs):
+	case r.provedWhole(vs):
+		r.Reached(PathProvedWhole)
+	default:
 		r.Reached(PathWarranted)
 		r.Record.Logger.Warn("the record has rejoined on trusted disks", "without", r.shardsOf(r.missing(vs)))
 	}

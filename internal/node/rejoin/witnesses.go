@@ -10,7 +10,7 @@ import (
 // This file says which records make a witness set.
 
 func (r *rejoin) suffice(vs views) bool {
-	return r.trustedMajority(vs) || r.everyRecord(vs) || r.warranted(vs)
+	return r.trustedMajority(vs) || r.everyRecord(vs) || r.provedWhole(vs) || r.warranted(vs)
 }
 
 func (r *rejoin) trustedMajority(vs views) bool {

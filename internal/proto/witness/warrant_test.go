@@ -39,3 +39,14 @@ func TestFormatOfWarrants(t *testing.T) {
 		},
 	}.Pin(g, "a warrant", Warrant{1 << 63, map[int]Trust{4: InPairs, 300: Alone}})
 }
+
+func TestFormatOfStreaks(t *testing.T) {
+	g, q := golden.Open(t, "streaks"), StreakQuery(3)
+	g.Pin("where shard 3 keeps its own", golden.Table{{q.Partition, string(q.From)}}.Bytes())
+	golden.Format[Streak]{
+		Encode: func(s Streak) []byte { return s.Item().Value },
+		Decode: func(sample []byte) (Streak, error) {
+			return StreakIn(store.Page{Items: []store.Item{{Value: sample}}}), nil
+		},
+	}.Pin(g, "a streak", Streak{1 << 63, 7})
+}

@@ -15,6 +15,7 @@ type Record struct {
 	Trusted bool       // it has rejoined since it could last have lost anything
 	Lost    bool       // it is known to be empty, damaged or behind
 	Fresh   bool       // it has never rejoined
+	Whole   bool       // it was trusted under an earlier boot of its shard's Streak
 	Warrant Warrant    // of its shard
 
 	// These are for a move's new record. Awaits is the old one, if it is missing because it has yet to inherit from that.
@@ -62,6 +63,11 @@ func speakFor(g group.Group, records []Record, quorum uint) bool {
 			if r.Fresh && g.Record(n).Born != 0 {
 				trust = min(trust, r.Old.inPlaceOf(g.Shard(absent), records[absent-1]))
 			}
+		}
+		// One would do if a step showed every kind of loss. But two records may be lost in any way, so this leaves a margin.
+		if r.Whole {
+			//guard:whole-record-speaks-only-in-pairs InPairs => Alone
+			trust = max(trust, InPairs)
 		}
 		sum += trust
 	}

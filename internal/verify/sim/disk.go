@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	witnesses "github.com/ferrybook/mayfly/internal/proto/witness"
 	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -12,8 +13,9 @@ import (
 // abandoned by a rollback too, because any of them could be somebody's backup.
 type disk struct {
 	partitions map[string]*partition
-	versions   []*version // in the order they were made
-	current    *version   // nil for an empty disk
+	versions   []*version       // in the order they were made
+	current    *version         // nil for an empty disk
+	streak     witnesses.Streak // as far as its machine remembers
 }
 
 type partition struct {
@@ -47,7 +49,7 @@ func (d *disk) change(name string, fence store.Fence, b store.Batch) {
 
 // restore puts the disk back as it was at v.
 func (d *disk) restore(v *version) {
-	d.current, d.partitions = v, map[string]*partition{}
+	d.current, d.partitions, d.streak = v, map[string]*partition{}, nil
 	var changes []*version
 	for ; v != nil; v = v.before {
 		changes = append(changes, v)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	witnesses "github.com/ferrybook/mayfly/internal/proto/witness"
 	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -367,4 +368,21 @@ func (c *call) answer(reply func(), delay time.Duration) {
 func (c *call) failure(err error) func() { return func() { c.fail(err) } }
 
 // reboot gives a shard a new boot. Whatever its disk now holds, nobody is told.
-func (w *world) reboot(s *shard) { s.boot = store.Boot(w.Uint64() | 1) }
+func (w *world) reboot(s *shard) {
+	s.boot = store.Boot(w.Uint64() | 1)
+	s.streak = witnesses.Streak{s.boot}
+}
+
+// crash is reboot for a shard whose machine runs on.
+func (w *world) crash(s *shard) {
+	streak := s.streak
+	w.reboot(s)
+	w.keepStreak(s, streak)
+}
+
+// keepStreak has a shard that has just rebooted go on with the streak that it had.
+func (w *world) keepStreak(s *shard, streak witnesses.Streak) {
+	if s.streak = streak.With(s.boot); len(streak) > 0 {
+		s.change(witnesses.StreakQuery(slices.Index(w.shards, s)).Partition, store.Fence{}, store.Batch{Puts: []store.Item{s.streak.Item()}})
+	}
+}

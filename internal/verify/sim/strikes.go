@@ -218,7 +218,10 @@ func hang(w *world, t target) bool {
 }
 
 func (w *world) restart(s *shard) {
-	w.reboot(s)
+	streak := s.streak
+	if w.reboot(s); s.boot%3 != 0 { // as a rule its machine runs on
+		w.keepStreak(s, streak)
+	}
 	if w.nemesis == nil || w.chance(0.2) { // its races are mostly over sooner
 		s.down = w.now + w.span(ms/10, 3*time.Second)
 	}

@@ -3,6 +3,46 @@ package guards
 // The guards of `mayfly trust-disks` and --trust-disks-after.
 var trustGuards = []guard{
 	{
+		name:    "disk-that-lacks-remembered-step-ends-streak",
+		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		symptom: `that the streak goes on is true`,
+	},
+	{
+		name:    "disk-of-another-run-ends-streak",
+		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		symptom: `that the streak goes on is true`,
+	},
+	{
+		name:    "resumed-memory-ends-streak",
+		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		symptom: `that the streak goes on is true`,
+	},
+	{
+		name:    "disk-that-is-behind-has-no-streak",
+		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		symptom: `that the streak goes on is true`,
+	},
+	{
+		name:    "step-is-noted-in-memory",
+		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		symptom: `that the streak goes on is true`,
+	},
+	{
+		name:    "streak-ends-with-its-boot",
+		test:    test{"internal/verify/sim", "TestAStreakHidesNoLoss"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "streak-covers-only-record-that-was-trusted-in-it",
+		test:    test{"internal/verify/sim", "TestAStreakHidesNoLoss"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "whole-record-speaks-only-in-pairs",
+		test:    test{"internal/verify/sim", "TestOneStreakThatIsWrongLosesNothing"},
+		symptom: `UNSAFE`,
+	},
+	{
 		name:  "wait-needs-two-witnesses-of-every-quorum",
 		story: "one witness of a quorum",
 	},

@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// crashAll restarts some nodes' shards on machines that run on, and replaces their workers.
+func (s *stage) crashAll(nodes ...group.Node) {
+	for _, n := range nodes {
+		s.current[n].kill()
+		s.crash(s.r.member(n).shard)
+		s.start(n)
+	}
+}
+
+// Bug L3. Only A, B and E have a booking, and E is dead.
+func TestShardsCrashBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	for name, crashed := range map[string][]group.Node{"two": {A, B}, "all four": {A, B, C, D}, "again and again": {A, B, A, B, A}} {
+		t.Run(name, func(t *testing.T) {
+			playBothWays(t, func(s *stage) {
+				s.holdWithout(C, D)
+				s.killWorkersOf(E)
+				s.silent(E)
+				s.start(C)
+				s.start(D)
+				s.crashAll(crashed...)
+				if !s.mayHold()() {
+					t.Error("no answer in 5 s")
+				}
+				s.restart(E)
+			})
+		})
+	}
+}
+
+// The leader is only cut off, and goes on as it was.
+func TestShardsCrashBesideALeaderThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	playBothWays(t, func(s *stage) {
+		s.holdWithout(D, E)
+		past := s.current[A]
+		s.splitOff(past)
+		s.bar(from(past), s.reads(B, C, D, E))
+		s.bar(not(from(past)), s.reads(A))
+		s.crashAll(B, C, D, E)
+		s.ask(0, "s1", hold)
+		s.must("four rejoin", s.trusted(B, C, D, E))
+		s.elect(D)
+		s.must("another seat is held", s.ask(1, "s1", hold))
+		s.try(s.ask(0, "s1", readSeats))
+	})
+}
+
+// Only A, B and E have a booking. E is dead, and the other two go back unseen. Their streaks must not hide that.
+func TestAStreakHidesNoLoss(t *testing.T) {
+	t.Parallel()
+	for name, crashesAfter := range map[string]bool{"the old disks have streaks": false, "new ones begin after the loss": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.crashAll(A, B)
+				s.must("both rejoin", s.trusted(A, B))
+				old := s.holdWithout(C, D)
+				s.killWorkersOf(A, B, E)
+				s.silent(E)
+				s.start(C)
+				s.start(D)
+				s.rollBack(A, old[A])
+				if s.rollBack(B, old[B]); crashesAfter {
+					s.crashAll(A, B)
+				}
+				s.mayHold()
+				s.restart(E)
+			})
+		})
+	}
+}
+
+// Only A, D and E have a booking, and E is dead. D's disk goes back, and A's loses it in some way that its step does not show.
+func TestOneStreakThatIsWrongLosesNothing(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		old := s.holdWithout(B, C)
+		s.killWorkersOf(A, D, E)
+		s.silent(E)
+		s.start(B)
+		s.start(C)
+		s.rollBack(D, old[D])
+		wrong := s.r.member(A).shard.streak
+		s.rollBack(A, old[A])
+		s.keepStreak(s.r.member(A).shard, wrong)
+		s.mayHold()
+		s.restart(E)
+	})
+}
