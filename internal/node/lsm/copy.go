@@ -58,7 +58,8 @@ func (s *Shelf) copy(root state.Root, g group.Group, sources []group.Node, from 
 func (s *Shelf) Refusals() int { return s.refusals }
 
 // IfCluttered calls then if the shelf holds much that is of no use to the last copy, which has begun to write.
-// That is a quarter of the record's snapshot, or any table at all if the record has none.
+// That is a quarter of the record's snapshot, or any table at all if the record has none. A snapshot
+// counts only if copies have filled the disk: one that has taken none of them is full for another reason.
 func (s *Shelf) IfCluttered(job *record.Access, then func()) {
 	useful := func(id state.TableID) bool { return s.stock[id].stamp == s.latest }
 	if own := s.editions[0].root; own.LogIndex != 0 {
@@ -69,7 +70,7 @@ func (s *Shelf) IfCluttered(job *record.Access, then func()) {
 					useless += t.size
 				}
 			}
-			if 4*useless > all {
+			if 4*useless > all && s.grown {
 				then()
 			}
 		})
@@ -241,7 +242,7 @@ func (c *copier) write() {
 	parcels, size := c.parcels, max(c.gathered, callBytes)
 	c.parcels, c.gathered, c.writing = nil, 0, c.writing+size
 	c.shelf.put(c.job.WriteYielding, parcels, func() {
-		c.writing -= size
+		c.writing, c.shelf.grown = c.writing-size, true
 		c.pump()
 	})
 }

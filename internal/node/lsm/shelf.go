@@ -88,6 +88,7 @@ type Shelf struct {
 	hurried  bool          // the listing has named a lost table that may be garbage
 
 	needed   bool // see Hurry
+	grown    bool // a copy has written to it
 	refusals int
 }
 

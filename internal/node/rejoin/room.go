@@ -1,8 +1,12 @@
 package rejoin
 
 import (
+	"slices"
+
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -35,11 +39,27 @@ func (r *rejoin) watchRoom(job *record.Access, cancel func()) {
 				job.Loop.Close()
 				cancel()
 				r.target = 0
-				r.gather(r.makeRoom)
+				r.readAll(r.makeRoom)
 			})
 		})
 	}
 	job.Loop.After(health.Tick, look)
+}
+
+// readAll reads each record once.
+func (r *rejoin) readAll(done func(views)) {
+	var vs views
+	left := len(r.Record.Group.Nodes())
+	for _, n := range r.Record.Group.Nodes() {
+		wal.Peek(r.Record, n, func(v wal.View, err error) {
+			if err == nil && !v.Closed() && v.Generation() == r.Record.Group.Generation() {
+				vs[n] = v
+			}
+			if left--; left == 0 {
+				done(vs)
+			}
+		})
+	}
 }
 
 func (r *rejoin) makeRoom(vs views) {
@@ -47,7 +67,7 @@ func (r *rejoin) makeRoom(vs views) {
 	case stored.Root.LogIndex == 0 && r.Log.Head().Root.LogIndex == 0 && r.trustedMajority(vs):
 		r.Shelf.Clear()
 	//guard:record-makes-room-only-if-majority-has-its-log true
-	case r.needless(vs):
+	case r.needless(vs) && (r.Log.Head().Lost() || r.mayGoFirst(vs)):
 		r.Abandon()
 	default:
 		r.later(r.begin)
@@ -62,4 +82,11 @@ func (r *rejoin) needless(vs views) bool {
 		}
 	}
 	return r.trustedMajority(vs)
+}
+
+// mayGoFirst reports whether every other record is whole, and none before this one may be about to be given up too.
+func (r *rejoin) mayGoFirst(vs views) bool {
+	return !slices.ContainsFunc(r.Record.Group.Nodes(), func(n group.Node) bool {
+		return n != r.Record.Self && (vs[n].Boot == 0 || vs[n].Lost() || n < r.Record.Self && !vs[n].Trusted())
+	})
 }

@@ -3,12 +3,14 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -216,4 +218,31 @@ func TestAnOldDiskKeepsItsRecordUntilAMajorityHasItsLog(t *testing.T) {
 		s.silence.drop()
 		s.runFor(time.Minute, s.trusted(C, D, E))
 	})
+}
+
+// Bug TQ1. A record that is given up is one of the two that a route may lose.
+func TestAFullDiskKeepsItsRecord(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(s *stage){
+		"if the copy has not filled it": func(s *stage) {
+			s.refuse(refusedWhenFull(s.r.member(E).shard), func(p *packet) bool {
+				return slices.ContainsFunc(p.call.batch.Puts, func(it store.Item) bool { return !wal.IsValue(it.Key) })
+			})
+		},
+		"while another is lost": func(s *stage) {
+			s.wipe(D)
+			s.current[D].kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.outdateE()
+				fault(s)
+				s.restart(E)
+				if s.runFor(30*time.Second, func() bool { return s.r.member(E).head.Lost() }) {
+					t.Error("the record has been given up")
+				}
+			})
+		})
+	}
 }
