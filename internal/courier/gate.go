@@ -39,7 +39,7 @@ func (g *gate) open() bool { return float64(g.inFlight) < g.size+float64(len(g.t
 // gated reports whether a call waits for a window. The others are few, or are paced by their callers.
 func (k *call) gated() bool { return k.Verb == mail.Write || k.Verb == mail.Read }
 
-// A line is one group's writes, or its reads, that wait at a gate. Reads can go on while no write does.
+// A line is one group's reads, or its writes of about one length, that wait at a gate. Reads can go on while no write does.
 type line struct {
 	queue
 	turn  *gate         // at which it has one, if any
@@ -52,11 +52,26 @@ type line struct {
 // silent reports whether enough of the line's calls go unanswered. More would only be worked on when their callers have gone.
 func (l *line) silent(now time.Duration) bool { return l.late >= batch && now >= l.heard+health.Doubt }
 
+// A group's lines. A leader turns longer writes away sooner, and shorter ones must not wait behind those.
+const (
+	shortWrites = iota
+	mediumWrites
+	longWrites
+	allReads
+	lineCount
+)
+
 func (k *call) line() *line {
-	if k.Verb == mail.Write {
-		return &k.to.lines[0]
+	switch lines, size := &k.to.lines, len(k.Body); {
+	case k.Verb != mail.Write:
+		return &lines[allReads]
+	case size <= 2<<10:
+		return &lines[shortWrites]
+	case size <= 16<<10:
+		return &lines[mediumWrites]
+	default:
+		return &lines[longWrites]
 	}
-	return &k.to.lines[1]
 }
 
 func (k *call) inLine() bool { return k.queue == &k.line().queue }
@@ -105,10 +120,13 @@ func (c *Courier) awaitTurn(l *line, g *gate) {
 // greet sends a new leader the newest few writes that wait, however narrow its window. So a group that has been down
 // writes again before any backlog is served, and those writes' fetches overlap the leader's replay.
 func (c *Courier) greet(d *destination) {
-	for n, l := 0, &d.lines[0]; n < greeting && l.last != nil; n++ {
-		k := l.last
-		c.unqueue(k)
-		c.pass(k)
+	n := 0
+	for i := range allReads {
+		for l := &d.lines[i]; n < greeting && l.last != nil; n++ {
+			k := l.last
+			c.unqueue(k)
+			c.pass(k)
+		}
 	}
 }
 

@@ -66,3 +66,23 @@ func TestEachGroupWritesAtOnceWhenItHasALeaderAgain(t *testing.T) {
 		t.Errorf("%d calls are on their way to one worker", sent)
 	}
 }
+
+// Bug K160.
+func TestAShortWriteDoesNotWaitBehindLongOnes(t *testing.T) {
+	r := newRig()
+	write := func(size int) {
+		r.loop.Turn(0, 0, func() {
+			r.Do(three, mail.Request{Verb: mail.Write, Command: state.Command{Body: make([]byte, size)}}, func(state.Outcome, error) {})
+		})
+	}
+	for waiting, size := range []int{120 << 10, 12 << 10, 100} {
+		if write(size); r.Waiting() != waiting {
+			t.Fatalf("a write of %d bytes waits, though its leader has turned away only longer ones", size)
+		}
+		k := r.groups[three.ID].owed.last
+		r.hear(mail.Reply{Serial: k.Serial, Tag: k.Tag, Verdict: mail.Later, Leader: 1})
+	}
+	if write(120 << 10); r.Waiting() != 4 {
+		t.Errorf("%d of four writes wait for room", r.Waiting())
+	}
+}

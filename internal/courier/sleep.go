@@ -93,7 +93,7 @@ func (c *Courier) locate(d *destination) {
 
 // calls yields all that wait for the group.
 func (d *destination) calls(yield func(*call) bool) {
-	for _, q := range [...]queue{d.owed, d.lines[0].queue, d.lines[1].queue, d.aside, d.held} {
+	for _, q := range [...]queue{d.owed, d.lines[shortWrites].queue, d.lines[mediumWrites].queue, d.lines[longWrites].queue, d.lines[allReads].queue, d.aside, d.held} {
 		for k := q.first; k != nil; k = k.next {
 			if !yield(k) {
 				return
