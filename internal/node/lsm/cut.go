@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 )
@@ -29,6 +30,26 @@ func (cs cuts) with(c cut) cuts {
 		c = cut{min(c.from, cs[i].from), max(c.to, cs[j-1].to)}
 	}
 	return slices.Replace(cs, i, j, c)
+}
+
+// union returns new cuts that hide what these do, and others that may be in any order. It sorts those.
+func (cs cuts) union(others []cut) cuts {
+	slices.SortFunc(others, func(a, b cut) int { return strings.Compare(a.from, b.from) })
+	all := make(cuts, 0, len(cs)+len(others))
+	for len(cs)+len(others) > 0 {
+		var c cut
+		if len(others) == 0 || len(cs) > 0 && cs[0].from < others[0].from {
+			c, cs = cs[0], cs[1:]
+		} else {
+			c, others = others[0], others[1:]
+		}
+		if last := len(all) - 1; last >= 0 && all[last].to >= c.from {
+			all[last].to = max(all[last].to, c.to)
+		} else {
+			all = append(all, c)
+		}
+	}
+	return all
 }
 
 // over returns the end of the cut that hides a key, if one does.

@@ -36,7 +36,8 @@ type Hold struct {
 type excerpt struct {
 	memtable
 	tree  *Tree
-	grown bool // in the last try
+	grown bool  // in the last try
+	fresh []cut // ranges that have yet to join its cuts. One by one, that would take the square of their number
 }
 
 // Waiting reports whether a piece that the call has asked for is still on its way.
@@ -62,6 +63,7 @@ func (h *Hold) keep(id pieceID, p piece) {
 func (h *Hold) beginTry(t *Tree) *excerpt {
 	// After a try that got no further, the pieces stay: it may take all of them to find one row.
 	if e := h.excerpt; e != nil && e.grown {
+		e.settle()
 		h.dropSpent()
 		e.grown = false
 	}
@@ -109,7 +111,16 @@ func (h *Hold) Release() {
 // what the tree's changes hide, since those stay above it until they are applied to it.
 func (e *excerpt) cover(from, to string) {
 	if from < to {
-		e.cuts, e.grown = e.cuts.with(cut{from, to}), true
+		e.fresh, e.grown = append(e.fresh, cut{from, to}), true
+	}
+	if len(e.fresh) > len(e.cuts) {
+		e.settle()
+	}
+}
+
+func (e *excerpt) settle() {
+	if len(e.fresh) > 0 {
+		e.cuts, e.fresh = e.cuts.union(e.fresh), e.fresh[:0]
 	}
 }
 
@@ -125,6 +136,8 @@ func (e *excerpt) coverBeside(deleted cuts, from, to string) {
 
 // apply is told of changes that have become part of the tables.
 func (e *excerpt) apply(flushed *memtable) {
+	//guard:flush-reaches-excerpts-newest-ranges skip
+	e.settle()
 	for _, c := range flushed.cuts {
 		for _, covered := range slices.Clone(e.cuts.within(c.from, c.to)) {
 			e.cut(cut{max(c.from, covered.from), min(c.to, covered.to)})

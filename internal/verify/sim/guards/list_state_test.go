@@ -195,6 +195,11 @@ var stateGuards = []guard{
 		symptom: `bytes of \d+ are left`,
 	},
 	{
+		name:    "flush-reaches-excerpts-newest-ranges",
+		test:    test{"internal/node/lsm", "TestAFlushReachesEveryRowOfAnExcerpt"},
+		symptom: `is "old"`,
+	},
+	{
 		name:    "excerpt-follows-flushes",
 		test:    test{"internal/node/rsm", "TestACallThatPassesMuchAgreesWithTheModel"},
 		symptom: `another answer than the model's`,
