@@ -219,7 +219,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
-- [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 
@@ -577,8 +576,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K112](k112-an-old-records-log-was-not-offered.md) An accepted loss did not offer the log that a move had left
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
 - [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
+- [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
 - [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that was cut amid a TLS handshake was dialled again late
 - [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent
+- [K138](k138-a-watchers-refusal-was-late.md) A watcher's refusal took 13 s
 - [K140](k140-other-sites-booked-seats.md) With no token, another site's page read customers' names and held a seat
 - [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files
@@ -586,6 +587,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K146](k146-a-view-was-read-with-no-watcher.md) A view was read again after its last watcher had left
 - [K147](k147-a-late-creation-of-a-stream.md) A late try of a creation brings back a deleted stream
 - [K148](k148-a-late-deletion-with-no-id.md) A late deletion with no ID takes the next route of its name
+- [K160](k160-short-writes-behind-long-ones.md) Short writes waited behind long ones
+- [K161](k161-an-excerpt-took-quadratic-time.md) A cold call with many look-ups took time in the square of their number
+- [K162](k162-three-readers-of-http-disagreed.md) The gateway's three readers of HTTP disagreed
 - [L73](l73-a-page-across-a-leap.md) A page of the log that spanned a leap of the index was fetched a table at a time
 - [L74](l74-moves-that-helped-were-backed-off.md) The last worker was left on a bad machine, since the others had been moved
 - [L75](l75-calls-waited-though-a-relay-was-found.md) Calls waited out their timers although a relay had been found

@@ -105,7 +105,7 @@ That is a tenth of the rate that the goal names, and about a third of the size.
 - **In two of four runs with floods, thousands of calls took over 11 s by the checker's clock.** In the first, with four clusters on the five cores, healthy routes took up to 14 s too, and one watcher fell behind. Both times the checker itself stalled for up to 2 s.
   So curl then timed 24 calls in a flood of 3,000 a second: 9.52 s at most. But the checker did not stall in that run and saw no late call either, so the cause is likely and not proved.
   In the two runs without stalls, healthy routes answered within 79 ms. No gateway took over 143 MB.
-- **One watcher's refusal took 13 s** to come through curl or Node, just after a restart on full cores. This was not traced.
+- **One watcher's refusal took 13 s** to come through curl or Node, just after a restart on full cores. Its likely cause is [K138](k138-a-watchers-refusal-was-late.md).
 - **Every route once stopped for 46 s with no fault.** Other work had stalled the host's disk, and all ten shards' leases lapsed. Calls still ended in time.
 
 ### Whether the new parts can fail

@@ -80,6 +80,7 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 		if x.endpoint.Waits != "" && strings.Contains(x.query, x.endpoint.Waits) {
 			x.wait = maxWait
 		}
+		g.others.pace()
 		return nil
 	case x.conditional:
 		return errConditional
@@ -94,6 +95,8 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 		if err := g.screen(x.to); err != nil {
 			return err
 		}
+	} else if x.endpoint.Entry != nil || x.watches {
+		g.others.pace()
 	}
 	if err := x.readArguments(x.query, body); err != nil || !x.watches || x.endpoint.Entry == nil {
 		return err

@@ -2,16 +2,19 @@ package gateway
 
 import (
 	"context"
-	"errors"
+	"net"
+	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A crowd is a connection whose calls are all in the socket, at a gateway whose courier takes turns when it is told to.
@@ -169,27 +172,63 @@ func TestAFloodThatEndsAtOnceIsForgotten(t *testing.T) {
 	})
 }
 
-// There is no room for either call, and this second has had all its prompt refusals.
-func TestTheRefusalOfALongPollIsHeldInAFlood(t *testing.T) {
-	story := func(path string) (err error) {
+// Bug K132. There is no room for any of the calls, and this second has had all its prompt refusals.
+func TestEveryKindOfRefusalIsHeldInAFlood(t *testing.T) {
+	busy := func(_ *Gateway, w http.ResponseWriter, _ *http.Request) { Refuse(w, courier.ErrBusy) }
+	endpoints := append(slices.Clone(Bookings), Endpoint{Name: "busy", Method: "GET", Path: "/v1/busy", Serve: busy, ForPages: true}, Endpoint{Name: "head", Method: "HEAD", Path: "/v1/busy", Serve: busy})
+	for _, r := range []oddRequest{
+		odd("GET /v1/routes/r/sailings/s", ""), odd("GET /v1/busy", "", "origin:http://localhost"), odd("HEAD /v1/busy", ""),
+		odd("GET /v1/routes/r/log?wait_ms=5000", ""), odd("GET /v1/routes/r/log", "", "accept:text/event-stream"),
+	} {
+		r = r.with("host", "localhost")
+		for version, send := range []func(net.Conn) string{r.byHTTP1, r.byHTTP2} {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(3 * time.Minute)
+				g := New(endpoints, backendOf(ledgertest.New("r")), auth.Security{}, Limits{})
+				direct(g, "GET", "r/sailings/s", "", "") // which finds the route
+				for _, l := range []*limiter{g.calls, g.waits, g.watchers} {
+					l.inside.Add(l.limit)
+				}
+				began, prompt := time.Now(), send(openHTTP1(t, g))
+				g.refusals.prompt.Store(promptRefusals)
+				if held := send(openHTTP1(t, g)); held != prompt || !strings.HasPrefix(held, "429") {
+					t.Errorf("%s by HTTP/%d gets %s, and in a flood %s", r.line, version+1, prompt, held)
+				}
+				if time.Since(began) != refusalTick {
+					t.Errorf("%s by HTTP/%d is refused after %v", r.line, version+1, time.Since(began))
+				}
+			})
+		}
+	}
+}
+
+func TestLongPollsAndHandlersWaitForTheCouriersTurnsToo(t *testing.T) {
+	for _, path := range []string{"/v1/routes/r/log", "/v1/handled"} {
 		synctest.Test(t, func(t *testing.T) {
-			g := troubledGateway(Limits{}, func(context.Context, group.Group) error { return nil })
-			direct(g, "GET", "r/sailings/s", "", "") // which finds the route
-			g.calls.inside.Add(defaultCalls)
-			g.waits.inside.Add(maxWaits)
-			g.refusals.prompt.Store(promptRefusals)
-			began := time.Now()
-			if w := direct(g, "GET", path, "", ""); w.Code != 429 {
-				t.Fatalf("%s gets %d %s", path, w.Code, w.Body)
+			const calls = 50 * intakeCalls
+			c := newCrowd()
+			c.others.post = c.intake.post
+			c.endpoints = compile(append(slices.Clone(Bookings), Endpoint{Method: "GET", Path: "/v1/handled", Serve: func(*Gateway, http.ResponseWriter, *http.Request) {}}))
+			go func() {
+				for range calls {
+					x := exchange{head: head{method: "GET", path: path, query: "wait_ms=5000", grant: auth.Anyone}}
+					if c.locate(&x); c.understand(&x, nil, nil) == nil {
+						c.taken.Add(1)
+					}
+				}
+			}()
+			if synctest.Wait(); c.taken.Load() > intakeCalls {
+				t.Errorf("%d calls of %s were read before the courier's turn", c.taken.Load(), path)
 			}
-			if time.Since(began) == 0 {
-				err = errors.New("it is refused at once, and so comes back at once")
+			busy := new(route)
+			for busy.calls.inside.Store(1); c.turn(50 * time.Millisecond); {
+				if c.screen(busy) != nil {
+					t.Error("a booking is refused for their sake")
+				}
+			}
+			if c.taken.Load() != calls {
+				t.Errorf("%d calls of %s were refused", calls-c.taken.Load(), path)
 			}
 		})
-		return err
 	}
-	if err := story("r/sailings/s"); err != nil {
-		t.Fatal("a read: ", err)
-	}
-	knownissue.Expect(t, "K132", "refused at once", story("r/log?from=1&wait_ms=5000"))
 }

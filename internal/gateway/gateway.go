@@ -94,7 +94,8 @@ type Gateway struct {
 	pages *limiter // pages of the history that are being read
 	waits *limiter // log calls that wait at the end
 
-	intake   *intake
+	intake   *intake // of writes and reads
+	others   *intake // of all else, a flood of which must not have those refused
 	refusals refusals
 
 	watchers, handlers *limiter // event streams, and calls of [Endpoint.Serve]
@@ -139,6 +140,7 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 	}
 	g := &Gateway{
 		intake:      newIntake(b.Post),
+		others:      newIntake(b.Post),
 		began:       time.Now(),
 		slow:        slowLog{pace: rate.NewLimiter(1, 5)},
 		endpoints:   compile(endpoints),
@@ -193,7 +195,7 @@ func (g *Gateway) answer(c *call, gone <-chan struct{}, out *Reply) error {
 
 func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, error) {
 	if !g.calls.enter(&g.lookups) {
-		return nil, errOverloaded
+		return nil, errSilent
 	}
 	defer g.calls.leave(&g.lookups)
 	found, err := g.backend.Catalog.Lookup(ctx, name)

@@ -64,11 +64,15 @@ func (g *Gateway) serveEndpoint(c *call, body []byte, w *response, r *http.Reque
 		}
 	}
 	c.endpoint.Serve(g, w, r)
-	return nil
+	return w.overload
 }
 
 // Refuse answers with a problem document. An error that is no [*Problem] leaves the call undecided.
 func Refuse(w http.ResponseWriter, err error) {
+	if r, ours := w.(*response); ours && problemOf(err).Status == http.StatusTooManyRequests {
+		r.overload = err
+		return
+	}
 	var out Reply
 	out.refuse(problemOf(err))
 	out.writeTo(w)
@@ -79,6 +83,8 @@ type response struct {
 	header http.Header
 	status int
 	to     sink
+	// overload is a refusal that may have to wait its turn, once the handler has given up its room.
+	overload error
 
 	gateway  *Gateway
 	exchange *exchange

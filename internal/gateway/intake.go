@@ -54,6 +54,9 @@ func (in *intake) enter(needed bool) bool {
 	return true
 }
 
+// pace is enter for a call that has limits of its own, and is refused only by those.
+func (in *intake) pace() { in.enter(true) }
+
 // refuse counts a call that is refused for another reason. It may wait too.
 func (in *intake) refuse() {
 	if in.refused.Add(1)%refusalsPerCall == 0 {

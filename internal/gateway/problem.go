@@ -29,7 +29,6 @@ func (p *Problem) Error() string { return p.Detail }
 const retryAdvice = "; a write may or may not take effect, so retry it with the same Idempotency-Key"
 
 var (
-	errLongHeader   = &Problem{Status: 400, Code: "bad_request", Detail: "the request's line and headers are over 8 KiB"}
 	errMalformed    = &Problem{Status: 400, Code: "bad_request", Detail: "the request is not valid HTTP, or its line and headers are over 8 KiB"}
 	errConditional  = &Problem{Status: 400, Code: "bad_request", Detail: "this call takes no If-Match or If-Unmodified-Since, and a write no If-None-Match"}
 	errUnauthorized = &Problem{Status: 401, Code: "unauthorized", Detail: "the bearer token is missing or wrong"}

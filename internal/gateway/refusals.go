@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,7 @@ const (
 	maxHeld     = 1 << 20
 )
 
-// refusals holds the 429s of writes and reads until the gateway has time for them. Its times are since the gateway began.
+// refusals holds 429s until the gateway has time for them. Its times are since the gateway began.
 //
 // A refusal comes back as a retry, on the cores that the answers need. But nobody retries a call that is
 // still open. So their pace halves at each tick that is late, and otherwise grows. See journal/flood.md.
@@ -49,9 +50,11 @@ type heldCall struct {
 	wake func()
 
 	stream    h2.Shelved
+	problem   *Problem
 	endpoint  *Endpoint
 	start     time.Duration
 	requestID string
+	shared    bool
 }
 
 func (r *refusals) mustWait(start, now time.Duration) bool {
@@ -107,13 +110,13 @@ func (r *refusals) count() int {
 	return r.held
 }
 
-// errSilent is errOverloaded for a route that has gone silent. It is not held, or its caller would still be waiting
+// errSilent is errOverloaded for a route that has gone silent, or has yet to be found. It is not held, or its caller would still be waiting
 // for the refusal long after the route was back.
 var errSilent = new(*errOverloaded)
 
 // holds reports whether a call's refusal is one for hold, and what the time is if so.
 func (g *Gateway) holds(c *call, refusal error) (now time.Duration, _ bool) {
-	if refusal == nil || !c.direct() || problemOf(refusal) != errOverloaded {
+	if refusal == nil || refusal == errSilent || problemOf(refusal).Status != http.StatusTooManyRequests {
 		return 0, false
 	}
 	now = time.Since(g.began)
@@ -128,7 +131,6 @@ func (g *Gateway) hold(now time.Duration, c heldCall) {
 
 func (g *Gateway) sendRefusals() {
 	var out Reply
-	out.refuse(errOverloaded)
 	for more := true; more; {
 		planned := time.Since(g.began) + refusalTick
 		time.Sleep(refusalTick)
@@ -143,10 +145,17 @@ func (g *Gateway) sendRefusals() {
 
 func (g *Gateway) refuseHeld(calls []heldCall, now time.Duration, out *Reply) {
 	var c call
+	var last heldCall // whose answer out has
 	for _, held := range calls {
 		if held.wake != nil {
 			held.wake()
 			continue
+		}
+		if held.problem != last.problem || held.shared != last.shared {
+			if out.refuse(held.problem); held.shared {
+				out.extra = append(out.extra, sharing...)
+			}
+			last = held
 		}
 		c.requestID = held.requestID
 		out.receipt.write(&c, now-held.start)
@@ -164,18 +173,11 @@ func (g *Gateway) awaitTurn(c *call, refusal error) {
 	}
 }
 
-// refuse ends an exchange with an error, now or in its turn. It never waits.
-func (x *streamed) refuse(refusal error) {
-	g := x.gateway
-	now, holds := g.holds(&x.call, refusal)
-	if !holds {
-		x.finish(func(*Reply) error { return refusal })
-		return
-	}
-	held := heldCall{stream: x.stream.Shelve(), endpoint: x.endpoint, start: x.start.Sub(g.began)}
+// shelve returns all that it takes to refuse an exchange later.
+func (x *streamed) shelve(refusal error) heldCall {
+	held := heldCall{stream: x.stream.Shelve(), problem: problemOf(refusal), endpoint: x.endpoint, start: x.start.Sub(x.gateway.began), shared: x.shared}
 	if len(x.requestID) <= maxRequestID {
 		held.requestID = x.requestID
 	}
-	spareStreamed.Put(x)
-	g.hold(now, held)
+	return held
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/textproto"
 	"runtime"
 	"strconv"
 	"strings"
@@ -333,6 +334,9 @@ func (b *block) emit(f Field) {
 		return
 	}
 	ok := httpguts.ValidHeaderFieldValue(f.Value)
+	if !f.IsPseudo() {
+		f.Value = textproto.TrimString(f.Value) // as in HTTP/1.1, or one key could count as two
+	}
 	switch f.Name {
 	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
 		ok = false

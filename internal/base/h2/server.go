@@ -157,7 +157,6 @@ func (c *serverConn) respond(s *Stream, status int, header []Field, body []byte)
 	if s.served = false; !c.has(s) || c.err != nil {
 		return
 	}
-	c.account(s, body)
 	c.status(status)
 	if status != http.StatusNoContent && status != http.StatusNotModified {
 		c.fields(Field{Name: "content-length", Value: strconv.Itoa(len(body)), Sensitive: true})
@@ -165,6 +164,7 @@ func (c *serverConn) respond(s *Stream, status int, header []Field, body []byte)
 	if s.Get(":method") == http.MethodHead {
 		body = nil
 	}
+	c.account(s, body)
 	c.send(s, header, body)
 }
 

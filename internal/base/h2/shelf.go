@@ -1,6 +1,9 @@
 package h2
 
-import "slices"
+import (
+	"net/http"
+	"slices"
+)
 
 // A Shelved request is one whose answer can wait, and needs nothing of it. Only its number is kept.
 // It still takes one of the connection's streams.
@@ -9,18 +12,20 @@ type Shelved struct {
 	id     uint32
 }
 
-// Shelve lets go of a request that is wanted, and is no HEAD. The caller must keep no part of s but strings.
+// Shelve lets go of a request that is wanted. The caller must keep no part of s but strings.
 func (s *Stream) Shelve() Shelved {
 	c, id := s.server, s.id
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.credit.earned = true // as an answer would, or the connection would be read in crumbs
-	if c.has(s) && !s.cut && s.window == c.streamWindow {
+	switch {
+	case s.Get(":method") == http.MethodHead: // which its answer must know
+	case c.has(s) && !s.cut && s.window == c.streamWindow:
 		i, _ := c.onShelf(id)
 		c.shelf = slices.Insert(c.shelf, i, id)
 		c.remove(s)
 		c.recycle(s)
-	} else {
+	default:
 		s.Header, s.Body = nil, nil
 	}
 	return Shelved{c, id}
