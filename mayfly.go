@@ -113,7 +113,7 @@ type Tx = interface {
 	// Deadline returns when a lease or a timeout that was to end at t does end. That is t,
 	// unless the clock has leapt with nothing to confirm it, as across a lone machine's
 	// reboot: the lease then lasts for the rest of its time. Set one to Deadline(Now()+length),
-	// and test it, in the same scope, with Reached(Deadline(t)). On a lone machine, the
+	// and test it, in the same scope, with Reached(Deadline(t)). The
 	// group stores each time that a command gets from this, until that time has come.
 	Deadline(t int64) int64
 	// DeadlineSince is Deadline for a lease that is known to have begun at the logged time

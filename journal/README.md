@@ -719,6 +719,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TO4](to4-root-locked-the-owner-out.md) A check by root locked a series' owner out
 - [TP3](tp3-a-reverted-machine-vouched-for-itself.md) A reverted machine vouched for itself, and a seat was sold twice
 - [TQ1](tq1-full-disks-gave-their-records-up.md) Two full disks gave their records up, so one lost disk stopped the route
+- [TR1](tr1-a-timer-fired-before-its-deadline.md) A timer fired before its deadline
+- [TR2](tr2-a-lease-from-before-a-machine-was-alone.md) A leap shortened a lease that was given while two machines agreed on the time
+- [TR3](tr3-another-scopes-lease-delayed-a-timer.md) Another scope's lease made a timer late by a whole outage
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

@@ -31,8 +31,8 @@ The fix tripped `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`. The machi
 
 That fix left them as they were. Two leases with one end, from before and after a leap, cannot be told apart unless something was stored before the leap. So the state now [notes](../internal/node/rsm/deadline.go) when a scope's command first got each deadline, and `Deadline` goes by that note. A program needs no change.
 
-The notes are in no digest. An entry says whether its commands make any, so a node that replays an old entry and one whose snapshot covers it have the same state. A leader says so only while no other machine confirms its clock. The ledger and the streams make none.
+The notes are in no digest. An entry says whether its commands make any, so a node that replays an old entry and one whose snapshot covers it have the same state. The ledger and the streams make none.
 
-**Cost.** On a single machine, a look-up for each call of `Deadline` in a command, and a row of some 30 bytes for each deadline until it has passed, even if its lease was renewed. The rows go with later leases. A new lease that ends in the same millisecond as one of its scope from before a leap lasts longer too. A date that is tested with `Deadline` is now put off like a lease. A lease that an earlier release gave has no note until a command tests it.
+**Cost.** A look-up for each call of `Deadline` in a command, and a row of some 30 bytes for each deadline until it has passed, even if its lease was renewed. The rows go with later leases. A new lease that ends in the same millisecond as one of its scope from before a leap lasts longer too. A date that is tested with `Deadline` is now put off like a lease. A lease that an earlier release gave has no note until a command tests it.
 
 **Tests.** `rsm.TestALeapShortensNoLeaseWhoseStartIsNotGiven`, with two guards, replaces a test of `Timeline` alone. Also `sim.TestALoneMachinesLeaderNotesWhenALeaseBegins`, `rsm.TestTheStartsOfLeasesThatHaveEndedTakeNoRoom` and `rsm.TestATimerForALeaseThatWasPutOffWaitsForIt`.

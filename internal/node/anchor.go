@@ -72,7 +72,6 @@ func (n *Node) uptime() int64 { return (n.cfg.Boot.Uptime + n.now()).Millisecond
 // anchor gives an entry that is made at time t what the log has yet to learn of the clock.
 func (l *leader) anchor(b *state.Batch, t int64) {
 	doubted := l.doubtsTime()
-	b.NotesStarts = doubted || l.node.clock.mayLeap()
 	confirmed, anchored := l.confirmedTime(t)
 	if anchored && b.Stamp != 0 && !l.ahead && !doubted && !l.doubtIsLogged() { // see sinceStamp and reachedSince
 		return

@@ -123,7 +123,7 @@ func (w *walk) reach(r row, cs cursors) bool {
 // that can be read. But no later scan walks there, and a sweep frees the room, which tombstones are too small to ask for.
 func (w *walk) passDead(key []byte, cs cursors) {
 	t := w.txn.tree
-	if t.cfg.Bulk != nil || t.shared(w.family) {
+	if t.cfg.Bulk != nil || t.shared(w.family) && !bytes.Equal(w.family, t.cfg.Names) {
 		return // a cut's bounds would keep deleted keys beyond their erasure
 	}
 	if w.dead == 0 {

@@ -24,6 +24,8 @@ type TreeConfig struct {
 	// Shared lists the families whose rows belong to others, and Owner returns a row's, or nil. See shared.go.
 	Shared [][]byte
 	Owner  func(key, value []byte) (family []byte)
+	// Names is a shared family of which only the values need be erased.
+	Names []byte
 	// Opened is told how far the root had got. Until then the tree is unusable.
 	Opened func(Progress)
 	// Wake is told that a fetch has ended.
@@ -231,3 +233,6 @@ func (t *Tree) fetch(sp span, priority record.Priority) *fetch {
 	})
 	return f
 }
+
+// InBulk reports whether the tree keeps some of its rows in bulk.
+func (x *Txn) InBulk() bool { return x.tree.cfg.Bulk != nil }

@@ -10,6 +10,7 @@ import (
 // A leap of the clock puts off the leases from before it, and no later one. Deadline is not told when a lease
 // began, so the state notes when a scope's command was first given each deadline. The notes are one family,
 // in the order of those deadlines. They are in no digest, and only an entry with Batch.NotesStarts makes any.
+// The streams make none, since every timer of theirs counts as a lease.
 
 var starts = lsm.AppendFamily(nil, startFamily, "")
 
@@ -19,7 +20,7 @@ func startKey(deadline int64, scope string) []byte {
 
 func (t *tx) Deadline(at int64) int64 {
 	ends, _ := t.ends(at)
-	if t.notesStarts && ends > t.now {
+	if t.notesStarts && !t.txn.InBulk() && ends > t.now {
 		if key := startKey(ends, t.scope); t.txn.Peek(key) == nil {
 			t.begun = append(t.begun, key)
 		}

@@ -34,7 +34,7 @@ func TestALeapShortensNoLeaseWhoseStartIsNotGiven(t *testing.T) {
 	var log []state.Batch
 	do := func(leapFrom, at int64, command string) {
 		draft := n.state.Draft(epoch+at, 1)
-		if draft.NotesStarts = true; leapFrom != 0 {
+		if leapFrom != 0 {
 			draft.Anchor = state.Anchor{Boot: 1, Time: draft.Stamp}
 			draft.ClockLeap = state.ClockLeap{From: epoch + leapFrom, To: draft.Stamp, Until: n.state.Timeline().Awaited}
 		}
@@ -69,12 +69,11 @@ func TestALeapShortensNoLeaseWhoseStartIsNotGiven(t *testing.T) {
 
 func TestTheStartsOfLeasesThatHaveEndedTakeNoRoom(t *testing.T) {
 	t.Parallel()
-	size := func(noted bool) int {
+	size := func(command string) int {
 		n := loneLeader(t, func(w *world) { w.machine, w.retention = leases{}, 10*time.Second })
 		for i := range 5000 {
-			c := state.Command{Scope: "s", ID: fmt.Sprint(i), Expires: n.loop.Wall() + 1000, Body: []byte("k 1000")}
+			c := state.Command{Scope: "s", ID: fmt.Sprint(i), Expires: n.loop.Wall() + 1000, Body: []byte(command)}
 			draft := n.state.Draft(n.loop.Wall(), 1)
-			draft.NotesStarts = noted
 			n.retry("a command", func() bool { _, ok := draft.Add(c); return ok })
 			draft.Close(1)
 			n.state.Maintain(n.loop.Wall())
@@ -83,31 +82,63 @@ func TestTheStartsOfLeasesThatHaveEndedTakeNoRoom(t *testing.T) {
 		n.idle(time.Minute)
 		return n.size()
 	}
-	if with, without := size(true), size(false); with > without+20_000 {
+	if with, without := size("k 1000"), size("k -100"); with > without+20_000 {
 		t.Errorf("the record has %d bytes, and %d with no notes", with, without)
 	}
 }
 
 // A machine that finds its lease alive sets its timer again, for the end that it had stored.
-func TestATimerForALeaseThatWasPutOffWaitsForIt(t *testing.T) {
+// Bugs TR1 and TR3. Each timer is for second 20, and each leap takes 10 s.
+func TestATimerFiresAtItsDeadline(t *testing.T) {
 	t.Parallel()
-	n := running(t, reminder{})
-	for i, leap := range []state.ClockLeap{{}, {From: epoch + 1000, To: epoch + 11_000, Until: epoch + 20_000}} {
-		n.sleep(time.Duration(i) * 11 * time.Second)
-		draft := n.state.Draft(n.loop.Wall(), 1)
-		draft.NotesStarts, draft.Anchor, draft.ClockLeap = true, state.Anchor{Boot: 1, Time: draft.Stamp}, leap
-		draft.Add(state.Command{Scope: "s", ID: fmt.Sprint(i)})
-		draft.Close(1)
-	}
-	if fired := n.unattended(time.Minute); len(fired) != 1 || fired[0].At < epoch+30_000 {
-		t.Errorf("%+v fired", fired)
+	for _, c := range []struct {
+		first, afterEach string
+		leaps            []int64 // the seconds at which they begin
+		want             int64
+	}{
+		{"lease", "lease", []int64{1}, 30},
+		{"lease", "lease", []int64{15}, 30},
+		{"lease", "lease", []int64{1, 12}, 40},
+		{"lease", "", []int64{1, 12}, 40},
+		{"lease", "", []int64{1, 12, 25}, 50},
+		{"date", "", []int64{1}, 20},
+		{"date", "", []int64{15}, 30},
+		{"date", "date", []int64{15}, 30},
+	} {
+		n := running(t, reminder{})
+		var log []state.Batch
+		do := func(leap state.ClockLeap, command string) {
+			draft := n.state.Draft(n.loop.Wall(), 1)
+			draft.Anchor, draft.ClockLeap = state.Anchor{Boot: 1, Time: draft.Stamp}, leap
+			draft.Add(state.Command{Scope: "s", ID: fmt.Sprint(len(log)), Body: []byte(command)})
+			if n.state.NeedsEntry(draft.Stamp) {
+				draft.Fire(func() bool { return true }, func(state.Outcome) {})
+			}
+			log = append(log, draft.Close(1))
+		}
+		do(state.ClockLeap{}, c.first)
+		for _, from := range c.leaps {
+			from = epoch + 1000*from
+			n.sleep(time.Duration(from+10_000-n.loop.Wall()) * time.Millisecond)
+			do(state.ClockLeap{From: from, To: from + 10_000, Until: epoch + month}, c.afterEach)
+		}
+		n.restart()
+		n.lead()
+		for _, entry := range log {
+			if _, err := n.replay(entry); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if fired := n.unattended(time.Minute); len(fired) != 1 || (fired[0].At-epoch)/2000 != c.want/2 {
+			t.Errorf("%+v: %+v fired", c, fired)
+		}
 	}
 }
 
 type reminder struct{ leases }
 
-func (reminder) Apply(tx state.Tx, _ []byte) []byte {
-	if !tx.Reached(tx.Deadline(epoch + 20_000)) {
+func (reminder) Apply(tx state.Tx, kind []byte) []byte {
+	if string(kind) == "date" || string(kind) == "lease" && !tx.Reached(tx.Deadline(epoch+20_000)) {
 		tx.SetTimer("t", epoch+20_000, nil)
 	}
 	return nil

@@ -16,8 +16,7 @@ const maxDraftMemory = 1 << 20
 type Draft struct {
 	state.Batch
 	state    *State
-	answered int  // bytes
-	noted    bool // the start of some lease
+	answered int // bytes
 }
 
 // Draft begins the entry at LogIndex()+1, under a version of the machine. The State
@@ -41,7 +40,7 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 		return o, true
 	}
 	first := false
-	s.notesStarts = d.NotesStarts && !s.cfg.Release.Bulk // streams go by their timers
+	s.notesStarts = true
 	hold, refusal := s.attempt(s.holds[name], func(txn *lsm.Txn) {
 		o, first = s.decide(txn, c, s.under(d.Batch))
 		s.prefetchQuotation(o)
@@ -66,7 +65,7 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	o = s.take(d.Batch, c, o, first)
 	d.Commands = append(d.Commands, c)
 	d.Weight += max(s.tree.Unflushed()-before, 0)
-	d.noted = d.noted || len(s.tx.begun) > 0
+	d.NotesStarts = d.NotesStarts || len(s.tx.begun) > 0 || s.tx.movedTimer
 	d.answered += len(o.Answer)
 	return o, true
 }
@@ -80,7 +79,7 @@ func (d *Draft) Leap(floor uint64) { d.state.digest = digest(floor) }
 // Close ends the entry, and returns it. The State must have loaded its snapshot, as it
 // has once any command has been added or any entry replayed.
 func (d *Draft) Close(term uint64) state.Batch {
-	d.Digest, d.NotesStarts = uint64(d.state.digest), d.noted
+	d.Digest = uint64(d.state.digest)
 	d.state.finish(term, d.Batch)
 	return d.Batch
 }

@@ -266,7 +266,7 @@ func TestALeapThatNothingConfirmsPutsOffATimer(t *testing.T) {
 // Bug K102.
 func TestALeapPutsOffOnlyTheTimersFromBeforeIt(t *testing.T) {
 	t.Parallel()
-	n := loneLeader(t, func(*world) {})
+	n := loneLeader(t, func(w *world) { w.bulk = true }) // as for the streams
 	n.do("s", "1", "timer before 100000 put_k_1")
 	n.sleep(time.Minute)
 	now := n.loop.Wall()

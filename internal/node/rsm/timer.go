@@ -50,7 +50,7 @@ func queued(key []byte) state.Command {
 type timer struct {
 	due     int64 // for when it is queued
 	failing int64 // since when its command has failed, or 0
-	since   int64 // when it was queued, if a leap before then would otherwise put it off; or 0
+	since   int64 // when it was queued, if it is for a lease and the clock had leapt by then; or 0
 	command []byte
 }
 
@@ -85,10 +85,12 @@ func (t *tx) SetTimer(name string, at int64, command []byte) {
 	if t.StopTimer(name); len(command) > state.MaxTimer {
 		t.breach(state.TimerLimit)
 	}
-	if ends, noted := t.ends(at); noted {
-		at = ends
+	m := timer{due: max(at, t.now, 1), command: command}
+	ends, lease := t.ends(at)
+	if ends > m.due && t.notesStarts {
+		m.due, t.movedTimer = ends, true
 	}
-	t.putTimer(name, timer{due: max(at, t.now, 1), command: command})
+	t.putTimer(name, m, lease)
 	t.weigh()
 }
 
@@ -102,8 +104,19 @@ func (t *tx) StopTimer(name string) {
 	t.weigh()
 }
 
-func (t *tx) putTimer(name string, m timer) {
-	if t.timeline.DeadlineSince(0, m.due) != t.timeline.DeadlineSince(t.now, m.due) {
+// firesAt returns when a timer falls due, and whether it is known to be for a lease, which every leap puts off.
+func (t *tx) firesAt(m timer) (at int64, lease bool) {
+	if t.txn.InBulk() {
+		return t.timeline.DeadlineSince(m.since, m.due), false
+	}
+	if m.since != 0 {
+		return t.timeline.DeadlineSince(m.since, m.due), true
+	}
+	return t.ends(m.due)
+}
+
+func (t *tx) putTimer(name string, m timer, lease bool) {
+	if lease || t.txn.InBulk() && t.timeline.DeadlineSince(0, m.due) != t.timeline.DeadlineSince(t.now, m.due) {
 		m.since = t.now
 	}
 	t.txn.Put(t.timerKey(name), m.encode())
@@ -135,7 +148,7 @@ func (t *tx) fire(c state.Command, apply func(state.Tx, []byte) []byte) (o state
 		m = decodeTimer(t.txn.Get(t.timerKey(c.ID)))
 	}
 	t.id = c.ID
-	switch deadline := t.timeline.DeadlineSince(m.since, c.Due); {
+	switch deadline, lease := t.firesAt(m); {
 	//guard:timer-that-was-stopped-or-moved-does-not-fire false
 	case m.due != c.Due:
 		t.txn.Put(queueKey(c.Due, t.scope, c.ID), nil)
@@ -143,12 +156,12 @@ func (t *tx) fire(c state.Command, apply func(state.Tx, []byte) []byte) (o state
 	case deadline > t.now:
 		t.dropTimer(c.ID, m.due)
 		m.due = deadline
-		t.putTimer(c.ID, m)
+		t.putTimer(c.ID, m, lease)
 	case len(c.Body) > 0:
 		t.dropTimer(c.ID, m.due)
 		m.failing = earlier(m.failing, t.now)
 		m.due = t.now + min(max(t.now-m.failing, leastBackoff), mostBackoff)
-		t.putTimer(c.ID, m)
+		t.putTimer(c.ID, m, lease)
 	default:
 		//guard:timer-fires-once skip
 		t.dropTimer(c.ID, m.due)

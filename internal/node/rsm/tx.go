@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"runtime/debug"
+	"slices"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -35,11 +37,21 @@ func archived(key []byte) bool {
 	return kind == archiveFamily || kind == expiringFamily
 }
 
-// owner returns the family of the scope that has a timer in the queue, or a full receipt that expires.
+// owner returns the family of the scope that has a timer in the queue, a full receipt that expires, or text in the directory.
 func owner(key, value []byte) []byte {
-	scope, _, named := cutScope(value)
-	if lsm.KindOf(key) == queueFamily {
+	var scope string
+	var named bool
+	switch kind := lsm.KindOf(key); {
+	case kind == queueFamily:
 		scope, named = queued(key).Scope, true
+	case kind == expiringFamily:
+		scope, _, named = cutScope(value)
+	case len(value) == 0: // a deletion must stay, to hide the older rows
+	case bytes.Equal(key, lastTrimmedKey):
+		n := decodeNote(0, value[8:])
+		scope, named = string(n.scope), n.id.String() != ""
+	default:
+		scope, named = strings.CutPrefix(string(key), string(directory))
 	}
 	if !named {
 		return nil
@@ -47,18 +59,21 @@ func owner(key, value []byte) []byte {
 	return lsm.AppendFamily(nil, scopeFamily, scope)
 }
 
-var directory = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey)
+var (
+	wholeDirectory = slices.Clip(lsm.AppendFamily(nil, directoryFamily, ""))
+	directory      = append(wholeDirectory, dataKey)
+)
 
 // These two are after the directory's scopes, where no machine looks.
 
 // divergedKey is set for each index of an entry whose divergence has been accepted.
 func divergedKey(index uint64) []byte {
 	//guard:accepted-divergence-excuses-no-other-entry index => 0
-	return binary.BigEndian.AppendUint64(append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey+1), index)
+	return binary.BigEndian.AppendUint64(append(wholeDirectory, dataKey+1), index)
 }
 
 // lastTrimmedKey holds the index and the name of a decision that was the history's last when it was given up.
-var lastTrimmedKey = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey+2)
+var lastTrimmedKey = append(wholeDirectory, dataKey+2)
 
 // tx is the Tx of the call in progress. A State reuses one.
 //
@@ -85,6 +100,7 @@ type tx struct {
 	panicked *state.Panic // if the machine did
 
 	notesStarts bool     // see deadline.go
+	movedTimer  bool     // as only an entry with notesStarts does
 	begun       [][]byte // the keys of the notes that it is to make
 
 	buf        []byte // the scope's family, then the key last asked for

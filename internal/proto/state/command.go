@@ -51,7 +51,8 @@ type Batch struct {
 	// Few entries have an Anchor, and only those a ClockLeap. Both count before the commands run.
 	Anchor    Anchor
 	ClockLeap ClockLeap
-	// NotesStarts is set if the state notes when the commands' deadlines were first named, in case the clock leaps.
+	// NotesStarts is set if the state notes when the commands' deadlines were first named, in case the clock leaps,
+	// or puts off a timer that they set for a time which it has leapt over. Earlier releases did neither.
 	NotesStarts bool
 	Commands    []Command
 }
