@@ -227,7 +227,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		return err
 	}
 	mirror := progress.NewMirror(progress.Config{
-		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,
+		Self: m.self, Topology: r.api.Topology, Control: control, Link: m.links.control, Folder: m.folder,
 		Trusted: m.ClusterID != "", Nonce: r.member.Nonce(), IsReplaced: r.member.IsReplaced,
 	}, remembered)
 	defer mirror.Save() // once the shards have stopped
@@ -253,8 +253,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	mirror.Handle(inside)
 	timecheck.Checker{Self: m.self, Topology: r.api.Topology, Control: control, Now: time.Now}.Handle(inside)
 	tasks.Go(func() error { mirror.Run(ctx); return nil })
-	if addr, link := m.ports.bind(m.control()), m.links.control; !m.IsLone() {
-		tasks.Go(func() error { mirror.ServeDatagrams(ctx, addr, link); return nil })
+	if addr := m.ports.bind(m.control()); !m.IsLone() {
+		tasks.Go(func() error { mirror.ServeDatagrams(ctx, addr); return nil })
 	}
 	controlAPI.Store(new(httpjson.Guard(m.links.control, inside)))
 	defer controlAPI.Store(nil)

@@ -28,6 +28,7 @@ type Lease struct {
 	// Every call passes the first turnstile. The few by which one forgetful record does harm pass Critical too.
 	Turnstile
 	Critical Turnstile
+	Census   Turnstile // is for every call of a large cluster
 	lookout  atomic.Pointer[func() time.Duration]
 	leisure  atomic.Int64
 

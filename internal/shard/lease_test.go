@@ -155,3 +155,25 @@ func TestWhichCallsWaitForEveryMachine(t *testing.T) {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, story) })
 	}
 }
+
+// Bug N4.
+func TestAnOrdinaryCallWaitsForACensusThatBeganAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 0)
+		r.lease = new(Lease)
+		r.lease.Renew(time.Now())
+		r.lease.Census.Screen(true)
+		c := r.connect()
+		for range 2 {
+			c.heard.Reset()
+			c.send(read)
+			if r.pass(10 * ms); c.heard.Len() > 0 {
+				t.Fatal("it is answered before its census")
+			}
+			r.lease.Census.Clear(r.lease.Census.Calls())
+			if r.pass(10 * ms); c.heard.Len() == 0 {
+				t.Fatal("it still waits")
+			}
+		}
+	})
+}

@@ -44,7 +44,7 @@ func (t *Turnstile) Clear(calls uint64) {
 func (t *Turnstile) IsClear(call uint64) bool { return call <= t.cleared.Load() || !t.screens.Load() }
 
 // A ticket is a call's number at each of a lease's turnstiles.
-type ticket struct{ usual, critical uint64 }
+type ticket struct{ usual, census, critical uint64 }
 
 // A callersClock compares the clock of one connection's caller with the shard's.
 //
@@ -77,7 +77,7 @@ func (l *Lease) admit(call *wire.Call, from *callersClock) ticket {
 		from.turn = l.Critical.Admit()
 	}
 	//guard:later-calls-of-such-caller-wait-too from.turn => 0
-	t := ticket{l.Admit(), from.turn}
+	t := ticket{l.Admit(), l.Census.Admit(), from.turn}
 	//guard:claim-waits-for-every-machine call.Op == wire.Claim => false
 	//guard:critical-call-waits-for-every-machine call.Critical => false
 	if call.Op == wire.Claim || call.Critical {
@@ -88,7 +88,8 @@ func (l *Lease) admit(call *wire.Call, from *callersClock) ticket {
 
 // clears reports whether the call with a ticket may be answered.
 func (l *Lease) clears(t ticket) bool {
-	return l == nil || l.IsClear(t.usual) && l.Critical.IsClear(t.critical)
+	//guard:answer-waits-for-its-census l.Census.IsClear(t.census) => true
+	return l == nil || l.IsClear(t.usual) && l.Census.IsClear(t.census) && l.Critical.IsClear(t.critical)
 }
 
 // SetLookout names what clears the calls. The shard's loop calls it in every turn, so that asking wakes

@@ -35,6 +35,8 @@ type Circle struct {
 	// Chiefs are the witnesses that every machine calls: the seeds, and up to four with a keeper
 	// or a gateway. In a small cluster every witness is one.
 	Chiefs []topology.Machine
+	// Takers are a large cluster's chiefs, this machine included, in the order in which every shard asks them for a census.
+	Takers []topology.Machine
 	// Seats say whom the machine's shards ask before each answer: one of each seat's hosts, the first
 	// if it is prompt. A small cluster has none, and all are asked.
 	Seats [][]string
@@ -43,6 +45,22 @@ type Circle struct {
 	// Rest are all the others, and Digest changes when they do.
 	Rest   []topology.Machine
 	Digest string
+
+	sections sync.Map // by their number
+}
+
+// Sections deals out all the other machines by name, so two machines need not have the same list to agree on them.
+func (c *Circle) Sections(n int) [][]topology.Machine {
+	if known, has := c.sections.Load(n); has {
+		return known.([][]topology.Machine)
+	}
+	sections := make([][]topology.Machine, n)
+	for _, m := range slices.Concat(c.Members, c.Rest) {
+		i := xxhash.Sum64String(m.Host) % uint64(n)
+		sections[i] = append(sections[i], m)
+	}
+	c.sections.Store(n, sections)
+	return sections
 }
 
 // Of returns a machine's circle.
@@ -56,7 +74,9 @@ func Of(t topology.Topology, self string) *Circle {
 		c.Chiefs, c.Members = c.Witnesses, others(t.Machines)
 		return c
 	}
-	c.Chiefs, c.Seats = others(chiefs(t)), seats(t, self)
+	c.Takers = chiefs(t)
+	c.Chiefs, c.Seats = others(c.Takers), seats(t, self)
+	slices.Reverse(c.Takers) // the seeds have enough to do
 	digest, seated := xxhash.New(), slices.Concat(c.Seats...)
 	for _, m := range others(t.Machines) {
 		if slices.Contains(c.Chiefs, m) || slices.Contains(seated, m.Host) {

@@ -748,6 +748,7 @@ func (m *machine) snapshotMemory(r *running, v *volume) (resume func() *running)
 	}
 	again.lease.Screen(!r.lease.IsClear(r.lease.Admit()))
 	again.lease.Critical.Screen(!r.lease.Critical.IsClear(r.lease.Critical.Admit()))
+	again.lease.Census.Screen(!r.lease.Census.IsClear(r.lease.Census.Admit()))
 	return func() *running {
 		v.data.Store(data)
 		mirror := NewMirror(m.cfg, report{})

@@ -25,6 +25,7 @@ const (
 	trailPath  = "/v1/progress/trail"  // asks a shard's machine whether it disowns a count; see trail.go
 	tablePath  = "/v1/progress/table"  // is a bystander's call of a chief; see relay.go
 	objectPath = "/v1/progress/object" // likewise
+	censusPath = "/v1/progress/census" // takes a summons, and answers with findings; see census.go
 
 	// digestParameter, after countPath, has the Digest of the shard's last receipt.
 	digestParameter = "digest"
@@ -71,6 +72,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 	handle(mux, stepPath, func(r *http.Request, k mark) (any, error) { return m.awaitAttest(r.Context(), k) })
 	handle(mux, homePath, func(r *http.Request, k mark) (any, error) { return struct{}{}, m.standIn(r.Context(), k) })
 	handle(mux, trailPath, func(_ *http.Request, body report) (any, error) { return m.disowns(body) })
+	handle(mux, censusPath, func(_ *http.Request, s summons) (any, error) { return m.obey(s) })
 	handle(mux, tablePath, func(_ *http.Request, shapes []uint32) (any, error) { return m.table(shapes), nil })
 	handle(mux, objectPath, func(_ *http.Request, objections map[int]recollection) (any, error) {
 		m.noteObjections(objections)

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/datagram"
@@ -116,9 +115,9 @@ func (d datagrams) receive() (response, bool) {
 }
 
 // ServeDatagrams answers other machines' lookouts at addr (host:port), until ctx is done.
-func (m *Mirror) ServeDatagrams(ctx context.Context, addr string, link auth.Security) {
+func (m *Mirror) ServeDatagrams(ctx context.Context, addr string) {
 	for {
-		server, err := datagram.Listen(addr, link)
+		server, err := datagram.Listen(addr, m.cfg.Link)
 		if err == nil {
 			server.ServeAskers(ctx, m.serveDatagram)
 			return
@@ -130,8 +129,11 @@ func (m *Mirror) ServeDatagrams(ctx context.Context, addr string, link auth.Secu
 	}
 }
 
-// serveDatagram takes a mark, or else a query, which is always shorter.
+// serveDatagram takes a summons or a mark, which are sealed, or else a query.
 func (m *Mirror) serveDatagram(question []byte, from datagram.Asker) []byte {
+	if s, err := decodeSummons(question); err == nil {
+		return m.obeyDatagram(s, from)
+	}
 	k, err := decodeMark(question)
 	if err != nil {
 		return m.respond(question)

@@ -56,8 +56,6 @@ type entry struct {
 	Lineage string `json:"lineage,omitempty"` // see group.LineageOf
 	// Database is the identity of the one that it was written to.
 	Database string `json:"database,omitempty"`
-	// Noters are those of the latest run that has counted: see Run.
-	Noters []string `json:"noters,omitempty"`
 }
 
 // nextRun returns the boot under which the store is to count. An outside store keeps its boot when
@@ -134,7 +132,6 @@ type disk struct {
 
 	refills chan []string           // records for the next count to list
 	noted   atomic.Pointer[History] // the last that the witnesses have
-	noters  []string                // see entry
 	life    uint32                  // see Run
 
 	firstStep tally.Step // that the store had when it was judged
@@ -180,7 +177,7 @@ func (d *disk) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.boot, d.askedAll, d.noters = page.Boot, time.Now(), found.Noters
+	d.boot, d.askedAll = page.Boot, time.Now()
 	// A database keeps its boot when its shard restarts, so a damaged entry does not show that it has a new one.
 	//guard:databases-damaged-entry-does-not-show-that-its-boot-is-new found.Boot != 0 => true
 	d.rebooted = found.Boot != page.Boot && (found.Boot != 0 || d.cfg.Location() == "")
@@ -405,9 +402,6 @@ func (d *disk) count(ctx context.Context, lease *shard.Lease, refilled []string)
 			return err
 		}
 	}
-	if d.history.last().Count == 0 {
-		d.noters = d.lookout.given.Load().Noters
-	}
 	d.history = d.history.Advance(refilled, d.whole.Load()).tagged(d.life, newTag())
 	err := d.publish(ctx, lease)
 	d.unnoted = err != nil
@@ -475,6 +469,8 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 	//guard:large-clusters-critical-calls-are-screened skip
 	//guard:critical-calls-are-screened-though-circle-has-every-machine given.Seats => given.Rest
 	lease.Critical.Screen(len(given.Seats) > 0)
+	//guard:large-clusters-calls-wait-for-census skip
+	lease.Census.Screen(len(given.Seats) > 0)
 	return nil
 }
 
@@ -543,7 +539,7 @@ func (d *disk) store(ctx context.Context) error {
 	if d.history.last().Count > 0 {
 		d.cluster = d.cfg.Cluster
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance), d.database, d.noters}, d.claim.Partition)
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance), d.database}, d.claim.Partition)
 	batch := store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}
 	// A run takes no step before its first count, and so answers no read. Later counts leave a full disk's room to deletes.
 	//guard:runs-first-counts-ask-for-last-room skip

@@ -34,10 +34,14 @@ func TestFormatOfHistories(t *testing.T) {
 	sealed[report](datadir.ProgressFile).Reads(g, "a data folder's, after a restore", report{3: {{Boot: 7, Count: 100, Ended: true}, {Boot: 8}}})
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with a run's last step", entry{History: History{{Boot: 7, Count: 100, Step: 9000, Ended: true}, {Boot: 8}}, Boot: 8})
 	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's, with a step", report{3: {{Boot: 7, Count: 100, Step: 9000}}})
-	sealed[entry](partitionOf(3)).Pin(g, "its own, with a trail and its noters", entry{History: History{{Boot: 7, Count: 100, Life: 3, Trail: 1 << 63}}, Boot: 7, Noters: []string{"a", "b"}})
-	sealed[report](datadir.ProgressFile).Pin(g, "a disk's that is judged", report{3: {{Boot: 7, Count: 100, Life: 3, Trail: 1 << 63, Noters: []string{"a", "b"}}}})
+	sealed[entry](partitionOf(3)).Pin(g, "its own, with a trail", entry{History: History{{Boot: 7, Count: 100, Life: 3, Trail: 1 << 63}}, Boot: 7})
+	sealed[report](datadir.ProgressFile).Pin(g, "a disk's that is judged", report{3: {{Boot: 7, Count: 100, Life: 3, Trail: 1 << 63}}})
 	g.Pin("where shard 130's steps are", golden.Table{{stepsOf(130), datadir.StepsFile, fmt.Sprint(slotsOf(130))}}.Bytes())
 	golden.Format[mark]{Encode: mark.encode, Decode: decodeMark}.Pin(g, "a mark", mark{Shard: 3, Boot: 7, Step: 9000, To: 2})
+	for _, duty := range []duty{toAnswer, toRelay, toTake} {
+		golden.Format[summons]{Encode: summons.encode, Decode: decodeSummons}.Pin(g, fmt.Sprint("a summons to duty ", duty), summons{1 << 16, duty, 2, 5, []standing{{3, 7, 100}}})
+	}
+	g.Pin("its findings", findings{0, 101, laterRun}.encode(1<<16))
 	golden.JSON[recollection]().Pin(g, "a seed's answer", recollection{History: h, FirstHand: true})
 	g.Pin("the paths between machines", golden.Table{{recallPath, mirrorPath}}.Bytes())
 }

@@ -168,20 +168,15 @@ func (s *large) unseatedChief() *machine {
 	return s.members[slices.IndexFunc(s.members, func(m *machine) bool { return !slices.Contains(seated, m) })]
 }
 
-// This is what a large cluster gives up. Nothing that an ordinary call waits for has heard of what came after the snapshot.
-func TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks(t *testing.T) {
+// No census has reached the one machine that knows better.
+func TestABystanderStopsAShardAtItsNextTurn(t *testing.T) {
 	t.Parallel()
 	s := newLarge(t)
 	r := s.goBackUnseen(s.but(s.bystander())...)
-	var served error
-	for try := 0; try < 3 && served == nil; try++ { // a busy machine's clocks may raise a doubt
-		served = r.answersWithOldData()
-	}
 	s.listen()
 	if err := s.pass(r, 1); !errors.Is(err, store.ErrRestarted) || r.answers() {
 		t.Errorf("it goes on after the bystander's turn and its own next count, with %v", err)
 	}
-	knownissue.Expect(t, "N4", "an old disk serves", served)
 }
 
 func TestACriticalCallWaitsForEveryMachine(t *testing.T) {
@@ -390,7 +385,7 @@ func (p *promptPost) receive() (a response, ok bool) {
 	return a, ok
 }
 
-// Every shard counts and takes calls, and every machine does its second's work.
+// Every shard counts and takes calls, and every machine does its second's work. TestShardsShareACensus bounds the rest.
 func TestAnOrdinaryMachinesMessagesDoNotGrowWithTheCluster(t *testing.T) {
 	const seconds = 3
 	for _, third := range []int{10, 40} {

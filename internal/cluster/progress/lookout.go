@@ -44,7 +44,7 @@ const (
 // last count must then be noted again, as after any long pause. That needs a witness, and waits longer for the rest.
 //
 // In a large cluster a glance will do as a rule: the machine in each of three seats says that it knows no better.
-// Critical calls also wait for a [canvass] of every machine.
+// The other machines are asked by a [census], and for critical calls the shard also asks each itself, in a [canvass].
 //
 // The lookout has no goroutine. The shard's loop calls tend in every turn.
 type lookout struct {
@@ -121,7 +121,7 @@ func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 	if l.chase(ctx, now) {
 		again = min(again, stragglerPoll)
 	}
-	if again = min(again, l.tendCanvass(ctx, now, &lease.Critical)); len(l.looks) > 0 {
+	if again = min(again, l.tendCanvass(ctx, now, &lease.Critical), l.tendCensus(ctx, now, &lease.Census)); len(l.looks) > 0 {
 		return 0
 	}
 	return again

@@ -62,6 +62,11 @@ func (o *other) isSlow() bool { return time.Until(o.owes) > slowFor/2 }
 
 func (o *other) wasLate() bool { return time.Since(o.lateAt) < slowFor }
 
+// isMute reports whether the machine has left its last question unanswered. The shard's own, which is nil, is asked none.
+func (o *other) isMute(now time.Time) bool {
+	return o != nil && (o.failed && now.Sub(o.answered) > mutePatience || len(o.open) > 0 && now.Sub(o.quietSince) > lookPatience)
+}
+
 // leaps is told what its clock showed, and reports whether that has leapt ahead of the shard's. It does not matter what
 // time it shows. A clock that keeps leaping is reported only now and then, or it would stop every shard.
 func (o *other) leaps(asked, showed time.Time) (news bool) {

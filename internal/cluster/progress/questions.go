@@ -35,6 +35,7 @@ type questioner struct {
 	recall func(context.Context, topology.Machine, Run) (sighting, error)
 	// recallOnce keeps no connection.
 	recallOnce func(context.Context, topology.Machine, Run) (sighting, error)
+	census     petitioner
 
 	asked  uint64      // the number of the last question
 	recent []*question // those of the last askTimeout, in order
@@ -49,7 +50,7 @@ func newQuestioner(cfg shard.Config, control *httpjson.Client) questioner {
 	}
 	return questioner{
 		shard: cfg.Number, post: datagrams{datagram.NewClient(cfg.ControlSecurity)}, asked: rand.Uint64(),
-		recall: through(control), recallOnce: through(control.Once()),
+		recall: through(control), recallOnce: through(control.Once()), census: newPetitioner(newPollster(cfg.ControlSecurity, control)),
 	}
 }
 

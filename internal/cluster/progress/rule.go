@@ -49,8 +49,6 @@ type Run struct {
 	// Life names the process that took the last count, and Trail has a tag of each of its last few. See trail.go.
 	Life  uint32 `json:"life,omitempty"`
 	Trail uint64 `json:"trail,omitempty"`
-	// Noters is filled in when a disk is judged. It has the run's own machine, and then the witnesses that saved the run before it counted.
-	Noters []string `json:"noters,omitempty"`
 }
 
 // A History lists a shard's runs, on whatever disks, with the latest last. An empty disk has none.
@@ -261,15 +259,6 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 	v.Ahead = len(informed) > 0 && len(disk) > 0 &&
 		!slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.index(disk.last().Boot) >= 0 })
 	return v, nil
-}
-
-// notedBy returns a disk's history with the Noters of its latest run.
-func (h History) notedBy(hosts []string) History {
-	h = slices.Clone(h)
-	if i := h.index(h.latest().Boot); i >= 0 {
-		h[i].Noters = hosts
-	}
-	return h
 }
 
 func refusal(reason error, last Run, witnesses []Witness) error {

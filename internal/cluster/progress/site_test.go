@@ -2,6 +2,7 @@ package progress
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -69,12 +71,7 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 		m.cfg = Config{Self: fmt.Sprint("m", i), Control: client, Folder: golden.Must(datadir.Lock(m.dir)), Topology: func() topology.Topology { return all }}
 		m.cfg.IsReplaced = func(host, _ string) bool { h := m.successor.Load(); return h != nil && *h == host }
 		t.Cleanup(m.cfg.Folder.Unlock)
-		server := httptest.NewServer(m)
-		t.Cleanup(server.Close)
-		m.address = server.Listener.Addr().String()
-		if datagrams, err := datagram.Listen(m.address, auth.Security{}); err == nil { // or else calls will do
-			go datagrams.ServeAskers(t.Context(), m.respond)
-		}
+		m.address = listen(t, m, m.respond)
 		listed, site = append(listed, topology.Machine{Host: m.cfg.Self, Roles: r, Control: m.address}), append(site, m)
 	}
 	all = topology.New(listed)
@@ -85,6 +82,21 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 	}
 	powerOn(site...)
 	return site
+}
+
+// listen serves calls and datagrams at one port.
+func listen(t *testing.T, calls http.Handler, respond func([]byte, datagram.Asker) []byte) (address string) {
+	for {
+		server := httptest.NewServer(calls)
+		t.Cleanup(server.Close)
+		address = server.Listener.Addr().String()
+		if datagrams, err := datagram.Listen(address, auth.Security{}); err == nil {
+			go datagrams.ServeAskers(t.Context(), respond)
+			return address
+		} else if !errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatal(err)
+		}
+	}
 }
 
 // respond has a datagram meet what a call would.
@@ -110,7 +122,7 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	mirror := m.mirror.Load()
 	switch {
-	case mirror == nil, m.cutOff.Load() && (slices.Contains([]string{recallPath, mirrorPath, directPath, stepPath, tablePath, objectPath}, r.URL.Path) || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
+	case mirror == nil, m.cutOff.Load() && (slices.Contains([]string{recallPath, mirrorPath, directPath, stepPath, tablePath, objectPath, censusPath}, r.URL.Path) || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
 		panic(http.ErrAbortHandler)
 	case m.joining.Load():
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", "")

@@ -62,7 +62,7 @@ const judgeEvery = 250 * time.Millisecond
 // awaitVerdict returns a verdict under which the disk may serve.
 func (d *disk) awaitVerdict(ctx context.Context, found entry, boot store.Boot) (Verdict, error) {
 	judge := func() (v Verdict, err error) {
-		err = d.call(ctx, judgePath, found.History.notedBy(found.Noters), &v)
+		err = d.call(ctx, judgePath, found.History, &v)
 		return v, err
 	}
 	first, err := judge()

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/rollcall"
@@ -62,6 +63,7 @@ type Config struct {
 	Self     string
 	Topology func() topology.Topology
 	Control  *httpjson.Client // reaches only the machines of this instance
+	Link     auth.Security    // Control's
 	Folder   *datadir.Folder
 	// Trusted says that an operator vouches for the disks that are ahead.
 	Trusted bool
@@ -78,6 +80,7 @@ type Mirror struct {
 	roll    *rollcall.Roll
 	circles circle.Cache
 	copier  datadir.Copier
+	bureau  *bureau
 
 	failedChiefs map[string]time.Time // by host; only fetch uses it
 	copiedHeard  report               // see landmark.go; only Save uses it
@@ -113,6 +116,7 @@ func NewMirror(cfg Config, remembered map[int]History) *Mirror {
 		cfg: cfg, started: time.Now(), roll: newRoll(), remembered: remembered, firstHand: firstHand, own: report{}, ahead: map[int]bool{},
 		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{}, failedChiefs: map[string]time.Time{},
 		warrants: map[int]witness.Warrant{}, saved: maps.Clone(remembered), trails: map[int]*[keptTrails]footprint{}, gaps: map[int]gap{},
+		bureau: newBureau(newPollster(cfg.Link, cfg.Control)),
 	}
 }
 
@@ -217,12 +221,12 @@ type receipt struct {
 	// Others are the members of the shard's circle, which its lookout asks.
 	Others    []topology.Machine `json:"others,omitempty"`
 	Witnesses []string           `json:"witnesses,omitempty"` // among those
-	Noters    []string           `json:"noters,omitempty"`    // this machine, and then those of them that have noted the count
 	// Seeds are the others, and Quorum is how many of those are most seeds, with this machine if it is one.
 	Seeds  []string `json:"seeds,omitempty"`
 	Quorum int      `json:"quorum,omitempty"`
 	// These are as in [circle.Circle]. Rest is left out on the way if the shard has it.
 	Seats  [][]string         `json:"seats,omitempty"`
+	Takers []topology.Machine `json:"takers,omitempty"`
 	Rest   []topology.Machine `json:"rest,omitempty"`
 	Digest string             `json:"digest,omitempty"`
 	// Folder is where the shard may note its counts while `up` hangs, and need do no more. Only a lone machine gives one.
@@ -243,7 +247,7 @@ func (m *Mirror) receipt(replies []reply[report]) receipt {
 		return receipt{}
 	}
 	c := m.circle()
-	given := receipt{Others: c.Members, Seats: c.Seats, Rest: c.Rest, Digest: c.Digest, Proxy: &proxy{m.cfg.Folder.Path(), sender{m.cfg.Self, m.cfg.Nonce}}}
+	given := receipt{Others: c.Members, Seats: c.Seats, Takers: c.Takers, Rest: c.Rest, Digest: c.Digest, Proxy: &proxy{m.cfg.Folder.Path(), sender{m.cfg.Self, m.cfg.Nonce}}}
 	ofWitnesses, _ := byRank(c.Witnesses, replies)
 	given.Witnesses = hosts(ofWitnesses)
 	seeds := m.cfg.Topology().Seeds()
@@ -277,10 +281,8 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 	given = m.receipt(replies)
 	//guard:only-witness-keeps-lease replies, _ = byRank( => _, _ = byRank(
 	replies, _ = byRank(m.otherWitnesses(), replies)
-	noters := slices.DeleteFunc(slices.Clone(replies), func(r reply[report]) bool { return !r.succeeded() })
-	given.Noters = append([]string{m.cfg.Self}, hosts(noters)...)
 	switch {
-	case len(noters) > 0, own == nil && m.isOwnWitness():
+	case slices.ContainsFunc(replies, reply[report].succeeded), own == nil && m.isOwnWitness():
 		return given, nil
 	case m.isOwnWitness():
 		return given, fmt.Errorf("%s: %w", m.cfg.Self, own)

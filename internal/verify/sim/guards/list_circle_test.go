@@ -229,4 +229,59 @@ var circleGuards = []guard{
 		test:    test{"internal/cluster/progress", "TestOnlyMostSeedsCutAMachinesTimeShort"},
 		symptom: `an old disk serves`,
 	},
+	{
+		name:    "large-clusters-calls-wait-for-census",
+		test:    test{"internal/cluster/progress", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/the taker asks it"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "only-census-that-finds-nothing-clears-calls",
+		test:    test{"internal/cluster/progress", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/the taker asks it"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "silent-taker-clears-no-call",
+		test:    test{"internal/cluster/progress", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/the taker has died"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "relay-adds-what-it-knows",
+		test:    test{"internal/cluster/progress", "TestARelayAddsWhatItKnows"},
+		symptom: `the relay finds`,
+	},
+	{
+		name:    "section-of-silent-relay-is-asked-all-the-same",
+		test:    test{"internal/cluster/progress", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/its relay has died"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "census-gives-each-machine-its-time",
+		test:    test{"internal/cluster/progress", "TestAPollWaitsForAMachineThatItCanReach"},
+		symptom: `it is done without`,
+	},
+	{
+		name:    "census-calls-machine-that-gets-no-datagrams",
+		test:    test{"internal/cluster/progress", "TestAPollWaitsForAMachineThatItCanReach"},
+		symptom: `it is done without`,
+	},
+	{
+		name:    "census-repeats-summons-that-may-be-lost",
+		test:    test{"internal/cluster/progress", "TestAPollWaitsForAMachineThatItCanReach"},
+		symptom: `it is done without`,
+	},
+	{
+		name:    "folder-from-copy-fails-no-census",
+		test:    test{"internal/cluster/progress", "TestWhatACensusFinds"},
+		symptom: `in a trial's: it finds`,
+	},
+	{
+		name:    "census-tells-of-later-run",
+		test:    test{"internal/cluster/progress", "TestWhatACensusFinds"},
+		symptom: `a later run: it finds`,
+	},
+	{
+		name:    "answer-waits-for-its-census",
+		test:    test{"internal/shard", "TestAnOrdinaryCallWaitsForACensusThatBeganAfterIt"},
+		symptom: `answered before its census`,
+	},
 }

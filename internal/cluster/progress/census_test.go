@@ -1,0 +1,228 @@
+package progress
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/datagram"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+// passesCensus reports whether a census clears a call that comes now. Otherwise it has stopped the shard.
+func (r *running) passesCensus() bool {
+	call := r.lease.Census.Admit()
+	for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(time.Millisecond) {
+		if r.lookout.tend(r.t.Context(), &r.lease); r.lease.Census.IsClear(call) || r.lookout.behind.Load() {
+			return r.lease.Census.IsClear(call)
+		}
+	}
+	r.t.Error("a call waits for ever")
+	return false
+}
+
+func (s *large) find(listed topology.Machine) *machine {
+	return s.all[slices.IndexFunc(s.all, func(m *machine) bool { return m.cfg.Self == listed.Host })]
+}
+
+func (s *large) takers() (takers []*machine) {
+	for _, m := range s.own.mirror.Load().circle().Takers {
+		takers = append(takers, s.find(m))
+	}
+	return takers
+}
+
+// bePatient has no machine done without for being slow.
+func (s *large) bePatient() {
+	for _, m := range s.all {
+		m.mirror.Load().bureau.ofMachines.Store(&pace{machinePace.again, time.Minute, time.Minute})
+	}
+}
+
+// relayBy has the bystander's section asked through the bystander, or else through another, which it returns.
+func (s *large) relayBy(itself bool) *machine {
+	taker, host := s.takers()[0].mirror.Load(), s.bystander().cfg.Self
+	sections := taker.circle().Sections(len(s.all)/sectionSize + 1)
+	i := slices.IndexFunc(sections, func(section []topology.Machine) bool { return isAmong(section, host) })
+	relay := s.rest[slices.IndexFunc(s.rest, func(m *machine) bool { return isAmong(sections[i], m.cfg.Self) && (m.cfg.Self == host) == itself })]
+	taker.bureau.mu.Lock()
+	defer taker.bureau.mu.Unlock()
+	taker.bureau.relays[i] = relay.cfg.Self
+	return relay
+}
+
+func deafen(machines ...*machine) {
+	for _, m := range machines {
+		m.deaf.Store(true)
+	}
+}
+
+// Bug N4. Nobody whom the shard asks itself has heard of what came after the snapshot.
+func TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*large){
+		"the taker asks it":         func(*large) {},
+		"a relay asks it":           func(s *large) { s.relayBy(false) },
+		"it is a relay":             func(s *large) { s.relayBy(true) },
+		"its relay has died":        func(s *large) { powerOff(s.relayBy(false)) },
+		"the taker has died":        func(s *large) { powerOff(s.takers()[0]) },
+		"every chief has died":      func(s *large) { powerOff(s.takers()...) },
+		"no machine gets datagrams": func(s *large) { s.relayBy(false); deafen(s.all...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLargeOf(t, 11)
+			r := s.goBackUnseen(s.but(s.bystander())...)
+			s.bePatient()
+			if befall(s); r.passesCensus() {
+				t.Error("an old disk serves")
+			}
+		})
+	}
+}
+
+func TestAShardThatHasNotGoneBackPassesEveryCensus(t *testing.T) {
+	t.Parallel()
+	s := newLargeOf(t, 11)
+	r := s.own.run(newVolume(t))
+	for i, befall := range []func(){
+		func() { s.mustPass(r, 2) },
+		func() { s.bystander().freeze() },
+		func() { s.relayBy(false).freeze() },
+		func() { s.takers()[0].freeze() },
+		func() { powerOff(s.takers()...) },
+		func() { deafen(s.all...) },
+	} {
+		if befall(); !r.passesCensus() || !r.passesCensus() {
+			t.Fatal("the shard is stopped after fault", i)
+		}
+	}
+}
+
+// The bystander has answered one census truly, which still waits for another machine. Everything else then goes back.
+func TestACallSharesNoCensusThatBeganBeforeIt(t *testing.T) {
+	t.Parallel()
+	s := newLarge(t)
+	r, taker := s.own.run(newVolume(t)), s.takers()[0].mirror.Load()
+	s.mustPass(r, 1)
+	s.bePatient()
+	own, awake := standing{r.cfg.Number, r.history.last().Boot, r.history.Count()}, make(chan struct{})
+	s.rest[0].messages.Store(0)
+	s.rest[0].hold.Store(new(func() { <-awake }))
+	first, _ := taker.enrol(own)
+	for s.rest[0].messages.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	s.bystander().mirror.Load().hear(report{own.Shard: r.history.Advance(nil, true)})
+	second, i := taker.enrol(own)
+	close(awake)
+	if <-second.done; second == first || second.found[i] != own.Count+1 {
+		t.Error("an old disk serves: its census finds", second.found)
+	}
+}
+
+func TestWhatACensusFinds(t *testing.T) {
+	own := Run{Boot: 1, Count: 10}
+	for name, c := range map[string]struct {
+		known recollection
+		want  uint64
+	}{
+		"it lags":                          {recollection{History{{Boot: 1, Count: 9}}, true}, 0},
+		"it has not heard of the run":      {recollection{History{{Boot: 7, Count: 5}}, true}, 0},
+		"it has seen the run go on":        {recollection{History{{Boot: 1, Count: 12}}, false}, 12},
+		"it has seen a later run":          {recollection{History{{Boot: 1, Count: 10, Ended: true}, {Boot: 2, Count: 11}}, true}, laterRun},
+		"a later run has yet to count":     {recollection{History{{Boot: 1, Count: 10, Ended: true}, {Boot: 2}}, true}, 0},
+		"it has seen a count taken twice":  {recollection{History{{Boot: 1, Count: 8}, {Boot: ^own.Boot, Count: 8}}, true}, laterRun},
+		"its folder has been in a trial's": {recollection{History{{Boot: 1, Count: 3, Ended: true}, {Boot: 2, Count: 50}}, false}, 0},
+	} {
+		if got := c.known.furthest(own); got != c.want {
+			t.Errorf("%s: it finds %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+// The machines have heard of what the shard did while its census was under way.
+func TestACensusDoesNotStopAShardForItsOwnProgress(t *testing.T) {
+	t.Parallel()
+	s := newLarge(t)
+	r := s.own.run(newVolume(t))
+	for _, renews := range []bool{false, true} {
+		asked := summons{Duty: toTake, Standings: []standing{{r.cfg.Number, r.history.last().Boot, r.history.Count()}}}
+		if renews {
+			r.history = r.history.Renew(7)
+		}
+		s.mustPass(r, 1)
+		found := golden.Must(s.takers()[0].mirror.Load().obey(asked))
+		r.lookout.weighCensus(petition{poll: &poll{summons: asked, found: found, first: "taker"}}, time.Now(), &r.lease.Census)
+		if !r.passesCensus() {
+			t.Fatal("the shard is stopped for", found)
+		}
+	}
+}
+
+func TestShardsShareACensus(t *testing.T) {
+	t.Parallel()
+	s := newLarge(t)
+	taker, began := s.takers()[0].mirror.Load(), time.Now()
+	var taken sync.Map
+	var shards sync.WaitGroup
+	for number := range 2 * maxStandings {
+		shards.Go(func() {
+			for range 10 {
+				c, _ := taker.enrol(standing{Shard: number})
+				<-c.done
+				taken.Store(c, true)
+			}
+		})
+	}
+	shards.Wait()
+	most := 2 * (1 + int(time.Since(began)/minCensusGap))
+	for c := range taken.Range {
+		if most--; most < 0 || len(c.(*census).standings) > maxStandings {
+			t.Fatalf("there were too many censuses in %v, or one was too large", time.Since(began))
+		}
+	}
+}
+
+func TestTheLargestCensusFitsADatagram(t *testing.T) {
+	sent := summons{math.MaxUint64, toRelay, 999, 1000, slices.Repeat([]standing{{9999, math.MaxUint64, 1 << 34}}, maxStandings)}
+	got, err := decodeSummons(sent.encode())
+	if size := len(sent.encode()); size > datagram.MaxSize || err != nil || !reflect.DeepEqual(got, sent) {
+		t.Errorf("%d bytes came back as %v, %v", size, got, err)
+	}
+	if size := len(slices.Repeat(findings{laterRun}, maxStandings).encode(0)); size > datagram.MaxSize {
+		t.Errorf("its findings take %d bytes", size)
+	}
+}
+
+func TestARelayAddsWhatItKnows(t *testing.T) {
+	t.Parallel()
+	relay := newSite(t, withAll)[0].mirror.Load()
+	relay.hear(report{0: {{Boot: 1, Count: 12}}})
+	if found := golden.Must(relay.obey(summons{Duty: toRelay, Sections: 1, Standings: []standing{{0, 1, 10}}})); found[0] != 12 {
+		t.Error("the relay finds", found)
+	}
+}
+
+func TestAPollWaitsForAMachineThatItCanReach(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*pollster, *machine){
+		"it gets no datagrams": func(_ *pollster, m *machine) { deafen(m) },
+		"its first datagram is lost": func(s *pollster, m *machine) {
+			// It has lately answered one, so no call makes up for it.
+			s.respondents[[2]string{m.cfg.Self, m.address}] = &respondent{host: m.cfg.Self, address: m.address, datagram: time.Now().Add(time.Hour)}
+			s.post.Find(m.address)
+			m.hold.Store(new(func() { m.hold.Store(nil); panic("lost") }))
+		},
+	} {
+		site := newSite(t, withAll, withLauncher)
+		b := site[0].mirror.Load().bureau
+		befall(b.pollster, site[1])
+		if p := b.await(site[0].cfg.Topology().Machines[1:], summons{}, pace{again: machinePace.again, patience: 15 * time.Second}); p.first == "" {
+			t.Error(name, "and it is done without")
+		}
+	}
+}
