@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
@@ -603,8 +604,20 @@ func TestShardsWhoseUpsAreFrozenAnswerOnlyWhileAWitnessHearsThem(t *testing.T) {
 	})
 	crowd.progress()
 
-	t.Log("once no witness hears them, they confirm nothing")
+	t.Log("so do all five, which then witness each other")
 	freeze(machines[:2]...)
+	before = must(progress.Recall(c.Dir))
+	eventually(t, "a deputy notes their counts", func() bool {
+		now := must(progress.Recall(c.Dir))
+		return !slices.ContainsFunc([]int{1, 2, 3, 4}, func(n int) bool { return now[n].Count() < before[n].Count()+5 })
+	})
+	crowd.progress()
+
+	t.Log("once no witness saves their counts, they confirm nothing")
+	for _, m := range machines {
+		file := filepath.Join(m.Dir, datadir.DeputyFile+stamp.Unfinished)
+		eventually(t, "a folder is in the deputy's way", func() bool { return os.Mkdir(file, 0o700) == nil })
+	}
 	time.Sleep(6 * time.Second) // the lease, which no `up` is left to report on
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()

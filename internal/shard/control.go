@@ -194,6 +194,7 @@ func (s *Server) Control() *http.ServeMux {
 	mux.HandleFunc("GET "+DumpPath, s.serveDump)
 	mux.HandleFunc("POST "+DumpPath, s.serveDump)
 	mux.HandleFunc("GET "+PartitionsPath, s.servePartitions)
+	mux.HandleFunc("POST "+DeputyPath, s.lease.serveDeputy)
 	mux.HandleFunc("PUT "+BackupPath, s.noteBackup)
 	mux.HandleFunc("GET "+CountersPath, func(w http.ResponseWriter, _ *http.Request) {
 		httpjson.Answer(w, s.Counters())

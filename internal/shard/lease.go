@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ type Lease struct {
 	Census   Turnstile // is for every call of a large cluster
 	lookout  atomic.Pointer[func() time.Duration]
 	leisure  atomic.Int64
+	deputy   atomic.Pointer[http.Handler]
 
 	tally atomic.Pointer[tally.Tally] // see steps.go
 	stall atomic.Pointer[error]
@@ -76,6 +78,20 @@ func (l *Lease) Renew(began time.Time) {
 	}
 	l.since.Store(&began)
 	l.missed.Store(nil)
+}
+
+// DeputyPath is where, on the control port, a shard witnesses others while no `up` does.
+const DeputyPath = "/v1/progress/"
+
+// SetDeputy names what answers there.
+func (l *Lease) SetDeputy(h http.Handler) { l.deputy.Store(&h) }
+
+func (l *Lease) serveDeputy(w http.ResponseWriter, r *http.Request) {
+	if l == nil || l.deputy.Load() == nil {
+		http.NotFound(w, r)
+		return
+	}
+	(*l.deputy.Load()).ServeHTTP(w, r)
 }
 
 // Miss is told why a try to renew the lease has failed, and what would help.

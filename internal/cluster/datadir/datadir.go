@@ -37,6 +37,7 @@ const (
 	ProgressFile      = "progress"
 	SpareProgressFile = ProgressFile + ".spare"
 	StepsFile         = ProgressFile + ".steps"
+	DeputyFile        = ProgressFile + ".deputy"
 	NotePrefix        = ProgressFile + "."
 	UptimeFile        = "uptime.json"
 	RestoringFile     = "restoring"

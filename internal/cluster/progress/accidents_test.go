@@ -734,7 +734,7 @@ func (m *machine) snapshotMemory(r *running, v *volume) (resume func() *running)
 	data, remembered := v.data.Load().Restart(), report{m.shard.Number: slices.Clone(r.history)}
 	again := &running{t: m.t, disk: &disk{
 		Store: v, lister: v, cfg: r.cfg, up: r.up, claim: r.claim, history: r.history, stored: r.stored, counted: r.counted,
-		life: r.life, others: r.others, roll: newRoll(), lookout: newLookout(newQuestioner(r.cfg, r.others)),
+		life: r.life, others: r.others, roll: newRoll(), deputyRoll: newRoll(), lookout: newLookout(newQuestioner(r.cfg, r.others)),
 	}}
 	m.t.Cleanup(again.lookout.close)
 	again.lookout.told.Store(r.lookout.told.Load())
@@ -1007,17 +1007,6 @@ func TestAShardOfSeveralMachinesServesWhileItsUpHangs(t *testing.T) {
 			t.Errorf("it serves, and m%d does not hear of that", i)
 		}
 	}
-}
-
-// What is left of bug A38. The other machines' shards are well, and are no witnesses.
-func TestAShardServesWhileEveryWitnessHangs(t *testing.T) {
-	t.Parallel()
-	site := newSite(t, fiveAnd()...)
-	r := site[1].run(newVolume(t))
-	for _, m := range site {
-		m.freeze()
-	}
-	knownissue.Expect(t, "A38", "`up` does not answer", r.step())
 }
 
 // A machine whose `up` has stayed up waits for no silent seed, so it must have missed no count.

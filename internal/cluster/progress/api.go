@@ -61,6 +61,9 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 	})
 	handle(mux, recallPath, func(_ *http.Request, body report) (any, error) {
 		number, err := body.onlyShard()
+		if err == nil && len(body[number]) == 0 { // a disk is being judged
+			err = m.hearDeputy()
+		}
 		return sighting{m.recall(number).beyond(body[number]), time.Now(), m.objection(number)}, err
 	})
 	handle(mux, mirrorPath, func(_ *http.Request, body report) (any, error) { return m.ownReport(), m.remember(body) })

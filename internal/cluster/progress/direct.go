@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -17,6 +18,9 @@ const codeDisowned = "disowned"
 type proxy struct {
 	Folder string `json:"folder"`
 	Sender sender `json:"sender"`
+	// Deputies are the other seeds', and Deputy is this machine's: see [deputies].
+	Deputies map[string]string `json:"deputies"`
+	Deputy   int               `json:"deputy"`
 }
 
 // A sender is the `up` that started a shard.
@@ -46,9 +50,16 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 		return err
 	}
 	count := directCount{given.Proxy.Sender, report{d.cfg.Number: h}}
+	// Calls are waiting, so the shard turns to the deputies before every `up` has had its second.
+	forsake := time.AfterFunc(lookPatience, func() { d.lookout.forsaken.Store(given.Proxy) })
 	replies := gather(ctx, d.roll, given.Others, func(ctx context.Context, to topology.Machine, _ *struct{}) error {
-		return d.others.Do(ctx, http.MethodPost, to.Control, directPath, count, nil)
+		err := d.others.Do(ctx, http.MethodPost, to.Control, directPath, count, nil)
+		if err == nil && slices.Contains(given.Witnesses, to.Host) {
+			forsake.Stop()
+		}
+		return err
 	})
+	forsake.Stop()
 	unnoted := fmt.Errorf("its machine's `up` does not answer, and none of %v notes its counts, so see that they are not paused or starved", given.Witnesses)
 	for _, r := range replies {
 		problem, refused := errors.AsType[*httpjson.Problem](r.err)
@@ -64,8 +75,13 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 			unnoted = nil
 		}
 	}
-	if d.disowned != nil {
+	if d.disowned != nil || unnoted == nil {
+		d.lookout.forsaken.Store(nil)
 		return d.disowned
+	}
+	d.lookout.forsaken.Store(given.Proxy)
+	if noted, err := d.tellDeputies(ctx, h, given); noted || err != nil {
+		return err
 	}
 	return unnoted
 }

@@ -139,13 +139,13 @@ type disk struct {
 	lookout   *lookout
 	askedAll  time.Time // when every machine last was
 
-	telling  sync.Mutex // is held for a round, so that none overtakes another
-	disowned error      // why the shard may not speak for its `up` until that answers again
-	roll     *rollcall.Roll
+	telling          sync.Mutex // is held for a round, so that none overtakes another
+	disowned         error      // why the shard may not speak for its `up` until that answers again
+	roll, deputyRoll *rollcall.Roll
 }
 
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
-	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64(), roll: newRoll()}
+	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64(), roll: newRoll(), deputyRoll: newRoll()}
 	d.refills, d.life = make(chan []string), rand.Uint32()|1
 	d.lister, _ = st.(store.Lister)
 	d.lookout = newLookout(newQuestioner(cfg, d.others))
@@ -339,6 +339,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 		lease.Written.Follow(steps.lists)
 		lease.SetTally(steps.tally)
 	}
+	lease.SetDeputy(d.deputy())
 	lease.SetLookout(func() time.Duration { return min(d.lookout.tend(ctx, lease), steps.tend(ctx, lease)) })
 	looking.Go(func() { d.lookout.settleDoubts(ctx, func() error { return d.repeat(ctx, lease) }) })
 
@@ -484,6 +485,9 @@ func (d *disk) announce(ctx context.Context, h History) (given receipt, err erro
 	}
 	err = d.call(brief, countPath+"?"+digestParameter+"="+last.Digest, h, &given)
 	hangs := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
+	if !hangs {
+		d.lookout.forsaken.Store(nil)
+	}
 	switch {
 	case err == nil:
 		if d.disowned = nil; given.Digest == last.Digest {

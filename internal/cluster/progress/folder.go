@@ -31,14 +31,17 @@ func Recall(dir string) (map[int]History, error) {
 		err = nil
 	}
 	marks, lostMark := readMarks(dir)
+	runs, lostRuns := readDeputys(dir)
 	//guard:damaged-witness-is-silent false
-	if err = errors.Join(err, lostNote, lostMark); err != nil {
+	if err = errors.Join(err, lostNote, lostMark, lostRuns); err != nil {
 		return nil, fmt.Errorf("the data folder has forgotten how far the shards have come, so it could not tell an old disk: see docs/reference/startup-errors.md: %w", err)
 	}
 	//guard:shard-whose-up-hangs-notes-its-counts skip
 	histories.takeNotes(found)
 	//guard:witness-that-restarts-recalls-steps marks... => marks[:0]...
 	histories.takeMarks(marks...)
+	//guard:folder-remembers-what-its-deputy-witnessed runs => report{-1: runs[-1]}
+	histories.takeRuns(runs)
 	//guard:machine-remembers-what-its-reverted-folder-does-not skip
 	histories.takeLandmark(dir)
 	return histories, nil
@@ -90,7 +93,7 @@ func (m *Mirror) Save() error {
 	if !unsaved {
 		return nil
 	}
-	err := m.write(all)
+	err := errors.Join(m.write(all), m.hearDeputy()) // in that order: see deputy.save
 	m.copyHeard()
 	if err == nil && hasShards {
 		dropNotes(m.cfg.Folder.Path(), all)

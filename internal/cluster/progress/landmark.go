@@ -38,9 +38,11 @@ func (r report) takeLandmark(dir string) {
 	}
 	known, err := readReport(filepath.Join(copies, datadir.ProgressFile))
 	marks, lostMark := readMarks(copies)
-	if err = errors.Join(err, lostMark); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	runs, lostRuns := readDeputys(copies)
+	if err = errors.Join(err, lostMark, lostRuns); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the data folder's landmark cannot be read, so a revert of its volume may go unseen", "err", err)
 	}
+	known.takeRuns(runs)
 	known.takeMarks(marks...)
 	r.takeMarks(marks...)
 	var older int

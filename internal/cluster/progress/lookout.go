@@ -54,6 +54,8 @@ type lookout struct {
 	given  atomic.Pointer[receipt] // the latest
 	behind atomic.Bool             // some machine knows better, and that is for good
 	doubts chan struct{}           // has a value if the last count should be noted again
+	// forsaken is nil unless no `up` notes the shard's counts. See deputy.go.
+	forsaken atomic.Pointer[proxy]
 
 	mu sync.Mutex
 	questioner

@@ -57,6 +57,7 @@ func (r report) takeNotes(found map[string]report) {
 func (m *Mirror) readNotes() error {
 	found, err := notes(m.cfg.Folder.Path())
 	marks, lostMark := readMarks(m.cfg.Folder.Path())
+	err = errors.Join(err, m.hearDeputy())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.remembered.takeNotes(found)

@@ -125,7 +125,7 @@ func (l *lookout) chase(ctx context.Context, now time.Time) (open bool) {
 		if !last.called && (o.calls > 0 || tries || silent) {
 			last.called, o.tried = true, now
 			l.post.find(o.Control)
-			go l.call(ctx, last, o.Machine, l.own())
+			go l.call(ctx, last, l.orDeputy(o.Machine), l.own())
 		}
 	}
 	return open
@@ -140,7 +140,7 @@ func (l *lookout) call(ctx context.Context, q *question, to topology.Machine, ow
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if o := q.to; ctx.Err() == nil && o.answered.Before(q.at) {
-		if o.calls++; err == nil {
+		if o.calls++; err == nil && l.forsaken.Load() == nil {
 			o.served++
 		}
 	}

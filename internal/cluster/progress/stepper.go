@@ -82,8 +82,8 @@ type attester struct {
 	told, called tally.Step // the last, by any means and by a call
 	owed         int        // how often it has been told since it last answered
 	heard        time.Time  // when its last datagram came
-	calling      bool
-	needsCalls   bool // one has got through, and datagrams have not
+	calling      string     // the address, while a call is under way
+	needsCalls   bool       // one has got through, and datagrams have not
 }
 
 // A stepper takes a shard's steps. Only the shard's loop uses it.
@@ -167,8 +167,8 @@ func (s *stepper) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 	}
 	s.saveAtHome(ctx, k)
 	for _, a := range s.seated {
-		if !a.calling && (a.needsCalls && a.told > a.called || late && now.Sub(a.heard) > CountEvery) {
-			s.call(ctx, a, k)
+		if at := s.d.lookout.orDeputy(a.Machine).Control; a.calling != at && (a.needsCalls && a.told > a.called || late && now.Sub(a.heard) > CountEvery) {
+			s.call(ctx, a, at, k)
 		}
 	}
 	return stepLate // an answer that waits keeps the loop turning
@@ -298,16 +298,18 @@ func (s *stepper) tell(k mark, now time.Time, all bool) {
 }
 
 // call tells a witness by HTTP, since a firewall may pass nothing else.
-func (s *stepper) call(ctx context.Context, a *attester, k mark) {
-	a.calling, a.called = true, k.Step
+func (s *stepper) call(ctx context.Context, a *attester, at string, k mark) {
+	a.calling, a.called = at, k.Step
 	s.post.Find(a.Control)
 	s.start(ctx, func() func() {
 		ctx, cancel := context.WithTimeout(ctx, stagePatience)
 		defer cancel()
 		var saved mark
-		err := s.d.others.Do(ctx, http.MethodPost, a.Control, stepPath, k, &saved)
+		err := s.d.others.Do(ctx, http.MethodPost, at, stepPath, k, &saved)
 		return func() {
-			a.calling, a.needsCalls = false, err == nil && time.Since(a.heard) > CountEvery
+			if a.calling == at {
+				a.calling, a.needsCalls = "", err == nil && time.Since(a.heard) > CountEvery
+			}
 			if err == nil {
 				s.hear(a, saved)
 			} else if (reply[mark]{err: err}).isUp() {

@@ -247,7 +247,8 @@ func (m *Mirror) receipt(replies []reply[report]) receipt {
 		return receipt{}
 	}
 	c := m.circle()
-	given := receipt{Others: c.Members, Seats: c.Seats, Takers: c.Takers, Rest: c.Rest, Digest: c.Digest, Proxy: &proxy{m.cfg.Folder.Path(), sender{m.cfg.Self, m.cfg.Nonce}}}
+	given := receipt{Others: c.Members, Seats: c.Seats, Takers: c.Takers, Rest: c.Rest, Digest: c.Digest, Proxy: &proxy{Folder: m.cfg.Folder.Path(), Sender: sender{m.cfg.Self, m.cfg.Nonce}}}
+	given.Proxy.Deputies, given.Proxy.Deputy = deputies(m.cfg.Topology(), m.cfg.Self)
 	ofWitnesses, _ := byRank(c.Witnesses, replies)
 	given.Witnesses = hosts(ofWitnesses)
 	seeds := m.cfg.Topology().Seeds()
