@@ -23,6 +23,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
+	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
@@ -231,13 +232,18 @@ func Serve(ctx context.Context, kind topology.Kind, input io.Reader, endpoints [
 	case topology.Mailbox:
 		return serve(ctx, input, mailserver.Run)
 	case topology.Launcher:
-		return serve(ctx, input, launcher.Run)
+		return serve(ctx, input, runLauncher)
 	case topology.Keeper:
 		return serve(ctx, input, runKeeper)
 	case topology.Gateway:
 		return serve(ctx, input, func(ctx context.Context, cfg gateway.Config) error { return runGateway(ctx, endpoints, cfg) })
 	}
 	return fmt.Errorf("unknown kind of server %q", kind)
+}
+
+func runLauncher(ctx context.Context, cfg launcher.Config) error {
+	cfg.StandIn = timecheck.StandIn
+	return launcher.Run(ctx, cfg)
 }
 
 // A shardConfig lacks the shard's share of a PostgreSQL server's connections, since a machine that joins must restart no shard.

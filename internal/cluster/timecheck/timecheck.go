@@ -68,6 +68,7 @@ func HandleTime(mux *http.ServeMux, now func() time.Time) {
 func (c Checker) Handle(mux *http.ServeMux) {
 	c.past = &past{wrong: map[string]bool{}}
 	c.Control = c.Control.Polling(dialTimeout)
+	mux.HandleFunc("GET "+juryPath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, c.jury()) })
 	mux.HandleFunc("GET "+platform.ClockPath, func(w http.ResponseWriter, r *http.Request) {
 		ahead, err := c.ahead(r.Context())
 		switch {
@@ -86,7 +87,11 @@ func (c Checker) Handle(mux *http.ServeMux) {
 // ahead returns by how much this machine's clock is ahead of most witnesses', or behind them if it is
 // negative. It is 0 if they vouch for it.
 func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
-	others, asked := c.chiefs()
+	return c.aheadOfJury(ctx, c.jury())
+}
+
+func (c Checker) aheadOfJury(ctx context.Context, j jury) (time.Duration, error) {
+	others, asked := j.Chiefs, j.First
 	if len(others) == 0 {
 		return 0, errAlone
 	}
@@ -138,11 +143,11 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 		return ahead, nil
 	}
 	// A single machine that others have joined may have no third clock to ask. It goes on, unless one contradicts it.
-	if few := c.Topology().FewSeeds(); few != nil && agreeing == len(leads) {
+	if j.FewSeeds && agreeing == len(leads) {
 		if agreeing > 1 {
 			return 0, nil
 		}
-		if slices.Contains(few, c.Self) {
+		if j.IsOfFew {
 			//guard:machine-does-not-vouch-for-itself errAlone => nil
 			return 0, errAlone
 		}
@@ -160,6 +165,21 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 		return 0, errTied
 	}
 	return 0, errors.New("no seed or keeper that answers agrees with this machine's clock")
+}
+
+// A jury is all that a comparison needs of the list of machines.
+type jury struct {
+	Chiefs []topology.Machine `json:"chiefs"`
+	First  int                `json:"first"`
+	// FewSeeds says that there are under three, and IsOfFew that this machine is one of them.
+	FewSeeds bool `json:"few_seeds"`
+	IsOfFew  bool `json:"is_of_few"`
+}
+
+func (c Checker) jury() jury {
+	chiefs, first := c.chiefs()
+	few := c.Topology().FewSeeds()
+	return jury{chiefs, first, few != nil, slices.Contains(few, c.Self)}
 }
 
 // chiefs returns the machines that judge this one's clock, and how many of them are asked at first. A large

@@ -43,6 +43,9 @@ func (l *launcher) askUpOfClock() error {
 		err = up.Get(ctx, l.cfg.Up, platform.ClockPath, &ahead)
 		return ahead, err
 	}
+	if l.cfg.StandIn != nil && !l.cfg.Alone {
+		ask = l.cfg.StandIn(up, l.cfg.Up, ask)
+	}
 	if !l.cfg.Alone {
 		board, err := l.makeBoard()
 		if err != nil {

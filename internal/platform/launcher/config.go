@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/platform"
 )
 
@@ -27,6 +28,8 @@ type Config struct {
 	// Up, if set, is the host:port at which the machine's clock is checked; see [platform.ClockPath].
 	Up         string        `json:"up,omitempty"`
 	UpSecurity auth.Security `json:"up_security,omitzero"`
+	// StandIn, if set, returns the check to make in place of asking Up.
+	StandIn func(_ *httpjson.Client, up string, ask platform.ClockCheck) platform.ClockCheck `json:"-"`
 	// Alone says that there is no other machine to check it by.
 	Alone bool `json:"alone,omitempty"`
 
