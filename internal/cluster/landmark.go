@@ -38,6 +38,6 @@ func (m *machine) isCopy(card datadir.Card) bool {
 	if card.Path != m.Data {
 		return true
 	}
-	sameMachine := datadir.Copies(m.Data) != "" || !m.IsLone() && m.cached.Self.Host == m.self
+	sameMachine := datadir.RanHere(m.Data, card.Birth) || !m.IsLone() && m.cached.Self.Host == m.self
 	return card.Birth != "" && card.Birth != datadir.BirthOf(m.Data) && !sameMachine
 }

@@ -2,9 +2,13 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
@@ -22,4 +26,25 @@ func TestWhichFoldersCountAsCopies(t *testing.T) {
 		err = errors.New("a clone of the volume passes for the original")
 	}
 	knownissue.Expect(t, "K107", "passes for the original", err)
+}
+
+// Bug TS2.
+func TestOnlyACopyOfAFolderThatRanHereTakesItsPlace(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	m := &machine{Settings: Settings{Data: filepath.Join(t.TempDir(), "data")}}
+	var births []string
+	for i := range 3 {
+		os.Rename(m.Data, fmt.Sprint(m.Data, i))
+		golden.Must(0, os.Mkdir(m.Data, 0o700))
+		folder := golden.Must(datadir.Lock(m.Data))
+		golden.Must(0, errors.Join(folder.WriteCard(datadir.Card{Cluster: "ours"}), folder.LeaveLandmark("ours")))
+		folder.Unlock()
+		births = append(births, datadir.BirthOf(m.Data))
+	}
+	if m.isCopy(datadir.Card{Path: m.Data, Birth: births[0]}) {
+		t.Error("a folder that is put back a second time counts as a copy")
+	}
+	if !m.isCopy(datadir.Card{Path: m.Data, Birth: datadir.BirthOf(t.TempDir())}) {
+		t.Error("a copy from another machine passes for the original")
+	}
 }

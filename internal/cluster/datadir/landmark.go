@@ -18,9 +18,9 @@ import (
 // for each path of a data folder, in its user's state directory:
 //
 //	mayfly/HASH/landmark.json  which cluster last ran at that path, and on which volume
-//	mayfly/HASH/CLUSTER/       copies of the folder's progress and progress.steps
+//	mayfly/HASH/CLUSTER/       copies of the folder's progress and progress.*, and an empty file for each folder that has run there
 //
-// A landmark only adds to what is known. Nothing waits for one, and nothing fails for want of one.
+// A landmark only adds to what is known. Only a start waits for one, and nothing fails for want of one.
 
 const landmarkFile = "landmark.json"
 
@@ -73,11 +73,26 @@ func (f *Folder) LeaveLandmark(cluster string) error {
 		return err
 	}
 	l := Landmark{f.Path(), cluster, BirthOf(f.Path()), volumeOf(f.Path())}
+	if err := os.WriteFile(filepath.Join(place, cluster, birthFile(l.Birth)), nil, 0o600); err != nil {
+		return err
+	}
 	if ReadLandmark(f.Path()) == l {
 		return nil
 	}
 	data, _ := json.Marshal(l)
 	return stamp.WriteFile(place, landmarkFile, append(data, '\n'))
+}
+
+func birthFile(birth string) string { return fmt.Sprintf("folder-%.12x", sha256.Sum256([]byte(birth))) }
+
+// RanHere reports whether the cluster of a data folder has run at its path on this machine, in a folder with a birth.
+func RanHere(dir, birth string) bool {
+	copies := Copies(dir)
+	if copies == "" {
+		return false
+	}
+	_, err := os.Stat(filepath.Join(copies, birthFile(birth)))
+	return err == nil
 }
 
 // disownLandmark keeps a folder that is new to a cluster from knowing at first hand what an
