@@ -350,8 +350,11 @@ func (h History) Advance(holds []string, whole bool) History {
 	if run.Partial && !whole {
 		run.Holds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(run.Holds, holds))))
 		listed := 0
-		for _, r := range next {
-			listed += len(r.Holds)
+		for i, r := range next {
+			if i < len(next)-1 && len(holds) > 0 { // each record is listed only in the last run that had it, for the reason below
+				next[i].Holds = slices.DeleteFunc(slices.Clone(r.Holds), run.holds)
+			}
+			listed += len(next[i].Holds)
 		}
 		if listed <= maxHolds {
 			return next

@@ -313,3 +313,19 @@ func TestTheListOfRefilledRecordsNeverOutgrowsAWrite(t *testing.T) {
 		}
 	}
 }
+
+// Bug TS6. Each run lists its records anew.
+func TestRestartsOfAStandInTakeNoMoreFromTheRealDisk(t *testing.T) {
+	var refilled []string
+	for i := range maxHolds / 4 {
+		refilled = append(refilled, fmt.Sprint("r", i, "/1"))
+	}
+	real := restart(nil, 1)
+	h := Verdict{Missed: real}.Begin(nil, 2).Advance([]string{"first/1"}, false)
+	for boot := range store.Boot(10) {
+		h = Verdict{}.Begin(h.Advance(refilled, false), boot+3)
+		if v := (Verdict{Missed: real.lacks(h)}); v.Loses("waits/1") || !v.Loses("first/1") || !v.Loses(refilled[0]) {
+			t.Fatalf("after %d restarts the real disk does not lose just the records that were refilled", boot+1)
+		}
+	}
+}
