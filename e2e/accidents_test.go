@@ -561,7 +561,7 @@ func TestAFrontMachineKnowsThatEveryStoreMachineIsBehind(t *testing.T) {
 	front.waitsForDisks("route-1")
 }
 
-// What is left of bug A38. Only `up` has a launcher's clock checked, and a route of one node has no other.
+// Bug A38. A route of one node needs its launcher's word on the clock.
 func TestARouteOfOneNodeServesWhileEveryLaunchersUpHangs(t *testing.T) {
 	t.Parallel()
 	text := strings.Replace(fiveMachines(t, "routes = 1\nreplicas = 1", "mailboxes = 1"), "launchers = 1\n", "", 1)
@@ -578,7 +578,7 @@ func TestARouteOfOneNodeServesWhileEveryLaunchersUpHangs(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	_, err := c.client().Route("route-1").Sailing("dusk").Open(ctx, 10)
-	knownissue.Expect(t, "A38", "deadline exceeded", err)
+	check(t, err)
 }
 
 // Bugs A14 and A38. While `up` is frozen, its shard must tell the witnesses itself.

@@ -93,7 +93,7 @@ func TestALargeClusterGoesBackWithItsMemory(t *testing.T) {
 			t.Errorf("%d more holds were acknowledged", n)
 		}
 	})
-	// It is heard only at its next turn. The holds until then are part of N4.
+	// A census gives it only 100 ms, so on busy cores it may be heard late. The holds until then are part of N4.
 	t.Run("but for a bystander", func(t *testing.T) {
 		story(t, func(s largeSite) []int { return s.bystanders()[:1] })
 	})

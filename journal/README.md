@@ -153,6 +153,8 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [no-fast-path.md](no-fast-path.md) | deleting the hand-written path round Raft, and what that costs |
 | [checksums-on-every-link.md](checksums-on-every-link.md) | where each checksum goes |
 | [steps.md](steps.md) | answering a write only once it is witnessed; the pace of that, and its cost |
+| [census.md](census.md) | one numbered round that reaches every machine, and its cost on 160 and 1,000 |
+| [saved-witnesses.md](saved-witnesses.md) | waiting for silent witnesses: tried, and not kept |
 | [landmark.md](landmark.md) | what a machine remembers outside its data folder, and why nothing waits for it |
 | [copies-of-five-moments.md](copies-of-five-moments.md) | why machines that are copied one by one are found behind |
 
@@ -168,6 +170,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [N1](n1-all-who-knew-went-back.md) Disks go back, and so has everyone who knew better; J1 and N6 are cases of it
 - [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
 - [TB2](tb2-a-standby-without-fsync.md) A standby with `fsync = off` confirmed commits that a power cut lost
+- [K108](k108-trusted-disks-that-go-back.md) On trusted disks, a write is lost after only one or two disks have gone back unseen
 - [XA6](xa6-rows-that-vanish-from-postgresql.md) Rows vanished from one PostgreSQL database, and a seat was sold twice
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
 - [N6](n6-an-old-placement-of-the-catalog.md) A whole old placement of the catalog founded a second one
@@ -184,6 +187,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
 - [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
 - [TM2](tm2-a-rehearsed-move-is-refused.md) After a rehearsal, a single machine's real move is refused
+- [TS5](ts5-a-trials-landmark-during-the-stop.md) A wiped trial machine joins an original that has not run since it was copied, and every disk is condemned
 - [K121](k121-a-call-that-ends-its-worker.md) One call that hung or ended its worker kept its whole group down (partly open)
 - [PR1](pr1-one-wrong-mtu.md) One machine of five with a wrong MTU stopped every route
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
@@ -195,8 +199,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TO1](to1-parallel-puts-pass-the-room.md) Routes that were created at once all passed the check of the room
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
+- [K124](k124-a-disk-replaced-before-the-upgrade.md) A shard stays down on a disk that another replaced under `cb00b65`
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
-- [MV7](mv7-no-witness-remembers-an-absent-disk.md) A returning disk is refused if every other machine was replaced meanwhile
 - [TP2](tp2-the-second-yes-is-refused.md) A repeated `--yes` is refused again beyond twenty routes
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [K150](k150-an-upgrade-asks-no-idle-machine.md) `mayfly upgrade` does not ask a machine that runs no worker
@@ -599,6 +603,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV4](mv4-routes-beyond-the-room.md) On several machines, `PUT` accepts routes that have no room
 - [MV5](mv5-a-moved-record-stayed.md) A moved record stayed for good on a disk that returned
 - [MV6](mv6-a-drain-waits-for-a-deletion.md) A drain that waits for a deletion never ends, and gives no reason
+- [MV7](mv7-no-witness-remembers-an-absent-disk.md) A returning disk is refused if every other machine was replaced meanwhile
 - [MV9](mv9-rejoined-names-leave-no-mailbox.md) Drained machines that join again take the last mailbox server away
 - [MV10](mv10-an-edit-leaves-no-mailbox.md) One edit of the cluster file leaves no mailbox server
 - [MV11](mv11-idle-routes-keep-their-places.md) On several machines, idle routes make no room for one that is called
@@ -722,6 +727,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TR1](tr1-a-timer-fired-before-its-deadline.md) A timer fired before its deadline
 - [TR2](tr2-a-lease-from-before-a-machine-was-alone.md) A leap shortened a lease that was given while two machines agreed on the time
 - [TR3](tr3-another-scopes-lease-delayed-a-timer.md) Another scope's lease made a timer late by a whole outage
+- [TS2](ts2-any-old-landmark-let-a-copy-in.md) Any old landmark let a copy take the original's database
+- [TS6](ts6-a-stand-in-that-restarts.md) Restarts of a stand-in condemned the real disk
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

@@ -7,4 +7,7 @@ since that silence may be only what a snapshot of its memory remembers: see [A19
 
 **Considered.** A large cluster's shard asks three seats, and takes the seat from a machine that is silent. That would end the wait here too, but it sees less, and small clusters would lose what they have.
 
+**No fix is safe.** K is silent when all the others are snapshotted. Either they run on, and K stays dead. Or K returns and hears of more writes, and the others are then resumed from the snapshots.
+When a call comes, the two runs are the same until K's answer could have arrived. So a shard that answers sooner in the first loses those writes in the second. No promise is broken by the wait.
+
 **Test.** `progress.TestASilentMachineOfASmallClusterSoonHoldsUpNoCall` is expected to fail.

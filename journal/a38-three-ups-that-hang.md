@@ -1,6 +1,6 @@
 # A38. On several machines, routes stopped five seconds after most of their shards' `up`s hung
 
-**Fixed while one witness's `up` runs. Open if all hang.** It is what [A34](a34-a-lone-up-that-hangs.md)'s fix left. [A watchdog](watchdog.md) now ends the hang after 20 s.
+**Fixed, but for a large cluster in which every `up` of a shard's circle hangs.** It is what [A34](a34-a-lone-up-that-hangs.md)'s fix left. [A watchdog](watchdog.md) now ends the hang after 20 s.
 
 **Showed.** With three `up`s of five stopped by SIGSTOP, no write was confirmed until they went on. Their shards and workers were well. Nothing was lost.
 
@@ -19,14 +19,16 @@ With real processes, three `up`s hung for 20 s, and the longest gap was 0.34 s, 
 **Cost.** A new call between machines. While any machine that answers has an older program, a shard whose `up` hangs stops as before. A count takes 1.5 s longer while `up` hangs.
 Such a shard still answers, so a change of the cluster file that leaves it out is refused until its machine is stopped, as at `52f117e`.
 
-**What is left.** If the `up` of every witness hangs, nobody can note a count. We tried letting any machine's note keep the lease. In a test the five witnesses hung, and a launcher's machine noted the counts.
-Then the shard's machine went back and the launcher's was off, and the old disk passed for intact: a start cannot wait for every machine. The shards would have to be witnesses of each other, which we have not built.
+**If the `up` of every witness hangs,** nobody could note a count or answer a look. We tried letting any machine's note keep the lease, and an old disk then passed for intact: a start cannot wait for every machine.
+Now each seed's first shard is its machine's [deputy](../internal/cluster/progress/deputy.go). It acts only while no `up` notes its own counts. It answers from the data folder, and saves counts and steps in `progress.deputy`, which `up` reads before it testifies.
+It follows only the run that the folder has as a shard's last, so it lets no disk in and serves no shard that has been replaced. With all five `up`s stopped for 20 s, the longest gap was 2.6 s.
+Meanwhile every look is a call, and every step replaces a file.
 
-An independent tester paused every machine's `up`, and saw a route stop at once, not after five seconds. By our reading that is [A19](a19-hidden-pause.md)'s rule: a shard answers no call until one other machine has answered it.
+**A route of one node** needs [its launcher's word on the clock](u21-paused-ups.md), which only `up` could get. We tried letting its node go on under the old word, and in the simulator a hold for a minute then expired after 57 s.
+A launcher whose `up` hangs now [asks the chiefs' clocks itself](../internal/cluster/timecheck/standin.go). That costs a call every 30 s, to learn who they are.
 
-A route of one node still needs [a launcher whose `up` runs](u21-paused-ups.md), and since [U40](u40-only-frozen-machines-are-heard.md) for every call. We tried letting its node go on under the old word. In the simulator, with a clock that drifts, a hold for a minute then expired after 57 s.
-A launcher would have to ask the other machines' clocks itself, which we have not built.
+**What is left.** Only an `up` takes [a census](census.md), or tells the time. So a large cluster stops if every `up` of a shard's circle hangs, and a route of one node if nearly every chief's does. Deputies could do both, which we have not built.
 
 **Test.** `progress.TestAShardOfSeveralMachinesServesWhileItsUpHangs`, which was expected to fail, and `e2e.TestShardsWhoseUpsAreFrozenAnswerOnlyWhileAWitnessHearsThem`.
 In `progress`: `TestAnUpThatWakesKnowsWhatItsShardToldTheOthers`, `TestAShardWhoseUpHangsStopsWhereItsUpWouldHaveStoppedIt` and `TestAShardThatIsDisownedCountsNoMoreUntilItsUpIsBack`.
-`TestAShardServesWhileEveryWitnessHangs` and `e2e.TestARouteOfOneNodeServesWhileEveryLaunchersUpHangs` are expected to fail.
+Also `TestAShardServesWhileEveryWitnessHangs` and `e2e.TestARouteOfOneNodeServesWhileEveryLaunchersUpHangs`. `progress.TestACensusIsTakenWhileEveryUpOfTheCircleHangs` is expected to fail.

@@ -10,5 +10,6 @@ Nothing is saved, so the old cluster goes on once that seed is stopped or emptie
 **Cost.** One seed that is restored by mistake stops the whole cluster until it is mended. The log says how.
 
 **What is left.** A backup is restored on other machines or in other folders, and founded. It is meant for customers; or it is a trial, beside which the original must serve. Only the operator knows. Without landmarks, every restore looks so.
+A restore could ask the operator which it is, and then have the old seeds retire. That has not been tried: it would need a way for one cluster to stop another, and a slip in a trial would stop the original.
 
 **Tests.** `e2e.TestOldSeedsSellNothingOnceARestoreHasBegun` and `instance.TestAClusterStopsWhileASeedIsRestoredInItsPlace`. `instance.TestARestoreOnOtherMachinesStopsTheOldCluster` is expected to fail.

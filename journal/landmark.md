@@ -14,4 +14,6 @@ a restore like a trial ([K106](k106-old-seeds-sold-during-a-restore.md)), and a 
 
 **Cost.** One more small file is synced each second, and each step is written once more, unsynced. Neither is waited for, and neither has been measured. The landmarks of deleted folders stay, at about 20 KB each.
 
+A start does read the landmark, and waits if the state directory hangs. To go on without it after a time would let a reverted folder in.
+
 **What is left.** A machine with no landmark, or whose landmark goes back too, is as before. So is a revert by under about two seconds, together with a power cut that takes the unsynced steps.

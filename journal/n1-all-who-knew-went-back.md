@@ -11,6 +11,8 @@ Only the time of day differs, and a power cut may last any time. Promise 5 oblig
 **Fix.** None is possible within the cluster: a program that refuses the first history refuses the second. Customers remember their bookings, but nobody can ask them before selling a seat.
 It is narrower than it was, since [more machines are witnesses](a13-a-gateway-knew.md).
 
+That proof is whole where every listed machine answers, since the faults have then stopped. Where the one that knows is only silent, waiting would be a fix. A start does wait for every seed, and we [tried waiting for more](saved-witnesses.md).
+
 Where only the data volumes go back, the two histories do differ, on the machines' other volumes. [The landmark](landmark.md) catches that case.
 
 A second reader checked the argument. It holds only if *no* machine that can be reached has run on past the snapshot. One that has could have been told, whatever its roles:
@@ -28,7 +30,7 @@ A thousand machines cannot all call five times a second. But a list that lacks a
 `instance.TestInALargeClusterTheLastToJoinCallWhileTheSeedsListen` checks their pace. It has not been staged on real processes.
 
 **J1 and N6** are the same pair of histories. Seeds that were replaced, and return from snapshots, read just what they would after a power cut at the time of those. Every machine that they can name is gone or has gone back too.
-Only a call from outside can tell them. The drained were not called, since their addresses may be another's by now, and a call has the control port's token. Each seed now sends them [a sealed notice](../internal/cluster/instance/drained.go) without it, five a second for as long as any is listed (`instance.TestDrainedSeedsThatReturnFromSnapshotsAreRetired`).
+Their shards wait for all five, so they serve only when no seed is silent, or on [trusted disks](k108-trusted-disks-that-go-back.md). Only a call from outside can tell them. The drained were not called, since their addresses may be another's by now, and a call has the control port's token. Each seed now sends them [a sealed notice](../internal/cluster/instance/drained.go) without it, five a second for as long as any is listed (`instance.TestDrainedSeedsThatReturnFromSnapshotsAreRetired`).
 A notice only has them call back, so a hand-made copy [still cannot stop the original](machines-in-the-catalog.md#seeds-that-come-back). The case stays open for seeds that are out of reach, or cannot call back.
 
 **Test.** `progress.TestADiskGoesBackWithEveryWitnessThatAnswers` and `e2e.TestALoneMachineGoesBackWhole`, which are expected to fail. `e2e.TestALoneMachinesWholeFolderGoesBack` and `progress.TestAFolderThatGoesBackIsRaisedByItsLandmark` pass.

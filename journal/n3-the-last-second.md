@@ -15,6 +15,9 @@ We had argued that no fix was possible, since a witness "would only be one more 
 A step does not say which records were written. So a disk that was put back just after a stand-in had refilled a record kept its own old one. A stand-in's step now first reads the unlisted records that it covers.
 If one is intact, it waits until a count that lists it has been saved. That costs a refilling shard a count for each such step: `progress.TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled`.
 
+**What is left.** If every machine loses the step, the bytes are those of a power cut just before the write, and the faults have stopped, so the route must serve.
+If only those that saved it do, another could have known. Above twelve machines, [a census](census.md) now tells each of all but the last steps. To wait until every machine has saved each step would only move the line, since a write must be confirmed beside a dead one.
+
 **Cost.** Two more syncs in a row before each answer, and two more round trips to PostgreSQL: see [the numbers](steps.md#cost).
 
 **Test.** `e2e.TestARouteWhoseDisksLoseTheirLastWriteWaitsForThem`, `progress.TestADiskThatLacksOneConfirmedWriteIsBehind` and `sim.TestAMajorityGoesBackAndItsWorkersDie`.

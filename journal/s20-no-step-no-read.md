@@ -27,4 +27,4 @@ Each of these smaller changes is unsafe:
 | Take steps before the first count | That [put whole disks behind](steps.md#wrong-turns). |
 
 **Tests.** `progress.TestAShardAnswersWhileItsDataFolderTakesNoStep`, `progress.TestAShardThatRestartsWithNoRoomForACountAnswersReads` and `diskstore.TestAFullDiskTakesStepsAndARunsFirstCountsLongestOfAll`.
-The read of an unwitnessed write is still open: `progress.TestAShardWithNoRoomForAStepAnswersReads` is expected to fail.
+The read of an unwitnessed write is still open. To answer it would show a write that the disk could yet lose unseen, and without its store a call may wait. Only room that no other program can take would end that, and we have not tried it: `progress.TestAShardWithNoRoomForAStepAnswersReads` is expected to fail.

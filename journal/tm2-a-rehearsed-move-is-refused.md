@@ -4,6 +4,7 @@
 
 **Cause.** The [landmark](landmark.md) remembers the rehearsal's runs, which the real folder lacks.
 
-**Open.** The machine sees just the same when a trial's folder is put in the real one's place, and that must be refused: it would lose confirmed writes, as in [N1](n1-all-who-knew-went-back.md). So `up`'s log and the runbook name the remedy, which is to delete the landmark.
+**No fix is safe.** A stopped folder is copied from X to Y, both run, and X's then takes the place of Y's. Either Y's was the rehearsal, or the cluster had moved to Y and X's was a trial. Every byte is the same, and only the operator knows whose bookings were real.
+The second must be refused, or it loses confirmed writes that the machine knows of. So `up`'s log and the runbook name the remedy, which is to delete the landmark.
 
 **Test.** `progress.TestAFolderMovesToWhereItsCopyWasTried` is expected to fail. It also checks the remedy.

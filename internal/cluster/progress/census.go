@@ -17,7 +17,7 @@ import (
 //
 // Shards ask one machine to take it. That taker splits the cluster into sections, and has a relay in each ask the rest of it.
 // Every answer says how much further each shard has been seen to come, and is the most of those below it.
-// A census leaves nothing behind, so any machine can take one, and several may at once.
+// No census depends on another, so any machine can take one, and several may at once.
 
 const (
 	// Censuses are censusEach apart for each machine, within these bounds.
@@ -26,7 +26,7 @@ const (
 	// sectionSize is how many machines a relay asks, on average.
 	sectionSize = 32
 	// maxStandings is how many fit a datagram. More shards than that have several censuses.
-	maxStandings = 80
+	maxStandings = 62
 	// censusPoll is how often a taker or a relay collects answers.
 	censusPoll = time.Millisecond
 )
@@ -118,16 +118,27 @@ func (m *Mirror) obey(s summons) (findings, error) {
 	case s.Duty == toTake && len(s.Standings) == 1:
 		c, i := m.enrol(s.Standings[0])
 		<-c.done
-		return c.found[i : i+1], nil
+		return findings{{Step: c.standings[i].Step}}.raise(c.found[i : i+1]), nil
 	}
 	return nil, errors.New("that is no part of a census")
 }
 
-// find returns what this machine knows.
+// find returns what this machine knows. It remembers the steps, so it knows of nearly every write, though it hears of counts late.
 func (m *Mirror) find(standings []standing) findings {
 	found := make(findings, len(standings))
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for i, s := range standings {
-		found[i] = m.recall(s.Shard).furthest(Run{Boot: s.Boot, Count: s.Count})
+		known := recollection{m.remembered[s.Shard], m.firstHand[s.Shard]}
+		found[i].Count = known.furthest(Run{Boot: s.Boot, Count: s.Count})
+		//guard:census-spreads-no-step-of-earlier-run run.Boot != s.Boot => false
+		if run := known.History.last(); run.Boot != s.Boot || s.Count == 0 {
+			continue
+		} else if run.Step > s.Step {
+			found[i].Step = run.Step
+		}
+		//guard:machine-remembers-steps-of-census skip
+		m.remembered.takeMarks(mark{Shard: s.Shard, Boot: s.Boot, Step: s.Step})
 	}
 	return found
 }
@@ -138,7 +149,8 @@ func (m *Mirror) enrol(s standing) (*census, int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, c := range b.waiting {
-		if i := slices.Index(c.standings, s); i >= 0 {
+		if i := slices.IndexFunc(c.standings, func(o standing) bool { return o.Shard == s.Shard && o.Boot == s.Boot && o.Count == s.Count }); i >= 0 {
+			c.standings[i].Step = max(c.standings[i].Step, s.Step)
 			return c, i
 		}
 	}

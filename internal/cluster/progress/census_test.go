@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"errors"
 	"math"
 	"reflect"
 	"slices"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/datagram"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // passesCensus reports whether a census clears a call that comes now. Otherwise it has stopped the shard.
@@ -109,7 +112,7 @@ func TestACallSharesNoCensusThatBeganBeforeIt(t *testing.T) {
 	r, taker := s.own.run(newVolume(t)), s.takers()[0].mirror.Load()
 	s.mustPass(r, 1)
 	s.bePatient()
-	own, awake := standing{r.cfg.Number, r.history.last().Boot, r.history.Count()}, make(chan struct{})
+	own, awake := standing{r.cfg.Number, r.history.last().Boot, r.history.Count(), 0}, make(chan struct{})
 	s.rest[0].messages.Store(0)
 	s.rest[0].hold.Store(new(func() { <-awake }))
 	first, _ := taker.enrol(own)
@@ -119,7 +122,7 @@ func TestACallSharesNoCensusThatBeganBeforeIt(t *testing.T) {
 	s.bystander().mirror.Load().hear(report{own.Shard: r.history.Advance(nil, true)})
 	second, i := taker.enrol(own)
 	close(awake)
-	if <-second.done; second == first || second.found[i] != own.Count+1 {
+	if <-second.done; second == first || second.found[i].Count != own.Count+1 {
 		t.Error("an old disk serves: its census finds", second.found)
 	}
 }
@@ -150,7 +153,7 @@ func TestACensusDoesNotStopAShardForItsOwnProgress(t *testing.T) {
 	s := newLarge(t)
 	r := s.own.run(newVolume(t))
 	for _, renews := range []bool{false, true} {
-		asked := summons{Duty: toTake, Standings: []standing{{r.cfg.Number, r.history.last().Boot, r.history.Count()}}}
+		asked := summons{Duty: toTake, Standings: []standing{{r.cfg.Number, r.history.last().Boot, r.history.Count(), 0}}}
 		if renews {
 			r.history = r.history.Renew(7)
 		}
@@ -188,12 +191,12 @@ func TestShardsShareACensus(t *testing.T) {
 }
 
 func TestTheLargestCensusFitsADatagram(t *testing.T) {
-	sent := summons{math.MaxUint64, toRelay, 999, 1000, slices.Repeat([]standing{{9999, math.MaxUint64, 1 << 34}}, maxStandings)}
+	sent := summons{math.MaxUint64, toRelay, 999, 1000, slices.Repeat([]standing{{9999, math.MaxUint64, 1 << 34, 1 << 41}}, maxStandings)}
 	got, err := decodeSummons(sent.encode())
 	if size := len(sent.encode()); size > datagram.MaxSize || err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("%d bytes came back as %v, %v", size, got, err)
 	}
-	if size := len(slices.Repeat(findings{laterRun}, maxStandings).encode(0)); size > datagram.MaxSize {
+	if size := len(slices.Repeat(findings{{laterRun, 1 << 41}}, maxStandings).encode(0)); size > datagram.MaxSize {
 		t.Errorf("its findings take %d bytes", size)
 	}
 }
@@ -202,7 +205,7 @@ func TestARelayAddsWhatItKnows(t *testing.T) {
 	t.Parallel()
 	relay := newSite(t, withAll)[0].mirror.Load()
 	relay.hear(report{0: {{Boot: 1, Count: 12}}})
-	if found := golden.Must(relay.obey(summons{Duty: toRelay, Sections: 1, Standings: []standing{{0, 1, 10}}})); found[0] != 12 {
+	if found := golden.Must(relay.obey(summons{Duty: toRelay, Sections: 1, Standings: []standing{{0, 1, 10, 0}}})); found[0].Count != 12 {
 		t.Error("the relay finds", found)
 	}
 }
@@ -225,4 +228,49 @@ func TestAPollWaitsForAMachineThatItCanReach(t *testing.T) {
 			t.Error(name, "and it is done without")
 		}
 	}
+}
+
+// Bugs N3 and N4. Every other machine loses the shard's last moment, with no count in it.
+func TestABystanderKnowsOfTheStepsInACensus(t *testing.T) {
+	t.Parallel()
+	s, disk := newLarge(t), newVolume(t)
+	r := s.own.run(disk)
+	s.mustPass(r, 1)
+	s.bePatient()
+	if r.lookout.step = func() tally.Step { return 90 }; !r.passesCensus() {
+		t.Fatal("the shard is stopped")
+	}
+	for _, m := range s.but(s.bystander()) {
+		m.mirror.Store(NewMirror(m.cfg, report{r.cfg.Number: r.history}))
+	}
+	s.bePatient()
+	if r.lookout.step = func() tally.Step { return 89 }; r.passesCensus() {
+		t.Error("an old disk serves")
+	}
+	s.own.mustJudge(disk.copy()).mustBeLost()
+}
+
+func TestAShardThatHasBeenReplacedPutsNoSuccessorBehind(t *testing.T) {
+	successor := History{{Boot: 1, Count: 5, Step: 7, Ended: true}, {Boot: 2, Count: 6}}
+	m := NewMirror(Config{}, report{0: successor})
+	if m.find([]standing{{0, 1, 5, 8}}); m.hear(report{0: successor}) != nil {
+		t.Error("its successor is behind")
+	}
+}
+
+// What is left of bug A38. Only an `up` takes a census.
+func TestACensusIsTakenWhileEveryUpOfTheCircleHangs(t *testing.T) {
+	t.Parallel()
+	s := newLarge(t)
+	r := s.own.run(newVolume(t))
+	for _, m := range s.but(s.rest...) {
+		m.freeze()
+	}
+	call, err := r.lease.Census.Admit(), errors.New("a call still waits")
+	for began := time.Now(); time.Since(began) < 5*time.Second && err != nil; time.Sleep(lateAfter) {
+		if r.lookout.tend(t.Context(), &r.lease); r.lease.Census.IsClear(call) {
+			err = nil
+		}
+	}
+	knownissue.Expect(t, "A38", "a call still waits", err)
 }

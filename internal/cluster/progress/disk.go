@@ -339,6 +339,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 		lease.Written.Follow(steps.lists)
 		lease.SetTally(steps.tally)
 	}
+	d.lookout.step = steps.tally.ToTell
 	lease.SetDeputy(d.deputy())
 	lease.SetLookout(func() time.Duration { return min(d.lookout.tend(ctx, lease), steps.tend(ctx, lease)) })
 	looking.Go(func() { d.lookout.settleDoubts(ctx, func() error { return d.repeat(ctx, lease) }) })

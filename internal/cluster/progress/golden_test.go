@@ -39,9 +39,9 @@ func TestFormatOfHistories(t *testing.T) {
 	g.Pin("where shard 130's steps are", golden.Table{{stepsOf(130), datadir.StepsFile, fmt.Sprint(slotsOf(130))}}.Bytes())
 	golden.Format[mark]{Encode: mark.encode, Decode: decodeMark}.Pin(g, "a mark", mark{Shard: 3, Boot: 7, Step: 9000, To: 2})
 	for _, duty := range []duty{toAnswer, toRelay, toTake} {
-		golden.Format[summons]{Encode: summons.encode, Decode: decodeSummons}.Pin(g, fmt.Sprint("a summons to duty ", duty), summons{1 << 16, duty, 2, 5, []standing{{3, 7, 100}}})
+		golden.Format[summons]{Encode: summons.encode, Decode: decodeSummons}.Pin(g, fmt.Sprint("a summons to duty ", duty), summons{1 << 16, duty, 2, 5, []standing{{3, 7, 100, 9000}}})
 	}
-	g.Pin("its findings", findings{0, 101, laterRun}.encode(1<<16))
+	g.Pin("its findings", findings{{}, {101, 9001}, {Count: laterRun}}.encode(1<<16))
 	golden.JSON[recollection]().Pin(g, "a seed's answer", recollection{History: h, FirstHand: true})
 	g.Pin("the paths between machines", golden.Table{{recallPath, mirrorPath}}.Bytes())
 }

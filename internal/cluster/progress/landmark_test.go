@@ -122,6 +122,20 @@ func TestAFolderMovesToWhereItsCopyWasTried(t *testing.T) {
 	})
 }
 
+// Bug TS5.
+func TestAnOriginalStartsBesideAMachineThatRanItsCopy(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		dir, stopped := t.TempDir(), restart(nil, 1)
+		golden.Must(0, errors.Join(witnessIn(dir, report{0: restart(stopped, 2)}), os.RemoveAll(dir), os.Mkdir(dir, 0o700), witnessIn(dir, nil)))
+		v, err := Judge(stopped, []Witness{{History: stopped, Vouches: true}, {History: stopped, Vouches: true}, {History: golden.Must(Recall(dir))[0], Vouches: true}}, false)
+		if v.Loses("a/1") {
+			err = errors.New("the original's disk is behind")
+		}
+		knownissue.Expect(t, "TS5", "disk is behind", err)
+	})
+}
+
 // witnessIn runs a witness in dir for as long as it takes to hear a report, and returns its answer.
 func witnessIn(dir string, r report) error {
 	folder := golden.Must(datadir.Lock(dir))

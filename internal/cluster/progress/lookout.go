@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 )
 
 const (
@@ -49,6 +50,7 @@ const (
 // The lookout has no goroutine. The shard's loop calls tend in every turn.
 type lookout struct {
 	patience time.Duration
+	step     func() tally.Step // the last that the shard has stored, if any; only its loop calls it
 
 	told   atomic.Pointer[History] // the latest that any machine may have been told
 	given  atomic.Pointer[receipt] // the latest
@@ -98,6 +100,7 @@ type look struct {
 func newLookout(q questioner) *lookout {
 	l := &lookout{patience: lookPatience, doubts: make(chan struct{}, 1), questioner: q, others: map[string]*other{}, contacts: map[string]contact{}}
 	l.given.Store(&receipt{})
+	l.step = func() tally.Step { return 0 }
 	return l
 }
 

@@ -55,7 +55,7 @@ func (l *lookout) tendCensus(ctx context.Context, now time.Time, turnstile *shar
 		// In an overload the shards must not scatter among takers, each of which would ask every machine.
 		own, pace := l.own(), c.pace
 		pace.again, pace.patience = max(pace.again, 2*c.took), max(pace.patience, min(4*c.took, askTimeout))
-		asked := summons{Duty: toTake, Standings: []standing{{l.shard, own.Boot, own.Count}}}
+		asked := summons{Duty: toTake, Standings: []standing{{l.shard, own.Boot, own.Count, l.step()}}}
 		c.open = append(c.open, petition{c.begin([]topology.Machine{l.taker(given, now)}, asked, pace), calls})
 		c.covered, c.next = calls, now.Add(max(censusGap(len(given.Others)+len(given.Rest)), min(c.took, mutePatience))/2)
 	}
@@ -70,7 +70,7 @@ func (l *lookout) weighCensus(p petition, now time.Time, turnstile *shard.Turnst
 	case p.Standings[0].Boot != own.Boot: // the later run may be the shard's own
 		l.census.covered = 0
 	//guard:only-census-that-finds-nothing-clears-calls false
-	case p.found[0] > own.Count: // it may have counted since it asked
+	case p.found[0].Count > own.Count, l.step().Lacks(p.found[0].Step): // it may have gone on since it asked
 		l.behind.Store(true)
 	case !l.behind.Load():
 		turnstile.Clear(p.calls)

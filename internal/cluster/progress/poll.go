@@ -13,6 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/datagram"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -23,6 +24,7 @@ type standing struct {
 	Shard int        `json:"shard"`
 	Boot  store.Boot `json:"boot"`
 	Count uint64     `json:"count"`
+	Step  tally.Step `json:"step"` // the last that it has stored
 }
 
 // A duty is a machine's part in a census.
@@ -44,7 +46,7 @@ type summons struct {
 }
 
 func (s summons) encode() []byte {
-	w := make(codec.Writer, 0, 32+16*len(s.Standings))
+	w := make(codec.Writer, 0, 32+24*len(s.Standings))
 	w.Fixed(s.Number)
 	w.Byte(byte(s.Duty))
 	w.Uint(uint64(s.Section))
@@ -54,6 +56,7 @@ func (s summons) encode() []byte {
 		w.Uint(uint64(own.Shard))
 		w.Fixed(uint64(own.Boot))
 		w.Uint(own.Count)
+		w.Uint(uint64(own.Step))
 	}
 	return codec.Seal(w, version, []byte(censusPath))
 }
@@ -66,28 +69,35 @@ func decodeSummons(sealed []byte) (summons, error) {
 	r := codec.NewReader(b)
 	s := summons{r.Fixed(), duty(r.Byte()), int(r.Uint()), int(r.Uint()), make([]standing, r.Count())}
 	for i := range s.Standings {
-		s.Standings[i] = standing{int(r.Uint()), store.Boot(r.Fixed()), r.Uint()}
+		s.Standings[i] = standing{int(r.Uint()), store.Boot(r.Fixed()), r.Uint(), tally.Step(r.Uint())}
 	}
 	return s, r.Err()
 }
 
-// findings have the [recollection.furthest] of each standing in a summons.
-type findings []uint64
+// A finding says how far a shard has been seen to come. Each part is zero unless that is beyond its standing.
+type finding struct {
+	Count uint64     `json:"count,omitempty"` // see [recollection.furthest]
+	Step  tally.Step `json:"step,omitempty"`
+}
+
+// findings answer the standings of a summons.
+type findings []finding
 
 // raise changes f, and returns it.
 func (f findings) raise(other findings) findings {
-	for i, count := range other {
-		f[i] = max(f[i], count)
+	for i, seen := range other {
+		f[i] = finding{max(f[i].Count, seen.Count), max(f[i].Step, seen.Step)}
 	}
 	return f
 }
 
 func (f findings) encode(number uint64) []byte {
-	w := make(codec.Writer, 0, 16+len(f))
+	w := make(codec.Writer, 0, 16+2*len(f))
 	w.Fixed(number)
 	w.Uint(uint64(len(f)))
-	for _, count := range f {
-		w.Uint(count)
+	for _, seen := range f {
+		w.Uint(seen.Count)
+		w.Uint(uint64(seen.Step))
 	}
 	return w
 }
@@ -96,7 +106,7 @@ func decodeFindings(b []byte) (number uint64, f findings, _ error) {
 	r := codec.NewReader(b)
 	number, f = r.Fixed(), make(findings, r.Count())
 	for i := range f {
-		f[i] = r.Uint()
+		f[i] = finding{r.Uint(), tally.Step(r.Uint())}
 	}
 	return number, f, r.Err()
 }

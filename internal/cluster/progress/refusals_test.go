@@ -3,6 +3,7 @@ package progress
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -82,6 +83,7 @@ func TestADiskServesThoughEveryOtherMachineWasReplacedWhileItWasOff(t *testing.T
 		for _, m := range site[:replaced] {
 			emptyFolders(m)
 			powerOn(m)
+			m.mirror.Load().inherit(t.Context())
 		}
 		powerOn(site[4])
 		_, err := site[4].judge(disk.copy())
@@ -90,7 +92,44 @@ func TestADiskServesThoughEveryOtherMachineWasReplacedWhileItWasOff(t *testing.T
 	if err := play(3); err != nil {
 		t.Error(err)
 	}
-	knownissue.Expect(t, "MV7", ErrAhead.Error(), play(4))
+	if err := play(4); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSeedsThatWereReplacedKnowThatAnAbsentMachineHasGoneBack(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, fiveAnd()...)
+	old, _ := goBack(site[4], site[4])
+	for _, m := range site[:4] {
+		emptyFolders(m)
+		powerOn(m)
+		m.mirror.Load().inherit(t.Context())
+	}
+	powerOn(site[4])
+	site[4].mustJudge(old).mustBeLost()
+}
+
+func TestWhatANewSeedInherits(t *testing.T) {
+	t.Parallel()
+	lags, furthest, trial := History{{Boot: 1, Count: 8, Step: 70}}, History{{Boot: 1, Count: 9}}, History{{Boot: 1, Count: 3, Ended: true}, {Boot: 2, Count: 50}}
+	for name, c := range map[string]struct {
+		known [4]History // by the other seeds, of which the last has the shard
+		want  History
+	}{
+		"most agree":                  {[4]History{lags, furthest, nil, trial}, History{{Boot: 1, Count: 9, Step: 70}}},
+		"one has been in a trial":     {[4]History{lags, furthest, trial, furthest}, nil},
+		"only such a one is informed": {[4]History{nil, nil, trial, trial}, nil},
+	} {
+		site := newSite(t, fiveAnd()...)
+		for i, h := range c.known {
+			site[i+1].mirror.Store(NewMirror(site[i+1].cfg, report{4: h}))
+		}
+		site[0].mirror.Load().inherit(t.Context())
+		if got := site[0].mirror.Load().recall(4); got.FirstHand || !reflect.DeepEqual(got.History, c.want) {
+			t.Errorf("%s: it inherits %+v", name, got)
+		}
+	}
 }
 
 // A machine comes back from a trial with its folder and its disk, and two others have lost their folders.

@@ -128,6 +128,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	go func() {
 		for clock.Sleep(ctx, CountEvery) {
 			m.closeGap(ctx)
+			m.inherit(ctx)
 		}
 	}()
 	var failing bool

@@ -284,4 +284,54 @@ var circleGuards = []guard{
 		test:    test{"internal/shard", "TestAnOrdinaryCallWaitsForACensusThatBeganAfterIt"},
 		symptom: `answered before its census`,
 	},
+	{
+		name:    "machine-remembers-steps-of-census",
+		test:    test{"internal/cluster/progress", "TestABystanderKnowsOfTheStepsInACensus"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "census-spreads-no-step-of-earlier-run",
+		test:    test{"internal/cluster/progress", "TestAShardThatHasBeenReplacedPutsNoSuccessorBehind"},
+		symptom: `its successor is behind`,
+	},
+	{
+		name:    "deputy-that-knows-better-notes-no-count",
+		test:    test{"internal/cluster/progress", "TestADeputyStopsAShardThatHasGoneBack"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "deputy-follows-only-shards-last-run",
+		test:    test{"internal/cluster/progress", "TestWhichStepsADeputySaves"},
+		symptom: `has been replaced`,
+	},
+	{
+		name:    "up-that-wakes-hears-its-deputy",
+		test:    test{"internal/cluster/progress", "TestAShardServesWhileEveryWitnessHangs/and they wake"},
+		symptom: `passes for intact`,
+	},
+	{
+		name:    "folder-remembers-what-its-deputy-witnessed",
+		test:    test{"internal/cluster/progress", "TestWhichStepsADeputySaves"},
+		symptom: `it has saved`,
+	},
+	{
+		name:    "seed-inherits-nothing-from-shards-own-machine",
+		test:    test{"internal/cluster/progress", "TestWhatANewSeedInherits"},
+		symptom: `most agree: it inherits`,
+	},
+	{
+		name:    "seed-inherits-only-from-most-seeds",
+		test:    test{"internal/cluster/progress", "TestWhatANewSeedInherits"},
+		symptom: `is informed: it inherits`,
+	},
+	{
+		name:    "seed-inherits-nothing-that-seeds-dispute",
+		test:    test{"internal/cluster/progress", "TestWhatANewSeedInherits"},
+		symptom: `in a trial: it inherits`,
+	},
+	{
+		name:    "launcher-without-its-up-needs-jurys-word",
+		test:    test{"internal/cluster/timecheck", "TestALauncherWhoseUpHangsAsksTheOtherClocksItself"},
+		symptom: `a wrong clock is vouched for`,
+	},
 }

@@ -1,0 +1,61 @@
+package progress
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+)
+
+// A folder hears only of the shards that run. So a seed with a new folder learns of the others from its fellow seeds,
+// or nobody would be left to vouch for a disk that is away while they are replaced in turn.
+
+// maxInherited is how many shards a seed asks about in one turn.
+const maxInherited = 8
+
+// inherit asks about some shards that the machine knows nothing of.
+func (m *Mirror) inherit(ctx context.Context) {
+	t, asked := m.cfg.Topology(), 0
+	seeds, shards := t.Seeds(), t.Servers[topology.Store]
+	if !isAmong(seeds, m.cfg.Self) {
+		return
+	}
+	for _, number := range rand.Perm(len(shards)) {
+		if asked == maxInherited || shards[number].Gone() || len(m.recall(number).History) > 0 {
+			continue
+		}
+		asked++
+		fellows := slices.DeleteFunc(slices.Clone(m.otherWitnesses()), func(w topology.Machine) bool {
+			//guard:seed-inherits-nothing-from-shards-own-machine w.Host == shards[number].Host => false
+			return !isAmong(seeds, w.Host) || w.Host == shards[number].Host
+		})
+		answers, _ := testimony(ask[recollection](ctx, m, fellows, recallPath, report{number: nil}))
+		m.mu.Lock()
+		if h := legacy(answers, len(fellows)); len(h) > 0 && len(m.remembered[number]) == 0 {
+			m.remembered[number], m.firstHand[number], m.unsaved = h, false, true
+		}
+		m.mu.Unlock()
+	}
+}
+
+// legacy returns the furthest history that some seeds have. It is nil unless most of those asked
+// know of the shard, and all those of the same last run. So it vouches only for what each of them does.
+func legacy(answers []Witness, asked int) (furthest History) {
+	answers = slices.DeleteFunc(answers, func(w Witness) bool { return !w.History.heldRecords() })
+	for _, w := range answers {
+		//guard:seed-inherits-only-from-most-seeds 2*len(answers) <= asked => false
+		//guard:seed-inherits-nothing-that-seeds-dispute w.History.latest() => answers[0].History.latest()
+		if 2*len(answers) <= asked || w.History.latest().Boot != answers[0].History.latest().Boot {
+			return nil
+		}
+		if w.History.Count() > furthest.Count() {
+			furthest = w.History
+		}
+	}
+	all := report{0: furthest}
+	for _, w := range answers {
+		all.takeMarks(mark{Boot: w.History.latest().Boot, Step: w.History.latest().Step})
+	}
+	return all[0]
+}

@@ -1,0 +1,22 @@
+# Waiting for silent witnesses: tried, and not kept
+
+**Problem.** Two ways to lose a write rest on doing without a silent machine. A disk is let in although a keeper's or gateway's machine that knows better is down ([N1](n1-all-who-knew-went-back.md), [T2](t2-a-dead-keepers-machine.md)).
+And a resumed shard answers although a peer that knows better is only late ([N4](n4-memory-goes-back.md)). A leader is promised only once faults stop, so a longer wait is a candidate for both.
+
+**Attempt.** The branch `try/saved-witnesses` takes the chiefs as a saved set, since they follow from the saved list of machines. A start waits for all of them, and a machine that has been prompt has a second to answer a look.
+Both ran once on ten machines as processes.
+
+| | now | the attempt |
+|---|---|---|
+| N1's test with a dead keeper's machine | the old disk serves | it waits |
+| Ready after a power cut from which one machine without shards does not return | 2.3 s | not within the 60 s that we waited, and nothing would end that |
+| Write p99 in the seconds after one `up` in front is paused | 242 ms | 999 ms |
+
+**Why it is not kept.**
+
+- **The first half stops every route, with every disk whole and every shard's machine up.** That is T2 again, and such a start must need no operator. Nor can the cluster declare the machine dead, since its catalog waits too.
+  The loss that it prevents takes a revert of every seed and of every other machine that answers, landmarks included. Even then it only moves the line: the one that knows may have just a launcher, and a start cannot wait for each of a thousand.
+- **The second half only moves the line too.** A route with a healthy majority must answer within five seconds beside a dead machine, so [some limit](a19-hidden-pause.md) must end the wait. To ask most seeds before dropping a machine adds nothing, since in this case they have gone back too.
+  Where they have not, a peer already has its second.
+
+So this case of N1 is open by choice, after a failed attempt, and not by proof.
