@@ -16,8 +16,10 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/dynamo"
 )
 
@@ -84,6 +86,60 @@ func TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore(t *testing.T) {
 }
 
 // Bugs TK4 and TK2.
+// Bugs K157 and K158. Each table's copy has the list of routes from before a change, without the rows that this deleted. And neither has most of the broken records.
+func TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses(t *testing.T) {
+	ctx, cloud, dir := t.Context(), awstest.StartStorage(t), t.TempDir()
+	cloud.Undeletes.Store(true)
+	cfg := must(config.LoadDefaultConfig(ctx, config.WithBaseEndpoint(cloud.Endpoint)))
+	db, bucket := dynamodb.NewFromConfig(cfg), s3.NewFromConfig(cfg, func(o *s3.Options) { o.UsePathStyle = true })
+	var names, urls [2]string
+	for i := range names {
+		names[i], urls[i] = cloud.NewStore(t)
+	}
+	c := beginIn(t, filepath.Join(dir, "old"), spawn.Options{Flags: []string{"--routes", "1", "--store", urls[0], "--store", urls[1]}})
+	check(t, c.WaitReady(deadline(t)))
+	var tables [2]*dynamo.Store
+	var route group.Group
+	for i, url := range urls {
+		tables[i] = must(dynamo.Open(ctx, url))
+		defer tables[i].Close()
+		eventually(t, "the table has the live route", func() bool {
+			live := catalog.Groups(must(catalog.ReadCopy(ctx, tables[i])), catalog.Live)
+			route = append(live, route)[0]
+			return len(live) > 0
+		})
+	}
+	must(command(t, nil, "backup", "--data", filepath.Join(dir, "old"), filepath.Join(dir, "shape")))
+	check(t, c.Stop())
+	lacking := map[string]bool{}
+	for _, n := range route.Nodes() {
+		lacking[route.Partition(n)] = route.Shard(n) < 3
+	}
+
+	restore := []string{"restore", filepath.Join(dir, "shape"), "--data", filepath.Join(dir, "new")}
+	for i, table := range tables {
+		list := must(table.Read(ctx, store.Query{Partition: catalog.CopyPartition}))
+		claim := must(table.Claim(ctx, store.Bid{Partition: catalog.CopyPartition, Incarnation: list.Incarnation + 1}))
+		check(t, table.Write(ctx, claim, store.Batch{Deletes: [][]byte{{0}}})) // which takes every page to its row
+		for _, it := range list.Items {
+			check(t, table.Write(ctx, claim, store.Batch{Deletes: [][]byte{it.Key}}))
+		}
+		copied, url := cloud.NewStore(t)
+		for pages := dynamodb.NewScanPaginator(db, &dynamodb.ScanInput{TableName: &names[i]}); pages.HasMorePages(); {
+			for _, item := range must(pages.NextPage(ctx)).Items {
+				if !lacking[item["pk"].(*types.AttributeValueMemberS).Value] {
+					must(db.PutItem(ctx, &dynamodb.PutItemInput{TableName: &copied, Item: item}))
+				}
+			}
+		}
+		for _, o := range must(bucket.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &names[i], Prefix: new("owners/")})).Contents {
+			must(bucket.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &names[i], Key: o.Key}))
+		}
+		restore = append(restore, "--store", strings.Replace(url, "bucket="+copied, "bucket="+names[i], 1))
+	}
+	fails(t, "no majority of whole records of route-1", restore...)
+}
+
 func TestARestoreSaysWhatATableLacks(t *testing.T) {
 	ctx, cloud, dir := t.Context(), awstest.StartStorage(t), t.TempDir()
 	name, url := cloud.NewStore(t)

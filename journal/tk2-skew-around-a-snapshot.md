@@ -4,20 +4,23 @@
 
 **Cause.** A node deletes its old log as soon as its snapshot is stored, and a route's nodes all do that within a moment. A backup may have the deletion without the snapshot.
 
-**Still open.** These were weighed:
+These were weighed first:
 
-- Copy each row elsewhere before deleting it. That fails: the backup may lack the copy for the same reason.
-- Mark a row as gone in place, and delete it two minutes later. A restore can then bring it back. But a load of the log must pass two minutes of marked rows, and somebody must delete those of a worker that has died.
-- Have nodes on DynamoDB keep the old log and tables for two minutes. That has the same costs, and short lives would never delete any.
+- Copy each row elsewhere in the table before deleting it. That fails: the backup may lack the copy for the same reason.
+- Mark a row as gone in place, and delete it two minutes later. **That was built, and not kept.** At 50 KB/s the read of one value became six queries in a row, which must fit in 1.5 s. A retired sailing's details left the table after about 130 s, against about 14 s.
+- Have nodes keep the old log and tables for two minutes. That has the same costs, and short lives would never delete any.
 
-**The second was built, and not kept.** It passed the test below. But:
+**Fix.** The copy goes to the bucket, which has no skew. Before rows are deleted, they are put in a [grave](../store/dynamo/graves.go), an object that is deleted at once and lasts as an old version. A restore already needed those versions brought back.
+Each row now has the serial of the head that first had it. So a restore can put back just the rows that the partition had by the moment of the backup's head, and nothing from later. It does so if a record is not whole, or its last rows are missing.
+It does the same for the list of routes, which mends [TK4](tk4-skew-loses-a-page-of-routes.md)'s backups, and one that had only an older form of a page.
 
-- Two minutes of deleted log, at 50 KB/s, made the read of one value six queries in a row. They must all fit in 1.5 s, so a busy route might not recover until its marks were purged.
-- A retired sailing's details left the table after about 130 s, against about 14 s, in one run of each. That is all that the promise allows, with the writer alive. A dead writer's marks would wait for a sweep.
-- The tester's script proved nothing about it: on busy cores, half a second of skew lost no record even with the revival left out.
+**What went wrong first.** The restore put back all of two minutes' graves. The new cluster then deleted those rows at once, each batch with its grave, and on the emulator it did not serve in three runs of four.
+Now a restore stops once a record is whole. A partition digs four graves at a time, and none for 6 s after a deletion has run short of time.
 
-A next try needs the ranges of marked rows in the head, so that reads skip them, and a shard that purges them on time. It must also keep an older program from reading a marked row as live.
+The tester's script then passed four times of four, two of them with random skew. Without the graves, all five records were broken in each of two runs.
 
-`mayfly restore` used to say "Restored and checked". It now names the route, and exits with 1: `e2e.TestARestoreSaysWhatATableLacks`.
+**Cost.** A write that deletes rows takes a query, a read and two calls to S3 more, in a row. Small values, which never reached the bucket, now stay in its old versions for 35 days, as in the table's own backups. Rows have a new attribute.
 
-**Test.** `dynamo.TestACopyWithSkewHasALogOrTheSnapshotThatReplacedIt`, expected to fail.
+**Left.** A deletion waits for its grave for only half of its time, so that a slow store stops no log. It then logs a warning, as some did in two of those four runs. A backup of that moment can still lose a record, and `mayfly restore` names a route that has too few: `e2e.TestARestoreSaysWhatATableLacks`.
+
+**Tests.** `dynamo.TestACopyWithSkewHasALogOrTheSnapshotThatReplacedIt`. `dynamo.TestNoRowIsDeletedWithoutAGrave` is expected to fail.

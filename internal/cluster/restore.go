@@ -169,9 +169,9 @@ func (m *machine) finishRestore(ctx context.Context) error {
 }
 
 // takeStores takes some stores out of their cluster. The stamps come last, so no cluster is founded on a table that has yet to be mended.
-// It returns the routes that a table does not bring back.
+// It returns the routes that the tables do not bring back.
 func takeStores(ctx context.Context, stores []shard.Config) (lost []string, _ error) {
-	mended := map[string]bool{}
+	mended, broken := map[string]bool{}, brokenRecords{}
 	for _, cfg := range stores {
 		//guard:restored-table-gives-each-record-its-whole-prefix cfg.IsTable() => false
 		if cfg.IsTable() && !mended[cfg.URL] {
@@ -180,14 +180,12 @@ func takeStores(ctx context.Context, stores []shard.Config) (lost []string, _ er
 			for _, other := range stores {
 				shards[other.Number] = other.URL == cfg.URL
 			}
-			routes, err := mendTable(ctx, cfg, shards)
-			if err != nil {
+			if err := mendTable(ctx, cfg, shards, broken); err != nil {
 				return nil, inStore(cfg, err)
 			}
-			lost = append(lost, routes...)
 		}
 	}
-	return lost, eachStore(ctx, stores, shard.Restore)
+	return broken.lost(), eachStore(ctx, stores, shard.Restore)
 }
 
 // mayBeFounded reports whether a restored machine shares a store with others that may have founded its cluster

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
@@ -68,11 +70,11 @@ func partial(routes []string) error {
 
 // mendTable gives each record in a restored table its longest whole prefix. DynamoDB's backups
 // are no snapshots, and a route's records are written at the same moments, so all may lack the same.
-// It returns the routes that have too few whole records left. shards are all those in the table.
-func mendTable(ctx context.Context, cfg shard.Config, shards map[int]bool) (lost []string, _ error) {
+// It notes the records that are left broken. shards are all those in the table.
+func mendTable(ctx context.Context, cfg shard.Config, shards map[int]bool, broken brokenRecords) error {
 	table, err := dynamo.Open(ctx, cfg.URL)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer table.Close()
 	untaken := func(ctx context.Context) error {
@@ -82,10 +84,14 @@ func mendTable(ctx context.Context, cfg shard.Config, shards map[int]bool) (lost
 		}
 		return err
 	}
+	counts := store.CountPrefix + strconv.Itoa(cfg.Number)
 	var entries []catalog.Entry
 	err = insist(ctx, func() (err error) {
 		if err = untaken(ctx); err == nil {
-			err = table.NoteOrigin(ctx, store.CountPrefix+strconv.Itoa(cfg.Number))
+			err = table.NoteOrigin(ctx, counts)
+		}
+		if err == nil { // an old page does no harm beside a newer
+			err = exhumeIf(ctx, table, counts, catalog.CopyPartition, untaken, dynamo.Buried.Any, func() ([]byte, error) { return nil, nil })
 		}
 		if err == nil {
 			entries, err = catalog.ReadCopy(ctx, table)
@@ -110,7 +116,7 @@ func mendTable(ctx context.Context, cfg shard.Config, shards map[int]bool) (lost
 		for partition := range partitionsOf(entries) {
 			mending.Go(func() error {
 				return insist(ctx, func() error {
-					ok, err := mendRecord(ctx, table, partition, untaken)
+					ok, err := mendRecord(ctx, table, counts, partition, untaken)
 					whole.Store(partition, ok)
 					return err
 				})
@@ -120,24 +126,56 @@ func mendTable(ctx context.Context, cfg shard.Config, shards map[int]bool) (lost
 	}
 	switch {
 	case errors.Is(err, errTaken):
-		return nil, nil
+		return nil
 	case errors.Is(err, catalog.ErrLacksPage):
-		return nil, fmt.Errorf("%w. The table was copied while a route was changing: restore it as of another moment", err)
+		return fmt.Errorf("%w. The table was copied while a route was changing: restore it as of another moment", err)
 	case err != nil:
-		return nil, err
+		return err
 	}
 	for _, g := range catalog.Groups(entries, catalog.Live) {
-		broken := 0
 		for _, n := range g.Nodes() {
 			if ok, _ := whole.Load(g.Partition(n)); ok == false && shards[g.Shard(n)] {
-				broken++
+				broken[g.ID] = append(broken[g.ID], g)
 			}
 		}
-		if 2*broken >= g.Size() {
-			lost = append(lost, g.Name)
+	}
+	return nil
+}
+
+// brokenRecords has each group once for each of its records that does not read back, in whichever table.
+type brokenRecords map[group.ID][]group.Group
+
+// lost returns the routes that have too few whole records left.
+func (b brokenRecords) lost() (routes []string) {
+	for _, records := range b {
+		if g := records[0]; 2*len(records) >= g.Size() {
+			routes = append(routes, g.Name)
 		}
 	}
-	return lost, nil
+	slices.Sort(routes)
+	return routes
+}
+
+// exhumeIf brings back the rows that a partition lost about the time of the backup, if they are needed.
+func exhumeIf(ctx context.Context, table *dynamo.Store, counts, partition string, untaken func(context.Context) error,
+	needed func(dynamo.Buried) bool, wholeUpTo func() ([]byte, error),
+) error {
+	buried, err := table.FindBuried(ctx, counts, partition)
+	if err != nil || !needed(buried) {
+		return err
+	}
+	page, err := table.Read(ctx, store.Counter(partition))
+	if err != nil {
+		return err
+	}
+	c, err := table.Claim(ctx, store.Bid{Partition: partition, Incarnation: page.Incarnation + 1, Token: rand.Uint64()})
+	if err == nil {
+		err = untaken(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return table.Exhume(ctx, counts, c, wholeUpTo)
 }
 
 // partitionsOf returns all that may hold a record of some entries.
@@ -160,9 +198,16 @@ func partitionsOf(entries []catalog.Entry) map[string]bool {
 }
 
 // mendRecord reports whether a record is left with a log that reads back.
-func mendRecord(ctx context.Context, table *dynamo.Store, partition string, untaken func(context.Context) error) (whole bool, _ error) {
+func mendRecord(ctx context.Context, table *dynamo.Store, counts, partition string, untaken func(context.Context) error) (whole bool, _ error) {
+	wholeUpTo := func() ([]byte, error) { return provision.WholeUpTo(ctx, table, partition) }
+	if err := exhumeIf(ctx, table, counts, partition, untaken, func(b dynamo.Buried) bool { return b.AtEnd }, wholeUpTo); err != nil {
+		return false, err
+	}
 	cut, err := provision.CutBack(ctx, table, partition, rand.Uint64(), func(c store.Claim) error {
 		if err := untaken(ctx); err != nil {
+			return err
+		}
+		if err := table.Exhume(ctx, counts, c, wholeUpTo); err != nil {
 			return err
 		}
 		return table.Undelete(ctx, c)

@@ -39,6 +39,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/resolve"
 	"github.com/ferrybook/mayfly/store"
@@ -69,6 +70,8 @@ type Store struct {
 	sweeps singleflight.Group // of erased partitions
 	quiet  time.Duration      // quietTime, but in tests
 	linger time.Duration      // lingerTime, likewise
+
+	sayUnburied rate.Sometimes
 
 	mu      sync.Mutex
 	writers map[string]*writer // by partition
@@ -124,6 +127,7 @@ func OpenServed(ctx context.Context, rawURL string, served Served) (*Store, erro
 	})}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.seen.Store(new(time.Time))
+	s.sayUnburied.Interval = time.Minute
 	s.boot, s.counts = served.Boot, served.Counts
 	identify := s.confirm
 	if len(s.counts) == 0 {

@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -28,6 +29,7 @@ func TestFormatOfBodies(t *testing.T) {
 	}})
 	golden.Format[cell]{Encode: cell.encode, Decode: decodeCell}.Pin(g, "a row", spilled)
 	g.Pin("an object's name", []byte(folder("route-1/2")+spilled.object))
+	g.Pin("a grave's name", fmt.Appendf([]byte(stem(1, 2)), graveName, 3, 4, 5))
 }
 
 // dumpTable returns each item as its attributes' names, types and values.
@@ -74,7 +76,8 @@ func TestFormatOfTheLayout(t *testing.T) {
 	written := process()
 	storetest.WriteSample(t, written)
 	wantSample(g.Recall("all in the head", nil))
-	wantSample(g.Pin("in the head, and flushed after a delete", dumpTable(t, written)))
+	wantSample(g.Recall("in the head, and flushed after a delete", nil))
+	wantSample(g.Pin("flushed to rows that have their serials", dumpTable(t, written)))
 
 	// One more change is in the bucket. All are copied to rows, and leave the head.
 	const partition, object, content = "route-1/2", "an object", "..large.."
@@ -88,7 +91,7 @@ func TestFormatOfTheLayout(t *testing.T) {
 	if err := written.commit(t.Context(), new(writer), claim(t, written, "route-1/4", 1), large); err != nil {
 		t.Fatal(err)
 	}
-	for _, sample := range [][]byte{g.Recall("in rows, and in the bucket", nil), g.Pin("in rows after a flush, and in the bucket", dumpTable(t, written))} {
+	for _, sample := range [][]byte{g.Recall("in rows, and in the bucket", nil), g.Recall("in rows after a flush, and in the bucket", nil), g.Pin("in rows that have their serials, and in the bucket", dumpTable(t, written))} {
 		read := wantSample(sample)
 		golden.Must(read.bucket.s3.PutObject(t.Context(), &s3.PutObjectInput{
 			Bucket: read.bucket.name, Key: new("726f7574652d312f34/" + object), Body: strings.NewReader(content),

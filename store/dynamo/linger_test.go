@@ -1,13 +1,9 @@
 package dynamo
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -31,29 +27,4 @@ func TestTheLastWritesOfAQuietPartitionReachTheirRows(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The copy has the log's row from after its deletion, and all else from before the snapshot.
-func TestACopyWithSkewHasALogOrTheSnapshotThatReplacedIt(t *testing.T) {
-	cloud, process := start(t)
-	s := process()
-	c := claim(t, s, "p", 1)
-	write := func(put, deleted string) golden.Table {
-		golden.Must(0, s.Write(t.Context(), c, store.Batch{Puts: []store.Item{{Key: []byte(put), Value: []byte("sold")}}, Deletes: [][]byte{[]byte(deleted)}}))
-		return golden.ParseTable(dumpTable(t, s))
-	}
-	write("log", "none")
-	early, late := write("other", "none"), write("snapshot", "log")
-	isLog := func(row []string) bool { return slices.Contains(row, rowKey("log")) }
-	mixed := append(slices.DeleteFunc(early, isLog), slices.DeleteFunc(late, func(row []string) bool { return !isLog(row) })...)
-
-	_, url := cloud.NewStore(t)
-	restored := open(t, url)
-	loadTable(t, restored, mixed.Bytes())
-	golden.Must(0, restored.Undelete(t.Context(), claim(t, restored, "p", 2)))
-	var err error
-	if len(golden.Must(restored.Read(t.Context(), store.Query{Partition: "p"})).Items) < 2 {
-		err = errors.New("the copy has neither")
-	}
-	knownissue.Expect(t, "TK2", "has neither", err)
 }

@@ -1,11 +1,13 @@
 package dynamo
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,7 +24,7 @@ import (
 // A table makes every call to DynamoDB. Under a partition's name it holds
 //
 //	sk = "head"            inc, bid, seq, body, and in a partition of counts, boot
-//	sk = "k" + hex(key)    body
+//	sk = "k" + hex(key)    body, and put, which is the seq that first had it. Older rows have no put
 //
 // Numbers are strings of sixteen hex digits, which compare as they should.
 type table struct {
@@ -110,7 +112,7 @@ func (t table) replace(ctx context.Context, partition string, h head, copies []c
 			actions = append(actions, types.TransactWriteItem{Delete: &types.Delete{TableName: t.name, Key: row}})
 			continue
 		}
-		row["body"] = binary(c.cell.encode())
+		row["body"], row["put"] = binary(c.cell.encode()), number(c.serial)
 		actions = append(actions, types.TransactWriteItem{Put: &types.Put{TableName: t.name, Item: row}})
 	}
 	_, err := t.db.TransactWriteItems(ctx, &dynamodb.TransactWriteItemsInput{TransactItems: actions})
@@ -126,6 +128,35 @@ type scan struct {
 
 // next returns up to limit more rows, or as many as DynamoDB gives if limit is 0.
 func (t table) next(ctx context.Context, s *scan, limit int) (map[string]cell, error) {
+	found, err := t.nextRows(ctx, s, limit)
+	rows := make(map[string]cell, len(found))
+	for _, row := range found {
+		rows[row.key] = row.cell
+	}
+	return rows, err
+}
+
+// rows returns those that some keys have. As a rule the keys are neighbours.
+func (t table) rows(ctx context.Context, partition string, keys [][]byte) (rows []change, _ error) {
+	const atOnce = 32
+	for keys = slices.SortedFunc(slices.Values(keys), bytes.Compare); len(keys) > 0; {
+		s := scan{Query: store.Query{Partition: partition, From: keys[0], To: keys[len(keys)-1]}}
+		found, err := t.nextRows(ctx, &s, min(len(keys), atOnce))
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range found {
+			if _, wanted := slices.BinarySearchFunc(keys, []byte(row.key), bytes.Compare); wanted {
+				rows = append(rows, row)
+			}
+		}
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return s.done || string(key) <= s.edge })
+	}
+	return rows, nil
+}
+
+// nextRows is next, with each row as the change that made it.
+func (t table) nextRows(ctx context.Context, s *scan, limit int) ([]change, error) {
 	to := afterRows
 	if len(s.To) > 0 {
 		to = rowKey(string(s.To))
@@ -145,11 +176,14 @@ func (t table) next(ctx context.Context, s *scan, limit int) (map[string]cell, e
 	if err != nil {
 		return nil, err
 	}
-	rows := make(map[string]cell, len(out.Items))
-	for _, row := range out.Items {
-		key, err := keyOf(row)
+	rows := make([]change, len(out.Items))
+	for i, row := range out.Items {
+		rows[i].key, err = keyOf(row)
 		if err == nil {
-			rows[key], err = decodeCell(bytesOf(row["body"]))
+			rows[i].cell, err = decodeCell(bytesOf(row["body"]))
+		}
+		if err == nil && row["put"] != nil {
+			rows[i].serial, err = strconv.ParseUint(textOf(row["put"]), 16, 64)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("dynamo: row %s of %s: %w", textOf(row["sk"]), s.Partition, err)

@@ -54,6 +54,15 @@ func CutBack(ctx context.Context, st store.Store, partition string, token uint64
 	return cut, nil
 }
 
+// WholeUpTo returns the key of the last value up to which a record is whole and has its snapshot, or nil.
+func WholeUpTo(ctx context.Context, st store.Store, partition string) ([]byte, error) {
+	found, err := readSkewed(ctx, st, partition)
+	if err != nil || !found.hasSnapshot {
+		return nil, err
+	}
+	return found.values[found.whole-1].Key, nil
+}
+
 // HasLog reports whether a record has any value. That of a live group has one from its creation on.
 func HasLog(ctx context.Context, st store.Store, partition string) (bool, error) {
 	q := wal.Newest(partition)
@@ -64,10 +73,11 @@ func HasLog(ctx context.Context, st store.Store, partition string) (bool, error)
 
 // A skewed is a record as such a backup has it.
 type skewed struct {
-	counter  store.Incarnation
-	values   []store.Item
-	whole    int  // so many of the first values are to stay
-	complete bool // that is all of them, and it has their snapshot
+	counter     store.Incarnation
+	values      []store.Item
+	whole       int  // so many of the first values are to stay
+	hasSnapshot bool // of those
+	complete    bool // they are all of them, and it has their snapshot
 }
 
 func readSkewed(ctx context.Context, st store.Store, partition string) (r skewed, err error) {
@@ -96,6 +106,7 @@ func readSkewed(ctx context.Context, st store.Store, partition string) (r skewed
 		}
 		return held[root]
 	})
+	r.hasSnapshot = r.whole > 0
 	if r.complete = r.whole == len(r.values); r.whole == 0 { // its peers may have the tables
 		r.whole = wal.WholePrefix(partition, r.values, func(state.Root) bool { return true })
 	}

@@ -36,6 +36,8 @@ type Storage struct {
 	WriteUnits atomic.Int64
 	// Throttled counts the writes that were refused for want of them.
 	Throttled atomic.Int64
+	// Undeletes has each deleted object come back at once, as an operator brings them back for a restore.
+	Undeletes atomic.Bool
 
 	kumo     *url.URL
 	client   *http.Client
@@ -76,6 +78,10 @@ func StartStorage(t testing.TB) *Storage {
 		action, dynamo := strings.CutPrefix(r.Header.Get("X-Amz-Target"), target)
 		if !dynamo {
 			s.use(s3Action(r))
+			if r.URL.Query().Has("delete") && s.Undeletes.Load() {
+				io.WriteString(w, "<DeleteResult></DeleteResult>")
+				return
+			}
 			s3.ServeHTTP(w, r)
 			return
 		}
