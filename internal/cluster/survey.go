@@ -154,7 +154,7 @@ func (s *Settings) checkSpecs(specs []members.Spec) error {
 func (s *Settings) noteFile(c *membership.Cache, specs []members.Spec) {
 	if c.File != nil {
 		edits, omitted := membership.Diff(c.File, specs)
-		c.Edits = c.Edits.Then(edits)
+		c.Edits = c.Edits.Then(edits.Of(c.Self.Host))
 		for _, host := range omitted {
 			if m, _ := c.List.Machine(host); c.List.Has(host) && !m.Draining {
 				slog.Warn(fmt.Sprintf("the cluster file no longer lists %s, which has shards, and stays in the cluster until `mayfly drain %[1]s`", host))

@@ -18,6 +18,8 @@ type Edit struct {
 	Stayed bool `json:"stayed,omitempty"`
 	// Drop drains a machine that has no shards.
 	Drop string `json:"drop,omitempty"`
+	// By goes with Drop, and is the host whose file it is.
+	By string `json:"by,omitempty"`
 }
 
 // A Rename is an operator's word that a machine has moved with its disks, or is replaced by an empty one.
@@ -54,6 +56,17 @@ func Diff(before, after []members.Spec) (edits Edits, omitted []string) {
 		}
 	}
 	return edits, omitted
+}
+
+// Of returns the edits as those of a host's file.
+func (edits Edits) Of(host string) Edits {
+	edits = slices.Clone(edits)
+	for i, e := range edits {
+		if e.Drop != "" {
+			edits[i].By = host
+		}
+	}
+	return edits
 }
 
 func byHost(specs []members.Spec) map[string]members.Spec {
@@ -103,7 +116,7 @@ func (edits Edits) On(l members.List) members.List {
 			specs = append(specs, s)
 		case e.Drop != "" && listed.Roles.Shards == 0:
 			flush()
-			l.Drain(e.Drop, true) // if it cannot be spared, `mayfly machines` goes on showing it
+			l.Drop(e.Drop, e.By)
 		case e.Rename.From != "":
 			flush()
 			l.Rename(e.Rename.From, e.Rename.To)

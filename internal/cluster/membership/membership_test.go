@@ -296,6 +296,9 @@ func TestFormatOfTheCache(t *testing.T) {
 	golden.JSON[Cache]().Pin(g, "one with the cluster's settings", Cache{Own: words, List: members.List{Settings: settings, NodesPerWorker: new(20)}})
 	retention := members.Setting{Value: time.Hour, RaisedBy: "a", Next: time.Second, Words: map[string]members.Word{"b": {Value: time.Second, Source: members.FromFile, Vote: true, Informed: true}}}
 	golden.JSON[Cache]().Pin(g, "one with a retention that may change", Cache{List: members.List{Settings: members.Settings{members.LogRetention: retention}}})
+	golden.JSON[Cache]().Pin(g, "one with edits that may come late", Cache{Edits: Edits{{Drop: "w1", By: "a"}}, List: members.List{
+		Machines: []members.Machine{{DroppedBy: "b"}}, Settings: members.Settings{members.MoveAfter: {Missed: map[string][]time.Duration{"a": {time.Hour}}}},
+	}})
 	golden.JSON[Cache]().Pin(g, "one with forgotten machines", Cache{List: members.List{Forgotten: map[members.Kind]int{members.Mailbox: 3}}})
 	golden.JSON[Cache]().Pin(g, datadir.MachinesFile, Cache{
 		Self: spec, File: []members.Spec{spec}, Settings: map[string][]string{"tls": {"true"}}, Contact: "db2:8081",

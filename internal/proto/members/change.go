@@ -99,8 +99,9 @@ func (l *List) Admit(s Spec) error {
 func (l *List) Respecify(specs []Spec) {
 	for _, s := range specs {
 		if !l.Has(s.Host) {
+			gone, _ := l.Machine(s.Host)
 			l.forget(s.Host)
-			l.Machines = append(l.Machines, Machine{Spec: s, Servers: map[Kind][]int{}})
+			l.Machines = append(l.Machines, Machine{Spec: s, Servers: map[Kind][]int{}, DroppedBy: gone.DroppedBy})
 		}
 		l.find(s.Host).Spec = s
 	}
@@ -131,6 +132,19 @@ func (l *List) Drain(host string, on bool) error {
 		return nil
 	}
 	return l.IfSpared(func(l *List) error { l.find(host).Draining = on; return nil })
+}
+
+// Drop is Drain for a machine that some host's cluster file has lost. The same edit reaches every file, however
+// late. So while the first host to pass it on lives, only that one's can be a new edit.
+func (l *List) Drop(host, by string) {
+	m, _ := l.Machine(host)
+	//guard:late-edit-drains-no-machine-again false && m.Gone
+	if m.DroppedBy != by && l.isAlive(m.DroppedBy) {
+		return
+	}
+	if l.Drain(host, true) == nil && by != host { // if it cannot be spared, `mayfly machines` goes on showing it
+		l.find(host).DroppedBy = by
+	}
 }
 
 // DrainShard is Drain for one shard. That goes on running, with no records, for as long as its machine does.

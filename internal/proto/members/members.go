@@ -58,6 +58,8 @@ type Machine struct {
 	// Draining says that its records are being moved off. It is then Gone, for good.
 	Draining bool `json:"draining,omitempty"`
 	Gone     bool `json:"gone,omitempty"`
+	// DroppedBy is the first host whose cluster file has lost this one. It outlasts the drain, and a return under the same name.
+	DroppedBy string `json:"dropped_by,omitempty"`
 }
 
 // Runs returns how many servers the machine has, with those that it has been given as a seed.

@@ -29,6 +29,8 @@ type Setting struct {
 	RaisedBy string `json:"raised_by,omitempty"`
 	// Next, unless 0, is a shorter retention that most have changed to from this one. It waits only for those that lag.
 	Next time.Duration `json:"next,omitempty"`
+	// Missed has, by host, the values that others' files have given the cluster since its word last changed. Its own edit to one may be that old edit.
+	Missed map[string][]time.Duration `json:"missed,omitempty"`
 }
 
 // A Word is the value that one machine was last started with.
@@ -79,6 +81,10 @@ func (l *List) Hear(host string, words map[string]Word) (news bool) {
 // hear follows a change of one host's word. Flags overrule files.
 func (s *Setting) hear(l List, host string, had Word) {
 	w, wasInStep := s.Words[host], had.Source != 0 && had.Value == s.Value
+	mayBeLate := slices.Contains(s.Missed[host], w.Value)
+	if w.Value != had.Value {
+		s.forgetMissed(func(other string) bool { return other == host })
+	}
 	s.vote(host, had)
 	byFlag := s.count(func(_ string, w Word) bool { return w.Source == FromFlag && w.Value == s.Value }) > 0
 	switch {
@@ -87,9 +93,26 @@ func (s *Setting) hear(l List, host string, had Word) {
 	case byFlag:
 	case wasInStep && had.Source == FromFlag:
 		s.take(s.usual())
-	//guard:late-edit-of-a-setting-undoes-nothing wasInStep && => true &&
-	case wasInStep && had.Source == FromFile && w.Source == FromFile, s.isVoted(l, w.Value):
+	//guard:late-edit-of-a-setting-undoes-nothing wasInStep && !mayBeLate && => (true || mayBeLate) &&
+	case wasInStep && !mayBeLate && had.Source == FromFile && w.Source == FromFile, s.isVoted(l, w.Value):
 		s.take(w.Value)
+		s.noteMissed()
+	}
+}
+
+// noteMissed follows a change by a file.
+func (s *Setting) noteMissed() {
+	for host, w := range s.Words {
+		if w.Source == FromFile && w.Value != s.Value && !slices.Contains(s.Missed[host], s.Value) {
+			s.Missed = with(s.Missed, host, append(slices.Clip(s.Missed[host]), s.Value))
+		}
+	}
+}
+
+func (s *Setting) forgetMissed(of func(host string) bool) {
+	s.Missed = maps.Clone(s.Missed)
+	if maps.DeleteFunc(s.Missed, func(host string, _ []time.Duration) bool { return of(host) }); len(s.Missed) == 0 {
+		s.Missed = nil
 	}
 }
 
@@ -196,6 +219,7 @@ func (l *List) ForgetWords() {
 		flags := s.count(holds)
 		s.Words = maps.Clone(s.Words)
 		maps.DeleteFunc(s.Words, func(host string, _ Word) bool { return !l.Has(host) })
+		s.forgetMissed(func(host string) bool { return !l.Has(host) })
 		//guard:trust-goes-with-the-machine-that-gave-it flags > 0 => flags < 0
 		if name == TrustDisksAfter && flags > 0 && s.count(holds) == 0 {
 			s.take(s.usual())
