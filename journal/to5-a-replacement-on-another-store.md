@@ -4,6 +4,8 @@
 
 **Cause.** [TL6](tl6-a-machines-own-store-was-in-no-backup.md)'s fix compares stores when a machine is admitted, and a replacement needs no admission. A backup passes a shard that does not answer.
 
-**Still open. No fix has been tried.** The stores should also be compared when a machine joins an instance.
+**Fix.** The seeds' answers name their kinds of store. A machine with shards that has never run is refused unless some seed that answers has the same. That covers a founding too. One that has run is held to its own `cluster.json`, as before.
 
-**Test.** `cluster.TestAReplacementWithAnotherKindOfStoreDoesNotJoin`, expected to fail.
+**Cost.** A new member in the seeds' answers. A cluster that is mixed already goes on, and its backups fail while such a shard answers.
+
+**Test.** `cluster.TestAReplacementWithAnotherKindOfStoreDoesNotJoin`.

@@ -233,7 +233,7 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 		Keep:   func(l members.List) { cache.Update(func(c *membership.Cache) { c.List = l }) },
 		File:   func() []members.Spec { return cache.Get().File },
 		State: instance.State{
-			Cluster: m.cluster, Stamped: m.stamped, Founding: m.founding, Origin: m.origin, Restored: m.restored,
+			Cluster: m.cluster, Stamped: m.stamped, Stores: m.storeKinds(), Founding: m.founding, Origin: m.origin, Restored: m.restored,
 		},
 		Remember: func(ctx context.Context, s instance.State) error {
 			m.cluster, m.founding, m.origin, m.restored = s.Cluster, s.Founding, s.Origin, s.Restored

@@ -20,7 +20,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // The second of two machines has an empty folder, and its shard is on its own disk. It is listed already, so it needs no admission.
@@ -64,9 +63,7 @@ func TestAReplacementWithAnotherKindOfStoreDoesNotJoin(t *testing.T) {
 	if err := join("disk"); err != nil {
 		t.Fatal(err)
 	}
-	var err error
-	if join("postgres://127.0.0.1:1/unused") == nil {
-		err = errors.New("it has joined a cluster that is on PostgreSQL")
+	if err := join("postgres://127.0.0.1:1/unused"); !errors.Is(err, instance.ErrRefused) {
+		t.Errorf("it has joined a cluster that is on PostgreSQL: %v", err)
 	}
-	knownissue.Expect(t, "TO5", "has joined", err)
 }

@@ -18,6 +18,7 @@ func TestFormatOfQuestions(t *testing.T) {
 	golden.JSON[notice]().Pin(g, "a notice", notice{question{Host: "host-1", To: "host-2", List: listed}, []byte("seal")})
 	golden.JSON[answer]().Pin(g, "a dispute", answer{State{Cluster: "cluster"}, listed, "why"})
 	golden.JSON[State]().Pin(g, "its answer", State{Cluster: "cluster", Stamped: true, Instance: "instance", Began: 1_800_000_000_000})
+	golden.JSON[State]().Pin(g, "an answer with the kinds of store", State{Cluster: "cluster", Stores: "postgres, postgres"})
 	golden.JSON[State]().Pin(g, "an answer after a restore", State{Cluster: "cluster", Restored: 1_800_000_000_000})
 	golden.JSON[State]().Pin(g, "the answer of one that has run", State{Cluster: "cluster", Last: "instance"})
 	golden.JSON[State]().Pin(g, "the answer of one that misses its folder", State{Former: "earlier", FormerIsAway: true})

@@ -154,10 +154,16 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 		case !t.List.Has(m.cfg.Self):
 			cause = ErrGone
 		case p.own.Cluster != "":
+			if err := p.checkStores(p.own.Cluster); err != nil && m.isNew.Load() && !p.own.Founding {
+				return State{}, err
+			}
 			cause = m.settle(ctx, p)
 		default:
 			var seed State
 			seed, cause = m.discover(ctx, p)
+			if err := p.checkStores(seed.Cluster); err != nil && m.isNew.Load() {
+				return State{}, err
+			}
 			if err := m.learn(ctx, seed); err != nil {
 				return State{}, err
 			}

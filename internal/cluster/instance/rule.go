@@ -39,6 +39,8 @@ type State struct {
 	// Stamped says that the machine's stores belong to some cluster, even if it
 	// does not know its own.
 	Stamped bool `json:"stamped"`
+	// Stores names the kinds of store that the machine takes all shards to be on.
+	Stores string `json:"stores,omitempty"`
 	// Founding, Origin and Restored are as in datadir.Card. A machine with a new folder learns the last two from the seeds.
 	Founding bool         `json:"founding,omitempty"`
 	Origin   stamp.Origin `json:"origin,omitzero"`
@@ -161,6 +163,21 @@ func (p poll) cluster() (State, error) {
 		return State{}, fmt.Errorf("some seeds have been restored, and some still belong to cluster %s: %w", best.Cluster, errLeftOut)
 	}
 	return best, nil
+}
+
+// checkStores returns an error if the machine would run shards on other kinds of store than every seed of a cluster that has answered.
+func (p poll) checkStores(cluster string) (differs error) {
+	for rank, a := range p.answers {
+		switch {
+		case a == nil || rank == p.rank || cluster == "" || a.Cluster != cluster:
+		//guard:new-machine-needs-the-clusters-kind-of-store true
+		case a.Stores == p.own.Stores || !p.hasShards:
+			return nil
+		default:
+			differs = fmt.Errorf("%w: its --store is %s, and that of %s is %.80s: give it the same --store or $MAYFLY_STORE", ErrRefused, p.own.Stores, p.seeds[rank], a.Stores)
+		}
+	}
+	return differs
 }
 
 var errLeftOut = errors.New("stop and restore every seed, and then run `mayfly init`. To join the cluster that most seeds are in, a machine needs a new data folder")
