@@ -8,6 +8,6 @@
 
 **Fix.** A file of over 16 MiB gets no rule, unless it is a program.
 
-**Left.** A file that grows after the rule is made, such as a log, is still held. Idle threads of the launcher should renew their rules by a timer.
+**Left.** A file that grows after the rule is made, such as a log, is [K155](k155-the-sandbox-holds-a-deleted-file.md).
 
 **Test.** `sandbox.TestAVeilHoldsNoLargeFileThatMayBeDeletedToMakeRoom`.

@@ -72,6 +72,18 @@ func (c *Client) Stats(ctx context.Context) (s Stats, err error) {
 	return s, err
 }
 
+// AskProgram starts the worker program, and returns what it says of itself.
+func (c *Client) AskProgram(ctx context.Context) (p Program, err error) {
+	err = c.do(ctx, http.MethodPost, "/v1/program", nil, &p)
+	return p, err
+}
+
+// Program is AskProgram, but hardly waits, and takes what the same file has lately said.
+func (c *Client) Program(ctx context.Context) (p Program, err error) {
+	err = c.do(ctx, http.MethodGet, "/v1/program", nil, &p)
+	return p, err
+}
+
 // Weather returns the weather in force.
 func (c *Client) Weather(ctx context.Context) (w Weather, err error) {
 	err = c.do(ctx, http.MethodGet, "/v1/weather", nil, &w)

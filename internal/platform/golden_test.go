@@ -28,9 +28,15 @@ func TestFormatOfTheAPI(t *testing.T) {
 	c.Stats(t.Context())
 	c.Weather(t.Context())
 	c.SetWeather(t.Context(), Weather{})
+	g.Pin("the calls", calls.Bytes())
+	calls = nil
+	c.AskProgram(t.Context())
+	c.Program(t.Context())
 	c.Close()
 	server.Close()
-	g.Pin("the calls", calls.Bytes())
+	g.Pin("the calls about the program", calls.Bytes())
+	golden.JSON[Program]().Pin(g, "a program", Program{Releases: []invocation.Release{{Name: "bank", Oldest: 1, Newest: 2}}})
+	golden.JSON[Program]().Pin(g, "a program that has yet to answer", Program{Pending: true, Replaced: true})
 	g.Pin("the problems", golden.Table{{CodeThrottled, CodeFull, CodeNoWorker}}.Bytes())
 
 	golden.JSON[[]Signal]().Pin(g, "the signals", []Signal{Kill, Pause, Resume})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
 
 var (
@@ -101,4 +102,22 @@ type Stats struct {
 	Crashed      uint64 `json:"crashed"` // exited with an error
 
 	ExitedCPU time.Duration `json:"exited_cpu"` // user and system time of all that have ended
+}
+
+// A Program is what a launcher's worker program has said of itself.
+type Program struct {
+	Releases []invocation.Release `json:"releases"` // none if it has failed to say
+	// Pending says that it has yet to answer, and Replaced that it is then a new file too.
+	Pending  bool `json:"pending,omitempty"`
+	Replaced bool `json:"replaced,omitempty"`
+}
+
+// Release returns the machine with a name, or one with no versions.
+func (p Program) Release(name string) invocation.Release {
+	for _, r := range p.Releases {
+		if r.Name == name {
+			return r
+		}
+	}
+	return invocation.Release{}
 }

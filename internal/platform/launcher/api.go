@@ -24,6 +24,8 @@ func (l *launcher) api() *http.ServeMux {
 	mux.Handle("GET /v1/weather", view(l.getWeather))
 	mux.Handle("GET /v1/processes", view(l.processes))
 	mux.Handle("GET /v1/stats", view(l.getStats))
+	mux.HandleFunc("GET /v1/program", l.serveProgram)
+	mux.HandleFunc("POST /v1/program", l.serveFreshProgram)
 	return mux
 }
 

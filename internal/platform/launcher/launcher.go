@@ -66,6 +66,7 @@ type launcher struct {
 	stats   platform.Stats
 	triedAt time.Time // see mayTry
 	trouble trouble
+	inquiry *inquiry // the latest
 
 	clock    verdict
 	checks   checks
@@ -100,7 +101,7 @@ func newLauncher(cfg Config, sender sender) (*launcher, error) {
 		}
 	}
 	l := &launcher{
-		cfg: cfg, mail: sender, env: inherited(), nursery: newNursery(sandbox.NewVeil(cfg.Worker, cfg.Hidden)),
+		cfg: cfg, mail: sender, env: inherited(), nursery: newNursery(sandbox.NewVeil(cfg.Worker, cfg.Hidden), renewEvery),
 		prefix:  fmt.Sprintf("worker-%s-%08x-", cfg.Host, rand.Uint32()),
 		dice:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		workers: map[string]*worker{},
@@ -112,6 +113,7 @@ func newLauncher(cfg Config, sender sender) (*launcher, error) {
 	l.life, l.end = context.WithCancel(context.Background())
 	l.stats = platform.Stats{Host: cfg.Host, PID: os.Getpid(), StartedAt: time.Now().UnixMilli(), Sandbox: l.nursery.enforced.String(), Capacity: cfg.Capacity}
 	l.setWeather(cfg.Weather)
+	l.inquiry = noInquiry(cfg.Worker)
 	if !l.nursery.enforced.Seccomp {
 		slog.Warn("this kernel cannot keep workers from listening", "sandbox", l.stats.Sandbox)
 	}
@@ -332,7 +334,7 @@ func (l *launcher) olderIsStarting(w *worker) bool {
 	return false
 }
 
-var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvZone, invocation.EnvDeadline, invocation.EnvBoard, "GOMAXPROCS"}
+var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvZone, invocation.EnvDeadline, invocation.EnvBoard, invocation.EnvDescribe, "GOMAXPROCS"}
 
 func (l *launcher) start(w *worker) (born time.Time, err error) {
 	output, lastWords := l.output()

@@ -23,9 +23,10 @@ import (
 // outlasts its workers. There are several because a fork holds its
 // thread until the child has called exec.
 type nursery struct {
-	forks    chan fork
-	enforced sandbox.Enforced
-	board    *os.File // if not nil, each worker has it open as boardFile
+	forks      chan fork
+	renewEvery time.Duration
+	enforced   sandbox.Enforced
+	board      *os.File // if not nil, each worker has it open as boardFile
 }
 
 // A fork starts a process, and counts it among its thread's children until it has ended.
@@ -33,8 +34,11 @@ type fork func(children *sync.WaitGroup)
 
 const boardFile = 3
 
-func newNursery(veil sandbox.Veil) *nursery {
-	n := &nursery{forks: make(chan fork)}
+// renewEvery is how long an idle thread may keep a veil, and so the room of a file that has been deleted since.
+const renewEvery = 10 * time.Second
+
+func newNursery(veil sandbox.Veil, renewEvery time.Duration) *nursery {
+	n := &nursery{forks: make(chan fork), renewEvery: renewEvery}
 	for range min(runtime.GOMAXPROCS(0), 8) {
 		n.enforced = n.addThread(veil, func(*sync.WaitGroup) {})
 	}
@@ -47,7 +51,15 @@ func (n *nursery) addThread(veil sandbox.Veil, first fork) sandbox.Enforced {
 		var children sync.WaitGroup
 		defer children.Wait()
 		first(&children)
-		for next := range n.forks {
+		for {
+			next, open := fork(func(*sync.WaitGroup) {}), true
+			select {
+			case next, open = <-n.forks:
+			case <-time.After(n.renewEvery):
+			}
+			if !open {
+				return
+			}
 			if renewed, changed := veil.Renewed(); changed {
 				n.addThread(renewed, next)
 				return

@@ -51,5 +51,7 @@ func TestFormatOfThePayload(t *testing.T) {
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9, Waking: true, Callers: []string{"courier-1"}}}},
 	})
 	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())
+	g.Pin("the variable that asks for the machines", []byte(EnvDescribe))
+	golden.JSON[Release]().Pin(g, "a machine of the program", Release{"bank", 1, 2})
 	g.Pin("the board's variable", []byte(EnvBoard))
 }

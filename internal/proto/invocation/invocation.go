@@ -91,6 +91,16 @@ const (
 	EnvUptimes  = "MAYFLY_UPTIMES"  // a JSON list of vouch.Uptime, if there is one
 )
 
+// EnvDescribe has a worker program print one line and end. That is the variable's value, and then its machines as a JSON list of [Release].
+const EnvDescribe = "MAYFLY_DESCRIBE"
+
+// A Release is a state machine that a worker program has, with its versions.
+type Release struct {
+	Name   string `json:"name"`
+	Oldest uint32 `json:"oldest"`
+	Newest uint32 `json:"newest"`
+}
+
 // EnvLambda is set by AWS Lambda, in every function.
 const EnvLambda = "AWS_LAMBDA_RUNTIME_API"
 
