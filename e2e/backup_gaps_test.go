@@ -13,7 +13,6 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -153,5 +152,5 @@ func TestABackupWithoutTheCatalogHasARouteThatHasYetToServe(t *testing.T) {
 	succeeds(t, "", "restore", saved, "--data", dir)
 	restored := beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "1"}})
 	check(t, restored.WaitReady(deadline(t)))
-	knownissue.Expect(t, "K113", "no_such_route", restored.holdSeat(deadline(t), "late", "ada"))
+	check(t, restored.holdSeat(deadline(t), "late", "ada"))
 }

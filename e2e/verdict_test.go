@@ -11,7 +11,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug CL8.
@@ -83,5 +82,7 @@ func TestNoCheckPassesWhileNoProgramCanRunTheSleepers(t *testing.T) {
 			err = errors.New("/readyz passes")
 		}
 	}
-	knownissue.Expect(t, "K144", "/readyz passes", err)
+	check(t, err)
+	d.install("bank1")
+	check(t, d.WaitReady(deadline(t)))
 }

@@ -98,7 +98,10 @@ func (c *Client) tryToCreate(ctx context.Context, machine string, cr *creation, 
 	}
 	known := c.Listed()
 	before, after := packing.fit(cr, known, missing)
-	most := c.roomFor(ctx, *cr, before, after > before || raced)
+	most, err := c.roomFor(ctx, *cr, after, after > before || raced)
+	if err != nil {
+		return err
+	}
 	if err := checkRoom(before, after, most); err != nil {
 		return err
 	}
@@ -146,15 +149,15 @@ func (c *Client) tryToCreate(ctx context.Context, machine string, cr *creation, 
 
 // roomFor returns the most workers that a creation may bring the groups to, or 0 for any number.
 // The routes of --routes are made while launchers may still be starting, and as many as fit then serve.
-func (c *Client) roomFor(ctx context.Context, cr creation, workers int, addsWorkers bool) int {
+func (c *Client) roomFor(ctx context.Context, cr creation, workers int, addsWorkers bool) (int, error) {
 	if c.cfg.MaxWorkers != 0 || c.cfg.Places == nil || cr.onlyNew {
-		return c.cfg.MaxWorkers
+		return c.cfg.MaxWorkers, nil
 	}
 	if !addsWorkers {
-		return workers // so no launcher need be asked
+		return workers, nil // so no launcher need be asked
 	}
-	places := c.cfg.Places(ctx)
-	return places - places/(group.MaxNodes+1)
+	places, err := c.cfg.Places(ctx, workers+(workers-1)/group.MaxNodes)
+	return places - places/(group.MaxNodes+1), err
 }
 
 func (c *Client) markDown(ctx context.Context, sites []site) {

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -53,7 +55,8 @@ type Config struct {
 	// Room stands in for a MaxWorkers of 0 in Repack, which asks it only before it adds workers.
 	Room func(context.Context) int `json:"-"`
 	// Places does so in Create. It returns how many workers the launchers can run, successors included, or 0 for no limit.
-	Places func(context.Context) int `json:"-"`
+	// It fails if it cannot tell whether they have as many as are wanted.
+	Places func(_ context.Context, wanted int) (int, error) `json:"-"`
 	// ShardHosts and ShardZones say where each store shard is. Only Create needs them, and
 	// there need be no zones.
 	ShardHosts, ShardZones []string `json:"-"`
@@ -79,6 +82,8 @@ type Client struct {
 	cfg     Config
 	group   group.Group
 	leapt   atomic.Bool // see HasLeapt
+
+	publishing singleflight.Group
 
 	mu        sync.RWMutex
 	confirmed *merger                // what the catalog itself has said

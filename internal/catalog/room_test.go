@@ -25,7 +25,7 @@ func TestNoRouteIsCreatedBeyondTheLaunchersRoom(t *testing.T) {
 		return fmt.Errorf("the routes need %d workers, and 20 fit", workersOf(golden.Must(c.List(t.Context()))))
 	}
 	check(t, play(Config{MaxWorkers: 20}))
-	if err := play(Config{Places: func(context.Context) int { return 20 }}); err != nil {
+	if err := play(Config{Places: func(context.Context, int) (int, error) { return 20, nil }}); err != nil {
 		t.Error(err)
 	}
 }
@@ -35,7 +35,7 @@ func TestRivalsDoNotShareTheLastRoom(t *testing.T) {
 	for _, perCrew := range []int{1, 2} {
 		for rivals := range 2 * perCrew {
 			d := newDirect()
-			cfg := Config{ShardHosts: names("host-%d", 5), Places: func(context.Context) int { return 20 }} // for two crews and the catalog
+			cfg := Config{ShardHosts: names("host-%d", 5), Places: func(context.Context, int) (int, error) { return 20, nil }} // for two crews and the catalog
 			rival := NewClient(d, cfg)
 			golden.Must(rival.Repack(t.Context(), Packing{Most: perCrew}))
 			check(t, rival.Create(t.Context(), "", []string{"first"}, 5))

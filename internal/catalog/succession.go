@@ -22,7 +22,7 @@ import (
 //
 // Each step names the ID that it is meant for, so a step that is late or repeated does nothing.
 
-// MaxPredecessors is how many a route can have at a time.
+// MaxPredecessors is how many a route can have once its live group has ended. Successors that are replaced may double that.
 const MaxPredecessors = 16
 
 // The refusals of a succession's steps. Nothing has changed after any of them.
@@ -125,6 +125,8 @@ func (c change) takeStep(command []byte) error {
 		}
 	case s.op == opDrop && i < 0:
 		return ErrNoPredecessor
+	case s.op == opDrop && e.keptPredecessors() > MaxPredecessors && s.id != e.From && s.id != e.Ended().ID:
+		e.Predecessors[i].Dropped = true // the succession may need its place
 		//guard:source-of-succession-is-not-dropped false
 	case s.op == opDrop && e.Succeeding():
 		return ErrSucceeding
@@ -142,6 +144,10 @@ func (c change) takeStep(command []byte) error {
 	return nil
 }
 
+func (e Entry) keptPredecessors() int {
+	return len(slices.DeleteFunc(slices.Clone(e.Predecessors), func(p Predecessor) bool { return p.Dropped }))
+}
+
 // succeed puts a pending successor in the place of a live group, or of another successor that is pending.
 func (c change) succeed(listed Entry, s step) error {
 	switch {
@@ -152,15 +158,10 @@ func (c change) succeed(listed Entry, s step) error {
 		return ErrChanged
 	}
 	e := listed
-	kept := len(slices.DeleteFunc(slices.Clone(e.Predecessors), func(p Predecessor) bool { return p.Dropped }))
-	// A successor that never ran has only copies, and none before its source is chosen. But those may have outlived
-	// the source. It is kept if there is a place for it: nothing can be dropped to make one until the route is live.
+	// A successor that never ran has only copies, and none before its source is chosen. But those may have outlived the source.
 	hasCopies := e.Source != nil && e.Source.Last > 0 && (s.op == opSucceedKeeping || s.op == opChooseAgainKeeping)
 	//guard:replaced-successor-is-kept hasCopies => hasCopies && false
-	keeps := e.Stage == Live || hasCopies && kept < MaxPredecessors
-	if keeps {
-		kept++
-	}
+	keeps := e.Stage == Live || hasCopies
 	if e.Stage == Live || e.Source != nil {
 		e.Predecessors = append(e.Predecessors, Predecessor{Group: e.Group, EndedAt: c.tx.Now(), Dropped: !keeps})
 	}
@@ -168,7 +169,7 @@ func (c change) succeed(listed Entry, s step) error {
 	switch {
 	case !ok || from.Dropped:
 		return ErrNoPredecessor
-	case kept > MaxPredecessors || len(e.Predecessors) > 2*MaxPredecessors:
+	case e.Stage == Live && e.keptPredecessors() > MaxPredecessors || len(e.Predecessors) > 2*MaxPredecessors:
 		return ErrTooManyPredecessors
 	}
 	e.cancelMove()

@@ -108,16 +108,48 @@ func TestAPredecessorStaysUntilItIsDropped(t *testing.T) {
 	}
 }
 
+// Bug K151.
+func TestNoReplacedSuccessorIsDroppedForWantOfAPlace(t *testing.T) {
+	r := newRoute(t)
+	for range MaxPredecessors - 1 {
+		r.succeed(0)
+	}
+	check(t, r.Succeed(t.Context(), r.entry().Group, 0, LogEnd{}))
+	replace := func() error {
+		check(t, r.Choose(t.Context(), r.entry().Group, group.Source{Node: 1, Last: 9}))
+		return r.ChooseAgain(t.Context(), r.entry().Group)
+	}
+	for range MaxPredecessors {
+		copied := r.entry().ID
+		check(t, replace())
+		if p, ok := r.entry().Predecessor(copied); !ok || p.Dropped {
+			t.Fatal("the last copies are given up")
+		}
+	}
+	r.refuses(replace(), ErrTooManyPredecessors)
+	e := r.entry()
+	r.refuses(r.Drop(t.Context(), "a", e.From), ErrSucceeding)
+	r.refuses(r.Drop(t.Context(), "a", e.Ended().ID), ErrSucceeding)
+	check(t, r.Drop(t.Context(), "a", e.Predecessors[0].ID))
+	check(t, r.Unlist(t.Context(), e.Predecessors[0].Group))
+	check(t, replace())
+}
+
 func TestTheLongestEntriesFitInCommandsPagesAndCopies(t *testing.T) {
 	t.Parallel()
 	d, shards := newDirect(), memstore.NewShards(7)
 	d.now, d.program[0].Name = 1_800_000_000_000, strings.Repeat("m", state.MaxName)
 	r := route{t, clientWithCopies(d, shards), strings.Repeat("a", 64)}
 	establish(t, r.Client, []string{r.name})
-	for range MaxPredecessors {
+	for range MaxPredecessors - 1 {
 		r.succeed(0)
 	}
-	e := r.entry()
+	check(t, r.Succeed(t.Context(), r.entry().Group, 0, LogEnd{}))
+	for range MaxPredecessors {
+		check(t, r.Choose(t.Context(), r.entry().Group, group.Source{Node: 1, Last: 9}))
+		check(t, r.ChooseAgain(t.Context(), r.entry().Group))
+	}
+	e := r.succeed(0)
 	r.refuses(r.Succeed(t.Context(), e.Group, 0, LogEnd{}), ErrTooManyPredecessors)
 
 	const routes = 1024
@@ -128,7 +160,15 @@ func TestTheLongestEntriesFitInCommandsPagesAndCopies(t *testing.T) {
 	}
 	check(t, NewCopies(shards).Save(t.Context(), Snapshot{Catalog: group.Catalog.ID, List: ListOf(many...)}))
 	entries := slices.Collect(snapshot(t, NewClient(refound(t, d, shards), Config{})).List.All())
-	if got := len(WithRecords(entries)); got != routes*(MaxPredecessors+1) {
+	if got := len(WithRecords(entries)); got != routes*(2*MaxPredecessors+1) {
 		t.Errorf("%d groups are listed", got)
 	}
+}
+
+func TestALiveGroupEndsOnlyIfItHasAPlaceAmongThePredecessors(t *testing.T) {
+	r := newRoute(t)
+	for range MaxPredecessors {
+		r.succeed(0)
+	}
+	r.refuses(r.Succeed(t.Context(), r.entry().Group, 0, LogEnd{}), ErrTooManyPredecessors)
 }

@@ -244,6 +244,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.HandleFunc("PUT "+gateway.StreamGroupsPath, r.api.CreateStreamGroups)
 	sweeper, sweeps := r.api.StreamSweeper()
 	inside.Handle("GET "+admin.SweepsPath, sweeps)
+	inside.HandleFunc("GET "+admin.ReplicasPath, r.api.ServeReplicas)
 	inside.HandleFunc("GET "+admin.RoomPath, r.api.ServeRoom)
 	inside.HandleFunc("GET "+admin.DamagedPath, r.api.ServeDamaged)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -62,6 +63,7 @@ type Server struct {
 	traffic   view[Traffic]
 	summaries view[[]reply[keeper.Summary]]
 	means     view[means]
+	unspoken  view[unspoken]
 	pulse     view[live.Pulse]
 	ready     view[error]
 	healthy   view[error]
@@ -69,6 +71,8 @@ type Server struct {
 	sleepy         atomic.Bool // see SetSleepy
 	lacksLaunchers atomic.Bool // see room
 	made           atomic.Bool // all of Routes have been created. A deleted one keeps its entry
+
+	unspokenSince atomic.Pointer[time.Time] // see lacksAKeepersWord
 
 	mu         sync.Mutex
 	lastTotals map[string]Totals // by machine
@@ -90,7 +94,7 @@ func New(cfg Config, t topology.Topology) *Server {
 	s.routes.gather, s.processes.gather, s.totals.gather = s.gatherRoutes, s.gatherProcesses, s.gatherTotals
 	s.summaries.gather, s.ready.gather, s.healthy.gather = s.gatherSummaries, s.checkReady, s.checkHealth
 	s.pulse.gather, s.means.gather = s.gatherPulse, s.gatherMeans
-	s.traffic.gather = s.gatherTraffic
+	s.traffic.gather, s.unspoken.gather = s.gatherTraffic, s.gatherUnspoken
 	s.SetTopology(t)
 	return s
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -27,6 +28,8 @@ func (s *Server) gatherSummaries(ctx context.Context) []reply[keeper.Summary] {
 	summaries, _ := askAll(ctx, s.roll, s.servers(topology.Keeper), s.keepers.Summary)
 	return summaries
 }
+
+var errNoList = errors.New("the list of routes cannot be read")
 
 // checkReady returns nil if every route is known to be served. It is the one verdict on the cluster:
 // /healthz, `mayfly status` and the live page pass only if it does.
@@ -43,7 +46,7 @@ func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], err
 	if err := c.Refresh(ctx); errors.Is(err, catalog.ErrUnfounded) {
 		return nil, fmt.Errorf("%w: the log of its first shard's machine says what that waits for", catalog.ErrUnfounded)
 	} else if err != nil {
-		return nil, errors.New("the list of routes cannot be read")
+		return nil, errNoList
 	}
 	if !s.made.Load() && len(c.Unused(s.Routes)) > 0 {
 		return nil, errors.New("the routes are being created")
@@ -55,7 +58,12 @@ func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], err
 	for _, r := range summaries {
 		beats, serving, ready = beats+r.value.Buckets, serving+r.value.Serving, ready && r.value.Ready
 	}
-	if !ready || beats < group.Buckets || serving < groups {
+	all := beats >= group.Buckets && serving >= groups
+	if s.lacksAKeepersWord(summaries) && ready {
+		u, _ := s.unspoken.get(ctx)
+		all = u.all
+	}
+	if !ready || !all {
 		err := fmt.Errorf("%d of %d routes are known to be serving", min(serving, groups), groups)
 		if s.MaxRoutes > 0 && !s.sleepy.Load() && c.Listed().Routes() > s.MaxRoutes { // they were made with --idle-after, or on a larger machine
 			err = fmt.Errorf("%w, and %w", err, TooManyRoutes(s.MaxRoutes))
@@ -67,8 +75,9 @@ func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], err
 
 // means is what the servers say of themselves.
 type means struct {
-	servers serverStates
-	boots   map[string]store.Boot // as in doubts; only where routes sleep
+	servers  serverStates
+	boots    map[string]store.Boot // as in doubts; only where routes sleep
+	programs programs              // likewise
 }
 
 func (s *Server) gatherMeans(ctx context.Context) (m means) {
@@ -79,6 +88,7 @@ func (s *Server) gatherMeans(ctx context.Context) (m means) {
 	if s.sleepy.Load() {
 		kinds = append(kinds, topology.Launcher)
 		aside.Go(func() { m.boots = s.askDoubts(ctx, s.roll).boots })
+		aside.Go(func() { m.programs = s.askPrograms(ctx, s.roll, (*platform.Client).Program) })
 	}
 	m.servers = s.askServers(ctx, s.roll, kinds...)
 	aside.Wait()
@@ -111,6 +121,8 @@ func (s *Server) checkMeans(ctx context.Context, summaries []reply[keeper.Summar
 		return fmt.Errorf("%d routes are not known to have most of their shards", down)
 	case !m.servers.canStore(s.Catalog().Group().Shards):
 		return errors.New("the catalog of routes lacks most of its shards")
+	case someSleep(summaries) && len(m.programs) > 0:
+		return s.checkPrograms(ctx, m.programs)
 	}
 	return nil
 }

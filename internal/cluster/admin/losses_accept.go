@@ -21,7 +21,9 @@ var errCatalogLost = errors.New("the loss of " + group.Catalog.Name + ", the lis
 // losses describes the losses of the named routes, or of all.
 func (s *Server) losses(ctx context.Context, names []string) (Losses, error) {
 	found, err := s.inspect(ctx, names)
-	s.shown.add(found.orders())
+	if err == nil {
+		s.shown.add(found.orders())
+	}
 	return found.describe(), err
 }
 

@@ -11,14 +11,14 @@ import (
 
 var errNotShown = errors.New("nothing has been changed, because more would be lost than was last shown")
 
-// mostUnshown bounds the routes in that refusal.
+// mostUnshown bounds the routes that this refusal names. It counts the rest.
 const mostUnshown = 20
 
 // shownLosses remembers the losses that an admin port has described, and has yet to accept. Disks may come and go
-// while an operator reads of them. One who has been shown none accepts whatever there is.
+// while an operator reads of them. Only one who has never asked accepts whatever there is.
 type shownLosses struct {
 	mu   sync.Mutex
-	logs map[group.ID]*BestLog
+	logs map[group.ID]*BestLog // nil until the first description
 }
 
 func (s *shownLosses) add(orders []succession) {
@@ -36,14 +36,20 @@ func (s *shownLosses) add(orders []succession) {
 func (s *shownLosses) check(orders []succession) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.logs == nil {
+		return nil
+	}
 	var news []string
 	for _, o := range orders {
-		if log, shown := s.logs[o.ends.ID]; len(s.logs) > 0 && len(news) < mostUnshown && (!shown || compareLogs(o.log, log) < 0) {
+		if log, shown := s.logs[o.ends.ID]; !shown || compareLogs(o.log, log) < 0 {
 			s.logs[o.ends.ID], news = o.log, append(news, o.ends.Name+": "+consequence(o.log))
 		}
 	}
 	if len(news) == 0 {
 		return nil
+	}
+	if more := len(news) - mostUnshown; more > 0 {
+		news = append(news[:mostUnshown], fmt.Sprintf("The same call would also accept the losses of %d more routes.", more))
 	}
 	return fmt.Errorf("%w. %s See all of it with `mayfly accept-loss --all`", errNotShown, strings.Join(news, " "))
 }

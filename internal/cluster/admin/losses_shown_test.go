@@ -3,13 +3,13 @@ package admin
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestARouteThatWasNotShownHasNoLossAccepted(t *testing.T) {
@@ -48,11 +48,16 @@ func TestNoUnshownLossIsAcceptedAfterAShownOne(t *testing.T) {
 	var shown shownLosses
 	shown.add([]succession{{ends: group.Group{ID: 1}}})
 	shown.forget(1)
-	var err error
 	if shown.check([]succession{{ends: group.Group{ID: 2}}}) == nil {
-		err = errors.New("it is accepted")
+		t.Error("it is accepted")
 	}
-	knownissue.Expect(t, "TP1", "it is accepted", err)
+}
+
+func TestNoLossIsAcceptedAfterADryRunThatFoundNone(t *testing.T) {
+	var shown shownLosses
+	if shown.add(nil); shown.check([]succession{{ends: group.Group{ID: 2}}}) == nil {
+		t.Error("it is accepted")
+	}
 }
 
 func TestTheSecondYesAcceptsManyUnshownLosses(t *testing.T) {
@@ -61,8 +66,11 @@ func TestTheSecondYesAcceptsManyUnshownLosses(t *testing.T) {
 	for id := range group.ID(30) {
 		orders = append(orders, succession{ends: group.Group{ID: id + 1}})
 	}
-	if shown.add(orders[:1]); shown.check(orders) == nil {
-		t.Fatal("the first is accepted")
+	shown.add(orders[:1])
+	if err := shown.check(orders); err == nil || !strings.Contains(err.Error(), " 9 more routes") {
+		t.Errorf("the first gets %v", err)
 	}
-	knownissue.Expect(t, "TP2", errNotShown.Error(), shown.check(orders))
+	if err := shown.check(orders); err != nil {
+		t.Error(err)
+	}
 }

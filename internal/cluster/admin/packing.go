@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"time"
@@ -61,21 +62,30 @@ func (s *Server) room(ctx context.Context) int {
 	return capacity * group.MaxNodes / (group.MaxNodes + 1)
 }
 
-// places is [catalog.Config.Places]. A launcher that is silent, but not yet dead, counts as an average one. Sleepers need no places.
-func (s *Server) places(ctx context.Context) int {
+// places is [catalog.Config.Places]. Only launchers that answer count. Where those are not enough, a silent one is
+// given the time to start. Sleepers need no places.
+func (s *Server) places(ctx context.Context, wanted int) (int, error) {
 	if isLone := s.Door == ""; isLone || s.sleepy.Load() {
-		return 0
+		return 0, nil
 	}
-	staying, answered, capacity := 0, 0, 0
-	for _, l := range s.askServers(ctx, s.roll, topology.Launcher)[topology.Launcher] {
-		if l.Draining {
-			continue
+	for roll, began := s.roll, time.Now(); ; roll = newRoll() {
+		silent, capacity := "", 0
+		for _, l := range s.askServers(ctx, roll, topology.Launcher)[topology.Launcher] {
+			switch {
+			case l.Draining:
+			case l.answered:
+				capacity += l.capacity
+			default:
+				silent = l.Host
+			}
 		}
-		if staying++; l.answered {
-			answered, capacity = answered+1, capacity+l.capacity
+		if silent == "" || capacity >= wanted {
+			return capacity, nil
+		}
+		if time.Since(began) > startGrace || !clock.Sleep(ctx, freshFor) {
+			return 0, fmt.Errorf("the launchers that answer have no room for more routes, and one on %s is silent", silent)
 		}
 	}
-	return capacity * staying / max(answered, 1)
 }
 
 // KeepPacked calls Pack until ctx is done.

@@ -1,11 +1,12 @@
 package admin
 
 import (
-	"fmt"
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -13,7 +14,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Four routes need 25 workers at one node a worker, and each of two launchers has room for 15.
@@ -85,13 +85,12 @@ func TestALauncherThatHasNeverRunGivesNoRoom(t *testing.T) {
 		top.Servers[topology.Launcher][n].Address = port.Listener.Addr().String()
 	}
 	s := New(Config{Control: golden.Must(httpjson.NewClient(auth.Security{})), Replicas: 5, Door: "m"}, top)
-	places := 0
-	for tries := 0; places == 0 && tries < 100; tries++ { // the first launcher may be slow
-		places = s.places(t.Context())
+	if places, err := s.places(t.Context(), 18); places != 18 {
+		t.Errorf("%d places are counted, of 18: %v", places, err)
 	}
-	var err error
-	if places != 18 {
-		err = fmt.Errorf("%d places are counted, of 18", places)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if places, err := s.places(ctx, 19); err == nil {
+		t.Errorf("%d places are counted, and the silent launcher's are not known", places)
 	}
-	knownissue.Expect(t, "TO1", "36 places are counted", err)
 }

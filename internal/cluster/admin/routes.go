@@ -60,6 +60,10 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 		}
 	}
 	aside.Wait()
+	if s.lacksAKeepersWord(summaries) {
+		u, _ := s.unspoken.get(ctx)
+		u.addTo(routes)
+	}
 	view.ShardTroubles = append(view.ShardTroubles, doubts.sleepersTroubles(view.leftOut.list, summaries)...)
 	view.Routes, view.Unreachable = []Route{}, silent
 	list, ok := routes[group.Catalog.Number]
@@ -308,13 +312,25 @@ func (s *Server) delete(ctx context.Context, route string, id group.ID, key stri
 	return nil
 }
 
+// publishTimeout is how long a creation waits for the shards' copies of the list.
+const publishTimeout = 10 * time.Second
+
 // Create creates those of the routes that are missing, for a state machine or else for
 // the cluster's first. It does not wait for their workers. After an error, call it again.
 func (s *Server) Create(ctx context.Context, machine string, routes ...string) error {
 	if err := s.checkRouteCount(ctx, routes); err != nil {
 		return err
 	}
-	return s.create(ctx, s.cluster.Load().catalog.Create, machine, routes)
+	if err := s.create(ctx, s.cluster.Load().catalog.Create, machine, routes); err != nil {
+		return err
+	}
+	return s.publish(ctx)
+}
+
+func (s *Server) publish(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	return s.Catalog().Publish(ctx)
 }
 
 // createOnce is Create for one route, under a key unless that is empty.
@@ -326,7 +342,7 @@ func (s *Server) createOnce(ctx context.Context, machine, route, key string) err
 		return err
 	}
 	s.catalogChanged()
-	return nil
+	return s.publish(ctx)
 }
 
 // CreateNew is Create, but leaves out the routes that have been deleted.

@@ -176,6 +176,7 @@ type evidence struct {
 	inventories []provision.Inventory // of the groups that the removal touches
 	doubts      doubts
 	servers     serverStates
+	replicas    []int // with which the other machines would create a route
 }
 
 func (rm *removal) look(ctx context.Context) (remainder, error) {
@@ -192,6 +193,8 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 			return remainder{}, err
 		}
 	}
+	sizes := make(chan []int, 1)
+	go func() { sizes <- rm.askReplicas(ctx) }()
 	var asleep group.Numbers
 	e.routes, asleep, _ = rm.askKeepers(ctx, newRoll(), "")
 	groups := catalog.Groups(e.entries, catalog.Live)
@@ -206,12 +209,29 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 	if e.inventories, err = provision.Inspect(ctx, rm.Shards, groups...); err != nil {
 		return remainder{}, err
 	}
+	e.replicas = <-sizes
 	// These come last, so that they show a shard that has stopped or restarted since its records were read.
 	asked := make(chan doubts)
 	go func() { asked <- rm.askDoubts(ctx, newRoll()) }()
 	e.servers = rm.askServers(ctx, newRoll(), topology.Kinds...)
 	e.doubts = <-asked
 	return rm.weigh(e)
+}
+
+// ReplicasPath is where a machine's control port answers with its Replicas.
+const ReplicasPath = "/v1/replicas"
+
+// ServeReplicas answers at ReplicasPath.
+func (s *Server) ServeReplicas(w http.ResponseWriter, _ *http.Request) {
+	httpjson.Answer(w, s.Replicas)
+}
+
+func (s *Server) askReplicas(ctx context.Context) (sizes []int) {
+	replies, _ := askAll(ctx, newRoll(), s.machines(), call[int](s.Control, http.MethodGet, ReplicasPath, nil))
+	for _, r := range replies {
+		sizes = append(sizes, r.value)
+	}
+	return sizes
 }
 
 // newestList returns the list of machines. This machine's own copy may not yet show a drain.
@@ -267,9 +287,11 @@ func (rm *removal) checkLaterMoves(e evidence, unfit map[group.ID]int) error {
 		c.Shards[n].Answers = e.servers.works(n)
 	}
 	groups := catalog.Groups(e.entries, catalog.Pending, catalog.Live)
-	//guard:safe-to-foresees-later-routes fresh != nil => fresh != nil && false
-	if fresh := c.Fresh(rm.Replicas, shards); fresh != nil {
-		groups = append(groups, group.Group{ID: math.MaxUint64, Name: "a route that is created meanwhile", Shards: fresh})
+	for _, size := range slices.Compact(slices.Sorted(slices.Values(append(e.replicas, rm.Replicas)))) {
+		//guard:safe-to-foresees-later-routes fresh != nil => fresh != nil && false
+		if fresh := c.Fresh(size, shards); fresh != nil {
+			groups = append(groups, group.Group{ID: math.MaxUint64, Name: "a route that is created meanwhile", Shards: fresh})
+		}
 	}
 	mostOn := map[string]int{} // by a group's shards, which most share with many others
 	for _, g := range groups {

@@ -77,3 +77,15 @@ func TestWhatIsSafeToStopStaysSoForARouteThatIsCreatedLater(t *testing.T) {
 		}
 	}
 }
+
+// Bug K154.
+func TestWhatIsSafeToStopStaysSoForARouteThatAnotherMachineCreates(t *testing.T) {
+	t.Parallel()
+	top, servers := fiveWellMachines()
+	rm, _ := New(Config{Replicas: 5}, top).newRemoval(Question{Stop, []string{"d", "e"}})
+	e := wellRoute(servers)
+	e.replicas = []int{5, 3}
+	if _, err := rm.weigh(e); err == nil {
+		t.Error("it is called safe, and a route of three could be left with one")
+	}
+}

@@ -107,10 +107,15 @@ func (s *Server) shardCounters(ctx context.Context, roll *rollcall.Roll) map[int
 // awaitSuccessors waits until none of some routes is between two groups.
 func (s *Server) awaitSuccessors(ctx context.Context, routes []string) error {
 	defer s.catalogChanged()
+	noticed := time.Now().Add(3 * catalog.WatchEvery / 2)
 	for _, route := range routes {
 		if !s.awaitEntry(ctx, route, func(e catalog.Entry) bool { return !e.Succeeding() }) {
 			return fmt.Errorf("the new group of %s has yet to go live, which takes a keeper and all its shards: see `mayfly status`", route)
 		}
+	}
+	if len(routes) > 0 { // a gateway that has yet to notice would keep a call waiting on the old group
+		s.catalogChanged()
+		clock.Sleep(ctx, time.Until(noticed))
 	}
 	return nil
 }

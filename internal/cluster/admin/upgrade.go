@@ -14,8 +14,10 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -36,6 +38,7 @@ type StateMachine struct {
 	// Possible is the highest version that every running worker of its routes has. It is
 	// 0 if one of them lacks the machine, or if a route has no worker that has said.
 	// One route whose workers have all said speaks for those that sleep, and is woken if need be.
+	// It is above Version only as far as every launcher's installed program has said that it can go.
 	Possible uint32 `json:"possible"`
 }
 
@@ -68,6 +71,10 @@ func (s *Server) stateMachines(ctx context.Context) (StateMachines, error) {
 	if err != nil {
 		return StateMachines{}, err
 	}
+	asked := make(chan programs, 1)
+	go func() {
+		asked <- s.askPrograms(ctx, &rollcall.Roll{Timeout: 3 * patience}, (*platform.Client).AskProgram)
+	}()
 	all := s.gatherRoutes(ctx)
 	routes := append(all.groups(), all.leftOut.standIns()...)
 	ofSleepers := map[string]uint32{} // by machine
@@ -85,9 +92,12 @@ func (s *Server) stateMachines(ctx context.Context) (StateMachines, error) {
 		}
 		r.Nodes[0].Newest = ofSleepers[r.Machine]
 	}
-	view := StateMachines{StateMachines: []StateMachine{}}
+	view, installed := StateMachines{StateMachines: []StateMachine{}}, <-asked
 	for _, d := range deployments {
-		view.StateMachines = append(view.StateMachines, summarize(d, routes))
+		m := summarize(d, routes)
+		//guard:upgrade-asks-every-launchers-program installed.limit => installed[:0].limit
+		m.Possible = installed.limit(m.Possible, d)
+		view.StateMachines = append(view.StateMachines, m)
 	}
 	return view, nil
 }
@@ -182,7 +192,7 @@ func (s *Server) postUpgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if u.Version > m.Possible {
-		httpjson.Refuse(w, http.StatusConflict, "workers_too_old", fmt.Sprintf("not every worker is known to have version %d of %s: install the program on every machine, and wait one --lifetime", u.Version, m.Name))
+		httpjson.Refuse(w, http.StatusConflict, "workers_too_old", fmt.Sprintf("not every worker is known to have version %d of %s: install the program on every machine, see that all are up, and wait one --lifetime", u.Version, m.Name))
 		return
 	}
 	if err := s.upgrade(r.Context(), catalog.Deployment(u)); err != nil {

@@ -3,6 +3,31 @@ package guards
 // The guards of the operator's commands.
 var adminGuards = []guard{
 	{
+		name:    "rows-are-buried-before-they-are-deleted",
+		test:    test{"store/dynamo", "TestACopyWithSkewHasALogOrTheSnapshotThatReplacedIt"},
+		symptom: `the copy has .another=sold.,`,
+	},
+	{
+		name:    "nothing-is-exhumed-that-came-after-the-backup",
+		test:    test{"store/dynamo", "TestACopyWithSkewHasALogOrTheSnapshotThatReplacedIt"},
+		symptom: `snapshot=sold`,
+	},
+	{
+		name:    "upgrade-asks-every-launchers-program",
+		test:    test{"internal/cluster/admin", "TestAnUpgradeWaitsForAMachineThatRunsNoWorker"},
+		symptom: `version 2 may be ordered`,
+	},
+	{
+		name:    "new-machine-needs-the-clusters-kind-of-store",
+		test:    test{"internal/cluster", "TestAReplacementWithAnotherKindOfStoreDoesNotJoin"},
+		symptom: `it has joined`,
+	},
+	{
+		name:    "late-edit-drains-no-machine-again",
+		test:    test{"internal/proto/members", "TestALateEditDrainsNoMachineThatHasJoinedAgain"},
+		symptom: `drained once more`,
+	},
+	{
 		name:    "only-the-loss-that-was-shown-is-accepted",
 		test:    test{"internal/cluster/admin", "TestARouteThatWasNotShownHasNoLossAccepted"},
 		symptom: `more is given up than was shown`,
