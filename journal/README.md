@@ -176,11 +176,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [N6](n6-an-old-placement-of-the-catalog.md) A whole old placement of the catalog founded a second one
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [TK2](tk2-skew-around-a-snapshot.md) A DynamoDB backup with skew loses a route that was taking a snapshot
-- [TP1](tp1-yes-accepts-unshown-losses.md) `accept-loss --all --yes` accepts losses that were never shown
+- [TC5](tc5-a-move-between-two-dumps.md) A record that moves between two databases' dumps is in neither
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
-- [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
-- [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
@@ -189,22 +187,17 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TM2](tm2-a-rehearsed-move-is-refused.md) After a rehearsal, a single machine's real move is refused
 - [TS5](ts5-a-trials-landmark-during-the-stop.md) A wiped trial machine joins an original that has not run since it was copied, and every disk is condemned
 - [K121](k121-a-call-that-ends-its-worker.md) One call that hung or ended its worker kept its whole group down (partly open)
-- [PR1](pr1-one-wrong-mtu.md) One machine of five with a wrong MTU stopped every route
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
-- [TO1](to1-parallel-puts-pass-the-room.md) Routes that were created at once all passed the check of the room
 - [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
 - [K124](k124-a-disk-replaced-before-the-upgrade.md) A shard stays down on a disk that another replaced under `cb00b65`
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
-- [TP2](tp2-the-second-yes-is-refused.md) A repeated `--yes` is refused again beyond twenty routes
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
-- [K150](k150-an-upgrade-asks-no-idle-machine.md) `mayfly upgrade` does not ask a machine that runs no worker
-- [TO5](to5-a-replacement-on-another-store.md) A replacement of the same name runs on another kind of store
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
@@ -223,6 +216,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
+- [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 
@@ -578,6 +572,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K110](k110-new-routes-ignored-databases.md) New routes were placed without regard to databases
 - [K111](k111-safe-to-ignored-later-routes.md) `safe-to` did not weigh a route that was created after its answer
 - [K112](k112-an-old-records-log-was-not-offered.md) An accepted loss did not offer the log that a move had left
+- [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
 - [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
 - [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
@@ -588,9 +583,19 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
+- [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
+- [K145](k145-the-documents-disagreed.md) The documents disagreed in twelve places
 - [K146](k146-a-view-was-read-with-no-watcher.md) A view was read again after its last watcher had left
 - [K147](k147-a-late-creation-of-a-stream.md) A late try of a creation brings back a deleted stream
 - [K148](k148-a-late-deletion-with-no-id.md) A late deletion with no ID takes the next route of its name
+- [K150](k150-an-upgrade-asks-no-idle-machine.md) `mayfly upgrade` does not ask a machine that runs no worker
+- [K151](k151-a-successor-had-no-place.md) A route with 16 predecessors kept no successor that was replaced
+- [K152](k152-a-late-edit-of-a-setting.md) An edit of a setting that came late counted, though it had been undone
+- [K153](k153-a-machine-was-drained-once-more.md) A machine that had joined again was drained once more
+- [K154](k154-safe-to-went-by-its-own-replicas.md) `safe-to` weighed later routes by its own machine's `--replicas`
+- [K156](k156-a-504-after-a-revert.md) A write just after `predecessors revert` got a 504
+- [K157](k157-an-old-page-of-the-list-hid-a-missing-one.md) In a DynamoDB backup, an old page of the list of routes hid a missing one
+- [K158](k158-broken-records-were-counted-by-table.md) A restore counted a route's broken records in each DynamoDB table apart
 - [K160](k160-short-writes-behind-long-ones.md) Short writes waited behind long ones
 - [K161](k161-an-excerpt-took-quadratic-time.md) A cold call with many look-ups took time in the square of their number
 - [K162](k162-three-readers-of-http-disagreed.md) The gateway's three readers of HTTP disagreed
@@ -626,6 +631,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [OP11](op11-a-backup-of-another-release-said-try-again.md) `backup` said "try again" to a cluster of another release
 - [OP12](op12-a-backup-lacked-an-upgrade.md) A backup that began just after `mayfly upgrade` restored half of the upgrade
 - [OP13](op13-the-manual-let-a-disk-go-too-soon.md) Step 5 of "Replace a disk" passed while nothing could refill
+- [PR1](pr1-one-wrong-mtu.md) One machine of five with a wrong MTU stopped every route
 - [PR2](pr2-no-inodes-and-no-backup.md) With no inode left, shards exited, and after a restart no backup could be taken
 - [PR3](pr3-backups-died-with-their-reader.md) `backup --every` died or stood still with the reader of its output
 - [PR4](pr4-a-stray-character-made-a-new-zone.md) A zone's name with a stray character was a new zone
@@ -719,9 +725,13 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TL5](tl5-a-second-loss-hid-returned-disks.md) After a second accepted loss, nothing said that the first one's disks were back
 - [TL6](tl6-a-machines-own-store-was-in-no-backup.md) A machine on another kind of store was in no backup
 - [TM1](tm1-a-wiped-trial-machine-condemned-every-disk.md) A wiped machine that had run in a trial joined the original, and every disk was condemned
+- [TO1](to1-parallel-puts-pass-the-room.md) Routes that were created at once all passed the check of the room
 - [TO2](to2-a-join-undoes-a-raised-retention.md) A join undid a raised retention
 - [TO3](to3-a-shorter-retention-never-counts.md) A shorter retention never counted
 - [TO4](to4-root-locked-the-owner-out.md) A check by root locked a series' owner out
+- [TO5](to5-a-replacement-on-another-store.md) A replacement of the same name runs on another kind of store
+- [TP1](tp1-yes-accepts-unshown-losses.md) `accept-loss --all --yes` accepts losses that were never shown
+- [TP2](tp2-the-second-yes-is-refused.md) A repeated `--yes` is refused again beyond twenty routes
 - [TP3](tp3-a-reverted-machine-vouched-for-itself.md) A reverted machine vouched for itself, and a seat was sold twice
 - [TQ1](tq1-full-disks-gave-their-records-up.md) Two full disks gave their records up, so one lost disk stopped the route
 - [TR1](tr1-a-timer-fired-before-its-deadline.md) A timer fired before its deadline

@@ -6,8 +6,11 @@
 
 **Fix.** A backup reads the catalog itself, and gives that to the copies before any dump begins.
 
-**What is left.** While the catalog is down, a backup still has only what the copies have, which includes every route that has served. And it lacks a predecessor's record on a shard that is down, which nothing can read. To refuse such a backup would leave every live route without one.
+**A second fix.** While the catalog was down, a backup still lacked such a route. So a creation is now [confirmed](../internal/catalog/publish.go) only once the copies on most of the catalog's shards list it. A whole backup has most of those shards, and so one of those copies.
+The routes of `--routes` and the groups of streams need none of this, since they are made again unasked.
 
-**Cost.** One read of the catalog. A backup begins 5 s later while the catalog is down, and one store timeout later beside a shard that hangs.
+**No fix exists** for a predecessor's record on a shard that is down, which nothing can read. To refuse such a backup would leave every live route without one. The manual says what it lacks.
 
-**Test.** `TestABackupHasARouteThatHasYetToServe`.
+**Cost.** One read of the catalog. A backup begins 5 s later while the catalog is down, and one store timeout later beside a shard that hangs. A creation takes three more store calls in a row.
+
+**Tests.** `TestABackupHasARouteThatHasYetToServe`, `e2e.TestABackupWithoutTheCatalogHasARouteThatHasYetToServe`.

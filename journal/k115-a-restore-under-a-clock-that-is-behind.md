@@ -6,6 +6,8 @@
 
 **Fix, in part.** They now also leap past the time at which [the landmark](landmark.md) of any seed was last saved. That covers a restore on the same machines, and costs nothing.
 
-**What is left.** A backup is restored on new machines whose clocks are a day behind, after an earlier restore; or the clocks are right, and this is the first. The bytes and the clocks' readings are the same, the second must serve, and whichever index it begins with, the earlier restore could have passed it.
+**No fix exists for the rest.** Take a backup, new machines, and clocks that read T. In one run that is the time, and this is the first restore, which must serve. Say that it begins at index I.
+In the other it is a day later. The same backup was restored at T, with the same outcome, on machines that are gone. Every byte and every reading is the same, so the second restore can begin at I again.
+A random start would make the same indexes unlikely, but they would go back half of the time, which is as bad for a lock's token. A note of each restore in the backup would be missing from any earlier copy of that, and a restore must work from one that it cannot write.
 
 **Tests.** `e2e.TestARestoreIsDatedAfterTheLastClusterOnItsMachine`. `state.TestAClockThatIsBehindGivesNoIndexAgain` is expected to fail.

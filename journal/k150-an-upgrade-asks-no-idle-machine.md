@@ -4,6 +4,8 @@
 
 **Cause.** This is left of [OP4](op4-upgrade-beside-old-workers.md). Only running workers say which versions they have.
 
-**Still open. No fix has been tried.** Each launcher would have to say what its program has.
+**Fix.** Each launcher [starts its installed program](../internal/platform/launcher/program.go) with `MAYFLY_DESCRIBE`, and the library prints its machines and ends. A version is raised only if every launcher has answered that it has it.
 
-**Test.** `admin.TestAnUpgradeWaitsForAMachineThatRunsNoWorker`, expected to fail.
+**Cost.** Each `mayfly upgrade` starts the program once on each launcher. No version is raised while a launcher's machine is silent, until it is dead or drained, nor if the program takes over 6 s to start. Lambda's functions are not asked.
+
+**Tests.** `admin.TestAnUpgradeWaitsForAMachineThatRunsNoWorker`, `launcher.TestALauncherSaysWhatItsInstalledProgramHas`.

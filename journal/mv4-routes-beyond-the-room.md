@@ -5,7 +5,7 @@
 **Cause.** A creation checks only `Config.MaxWorkers`, which is 0 on several machines.
 
 **Fix.** A creation that adds workers asks the launchers, unless routes sleep. `PUT` leaves a sixth of their places for successors. The routes of `--routes` are not checked: they are made all or none, and a refusal left a cluster with no route where some had served.
-A silent launcher counts as an average one, so that a restart refuses nothing. Creators that race are [TO1](to1-parallel-puts-pass-the-room.md).
+Silent launchers, and creators that race, are [TO1](to1-parallel-puts-pass-the-room.md).
 
 **Cost.** One call to each launcher, for such a creation.
 

@@ -20,8 +20,9 @@ And no keeper launches on its own host while half of the others leave its launch
 
 **Cost.** If two hosts have lost one shard, and every other is in trouble, that shard's node may stay out until a score has faded, or its route needs it.
 
-**Left.** `/readyz` still failed for 28 s in one run, while no hold waited over 1.1 s. By the logs, the bad machine's keeper kept its buckets, and could not be asked about them.
-`admin.TestAKeeperThatCannotBeAskedLeavesTheClusterReady` is expected to fail.
+**A third cause.** `/readyz` still failed for 28 s in one run, while no hold waited over 1.1 s. By the logs, the bad machine's keeper kept its buckets, and could not be asked about them.
+Once that has lasted 5 s, the checks and `status` now [read from each such group](../internal/cluster/admin/unspoken.go). That costs up to 1,000 reads a check. With more such groups, or with `--idle-after`, they still count as unknown.
+Three episodes of the script had not shown it again before this fix, so only `admin.TestAKeeperThatCannotBeAskedLeavesTheClusterReady` does.
 
 **Not traced.** A first version of the test lost only the long messages, and not what followed on their connections, as TCP would. No worker was moved then, and yet writes waited for 6 to 23 s in five seeds of eight.
 The tester also saw `mayfly status` call a sound group "not serving" while only one machine's outgoing long packets were lost. Neither was staged again.

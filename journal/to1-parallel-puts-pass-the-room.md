@@ -12,4 +12,5 @@ A model tester found it. Twenty `PUT`s at once got 200 where six routes fitted, 
 
 **Test.** `TestRivalsDoNotShareTheLastRoom`.
 
-**A second cause is open.** The launchers of a spare machine that has never run count as average ones, since the list does not say which machines have run. `TestALauncherThatHasNeverRunGivesNoRoom` shows it.
+**A second cause.** A silent launcher counted as an average one, even that of a spare machine which had never run. Now only those that answer count. If they lack the room, a `PUT` gives the silent ones 5 s, and then gets 503.
+That costs a nearly full cluster its creations while a machine is down. The test is `admin.TestALauncherThatHasNeverRunGivesNoRoom`.

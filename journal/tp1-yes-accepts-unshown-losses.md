@@ -2,8 +2,10 @@
 
 **Found by** a model tester, on real processes.
 
-**Cause.** The check is off while no shown loss is waiting, as after one has been accepted.
+**Cause.** The check was off while no shown loss was waiting, as after one had been accepted, or after a dry run that found none.
 
-**Still open.** No fix has been tried.
+**Fix.** It is on from a machine's first dry run.
 
-**Test.** `admin.TestNoUnshownLossIsAcceptedAfterAShownOne`, expected to fail.
+**Cost.** A later loss takes a dry run or a second `--yes` there. A restart of `up` still forgets, as the manual says, so the tester's `STORY=none`, which has one, is accepted.
+
+**Tests.** `admin.TestNoUnshownLossIsAcceptedAfterAShownOne`, `admin.TestNoLossIsAcceptedAfterADryRunThatFoundNone`.

@@ -2,8 +2,10 @@
 
 **Found by** a model tester, on real processes.
 
-**Cause.** Each refusal names, and so shows, only twenty.
+**Cause.** Each refusal named, and so noted, only twenty.
 
-**Still open.** No fix has been tried.
+**Fix.** It names twenty, counts the rest, and notes them all.
 
-**Test.** `admin.TestTheSecondYesAcceptsManyUnshownLosses`, expected to fail.
+**Cost.** The second `--yes` accepts routes that were only counted. The refusal says how to see them.
+
+**Test.** `admin.TestTheSecondYesAcceptsManyUnshownLosses`.
