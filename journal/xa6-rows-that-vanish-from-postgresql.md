@@ -28,7 +28,14 @@ A new schema has a new boot, so no record goes back within an epoch. The tester'
 
 **Cost.** Each put or delete changes two rows. With the fix of [ST3](st3-a-reload-between-check-and-commit.md), `BenchmarkCalls` on three shared cores gave 1.9 and 2.4 ms for a write, against 1.5 and 1.9, and 0.7 and 0.9 ms for a read, against 0.4 and 0.5.
 The tables are in format 3. The first start copies the keys of format 2, and ends the boot, so every shard must be up for it.
-One bad page refills the whole shard. Both tables losing the same rows at once still goes unseen, unless the shard's count goes with them.
+One bad page refills the whole shard.
+
+## Both tables at once
+
+A row and its copy are both on the newest pages, so one fault can take both. A third table would only move that corner. The store now [remembers each record's highest confirmed key](../store/postgres/tails.go), and a read that should reach it and does not is damage. That costs a lock for each call, and one key for each record.
+
+It still goes unseen if the shard restarts first, or if a deletion of that worker's had an unknown outcome. To a restarted shard, those tables are the same as if the write had never come. Ending the boot at each start would close that.
+We left it, since restarts beside a dead shard would then stop routes on PostgreSQL too, as in L3. That is an ordinary fault, and this takes three rare ones.
 
 **Tests.** `postgres.TestACallThatMeetsDamageFails`, `TestACallChangesNoRowThatHasTakenAnothersPlace`, `TestRacingPutsAndDeletesAreNoDamage` and `TestFormatOfTheLayout`;
 `shard.TestADamagedSchemaIsKeptWhileItMayBeNeeded`; `progress.TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot`; `e2e.TestAShardWhoseDatabaseIsDamagedRefills`.

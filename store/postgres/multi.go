@@ -8,13 +8,17 @@ import (
 )
 
 // MultiWrite carries out all the writes in one statement.
-func (s *Store) MultiWrite(ctx context.Context, writes []store.Write) []error {
+func (s *Store) MultiWrite(ctx context.Context, writes []store.Write) (errs []error) {
+	for i, w := range writes {
+		settle := s.tails.begin(w)
+		defer func() { settle(errs[i]) }()
+	}
 	verdicts, err := s.writeAll(ctx, writes)
 	if err != nil {
 		//guard:multi-write-that-postgresql-fails-is-not-acknowledged []error{err} => []error{ctx.Err()}
 		return slices.Repeat([]error{err}, len(writes))
 	}
-	errs := make([]error, len(writes))
+	errs = make([]error, len(writes))
 	for i, verdict := range verdicts {
 		errs[i] = errorOf(verdict)
 	}
@@ -65,7 +69,14 @@ func (s *Store) writing(writes []store.Write, verdicts *[]string) statement {
 
 // MultiRead carries out all the reads in one statement.
 func (s *Store) MultiRead(ctx context.Context, queries []store.Query) []store.Result {
+	checks := make([]func(store.Page) error, len(queries))
+	for i, q := range queries {
+		checks[i] = s.expect(q)
+	}
 	results, err := s.readAll(ctx, queries)
+	for i := 0; err == nil && i < len(results); i++ {
+		err = checks[i](results[i].Page)
+	}
 	if err != nil {
 		//guard:multi-read-that-postgresql-fails-is-not-empty Err: err => Err: ctx.Err()
 		return slices.Repeat([]store.Result{{Err: err}}, len(queries))

@@ -31,6 +31,7 @@ type Store struct {
 	calls     *limiter.Limiter // runs as many at once as the pool has connections
 	pace      pace
 	repeats   repeats
+	tails     tails
 	claims    line
 	others    line
 	failover  Failover
@@ -119,6 +120,7 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	s := &Store{pool: pool, calls: limiter.New(size), failover: failover, vetting: newVetting(), boots: boots{draw: failover != Synchronous}}
 	s.pace.connections, s.pace.slow = size, slowCall
 	s.repeats.pace.connections, s.repeats.pace.slow, s.repeats.ended = size, slowCall, map[row]chan struct{}{}
+	s.tails.of = map[string]*trail{}
 	s.approved.Store(&approval{})
 	s.sockets, s.inspector.cfg = open, cfg.ConnConfig
 	life, stop := context.WithCancel(context.Background())
@@ -154,7 +156,9 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	case boot == 0:
 		return store.Claim{}, store.ErrFenced
 	}
-	return store.Claim{Partition: b.Partition, Boot: s.boot(store.Boot(boot)), Incarnation: b.Incarnation}, nil
+	c := store.Claim{Partition: b.Partition, Boot: s.boot(store.Boot(boot)), Incarnation: b.Incarnation}
+	s.tails.claimed(c)
+	return c, nil
 }
 
 // claim returns what the function of that name in schema.sql does.
@@ -172,7 +176,7 @@ func (s *Store) claim(ctx context.Context, b store.Bid) (int64, error) {
 	return boot, nil
 }
 
-func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
+func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) (err error) {
 	if err := c.Check(b); err != nil {
 		return err
 	}
@@ -182,6 +186,8 @@ func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
 		return err
 	}
 	defer end()
+	settle := s.tails.begin(writes[0])
+	defer func() { settle(err) }()
 	if o, shared, err := s.share(ctx, load{writes: writes}); shared {
 		if err != nil {
 			return err
@@ -223,6 +229,18 @@ func upperBound(q store.Query) []byte {
 }
 
 func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
+	check := s.expect(q)
+	page, err := s.read(ctx, q)
+	if err == nil {
+		err = check(page)
+	}
+	if err != nil {
+		return store.Page{}, err
+	}
+	return page, nil
+}
+
+func (s *Store) read(ctx context.Context, q store.Query) (store.Page, error) {
 	if err := q.Check(); err != nil {
 		return store.Page{}, err
 	}

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/verify/golden"
@@ -10,18 +9,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 )
-
-// readSale returns an error unless the store has the key "sale", or says that it is damaged.
-func readSale(t *testing.T, s *Store) error {
-	page, err := s.Read(t.Context(), store.Query{Partition: "p"})
-	switch {
-	case errors.Is(err, ErrDamaged):
-		return nil
-	case err == nil && !slices.ContainsFunc(page.Items, func(it store.Item) bool { return string(it.Key) == "sale" }):
-		return errors.New("a write is gone without a word")
-	}
-	return err
-}
 
 func TestAStandbyWithoutFsyncIsRefusedThoughTheURLOmitsIt(t *testing.T) {
 	p := newPair(t, "")
@@ -39,6 +26,7 @@ func TestAStandbyWithoutFsyncIsRefusedThoughTheURLOmitsIt(t *testing.T) {
 	knownissue.Expect(t, "TB2", "has confirmed a write", err)
 }
 
+// Bug XA6.
 func TestRowsThatVanishFromBothTablesAreMissed(t *testing.T) {
 	t.Parallel()
 	pg := pgtest.NewWithSmallCache(t)
@@ -46,5 +34,20 @@ func TestRowsThatVanishFromBothTablesAreMissed(t *testing.T) {
 	golden.Must(0, s.Write(t.Context(), mustClaim(t, s, 1), put("sale")))
 	pg.Damage("shard.items", pgtest.Blank)
 	pg.Damage("shard.key_copies", pgtest.Blank)
-	knownissue.Expect(t, "XA6", "gone without a word", readSale(t, s))
+	mustClaim(t, s, 2) // as the next worker does
+	all, last := store.Query{Partition: "p"}, store.Query{Partition: "p", Last: true}
+	if _, err := s.Read(t.Context(), all); !errors.Is(err, ErrDamaged) || s.Damage() == nil {
+		t.Errorf("a read gets %v", err)
+	}
+	if err := s.MultiRead(t.Context(), []store.Query{last})[0].Err; !errors.Is(err, ErrDamaged) {
+		t.Errorf("a read of the last key gets %v", err)
+	}
+
+	_, err := mustOpen(t, pg.URL, "shard").Read(t.Context(), all) // the shard has restarted
+	if err == nil {
+		err = errors.New("a write is gone without a word")
+	} else if errors.Is(err, ErrDamaged) {
+		err = nil
+	}
+	knownissue.Expect(t, "XA6", "gone without a word", err)
 }

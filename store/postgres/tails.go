@@ -1,0 +1,114 @@
+package postgres
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A row and its copy are both on their tables' newest pages, which one fault can take together. A log shows
+// a hole, but not a missing end. So the store remembers each partition's highest confirmed key, and reads look for it.
+
+// A tail is the highest key that a write puts.
+type tail struct {
+	key     []byte // nil once a write may have deleted it
+	deletes [][]byte
+}
+
+// A trail is what is known of one partition under a claim.
+type trail struct {
+	claim     store.Claim
+	confirmed *tail
+	underWay  []*tail
+	unsure    bool // a deletion may still land
+}
+
+type tails struct {
+	mu sync.Mutex
+	of map[string]*trail
+}
+
+func (t *tails) claimed(c store.Claim) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch p := t.of[c.Partition]; {
+	case p == nil || p.claim.Boot != c.Boot:
+		t.of[c.Partition] = &trail{claim: c, confirmed: new(tail)}
+	case p.claim.Incarnation < c.Incarnation:
+		p.claim, p.unsure = c, false
+	}
+}
+
+// begin is called before a write is sent, and end with its outcome.
+func (t *tails) begin(w store.Write) (end func(error)) {
+	own := &tail{deletes: w.Batch.Deletes}
+	for _, it := range w.Batch.Puts {
+		if bytes.Compare(it.Key, own.key) > 0 {
+			own.key = it.Key
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.of[w.Claim.Partition]
+	if p == nil { // the claim is from before the store was opened
+		p = &trail{claim: w.Claim, confirmed: new(tail)}
+		t.of[w.Claim.Partition] = p
+	}
+	p.underWay = append(p.underWay, own)
+	p.confirmed.yieldTo(own)
+	for _, other := range p.underWay {
+		own.yieldTo(other)
+		other.yieldTo(own)
+	}
+	return func(err error) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		p.underWay = slices.DeleteFunc(p.underWay, func(other *tail) bool { return other == own })
+		switch {
+		case w.Claim != p.claim:
+		case err != nil:
+			p.unsure = p.unsure || len(own.deletes) > 0
+		case !p.unsure && bytes.Compare(own.key, p.confirmed.key) > 0:
+			p.confirmed = &tail{key: bytes.Clone(own.key)}
+		}
+	}
+}
+
+func (t *tail) yieldTo(other *tail) {
+	if slices.ContainsFunc(other.deletes, func(key []byte) bool { return bytes.Equal(key, t.key) }) {
+		t.key = nil
+	}
+}
+
+// expect is called before a read is sent. It returns the check of its page.
+func (s *Store) expect(q store.Query) func(store.Page) error {
+	t := &s.tails
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.of[q.Partition]
+	if p == nil {
+		return func(store.Page) error { return nil }
+	}
+	before := p.confirmed
+	return func(page store.Page) error {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.of[q.Partition].confirmed != before || before.key == nil || page.Boot != p.claim.Boot || page.Incarnation != p.claim.Incarnation || !omits(q, page, before.key) {
+			return nil
+		}
+		err := fmt.Errorf("postgres: %w: the newest row of %s has vanished", ErrDamaged, q.Partition)
+		s.damage.CompareAndSwap(nil, &err)
+		return err
+	}
+}
+
+// omits reports whether a page ends before a key that it should reach.
+func omits(q store.Query, page store.Page, key []byte) bool {
+	if page.More || bytes.Compare(key, q.From) < 0 || bytes.Compare(key, upperBound(q)) >= 0 {
+		return false
+	}
+	return len(page.Items) == 0 || bytes.Compare(page.Items[len(page.Items)-1].Key, key) < 0
+}
