@@ -739,6 +739,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TR3](tr3-another-scopes-lease-delayed-a-timer.md) Another scope's lease made a timer late by a whole outage
 - [TS2](ts2-any-old-landmark-let-a-copy-in.md) Any old landmark let a copy take the original's database
 - [TS6](ts6-a-stand-in-that-restarts.md) Restarts of a stand-in condemned the real disk
+- [TS9](ts9-two-leaps-emptied-a-series.md) Two leaps of the clock in a row emptied a series of backups
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

@@ -54,16 +54,18 @@ func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(List
 }
 
 // agesOf returns how old the backups count as. A lapse does not count: a gap beyond the longest that thinning leaves, and over twice
-// as long as those beside it. It is a leap of the clock or an outage, and after either the backups from before are wanted most.
+// as long as most near it. It is a leap of the clock or an outage, and after either the backups from before are wanted most.
 func agesOf(all []Listed, longest time.Duration, now time.Time) []time.Duration {
-	gaps := make([]time.Duration, len(all)+2) // gaps[i+1] follows all[i]
+	gaps := make([]time.Duration, len(all)) // gaps[i] follows all[i]
 	for i, b := range slices.Backward(all) {
-		gaps[i+1], now = now.Sub(b.Began), b.Began
+		gaps[i], now = now.Sub(b.Began), b.Began
 	}
 	ages, age := make([]time.Duration, len(all)), time.Duration(0)
 	for i := range slices.Backward(all) {
+		near := slices.Concat(gaps[max(i-3, 0):i], gaps[i+1:min(i+4, len(gaps))])
+		slices.Sort(near)
 		//guard:lapse-ages-no-backup true
-		if gap := gaps[i+1]; gap <= max(longest, 2*gaps[i], 2*gaps[i+2]) {
+		if gap := gaps[i]; gap <= longest || len(near) > 0 && gap <= 2*near[len(near)/2] {
 			age += max(gap, 0)
 		}
 		ages[i] = age

@@ -50,6 +50,18 @@ func TestALeapOfTheClockOrAnOutageDoesNotEmptyASeries(t *testing.T) {
 	}
 }
 
+// Bug TS9.
+func TestTwoLeapsInARowDoNotEmptyASeries(t *testing.T) {
+	const day = 24 * time.Hour
+	c := calendar{keep: 7 * day, now: time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)}
+	c.add(5*24, time.Hour)
+	oldest := c.all[0]
+	c.add(2, 5*day)
+	if c.add(3, time.Hour); c.all[0] != oldest {
+		t.Errorf("the backups up to %v are gone", c.all[0].Began)
+	}
+}
+
 // Bug TE5.
 func TestALeapOfSomeHoursThinsNothingOut(t *testing.T) {
 	for _, leap := range []time.Duration{61 * time.Minute, 2 * time.Hour, 14 * time.Hour, 30 * time.Hour} {
