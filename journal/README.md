@@ -737,8 +737,13 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TR1](tr1-a-timer-fired-before-its-deadline.md) A timer fired before its deadline
 - [TR2](tr2-a-lease-from-before-a-machine-was-alone.md) A leap shortened a lease that was given while two machines agreed on the time
 - [TR3](tr3-another-scopes-lease-delayed-a-timer.md) Another scope's lease made a timer late by a whole outage
+- [TS1](ts1-joined-machines-stayed-on-the-old-database.md) Joined machines stayed on the old database after a move
 - [TS2](ts2-any-old-landmark-let-a-copy-in.md) Any old landmark let a copy take the original's database
+- [TS3](ts3-a-joined-seed-with-a-disk-of-its-own.md) A joined seed that had lost its folder, but not its shard's mount, could not be restored in place
+- [TS4](ts4-refilled-pointed-to-a-drop.md) While a loss was being undone, `refilled` never passed, and pointed to `predecessors drop`
 - [TS6](ts6-a-stand-in-that-restarts.md) Restarts of a stand-in condemned the real disk
+- [TS7](ts7-a-restore-dropped-the-retention.md) A restore from a backup dropped the cluster's `log-retention`
+- [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
 - [TS9](ts9-two-leaps-emptied-a-series.md) Two leaps of the clock in a row emptied a series of backups
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused

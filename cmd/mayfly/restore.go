@@ -86,7 +86,7 @@ If the command is cut short, run it again.`,
 					return advise(err)
 				}
 				if card, _ := datadir.ReadCard(s.Data); s.IsLone() && !card.Founding {
-					next = "It holds nothing, so it can go on only with `mayfly up --join`, at a restored machine that has kept its folder."
+					next = "It knows no other machine, and has none of a single machine's disks. So it can go on only with `mayfly up --join`, at a restored machine that has kept its folder."
 				}
 				fmt.Fprintf(out, "Restored in place: %s no longer belongs to cluster %s.\n%s\n", s.Data, from, next)
 				for _, dir := range empty {

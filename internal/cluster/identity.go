@@ -40,7 +40,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		return err
 	}
 	m.cluster, m.founding, m.lastInstance = card.Cluster, card.Founding, card.LastInstance
-	m.origin, m.awaitsCatalog, m.restored = card.Origin, card.AwaitsCatalog, card.Restored
+	m.origin, m.awaitsCatalog, m.restored, m.originRetention = card.Origin, card.AwaitsCatalog, card.Restored, card.OriginRetention
 	switch owner := cmp.Or(card.Cluster, card.Origin.Cluster); {
 	case m.ClusterID == "":
 	case owner == "":

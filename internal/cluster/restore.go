@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/pflag"
@@ -81,8 +83,9 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 		return "", nil, err
 	}
 	m.origin.Cluster = cmp.Or(m.ClusterID, card.Cluster, card.Origin.Cluster)
-	if m.hasLostAll(card) {
-		return m.origin.Cluster, []string{m.Data}, m.folder.WriteCard(datadir.Card{Origin: m.origin})
+	if m.mustJoinAgain(card) {
+		empty, err = m.restoreToJoin(ctx)
+		return m.origin.Cluster, empty, err
 	}
 	stores := append(m.outsideStores(), m.ownDisks()...)
 	if err := m.checkInPlace(ctx, card, stores); err != nil {
@@ -95,19 +98,48 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 	if err := m.folder.WriteCard(card); err != nil {
 		return "", nil, err
 	}
-	for _, disk := range m.ownDisks() {
-		if found, _ := stamp.ReadFolder(disk.Dir); found == (stamp.Stamp{}) { // checkInPlace has read it too
-			empty = append(empty, disk.Dir)
-		}
-	}
+	empty = emptyAmong(m.ownDisks())
 	lost, err := takeStores(ctx, stores)
 	return m.origin.Cluster, empty, cmp.Or(err, partial(lost))
 }
 
-// hasLostAll reports whether a machine with no cluster file has nothing left of the cluster that is named. It can
-// then go on only as one that has joined, and `up --join` learns the rest.
-func (m *machine) hasLostAll(card datadir.Card) bool {
-	return m.IsLone() && m.ClusterID != "" && card.Cluster == "" && len(m.outsideStores()) == 0 && len(m.shardFolders()) == 0
+func emptyAmong(disks []shard.Config) (empty []string) {
+	for _, disk := range disks {
+		if found, _ := stamp.ReadFolder(disk.Dir); found == (stamp.Stamp{}) { // the checks have read it too
+			empty = append(empty, disk.Dir)
+		}
+	}
+	return empty
+}
+
+// mustJoinAgain reports whether a machine with no cluster file has no card, and none of the disks that it would have
+// by itself. It can then go on only as one that has joined, and `up --join` learns the rest.
+func (m *machine) mustJoinAgain(card datadir.Card) bool {
+	folders := m.shardFolders()
+	exists := func(disk shard.Config) bool { return slices.Contains(folders, disk.Dir) }
+	return m.IsLone() && m.ClusterID != "" && card.Cluster == "" && len(m.outsideStores()) == 0 && !slices.ContainsFunc(m.ownDisks(), exists)
+}
+
+// restoreToJoin restores such a machine, with whichever disks are mounted in its folder, and returns those that are empty.
+func (m *machine) restoreToJoin(ctx context.Context) (empty []string, _ error) {
+	var disks []shard.Config
+	for _, dir := range m.shardFolders() {
+		n, _ := strconv.Atoi(strings.TrimPrefix(filepath.Base(dir), string(topology.Store)+"-"))
+		disks = append(disks, m.configureShard(topology.Server{Kind: topology.Store, Number: n, Host: m.self}))
+	}
+	if err := eachStore(ctx, disks, func(ctx context.Context, disk shard.Config) error {
+		_, err := shard.CheckRestore(ctx, disk)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if empty = emptyAmong(disks); len(disks) == 0 {
+		empty = []string{m.Data}
+	}
+	if err := m.folder.WriteCard(datadir.Card{Origin: m.origin}); err != nil {
+		return nil, err
+	}
+	return empty, eachStore(ctx, disks, shard.Restore)
 }
 
 func (m *machine) awaitsFoundingInPlace() bool {

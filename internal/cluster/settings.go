@@ -70,6 +70,7 @@ type Settings struct {
 
 	Routes, Replicas, NodesPerWorker int
 	packingGiven                     bool // NodesPerWorker was, and is not a default or a memory
+	inheritsStores                   bool // they are those of the machine that it has joined by
 	MaxWorkers                       int
 	estimated                        bool // MaxWorkers is, and was not given
 	Worker                           string
@@ -229,6 +230,7 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		return err
 	}
 	s.noteCommon(typed)
+	s.inheritsStores = s.File == "" && !typed["store"] && s.cached.Settings["store"] != nil
 	for _, list := range [][]string{s.Stores, s.NATS, s.Functions} {
 		for i := range list {
 			list[i] = text.Trim(list[i]) // as in "n1:4222, n2:4222"

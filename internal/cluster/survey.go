@@ -86,6 +86,9 @@ func (s *Settings) surveyFile(c *membership.Cache, hostname string) error {
 		}
 		list := members.Restored(first, s.originHosts(), s.restoredZones...)
 		list.SetCatalog(&c.List.Catalog)
+		if card, _ := datadir.ReadCard(s.Data); card.OriginRetention != 0 { // checkCard reports a failure
+			list.Settings = members.Settings{members.LogRetention: {Value: card.OriginRetention}}
+		}
 		*c = membership.Cache{List: list}
 	}
 	names := []string{s.Machine}

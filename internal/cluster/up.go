@@ -81,15 +81,16 @@ type machine struct {
 	links          links
 	databases      map[string]database // by URL
 
-	cluster       string       // its ID; empty until it is known
-	stamped       bool         // its stores are in use, though the ID is not known
-	founding      bool         // see datadir.Card
-	origin        stamp.Origin // likewise
-	awaitsCatalog bool         // likewise
-	restored      int64        // likewise
-	instance      string       // empty until it has joined one
-	lastInstance  string       // the last one that it has run in
-	cardOwed      bool         // see writeCard
+	cluster         string        // its ID; empty until it is known
+	stamped         bool          // its stores are in use, though the ID is not known
+	founding        bool          // see datadir.Card
+	origin          stamp.Origin  // likewise
+	awaitsCatalog   bool          // likewise
+	restored        int64         // likewise
+	originRetention time.Duration // likewise
+	instance        string        // empty until it has joined one
+	lastInstance    string        // the last one that it has run in
+	cardOwed        bool          // see writeCard
 
 	table   store.Boot     // of the DynamoDB table that its keepers vouch for
 	uptimes []vouch.Uptime // as noted before it started
@@ -137,6 +138,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", &api)
 	member.Handle(mux)
+	m.handleStores(mux, member)
 	timecheck.HandleTime(mux, time.Now)
 
 	tasks, life := errgroup.WithContext(ctx)
@@ -149,6 +151,9 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	tasks.Go(func() error {
 		for {
 			if err := m.join(life, member); err != nil {
+				return err
+			}
+			if err := m.followStores(life, control); err != nil {
 				return err
 			}
 			r := &running{machine: m, member: member, duties: make(chan duty, 1), noCatalog: m.founding || member.SawFounding()}

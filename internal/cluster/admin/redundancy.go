@@ -50,7 +50,7 @@ func (s *Server) inspectShard(ctx context.Context, number int) (_ []provision.In
 	for _, e := range append([]catalog.Entry{list.Own()}, list.Entries()...) {
 		switch id := e.PredecessorOn(number); {
 		case id != 0:
-			irreplaceable = fmt.Sprintf("it may have the last log of %s's predecessor %v: see `mayfly predecessors drop`", e.Name, id)
+			irreplaceable = fmt.Sprintf("it may have the last log of %s's predecessor %v: see `mayfly predecessors`", e.Name, id)
 		case e.Stage == catalog.Live && slices.ContainsFunc(e.Earlier(e.Group), func(r group.Record) bool { return r.Shard == number }):
 			departed = append(departed, e.Group)
 		}

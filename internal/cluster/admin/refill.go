@@ -39,7 +39,7 @@ func (s *Server) checkRefill(ctx context.Context, shard int) error {
 	if err := s.askDoubts(ctx, newRoll()).checkRefilled(shard, inventories); err != nil || irreplaceable == "" {
 		return err
 	}
-	return errors.New("keep the old disk, since " + irreplaceable)
+	return errors.New("its routes have caught up, but keep the old disk, since " + irreplaceable)
 }
 
 // checkRefilled returns an error unless a shard's records are whole. The doubts must be newer than the inventories.

@@ -45,6 +45,7 @@ func TestFormatOfTheManifest(t *testing.T) {
 	inSeries := Manifest{Name: "00000002-20270104T203000Z", Shards: []Shard{{Dump: &dump.Summary{Items: 1}, Boot: 1<<63 + 1, Outline: "0c0d"}}}
 	format.Reads(g, "one of a series", inSeries)
 	format.Pin(g, "one of a series, format 4", inSeries)
+	format.Pin(g, "one with a retention", Manifest{Retention: time.Hour})
 	format.Pin(g, "one with zones", Manifest{Shards: []Shard{{Host: "host-1", Zone: "north", Store: "disk"}}})
 	g.Pin("the files of a series", golden.Table{{seriesFile, outlinePath("", 3)}}.Bytes())
 	golden.Format[label]{Encode: label.encode, Decode: func(sample []byte) (label, error) { return readLabel(bytes.NewReader(sample)) }}.

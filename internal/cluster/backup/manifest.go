@@ -49,6 +49,8 @@ type Manifest struct {
 	Lost []string `json:"lost,omitempty"`
 	// Restored is as in the cluster's datadir.Card.
 	Restored int64 `json:"restored,omitempty"`
+	// Retention is the --log-retention of a cluster of several machines.
+	Retention time.Duration `json:"retention,omitempty"`
 	// Dated is the date of the last event that any dump shows. Only format 2 has it.
 	Dated uint64 `json:"dated,omitempty"`
 

@@ -177,7 +177,7 @@ func (m Manifest) card(t Target) (datadir.Card, error) {
 	} else if err := m.checkHosts(t.ShardHosts); err != nil {
 		return card, err
 	} else {
-		card.ShardHosts = t.ShardHosts[:len(m.Shards)]
+		card.ShardHosts, card.OriginRetention = t.ShardHosts[:len(m.Shards)], m.Retention
 	}
 	return card, nil
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
@@ -282,6 +283,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		m.noteStopped(liveGroups(m.listedIn(dumps)), dumps)
 	}
 	cache, _ := membership.Read(card.Path) // without which a dead shard is only left out
+	m.Retention = cache.List.Settings[members.LogRetention].Value
 	m.retireHealed(cache.List.Shards(), groups, dumps)
 	return m.refuseLosses(o)
 }

@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
@@ -74,6 +75,8 @@ type Card struct {
 	AwaitsCatalog bool `json:"awaits_catalog,omitempty"`
 	// Restored is a time that the indexes of all routes must leap past after a restore, in Unix milliseconds, or 0.
 	Restored int64 `json:"restored,omitempty"`
+	// OriginRetention is the --log-retention that a restored cluster begins with, or 0.
+	OriginRetention time.Duration `json:"origin_retention,omitempty"`
 	// LastInstance is the last that the machine was in. Store names one only while it still is.
 	LastInstance string `json:"last_instance,omitempty"`
 	// Path is where the folder was when `up` last ran in it. A restored one has none.

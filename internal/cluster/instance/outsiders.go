@@ -60,7 +60,7 @@ func (m *Member) outsiders(v view) (found []topology.Machine) {
 // One that is no seed asks only its seeds, which may all have been replaced while it was cut off.
 func (m *Member) noteCaller(q question) {
 	own, v := m.snapshot()
-	if !q.List.overrules(v.edition, own) || own.Cluster == "" {
+	if !q.List.overrules(v.edition, own) {
 		return
 	}
 	isSeed := func(host string) bool { machine, _ := v.List.Machine(host); return v.List.IsSeed(machine) }

@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/membership"
+	"github.com/ferrybook/mayfly/internal/proto/members"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+)
+
+// Bug TS1. The joined machine starts before any that could tell it.
+func TestAJoinedMachineFollowsTheDatabaseThatWasMoved(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	db.Exec("CREATE DATABASE successor")
+	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 0\nstore = %q", db.URL), "mailboxes = 1"))
+	machines := s.foundAll()
+	check(t, machines[0].WaitReady(deadline(t)))
+	joined := s.join(5, machines[0])
+	check(t, joined.WaitReady(deadline(t)))
+	killAll(append(machines, joined))
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	db.Run("pg_restore", "--dbname="+db.URLOf("successor"), "dump")
+	check(t, os.WriteFile(s.file(), []byte(strings.Replace(string(must(os.ReadFile(s.file()))), db.URL, db.URLOf("successor"), 1)), 0o600))
+
+	check(t, joined.BeginAgain())
+	joined.says("has not joined its cluster")
+	s.beginAll()
+	check(t, joined.WaitReady(deadline(t)))
+	if stores := must(membership.Read(joined.Dir)).Settings["store"]; !slices.Equal(stores, []string{db.URLOf("successor")}) {
+		t.Fatalf("it goes on in %s", stores)
+	}
+	db.Await("EXISTS (SELECT FROM pg_stat_activity WHERE datname = 'successor' AND application_name = 'mayfly_shard_5')")
+}
+
+// Bug TS7.
+func TestARestoredClusterKeepsItsOriginsLongerRetention(t *testing.T) {
+	t.Parallel()
+	machines := newSite(t, fiveMachines(t, "routes = 0\nlog-retention = '1000h'", "mailboxes = 1")).foundAll()
+	awaitRetention := func(c cluster) (s members.Setting) {
+		check(t, c.WaitReady(deadline(t)))
+		eventually(t, "every seed has given its retention", func() bool {
+			s = must(membership.Read(c.Dir)).List.Settings[members.LogRetention]
+			return len(s.Words) == len(machines)
+		})
+		return s
+	}
+	awaitRetention(machines[0])
+	machines[0].allSettled()
+	saved := filepath.Join(t.TempDir(), "backup")
+	succeeds(t, "Backed up", "backup", "--data", machines[0].Dir, saved)
+	killAll(machines)
+
+	s := newSite(t, fiveMachines(t, "routes = 0", "mailboxes = 1"))
+	for i := range machines {
+		succeeds(t, "Restored", "restore", saved, "--data", s.data(i), "--cluster", s.file(), "--machine", s.host(i))
+	}
+	if kept := awaitRetention(s.foundAll()[0]).Value; kept != 1000*time.Hour {
+		t.Errorf("the log is kept for %v", kept)
+	}
+}
+
+// Bugs TS3 and TS8. Every seed has lost all. One joined machine has its folder, and the other only a new disk for its shard.
+func TestAClusterIsRestoredInPlaceFromItsJoinedMachines(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	whole := s.join(5, c, "--keepers", "1")
+	check(t, whole.WaitReady(deadline(t)))
+	bare := s.join(6, c)
+	check(t, bare.WaitReady(deadline(t)))
+	eventually(t, "the first has heard of the second", func() bool { return must(membership.Read(whole.Dir)).List.Has(s.host(6)) })
+	whole.awaitCopy(5, "route-1")
+	id := c.id()
+	killAll(append(machines, whole, bare))
+
+	succeeds(t, "Restored in place", whole.inPlace()...)
+	restoreBare := bare.inPlace("--cluster-id", id)
+	check(t, errors.Join(os.RemoveAll(bare.Dir), os.MkdirAll(filepath.Join(bare.Dir, "store-6"), 0o700)))
+	succeeds(t, "store-6 is EMPTY", restoreBare...)
+	for i, m := range machines {
+		restore := m.inPlace("--cluster", s.file(), "--machine", s.host(i), "--cluster-id", id)
+		check(t, errors.Join(os.RemoveAll(m.Dir), os.Mkdir(m.Dir, 0o700)))
+		succeeds(t, "Restored in place", restore...)
+	}
+	check(t, whole.BeginAgain())
+	machines = s.beginAll()
+	for _, m := range machines {
+		eventually(t, "the seed has learned of the joined machines", func() bool { return must(membership.Read(m.Dir)).List.Has(s.host(6)) })
+	}
+	c = machines[0]
+	c.says("has not joined its cluster")
+	check(t, bare.BeginAgain())
+	c.found()
+	c.isNoRoute("route-unknown")
+	check(t, c.admin("GET", "/v1/routes/route-1", nil, new(admin.Route)))
+}

@@ -1,0 +1,11 @@
+# TS8. A restore in place never opened if only joined machines were left
+
+**Found by** a model tester, on real processes.
+
+**Cause.** The seeds had only their file's list. They called back a machine with a newer one only once they had a cluster.
+
+**Fix.** Those that are restored in place now do so too. It costs nothing.
+
+**Left.** The tester's script still fails, one step later. Its joined machines have no keeper, so with every seed's folder lost, their disks are refused: that is XA1. The test's has one.
+
+**Test.** `e2e.TestAClusterIsRestoredInPlaceFromItsJoinedMachines`.
