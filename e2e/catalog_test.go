@@ -38,7 +38,11 @@ func TestWithoutTheCatalogWorkersAreReplacedAndNoRecordRejoins(t *testing.T) {
 	}
 	c.seatIsTaken(route.Route)
 
+	was := c.settled(route.Route)
 	c.signal(c.process(route.Nodes[0].StoreShard), syscall.SIGKILL)
+	c.refilled(route.Route, was, route.Nodes[0].StoreShard) // since it has lost nothing
+
+	c.wipe(route.Nodes[0].StoreShard)
 	eventually(t, "the record on the restarted shard waits for the catalog", func() bool {
 		c.seatIsTaken(route.Route)
 		return strings.Contains(string(c.route(route.Route).Nodes[0].Trouble), string(rejoin.AwaitsCatalog))

@@ -5,6 +5,9 @@ The test found worse in the simulator: with under two places beyond a majority o
 
 **Cause.** Each route needs all five workers to rejoin. The keeper waits five seconds before it sees a shortage, and then completes a few crews in each round.
 
-**Not yet fixed.** `sim.TestShardsRestartInTimeAtFullLaunchers`, expected to fail.
+**Fix.** Passing the places on sooner would still take a worker's start for each round, and cannot help with under two to spare. But the two missing workers are needed only to store a term.
+So the keeper [does that for them](../internal/keeper/unstaffed.go): it claims the record, reads it, and writes the highest term of the group, as a worker would that then died. It does so only while launchers are full, the route is down, and a majority of its workers wait.
 
-**Test.** Places could be passed on as soon as a crew is known to be suspect, or `safe-to` could demand room for every worker.
+**Cost.** The keeper reads two logs for each such route. A launch that was already waiting bids one higher.
+
+**Test.** `sim.TestShardsRestartInTimeAtFullLaunchers`, now with no place to spare too.

@@ -23,12 +23,13 @@ const shortageAfter = 5 * health.Tick
 // with the places that can be spared (see spare.go), and then with those of the other such crews.
 // Those are set aside: they get only the places that no other crew needs to serve.
 type shortage struct {
-	since, latest time.Duration // its first refusal and its last
-	settled       time.Duration // when the keeper last shared out the places
-	spared        time.Duration // when it last looked for spare ones
-	shortUntil    time.Duration // until when this keeper counts as short
-	wanted        int           // places that the other keepers are asked for, in the next Alive only
-	othersUntil   time.Duration // until when another keeper counts as short
+	since, latest time.Duration  // its first refusal and its last
+	settled       time.Duration  // when the keeper last shared out the places
+	spared        time.Duration  // when it last looked for spare ones
+	shortUntil    time.Duration  // until when this keeper counts as short
+	wanted        int            // places that the other keepers are asked for, in the next Alive only
+	othersUntil   time.Duration  // until when another keeper counts as short
+	standingIn    map[*crew]bool // see checkUnstaffed
 }
 
 func (s *shortage) refused(now time.Duration) {
@@ -78,6 +79,7 @@ func (k *Keeper) checkRoom() {
 		s.since = now // some launcher has room, and the crews wait only for their turn
 	}
 	k.checkSpares()
+	k.checkUnstaffed()
 	if !s.lasts(now) || now < s.since+shortageAfter || now < s.settled+health.Absence {
 		return
 	}
@@ -105,7 +107,7 @@ func (k *Keeper) checkRoom() {
 		}
 		if c.aside && wanted > 0 && k.places(c) > 0 {
 			wanted -= k.places(c)
-			k.dismiss(c, c.groups)
+			k.dismiss(c, c.groups, map[group.ID]bool{})
 		}
 		k.reconcile(c)
 	}
@@ -129,18 +131,25 @@ func (k *Keeper) stuckCrews() (stuck []*crew) {
 // A disk that has gone back unseen may have left one of the others as the last to know (bug A120).
 //
 // A worker that has never been a member goes anyway. It has only read a disk, as every worker has after a power cut.
-func (k *Keeper) dismiss(c *crew, unread []*crewGroup) {
+// covered gathers the groups for which nobody need stay: see provision.Provisioner.FindScarce.
+func (k *Keeper) dismiss(c *crew, unread []*crewGroup, covered map[group.ID]bool) {
 	const atOnce = 32
 	unread = slices.DeleteFunc(slices.Clone(unread), func(g *crewGroup) bool { return !slices.ContainsFunc(g.nodes[:], node.wasMember) })
 	if len(unread) == 0 {
-		k.sendCrewAway(c)
+		k.sendCrewAway(c, covered)
 		return
 	}
 	batch, reader := unread[:min(len(unread), atOnce)], provision.Provisioner{Loop: c.bucket.loop, Shards: k.opt.Shards}
 	waiting := len(batch)
 	for _, g := range batch {
-		nodes := slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return k.shards[g.Shard(n)].dead(k.loop.Now()) })
-		reader.FindScarce(g.Group, nodes, func(knowing []group.Node) {
+		reader.FindScarce(g.Group, k.answering(g), func(knowing []group.Node, isCovered bool) {
+			if covered[g.ID] = isCovered; !isCovered && k.mayBeCovered(g) {
+				for i, shard := range g.Shards {
+					if k.missesShard(&g.nodes[i], shard) {
+						g.nodes[i].knowsUntil = k.loop.Now() + knowsFor
+					}
+				}
+			}
 			for _, id := range knowing {
 				//guard:worker-keeps-its-place-until-a-majority-holds-its-writes n.wasMember() => false
 				if n := &g.nodes[id-1]; n.wasMember() {
@@ -148,10 +157,20 @@ func (k *Keeper) dismiss(c *crew, unread []*crewGroup) {
 				}
 			}
 			if waiting--; waiting == 0 && c.aside && k.judges() {
-				k.dismiss(c, unread[len(batch):])
+				k.dismiss(c, unread[len(batch):], covered)
 			}
 		})
 	}
+}
+
+// answering returns the nodes whose shards are not dead.
+func (k *Keeper) answering(g *crewGroup) []group.Node {
+	return slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return k.shards[g.Shard(n)].dead(k.loop.Now()) })
+}
+
+// mayBeCovered reports whether dismiss could find a group so.
+func (k *Keeper) mayBeCovered(g *crewGroup) bool {
+	return provision.MayCover(g.Group, len(k.answering(g))) && slices.ContainsFunc(g.nodes[:], node.wasMember)
 }
 
 // knowsFor is how long such a finding stands. Other crews are asked meanwhile.
@@ -159,13 +178,27 @@ const knowsFor = 30 * health.Tick
 
 func (n node) wasMember() bool { return n.report != nil && n.report.BytesToVote != 0 }
 
-func (k *Keeper) sendCrewAway(c *crew) {
+func (k *Keeper) sendCrewAway(c *crew, covered map[group.ID]bool) {
 	k.opt.Logger.Warn("the launchers have no room for all routes: a crew that cannot serve gives up its workers", "crew", c.id)
 	for i := range c.slots {
-		if s := &c.slots[i]; s.staff > 0 && !k.remembers(s) {
+		if s := &c.slots[i]; s.staff > 0 && !k.remembersBut(s, func(g *crewGroup) bool { return covered[g.ID] }) {
+			k.sendShardlessAway(s, covered)
 			//guard:worker-that-is-needed-asks-its-shard-before-it-makes-room true => false
 			k.sendAway(s, true)
 		}
+	}
+}
+
+// sendShardlessAway lets those of a slot's nodes go that have lost their shards, and whose groups are covered. They would otherwise wait for a write.
+func (k *Keeper) sendShardlessAway(s *slot, covered map[group.ID]bool) {
+	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{}}
+	for _, g := range s.crew.groups {
+		if n := s.node(g.ID); n != nil && covered[g.ID] && k.missesShard(n, g.Shard(s.Node)) {
+			leave.Upto[g.ID] = n.reported + 1
+		}
+	}
+	if len(leave.Upto) > 0 {
+		k.out.Send(s.Address(), leave)
 	}
 }
 
@@ -209,7 +242,7 @@ func (c *crew) staffed() int {
 
 // places returns how many of those would be free if the crew were dismissed.
 func (k *Keeper) places(c *crew) int {
-	return c.count(func(s *slot) bool { return s.staff > 0 && !s.shardless() && !k.remembers(s) })
+	return c.count(func(s *slot) bool { return s.staff > 0 && !s.shardless() && !k.remembersBut(s, k.mayBeCovered) })
 }
 
 // lacks returns how many must get a place before the crew can serve. A majority will do, unless a record is suspect.

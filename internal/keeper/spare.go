@@ -74,6 +74,11 @@ func (s *slot) shardless() bool { return s.size > 0 && s.shardlessNodes() == s.s
 // memo (bug A24). Or dismiss has found too few records with its writes.
 // Once the group serves without it, a majority of other records has all that it knows.
 func (k *Keeper) remembers(s *slot) bool {
+	return k.remembersBut(s, func(*crewGroup) bool { return false })
+}
+
+// remembersBut is remembers, if the other records of some groups cover the one that is out of reach.
+func (k *Keeper) remembersBut(s *slot, covered func(*crewGroup) bool) bool {
 	var others [group.MaxNodes]bool
 	for i := range others {
 		others[i] = group.Node(i+1) != s.Node
@@ -84,7 +89,7 @@ func (k *Keeper) remembers(s *slot) bool {
 		}
 		n := &g.nodes[s.Node-1]
 		//guard:last-worker-to-know-of-write-keeps-its-place false
-		return (k.missesShard(n, g.Shard(s.Node)) || n.hasClaimed() && k.loop.Now() < n.knowsUntil) && !k.servesWith(g, others)
+		return (k.missesShard(n, g.Shard(s.Node)) && !covered(g) || n.hasClaimed() && k.loop.Now() < n.knowsUntil) && !k.servesWith(g, others)
 	})
 }
 

@@ -3,6 +3,7 @@ package rejoin
 import (
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
@@ -35,6 +36,7 @@ type permit struct {
 	heard    bool        // the registry itself has granted it
 	then     func()      // waits for it
 	complain *loop.Timer // about that wait
+	patience *loop.Timer // see excuse
 
 	// Which records have been found closed, and which of those before a question that has been answered.
 	closed, placed [group.MaxNodes + 1]bool
@@ -42,6 +44,7 @@ type permit struct {
 
 func (r *rejoin) askRegistry() {
 	p := &r.permit
+	p.patience = r.Record.Loop.NewTimer(r.excuse)
 	if p.complain = r.Record.Loop.NewTimer(r.complain); r.Record.Group.IsCatalog() { // it ends only with its cluster
 		p.granted = true
 		return
@@ -63,15 +66,44 @@ func (r *rejoin) ask() {
 		switch {
 		case p.then == nil:
 		case p.granted:
-			p.complain.Stop()
-			r.Trouble("")
-			then := p.then
-			p.then = nil
-			then()
+			r.goOn()
 		default:
 			r.complain()
 		}
 	})
+}
+
+func (r *rejoin) goOn() {
+	p := &r.permit
+	p.complain.Stop()
+	r.Trouble("")
+	then := p.then
+	p.then = nil
+	then()
+}
+
+// PathUnregistered is reached by a rejoin that does without the registry.
+const PathUnregistered = "a record that has lost nothing rejoins without the registry"
+
+// excuse ends the wait for a registry that is silent, if the record is whole: see streaks.go. No other
+// disk has been in its place since it was trusted, so it has missed no closing and forgotten no move.
+func (r *rejoin) excuse() {
+	p, self := &r.permit, r.Record.Self
+	own := wal.View{Head: r.Log.Head(), Boot: r.Record.Claim.Boot}
+	switch {
+	case p.then == nil || p.refused || own.Lost() || own.Fresh():
+	case !r.streaks[self].EndsWith(own.Boot):
+		p.patience.Reset(health.Stall)
+		r.readStreak(r.Record, self, func() {
+			if r.streaks[self].EndsWith(own.Boot) {
+				r.excuse()
+			}
+		})
+	//guard:only-whole-record-does-without-registry true
+	case isWhole(own, r.streaks[self]):
+		r.Reached(PathUnregistered)
+		r.goOn()
+	}
 }
 
 // mayBeInherited reports whether a closed record may have been replaced since the registry last answered. It has then
@@ -99,6 +131,7 @@ func (r *rejoin) whenLive(vs views, then func()) {
 	}
 	r.permit.then = then
 	r.permit.complain.Reset(health.Absence)
+	r.permit.patience.Reset(health.Stall)
 }
 
 func (r *rejoin) complain() {

@@ -12,8 +12,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// The tests in this file show open bugs.
-
 // withAndWithout plays a story without its trigger, when it must pass, and returns its verdict with it.
 func withAndWithout(t *testing.T, story func(s *stage, trigger bool) error) (err error) {
 	t.Helper()
@@ -86,7 +84,7 @@ func TestARouteWithThreeFullShardsAnswersReads(t *testing.T) {
 	}))
 }
 
-// This is A430 with every route's shards in one order. Two of the four records that answer lack each route's last write.
+// Bug K118. This is A430 with every route's shards in one order. Two of the four records that answer lack each route's last write.
 func TestBusyCrewsMakeRoomBesideADeadShard(t *testing.T) {
 	t.Parallel()
 	story := func(busy bool) (err error) {
@@ -116,5 +114,7 @@ func TestBusyCrewsMakeRoomBesideADeadShard(t *testing.T) {
 	if err := story(false); err != nil {
 		t.Fatal(err)
 	}
-	knownissue.Expect(t, "K118", "only 0 routes serve", story(true))
+	if err := story(true); err != nil {
+		t.Error(err)
+	}
 }

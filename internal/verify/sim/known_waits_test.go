@@ -28,7 +28,7 @@ func TestRecordsCatchUpWithoutTheCatalog(t *testing.T) {
 	knownissue.Expect(t, "K120", string(rejoin.AwaitsCatalog), err)
 }
 
-// There is room for a majority of each route, and a route whose shards have all restarted needs all five workers.
+// Bug MV8. There is room for a majority of each route, and a route whose shards have all restarted needs a term in all five records.
 func TestShardsRestartInTimeAtFullLaunchers(t *testing.T) {
 	t.Parallel()
 	play := func(spare int) (err error) {
@@ -55,11 +55,11 @@ func TestShardsRestartInTimeAtFullLaunchers(t *testing.T) {
 		})
 		return err
 	}
-	if err := play(100); err != nil {
-		t.Error(err)
+	for _, spare := range []int{100, 2, 1, 0} {
+		if err := play(spare); err != nil {
+			t.Errorf("with %d places to spare: %v", spare, err)
+		}
 	}
-	knownissue.Expect(t, "MV8", "no answer after 5s", play(2))
-	knownissue.Expect(t, "MV8", "a route stays down", play(1))
 }
 
 // The launchers have room for two routes' workers. Only a lone machine's keeper is told so.

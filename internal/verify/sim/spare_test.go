@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug L60. Three records have a booking. Two of their shards die and come back empty, and the third goes back unseen.
@@ -266,7 +264,7 @@ func TestMembersMakeRoomAfterAPlainLossOfWorkers(t *testing.T) {
 }
 
 // Bug A430. Four crews have two workers each, and there is no other place. Two could serve with the places of the others.
-// But unless a crew's routes have their shards in the same order, each of its workers has some record on the dead shard, and so stays.
+// Unless a crew's routes have their shards in the same order, each of its workers has some record on the dead shard.
 func TestCrewsMakeRoomBesideADeadShard(t *testing.T) {
 	t.Parallel()
 	play := func(sameOrder bool) (err error) {
@@ -289,7 +287,9 @@ func TestCrewsMakeRoomBesideADeadShard(t *testing.T) {
 	if err := play(true); err != nil {
 		t.Error(err)
 	}
-	knownissue.Expect(t, "A430", "only 0 routes serve", play(false))
+	if err := play(false); err != nil {
+		t.Error(err)
+	}
 }
 
 func (s *service) holdOnAll() (calls []*operation) {

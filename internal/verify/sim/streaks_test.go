@@ -95,3 +95,21 @@ func TestOneStreakThatIsWrongLosesNothing(t *testing.T) {
 		s.restart(E)
 	})
 }
+
+// Bug K120.
+func TestShardsCrashWhileTheCatalogIsDown(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		s.openSailing()
+		s.catalogDown = forever
+		s.crashAll(A, B, C)
+		s.restartAll(D)
+		if !s.mayHold()() {
+			t.Error("no answer in 5 s")
+		}
+		if s.try(s.trusted(D)) {
+			t.Error("a disk that may have missed a deletion has rejoined")
+		}
+		s.catalogDown = 0
+	})
+}

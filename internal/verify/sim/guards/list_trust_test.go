@@ -3,6 +3,16 @@ package guards
 // The guards of `mayfly trust-disks` and --trust-disks-after.
 var trustGuards = []guard{
 	{
+		name:    "only-trusted-records-cover-silent-one",
+		test:    test{"internal/keeper/provision", "TestOnlyTrustedRecordsCoverASilentOne"},
+		symptom: `a suspect covers`,
+	},
+	{
+		name:    "only-whole-record-does-without-registry",
+		test:    test{"internal/verify/sim", "TestShardsCrashWhileTheCatalogIsDown"},
+		symptom: `may have missed a deletion`,
+	},
+	{
 		name:    "disk-that-lacks-remembered-step-ends-streak",
 		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
 		symptom: `that the streak goes on is true`,
