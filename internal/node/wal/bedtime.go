@@ -29,6 +29,11 @@ func (b Bedtime) Item(partition string) store.Item {
 	return store.Item{Key: BedtimeKey, Value: codec.Seal(w, bedtimeVersion, sealName(partition, BedtimeKey))}
 }
 
+// RoomProbe returns the zero Bedtime, made too long for a disk that takes only terms.
+func RoomProbe(partition string) store.Item {
+	return store.Item{Key: BedtimeKey, Value: codec.Seal(make([]byte, 256), bedtimeVersion, sealName(partition, BedtimeKey))}
+}
+
 // DecodeBedtime returns the zero Bedtime for a value that cannot be read.
 func DecodeBedtime(partition string, value []byte) Bedtime {
 	body, err := codec.Open(value, bedtimeVersion, sealName(partition, BedtimeKey))

@@ -42,6 +42,7 @@ type Peer struct {
 	// Latency is that of the sender's shard, counting a call that is under way. Stalled says that it has hung.
 	Latency time.Duration
 	Stalled bool
+	Full    bool // it takes terms, and nothing longer
 	Hurry   bool // from a leader: a node is slow or gone, so repeat a slow write sooner; with SignalResigned, stand at once
 	// Load is the work of all the groups that the sender's worker leads, in requests a second.
 	// With SignalWarm it is that of this group alone.
@@ -71,6 +72,7 @@ const (
 	SignalAskTime            // from a leader, for its whole worker: what time is it?
 	SignalTime               // Wall says
 	SignalPlacement          // yours is not this one
+	SignalNoRoom             // from the leader of Term: a majority has no room for its last entries
 )
 
 func (s Signal) carriesPlacement() bool { return s == SignalAdvanceTerm || s == SignalPlacement }
@@ -131,11 +133,15 @@ const (
 	flagHurry
 	flagRoot
 	flagMoved
+	flagFull
 )
 
 func (m *Peer) flags() (flags byte) {
 	if m.Stalled {
 		flags |= flagStalled
+	}
+	if m.Full {
+		flags |= flagFull
 	}
 	if m.Hurry {
 		flags |= flagHurry
@@ -185,7 +191,7 @@ func (m *Peer) decode(r *codec.Reader, from sender, room *raftRoom) {
 	m.Group, m.Incarnation, m.Signal = decodeGroup(r), store.Incarnation(r.Uint()), Signal(r.Byte())
 	m.Term, m.Epoch, m.Echo, m.Latency = r.Uint(), r.Uint(), time.Duration(r.Fixed()), milliseconds(r)
 	flags := r.Byte()
-	m.Stalled, m.Hurry = flags&flagStalled != 0, flags&flagHurry != 0
+	m.Stalled, m.Hurry, m.Full = flags&flagStalled != 0, flags&flagHurry != 0, flags&flagFull != 0
 	if flags&flagRoot != 0 {
 		m.Root = state.DecodeRoot(r)
 	}

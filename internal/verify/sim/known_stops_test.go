@@ -9,7 +9,6 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // withAndWithout plays a story without its trigger, when it must pass, and returns its verdict with it.
@@ -68,20 +67,44 @@ func (w *world) longHold() ledger.Command {
 	return c
 }
 
+// Bug K122. D and E have been full for longer, and so lack a booking.
 func TestARouteWithThreeFullShardsAnswersReads(t *testing.T) {
 	t.Parallel()
-	knownissue.Expect(t, "K122", "no answer", withAndWithout(t, func(s *stage, third bool) error {
-		s.rerun(ledger.Ledger{}, 1)
-		s.openSailing()
-		s.refuse(refusedWhenFull(s.r.member(D).shard))
-		s.refuse(refusedWhenFull(s.r.member(E).shard))
-		if third {
-			s.refuse(refusedWhenFull(s.r.member(C).shard))
-		}
-		s.ask(0, "s1", s.longHold())
-		s.wait(time.Second)
-		return s.answersWithin(4*recovery, readSeats)
-	}))
+	for name, more := range map[string][]group.Node{"only two": nil, "a follower's": {C}, "the leader's": {A}, "all": {A, B, C}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.rerun(ledger.Ledger{}, 1)
+				s.openSailing()
+				var refusals []*barrier
+				fill := func(nodes ...group.Node) {
+					for _, n := range nodes {
+						refusals = append(refusals, s.refuse(refusedWhenFull(s.r.member(n).shard)))
+					}
+				}
+				readBesideWrites := func() {
+					for _, limit := range []time.Duration{recovery, 100 * ms, 100 * ms, 100 * ms} {
+						s.ask(0, "s1", s.longHold())
+						s.wait(time.Second)
+						if err := s.answersWithin(limit, readSeats); err != nil {
+							t.Fatal("a read has ", err)
+						}
+					}
+				}
+				fill(D, E)
+				s.must("a seat is held", s.ask(0, "s1", s.longHold()))
+				fill(more...)
+				readBesideWrites()
+				s.rerun(ledger.Ledger{}, 1) // new workers know nothing of it
+				readBesideWrites()
+				for _, b := range refusals {
+					b.drop()
+				}
+				if err := s.answersWithin(recovery, s.longHold()); err != nil {
+					t.Error("with room again, a write has ", err)
+				}
+			})
+		})
+	}
 }
 
 // Bug K118. This is A430 with every route's shards in one order. Two of the four records that answer lack each route's last write.
