@@ -9,6 +9,9 @@ It sets the alarms again whenever the time turns out to be over a second later t
 
 **Cost.** Six bytes in the report of a leader that may sleep, one in its followers', and a member in the keepers' letters to each other. With under three keepers, a clock that leaps ahead wakes the sleepers whose work lies within the leap.
 
-**What is left.** With under three keepers, one that starts behind is late until its clock is set or it puts a route to sleep. A note that a single machine wrote while its clock was ahead misleads a keeper that restarts alone after the correction, until the route is next woken.
+**Under three keepers.** One that started behind was still late. It now goes by the latest of its own clock, the other keeper's, and the middle one of the catalog's workers, which never sleep and put their time in their reports.
+An only keeper always has those. Its test had no catalog, unlike any real cluster, and now has one.
 
-**Test.** `sim.TestAKeepersWrongClockDelaysNoSleepersTimer`.
+**What is left.** A note that a single machine wrote while its clock was ahead misleads a keeper that restarts alone after the correction, until the route is next woken.
+
+**Test.** `sim.TestAKeepersWrongClockDelaysNoSleepersTimer` and `TestAnOnlyKeeperWhoseClockStaysBehindDelaysNoTimer`.

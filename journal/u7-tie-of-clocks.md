@@ -20,6 +20,9 @@ Writes cannot go on with the time standing still. Let two sides read T and T + 6
 
 So any stamp is wrong in one of the two histories, and only waiting is right in both. Each sale, too, must be stamped, and must be refused if its hold has ended.
 
+[U40's doubted stamps](u40-only-frozen-machines-are-heard.md#the-hold-lasts-its-time) would let the route go by the earlier clock, and cut no hold short. But `at` would be a minute off in the second history, and reads would show holds that have ended.
+U40 does that only where nothing shows that the time may be wrong. Here a clock does, so the route waits.
+
 **An attempt to keep the reads.** U12's fix ends every worker in such a tie, so reads wait too. We built a mode in which the two machines that agree run workers that know no time: they stamp nothing, and their clocks count for no peer.
 It has to be so for their peers too, or a leader under a stalled launcher would take them for a second machine. Older programs, which would stamp, refuse to start in it.
 On real processes, with six routes, two machines of five were killed and a third's clock leapt by 2 s. The answers within 2 s, over 19 s of the tie:

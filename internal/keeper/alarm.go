@@ -10,7 +10,7 @@ import (
 )
 
 // A sleeper's work is due by its nodes' clocks, which are checked. Nothing checks a keeper's. So it goes by the
-// last leader that it has put to sleep, and until there is one by most keepers. An alarm only ever moves to an
+// last leader that it has put to sleep, and until there is one by most keepers, or by the latest clock if those are too few. An alarm only ever moves to an
 // earlier time: a group that is woken too soon says when its work is really due.
 
 // maxStep is by how many milliseconds the time may move unexpectedly, and the alarms stay as they are.
@@ -33,12 +33,28 @@ func (k *Keeper) offset() int64 {
 	if t.own = own; t.told != 0 {
 		return t.told
 	}
-	//guard:keepers-outvote-one-keepers-clock true
-	if len(k.membership.clocks) < 2 {
-		return own
-	}
 	all := slices.AppendSeq([]int64{own}, maps.Values(k.membership.clocks))
 	slices.Sort(all)
+	if len(all) < 3 {
+		return max(all[len(all)-1], k.catalogOffset())
+	}
+	//guard:keepers-outvote-one-keepers-clock all[len(all)/2] => own
+	return all[len(all)/2]
+}
+
+// catalogOffset returns the middle one of the catalog's workers, which never sleep, or 0 if this keeper hears none.
+func (k *Keeper) catalogOffset() int64 {
+	var all []int64
+	if c := k.crews[group.Catalog.Crew]; c != nil {
+		for i := range c.slots {
+			if w := c.slots[i].holder; w != nil && w.Wall != 0 {
+				all = append(all, w.Wall-w.heard.Milliseconds())
+			}
+		}
+	}
+	if slices.Sort(all); len(all) == 0 {
+		return 0
+	}
 	return all[len(all)/2]
 }
 

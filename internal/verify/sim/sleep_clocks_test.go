@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug TA5.
@@ -63,19 +61,18 @@ func TestAKeepersWrongClockDelaysNoSleepersTimer(t *testing.T) {
 	}
 }
 
+// Bug TA6.
 func TestAnOnlyKeeperWhoseClockStaysBehindDelaysNoTimer(t *testing.T) {
-	var err error
-	withSleepers(t, 1, withErrands, func(d dormitory) {
-		d.askNow(d.setTimer(time.Minute), 0)
-		d.fallAsleep()
-		d.keepers[0].host.clock = &clock{name: 100, rate: 1, skew: -time.Minute}
-		d.keepers[0].kill()
-		if !d.runFor(time.Minute, d.timerHasFired) {
-			err = errors.New("the timer is late")
-		}
-		d.demand("the timer fires", time.Minute, d.timerHasFired)
-	})
-	knownissue.Expect(t, "TA6", "is late", err)
+	for keepers := 1; keepers <= 2; keepers++ {
+		withSleepers(t, 1, func(p *plan) { p.errands, p.catalog, p.keepers = true, true, keepers }, func(d dormitory) {
+			d.askNow(d.setTimer(time.Minute), 0)
+			d.fallAsleep()
+			keeper := d.listeners[group.Shifts.Keeper().Name][0]
+			keeper.host.clock = &clock{name: 100, rate: 1, skew: -time.Minute}
+			keeper.kill()
+			d.demand("the timer fires", time.Minute, d.timerHasFired)
+		})
+	}
 }
 
 // Bug XB3. Only the first node hears the order to sleep, and the keeper hears of no call.

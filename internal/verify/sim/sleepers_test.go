@@ -39,6 +39,10 @@ func withSleepers(t *testing.T, routes int, change func(*plan), test func(dormit
 		for i := range w.keepers {
 			w.startKeeper(i, w.newHost("keeper%d", i+1))
 		}
+		if p.catalog {
+			w.useCatalog()
+			w.recoverCatalog()
+		}
 		d := dormitory{&service{w, t, w.routes[0]}}
 		d.runFor(recovery, nil)
 		for _, r := range w.routes {
