@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -83,8 +84,9 @@ func (d *destination) acquit(k *call) {
 	}
 }
 
-// leaderLost is told that a new term has begun, and when the last one's leader was last heard.
-func (c *Courier) leaderLost(d *destination, heard time.Duration) {
+// leaderLost is told that a new term has begun, who led the last, and when that one was last heard.
+func (c *Courier) leaderLost(d *destination, former group.Node, heard time.Duration) {
+	survived := d.leader == former && d.Size() > 1 // a follower is elected sooner than a worker is replaced
 	// A lone node that hangs takes seconds to replace, and stops all the groups of its worker. So once is enough, and those go first.
 	hung := d.Size() == 1 && d.owed.first != nil && c.loop.Now() >= d.owed.first.sent+health.Silence
 	for k := d.owed.first; k != nil; k = k.next {
@@ -98,7 +100,7 @@ func (c *Courier) leaderLost(d *destination, heard time.Duration) {
 		if s.sent && hung {
 			s.lost, s.barEnds = max(s.lost, suspectAfter), c.loop.Now()+firstBar
 		}
-		if s.sent && s.tried != 0 && heard < s.tried+acquitAfter {
+		if s.sent && s.tried != 0 && !survived && heard < s.tried+acquitAfter {
 			s.failed, failed = s.failed+1, append(failed, s)
 		}
 		s.sent, s.tried = false, 0
