@@ -188,13 +188,12 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TS5](ts5-a-trials-landmark-during-the-stop.md) A wiped trial machine joins an original that has not run since it was copied, and every disk is condemned
 - [K121](k121-a-call-that-ends-its-worker.md) One call that hung or ended its worker kept its whole group down (partly open)
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
+- [K120](k120-no-rejoin-without-the-catalog.md) No record caught up while the catalog was down
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
-- [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
-- [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
 - [K124](k124-a-disk-replaced-before-the-upgrade.md) A shard stays down on a disk that another replaced under `cb00b65`
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
@@ -215,7 +214,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
-- [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
@@ -545,6 +543,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [A403](a400-a-backlog-fills-the-link.md#what-is-left-a403) After an outage of the store, a write to a busy route waits behind that route's backlog
+- [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
 - [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
 - [A460](a460-a-load-guessed-too-much.md) A load in short pages makes many reads that find nothing
 - [A470](a470-a-rejoin-under-an-ended-claim.md) A rejoin deposed the leader, although its shard had restarted again
@@ -574,6 +573,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K112](k112-an-old-records-log-was-not-offered.md) An accepted loss did not offer the log that a move had left
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
+- [K118](k118-busy-crews-keep-their-places.md) At full launchers beside a dead shard, busy crews made no room
+- [K122](k122-three-full-shards.md) A route with three full shards answered no read
+- [K123](k123-five-machines-do-not-heal.md) Five machines with two shards each did not heal
 - [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
 - [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
 - [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that was cut amid a TLS handshake was dialled again late
@@ -602,6 +604,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L73](l73-a-page-across-a-leap.md) A page of the log that spanned a leap of the index was fetched a table at a time
 - [L74](l74-moves-that-helped-were-backed-off.md) The last worker was left on a bad machine, since the others had been moved
 - [L75](l75-calls-waited-though-a-relay-was-found.md) Calls waited out their timers although a relay had been found
+- [L76](l76-a-harmless-call-was-barred.md) A harmless call was barred for a minute, though its leader had lived
 - [MV1](mv1-a-dead-machine-is-not-taken-back.md) A dead machine that returns is not used, if the catalog needs it
 - [MV2](mv2-safe-to-counted-a-draining-machine.md) `safe-to stop` counted on a machine that was being drained
 - [MV3](mv3-later-seeds-trusted-no-disk.md) `--trust-disks-after` never acted once the first seeds had been replaced
@@ -609,6 +612,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [MV5](mv5-a-moved-record-stayed.md) A moved record stayed for good on a disk that returned
 - [MV6](mv6-a-drain-waits-for-a-deletion.md) A drain that waits for a deletion never ends, and gives no reason
 - [MV7](mv7-no-witness-remembers-an-absent-disk.md) A returning disk is refused if every other machine was replaced meanwhile
+- [MV8](mv8-shards-restart-at-full-launchers.md) At full launchers, a restart of the shards keeps routes down
 - [MV9](mv9-rejoined-names-leave-no-mailbox.md) Drained machines that join again take the last mailbox server away
 - [MV10](mv10-an-edit-leaves-no-mailbox.md) One edit of the cluster file leaves no mailbox server
 - [MV11](mv11-idle-routes-keep-their-places.md) On several machines, idle routes make no room for one that is called
@@ -667,6 +671,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TA2](ta2-a-resumed-follower.md) A follower that was resumed from an image of its memory elected a short log
 - [TA3](ta3-machine-vouches-for-itself.md) A machine that another had joined confirmed its own wrong clock
 - [TA5](ta5-logged-time-stands-still-in-sleep.md) Logged time that was ahead stood still while its route slept
+- [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
 - [TA7](ta7-a-resumed-library-client.md) A library client that was resumed from an image of its memory took another read's answer
 - [TA9](ta9-late-letters-set-the-time-back.md) Two repeated letters to an earlier worker made a leader stamp a minute in the past
 - [TB1](tb1-a-standby-with-a-recovery-target.md) A standby with a recovery target confirmed commits that its promotion discarded
