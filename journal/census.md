@@ -9,6 +9,7 @@
 | Each machine remembers the round's number and a tag, and objects if those go back | Not built. The chief would need an election, and a lost number would not say which disk is behind. |
 | The round carries each asking shard's boot, count and step | Chosen. No census depends on another, so any machine can take one. Each also spreads the steps, so a bystander knows of all but the last moment's writes, where it used to lag by two seconds. |
 | A census every 20 ms, whether or not the last is over, and a fixed 400 ms for the chief | Failed. 160 machines on four cores had no catalog after three minutes, where they used to be ready in 13 s. By our reading, late shards turned to other chiefs, each of which asked every machine. With one census at a time, and waits that follow the last one's, they were ready in 16 and 22 s. |
+| A shard repeats its request after twice the last census's time | Failed. After one slow census that was longer than it waited at all, so without datagrams it never called: `progress.TestAShardCallsItsTakerHoweverSlowTheLastWas`. |
 | Drop the glances and canvasses, which it was to replace | Not done, since each catches what a census cannot. A glance reads its peers' clocks, and gives them 250 ms or a second: `progress.TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks`. A canvass reaches a machine that the shard can call and its relay cannot. |
 
 **Cost.** The same load of 2,000 writes a second ran in turn without and with it, on one quiet host of 32 cores. That version carried no steps yet. No answer was wrong.

@@ -274,3 +274,14 @@ func TestACensusIsTakenWhileEveryUpOfTheCircleHangs(t *testing.T) {
 	}
 	knownissue.Expect(t, "A38", "a call still waits", err)
 }
+
+// A firewall begins to drop datagrams just after a census has been very slow.
+func TestAShardCallsItsTakerHoweverSlowTheLastWas(t *testing.T) {
+	t.Parallel()
+	s := newLarge(t)
+	r := s.own.run(newVolume(t))
+	deafen(s.all...)
+	if r.lookout.census.took = askTimeout; !r.passesCensus() {
+		t.Error("the shard is stopped")
+	}
+}

@@ -54,7 +54,8 @@ func (l *lookout) tendCensus(ctx context.Context, now time.Time, turnstile *shar
 	if calls > c.covered && len(c.open) < maxPetitions && !now.Before(c.next) {
 		// In an overload the shards must not scatter among takers, each of which would ask every machine.
 		own, pace := l.own(), c.pace
-		pace.again, pace.patience = max(pace.again, 2*c.took), max(pace.patience, min(4*c.took, askTimeout))
+		pace.patience = max(pace.patience, min(4*c.took, askTimeout))
+		pace.again = max(pace.again, min(2*c.took, pace.patience/3)) // which leaves time for a call
 		asked := summons{Duty: toTake, Standings: []standing{{l.shard, own.Boot, own.Count, l.step()}}}
 		c.open = append(c.open, petition{c.begin([]topology.Machine{l.taker(given, now)}, asked, pace), calls})
 		c.covered, c.next = calls, now.Add(max(censusGap(len(given.Others)+len(given.Rest)), min(c.took, mutePatience))/2)

@@ -42,6 +42,7 @@ func StandIn(control *httpjson.Client, up string, ask platform.ClockCheck) platf
 		if hangs {
 			//guard:launcher-without-its-up-needs-jurys-word false
 			if ahead, err := c.aheadOfJury(ctx, last); err != nil || ahead != 0 {
+				hangs = false // it may only be slow, and nothing else can give a verdict
 				return 0, errors.New("this machine's `up` does not answer, and the seeds and keepers do not vouch for its clock")
 			}
 			return 0, nil
