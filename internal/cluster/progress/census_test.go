@@ -99,8 +99,11 @@ func TestAShardThatHasNotGoneBackPassesEveryCensus(t *testing.T) {
 		func() { powerOff(s.takers()...) },
 		func() { deafen(s.all...) },
 	} {
-		if befall(); !r.passesCensus() || !r.passesCensus() {
-			t.Fatal("the shard is stopped after fault", i)
+		befall()
+		for range 2 {
+			if !r.passesCensus() {
+				t.Fatal("the shard is stopped after fault", i)
+			}
 		}
 	}
 }

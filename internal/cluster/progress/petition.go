@@ -71,7 +71,7 @@ func (l *lookout) weighCensus(p petition, now time.Time, turnstile *shard.Turnst
 	case p.Standings[0].Boot != own.Boot: // the later run may be the shard's own
 		l.census.covered = 0
 	//guard:only-census-that-finds-nothing-clears-calls false
-	case p.found[0].Count > own.Count, l.step().Lacks(p.found[0].Step): // it may have gone on since it asked
+	case p.found[0].Count > own.Count || l.step().Lacks(p.found[0].Step): // it may have gone on since it asked
 		l.behind.Store(true)
 	case !l.behind.Load():
 		turnstile.Clear(p.calls)
