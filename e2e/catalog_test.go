@@ -15,7 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
-func TestWithoutTheCatalogWorkersAreReplacedAndNoRecordRejoins(t *testing.T) {
+func TestWithoutTheCatalogWorkersAreReplacedAndOnlyWholeRecordsRejoin(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--shards", "8", "--replicas", "3", "--routes", "0")
 	c.settled("$catalog")

@@ -181,6 +181,17 @@ func TestAWordThatNoOtherMachineSharesConfirmsNoLeap(t *testing.T) {
 	}
 }
 
+// The same with no deadline pending, so that no doubt of the last stamp stands in for the rule.
+func TestAWordThatNoOtherMachineSharesTrimsNoLog(t *testing.T) {
+	s, c := alone(t, time.Hour)
+	s.playLauncher(c, func() vouch.Word { return vouch.Word{Time: c.wall(s.now), Unconfirmed: c.wrong} })
+	s.snapshot()
+	c.upset(s.now, 1, year)
+	if s.runFor(time.Minute, nil); s.trimmed() {
+		t.Error("the log is trimmed before its time")
+	}
+}
+
 // Bug K104.
 func TestAClockThatIsBehindWhileNobodyCallsRevivesNoHold(t *testing.T) {
 	s, c := alone(t, time.Hour)

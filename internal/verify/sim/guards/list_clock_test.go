@@ -24,8 +24,8 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "word-that-no-other-machine-shares-confirms-nothing",
-		test:    test{"internal/verify/sim", "TestAWordThatNoOtherMachineSharesConfirmsNoLeap"},
-		symptom: `a hold is expired`,
+		test:    test{"internal/verify/sim", "TestAWordThatNoOtherMachineSharesTrimsNoLog"},
+		symptom: `trimmed before its time`,
 	},
 	{
 		name:    "machine-does-not-vouch-for-itself",
