@@ -324,6 +324,7 @@ func (l *leader) propose() {
 	l.tickDue, l.anchorDue, l.last = false, false, l.now()
 	//guard:entries-are-paced 0
 	l.pace = l.paceAfter(len(e.writes))
+	l.watchTimersAfter(timestamp)
 	if len(l.next) > 0 && !l.executing.Waiting() {
 		l.pacer.Reset(0)
 	}

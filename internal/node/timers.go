@@ -27,6 +27,14 @@ func (l *leader) watchTimers(now int64) {
 	}
 }
 
+// watchTimersAfter is told of an entry, which may have fired or set timers. The next must not wait for its commit, since
+// a state machine takes a late timer for an outage. Only a backlog of them does, which would leave the log no room for writes.
+func (l *leader) watchTimersAfter(stamp int64) {
+	if due := l.applier.state.Due(); due != 0 && due-stamp < 2*health.Tick.Milliseconds() && l.log.Tail() < maxTail/2 {
+		l.alarm.Within(max(time.Duration(due-stamp)*time.Millisecond, alarmRetry))
+	}
+}
+
 // holdsTimers reports whether the group has stopped committing. Clients can then do nothing, and a timer that fired
 // on time would hide that from the state machine, which might take a lease from a holder who had no way to renew it.
 // The next commit looks at the timers again.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A slowGroup keeps its timers in a queue, for a test to fire at its own pace.
@@ -62,24 +61,4 @@ func TestAQueueOfTimersIsNoOutage(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The group logs an entry every 0.6 s, as on a slow store.
-func TestASlowGroupEndsAStreamInTime(t *testing.T) {
-	const began, ttl, pace = 1_800_000_000_000, 2000, 600
-	g := &slowGroup{now: began, rows: map[string][]byte{}}
-	c := change{tx: g, Op: &Op{Path: "a"}, head: Head{ID: 1, Forks: 1, Expiry: Expiry{Kind: Sliding, Millis: ttl}}}
-	c.renew()
-	c.setTimer()
-	c.save()
-	var err error
-	for len(g.queue) > 0 && err == nil {
-		if g.now += pace; g.now > began+ttl+ttl/10+2*pace {
-			err = fmt.Errorf("it is still there after %d ms", g.now-began)
-		} else if op := g.queue[0]; op.Due <= g.now {
-			g.queue = g.queue[1:]
-			(&change{tx: g, Op: &op, head: headOf(g, op.Path)}).expire()
-		}
-	}
-	knownissue.Expect(t, "TI5", "is still there", err)
 }

@@ -28,3 +28,34 @@ func TestNoTimerIsStampedWhileItsGroupCannotCommit(t *testing.T) {
 		}
 	})
 }
+
+// Bug TI5. So a timer is late only after an outage. Each of these is due before the last has been committed.
+func TestTimersAreOnTimeOnASlowStore(t *testing.T) {
+	withSleepers(t, 1, func(p *plan) { p.errands, p.idleAfter = true, 5*time.Second }, func(d dormitory) {
+		set := func(timer int, wait time.Duration) *operation {
+			op := d.setTimer(wait)
+			op.Body = fmt.Appendln(nil, "fill-later", timer, timer+1, wait.Milliseconds())
+			return op
+		}
+		defer func(usual delay.Latency) { d.plan.storeDelay = usual }(d.plan.storeDelay)
+		for call := 50 * ms; call <= 500*ms; call += 50 * ms {
+			d.plan.storeDelay = delay.Latency{P50: call, P99: call}
+			d.askNow(set(0, time.Hour), 0)
+		}
+		for timer := range 3 {
+			d.begin(set(timer, 3*time.Second+time.Duration(timer)*150*ms), d.gateways[0], func() {})
+		}
+		d.runFor(8*time.Second, nil)
+		seen := map[*firing]bool{}
+		for _, e := range d.r.log {
+			for f := e.after.fired; f != nil && !seen[f]; f = f.before {
+				if seen[f] = true; e.after.at > f.Due+50 {
+					t.Errorf("a timer is %d ms late", e.after.at-f.Due)
+				}
+			}
+		}
+		if len(seen) < 3 {
+			t.Errorf("%d timers have fired", len(seen))
+		}
+	})
+}
