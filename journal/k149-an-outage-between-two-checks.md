@@ -4,6 +4,22 @@
 
 **Cause.** This is left of [SM8](sm8-a-stall-ran-down-a-ttl.md). A group sees an outage only by a timer that is late, and a stream's timer is due at each quarter of its TTL.
 
-**Still open. No fix has been tried.** A heartbeat timer would measure every outage, but no group with a TTL could then sleep.
+**Still open, after an attempt that failed.** The rule is that time in which a timer is due, and none fires, is an outage. Since [TI5](ti5-short-ttls-on-a-slow-store.md)'s fix it counts nothing else. But it misses what lies between two checks.
+
+`try/k149-twenty-checks` checks twenty times in a TTL, and keeps half of the slack to pay for what is missed. This bug's test then passes, and the bug stays:
+
+| TTL | outages | the stream could be used for |
+|--:|---|--:|
+| 60 s | one of 12 s | 63 s |
+| 60 s | ten of 2 s | 46 s |
+| a day | one of an hour | 23 h 1 min |
+
+It also takes four times the timers, each of which wakes a sleeper. So we left it out.
+
+No checks that let a group sleep can close it. A group that has no call writes nothing between two checks. So its log is the same whether the cluster was down for all of that time, or for none.
+In the second run the stream must end within a minute of its TTL, and so it does in the first. Only a write in every such minute tells them apart, and short outages add up unless there is one about every second.
+
+We did not build that heartbeat. One stream with a TTL would keep its group awake, and writing to five stores each second, for good. Each hiccup of 100 ms would be given back too, so a long TTL would end far more than a minute late.
+What it would save is a stream that nobody has used for a whole TTL, although it could be reached at each of its checks.
 
 **Test.** `streamapi.TestAnOutageBetweenTwoChecksUsesUpNoTTL`, expected to fail.
