@@ -79,6 +79,29 @@ func (h *Hold) beginTry(t *Tree) *excerpt {
 	return h.excerpt
 }
 
+// keepPlace spares the pieces from which a scan that has missed will go on: those that its cursors are at, and the starts of
+// their next tables. Otherwise every other try would only fetch them again.
+func (h *Hold) keepPlace(cs cursors) {
+	needed, room := map[pieceID]bool{}, maxUnread/2
+	for i := range readAhead + 1 {
+		for _, c := range cs {
+			if c.done || i >= len(c.tables) {
+				continue
+			}
+			block := 1
+			if i == 0 {
+				block = max(c.n, 1)
+			}
+			for _, id := range [...]pieceID{{c.tables[i].id, 0}, {c.tables[i].id, block}} {
+				if p := h.pieces[id]; p != nil && room > 0 {
+					needed[id], room = true, room-p.weight()
+				}
+			}
+		}
+	}
+	h.spent = slices.DeleteFunc(h.spent, func(id pieceID) bool { return needed[id] })
+}
+
 func (h *Hold) dropSpent() {
 	for _, id := range h.spent {
 		p := h.pieces[id]

@@ -49,6 +49,7 @@ func (x *Txn) rows(memtables []*memtable, from []byte, ahead int) iter.Seq2[[]by
 			return
 		}
 		var cs cursors
+		first := !x.missed
 		for _, r := range slices.Backward(x.tree.manifest.runs) {
 			cs = append(cs, newCursor(&r, begin, w.family))
 		}
@@ -71,6 +72,9 @@ func (x *Txn) rows(memtables []*memtable, from []byte, ahead int) iter.Seq2[[]by
 		}
 		cs.runAhead(func(tb *table, n int) piece { return x.piece(tb, n, readAhead) })
 		cs.anticipate(src)
+		if first && x.excerpt != nil { // one scan's place is little, but a call may have thousands
+			x.hold.keepPlace(cs)
+		}
 	}
 }
 

@@ -350,3 +350,24 @@ func TestAScanDeletesNothingForACommandThatFails(t *testing.T) {
 		t.Error("the key has gone: ", err)
 	}
 }
+
+// Bug K163. At this scale the scan makes an excerpt from its second try on.
+func TestAScanThatMakesAnExcerptFetchesEachTableOnce(t *testing.T) {
+	t.Parallel()
+	n := loneLeader(t, func(w *world) { w.scale, w.cache, w.machine = 16384, 1, new(counter) })
+	for i := range 200 {
+		n.do("s", fmt.Sprint(i), fmt.Sprintf("put k%03d %s", i*77%200, n.noise(50)))
+		n.await("room", func() bool { return !n.state.Full() })
+	}
+	n.reopen()
+	n.settle()
+	n.steady, n.reads = true, map[string]int{}
+	n.query("s", []byte("scan"))
+	again := 0
+	for _, times := range n.reads {
+		again += times - 1
+	}
+	if len(n.reads) < 100 || again > len(n.reads)/20 { // its first try has no hold
+		t.Errorf("it makes %d reads, and %d of them again", len(n.reads), again)
+	}
+}

@@ -40,7 +40,9 @@ type world struct {
 
 	flaky       float64 // the share of calls that get no answer
 	page        int     // the most bytes that a read asks for, if not 0
+	steady      bool    // no call is slow, so none is repeated
 	hung        map[int]bool
+	reads       map[string]int // if not nil, counts them by their first keys
 	scale       int
 	bundled     int // see lsm.Config.BundleFrom
 	cache       int
@@ -85,6 +87,9 @@ func newWorld(t testing.TB, seed uint64, size int, configure func(*world)) *worl
 
 // delay is half of a call that takes 10 ms at the median.
 func (w *world) delay() time.Duration {
+	if w.steady {
+		return time.Millisecond
+	}
 	return time.Duration(5e6 * math.Exp(w.rand.NormFloat64()))
 }
 
@@ -110,6 +115,9 @@ func (w *world) Write(shard int, c store.Claim, b store.Batch, done func(error))
 
 func (w *world) Read(shard int, q store.Query, done func(store.Page, error)) {
 	var p store.Page
+	if w.reads != nil {
+		w.reads[string(q.From)]++
+	}
 	if w.page > 0 {
 		q.MaxBytes = w.page
 	}
