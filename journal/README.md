@@ -212,10 +212,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
-- [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
+- [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 
 ### Fixed: lost data and wrong answers
@@ -601,6 +601,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K160](k160-short-writes-behind-long-ones.md) Short writes waited behind long ones
 - [K161](k161-an-excerpt-took-quadratic-time.md) A cold call with many look-ups took time in the square of their number
 - [K162](k162-three-readers-of-http-disagreed.md) The gateway's three readers of HTTP disagreed
+- [K163](k163-a-scan-fetched-each-table-twice.md) A long cold scan fetched its tables twice
+- [K164](k164-a-resumed-gateway-made-a-stream-again.md) A resumed gateway made a deleted fork or long stream again
 - [L73](l73-a-page-across-a-leap.md) A page of the log that spanned a leap of the index was fetched a table at a time
 - [L74](l74-moves-that-helped-were-backed-off.md) The last worker was left on a bad machine, since the others had been moved
 - [L75](l75-calls-waited-though-a-relay-was-found.md) Calls waited out their timers although a relay had been found
@@ -750,6 +752,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TS7](ts7-a-restore-dropped-the-retention.md) A restore from a backup dropped the cluster's `log-retention`
 - [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
 - [TS9](ts9-two-leaps-emptied-a-series.md) Two leaps of the clock in a row emptied a series of backups
+- [TU2](tu2-events-began-within-a-character.md) The stock client garbled a character between its first page and its events
+- [TU3](tu3-a-late-creation-found-the-successor.md) A late creation with a key was given another's stream or route
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

@@ -35,7 +35,7 @@ const (
 	prefixCrew     = "crew/"     // the rosters
 	prefixDeleted  = "deleted/"  // has the name been deleted? Only for opCreateNew, whose sender checks the older deletions
 	prefixEnded    = "ended/"    // the number of the name's last route that opDelete has ended
-	prefixKey      = "key/"      // the answer to a repeat of an opOnce
+	prefixKey      = "key/"      // see applyOnce
 	prefixName     = "name/"     // is the name taken?
 	prefixNumber   = "number/"   // the key of each group's entry
 	prefixRevision = "revision/" // the entries, in the order of their last change, after all other keys

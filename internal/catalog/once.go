@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -23,7 +24,9 @@ var (
 // once returns a command that uses a key up, and carries out any inner command only if the key was new.
 func once(verb, name, key string, inner []byte) []byte {
 	w := codec.Writer{byte(opOnce)}
-	w.String(verb + "/" + name + "/" + key)
+	w.String(verb)
+	w.String(name)
+	w.String(key)
 	w.Bytes(inner)
 	return w
 }
@@ -31,26 +34,34 @@ func once(verb, name, key string, inner []byte) []byte {
 // applyOnce is the machine's side of once. A refusal leaves the key unused.
 func applyOnce(tx state.Tx, command []byte) error {
 	r := codec.NewReader(command[1:])
-	key, inner := prefixKey+string(r.Bytes()), r.Bytes()
+	verb, name := r.String(), r.String()
+	key, inner := prefixKey+verb+"/"+name+"/"+r.String(), r.Bytes()
 	if r.Err() != nil {
 		return r.Err()
 	}
-	//guard:catalog-acts-once-for-a-key ; used => ; used && false
-	if answer, used := tx.Get(key); used {
-		return errors.New(string(answer))
+	// The row says whether the key came with a command, and which route of the name had ended last.
+	ended, _ := tx.Get(prefixEnded + name)
+	first, used := tx.Get(key)
+	switch {
+	//guard:catalog-acts-once-for-a-key !used => !used || true
+	case !used:
+	case verb == "create" && !bytes.Equal(first[1:], ended):
+		return ErrEnded
+	case first[0] == 0:
+		return errRepeatedIdle
+	default:
+		return errRepeated
 	}
-	answer := errRepeatedIdle
 	if len(inner) > 0 {
 		if err := apply(tx, inner); err != nil {
 			return err
 		}
-		answer = errRepeated
 	}
-	tx.Put(key, []byte(answer.Error()))
+	tx.Put(key, append([]byte{byte(min(len(inner), 1))}, ended...))
 	return nil
 }
 
-// CreateOnce is Create for one name. If that has no route, and the key has been used for it before, it fails with ErrEnded.
+// CreateOnce is Create for one name. Once the route that its key has made or found is deleted, it fails with ErrEnded.
 // An empty key is none.
 func (c *Client) CreateOnce(ctx context.Context, machine, name, key string, replicas int) error {
 	err := c.create(ctx, machine, creation{replicas: replicas, names: []string{name}}, key)

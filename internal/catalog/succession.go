@@ -33,7 +33,7 @@ var (
 	ErrWorseLog            = errors.New("the log that it was to go on from is not on the disks: bring them back, or see `mayfly accept-loss`")
 	ErrTooManyPredecessors = fmt.Errorf("the route has %d predecessors, so drop one first", MaxPredecessors)
 
-	refusals = []error{ErrChanged, ErrNoPredecessor, ErrSucceeding, ErrWorseLog, ErrTooManyPredecessors, ErrNotFound, ErrClosed, errMembersChanged, ErrOnlyCopy, ErrMoving, ErrSameShard, errRoomTaken, errRepeated, errRepeatedIdle}
+	refusals = []error{ErrChanged, ErrNoPredecessor, ErrSucceeding, ErrWorseLog, ErrTooManyPredecessors, ErrNotFound, ErrClosed, errMembersChanged, ErrOnlyCopy, ErrMoving, ErrSameShard, errRoomTaken, errRepeated, errRepeatedIdle, ErrEnded}
 )
 
 // Succeed ends a route's group, and has a new one go on from its log, or with from not 0 from that

@@ -92,6 +92,7 @@ func TestALateCreationBringsBackNoDeletedStream(t *testing.T) {
 					r.want(410, "PUT", "a", body, keyed...)
 					r.want(404, "GET", "a", "")
 					r.want(201, "PUT", "a", "new", headerKey, "next")
+					r.want(410, "PUT", "a", body, keyed...)
 					r.holds("a", "-1", "new")
 				})
 			}

@@ -30,7 +30,7 @@ func (x exchange) fork(op streams.Op) (streams.Result, error) {
 	op.Origin.Token = newToken()
 	claim := op
 	claim.Verb, claim.Data = streams.Claim, nil
-	r, err := own.alone(ctx, claim)
+	r, err := own.batched(&claim)
 	if err == errNoGroup {
 		err = errNoSource
 	}

@@ -151,7 +151,7 @@ func (g *group) send(ops []*queued, size int) {
 // alone carries out an op in a command of its own. That is for those which may write or answer much.
 func (g *group) alone(ctx context.Context, op streams.Op) (streams.Result, error) {
 	send := g.command
-	if op.Verb == streams.Append {
+	if op.Verb == streams.Append || op.Verb == streams.Create && op.Origin.Source == "" { // a fork's claim has had the trail
 		send = g.traced
 	}
 	results, err := send(ctx, op.AppendTo(nil), 1)

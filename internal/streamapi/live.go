@@ -165,14 +165,19 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 	var before seam
 	plain := f.last.head.IsPlainText()
 	if plain && (len(f.last.data) > 0 || !f.last.ended()) {
-		if before, err = x.seamBefore(f.last, q.Kind == streams.Stat); err != nil {
+		if before, err = x.seamBefore(f.last); err != nil {
 			return err
 		}
+	}
+	// A reader that names an offset has had all before it. Within a character, it is sent only the rest of that, and connects again.
+	within := q.HasFrom && before.splits(f.last)
+	if q.HasFrom && finished(before) < len(before) {
+		before = nil
 	}
 	x.set("Content-Type", "text/event-stream")
 	x.set("Cache-Control", "no-cache")
 	x.set("X-Accel-Buffering", "no") // for nginx
-	if !plain && !isJSON(f.last.head.ContentType) {
+	if within || !plain && !isJSON(f.last.head.ContentType) {
 		x.set("Stream-Sse-Data-Encoding", "base64")
 	}
 	x.w.WriteHeader(http.StatusOK)
@@ -180,14 +185,18 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 	// After an error the client connects again, and is told of it then.
 	for {
 		p, end := f.last, f.last.next
-		if plain {
+		if within {
+			p, err = x.restOfCharacter(p)
+			end = p.next
+		} else if plain {
 			p.data = before.join(p.data, p.ended())
-			if end, err = x.endOfEvent(p, before); err != nil {
-				return nil
-			}
+			end, err = x.endOfEvent(p, before)
+		}
+		if err != nil {
+			return nil
 		}
 		err := sendBody(x.w, func(w *bufio.Writer) { writeEvents(w, p, end, cursor) })
-		if err != nil || http.NewResponseController(x.w).Flush() != nil || f.last.ended() || time.Now().After(until) {
+		if err != nil || http.NewResponseController(x.w).Flush() != nil || f.last.ended() || time.Now().After(until) || within && len(f.last.data) > 0 {
 			return nil
 		}
 		if f.advance(until) != nil || len(f.last.data) == 0 && !f.last.ended() {

@@ -37,6 +37,27 @@ func TestAResumedGatewayAppendsNothingAgain(t *testing.T) {
 	}
 }
 
+// Bug K164.
+func TestAResumedGatewayBringsBackNoDeletedStream(t *testing.T) {
+	for _, c := range []struct{ body, source string }{{"short", ""}, {pattern(maxInline + 1), ""}, {"own", Prefix + "source"}} {
+		inRig(t, func(r *rig) {
+			r.want(201, "PUT", "source", "")
+			put := func(s *server) {
+				request := httptest.NewRequest("PUT", Prefix+"a", strings.NewReader(c.body))
+				if request.SetPathValue("path", "a"); c.source != "" {
+					request.Header.Set(headerForkedFrom, c.source)
+				}
+				s.serve(exchange.create, r.grant, httptest.NewRecorder(), request)
+			}
+			first := r.newServer()
+			put(first)
+			r.want(204, "DELETE", "a", "")
+			put(newServer(r, first.sender, func() {}))
+			r.want(404, "HEAD", "a", "")
+		})
+	}
+}
+
 func TestTheLongestTrailFitsBesideTheLongestOp(t *testing.T) {
 	trail := trail{sent: 1 << 40}
 	for n := range 2 * streams.MaxTrail {

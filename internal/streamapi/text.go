@@ -45,24 +45,47 @@ func finished(text []byte) int {
 	return len(text)
 }
 
+// splits reports whether a page that begins at the seam does so within a character, or may once it has bytes.
+func (s seam) splits(p page) bool {
+	return finished(s) < len(s) && (len(p.data) == 0 || !utf8.RuneStart(p.data[0]))
+}
+
+// restOfCharacter cuts a page down to the end of the character within which it begins. That is no text, and goes in base64.
+func (x exchange) restOfCharacter(p page) (page, error) {
+	n := 0
+	for n < len(p.data) && !utf8.RuneStart(p.data[n]) {
+		n++
+	}
+	var err error
+	if n < len(p.data) {
+		p.next, err = x.offsetAt(p, p.from.Position+uint64(n))
+	}
+	p.data, p.head.ContentType = p.data[:n], defaultType
+	return p, err
+}
+
 // endOfEvent returns the offset that the event for a page has, given the seam after that page.
 func (x exchange) endOfEvent(p page, after seam) (streams.Offset, error) {
-	switch end := p.next.Position - uint64(len(after)-finished(after)); {
-	case end == p.next.Position || p.ended():
+	held := uint64(len(after) - finished(after))
+	if held == 0 || p.ended() {
 		return p.next, nil
-	case end == p.head.First.Position:
-		return p.head.First, nil
-	default:
-		ctx, cancel := x.context()
-		defer cancel()
-		a, err := x.peek(ctx, p, end-1, 1)
-		return a.Next, err
 	}
+	return x.offsetAt(p, p.next.Position-held)
+}
+
+// offsetAt returns the offset at any position in a page's stream.
+func (x exchange) offsetAt(p page, position uint64) (streams.Offset, error) {
+	if position == p.head.First.Position {
+		return p.head.First, nil
+	}
+	ctx, cancel := x.context()
+	defer cancel()
+	a, err := x.peek(ctx, p, position-1, 1)
+	return a.Next, err
 }
 
 // seamBefore reads the seam at which a page begins. Its bytes may be of several appends, and of several streams.
-// A reader that has named an offset has had all before it, so only one from now is owed the start of a character.
-func (x exchange) seamBefore(p page, fromNow bool) (s seam, _ error) {
+func (x exchange) seamBefore(p page) (s seam, _ error) {
 	ctx, cancel := x.context()
 	defer cancel()
 	for n := min(p.from.Position-p.head.First.Position, seamBytes); n > 0; {
@@ -73,9 +96,6 @@ func (x exchange) seamBefore(p page, fromNow bool) (s seam, _ error) {
 			return nil, err
 		}
 		s, n = append(s, a.Data...), n-uint64(len(a.Data))
-	}
-	if !fromNow && !bytes.HasSuffix(s, []byte("\r")) {
-		return nil, nil
 	}
 	return s, nil
 }

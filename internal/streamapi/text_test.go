@@ -2,6 +2,7 @@ package streamapi
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"net/http/httptest"
 	"slices"
@@ -71,11 +72,20 @@ func (r *rig) events(path, from string) (text, next string) {
 	defer leave()
 	w := httptest.NewRecorder()
 	r.mux.ServeHTTP(w, httptest.NewRequestWithContext(ctx, "GET", Prefix+path+"?live=sse&offset="+from, nil))
+	ids := strings.Split(w.Body.String(), "\nid:")
+	text, next = dataOf(w.Body.String()), strings.TrimSpace(ids[len(ids)-1])
+	if !utf8.ValidString(text) && from != "-1" && from[:16] != r.do("HEAD", path, "").Header().Get(headerFirst)[:16] { // unless a trim has split it
+		r.t.Errorf("the events of %s have %.20q", path, text)
+	}
+	if w.Header().Get("Stream-Sse-Data-Encoding") == "base64" {
+		first, _ := base64.StdEncoding.DecodeString(text)
+		text, next = r.events(path, next)
+		return string(first) + text, next
+	}
 	if !strings.Contains(w.Body.String(), `"upToDate":true`) {
 		r.t.Errorf("the reader of %s is never up to date", path)
 	}
-	ids := strings.Split(w.Body.String(), "\nid:")
-	return dataOf(w.Body.String()), strings.TrimSpace(ids[len(ids)-1])
+	return text, next
 }
 
 func (r *rig) page(path, from string) (text, next string) {
@@ -144,4 +154,21 @@ func TestOnlyTextHasOffsetsWithinAnAppend(t *testing.T) {
 			r.want(400, "GET", at(1, end.Index+1), "")
 		}
 	})
+}
+
+// Bug TU2. The reader has had a page, and waits within what may be a character.
+func TestEventsFinishACharacterThatAPageHasBegun(t *testing.T) {
+	for rest, first := range map[string]string{"\x82\xac paid": "gqw=", "\x82": "gg==", " in Latin-1": ""} {
+		inRig(t, func(r *rig) {
+			follower := r.later("GET", "a?live=sse&offset="+r.want(201, "PUT", "a", "12\xe2").next(), "")
+			time.Sleep(time.Second)
+			r.want(204, "POST", "a", rest)
+			a := follower()
+			if dataOf(a.text()) != first || a.Header().Get("Stream-Sse-Data-Encoding") != "base64" {
+				t.Errorf("before %q the events are %q", rest, a.text())
+			}
+			sent, _ := base64.StdEncoding.DecodeString(first)
+			r.holds("a", strings.TrimSpace(a.text()[strings.LastIndex(a.text(), "id:")+3:]), rest[len(sent):])
+		})
+	}
 }

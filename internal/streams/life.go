@@ -7,20 +7,20 @@ import (
 
 // This file has a stream's beginning and its end.
 
-// createOnce makes no stream for a key that has made or found one at the path. That one has ended, and this is a late try.
+// createOnce ties a key to the stream that it first made or found. Once that has ended, a late try neither makes nor finds another.
 func (c *change) createOnce() Verdict {
 	if c.Key == "" {
 		return c.create()
 	}
 	key := c.keyAtPath(creationKey)
-	_, used := c.tx.Get(key)
-	//guard:creation-with-key-is-made-once used && c.head.ID == 0 => false
-	if used && c.head.ID == 0 {
+	first, used := c.tx.Get(key)
+	//guard:creation-with-key-is-made-once ; used => ; used && false
+	if id, _ := binary.Uvarint(first); used && (c.head.ID != ID(id) || c.head.Deleted) {
 		return Ended
 	}
 	verdict := c.create()
 	if !used && (verdict == Done || verdict == Repeated) {
-		c.tx.Put(key, nil)
+		c.tx.Put(key, binary.AppendUvarint(nil, uint64(c.head.ID)))
 	}
 	return verdict
 }

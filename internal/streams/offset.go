@@ -11,7 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// An Offset is a place between two appends or, in plain text, before a character of several bytes.
+// An Offset is a place between two appends or, in plain text, beside a character of several bytes.
 type Offset struct {
 	Position uint64 // how many bytes come before it
 	// Index is that of the command which appended the last of those bytes. A group's indexes are never

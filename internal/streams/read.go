@@ -188,7 +188,8 @@ func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
 	if vouched {
 		start++
 	}
-	at, whole, inside := q.From, 0, false
+	at, whole := q.From, 0
+	inside, before := false, byte(0) // whether the offset is within an append, and that last byte
 	for end, value := range rows(tx, s.ID.row(chunkRow), s.ID.chunk(start)) {
 		if value == nil { // chunks are deleted from the first on, so the one that is wanted has gone too
 			break
@@ -202,12 +203,12 @@ func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
 			if next.Index != at.Index || begins >= at.Position || inside && !q.Text {
 				return NoSuchOffset
 			}
-			if vouched = true; next == at {
+			if vouched, before = true, k.data[at.Position-begins-1]; next == at {
 				continue
 			}
 		}
 		if at == q.From && begins <= at.Position {
-			if k.data, begins = k.data[at.Position-begins:], at.Position; inside && utf8.FullRune(k.data[:1]) {
+			if k.data, begins = k.data[at.Position-begins:], at.Position; inside && !besideLongCharacter(before, k.data[0]) {
 				return NoSuchOffset
 			}
 		}
@@ -235,6 +236,11 @@ func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
 	}
 	a.Data, a.Next = nil, q.From
 	return Trimmed // or deleted, since the caller looked
+}
+
+// besideLongCharacter reports whether a character of several bytes begins or ends between two bytes.
+func besideLongCharacter(before, after byte) bool {
+	return utf8.RuneStart(after) && max(before, after) >= utf8.RuneSelf
 }
 
 func (a *Answer) list(tx state.Tx, q Query) Verdict {

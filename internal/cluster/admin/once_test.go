@@ -32,6 +32,7 @@ func TestALateCallWithAKeyChangesNoRoute(t *testing.T) {
 		},
 		"a creation": {
 			{"PUT", "b", "k", 200, true}, {"PUT", "b", "k", 200, true}, {"DELETE", "b", "", 200, false}, {"PUT", "b", "k", 410, false}, {"PUT", "b", "next", 200, true},
+			{"PUT", "b", "k", 410, true}, {"PUT", "b", "next", 200, true},
 		},
 		"a creation that found it made": {{"PUT", "route", "k", 200, true}, {"PUT", "route", "k", 200, true}, {"DELETE", "route", "", 200, false}, {"PUT", "route", "k", 410, false}},
 		"a key that is too long":        {{"DELETE", "route", strings.Repeat("k", 256), 400, true}},
