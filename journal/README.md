@@ -752,8 +752,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TS7](ts7-a-restore-dropped-the-retention.md) A restore from a backup dropped the cluster's `log-retention`
 - [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
 - [TS9](ts9-two-leaps-emptied-a-series.md) Two leaps of the clock in a row emptied a series of backups
+- [TU1](tu1-a-second-reboot-fired-a-timer-early.md) A second reboot fired a lease's timer early
 - [TU2](tu2-events-began-within-a-character.md) The stock client garbled a character between its first page and its events
 - [TU3](tu3-a-late-creation-found-the-successor.md) A late creation with a key was given another's stream or route
+- [TU4](tu4-a-timer-for-now-waited-a-whole-outage.md) A timer for the present waited as long as the last outage
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

@@ -28,9 +28,9 @@ func (t *tx) Deadline(at int64) int64 {
 	return t.await(ends)
 }
 
-// ends returns when a deadline falls due, and whether a note has had a say in that.
+// ends returns when a deadline falls due, and whether it is a lease that a leap has put off.
 func (t *tx) ends(at int64) (ends int64, noted bool) {
-	if ends = t.timeline.Deadline(at); ends == t.timeline.DeadlineSince(0, at) {
+	if ends = t.timeline.Deadline(at); t.timeline.DeadlineSince(0, at) == at || t.txn.InBulk() {
 		return ends, false
 	}
 	since, size := binary.Varint(t.txn.Peek(startKey(at, t.scope)))

@@ -88,22 +88,24 @@ func TestTheStartsOfLeasesThatHaveEndedTakeNoRoom(t *testing.T) {
 }
 
 // A machine that finds its lease alive sets its timer again, for the end that it had stored.
-// Bugs TR1 and TR3. Each timer is for second 20, and each leap takes 10 s.
+// Bugs TR1, TR3, TU1 and TU4. A lease or a date ends at second 20.
 func TestATimerFiresAtItsDeadline(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		first, afterEach string
-		leaps            []int64 // the seconds at which they begin
+		leaps            [][2]int64
 		want             int64
 	}{
-		{"lease", "lease", []int64{1}, 30},
-		{"lease", "lease", []int64{15}, 30},
-		{"lease", "lease", []int64{1, 12}, 40},
-		{"lease", "", []int64{1, 12}, 40},
-		{"lease", "", []int64{1, 12, 25}, 50},
-		{"date", "", []int64{1}, 20},
-		{"date", "", []int64{15}, 30},
-		{"date", "date", []int64{15}, 30},
+		{"lease", "lease", [][2]int64{{1, 11}}, 30},
+		{"lease", "lease", [][2]int64{{15, 25}}, 30},
+		{"lease", "lease", [][2]int64{{1, 11}, {12, 22}}, 40},
+		{"lease", "", [][2]int64{{1, 11}, {12, 22}}, 40},
+		{"lease", "", [][2]int64{{1, 11}, {12, 22}, {25, 35}}, 50},
+		{"lease", "", [][2]int64{{1, 21}, {22, 32}}, 50},
+		{"", "now", [][2]int64{{2, 12}}, 12},
+		{"date", "", [][2]int64{{1, 11}}, 20},
+		{"date", "", [][2]int64{{15, 25}}, 30},
+		{"date", "date", [][2]int64{{15, 25}}, 30},
 	} {
 		n := running(t, reminder{})
 		var log []state.Batch
@@ -117,10 +119,10 @@ func TestATimerFiresAtItsDeadline(t *testing.T) {
 			log = append(log, draft.Close(1))
 		}
 		do(state.ClockLeap{}, c.first)
-		for _, from := range c.leaps {
-			from = epoch + 1000*from
-			n.sleep(time.Duration(from+10_000-n.loop.Wall()) * time.Millisecond)
-			do(state.ClockLeap{From: from, To: from + 10_000, Until: epoch + month}, c.afterEach)
+		for _, leap := range c.leaps {
+			from, to := epoch+1000*leap[0], epoch+1000*leap[1]
+			n.sleep(time.Duration(to-n.loop.Wall()) * time.Millisecond)
+			do(state.ClockLeap{From: from, To: to, Until: epoch + month}, c.afterEach)
 		}
 		n.restart()
 		n.lead()
@@ -140,6 +142,8 @@ type reminder struct{ leases }
 func (reminder) Apply(tx state.Tx, kind []byte) []byte {
 	if string(kind) == "date" || string(kind) == "lease" && !tx.Reached(tx.Deadline(epoch+20_000)) {
 		tx.SetTimer("t", epoch+20_000, nil)
+	} else if string(kind) == "now" {
+		tx.SetTimer("t", tx.Now(), nil)
 	}
 	return nil
 }
