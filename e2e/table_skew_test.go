@@ -86,7 +86,7 @@ func TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore(t *testing.T) {
 }
 
 // Bugs TK4 and TK2.
-// Bugs K157 and K158. Each table's copy has the list of routes from before a change, without the rows that this deleted. And neither has most of the broken records.
+// Bugs K157 and K158. Each table's copy has the deletion of the list's pages, and none in their place. And neither has most of the broken records.
 func TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses(t *testing.T) {
 	ctx, cloud, dir := t.Context(), awstest.StartStorage(t), t.TempDir()
 	cloud.Undeletes.Store(true)
@@ -116,14 +116,15 @@ func TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses(t *testing.T) {
 		lacking[route.Partition(n)] = route.Shard(n) < 3
 	}
 
-	restore := []string{"restore", filepath.Join(dir, "shape"), "--data", filepath.Join(dir, "new")}
-	for i, table := range tables {
+	for _, table := range tables {
 		list := must(table.Read(ctx, store.Query{Partition: catalog.CopyPartition}))
 		claim := must(table.Claim(ctx, store.Bid{Partition: catalog.CopyPartition, Incarnation: list.Incarnation + 1}))
 		check(t, table.Write(ctx, claim, store.Batch{Deletes: [][]byte{{0}}})) // which takes every page to its row
 		for _, it := range list.Items {
 			check(t, table.Write(ctx, claim, store.Batch{Deletes: [][]byte{it.Key}}))
 		}
+	}
+	copyOf := func(i int) string {
 		copied, url := cloud.NewStore(t)
 		for pages := dynamodb.NewScanPaginator(db, &dynamodb.ScanInput{TableName: &names[i]}); pages.HasMorePages(); {
 			for _, item := range must(pages.NextPage(ctx)).Items {
@@ -135,9 +136,13 @@ func TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses(t *testing.T) {
 		for _, o := range must(bucket.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &names[i], Prefix: new("owners/")})).Contents {
 			must(bucket.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &names[i], Key: o.Key}))
 		}
-		restore = append(restore, "--store", strings.Replace(url, "bucket="+copied, "bucket="+names[i], 1))
+		return strings.Replace(url, "bucket="+copied, "bucket="+names[i], 1)
 	}
-	fails(t, "no majority of whole records of route-1", restore...)
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	for name, flags := range map[string][]string{"alone": nil, "with one of the tables": {"--cluster", s.file(), "--machine", s.host(0)}} {
+		restore := []string{"restore", filepath.Join(dir, "shape"), "--data", filepath.Join(dir, name), "--store", copyOf(0), "--store", copyOf(1)}
+		fails(t, "no majority of whole records of route-1", append(restore, flags...)...)
+	}
 }
 
 func TestARestoreSaysWhatATableLacks(t *testing.T) {

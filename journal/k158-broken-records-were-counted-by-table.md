@@ -2,8 +2,10 @@
 
 **Found by** a model that read the code. With two broken records in one table and one in another, `mayfly restore` exited with 0.
 
-**Fix.** It adds them up, over all the tables that the machine restores. That costs nothing.
+**Cause.** Each table was mended and judged by itself.
 
-**Left.** A machine reads no table that none of its shards uses. Where machines have tables of their own, each logs its broken records, and it is the founding that names the route.
+**Fix.** It adds them up. If a route has a broken record, it also reads the route's others in the tables that this machine does not restore.
+
+**Cost.** Those reads. A table that it cannot read gets a warning.
 
 **Test.** `e2e.TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses`.

@@ -56,7 +56,7 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b b
 			return b, err
 		}
 		target.TakeStores = func(ctx context.Context) (err error) {
-			lost, err = takeStores(ctx, stores)
+			lost, err = m.takeStores(ctx, stores)
 			return err
 		}
 	}
@@ -99,7 +99,7 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 		return "", nil, err
 	}
 	empty = emptyAmong(m.ownDisks())
-	lost, err := takeStores(ctx, stores)
+	lost, err := m.takeStores(ctx, stores)
 	return m.origin.Cluster, empty, cmp.Or(err, partial(lost))
 }
 
@@ -193,7 +193,7 @@ func (m *machine) finishRestore(ctx context.Context) error {
 	if err := m.checkRestore(ctx, stores, true); err != nil {
 		return err
 	}
-	lost, err := takeStores(ctx, stores)
+	lost, err := m.takeStores(ctx, stores)
 	if len(lost) > 0 {
 		slog.Error("some routes will wait for `mayfly accept-loss`", "cause", partial(lost))
 	}
@@ -202,7 +202,7 @@ func (m *machine) finishRestore(ctx context.Context) error {
 
 // takeStores takes some stores out of their cluster. The stamps come last, so no cluster is founded on a table that has yet to be mended.
 // It returns the routes that the tables do not bring back.
-func takeStores(ctx context.Context, stores []shard.Config) (lost []string, _ error) {
+func (m *machine) takeStores(ctx context.Context, stores []shard.Config) (lost []string, _ error) {
 	mended, broken := map[string]bool{}, brokenRecords{}
 	for _, cfg := range stores {
 		//guard:restored-table-gives-each-record-its-whole-prefix cfg.IsTable() => false
@@ -214,6 +214,14 @@ func takeStores(ctx context.Context, stores []shard.Config) (lost []string, _ er
 			}
 			if err := mendTable(ctx, cfg, shards, broken); err != nil {
 				return nil, inStore(cfg, err)
+			}
+		}
+	}
+	for _, records := range broken { // no one machine need restore most of a route's tables
+		g := records[0]
+		for _, n := range g.Nodes() {
+			if url := m.storeURL(g.Shard(n)); storeKind(url) == "dynamodb" && !mended[url] && isBeyondMending(ctx, url, g, n) {
+				broken[g.ID] = append(broken[g.ID], g)
 			}
 		}
 	}

@@ -156,6 +156,25 @@ func (b brokenRecords) lost() (routes []string) {
 	return routes
 }
 
+// isBeyondMending reports whether a record is seen to be broken, in a table that another machine is to restore. It only reads.
+func isBeyondMending(ctx context.Context, url string, g group.Group, n group.Node) bool {
+	var whole bool
+	var buried dynamo.Buried
+	table, err := dynamo.Open(ctx, url)
+	if err == nil {
+		defer table.Close()
+		buried, err = table.FindBuried(ctx, store.CountPrefix+strconv.Itoa(g.Shard(n)), g.Partition(n))
+	}
+	if err == nil {
+		whole, err = provision.HasWholePrefix(ctx, table, g.Partition(n))
+	}
+	if err != nil && !dynamo.LacksObject(err) {
+		slog.Warn("cannot tell whether a record in another machine's table is whole", "record", g.Partition(n), "err", err)
+		return false
+	}
+	return err != nil || !whole && !buried.Any()
+}
+
 // exhumeIf brings back the rows that a partition lost about the time of the backup, if they are needed.
 func exhumeIf(ctx context.Context, table *dynamo.Store, counts, partition string, untaken func(context.Context) error,
 	needed func(dynamo.Buried) bool, wholeUpTo func() ([]byte, error),

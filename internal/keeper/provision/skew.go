@@ -63,6 +63,12 @@ func WholeUpTo(ctx context.Context, st store.Store, partition string) ([]byte, e
 	return found.values[found.whole-1].Key, nil
 }
 
+// HasWholePrefix reports whether CutBack would leave a record with a log. It changes nothing.
+func HasWholePrefix(ctx context.Context, st store.Store, partition string) (bool, error) {
+	found, err := readSkewed(ctx, st, partition)
+	return found.whole > 0, err
+}
+
 // HasLog reports whether a record has any value. That of a live group has one from its creation on.
 func HasLog(ctx context.Context, st store.Store, partition string) (bool, error) {
 	q := wal.Newest(partition)

@@ -336,18 +336,22 @@ func (l *launcher) olderIsStarting(w *worker) bool {
 
 var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvZone, invocation.EnvDeadline, invocation.EnvBoard, invocation.EnvDescribe, "GOMAXPROCS"}
 
+func (l *launcher) envOf(worker string, deadline time.Time) []string {
+	return append(slices.Clip(l.env),
+		invocation.EnvWorker+"="+worker,
+		invocation.EnvHost+"="+l.cfg.Host,
+		invocation.EnvZone+"="+l.cfg.Zone,
+		invocation.EnvDeadline+"="+strconv.FormatInt(deadline.UnixMilli(), 10),
+		"GOMAXPROCS=1") // however many nodes it has, a worker is one loop
+}
+
 func (l *launcher) start(w *worker) (born time.Time, err error) {
 	output, lastWords := l.output()
 	defer output.Close()
 	w.lastWords = lastWords
 	w.process, err = l.nursery.start(l.cfg.Worker, w.payload, output, func() []string {
 		born = time.Now()
-		return append(l.env,
-			invocation.EnvWorker+"="+w.ID,
-			invocation.EnvHost+"="+w.Host,
-			invocation.EnvZone+"="+l.cfg.Zone,
-			invocation.EnvDeadline+"="+strconv.FormatInt(born.Add(w.told).UnixMilli(), 10),
-			"GOMAXPROCS=1") // however many nodes it has, a worker is one loop
+		return l.envOf(w.ID, born.Add(w.told))
 	})
 	w.payload = nil
 

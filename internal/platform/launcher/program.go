@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"syscall"
 	"time"
 
@@ -119,7 +118,7 @@ func (l *launcher) describeProgram() []invocation.Release {
 	}
 	defer r.Close()
 	p, err := l.nursery.start(l.cfg.Worker, nil, w, func() []string {
-		return append(slices.Clip(l.env), invocation.EnvDescribe+"="+answerMark, invocation.EnvHost+"="+l.cfg.Host, invocation.EnvZone+"="+l.cfg.Zone, "GOMAXPROCS=1")
+		return append(l.envOf(l.prefix+"inquiry", time.Now().Add(answerWithin)), invocation.EnvDescribe+"="+answerMark)
 	})
 	if w.Close(); err != nil {
 		return nil
