@@ -178,6 +178,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TK2](tk2-skew-around-a-snapshot.md) A DynamoDB backup with skew loses a route that was taking a snapshot
 - [TC5](tc5-a-move-between-two-dumps.md) A record that moves between two databases' dumps is in neither
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
+- [K117](k117-a-copy-of-another-history.md) A disk that returns loses its copy of an earlier list of routes
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL

@@ -6,6 +6,6 @@
 
 **Fix.** Each launcher [starts its installed program](../internal/platform/launcher/program.go) with `MAYFLY_DESCRIBE`, and the library prints its machines and ends. A version is raised only if every launcher has answered that it has it.
 
-**Cost.** Each `mayfly upgrade` starts the program once on each launcher. No version is raised while a launcher's machine is silent, until it is dead or drained, nor if the program takes over 6 s to start. Lambda's functions are not asked.
+**Cost.** Each `mayfly upgrade` starts the program once on each launcher. No version is raised while a launcher's machine is silent, until it is dead or drained, nor if the program takes over 12 s to start. Lambda's functions are not asked.
 
 **Tests.** `admin.TestAnUpgradeWaitsForAMachineThatRunsNoWorker`, `launcher.TestALauncherSaysWhatItsInstalledProgramHas`.

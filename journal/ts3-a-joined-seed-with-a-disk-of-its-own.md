@@ -8,4 +8,4 @@
 
 **Cost.** A single machine that has lost its first five disks, and is not given `--shards`, is taken for one too. The command says so, and can be repeated.
 
-**Test.** `e2e.TestAClusterIsRestoredInPlaceFromItsJoinedMachines`.
+**Test.** `e2e.TestARestoreInPlaceTakesInJoinedMachinesThatNoSeedRemembers`.

@@ -56,6 +56,9 @@ type Divergence struct {
 // upgradesAtOnce bounds the routes that are being raised, each of which takes a snapshot.
 const upgradesAtOnce = 64
 
+// programPatience is a little more than a platform gives a worker program to start.
+const programPatience = 12 * time.Second
+
 // WriteTable prints a line for each state machine.
 func (v StateMachines) WriteTable(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -73,7 +76,7 @@ func (s *Server) stateMachines(ctx context.Context) (StateMachines, error) {
 	}
 	asked := make(chan programs, 1)
 	go func() {
-		asked <- s.askPrograms(ctx, &rollcall.Roll{Timeout: 3 * patience}, (*platform.Client).AskProgram)
+		asked <- s.askPrograms(ctx, &rollcall.Roll{Timeout: programPatience}, (*platform.Client).AskProgram)
 	}()
 	all := s.gatherRoutes(ctx)
 	routes := append(all.groups(), all.leftOut.standIns()...)
