@@ -215,6 +215,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
+- [K139](k139-old-calls-crowd-out-recent-ones.md) Calls on old bookings have those on new sailings refused
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
 - [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
