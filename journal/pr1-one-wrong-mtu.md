@@ -22,7 +22,8 @@ And no keeper launches on its own host while half of the others leave its launch
 
 **A third cause.** `/readyz` still failed for 28 s in one run, while no hold waited over 1.1 s. By the logs, the bad machine's keeper kept its buckets, and could not be asked about them.
 Once that has lasted 5 s, the checks and `status` now [read from each such group](../internal/cluster/admin/unspoken.go). That costs up to 1,000 reads a check. With more such groups, or with `--idle-after`, they still count as unknown.
-Three episodes of the script had not shown it again before this fix, so only `admin.TestAKeeperThatCannotBeAskedLeavesTheClusterReady` does.
+With one machine's outgoing packets of over 700 bytes lost, `/readyz` then passed from the fifth second on, in eight checks of ten. The other two each lacked one route, and were not traced.
+The test is `admin.TestAKeeperThatCannotBeAskedLeavesTheClusterReady`.
 
 **Not traced.** A first version of the test lost only the long messages, and not what followed on their connections, as TCP would. No worker was moved then, and yet writes waited for 6 to 23 s in five seeds of eight.
 The tester also saw `mayfly status` call a sound group "not serving" while only one machine's outgoing long packets were lost. Neither was staged again.
