@@ -754,6 +754,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TS7](ts7-a-restore-dropped-the-retention.md) A restore from a backup dropped the cluster's `log-retention`
 - [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
 - [TS9](ts9-two-leaps-emptied-a-series.md) Two leaps of the clock in a row emptied a series of backups
+- [TT3](tt3-deputies-sold-beside-restored-seeds.md) Deputies sold on beside restored seeds, so a seat was sold twice
+- [TT4](tt4-a-deputys-file-had-no-spare.md) One flipped bit in `progress.deputy` kept its machine from starting
 - [TU1](tu1-a-second-reboot-fired-a-timer-early.md) A second reboot fired a lease's timer early
 - [TU2](tu2-events-began-within-a-character.md) The stock client garbled a character between its first page and its events
 - [TU3](tu3-a-late-creation-found-the-successor.md) A late creation with a key was given another's stream or route

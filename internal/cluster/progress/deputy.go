@@ -1,16 +1,21 @@
 package progress
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -121,7 +126,7 @@ func (p *deputy) save(number int, run Run, vet func(known History) error) (Run, 
 	runs[number] = History{had}
 	runs.takeRuns(report{number: {run}})
 	write := func(dir string) error {
-		return stamp.WriteFile(dir, datadir.DeputyFile, seal(runs, datadir.ProgressFile))
+		return stamp.WriteFile(dir, datadir.DeputyFile, bytes.Repeat(seal(runs, datadir.ProgressFile), 2))
 	}
 	if err := write(dir); err != nil {
 		return Run{}, err
@@ -131,13 +136,19 @@ func (p *deputy) save(number int, run Run, vet func(known History) error) (Run, 
 	return check()
 }
 
-// readDeputys returns the last run of each shard that a folder's deputy has ever followed.
+// readDeputys returns the last run of each shard that a folder's deputy has ever followed. Its file has them twice, in case of damage.
 func readDeputys(dir string) (report, error) {
-	runs, err := readReport(filepath.Join(dir, datadir.DeputyFile))
+	path := filepath.Join(dir, datadir.DeputyFile)
+	file, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+		return report{}, nil
 	}
-	return runs, err
+	for _, sealed := range [][]byte{file[:len(file)/2], file[len(file)/2:]} {
+		if runs := (report{}); unseal(sealed, datadir.ProgressFile, &runs) == nil {
+			return runs, nil
+		}
+	}
+	return nil, cmp.Or(err, fmt.Errorf("%s: %w", path, codec.ErrDamaged))
 }
 
 // takeRuns raises the runs that a report has, and adds none. It changes no history in place.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
@@ -112,5 +114,38 @@ func TestWhichStepsADeputySaves(t *testing.T) {
 	}
 	if _, err := tell(); err == nil {
 		t.Error("it saves the step of a shard that has been replaced")
+	}
+}
+
+// Bug TT3. A seed that has been restored refuses the old cluster's calls, and any `up` of that would stop for it.
+func TestThereAreNoDeputiesWhileAMachineRefusesTheCounts(t *testing.T) {
+	t.Parallel()
+	site, shards := withDeputies(t)
+	r := shards[1]
+	hangAll(site[1:], shards[1:], nil)
+	site[0].joining.Store(true)
+	for range 10 { // on a busy machine the refusal may be late
+		if r.step() != nil && r.lookout.forsaken.Load() == nil {
+			return
+		}
+	}
+	t.Error("the old cluster sells on")
+}
+
+// Bug TT4.
+func TestADeputysFileOutlivesAFlippedBit(t *testing.T) {
+	t.Parallel()
+	site, shards := withDeputies(t)
+	p := &deputy{folder: func() string { return site[0].dir }}
+	golden.Must(p.step(mark{Shard: 1, Boot: shards[1].history.last().Boot, Step: 90}))
+	path := filepath.Join(site[0].dir, datadir.DeputyFile)
+	file := golden.Must(os.ReadFile(path))
+	for i := range file {
+		file[i] ^= 1
+		golden.Must(0, os.WriteFile(path, file, 0o600))
+		if known, err := Recall(site[0].dir); err != nil || known[1].last().Step != 90 {
+			t.Fatalf("with byte %d damaged, the folder recalls %v, %v", i, known, err)
+		}
+		file[i] ^= 1
 	}
 }

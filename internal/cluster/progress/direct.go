@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -51,11 +52,16 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 	}
 	count := directCount{given.Proxy.Sender, report{d.cfg.Number: h}}
 	// Calls are waiting, so the shard turns to the deputies before every `up` has had its second.
-	forsake := time.AfterFunc(lookPatience, func() { d.lookout.forsaken.Store(given.Proxy) })
+	forsake := time.AfterFunc(lookPatience, func() { d.forsake(given.Proxy) })
 	replies := gather(ctx, d.roll, given.Others, func(ctx context.Context, to topology.Machine, _ *struct{}) error {
 		err := d.others.Do(ctx, http.MethodPost, to.Control, directPath, count, nil)
 		if err == nil && slices.Contains(given.Witnesses, to.Host) {
 			forsake.Stop()
+		}
+		//guard:machine-that-refuses-count-ends-deputies !isSilence(err) => false
+		if err != nil && ctx.Err() == nil && !isSilence(err) {
+			d.rebuffed.Store(new(time.Now()))
+			d.lookout.forsaken.Store(nil)
 		}
 		return err
 	})
@@ -79,11 +85,30 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 		d.lookout.forsaken.Store(nil)
 		return d.disowned
 	}
-	d.lookout.forsaken.Store(given.Proxy)
+	if !d.forsake(given.Proxy) {
+		return unnoted
+	}
 	if noted, err := d.tellDeputies(ctx, h, given); noted || err != nil {
 		return err
 	}
 	return unnoted
+}
+
+// forsake turns to the deputies, and reports whether it may. A machine that refuses a count may have been
+// restored, or be in another instance. `up` would find out, and might stop the shard. A deputy cannot.
+func (d *disk) forsake(p *proxy) bool {
+	if at := d.rebuffed.Load(); at != nil && time.Since(*at) < slowFor {
+		p = nil
+	}
+	d.lookout.forsaken.Store(p)
+	return p != nil
+}
+
+// isSilence reports whether a call has failed without a word from the other end.
+func isSilence(err error) bool {
+	failed, ok := errors.AsType[*net.OpError](err)
+	late, isNet := errors.AsType[net.Error](err)
+	return ok && failed.Op == "dial" || isNet && late.Timeout()
 }
 
 // serveDirect takes the word of another machine's shard, unless this machine would disown its `up`.

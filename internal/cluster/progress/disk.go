@@ -139,8 +139,9 @@ type disk struct {
 	lookout   *lookout
 	askedAll  time.Time // when every machine last was
 
-	telling          sync.Mutex // is held for a round, so that none overtakes another
-	disowned         error      // why the shard may not speak for its `up` until that answers again
+	telling          sync.Mutex                // is held for a round, so that none overtakes another
+	disowned         error                     // why the shard may not speak for its `up` until that answers again
+	rebuffed         atomic.Pointer[time.Time] // when a machine last refused a count of the shard's own telling
 	roll, deputyRoll *rollcall.Roll
 }
 

@@ -334,4 +334,9 @@ var circleGuards = []guard{
 		test:    test{"internal/cluster/timecheck", "TestALauncherWhoseUpHangsAsksTheOtherClocksItself"},
 		symptom: `a wrong clock is vouched for`,
 	},
+	{
+		name:    "machine-that-refuses-count-ends-deputies",
+		test:    test{"internal/cluster/progress", "TestThereAreNoDeputiesWhileAMachineRefusesTheCounts"},
+		symptom: `the old cluster sells on`,
+	},
 }
