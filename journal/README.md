@@ -180,6 +180,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K117](k117-a-copy-of-another-history.md) A disk that returns loses its copy of an earlier list of routes
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
+- [TU2](tu2-events-began-within-a-character.md) The stock client garbled a character between its first page and its events
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
@@ -757,7 +758,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TT3](tt3-deputies-sold-beside-restored-seeds.md) Deputies sold on beside restored seeds, so a seat was sold twice
 - [TT4](tt4-a-deputys-file-had-no-spare.md) One flipped bit in `progress.deputy` kept its machine from starting
 - [TU1](tu1-a-second-reboot-fired-a-timer-early.md) A second reboot fired a lease's timer early
-- [TU2](tu2-events-began-within-a-character.md) The stock client garbled a character between its first page and its events
 - [TU3](tu3-a-late-creation-found-the-successor.md) A late creation with a key was given another's stream or route
 - [TU4](tu4-a-timer-for-now-waited-a-whole-outage.md) A timer for the present waited as long as the last outage
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up

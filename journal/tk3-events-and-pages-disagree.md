@@ -17,4 +17,4 @@ Reads, trims and forks of `text/*` take an offset within an append, if a charact
 A reader that goes from a page to events within a character gets its last bytes [in base64](tu2-events-began-within-a-character.md).
 
 **Tests.** `streamapi.TestAPageGoesOnFromEventsThatEndWithinACharacter`, `TestEventsFromNowBeginWithAWholeCharacter`, `TestOnlyTextHasOffsetsWithinAnAppend`.
-`TestEventsSplitNoCharacterOrLineEnd` resumed from the offsets that the writer was given, and now does so from the reader's own.
+`TestEventsSplitNoCharacterOrLineEnd` resumed only from appends' ends, and now does so from events' offsets too.

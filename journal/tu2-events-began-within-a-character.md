@@ -8,6 +8,7 @@
 To end pages before an unfinished character would need no header, but would hide acknowledged bytes of a text in Latin-1 from every read.
 
 **Cost.** One more connection. A reader that ignores the header, and goes on from a page within a character, gets four letters in place of that character's end. The script for TK3 was one, and passes once it heeds the header.
-`now` is the stream's exact end, so a page from there may begin with the end of a character, which the stock client shows as one U+FFFD. The tester's script still exits 1 for that. An earlier `now` would fail as an `If-Match`.
 
-**Tests.** `streamapi.TestEventsFinishACharacterThatAPageHasBegun`, `streamapi.TestAPageGoesOnFromEventsThatEndWithinACharacter`.
+**Still open.** `now` is the stream's exact end, so a page from there may begin with the end of a character, which the stock client shows as one U+FFFD. The tester's script still exits 1 for that. An earlier `now` would fail as an `If-Match`.
+
+**Tests.** `streamapi.TestEventsFinishACharacterThatAPageHasBegun`, `streamapi.TestAPageGoesOnFromEventsThatEndWithinACharacter`. What is open has `streamapi.TestAPageFromNowBeginsWithAWholeCharacter`.

@@ -16,7 +16,8 @@ import (
 
 func TestEventsSplitNoCharacterOrLineEnd(t *testing.T) {
 	const text = "Göteborg → Åland 🚢\r\n\r\r\n\n🚢🚢\r"
-	want := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	want := lines.Replace(text)
 	for size := 1; size <= 5; size++ {
 		inRig(t, func(r *rig) {
 			r.want(201, "PUT", "a", "")
@@ -24,7 +25,7 @@ func TestEventsSplitNoCharacterOrLineEnd(t *testing.T) {
 			follower := r.later("GET", "a?offset=-1&live=sse", "")
 			// A reader of each path leaves after each piece.
 			type reader struct{ path, had, offset string }
-			var readers []reader
+			var readers, pagers []reader
 			fork := "fork0" // which has each piece from another stream
 			for piece := range slices.Chunk([]byte(text), size) {
 				source := fork
@@ -34,12 +35,22 @@ func TestEventsSplitNoCharacterOrLineEnd(t *testing.T) {
 				for _, path := range []string{"a", fork} {
 					had, offset := r.events(path, "-1")
 					readers = append(readers, reader{path, had, offset})
+					had, offset = r.page(path, "-1")
+					pagers = append(pagers, reader{path, had, offset})
 				}
 			}
 			r.want(204, "POST", "a", "", headerClosed, "true")
 			r.want(204, "POST", fork, "", headerClosed, "true")
 			if events := follower().text(); dataOf(events) != want || !utf8.ValidString(events) {
 				t.Fatalf("pieces of %d bytes are sent as %q", size, events)
+			}
+			for _, pager := range pagers {
+				if pager.path != "a" {
+					pager.path = fork
+				}
+				if rest, _ := r.events(pager.path, pager.offset); lines.Replace(pager.had)+rest != want {
+					t.Errorf("a reader of %s whose page had %q resumes with %q", pager.path, pager.had, rest)
+				}
 			}
 			for _, reader := range readers {
 				if reader.path != "a" {

@@ -51,3 +51,14 @@ func TestAFlushReachesEveryRowOfAnExcerpt(t *testing.T) {
 		}
 	}
 }
+
+// The scan has not looked into that range, and the next try may not delete it.
+func TestAnExcerptLeavesOutWhatItsTryHasDeleted(t *testing.T) {
+	x := Txn{excerpt: &excerpt{}}
+	x.writes.cut(cut{"c", "e"})
+	w := walk{txn: &x, next: []byte("a")}
+	w.reach(row{[]byte("g"), []byte("v")}, cursors{})
+	if x.excerpt.settle(); !slices.Equal(x.excerpt.cuts, cuts{{"a", "c"}, {"e", "g\x00"}}) {
+		t.Errorf("the excerpt covers %q", x.excerpt.cuts)
+	}
+}

@@ -206,8 +206,8 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "excerpt-leaves-out-what-its-try-has-deleted",
-		test:    test{"internal/node/rsm", "TestACallThatPassesMuchAgreesWithTheModel"},
-		symptom: `another answer than the model's`,
+		test:    test{"internal/node/lsm", "TestAnExcerptLeavesOutWhatItsTryHasDeleted"},
+		symptom: `the excerpt covers`,
 	},
 	{
 		name:    "scan-learns-nothing-under-its-own-writes",
