@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 )
@@ -33,4 +36,9 @@ func TestLogsThatLoseTheirLastCommitSellNothing(t *testing.T) {
 	check(t, c.BeginAgain())
 	c.says("the shard's disk is behind")
 	c.waitsForDisks("$catalog")
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if err := c.holdSeat(ctx, "route-1", "eve"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("another hold of the seat got %v", err)
+	}
 }

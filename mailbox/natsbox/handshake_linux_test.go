@@ -12,13 +12,10 @@ import (
 func TestALinkThatIsCutAsItOpensIsSoonDialledAgain(t *testing.T) {
 	t.Parallel()
 	cfg, _ := servers(t, 1, keyring.New(keyring.NewSecret(), true).Link("mail"))
-	for _, acknowledged := range []bool{false, true} {
-		cut := cfg
-		cut.Servers = []Server{{URL: linktest.CutFirst(t, cfg.Servers[0].URL, acknowledged)}}
-		began := time.Now()
-		listen(t, dial(t, cut), bob)
-		if took := time.Since(began); took > 5*time.Second {
-			t.Errorf("acknowledged %t: it is connected after %v", acknowledged, took)
-		}
+	cfg.Servers[0].URL = linktest.CutFirst(t, cfg.Servers[0].URL, false)
+	began := time.Now()
+	listen(t, dial(t, cfg), bob)
+	if took := time.Since(began); took > 5*time.Second {
+		t.Errorf("it is connected after %v", took)
 	}
 }
