@@ -193,6 +193,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K120](k120-no-rejoin-without-the-catalog.md) No record caught up while the catalog was down
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
+- [K123](k123-five-machines-do-not-heal.md) Five machines with two shards each do not heal
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
@@ -578,7 +579,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
 - [K118](k118-busy-crews-keep-their-places.md) At full launchers beside a dead shard, busy crews made no room
 - [K122](k122-three-full-shards.md) A route with three full shards answered no read
-- [K123](k123-five-machines-do-not-heal.md) Five machines with two shards each did not heal
 - [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
 - [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
 - [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that was cut amid a TLS handshake was dialled again late

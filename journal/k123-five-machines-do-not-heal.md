@@ -1,16 +1,17 @@
-# K123. Five machines with two shards each did not heal
+# K123. Five machines with two shards each do not heal
 
-**Found by** a model, among the limits that the manual admitted. With one machine dead, each route ran on four records for good, beside four spare shards.
+**Open. A fix was built, lost data, and was taken back.**
 
-**Cause.** No move could give a machine more of a route's records.
+**Found by** a model, among the limits that the manual admitted. With one machine dead, each route runs on four records, beside four spare shards.
 
-**Fix.** A [rebuild](../internal/keeper/planner/apart.go) may give a machine two of five, if every machine that is left has one already. A machine that has none is waited for, unless it is silent for `--move-after` too. When one returns or is added, the records are [parted](mv16-two-records-on-one-machine.md) again.
+**Cause.** No move may give a machine more of a route's records.
 
-We had thought that `safe-to` would then have to refuse any two of five such machines. It need not: the record that moves did not count, so every set of machines keeps at least what it had.
-Only a rebuild that finishes after its shard has come back moves one that counts. Those are as a rule called off.
+**The attempt.** A rebuild could give a machine two of five, if every machine that was left had one already. We argued that every set of machines kept at least the records that it had. That forgot the silent machine, which may only be off.
 
-The rest of the old entry is by design, and is listed so: a record that has no majority to be rebuilt from cannot be.
+A model tester showed it on real processes, as TV2. One machine was off for over `move-after`. Two others were then lost, of which one had taken the rebuilt record, and the first came back.
+Three records of five were empty, and the route stayed down, in 5 runs of 5. In 2 of 2 with a lagging pair of shards, a hold had been confirmed on the two lost machines alone, and its seat was sold again after `accept-loss`. Without the fix, the route serves again within 5 s and loses nothing.
 
-**Cost.** Such a route can confirm a write on two machines, as one on a cluster of four does. It can lose one more machine, as before, or any two disks, where it could lose one.
+**Why no rule for silence will do.** A machine that is dead and one that is off look the same. To heal in the first run is to break, in the second, the promise that two machines may be lost.
+Only an operator's word that the machine is gone could allow it, as a drain is. That was not built.
 
-**Tests.** `planner.TestFiveMachinesWithTwoShardsEachHeal` and `TestARebuildDoublesUpOnlyAsALastResort`.
+**Test.** `planner.TestFiveMachinesWithTwoShardsEachHeal` is expected to fail.

@@ -287,11 +287,6 @@ func (rm *removal) checkLaterMoves(e evidence, unfit map[group.ID]int) error {
 		c.Shards[n].Answers = e.servers.works(n)
 	}
 	groups := catalog.Groups(e.entries, catalog.Pending, catalog.Live)
-	for _, entry := range e.entries {
-		if entry.Stage == catalog.Live && entry.Coming.Node != 0 { // a rebuild may double up, and finish though its shard is back
-			groups = append(groups, entry.With(entry.Coming))
-		}
-	}
 	for _, size := range slices.Compact(slices.Sorted(slices.Values(append(e.replicas, rm.Replicas)))) {
 		//guard:safe-to-foresees-later-routes fresh != nil => fresh != nil && false
 		if fresh := c.Fresh(size, shards); fresh != nil {

@@ -89,30 +89,3 @@ func TestWhatIsSafeToStopStaysSoForARouteThatAnotherMachineCreates(t *testing.T)
 		t.Error("it is called safe, and a route of three could be left with one")
 	}
 }
-
-// The route's first record is being rebuilt beside its second, and its old shard has just come back.
-func TestSafeToWeighsARebuildThatDoublesUp(t *testing.T) {
-	t.Parallel()
-	var machines []topology.Machine
-	for _, host := range "abcde" {
-		machines = append(machines, topology.Machine{Host: string(host), Roles: topology.Roles{Shards: 2}})
-	}
-	top, servers := topology.New(machines), serverStates{}
-	for _, s := range top.Servers[topology.Store] {
-		servers[topology.Store] = append(servers[topology.Store], serverState{Server: s, answered: true, working: true})
-	}
-	rm, _ := New(Config{}, top).newRemoval(Question{Stop, []string{"b", "c"}})
-	e := wellRoute(servers)
-	route := &e.entries[0]
-	route.Shards = nil
-	for _, m := range machines {
-		route.Shards = append(route.Shards, top.ShardsOn(m.Host)[0])
-	}
-	if err := rm.checkLaterMoves(e, nil); err != nil {
-		t.Fatal(err)
-	}
-	route.Coming.Node, route.Coming.Shard = 1, top.ShardsOn("b")[1]
-	if rm.checkLaterMoves(e, nil) == nil {
-		t.Error("two machines that will have three of its records are safe to stop")
-	}
-}

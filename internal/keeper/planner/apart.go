@@ -18,9 +18,6 @@ func (c Cluster) sites() members.Sites {
 
 // keepsApart reports whether a group could still lose any machine, zone and database that it can now, with a record on another
 // shard. A move that is not needed puts no more records together at all. MostOn rests on this.
-//
-// The exception is a rebuild with no machine to spare, which may give one a minority. Every machine that is left then has
-// at least the records that it had, so whichever of them could be lost before the move still can.
 func (p *plan) keepsApart(r record, to *shard, why Cause) bool {
 	if slices.Contains(r.Shards, to.number) {
 		return false
@@ -34,21 +31,10 @@ func (p *plan) keepsApart(r record, to *shard, why Cause) bool {
 			may.InDatabase = max(may.InDatabase, p.sites.Company(n, others[:i]).InDatabase)
 		}
 	}
-	if why == Rebuild && p.shards[r.Shard(r.node)].Silent && p.usesEveryMachine(r) {
-		may.OnHost = max(may.OnHost, r.Size()/2)
-	}
 	//guard:move-respects-machines may.OnHost => may.OnHost+1
 	//guard:move-respects-zones may.InZone => may.InZone+1
 	//guard:move-respects-databases may.InDatabase => may.InDatabase+1
 	return would.OnHost <= may.OnHost && would.InZone <= may.InZone && would.InDatabase <= may.InDatabase
-}
-
-// usesEveryMachine reports whether a record's group has another on each machine with a shard that stays.
-func (p *plan) usesEveryMachine(r record) bool {
-	return !slices.ContainsFunc(p.shards, func(s shard) bool {
-		beside := func(n int) bool { return n != r.Shard(r.node) && p.sites[n].Host == p.sites[s.number].Host }
-		return !s.leaving() && !s.Gone && !slices.ContainsFunc(r.Shards, beside)
-	})
 }
 
 // Crowded returns what tells whether a group's shards are closer together than a new group's would be, if all were up.
