@@ -1,7 +1,5 @@
 # A442. A gap in a worker's mail puts off the verdict on its dead links
 
-**Open.**
-
 **Showed.** In the simulator's seed 2427627213103227 at `ddfe0843`. The machine of a one-node route's worker lost its links to all the shards, and 5% of its packets. Five seconds later the keeper had not moved the worker.
 
 **Found by** a soak.
@@ -17,7 +15,9 @@ The story has all five workers of a route on one machine, with real tables and a
 | a gap just before the verdict | 6.0 to 6.5 |
 | the same, in a trial where a gap excuses nothing | 3.1 to 3.4 |
 
-**Fix.** None. That trial only confirms the cause: without the rule, a partition that heals could get sound workers moved.
-To try: excuse a worker only until a call that it began after the gap has timed out.
+**Fix.** A gap [excuses no link that had stalled before it](../internal/keeper/relocate.go). A silence of 0.9 s, reported while mail still came, is not explained by a partition that began later.
+A gap that begins sooner still passes for a partition. The worker is then moved 3 s after the gap has ended.
 
-**Test.** `sim.TestACrewIsMovedInTimeAcrossAGapInItsMail` is expected to fail, and demands that the first row is in time.
+**Cost.** A machine that loses a shard, is then cut off, and gets both back at once may have a sound worker moved.
+
+**Test.** `sim.TestACrewIsMovedInTimeAcrossAGapInItsMail`.

@@ -1,7 +1,5 @@
 # A443. A keeper finds machines without mail one launch at a time
 
-**Open.**
-
 **Showed.** In the simulator's seed 2427627213106157 at `ddfe0843`. One disk of a three-node route was full, and another node's machine lost its mail. So did the route's keeper.
 The next keeper launched that node's successor on the same machine, twice. Each launch took 1.5 s to give up.
 
@@ -23,7 +21,15 @@ The waits add up without any such points if several machines have no mail. In th
 
 A story with one such machine and a change of keeper, as in the seed, took at most 3.0 s, and was not kept.
 
-**Fix.** None has been tried. After one unheard launch, a route that is down could be given two at once, with the same bids.
-The simulator should also stop blaming hosts for the catalog. That gives most seeds another story, so it needs a new soak.
+**Fix.** After one unheard launch, a crew that is down [goes where mail is known to come from](../internal/keeper/fleet.go): to a machine of one of its voters, or failing that of any worker that is heard. This outranks the hosts' points.
 
-**Test.** `sim.TestAWorkerIsReplacedInTimeAmongMachinesWithoutMail` is expected to fail, and demands that the first row is in time.
+Two earlier forms failed:
+
+- With any heard worker as proof, one seed took 5.6 s. That machine lost its mail just after its last report. A voter's machine adds no such risk to a bare majority, which needs it anyway.
+- If the keeper's own machine counted, two keepers on the sides of a partition took the route from each other: up to 36 elections, where `sim.TestTheKeepersOfTwoMachinesDoNotEvictEachOthersWorkersForEver` allows 20.
+
+We did not build two launches at once with the same bids. A worker without mail still reaches its shard, so it may win.
+
+**Cost.** Two of a crew's workers may share a machine until one retires. If no worker is heard on any other machine, the keeper still tries them in turn.
+
+**Test.** `sim.TestAWorkerIsReplacedInTimeAmongMachinesWithoutMail`.

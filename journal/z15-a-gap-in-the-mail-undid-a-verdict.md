@@ -9,7 +9,7 @@ and 5% of all packets were lost. The route had no leader for five seconds, and t
 The keeper takes such a gap for a partition, after which a worker may need three seconds to reconnect. So it dropped its verdict, and began to watch again.
 
 **Fix.** A gap [excuses](../internal/keeper/worker.go) no worker whose link to a healthy shard had been found dead while its mail still came. The seed's write is now answered after 3.9 s.
-A gap that begins before any such verdict still starts the watch again, since that is just how a partition looks. That can be late: see [A442](a442-a-gap-before-the-verdict.md).
+A gap that begins before any such verdict still starts the watch again, since that is just how a partition looks. [A442](a442-a-gap-before-the-verdict.md) has since narrowed that.
 
 **Cost.** A worker with a dead link to a peer's shard may be moved needlessly when a partition heals.
 

@@ -152,6 +152,7 @@ func (k *Keeper) checkLaunch(s *slot) {
 	k.opt.Logger.Warn("a launch was never heard from", "slot", s.Slot, "invocation", s.launch.invocation)
 	k.totals.Unheard++
 	s.launch.launcher.host.blame(launchUnheard, now)
+	s.unheardTill = now + health.Absence
 	k.endLaunch(s)
 	s.fail()
 }

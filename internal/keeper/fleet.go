@@ -175,19 +175,22 @@ func (s *slot) nextLauncher() *launcherState {
 }
 
 // A rank is what counts against a launcher, the weightiest first.
-type rank [8]int
+type rank [9]int
 
 // rank weighs a launcher for a slot, given where its peers are. One that owes an answer would probably
 // let the launch time out. A host that has lately failed is worse than any crowding, and a mere doubt is better.
 // A worker runs in the zone of its shard, so that a lost zone takes the workers and the records of the same nodes, which are a
 // minority. Failing that, a crew is spread evenly over the zones.
 func (k *Keeper) rank(s *slot, at *launcherState, peers []*launcherState, home string) rank {
-	var noProbe, owes, abroad, sameZone, sameHost, doubtful int
+	var noProbe, owes, unheard, abroad, sameZone, sameHost, doubtful int
 	if at.Host == k.opt.Host && k.alone() {
 		noProbe = 1
 	}
 	if k.overdue(at) {
 		owes = 1
+	}
+	if k.loop.Now() < s.unheardTill && s.crew.down() {
+		unheard = k.mailInDoubt(s.crew, at)
 	}
 	if at.Zone != home {
 		abroad = 1
@@ -204,7 +207,21 @@ func (k *Keeper) rank(s *slot, at *launcherState, peers []*launcherState, home s
 	if trouble > linkInDoubt/2 {
 		doubtful = 1
 	}
-	return rank{noProbe, owes, int(math.Round(trouble)), abroad, sameZone, sameHost, doubtful, at.load()}
+	return rank{noProbe, owes, unheard, int(math.Round(trouble)), abroad, sameZone, sameHost, doubtful, at.load()}
+}
+
+// mailInDoubt ranks a launcher by what is known of its host's mail. Each host without any costs a launch's timeout, and a crew
+// that is down pays that only once. It then goes where one of its voters is heard, or failing that any worker.
+func (k *Keeper) mailInDoubt(c *crew, at *launcherState) int {
+	lately := k.loop.Now() - health.Silence
+	votesThere := func(n node) bool { return n.canVote() && n.worker.launcher == at && n.worker.heard > lately }
+	switch {
+	case at.Host == k.opt.Host, !at.heardSince(lately): // its own host's are heard on either side of a partition
+		return 2
+	case slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return slices.ContainsFunc(g.nodes[:], votesThere) }):
+		return 0
+	}
+	return 1
 }
 
 // ask passes a launch to a launcher, and learns from its answer.

@@ -132,8 +132,11 @@ func (k *Keeper) untilLinkIsBlamed(w *worker, l mail.Link) time.Duration {
 	// The keeper hears of a silence, and begins to probe, a little after it starts.
 	needed := min(l.Silent-health.Stall-health.Doubt, reconnectTime)
 	// While the keeper was cut off from the worker, so was any shard on the keeper's side.
-	now := k.loop.Now()
-	switch watched := min(p.wellFor(now), now-w.heardAgain, now-k.membership.since); {
+	now, healed := k.loop.Now(), w.heardAgain
+	if slices.ContainsFunc(w.beforeGap, func(was mail.Link) bool { return was.Shard == l.Shard && was.Silent >= health.Stall }) {
+		healed = 0 // it had stalled while mail still came
+	}
+	switch watched := min(p.wellFor(now), now-healed, now-k.membership.since); {
 	case l.Silent < store.Timeout || !k.active():
 		return never
 	case watched >= needed:

@@ -62,13 +62,14 @@ type slot struct {
 	state  slotState
 	launch launch // unless the state is content
 
-	launched  time.Duration // when the last launch was
-	busyUntil time.Duration // the latest that its handover can still be going on
-	erredTill time.Duration // a launcher has lately answered neither yes nor no
-	failures  int           // launches in a row that came to nothing
-	notBefore time.Duration // the back-off for those
-	moves     moveBackoff
-	leaving   time.Duration // until when its worker counts as sent away
+	launched    time.Duration // when the last launch was
+	busyUntil   time.Duration // the latest that its handover can still be going on
+	erredTill   time.Duration // a launcher has lately answered neither yes nor no
+	unheardTill time.Duration // a launch has lately been given up
+	failures    int           // launches in a row that came to nothing
+	notBefore   time.Duration // the back-off for those
+	moves       moveBackoff
+	leaving     time.Duration // until when its worker counts as sent away
 }
 
 // A staffing is who runs a slot's nodes.

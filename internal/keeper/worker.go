@@ -25,6 +25,7 @@ type worker struct {
 
 	heard        time.Duration // when its latest report came
 	heardAgain   time.Duration // when one last came after a silence that may explain its dead links
+	beforeGap    []mail.Link   // those that were silent already
 	deadline     time.Duration // when the platform will kill it
 	forgotten    time.Duration // when the keeper will forget it, unless it is alive
 	rollCall     rollCall      // open while its life is in doubt
@@ -74,7 +75,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 			// A gap in its mail may be a partition, which would explain its silent links. But not if they were
 			// found dead while its mail still came. At worst that moves a worker whose machine has had both faults.
 			if len(w.cutOff) == 0 {
-				w.heardAgain = now
+				w.heardAgain, w.beforeGap = now, w.Links
 			}
 			k.awaitReturn(w)
 		}

@@ -2,12 +2,10 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// The workers' machine loses every shard. Just before the keeper would blame those links, a packet is lost again
-// and again, and holds up the machine's mail. That looks like a partition, so the keeper begins to watch afresh.
+// Bug A442. The workers' machine loses every shard. Just before the keeper would blame those links, a packet is lost again
+// and again, and holds up the machine's mail. That looks like a partition, but the links were silent before it.
 func TestACrewIsMovedInTimeAcrossAGapInItsMail(t *testing.T) {
 	t.Parallel()
 	play := func(loss float64) error {
@@ -24,5 +22,7 @@ func TestACrewIsMovedInTimeAcrossAGapInItsMail(t *testing.T) {
 	if err := play(0); err != nil {
 		t.Fatalf("with no gap: %v", err)
 	}
-	knownissue.Expect(t, "A442", "has no answer after 5s", play(1))
+	if err := play(1); err != nil {
+		t.Fatal(err)
+	}
 }

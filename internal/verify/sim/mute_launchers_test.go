@@ -2,12 +2,10 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// A machine of a bare majority loses its mail, and so have the next ones that the keeper tries.
-// Their launchers answer, so it finds them out one launch at a time.
+// Bug A443. A machine of a bare majority loses its mail, and so have the next ones that the keeper tries.
+// Their launchers answer, so only a launch finds one out.
 func TestAWorkerIsReplacedInTimeAmongMachinesWithoutMail(t *testing.T) {
 	t.Parallel()
 	many := oneRoute
@@ -38,5 +36,7 @@ func TestAWorkerIsReplacedInTimeAmongMachinesWithoutMail(t *testing.T) {
 	if err := play(1); err != nil {
 		t.Fatalf("with one such machine: %v", err)
 	}
-	knownissue.Expect(t, "A443", "a write waited", play(3))
+	if err := play(3); err != nil {
+		t.Fatal(err)
+	}
 }
