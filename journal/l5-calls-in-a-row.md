@@ -44,6 +44,8 @@ A page of the history, whose leader is killed after 2 s, takes 6.5 to 14.8 s, an
 We had a replay keep the first 256 KB that it fetches, whatever the cache drops. In a story of twenty seeds that saved 0.2 s of 2.8, in three others it saved nothing to speak of, and among 6,000 fresh seeds the slow answers were as many. It was taken out.
 Tiny tables are only part of the cause. With every worker ended in a burst of calls, one item a page and calls of 0.18 s, ten seeds took 4.6 to 5.5 s with tiny tables, and 4.4 to 6.3 s with real ones.
 
+Since [a replay no longer waits for its flushes](l71-a-leader-whose-copies-lagged.md), `sim.TestAReplayWhoseLeaderIsKilledIsInTime` and `sim.TestAReplayWhoseDiskFillsIsInTime` pass. The replay in whole pages is first late in seed 26, where it was in seed 2.
+
 **Cost.** More reads at once from a store that gives short pages, and for a copy of tables under 64 KB: up to 256, within the same 2 MB. On a slow store, a leader whose tables cannot be copied is replaced later: after 3.6 s and not 1.1 s, by arithmetic, at 0.12 s a call. A node that has rejoined may have an older snapshot than its peers, as any follower may, until it has copied the leader's.
 
 **Test.** `sim.TestRecoveryMakesFewCallsInARow`, `sim.TestARejoinThatHasLostNothingIsQuick`, `wal.TestALogFollowsOnlyOneThatItMeets`, `wal.TestEveryLogThatFollowsAnotherBecomesIt` (every two logs of up to five entries), `rsm.TestManyMakersDoNotMakeAListingLong`,

@@ -10,4 +10,4 @@
 
 **Cost.** A replaying leader whose shard seems slow twice within a second may resign where it stayed.
 
-**Test.** `sim.TestAFewQuickCallsKeepNoReplayOnASlowShard`.
+**Tests.** `node.TestAFewQuickCallsWipeOutNoDebt` fails if the verdict does not stand. `sim.TestAFewQuickCallsKeepNoReplayOnASlowShard` fails if there is no verdict. Its replay is long by a costly state machine, since [none waits for flushes](l71-a-leader-whose-copies-lagged.md).

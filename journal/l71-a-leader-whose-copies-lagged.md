@@ -1,4 +1,4 @@
-# L71. A follower whose copies lagged replays for over five seconds when it comes to lead (open)
+# L71. A follower whose copies lagged replays for over five seconds when it comes to lead
 
 **Showed.** In the simulator's seed 2825946789264475 at `ff73fc7`, with tiny tables, one item a page, large bookings, and a store of the usual speed that lost 1.5% of its calls.
 Each follower's copy of the leader's snapshot waited for a read that timed out, and then failed. They went on taking entries. Then every worker ended.
@@ -13,7 +13,7 @@ waits for a flush whenever the memtable is full. The simulator shrinks tables an
 It is not [L5](l5-calls-in-a-row.md), which takes a slow store. The story takes 7.5 to 8.3 s, and took 7.8 to 8.7 s at `552bef5`. If the followers can copy, it takes 1.5 to 1.9 s.
 With tables of the real size it takes 0.8 to 1.0 s, and the longest that we saw with the largest bookings was 1.7 s. So we have not shown that a real route can meet this.
 
-**Fix.** None yet. We built three on `0df6c8c`, and kept none. Nearly all of the time goes in the waits for flushes. Each range below is of five seeds.
+**Earlier trials.** We built three on `0df6c8c`, and kept none. Nearly all of the time goes in the waits for flushes. Each range below is of five seeds.
 
 | trial | the story (7.5 to 8.3 s) | why it was not kept |
 |---|---|---|
@@ -26,6 +26,10 @@ And only tests set a scale: those two change nothing that a real route runs, and
 
 We did not build a leader that copies a peer's later snapshot in place of the replay. It would not mend the story, in which the only shard with such a snapshot is stopped.
 
-**Cost.** None.
+**Fix.** A leader's [replay goes on beside its flushes](../internal/node/apply.go), up to the 32 MB that a follower may hold. The two bounds are now one, so no replay that a follower has accepted waits for a write. New commands still wait until the state is under 12 MB.
 
-**Test.** `sim.TestAFollowerWhoseCopiesLaggedLeadsInTime` is expected to fail.
+This is the first trial with a bound. We had turned it down because it gains little at the real size, and that is still so. But it also mends [Z75](z75-late-seeds-with-no-known-cause.md) and two of [L5](l5-calls-in-a-row.md)'s stories, so it removes a class of late seeds that hid others.
+
+**Cost.** A new leader may hold 32 MB of unflushed changes for a moment, where it held 12.
+
+**Test.** `sim.TestAFollowerWhoseCopiesLaggedLeadsInTime`. [L62](l62-a-few-quick-calls.md)'s test got its long replay from those waits, and has been staged anew.

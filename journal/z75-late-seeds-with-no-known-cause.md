@@ -1,6 +1,6 @@
 # Z75. A rejoin deposes a leader that replays, and other causes of late seeds
 
-**Open.** This ID first stood for every late seed that was not traced. It now names one cause, which has [a story](#the-stories).
+This ID first stood for every late seed that was not traced. It now names one cause, which has [a story](#the-stories).
 
 **Showed.** Seven seeds in about 140,000, at `4649c98` and `dcd26a5`, match no other known issue. [soak.md](soak.md) says what can be seen in each. None broke a check of safety.
 
@@ -8,7 +8,11 @@
 
 **Cause.** It was not known at first. In seed 1744975251444441, of three nodes with a shard that keeps restarting, a new leader holds a read while it waits for the time, and is then replaced.
 
-**Fix.** None has been tried.
+**Fix.** [A replay no longer waits for its flushes](l71-a-leader-whose-copies-lagged.md), so two in a row fit in the five seconds. A rejoin still deposes the leader, since it must raise the term. The figures below are from before the fix.
+
+**Cost.** As L71's.
+
+**Test.** `sim.TestAReplayOutlastsARestartOfAFollowersShard`.
 
 **One of them, traced.** In that seed two of the three nodes share a machine, and the third is rejoining. It has lately told the time, but answers no heartbeat, so each new leader holds the read for 1.5 s in the hope of
 another machine's clock. The rejoin deposes the first before then, and the second is killed. A script showed the 1.5 s, but did not reach five, and was not kept.

@@ -63,6 +63,7 @@ type execution struct {
 	commands []state.Command
 	outcomes []state.Outcome // one for each command, if there is a Trace
 	writes   []heldWrite     // those commands and the failed ones, if this leader proposed the entry
+	bytes    int             // of the commands among them
 	reads    uint64          // how many had arrived before it did
 	proposed time.Duration   // and when that was
 
@@ -162,16 +163,23 @@ func (a *applier) replay() {
 		end = a.leader.termStart
 	}
 	for !a.broken && a.state.LogIndex() < end && !a.replaying.Waiting() {
-		if a.state.Full() {
-			if a.leader != nil {
-				a.state.Flush()
-			}
+		if a.state.Full() && !a.overfills() {
 			return
 		}
 		if !a.replayNext() {
 			return
 		}
 	}
+}
+
+// overfills is asked when the state is full. A leader then begins a flush, and reports whether its replay goes on beside that.
+// It does for all that a follower may hold, since each wait would be more store calls in a row while the group is down.
+func (a *applier) overfills() bool {
+	if a.leader == nil {
+		return false
+	}
+	a.state.Flush()
+	return a.state.Unflushed() < maxReplayWeight
 }
 
 func (a *applier) replayNext() (done bool) {

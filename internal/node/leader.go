@@ -81,6 +81,7 @@ type proposer struct {
 	awaitingFetch []*mail.Request // writes that have missed
 	awaitingQuote []heldWrite     // committed writes whose answers wait for a fetch
 	backlog       int             // bytes in all that are not yet answered
+	window        window
 
 	version       uint32 // of the state machine, for the next entry
 	tickDue       bool   // an entry is wanted even if there is no write
@@ -287,7 +288,7 @@ func (l *leader) propose() {
 		return
 	}
 	l.awaitingState = !l.stateReady()
-	if l.awaitingState {
+	if l.awaitingState || !l.tickDue && len(l.next) > 0 && l.windowRoom() <= 0 {
 		return
 	}
 	timestamp, known := l.loggedTime()
@@ -347,8 +348,8 @@ func (l *leader) propose() {
 // successor may have acknowledged the same write.
 func (l *leader) execute(draft *rsm.Draft, e *execution) {
 	e.writes = slices.Grow(e.fewWrites[:0], len(l.next))
-	taken, size := 0, 0
-	for taken < len(l.next) && size < replica.MaxAppend && !draft.Full() && l.executing.MayStep() {
+	taken, room := 0, min(replica.MaxAppend, l.windowRoom())
+	for taken < len(l.next) && e.bytes < room && !draft.Full() && l.executing.MayStep() {
 		request := l.next[taken]
 		taken++
 		o, ok := draft.Add(request.Command)
@@ -366,9 +367,10 @@ func (l *leader) execute(draft *rsm.Draft, e *execution) {
 		default:
 			e.writes = append(e.writes, heldWrite{request, o})
 			l.noteOutcome(e, o)
-			size += request.Size()
+			e.bytes += request.Size()
 		}
 	}
+	l.window.logged += e.bytes
 	l.next = slices.Delete(l.next, 0, taken)
 	l.fireTimers(draft, e)
 }
@@ -417,6 +419,7 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 // the entry, which is all that the reads before it wait for.
 func (l *leader) acknowledge(e *execution) {
 	l.acknowledged = e.proposed
+	l.leaveWindow(e)
 	for _, w := range e.writes {
 		l.complete(w)
 	}

@@ -1,10 +1,12 @@
 package record
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -214,6 +216,14 @@ func (q *queue) pop() queuedRead {
 
 // bytesIn returns how many bytes move in a time.
 func (s *Scheduler) bytesIn(d time.Duration) int { return int(s.rate * d.Seconds()) }
+
+// Share returns how many bytes each of so many nodes may log, if all are to be stored before any is in doubt.
+func (s *Scheduler) Share(nodes int) int {
+	if s == nil {
+		return math.MaxInt
+	}
+	return max(s.bytesIn(health.Doubt)/nodes, 1)
+}
 
 // Spare reports whether there is bandwidth for repeating a slow read. When there is
 // none, the read is probably slow for want of it, and a repeat would make that worse.

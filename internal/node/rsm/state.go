@@ -141,6 +141,9 @@ func (s *State) checkpointed(root state.Root) {
 // Full reports whether the next entry must wait for a checkpoint to free memory.
 func (s *State) Full() bool { return s.next == 0 && s.tree.Full() }
 
+// Unflushed returns about how many bytes of memory the changes take that no checkpoint holds.
+func (s *State) Unflushed() int { return s.tree.Unflushed() }
+
 // Outgrown reports whether the state is so large that it takes no write but a retirement.
 func (s *State) Outgrown() bool { return s.tree.Outgrown() }
 

@@ -146,7 +146,12 @@ func (l *loader) end(r Record, err error) {
 	l.done(r, err)
 }
 
+// read keeps its page to what the link moves in a moment. Small transfers pass large ones, so on a
+// thin link a long page would wait for as long as the groups that are already back have anything to write.
 func (l *loader) read(q store.Query, done func(store.Page)) {
+	if q.MaxBytes == 0 && !q.KeysOnly {
+		q.MaxBytes = l.job.Scheduler.Allowance()
+	}
 	l.job.TryRead(l.node, q, func(p store.Page, err error) {
 		switch {
 		case err != nil:

@@ -51,6 +51,17 @@ func (m *costly) Query(tx state.Tx, query []byte) []byte {
 	return m.Ledger.Query(tx, query)
 }
 
+// A costlyToLead ledger takes its time from whichever worker leads a route.
+type costlyToLead struct {
+	costly
+	route *route
+}
+
+func (m *costlyToLead) Apply(tx state.Tx, command []byte) []byte {
+	m.worker = m.route.leader
+	return m.costly.Apply(tx, command)
+}
+
 // startCostly replaces the workers of some nodes with ones that run a costly ledger.
 func (s *stage) startCostly(cost time.Duration, nodes ...group.Node) (machines []*costly) {
 	for _, n := range nodes {

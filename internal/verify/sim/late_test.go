@@ -145,7 +145,7 @@ func TestALeaderWhoseShardKeepsRestartingIsReplacedInTimeOnASlowNetwork(t *testi
 	}
 }
 
-// The followers take entries but can copy no snapshot, so the next leader must replay them all. The store is quick.
+// Bug L71. The followers take entries but can copy no snapshot, so the next leader must replay them all. The store is quick.
 // Only the successors have tiny tables, which keeps the test cheap.
 func TestAFollowerWhoseCopiesLaggedLeadsInTime(t *testing.T) {
 	t.Parallel()
@@ -164,7 +164,9 @@ func TestAFollowerWhoseCopiesLaggedLeadsInTime(t *testing.T) {
 		s.killWorkers()
 		s.call(hold, recovery)
 	})
-	knownissue.Expect(t, "L71", "has no answer after 5s", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // Bug L72. Nothing is slow.

@@ -182,6 +182,7 @@ func TestAFewQuickCallsKeepNoReplayOnASlowShard(t *testing.T) {
 	fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 3}.serve(t, func(s *service) {
 		s.plan.storeDelay = delay.Latency{P50: 20 * ms, P99: 20 * ms}
 		s.leaveLongReplay(250)
+		s.program = programOf(&costlyToLead{costly{cost: 12 * ms}, s.r})
 		leader := s.awaitReign()
 		op := s.r.operation("s1", hold)
 		s.begin(op, s.gateways[0], func() {})

@@ -3,14 +3,12 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // In these stories a new leader is lost while it replays, and the next begins again. Soaks found them:
 // see journal/z75-late-seeds-with-no-known-cause.md.
 
-// This shows that the others are late only by their faults, and that the route can do without that follower.
+// The route can do without that follower.
 func TestAReplayOutlastsTheDeathOfAFollowersShard(t *testing.T) {
 	t.Parallel()
 	err := interruptReplay(t, 2*time.Second, func(s *service, _ *member, followers []*member) { s.stopShards(followers[0]) })
@@ -19,17 +17,21 @@ func TestAReplayOutlastsTheDeathOfAFollowersShard(t *testing.T) {
 	}
 }
 
-// The follower's rejoin raises the term, and so deposes the leader.
+// Bug Z75. The follower's rejoin raises the term, and so deposes the leader.
 func TestAReplayOutlastsARestartOfAFollowersShard(t *testing.T) {
 	t.Parallel()
 	err := interruptReplay(t, 2*time.Second, func(s *service, _ *member, followers []*member) { s.reboot(followers[0].shard) })
-	knownissue.Expect(t, "Z75", "has no answer after 5s", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestAReplayWhoseLeaderIsKilledIsInTime(t *testing.T) {
 	t.Parallel()
 	err := interruptReplay(t, 3*time.Second, func(s *service, _ *member, _ []*member) { s.r.leader.kill() })
-	knownissue.Expect(t, "L5", "has no answer after 5s", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The leader can flush no table, and three followers' machines lose a shard.
@@ -41,7 +43,9 @@ func TestAReplayWhoseDiskFillsIsInTime(t *testing.T) {
 			s.unlink(m, followers[0])
 		}
 	})
-	knownissue.Expect(t, "L5", "has no answer after 5s", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // interruptReplay kills every worker on a slow network, and demands a write in time. The fault comes so long

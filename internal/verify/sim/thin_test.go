@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug A400. The bookings take a sixth of the link, but the logs write their backlog many times over.
@@ -29,7 +28,9 @@ func TestACrewComesBackInTimeFromALongOutageOnABusyLink(t *testing.T) {
 	if longest := silenceAfterAnOutage(t, 20*time.Second, 0.64e6); longest > recovery {
 		err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
 	}
-	knownissue.Expect(t, "A403", "a route was silent", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // silenceAfterAnOutage kills every shard of one crew for a time, under a load of 160 kB a second. It returns the
