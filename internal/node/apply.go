@@ -23,6 +23,8 @@ const (
 	workerReplay = 2 * time.Second
 	workerFetch  = 96 << 20
 	WorkerTail   = 48 << 20
+	// workerReload bounds those logs on a thin link, by the time that a new worker needs to read them.
+	workerReload = 1500 * time.Millisecond
 )
 
 // An applier keeps a state in step with the log.
@@ -124,7 +126,7 @@ func (a *applier) spent(since time.Duration) {
 	nodes := a.cfg.Siblings()
 	a.uncovered += a.job.Loop.Worked() - since
 	slow := a.uncovered >= min(maxReplay, workerReplay*time.Duration(a.cfg.Group.Size())/time.Duration(nodes))
-	long := a.log.Tail() >= WorkerTail/nodes && !a.state.Busy() && len(a.roots) == 0
+	long := a.log.Tail() >= min(WorkerTail, a.job.Scheduler.Carries(workerReload))/nodes && !a.state.Busy() && len(a.roots) == 0
 	heavy := a.state.ReplayBytes() >= workerFetch/nodes*a.cfg.Group.Size()
 	if slow || long || heavy {
 		a.uncovered = 0

@@ -17,7 +17,8 @@ type window struct {
 
 // windowRoom returns how many more bytes may be logged. Any room at all takes a write.
 func (l *leader) windowRoom() int {
-	return min(l.job.Scheduler.Share(l.node.cfg.Siblings()), maxBacklog) + l.window.widened - l.window.logged
+	share := l.job.Scheduler.Carries(health.Doubt) / l.node.cfg.Siblings()
+	return min(max(share, 1), maxBacklog) + l.window.widened - l.window.logged
 }
 
 // leaveWindow is told of each entry that is committed.

@@ -6,7 +6,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -217,12 +216,12 @@ func (q *queue) pop() queuedRead {
 // bytesIn returns how many bytes move in a time.
 func (s *Scheduler) bytesIn(d time.Duration) int { return int(s.rate * d.Seconds()) }
 
-// Share returns how many bytes each of so many nodes may log, if all are to be stored before any is in doubt.
-func (s *Scheduler) Share(nodes int) int {
+// Carries returns how many bytes the worker can move in a time.
+func (s *Scheduler) Carries(d time.Duration) int {
 	if s == nil {
 		return math.MaxInt
 	}
-	return max(s.bytesIn(health.Doubt)/nodes, 1)
+	return s.bytesIn(d)
 }
 
 // Spare reports whether there is bandwidth for repeating a slow read. When there is

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug A402. The bookings take a twelfth of the link. But no route writes until five new workers have read its log.
@@ -42,5 +41,7 @@ func TestACrewWithLongLogsRestartsInTimeOnAThinLink(t *testing.T) {
 		}
 		s.await(patience, ops)
 	})
-	knownissue.Expect(t, "A402", "a write waited", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
