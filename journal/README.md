@@ -203,17 +203,12 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
-- [A402](a402-a-restart-reads-whole-logs.md) A restart of busy shared workers is late when cores, disks or links are short
 - [A441](a441-a-restart-reads-the-whole-list.md) With very many routes, a restart waits for the whole list
 - [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
 - [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
-- [A442](a442-a-gap-before-the-verdict.md) A gap in a worker's mail puts off the verdict on its dead links
-- [A443](a443-launches-that-are-never-heard.md) A keeper finds machines without mail one launch at a time
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
-- [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
-- [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
@@ -547,8 +542,12 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [A403](a400-a-backlog-fills-the-link.md#what-is-left-a403) After an outage of the store, a write to a busy route waits behind that route's backlog
+- [A402](a402-a-restart-reads-whole-logs.md) A restart of busy shared workers is late when cores, disks or links are short
+- [A403](a403-a-backlog-is-logged-at-once.md) After an outage of the store, routes waited behind their crew's backlog
 - [A430](a430-every-worker-remembers.md) At full launchers beside a dead shard, no crew of mixed routes makes room
 - [A440](a440-only-a-gateway-has-heard.md) A gateway that alone has heard of a change of crews cannot call the routes
+- [A442](a442-a-gap-before-the-verdict.md) A gap in a worker's mail puts off the verdict on its dead links
+- [A443](a443-launches-that-are-never-heard.md) A keeper finds machines without mail one launch at a time
 - [A460](a460-a-load-guessed-too-much.md) A load in short pages makes many reads that find nothing
 - [A470](a470-a-rejoin-under-an-ended-claim.md) A rejoin deposed the leader, although its shard had restarted again
 - [CL1](cl1-the-log-right-was-not-enough.md) A token with the right `log` could not use `mayfly log`
@@ -580,8 +579,14 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K118](k118-busy-crews-keep-their-places.md) At full launchers beside a dead shard, busy crews made no room
 - [K122](k122-three-full-shards.md) A route with three full shards answered no read
 - [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
+- [K128](k128-a-power-cut-after-a-healing.md) A power cut just after a seed's healing took 8.3 s (probably fixed)
+- [K129](k129-a-zones-cut-at-the-peak.md) A zone's cut stopped a route for 12.4 s (not traced)
+- [K130](k130-late-seeds.md) About one random simulation in 20,000 was late (fixed in part)
+- [K131](k131-starved-cores.md) On starved cores, recoveries and answers are late (not fixed)
 - [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
+- [K133](k133-writes-undecided-after-an-outage.md) After an outage of 20 s, some writes were undecided 20 s later (not traced)
 - [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that was cut amid a TLS handshake was dialled again late
+- [K135](k135-a-first-answer-past-silent-links.md) A gateway whose links to the mail drop packets is slow to get its first answer (not fixed)
 - [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent
 - [K138](k138-a-watchers-refusal-was-late.md) A watcher's refusal took 13 s
 - [K140](k140-other-sites-booked-seats.md) With no token, another site's page read customers' names and held a seat
@@ -606,6 +611,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K162](k162-three-readers-of-http-disagreed.md) The gateway's three readers of HTTP disagreed
 - [K163](k163-a-scan-fetched-each-table-twice.md) A long cold scan fetched its tables twice
 - [K164](k164-a-resumed-gateway-made-a-stream-again.md) A resumed gateway made a deleted fork or long stream again
+- [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [L73](l73-a-page-across-a-leap.md) A page of the log that spanned a leap of the index was fetched a table at a time
 - [L74](l74-moves-that-helped-were-backed-off.md) The last worker was left on a bad machine, since the others had been moved
 - [L75](l75-calls-waited-though-a-relay-was-found.md) Calls waited out their timers although a relay had been found
@@ -817,3 +823,4 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [Z11](z11-fixed-by-noting-a-tables-origin.md) After a DynamoDB restore, a deleted route's older objects stayed in S3
+- [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds

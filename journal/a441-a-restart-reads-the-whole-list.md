@@ -21,6 +21,6 @@ So a new keeper reads every entry before it answers for any, and each gateway re
 
 **A wrong guess** was that the sleepers, which are all woken to catch up, crowd out the busy routes. In the simulator, ten busy routes were back after 1.0 to 1.1 s, with 190 sleepers or none. That is far fewer sleepers, though.
 
-**Fix.** None has been tried. The keeper could ask the catalog about only the groups that wait.
+**Fix.** None has been tried. The keeper could ask the catalog about only the groups that wait. But workers name those by ID, and the catalog finds an entry only by its number or name. Nor would that end the bug, since the first half alone takes five seconds.
 
 **Test.** `steward.TestANewKeeperLetsARouteRejoinBeforeItHasReadAllTheOthers` is expected to fail. It counts the bytes that are read before the first answer, and not the time: 41 kB with 1,200 routes, and 428 kB with 12,000.
