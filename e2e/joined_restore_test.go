@@ -15,24 +15,28 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 )
 
-// Bug TS1. The joined machine starts before any that could tell it.
+// Bugs TS1 and TV4. The joined machine starts before the seeds. Its contact has no shards, and still names the old database.
 func TestAJoinedMachineFollowsTheDatabaseThatWasMoved(t *testing.T) {
 	t.Parallel()
 	db := pgtest.New(t)
 	db.Exec("CREATE DATABASE successor")
-	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 0\nstore = %q", db.URL), "mailboxes = 1"))
+	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 0\nstore = %q", db.URL), "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\ngateways = 1")
 	machines := s.foundAll()
-	check(t, machines[0].WaitReady(deadline(t)))
-	joined := s.join(5, machines[0])
+	machines = append(machines, s.begin(5))
+	check(t, machines[5].WaitReady(deadline(t)))
+	joined := s.join(6, machines[5])
 	check(t, joined.WaitReady(deadline(t)))
 	killAll(append(machines, joined))
 	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
 	db.Run("pg_restore", "--dbname="+db.URLOf("successor"), "dump")
+	s.begin(5).says("has not joined its cluster")
 	check(t, os.WriteFile(s.file(), []byte(strings.Replace(string(must(os.ReadFile(s.file()))), db.URL, db.URLOf("successor"), 1)), 0o600))
 
 	check(t, joined.BeginAgain())
 	joined.says("has not joined its cluster")
-	s.beginAll()
+	for i := range 5 {
+		s.begin(i)
+	}
 	check(t, joined.WaitReady(deadline(t)))
 	if stores := must(membership.Read(joined.Dir)).Settings["store"]; !slices.Equal(stores, []string{db.URLOf("successor")}) {
 		t.Fatalf("it goes on in %s", stores)

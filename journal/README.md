@@ -766,6 +766,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TU1](tu1-a-second-reboot-fired-a-timer-early.md) A second reboot fired a lease's timer early
 - [TU3](tu3-a-late-creation-found-the-successor.md) A late creation with a key was given another's stream or route
 - [TU4](tu4-a-timer-for-now-waited-a-whole-outage.md) A timer for the present waited as long as the last outage
+- [TV1](tv1-an-old-dry-run-covered-a-new-loss.md) An old dry run covered a new loss
+- [TV3](tv3-a-silent-launcher-spoke-for-the-sleepers.md) One silent launcher made the checks pass for sleepers that no program could run
+- [TV4](tv4-a-gateways-old-file-kept-the-old-database.md) A gateway's old cluster file kept joined machines on the old database
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum

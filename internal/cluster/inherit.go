@@ -77,8 +77,8 @@ func (m *machine) askStores(ctx context.Context, control *httpjson.Client) []str
 	defer cancel()
 	contact, _, _ := net.SplitHostPort(m.cached.Contact)
 	seeds := m.topology.Seeds()
-	hosts := map[string]bool{} // says which are seeds
-	if m.topology.List.Has(contact) {
+	hosts := map[string]bool{}                                                 // says which are seeds
+	if m.topology.List.Has(contact) && len(m.topology.ShardsOn(contact)) > 0 { // nothing else would show that its file is out of date
 		hosts[contact] = false
 	}
 	for _, seed := range seeds {

@@ -88,7 +88,7 @@ func (s *Server) gatherMeans(ctx context.Context) (m means) {
 	if s.sleepy.Load() {
 		kinds = append(kinds, topology.Launcher)
 		aside.Go(func() { m.boots = s.askDoubts(ctx, s.roll).boots })
-		aside.Go(func() { m.programs = s.askPrograms(ctx, s.roll, (*platform.Client).Program) })
+		aside.Go(func() { m.programs, _ = s.askPrograms(ctx, s.roll, (*platform.Client).Program) })
 	}
 	m.servers = s.askServers(ctx, s.roll, kinds...)
 	aside.Wait()

@@ -22,6 +22,9 @@ var errCatalogLost = errors.New("the loss of " + group.Catalog.Name + ", the lis
 func (s *Server) losses(ctx context.Context, names []string) (Losses, error) {
 	found, err := s.inspect(ctx, names)
 	if err == nil {
+		for _, e := range found.entries { // a loss that has been mended covers no later one
+			s.shown.forget(e.ID)
+		}
 		s.shown.add(found.orders())
 	}
 	return found.describe(), err

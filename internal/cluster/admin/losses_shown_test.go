@@ -74,3 +74,18 @@ func TestTheSecondYesAcceptsManyUnshownLosses(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Bug TV1.
+func TestADryRunTakesBackWhatAnEarlierOneShowed(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		s := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil))
+		_, err := s.losses(w.Context(), nil)
+		w.must(err)
+		w.provide(w.routes[0])
+		_, err = s.losses(w.Context(), nil)
+		w.must(err)
+		if s.shown.check([]succession{{ends: w.routes[0]}}) == nil {
+			w.Error("a new loss is accepted, as the one that has been mended")
+		}
+	})
+}

@@ -11,10 +11,10 @@ import (
 	"github.com/ferrybook/mayfly/internal/platform"
 )
 
-// programs are those from which the launchers would start the next workers. A silent launcher's is pending.
+// programs are those from which the launchers would start the next workers.
 type programs []platform.Program
 
-func (s *Server) askPrograms(ctx context.Context, roll *rollcall.Roll, ask func(*platform.Client, context.Context) (platform.Program, error)) programs {
+func (s *Server) askPrograms(ctx context.Context, roll *rollcall.Roll, ask func(*platform.Client, context.Context) (platform.Program, error)) (all programs, complete bool) {
 	var launchers []peer
 	for _, l := range s.Topology().Servers[topology.Launcher] {
 		if !l.Draining && !l.Gone() {
@@ -24,11 +24,10 @@ func (s *Server) askPrograms(ctx context.Context, roll *rollcall.Roll, ask func(
 	replies, silent := askAll(ctx, roll, launchers, func(ctx context.Context, addr string) (platform.Program, error) {
 		return ask(platform.At(s.Control, addr), ctx)
 	})
-	all := slices.Repeat(programs{{Pending: true}}, len(silent))
 	for _, r := range replies {
 		all = append(all, r.value)
 	}
-	return all
+	return all, len(silent) == 0
 }
 
 // limit lowers a version to one that every program is known to have, or that the machine is at already.
@@ -39,7 +38,8 @@ func (all programs) limit(version uint32, d catalog.Deployment) uint32 {
 	return version
 }
 
-// mayRun reports whether some program has a machine's version, or is only slow to say so again. Functions do not say.
+// mayRun reports whether some program has a machine's version, or is only slow to say so again. Functions do not say,
+// and the silence of every launcher is for another check.
 func (all programs) mayRun(d catalog.Deployment) bool {
 	return len(all) == 0 || slices.ContainsFunc(all, func(p platform.Program) bool {
 		r := p.Release(d.Name)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/platform"
@@ -66,5 +67,29 @@ func TestAnUpgradeWaitsForAMachineThatRunsNoWorker(t *testing.T) {
 		if version := possible(test.workers, test.onD); version != test.want {
 			t.Errorf("%+v: version %d may be ordered", test, version)
 		}
+	}
+}
+
+// Bug TV3.
+func TestASilentLauncherDoesNotSpeakForTheSleepers(t *testing.T) {
+	top := topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Launchers: 2}}})
+	for n := range top.Servers[topology.Launcher] {
+		port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if n == 1 {
+				panic(http.ErrAbortHandler)
+			}
+			httpjson.Answer(w, platform.Program{})
+		}))
+		t.Cleanup(port.Close)
+		top.Servers[topology.Launcher][n].Address = port.Listener.Addr().String()
+	}
+	s := New(Config{Control: golden.Must(httpjson.NewClient(auth.Security{}))}, top)
+	s.SetSleepy(true)
+	var all programs
+	for tries := 0; len(all) == 0 && tries < 100; tries++ { // the first launcher may be slow
+		all = s.gatherMeans(t.Context()).programs
+	}
+	if all.mayRun(catalog.Deployment{Name: "bank", Version: 1}) {
+		t.Error("the sleepers pass, and no launcher that answers can run them")
 	}
 }

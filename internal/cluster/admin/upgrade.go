@@ -76,7 +76,11 @@ func (s *Server) stateMachines(ctx context.Context) (StateMachines, error) {
 	}
 	asked := make(chan programs, 1)
 	go func() {
-		asked <- s.askPrograms(ctx, &rollcall.Roll{Timeout: programPatience}, (*platform.Client).AskProgram)
+		all, complete := s.askPrograms(ctx, &rollcall.Roll{Timeout: programPatience}, (*platform.Client).AskProgram)
+		if !complete {
+			all = append(all, platform.Program{}) // which has no machine
+		}
+		asked <- all
 	}()
 	all := s.gatherRoutes(ctx)
 	routes := append(all.groups(), all.leftOut.standIns()...)
