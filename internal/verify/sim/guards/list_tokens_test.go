@@ -30,7 +30,7 @@ var tokenGuards = []guard{
 	{
 		name:    "revoked-token-ends-its-watches",
 		test:    test{"internal/base/auth", "TestAReloadRevokesOnlyWhatHasChanged"},
-		symptom: `gone has ended: false`,
+		symptom: `2222 has ended: false`,
 	},
 	{
 		name:    "call-needs-its-right",
