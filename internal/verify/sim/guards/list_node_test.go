@@ -98,8 +98,8 @@ var nodeGuards = []guard{
 	},
 	{
 		name:    "shard-that-several-hosts-lose-is-not-their-fault",
-		test:    test{"internal/verify/sim", "TestOneMachineThatLosesLongPacketsStopsNoRoute"},
-		symptom: `on sound machines were replaced`,
+		test:    test{"internal/keeper", "TestAShardThatSeveralHostsLoseIsNotHeldAgainstTheSecond"},
+		symptom: `another has lost too`,
 	},
 	{
 		name:    "keeper-abstains-until-it-hears-its-workers",
