@@ -753,6 +753,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TR1](tr1-a-timer-fired-before-its-deadline.md) A timer fired before its deadline
 - [TR2](tr2-a-lease-from-before-a-machine-was-alone.md) A leap shortened a lease that was given while two machines agreed on the time
 - [TR3](tr3-another-scopes-lease-delayed-a-timer.md) Another scope's lease made a timer late by a whole outage
+- [TR4](tr4-a-retired-scopes-label-stayed.md) A retired scope's label and one request ID stayed in the records
 - [TS1](ts1-joined-machines-stayed-on-the-old-database.md) Joined machines stayed on the old database after a move
 - [TS2](ts2-any-old-landmark-let-a-copy-in.md) Any old landmark let a copy take the original's database
 - [TS3](ts3-a-joined-seed-with-a-disk-of-its-own.md) A joined seed that had lost its folder, but not its shard's mount, could not be restored in place

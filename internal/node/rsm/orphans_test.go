@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"testing"
 	"time"
 
@@ -19,7 +20,10 @@ func TestARetiredScopeLeavesNoTimerOrAnswer(t *testing.T) {
 	story := func(body string, expires int64) error {
 		n := loneLeader(t, func(w *world) { w.retention = time.Minute })
 		secret := rand.Text()
-		n.run(state.Command{Scope: "s", ID: "1", Expires: expires, Body: fmt.Appendf(nil, body, secret)})
+		for i := range 300 { // so that no merge erases it by chance
+			n.do(fmt.Sprint(i), "1", "list "+n.noise(200))
+		}
+		n.run(state.Command{Scope: "s", ID: secret, Expires: expires, Body: fmt.Appendf(nil, body, secret)})
 		if n.settle(); !n.holds(secret) {
 			t.Fatal("the search misses what is still kept")
 		}
@@ -33,6 +37,7 @@ func TestARetiredScopeLeavesNoTimerOrAnswer(t *testing.T) {
 	for body, expires := range map[string]int64{
 		"put k %s;get k": 0,
 		"put j %s;get j": epoch + month,
+		"list %s":        0, // bug TR4
 		fmt.Sprintf("timer %%s %d put_k_v", month): 0,
 		"timer %s 600000 put_k_v":                  0, // due after the retirement
 		"timer %s 1000 put_k_v":                    0,
@@ -51,7 +56,7 @@ func TestOnlyRetiredScopesLoseTheirTimersAndAnswers(t *testing.T) {
 	var secrets []string
 	for i := range 60 {
 		secrets = append(secrets, n.noise(24))
-		body := fmt.Appendf(nil, "timer %s 1500000 put_k_v;put k %[1]s;get k", secrets[i])
+		body := fmt.Appendf(nil, "timer %s 1500000 put_k_v;list %[1]s;put k %[1]s;get k", secrets[i])
 		commands = append(commands, state.Command{Scope: fmt.Sprint(i), ID: "1", Expires: epoch + month, Body: body})
 	}
 	first := n.run(commands...)
@@ -68,6 +73,9 @@ func TestOnlyRetiredScopesLoseTheirTimersAndAnswers(t *testing.T) {
 		} else if i%2 == 1 && !reflect.DeepEqual(n.run(c)[0], first[i]) {
 			t.Errorf("scope %d has lost its answer", i)
 		}
+	}
+	if listed := n.query("1", []byte("listed 0")).Answer; !regexp.MustCompile(` 1=\w+ 11=\w+ 13=`).Match(listed) {
+		t.Errorf("the directory has %s", listed)
 	}
 	if fired := n.unattended(20 * time.Minute); len(fired) != len(commands)/2 {
 		t.Errorf("%d timers have fired", len(fired))
