@@ -192,6 +192,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [K120](k120-no-rejoin-without-the-catalog.md) No record caught up while the catalog was down
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
+- [TT6](tt6-the-last-up-has-no-deputy.md) The shard of the last `up` that runs has no deputy
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [K123](k123-five-machines-do-not-heal.md) Five machines with two shards each do not heal
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
@@ -762,8 +763,11 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TS7](ts7-a-restore-dropped-the-retention.md) A restore from a backup dropped the cluster's `log-retention`
 - [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
 - [TS9](ts9-two-leaps-emptied-a-series.md) Two leaps of the clock in a row emptied a series of backups
+- [TT1](tt1-one-slow-link-slowed-every-census.md) One slow link slowed every shard of a large cluster
+- [TT2](tt2-one-stale-seed-stopped-inheritance.md) One stale seed kept new seeds from learning of an absent shard
 - [TT3](tt3-deputies-sold-beside-restored-seeds.md) Deputies sold on beside restored seeds, so a seat was sold twice
 - [TT4](tt4-a-deputys-file-had-no-spare.md) One flipped bit in `progress.deputy` kept its machine from starting
+- [TT5](tt5-lost-datagrams-held-up-every-census.md) Lost datagrams held up every census
 - [TU1](tu1-a-second-reboot-fired-a-timer-early.md) A second reboot fired a lease's timer early
 - [TU3](tu3-a-late-creation-found-the-successor.md) A late creation with a key was given another's stream or route
 - [TU4](tu4-a-timer-for-now-waited-a-whole-outage.md) A timer for the present waited as long as the last outage

@@ -1,6 +1,6 @@
 # A38. On several machines, routes stopped five seconds after most of their shards' `up`s hung
 
-**Fixed, but for a large cluster in which every `up` of a shard's circle hangs.** It is what [A34](a34-a-lone-up-that-hangs.md)'s fix left. [A watchdog](watchdog.md) now ends the hang after 20 s.
+**Fixed, but for a large cluster in which every `up` of a shard's circle hangs, and for [TT6](tt6-the-last-up-has-no-deputy.md).** It is what [A34](a34-a-lone-up-that-hangs.md)'s fix left. [A watchdog](watchdog.md) now ends the hang after 20 s.
 
 **Showed.** With three `up`s of five stopped by SIGSTOP, no write was confirmed until they went on. Their shards and workers were well. Nothing was lost.
 

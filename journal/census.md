@@ -29,7 +29,7 @@ A dagger marks a run in which the generator fell behind.
 So a large cluster serves, and the census stays. By design, a machine that falls silent holds up every call for 100 ms once, and then for 20 ms. A relay adds 150 ms once, and the chief 400 ms to a second.
 Up to twelve machines nothing changes, and so nothing does at the peak.
 
-**What is left.** A machine that knows better still has [a limited time](a19-hidden-pause.md): 100 ms, or 20 if it was silent before. A census knows only the steps that were stored before it was asked for.
+**What is left.** A machine that knows better still has [a limited time](a19-hidden-pause.md): 100 ms, or 20 if it has been silent or slow. A census knows only the steps that were stored before it was asked for.
 The census runs on real clocks, and the simulator does not drive it.
 
 **Tests.** `progress.TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks`, which was expected to fail, and the rest of `progress/census_test.go`. On real processes, `e2e.TestALargeClusterGoesBackWithItsMemory` logs how many holds follow once a bystander knows better, and that is now none.

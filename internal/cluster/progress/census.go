@@ -33,9 +33,9 @@ const (
 
 // Each part of a census has time for those below it to wait for the silent.
 var (
-	machinePace = pace{again: slowPatience, patience: mutePatience, ifSilent: slowPatience}
-	relayPace   = pace{again: 2 * slowPatience, patience: 150 * time.Millisecond, ifSilent: 150 * time.Millisecond}
-	takerPace   = pace{again: mutePatience, patience: 400 * time.Millisecond, ifSilent: askTimeout}
+	machinePace = pace{again: slowPatience / 4, patience: mutePatience, ifSilent: slowPatience}
+	relayPace   = pace{again: slowPatience, patience: 150 * time.Millisecond, ifSilent: 150 * time.Millisecond}
+	takerPace   = pace{again: 2 * slowPatience, patience: 400 * time.Millisecond, ifSilent: askTimeout}
 )
 
 func censusGap(machines int) time.Duration {

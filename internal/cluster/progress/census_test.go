@@ -288,3 +288,57 @@ func TestAShardCallsItsTakerHoweverSlowTheLastWas(t *testing.T) {
 		t.Error("the shard is stopped")
 	}
 }
+
+// Bug TT1.
+func TestAChiefWithASlowLinkTakesNoCensus(t *testing.T) {
+	nineSeated(t, func(t *testing.T, w *watched) {
+		given := *w.lookout.given.Load()
+		given.Takers = given.Others[1:3]
+		for _, c := range []struct {
+			slow int
+			want string
+		}{{0, "m1"}, {1, "m2"}, {2, "m1"}} {
+			w.peers[c.slow].takes(mutePatience)
+			for range 50 {
+				w.clears(mutePatience)
+			}
+			w.lookout.mu.Lock()
+			if got := w.lookout.taker(&given, time.Now()).Host; got != c.want {
+				t.Errorf("once m%d is slow too, the taker is %s", c.slow, got)
+			}
+			w.lookout.mu.Unlock()
+		}
+	})
+}
+
+// Bug TT1.
+func TestAMachineWithASlowLinkSoonHoldsUpNoCensus(t *testing.T) {
+	to := new(respondent)
+	answerAfter := func(d time.Duration) {
+		p := &poll{pace: machinePace, to: []*respondent{to}, ended: []bool{false}, began: time.Now().Add(-d)}
+		p.hear(0, nil)
+	}
+	for i := range 3 {
+		if answerAfter(mutePatience - time.Millisecond); to.silent != (i == 2) {
+			t.Errorf("after %d slow answers, that it is hardly waited for is %v", i+1, to.silent)
+		}
+	}
+	if answerAfter(-time.Hour); to.silent {
+		t.Error("it is prompt again, and hardly waited for")
+	}
+}
+
+// Bug TT5.
+func TestASummonsIsRepeatedOftenOnceAnotherMachineHasAnswered(t *testing.T) {
+	for first, want := range map[string]int{"": 3, "m1": 5} {
+		p, sent := &poll{pace: machinePace, first: first}, 0
+		for waited := time.Duration(0); waited < p.patience; waited += censusPoll {
+			if p.isDue(waited) {
+				sent++
+			}
+		}
+		if sent != want {
+			t.Errorf("after an answer from %q, it is repeated %d times", first, sent)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -148,4 +149,12 @@ func TestADeputysFileOutlivesAFlippedBit(t *testing.T) {
 		}
 		file[i] ^= 1
 	}
+}
+
+// Bug TT6.
+func TestTheShardOfTheLastUpThatRunsServes(t *testing.T) {
+	t.Parallel()
+	site, shards := withDeputies(t)
+	hangAll(site[1:], shards[1:], nil)
+	knownissue.Expect(t, "TT6", "can be reached", shards[0].step())
 }

@@ -39,19 +39,23 @@ func (m *Mirror) inherit(ctx context.Context) {
 	}
 }
 
-// legacy returns the furthest history that some seeds have. It is nil unless most of those asked
-// know of the shard, and all those of the same last run. So it vouches only for what each of them does.
+// legacy returns the furthest history that some seeds have. It is nil unless most of those asked know
+// of its last run, and none knows of a run that it lacks. So it vouches only for what most of them do.
 func legacy(answers []Witness, asked int) (furthest History) {
 	answers = slices.DeleteFunc(answers, func(w Witness) bool { return !w.History.heldRecords() })
 	for _, w := range answers {
-		//guard:seed-inherits-only-from-most-seeds 2*len(answers) <= asked => false
-		//guard:seed-inherits-nothing-that-seeds-dispute w.History.latest() => answers[0].History.latest()
-		if 2*len(answers) <= asked || w.History.latest().Boot != answers[0].History.latest().Boot {
-			return nil
-		}
 		if w.History.Count() > furthest.Count() {
 			furthest = w.History
 		}
+	}
+	dissent := slices.DeleteFunc(slices.Clone(answers), func(w Witness) bool { return w.History.latest().Boot == furthest.latest().Boot })
+	//guard:seed-inherits-only-from-most-seeds false
+	if 2*(len(answers)-len(dissent)) <= asked {
+		return nil
+	}
+	//guard:seed-inherits-nothing-that-seeds-dispute > 0 => < 0
+	if slices.ContainsFunc(dissent, func(w Witness) bool { return len(furthest.lacks(w.History)) > 0 }) {
+		return nil
 	}
 	all := report{0: furthest}
 	for _, w := range answers {

@@ -28,10 +28,11 @@ type other struct {
 	calls      int       // that have got through since its last datagram
 	served     int       // those of them that were not refused
 
-	last   time.Duration // that its last question took
-	failed bool          // its last question did
-	owes   time.Time     // when its delays will have been made up for
-	lateAt time.Time     // when it last took longer than mutePatience
+	last                 time.Duration // that its last question took
+	slowSince, slowUntil time.Time     // between which every answer has been slow
+	failed               bool          // its last question did
+	owes                 time.Time     // when its delays will have been made up for
+	lateAt               time.Time     // when it last took longer than mutePatience
 
 	since   time.Time // its clock has kept pace with the shard's from then on
 	read    time.Time // when it was last asked for that clock,
@@ -43,6 +44,9 @@ type other struct {
 // must count as slow, as must one that is prompt between its pauses. So delays add up.
 func (o *other) took(d time.Duration) {
 	now := time.Now()
+	if o.slowUntil = now; d < slowPatience || o.last < slowPatience {
+		o.slowSince = now
+	}
 	if o.last = d; d > mutePatience {
 		o.lateAt = now
 	}
@@ -61,6 +65,9 @@ func (o *other) giveUp() {
 func (o *other) isSlow() bool { return time.Until(o.owes) > slowFor/2 }
 
 func (o *other) wasLate() bool { return time.Since(o.lateAt) < slowFor }
+
+// isFar reports whether the machine has been slow for longer than a stall would explain.
+func (o *other) isFar() bool { return o != nil && o.slowUntil.Sub(o.slowSince) > 3*CountEvery/2 }
 
 // isMute reports whether the machine has left its last question unanswered. The shard's own, which is nil, is asked none.
 func (o *other) isMute(now time.Time) bool {

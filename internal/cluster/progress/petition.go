@@ -55,7 +55,6 @@ func (l *lookout) tendCensus(ctx context.Context, now time.Time, turnstile *shar
 		// In an overload the shards must not scatter among takers, each of which would ask every machine.
 		own, pace := l.own(), c.pace
 		pace.patience = max(pace.patience, min(4*c.took, askTimeout))
-		pace.again = max(pace.again, min(2*c.took, pace.patience/3)) // which leaves time for a call
 		asked := summons{Duty: toTake, Standings: []standing{{l.shard, own.Boot, own.Count, l.step()}}}
 		c.open = append(c.open, petition{c.begin([]topology.Machine{l.taker(given, now)}, asked, pace), calls})
 		c.covered, c.next = calls, now.Add(max(censusGap(len(given.Others)+len(given.Rest)), min(c.took, mutePatience))/2)
@@ -82,7 +81,8 @@ func (l *lookout) weighCensus(p petition, now time.Time, turnstile *shard.Turnst
 func (l *lookout) taker(given *receipt, now time.Time) topology.Machine {
 	all := slices.Concat(given.Takers, given.Others)
 	heard := slices.DeleteFunc(slices.Clone(all), func(m topology.Machine) bool { return l.others[m.Host].isMute(now) })
-	for _, m := range heard {
+	prompt := slices.DeleteFunc(slices.Clone(heard), func(m topology.Machine) bool { return !isAmong(given.Takers, m.Host) || l.others[m.Host].isFar() })
+	for _, m := range slices.Concat(prompt, heard) {
 		if now.Sub(l.census.failed[m.Host]) > slowFor {
 			return m
 		}

@@ -114,10 +114,13 @@ func decodeFindings(b []byte) (number uint64, f findings, _ error) {
 // maxPolled bounds the machines of a poll. A summons's number is its poll's, plus its machine's place.
 const maxPolled = 1 << 16
 
+// maxLates is after how many slow answers in a row a machine is treated as a silent one.
+const maxLates = 3
+
 // A pace says how long a machine may owe an answer.
 type pace struct {
 	again              time.Duration // until it is asked again, and that grows
-	patience, ifSilent time.Duration // until it is done without; the second, if it was last time and has not answered since
+	patience, ifSilent time.Duration // until it is done without; the second, if it has been, or keeps being later than that
 }
 
 // A poll is one summons to some machines.
@@ -140,6 +143,7 @@ type respondent struct {
 	called        time.Time
 	needsCalls    bool // one has got through, and datagrams have not
 	silent        bool
+	lates         int // its answers since the last prompt one
 }
 
 // A pollster sends summonses by datagram, and calls the machines that those do not reach. Nothing in it blocks.
@@ -197,16 +201,14 @@ func (s *pollster) tend(ctx context.Context, p *poll) (over bool) {
 	now := time.Now()
 	s.collect(now)
 	waited := now.Sub(p.began)
-	late := waited >= p.again
-	if p.over = true; late {
-		p.again = 4 * waited
-	}
+	late := p.isDue(waited)
+	p.over = true
 	for i, to := range p.to {
 		if p.ended[i] {
 			continue
 		}
 		// One that has lately answered a datagram is only late, and a call would add to its load.
-		tries := late && now.Sub(to.datagram) > CountEvery && now.Sub(to.called) > CountEvery
+		tries := waited >= slowPatience && now.Sub(to.datagram) > CountEvery && now.Sub(to.called) > CountEvery
 		//guard:census-calls-machine-that-gets-no-datagrams !p.called[i] => false
 		if !p.called[i] && (to.needsCalls || tries) {
 			p.called[i], to.called = true, now
@@ -217,7 +219,7 @@ func (s *pollster) tend(ctx context.Context, p *poll) (over bool) {
 			p.ended[i], to.silent = true, true
 			continue
 		}
-		//guard:census-repeats-summons-that-may-be-lost ; late => ; false
+		//guard:census-repeats-summons-that-may-be-lost ; late => ; late && false
 		if p.over = false; late {
 			s.send(p, i)
 		}
@@ -226,6 +228,15 @@ func (s *pollster) tend(ctx context.Context, p *poll) (over bool) {
 		s.past = append(s.past, p)
 	}
 	return p.over
+}
+
+// isDue reports whether to ask again now. That is soon if another machine has answered, so that a loss is likelier than an overload.
+func (p *poll) isDue(waited time.Duration) bool {
+	if waited < p.again || p.first == "" && waited < slowPatience {
+		return false
+	}
+	p.again = 2 * waited
+	return true
 }
 
 // collect's caller holds mu.
@@ -259,7 +270,12 @@ func (s *pollster) call(ctx context.Context, p *poll, i int) {
 }
 
 func (p *poll) hear(i int, found findings) {
-	if p.to[i].silent = false; p.over || len(found) != len(p.found) {
+	if to := p.to[i]; time.Since(p.began) < p.ifSilent {
+		to.silent, to.lates = false, 0
+	} else if to.lates++; to.lates >= maxLates {
+		to.silent = true
+	}
+	if p.over || len(found) != len(p.found) {
 		return
 	}
 	p.found.raise(found)

@@ -117,9 +117,12 @@ func TestWhatANewSeedInherits(t *testing.T) {
 		known [4]History // by the other seeds, of which the last has the shard
 		want  History
 	}{
-		"most agree":                  {[4]History{lags, furthest, nil, trial}, History{{Boot: 1, Count: 9, Step: 70}}},
-		"one has been in a trial":     {[4]History{lags, furthest, trial, furthest}, nil},
-		"only such a one is informed": {[4]History{nil, nil, trial, trial}, nil},
+		"most agree":                      {[4]History{lags, furthest, nil, trial}, History{{Boot: 1, Count: 9, Step: 70}}},
+		"one lacks the last run":          {[4]History{trial, trial, {{Boot: 1, Count: 2}}, nil}, trial},
+		"one alone knows a later run":     {[4]History{trial, {{Boot: 1, Count: 3}}, {{Boot: 1, Count: 3}}, nil}, nil},
+		"one has been in a trial":         {[4]History{lags, furthest, trial, furthest}, nil},
+		"one has briefly been in a trial": {[4]History{lags, furthest, {trial[0], {Boot: 2, Count: 4}}, furthest}, nil},
+		"only such a one is informed":     {[4]History{nil, nil, trial, trial}, nil},
 	} {
 		site := newSite(t, fiveAnd()...)
 		for i, h := range c.known {

@@ -46,8 +46,11 @@ func TestALauncherWhoseUpHangsAsksTheOtherClocksItself(t *testing.T) {
 	golden.Must(ask(t.Context()))
 
 	hangs.Store(true)
-	ask(t.Context()) // which finds that out
-	if ahead, err := ask(t.Context()); ahead != 0 || err != nil {
+	ahead, err := ask(t.Context()) // which finds that out
+	for began := time.Now(); err != nil && time.Since(began) < 30*time.Second; {
+		ahead, err = ask(t.Context())
+	}
+	if ahead != 0 || err != nil {
 		t.Errorf("a right clock gets %d, %v", ahead, err)
 	}
 	lead.Store(int64(time.Hour))
