@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
@@ -74,15 +75,16 @@ func TestARestoredClusterKeepsItsOriginsLongerRetention(t *testing.T) {
 // Bugs TS3 and TS8. Every seed has lost all. One joined machine has its folder, and the other only a new disk for its shard.
 func TestARestoreInPlaceTakesInJoinedMachinesThatNoSeedRemembers(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, fiveMachines(t, "routes = 0", "mailboxes = 1"))
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
 	machines := s.foundAll()
 	c := machines[0]
 	check(t, c.WaitReady(deadline(t)))
-	whole := s.join(5, c)
+	whole := s.join(5, c, "--keepers", "1")
 	check(t, whole.WaitReady(deadline(t)))
 	bare := s.join(6, c)
 	check(t, bare.WaitReady(deadline(t)))
 	eventually(t, "the first has heard of the second", func() bool { return must(membership.Read(whole.Dir)).List.Has(s.host(6)) })
+	whole.awaitCopy(5, "route-1")
 	id := c.id()
 	killAll(append(machines, whole, bare))
 
@@ -105,4 +107,5 @@ func TestARestoreInPlaceTakesInJoinedMachinesThatNoSeedRemembers(t *testing.T) {
 	check(t, bare.BeginAgain())
 	c.found()
 	eventually(t, "both are in the new cluster", func() bool { return c.id() != "" && whole.id() == c.id() && bare.id() == c.id() })
+	eventually(t, "the founder can read the list of routes", func() bool { return c.listed("route-1").Stage == catalog.Live })
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/dynamo"
+	"github.com/ferrybook/mayfly/store/memstore"
 )
 
 // Bug XF10. A backup of DynamoDB is no snapshot. This one has its heads from a later moment than its rows.
@@ -86,7 +87,7 @@ func TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore(t *testing.T) {
 }
 
 // Bugs TK4 and TK2.
-// Bugs K157 and K158. Each table's copy has the deletion of the list's pages, and none in their place. And neither has most of the broken records.
+// Bugs K157 and K158. Each table's copy has the deletion of the list's pages, and only an older one in their place. And neither has most of the broken records.
 func TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses(t *testing.T) {
 	ctx, cloud, dir := t.Context(), awstest.StartStorage(t), t.TempDir()
 	cloud.Undeletes.Store(true)
@@ -119,7 +120,11 @@ func TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses(t *testing.T) {
 	for _, table := range tables {
 		list := must(table.Read(ctx, store.Query{Partition: catalog.CopyPartition}))
 		claim := must(table.Claim(ctx, store.Bid{Partition: catalog.CopyPartition, Incarnation: list.Incarnation + 1}))
-		check(t, table.Write(ctx, claim, store.Batch{Deletes: [][]byte{{0}}})) // which takes every page to its row
+		pending, scratch := catalog.InCopies(list.Items)[0], memstore.NewShards(1)
+		pending.Stage, pending.Revision = catalog.Pending, pending.Revision-1
+		check(t, catalog.NewCopies(scratch).Save(ctx, catalog.Snapshot{Catalog: group.CatalogOf(c.id()).ID, List: catalog.ListOf(pending)}))
+		older := must(scratch[0].Load().Read(ctx, store.Query{Partition: catalog.CopyPartition})).Items
+		check(t, table.Write(ctx, claim, store.Batch{Puts: older, Deletes: [][]byte{{0}}})) // which takes every page to its row
 		for _, it := range list.Items {
 			check(t, table.Write(ctx, claim, store.Batch{Deletes: [][]byte{it.Key}}))
 		}

@@ -6,4 +6,4 @@
 
 **Fix and cost.** As for [TK2](tk2-skew-around-a-snapshot.md). The list's deleted pages are always brought back, gap or not, and the newest entries count. What is left of TK2 holds here too.
 
-**Test.** `e2e.TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses` shows that they are brought back. It has no older page.
+**Test.** `e2e.TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses`.

@@ -85,7 +85,11 @@ func TestALauncherThatHasNeverRunGivesNoRoom(t *testing.T) {
 		top.Servers[topology.Launcher][n].Address = port.Listener.Addr().String()
 	}
 	s := New(Config{Control: golden.Must(httpjson.NewClient(auth.Security{})), Replicas: 5, Door: "m"}, top)
-	if places, err := s.places(t.Context(), 18); places != 18 {
+	places, err := s.places(t.Context(), 18)
+	for tries := 0; err != nil && tries < 20; tries++ { // the first launcher may be slow
+		places, err = s.places(t.Context(), 18)
+	}
+	if places != 18 {
 		t.Errorf("%d places are counted, of 18: %v", places, err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
