@@ -65,6 +65,7 @@ And a third machine's answer from before the freeze may arrive between a call's 
 **What is left.** `at` and `expires_at` are early. Three machines that hide the same freeze confirm each other, as do two for a route of three nodes and one for a route of one, unless a launcher finds it out.
 
 **Cost.** About 13 bytes in each frame, and 20 in each doubted entry. A route in doubt whose next leader has not heard from the last one's machine puts its holds off by the gap, if that is over 1.8 s. Seeds 24 and 53 did so, by 2.5 and 2.9 s.
-The simulator's oracle now allows just that leap: after a doubted anchor, and under another boot. `sim.TestOneMachineWithAStalledLauncherExpiresNoHold` has such a gap, of 3.6 s, which no process can tell from a freeze. It now demands that the hold is put off by no more than the gap.
+The simulator's oracle now allows just that leap: after a doubted anchor, and under another boot. No process can tell that gap from a freeze.
+At first a route that left a machine for want of its launcher's word put its holds off by the whole wait, 3.6 s, and we loosened `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`. A model tester objected. The leader now logs its monotonic clock during that wait, and the test is as it was.
 
 **Tests.** `sim.TestAHoldThatFrozenMachinesStampedLastsItsTime`, `sim.TestAHoldFromTwoMachinesEndsOnTime`, and two in `node/doubt_test.go`.

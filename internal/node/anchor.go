@@ -98,6 +98,9 @@ func (l *leader) keepAnchored() {
 		return
 	}
 	t, known := l.loggedTime()
+	if !known && !l.ahead && doubted && l.node.clock.unvouched != 0 {
+		l.carryAnchorOn()
+	}
 	if !known || l.ahead { // keepTimeLogged then logs the time itself
 		return
 	}

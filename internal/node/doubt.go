@@ -70,3 +70,20 @@ func (l *leader) awaitsTimeAfter(t int64) bool {
 	s := l.applier.state
 	return s.Timeline().Awaited > t || s.Due() != 0
 }
+
+// carryAnchorOn logs how far the monotonic clock has come since a doubted anchor, while the launcher does not vouch for the wall clock.
+// The group is about to leave this machine, and the whole wait would otherwise put its deadlines off.
+func (l *leader) carryAnchorOn() {
+	s := l.applier.state
+	a, uptime := s.Timeline().Anchor, l.node.uptime()
+	if a.Boot != l.node.cfg.Boot.ID || uptime <= a.Uptime || l.transferred() || !l.stateReady() || len(l.applier.uncommitted) > 0 {
+		return
+	}
+	a.Time, a.Uptime = a.Time+uptime-a.Uptime, uptime
+	draft := s.Draft(a.Time, l.version)
+	draft.Stamp, draft.Anchor = 0, a
+	e := &execution{logIndex: l.log.Head().Last + 1, before: s.Index(), written: s.Written(), proposed: l.now()}
+	batch := draft.Close(l.term)
+	l.applier.uncommitted = append(l.applier.uncommitted, e)
+	l.replica.Propose(batch.Encode())
+}

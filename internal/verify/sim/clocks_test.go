@@ -263,17 +263,9 @@ func TestOneMachineWithAStalledLauncherExpiresNoHold(t *testing.T) {
 			if got := s.stateOf(b); got != ledger.Held {
 				t.Errorf("a hold for a minute is %v after 57 s", got)
 			}
-			// To the other machines, the gap in which the route left the first may be a freeze that it has hidden.
-			var putOff time.Duration
-			for _, l := range s.r.latest().leaps {
-				putOff += time.Duration(l.To-l.From) * ms
-			}
-			if putOff > longest {
-				t.Errorf("deadlines are put off by %v, for a gap of %v", putOff, longest)
-			}
-			s.runFor(6*time.Second+max(putOff-2*time.Second, 0), nil)
+			s.runFor(6*time.Second, nil)
 			if got := s.stateOf(b); got != ledger.Expired {
-				t.Errorf("a hold for a minute is %v after %v", got, s.now-began)
+				t.Errorf("a hold for a minute is %v after 63 s", got)
 			}
 		})
 	}
