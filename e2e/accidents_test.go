@@ -575,10 +575,7 @@ func TestARouteOfOneNodeServesWhileEveryLaunchersUpHangs(t *testing.T) {
 	}
 	time.Sleep(12 * time.Second) // longer than their last word on the clock lasts
 
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	_, err := c.client().Route("route-1").Sailing("dusk").Open(ctx, 10)
-	check(t, err)
+	must(c.client().Route("route-1").Sailing("dusk").Open(deadline(t), 10))
 }
 
 // Bugs A14 and A38. While `up` is frozen, its shard must tell the witnesses itself.

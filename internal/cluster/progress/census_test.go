@@ -342,3 +342,14 @@ func TestASummonsIsRepeatedOftenOnceAnotherMachineHasAnswered(t *testing.T) {
 		}
 	}
 }
+
+// Here the bystander has only its real time, which a busy machine may use up.
+func TestACensusHearsABystanderAtItsUsualPace(t *testing.T) {
+	t.Parallel()
+	for range 10 {
+		if s := newLarge(t); !s.goBackUnseen(s.but(s.bystander())...).passesCensus() {
+			return
+		}
+	}
+	t.Error("an old disk serves")
+}

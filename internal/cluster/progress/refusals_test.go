@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
@@ -190,4 +191,20 @@ func TestAnIntactDiskServesThoughTheWitnessesOfItsLastRunGoBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownissue.Expect(t, "XA1", ErrAhead.Error(), play(2))
+}
+
+func TestANewSeedInheritsUnasked(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, fiveAnd()...)
+	site[4].run(newVolume(t))
+	emptyFolders(site[0], site[4])
+	powerOn(site[0])
+	mirror, stopped := site[0].mirror.Load(), make(chan struct{})
+	go func() { defer close(stopped); mirror.Run(t.Context()) }()
+	t.Cleanup(func() { <-stopped })
+	for began := time.Now(); recalled(site[0].dir)[4].Count() == 0; time.Sleep(lateAfter) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("its folder knows nothing of the absent shard")
+		}
+	}
 }
