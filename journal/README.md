@@ -617,6 +617,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L74](l74-moves-that-helped-were-backed-off.md) The last worker was left on a bad machine, since the others had been moved
 - [L75](l75-calls-waited-though-a-relay-was-found.md) Calls waited out their timers although a relay had been found
 - [L76](l76-a-harmless-call-was-barred.md) A harmless call was barred for a minute, though its leader had lived
+- [L85](l85-the-model-took-every-timer-for-a-lease.md) The simulator's model took every timer for a lease
 - [MV1](mv1-a-dead-machine-is-not-taken-back.md) A dead machine that returns is not used, if the catalog needs it
 - [MV2](mv2-safe-to-counted-a-draining-machine.md) `safe-to stop` counted on a machine that was being drained
 - [MV3](mv3-later-seeds-trusted-no-disk.md) `--trust-disks-after` never acted once the first seeds had been replaced

@@ -94,9 +94,9 @@ func (op *operation) expiresTooFarAhead() bool {
 
 // A timer is one that the model has set.
 type timer struct {
-	since, due int64
-	command    []byte
-	failing    int64 // since when it has been put off, or 0
+	due     int64
+	command []byte
+	failing int64 // since when it has been put off, or 0
 }
 
 // A firing is a timer's command in the log, and the model's index and leaps there.
@@ -112,7 +112,7 @@ func (t tx) DeleteRange(from, to string) {
 }
 
 func (t tx) SetTimer(name string, at int64, command []byte) {
-	t.s.timers[name] = timer{t.m.at, max(at, t.m.at), command, 0}
+	t.s.timers[name] = timer{max(at, t.m.at), command, 0}
 }
 
 func (t tx) StopTimer(name string) { delete(t.s.timers, name) }
@@ -125,13 +125,13 @@ func (m *model) fire(c state.Command) (*model, state.Outcome) {
 	if s.retired || t.due != c.Due {
 		return next, state.Outcome{Status: state.Expired}
 	}
-	if deadline := (tx{m: m}).DeadlineSince(t.since, t.due); deadline > m.at {
-		s.timers[c.ID] = timer{m.at, deadline, t.command, t.failing}
+	if deadline := (tx{m: m}).Deadline(t.due); deadline > m.at {
+		s.timers[c.ID] = timer{deadline, t.command, t.failing}
 		return next, state.Outcome{Status: state.Expired}
 	}
 	if len(c.Body) > 0 { // the leader has put it off
 		failing := cmp.Or(t.failing, m.at)
-		s.timers[c.ID] = timer{m.at, m.at + min(max(m.at-failing, 1000), time.Hour.Milliseconds()), t.command, failing}
+		s.timers[c.ID] = timer{m.at + min(max(m.at-failing, 1000), time.Hour.Milliseconds()), t.command, failing}
 		return next, state.Outcome{Status: state.Expired}
 	}
 	delete(s.timers, c.ID)
@@ -161,7 +161,7 @@ func (w *world) awaitTimers() {
 		fired := func() bool {
 			for _, s := range r.latest().scopes {
 				for _, t := range s.timers {
-					if (tx{m: r.latest()}).DeadlineSince(t.since, t.due) < limit {
+					if (tx{m: r.latest()}).Deadline(t.due) < limit {
 						return false
 					}
 				}
