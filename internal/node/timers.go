@@ -35,10 +35,13 @@ func (l *leader) watchTimersAfter(stamp int64) {
 	}
 }
 
-// holdsTimers reports whether the group has stopped committing. Clients can then do nothing, and a timer that fired
+// holdsTimers reports whether the group has stopped committing, or turns writes away. Clients can then do nothing, and a timer that fired
 // on time would hide that from the state machine, which might take a lease from a holder who had no way to renew it.
 // The next commit looks at the timers again.
 func (l *leader) holdsTimers() bool {
+	if l.lacksRoom() {
+		return true
+	}
 	owed := l.commitOwed()
 	//guard:group-that-cannot-commit-fires-no-timer owed > health.Doubt => false
 	return owed > health.Doubt && owed > health.Calls(3, l.node.cfg.Shard.Typical())+2*l.node.cfg.Crew.Delay()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
@@ -56,6 +57,34 @@ func TestTimersAreOnTimeOnASlowStore(t *testing.T) {
 		}
 		if len(seen) < 3 {
 			t.Errorf("%d timers have fired", len(seen))
+		}
+	})
+}
+
+// Bug TW1. The timer's entry is so short that the full disks would take it.
+func TestNoTimerFiresWhileWritesAreTurnedAway(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		s.r.latest().machine = errandLedger{}
+		s.rerun(errandLedger{}, 1)
+		s.openSailing()
+		d, set := dormitory{&service{world: s.world, r: s.r}}, false
+		s.begin(d.setTimer(15*time.Second), s.gateways[0], func() { set = true })
+		s.must("the timer is set", func() bool { return set })
+		var refusals []*barrier
+		for _, n := range []group.Node{A, B, C} {
+			refusals = append(refusals, s.refuse(refusedWhenFull(s.r.member(n).shard)))
+		}
+		s.ask(0, "s1", s.longHold())
+		s.silence.drop()
+		if s.runFor(30*time.Second, d.timerHasFired) {
+			t.Fatal("a timer has fired while no client could write")
+		}
+		for _, b := range refusals {
+			b.drop()
+		}
+		if !s.runFor(recovery, d.timerHasFired) {
+			t.Error("with room again, the timer does not fire")
 		}
 	})
 }
