@@ -775,6 +775,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TV1](tv1-an-old-dry-run-covered-a-new-loss.md) An old dry run covered a new loss
 - [TV3](tv3-a-silent-launcher-spoke-for-the-sleepers.md) One silent launcher made the checks pass for sleepers that no program could run
 - [TV4](tv4-a-gateways-old-file-kept-the-old-database.md) A gateway's old cluster file kept joined machines on the old database
+- [TW1](tw1-full-shards-ended-a-stream-in-use.md) Full shards ended a stream that was in use
+- [TW2](tw2-a-timer-caused-elections-beside-full-shards.md) A timer with long names caused an election each second beside full shards
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
