@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -118,19 +119,24 @@ func TestWhichStepsADeputySaves(t *testing.T) {
 	}
 }
 
-// Bug TT3. A seed that has been restored refuses the old cluster's calls, and any `up` of that would stop for it.
+// Bugs TT3 and TX2. A seed that has been restored refuses the old cluster's calls, and any `up` of that would stop for it.
 func TestThereAreNoDeputiesWhileAMachineRefusesTheCounts(t *testing.T) {
 	t.Parallel()
 	site, shards := withDeputies(t)
 	r := shards[1]
 	hangAll(site[1:], shards[1:], nil)
 	site[0].joining.Store(true)
-	for range 10 { // on a busy machine the refusal may be late
-		if r.step() != nil && r.lookout.forsaken.Load() == nil {
-			return
+	stopped := func() bool { return r.step() != nil && r.lookout.forsaken.Load() == nil }
+	for try := 0; !stopped(); try++ { // on a busy machine the refusal may be late
+		if try == 9 {
+			t.Fatal("the old cluster sells on")
 		}
 	}
-	t.Error("the old cluster sells on")
+	site[0].freeze()
+	time.Sleep(slowFor)
+	if !stopped() {
+		t.Error("the old cluster sells again once that machine is silent")
+	}
 }
 
 // Bug TT4.

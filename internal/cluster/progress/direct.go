@@ -60,7 +60,7 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 		}
 		//guard:machine-that-refuses-count-ends-deputies !isSilence(err) => false
 		if err != nil && ctx.Err() == nil && !isSilence(err) {
-			d.rebuffed.Store(new(time.Now()))
+			d.rebuffed.Store(true)
 			d.lookout.forsaken.Store(nil)
 		}
 		return err
@@ -97,7 +97,7 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 // forsake turns to the deputies, and reports whether it may. A machine that refuses a count may have been
 // restored, or be in another instance. `up` would find out, and might stop the shard. A deputy cannot.
 func (d *disk) forsake(p *proxy) bool {
-	if at := d.rebuffed.Load(); at != nil && time.Since(*at) < slowFor {
+	if d.rebuffed.Load() {
 		p = nil
 	}
 	d.lookout.forsaken.Store(p)

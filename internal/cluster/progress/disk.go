@@ -139,9 +139,9 @@ type disk struct {
 	lookout   *lookout
 	askedAll  time.Time // when every machine last was
 
-	telling          sync.Mutex                // is held for a round, so that none overtakes another
-	disowned         error                     // why the shard may not speak for its `up` until that answers again
-	rebuffed         atomic.Pointer[time.Time] // when a machine last refused a count of the shard's own telling
+	telling          sync.Mutex  // is held for a round, so that none overtakes another
+	disowned         error       // why the shard may not speak for its `up` until that answers again
+	rebuffed         atomic.Bool // since `up` last answered, a machine has refused a count of the shard's own telling
 	roll, deputyRoll *rollcall.Roll
 }
 
@@ -492,6 +492,7 @@ func (d *disk) announce(ctx context.Context, h History) (given receipt, err erro
 	}
 	switch {
 	case err == nil:
+		d.rebuffed.Store(false)
 		if d.disowned = nil; given.Digest == last.Digest {
 			given.Rest = last.Rest
 		}
