@@ -16,8 +16,14 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 )
 
-// Bugs TS1 and TV4. The joined machine starts before the seeds. Its contact has no shards, and still names the old database.
+// Bugs TS1, TV4 and TX1. The joined machine starts before the seeds, and its contact has no shards.
 func TestAJoinedMachineFollowsTheDatabaseThatWasMoved(t *testing.T) {
+	t.Parallel()
+	t.Run("its contact has the old file", func(t *testing.T) { followsTheDatabase(t, false) })
+	t.Run("each seed has a URL of its own", func(t *testing.T) { followsTheDatabase(t, true) })
+}
+
+func followsTheDatabase(t *testing.T, seedsDiffer bool) {
 	t.Parallel()
 	db := pgtest.New(t)
 	db.Exec("CREATE DATABASE successor")
@@ -30,13 +36,24 @@ func TestAJoinedMachineFollowsTheDatabaseThatWasMoved(t *testing.T) {
 	killAll(append(machines, joined))
 	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
 	db.Run("pg_restore", "--dbname="+db.URLOf("successor"), "dump")
+	file := string(must(os.ReadFile(s.file())))
+	name := func(url string) {
+		check(t, os.WriteFile(s.file(), []byte(strings.Replace(file, db.URL, url, 1)), 0o600))
+	}
+	if seedsDiffer {
+		name(db.URLOf("successor"))
+	}
 	s.begin(5).says("has not joined its cluster")
-	check(t, os.WriteFile(s.file(), []byte(strings.Replace(string(must(os.ReadFile(s.file()))), db.URL, db.URLOf("successor"), 1)), 0o600))
+	name(db.URLOf("successor"))
 
 	check(t, joined.BeginAgain())
 	joined.says("has not joined its cluster")
 	for i := range 5 {
-		s.begin(i)
+		if seedsDiffer {
+			name(fmt.Sprint(db.URLOf("successor"), "&connect_timeout=", 10+i))
+		}
+		seed := s.begin(i)
+		eventually(t, "it has read the file", func() bool { return seed.Output() != "" })
 	}
 	check(t, joined.WaitReady(deadline(t)))
 	if stores := must(membership.Read(joined.Dir)).Settings["store"]; !slices.Equal(stores, []string{db.URLOf("successor")}) {

@@ -72,13 +72,14 @@ func withStores(settings map[string][]string, urls []string) map[string][]string
 
 // askStores returns the stores to go by, or nil until most seeds answer. Machines may each name one database in their own way.
 // So others replace this machine's only if they are its contact's, or those of every seed with a file that answers.
+// A contact without shards comes last, since nothing would show that its file is out of date.
 func (m *machine) askStores(ctx context.Context, control *httpjson.Client) []string {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	contact, _, _ := net.SplitHostPort(m.cached.Contact)
 	seeds := m.topology.Seeds()
-	hosts := map[string]bool{}                                                 // says which are seeds
-	if m.topology.List.Has(contact) && len(m.topology.ShardsOn(contact)) > 0 { // nothing else would show that its file is out of date
+	hosts := map[string]bool{} // says which are seeds
+	if m.topology.List.Has(contact) {
 		hosts[contact] = false
 	}
 	for _, seed := range seeds {
@@ -99,7 +100,7 @@ func (m *machine) askStores(ctx context.Context, control *httpjson.Client) []str
 		}()
 	}
 	var others [][]string
-	answered := 0
+	answered, otherwise := 0, m.Stores
 	for range hosts {
 		r := <-replies
 		if r.err == nil && hosts[r.host] {
@@ -107,6 +108,8 @@ func (m *machine) askStores(ctx context.Context, control *httpjson.Client) []str
 		}
 		switch {
 		case r.err != nil || r.URLs == nil || r.Cluster != m.topology.List.Cluster:
+		case r.host == contact && len(m.topology.ShardsOn(contact)) == 0:
+			otherwise = r.URLs
 		case r.host == contact || slices.Equal(r.URLs, m.Stores):
 			return r.URLs
 		default:
@@ -118,6 +121,8 @@ func (m *machine) askStores(ctx context.Context, control *httpjson.Client) []str
 		return nil
 	case len(slices.CompactFunc(others, slices.Equal)) == 1:
 		return others[0]
+	case len(others) == 0:
+		return m.Stores
 	}
-	return m.Stores
+	return otherwise
 }
