@@ -53,7 +53,7 @@ var rejoinGuards = []guard{
 	{
 		name:    "log-of-lost-witness-is-not-taken",
 		test:    test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
-		symptom: `has entry \d+ of term \d+, and the group had`,
+		symptom: `has entry \d+ of term \d+, and the group had|is in era`, // the nodes rejoin in any order
 	},
 	{
 		name:    "lost-record-does-not-keep-its-own-log",
