@@ -580,6 +580,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K118](k118-busy-crews-keep-their-places.md) At full launchers beside a dead shard, busy crews made no room
 - [K122](k122-three-full-shards.md) A route with three full shards answered no read
 - [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
+- [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s
 - [K128](k128-a-power-cut-after-a-healing.md) A power cut just after a seed's healing took 8.3 s (probably fixed)
 - [K129](k129-a-zones-cut-at-the-peak.md) A zone's cut stopped a route for 12.4 s (not traced)
 - [K130](k130-late-seeds.md) About one random simulation in 20,000 was late (fixed in part)
@@ -777,6 +778,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TV4](tv4-a-gateways-old-file-kept-the-old-database.md) A gateway's old cluster file kept joined machines on the old database
 - [TW1](tw1-full-shards-ended-a-stream-in-use.md) Full shards ended a stream that was in use
 - [TW2](tw2-a-timer-caused-elections-beside-full-shards.md) A timer with long names caused an election each second beside full shards
+- [TX1](tx1-joiners-ignored-their-gateways-file.md) Joined machines stayed on the old database, though every file was right
+- [TX2](tx2-deputies-sold-again-after-ten-seconds.md) An old cluster sold again ten seconds after its restored seeds had stopped
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
