@@ -154,6 +154,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [checksums-on-every-link.md](checksums-on-every-link.md) | where each checksum goes |
 | [steps.md](steps.md) | answering a write only once it is witnessed; the pace of that, and its cost |
 | [census.md](census.md) | one numbered round that reaches every machine, and its cost on 160 and 1,000 |
+- [What the fixes cost](what-the-fixes-cost.md) against `6a125c19`, in earlier runs.
 | [saved-witnesses.md](saved-witnesses.md) | waiting for silent witnesses: tried, and not kept |
 | [landmark.md](landmark.md) | what a machine remembers outside its data folder, and why nothing waits for it |
 | [copies-of-five-moments.md](copies-of-five-moments.md) | why machines that are copied one by one are found behind |
@@ -215,8 +216,15 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
 - [K139](k139-old-calls-crowd-out-recent-ones.md) Calls on old bookings have those on new sailings refused
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
-- [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
+- [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
+- [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
+- [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s
+- [K129](k129-a-zones-cut-at-the-peak.md) A zone's cut stopped a route for 12.4 s (not traced)
+- [K130](k130-late-seeds.md) About one random simulation in 20,000 was late (fixed in part)
+- [K131](k131-starved-cores.md) On starved cores, recoveries and answers are late (not fixed)
+- [K133](k133-writes-undecided-after-an-outage.md) After an outage of 20 s, some writes were undecided 20 s later (not traced)
+- [K135](k135-a-first-answer-past-silent-links.md) A gateway whose links to the mail drop packets is slow to get its first answer (not fixed)
 
 ### Fixed: lost data and wrong answers
 
@@ -580,21 +588,14 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K118](k118-busy-crews-keep-their-places.md) At full launchers beside a dead shard, busy crews made no room
 - [K122](k122-three-full-shards.md) A route with three full shards answered no read
 - [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
-- [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s
 - [K128](k128-a-power-cut-after-a-healing.md) A power cut just after a seed's healing took 8.3 s (probably fixed)
-- [K129](k129-a-zones-cut-at-the-peak.md) A zone's cut stopped a route for 12.4 s (not traced)
-- [K130](k130-late-seeds.md) About one random simulation in 20,000 was late (fixed in part)
-- [K131](k131-starved-cores.md) On starved cores, recoveries and answers are late (not fixed)
 - [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
-- [K133](k133-writes-undecided-after-an-outage.md) After an outage of 20 s, some writes were undecided 20 s later (not traced)
 - [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that was cut amid a TLS handshake was dialled again late
-- [K135](k135-a-first-answer-past-silent-links.md) A gateway whose links to the mail drop packets is slow to get its first answer (not fixed)
 - [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent
 - [K138](k138-a-watchers-refusal-was-late.md) A watcher's refusal took 13 s
 - [K140](k140-other-sites-booked-seats.md) With no token, another site's page read customers' names and held a seat
 - [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files
-- [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
 - [K145](k145-the-documents-disagreed.md) The documents disagreed in twelve places
 - [K146](k146-a-view-was-read-with-no-watcher.md) A view was read again after its last watcher had left
@@ -731,6 +732,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TI2](ti2-a-drain-ends-the-files-trust.md) A drain turns off the `trust-disks-after` that every file has
 - [TI3](ti3-a-mode-in-the-url.md) With `default_query_exec_mode=exec` in its URL, no shard started
 - [TI4](ti4-a-waiting-edit.md) An edit that waits for a restart undoes a later change
+- [TI5](ti5-short-ttls-on-a-slow-store.md) On a slow store, a short TTL runs late
 - [TJ1](tj1-a-list-that-outgrew-its-count.md) With many routes, a shard whose disk had been away never served again
 - [TJ2](tj2-a-copied-folder-was-never-synced.md) `up` confirmed writes on copied files that it had never synced
 - [TJ3](tj3-a-watch-missed-its-comments.md) A watch missed its comments while reads were slow
@@ -763,7 +765,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TS4](ts4-refilled-pointed-to-a-drop.md) While a loss was being undone, `refilled` never passed, and pointed to `predecessors drop`
 - [TS6](ts6-a-stand-in-that-restarts.md) Restarts of a stand-in condemned the real disk
 - [TS7](ts7-a-restore-dropped-the-retention.md) A restore from a backup dropped the cluster's `log-retention`
-- [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
 - [TS9](ts9-two-leaps-emptied-a-series.md) Two leaps of the clock in a row emptied a series of backups
 - [TT1](tt1-one-slow-link-slowed-every-census.md) One slow link slowed every shard of a large cluster
 - [TT2](tt2-one-stale-seed-stopped-inheritance.md) One stale seed kept new seeds from learning of an absent shard
