@@ -154,7 +154,7 @@ Its authors are models, and so is every tester and reviewer that it names.
 | [checksums-on-every-link.md](checksums-on-every-link.md) | where each checksum goes |
 | [steps.md](steps.md) | answering a write only once it is witnessed; the pace of that, and its cost |
 | [census.md](census.md) | one numbered round that reaches every machine, and its cost on 160 and 1,000 |
-- [What the fixes cost](what-the-fixes-cost.md) against `6a125c19`, in earlier runs.
+| [what-the-fixes-cost.md](what-the-fixes-cost.md) | earlier runs against `6a125c19`, at the peak and on 160 and 1,000 machines |
 | [saved-witnesses.md](saved-witnesses.md) | waiting for silent witnesses: tried, and not kept |
 | [landmark.md](landmark.md) | what a machine remembers outside its data folder, and why nothing waits for it |
 | [copies-of-five-moments.md](copies-of-five-moments.md) | why machines that are copied one by one are found behind |
