@@ -56,8 +56,9 @@ func (p *Pool) startHTTP1(s *server, request func() Request, answer Answer) bool
 	if n := len(b.idle) - 1; n >= 0 {
 		l := b.idle[n]
 		b.idle, l.answer, l.since = b.idle[:n], answer, now
+		r := request() // under the lock, since the line may break, and so answer, as soon as that is free
 		b.mu.Unlock()
-		p.write(s, l, request())
+		p.write(s, l, r)
 		return true
 	}
 	defer b.mu.Unlock()

@@ -174,3 +174,25 @@ func TestAnExchangeWithAVanishedServerIsGivenUp(t *testing.T) {
 		}
 	})
 }
+
+// A call stamps its start as its request is made, and reads that when it is answered.
+func TestAnIdleConnectionThatBreaksAnswersNoRequestBeforeItIsMade(t *testing.T) {
+	s := serve(http.NotFoundHandler())
+	defer s.Close()
+	p := New([]string{s.Listener.Addr().String()}, auth.Security{}, 1, 1)
+	defer p.Close()
+	if _, _, err := get(t, p, "/"); err != nil {
+		t.Fatal(err)
+	}
+	answered := make(chan struct{})
+	p.Start(0, func() Request {
+		s.CloseClientConnections()
+		select {
+		case <-answered:
+			t.Error("the exchange ended while its request was being made")
+		case <-time.After(200 * time.Millisecond):
+		}
+		return Request{Method: "GET", Path: "/"}
+	}, func(int, []byte, error) { close(answered) })
+	<-answered
+}
