@@ -9,6 +9,19 @@ To end pages before an unfinished character would need no header, but would hide
 
 **Cost.** One more connection. A reader that ignores the header, and goes on from a page within a character, gets four letters in place of that character's end. The script for TK3 was one, and passes once it heeds the header.
 
-**Still open.** `now` is the stream's exact end, so a page from there may begin with the end of a character, which the stock client shows as one U+FFFD. The tester's script still exits 1 for that. An earlier `now` would fail as an `If-Match`.
+**A reader that joins at `now`** has had nothing, so the rest of a character was still garbage to it. Its request for events looked like that of a reader which has had every page.
+A page of text from `now` therefore has a cursor that names its position. The protocol has clients send a cursor back, and events that are asked for with this one begin as those from `now` do. Their first offset may then be up to three bytes before the page's.
+On real processes, the stock client joined one and three bytes into `🚢`. It read three U+FFFD and one, and now reads the ship.
 
-**Tests.** `streamapi.TestEventsFinishACharacterThatAPageHasBegun`, `streamapi.TestAPageGoesOnFromEventsThatEndWithinACharacter`. What is open has `streamapi.TestAPageFromNowBeginsWithAWholeCharacter`.
+| option | why not |
+|---|---|
+| `now` is before the unfinished character | It would fail as an `If-Match`. |
+| `now` has an offset with a mark | One place would have two offsets, which would not compare as equal. |
+| The page from `now` has the character's first bytes | The protocol has that page empty. |
+
+Long polls from `now` still begin with the next append's first byte, as at `6a125c19`, and the stock client shows U+FFFD if that is within a character. Pages are promised to hold whole appends and to repeat nothing, so they can do no other.
+
+**Latin-1.** Events held back a last byte such as `é`, which could begin a character of UTF-8. They no longer do if the stream's type names another charset. If it names none, the two cannot be told apart, and the text counts as UTF-8, as all events do.
+
+**Tests.** `streamapi.TestEventsFinishACharacterThatAPageHasBegun`, `streamapi.TestAPageGoesOnFromEventsThatEndWithinACharacter`, `streamapi.TestEventsHoldBackOnlyUTF8`, and `streamapi.TestEventsAfterAPageFromNowBeginWithAWholeCharacter`.
+The last replaces a test that was expected to fail, whose reader sent no cursor back.

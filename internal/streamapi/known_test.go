@@ -30,23 +30,3 @@ func TestAnOutageBetweenTwoChecksUsesUpNoTTL(t *testing.T) {
 	}
 	knownissue.Expect(t, "K149", "gets 404", story(12*time.Second))
 }
-
-// The protocol's client asks for a page from now, and then for events from that page's offset.
-func TestAPageFromNowBeginsWithAWholeCharacter(t *testing.T) {
-	story := func(split int) (err error) {
-		inRig(t, func(r *rig) {
-			const text = "12€ paid"
-			r.want(201, "PUT", "a", text[:split])
-			_, offset := r.page("a", "now")
-			r.want(204, "POST", "a", text[split:])
-			if got, _ := r.events("a", offset); got != "€ paid" {
-				err = fmt.Errorf("the reader begins with %q", got)
-			}
-		})
-		return err
-	}
-	if err := story(2); err != nil {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, "TU2", "the reader begins with", story(4))
-}

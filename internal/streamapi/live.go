@@ -169,9 +169,10 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 			return err
 		}
 	}
-	// A reader that names an offset has had all before it. Within a character, it is sent only the rest of that, and connects again.
-	within := q.HasFrom && before.splits(f.last)
-	if q.HasFrom && finished(before) < len(before) {
+	// A reader that resumes has had all before its offset. Within a character, it is sent only the rest of that, and connects again.
+	resumes := q.HasFrom && cursor != newcomersCursor(q.From)
+	within := resumes && before.splits(f.last)
+	if resumes && finished(before) < len(before) {
 		before = nil
 	}
 	x.set("Content-Type", "text/event-stream")
@@ -189,7 +190,7 @@ func (x exchange) sendEvents(q streams.Query, cursor string) error {
 			p, err = x.restOfCharacter(p)
 			end = p.next
 		} else if plain {
-			p.data = before.join(p.data, p.ended())
+			p.data = before.join(p)
 			end, err = x.endOfEvent(p, before)
 		}
 		if err != nil {

@@ -142,6 +142,9 @@ func (x exchange) get() error {
 	if err != nil {
 		return err
 	}
+	if q.Kind == streams.Stat && p.head.IsPlainText() && !p.ended() {
+		x.set(headerCursor, newcomersCursor(p.next))
+	}
 	x.sendPage(p, q.Kind == streams.Read)
 	return nil
 }

@@ -3,7 +3,10 @@ package streamapi
 import (
 	"bytes"
 	"context"
+	"mime"
 	"slices"
+	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -18,18 +21,34 @@ const seamBytes = utf8.UTFMax - 1
 // A seam is the last bytes before the next page of a text stream.
 type seam []byte
 
+// seamAfter returns the seam after some bytes of a page's stream. In another charset than UTF-8, only a CR is of note.
+func (p *page) seamAfter(data []byte) seam {
+	if !bytes.HasSuffix(data, []byte("\r")) && !isUTF8(p.head.ContentType) {
+		return nil
+	}
+	return data[max(len(data)-seamBytes, 0):]
+}
+
+// isUTF8 reports whether a type of text names no other charset.
+func isUTF8(contentType string) bool {
+	_, params, _ := mime.ParseMediaType(contentType)
+	return slices.Contains([]string{"", "utf-8", "utf8", "us-ascii"}, strings.ToLower(params["charset"]))
+}
+
+// newcomersCursor is the cursor of a page from now. Its reader sends that back, and so tells that it has had nothing before the offset.
+func newcomersCursor(at streams.Offset) string { return "now-" + strconv.FormatUint(at.Position, 10) }
+
 // join returns the text of the event for the next page. A character is sent with
 // its last byte, and a line end with its first.
-func (s *seam) join(data []byte, last bool) (text []byte) {
-	before := *s
-	*s = slices.Concat(before, data[max(len(data)-seamBytes, 0):])
-	*s = (*s)[max(len(*s)-seamBytes, 0):]
+func (s *seam) join(p page) (text []byte) {
+	before, data := *s, p.data
+	*s = p.seamAfter(slices.Concat(before, data[max(len(data)-seamBytes, 0):]))
 	if text = data; bytes.HasSuffix(before, []byte("\r")) {
 		text = bytes.TrimPrefix(data, []byte("\n"))
 	} else if begun := before[finished(before):]; len(begun) > 0 {
 		text = slices.Concat(begun, data)
 	}
-	if last {
+	if p.ended() || *s == nil {
 		return text
 	}
 	return text[:finished(text)]
@@ -97,7 +116,7 @@ func (x exchange) seamBefore(p page) (s seam, _ error) {
 		}
 		s, n = append(s, a.Data...), n-uint64(len(a.Data))
 	}
-	return s, nil
+	return p.seamAfter(s), nil
 }
 
 // peek reads 1 to limit bytes from any position in a page's stream.

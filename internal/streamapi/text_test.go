@@ -88,7 +88,7 @@ func (r *rig) events(path, from string) (text, next string) {
 	if !utf8.ValidString(text) && from != "-1" && from[:16] != r.do("HEAD", path, "").Header().Get(headerFirst)[:16] { // unless a trim has split it
 		r.t.Errorf("the events of %s have %.20q", path, text)
 	}
-	if w.Header().Get("Stream-Sse-Data-Encoding") == "base64" {
+	if w.Header().Get("Stream-Sse-Data-Encoding") == "base64" && !strings.HasPrefix(from, next) {
 		first, _ := base64.StdEncoding.DecodeString(text)
 		text, next = r.events(path, next)
 		return string(first) + text, next
@@ -180,6 +180,59 @@ func TestEventsFinishACharacterThatAPageHasBegun(t *testing.T) {
 			}
 			sent, _ := base64.StdEncoding.DecodeString(first)
 			r.holds("a", strings.TrimSpace(a.text()[strings.LastIndex(a.text(), "id:")+3:]), rest[len(sent):])
+		})
+	}
+}
+
+// Bug TU2. The protocol's client asks for a page from now, and then for events with that page's offset and cursor.
+func TestEventsAfterAPageFromNowBeginWithAWholeCharacter(t *testing.T) {
+	const text = "12🚢 paid"
+	for split := 2; split < 6; split++ {
+		inRig(t, func(r *rig) {
+			end := r.want(201, "PUT", "a", text[:split]).next()
+			now := r.want(200, "GET", "a?offset=now", "")
+			if now.next() != end || now.text() != "" {
+				t.Errorf("the page from now has %q and ends at %s, in a stream that ends at %s", now.text(), now.next(), end)
+			}
+			cursor := "&cursor=" + now.Header().Get(headerCursor)
+			had, offset := r.events("a", end+cursor)
+			r.want(204, "POST", "a", text[split:], "If-Match", end)
+			for _, from := range []string{end + cursor, offset, offset + cursor} { // a browser keeps its first cursor
+				if got, _ := r.events("a", from); had+got != "🚢 paid" {
+					t.Errorf("after %d bytes, the reader from %s begins with %q", split, from, had+got)
+				}
+			}
+			later := r.want(204, "POST", "a", "\xe2").next()
+			r.want(204, "POST", "a", "\x82\xac")
+			if got, _ := r.events("a", later+cursor); got != "\x82\xac" {
+				t.Errorf("with that cursor, a reader that has had a later page goes on with %q", got)
+			}
+		})
+	}
+}
+
+// Bug TU2. In Latin-1, é is a byte that would begin a character of UTF-8.
+func TestEventsHoldBackOnlyUTF8(t *testing.T) {
+	for charset, want := range map[string]string{"ISO-8859-1": "caf\xe9", `"windows-1252"`: "caf\xe9", "UTF-8": "caf", "utf8": "caf", "us-ascii": "caf"} {
+		inRig(t, func(r *rig) {
+			events := func(from string) answer { return r.want(200, "GET", "a?live=sse&offset="+from, "") }
+			end := r.want(201, "PUT", "a", "caf\xe9", "Content-Type", "text/plain; Charset="+charset).next()
+			if got := dataOf(events("-1").text()); got != want {
+				t.Errorf("the events of %s have %q", charset, got)
+			}
+			if want == "caf" {
+				return
+			}
+			follower := r.later("GET", "a?live=sse&offset=now", "")
+			for _, piece := range []string{"\xbb\r", "\n\xe9"} {
+				time.Sleep(time.Second)
+				r.want(204, "POST", "a", piece)
+			}
+			for _, a := range []answer{follower(), events(end)} {
+				if got := dataOf(a.text()); got != "\xbb\n\xe9" {
+					t.Errorf("the events of %s go on with %q", charset, got)
+				}
+			}
 		})
 	}
 }
