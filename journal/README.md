@@ -181,7 +181,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K117](k117-a-copy-of-another-history.md) A disk that returns loses its copy of an earlier list of routes
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
-- [TU2](tu2-events-began-within-a-character.md) The stock client garbled a character between its first page and its events
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
@@ -739,6 +738,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TJ3](tj3-a-watch-missed-its-comments.md) A watch missed its comments while reads were slow
 - [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
 - [TK3](tk3-events-and-pages-disagree.md) Events and pages disagree about an offset within a character
+- [TU2](tu2-events-began-within-a-character.md) The stock client garbled a character between its first page and its events
 - [TK4](tk4-skew-loses-a-page-of-routes.md) A DynamoDB backup with skew loses a page of the list of routes
 - [TL1](tl1-pruning-keeps-the-damaged-backup.md) Pruning kept an hour's damaged backup, and removed its sound ones
 - [TL2](tl2-green-while-the-gateway-had-no-mail.md) Every check passed while the only gateway had no mail
