@@ -575,7 +575,21 @@ func TestARouteOfOneNodeServesWhileEveryLaunchersUpHangs(t *testing.T) {
 	}
 	time.Sleep(12 * time.Second) // longer than their last word on the clock lasts
 
-	must(c.client().Route("route-1").Sailing("dusk").Open(deadline(t), 10))
+	opened, ctx := make(chan error, 1), deadline(t)
+	go func() {
+		_, err := c.client().Route("route-1").Sailing("dusk").Open(ctx, 10)
+		opened <- err
+	}()
+	// It has five seconds. Those stand still while the cores are too busy for the catalog, which needs no such word, to answer.
+	tick := time.Tick(100 * time.Millisecond)
+	for range 50 {
+		c.isNoRoute("unknown")
+		if <-tick; len(opened) > 0 {
+			check(t, <-opened)
+			return
+		}
+	}
+	t.Error("the route has not answered in five seconds")
 }
 
 // Bugs A14 and A38. While `up` is frozen, its shard must tell the witnesses itself.

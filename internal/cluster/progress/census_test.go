@@ -343,12 +343,18 @@ func TestASummonsIsRepeatedOftenOnceAnotherMachineHasAnswered(t *testing.T) {
 	}
 }
 
-// Here the bystander has only its real time, which a busy machine may use up.
+// Here the bystander has only its real time, which a busy machine may use up. Only that earns another try.
 func TestACensusHearsABystanderAtItsUsualPace(t *testing.T) {
 	t.Parallel()
 	for range 10 {
-		if s := newLarge(t); !s.goBackUnseen(s.but(s.bystander())...).passesCensus() {
+		s := newLarge(t)
+		r := s.goBackUnseen(s.but(s.bystander())...)
+		began := time.Now()
+		if !r.passesCensus() {
 			return
+		}
+		if waited := time.Since(began); waited < 100*time.Millisecond {
+			t.Fatalf("an old disk serves, and the bystander has had only %v", waited)
 		}
 	}
 	t.Error("an old disk serves")

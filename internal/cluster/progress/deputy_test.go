@@ -122,21 +122,23 @@ func TestWhichStepsADeputySaves(t *testing.T) {
 // Bugs TT3 and TX2. A seed that has been restored refuses the old cluster's calls, and any `up` of that would stop for it.
 func TestThereAreNoDeputiesWhileAMachineRefusesTheCounts(t *testing.T) {
 	t.Parallel()
-	site, shards := withDeputies(t)
-	r := shards[1]
-	hangAll(site[1:], shards[1:], nil)
-	site[0].joining.Store(true)
-	stopped := func() bool { return r.step() != nil && r.lookout.forsaken.Load() == nil }
-	for try := 0; !stopped(); try++ { // on a busy machine the refusal may be late
-		if try == 9 {
-			t.Fatal("the old cluster sells on")
+	for range 10 { // on a busy machine the refusal may be late; each try begins afresh, so the first must suffice
+		site, shards := withDeputies(t)
+		r := shards[1]
+		hangAll(site[1:], shards[1:], nil)
+		site[0].joining.Store(true)
+		stopped := func() bool { return r.step() != nil && r.lookout.forsaken.Load() == nil }
+		if !stopped() {
+			continue
 		}
+		site[0].freeze()
+		time.Sleep(slowFor)
+		if !stopped() {
+			t.Error("the old cluster sells again once that machine is silent")
+		}
+		return
 	}
-	site[0].freeze()
-	time.Sleep(slowFor)
-	if !stopped() {
-		t.Error("the old cluster sells again once that machine is silent")
-	}
+	t.Error("the old cluster sells on")
 }
 
 // Bug TT4.
