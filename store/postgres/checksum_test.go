@@ -9,43 +9,51 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A flipper flips one bit in the word "sale", while it is on.
+// A flipper changes some text, while it is on.
 type flipper struct {
-	to io.Writer
-	on *atomic.Bool
+	to            io.Writer
+	on            *atomic.Bool
+	sent, arrived string
 }
 
 func (f flipper) Write(p []byte) (int, error) {
 	if f.on.Load() {
-		p = bytes.ReplaceAll(p, []byte("sale"), []byte("same"))
+		p = bytes.ReplaceAll(p, []byte(f.sent), []byte(f.arrived))
 	}
 	return f.to.Write(p)
 }
 
-// Bug TD3.
-func TestACallThatIsChangedOnTheWayFails(t *testing.T) {
-	t.Parallel()
+// behindFlippers opens a store whose link has a flipper in each direction, and returns their switches.
+func behindFlippers(t *testing.T, sent, arrived string) (s *Store, calls, answers *atomic.Bool) {
 	server, _, _ := Describe(pgtest.New(t).URL)
 	proxy := golden.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer proxy.Close()
-	var calls, answers atomic.Bool
+	t.Cleanup(func() { proxy.Close() })
+	calls, answers = new(atomic.Bool), new(atomic.Bool)
 	pass := func(to, from net.Conn, on *atomic.Bool) {
-		io.Copy(flipper{to, on}, from)
+		io.Copy(flipper{to, on, sent, arrived}, from)
 		to.Close()
 	}
 	go func() {
 		for near, err := proxy.Accept(); err == nil; near, err = proxy.Accept() {
 			if far, err := net.Dial("tcp", server); err == nil {
-				go pass(far, near, &calls)
-				go pass(near, far, &answers)
+				go pass(far, near, calls)
+				go pass(near, far, answers)
 			}
 		}
 	}()
-	ctx, s := t.Context(), mustOpen(t, fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", proxy.Addr()), "shard")
+	return mustOpen(t, fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", proxy.Addr()), "shard"), calls, answers
+}
+
+// Bug TD3.
+func TestACallThatIsChangedOnTheWayFails(t *testing.T) {
+	t.Parallel()
+	s, calls, answers := behindFlippers(t, "sale", "same") // one bit
+	ctx := t.Context()
 	c := mustClaim(t, s, 1)
 	for _, key := range []string{"sale", "same"} {
 		if err := s.Write(ctx, c, put(key)); err != nil {
@@ -73,6 +81,27 @@ func TestACallThatIsChangedOnTheWayFails(t *testing.T) {
 	if err != nil || s.Damage() != nil || len(page.Items) != 2 || string(page.Items[1].Key) != "same" {
 		t.Errorf("afterwards it reads %q, %v, with the damage %v", page.Items, err, s.Damage())
 	}
+}
+
+// Two bits flip so that TCP's checksum stays the same, and the keys change places with the values.
+func TestAStatementThatIsChangedOnTheWayFails(t *testing.T) {
+	t.Parallel()
+	story := func(flips bool) error {
+		s, calls, _ := behindFlippers(t, "write($1, $2, $3, $4, $5,", "write($1, $2, $3, $5, $4,")
+		c := mustClaim(t, s, 1)
+		calls.Store(flips)
+		if err := s.Write(t.Context(), c, store.Batch{Puts: []store.Item{{Key: []byte("seat"), Value: []byte("sold")}}}); err != nil && flips {
+			return nil
+		}
+		if items := golden.Must(s.Read(t.Context(), store.Query{Partition: "p"})).Items; len(items) != 1 || string(items[0].Key) != "seat" {
+			return fmt.Errorf("the record has %q", items)
+		}
+		return nil
+	}
+	if err := story(false); err != nil {
+		t.Fatal("on a sound link: ", err)
+	}
+	knownissue.Expect(t, "K182", `the record has [{"sold" "seat"}]`, story(true))
 }
 
 func TestAURLMayNameAModeOfTheDrivers(t *testing.T) {

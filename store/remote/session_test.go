@@ -1,14 +1,19 @@
 package remote
 
 import (
+	"errors"
 	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
+	"github.com/ferrybook/mayfly/store/postgres"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
@@ -74,6 +79,41 @@ func TestAResumedProcessWritesNothing(t *testing.T) {
 	p.mustPut("a sale")
 	p.Close()
 	resumed.mustHalt()
+}
+
+// A shard has its sessions only in memory, and on PostgreSQL the claims outlast it.
+func TestAResumedProcessWritesNothingAfterItsShardHasRestarted(t *testing.T) {
+	url := pgtest.New(t).URL
+	addr, stop := serve(t, golden.Must(postgres.Open(t.Context(), url, "shard")), shard.Config{})
+	p := dialAs(t, Config{Shards: []string{addr}})
+	persist := func(call func() error) (err error) { // a busy database may be late
+		for range 20 {
+			if err = call(); err == nil {
+				break
+			}
+		}
+		return err
+	}
+	golden.Must(0, persist(func() (err error) {
+		p.claim, err = p.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1, Token: 1})
+		return err
+	}))
+	early, late := p.image(), p.image()
+	golden.Must(0, persist(func() error { return p.put("a sale") }))
+	p.Close()
+	if persist(func() error { return early.put("other bytes") }) == nil {
+		t.Fatal("a resumed process writes even with no restart")
+	}
+
+	stop()
+	serve(t, golden.Must(postgres.Open(t.Context(), url, "shard")), shard.Config{Listen: addr})
+	err := persist(func() error { return late.put("other bytes") })
+	if err == nil {
+		err = errors.New("it has overwritten the sale")
+	} else if late.halted.Load() || errors.Is(err, store.ErrRestarted) {
+		err = nil
+	}
+	knownissue.Expect(t, "K181", "has overwritten the sale", err)
 }
 
 func TestOnlyOneOfTwoClonesWrites(t *testing.T) {
