@@ -359,3 +359,15 @@ func TestACensusHearsABystanderAtItsUsualPace(t *testing.T) {
 	}
 	t.Error("an old disk serves")
 }
+
+// A busy machine can only make this wait longer.
+func TestACensusGivesASilentBystanderItsTime(t *testing.T) {
+	t.Parallel()
+	s := newLarge(t)
+	r := s.goBackUnseen(s.but(s.bystander())...)
+	s.bystander().freeze()
+	began := time.Now()
+	if r.passesCensus() && time.Since(began) < 100*time.Millisecond {
+		t.Errorf("an old disk serves, and the bystander has had only %v", time.Since(began))
+	}
+}
