@@ -48,6 +48,9 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	//guard:disk-is-judged-by-objections-too objections => objections[:0]
 	tips, joining := m.tips(slices.Concat(ofOthers, objections), r[number])
 	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })
+	if late := slices.DeleteFunc(slices.Clone(replies), func(r reply[recollection]) bool { return !m.isJoining(r) }); m.cfg.Restored && !used && len(late) > 0 {
+		return Verdict{}, errSilent(hosts(late), "no other machine remembers the shard")
+	}
 	//guard:old-folders-do-not-vouch-for-each-other false
 	if used && !stayedUp {
 		v.Unheard = append(m.awaited(silent), joining...)

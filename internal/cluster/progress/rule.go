@@ -137,6 +137,11 @@ func (h History) heldRecords() bool {
 	return slices.ContainsFunc(h, func(r Run) bool { return r.Count > 0 && (!r.Partial || len(r.Holds) > 0) })
 }
 
+// heldAll reports whether any of the runs had every record.
+func (h History) heldAll() bool {
+	return slices.ContainsFunc(h, func(r Run) bool { return r.Count > 0 && !r.Partial })
+}
+
 // wasReplacedInFormat3 reports whether a disk with this history has records to give up, and another stood in for it before format 4.
 func (h History) wasReplacedInFormat3(missed History) bool {
 	//guard:partial-stand-in-of-format-3-counts-too r.Format == 0 => r.Format == 0 && !r.Partial
@@ -226,6 +231,8 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 			informed = append(informed, w)
 		}
 		missed, explained := disk.lacks(w.History), w.History.explains(last)
+		// A disk that has listed no record, and is to lose any that it has, brings no more than an empty one.
+		explained = explained || !disk.heldRecords() && missed.heldAll()
 		if missed.heldRecords() && !explained {
 			//guard:seed-that-has-forgotten-disks-run-is-not-outvoted false
 			if len(w.History) == maxRuns && last.Count < w.History[0].Count {

@@ -67,6 +67,8 @@ type Config struct {
 	Folder   *datadir.Folder
 	// Trusted says that an operator vouches for the disks that are ahead.
 	Trusted bool
+	// Restored says that the cluster was founded on another's stores, so its shards may have a past that no seed knows.
+	Restored bool
 	// Nonce tells this `up` from any other under its name, and IsReplaced reports whether another has been found under a name.
 	Nonce      string
 	IsReplaced func(host, nonce string) bool
