@@ -174,6 +174,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K108](k108-trusted-disks-that-go-back.md) On trusted disks, a write is lost after only one or two disks have gone back unseen
 - [XA6](xa6-rows-that-vanish-from-postgresql.md) Rows vanished from one PostgreSQL database, and a seat was sold twice
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
+- [K180](k180-a-resumed-function.md) A resumed function overwrites its later writes in DynamoDB
+- [K181](k181-a-restarted-shard-forgets-its-sessions.md) A shard that restarts on PostgreSQL lets a resumed worker write
+- [K182](k182-a-flip-in-a-statement.md) Bits that flip in a statement's text go unseen
 - [N6](n6-an-old-placement-of-the-catalog.md) A whole old placement of the catalog founded a second one
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [TK2](tk2-skew-around-a-snapshot.md) A DynamoDB backup with skew loses a route that was taking a snapshot
@@ -182,6 +185,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K117](k117-a-copy-of-another-history.md) A disk that returns loses its copy of an earlier list of routes
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
+- [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 - [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
@@ -200,6 +204,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [K124](k124-a-disk-replaced-before-the-upgrade.md) A shard stays down on a disk that another replaced under `cb00b65`
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
+- [K122](k122-three-full-shards.md) A route with three full shards answered no read (partly open)
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
@@ -211,12 +216,13 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
 - [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
+- [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again (partly open)
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
 - [K139](k139-old-calls-crowd-out-recent-ones.md) Calls on old bookings have those on new sailings refused
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
-- [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
 - [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
+- [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files (partly open)
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s
 - [K129](k129-a-zones-cut-at-the-peak.md) A zone's cut stopped a route for 12.4 s (not traced)
@@ -224,6 +230,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K131](k131-starved-cores.md) On starved cores, recoveries and answers are late (not fixed)
 - [K133](k133-writes-undecided-after-an-outage.md) After an outage of 20 s, some writes were undecided 20 s later (not traced)
 - [K135](k135-a-first-answer-past-silent-links.md) A gateway whose links to the mail drop packets is slow to get its first answer (not fixed)
+- [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced (partly open)
+- [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent (partly open)
+- [K138](k138-a-watchers-refusal-was-late.md) A watcher's refusal took 13 s (partly open)
 
 ### Fixed: lost data and wrong answers
 
@@ -586,16 +595,11 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K113](k113-a-backup-lacked-a-new-route.md) A backup could lack a route that had yet to serve
 - [K116](k116-a-flipped-bit-passed-for-a-torn-write.md) A flipped bit in a shard's last commit passed for a torn write
 - [K118](k118-busy-crews-keep-their-places.md) At full launchers beside a dead shard, busy crews made no room
-- [K122](k122-three-full-shards.md) A route with three full shards answered no read
 - [K126](k126-one-shard-fails-a-backup.md) One shard that hung amid its dump failed the whole backup
 - [K128](k128-a-power-cut-after-a-healing.md) A power cut just after a seed's healing took 8.3 s (probably fixed)
-- [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced
 - [K134](k134-a-link-that-is-cut-in-a-handshake.md) A link that was cut amid a TLS handshake was dialled again late
-- [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent
-- [K138](k138-a-watchers-refusal-was-late.md) A watcher's refusal took 13 s
 - [K140](k140-other-sites-booked-seats.md) With no token, another site's page read customers' names and held a seat
 - [K141](k141-a-slip-was-a-token.md) A slip in a token file became a token with every right
-- [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files
 - [K144](k144-untried-sleepers-counted-as-serving.md) Sleepers that could not serve counted as serving until they were tried
 - [K145](k145-the-documents-disagreed.md) The documents disagreed in twelve places
 - [K146](k146-a-view-was-read-with-no-watcher.md) A view was read again after its last watcher had left
@@ -686,7 +690,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TA2](ta2-a-resumed-follower.md) A follower that was resumed from an image of its memory elected a short log
 - [TA3](ta3-machine-vouches-for-itself.md) A machine that another had joined confirmed its own wrong clock
 - [TA5](ta5-logged-time-stands-still-in-sleep.md) Logged time that was ahead stood still while its route slept
-- [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again
 - [TA7](ta7-a-resumed-library-client.md) A library client that was resumed from an image of its memory took another read's answer
 - [TA9](ta9-late-letters-set-the-time-back.md) Two repeated letters to an earlier worker made a leader stamp a minute in the past
 - [TB1](tb1-a-standby-with-a-recovery-target.md) A standby with a recovery target confirmed commits that its promotion discarded

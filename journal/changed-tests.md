@@ -141,6 +141,45 @@ The generator draws the same calls, times each from when it was due, and records
 The new tests that use goroutines or real time ran 3 to 180 times each under the race detector, on 1, 4 and 32 threads of four shared cores. None failed.
 One race was found by reading. `natsbox.TestAnEchoIsNoAnswerFromALanesListeners` waited for a single echo, which a post may drop. It now sends them until one is back.
 
+## Since `6a125c19`
+
+A model that had written none of these changes checked seven tests whose names have gone, and those that had changed with no review or were known to be weaker. Where a row says that a test fails, the code was broken to see it.
+
+| What had become weaker | Now |
+|---|---|
+| `e2e.TestARouteOfOneNodeServesWhileEveryLaunchersUpHangs` gave its write a minute, for 5 s | It has fifty ticks of 100 ms. Each also waits for an answer from the catalog, so only a cluster that is slow as a whole gets longer. It fails if a launcher takes 25 s to stand in |
+| `progress.TestACensusHearsABystanderAtItsUsualPace` passed on any one of ten tries, and even with a patience of 1 ms | Only a try that took 100 ms earns another. `TestACensusGivesASilentBystanderItsTime` has one try, and fails with a patience of 50 ms |
+| `progress.TestThereAreNoDeputiesWhileAMachineRefusesTheCounts` let a shard sell through nine refusals | Each try has new machines, so the first refusal must suffice. It fails if two are needed. A rule that worked only now and then would still pass |
+
+| A name that has gone | Verdict |
+|---|---|
+| `TestACriticalCallDoesNotWaitForAMachineThatGetsNoDatagrams`, `TestAShardCountsPastABystanderThatKnowsLittleMore`, `TestCriticalCallsBeyondABurstWaitForNoCanvass` (`3f3eee84`) | Stricter. They expected cases of N4, and their successors demand the promise. Each fails without its guard's rule. The third now has fake peers, and checks that the calls wait |
+| `TestEntriesAreForgottenAfterACommitThatWentRoundTheLibrary`, `TestWhatGoesRoundTheLibraryIsWhatItWouldDo` (`558378b2`) | They went with [their mechanism](no-fast-path.md). The second would compare the library with itself |
+| `TestOnlyADeadlineThatWasLeaptOverIsPutOff` (`29024807`) | It demanded bug K102. `TestALeapPutsOffExactlyTheHoldsThatWerePending` keeps its other checks, adds four, and fails without the fix |
+| `TestWithoutTheCatalogWorkersAreReplacedAndNoRecordRejoins` (renamed in `4898a32a`) | A crashed shard's record may now rejoin, by K120's fix. The same kill must show that, and a wiped disk must still wait. The wait of a whole disk after a reboot is left to K120's own test |
+
+| Change | Verdict |
+|---|---|
+| TI5 (`e8038a61`): a story with a real leader replaces a fake group | As strict. The fake had the lateness built in, so no fix in the leader could pass. The story allows 50 ms, and has 148 to 337 without the fix |
+| PR1 (`f9c24d94`): `/readyz` may refuse for the first 5 s | That is the promise's limit. It fails without the fix, and also if a silent route passes for serving, which is new. PR1's guard names a unit test (`a1cb3365`), which notices, and its story still runs |
+| TK2 (`d1e33d5e`): the copy has the original's bucket, and the restore's new step | As strict. It has the same skew, demands the exact rows, and fails with no graves |
+| K150 (`f9c24d94`): the launchers say what their programs have | Stricter. It keeps both cases, adds two, and fails if their word is ignored |
+| L62: the story's replay is slow by a costly machine | The story alone is weaker: it passes if the verdict does not stand. `node.TestAFewQuickCallsWipeOutNoDebt` then fails, and the story fails with no verdict. Together they are as strict |
+| L85 (`2f0cb12f`): the model puts off fewer timers | Right. The manual of `6a125c19` says `Deadline(at)`, and outcomes are still compared exactly. Seed 866 fails if TR3 is put back. The model knows no leases, so only `rsm`'s tests cover their timers |
+| The guard `log-of-lost-witness-is-not-taken` takes a second symptom (`44ccff88`) | Its test is unchanged. A wrong era can come only from the old disk, so either symptom shows that its log was taken |
+| The simulator allows a leap after a doubted stamp (`275afb5c`) | Weaker, and it stays so: U40's fix makes such leaps. It believes the log's own mark, so the seeds would not notice a leader that doubted every stamp. `TestTimeThatIsConfirmedEndsAHold` and `TestAHoldFromTwoMachinesEndsOnTime` then fail |
+| `e2e.TestAClusterOfSeveralMachines` lets two workers share a machine, and waits for that (`b91feeeb`) | Weaker, and it stays so: the old demand raced with the launchers' starts. `keeper.TestACrewStartsOnFiveHostsIfAllAreUp` has it now, and fails if even two may share |
+| `e2e.TestSleepingStreamsAreSweptAndSleepOn` excuses two groups of eight after 27 s (`6cf9791e`) | The old test was wrong, since those two then wake to flush. A backup that woke sleepers would wake the other six too. Only a slow run would miss a sweep that woke just those two. This was judged by reading |
+| `progress.TestAWitnessThatComesLateWithAStepHasTheDiskJudgedAgain` tells its step only to the live witness (`3f3eee84`) | As strict: it fails if a late witness's step is ignored. `TestAMachineThatLosesItsFoldersLastStepTooIsFoundOutByAnother` still has a step find its way past dead witnesses |
+
+Nobody had seen the tests of TR1 to TR3 fail. Each fix was undone by itself:
+
+| Bug | Its test then shows |
+|---|---|
+| TR1 | A timer that is set again after a leap fires at second 35, for 30. Across two leaps it fires at 32, for 40 |
+| TR2 | A lease ends at second 400, for 427 |
+| TR3 | A timer for a date fires at second 30, for 20 |
+
 ## Left as it is
 
 The mailbox server [gives NATS its listener](../mailbox/mailserver/port.go) through a private field, as it did before `cb00b65`. That is what limits strangers on its port.

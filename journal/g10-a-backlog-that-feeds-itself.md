@@ -32,7 +32,7 @@ third and grew again. Before G30's fix all of these drained, though 30 and 120 s
 
 **No gateway can close it.** Each call must end within 10 s, and its customer comes back 1.25 s later. So a backlog of N costs at least N / 11.25 refusals a second, whatever the gateway does.
 In the model one takes 70 µs, and 0.57 of a core is spare. Above 92,000 calls, which is an outage of 46 s, the refusals alone take that, and the backlog can only grow. Cheaper refusals move that limit, and only free ones would end it.
-`try/g10-hold-to-the-deadline` holds every refusal for 9 s, a silent route's too. The backlog of 45 s grew from 89,258 to 148,908 in 30 s, exactly as without it.
+One attempt, whose code was not kept, held every refusal for 9 s, a silent route's too. The backlog of 45 s grew from 89,258 to 148,908 in 30 s, exactly as without it.
 
 **Cost.** After an outage that leaves over 4,000 retries a second, a customer may be told to wait for longer than a second. Before G30's fix, a backlog of 110,000 calls that would have drained anyway took about 36 s where it took 18. We have not timed that since.
 

@@ -18,4 +18,4 @@ A disk that takes not even a term is no help, and if most are so, reads still wa
 
 **Cost.** One election. Two store calls a second for each node whose disk is full, and one value of 256 bytes that stays. Mail has a new flag and a new signal.
 
-**Test.** `sim.TestARouteWithThreeFullShardsAnswersReads`.
+**Test.** `sim.TestARouteWithThreeFullShardsAnswersReads`. `sim.TestAReadWaitsForNoWriteThatHasNoRoom` is expected to fail. It shows disks with no room for a term, and two full shards beside a dead one.

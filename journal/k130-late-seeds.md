@@ -6,4 +6,4 @@
 
 **Fix.** The three are fixed. The fourth is not, nor are [the crowded seeds](a460-a-load-guessed-too-much.md) that were never traced. No soak of that length has been run since, so the present rate is not known.
 
-**Tests.** Those of the three. A story of old reports takes only 2.5 s, so none shows the fourth.
+**Tests.** Those of the three. A story of old reports takes only 2.5 s, so none shows the fourth. Seed 95 of `sim.TestSeedsWithSleep`, with errands, was late at `76d92555`. It passes now, but any change reshuffles a seed, so that shows no fix.

@@ -10,3 +10,6 @@ That run cannot be traced any more, so this is the likely cause, and not a prove
 **Cost.** None.
 
 **Test.** `gateway.TestAWatchersTimeIncludesTheLookupOfItsRoute`.
+
+**Left.** Three sightings under this ID were never traced: idle routes that stayed awake, a machine that joined another instance first, and [a second of refusals by `/readyz`](abstaining-keeper.md).
+We looked for the last in 32 runs of the story of a keeper that abstains, every 10 ms from 5 to 20 s after the fault. No keeper showed a route as down, so there is no test.

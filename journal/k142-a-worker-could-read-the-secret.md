@@ -14,4 +14,4 @@ The rest of this entry in the list of known bugs is the design, and stays: a wor
 
 **Cost.** A few `stat` calls for each worker's start, and a new thread after each such change. A worker program can read nothing of its own from the data folder.
 
-**Test.** `e2e.TestAWorkerCanReadNoSecret` and `resolve.TestAProcessIsBlindedOnlyByAFailureAfterALoss`.
+**Test.** `e2e.TestAWorkerCanReadNoSecret` and `resolve.TestAProcessIsBlindedOnlyByAFailureAfterALoss`. For the rest, `e2e.TestALibraryClientsTokenChangesNoRecord` and `remote.TestWhoeverHasAShardsPortIsSentNoToken` are expected to fail.

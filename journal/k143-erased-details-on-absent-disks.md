@@ -16,4 +16,4 @@ The catalog's moved records could be erased, and are not. They hold no customer'
 
 **Cost.** As for OP1.
 
-**Tests.** `TestADroppedPredecessorIsErasedFromADiskThatWasAway`.
+**Tests.** `TestADroppedPredecessorIsErasedFromADiskThatWasAway`. `backup.TestASeriesWhoseBackupsFailIsPruned` and `steward.TestTheCatalogsMovedRecordIsErased` are expected to fail.

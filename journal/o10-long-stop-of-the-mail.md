@@ -38,7 +38,7 @@ On one machine with 705 workers, a later kill of the servers took **7.6 s** besi
 [Windows](recovery-under-load.md) do not help the test, whose routes have few calls each. As a bound on what a gateway could do, we then had nine routes in ten repeat and search nothing while no reply at all came.
 The mail was 0.25 s behind at the limit, where it had been 2.4 s, but the elections had only begun. So that is not in either. With shared workers, a kill of the mailbox servers stopped 300 routes on three cores for 0.7 s, at 5,000 writes a second.
 
-We last had a worker send no report, and an echo only every 4.5 s, once no letter at all had come for 2.2 s. Couriers sent a fifth of their echoes. The code is on the branch `try/o10-quiet-while-stopped`. In the test's one seed:
+We last had a worker send no report, and an echo only every 4.5 s, once no letter at all had come for 2.2 s. Couriers sent a fifth of their echoes. The code was not kept. In the test's one seed:
 
 | the stop, s | 10, 15, 20 | 30 | 60 | 120 |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 **Problem.** Two ways to lose a write rest on doing without a silent machine. A disk is let in although a keeper's or gateway's machine that knows better is down ([N1](n1-all-who-knew-went-back.md), [T2](t2-a-dead-keepers-machine.md)).
 And a resumed shard answers although a peer that knows better is only late ([N4](n4-memory-goes-back.md)). A leader is promised only once faults stop, so a longer wait is a candidate for both.
 
-**Attempt.** The branch `try/saved-witnesses` takes the chiefs as a saved set, since they follow from the saved list of machines. A start waits for all of them, and a machine that has been prompt has a second to answer a look.
+**Attempt.** Its code was not kept. It took the chiefs as a saved set, since they follow from the saved list of machines. A start waited for all of them, and a machine that had been prompt had a second to answer a look.
 Both ran once on ten machines as processes.
 
 | | now | the attempt |

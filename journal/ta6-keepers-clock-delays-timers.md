@@ -14,4 +14,4 @@ An only keeper always has those. Its test had no catalog, unlike any real cluste
 
 **What is left.** A note that a single machine wrote while its clock was ahead misleads a keeper that restarts alone after the correction, until the route is next woken.
 
-**Test.** `sim.TestAKeepersWrongClockDelaysNoSleepersTimer` and `TestAnOnlyKeeperWhoseClockStaysBehindDelaysNoTimer`.
+**Test.** `sim.TestAKeepersWrongClockDelaysNoSleepersTimer` and `TestAnOnlyKeeperWhoseClockStaysBehindDelaysNoTimer`. `sim.TestASleepersTimerFiresThoughItLeftWhileTheOnlyClockWasAhead` is expected to fail. So is `sim.TestASleepersHistoryAgesWhileItsLoggedTimeIsAhead`: on several machines, a sleeper erases nothing until the clocks have reached its logged time.

@@ -6,4 +6,4 @@
 
 **Not changed.** Taking it would give the deleted stream's readers other bytes. The manual now names the exception. The fork's own offsets work.
 
-**Test.** `TestAForkTakesNoOffsetOfAnEarlierStreamOfVersion1` demands the refusal.
+**Test.** `TestAForkTakesNoOffsetOfAnEarlierStreamOfVersion1` demands the refusal. `TestAForkAtAUsedPathTakesItsSourcesOldOffsets` is expected to fail. Its offset lies beyond the deleted stream's end, so it can only be the source's.
