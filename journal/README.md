@@ -552,7 +552,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [F7](f7-a-panic-that-is-repeated.md) The test of a bad call demanded exactly two panics
 - [F8](f8-a-reservation-that-held-nothing.md) A port that had been reserved was sometimes in use
 - [F10](f10-the-simulators-tests-outran-gos-limit.md) The simulator's tests together outran Go's limit on a package
-- [F11](f11-an-answer-before-its-request.md) The chaos tests sometimes failed together, with a data race
+- [F13](f13-an-answer-before-its-request.md) The chaos tests sometimes failed together, with a data race
 - [T4](t4-guards-uncaught.md) With O1's fix two guards were no longer caught
 
 ### Fixed since `6a125c19`

@@ -1,4 +1,4 @@
-# F11. The chaos tests sometimes failed together, with a data race
+# F13. The chaos tests sometimes failed together, with a data race
 
 **Found by** CI, once. Twelve subtests of `chaos.TestPromisesHoldOnRealProcesses` failed with no broken promise, and the log lacked the race detector's report.
 
