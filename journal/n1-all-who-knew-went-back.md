@@ -11,7 +11,7 @@ Only the time of day differs, and a power cut may last any time. Promise 5 oblig
 **Fix.** None is possible within the cluster: a program that refuses the first history refuses the second. Customers remember their bookings, but nobody can ask them before selling a seat.
 It is narrower than it was, since [more machines are witnesses](a13-a-gateway-knew.md).
 
-That proof is whole where every listed machine answers, since the faults have then stopped. Where the one that knows is only silent, waiting would be a fix. A start does wait for every seed, and we [tried waiting for more](saved-witnesses.md).
+That proof is whole where every listed machine answers, since the faults have then stopped. Where the one that knows is only silent, a start waits if that is a seed. To wait for any other [breaks the promises](saved-witnesses.md), by the same pair of histories.
 
 Where only the data volumes go back, the two histories do differ, on the machines' other volumes. [The landmark](landmark.md) catches that case.
 

@@ -27,4 +27,18 @@ Each of these smaller changes is unsafe:
 | Take steps before the first count | That [put whole disks behind](steps.md#wrong-turns). |
 
 **Tests.** `progress.TestAShardAnswersWhileItsDataFolderTakesNoStep`, `progress.TestAShardThatRestartsWithNoRoomForACountAnswersReads` and `diskstore.TestAFullDiskTakesStepsAndARunsFirstCountsLongestOfAll`.
-The read of an unwitnessed write is still open. To answer it would show a write that the disk could yet lose unseen, and without its store a call may wait. Only room that no other program can take would end that, and we have not tried it: `progress.TestAShardWithNoRoomForAStepAnswersReads` is expected to fail.
+The read of an unwitnessed write is still open. To answer it would show a write that the disk could yet lose unseen, and without its store a call may wait. `progress.TestAShardWithNoRoomForAStepAnswersReads` is expected to fail.
+
+## Room that no other program can take: tried, and not kept
+
+Before each frame, the store made sure that its log file had 64 KB allocated beyond it, by `fallocate` with `FALLOC_FL_KEEP_SIZE`, a megabyte at a time. A step could use that room on a disk with none free.
+
+| | as it is | the attempt |
+|---|---|---|
+| A step after another program has taken every byte, on the tests' disk | refused | taken |
+| The same after a restart | refused | refused, since cutting off a torn frame gives the room back |
+| Median of 6,000 synced writes on ext4, in three runs | 0.44 to 0.48 ms | 0.40 to 0.48 ms |
+| The store's tests | pass | two that bound its room fail, since each finished log file keeps what it had not used |
+
+To finish it, the store would have to give that room back at each rotation, have the next file's before it rotates, and clear a torn frame without truncating. That changes recovery and every commit.
+It would still do nothing on a file system that cannot hold room, nor for a single machine's folder. All that it wins is reads of the last records written, on one shard, while another program takes even the reserve that the store gives up. We judged the risk to be greater.

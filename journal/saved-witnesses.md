@@ -19,4 +19,18 @@ Both ran once on ten machines as processes.
 - **The second half only moves the line too.** A route with a healthy majority must answer within five seconds beside a dead machine, so [some limit](a19-hidden-pause.md) must end the wait. To ask most seeds before dropping a machine adds nothing, since in this case they have gone back too.
   Where they have not, a peer already has its second.
 
-So this case of N1 is open by choice, after a failed attempt, and not by proof.
+**No fix keeps the promises.** We first left this case of N1 open by choice. But take a machine F with no shard, beside five seeds of which one has a keeper, and two runs that are the same until a time T.
+
+1. The power fails at T. Every machine but F returns with its own disks, and F never does.
+2. Every machine but F is snapshotted whole at T. A seat is sold, and F hears of those counts. The power fails, the others return from their snapshots, and F never does.
+
+Let the first outage last until the second ends. Every live process then reads the same bytes and clocks in both, and gets the same silence from F, for ever. So a program serves in both or in neither, and the promises of `6a125c19` make it serve in the first:
+
+| promise | what it says of the first run |
+|---|---|
+| A cluster that restarts on the same folders carries on after a power cut. | It asks only that every seed and shard returns, and they have. |
+| "A minority's faults need not stop", in `docs/promises.md`. | A route that must catch up needs the catalog, its shards and a keeper, and has them. |
+| "Unless it is still a seed, no store call and no restart waits for it", of a dead machine, in `docs/operate/machines.md`. | F is one after `--move-after` at the latest. |
+
+The last alone would allow a wait until F counts as dead. That only delays the second sale, since F never returns. And it allows none if F was already dead at T, and in the second run came back for a while.
+So the seat is sold again in the second run by any program that keeps those promises. A longer wait could save only a run in which F returns in time.

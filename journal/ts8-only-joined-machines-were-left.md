@@ -7,6 +7,6 @@
 **Fix.** Those that are restored in place now do so too. It costs nothing.
 
 **Left.** The tester's script still fails, one step later. Its joined machines have no keeper, so with every seed's folder lost, their disks are refused: that is XA1. With the new `--cluster-id` on those machines, the cluster opened, and had its sale.
-With a keeper on one of them, it opened unaided in one run of two. In the other, a seed's empty shard began to count before that machine was heard, and was then refused as another copy's. So the test goes only as far as the founder's reading of the list.
+With a keeper on one of them, it opened unaided in one run of two. In the other, a seed's empty shard began to count before that machine was heard, and was then refused as another copy's. That was [WN1](wn1-an-empty-disk-counted-too-soon.md).
 
 **Test.** `e2e.TestARestoreInPlaceTakesInJoinedMachinesThatNoSeedRemembers`.
