@@ -221,7 +221,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
 - [K139](k139-old-calls-crowd-out-recent-ones.md) Calls on old bookings have those on new sailings refused
 - [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
-- [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files (partly open)
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s
@@ -769,6 +768,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TS4](ts4-refilled-pointed-to-a-drop.md) While a loss was being undone, `refilled` never passed, and pointed to `predecessors drop`
 - [TS6](ts6-a-stand-in-that-restarts.md) Restarts of a stand-in condemned the real disk
 - [TS7](ts7-a-restore-dropped-the-retention.md) A restore from a backup dropped the cluster's `log-retention`
+- [TS8](ts8-only-joined-machines-were-left.md) A restore in place never opened if only joined machines were left
 - [TS9](ts9-two-leaps-emptied-a-series.md) Two leaps of the clock in a row emptied a series of backups
 - [TT1](tt1-one-slow-link-slowed-every-census.md) One slow link slowed every shard of a large cluster
 - [TT2](tt2-one-stale-seed-stopped-inheritance.md) One stale seed kept new seeds from learning of an absent shard
@@ -785,6 +785,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TW2](tw2-a-timer-caused-elections-beside-full-shards.md) A timer with long names caused an election each second beside full shards
 - [TX1](tx1-joiners-ignored-their-gateways-file.md) Joined machines stayed on the old database, though every file was right
 - [TX2](tx2-deputies-sold-again-after-ten-seconds.md) An old cluster sold again ten seconds after its restored seeds had stopped
+- [WN1](wn1-an-empty-disk-counted-too-soon.md) After a restore, an empty disk counted too soon, and was refused as a copy's
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
