@@ -10,5 +10,6 @@ Our first design lacked that exception, and would have refused a machine whose f
 **Cost.** A single machine on PostgreSQL or DynamoDB that is moved by copying its files needs `--cluster-id` once, as it did for a new path.
 
 **What is left.** A volume is cloned block by block for a trial; or it is attached to a new machine because the old one has died. The bytes are the same, and the second must serve.
+A model tester proposed to refuse a folder that has left a landmark and no longer finds it. But that is also every restart in a new container that keeps only its data volume, and a restart on the same folders must carry on unattended.
 
 **Tests.** `e2e.TestACopyAtTheSamePathIsRefusedTheOriginalsDatabase`. The last case of `cluster.TestWhichFoldersCountAsCopies` is expected to fail.

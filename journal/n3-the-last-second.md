@@ -16,7 +16,9 @@ A step does not say which records were written. So a disk that was put back just
 If one is intact, it waits until a count that lists it has been saved. That costs a refilling shard a count for each such step: `progress.TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled`.
 
 **What is left.** If every machine loses the step, the bytes are those of a power cut just before the write, and the faults have stopped, so the route must serve.
-If only those that saved it do, another could have known. Above twelve machines, [a census](census.md) now tells each of all but the last steps. To wait until every machine has saved each step would only move the line, since a write must be confirmed beside a dead one.
+If only those that saved it do, another could have known. Above twelve machines, [a census](census.md) now tells each of all but the last steps. A model tester pointed out that the argument does not cover a machine that was well, and was just not told.
+So a step now goes to four witnesses in place of three, which on five machines is all of them: `progress.TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep`. That costs a third more datagrams and saves, which we have not measured. It has not been staged on real processes.
+An answer still waits for only one. To wait for every machine that is prompt, or to take one more census after each last step, would narrow it further at a cost to every write. We have tried neither.
 
 **Cost.** Two more syncs in a row before each answer, and two more round trips to PostgreSQL: see [the numbers](steps.md#cost).
 

@@ -20,7 +20,7 @@ Only the chosen one was built. The numbers in this table are worked out.
 | Let reads pass | A rejoin takes a term that it reads as stored, and a keeper a record that it reads as made. |
 
 **Chosen.** The shard's own data folder and any one other witness, which is what its lease already needs. The own folder is always heard when a disk is judged. It alone covers a database's failover, and a shard's own volume.
-Three others are told, so that of any three machines that go back together, each has told a fourth.
+Three others were told at first, so that of any three machines that go back together, each has told a fourth. Four are now, so that on five machines each knows.
 
 ## Wrong turns
 
@@ -66,7 +66,7 @@ Next are one client's writes in a row, with every process on the same three core
 ## What is left
 
 - **Every folder that had saved the step loses it too.** The bytes are then a power cut's. To wait for more witnesses would narrow this. `progress.TestALargeClusterGoesBackBeforeABystandersTurn` is expected to fail.
-- **A shard that is resumed with its memory** stops if a witness answers with a step that it has not taken. One that has gone back by a single step takes that number again, and passes. That is N4.
+- **A shard that is resumed with its memory** stops if a witness answers a step or a look with a step that it has not taken. One that has gone back by a single step takes that number again, and passes. That is N4.
 
 ## Tests
 

@@ -63,6 +63,7 @@ Two mistakes were found while writing it. A peer may carry a reading on by its o
 And a third machine's answer from before the freeze may arrive between a call's round and its stamp, so only answers that were asked for after the call count.
 
 **What is left.** `at` and `expires_at` are early. Three machines that hide the same freeze confirm each other, as do two for a route of three nodes and one for a route of one, unless a launcher finds it out.
+A model tester proposed to anchor whenever a deadline is pending. Three machines that are suspended and wake with the right time would then lengthen a hold, although all three confirm the leap, and such a hold is promised to have expired. We did not build it.
 
 **Cost.** About 13 bytes in each frame, and 20 in each doubted entry. A route in doubt whose next leader has not heard from the last one's machine puts its holds off by the gap, if that is over 1.8 s. Seeds 24 and 53 did so, by 2.5 and 2.9 s.
 The simulator's oracle now allows just that leap: after a doubted anchor, and under another boot. No process can tell that gap from a freeze.

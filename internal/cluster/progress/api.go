@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/proto/witness"
@@ -64,7 +63,9 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		if err == nil && len(body[number]) == 0 { // a disk is being judged
 			err = m.hearDeputy()
 		}
-		return sighting{m.recall(number).beyond(body[number]), time.Now(), m.objection(number)}, err
+		seen := m.recall(number).sightingFor(body[number])
+		seen.Objection = m.objection(number)
+		return seen, err
 	})
 	handle(mux, mirrorPath, func(_ *http.Request, body report) (any, error) { return m.ownReport(), m.remember(body) })
 	handle(mux, WarrantPath, func(_ *http.Request, warrants map[int]witness.Warrant) (any, error) {

@@ -104,7 +104,7 @@ func (l *lookout) callCanvassed(ctx context.Context, to topology.Machine, first 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err == nil {
-		l.weigh(known.recollection)
+		l.weigh(known)
 		l.contacts[to.Host] = contact{datagram: l.contacts[to.Host].datagram}
 	}
 	if l.canvass.first == first {

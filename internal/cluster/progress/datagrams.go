@@ -8,6 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/datagram"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -19,6 +20,14 @@ type sighting struct {
 	Time time.Time `json:"time,omitzero"` // by its clock
 	// Objection is what a bystander has told it of the shard. Only a call carries that.
 	Objection recollection `json:"objection,omitzero"`
+	// Step is the last that it knows of in the asker's run.
+	Step tally.Step `json:"step,omitempty"`
+}
+
+// sightingFor returns what a machine that knows so much tells an asker.
+func (r recollection) sightingFor(asker History) sighting {
+	run, _ := r.History.find(asker.last().Boot)
+	return sighting{recollection: r.beyond(asker), Time: time.Now(), Step: run.Step}
 }
 
 // A query is a question on its way, and a response its answer.
@@ -74,6 +83,7 @@ func (a response) encode() []byte {
 		w.Uint(run.Count)
 		w.Byte(flags)
 	}
+	w.Uint(uint64(a.Step))
 	return w
 }
 
@@ -88,6 +98,7 @@ func decodeResponse(b []byte) (a response, _ error) {
 		}
 		a.History = append(a.History, run)
 	}
+	a.Step = tally.Step(r.Uint())
 	return a, r.Err()
 }
 
@@ -151,5 +162,5 @@ func (m *Mirror) respond(question []byte) []byte {
 	if err != nil {
 		return nil
 	}
-	return response{q.number, q.shard, sighting{recollection: m.recall(q.shard).beyond(History{q.own}), Time: time.Now()}, q.own.Count}.encode()
+	return response{q.number, q.shard, m.recall(q.shard).sightingFor(History{q.own}), q.own.Count}.encode()
 }

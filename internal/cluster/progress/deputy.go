@@ -75,7 +75,7 @@ func (p *deputy) recall(asker report) (sighting, error) {
 	if err != nil {
 		return sighting{}, err
 	}
-	return sighting{recollection: recollection{History: p.known.Load().report[number]}.beyond(asker[number]), Time: time.Now()}, nil
+	return recollection{History: p.known.Load().report[number]}.sightingFor(asker[number]), nil
 }
 
 func (p *deputy) count(r report) error {

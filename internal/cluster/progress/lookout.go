@@ -67,6 +67,8 @@ type lookout struct {
 	noted  time.Time // when the shard began to tell of the last count that was noted
 	leapt  time.Time // when a clock was last seen to leap
 
+	seenStep tally.Step // the highest that any machine has said it knows of
+
 	looks   []*look   // under way
 	covered uint64    // the last call that a look has been begun for
 	next    time.Time // when another look may begin
@@ -108,7 +110,9 @@ func newLookout(q questioner) *lookout {
 func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.collect()
+	if l.collect(); l.step().Lacks(l.seenStep) {
+		l.behind.Store(true)
+	}
 	now := time.Now()
 	l.noticePause(now)
 	l.expire(now)

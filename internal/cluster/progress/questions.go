@@ -87,7 +87,7 @@ func (l *lookout) collect() {
 		if a.shard != l.shard || a.after > l.told.Load().Count() {
 			continue
 		}
-		l.weigh(a.recollection)
+		l.weigh(a.sighting)
 		l.hearCanvassed(a.number)
 		if age := l.asked - a.number; age < uint64(len(l.recent)) {
 			q := l.recent[len(l.recent)-1-int(age)]
@@ -97,8 +97,9 @@ func (l *lookout) collect() {
 	}
 }
 
-// weigh stops the shard for good if a machine knows better. The shard may have counted since it asked.
-func (l *lookout) weigh(known recollection) {
+// weigh stops the shard for good if a machine knows better. The shard may have counted since it asked. The caller holds mu.
+func (l *lookout) weigh(known sighting) {
+	l.seenStep = max(l.seenStep, known.Step) // for the next turn to compare, before it clears any call
 	if known.knowsBetter(*l.told.Load()) {
 		l.behind.Store(true)
 	}
@@ -148,7 +149,7 @@ func (l *lookout) call(ctx context.Context, q *question, to topology.Machine, ow
 		l.fail(q)
 		return
 	}
-	l.weigh(known.recollection)
+	l.weigh(known)
 	if l.settle(q, known.Time); q.to.served > blockedAfter {
 		sayBlocked.Do(func() {
 			go slog.Warn("store calls cost more than they need, because a machine answers no datagrams: open its base port for UDP too", "address", to.Control)

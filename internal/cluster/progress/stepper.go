@@ -31,8 +31,8 @@ const (
 	stagePatience = 2 * (store.Timeout + store.Grace)
 	// maxStoring bounds the steps that are with the store.
 	maxStoring = 8
-	// toldAtOnce is how many prompt witnesses are told of each step. Whichever three machines go back, another has been told.
-	toldAtOnce = 3
+	// toldAtOnce is how many prompt witnesses are told of each step. That is every other seed, for a seed's shard.
+	toldAtOnce = 4
 	// maxOwed is how many steps a witness may leave unanswered, and still count as prompt.
 	maxOwed = 4
 )
