@@ -151,6 +151,35 @@ func TestNoForkWaitsForABackupThatIsInterruptedOrHeldUp(t *testing.T) {
 	check(t, <-done)
 }
 
+func TestABackupThatCouldNotPauseForksSaysSo(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "0", "--store-latency", "0,0")
+	c.appendTo("source", "data")
+	for _, name := range streams.GroupNames() {
+		c.settled(name)
+	}
+	backUp := func(warns bool) {
+		folder := filepath.Join(t.TempDir(), "b")
+		for _, args := range [][]string{{"backup", "--data", c.Dir}, {"restore", "--check"}, {"restore", "--data", t.TempDir()}} {
+			if out, err := command(t, nil, append(args, folder)...); err != nil || strings.Contains(out, "may LACK what it inherited") != warns {
+				t.Errorf("%v ends with %v, and says: %s", args, err, out)
+			}
+		}
+	}
+	backUp(false)
+
+	t.Log("the source's group falls silent, and no keeper replaces its workers")
+	nodes := c.settled(streams.GroupNames()[streams.GroupOf("source")]).Nodes
+	silent := []admin.Process{c.process("keeper-0")}
+	for _, n := range nodes {
+		silent = append(silent, c.process(n.Worker))
+	}
+	for _, p := range silent {
+		c.signal(p, syscall.SIGSTOP)
+	}
+	backUp(true)
+}
+
 func TestSleepingStreamsAreSweptAndSleepOn(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "0", "--store-latency", "0,0", "--idle-after", "2s", "--nodes-per-worker", "auto")

@@ -12,6 +12,8 @@
 If it cannot be sure of some group, it begins again.
 
 **Still open.** After three tries the backup goes on, since one silent group must not leave all routes without a backup. Databases that are backed up with their own tools have no pause.
+A model tester who reviewed this file found that such a backup passed for whole, which the manual rules out. Its manifest now has `forks_unpaused`, and `backup`, `restore` and `restore --check` say so (`e2e.TestABackupThatCouldNotPauseForksSaysSo`).
+That saves no fork. Dumping the streams' records again until no fork lacks its source would, and was not tried: the proof below does not cover this case.
 The third way loses bytes that were stored once, with the operator's consent.
 
 **No fix exists for these while forks share bytes.** Take two runs that differ only in which bytes the lost append had. The fork's group holds positions and indexes, which are the same in both, and the source's group has gone back to before the append.

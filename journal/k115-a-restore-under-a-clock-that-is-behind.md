@@ -11,3 +11,5 @@ In the other it is a day later. The same backup was restored at T, with the same
 A random start would make the same indexes unlikely, but they would go back half of the time, which is as bad for a lock's token. A note of each restore in the backup would be missing from any earlier copy of that, and a restore must work from one that it cannot write.
 
 **Tests.** `e2e.TestARestoreIsDatedAfterTheLastClusterOnItsMachine`. `state.TestAClockThatIsBehindGivesNoIndexAgain` is expected to fail.
+
+**A model tester's review** found that the argument holds for a second restore on new machines. Refusing a clock that is before the backup's date would narrow it, and was not tried.

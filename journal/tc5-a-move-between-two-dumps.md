@@ -13,3 +13,5 @@ The first run must [erase](../docs/operate/erase.md) what has been retired withi
 The restored cluster names such a route and keeps it stopped, so no seat is sold twice.
 
 **Test.** `steward.TestARecordThatMovesBetweenTwoDumpsIsInOne`, expected to fail.
+
+**A model tester's review** found that the argument holds only if the dumps may be any time apart. A closed record could be kept until an hour has passed or its next erasure is due, which breaks no promise, and covers most dumps. That was not tried: it changes the rule by which records are deleted, and came too late to be tested.

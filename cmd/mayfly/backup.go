@@ -105,6 +105,13 @@ func warnOfLosses(w io.Writer, m backup.Manifest) {
 	if err := m.Incomplete(); err != nil {
 		fmt.Fprintf(w, "The backup is PARTIAL: %v. Once restored, those wait for `mayfly accept-loss`.\n", err)
 	}
+	warnOfForks(w, m)
+}
+
+func warnOfForks(w io.Writer, m backup.Manifest) {
+	if m.ForksUnpaused {
+		fmt.Fprintln(w, "A group of streams could not be reached. A fork that was made as the backup began may LACK what it inherited.")
+	}
 }
 
 func warnOfOutsideStore(w io.Writer, m backup.Manifest, advice string) {

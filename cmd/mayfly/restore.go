@@ -63,6 +63,7 @@ If the command is cut short, run it again.`,
 					return err
 				}
 				fmt.Fprintf(out, "The backup is whole: %s\n", describe(m))
+				warnOfForks(out, m)
 				warnOfOutsideStore(out, m, "Check its backup with its own tools")
 				return nil
 			}

@@ -23,11 +23,12 @@ const (
 )
 
 // withoutForks calls begin while no stream is forked, so that no fork is in one dump and its source's bytes are not in another.
-// If it cannot be sure of that, it calls begin again. A group that stays silent is not let prevent the backup of all the others.
-func withoutForks(ctx context.Context, card datadir.Card, shards catalog.Shards, begin func() error) error {
+// If it cannot be sure of that, it calls begin again. A group that stays silent is not let prevent the backup of all the others,
+// and so it reports whether it was sure in the end.
+func withoutForks(ctx context.Context, card datadir.Card, shards catalog.Shards, begin func() error) (sure bool, _ error) {
 	post, err := natsbox.Dial(card.Mail.In(card.Store.Instance))
 	if err != nil {
-		return begin()
+		return false, begin()
 	}
 	defer post.Close()
 	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx)) // a backup that is interrupted still ends its pauses
@@ -63,8 +64,8 @@ func withoutForks(ctx context.Context, card datadir.Card, shards catalog.Shards,
 		})
 		err := begin()
 		eachGroup(lasting, func(ctx context.Context, n int, _ string) { unsure[n] = resumes[n] != nil && !resumes[n](ctx) })
-		if err != nil || !slices.Contains(unsure[:], true) || try == pauseTries {
-			return err
+		if sure = !slices.Contains(unsure[:], true); sure || err != nil || try == pauseTries {
+			return sure, err
 		}
 	}
 }

@@ -47,6 +47,8 @@ type Manifest struct {
 	Shards         []Shard   `json:"shards"` // by number
 	// Lost names the routes of which a majority of the records were lost, or on shards that were down.
 	Lost []string `json:"lost,omitempty"`
+	// ForksUnpaused says that a stream may have been forked between the beginnings of two dumps.
+	ForksUnpaused bool `json:"forks_unpaused,omitempty"`
 	// Restored is as in the cluster's datadir.Card.
 	Restored int64 `json:"restored,omitempty"`
 	// Retention is the --log-retention of a cluster of several machines.

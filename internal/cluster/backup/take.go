@@ -227,7 +227,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 			return open(s)
 		})
 		sources = slices.DeleteFunc(sources, down)
-		err := withoutForks(ctx, card, shards, func() error {
+		sure, err := withoutForks(ctx, card, shards, func() error {
 			for { // the routes are listed next, and the dumps must not be older than that by a wait for a shard
 				if err := each(open); err != nil || !slices.ContainsFunc(sources, down) {
 					return err
@@ -238,6 +238,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		if err != nil {
 			return err
 		}
+		m.ForksUnpaused = !sure
 	}
 	if other := mismatch.Load(); len(sources) == 0 && other != nil {
 		return other
