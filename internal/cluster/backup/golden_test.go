@@ -46,6 +46,7 @@ func TestFormatOfTheManifest(t *testing.T) {
 	format.Reads(g, "one of a series", inSeries)
 	format.Pin(g, "one of a series, format 4", inSeries)
 	format.Pin(g, "one with a retention", Manifest{Retention: time.Hour})
+	format.Pin(g, "one with no pause of forks", Manifest{ForksUnpaused: true})
 	format.Pin(g, "one with zones", Manifest{Shards: []Shard{{Host: "host-1", Zone: "north", Store: "disk"}}})
 	g.Pin("the files of a series", golden.Table{{seriesFile, outlinePath("", 3)}}.Bytes())
 	golden.Format[label]{Encode: label.encode, Decode: func(sample []byte) (label, error) { return readLabel(bytes.NewReader(sample)) }}.
