@@ -22,10 +22,11 @@ import (
 // A connection reaches one instance of a cluster. What it has learned there, such
 // as the numbers of groups, may be false in the next.
 type connection struct {
-	instance string
-	courier  *courier.Client
-	catalog  *catalog.Client
-	close    func() error
+	instance  string
+	courier   *courier.Client
+	catalog   *catalog.Client
+	publisher *catalog.Publisher
+	close     func() error
 
 	refused atomic.Pointer[protocol.MismatchError] // why it was closed, if its calls are not to be repeated
 }
@@ -60,6 +61,7 @@ func (d *dialer) connect(instance string) (*connection, error) {
 		Databases: len(slices.Compact(slices.Sorted(slices.Values(card.Stores)))),
 		Deleted:   c.courier.Forget, Moved: c.courier.Move,
 	})
+	c.publisher = &catalog.Publisher{Client: c.catalog, Post: post}
 	c.close = func() error { stop(); return errors.Join(post.Close(), hangUp()) }
 	return c, nil
 }

@@ -123,6 +123,8 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post}
 	jobs, carrier := task.NewPool(ctx, p.runner.Loop, p.runner.Post), taskCourier{courier.NewClient(ctx, post)}
 	logger := cmp.Or(cfg.Logger, slog.Default()).With("keeper", cfg.Name)
+	listing := catalog.Config{Cluster: cfg.Store.Cluster, Placement: cfg.catalog, Shards: shards}
+	defer catalog.NewClient(carrier.client, listing).PublishForOthers(ctx, post)()
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
 			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Cluster: cfg.Store.Cluster, ShardZones: cfg.ShardZones,
@@ -135,7 +137,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.keeper.AddLaunchers(cfg.Launchers...)
 		p.steward = steward.Start(steward.Options{
 			Tasks: jobs, Keeper: p.keeper, Shards: shards, Courier: carrier, Logger: logger, Restored: cfg.Restored,
-			Catalog:   catalog.NewClient(carrier, catalog.Config{Cluster: cfg.Store.Cluster, Placement: cfg.catalog, Shards: shards}),
+			Catalog:   catalog.NewClient(carrier, listing),
 			MoveAfter: cfg.MoveAfter, Databases: cfg.Databases, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom, Awake: p.keeper.Awake,
 		})
 	})
