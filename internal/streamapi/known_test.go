@@ -30,3 +30,18 @@ func TestAnOutageBetweenTwoChecksUsesUpNoTTL(t *testing.T) {
 	}
 	knownissue.Expect(t, "K149", "gets 404", story(12*time.Second))
 }
+
+// The protocol has a fork give out its source's offsets up to where they part.
+func TestASourceTakesItsForksInheritedOffsets(t *testing.T) {
+	var err error
+	inRig(t, func(r *rig) {
+		own := r.want(201, "PUT", "a", "question").next()
+		forks := r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"a").next()
+		r.want(204, "POST", "a", "answer")
+		r.holds("a", own, "answer")
+		if a := r.do("GET", "a?offset="+forks, ""); a.text() != "answer" {
+			err = fmt.Errorf("the fork's offset gets %d", a.Code)
+		}
+	})
+	knownissue.Expect(t, "UA2", "gets 400", err)
+}
