@@ -186,6 +186,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
+- [UA2](ua2-a-source-refuses-its-forks-offsets.md) A fork's inherited offsets are refused by its source and siblings
 - [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
@@ -741,6 +742,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
 - [TK3](tk3-events-and-pages-disagree.md) Events and pages disagree about an offset within a character
 - [TU2](tu2-events-began-within-a-character.md) The stock client garbled a character between its first page and its events
+- [UA1](ua1-create-needed-the-shards.md) A library client that could not reach the shards could not `Create`
 - [TK4](tk4-skew-loses-a-page-of-routes.md) A DynamoDB backup with skew loses a page of the list of routes
 - [TL1](tl1-pruning-keeps-the-damaged-backup.md) Pruning kept an hour's damaged backup, and removed its sound ones
 - [TL2](tl2-green-while-the-gateway-had-no-mail.md) Every check passed while the only gateway had no mail
