@@ -179,6 +179,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K182](k182-a-flip-in-a-statement.md) Bits that flip in a statement's text go unseen
 - [N6](n6-an-old-placement-of-the-catalog.md) A whole old placement of the catalog founded a second one
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
+- [UA3](ua3-a-leap-shortens-an-old-lease.md) A leap shortens a lease from before the upgrade
+- [TZ1](tz1-a-sleeper-in-doubt-loses-its-machine.md) With every clock right, a hold outlasted its end after a reboot
 - [TK2](tk2-skew-around-a-snapshot.md) A DynamoDB backup with skew loses a route that was taking a snapshot
 - [TC5](tc5-a-move-between-two-dumps.md) A record that moves between two databases' dumps is in neither
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
@@ -206,6 +208,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K124](k124-a-disk-replaced-before-the-upgrade.md) A shard stays down on a disk that another replaced under `cb00b65`
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [K122](k122-three-full-shards.md) A route with three full shards answered no read (partly open)
+- [TZ3](tz3-one-of-three-full-shards-dies.md) Reads stopped when one of three full shards died
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // leases knows only Deadline. The command "k 100" takes the lease k for so long, and "k" or the query "k" says when it ends.
@@ -146,4 +147,33 @@ func (reminder) Apply(tx state.Tx, kind []byte) []byte {
 		tx.SetTimer("t", tx.Now(), nil)
 	}
 	return nil
+}
+
+// Bug UA3. The entries of earlier releases note no starts.
+func TestALeapShortensNoLeaseFromBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	story := func(old bool) error {
+		n := running(t, leases{})
+		draft := n.state.Draft(epoch, 1)
+		draft.Add(state.Command{Scope: "s", ID: "1", Body: []byte("k 40000")})
+		entry := draft.Close(1)
+		entry.NotesStarts = !old
+		n.restart()
+		n.lead()
+		if _, err := n.replay(entry); err != nil {
+			t.Fatal(err)
+		}
+		draft = n.state.Draft(epoch+30_000, 1)
+		draft.Anchor = state.Anchor{Boot: 1, Time: draft.Stamp}
+		draft.ClockLeap = state.ClockLeap{From: epoch + 10_000, To: draft.Stamp, Until: n.state.Timeline().Awaited}
+		draft.Close(1)
+		if got := n.query("s", []byte("k")).Answer; string(got) != "60000" {
+			return fmt.Errorf("the lease ends at %s, not 60000", got)
+		}
+		return nil
+	}
+	if err := story(false); err != nil {
+		t.Fatal("with no upgrade: ", err)
+	}
+	knownissue.Expect(t, "UA3", "ends at 40000", story(true))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
@@ -93,4 +94,74 @@ func TestASleepersHistoryAgesWhileItsLoggedTimeIsAhead(t *testing.T) {
 		t.Fatal("with right clocks: ", err)
 	}
 	knownissue.Expect(t, "TA6", "is still stored", story(24*time.Hour))
+}
+
+// Bug TZ3. The route has been turning writes away.
+func TestReadsGoOnAfterOneOfThreeFullShardsDies(t *testing.T) {
+	t.Parallel()
+	for name, replaced := range map[string]bool{"under the same workers": false, "under new ones": true} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.Expect(t, "TZ3", "no answer in 20s", withAndWithout(t, func(s *stage, dies bool) error {
+				s.rerun(ledger.Ledger{}, 1)
+				s.openSailing()
+				for _, n := range []group.Node{C, D, E} {
+					defer s.refuse(refusedWhenFull(s.r.member(n).shard)).drop()
+				}
+				readAfterAWrite := func() error {
+					s.ask(0, "s1", s.longHold())
+					s.wait(time.Second)
+					return s.answersWithin(4*recovery, readSeats)
+				}
+				if err := readAfterAWrite(); err != nil {
+					t.Fatal("before the death, a read has ", err)
+				}
+				if dies {
+					defer s.bar(callsTo(s.r.member(C))).drop()
+					s.current[C].kill()
+					s.start(C)
+				}
+				if replaced {
+					s.rerun(ledger.Ledger{}, 1)
+				}
+				s.wait(recovery)
+				return readAfterAWrite()
+			}))
+		})
+	}
+}
+
+// Bug TZ1. Every clock is right. Only two machines run workers when the hold is made, and the rest return while the route sleeps.
+func TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot(t *testing.T) {
+	t.Parallel()
+	const ttl = time.Minute
+	story := func(reboots bool) (err error) {
+		withSleepers(t, 1, func(p *plan) { p.machines = 5 }, func(d dormitory) {
+			var own []*clock
+			for i, l := range d.launchers {
+				own = append(own, l.host.clock)
+				l.host.clock = own[i%2]
+			}
+			began, b := d.now, d.holdFor(ttl)
+			d.runFor(ttl/2, nil)
+			for i, l := range d.launchers {
+				l.host.clock = own[i]
+			}
+			d.killWorkers() // if any are left, so that they spread
+			if d.runFor(2*recovery, nil); reboots {
+				own[0].boots++
+				own[1].boots++
+				d.killWorkers()
+			}
+			d.runFor(began+ttl+recovery-d.now, nil)
+			if d.stateOf(b) != ledger.Expired {
+				err = errors.New("the hold has outlasted its end")
+				d.wantAt(began+2*(ttl+recovery), b, ledger.Expired)
+			}
+		})
+		return err
+	}
+	if err := story(false); err != nil {
+		t.Fatal("with no reboot: ", err)
+	}
+	knownissue.Expect(t, "TZ1", "outlasted its end", story(true))
 }

@@ -1,0 +1,16 @@
+# TZ1. With every clock right, a hold outlasted its end after a reboot
+
+**Found by** a model tester, once, on real processes. Three of five launchers' machines were off when a hold of 25 s was made. The route fell asleep, those returned, and the leader's machine rebooted. The seat was free 28.5 s after `expires_at`. With none off, it was free on time.
+
+**Cause.** [U40](u40-only-frozen-machines-are-heard.md#the-hold-lasts-its-time)'s fix. After a stamp that too few machines told, only the monotonic clock of that boot confirms time. A route that is awake logs it every 5 s, and ends the doubt when the others return. A sleeper does neither, so the whole sleep is a leap.
+
+**Still open. One fix was built, and taken back.**
+
+| option | why not |
+|---|---|
+| A route in doubt stays awake while a deadline is pending | Built, as one condition in `leader.due`, and the test passed. But on two machines, a route with a hold of ten minutes then slept after 603 s, for 2.4. A hold may last a day, and counts even once it is confirmed. By reading, the keeper takes no place from such a route. So with one machine of three down, idle routes would fill the workers, and others could not wake. |
+| The same, but the keeper may take the place when it is short of room | It is left to try. It needs a new field in the node's report, and a change to the keeper's choice of sleepers. |
+| The rebooted machine tells every leader its noted uptime | It needs new mail, and a worker of the route on that machine. The time since the reboot would still be a leap. Not built. |
+| Believe the wall clocks once a majority agrees | That is U40 again: a hold that frozen machines stamped would end too soon. |
+
+**Test.** `sim.TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot`, expected to fail. With no reboot, the hold ends on time.
