@@ -15,12 +15,24 @@ Each row now has the serial of the head that first had it. So a restore can put 
 It does the same for the list of routes, which mends [TK4](tk4-skew-loses-a-page-of-routes.md)'s backups, and one that had only an older form of a page.
 
 **What went wrong first.** The restore put back all of two minutes' graves. The new cluster then deleted those rows at once, each batch with its grave, and on the emulator it did not serve in three runs of four.
-Now a restore stops once a record is whole. A partition digs four graves at a time, and none for 6 s after a deletion has run short of time.
+Now a restore stops once a record is whole. A partition digs four graves at a time.
 
 The tester's script then passed four times of four, two of them with random skew. Without the graves, all five records were broken in each of two runs.
 
 **Cost.** A write that deletes rows takes a query, a read and two calls to S3 more, in a row. Small values, which never reached the bucket, now stay in its old versions for 35 days, as in the table's own backups. Rows have a new attribute.
 
-**Left.** A deletion waits for its grave for only half of its time, so that a slow store stops no log. It then logs a warning, as some did in two of those four runs. A backup of that moment can still lose a record, and `mayfly restore` names a route that has too few: `e2e.TestARestoreSaysWhatATableLacks`.
+## A timeout granted the deletion
 
-**Tests.** `dynamo.TestACopyWithSkewHasALogOrTheSnapshotThatReplacedIt`. `dynamo.TestNoRowIsDeletedWithoutAGrave` is expected to fail.
+At first a deletion waited for its grave for half of its time, and then went on without it, as did all of that partition's for 6 s. That happened in two of those four runs.
+
+| option | why not |
+|---|---|
+| Fail the deletion, and begin afresh at its next try | If the grave and the deletion take over 1.5 s together, no try ever succeeds. |
+| Confirm it, and delete later | A read would show what has been deleted, and a crash would leave it. |
+| **Fail it, but let the burial go on, and serve the next try** | Chosen. A burial has 6 s, and is remembered for 30, by key and claim, until that key is put again. |
+
+Nodes repeat their deletions beside the log, so no booking waits. But a new route waited for the old page of the list to be deleted from its shards. That now needs only the new page.
+
+**Cost.** While the bucket is down, old rows stay in the table, and a damaged record with stray keys cannot begin to refill.
+
+**Tests.** `dynamo.TestACopyWithSkewHasALogOrTheSnapshotThatReplacedIt`, `dynamo.TestNoRowIsDeletedWithoutAGrave`, `catalog.TestANewRouteNeedsNoOldPageToBeDeleted` and `e2e.TestARestoreSaysWhatATableLacks`. The tester's script was no longer at hand for this second fix.

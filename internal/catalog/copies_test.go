@@ -236,3 +236,28 @@ func TestACreationThatIsHeldUpSparesANameThatWasDeletedMeanwhile(t *testing.T) {
 		t.Errorf("deleted routes are made again: %v", made)
 	}
 }
+
+// keepsAll is shards that put off every deletion, as DynamoDB's do while the bucket is down.
+type keepsAll struct{ memstore.Shards }
+
+func (s keepsAll) Write(shard int, c store.Claim, b store.Batch, done func(error)) {
+	if len(b.Deletes) > 0 {
+		go done(errors.New("not now"))
+		return
+	}
+	s.Shards.Write(shard, c, b, done)
+}
+
+func TestANewRouteNeedsNoOldPageToBeDeleted(t *testing.T) {
+	d, shards, _ := established(t, []string{"a"})
+	c := clientWithCopies(d, shards)
+	groups := create(t, c, []string{"a", "b"}, 5)
+	check(t, c.Advance(t.Context(), Live, groups...))
+	check(t, SaveOn(t.Context(), keepsAll{shards}, snapshot(t, c), []int{0})[0])
+	loaded, err := NewCopies(shards[:1]).Load(t.Context(), 0)
+	check(t, err)
+	expectGroups(t, Groups(loaded, Live), groups)
+	if NewCopies(keepsAll{shards[:1]}).Save(t.Context(), snapshot(t, c)) == nil {
+		t.Error("nothing would delete the old page later")
+	}
+}

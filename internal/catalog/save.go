@@ -93,6 +93,8 @@ func (c *Copies) Spread(ctx context.Context, from *Client) error {
 type edit struct {
 	writes func(held, wanted []store.Item) []store.Batch
 	mends  bool // it looks for lost values
+	// mayLitter says that it has succeeded even if its deletions fail. A reader takes each entry's highest revision.
+	mayLitter bool
 }
 
 func (c *Copies) save(ctx context.Context, s Snapshot, e edit, except ...int) error {
@@ -111,7 +113,7 @@ func (c *Copies) save(ctx context.Context, s Snapshot, e edit, except ...int) er
 // SaveOn brings the copies on some shards up to date with a snapshot, and returns the errors by shard.
 // Any number of callers may do so at once, and an older snapshot takes nothing from a newer.
 func SaveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int) map[int]error {
-	return saveOn(ctx, shards, s, on, edit{writes: difference})
+	return saveOn(ctx, shards, s, on, edit{writes: difference, mayLitter: true})
 }
 
 func saveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int, e edit) map[int]error {
@@ -161,6 +163,9 @@ func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store
 	}
 	for _, batch := range batches {
 		if err := task.Wait(ctx, func(done func(error)) { shards.Write(shard, claim, batch, done) }); err != nil {
+			if e.mayLitter && len(batch.Puts) == 0 && !errors.Is(err, store.ErrFenced) && !errors.Is(err, store.ErrRestarted) {
+				return nil
+			}
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -42,57 +43,111 @@ func parseGrave(object string, boot store.Boot) (g grave, ok bool) {
 	return g, err == nil
 }
 
-// A deletion can do without its grave, so that neither S3's trouble nor a backlog of deletions stops a log.
+// A deletion fails without its grave. The burial goes on, and serves the next try, so a slow store still gets there.
 const (
-	// burialsAtOnce bounds those of one partition.
+	// burialsAtOnce bounds those of one partition, so that a backlog of deletions stops no log.
 	burialsAtOnce = 4
-	// burialRest is how long a partition buries nothing once a deletion has run short of time. Its next try has all of that.
-	burialRest = 4 * store.Timeout
+	// burialTime is how long one may take.
+	burialTime = 4 * store.Timeout
+	// burialMemory is how long one is remembered after that.
+	burialMemory = skew / 4
 )
+
+// A burial is the digging of one grave.
+type burial struct {
+	claim store.Claim
+	done  chan struct{}
+	err   error
+}
 
 // burials are those of one partition, under Store.mu.
 type burials struct {
-	turns     *semaphore.Weighted
-	restUntil time.Time
+	turns   *semaphore.Weighted
+	byKey   map[string]*burial // under way or successful, of keys that have not been put since
+	failure error              // of the last to end
 }
 
-// bury comes before some keys are deleted, and takes half of the time at most.
-func (s *Store) bury(ctx context.Context, c store.Claim, keys [][]byte) {
-	if len(keys) == 0 || c.Incarnation == store.LastIncarnation || strings.HasPrefix(c.Partition, store.CountPrefix) {
-		return
+// bury returns once the rows that a batch deletes have a grave.
+func (s *Store) bury(ctx context.Context, c store.Claim, batch store.Batch) error {
+	if c.Incarnation == store.LastIncarnation || strings.HasPrefix(c.Partition, store.CountPrefix) {
+		return nil
 	}
+	var awaited []*burial
+	var unburied [][]byte
 	s.mu.Lock()
 	b := &s.writerOf(c.Partition).burials
 	if b.turns == nil {
-		b.turns = semaphore.NewWeighted(burialsAtOnce)
+		b.turns, b.byKey = semaphore.NewWeighted(burialsAtOnce), map[string]*burial{}
 	}
-	rests := time.Now().Before(b.restUntil)
+	for _, it := range batch.Puts {
+		delete(b.byKey, string(it.Key))
+	}
+	for _, key := range batch.Deletes {
+		if earlier := b.byKey[string(key)]; earlier != nil && earlier.claim == c {
+			awaited = append(awaited, earlier)
+		} else {
+			unburied = append(unburied, key)
+		}
+	}
+	failure := b.failure
 	s.mu.Unlock()
-	if rests {
-		return
+	if len(unburied) > 0 {
+		if failure == nil {
+			if err := b.turns.Acquire(ctx, 1); err != nil {
+				return err
+			}
+		} else if !b.turns.TryAcquire(1) { // or an outage's backlog would take up the calls that a log needs
+			return failure
+		}
+		awaited = append(awaited, s.beginBurial(b, c, unburied))
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
+	for _, one := range awaited {
+		select {
+		case <-one.done:
+			if one.err != nil {
+				return one.err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.life.Done():
+			return errClosed
+		}
 	}
-	err := b.turns.Acquire(ctx, 1)
-	if err == nil {
-		defer b.turns.Release(1)
-		err = s.digGrave(ctx, c, keys)
-	}
-	if err != nil {
-		s.restFromBurials(c.Partition, err)
-	}
+	return nil
 }
 
-func (s *Store) restFromBurials(partition string, cause error) {
-	s.sayUnburied.Do(func() {
-		slog.Warn("rows are deleted with no copy in the bucket, so a backup of this moment may lack a record", "partition", partition, "cause", cause)
-	})
+// beginBurial is called with a turn, which it gives back.
+func (s *Store) beginBurial(b *burials, c store.Claim, keys [][]byte) *burial {
+	own := &burial{claim: c, done: make(chan struct{})}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.writerOf(partition).burials.restUntil = time.Now().Add(burialRest)
+	for _, key := range keys {
+		b.byKey[string(key)] = own
+	}
+	s.mu.Unlock()
+	forget := func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		maps.DeleteFunc(b.byKey, func(_ string, other *burial) bool { return other == own })
+	}
+	s.start(func() {
+		defer close(own.done)
+		defer b.turns.Release(1)
+		ctx, cancel := context.WithTimeout(s.life, burialTime)
+		defer cancel()
+		if err := s.digGrave(ctx, c, keys); err != nil {
+			own.err = fmt.Errorf("dynamo: rows stay until they have a copy in the bucket: %w", err)
+			forget()
+		} else {
+			time.AfterFunc(burialMemory, forget)
+		}
+		if own.err != nil && s.life.Err() == nil {
+			s.sayUnburied.Do(func() { slog.Warn("a deletion is put off", "partition", c.Partition, "err", own.err) })
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		b.failure = own.err
+	})
+	return own
 }
 
 func (s *Store) digGrave(ctx context.Context, c store.Claim, keys [][]byte) error {

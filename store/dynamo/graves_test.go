@@ -1,15 +1,15 @@
 package dynamo
 
 import (
-	"errors"
+	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -94,20 +94,59 @@ func TestOnlyGravesFromAboutTheBackupsTimeAreRead(t *testing.T) {
 	}
 }
 
-// The bucket has just been too slow for one grave.
+// Bug TK2. The bucket refuses a grave, and then takes longer over one than any try of the deletion lasts.
 func TestNoRowIsDeletedWithoutAGrave(t *testing.T) {
 	cloud, process := start(t)
 	cloud.Undeletes.Store(true)
-	s := process()
+	s, uploading, answer := process(), make(chan struct{}), make(chan struct{})
+	var refuses atomic.Bool
+	intercept(s, func(operation string, r *http.Request, pass http.RoundTripper) (*http.Response, error) {
+		if operation != "" || r.Method != http.MethodPut {
+			return pass.RoundTrip(r)
+		}
+		if refuses.Load() {
+			return &http.Response{StatusCode: http.StatusForbidden, Body: http.NoBody, Request: r}, nil
+		}
+		select {
+		case uploading <- struct{}{}:
+			<-answer
+		case <-answer:
+		}
+		return pass.RoundTrip(r)
+	})
 	c := claim(t, s, "p", 1)
 	replaceKey(t, s, c, "log", "none")
-	s.mu.Lock()
-	s.writerOf("p").burials.restUntil = time.Now().Add(time.Hour)
-	s.mu.Unlock()
-	replaceKey(t, s, c, "snapshot", "log")
-	var err error
-	if len(golden.Must(s.bucket.list(t.Context(), "p"))) == 0 {
-		err = errors.New("the log has no grave")
+	trim := store.Batch{Deletes: [][]byte{[]byte("log")}}
+	expect := func(rows, graves int) {
+		t.Helper()
+		page, objects := golden.Must(s.Read(t.Context(), store.Key("p", []byte("log")))), golden.Must(s.bucket.list(t.Context(), "p"))
+		if len(page.Items) != rows || len(objects) != graves {
+			t.Fatalf("the log has %d rows and %d graves, want %d and %d", len(page.Items), len(objects), rows, graves)
+		}
 	}
-	knownissue.Expect(t, "TK2", "has no grave", err)
+
+	refuses.Store(true)
+	for range 2 {
+		err := s.Write(t.Context(), c, trim)
+		if expect(1, 0); err == nil {
+			t.Fatal("the deletion is confirmed")
+		}
+	}
+	replaceKey(t, s, c, "snapshot", "none") // which needs no grave
+
+	refuses.Store(false)
+	ctx, giveUp := context.WithCancel(t.Context())
+	go func() { <-uploading; giveUp() }()
+	err := s.Write(ctx, c, trim)
+	if close(answer); err == nil {
+		t.Fatal("the deletion is confirmed before its grave")
+	}
+	refuses.Store(true) // so only the first try's grave can serve
+	golden.Must(0, s.Write(t.Context(), c, trim))
+	expect(0, 1)
+
+	refuses.Store(false)
+	replaceKey(t, s, c, "log", "none")
+	golden.Must(0, s.Write(t.Context(), c, trim))
+	expect(0, 2)
 }
