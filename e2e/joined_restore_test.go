@@ -19,11 +19,12 @@ import (
 // Bugs TS1, TV4 and TX1. The joined machine starts before the seeds, and its contact has no shards.
 func TestAJoinedMachineFollowsTheDatabaseThatWasMoved(t *testing.T) {
 	t.Parallel()
-	t.Run("its contact has the old file", func(t *testing.T) { followsTheDatabase(t, false) })
-	t.Run("each seed has a URL of its own", func(t *testing.T) { followsTheDatabase(t, true) })
+	t.Run("its contact has the old file", func(t *testing.T) { followsTheDatabase(t, true, false) })
+	t.Run("each seed has a URL of its own", func(t *testing.T) { followsTheDatabase(t, false, true) })
+	t.Run("both", func(t *testing.T) { followsTheDatabase(t, true, true) })
 }
 
-func followsTheDatabase(t *testing.T, seedsDiffer bool) {
+func followsTheDatabase(t *testing.T, oldContact, seedsDiffer bool) {
 	t.Parallel()
 	db := pgtest.New(t)
 	db.Exec("CREATE DATABASE successor")
@@ -40,7 +41,7 @@ func followsTheDatabase(t *testing.T, seedsDiffer bool) {
 	name := func(url string) {
 		check(t, os.WriteFile(s.file(), []byte(strings.Replace(file, db.URL, url, 1)), 0o600))
 	}
-	if seedsDiffer {
+	if !oldContact {
 		name(db.URLOf("successor"))
 	}
 	s.begin(5).says("has not joined its cluster")
@@ -48,15 +49,20 @@ func followsTheDatabase(t *testing.T, seedsDiffer bool) {
 
 	check(t, joined.BeginAgain())
 	joined.says("has not joined its cluster")
+	right := []string{db.URLOf("successor")}
 	for i := range 5 {
+		own := fmt.Sprint(db.URLOf("successor"), "&connect_timeout=", 10+i)
 		if seedsDiffer {
-			name(fmt.Sprint(db.URLOf("successor"), "&connect_timeout=", 10+i))
+			name(own)
+		}
+		if seedsDiffer && oldContact {
+			right = append(right, own)
 		}
 		seed := s.begin(i)
 		eventually(t, "it has read the file", func() bool { return seed.Output() != "" })
 	}
 	check(t, joined.WaitReady(deadline(t)))
-	if stores := must(membership.Read(joined.Dir)).Settings["store"]; !slices.Equal(stores, []string{db.URLOf("successor")}) {
+	if stores := must(membership.Read(joined.Dir)).Settings["store"]; len(stores) != 1 || !slices.Contains(right, stores[0]) {
 		t.Fatalf("it goes on in %s", stores)
 	}
 	db.Await("EXISTS (SELECT FROM pg_stat_activity WHERE datname = 'successor' AND application_name = 'mayfly_shard_5')")
