@@ -132,3 +132,25 @@ func TestARestoreInPlaceTakesInJoinedMachinesThatNoSeedRemembers(t *testing.T) {
 	eventually(t, "both are in the new cluster", func() bool { return c.id() != "" && whole.id() == c.id() && bare.id() == c.id() })
 	eventually(t, "the founder can read the list of routes", func() bool { return c.listed("route-1").Stage == catalog.Live })
 }
+
+// Bug UB4.
+func TestAForgottenMachineIsRestoredOnASharedDatabase(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 1\nstore = %q", pgtest.New(t).URL+"&pool_max_conns=4"), "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\nshards = 1\n")
+	machines := append(s.foundAll(), s.begin(5))
+	check(t, machines[5].WaitReady(deadline(t)))
+	machines[0].seatIsFree("route-1")
+	killAll(machines)
+	restore := func(i int) {
+		succeeds(t, "Restored in place", machines[i].inPlace("--cluster", s.file(), "--machine", s.host(i))...)
+	}
+	for i := range 5 {
+		restore(i)
+	}
+	c := s.foundAll()[0]
+	c.says("every shard must give its copy of the list of routes: store-5")
+	restore(5)
+	s.begin(5)
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken("route-1")
+}

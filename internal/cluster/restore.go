@@ -51,7 +51,7 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b b
 	}
 	var lost []string
 	if b.Outside() != "" {
-		stores := m.outsideStores()
+		stores := m.storesToRestore(ctx)
 		if err := m.checkRestore(ctx, stores, true); err != nil {
 			return b, err
 		}
@@ -87,7 +87,7 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 		empty, err = m.restoreToJoin(ctx)
 		return m.origin.Cluster, empty, err
 	}
-	stores := append(m.outsideStores(), m.ownDisks()...)
+	stores := append(m.storesToRestore(ctx), m.ownDisks()...)
 	if err := m.checkInPlace(ctx, card, stores); err != nil {
 		return "", nil, err
 	}
@@ -182,14 +182,26 @@ func isRunning(ctx context.Context, shards remote.Config) bool {
 	return err == nil
 }
 
-// finishRestore takes the outside stores of a restored folder, in case `mayfly restore` was not given them.
-func (m *machine) finishRestore(ctx context.Context) error {
+// storesToRestore returns the outside stores that a restore must take. A cluster can have been founded on them without this machine, unless it is a seed.
+func (m *machine) storesToRestore(ctx context.Context) []shard.Config {
+	if m.IsLone() || slices.ContainsFunc(m.topology.Seeds(), func(seed topology.Machine) bool { return seed.Host == m.self }) {
+		return m.outsideStores()
+	}
+	return m.unfoundedStores(ctx)
+}
+
+func (m *machine) unfoundedStores(ctx context.Context) []shard.Config {
 	brief, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
-	stores := slices.DeleteFunc(m.outsideStores(), func(cfg shard.Config) bool {
+	return slices.DeleteFunc(m.outsideStores(), func(cfg shard.Config) bool {
 		found, _, _ := shard.Inspect(brief, cfg) // checkRestore reports a failure
 		return m.mayBeFounded(found.Stamp)
 	})
+}
+
+// finishRestore takes the outside stores of a restored folder, in case `mayfly restore` was not given them.
+func (m *machine) finishRestore(ctx context.Context) error {
+	stores := m.unfoundedStores(ctx)
 	if err := m.checkRestore(ctx, stores, true); err != nil {
 		return err
 	}

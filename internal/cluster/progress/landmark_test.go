@@ -147,3 +147,14 @@ func witnessIn(dir string, r report) error {
 	time.Sleep(time.Minute) // for the copies
 	return answer
 }
+
+// Bug UB1. The older release goes on from a backup under the same ID, and leaves the landmark as it is.
+func TestAnUpgradeIsRepeatedAfterTheWayBack(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		dir, unseen, backup := t.TempDir(), t.TempDir(), restart(nil, 1)
+		back := restart(restart(backup, 3), 4)
+		golden.Must(0, errors.Join(witnessIn(dir, report{0: restart(backup, 2)}), witnessIn(unseen, report{0: back}), os.RemoveAll(dir), os.Rename(unseen, dir)))
+		knownissue.Expect(t, "UB1", "seen to come further", witnessIn(dir, report{0: restart(back, 5)}))
+	})
+}
