@@ -39,7 +39,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	m.cluster, m.founding, m.lastInstance = card.Cluster, card.Founding, card.LastInstance
+	m.cluster, m.founding, m.lastInstance, m.supplanted = card.Cluster, card.Founding, card.LastInstance, card.Supplanted
 	m.origin, m.awaitsCatalog, m.restored, m.originRetention = card.Origin, card.AwaitsCatalog, card.Restored, card.OriginRetention
 	switch owner := cmp.Or(card.Cluster, card.Origin.Cluster); {
 	case m.ClusterID == "":
@@ -233,10 +233,10 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 		Keep:   func(l members.List) { cache.Update(func(c *membership.Cache) { c.List = l }) },
 		File:   func() []members.Spec { return cache.Get().File },
 		State: instance.State{
-			Cluster: m.cluster, Stamped: m.stamped, Stores: m.storeKinds(), Founding: m.founding, Origin: m.origin, Restored: m.restored,
+			Cluster: m.cluster, Stamped: m.stamped, Stores: m.storeKinds(), Founding: m.founding, Origin: m.origin, Restored: m.restored, Supplanted: m.supplanted,
 		},
 		Remember: func(ctx context.Context, s instance.State) error {
-			m.cluster, m.founding, m.origin, m.restored = s.Cluster, s.Founding, s.Origin, s.Restored
+			m.cluster, m.founding, m.origin, m.restored, m.supplanted = s.Cluster, s.Founding, s.Origin, s.Restored, s.Supplanted
 			if err := m.goBy(member.List()); err != nil {
 				return err
 			}

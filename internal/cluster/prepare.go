@@ -188,7 +188,7 @@ func (m *machine) findSecret() (secret []byte, isNew bool, err error) {
 func (m *machine) card() datadir.Card {
 	card := datadir.Card{
 		Cluster: m.cluster, Founding: m.founding, Origin: m.origin, AwaitsCatalog: m.awaitsCatalog, Restored: m.restored, OriginRetention: m.originRetention,
-		LastInstance: m.lastInstance, Path: m.Data, Birth: datadir.BirthOf(m.Data), Listen: m.booking.address, Admin: m.admin.address,
+		Supplanted: m.supplanted, LastInstance: m.lastInstance, Path: m.Data, Birth: datadir.BirthOf(m.Data), Listen: m.booking.address, Admin: m.admin.address,
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.packedAs(), Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), ShardZones: m.topology.Zones(topology.Store), Alone: len(m.topology.List.Machines) == 1,
 	}

@@ -77,6 +77,8 @@ type Card struct {
 	Restored int64 `json:"restored,omitempty"`
 	// OriginRetention is the --log-retention that a restored cluster begins with, or 0.
 	OriginRetention time.Duration `json:"origin_retention,omitempty"`
+	// Supplanted is the cluster whose folder this restored one has replaced at its path. That must not run beside it.
+	Supplanted string `json:"supplanted,omitempty"`
 	// LastInstance is the last that the machine was in. Store names one only while it still is.
 	LastInstance string `json:"last_instance,omitempty"`
 	// Path is where the folder was when `up` last ran in it. A restored one has none.

@@ -20,18 +20,20 @@ const (
 	listPath    = "/v1/instance/machines"
 	unheardPath = "/v1/instance/unheard"
 
-	codeStranger = "stranger"
-	codeUnlisted = "unlisted" // a stranger that may ask to be admitted
+	codeStranger   = "stranger"
+	codeUnlisted   = "unlisted"   // a stranger that may ask to be admitted
+	codeSupplanted = "supplanted" // a stranger whose cluster has had this machine
 )
 
 // A question is what a machine sends to a seed.
 type question struct {
-	Host   string  `json:"host"`
-	To     string  `json:"to,omitempty"` // the host that it is meant for
-	Nonce  string  `json:"nonce"`
-	Shards []int   `json:"shards"`
-	List   edition `json:"list,omitzero"`
-	New    bool    `json:"new,omitempty"` // it has never run
+	Host    string  `json:"host"`
+	To      string  `json:"to,omitempty"` // the host that it is meant for
+	Nonce   string  `json:"nonce"`
+	Shards  []int   `json:"shards"`
+	List    edition `json:"list,omitzero"`
+	New     bool    `json:"new,omitempty"` // it has never run
+	Cluster string  `json:"cluster,omitempty"`
 }
 
 // An answer has no instance if it disputes the asker's shards.
@@ -42,7 +44,7 @@ type answer struct {
 }
 
 func (m *Member) question(to string, v view) question {
-	return question{m.cfg.Self, to, m.nonce, v.ShardsOn(m.cfg.Self), v.edition, m.isNew.Load()}
+	return question{Host: m.cfg.Self, To: to, Nonce: m.nonce, Shards: v.ShardsOn(m.cfg.Self), List: v.edition, New: m.isNew.Load()}
 }
 
 // Handle adds the calls that members make of each other to mux. The caller guards them.
@@ -89,6 +91,9 @@ func (m *Member) screen(w http.ResponseWriter, r *http.Request) (q question, ok 
 		ok, err = m.CallBack(r.Context(), q.Host, q.Nonce)
 	}
 	switch {
+	case own.supplants(q.Cluster) && (!ok || m.dispute(v, q) != ""): // it would get no State to see that by
+		httpjson.Refuse(w, http.StatusForbidden, codeSupplanted, "this machine has been restored")
+		return q, false
 	case ok:
 		m.hear(q.Host)
 	case err != nil:

@@ -193,6 +193,9 @@ func (m *Member) learn(ctx context.Context, seed State) error {
 }
 
 func (m *Member) remember(ctx context.Context, own State) error {
+	if before, _ := m.snapshot(); before.awaitsFounding() {
+		own.Supplanted = before.Former
+	}
 	own.Former, own.FormerIsAway = "", false
 	if err := m.cfg.Remember(ctx, own); err != nil {
 		return err
@@ -435,6 +438,8 @@ func (m *Member) pollAs(ctx context.Context, seeds []topology.Machine, v view) p
 			p.mismatch = fmt.Errorf("%s: %w", p.seeds[r.rank], r.err)
 		case refused && problem.Code == codeStranger:
 			p.disowned++
+		case refused && problem.Code == codeSupplanted:
+			p.disowned, p.supplanter = p.disowned+1, p.seeds[r.rank]
 		case refused && problem.Code == codeUnlisted:
 			p.disowned, p.unlisted = p.disowned+1, append(p.unlisted, seeds[r.rank])
 		}
@@ -446,12 +451,14 @@ func (m *Member) pollAs(ctx context.Context, seeds []topology.Machine, v view) p
 }
 
 func (m *Member) ask(ctx context.Context, seed topology.Machine, v view) (a answer, err error) {
+	own, _ := m.snapshot()
 	if seed.Host == m.cfg.Self {
-		a.State, _ = m.snapshot()
-		return a, nil
+		return answer{State: own}, nil
 	}
+	q := m.question(seed.Host, v)
+	q.Cluster = own.Cluster
 	ctx, cancel := context.WithTimeout(ctx, m.patience)
 	defer cancel()
-	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, m.question(seed.Host, v), &a)
+	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, q, &a)
 	return a, err
 }

@@ -173,6 +173,36 @@ func TestAClusterStopsWhileASeedIsRestoredInItsPlace(t *testing.T) {
 	}
 }
 
+// UB2. The new cluster lists only one of the old seeds.
+func TestAClusterStopsWhileASeedIsRestoredAmongNewMachines(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	old := boxes[:5]
+	original := foundAll(t, old)
+	seed, from := old[0], stamp.Origin{Cluster: original.Cluster, Backup: "monday"}
+	file := []*box{seed, boxes[5], boxes[6]}
+	verdict := func() error {
+		m := old[1].member.Load()
+		_, v := m.snapshot()
+		_, err := m.poll(t.Context(), v.Seeds()).instance(State{})
+		return err
+	}
+	restoreAll(file, file, from)
+	if err := verdict(); err != nil {
+		t.Fatalf("a trial stops its original: %v", err)
+	}
+
+	seed.former = original.Cluster
+	seed.restore(file, from)
+	if err := verdict(); !errors.Is(err, errSupplanted) {
+		t.Fatalf("the old cluster sells on: %v", err)
+	}
+	eventually(t, seed.found)
+	if err := verdict(); !errors.Is(err, errSupplanted) {
+		t.Fatalf("the old cluster sells beside the new one: %v", err)
+	}
+}
+
 // It is just what a trial does.
 func TestARestoreOnOtherMachinesStopsTheOldCluster(t *testing.T) {
 	t.Parallel()

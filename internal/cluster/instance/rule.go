@@ -49,6 +49,8 @@ type State struct {
 	// that one's folder may still exist. See datadir.Landmark.
 	Former       string `json:"former,omitempty"`
 	FormerIsAway bool   `json:"former_is_away,omitempty"`
+	// Supplanted is as in datadir.Card.
+	Supplanted string `json:"supplanted,omitempty"`
 
 	Instance string `json:"instance"` // empty while it is in none
 	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds
@@ -59,6 +61,11 @@ type State struct {
 // awaitsFounding reports whether the machine has been restored, and has joined no cluster since.
 func (s State) awaitsFounding() bool { return s.Cluster == "" && s.Origin != stamp.Origin{} }
 
+// supplants reports whether the machine has a restored folder in the place of one of another cluster.
+func (s State) supplants(cluster string) bool {
+	return cluster != "" && cluster != s.Cluster && (cluster == s.Supplanted || cluster == s.Former && s.awaitsFounding())
+}
+
 // A poll is one round of asking the seeds.
 type poll struct {
 	own     State
@@ -67,6 +74,8 @@ type poll struct {
 	answers []*State // by rank; nil where there is none
 	// disowned counts the seeds whose lists do not lead to this machine.
 	disowned int
+	// supplanter is one of them that supplants this machine's cluster.
+	supplanter string
 	// unlisted are those among them that could admit it.
 	unlisted []topology.Machine
 	sources  []source
@@ -213,10 +222,14 @@ var errSupplanted = errors.New("a restore has begun, and would lose whatever is 
 
 // supplanted returns an error if a seed has a restored folder in the place of this cluster's. A trial's is elsewhere.
 func (p poll) supplanted() error {
+	const remedy = "Restore every machine, or else stop that one, and give it its old folder or an empty one"
+	if p.supplanter != "" {
+		return fmt.Errorf("%s has been restored, among other machines: %w. %s", p.supplanter, errSupplanted, remedy)
+	}
 	for rank, a := range p.answers {
 		//guard:old-cluster-stops-once-a-seed-is-restored false
-		if a != nil && a.awaitsFounding() && a.Former == p.own.Cluster {
-			return fmt.Errorf("%w: %w. Restore every machine, or else stop that one, and give it its old folder or an empty one", p.errStranger(rank), errSupplanted)
+		if a != nil && a.supplants(p.own.Cluster) {
+			return fmt.Errorf("%w: %w. %s", p.errStranger(rank), errSupplanted, remedy)
 		}
 	}
 	return nil
