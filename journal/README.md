@@ -181,7 +181,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [UA3](ua3-a-leap-shortens-an-old-lease.md) A leap shortens a lease from before the upgrade
 - [TZ1](tz1-a-sleeper-in-doubt-loses-its-machine.md) With every clock right, a hold outlasted its end after a reboot
-- [TK2](tk2-skew-around-a-snapshot.md) A DynamoDB backup with skew loses a route that was taking a snapshot
 - [TC5](tc5-a-move-between-two-dumps.md) A record that moves between two databases' dumps is in neither
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
 - [K117](k117-a-copy-of-another-history.md) A disk that returns loses its copy of an earlier list of routes
@@ -194,6 +193,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
 - [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
 - [TM2](tm2-a-rehearsed-move-is-refused.md) After a rehearsal, a single machine's real move is refused
+- [UB1](ub1-a-second-upgrade-is-refused.md) After the way back, a second upgrade serves nothing
+- [UB3](ub3-a-restore-wants-a-healed-machine.md) On an outside store, a restore wants a machine that was dead and healed
 - [TS5](ts5-a-trials-landmark-during-the-stop.md) A wiped trial machine joins an original that has not run since it was copied, and every disk is condemned
 - [K121](k121-a-call-that-ends-its-worker.md) One call that hung or ended its worker kept its whole group down (partly open)
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
@@ -791,6 +792,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TX1](tx1-joiners-ignored-their-gateways-file.md) Joined machines stayed on the old database, though every file was right
 - [TX2](tx2-deputies-sold-again-after-ten-seconds.md) An old cluster sold again ten seconds after its restored seeds had stopped
 - [WN1](wn1-an-empty-disk-counted-too-soon.md) After a restore, an empty disk counted too soon, and was refused as a copy's
+- [TK2](tk2-skew-around-a-snapshot.md) A DynamoDB backup with skew loses a route that was taking a snapshot
+- [UB2](ub2-one-restored-seed-among-new-machines.md) The old cluster sold beside a seed that was restored among new machines
+- [UB4](ub4-a-forgotten-machine-on-a-shared-database.md) On a shared database, a forgotten machine could not be restored
 - [XA2](xa2-an-old-disk-never-catches-up.md) An old disk filled up, and never caught up
 - [XA3](xa3-the-real-disk-after-a-copy.md) After a copy that lagged by under a second has served, the real disk is refused
 - [XA4](xa4-safe-to-opened-no-seal-on-postgresql.md) On PostgreSQL, `safe-to destroy` checked no checksum
