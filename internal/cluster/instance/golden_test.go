@@ -23,4 +23,6 @@ func TestFormatOfQuestions(t *testing.T) {
 	golden.JSON[State]().Pin(g, "the answer of one that has run", State{Cluster: "cluster", Last: "instance"})
 	golden.JSON[State]().Pin(g, "the answer of one that misses its folder", State{Former: "earlier", FormerIsAway: true})
 	golden.JSON[State]().Pin(g, "a founder's answer", State{Cluster: "cluster", Founding: true, Origin: stamp.Origin{Cluster: "original", Backup: "backup"}})
+	golden.JSON[question]().Pin(g, "a question with its cluster", question{Host: "host-1", Cluster: "cluster"})
+	golden.JSON[State]().Pin(g, "the answer of one that has supplanted a cluster", State{Cluster: "cluster", Supplanted: "original"})
 }
