@@ -192,7 +192,7 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		st.BelongTo(first.Cluster, first.Number)
 		st.DescribeEvery(describeEvery)
 		if cfg.Number < max(cfg.Stores, 1) { // the first shard of each table
-			st.SweepIdleEvery(sweepIdleEvery)
+			st.SweepErasedEvery(sweepIdleEvery)
 		}
 		return st, nil
 	}

@@ -94,7 +94,7 @@ func TestAnUploadThatOutlivesItsRecordAndItsWriterIsSwept(t *testing.T) {
 		return len(list.Contents)
 	}
 
-	process().SweepIdleEvery(10 * time.Millisecond)
+	process().SweepErasedEvery(10 * time.Millisecond)
 	for began := time.Now(); objects("erased") > 0; time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > 30*time.Second {
 			t.Fatal("the object is left")

@@ -49,9 +49,9 @@ func (s *Store) awaitSweep(ctx context.Context, partition string) error {
 	}
 }
 
-// SweepIdleEvery sweeps the partitions that no claim will, at that interval, until the store is closed. A writer can die
+// SweepErasedEvery sweeps the partitions that no claim will, at that interval, until the store is closed. A writer can die
 // before its partition falls asleep. Or it can upload after an erased one's last sweep, and die before it hears that it is fenced.
-func (s *Store) SweepIdleEvery(interval time.Duration) {
+func (s *Store) SweepErasedEvery(interval time.Duration) {
 	s.start(func() {
 		for seen := map[string]sighting{}; clock.Sleep(s.life, interval); {
 			if err := s.sweepIdle(s.life, seen); err != nil && s.life.Err() == nil {
