@@ -195,6 +195,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TM2](tm2-a-rehearsed-move-is-refused.md) After a rehearsal, a single machine's real move is refused
 - [UB1](ub1-a-second-upgrade-is-refused.md) After the way back, a second upgrade serves nothing
 - [UB3](ub3-a-restore-wants-a-healed-machine.md) On an outside store, a restore wants a machine that was dead and healed
+- [TZ4](tz4-whole-crews-keep-the-catalog-out.md) At full launchers, routes that wait for the catalog keep it from its last worker
 - [TS5](ts5-a-trials-landmark-during-the-stop.md) A wiped trial machine joins an original that has not run since it was copied, and every disk is condemned
 - [K121](k121-a-call-that-ends-its-worker.md) One call that hung or ended its worker kept its whole group down (partly open)
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
@@ -212,6 +213,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TZ3](tz3-one-of-three-full-shards-dies.md) Reads stopped when one of three full shards died
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
+- [TZ2](tz2-an-empty-disk-at-full-launchers.md) At full launchers, a restart of the shards is late if one disk comes back empty
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
 - [A441](a441-a-restart-reads-the-whole-list.md) With very many routes, a restart waits for the whole list
@@ -746,6 +748,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TK1](tk1-old-writes-only-in-the-head.md) A DynamoDB backup lost a quiet route's last sales, however old they were
 - [TK3](tk3-events-and-pages-disagree.md) Events and pages disagree about an offset within a character
 - [TU2](tu2-events-began-within-a-character.md) The stock client garbled a character between its first page and its events
+- [UA4](ua4-a-public-method-was-renamed.md) A public method was renamed, with no gain for users
 - [UA1](ua1-create-needed-the-shards.md) A library client that could not reach the shards could not `Create`
 - [TK4](tk4-skew-loses-a-page-of-routes.md) A DynamoDB backup with skew loses a page of the list of routes
 - [TL1](tl1-pruning-keeps-the-damaged-backup.md) Pruning kept an hour's damaged backup, and removed its sound ones

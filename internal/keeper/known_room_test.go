@@ -1,0 +1,36 @@
+package keeper
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+// Every record is suspect, the launchers are full, and the catalog lacks a worker. No route can rejoin before it.
+func TestRoutesThatWaitForTheCatalogMakeRoomForIt(t *testing.T) {
+	play := func(routesLackOne bool) error {
+		w := newWorld(t, 4, 1, 1)
+		w.suspect = true
+		w.start("a")
+		w.until("all staffed", 30*time.Second, w.staffed)
+		w.run(5 * time.Second)
+		w.full = map[string]bool{w.launchers[0].Name: true}
+		w.worker(group.Catalog.Crew, 4).exit(false)
+		for _, g := range w.groups {
+			if routesLackOne {
+				w.worker(g.Crew, 4).exit(false)
+			}
+		}
+		if w.run(time.Minute); w.dismissed == 0 {
+			return errors.New("no worker makes room in a minute")
+		}
+		return nil
+	}
+	if err := play(true); err != nil {
+		t.Errorf("where the routes lack a worker too: %v", err)
+	}
+	knownissue.Expect(t, "TZ4", "no worker makes room", play(false))
+}

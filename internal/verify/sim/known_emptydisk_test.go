@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+// There is room for a majority of each route and two workers more. All shards restart, one of them empty.
+func TestShardsRestartInTimeAtFullLaunchersWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	play := func(spare int) (err error) {
+		fleet{routes: 8, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}.serve(t, func(s *service) {
+			for _, k := range slices.Clone(s.workers) {
+				if k.Slot.Node > 3 {
+					k.kill()
+				}
+			}
+			s.mostWorkers = len(s.workers) + spare
+			if s.countServing() < len(s.routes) {
+				t.Error("routes are down before the restart")
+			}
+			for _, sh := range s.shards {
+				s.reboot(sh)
+			}
+			s.replaceDisk(s.shards[4], nil)
+			if late := len(s.routes) - s.countServing(); late > 0 {
+				err = fmt.Errorf("%d routes have no answer after 5s", late)
+			}
+			s.mostWorkers = 0
+		})
+		return err
+	}
+	if err := play(100); err != nil {
+		t.Errorf("with room for all: %v", err)
+	}
+	knownissue.Expect(t, "TZ2", "no answer after 5s", play(2))
+}
