@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/membership"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
@@ -131,6 +132,8 @@ func TestARestoreInPlaceTakesInJoinedMachinesThatNoSeedRemembers(t *testing.T) {
 	c.found()
 	eventually(t, "both are in the new cluster", func() bool { return c.id() != "" && whole.id() == c.id() && bare.id() == c.id() })
 	eventually(t, "the founder can read the list of routes", func() bool { return c.listed("route-1").Stage == catalog.Live })
+	c.isNoRoute("route-unknown")
+	check(t, c.admin("GET", "/v1/routes/route-1", nil, new(admin.Route)))
 }
 
 // Bug UB4.
