@@ -204,3 +204,17 @@ These two were late in the second:
 The runs have at most 40 routes, so they do not fill a worker's [turns to read logs](a400-a-backlog-fills-the-link.md). The checks of held refusals and of rot pass even if no refusal is held or no damage is read. In the first pass, no held refusal was seen.
 
 In a fresh clone of `ec71a472`, which has the same programs, `make run` sold a seat. So did the programs from its archive, outside the checkout.
+
+## At 7bbd4f71
+
+A model tester made ten runs under faults, five on 5 machines and five on 15 or 16. Seven had a process for each node. In 515,000 tries of bookings, 23,600 of streams, 107,000 events and 32 restored backups, no saved write was lost and no answer was wrong. Its checker caught all 40 planted errors.
+It saw A38 and L3. Otherwise the slowest first write after a fault took 4.3 s. It did not check PostgreSQL, DynamoDB, wrong clocks, slow networks, erasure or accepted losses.
+
+We also ran all 138 scripts with which model testers had shown the bugs of `6a125c19`. All passed but these:
+
+| script | why |
+|---|---|
+| RE2 | Its power cut beside a dead machine is what is open of L3. |
+| CL1, CL2, CL10, SM10, XD8 | Their token files have a short secret alone on a line, which K141's fix refuses. With 64 hexadecimal digits in its place, each passed. |
+| XB2 | It [fails in its own code](xb2-a-resumed-gateway.md) at a second attempt. With that mended, all five attempts were right. |
+| RE1, RE4 | Each failed once, at a load of about 130 on 32 cores: a power cut took 6.8 s, and 11 routes served where 12 must. We take those for K131, but did not trace them. On two quieter cores, RE1's 20 cuts took 3.8 s at most, and RE4 had 18, 18 and 15 routes serving. |

@@ -6,7 +6,7 @@
 
 **Still open, after an attempt that failed.** The rule is that time in which a timer is due, and none fires, is an outage. Since [TI5](ti5-short-ttls-on-a-slow-store.md)'s fix it counts nothing else. But it misses what lies between two checks.
 
-`try/k149-twenty-checks` checks twenty times in a TTL, and keeps half of the slack to pay for what is missed. This bug's test then passes, and the bug stays:
+One attempt, whose code was not kept, checks twenty times in a TTL, and keeps half of the slack to pay for what is missed. This bug's test then passes, and the bug stays:
 
 | TTL | outages | the stream could be used for |
 |--:|---|--:|

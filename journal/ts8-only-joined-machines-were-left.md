@@ -9,4 +9,4 @@
 **Left.** The tester's script still fails, one step later. Its joined machines have no keeper, so with every seed's folder lost, their disks are refused: that is XA1. With the new `--cluster-id` on those machines, the cluster opened, and had its sale.
 With a keeper on one of them, it opened unaided in one run of two. In the other, a seed's empty shard began to count before that machine was heard, and was then refused as another copy's. That was [WN1](wn1-an-empty-disk-counted-too-soon.md).
 
-**Test.** `e2e.TestARestoreInPlaceTakesInJoinedMachinesThatNoSeedRemembers`.
+**Test.** `e2e.TestARestoreInPlaceTakesInJoinedMachinesThatNoSeedRemembers`. Two of its checks were dropped because of WN1, which was wrong, and are back.
