@@ -13,7 +13,7 @@ The fourth witness shows no cost at the peak or on 160 machines. On 1,000 the la
 | its cores | 18.7, 18.1, 18.5 | 20.3, 20.7, 20.7 |
 | `scripts/peak.sh restart-all --repeat 1 --duration 15s`: write p99 before the restart, ms | 28†, 28†, 38† | 55†, 188†, 64† |
 | its longest gap for new holds, s | 3.8†, 2.8†, 3.8† | 3.5†, 3.8†, 3.6† |
-| [160 machines](#more-machines), phase `steady`: write p99, ms | 21.0, 20.7, 21.1 | 42.0, 39.2, 39.9 |
+| 160 machines, phase `steady`: write p99, ms | 21.0, 20.7, 21.1 | 42.0, 39.2, 39.9 |
 | their cores | 13.1, 12.5, 13.9 | 17.7, 16.8, 17.3 |
 | 1,000 machines, likewise | 28.7, 33.5, 39.4 | 142, 186†, 183† |
 | their cores | 19.7, 18.2, 18.0 | 22.9, 23.0†, 22.2† |
