@@ -11,8 +11,8 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/directory"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
@@ -23,7 +23,7 @@ import (
 // as the numbers of groups, may be false in the next.
 type connection struct {
 	instance  string
-	courier   *courier.Client
+	courier   *groupclient.Client
 	catalog   *catalog.Client
 	publisher *catalog.Publisher
 	close     func() error
@@ -55,7 +55,7 @@ func (d *dialer) connect(instance string) (*connection, error) {
 		d.latest.Store(&next)
 	})
 	life, stop := context.WithCancel(context.Background())
-	c := &connection{instance: instance, courier: courier.NewClient(life, post)}
+	c := &connection{instance: instance, courier: groupclient.NewClient(life, post)}
 	c.catalog = catalog.NewClient(c.courier, catalog.Config{
 		Cluster: card.Cluster, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards,
 		Databases: len(slices.Compact(slices.Sorted(slices.Values(card.Stores)))),
@@ -160,7 +160,7 @@ func (d *dialer) persist(ctx context.Context, try func(*connection) error) error
 			return mismatch
 		}
 		replaced := c != d.current.Load()
-		if !replaced && !errors.Is(err, courier.ErrTimeout) && !errors.Is(err, courier.ErrBusy) {
+		if !replaced && !errors.Is(err, groupclient.ErrTimeout) && !errors.Is(err, groupclient.ErrBusy) {
 			return err
 		}
 		select {

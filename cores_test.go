@@ -16,12 +16,12 @@ import (
 var (
 	// The simulator replays the cores from a seed, so they may not reach the world.
 	cores = strings.Fields(`
-		./internal/node/... ./internal/worker ./internal/worker/crew ./internal/courier ./internal/keeper
-		./internal/keeper/provision ./internal/keeper/steward ./internal/keeper/planner ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
+		./internal/node/... ./internal/worker ./internal/worker/crew ./internal/groupclient ./internal/keeper
+		./internal/records ./internal/keeper/disks ./internal/keeper/placement ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
 		./internal/shard/tally ./ferrybook/ledger`)
 	// These files connect a core to the world, and the simulator takes their place.
 	edges = strings.Fields(`
-		internal/loop/runner.go internal/courier/client.go internal/keeper/provision/behind.go`)
+		internal/loop/runner.go internal/groupclient/client.go internal/records/behind.go`)
 
 	forbiddenImports = strings.Fields(`
 		net os syscall crypto/rand math/rand hash/maphash golang.org/x/sys golang.org/x/sync golang.org/x/time

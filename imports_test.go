@@ -79,7 +79,7 @@ func TestOnlyWorkersRunNodes(t *testing.T) {
 			continue
 		}
 		for _, imported := range imports {
-			if pkg == "./internal/keeper/provision" && slices.Contains(recordFormats, imported) {
+			if pkg == "./internal/records" && slices.Contains(recordFormats, imported) {
 				continue
 			}
 			if within(imported, "./internal/node") {
@@ -92,13 +92,13 @@ func TestOnlyWorkersRunNodes(t *testing.T) {
 // There are ten thousand workers, and each is started again every few minutes.
 func TestTheWorkerLinksNoServer(t *testing.T) {
 	servers := strings.Fields(`
-		./internal/gateway ./internal/keeper ./internal/cluster/admin ./internal/cluster ./internal/base/httpjson
+		./internal/gateway ./internal/keeper ./internal/daemon/admin ./internal/daemon ./internal/base/httpjson
 		./internal/platform ./internal/platform/launcher ./mailbox/mailserver ./internal/shard
 		./store/diskstore ./store/postgres
 		github.com/nats-io/nats-server github.com/jackc github.com/aws
 		github.com/prometheus github.com/spf13 net/http/pprof testing`)
 	for _, dep := range list(t, "Deps", "./cmd/mayfly-worker")["./cmd/mayfly-worker"] {
-		if dep == "./internal/cluster/datadir" || dep == "./internal/shard/stamp" {
+		if dep == "./internal/daemon/datadir" || dep == "./internal/shard/stamp" {
 			continue // how the library's client finds a cluster
 		}
 		if slices.ContainsFunc(servers, func(server string) bool { return within(dep, server) }) {

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v4"
 
-	"github.com/ferrybook/mayfly/internal/cluster"
-	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/daemon"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/platform/lambda"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
@@ -122,7 +122,7 @@ func eachStore(t *testing.T, test func(t *testing.T, disks bool)) {
 
 // deployment returns the template, its guide, and the settings that `up` has with
 // the guide's cluster file.
-func deployment(t *testing.T, disks bool) (tp template, guide string, s cluster.Settings) {
+func deployment(t *testing.T, disks bool) (tp template, guide string, s daemon.Settings) {
 	text, err := os.ReadFile("aws/template.yaml")
 	check(t, err)
 	var root yaml.Node

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/cluster/progress"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
@@ -526,9 +526,9 @@ func TestAGatewayThatStaysUpKnowsThatTheSeedsAreBehind(t *testing.T) {
 // seesRunOn is runsOn for some of the shards.
 func (c cluster) seesRunOn(shards ...int) {
 	c.t.Helper()
-	before := must(progress.Recall(c.Dir))
+	before := must(witness.Recall(c.Dir))
 	eventually(c.t, "the shards have run on", func() bool {
-		now := must(progress.Recall(c.Dir))
+		now := must(witness.Recall(c.Dir))
 		return !slices.ContainsFunc(shards, func(n int) bool { return now[n].Count() < before[n].Count()+4 })
 	})
 }
@@ -608,18 +608,18 @@ func TestShardsWhoseUpsAreFrozenAnswerOnlyWhileAWitnessHearsThem(t *testing.T) {
 	}
 	t.Log("three such shards serve on, for longer than a lease, and the others hear of it")
 	freeze(machines[2:]...)
-	before := must(progress.Recall(c.Dir))
+	before := must(witness.Recall(c.Dir))
 	eventually(t, "a witness notes their counts", func() bool {
-		now := must(progress.Recall(c.Dir))
+		now := must(witness.Recall(c.Dir))
 		return !slices.ContainsFunc([]int{2, 3, 4}, func(n int) bool { return now[n].Count() < before[n].Count()+6 })
 	})
 	crowd.progress()
 
 	t.Log("so do all five, which then witness each other")
 	freeze(machines[:2]...)
-	before = must(progress.Recall(c.Dir))
+	before = must(witness.Recall(c.Dir))
 	eventually(t, "a deputy notes their counts", func() bool {
-		now := must(progress.Recall(c.Dir))
+		now := must(witness.Recall(c.Dir))
 		return !slices.ContainsFunc([]int{1, 2, 3, 4}, func(n int) bool { return now[n].Count() < before[n].Count()+5 })
 	})
 	crowd.progress()

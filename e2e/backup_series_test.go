@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/internal/cluster/backup"
+	"github.com/ferrybook/mayfly/internal/daemon/backup"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/node/rejoin"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
@@ -60,7 +60,7 @@ func TestSuccessionsUnderLoadLoseNothingAndClientsGoOver(t *testing.T) {
 	card := must(datadir.ReadCard(c.Dir))
 	post := must(natsbox.Dial(card.Mail.In(card.Store.Instance)))
 	defer post.Close()
-	list := catalog.NewClient(courier.NewClient(t.Context(), post), catalog.Config{Cluster: card.Cluster})
+	list := catalog.NewClient(groupclient.NewClient(t.Context(), post), catalog.Config{Cluster: card.Cluster})
 	library := must(mayfly.Dial(c.Dir))
 	defer library.Close()
 	check(t, probe(t, library, patience))

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 

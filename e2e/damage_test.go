@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -106,13 +106,13 @@ func (c cluster) shownAsOnDisk(name string, shard int) {
 	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
 	defer shards.Close()
 	i := slices.Index(g.Shards, shard)
-	var r provision.Record
+	var r records.Record
 	eventually(c.t, name+" is shown under its present claim", func() bool {
 		shown := c.settled(name).Nodes[i]
-		r = must(provision.Inspect(deadline(c.t), shards, g))[0].Records[i]
-		return r.Condition != provision.Unreachable && r.Incarnation == store.Incarnation(shown.Incarnation)
+		r = must(records.Inspect(deadline(c.t), shards, g))[0].Records[i]
+		return r.Condition != records.Unreachable && r.Incarnation == store.Incarnation(shown.Incarnation)
 	})
-	if r.Condition != provision.Intact {
+	if r.Condition != records.Intact {
 		c.t.Fatalf("%s is shown as refilled, and its record on store-%d is %v", name, shard, r.Condition)
 	}
 }

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/backup"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/backup"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	streamclient "github.com/ferrybook/mayfly/internal/streamapi/client"
 	"github.com/ferrybook/mayfly/internal/streams"
 )

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 )
 
 var gatewayPhase = flag.Duration("gateway-phase", time.Second, "how long TestTheClientGetsRoundABadGateway measures each state")

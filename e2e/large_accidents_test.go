@@ -14,10 +14,10 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/cluster/circle"
-	"github.com/ferrybook/mayfly/internal/cluster/keyring"
-	"github.com/ferrybook/mayfly/internal/cluster/progress"
-	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/daemon/circle"
+	"github.com/ferrybook/mayfly/internal/daemon/keyring"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -48,7 +48,7 @@ func (s largeSite) knowBetter(machines ...int) {
 	secret, _, _ = strings.Cut(secret, `"`)
 	control := must(httpjson.NewFleetClient(keyring.New(must(keyring.ReadSecret(secret)), false).Link("control").Client()))
 	defer control.Close()
-	further := must(progress.Recall(s.data(s.FirstFront())))
+	further := must(witness.Recall(s.data(s.FirstFront())))
 	for _, h := range further {
 		h[len(h)-1].Count += 60
 	}

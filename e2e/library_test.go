@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 

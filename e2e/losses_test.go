@@ -17,11 +17,11 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/node/rejoin"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -355,7 +355,7 @@ func TestTheListIsRebuiltAfterAFoundingThatWasCutShort(t *testing.T) {
 	eventually(t, "the new catalog has its records", func() bool {
 		id := c.id()
 		return id != "" && id != old && len(must(datadir.ReadCard(c.Dir)).Store.Shards) > 0 &&
-			!slices.ContainsFunc(c.records(group.CatalogOf(id)), func(r provision.Record) bool { return r.Condition != provision.Intact })
+			!slices.ContainsFunc(c.records(group.CatalogOf(id)), func(r records.Record) bool { return r.Condition != records.Intact })
 	})
 	c.Kill()
 	c.Flags = usual

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 )
 
 func TestMailboxServersComeAndGoUnderTheSameWorkers(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/cluster/progress"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -31,9 +31,9 @@ func TestTheWorkersOfDisksThatAreBehindRememberABooking(t *testing.T) {
 	for _, id := range behind {
 		c.copyDisk(c.process(id), filepath.Join(copies, id))
 	}
-	copied := must(progress.Recall(c.Dir))
+	copied := must(witness.Recall(c.Dir))
 	eventually(t, "the copies are seen to be behind", func() bool {
-		now := must(progress.Recall(c.Dir))
+		now := must(witness.Recall(c.Dir))
 		return !slices.ContainsFunc(g.Shards[:2], func(n int) bool { return now[n].Count() < copied[n].Count()+3 })
 	})
 

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )

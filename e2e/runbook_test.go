@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"

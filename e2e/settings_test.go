@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
-	"github.com/ferrybook/mayfly/internal/cluster/backup"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/cluster/membership"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin/live"
+	"github.com/ferrybook/mayfly/internal/daemon/backup"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/membership"
 )
 
 // Bugs OP10, MV3 and MV17. The machine that was given the settings dies, and the others have never been restarted.

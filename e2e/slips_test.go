@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/cluster/progress"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
@@ -49,13 +49,13 @@ func succeeds(t *testing.T, want string, args ...string) {
 // more than any witness lags.
 func (c cluster) runsOn() {
 	c.t.Helper()
-	var before map[int]progress.History
+	var before map[int]witness.History
 	eventually(c.t, "the shards have counted", func() bool {
-		before = must(progress.Recall(c.Dir))
+		before = must(witness.Recall(c.Dir))
 		return len(before) > 0
 	})
 	eventually(c.t, "the shards have run on", func() bool {
-		now := must(progress.Recall(c.Dir))
+		now := must(witness.Recall(c.Dir))
 		for shard, was := range before {
 			if now[shard].Count() < was.Count()+4 {
 				return false
@@ -331,7 +331,7 @@ func (c cluster) group(route string) (found group.Group) {
 func (c cluster) snapshotsOf(route string) (positions []uint64) {
 	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
 	defer shards.Close()
-	for _, r := range must(provision.Inspect(deadline(c.t), shards, c.group(route)))[0].Records {
+	for _, r := range must(records.Inspect(deadline(c.t), shards, c.group(route)))[0].Records {
 		positions = append(positions, r.Root.LogIndex)
 	}
 	return positions

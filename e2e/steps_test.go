@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/cluster/progress"
+	"github.com/ferrybook/mayfly/internal/daemon/witness"
 )
 
 // Bug N3. Only three disks have a booking, and the power fails at once. They come back without it.
@@ -26,7 +26,7 @@ func TestARouteWhoseDisksLoseTheirLastWriteWaitsForThem(t *testing.T) {
 	c.seatIsFree("route-1")
 	c.Kill()
 	for i, id := range shards[:3] {
-		if saved := must(progress.Recall(c.Dir))[g.Shards[i]]; saved[len(saved)-1].Step == 0 {
+		if saved := must(witness.Recall(c.Dir))[g.Shards[i]]; saved[len(saved)-1].Step == 0 {
 			t.Errorf("%s has confirmed a write, and taken no step", id)
 		}
 		copyAll(t, filepath.Join(c.Dir, id), filepath.Join(whole, id))

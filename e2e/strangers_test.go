@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/listener"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 

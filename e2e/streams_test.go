@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	streamclient "github.com/ferrybook/mayfly/internal/streamapi/client"
 	"github.com/ferrybook/mayfly/internal/streams"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"

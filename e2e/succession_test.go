@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
@@ -23,10 +23,10 @@ import (
 )
 
 // records reads a group's records.
-func (c cluster) records(g group.Group) []provision.Record {
+func (c cluster) records(g group.Group) []records.Record {
 	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
 	defer shards.Close()
-	return must(provision.Inspect(deadline(c.t), shards, g))[0].Records
+	return must(records.Inspect(deadline(c.t), shards, g))[0].Records
 }
 
 // fillSnapshots writes to a route until each of its records has a snapshot.
@@ -48,8 +48,8 @@ func (c cluster) fillSnapshots(route string) {
 // awaitEqualLogs waits until every record of a group has all that any has now.
 func (c cluster) awaitEqualLogs(g group.Group) {
 	eventually(c.t, "the records have the same log", func() bool {
-		records := c.records(g)
-		return !slices.ContainsFunc(records, func(r provision.Record) bool { return r.Last == 0 || r.Last != records[0].Last })
+		all := c.records(g)
+		return !slices.ContainsFunc(all, func(r records.Record) bool { return r.Last == 0 || r.Last != all[0].Last })
 	})
 }
 
@@ -57,13 +57,13 @@ func (c cluster) awaitEqualLogs(g group.Group) {
 // killed, and so is the command.
 func TestAnAcceptanceThatIsInterruptedAtAnyStepIsFinished(t *testing.T) {
 	t.Parallel()
-	isClaimed := func(r provision.Record) bool { return r.Incarnation > 0 }
-	isWritten := func(r provision.Record) bool { return r.Condition == provision.Intact }
-	for name, reached := range map[string]func(ended, successor []provision.Record) bool{
-		"the group has ended":     func(_, _ []provision.Record) bool { return true },
-		"a record is closed":      func(ended, _ []provision.Record) bool { return slices.ContainsFunc(ended, provision.Record.Closed) },
-		"the copy has begun":      func(_, successor []provision.Record) bool { return slices.ContainsFunc(successor, isClaimed) },
-		"a new record is written": func(_, successor []provision.Record) bool { return slices.ContainsFunc(successor, isWritten) },
+	isClaimed := func(r records.Record) bool { return r.Incarnation > 0 }
+	isWritten := func(r records.Record) bool { return r.Condition == records.Intact }
+	for name, reached := range map[string]func(ended, successor []records.Record) bool{
+		"the group has ended":     func(_, _ []records.Record) bool { return true },
+		"a record is closed":      func(ended, _ []records.Record) bool { return slices.ContainsFunc(ended, records.Record.Closed) },
+		"the copy has begun":      func(_, successor []records.Record) bool { return slices.ContainsFunc(successor, isClaimed) },
+		"a new record is written": func(_, successor []records.Record) bool { return slices.ContainsFunc(successor, isWritten) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -90,7 +90,7 @@ func TestAnAcceptanceThatIsInterruptedAtAnyStepIsFinished(t *testing.T) {
 			check(t, accept.Start())
 			eventually(t, "the group has ended", func() bool { return len(c.predecessors("route-1")) == 1 })
 			eventually(t, name, func() bool {
-				var successor []provision.Record
+				var successor []records.Record
 				if g := c.listed("route-1").Group; g.ID != ended.ID {
 					successor = c.records(g)
 				}

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin/live"
 )
 
 // Bug CL8.

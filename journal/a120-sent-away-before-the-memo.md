@@ -31,7 +31,7 @@ Either would stop every route after a plain loss of machines, to guard against t
 We concluded that there was no fix, which was wrong. The last loss cannot be foretold, but it is not the first. A disk goes back unseen only by its last moments, and a crew is dismissed only after five seconds down.
 So the disk that goes back has as a rule failed by then, and the records show that too few of them hold the write.
 
-The keeper now [reads them](../internal/keeper/provision/held.go) before it dismisses a crew. A member stays if its log has an entry that no majority holds, unless a majority of trusted records show that it was never committed.
+The keeper now [reads them](../internal/records/held.go) before it dismisses a crew. A member stays if its log has an entry that no majority holds, unless a majority of trusted records show that it was never committed.
 One that leaves has left its writes on a majority, as at any end of a worker's life. What can befall them then is [N3](n3-the-last-second.md).
 
 | routes that serve, each with two workers left amid bookings, and no other place | before | now |

@@ -24,7 +24,7 @@ No minority's fault can bring that about: only a committed entry is ever named, 
 
 That first had these gaps, which are closed:
 
-- *An idle gateway made no call.* It now [reminds](../internal/courier/remind.go) each route every three seconds. That takes no store call, unless the leader must look in its history.
+- *An idle gateway made no call.* It now [reminds](../internal/groupclient/remind.go) each route every three seconds. That takes no store call, unless the leader must look in its history.
 - *Calls that wait at the log's end did not count.* Every kind of request is checked, and their answers name a write too.
 - *A snapshot had covered the entry.* A place also has the entry's index and logged time. Both only rise, so a decision in the history that is before it by one and after it by the other shows the loss. The answer waits for that fetch.
 - *A tick or a repeat had taken the write's index behind that snapshot.* A place says if its index is a decision's, and that decision must then be in the history. An accepted divergence can undo one too, so its replay leaves a key in the state

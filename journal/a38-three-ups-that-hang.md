@@ -20,12 +20,12 @@ With real processes, three `up`s hung for 20 s, and the longest gap was 0.34 s, 
 Such a shard still answers, so a change of the cluster file that leaves it out is refused until its machine is stopped, as at `52f117e`.
 
 **If the `up` of every witness hangs,** nobody could note a count or answer a look. We tried letting any machine's note keep the lease, and an old disk then passed for intact: a start cannot wait for every machine.
-Now each seed's first shard is its machine's [deputy](../internal/cluster/progress/deputy.go). It acts only while no `up` notes its own counts. It answers from the data folder, and saves counts and steps in `progress.deputy`, which `up` reads before it testifies.
+Now each seed's first shard is its machine's [deputy](../internal/daemon/witness/deputy.go). It acts only while no `up` notes its own counts. It answers from the data folder, and saves counts and steps in `progress.deputy`, which `up` reads before it testifies.
 It follows only the run that the folder has as a shard's last, so it lets no disk in and serves no shard that has been replaced. With all five `up`s stopped for 20 s, the longest gap was 2.6 s.
 Meanwhile every look is a call, and every step replaces a file.
 
 **A route of one node** needs [its launcher's word on the clock](u21-paused-ups.md), which only `up` could get. We tried letting its node go on under the old word, and in the simulator a hold for a minute then expired after 57 s.
-A launcher whose `up` hangs now [asks the chiefs' clocks itself](../internal/cluster/timecheck/standin.go). That costs a call every 30 s, to learn who they are.
+A launcher whose `up` hangs now [asks the chiefs' clocks itself](../internal/daemon/timecheck/standin.go). That costs a call every 30 s, to learn who they are.
 
 **What is left.** Only an `up` takes [a census](census.md), or tells the time. So a large cluster stops if every `up` of a shard's circle hangs, and a route of one node if nearly every chief's does. Deputies could do both, which we have not built.
 

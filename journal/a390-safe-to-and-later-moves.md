@@ -12,7 +12,7 @@
 
 Only the last was built.
 
-**Fix.** The planner gives no machine, zone or database more of a group's records than the fullest has, except that a zone may get a minority. That [bounds](../internal/keeper/planner/reach.go) how many can ever be on the shards in question.
+**Fix.** The planner gives no machine, zone or database more of a group's records than the fullest has, except that a zone may get a minority. That [bounds](../internal/keeper/placement/reach.go) how many can ever be on the shards in question.
 Every group must keep a majority at that bound, even one that has no record there now. A shard that is draining gets none.
 
 **Cost.** Three machines in different zones are now refused even if no route is on all three, and so are two beside a dead shard. The refusal says to take fewer, or to drain them.

@@ -20,7 +20,7 @@ A real crew is mixed after moves or a change of packing. So is a shift.
 | Let it go if a majority of the other records are trusted, and hold all that any of them has | It should mend idle crews. But an entry on two of the four may be committed, and a large busy crew will often have one. |
 | Have it keep those nodes, and take on another crew's | That frees the place, but a worker belongs to one slot. |
 
-**Fix.** The second, and an entry on two of the four is enough. Before it dismisses a crew, the keeper [reads](../internal/keeper/provision/held.go) each route's records. If just one of five is silent and the other four are trusted, nobody need stay for that route.
+**Fix.** The second, and an entry on two of the four is enough. Before it dismisses a crew, the keeper [reads](../internal/records/held.go) each route's records. If just one of five is silent and the other four are trusted, nobody need stay for that route.
 
 No disk has gone back then, so each committed write is still on its whole quorum, and two of those answer. To lose it, all three must fail afterwards, which is beyond promise 1, and [steps](steps.md) would have the route stop.
 In L60's and A120's stories a disk has already gone back, so its record is suspect, and their workers stay as before.

@@ -15,7 +15,7 @@ A courier that hears no node [tries the crew's keeper](a130-only-the-keeper-hear
 
 We first tried it with one keeper, and so thought that the bug had gone. Why some calls get through in the end was not traced.
 
-**Fix.** Until it has heard the new crew, a courier's searches [ask both](../internal/courier/crews.go). Its calls go back to the old one if that names a leader, and on to the new one as soon as that answers.
+**Fix.** Until it has heard the new crew, a courier's searches [ask both](../internal/groupclient/crews.go). Its calls go back to the old one if that names a leader, and on to the new one as soon as that answers.
 
 **Cost.** Five more letters in each search during a move.
 

@@ -16,7 +16,7 @@ Those routes were new, and not all can have had their first wake.
 
 **Cause.** The first half is not traced. Each shard must open 100,000 records before the catalog can start.
 
-In the second half, records wait to be told that their routes are live. A keeper [answers that](../internal/keeper/steward/registry.go) from its own list, once the catalog has confirmed all of it.
+In the second half, records wait to be told that their routes are live. A keeper [answers that](../internal/keeper/disks/registry.go) from its own list, once the catalog has confirmed all of it.
 So a new keeper reads every entry before it answers for any, and each gateway reads them too. The shards' copies may not stand in, since they could be old.
 
 **A wrong guess** was that the sleepers, which are all woken to catch up, crowd out the busy routes. In the simulator, ten busy routes were back after 1.0 to 1.1 s, with 190 sleepers or none. That is far fewer sleepers, though.

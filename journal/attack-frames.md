@@ -13,7 +13,7 @@ Two bugs stopped routes, and both are mended. The real runs had six cores of a v
 |---|---|
 | Keepers act only on what the copies show. | A gateway that asks the catalog is then ahead of every keeper. |
 | Keepers relay calls to the new crew. | That carries 1,000 calls a second, and keepers that have not heard still staff the old crew. |
-| **Each keeper [gives the copies](../internal/keeper/steward/copies.go) the moves that it acts on.** | It needs no word from the catalog. It only adds items, since it does not know the machines' versions. |
+| **Each keeper [gives the copies](../internal/keeper/disks/copies.go) the moves that it acts on.** | It needs no word from the catalog. It only adds items, since it does not know the machines' versions. |
 
 All 100 now answered within 2.4 s, in six tries of six. By reasoning, a gateway can still be the only one to have heard: that is in [the limitations](../docs/limitations.md#limits-of-the-design).
 

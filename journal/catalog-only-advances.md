@@ -13,7 +13,7 @@ and reinstating in every term ([Z73](z73-a-keeper-missed-the-outage.md)). Four i
 Within one cluster ID the catalog only advances. Every copy and every memory is then a past state of it, so nothing is ever written back.
 A client takes entries from the copies while the catalog is silent, and drops them when it answers. Whoever changes a disk goes by the catalog's own word.
 
-- **A catalog goes back only as that of a new cluster,** which is [founded](../internal/keeper/steward/founding.go) from every shard's copy.
+- **A catalog goes back only as that of a new cluster,** which is [founded](../internal/keeper/disks/founding.go) from every shard's copy.
 - **A route goes back only as a new group,** in a [succession](../internal/catalog/succession.go). Its predecessors stay listed until an operator drops them.
 
 [catalog.md](catalog.md) rejected a new ID, because old disks bring the old catalog back with them. That catalog is now either behind, or another cluster's.

@@ -8,7 +8,7 @@ Watchers now have the log [pushed to them](watching.md). This is about long poll
 ## What we chose
 
 The leader holds the request ([tail.go](../internal/node/tail.go)), and the courier keeps one for all who wait at an index
-([feeds.go](../internal/courier/feeds.go)).
+([feeds.go](../internal/groupclient/feeds.go)).
 
 | rule | why |
 |---|---|

@@ -4,7 +4,7 @@
 
 **Cause.** A courier sent each new leader all that the last had not answered. Likewise, each new leader fired the timers that were due.
 
-**Fix for calls.** A process that has ended can report nothing, so [the courier](../internal/courier/suspects.go) infers it. A call that has outlasted two leaders waits until the next has answered something else. Such suspects are tried together, and then by halves. One that alone is followed by a leader's loss waits for 0.3 s, then 2.4, 19 and 60, each with up to half as much again. It is known by its scope and body, so a new ID does not help it. Its caller gets a timeout, and never a failure.
+**Fix for calls.** A process that has ended can report nothing, so [the courier](../internal/groupclient/suspects.go) infers it. A call that has outlasted two leaders waits until the next has answered something else. Such suspects are tried together, and then by halves. One that alone is followed by a leader's loss waits for 0.3 s, then 2.4, 19 and 60, each with up to half as much again. It is known by its scope and body, so a new ID does not help it. Its caller gets a timeout, and never a failure.
 
 **Fix for timers.** A leader that finds a timer overdue first commits an entry without it. Its successors [count those entries](../internal/node/rsm/fatal.go) as they replay. After two they fire one timer at a time, and after three they put the first off, as if it had panicked. No format changes.
 

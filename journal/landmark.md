@@ -3,7 +3,7 @@
 **Problem.** All that a machine knew was in its data folder. So a reverted volume looked like a power cut ([N1](n1-all-who-knew-went-back.md)), a missing one like the first day ([K105](k105-init-without-the-volumes.md)),
 a restore like a trial ([K106](k106-old-seeds-sold-during-a-restore.md)), and a copy like its original ([K107](k107-a-copy-at-the-same-path.md)). A model tester sold a seat twice by the first of these, on real processes.
 
-**Choice.** `up` keeps [a landmark](../internal/cluster/datadir/landmark.go) for each path in its user's state directory.
+**Choice.** `up` keeps [a landmark](../internal/daemon/datadir/landmark.go) for each path in its user's state directory.
 
 | option | outcome |
 |---|---|

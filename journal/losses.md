@@ -7,7 +7,7 @@ one bit in a shard. That shard then died at every start, and after a restart no 
 ## Who may create a record
 
 Emptiness means something only if nodes never create records themselves. So a majority of empty or damaged records now stops a rejoin, and
-[`provision`](../internal/keeper/provision/provision.go) alone ends that. The question was how it knows that a group is new. These were weighed, and only
+[`provision`](../internal/records/provision.go) alone ends that. The question was how it knows that a group is new. These were weighed, and only
 the last was built.
 
 | option | why not |
@@ -98,7 +98,7 @@ little: the scrub reads 5 MB a second at most.
 
 ## `--yes` accepts only what was shown
 
-A model tester lost a second disk between the dry run and `--yes`, which then gave up routes that nobody had been shown. The admin port now [remembers](../internal/cluster/admin/losses_shown.go) each loss that it has described, and refuses once to give up more.
+A model tester lost a second disk between the dry run and `--yes`, which then gave up routes that nobody had been shown. The admin port now [remembers](../internal/daemon/admin/losses_shown.go) each loss that it has described, and refuses once to give up more.
 A token that the dry run prints and `--yes` demands would also work across machines and restarts, but would break every script that has only `--yes`. Those still accept whatever there is, if nothing has been shown.
 `admin.TestARouteThatWasNotShownHasNoLossAccepted` and `TestNoShorterLogIsAcceptedThanWasShown` test it.
 The tester's script still exits with 1, since it counts every route that the command names as taken, and the refusal names the new ones.

@@ -26,11 +26,11 @@ That costs a small file, which is written when a shard restarts. `progress.TestA
 In the harmless history nobody has joined and no call comes, so every restart pays the whole wait, and no length of it is enough for a machine that is slower still.
 
 One part of that had a fix. Above twelve machines, one without a keeper or a gateway called at most once a second, and the seeds listen for 0.6 s. So it could be missed although it was well and within reach.
-A thousand machines cannot all call five times a second. But a list that lacks any machine lacks the last to join, and one caller brings the whole list. So [the last twelve](../internal/cluster/instance/outsiders.go) now call as often as the witnesses.
+A thousand machines cannot all call five times a second. But a list that lacks any machine lacks the last to join, and one caller brings the whole list. So [the last twelve](../internal/daemon/instance/outsiders.go) now call as often as the witnesses.
 `instance.TestInALargeClusterTheLastToJoinCallWhileTheSeedsListen` checks their pace. It has not been staged on real processes.
 
 **J1 and N6** are the same pair of histories. Seeds that were replaced, and return from snapshots, read just what they would after a power cut at the time of those. Every machine that they can name is gone or has gone back too.
-Their shards wait for all five, so they serve only when no seed is silent, or on [trusted disks](k108-trusted-disks-that-go-back.md). Only a call from outside can tell them. The drained were not called, since their addresses may be another's by now, and a call has the control port's token. Each seed now sends them [a sealed notice](../internal/cluster/instance/drained.go) without it, five a second for as long as any is listed (`instance.TestDrainedSeedsThatReturnFromSnapshotsAreRetired`).
+Their shards wait for all five, so they serve only when no seed is silent, or on [trusted disks](k108-trusted-disks-that-go-back.md). Only a call from outside can tell them. The drained were not called, since their addresses may be another's by now, and a call has the control port's token. Each seed now sends them [a sealed notice](../internal/daemon/instance/drained.go) without it, five a second for as long as any is listed (`instance.TestDrainedSeedsThatReturnFromSnapshotsAreRetired`).
 A notice only has them call back, so a hand-made copy [still cannot stop the original](machines-in-the-catalog.md#seeds-that-come-back). The case stays open for seeds that are out of reach, or cannot call back.
 
 **Test.** `progress.TestADiskGoesBackWithEveryWitnessThatAnswers` and `e2e.TestALoneMachineGoesBackWhole`, which are expected to fail. `e2e.TestALoneMachinesWholeFolderGoesBack` and `progress.TestAFolderThatGoesBackIsRaisedByItsLandmark` pass.

@@ -21,7 +21,7 @@ And no keeper launches on its own host while half of the others leave its launch
 **Cost.** If two hosts have lost one shard, and every other is in trouble, that shard's node may stay out until a score has faded, or its route needs it.
 
 **A third cause.** `/readyz` still failed for 28 s in one run, while no hold waited over 1.1 s. By the logs, the bad machine's keeper kept its buckets, and could not be asked about them.
-Once that has lasted 5 s, the checks and `status` now [read from each such group](../internal/cluster/admin/unspoken.go). That costs up to 1,000 reads a check. With more such groups, or with `--idle-after`, they still count as unknown.
+Once that has lasted 5 s, the checks and `status` now [read from each such group](../internal/daemon/admin/unspoken.go). That costs up to 1,000 reads a check. With more such groups, or with `--idle-after`, they still count as unknown.
 With one machine's outgoing packets of over 700 bytes lost, `/readyz` then passed from the fifth second on, in eight checks of ten. The other two each lacked one route, and were not traced.
 The test is `admin.TestAKeeperThatCannotBeAskedLeavesTheClusterReady`.
 

@@ -19,10 +19,10 @@ And a refused hold had only its luck against the retries of everybody else, whic
 
 There is a third place. A call that waits in the gateway costs only memory, and nobody retries it.
 
-- **Each worker has [a window](../internal/courier/window.go).** Every reply says how late the worker's turn is. Over 15 ms narrows the window, and less widens it.
-- **Calls wait at [a gate](../internal/courier/gate.go),** in a line for each route. Routes take turns, eight calls at a time. So each route goes on writing, and a backlog shares entries, which makes it cheaper than the load that caused it.
+- **Each worker has [a window](../internal/groupclient/window.go).** Every reply says how late the worker's turn is. Over 15 ms narrows the window, and less widens it.
+- **Calls wait at [a gate](../internal/groupclient/gate.go),** in a line for each route. Routes take turns, eight calls at a time. So each route goes on writing, and a backlog shares entries, which makes it cheaper than the load that caused it.
   A new leader gets its route's calls through its window too. A route with eight overdue calls and no answer is sent no more.
-- **Only [an overload](../internal/courier/overload.go) is refused:** over a second in which clearly more came than was answered. The newest calls then go first, so those that are answered stay quick.
+- **Only [an overload](../internal/groupclient/overload.go) is refused:** over a second in which clearly more came than was answered. The newest calls then go first, so those that are answered stay quick.
 
 It is in the courier, so it runs in the simulator, and in the library's clients. `gateway/adaptive.go` and `gateway/backoff.go` are gone, with their surges, aims, light loads, futility, outages, storms and turns.
 Holding a call back by mistake costs some milliseconds, where refusing it cost a retry. That is why the rules could be few.

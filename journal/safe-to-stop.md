@@ -5,7 +5,7 @@ Whoever waited for `/readyz` instead stopped every route. A route serves while a
 The sum also vouched for disks that nothing had read for a day ([Z24](z24-damage-that-nothing-has-read.md)).
 
 **Decision.** `mayfly safe-to stop|destroy` says yes only if every group that it touches, the catalog included, keeps a majority of trusted records elsewhere.
-Those hold all that was saved, and are all that a rejoin needs. [The rule](../internal/cluster/admin/safety.go) is one function of evidence that is gathered after the question.
+Those hold all that was saved, and are all that a rejoin needs. [The rule](../internal/daemon/admin/safety.go) is one function of evidence that is gathered after the question.
 
 | where the evidence could come from | why, or why not |
 |---|---|

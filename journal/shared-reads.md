@@ -5,7 +5,7 @@ leader began a proof, of five store reads, every 5 ms.
 
 **The rule.** A read may join only a request that has not yet been sent. Joining one that is under way would share more, and is wrong: its
 answer may be older than a write that the newcomer has seen acknowledged. The rule is in the pure courier
-([reads.go](../internal/courier/reads.go)), so the simulator runs it, and a guard shows that the story *read repeated while its answer travels* fails without it.
+([reads.go](../internal/groupclient/reads.go)), so the simulator runs it, and a guard shows that the story *read repeated while its answer travels* fails without it.
 
 That rule alone shares almost nothing. A turn lasts 0.4 ms, in which an average route at that load gets a sixth of a read. So a group's reads wait while earlier ones
 are under way, until those are 20 ms old. They leave sooner with a write, whose entry proves them for nothing. Reads that differ gain too, since they share

@@ -24,7 +24,7 @@ Only the last was built.
 
 - `/metrics` reads the catalog and asks the shards itself. `mayfly_catalog_serving` is new, and a route whose shards are mostly full or silent no longer counts as serving.
   The rules also page for the catalog, for no keeper, for no gateway, and for one cluster that has gone while another is still scraped.
-- [`/v1/outage`](../internal/cluster/admin/outage.go) asks every server, and lists what is down, the causes and their remedies. `mayfly status` ends with that, and exits with 1.
+- [`/v1/outage`](../internal/daemon/admin/outage.go) asks every server, and lists what is down, the causes and their remedies. `mayfly status` ends with that, and exits with 1.
   It is a call of its own because tools poll `/v1/routes`, which should not wait for a paused launcher.
 - `status` looks for 2 s before it fails. With many routes some route is often in an election.
 - A launcher reports its latest trouble. Workers write straight to its standard error, so that no pipe or goroutine stays behind for each. Only for a minute after some trouble

@@ -9,7 +9,7 @@ It was what was left of [P8](p8-two-vouch-for-each-other.md).
 **Cause.** The two outvoted the third machine, which gave up its workers. They got no verdict themselves and had seen no leap, so their last verdict stood.
 
 **Fix.** It was held that no program can tell. That is so: rates of 1.3, 1.3 and 1 read the same as 1, 1 and 0.77. But it does not follow that writes must go on, and to refuse is safe in both histories.
-So such a tie now [goes against](../internal/cluster/timecheck/timecheck.go) the two as well, as two against two already did. Two cases can be told, and there the two go on:
+So such a tie now [goes against](../internal/daemon/timecheck/timecheck.go) the two as well, as two against two already did. Two cases can be told, and there the two go on:
 
 - The third was already off when three clocks last vouched for this one.
 - It is further off than clocks can have drifted since then, so it has leapt. That bound grows with the time, which also finds a drift from while the third was away.

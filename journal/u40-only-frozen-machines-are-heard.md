@@ -19,7 +19,7 @@ machines, and a cluster of three with one down. Calls share the wait, but a call
 **A launcher that is stalled, slow or older.** At first no call waited for a word that was 600 ms old, so such a launcher let the freeze through. In the simulator each of the three had a hold stamped 29 s early. Two things have changed:
 
 - A leader that hears only its own machine waits for a new word however late that is. Once a call has waited 2.5 s its node leaves. A launcher whose word is that old does not take it back, so it is replaced on another machine.
-- One witness that hung made every verdict against a clock take a second. The check now [ends](../internal/cluster/timecheck/timecheck.go) as soon as the rest could not change it.
+- One witness that hung made every verdict against a clock take a second. The check now [ends](../internal/daemon/timecheck/timecheck.go) as soon as the rest could not change it.
 
 That costs availability, for a route of one node on several machines, and any other whose workers share one. On ten real machines with a route of one node, one run of each:
 

@@ -6,7 +6,7 @@
 
 **Cause.** [U40](u40-only-frozen-machines-are-heard.md) has each launcher check its clock ten times a second. The hung machine's kernel still accepts connections, and net/http waits for their handshake however long ago the call has ended.
 
-**Fix.** The [check](../internal/cluster/timecheck/timecheck.go) gives up a connection or a handshake after three seconds. In the same run there were under 150 files after 40 s.
+**Fix.** The [check](../internal/daemon/timecheck/timecheck.go) gives up a connection or a handshake after three seconds. In the same run there were under 150 files after 40 s.
 They still grew by about one a second, we infer from the rarer calls between machines, which have no such limit.
 That breaks no promise that we know of: no call waits for those files, and by our reading, not by a run, the growth ends when the hung machine's queue of connections is full (`somaxconn`, 4,096 as a rule).
 

@@ -20,7 +20,7 @@ The floor stands in the place of the entry's digest. An older program therefore 
 **A clock that is behind** the one that dated the last event made no leap, or too short a one. An event is now [dated](../internal/proto/state/floor.go) after every earlier one that shows: in the terms of the records that are left, in the card, or
 in a backup's dumps and manifest. Such a clock cannot say how long ago that was, so the date is put 12 to 25 days after it, which is over 10^12 indexes.
 
-**What else shows a date.** Three cases could be told, and at first were not. [Now they are](../internal/keeper/provision/reached.go).
+**What else shows a date.** Three cases could be told, and at first were not. [Now they are](../internal/records/reached.go).
 
 - *A deleted route's term was erased with it.* Each record whose indexes had leapt now leaves one item, with how far they had come. The next life reads a majority of the last one's records, erased or not.
 - *An older program's backup has no time of a restore, and an outside store has no dumps.* A snapshot's manifest has its index and logged time. `restore` reads those in the dumps, and `up` reads an outside store as the restored cluster first starts.
@@ -47,7 +47,7 @@ and a backup or a copy of the list from before that word shows nothing of it.
 A route's dates run out in 2213, where its indexes would near 2^53: after some 3,600 events in a row that were each put ahead, or over 500 from a clock that read 2179 or later.
 
 **An `up` that ended before a restored cluster had first started** was one such event, with outside stores on several machines and a clock that is behind: the next found the terms that it had raised. On real processes the date was 61 days ahead in the second round of starts.
-The card now [says](../internal/cluster/restore.go) to which date they are raised, before any is, and records whose latest date is just that show no event. Another machine's raised terms still count as one, but only once. An older program drops that member from the card, which costs one more event.
+The card now [says](../internal/daemon/restore.go) to which date they are raised, before any is, and records whose latest date is just that show no event. Another machine's raised terms still count as one, but only once. An older program drops that member from the card, which costs one more event.
 
 **Cost.** After such an event indexes, and names, have sixteen digits. An older program cannot lead between a leap and its snapshot, and makes no leap itself. A route that had a loss accepted under an
 older program leaps when it is upgraded. A quiet route in a lifted term leaps again every 512 elections. A backup's manifest has two more members, which older programs ignore.

@@ -7,7 +7,7 @@ and so did all 500 with 1 MB, though every shard was well. `accept-loss`, a back
 
 **Cause.** It read the newest values of 512 routes at once. A shard hangs up on a caller that has over 32 MB of answers waiting. [V21](v21-too-many-logs-at-once.md) limited only the reads that follow these.
 
-**Fix.** A shard that has left eight records or more unanswered is asked for one small item. If it answers, those routes are [inspected again](../internal/keeper/provision/run.go), eight records of a shard at a time. No record was then unreachable in those trials.
+**Fix.** A shard that has left eight records or more unanswered is asked for one small item. If it answers, those routes are [inspected again](../internal/records/run.go), eight records of a shard at a time. No record was then unreachable in those trials.
 The first pass has no such limit, and nor has a shard that is down: 2,000 routes would wait for a silent one for over six minutes, at a timeout for each eight.
 
 **Cost.** One more timeout if a shard is silent, and the second pass waits for it again: 7.5 s in all for those 600 routes. The shard still hangs up once, which fails the other calls on that connection.

@@ -11,7 +11,7 @@ And at an on-sale thousands want one seat map, which each could only poll.
 | The gateway pushes into a queue for each watcher | A queue needs a bound, and a rule for when it is full. That is a second way to catch up, beside reading the history. |
 | **One stream for each group in the courier, from which watchers pull** | |
 
-`mail.Tail` was already "the next decisions, with no proof". It now stays at the leader after a page, and [one stream](../internal/courier/stream.go) serves every such call of a courier.
+`mail.Tail` was already "the next decisions, with no proof". It now stays at the leader after a page, and [one stream](../internal/groupclient/stream.go) serves every such call of a courier.
 A watcher asks for a page when it has sent the last. So a slow one holds one page and needs no rule: it finds itself behind, and reads the history like anyone else.
 The library's `Follow`, long polls that have been shown the end, and the simulator's followers got the stream without a new call.
 

@@ -9,7 +9,7 @@
 
 **Cause.** A name's next life must begin above the indexes of its last. Only that one's records showed how far those came, so a majority of them was read first, erased or not.
 
-**Fix.** The eraser [makes that same read](../internal/keeper/provision/reached.go) once it has erased a majority, and before it frees the name. The route gives out no more indexes by then, so the result is good for ever.
+**Fix.** The eraser [makes that same read](../internal/records/reached.go) once it has erased a majority, and before it frees the name. The route gives out no more indexes by then, so the result is good for ever.
 It leaves it on every shard of the cluster that answers, as a counter, which [needs no room for a put](y2-no-room-for-a-date.md). A creation that cannot read a majority of the old records asks every shard, and one that has the counter is enough.
 The catalog's format is as it was.
 

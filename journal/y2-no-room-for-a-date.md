@@ -7,9 +7,9 @@ It has not been staged on a real disk.
 
 **Found by** a review.
 
-**Cause.** A record [counted as erased](../internal/keeper/steward/erase.go) only once its date was stored, which took a put. Until then the items that show the date stayed.
+**Cause.** A record [counted as erased](../internal/keeper/disks/erase.go) only once its date was stored, which took a put. Until then the items that show the date stayed.
 
-**Fix.** If the put is refused and there is nothing else to delete, the date becomes [the counter of an empty partition](../internal/keeper/provision/reached.go). That takes only a claim, which a disk grants for as long as it takes deletes.
+**Fix.** If the put is refused and there is nothing else to delete, the date becomes [the counter of an empty partition](../internal/records/reached.go). That takes only a claim, which a disk grants for as long as it takes deletes.
 An independent tester saw it work on a real disk with 700 KB left. One with not a byte left takes no deletes either, and counts as down: the deletion waits for room, as it does for most of the shards.
 The rest is deleted after that, and whoever reads a closed record's date reads that counter last. So the date shows at every moment.
 

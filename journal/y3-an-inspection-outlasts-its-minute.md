@@ -11,7 +11,7 @@ To repeat the call did not help, since nothing is accepted until every route has
 
 **Fix.** It has four parts. With the first alone, 436 routes of 500 were still stopped after the minute.
 
-- The [gate](../internal/keeper/provision/gate.go) counts bytes. A first read asks for 256 KB, so 64 go at a time. Unless that shows the whole record, it is read as before.
+- The [gate](../internal/records/gate.go) counts bytes. A first read asks for 256 KB, so 64 go at a time. Unless that shows the whole record, it is read as before.
 - The call may take an hour. Each store call in it has its own limit.
 - Over 64 losses are accepted in batches, and each is inspected again when its turn comes. Without that, new workers had claimed the records by then, and a call for 2,000 routes failed after 39 minutes.
   It also keeps an acceptance from acting on what was read long ago.

@@ -8,7 +8,7 @@ were replaced by empty ones. The route stopped for good, and none of 300 booking
 **Cause.** A node votes once its log is sound, and a follower reads none of its tables. The shard knew of the loss, but the gate had only the nodes' word. And a node learned of one lost
 value in each listing, so it repaired one table in three seconds: 11 MB took over two minutes. What the scrub found after a worker's first listing waited for up to ten minutes more.
 
-**Fix.** A shard says which partitions it has not read through since it started, and which have lost values. The admin port [joins that](../internal/cluster/admin/doubts.go) to the keepers' word:
+**Fix.** A shard says which partitions it has not read through since it started, and which have lost values. The admin port [joins that](../internal/daemon/admin/doubts.go) to the keepers' word:
 `/metrics` counts such a node as recovering, and so too one whose shard does not answer. The view of a route gives it a trouble, and the role `recovering` unless it leads.
 A node's own word would not do, since each new worker would start without it. Votes, elections and keepers are as they were.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A table is found to be behind by its shards' counts. Such functions need no shard, and so no lease: they write on while nobody counts. The copy then has every count that a witness knows of.
 
-**Fix.** A shard's entry in the table names the boot under which it was written. If the table has another, it is a copy, and the shard [stays down](../internal/cluster/progress/disk.go) and says why. Keepers then send no function to it, as in Z4.
+**Fix.** A shard's entry in the table names the boot under which it was written. If the table has another, it is a copy, and the shard [stays down](../internal/daemon/witness/disk.go) and says why. Keepers then send no function to it, as in Z4.
 The copy serves once no witness remembers the shard, as after `mayfly restore`. The loss is then one that the operator has chosen, and indexes leap.
 
 The rule holds without `--lambda` too, since functions may have run before this start. `--cluster-id` does not overrule it, since [N2](n2-folder-is-missing.md) has operators give that at every start.

@@ -7,7 +7,7 @@ A lone machine needed no flag, and five needed `--cluster-id`.
 
 **Cause.** A copy was known only by entries with another boot than the table's, and the trial had rewritten those. The copy was then merely ahead, which a lone machine and `--cluster-id` forgive.
 
-**Fix.** A restart on a table goes on with the same run, and a trial begins a new one. So a table is [refused](../internal/cluster/progress/disk.go) as in Z25 if witnesses remember the shard, and none has heard of its last run.
+**Fix.** A restart on a table goes on with the same run, and a trial begins a new one. So a table is [refused](../internal/daemon/witness/disk.go) as in Z25 if witnesses remember the shard, and none has heard of its last run.
 The table of the shard's first run is exempt, since it is no copy.
 
 Comparing lineages would not do. An older program writes none, so its trial would pass, and a restored cluster that it had served would be refused.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ferrybook/mayfly/internal/cluster/backup"
+	"github.com/ferrybook/mayfly/internal/daemon/backup"
 )
 
 func backupsCommand() *cobra.Command {

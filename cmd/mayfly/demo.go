@@ -12,20 +12,20 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/cluster"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 )
 
 // bookFirstSeat is `up --demo`: it sells one seat, and says how to book the next.
-func bookFirstSeat(ctx context.Context, w io.Writer, info cluster.Info) error {
+func bookFirstSeat(ctx context.Context, w io.Writer, info daemon.Info) error {
 	const route, name = "route-1", "morning"
-	security, err := auth.FromEnv(cluster.EnvToken)
+	security, err := auth.FromEnv(daemon.EnvToken)
 	if err != nil {
 		return err
 	}
 	cfg, curl := client.Config{Gateways: []string{info.Listen}, Token: security.Token}, "curl -s"
 	if cfg.Token != "" {
-		curl += ` -H "Authorization: Bearer $` + cluster.EnvToken + `"`
+		curl += ` -H "Authorization: Bearer $` + daemon.EnvToken + `"`
 	}
 	if info.CA != "" {
 		curl += " --cacert " + filepath.Join(info.Data, datadir.CAFile)

@@ -9,13 +9,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/ferrybook/mayfly/internal/cluster"
+	"github.com/ferrybook/mayfly/internal/daemon"
 )
 
 func TestAClusterFileAsWindowsSavesIt(t *testing.T) {
 	const typed = "[settings]\r\nlog-retention = \"1w2d\"\r\nroutes = \" 3 \"\r\nnats = \"n1:4222, n2:4222\"\r\n[[machines]]\r\nhosts = [\"m1\"]\r\nshards = 5\r\n"
 	saved, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes([]byte(typed))
-	var s cluster.Settings
+	var s daemon.Settings
 	var cmd cobra.Command
 	s.Bind(cmd.Flags())
 	readAsTyped(&cmd)

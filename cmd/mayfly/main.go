@@ -14,7 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/cli"
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/text"
-	"github.com/ferrybook/mayfly/internal/cluster"
+	"github.com/ferrybook/mayfly/internal/daemon"
 	streamcli "github.com/ferrybook/mayfly/internal/streamapi/cli"
 )
 
@@ -38,7 +38,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w\nSee '%s --help'", cluster.WithoutPassword(err), cmd.CommandPath())
+		return fmt.Errorf("%w\nSee '%s --help'", daemon.WithoutPassword(err), cmd.CommandPath())
 	})
 	cobra.EnableCommandSorting = false
 

@@ -7,13 +7,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/ferrybook/mayfly/internal/cluster"
-	"github.com/ferrybook/mayfly/internal/cluster/backup"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon"
+	"github.com/ferrybook/mayfly/internal/daemon/backup"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 )
 
 func restoreCommand() *cobra.Command {
-	var s cluster.Settings
+	var s daemon.Settings
 	var checkOnly, inPlace bool
 	// A cluster file may hold any flag of `up`, and only a few of them matter here.
 	upFlags := pflag.NewFlagSet("up", pflag.ContinueOnError)
@@ -75,14 +75,14 @@ If the command is cut short, run it again.`,
 				next = "Once every machine is restored, start them, and run `mayfly init` to found a new cluster."
 			}
 			advise := func(err error) error {
-				if !errors.Is(err, cluster.ErrPartial) {
+				if !errors.Is(err, daemon.ErrPartial) {
 					return err
 				}
 				return fmt.Errorf("%w.\nSee that the bucket's deleted objects are back, and restore the table as of another moment.\n"+
 					"Or go on with %s, where those routes will wait for `mayfly accept-loss`. %s", err, s.Data, next)
 			}
 			if inPlace {
-				from, empty, err := cluster.RestoreInPlace(cmd.Context(), s)
+				from, empty, err := daemon.RestoreInPlace(cmd.Context(), s)
 				if err != nil {
 					return advise(err)
 				}
@@ -95,7 +95,7 @@ If the command is cut short, run it again.`,
 				}
 				return nil
 			}
-			m, err := cluster.Restore(cmd.Context(), s, upFlags, args[0])
+			m, err := daemon.Restore(cmd.Context(), s, upFlags, args[0])
 			if err != nil {
 				return advise(err)
 			}

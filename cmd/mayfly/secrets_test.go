@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/ferrybook/mayfly/internal/cluster"
+	"github.com/ferrybook/mayfly/internal/daemon"
 )
 
 func TestAPasswordIsWarnedOfAndNeverQuoted(t *testing.T) {
@@ -27,7 +27,7 @@ func TestAPasswordIsWarnedOfAndNeverQuoted(t *testing.T) {
 	} {
 		var said strings.Builder
 		slog.SetDefault(slog.New(slog.NewTextHandler(&said, nil)))
-		var s cluster.Settings
+		var s daemon.Settings
 		flags := pflag.NewFlagSet("up", pflag.PanicOnError)
 		s.Bind(flags)
 		flags.Parse([]string{arg, "--data", t.TempDir()})

@@ -16,16 +16,16 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/base/vmclock"
-	"github.com/ferrybook/mayfly/internal/cluster"
-	"github.com/ferrybook/mayfly/internal/cluster/keyring"
-	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
-	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/daemon"
+	"github.com/ferrybook/mayfly/internal/daemon/keyring"
+	"github.com/ferrybook/mayfly/internal/daemon/supervisor"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 func upCommand() *cobra.Command {
-	var s cluster.Settings
+	var s daemon.Settings
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a cluster, or this machine's part of one",
@@ -55,10 +55,10 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 			logs.NeverWait()
 			cmd.SetContext(supervisor.AsService(cmd.Context(), "certificates, token files and the cluster file's machines are reloaded whenever they change; other settings take a restart"))
 			out, began := logs.NonBlocking(cmd.OutOrStdout()), time.Now()
-			return cluster.Up(cmd.Context(), s, cluster.Events{
-				Started: func(info cluster.Info) { announce(out, info) },
+			return daemon.Up(cmd.Context(), s, daemon.Events{
+				Started: func(info daemon.Info) { announce(out, info) },
 				Founded: func(id string, from stamp.Origin) { announceFounding(out, id, from) },
-				Ready: func(info cluster.Info) {
+				Ready: func(info daemon.Info) {
 					fmt.Fprintf(out, "Ready after %.1f s: every route can be served.\n", time.Since(began).Seconds())
 					if s.Demo {
 						if err := bookFirstSeat(cmd.Context(), out, info); err != nil {
@@ -78,7 +78,7 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 	return cmd
 }
 
-func announce(w io.Writer, info cluster.Info) {
+func announce(w io.Writer, info daemon.Info) {
 	counts := map[topology.Kind]int{}
 	for _, s := range info.Servers {
 		counts[s.Kind]++
@@ -119,7 +119,7 @@ func serveCommand() *cobra.Command {
 				return err
 			}
 			kind, _, _ := strings.Cut(args[0], "-")
-			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin(), api.Served()); err != nil {
+			if err := daemon.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin(), api.Served()); err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			return nil

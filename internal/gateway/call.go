@@ -9,7 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -27,7 +27,7 @@ type call struct {
 	Request
 	start     time.Time // when all of the request was here
 	requestID string    // the caller's own, if it gave one
-	timing    courier.Timing
+	timing    groupclient.Timing
 
 	route   string
 	command state.Command

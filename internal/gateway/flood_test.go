@@ -13,7 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
@@ -141,7 +141,7 @@ func TestRefusalsAreHeldOnlyWhileTheGatewayIsShortOfCores(t *testing.T) {
 // The first call is refused by the courier, and the second for want of room.
 func TestAHeldRefusalIsLikeAnyOther(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
-		g := troubledGateway(Limits{}, func(context.Context, group.Group) error { return courier.ErrBusy })
+		g := troubledGateway(Limits{}, func(context.Context, group.Group) error { return groupclient.ErrBusy })
 		c := newCaller(t, g, http2) // the document requires Retry-After
 		c.Expect(`GET sailings/s`, 429, "overloaded")
 		for _, others := range []int64{0, defaultCalls} {
@@ -174,7 +174,7 @@ func TestAFloodThatEndsAtOnceIsForgotten(t *testing.T) {
 
 // Bug K132. There is no room for any of the calls, and this second has had all its prompt refusals.
 func TestEveryKindOfRefusalIsHeldInAFlood(t *testing.T) {
-	busy := func(_ *Gateway, w http.ResponseWriter, _ *http.Request) { Refuse(w, courier.ErrBusy) }
+	busy := func(_ *Gateway, w http.ResponseWriter, _ *http.Request) { Refuse(w, groupclient.ErrBusy) }
 	endpoints := append(slices.Clone(Bookings), Endpoint{Name: "busy", Method: "GET", Path: "/v1/busy", Serve: busy, ForPages: true}, Endpoint{Name: "head", Method: "HEAD", Path: "/v1/busy", Serve: busy})
 	for _, r := range []oddRequest{
 		odd("GET /v1/routes/r/sailings/s", ""), odd("GET /v1/busy", "", "origin:http://localhost"), odd("HEAD /v1/busy", ""),

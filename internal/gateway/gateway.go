@@ -28,7 +28,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -36,7 +36,7 @@ import (
 
 // patience is the longest that a call waits for a route, its lookup included.
 // The contract allows 10 s.
-const patience = courier.Deadline + 200*time.Millisecond
+const patience = groupclient.Deadline + 200*time.Millisecond
 
 // A route that has owed an answer for so long is down.
 const silence = 2 * time.Second
@@ -66,7 +66,7 @@ type Backend struct {
 	// Without it, each such call takes a goroutine.
 	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
 	// Timing describes the call whose done is running. It is set with Dispatch.
-	Timing func() courier.Timing
+	Timing func() groupclient.Timing
 
 	// Waiting, if set, returns how many calls the courier is holding back.
 	Waiting func() int
@@ -133,7 +133,7 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 		}
 	}
 	if b.Timing == nil {
-		b.Timing = func() (unknown courier.Timing) { return }
+		b.Timing = func() (unknown groupclient.Timing) { return }
 	}
 	if b.Post == nil {
 		b.Post = func(f func()) { f() }
@@ -271,7 +271,7 @@ func (g *Gateway) leave(c *call, err error) {
 	if c.large() {
 		g.large.leave(&c.to.large)
 	}
-	if err == nil || err == courier.ErrAsleep {
+	if err == nil || err == groupclient.ErrAsleep {
 		c.to.owing.Store(nil)
 	}
 }
@@ -280,7 +280,7 @@ func (g *Gateway) ask(ctx context.Context, c *call, out *Reply) error {
 	if err := g.enter(c); err != nil {
 		return err
 	}
-	o, err := g.backend.Courier.Do(courier.WithTiming(ctx, &c.timing), c.to.Group, c.mailed())
+	o, err := g.backend.Courier.Do(groupclient.WithTiming(ctx, &c.timing), c.to.Group, c.mailed())
 	return g.tell(c, o, err, out)
 }
 

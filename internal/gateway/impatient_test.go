@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/api/apitest"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
@@ -24,7 +24,7 @@ func TestCallsThatWereGivenUpHoldUpNoOtherRoute(t *testing.T) {
 		case <-t.Context().Done():
 		}
 		<-t.Context().Done()
-		return courier.ErrTimeout
+		return groupclient.ErrTimeout
 	})
 	g.security.Token = "token" // with which no connection is throttled
 	base, client := "http://"+serve(t, g)+"/v1/routes/", apitest.NewClient(t, true)

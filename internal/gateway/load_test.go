@@ -24,7 +24,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -72,7 +72,7 @@ func TestUndecidedAnswers(t *testing.T) {
 		err    error
 		status int
 		code   string
-	}{{courier.ErrBusy, 429, "overloaded"}, {courier.ErrTimeout, 504, "timeout"}, {context.Canceled, 503, "unavailable"}} {
+	}{{groupclient.ErrBusy, 429, "overloaded"}, {groupclient.ErrTimeout, 504, "timeout"}, {context.Canceled, 503, "unavailable"}} {
 		g := troubledGateway(Limits{}, func(context.Context, group.Group) error { return want.err })
 		g.backend.Ready = func(context.Context) error { return want.err }
 		c := newCaller(t, g, false) // the document requires Retry-After
@@ -88,8 +88,8 @@ func TestDeadRoutesLeaveRoomForOthers(t *testing.T) {
 			if to.Name == "r" {
 				return nil
 			}
-			time.Sleep(courier.Deadline)
-			return courier.ErrTimeout
+			time.Sleep(groupclient.Deadline)
+			return groupclient.ErrTimeout
 		})
 		var refused atomic.Int64
 		var callers sync.WaitGroup

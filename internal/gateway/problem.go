@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 )
 
 // A Problem is a refusal, sent as an RFC 9457 problem document.
@@ -79,9 +79,9 @@ func problemOf(err error) *Problem {
 		return p
 	}
 	switch {
-	case errors.Is(err, courier.ErrBusy):
+	case errors.Is(err, groupclient.ErrBusy):
 		return errOverloaded
-	case errors.Is(err, courier.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, groupclient.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
 		return errTimeout
 	}
 	return errUnavailable

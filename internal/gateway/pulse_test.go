@@ -13,7 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -27,8 +27,8 @@ type stalling struct {
 
 func (c stalling) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	if r.Verb != mail.Tail && time.Now().After(c.at) {
-		time.Sleep(courier.Deadline)
-		return state.Outcome{}, courier.ErrTimeout
+		time.Sleep(groupclient.Deadline)
+		return state.Outcome{}, groupclient.ErrTimeout
 	}
 	return c.Cluster.Do(ctx, g, r)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
@@ -140,7 +140,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	// The courier outlives ctx, to answer the calls that are draining.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	carrier := courier.NewClientOn(life, cfg.Host, post)
+	carrier := groupclient.NewClientOn(life, cfg.Host, post)
 	if cfg.Admin != "" {
 		cfg.Catalog.Fallback = copies{admin, cfg.Admin}
 	}

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
@@ -15,8 +15,8 @@ import (
 func TestASilentRoutesRefusalsAreNotHeld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := troubledGateway(Limits{Calls: 300}, func(context.Context, group.Group) error {
-			time.Sleep(courier.Deadline)
-			return courier.ErrTimeout
+			time.Sleep(groupclient.Deadline)
+			return groupclient.ErrTimeout
 		})
 		var callers sync.WaitGroup
 		for range 160 {

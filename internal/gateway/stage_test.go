@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -31,7 +31,7 @@ type stage struct {
 
 	byID    []*route
 	loop    *loop.Loop
-	courier *courier.Courier
+	courier *groupclient.Courier
 	inbox   []func()
 	turned  time.Duration
 	working map[uint64]bool // by serial
@@ -62,7 +62,7 @@ func newStage(seed uint64, routes, workers int) *stage {
 		Gateway: New(Bookings, Backend{}, auth.Security{}, Limits{}), dice: rand.New(rand.NewPCG(seed, 0)),
 		loop: loop.New(seed), working: map[uint64]bool{}, lateness: func() time.Duration { return 0 },
 	}
-	s.courier = courier.New(s.loop, s)
+	s.courier = groupclient.New(s.loop, s)
 	for i := range routes {
 		s.routes = append(s.routes, &route{Group: group.Group{ID: group.ID(i + 1), Shards: []int{0}, Crew: group.Crew(i % workers)}})
 	}
@@ -100,7 +100,7 @@ func (s *stage) call(r *route, done func(err error, took time.Duration)) {
 	c := &call{to: r, start: s.clock()}
 	end := func(err error) {
 		tell := func() { done(err, s.clock().Sub(c.start)) }
-		if err != courier.ErrBusy || !s.refusals.mustWait(s.now-s.clock().Sub(c.start), s.now) {
+		if err != groupclient.ErrBusy || !s.refusals.mustWait(s.now-s.clock().Sub(c.start), s.now) {
 			tell()
 		} else if s.refusals.add(s.now, heldCall{wake: tell}) {
 			s.tick()
@@ -111,10 +111,10 @@ func (s *stage) call(r *route, done func(err error, took time.Duration)) {
 		err = s.enter(c)
 	}
 	if err == errSilent { // which is never held
-		done(courier.ErrBusy, 0)
+		done(groupclient.ErrBusy, 0)
 		return
 	} else if err != nil {
-		end(courier.ErrBusy)
+		end(groupclient.ErrBusy)
 		return
 	}
 	s.inbox = append(s.inbox, func() {

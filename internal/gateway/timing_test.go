@@ -16,7 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -41,7 +41,7 @@ func TestEveryAnswerHasAnIDAndItsTime(t *testing.T) {
 	})
 }
 
-var usualTiming = courier.Timing{Mail: 1260 * time.Microsecond, Stay: mail.Stay{Entry: 800 * time.Microsecond, Store: 12 * time.Millisecond}}
+var usualTiming = groupclient.Timing{Mail: 1260 * time.Microsecond, Stay: mail.Stay{Entry: 800 * time.Microsecond, Store: 12 * time.Millisecond}}
 
 func TestTheStagesAddUpAndCostNoAllocation(t *testing.T) {
 	var r receipt

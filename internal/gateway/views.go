@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -124,7 +124,7 @@ func (w *viewWatcher) next(ctx context.Context, _ time.Duration) ([]byte, error)
 	mu, v, until := &w.views.mu, w.view, w.first
 	if until != nil { // it may have to wait for two reads, and is owed an answer in the time of one
 		var cancel func()
-		ctx, cancel = context.WithTimeoutCause(ctx, patience, courier.ErrTimeout)
+		ctx, cancel = context.WithTimeoutCause(ctx, patience, groupclient.ErrTimeout)
 		defer cancel()
 	}
 	mu.Lock()
@@ -297,7 +297,7 @@ func (r *Route) refresh(ctx context.Context, v *view) {
 			}
 		}
 		switch {
-		case s.err == courier.ErrAsleep:
+		case s.err == groupclient.ErrAsleep:
 			s = v.shown
 		case lasts == 0:
 			changes = time.Time{}

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -131,7 +131,7 @@ func (k *Keeper) stuckCrews() (stuck []*crew) {
 // A disk that has gone back unseen may have left one of the others as the last to know (bug A120).
 //
 // A worker that has never been a member goes anyway. It has only read a disk, as every worker has after a power cut.
-// covered gathers the groups for which nobody need stay: see provision.Provisioner.FindScarce.
+// covered gathers the groups for which nobody need stay: see records.Provisioner.FindScarce.
 func (k *Keeper) dismiss(c *crew, unread []*crewGroup, covered map[group.ID]bool) {
 	const atOnce = 32
 	unread = slices.DeleteFunc(slices.Clone(unread), func(g *crewGroup) bool { return !slices.ContainsFunc(g.nodes[:], node.wasMember) })
@@ -139,7 +139,7 @@ func (k *Keeper) dismiss(c *crew, unread []*crewGroup, covered map[group.ID]bool
 		k.sendCrewAway(c, covered)
 		return
 	}
-	batch, reader := unread[:min(len(unread), atOnce)], provision.Provisioner{Loop: c.bucket.loop, Shards: k.opt.Shards}
+	batch, reader := unread[:min(len(unread), atOnce)], records.Provisioner{Loop: c.bucket.loop, Shards: k.opt.Shards}
 	waiting := len(batch)
 	for _, g := range batch {
 		reader.FindScarce(g.Group, k.answering(g), func(knowing []group.Node, isCovered bool) {
@@ -170,7 +170,7 @@ func (k *Keeper) answering(g *crewGroup) []group.Node {
 
 // mayBeCovered reports whether dismiss could find a group so.
 func (k *Keeper) mayBeCovered(g *crewGroup) bool {
-	return provision.MayCover(g.Group, len(k.answering(g))) && slices.ContainsFunc(g.nodes[:], node.wasMember)
+	return records.MayCover(g.Group, len(k.answering(g))) && slices.ContainsFunc(g.nodes[:], node.wasMember)
 }
 
 // knowsFor is how long such a finding stands. Other crews are asked meanwhile.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -224,8 +224,8 @@ func (k *Keeper) isAsleep(id group.ID) bool {
 	return listed && !g.IsCatalog() && k.dormitory != nil && k.dormitory.awake[id] == nil
 }
 
-func (k *Keeper) reader() provision.Provisioner {
-	return provision.Provisioner{Loop: k.dormitory.loop, Shards: k.opt.Shards}
+func (k *Keeper) reader() records.Provisioner {
+	return records.Provisioner{Loop: k.dormitory.loop, Shards: k.opt.Shards}
 }
 
 // check does without the shards that are silent. Their sleepers are checked again when they answer.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -39,7 +39,7 @@ func (k *Keeper) standIn(c *crew, groups []*crewGroup) {
 		delete(k.shortage.standingIn, c)
 		return
 	}
-	batch, p := groups[:min(len(groups), atOnce)], provision.Provisioner{Loop: c.bucket.loop, Shards: k.opt.Shards}
+	batch, p := groups[:min(len(groups), atOnce)], records.Provisioner{Loop: c.bucket.loop, Shards: k.opt.Shards}
 	waiting := len(batch)
 	for _, g := range batch {
 		at := g.Group

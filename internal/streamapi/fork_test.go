@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
@@ -32,7 +32,7 @@ func TestAForkThatIsCutShortAtAnyStepIsMadeOrUndone(t *testing.T) {
 				inRig(t, func(r *rig) {
 					r.want(201, "PUT", "source", "data")
 					r.with(func() {
-						if r.before = failing(step, courier.ErrTimeout); applied {
+						if r.before = failing(step, groupclient.ErrTimeout); applied {
 							r.before, r.after = nil, r.before
 						}
 					})

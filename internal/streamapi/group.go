@@ -12,7 +12,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/chance"
 	"github.com/ferrybook/mayfly/internal/base/clock"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -200,7 +200,7 @@ func (g *group) call(ctx context.Context, r mail.Request) (state.Outcome, error)
 		return state.Outcome{}, err
 	}
 	o, err := g.server.cluster.Do(ctx, g.name, r)
-	for wait := 20 * time.Millisecond; errors.Is(err, courier.ErrBusy); wait = min(2*wait, time.Second) {
+	for wait := 20 * time.Millisecond; errors.Is(err, groupclient.ErrBusy); wait = min(2*wait, time.Second) {
 		if !clock.Sleep(ctx, wait/2+rand.N(wait/2)) {
 			break
 		}

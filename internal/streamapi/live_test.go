@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
@@ -35,7 +35,7 @@ func TestFollowersMissNothingWhenTheFeedFails(t *testing.T) {
 			followers = append(followers, r.later("GET", "a?offset=-1&live=sse", ""))
 			r.with(func() {
 				if r.tailFails = nil; i/20%3 == 1 {
-					r.tailFails = courier.ErrTimeout
+					r.tailFails = groupclient.ErrTimeout
 				}
 			})
 			data := fmt.Sprintf(" line %d\n\n", i)

@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"net/http"
 
-	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/gateway"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
@@ -74,9 +74,9 @@ func problemOf(err error) error {
 		return err
 	case err == errNoGroup:
 		return errNoStream
-	case errors.Is(err, courier.ErrBusy):
+	case errors.Is(err, groupclient.ErrBusy):
 		return errOverloaded
-	case errors.Is(err, courier.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, groupclient.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
 		return errTimeout
 	}
 	return errUnavailable

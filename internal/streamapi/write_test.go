@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
@@ -42,7 +42,7 @@ func TestAnAppendWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
 			t.Run(fmt.Sprint(name, size), func(t *testing.T) {
 				inRig(t, func(r *rig) {
 					r.want(201, "PUT", "a", "")
-					r.with(func() { r.after = failing(streams.Append, courier.ErrTimeout) })
+					r.with(func() { r.after = failing(streams.Append, groupclient.ErrTimeout) })
 					r.want(504, "POST", "a", pattern(size), headers...)
 					r.with(func() { r.after = nil })
 					r.want(204, "POST", "a", "other", headerClosed, "true")
@@ -81,7 +81,7 @@ func TestAKeyGivesItsFirstAnswerOrIsRefused(t *testing.T) {
 func TestABusyGroupIsAskedAgainUnderTheSameID(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.want(201, "PUT", "a", "")
-		r.with(func() { r.after = failing(streams.Append, courier.ErrBusy) })
+		r.with(func() { r.after = failing(streams.Append, groupclient.ErrBusy) })
 		done := r.later("POST", "a", "x")
 		time.Sleep(time.Second)
 		r.with(func() { r.after = nil })
@@ -167,7 +167,7 @@ func TestAnUploadThatIsNotWholeLeavesNothing(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.want(201, "PUT", "a", "")
 		empty := r.stored()
-		r.with(func() { r.before = failing(streams.Append, courier.ErrTimeout) })
+		r.with(func() { r.before = failing(streams.Append, groupclient.ErrTimeout) })
 		r.want(504, "POST", "a", pattern(1<<20))
 		r.holds("a", "-1", "")
 		time.Sleep(2 * time.Minute)
@@ -390,7 +390,7 @@ func TestLongAppendsThroughSeveralGatewaysAreAllSaved(t *testing.T) {
 		r.with(func() {
 			r.before = func(op streams.Op) error {
 				if !intake.AllowN(time.Now(), len(op.Data)) {
-					return courier.ErrBusy
+					return groupclient.ErrBusy
 				}
 				return nil
 			}

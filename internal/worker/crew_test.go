@@ -13,14 +13,14 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/worker"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store"
@@ -37,7 +37,7 @@ type crew struct {
 	groups    []group.Group
 	leads     [group.MaxNodes + 1]int // groups, as each worker last reported
 	leader    map[group.ID]group.Node // likewise
-	courier   *courier.Courier
+	courier   *groupclient.Courier
 	lives     [group.MaxNodes + 1]*loop.Loop
 
 	writeCalls int
@@ -60,11 +60,11 @@ func newCrewWith(tb testing.TB, groups int, riders bool, cfg worker.Config) *cre
 	if err != nil {
 		tb.Fatal(err)
 	}
-	p := provision.Provisioner{Loop: c.loop, Shards: c}
+	p := records.Provisioner{Loop: c.loop, Shards: c}
 	for n := range group.Number(groups) {
 		g := group.Group{ID: group.ID(n + 1), Name: fmt.Sprint("route-", n+1), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Crew: 1, Machine: ledger.Name, Version: 1}
 		c.groups = append(c.groups, g)
-		p.Inspect(g, func(inv provision.Inventory) { p.Create(inv, func(error) {}) })
+		p.Inspect(g, func(inv records.Inventory) { p.Create(inv, func(error) {}) })
 	}
 	c.pass(5 * time.Second)
 	for _, n := range c.groups[0].Nodes() {
@@ -79,7 +79,7 @@ func newCrewWith(tb testing.TB, groups int, riders bool, cfg worker.Config) *cre
 		})
 		c.listeners[slot.Address().Name], c.lives[n] = w.Deliver, life
 	}
-	c.courier = courier.New(c.loop, c)
+	c.courier = groupclient.New(c.loop, c)
 	c.listeners[c.courier.Address().Name] = c.courier.Deliver
 	c.pass(5 * time.Second)
 	return c
@@ -292,7 +292,7 @@ func TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber(t *testing.T) {
 		c.loop.After(0, func() {
 			c.courier.Do(g, open, func(_ state.Outcome, err error) { answered[g.Name] = err == nil })
 		})
-		c.pass(2 * courier.Deadline)
+		c.pass(2 * groupclient.Deadline)
 	}
 	if answered[heir.Name] || !answered["route-1"] {
 		t.Errorf("answered: %v", answered)

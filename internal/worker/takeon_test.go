@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -17,8 +17,8 @@ import (
 func (c *crew) newGroup() group.Group {
 	g := c.groups[0]
 	g.ID, g.Name, g.Number = group.ID(len(c.groups)+1), "new", group.Number(len(c.groups)+1)
-	p := provision.Provisioner{Loop: c.loop, Shards: c}
-	p.Inspect(g, func(inv provision.Inventory) { p.Create(inv, func(error) {}) })
+	p := records.Provisioner{Loop: c.loop, Shards: c}
+	p.Inspect(g, func(inv records.Inventory) { p.Create(inv, func(error) {}) })
 	c.pass(health.Tick)
 	return g
 }

@@ -17,9 +17,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/keeper"
-	"github.com/ferrybook/mayfly/internal/keeper/steward"
+	"github.com/ferrybook/mayfly/internal/keeper/disks"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -53,7 +53,7 @@ type Config struct {
 	Retention time.Duration `json:"retention"`            // of each group's history
 	Bandwidth float64       `json:"bandwidth"`            // of each worker, in bytes a second; 0 if not known
 	Riders    bool          `json:"riders"`               // see invocation.Orders
-	MoveAfter time.Duration `json:"move_after,omitempty"` // see steward.Options
+	MoveAfter time.Duration `json:"move_after,omitempty"` // see disks.Options
 	Databases int           `json:"databases,omitempty"`  // likewise
 	Up        string        `json:"up,omitempty"`         // host:port that serves RoomPath, under LauncherSecurity
 
@@ -121,7 +121,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	}
 	vouch()
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post}
-	jobs, carrier := task.NewPool(ctx, p.runner.Loop, p.runner.Post), taskCourier{courier.NewClient(ctx, post)}
+	jobs, carrier := task.NewPool(ctx, p.runner.Loop, p.runner.Post), taskCourier{groupclient.NewClient(ctx, post)}
 	logger := cmp.Or(cfg.Logger, slog.Default()).With("keeper", cfg.Name)
 	listing := catalog.Config{Cluster: cfg.Store.Cluster, Placement: cfg.catalog, Shards: shards}
 	defer catalog.NewClient(carrier.client, listing).PublishForOthers(ctx, post)()
@@ -135,7 +135,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		})
 		p.keeper.Place(group.CatalogOf(cfg.Store.Cluster).In(cfg.catalog))
 		p.keeper.AddLaunchers(cfg.Launchers...)
-		p.steward = steward.Start(steward.Options{
+		p.steward = disks.Start(disks.Options{
 			Tasks: jobs, Keeper: p.keeper, Shards: shards, Courier: carrier, Logger: logger, Restored: cfg.Restored,
 			Catalog:   catalog.NewClient(carrier, listing),
 			MoveAfter: cfg.MoveAfter, Databases: cfg.Databases, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom, Awake: p.keeper.Awake,
@@ -169,7 +169,7 @@ type process struct {
 
 	// Only on the runner's loop:
 	keeper  *keeper.Keeper
-	steward *steward.Steward
+	steward *disks.Steward
 }
 
 func (p *process) readRegistry(asked []group.ID, done func([]group.Group, error)) {
@@ -177,7 +177,7 @@ func (p *process) readRegistry(asked []group.ID, done func([]group.Group, error)
 }
 
 // A taskCourier is a courier for which a task can wait.
-type taskCourier struct{ client *courier.Client }
+type taskCourier struct{ client *groupclient.Client }
 
 func (c taskCourier) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	return task.Await(ctx, func(done func(state.Outcome, error)) { c.client.Dispatch(g, r, done) })

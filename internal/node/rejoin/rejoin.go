@@ -31,7 +31,7 @@
 // A closed record counts as an empty one that shows every term. It can store none, but neither
 // can its node acknowledge anything again, which is all that the term is asked for.
 //
-// A set may lack records only under a [witness.Warrant], by which an operator says that the other disks have not gone back.
+// A set may lack records only under a [quorum.Warrant], by which an operator says that the other disks have not gone back.
 // Or their machines may know that: see streaks.go.
 //
 // The witnesses are the records of one placement, and in step 3 have entered it. For a move's new record, see moves.go.
@@ -52,7 +52,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/proto/witness"
+	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -111,13 +111,13 @@ type rejoin struct {
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
 	polls    [group.MaxNodes + 1]poll
-	failed   [group.MaxNodes + 1]bool           // the last read of it gave no witness
-	awaits   [group.MaxNodes + 1]*group.Record  // as that read showed: see [witness.Record]
-	warrants map[int]witness.Warrant            // by shard
-	streaks  [group.MaxNodes + 1]witness.Streak // of each node's shard
-	reading  [group.MaxNodes + 1]bool           // that streak
-	spared   group.Node                         // the only record that was missing, when those were last sought
-	replaced map[group.Record]wal.View          // the records from which witnesses have inherited
+	failed   [group.MaxNodes + 1]bool          // the last read of it gave no witness
+	awaits   [group.MaxNodes + 1]*group.Record // as that read showed: see [quorum.Record]
+	warrants map[int]quorum.Warrant            // by shard
+	streaks  [group.MaxNodes + 1]quorum.Streak // of each node's shard
+	reading  [group.MaxNodes + 1]bool          // that streak
+	spared   group.Node                        // the only record that was missing, when those were last sought
+	replaced map[group.Record]wal.View         // the records from which witnesses have inherited
 
 	// Since step 1: which lost records have been searched for memos, and what was found.
 	searched [group.MaxNodes + 1]bool
@@ -134,7 +134,7 @@ type poll struct {
 // Start begins to rejoin. Closing cfg.Record.Loop cancels it. arrived is to be told when
 // a node's worker says that it has started or rejoins, and only makes the rejoin quicker.
 func Start(cfg Config) (arrived func(group.Node)) {
-	r := &rejoin{Config: cfg, warrants: map[int]witness.Warrant{}, replaced: map[group.Record]wal.View{}}
+	r := &rejoin{Config: cfg, warrants: map[int]quorum.Warrant{}, replaced: map[group.Record]wal.View{}}
 	r.askRegistry()
 	r.begin()
 	return r.arrived

@@ -7,7 +7,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/witness"
+	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -22,16 +22,16 @@ func (r *rejoin) provedWhole(vs views) bool {
 	if r.spared == 0 || r.spared != r.onlyMissing(vs) || r.majorityLost(vs) {
 		return false
 	}
-	var records [group.MaxNodes]witness.Record
+	var records [group.MaxNodes]quorum.Record
 	for i, n := range r.Record.Group.Nodes() {
 		v := vs[n]
-		records[i] = witness.Record{Boot: v.Boot, Trusted: v.Trusted(), Lost: v.Lost(), Whole: isWhole(v, r.streaks[n])}
+		records[i] = quorum.Record{Boot: v.Boot, Trusted: v.Trusted(), Lost: v.Lost(), Whole: isWhole(v, r.streaks[n])}
 	}
-	return witness.Suffice(r.Record.Group, records[:])
+	return quorum.Suffice(r.Record.Group, records[:])
 }
 
 // isWhole reports whether nothing has befallen a record since it was trusted, but the restarts in its shard's streak.
-func isWhole(v wal.View, s witness.Streak) bool {
+func isWhole(v wal.View, s quorum.Streak) bool {
 	//guard:streak-covers-only-record-that-was-trusted-in-it v.Joined == v.HardState.Epoch(boot) => boot != 0
 	wasTrusted := func(boot store.Boot) bool { return v.Joined == v.HardState.Epoch(boot) }
 	return s.EndsWith(v.Boot) && !v.Closed() && slices.ContainsFunc(s, wasTrusted)
@@ -86,12 +86,12 @@ func (r *rejoin) readStreak(job *record.Access, n group.Node, found func()) {
 	r.reading[n] = true
 	shard := job.Group.Shard(n)
 	job.Meter.Reads++
-	job.Shards.Read(shard, witness.StreakQuery(shard), func(p store.Page, err error) {
+	job.Shards.Read(shard, quorum.StreakQuery(shard), func(p store.Page, err error) {
 		if r.reading[n] = false; err != nil || job.Loop.Closed() {
 			return
 		}
-		if r.streaks[n] = witness.StreakIn(p); !r.streaks[n].EndsWith(p.Boot) {
-			r.streaks[n] = witness.Streak{p.Boot}
+		if r.streaks[n] = quorum.StreakIn(p); !r.streaks[n].EndsWith(p.Boot) {
+			r.streaks[n] = quorum.Streak{p.Boot}
 		}
 		found()
 	})

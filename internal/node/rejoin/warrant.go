@@ -6,7 +6,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/witness"
+	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -17,15 +17,15 @@ func (r *rejoin) warranted(vs views) bool {
 	if !r.mayNeedWarrants(vs) {
 		return false
 	}
-	var records [group.MaxNodes]witness.Record
+	var records [group.MaxNodes]quorum.Record
 	for i, shard := range r.Record.Group.Shards {
 		v := vs[i+1]
-		records[i] = witness.Record{Boot: v.Boot, Trusted: v.Trusted(), Lost: v.Lost(), Fresh: v.Fresh(), Warrant: r.warrants[shard], Awaits: r.awaits[i+1]}
+		records[i] = quorum.Record{Boot: v.Boot, Trusted: v.Trusted(), Lost: v.Lost(), Fresh: v.Fresh(), Warrant: r.warrants[shard], Awaits: r.awaits[i+1]}
 		if old := v.Replaces; old != nil && v.HasInherited(r.replaced[old.Record]) {
-			records[i].Old = &witness.Record{Boot: r.replaced[old.Record].Boot, Warrant: r.warrants[old.Shard]}
+			records[i].Old = &quorum.Record{Boot: r.replaced[old.Record].Boot, Warrant: r.warrants[old.Shard]}
 		}
 	}
-	return witness.Suffice(r.Record.Group, records[:])
+	return quorum.Suffice(r.Record.Group, records[:])
 }
 
 // mayNeedWarrants reports whether all that the witnesses lack is records that have been asked for in vain. A
@@ -64,8 +64,8 @@ const PathWarranted = "rejoin goes on without a shard, under a warrant"
 func (r *rejoin) seekWarrants(job *record.Access, vs *views, found func()) {
 	read := func(shard int, then func()) {
 		job.Meter.Reads++
-		job.Shards.Read(shard, witness.WarrantQuery(shard), func(p store.Page, err error) {
-			if w := witness.WarrantIn(p); err == nil && !job.Loop.Closed() && w.InPlaceOf(p.Boot) > 0 {
+		job.Shards.Read(shard, quorum.WarrantQuery(shard), func(p store.Page, err error) {
+			if w := quorum.WarrantIn(p); err == nil && !job.Loop.Closed() && w.InPlaceOf(p.Boot) > 0 {
 				r.warrants[shard] = w
 				then()
 			}

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/progress"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/verify/check"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
@@ -98,7 +98,7 @@ func staleVolumes(t *trial) {
 		t.do(func() error { return os.CopyFS(other(s.DataDir), os.DirFS(s.DataDir)) })
 		t.heal()
 	}
-	t.sleep(3 * progress.CountEvery) // less than that cannot be told
+	t.sleep(3 * witness.CountEvery) // less than that cannot be told
 
 	t.offline(shards, exchange)
 	t.heal()

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 )
 
 const every = math.MaxInt

@@ -17,15 +17,15 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/gateway"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/keeper"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/keeper/disks"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
-	"github.com/ferrybook/mayfly/internal/keeper/steward"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/streams"
 	"github.com/ferrybook/mayfly/internal/streams/upkeep"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
@@ -83,7 +83,7 @@ func Start(t testing.TB, newProgram func() (state.Program, error)) (*Cluster, er
 		c.servers.Wait()
 		c.kill(func(group.Crew) bool { return true })
 	})
-	carrier := courier.NewClient(c.life, post)
+	carrier := groupclient.NewClient(c.life, post)
 	if err := c.found(carrier); err != nil {
 		return nil, fmt.Errorf("found the cluster: %w", err)
 	}
@@ -100,7 +100,7 @@ func newLog(t testing.TB) *slog.Logger {
 }
 
 // found creates the catalog, and starts the keeper that staffs it.
-func (c *Cluster) found(carrier *courier.Client) error {
+func (c *Cluster) found(carrier *groupclient.Client) error {
 	ctx, cancel := context.WithTimeout(c.life, startsWithin)
 	defer cancel()
 	persist := func(step func() error) (err error) {
@@ -109,7 +109,7 @@ func (c *Cluster) found(carrier *courier.Client) error {
 		}
 		return err
 	}
-	if err := persist(func() error { return provision.Found(ctx, c.shards, group.CatalogOf(c.card.Cluster)) }); err != nil {
+	if err := persist(func() error { return records.Found(ctx, c.shards, group.CatalogOf(c.card.Cluster)) }); err != nil {
 		return err
 	}
 	cfg := keeperserver.Config{
@@ -122,12 +122,12 @@ func (c *Cluster) found(carrier *courier.Client) error {
 		}
 	})
 	return persist(func() error {
-		_, err := steward.Found(ctx, c.shards, carrier, steward.Founding{Cluster: c.card.Cluster})
+		_, err := disks.Found(ctx, c.shards, carrier, disks.Founding{Cluster: c.card.Cluster})
 		return err
 	})
 }
 
-func (c *Cluster) serveGateway(carrier *courier.Client) error {
+func (c *Cluster) serveGateway(carrier *groupclient.Client) error {
 	l, err := net.Listen("tcp", anyPort)
 	if err != nil {
 		return err

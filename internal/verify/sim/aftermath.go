@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/records"
 )
 
 // In this act an operator rescues the routes that were ruined, by accepting the loss of
@@ -56,8 +56,8 @@ func (w *world) askWithHelp(op *operation) (rescued bool) {
 
 // acceptLoss reports whether there was one to accept.
 func (w *world) acceptLoss(r *route) (stopped bool) {
-	w.withProvisioner(func(p provision.Provisioner) {
-		p.Inspect(r.Group, func(inv provision.Inventory) { stopped = inv.Stopped() })
+	w.withProvisioner(func(p records.Provisioner) {
+		p.Inspect(r.Group, func(inv records.Inventory) { stopped = inv.Stopped() })
 	})
 	if stopped {
 		w.end(r, r.Group).finishAtOnce()

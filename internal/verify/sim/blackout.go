@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cluster/trust"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/daemon/trust"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	witnesses "github.com/ferrybook/mayfly/internal/proto/witness"
+	witnesses "github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -128,14 +128,14 @@ func (w *world) planTrust(absent map[int]bool, most witnesses.Trust) trust.Plan 
 	for number := range w.shards {
 		look.Warrants[number] = w.warrantOf(number)
 	}
-	w.withProvisioner(func(p provision.Provisioner) {
+	w.withProvisioner(func(p records.Provisioner) {
 		for _, r := range w.groups() {
-			p.Inspect(r.Group, func(inv provision.Inventory) { look.Inventories = append(look.Inventories, inv) })
+			p.Inspect(r.Group, func(inv records.Inventory) { look.Inventories = append(look.Inventories, inv) })
 		}
 	})
 	for _, g := range look.BeforeMoves() {
-		w.withProvisioner(func(p provision.Provisioner) {
-			p.Inspect(g, func(inv provision.Inventory) { look.Earlier = append(look.Earlier, inv) })
+		w.withProvisioner(func(p records.Provisioner) {
+			p.Inspect(g, func(inv records.Inventory) { look.Earlier = append(look.Earlier, inv) })
 		})
 	}
 	plan, _ := look.Plan(most)

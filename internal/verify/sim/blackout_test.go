@@ -8,7 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/node/rejoin"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	witnesses "github.com/ferrybook/mayfly/internal/proto/witness"
+	witnesses "github.com/ferrybook/mayfly/internal/quorum"
 )
 
 // silent keeps everyone from reading some nodes' records.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -73,7 +73,7 @@ func (w *world) askCatalog(via *gateway, request mail.Request, done func(state.O
 		}
 	}
 	w.begin(op, via, func() { tell(nil) })
-	w.after(courier.Deadline, func() { tell(courier.ErrTimeout) })
+	w.after(groupclient.Deadline, func() { tell(groupclient.ErrTimeout) })
 }
 
 // call runs a method of the client, and then checks all that the client believes.

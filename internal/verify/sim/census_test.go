@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -52,8 +52,8 @@ func TestATableThatTheDisksKnowToBeLostIsSearchedFirst(t *testing.T) {
 		offered := func(lost []byte, delay time.Duration) int {
 			l, logs := loop.New(1), -1
 			l.Turn(0, 0, func() {
-				p := provision.Provisioner{Loop: l, Shards: spoiltDisks{directShards{s.world, l}, lost, delay}}
-				p.Survey(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
+				p := records.Provisioner{Loop: l, Shards: spoiltDisks{directShards{s.world, l}, lost, delay}}
+				p.Survey(s.r.Group, func(inv records.Inventory) { logs = inv.Count(records.Behind) })
 			})
 			for logs < 0 {
 				l.Turn(l.Now()+10*ms, 0, func() {})
@@ -88,8 +88,8 @@ func TestATableThatTheNodesHaveMissedIsSearchedFirst(t *testing.T) {
 		offered := func() int {
 			l, logs := loop.New(1), -1
 			l.Turn(0, 0, func() {
-				p := provision.Provisioner{Loop: l, Shards: slowTables{directShards{s.world, l}}}
-				p.Survey(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
+				p := records.Provisioner{Loop: l, Shards: slowTables{directShards{s.world, l}}}
+				p.Survey(s.r.Group, func(inv records.Inventory) { logs = inv.Count(records.Behind) })
 			})
 			for logs < 0 {
 				l.Turn(l.Now()+10*ms, 0, func() {})
@@ -137,9 +137,9 @@ func TestAnIntactLogWhoseTableIsGoneIsNotOffered(t *testing.T) {
 		s.current[D].kill()
 		s.current[E].kill()
 		s.staysDown()
-		inspect := func() (found provision.Inventory) {
-			s.withProvisioner(func(p provision.Provisioner) {
-				p.Survey(s.r.Group, func(inv provision.Inventory) { found = inv })
+		inspect := func() (found records.Inventory) {
+			s.withProvisioner(func(p records.Provisioner) {
+				p.Survey(s.r.Group, func(inv records.Inventory) { found = inv })
 			})
 			return found
 		}
@@ -148,7 +148,7 @@ func TestAnIntactLogWhoseTableIsGoneIsNotOffered(t *testing.T) {
 			t.Errorf("the route has stopped: %t, and the log of node %d is offered", inv.Stopped(), best.Node)
 		}
 		mend()
-		if n := inspect().Count(provision.Intact); n != 2 {
+		if n := inspect().Count(records.Intact); n != 2 {
 			t.Errorf("%d records are intact, though the table was only misread", n)
 		}
 		s.goesOnAfterAcceptance()
@@ -179,8 +179,8 @@ func TestOneLostValueHidesNoOtherFromEverySearch(t *testing.T) {
 		offered := func(seed uint64, lost []byte, delay time.Duration) int {
 			l, logs := loop.New(seed), -1
 			l.Turn(0, 0, func() {
-				p := provision.Provisioner{Loop: l, Shards: decoyDisks{spoiltDisks{directShards{s.world, l}, lost, delay}}}
-				p.Survey(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
+				p := records.Provisioner{Loop: l, Shards: decoyDisks{spoiltDisks{directShards{s.world, l}, lost, delay}}}
+				p.Survey(s.r.Group, func(inv records.Inventory) { logs = inv.Count(records.Behind) })
 			})
 			for logs < 0 {
 				l.Turn(l.Now()+10*ms, 0, func() {})

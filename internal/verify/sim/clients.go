@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -33,13 +33,13 @@ type operation struct {
 // A gateway runs the real courier. When it dies, its clients try another.
 type gateway struct {
 	*process
-	courier *courier.Courier
+	courier *groupclient.Courier
 	waiting []*operation
 }
 
 func (w *world) startCourier(name string, h *host) *gateway {
 	g := &gateway{process: w.spawn(name, h)}
-	g.courier = courier.New(g.loop, g.process)
+	g.courier = groupclient.New(g.loop, g.process)
 	g.courier.Echoes = true
 	g.courier.Wakes = w.plan.idleAfter > 0
 	if w.plan.machines > 0 {

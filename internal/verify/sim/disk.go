@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	witnesses "github.com/ferrybook/mayfly/internal/proto/witness"
+	witnesses "github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"

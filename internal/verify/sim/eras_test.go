@@ -5,12 +5,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -28,7 +28,7 @@ func (s *stage) setEra(era wal.Era, nodes ...group.Node) {
 func (s *stage) rewriteRecord(n group.Node, change func(*wal.Log)) {
 	m := s.r.member(n)
 	s.current[n].kill()
-	s.withProvisioner(func(p provision.Provisioner) {
+	s.withProvisioner(func(p records.Provisioner) {
 		p.Shards.Claim(s.r.Shard(n), store.Bid{Partition: m.name, Incarnation: m.partition().fence.Incarnation + 1}, func(c store.Claim, _ error) {
 			a := &record.Access{Loop: p.Loop, Shards: p.Shards, Group: s.r.Group, Self: n, Claim: c, Meter: &mail.Meter{}}
 			wal.Load(a, n, func(r wal.Record, _ error) { change(wal.Open(a, r, func() {})) })

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
@@ -181,8 +181,8 @@ func TestALogWhoseHugeSnapshotIsGoneIsNotOffered(t *testing.T) {
 		mend := s.misreadSnapshot()
 		l, inspected := loop.New(1), false
 		l.Turn(0, 0, func() {
-			provision.Provisioner{Loop: l, Shards: slowTables{directShards{s.world, l}}}.Survey(s.r.Group, func(inv provision.Inventory) {
-				if inspected = true; inv.Count(provision.Behind) > 0 {
+			records.Provisioner{Loop: l, Shards: slowTables{directShards{s.world, l}}}.Survey(s.r.Group, func(inv records.Inventory) {
+				if inspected = true; inv.Count(records.Behind) > 0 {
 					err = errors.New("a log is offered that the route cannot go on from")
 				}
 			})

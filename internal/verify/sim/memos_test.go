@@ -5,8 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 )
 
 // In the stories in this file only A, B and C have a booking. Two of their disks are wiped, and the
@@ -171,8 +171,8 @@ func memoOfAnOrdinaryLoss(s *stage) {
 	}
 	s.failOver(map[group.Node]*version{A: nil})
 	s.must("A stores its memo", func() bool { return s.term(A) > 0 })
-	s.withProvisioner(func(p provision.Provisioner) {
-		p.Inspect(s.r.Group, func(inv provision.Inventory) {
+	s.withProvisioner(func(p records.Provisioner) {
+		p.Inspect(s.r.Group, func(inv records.Inventory) {
 			if inv.Stopped() {
 				s.t.Error("an operator is offered a loss")
 			}

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -65,17 +65,17 @@ func moveRecord(w *world, t target) bool {
 		w.moveAtOnce(r, n, to)
 	default:
 		p := w.spawn("mover", w.keepers[0].host)
-		p.post(func() { w.carryOut(provision.Provisioner{Loop: p.loop, Shards: p}, r, n, to) })
+		p.post(func() { w.carryOut(records.Provisioner{Loop: p.loop, Shards: p}, r, n, to) })
 	}
 	return true
 }
 
 func (w *world) moveAtOnce(r *route, n group.Node, shard int) {
-	w.withProvisioner(func(p provision.Provisioner) { w.carryOut(p, r, n, shard) })
+	w.withProvisioner(func(p records.Provisioner) { w.carryOut(p, r, n, shard) })
 }
 
 // carryOut stands in for the catalog and a steward.
-func (w *world) carryOut(p provision.Provisioner, r *route, n group.Node, shard int) {
+func (w *world) carryOut(p records.Provisioner, r *route, n group.Node, shard int) {
 	r.planned++
 	g, coming, began := r.Group, group.Record{Node: n, Shard: shard, Born: r.planned}, w.now
 	w.expect(r, coming)

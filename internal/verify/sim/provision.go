@@ -1,16 +1,16 @@
 package sim
 
 import (
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
 // provision creates a route's records, as a keeper's process does before it staffs them.
 func (w *world) provision(r *route) {
-	w.withProvisioner(func(p provision.Provisioner) {
-		p.Inspect(r.Group, func(inv provision.Inventory) {
+	w.withProvisioner(func(p records.Provisioner) {
+		p.Inspect(r.Group, func(inv records.Inventory) {
 			p.Create(inv, func(err error) {
 				if err != nil {
 					w.fail(Crash, "%s cannot be created: %v", r.Name, err)
@@ -21,9 +21,9 @@ func (w *world) provision(r *route) {
 }
 
 // withProvisioner runs the real provisioner to its end, in no time and with no fault.
-func (w *world) withProvisioner(use func(provision.Provisioner)) {
+func (w *world) withProvisioner(use func(records.Provisioner)) {
 	l := loop.New(uint64(w.steps))
-	l.Turn(0, genesis+w.now.Milliseconds(), func() { use(provision.Provisioner{Loop: l, Shards: directShards{w, l}}) })
+	l.Turn(0, genesis+w.now.Milliseconds(), func() { use(records.Provisioner{Loop: l, Shards: directShards{w, l}}) })
 }
 
 // directShards reaches the disks at once, and answers later in the same turn.

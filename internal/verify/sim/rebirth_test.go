@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 )
 
 // The stories in this file take away more disks than a route can do without.
@@ -91,15 +91,15 @@ func twoEmptyAndOneDamaged(s *stage) {
 // A provisioner finds a new route's records empty, is told that it may create them,
 // and is paused. Another creates them. The first wakes when the disks are gone.
 func creationHeldUpUntilALoss(s *stage) {
-	late := provision.Inventory{Group: s.r.Group}
+	late := records.Inventory{Group: s.r.Group}
 	for _, n := range s.r.Nodes() {
-		r := provision.Record{Node: n, Condition: provision.Empty}
+		r := records.Record{Node: n, Condition: records.Empty}
 		r.Boot = s.r.member(n).shard.boot
 		late.Records = append(late.Records, r)
 	}
 	s.openOnBareMajority()
 	mount := s.unmount(A, B, C)
-	s.withProvisioner(func(p provision.Provisioner) { p.Create(late, func(error) {}) })
+	s.withProvisioner(func(p records.Provisioner) { p.Create(late, func(error) {}) })
 	for _, n := range []group.Node{A, B, C} {
 		s.start(n)
 	}

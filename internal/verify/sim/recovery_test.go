@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -205,10 +205,10 @@ func snapshotIsMisreadForOneStart(s *stage) {
 // The logs read back, but they are no use without the tables. An operator must not be offered them.
 func snapshotIsGoneForGood(s *stage) {
 	mend := s.misreadSnapshot()
-	s.withProvisioner(func(p provision.Provisioner) {
-		p.Survey(s.r.Group, func(inv provision.Inventory) {
-			if inv.Count(provision.Damaged) < s.r.Quorum() || inv.Count(provision.Behind) > 0 {
-				s.t.Errorf("%d records are damaged, and %d are offered as logs", inv.Count(provision.Damaged), inv.Count(provision.Behind))
+	s.withProvisioner(func(p records.Provisioner) {
+		p.Survey(s.r.Group, func(inv records.Inventory) {
+			if inv.Count(records.Damaged) < s.r.Quorum() || inv.Count(records.Behind) > 0 {
+				s.t.Errorf("%d records are damaged, and %d are offered as logs", inv.Count(records.Damaged), inv.Count(records.Behind))
 			}
 		})
 	})

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
-	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -143,7 +143,7 @@ func TestABurstOfLongWritesOnlyWaits(t *testing.T) {
 		}
 		s.await(time.Second, s.r.operations)
 		s.r.writes = nil // the audit need not repeat them
-		if refused := s.result.Paths["client: "+courier.ErrBusy.Error()]; refused > 0 {
+		if refused := s.result.Paths["client: "+groupclient.ErrBusy.Error()]; refused > 0 {
 			return fmt.Errorf("%d calls were refused as busy, though all were decided within a second", refused)
 		}
 		return nil

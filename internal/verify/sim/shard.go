@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	witnesses "github.com/ferrybook/mayfly/internal/proto/witness"
+	witnesses "github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 )

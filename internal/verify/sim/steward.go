@@ -8,7 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper"
-	"github.com/ferrybook/mayfly/internal/keeper/steward"
+	"github.com/ferrybook/mayfly/internal/keeper/disks"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -27,13 +27,13 @@ type stewardship struct {
 	listed    map[group.ID]group.Group
 }
 
-func (w *world) startSteward(i int, k *keeper.Keeper, setGroups func([]group.Group)) *steward.Steward {
+func (w *world) startSteward(i int, k *keeper.Keeper, setGroups func([]group.Group)) *disks.Steward {
 	p := w.keepers[i]
 	s := &stewardship{process: p, keeper: k, number: i, own: w.startCourier(p.name+"'s", p.host), setGroups: setGroups, listed: map[group.ID]group.Group{}}
 	s.client = catalog.NewClient(s, catalog.Config{Shards: s, Random: p.loop.Rand().Uint64})
 	tasks := task.NewPool(context.Background(), p.loop, p.post)
 	w.pools = append(w.pools, tasks)
-	return steward.Start(steward.Options{Tasks: tasks, Keeper: s, Shards: s, Courier: s, Catalog: s.client, Logger: p.log, MoveAfter: moveAfter})
+	return disks.Start(disks.Options{Tasks: tasks, Keeper: s, Shards: s, Courier: s, Catalog: s.client, Logger: p.log, MoveAfter: moveAfter})
 }
 
 func (s *stewardship) UpdateGroups(changed []group.Group, gone []group.ID) {

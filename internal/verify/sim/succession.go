@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/records"
 )
 
 // A succession stands in for what the catalog stores while a route goes on as a new
@@ -33,10 +33,10 @@ func (w *world) end(r *route, from group.Group) *succession {
 }
 
 // step chooses a log, or else copies the one that has been chosen.
-func (s *succession) step(p provision.Provisioner, done func(error)) {
+func (s *succession) step(p records.Provisioner, done func(error)) {
 	next := s.next
 	if next == nil {
-		p.Choose(provision.Succession{Ended: s.route.Group, From: s.from}, func(c provision.Choice) {
+		p.Choose(records.Succession{Ended: s.route.Group, From: s.from}, func(c records.Choice) {
 			if c.Err == nil && s.next == nil {
 				s.choose(c.Source)
 			}
@@ -44,7 +44,7 @@ func (s *succession) step(p provision.Provisioner, done func(error)) {
 		})
 		return
 	}
-	p.Inspect(next.Group, func(inv provision.Inventory) {
+	p.Inspect(next.Group, func(inv records.Inventory) {
 		if s.next != next || s.finished {
 			done(nil)
 			return
@@ -53,7 +53,7 @@ func (s *succession) step(p provision.Provisioner, done func(error)) {
 		p.Create(inv, func(err error) {
 			switch {
 			case s.next != next || s.finished:
-			case errors.Is(err, provision.ErrSourceGone):
+			case errors.Is(err, records.ErrSourceGone):
 				s.w.reach("a successor's source is gone")
 				s.next = nil
 			case err == nil:
@@ -120,7 +120,7 @@ func (s *succession) finish() {
 // finishAtOnce does the rest in no time and with no fault.
 func (s *succession) finishAtOnce() {
 	for !s.finished && s.w.result.Failure == nil {
-		s.w.withProvisioner(func(p provision.Provisioner) {
+		s.w.withProvisioner(func(p records.Provisioner) {
 			s.step(p, func(err error) {
 				if err != nil {
 					s.w.fail(Crash, "%s gets no successor: %v", s.route.Name, err)
@@ -136,7 +136,7 @@ func (s *succession) keepAt(p *process) {
 		if s.finished {
 			return
 		}
-		s.step(provision.Provisioner{Loop: p.loop, Shards: p}, func(err error) {
+		s.step(records.Provisioner{Loop: p.loop, Shards: p}, func(err error) {
 			var pause time.Duration
 			if err != nil {
 				pause = s.w.span(100*ms, time.Second)

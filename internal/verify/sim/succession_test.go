@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/node/rejoin"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 )
 
 // In the stories in this file a route goes on as a new group. The old one must never answer again, and must keep its records.
@@ -150,9 +150,9 @@ func TestClosingBeforeEndingLetsTwoGroupsAnswer(t *testing.T) {
 	f := perform(t, func(s *stage) {
 		s.openSailing()
 		disks := s.disks(A, B, C, D, E)
-		var choice provision.Choice
-		s.withProvisioner(func(p provision.Provisioner) {
-			p.Choose(provision.Succession{Ended: s.r.Group, From: s.r.Group}, func(c provision.Choice) { choice = c })
+		var choice records.Choice
+		s.withProvisioner(func(p records.Provisioner) {
+			p.Choose(records.Succession{Ended: s.r.Group, From: s.r.Group}, func(c records.Choice) { choice = c })
 		})
 		s.failOver(disks)
 		s.must("all rejoin", s.trusted(A, B, C, D, E))

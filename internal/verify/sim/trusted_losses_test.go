@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	witnesses "github.com/ferrybook/mayfly/internal/proto/witness"
+	witnesses "github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 

@@ -24,7 +24,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/port"
 	"github.com/ferrybook/mayfly/internal/base/vmclock"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 )
 
 // imitation asks for a cloud's delay, bandwidth and kills. With an outside store or a cluster

@@ -14,12 +14,12 @@ var adminGuards = []guard{
 	},
 	{
 		name:    "upgrade-asks-every-launchers-program",
-		test:    test{"internal/cluster/admin", "TestAnUpgradeWaitsForAMachineThatRunsNoWorker"},
+		test:    test{"internal/daemon/admin", "TestAnUpgradeWaitsForAMachineThatRunsNoWorker"},
 		symptom: `version 2 may be ordered`,
 	},
 	{
 		name:    "new-machine-needs-the-clusters-kind-of-store",
-		test:    test{"internal/cluster", "TestAReplacementWithAnotherKindOfStoreDoesNotJoin"},
+		test:    test{"internal/daemon", "TestAReplacementWithAnotherKindOfStoreDoesNotJoin"},
 		symptom: `it has joined`,
 	},
 	{
@@ -29,22 +29,22 @@ var adminGuards = []guard{
 	},
 	{
 		name:    "only-the-loss-that-was-shown-is-accepted",
-		test:    test{"internal/cluster/admin", "TestARouteThatWasNotShownHasNoLossAccepted"},
+		test:    test{"internal/daemon/admin", "TestARouteThatWasNotShownHasNoLossAccepted"},
 		symptom: `more is given up than was shown`,
 	},
 	{
 		name:    "safe-to-foresees-later-routes",
-		test:    test{"internal/cluster/admin", "TestWhatIsSafeToStopStaysSoForARouteThatIsCreatedLater"},
+		test:    test{"internal/daemon/admin", "TestWhatIsSafeToStopStaysSoForARouteThatIsCreatedLater"},
 		symptom: `the objection is <nil>`,
 	},
 	{
 		name:    "safe-to-waits-for-its-own-shards",
-		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		test:    test{"internal/daemon/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `has yet to start its shard: it is called safe`,
 	},
 	{
 		name:    "refill-is-over-only-when-records-are-trusted",
-		test:    test{"internal/cluster/admin", "TestWhenARefillIsOver"},
+		test:    test{"internal/daemon/admin", "TestWhenARefillIsOver"},
 		symptom: `is suspect: the objection is <nil>`,
 	},
 	{
@@ -54,72 +54,72 @@ var adminGuards = []guard{
 	},
 	{
 		name:    "safe-to-foresees-later-moves",
-		test:    test{"internal/cluster/admin", "TestTwoMachinesThatAreSafeToStopStaySoWhileRecordsMove"},
+		test:    test{"internal/daemon/admin", "TestTwoMachinesThatAreSafeToStopStaySoWhileRecordsMove"},
 		symptom: `could lose its majority`,
 	},
 	{
 		name:    "safe-to-destroy-no-predecessor",
-		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		test:    test{"internal/daemon/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `has a predecessor: it is called safe`,
 	},
 	{
 		name:    "safe-to-counts-only-trusted-records",
-		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		test:    test{"internal/daemon/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `is suspect.*: it is called safe`,
 	},
 	{
 		name:    "safe-to-counts-no-record-read-before-a-restart",
-		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		test:    test{"internal/daemon/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `has restarted since.*: it is called safe`,
 	},
 	{
 		name:    "safe-to-counts-no-damaged-record",
-		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		test:    test{"internal/daemon/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `has lost a table.*: it is called safe`,
 	},
 	{
 		name:    "safe-to-counts-no-scrub-of-another-boot",
-		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		test:    test{"internal/daemon/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `restarted during the scrub.*: it is called safe`,
 	},
 	{
 		name:    "safe-to-keeps-a-majority",
-		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		test:    test{"internal/daemon/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `two are dead.*: it is called safe`,
 	},
 	{
 		name:    "safe-to-destroy-only-after-a-scrub",
-		test:    test{"internal/cluster/admin", "TestNoDiskIsSafeToDestroyUntilTheOthersScrubsHaveEnded"},
+		test:    test{"internal/daemon/admin", "TestNoDiskIsSafeToDestroyUntilTheOthersScrubsHaveEnded"},
 		symptom: `the objection is <nil>`,
 	},
 	{
 		name:    "disk-in-doubt-its-nodes-count-as-recovering",
-		test:    test{"internal/cluster/admin", "TestTheMetricsShowADiskRefilledOnlyWhenEveryNodeIsWell"},
+		test:    test{"internal/daemon/admin", "TestTheMetricsShowADiskRefilledOnlyWhenEveryNodeIsWell"},
 		symptom: `in doubt: it shows "0\\n"`,
 	},
 	{
 		name:    "disk-in-doubt-no-files-are-deleted-on-its-strength",
-		test:    test{"internal/cluster/admin", "TestNoFilesAreDeletedOnTheStrengthOfADiskInDoubt"},
+		test:    test{"internal/daemon/admin", "TestNoFilesAreDeletedOnTheStrengthOfADiskInDoubt"},
 		symptom: `OthersIntact:true Refilled:true`,
 	},
 	{
 		name:    "only-a-stopped-route-has-its-loss-accepted",
-		test:    test{"internal/cluster/admin", "TestARouteThatHasItsRecordsKeepsItsGroup"},
+		test:    test{"internal/daemon/admin", "TestARouteThatHasItsRecordsKeepsItsGroup"},
 		symptom: `a group has ended`,
 	},
 	{
 		name:    "no-group-ends-while-one-of-its-shards-is-silent",
-		test:    test{"internal/cluster/admin", "TestNoRouteGoesOnWhileOneOfItsShardsIsSilent"},
+		test:    test{"internal/daemon/admin", "TestNoRouteGoesOnWhileOneOfItsShardsIsSilent"},
 		symptom: `a group has ended`,
 	},
 	{
 		name:    "no-route-reverts-to-a-predecessor-without-a-log",
-		test:    test{"internal/cluster/admin", "TestNoRouteRevertsToAPredecessorWithoutALog"},
+		test:    test{"internal/daemon/admin", "TestNoRouteRevertsToAPredecessorWithoutALog"},
 		symptom: `a group has ended`,
 	},
 	{
 		name:    "a-repeated-revert-ends-no-group",
-		test:    test{"internal/cluster/admin", "TestARevertThatIsRepeatedChangesNothing"},
+		test:    test{"internal/daemon/admin", "TestARevertThatIsRepeatedChangesNothing"},
 		symptom: `has 3 predecessors`,
 	},
 }

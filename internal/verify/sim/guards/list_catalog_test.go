@@ -9,7 +9,7 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "group-that-is-made-again-has-records-of-its-own",
-		test:    test{"internal/keeper/steward", "TestANewGroupSharesNoRecordWithAForgottenOne"},
+		test:    test{"internal/keeper/disks", "TestANewGroupSharesNoRecordWithAForgottenOne"},
 		symptom: `only \d+ of the new group's records are empty`,
 	},
 	{
@@ -24,7 +24,7 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "revisions-rise-across-founding",
-		test:    test{"internal/keeper/steward", "TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks"},
+		test:    test{"internal/keeper/disks", "TestAKeeperThatIsPausedBeforeItsSaveSavesNoMemoryOverTheDisks"},
 		symptom: `the real route is orphaned`,
 	},
 	{
@@ -74,7 +74,7 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "founding-needs-some-copy",
-		test:    test{"internal/keeper/steward", "TestOnlyAnEmptyClusterIsFoundedWithNoCopy"},
+		test:    test{"internal/keeper/disks", "TestOnlyAnEmptyClusterIsFoundedWithNoCopy"},
 		symptom: `empty disks is founded`,
 	},
 	{
@@ -114,52 +114,52 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "successor-has-new-id",
-		test:    test{"internal/keeper/steward", "TestALossThatWasAcceptedByMistakeIsUndone"},
+		test:    test{"internal/keeper/disks", "TestALossThatWasAcceptedByMistakeIsUndone"},
 		symptom: `does not finish|entries, and not`,
 	},
 	{
 		name:    "only-group-that-is-still-pending-is-provisioned",
-		test:    test{"internal/keeper/steward", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
+		test:    test{"internal/keeper/disks", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
 		symptom: `born again`,
 	},
 	{
 		name:    "entry-reaches-copies-before-it-is-staffed",
-		test:    test{"internal/keeper/steward", "TestAGroupGoesLiveOnlyOnceMostOfItsShardsListIt"},
+		test:    test{"internal/keeper/disks", "TestAGroupGoesLiveOnlyOnceMostOfItsShardsListIt"},
 		symptom: `live is true`,
 	},
 	{
 		name:    "copies-hear-of-each-step-of-succession-first",
-		test:    test{"internal/keeper/steward", "TestARestoreAnywhereInASuccessionLeavesARouteThatServes"},
+		test:    test{"internal/keeper/disks", "TestARestoreAnywhereInASuccessionLeavesARouteThatServes"},
 		symptom: `the restored route has`,
 	},
 	{
 		name:    "cluster-has-one-catalog",
-		test:    test{"internal/keeper/steward", "TestAClusterIsFoundedOnce"},
+		test:    test{"internal/keeper/disks", "TestAClusterIsFoundedOnce"},
 		symptom: `a second catalog`,
 	},
 	{
 		name:    "deleted-group-holds-its-name-until-majority-is-erased",
-		test:    test{"internal/keeper/steward", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
+		test:    test{"internal/keeper/disks", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
 		symptom: `the group is at stage`,
 	},
 	{
 		name:    "erased-record-can-never-be-claimed",
-		test:    test{"internal/keeper/steward", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
+		test:    test{"internal/keeper/disks", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
 		symptom: `a late launch <nil>`,
 	},
 	{
 		name:    "record-keeps-its-date-until-catalog-has-it",
-		test:    test{"internal/keeper/steward", "TestARouteThatIsErasedFromDisksWithNoRoomKeepsItsDate"},
+		test:    test{"internal/keeper/disks", "TestARouteThatIsErasedFromDisksWithNoRoomKeepsItsDate"},
 		symptom: `is lost`,
 	},
 	{
 		name:    "eraser-closes-records-only-under-boots-that-it-saw",
-		test:    test{"internal/keeper/steward", "TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn"},
+		test:    test{"internal/keeper/disks", "TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn"},
 		symptom: `the group that went on`,
 	},
 	{
 		name:    "registry-reads-the-catalog",
-		test:    test{"internal/keeper/steward", "TestTheRegistryGivesOnlyTheCatalogsPresentWord"},
+		test:    test{"internal/keeper/disks", "TestTheRegistryGivesOnlyTheCatalogsPresentWord"},
 		symptom: `is called live`,
 	},
 	{
@@ -174,12 +174,12 @@ var catalogGuards = []guard{
 	},
 	{
 		name:    "eraser-takes-only-catalogs-word",
-		test:    test{"internal/keeper/steward", "TestALossThatWasAcceptedByMistakeIsUndone"},
+		test:    test{"internal/keeper/disks", "TestALossThatWasAcceptedByMistakeIsUndone"},
 		symptom: `has 0 entries, and not 2`,
 	},
 	{
 		name:    "eraser-spares-predecessor-until-it-is-dropped",
-		test:    test{"internal/keeper/steward", "TestALossThatWasAcceptedByMistakeIsUndone"},
+		test:    test{"internal/keeper/disks", "TestALossThatWasAcceptedByMistakeIsUndone"},
 		symptom: `has 0 entries, and not 2`,
 	},
 }

@@ -33,22 +33,22 @@ var checksumGuards = []guard{
 	},
 	{
 		name:    "audit-assembles-the-log",
-		test:    test{"internal/keeper/provision", "TestAnAuditFindsWhatTheNextWorkerWouldMiss"},
+		test:    test{"internal/records", "TestAnAuditFindsWhatTheNextWorkerWouldMiss"},
 		symptom: `a log with a gap`,
 	},
 	{
 		name:    "audit-looks-for-every-table",
-		test:    test{"internal/keeper/provision", "TestAnAuditFindsWhatTheNextWorkerWouldMiss"},
+		test:    test{"internal/records", "TestAnAuditFindsWhatTheNextWorkerWouldMiss"},
 		symptom: `a record without its snapshot`,
 	},
 	{
 		name:    "backup-audits-its-records",
-		test:    test{"internal/cluster/backup", "TestASpoiltRecordCountsInEveryBackupUntilItIsMended"},
+		test:    test{"internal/daemon/backup", "TestASpoiltRecordCountsInEveryBackupUntilItIsMended"},
 		symptom: `backup 0 passes for whole`,
 	},
 	{
 		name:    "series-hides-no-flaw-of-an-earlier-dump",
-		test:    test{"internal/cluster/backup", "TestASpoiltRecordCountsInEveryBackupUntilItIsMended"},
+		test:    test{"internal/daemon/backup", "TestASpoiltRecordCountsInEveryBackupUntilItIsMended"},
 		symptom: `missing, backup 1 passes for whole`,
 	},
 }

@@ -29,7 +29,7 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "machine-does-not-vouch-for-itself",
-		test:    test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
+		test:    test{"internal/daemon/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
 		symptom: `got 0 ms and <nil>`,
 	},
 	{
@@ -155,12 +155,12 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "witness-that-hangs-delays-no-verdict-against-clock",
-		test:    test{"internal/cluster/timecheck", "TestAHungWitnessDelaysNoVerdictAgainstAClock"},
+		test:    test{"internal/daemon/timecheck", "TestAHungWitnessDelaysNoVerdictAgainstAClock"},
 		symptom: `each verdict waits for the witness that hangs`,
 	},
 	{
 		name:    "two-machines-do-not-vouch-for-each-other",
-		test:    test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
+		test:    test{"internal/daemon/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
 		symptom: `got 0 ms and <nil>, want 0s`,
 	},
 	{
@@ -185,12 +185,12 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "two-of-three-clocks-may-have-drifted",
-		test:    test{"internal/cluster/timecheck", "TestTwoOfThreeMachinesThatDriftAlikeExpireNoHold"},
+		test:    test{"internal/daemon/timecheck", "TestTwoOfThreeMachinesThatDriftAlikeExpireNoHold"},
 		symptom: `off keeps its workers`,
 	},
 	{
 		name:    "clocks-drift-while-they-are-not-compared",
-		test:    test{"internal/cluster/timecheck", "TestADriftThatNobodySawIsFoundWhenTheThirdMachineIsBack"},
+		test:    test{"internal/daemon/timecheck", "TestADriftThatNobodySawIsFoundWhenTheThirdMachineIsBack"},
 		symptom: `off keeps its workers`,
 	},
 	{

@@ -4,37 +4,37 @@ package guards
 var clusterGuards = []guard{
 	{
 		name:    "notice-needs-the-clusters-key",
-		test:    test{"internal/cluster/instance", "TestAStrangersNoticeHasNobodyCalledBack"},
+		test:    test{"internal/daemon/instance", "TestAStrangersNoticeHasNobodyCalledBack"},
 		symptom: `a call back is true`,
 	},
 	{
 		name:    "founding-needs-every-seed",
-		test:    test{"internal/cluster/instance", "TestEmptySeedsFoundNothingWhileAnotherIsSilent"},
+		test:    test{"internal/daemon/instance", "TestEmptySeedsFoundNothingWhileAnotherIsSilent"},
 		symptom: `founding it again: <nil>`,
 	},
 	{
 		name:    "seeds-own-word-does-not-count-against-its-objectors",
-		test:    test{"internal/cluster/instance", "TestASeedAndItsSuccessorAreNeverBothLetIn"},
+		test:    test{"internal/daemon/instance", "TestASeedAndItsSuccessorAreNeverBothLetIn"},
 		symptom: `two machines run store-\d+`,
 	},
 	{
 		name:    "new-shard-needs-most-of-seeds",
-		test:    test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForItsShards"},
+		test:    test{"internal/daemon/instance", "TestAMachineNeedsAMajorityForItsShards"},
 		symptom: `has joined .* on the word of two seeds`,
 	},
 	{
 		name:    "backup-that-is-checked-is-judged-by-its-dumps",
-		test:    test{"internal/cluster/backup", "TestACheckDoesNotTakeTheManifestsWord"},
+		test:    test{"internal/daemon/backup", "TestACheckDoesNotTakeTheManifestsWord"},
 		symptom: `empty records, it has lost \[\]`,
 	},
 	{
 		name:    "backups-lost-values-count-against-it",
-		test:    test{"internal/cluster/backup", "TestARouteIsJudgedByItsDumps"},
+		test:    test{"internal/daemon/backup", "TestARouteIsJudgedByItsDumps"},
 		symptom: `ddtww: stopped is false`,
 	},
 	{
 		name:    "restored-machine-joins-only-its-origins-cluster",
-		test:    test{"internal/cluster/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
+		test:    test{"internal/daemon/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
 		symptom: `another restored machine joins original: true`,
 	},
 	{
@@ -54,52 +54,52 @@ var clusterGuards = []guard{
 	},
 	{
 		name:    "partial-stand-in-of-format-3-counts-too",
-		test:    test{"internal/cluster/progress", "TestADiskThatAnOlderProgramReplacedGivesUpNoRecord"},
+		test:    test{"internal/daemon/witness", "TestADiskThatAnOlderProgramReplacedGivesUpNoRecord"},
 		symptom: `it had only some: got <nil>`,
 	},
 	{
 		name:    "succession-excuses-no-later-loss",
-		test:    test{"internal/cluster/admin", "TestASuccessionWaitsForTheLogThatWasAgreedTo"},
+		test:    test{"internal/daemon/admin", "TestASuccessionWaitsForTheLogThatWasAgreedTo"},
 		symptom: `the route goes on without the log that was agreed to`,
 	},
 	{
 		name:    "restored-seed-joins-only-a-founding",
-		test:    test{"internal/cluster/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
+		test:    test{"internal/daemon/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
 		symptom: `a restored seed joins first`,
 	},
 	{
 		name:    "few-seeds-do-not-outvote-a-restore",
-		test:    test{"internal/cluster/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
+		test:    test{"internal/daemon/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
 		symptom: `a new folder joins original: true`,
 	},
 	{
 		name:    "no-founding-while-a-machine-misses-its-folder",
-		test:    test{"internal/cluster/instance", "TestNoClusterIsFoundedWhileAMachineMissesItsFolder"},
+		test:    test{"internal/daemon/instance", "TestNoClusterIsFoundedWhileAMachineMissesItsFolder"},
 		symptom: `a cluster is founded, although`,
 	},
 	{
 		name:    "old-cluster-stops-once-a-seed-is-restored",
-		test:    test{"internal/cluster/instance", "TestAClusterStopsWhileASeedIsRestoredInItsPlace"},
+		test:    test{"internal/daemon/instance", "TestAClusterStopsWhileASeedIsRestoredInItsPlace"},
 		symptom: `the old cluster sells on`,
 	},
 	{
 		name:    "folder-whose-volume-is-missing-is-not-deleted",
-		test:    test{"internal/cluster/datadir", "TestInitTellsAFolderThatIsAwayFromOneThatIsDeleted"},
+		test:    test{"internal/daemon/datadir", "TestInitTellsAFolderThatIsAwayFromOneThatIsDeleted"},
 		symptom: `an empty ledger is founded`,
 	},
 	{
 		name:    "machine-remembers-what-its-reverted-folder-does-not",
-		test:    test{"internal/cluster/progress", "TestAFolderThatGoesBackIsRaisedByItsLandmark"},
+		test:    test{"internal/daemon/witness", "TestAFolderThatGoesBackIsRaisedByItsLandmark"},
 		symptom: `the machine has forgotten`,
 	},
 	{
 		name:    "founding-needs-one-origin",
-		test:    test{"internal/cluster/instance", "TestOnlySeedsThatWereRestoredAlikeFoundACluster"},
+		test:    test{"internal/daemon/instance", "TestOnlySeedsThatWereRestoredAlikeFoundACluster"},
 		symptom: `a cluster is founded, although`,
 	},
 	{
 		name:    "repeated-restore-clears-only-its-own-files",
-		test:    test{"internal/cluster/backup", "TestARestoreThatIsCutShortCanBeRepeated"},
+		test:    test{"internal/daemon/backup", "TestARestoreThatIsCutShortCanBeRepeated"},
 		symptom: `a cluster's disk had`,
 	},
 	{
@@ -114,7 +114,7 @@ var clusterGuards = []guard{
 	},
 	{
 		name:    "stored-lineage-keeps-left-out-machine-out",
-		test:    test{"internal/cluster/instance", "TestAMachineThatAStoredRestoreLeftOutStaysOut"},
+		test:    test{"internal/daemon/instance", "TestAMachineThatAStoredRestoreLeftOutStaysOut"},
 		symptom: `has joined the restored cluster`,
 	},
 	{
@@ -124,12 +124,12 @@ var clusterGuards = []guard{
 	},
 	{
 		name:    "stored-lineage-spares-originals-database",
-		test:    test{"internal/cluster/progress", "TestTheDatabaseOfAnotherLineageIsNotTakenForAnOldOne"},
+		test:    test{"internal/daemon/witness", "TestTheDatabaseOfAnotherLineageIsNotTakenForAnOldOne"},
 		symptom: `with origin "": got <nil>`,
 	},
 	{
 		name:    "store-stays-restored-until-it-has-counted",
-		test:    test{"internal/cluster/progress", "TestATableThatIsRestoredInPlaceOutlastsACrashAtItsFirstCount"},
+		test:    test{"internal/daemon/witness", "TestATableThatIsRestoredInPlaceOutlastsACrashAtItsFirstCount"},
 		symptom: `start 1 is refused`,
 	},
 	{
@@ -144,12 +144,12 @@ var clusterGuards = []guard{
 	},
 	{
 		name:    "watchdog-is-fed-only-while-up-answers",
-		test:    test{"internal/cluster/supervisor", "TestTheWatchdogIsFedOnlyWhileTheProbeIsAnswered"},
+		test:    test{"internal/daemon/supervisor", "TestTheWatchdogIsFedOnlyWhileTheProbeIsAnswered"},
 		symptom: `a process that hangs is not restarted`,
 	},
 	{
 		name:    "repacking-asks-launchers-for-room",
-		test:    test{"internal/cluster/admin", "TestARepackingWaitsForLaunchersAndNeedsTheirRoom"},
+		test:    test{"internal/daemon/admin", "TestARepackingWaitsForLaunchersAndNeedsTheirRoom"},
 		symptom: `routes have moved to workers that cannot start`,
 	},
 	{

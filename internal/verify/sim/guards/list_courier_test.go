@@ -67,7 +67,7 @@ var courierGuards = []guard{
 					d = known
 				}
 			}`},
-		test:    test{"internal/courier", "TestAGroupThatIsMadeAgainIsAnother"},
+		test:    test{"internal/groupclient", "TestAGroupThatIsMadeAgainIsAnother"},
 		symptom: `a call for group \d+ is addressed to \d+`,
 	},
 	{
@@ -76,22 +76,22 @@ var courierGuards = []guard{
 	},
 	{
 		name:    "follower-shares-only-request-that-was-sent-after-it-began",
-		test:    test{"internal/courier", "TestALateFollowerWaitsForTheNextRequest"},
+		test:    test{"internal/groupclient", "TestALateFollowerWaitsForTheNextRequest"},
 		symptom: `after a page of 0, 0 are answered`,
 	},
 	{
 		name:    "stream-notices-lost-page",
-		test:    test{"internal/courier", "TestAStreamHasNoGapAndNoRepeat"},
+		test:    test{"internal/groupclient", "TestAStreamHasNoGapAndNoRepeat"},
 		symptom: `a page is lost: the caller has`,
 	},
 	{
 		name:    "stream-leaves-out-what-it-has-had",
-		test:    test{"internal/courier", "TestAStreamHasNoGapAndNoRepeat"},
+		test:    test{"internal/groupclient", "TestAStreamHasNoGapAndNoRepeat"},
 		symptom: `pages overlap: the caller has`,
 	},
 	{
 		name:    "stream-gives-no-page-to-caller-behind-it",
-		test:    test{"internal/courier", "TestASlowCallerCostsTheStreamNothing"},
+		test:    test{"internal/groupclient", "TestASlowCallerCostsTheStreamNothing"},
 		symptom: `a caller whose pages are gone has status 1`,
 	},
 	{

@@ -44,7 +44,7 @@ var crewGuards = []guard{
 	},
 	{
 		name:    "keeper-gives-copies-the-moves-that-it-acts-on",
-		test:    test{"internal/keeper/steward", "TestAMoveReachesTheCopiesThoughTheCatalogStops"},
+		test:    test{"internal/keeper/disks", "TestAMoveReachesTheCopiesThoughTheCatalogStops"},
 		symptom: `its keeper has moved it`,
 	},
 	{
@@ -54,7 +54,7 @@ var crewGuards = []guard{
 	},
 	{
 		name:    "courier-follows-only-later-move",
-		test:    test{"internal/courier", "TestACallerThatHasNotHeardOfAMoveLeadsNoCourierBack"},
+		test:    test{"internal/groupclient", "TestACallerThatHasNotHeardOfAMoveLeadsNoCourierBack"},
 		symptom: `call 2 has gone astray`,
 	},
 }

@@ -4,37 +4,37 @@ package guards
 var machineGuards = []guard{
 	{
 		name:    "seeds-listen-for-outsiders-before-they-start-the-cluster",
-		test:    test{"internal/cluster/instance", "TestSeedsThatRestartGiveSuchAMachineTimeToCall"},
+		test:    test{"internal/daemon/instance", "TestSeedsThatRestartGiveSuchAMachineTimeToCall"},
 		symptom: `has not listened`,
 	},
 	{
 		name:    "seeds-ask-outsiders-before-they-start-the-cluster",
-		test:    test{"internal/cluster/instance", "TestSeedsThatHaveGoneBackHearOfAMachineThatTheirListLeavesOut"},
+		test:    test{"internal/daemon/instance", "TestSeedsThatHaveGoneBackHearOfAMachineThatTheirListLeavesOut"},
 		symptom: `without a machine that was dead`,
 	},
 	{
 		name:    "outsider-that-calls-is-asked",
-		test:    test{"internal/cluster/instance", "TestSeedsThatHaveGoneBackHearOfAMachineThatTheirListLeavesOut"},
+		test:    test{"internal/daemon/instance", "TestSeedsThatHaveGoneBackHearOfAMachineThatTheirListLeavesOut"},
 		symptom: `without a machine that has called`,
 	},
 	{
 		name:    "outsider-from-a-copy-is-not-heard",
-		test:    test{"internal/cluster/instance", "TestACopyThatCallsIsNotHeard"},
+		test:    test{"internal/daemon/instance", "TestACopyThatCallsIsNotHeard"},
 		symptom: `goes by the copy's list`,
 	},
 	{
 		name:    "machine-answers-under-one-name",
-		test:    test{"internal/cluster/instance", "TestAMachineDoesNotPassForAnotherThatHadItsAddress"},
+		test:    test{"internal/daemon/instance", "TestAMachineDoesNotPassForAnotherThatHadItsAddress"},
 		symptom: `has answered for the seed`,
 	},
 	{
 		name:    "edit-of-one-file-does-not-spread",
-		test:    test{"internal/cluster/instance", "TestAnEditOfOneFileDoesNotSpreadWithTheList"},
+		test:    test{"internal/daemon/instance", "TestAnEditOfOneFileDoesNotSpreadWithTheList"},
 		symptom: `has taken the edit`,
 	},
 	{
 		name:    "restore-in-place-keeps-the-list-of-machines",
-		test:    test{"internal/cluster/instance", "TestARestoreInPlaceGoesOnFromTheListOfAnyMachine"},
+		test:    test{"internal/daemon/instance", "TestARestoreInPlaceGoesOnFromTheListOfAnyMachine"},
 		symptom: `lacks the machine that had joined`,
 	},
 	{
@@ -49,47 +49,47 @@ var machineGuards = []guard{
 	},
 	{
 		name:    "first-list-is-that-of-most-seeds",
-		test:    test{"internal/cluster/membership", "TestTheFirstListIsThatOfMostSeeds"},
+		test:    test{"internal/daemon/membership", "TestTheFirstListIsThatOfMostSeeds"},
 		symptom: `has become the catalog's list`,
 	},
 	{
 		name:    "running-machine-is-not-renamed",
-		test:    test{"internal/cluster/membership", "TestAShardGoesToAnotherHostOnlyOnceThatRunsIt"},
+		test:    test{"internal/daemon/membership", "TestAShardGoesToAnotherHostOnlyOnceThatRunsIt"},
 		symptom: `a running machine has lost its shard`,
 	},
 	{
 		name:    "machine-with-records-does-not-leave",
-		test:    test{"internal/cluster/membership", "TestAMachineLeavesOnlyOnceItHasNoRecord"},
+		test:    test{"internal/daemon/membership", "TestAMachineLeavesOnlyOnceItHasNoRecord"},
 		symptom: `it has left with a record`,
 	},
 	{
 		name:    "machine-leaves-only-by-the-list-that-was-read",
-		test:    test{"internal/cluster/membership", "TestAMachineLeavesOnlyOnceItHasNoRecord"},
+		test:    test{"internal/daemon/membership", "TestAMachineLeavesOnlyOnceItHasNoRecord"},
 		symptom: `it has left with a record`,
 	},
 	{
 		name:    "seeds-follow-the-catalog",
-		test:    test{"internal/cluster/membership", "TestTheSeedsFollowTheCatalog"},
+		test:    test{"internal/daemon/membership", "TestTheSeedsFollowTheCatalog"},
 		symptom: `does not have the new seed`,
 	},
 	{
 		name:    "list-of-another-cluster-is-not-taken",
-		test:    test{"internal/cluster/instance", "TestAListOfAnotherClusterIsNotTaken"},
+		test:    test{"internal/daemon/instance", "TestAListOfAnotherClusterIsNotTaken"},
 		symptom: `another cluster's list`,
 	},
 	{
 		name:    "seed-that-is-cut-off-calls-nobody-dead",
-		test:    test{"internal/cluster/instance", "TestOnlyMostOfTheSeedsCallAMachineDead"},
+		test:    test{"internal/daemon/instance", "TestOnlyMostOfTheSeedsCallAMachineDead"},
 		symptom: `two seeds call .* dead`,
 	},
 	{
 		name:    "newcomer-applies-only-where-most-of-its-seeds-are",
-		test:    test{"internal/cluster/instance", "TestANewMachineAppliesOnlyWhereMostOfItsSeedsAre"},
+		test:    test{"internal/daemon/instance", "TestANewMachineAppliesOnlyWhereMostOfItsSeedsAre"},
 		symptom: `applied to the other cluster`,
 	},
 	{
 		name:    "seeds-ask-every-machine-before-they-start-the-cluster",
-		test:    test{"internal/cluster/instance", "TestRetiredSeedsFromOldSnapshotsStartNoClusterOfTheirOwn"},
+		test:    test{"internal/daemon/instance", "TestRetiredSeedsFromOldSnapshotsStartNoClusterOfTheirOwn"},
 		symptom: `the retired seeds have started the cluster`,
 	},
 	{
@@ -99,17 +99,17 @@ var machineGuards = []guard{
 	},
 	{
 		name:    "dead-machine-is-not-waited-for",
-		test:    test{"internal/cluster/topology", "TestOfTheDeadOnlyASeedIsWaitedFor"},
+		test:    test{"internal/daemon/topology", "TestOfTheDeadOnlyASeedIsWaitedFor"},
 		symptom: `the machines are \[a b c d e f g\]`,
 	},
 	{
 		name:    "dead-seed-is-still-waited-for",
-		test:    test{"internal/cluster/topology", "TestOfTheDeadOnlyASeedIsWaitedFor"},
+		test:    test{"internal/daemon/topology", "TestOfTheDeadOnlyASeedIsWaitedFor"},
 		symptom: `the machines are \[b c d e g\]`,
 	},
 	{
 		name:    "copy-of-a-machine-is-not-admitted",
-		test:    test{"internal/cluster", "TestOnlyAMachineThatHasNeverRunAsksToBeAdmitted"},
+		test:    test{"internal/daemon", "TestOnlyAMachineThatHasNeverRunAsksToBeAdmitted"},
 		symptom: `may ask to be admitted`,
 	},
 }

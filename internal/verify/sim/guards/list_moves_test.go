@@ -4,12 +4,12 @@ package guards
 var moveGuards = []guard{
 	{
 		name:    "restored-route-is-not-placed-again",
-		test:    test{"internal/keeper/steward", "TestARouteThatMayHaveServedIsNotPlacedAgain"},
+		test:    test{"internal/keeper/disks", "TestARouteThatMayHaveServedIsNotPlacedAgain"},
 		symptom: `from a backup starts afresh`,
 	},
 	{
 		name:    "live-route-is-not-placed-again",
-		test:    test{"internal/keeper/steward", "TestARouteThatMayHaveServedIsNotPlacedAgain"},
+		test:    test{"internal/keeper/disks", "TestARouteThatMayHaveServedIsNotPlacedAgain"},
 		symptom: `a live route starts afresh`,
 	},
 	{
@@ -124,22 +124,22 @@ var moveGuards = []guard{
 	},
 	{
 		name:    "new-record-is-not-taken-for-loss",
-		test:    test{"internal/keeper/provision", "TestANewRecordIsNoLossUntilItsDiskIsBehind"},
+		test:    test{"internal/records", "TestANewRecordIsNoLossUntilItsDiskIsBehind"},
 		symptom: `taken for two losses`,
 	},
 	{
 		name:    "new-record-on-disk-that-is-behind-is-lost",
-		test:    test{"internal/keeper/provision", "TestANewRecordIsNoLossUntilItsDiskIsBehind"},
+		test:    test{"internal/records", "TestANewRecordIsNoLossUntilItsDiskIsBehind"},
 		symptom: `passes for new`,
 	},
 	{
 		name:    "founding-follows-moves-that-copies-lack",
-		test:    test{"internal/keeper/steward", "TestAFoundingFollowsTheMovesThatTheCopiesLack"},
+		test:    test{"internal/keeper/disks", "TestAFoundingFollowsTheMovesThatTheCopiesLack"},
 		symptom: `is behind the records`,
 	},
 	{
 		name:    "safe-to-destroy-no-record-of-move",
-		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		test:    test{"internal/daemon/admin", "TestWhatIsSafeToTakeAway"},
 		symptom: `of a move: it is called safe`,
 	},
 	{

@@ -73,12 +73,12 @@ var nodeGuards = []guard{
 	},
 	{
 		name:    "branch-is-given-up-only-if-majority-denies-it",
-		test:    test{"internal/keeper/provision", "TestSuspectsTakeTheBranchThatMayBeCommittedOrWait"},
+		test:    test{"internal/records", "TestSuspectsTakeTheBranchThatMayBeCommittedOrWait"},
 		symptom: `the nodes say ""`,
 	},
 	{
 		name:    "suspect-that-lacks-an-entry-does-not-deny-it",
-		test:    test{"internal/keeper/provision", "TestSuspectsTakeTheBranchThatMayBeCommittedOrWait"},
+		test:    test{"internal/records", "TestSuspectsTakeTheBranchThatMayBeCommittedOrWait"},
 		symptom: `the nodes say ""`,
 	},
 	{
@@ -128,7 +128,7 @@ var nodeGuards = []guard{
 	},
 	{
 		name:    "reply-names-its-call",
-		test:    test{"internal/courier", "TestAResumedCourierTakesNoAnswerToItsLaterSelf"},
+		test:    test{"internal/groupclient", "TestAResumedCourierTakesNoAnswerToItsLaterSelf"},
 		symptom: `another call's answer`,
 	},
 	{

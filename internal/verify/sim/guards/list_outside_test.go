@@ -34,7 +34,7 @@ var outsideGuards = []guard{
 	},
 	{
 		name:    "database-that-is-behind-gets-new-boot",
-		test:    test{"internal/cluster/progress", "TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot"},
+		test:    test{"internal/daemon/witness", "TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot"},
 		symptom: `it keeps its boot`,
 	},
 	{
@@ -64,7 +64,7 @@ var outsideGuards = []guard{
 	},
 	{
 		name:    "restore-raises-fence-above-records-values",
-		test:    test{"internal/keeper/provision", "TestARestoreRaisesAFenceThatIsOlderThanItsRecord"},
+		test:    test{"internal/records", "TestARestoreRaisesAFenceThatIsOlderThanItsRecord"},
 		symptom: `the fence is 1`,
 	},
 	{

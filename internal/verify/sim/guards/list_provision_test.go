@@ -4,12 +4,12 @@ package guards
 var provisionGuards = []guard{
 	{
 		name:    "only-a-dump-from-before-a-route-excuses-its-record",
-		test:    test{"internal/keeper/steward", "TestARestoreTellsARouteThatWasUnbornFromOneThatIsLost"},
+		test:    test{"internal/keeper/disks", "TestARestoreTellsARouteThatWasUnbornFromOneThatIsLost"},
 		symptom: `a loss is covered up`,
 	},
 	{
 		name:    "record-that-cannot-be-read-is-marked-as-behind-too",
-		test:    test{"internal/keeper/provision", "TestARecordThatCannotBeReadIsMarkedToo"},
+		test:    test{"internal/records", "TestARecordThatCannotBeReadIsMarkedToo"},
 		symptom: `the records are iii, and not bbb`,
 	},
 	{
@@ -18,17 +18,17 @@ var provisionGuards = []guard{
 	},
 	{
 		name:    "what-shard-has-hung-up-on-is-inspected-again-in-turn",
-		test:    test{"internal/keeper/provision", "TestManyLongLogsAreInspected"},
+		test:    test{"internal/records", "TestManyLongLogsAreInspected"},
 		symptom: `\d+ records are intact, and \d+ unreachable`,
 	},
 	{
 		name:    "accepted-loss-takes-no-memo-from-before-earlier-one",
-		test:    test{"internal/keeper/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
+		test:    test{"internal/records", "TestAnAcceptedLossKeepsWhatMemosHold"},
 		symptom: `has entries of the terms \[1 5\]`,
 	},
 	{
 		name:    "successor-has-partitions-of-its-own",
-		test:    test{"internal/keeper/provision", "TestRealDisksThatReturnAfterAnAcceptanceAreNotOverwritten"},
+		test:    test{"internal/records", "TestRealDisksThatReturnAfterAnAcceptanceAreNotOverwritten"},
 		symptom: `the real records have been overwritten`,
 	},
 	{
@@ -46,7 +46,7 @@ var provisionGuards = []guard{
 	},
 	{
 		name:    "only-log-that-was-chosen-is-copied",
-		test:    test{"internal/keeper/provision", "TestOnlyTheLogThatWasChosenIsCopied"},
+		test:    test{"internal/records", "TestOnlyTheLogThatWasChosenIsCopied"},
 		symptom: `the new records may differ`,
 	},
 	{
@@ -77,17 +77,17 @@ var provisionGuards = []guard{
 	},
 	{
 		name:    "accepted-loss-draws-on-memos",
-		test:    test{"internal/keeper/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
+		test:    test{"internal/records", "TestAnAcceptedLossKeepsWhatMemosHold"},
 		symptom: `has entries of the terms`,
 	},
 	{
 		name:    "inspection-reads-few-records-whole-at-once",
-		test:    test{"internal/keeper/provision", "TestTheLossOfManyLongLogsIsAccepted"},
+		test:    test{"internal/records", "TestTheLossOfManyLongLogsIsAccepted"},
 		symptom: `records are unreachable`,
 	},
 	{
 		name:    "acceptance-reads-few-records-at-once",
-		test:    test{"internal/keeper/provision", "TestTheLossOfManyLongLogsIsAccepted"},
+		test:    test{"internal/records", "TestTheLossOfManyLongLogsIsAccepted"},
 		symptom: `no log is chosen`,
 	},
 	{

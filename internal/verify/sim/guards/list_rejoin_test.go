@@ -47,27 +47,27 @@ var rejoinGuards = []guard{
 	},
 	{
 		name:    "most-up-to-date-memo-is-one-that-is-taken",
-		test:    test{"internal/keeper/provision", "TestAnOlderMemoDoesNotShutOutANewerOne"},
+		test:    test{"internal/records", "TestAnOlderMemoDoesNotShutOutANewerOne"},
 		symptom: `has a log up to entry \d+ of term`,
 	},
 	{
 		name:    "log-of-lost-witness-is-not-taken",
-		test:    test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		test:    test{"internal/records", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
 		symptom: `has entry \d+ of term \d+, and the group had|is in era`, // the nodes rejoin in any order
 	},
 	{
 		name:    "lost-record-does-not-keep-its-own-log",
-		test:    test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		test:    test{"internal/records", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
 		symptom: `has entry \d+ of term \d+, and the group had`,
 	},
 	{
 		name:    "closed-record-shows-every-term",
-		test:    test{"internal/keeper/provision", "TestARejoinNeedsNoTermOfAClosedRecord"},
+		test:    test{"internal/records", "TestARejoinNeedsNoTermOfAClosedRecord"},
 		symptom: `closed, it has rejoined: false`,
 	},
 	{
 		name:    "closed-record-offers-no-log",
-		test:    test{"internal/keeper/provision", "TestNoRejoinTakesTheLogOfAClosedRecord"},
+		test:    test{"internal/records", "TestNoRejoinTakesTheLogOfAClosedRecord"},
 		symptom: `it has rejoined: true, with \d+ entries`,
 	},
 	{
@@ -80,7 +80,7 @@ var rejoinGuards = []guard{
 	},
 	{
 		name:    "lost-record-does-not-keep-its-era",
-		test:    test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		test:    test{"internal/records", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
 		symptom: `in era`,
 	},
 	{

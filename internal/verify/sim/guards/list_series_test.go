@@ -19,22 +19,22 @@ var seriesGuards = []guard{
 	},
 	{
 		name:    "backup-rests-on-no-missing-file",
-		test:    test{"internal/cluster/backup", "TestAFlawIsNamedAndHarmsNoOtherBackup"},
+		test:    test{"internal/daemon/backup", "TestAFlawIsNamedAndHarmsNoOtherBackup"},
 		symptom: `the backup after the loss`,
 	},
 	{
 		name:    "prune-spares-all-before-a-flaw",
-		test:    test{"internal/cluster/backup", "TestAFlawIsNamedAndHarmsNoOtherBackup"},
+		test:    test{"internal/daemon/backup", "TestAFlawIsNamedAndHarmsNoOtherBackup"},
 		symptom: `pruning has removed [1-9]`,
 	},
 	{
 		name:    "prune-reads-the-full-copy-that-it-relies-on",
-		test:    test{"internal/cluster/backup", "TestPruningGivesUpNothingForAFullCopyThatIsDamaged"},
+		test:    test{"internal/daemon/backup", "TestPruningGivesUpNothingForAFullCopyThatIsDamaged"},
 		symptom: `pruning has removed 1`,
 	},
 	{
 		name:    "prune-removes-no-backup-that-another-needs",
-		test:    test{"internal/cluster/backup", "TestAShardThatComesBackKeepsItsBaseFromBeingRemoved"},
+		test:    test{"internal/daemon/backup", "TestAShardThatComesBackKeepsItsBaseFromBeingRemoved"},
 		symptom: `is missing`,
 	},
 }

@@ -69,32 +69,32 @@ var sleepGuards = []guard{
 	},
 	{
 		name:    "sleeper-answers-only-follower-at-its-end",
-		test:    test{"internal/courier", "TestASleepersProofServesOnlyThoseItWasAskedFor"},
+		test:    test{"internal/groupclient", "TestASleepersProofServesOnlyThoseItWasAskedFor"},
 		symptom: `is behind is told that the log ends`,
 	},
 	{
 		name:    "sleeper-is-proved-only-to-earlier-followers",
-		test:    test{"internal/courier", "TestASleepersProofServesOnlyThoseItWasAskedFor"},
+		test:    test{"internal/groupclient", "TestASleepersProofServesOnlyThoseItWasAskedFor"},
 		symptom: `an old proof has served a later follower`,
 	},
 	{
 		name:    "courier-remembers-last-write-of-sleeper",
-		test:    test{"internal/courier", "TestOfASleeperOnlyTheLastWriteIsRemembered"},
+		test:    test{"internal/groupclient", "TestOfASleeperOnlyTheLastWriteIsRemembered"},
 		symptom: `the last write is forgotten`,
 	},
 	{
 		name:    "suspect-record-proves-no-sleeper",
-		test:    test{"internal/keeper/provision", "TestWhichRecordsVouchForASleepersEnd"},
+		test:    test{"internal/records", "TestWhichRecordsVouchForASleepersEnd"},
 		symptom: `vouches after a restart`,
 	},
 	{
 		name:    "later-term-refutes-sleeper",
-		test:    test{"internal/keeper/provision", "TestWhichRecordsVouchForASleepersEnd"},
+		test:    test{"internal/records", "TestWhichRecordsVouchForASleepersEnd"},
 		symptom: `vouches after a later term`,
 	},
 	{
 		name:    "later-entry-refutes-sleeper",
-		test:    test{"internal/keeper/provision", "TestWhichRecordsVouchForASleepersEnd"},
+		test:    test{"internal/records", "TestWhichRecordsVouchForASleepersEnd"},
 		symptom: `vouches after a later entry`,
 	},
 	{

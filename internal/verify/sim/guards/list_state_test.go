@@ -72,7 +72,7 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "accepted-loss-is-dated-after-events-before-it",
-		test:    test{"internal/keeper/steward", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
+		test:    test{"internal/keeper/disks", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
 		symptom: `an accepted loss .* goes on from index \d+, and \d+ has been given out`,
 	},
 	{
@@ -82,7 +82,7 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "restore-is-dated-after-events-that-its-backup-shows",
-		test:    test{"internal/keeper/steward", "TestAFoundingIsDatedAfterEarlierEvents"},
+		test:    test{"internal/keeper/disks", "TestAFoundingIsDatedAfterEarlierEvents"},
 		symptom: `it begins at index \d+, before the backup`,
 	},
 	{

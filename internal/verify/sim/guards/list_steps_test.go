@@ -64,77 +64,77 @@ var stepGuards = []guard{
 	},
 	{
 		name:    "steps-need-witness-besides-own-folder",
-		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		test:    test{"internal/daemon/witness", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
 		symptom: `its step is not saved`,
 	},
 	{
 		name:    "step-that-store-refuses-is-not-told",
-		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		test:    test{"internal/daemon/witness", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
 		symptom: `its step is not saved`,
 	},
 	{
 		name:    "step-that-own-folder-refuses-clears-nothing",
-		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		test:    test{"internal/daemon/witness", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
 		symptom: `its step is not saved`,
 	},
 	{
 		name:    "witness-that-cannot-save-attests-no-step",
-		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		test:    test{"internal/daemon/witness", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
 		symptom: `its step is not saved`,
 	},
 	{
 		name:    "witness-saves-steps-only-of-run-that-it-has-saved",
-		test:    test{"internal/cluster/progress", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
+		test:    test{"internal/daemon/witness", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
 		symptom: `a restart would forget`,
 	},
 	{
 		name:    "witness-saves-no-step-of-earlier-run",
-		test:    test{"internal/cluster/progress", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
+		test:    test{"internal/daemon/witness", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
 		symptom: `the folder has step`,
 	},
 	{
 		name:    "late-step-sets-no-witness-back",
-		test:    test{"internal/cluster/progress", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
+		test:    test{"internal/daemon/witness", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
 		symptom: `the folder has step 8`,
 	},
 	{
 		name:    "witness-that-restarts-recalls-steps",
-		test:    test{"internal/cluster/progress", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
+		test:    test{"internal/daemon/witness", "TestAWitnessKeepsTheHighestStepOfThePresentRun"},
 		symptom: `the folder has step 0`,
 	},
 	{
 		name:    "witness-that-has-lost-step-is-silent",
-		test:    test{"internal/cluster/progress", "TestAWitnessOutlastsDamageToOneCopyOfAStep"},
+		test:    test{"internal/daemon/witness", "TestAWitnessOutlastsDamageToOneCopyOfAStep"},
 		symptom: `has lost both copies goes on`,
 	},
 	{
 		name:    "step-shows-that-its-run-has-counted",
-		test:    test{"internal/cluster/progress", "TestADiskFromBeforeARunThatHasOnlyJustBegunIsBehind"},
+		test:    test{"internal/daemon/witness", "TestADiskFromBeforeARunThatHasOnlyJustBegunIsBehind"},
 		symptom: `passes for unused`,
 	},
 	{
 		name:    "count-makes-no-witness-forget-step",
-		test:    test{"internal/cluster/progress", "TestAMachineThatLosesItsFoldersLastStepTooIsFoundOutByAnother"},
+		test:    test{"internal/daemon/witness", "TestAMachineThatLosesItsFoldersLastStepTooIsFoundOutByAnother"},
 		symptom: `an old disk's record passes for intact`,
 	},
 	{
 		name:    "disk-is-judged-by-steps-that-its-shard-saved-at-home",
-		test:    test{"internal/cluster/progress", "TestADiskThatLacksOneConfirmedWriteIsBehind"},
+		test:    test{"internal/daemon/witness", "TestADiskThatLacksOneConfirmedWriteIsBehind"},
 		symptom: `an old disk's record passes for intact`,
 	},
 	{
 		name:    "disk-is-judged-by-its-step",
-		test:    test{"internal/cluster/progress", "TestADiskThatLacksOneConfirmedWriteIsBehind"},
+		test:    test{"internal/daemon/witness", "TestADiskThatLacksOneConfirmedWriteIsBehind"},
 		symptom: `an old disk's record passes for intact`,
 	},
 	{
 		name:    "disk-that-lacks-step-loses-records-that-its-run-has-yet-to-list",
-		test:    test{"internal/cluster/progress", "TestAStandInThatLacksAWriteToARecordThatHasJustRefilledIsBehind"},
+		test:    test{"internal/daemon/witness", "TestAStandInThatLacksAWriteToARecordThatHasJustRefilledIsBehind"},
 		symptom: `an old disk's record passes for intact`,
 	},
 	{
 		name:    "run-takes-no-step-before-its-first-count",
-		test:    test{"internal/cluster/progress", "TestAWriteBeforeARunsFirstCountPutsNoWholeDiskBehind"},
+		test:    test{"internal/daemon/witness", "TestAWriteBeforeARunsFirstCountPutsNoWholeDiskBehind"},
 		symptom: `the newest disk's record counts as lost`,
 	},
 	{
@@ -154,12 +154,12 @@ var stepGuards = []guard{
 	},
 	{
 		name:    "up-remembers-step-that-its-folder-refuses",
-		test:    test{"internal/cluster/progress", "TestAShardAnswersWhileItsDataFolderTakesNoStep"},
+		test:    test{"internal/daemon/witness", "TestAShardAnswersWhileItsDataFolderTakesNoStep"},
 		symptom: `passes for intact`,
 	},
 	{
 		name:    "seed-that-stands-in-for-folder-is-one-more",
-		test:    test{"internal/cluster/progress", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		test:    test{"internal/daemon/witness", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
 		symptom: `its step is not saved`,
 	},
 	{
@@ -169,7 +169,7 @@ var stepGuards = []guard{
 	},
 	{
 		name:    "runs-first-counts-ask-for-last-room",
-		test:    test{"internal/cluster/progress", "TestAShardThatRestartsWithNoRoomForACountAnswersReads"},
+		test:    test{"internal/daemon/witness", "TestAShardThatRestartsWithNoRoomForACountAnswersReads"},
 		symptom: `no read is answered`,
 	},
 	{
@@ -179,32 +179,32 @@ var stepGuards = []guard{
 	},
 	{
 		name:    "write-to-refilled-record-waits-until-that-is-listed",
-		test:    test{"internal/cluster/progress", "TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled"},
+		test:    test{"internal/daemon/witness", "TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled"},
 		symptom: `passes for intact`,
 	},
 	{
 		name:    "count-that-lists-record-is-saved-at-once",
-		test:    test{"internal/cluster/progress", "TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled"},
+		test:    test{"internal/daemon/witness", "TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled"},
 		symptom: `passes for intact`,
 	},
 	{
 		name:    "disk-that-has-written-since-its-copy-is-refused",
-		test:    test{"internal/cluster/progress", "TestADiskThatHasWrittenSinceItWasCopiedIsRefusedByTheCopy"},
+		test:    test{"internal/daemon/witness", "TestADiskThatHasWrittenSinceItWasCopiedIsRefusedByTheCopy"},
 		symptom: `is let in`,
 	},
 	{
 		name:    "count-that-was-taken-twice-puts-disk-behind",
-		test:    test{"internal/cluster/progress", "TestAShardDoesNotCountPastAMachineThatKnowsLittleMore"},
+		test:    test{"internal/daemon/witness", "TestAShardDoesNotCountPastAMachineThatKnowsLittleMore"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "machine-that-has-missed-counts-checks-its-last",
-		test:    test{"internal/cluster/progress", "TestAShardDoesNotCountPastAMachineThatKnowsLittleMore"},
+		test:    test{"internal/daemon/witness", "TestAShardDoesNotCountPastAMachineThatKnowsLittleMore"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "machine-that-has-only-restarted-is-not-outvoted",
-		test:    test{"internal/cluster/progress", "TestAMachineThatRestartsAndComesLateKeepsWhatItKnew"},
+		test:    test{"internal/daemon/witness", "TestAMachineThatRestartsAndComesLateKeepsWhatItKnew"},
 		symptom: `an old disk serves`,
 	},
 	{

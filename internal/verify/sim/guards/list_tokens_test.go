@@ -49,12 +49,12 @@ var tokenGuards = []guard{
 	},
 	{
 		name:    "monitor-makes-only-listed-calls",
-		test:    test{"internal/cluster/admin", "TestACallThatIsNotListedNeedsTheAdminRight"},
+		test:    test{"internal/daemon/admin", "TestACallThatIsNotListedNeedsTheAdminRight"},
 		symptom: `a monitor has made`,
 	},
 	{
 		name:    "monitor-sees-no-call-that-panicked",
-		test:    test{"internal/cluster/admin", "TestAMonitorIsNotShownACustomersCall"},
+		test:    test{"internal/daemon/admin", "TestAMonitorIsNotShownACustomersCall"},
 		symptom: `look is shown`,
 	},
 }

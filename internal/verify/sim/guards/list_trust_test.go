@@ -4,7 +4,7 @@ package guards
 var trustGuards = []guard{
 	{
 		name:    "only-trusted-records-cover-silent-one",
-		test:    test{"internal/keeper/provision", "TestOnlyTrustedRecordsCoverASilentOne"},
+		test:    test{"internal/records", "TestOnlyTrustedRecordsCoverASilentOne"},
 		symptom: `a suspect covers`,
 	},
 	{
@@ -14,27 +14,27 @@ var trustGuards = []guard{
 	},
 	{
 		name:    "disk-that-lacks-remembered-step-ends-streak",
-		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		test:    test{"internal/daemon/witness", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
 		symptom: `that the streak goes on is true`,
 	},
 	{
 		name:    "disk-of-another-run-ends-streak",
-		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		test:    test{"internal/daemon/witness", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
 		symptom: `that the streak goes on is true`,
 	},
 	{
 		name:    "resumed-memory-ends-streak",
-		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		test:    test{"internal/daemon/witness", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
 		symptom: `that the streak goes on is true`,
 	},
 	{
 		name:    "disk-that-is-behind-has-no-streak",
-		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		test:    test{"internal/daemon/witness", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
 		symptom: `that the streak goes on is true`,
 	},
 	{
 		name:    "step-is-noted-in-memory",
-		test:    test{"internal/cluster/progress", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
+		test:    test{"internal/daemon/witness", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
 		symptom: `that the streak goes on is true`,
 	},
 	{
@@ -86,32 +86,32 @@ var trustGuards = []guard{
 	},
 	{
 		name:    "warrants-of-two-boots-do-not-add-up",
-		test:    test{"internal/proto/witness", "TestANewBootsWarrantKeepsNothingOfTheLast"},
+		test:    test{"internal/quorum", "TestANewBootsWarrantKeepsNothingOfTheLast"},
 		symptom: `has outlasted a restart`,
 	},
 	{
 		name:    "warrant-ends-only-wait-for-silent-seed",
-		test:    test{"internal/cluster/progress", "TestAWarrantDoesNotEndTheWaitForAKeepersMachine"},
+		test:    test{"internal/daemon/witness", "TestAWarrantDoesNotEndTheWaitForAKeepersMachine"},
 		symptom: `got <nil>, want an error`,
 	},
 	{
 		name:    "no-disk-is-trusted-if-catalog-would-still-wait",
-		test:    test{"internal/cluster/trust", "TestNoDiskIsTrustedUnlessTheCatalogGoesOn"},
+		test:    test{"internal/daemon/trust", "TestNoDiskIsTrustedUnlessTheCatalogGoesOn"},
 		symptom: `disks are trusted in vain`,
 	},
 	{
 		name:    "seed-is-waited-for-until-it-is-absent",
-		test:    test{"internal/cluster/trust", "TestAPlanHasTheLeastTrustThatHelps"},
+		test:    test{"internal/daemon/trust", "TestAPlanHasTheLeastTrustThatHelps"},
 		symptom: `THHHH: the disks \[1 2 3 4\] are given trust`,
 	},
 	{
 		name:    "pause-is-no-silence",
-		test:    test{"internal/cluster/trust", "TestSilenceIsUnbrokenAndHeard"},
+		test:    test{"internal/daemon/trust", "TestSilenceIsUnbrokenAndHeard"},
 		symptom: `a pause has passed for silence`,
 	},
 	{
 		name:    "no-disk-is-trusted-unasked",
-		test:    test{"internal/cluster/admin", "TestNoShardIsWatchedWithoutTrustDisksAfter"},
+		test:    test{"internal/daemon/admin", "TestNoShardIsWatchedWithoutTrustDisksAfter"},
 		symptom: `it watches the shards`,
 	},
 }

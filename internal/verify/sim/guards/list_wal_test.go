@@ -6,7 +6,7 @@ import "github.com/ferrybook/mayfly/internal/verify/sim"
 var walGuards = []guard{
 	{
 		name:    "record-that-is-behind-counts-as-lost",
-		test:    test{"internal/keeper/provision", "TestARecordThatIsMarkedLostKeepsItsLog"},
+		test:    test{"internal/records", "TestARecordThatIsMarkedLostKeepsItsLog"},
 		symptom: `the records are iii, and not bbb`,
 	},
 	{
@@ -82,12 +82,12 @@ var walGuards = []guard{
 	},
 	{
 		name:    "memo-that-cannot-be-taken-stops-route",
-		test:    test{"internal/keeper/provision", "TestAMemoThatDoesNotJoinTheLogStopsTheGroup"},
+		test:    test{"internal/records", "TestAMemoThatDoesNotJoinTheLogStopsTheGroup"},
 		symptom: `the nodes say "", and an operator is offered a loss: false`,
 	},
 	{
 		name:    "memo-is-cut-to-fit-one-write",
-		test:    test{"internal/keeper/provision", "TestALogThatNoWriteHoldsLeavesAMemo"},
+		test:    test{"internal/records", "TestALogThatNoWriteHoldsLeavesAMemo"},
 		symptom: `the nodes say "", and an operator is offered a loss: false`,
 	},
 	{
@@ -151,7 +151,7 @@ var walGuards = []guard{
 	},
 	{
 		name:    "short-read-that-may-have-missed-something-is-not-taken-for-record",
-		test:    test{"internal/keeper/provision", "TestALongRecordIsReadWhole"},
+		test:    test{"internal/records", "TestALongRecordIsReadWhole"},
 		symptom: `the logs have .* entries \(<nil>\)`,
 	},
 	{

@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/shard/dump"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+// smallBackup returns a backup of one shard.
+func smallBackup(t *testing.T) (m Manifest, dir string) {
+	m, dir = manifestOf("a"), t.TempDir()
+	var plain bytes.Buffer
+	summary, err := dump.Write(&plain, onDisk(t, memstore.New(), "p"), func(store.Boot) error { return nil })
+	must(t, err)
+	m.Shards[0].Dump = &summary
+	must(t, os.WriteFile(dumpPath(dir, 0), zstd.EncodeTo(nil, plain.Bytes()), 0o600))
+	return m, dir
+}
+
+// The founding dates itself after the card, so this holds whatever the clock says.
+func TestARestoredCardHasTheLatestTimeThatItsManifestShows(t *testing.T) {
+	ahead := time.Now().AddDate(1, 0, 0)
+	for name, set := range map[string]func(*Manifest){
+		"the backup":       func(m *Manifest) { m.Began = ahead },
+		"a restore":        func(m *Manifest) { m.Restored = ahead.UnixMilli() },
+		"an accepted loss": func(m *Manifest) { m.Dated = uint64(ahead.UnixMilli()) },
+	} {
+		m := manifestOf("a")
+		set(&m)
+		if card, err := m.card(Target{}); err != nil || card.Restored != ahead.UnixMilli() {
+			t.Errorf("%s was at %d, and the card says %d: %v", name, ahead.UnixMilli(), card.Restored, err)
+		}
+	}
+}
+
+func TestARestoreThatIsCutShortCanBeRepeated(t *testing.T) {
+	m, dir := smallBackup(t)
+	own := stamp.Stamp{Origin: m.Origin()}
+	write := func(name string) func(string) error {
+		return func(data string) error {
+			return errors.Join(os.MkdirAll(filepath.Dir(filepath.Join(data, name)), 0o700), os.WriteFile(filepath.Join(data, name), []byte("torn"), 0o600))
+		}
+	}
+	steps := []func(data string) error{
+		write("restoring.new"), write("restoring"), write("store-0/STAMP.new"),
+		func(data string) error { return own.Replace(shardDir(data, 0)) },
+		write("store-0/records"), write("cluster.json.new"), write("cluster.json"),
+	}
+	var target Target
+	for last := range steps {
+		target = Target{Data: t.TempDir(), Self: "a"}
+		for _, step := range steps[:last+1] {
+			must(t, step(target.Data))
+		}
+		must(t, Restore(t.Context(), dir, m, target))
+		if card, err := datadir.ReadCard(target.Data); err != nil || card.Origin != m.Origin() {
+			t.Fatalf("after step %d the card is %+v: %v", last, card, err)
+		}
+	}
+
+	t.Log("but it clears no disk that has been mounted there since")
+	must(t, write("restoring")(target.Data))
+	must(t, own.Of("real").Replace(shardDir(target.Data, 0)))
+	before, _ := filesIn(target.Data)
+	err := Restore(t.Context(), dir, m, target)
+	if after, _ := filesIn(target.Data); err == nil || !slices.Equal(before, after) {
+		t.Errorf("a cluster's disk had %v, and has %v: %v", before, after, err)
+	}
+}

@@ -1,0 +1,36 @@
+package daemon
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
+)
+
+func TestAStartOutlastsABusyServiceButNotAMistake(t *testing.T) {
+	for name, value := range map[string]string{
+		"AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	} {
+		t.Setenv(name, value)
+	}
+	for exception, status := range map[string]int{"TooManyRequestsException": 429, "ServiceException": 500, "ResourceNotFoundException": 404} {
+		var calls atomic.Int64
+		service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if calls.Add(1) == 1 {
+				w.Header().Set("X-Amzn-ErrorType", exception)
+				w.WriteHeader(status)
+			}
+		}))
+		defer service.Close()
+		t.Setenv("AWS_ENDPOINT_URL_LAMBDA", service.URL)
+		m := &machine{Settings: Settings{Data: t.TempDir(), Functions: []string{"ferry"}}, self: "m"}
+		m.topology = topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Keepers: 1}}})
+		if err := m.awaitService(t.Context(), m.checkFunctions); (err != nil) != (status == 404) {
+			t.Errorf("after one %s: %v", exception, err)
+		}
+	}
+}

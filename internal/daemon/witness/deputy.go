@@ -1,0 +1,211 @@
+package witness
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+)
+
+// While the `up` of every witness hangs, the first shard of each seed is that machine's deputy, and the shards witness each other.
+// A deputy knows what its data folder does. It only follows a run that the folder has as the shard's last, so it lets no disk in.
+
+var errNoDeputy = errors.New("it is no deputy while an `up` notes its counts")
+
+// A deputy answers the calls of a witness at its shard's control port.
+type deputy struct {
+	folder func() string // is empty unless it is to act
+
+	mu     sync.Mutex // is held while it saves
+	copier datadir.Copier
+	known  atomic.Pointer[reading]
+}
+
+// A reading is what a data folder said at a time.
+type reading struct {
+	report
+	at time.Time
+}
+
+func (d *disk) deputy() http.Handler {
+	p := &deputy{folder: func() string {
+		if proxy := d.lookout.forsaken.Load(); proxy != nil && proxy.Deputy == d.cfg.Number {
+			return proxy.Folder
+		}
+		return ""
+	}}
+	mux := http.NewServeMux()
+	handle(mux, recallPath, func(_ *http.Request, body report) (any, error) { return p.recall(body) })
+	handle(mux, mirrorPath, func(_ *http.Request, body report) (any, error) { return struct{}{}, p.count(body) })
+	handle(mux, stepPath, func(_ *http.Request, k mark) (any, error) { return p.step(k) })
+	return mux
+}
+
+func (p *deputy) read(dir string) (report, error) {
+	if dir == "" {
+		return nil, errNoDeputy
+	}
+	began := time.Now()
+	known, err := Recall(dir)
+	if err == nil {
+		p.known.Store(&reading{known, began})
+	}
+	return known, err
+}
+
+func (p *deputy) recall(asker report) (sighting, error) {
+	number, err := asker.onlyShard()
+	if last, dir := p.known.Load(), p.folder(); err == nil && (dir == "" || last == nil || !isWithin(mutePatience, last.at)) {
+		_, err = p.read(dir)
+	}
+	if err != nil {
+		return sighting{}, err
+	}
+	return recollection{History: p.known.Load().report[number]}.sightingFor(asker[number]), nil
+}
+
+func (p *deputy) count(r report) error {
+	number, err := r.onlyShard()
+	if err != nil {
+		return err
+	}
+	_, err = p.save(number, r[number].last(), func(known History) error {
+		//guard:deputy-that-knows-better-notes-no-count false
+		if follows, _ := r[number].follows(known.latest()); !follows || (recollection{History: known}).knowsBetter(r[number]) {
+			return errBehind
+		}
+		return nil
+	})
+	return err
+}
+
+func (p *deputy) step(k mark) (mark, error) {
+	saved, err := p.save(k.Shard, Run{Boot: k.Boot, Step: k.Step}, func(History) error { return nil })
+	k.Step = saved.Step
+	return k, err
+}
+
+// save has the folder know that a run has come so far, unless vet objects to what it knows. It returns the run as the folder has it.
+func (p *deputy) save(number int, run Run, vet func(known History) error) (Run, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	dir := p.folder()
+	check := func() (Run, error) {
+		known, err := p.read(dir)
+		if err == nil {
+			err = vet(known[number])
+		}
+		//guard:deputy-follows-only-shards-last-run false
+		if err == nil && known[number].last().Boot != run.Boot {
+			err = errUnknownRun
+		}
+		return known[number].last(), err
+	}
+	had, err := check()
+	if err != nil {
+		return Run{}, err
+	}
+	runs, err := readDeputys(dir)
+	if err != nil {
+		return Run{}, err
+	}
+	runs[number] = History{had}
+	runs.takeRuns(report{number: {run}})
+	write := func(dir string) error {
+		return stamp.WriteFile(dir, datadir.DeputyFile, bytes.Repeat(seal(runs, datadir.ProgressFile), 2))
+	}
+	if err := write(dir); err != nil {
+		return Run{}, err
+	}
+	p.copier.Do(dir, 0, write)
+	// `up` may have woken, and saved another run. It reads this file after that, so one of the two sees the other.
+	return check()
+}
+
+// readDeputys returns the last run of each shard that a folder's deputy has ever followed. Its file has them twice, in case of damage.
+func readDeputys(dir string) (report, error) {
+	path := filepath.Join(dir, datadir.DeputyFile)
+	file, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return report{}, nil
+	}
+	for _, sealed := range [][]byte{file[:len(file)/2], file[len(file)/2:]} {
+		if runs := (report{}); unseal(sealed, datadir.ProgressFile, &runs) == nil {
+			return runs, nil
+		}
+	}
+	return nil, cmp.Or(err, fmt.Errorf("%s: %w", path, codec.ErrDamaged))
+}
+
+// takeRuns raises the runs that a report has, and adds none. It changes no history in place.
+func (r report) takeRuns(runs report) {
+	for number, h := range runs {
+		run := h.last()
+		if i := r[number].index(run.Boot); i >= 0 && r[number][i].Count < run.Count {
+			run.Step = max(run.Step, r[number][i].Step)
+			r[number] = slices.Clone(r[number])
+			r[number][i] = run
+		}
+		r.takeMarks(mark{Shard: number, Boot: run.Boot, Step: run.Step})
+	}
+}
+
+// hearDeputy has the mirror catch up with what its deputy has witnessed.
+func (m *Mirror) hearDeputy() error {
+	runs, err := readDeputys(m.cfg.Folder.Path())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	//guard:up-that-wakes-hears-its-deputy runs => report{-1: runs[-1]}
+	m.remembered.takeRuns(runs)
+	return err
+}
+
+// deputies returns the addresses of the other seeds' deputies by host, and the number of this machine's, or -1.
+func deputies(t topology.Topology, self string) (others map[string]string, own int) {
+	others, own = map[string]string{}, -1
+	for _, seed := range t.Seeds() {
+		switch shards := t.ShardsOn(seed.Host); {
+		case len(shards) == 0:
+		case seed.Host == self:
+			own = shards[0]
+		default:
+			others[seed.Host] = t.Servers[topology.Store][shards[0]].Control
+		}
+	}
+	return others, own
+}
+
+// orDeputy returns a machine with the address at which it is to be called.
+func (l *lookout) orDeputy(m topology.Machine) topology.Machine {
+	if proxy := l.forsaken.Load(); proxy != nil && proxy.Deputies[m.Host] != "" {
+		m.Control = proxy.Deputies[m.Host]
+	}
+	return m
+}
+
+// tellDeputies reports whether one has noted a count. It fails if any knows better.
+func (d *disk) tellDeputies(ctx context.Context, h History, given receipt) (noted bool, _ error) {
+	seeds := slices.DeleteFunc(slices.Clone(given.Others), func(m topology.Machine) bool { return given.Proxy.Deputies[m.Host] == "" })
+	for _, r := range gather(ctx, d.deputyRoll, seeds, func(ctx context.Context, to topology.Machine, _ *struct{}) error {
+		return d.others.Do(ctx, http.MethodPost, given.Proxy.Deputies[to.Host], mirrorPath, report{d.cfg.Number: h}, nil)
+	}) {
+		if noted = noted || r.succeeded(); isBehind(r.err) {
+			return false, errRestart
+		}
+	}
+	return noted, nil
+}

@@ -1,0 +1,100 @@
+package witness
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"math"
+	"os"
+	"sync"
+
+	"github.com/ferrybook/mayfly/internal/base/vmclock"
+	"github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// This file proves that a disk has lost nothing while only its shard's process restarted.
+//
+// No disk can show that, since it may have gone back too. But memory cannot go back while its machine runs on. So each
+// step is noted there before any answer that it covers leaves. A disk that has the last of them has every confirmed write.
+
+// A keepsake is what one run of a shard leaves for the next.
+type keepsake struct {
+	Streak quorum.Streak `json:"streak"`
+	Step   tally.Step    `json:"step"`
+	// Generation changes when the memory itself has gone back, if the hypervisor says so.
+	Generation uint64 `json:"generation"`
+}
+
+// A memory holds a keepsake. One without a file holds none. It is safe for concurrent use.
+type memory struct {
+	mu   sync.Mutex
+	file *os.File
+	kept keepsake
+}
+
+// begin returns the streak of a disk that opens under a boot. It last served under another, and has a step.
+func (m *memory) begin(file *os.File, last, boot store.Boot, step tally.Step) (quorum.Streak, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var k keepsake
+	err := json.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)).Decode(&k)
+	if k.Streak.EndsWith(boot) { // the gate is tried again
+		k.Streak = k.Streak[:len(k.Streak)-1]
+	}
+	//guard:disk-that-lacks-remembered-step-ends-streak step < k.Step => false
+	//guard:disk-of-another-run-ends-streak !k.Streak.EndsWith(last) => false
+	//guard:resumed-memory-ends-streak k.Generation != vmclock.Generation() => false
+	if err != nil || step < k.Step || !k.Streak.EndsWith(last) || k.Generation != vmclock.Generation() {
+		k.Streak = nil
+	}
+	m.file, m.kept = file, keepsake{k.Streak.With(boot), step, vmclock.Generation()}
+	return m.kept.Streak, m.write()
+}
+
+// note must return nil before a step is told.
+func (m *memory) note(step tally.Step) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.kept.Step = max(m.kept.Step, step)
+	return m.write()
+}
+
+// forget ends the streak. A shard that others have found behind may have gone back with its memory.
+func (m *memory) forget() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.kept.Streak = nil
+	m.write() // it needs no room that the last did not have
+}
+
+func (m *memory) write() error {
+	if m.file == nil {
+		return nil
+	}
+	text, _ := json.Marshal(m.kept) // it holds only numbers
+	_, err := m.file.WriteAt(text, 0)
+	return err
+}
+
+// storeStreak tells the rejoins of the streak, if the disk has one. It comes before the shard serves.
+// An outside store keeps its boot while only its shard restarts, and so needs none.
+func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
+	if d.cfg.Memory == nil || d.cfg.Location() != "" {
+		return nil
+	}
+	//guard:disk-that-is-behind-has-no-streak false
+	if len(v.Missed) > 0 {
+		found.Boot = 0
+	}
+	streak, err := d.memory.begin(d.cfg.Memory, found.Boot, d.boot, d.firstStep)
+	if err != nil || len(streak) == 1 {
+		return err
+	}
+	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{streak.Item()}}); err != nil {
+		slog.Warn("the shard cannot note that it has lost nothing, so its routes may wait for every other shard", "shard", d.cfg.Number, "err", err)
+	}
+	return nil
+}

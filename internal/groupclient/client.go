@@ -1,0 +1,142 @@
+package groupclient
+
+import (
+	"context"
+	"runtime"
+	"sync"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A Client is a Courier for goroutines. It is safe for concurrent use.
+type Client struct {
+	runner  *loop.Runner
+	courier *Courier
+	life    context.Context
+
+	// Calls reach the loop in a list that is used again. A closure for each would be 400 bytes of cold memory.
+	mu                sync.Mutex
+	dispatched, taken []dispatched
+	letters, opened   [][]byte
+	take              func() // takeAll, bound once
+}
+
+type dispatched struct {
+	to      group.Group
+	request mail.Request
+	done    func(state.Outcome, error)
+}
+
+// NewClient starts a courier that runs until ctx is done.
+func NewClient(ctx context.Context, post mailbox.Post) *Client {
+	return NewClientOn(ctx, "", post)
+}
+
+// NewClientOn is NewClient on one of the cluster's machines.
+func NewClientOn(ctx context.Context, machine string, post mailbox.Post) *Client {
+	runner := loop.NewRunner(loop.BusyPeriod)
+	c := &Client{runner: runner, courier: New(runner.Loop, post), life: ctx}
+	c.take = c.takeAll
+	c.courier.Wakes, c.courier.Echoes = true, true
+	c.courier.SetHost(mail.HostOf(machine))
+	c.courier.Crowded = func() {
+		// A crowded worker's reads share letters and confirmations without waiting for each other.
+		c.courier.Linger = 0
+	}
+	stop := post.Listen(c.courier.Address(), func(letter []byte) {
+		c.mu.Lock()
+		c.letters = append(c.letters, letter)
+		c.mu.Unlock()
+		runner.Post(c.take)
+	})
+	go func() {
+		defer stop()
+		runner.Run(ctx)
+	}()
+	return c
+}
+
+// Waiting is Courier.Waiting.
+func (c *Client) Waiting() int { return c.courier.Waiting() }
+
+// Post runs f in a coming turn. It does not wait.
+func (c *Client) Post(f func()) { c.runner.Post(f) }
+
+// Timing is Courier.Timing, for the done of a Dispatch.
+func (c *Client) Timing() Timing { return c.courier.Timing() }
+
+type timingKey struct{}
+
+// WithTiming has a Do with the context fill in t.
+func WithTiming(ctx context.Context, t *Timing) context.Context {
+	return context.WithValue(ctx, timingKey{}, t)
+}
+
+// Forget is Courier.Forget. It does not wait.
+func (c *Client) Forget(g group.ID) { c.runner.Post(func() { c.courier.Forget(g) }) }
+
+// Move is Courier.Move. It does not wait.
+func (c *Client) Move(g group.Group) { c.runner.Post(func() { c.courier.Move(g) }) }
+
+// Dispatch is Courier.Do. done runs on the courier's loop, so it must not wait.
+// It may never run, if the client stops.
+func (c *Client) Dispatch(g group.Group, r mail.Request, done func(state.Outcome, error)) {
+	c.mu.Lock()
+	c.dispatched = append(c.dispatched, dispatched{g, r, done})
+	c.mu.Unlock()
+	c.runner.Post(c.take) // for each, since the runner goes by how many events it has
+}
+
+// takeAll sends the calls that have been dispatched before it opens the mail. Answering is most of a gateway's turn.
+func (c *Client) takeAll() {
+	c.mu.Lock()
+	c.opened, c.letters = c.letters, c.opened[:0]
+	c.taken, c.dispatched = c.dispatched, c.taken[:0]
+	c.mu.Unlock()
+	for i := range c.taken {
+		d := &c.taken[i]
+		if l := c.runner.Loop; d.request.Wait > 0 {
+			d.request.Wait += l.Worked() - l.Now() // it counts from the turn's start, and the call may have come since
+		}
+		c.courier.Do(d.to, d.request, d.done)
+	}
+	if len(c.taken) > 0 && len(c.opened) > 0 {
+		c.runner.Loop.RunDeferred()
+		runtime.Gosched() // to those who write the letters
+	}
+	for _, letter := range c.opened {
+		c.courier.Deliver(letter)
+	}
+	clear(c.taken)
+	clear(c.opened)
+}
+
+// Do is Courier.Do, and waits. Giving up through ctx does not take r back, but it is not repeated after that.
+func (c *Client) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	type result struct {
+		state.Outcome
+		err    error
+		timing Timing
+	}
+	done := make(chan result, 1)
+	var t ticket // only on the loop
+	c.runner.Post(func() {
+		t = c.courier.do(g, r, func(o state.Outcome, err error) { done <- result{o, err, c.Timing()} })
+	})
+	select {
+	case res := <-done:
+		if wanted, ok := ctx.Value(timingKey{}).(*Timing); ok {
+			*wanted = res.timing
+		}
+		return res.Outcome, res.err
+	case <-ctx.Done():
+		c.runner.Post(func() { c.courier.giveUp(t) })
+		return state.Outcome{}, ctx.Err()
+	case <-c.life.Done():
+		return state.Outcome{}, c.life.Err()
+	}
+}

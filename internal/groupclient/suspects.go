@@ -1,0 +1,211 @@
+package groupclient
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A call for which the state machine hangs, or ends its process, takes the leader with it. Sent to each new
+// leader with all the others, it would keep the group down. Only the courier outlives those leaders, so it finds that call.
+//
+// A call that has outlasted two leaders is set aside until the next has answered something, so that other calls go
+// first. Such suspects are then tried together, and if that leader is lost too, by halves. One that alone is followed by
+// the loss of a leader waits, and longer each time. All this only delays: a suspect is never told that it has failed.
+
+const (
+	suspectAfter = 2 // leaders
+	// A leader that is heard for so long after a trial has begun was not ended by it.
+	acquitAfter = health.Doubt
+	// After a trial that a suspect has failed alone, it waits for this long, and for eight times as long after each further one.
+	firstBar, longestBar = health.Doubt, time.Minute
+	// maxSuspicions is how many commands a group's docket remembers, before it forgets those that have never been barred.
+	maxSuspicions = 4096
+)
+
+// A suspicion is what is known against a command or a query. It outlives a call, since the caller will try again.
+type suspicion struct {
+	sent    bool          // to this term's leader
+	tried   time.Duration // when its trial there began, or 0
+	lost    int           // leaders that were sent it, and did not answer
+	failed  int           // trials
+	bar     time.Duration
+	barEnds time.Duration
+}
+
+// A docket is one group's suspects.
+type docket struct {
+	suspicions map[uint64]*suspicion // by the sums of their commands
+	aside      queue
+	onTrial    int    // calls
+	greeted    uint64 // the last term whose leader has answered a probe
+	serving    uint64 // the same, or 0 if that was too long ago
+	probing    bool
+}
+
+// sumOf leaves out the ID, which no state machine sees.
+func sumOf(k *call) uint64 { return sum(uint64(k.Verb), &state.Command{Scope: k.Scope, Body: k.Body}) }
+
+// recognize is told of a new call, and reports whether it has been set aside.
+func (c *Courier) recognize(k *call) bool {
+	if len(k.to.suspicions) == 0 {
+		return false
+	}
+	k.suspicion = k.to.suspicions[sumOf(k)]
+	return c.setAside(k)
+}
+
+// unanswered notes that the present leader has not answered a call, if it was sent that.
+func (d *destination) unanswered(k *call) {
+	if !k.gated() || k.queue != &d.owed {
+		return
+	}
+	if d.suspicions == nil {
+		d.suspicions = map[uint64]*suspicion{}
+	}
+	if len(d.suspicions) >= maxSuspicions {
+		maps.DeleteFunc(d.suspicions, func(_ uint64, s *suspicion) bool { return s.bar == 0 })
+	}
+	key := sumOf(k)
+	k.suspicion = cmp.Or(d.suspicions[key], k.suspicion, new(suspicion))
+	k.suspicion.sent, d.suspicions[key] = true, k.suspicion
+}
+
+// acquit is told of a call that has been answered.
+func (d *destination) acquit(k *call) {
+	if k.suspicion != nil {
+		*k.suspicion = suspicion{}
+		delete(d.suspicions, sumOf(k))
+	}
+}
+
+// leaderLost is told that a new term has begun, who led the last, and when that one was last heard.
+func (c *Courier) leaderLost(d *destination, former group.Node, heard time.Duration) {
+	survived := d.leader == former && d.Size() > 1 // a follower is elected sooner than a worker is replaced
+	// A lone node that hangs takes seconds to replace, and stops all the groups of its worker. So once is enough, and those go first.
+	hung := d.Size() == 1 && d.owed.first != nil && c.loop.Now() >= d.owed.first.sent+health.Silence
+	for k := d.owed.first; k != nil; k = k.next {
+		d.unanswered(k)
+	}
+	var failed []*suspicion
+	for _, s := range d.suspicions {
+		if s.sent {
+			s.lost++
+		}
+		if s.sent && hung {
+			s.lost, s.barEnds = max(s.lost, suspectAfter), c.loop.Now()+firstBar
+		}
+		if s.sent && s.tried != 0 && !survived && heard < s.tried+acquitAfter {
+			s.failed, failed = s.failed+1, append(failed, s)
+		}
+		s.sent, s.tried = false, 0
+	}
+	if len(failed) == 1 {
+		s := failed[0]
+		s.bar = min(max(8*s.bar, firstBar), longestBar)
+		s.barEnds = c.loop.Now() + c.loop.Jitter(s.bar)
+	}
+}
+
+// setAside takes a call that is in no queue, if it is a suspect.
+func (c *Courier) setAside(k *call) bool {
+	s, d := k.suspicion, k.to
+	if s == nil || s.lost < suspectAfter {
+		return false
+	}
+	k.queue = &d.aside
+	k.queue.push(k)
+	k.timer.Reset(0)
+	return true
+}
+
+// review runs once a call has been set aside, and again when its bar ends.
+func (c *Courier) review(k *call) {
+	next := k.began + Deadline
+	if ends := k.suspicion.barEnds; ends > c.loop.Now() {
+		next = min(next, ends)
+	} else if ends != 0 {
+		k.to.serving = 0 // another courier's suspect may have ended the leader meanwhile
+	}
+	k.timer.Reset(next - c.loop.Now())
+	c.nextTrial(k.to)
+}
+
+func (k *call) isAside() bool { return k.queue == &k.to.aside }
+
+// nextTrial sends the suspects whose turn it is, unless others are on trial.
+func (c *Courier) nextTrial(d *destination) {
+	if d.aside.first == nil || d.onTrial > 0 || d.probing {
+		return
+	}
+	if d.serving != d.term {
+		c.probe(d)
+		return
+	}
+	chosen := d.choose(c.loop.Now())
+	for k, next := d.aside.first, (*call)(nil); k != nil; k = next {
+		if next = k.next; chosen[k.suspicion] {
+			c.unqueue(k)
+			k.onTrial, k.suspicion.tried = true, c.loop.Now()
+			d.onTrial++
+			c.offer(k)
+		}
+	}
+}
+
+// probe finds out when the leader serves.
+func (c *Courier) probe(d *destination) {
+	d.probing = true
+	c.start(d.Group, harmless, func(_ state.Outcome, err error) {
+		c.loop.Defer(func() { c.nextTrial(d) })
+		if d.probing = false; err == ErrTimeout {
+			return
+		}
+		// Every courier learns of a new leader at once. If their trials began together, they would all fail by one call.
+		for k := d.aside.first; k != nil && d.greeted != d.term; k = k.next {
+			if s := k.suspicion; s.bar > 0 {
+				s.barEnds = max(s.barEnds, c.loop.Now()+c.loop.Jitter(firstBar))
+				k.timer.Reset(0)
+			}
+		}
+		d.serving, d.greeted = d.term, d.term
+	})
+}
+
+// choose returns the suspects that are not barred, and have failed the fewest trials. If they have failed any, or another
+// loss would be dear, it returns the newer half: the older were there when the trouble began.
+func (d *destination) choose(now time.Duration) map[*suspicion]bool {
+	var due []*suspicion
+	chosen, least := map[*suspicion]bool{}, math.MaxInt
+	for k := d.aside.first; k != nil; k = k.next {
+		if s := k.suspicion; s.barEnds <= now {
+			least = min(least, s.failed)
+		}
+	}
+	for k := d.aside.first; k != nil; k = k.next {
+		if s := k.suspicion; s.barEnds <= now && s.failed == least && !chosen[s] {
+			due, chosen[s] = append(due, s), true
+		}
+	}
+	if least > 0 || d.Size() == 1 {
+		for _, s := range due[:len(due)/2] {
+			delete(chosen, s)
+		}
+	}
+	return chosen
+}
+
+// endTrial is told of a call that has ended, or whose leader has gone.
+func (c *Courier) endTrial(k *call) {
+	if d := k.to; k.onTrial {
+		k.onTrial = false
+		if d.onTrial--; d.onTrial == 0 {
+			c.loop.Defer(func() { c.nextTrial(d) })
+		}
+	}
+}
