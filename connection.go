@@ -22,11 +22,11 @@ import (
 // A connection reaches one instance of a cluster. What it has learned there, such
 // as the numbers of groups, may be false in the next.
 type connection struct {
-	instance  string
-	courier   *groupclient.Client
-	catalog   *catalog.Client
-	publisher *catalog.Publisher
-	close     func() error
+	instance    string
+	groupClient *groupclient.Client
+	catalog     *catalog.Client
+	publisher   *catalog.Publisher
+	close       func() error
 
 	refused atomic.Pointer[protocol.MismatchError] // why it was closed, if its calls are not to be repeated
 }
@@ -55,11 +55,11 @@ func (d *dialer) connect(instance string) (*connection, error) {
 		d.latest.Store(&next)
 	})
 	life, stop := context.WithCancel(context.Background())
-	c := &connection{instance: instance, courier: groupclient.NewClient(life, post)}
-	c.catalog = catalog.NewClient(c.courier, catalog.Config{
+	c := &connection{instance: instance, groupClient: groupclient.NewClient(life, post)}
+	c.catalog = catalog.NewClient(c.groupClient, catalog.Config{
 		Cluster: card.Cluster, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards,
 		Databases: len(slices.Compact(slices.Sorted(slices.Values(card.Stores)))),
-		Deleted:   c.courier.Forget, Moved: c.courier.Move,
+		Deleted:   c.groupClient.Forget, Moved: c.groupClient.Move,
 	})
 	c.publisher = &catalog.Publisher{Client: c.catalog, Post: post}
 	c.close = func() error { stop(); return errors.Join(post.Close(), hangUp()) }

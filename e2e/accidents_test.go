@@ -193,7 +193,7 @@ func TestADatabaseThatIsRestoredInPlaceIsBehind(t *testing.T) {
 	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
 	c.seatIsFree("route-2")
 	c.runsOn()
-	revive := c.withoutWorkers() // whose memos would save the booking
+	revive := c.withoutWorkers() // whose saved tails would save the booking
 	eventually(t, "the restore is not chosen to end a deadlock", func() bool {
 		return db.Try("pg_restore", "--clean", "--single-transaction", "--dbname="+db.URL, "dump") == nil
 	})
@@ -208,7 +208,7 @@ func TestADatabaseThatIsRestoredInPlaceIsBehind(t *testing.T) {
 	c.seatIsFree("route-2")
 }
 
-// Bug V10. The same under workers that run on. The route stops as before, but their memos have the later booking.
+// Bug V10. The same under workers that run on. The route stops as before, but their saved tails have the later booking.
 func TestADatabaseThatIsRestoredUnderItsWorkersUndoesNoBooking(t *testing.T) {
 	t.Parallel()
 	db := pgtest.New(t)
@@ -224,7 +224,7 @@ func TestADatabaseThatIsRestoredUnderItsWorkersUndoesNoBooking(t *testing.T) {
 	})
 	c.waitsForDisks("route-2")
 	c.waitsForDisks("$catalog")
-	c.awaitMemos(g)
+	c.awaitSavedTails(g)
 	c.replaceCatalog("--store", db.URL)
 	c.mustAcceptLoss("with what workers remembered", "--all")
 	c.seatIsTaken("route-1")

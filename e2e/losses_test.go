@@ -91,7 +91,7 @@ func (c cluster) unmount(shards ...string) (mount func()) {
 // wipe has running shards come back empty, together.
 func (c cluster) wipe(shards ...string) { c.wipeAnd(func() {}, shards...) }
 
-// wipeAndForget is wipe, but no worker lives to leave a memo of what the shards held.
+// wipeAndForget is wipe, but no worker lives to leave a saved tail of what the shards held.
 func (c cluster) wipeAndForget(shards ...string) { c.wipeAnd(c.killWorkers, shards...) }
 
 func (c cluster) killWorkers() {

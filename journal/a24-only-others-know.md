@@ -18,7 +18,7 @@ A rejoin that needs every record reads the memos, and extends its log from any t
 A memo begins after an entry that a snapshot has covered. If no other log reaches that entry, a majority has lost it: the route stops and says so, and `accept-loss` lists it. A minority's loss cannot bring that about.
 A memo is taken [whole](a47-a-memo-was-taken-in-part.md), [however large](a48-a-large-memo-stops-a-route.md). A memo names its [era](a25-only-a-paused-leader-knows-the-term.md), and counts for nothing after an acceptance.
 
-**Where only a gateway knows.** Each answer [names the last write](../internal/node/hearsay.go) that is committed, and each request the latest that its courier has been told of. A leader that lacks it answers nothing more. As a rule it is a zombie.
+**Where only a gateway knows.** Each answer [names the last write](../internal/node/highwater.go) that is committed, and each request the latest that its courier has been told of. A leader that lacks it answers nothing more. As a rule it is a zombie.
 But if it then confirms that it still leads, a majority has lost the entry, and it and its followers mark their records as lost. The route stops as for any other loss, until the disks are back or the loss is accepted.
 No minority's fault can bring that about: only a committed entry is ever named, and a leader that is confirmed later has every one.
 

@@ -12,7 +12,7 @@
 
 Only the last was built.
 
-**Fix.** Once a shift's launch has waited a second at full launchers, its groups that have yet to serve [move](../internal/keeper/shifts.go) to a shift with more workers and a free seat.
+**Fix.** Once a shift's launch has waited a second at full launchers, its groups that have yet to serve [move](../internal/keeper/dynamiccrews.go) to a shift with more workers and a free seat.
 
 **Cost.** Each such waking takes that second longer. A lone machine keeps its limit, which spares it.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The leader let a request from another machine pass, since that machine's clock would give a freeze away. This one did not.
 
-**Fix.** M4's test of the courier's machine is gone. Every call [waits](../internal/node/lobby.go) until a quorum of clocks has been read since it came, unless the time rests on one machine. Five things came with that:
+**Fix.** M4's test of the courier's machine is gone. Every call [waits](../internal/node/clockwait.go) until a quorum of clocks has been read since it came, unless the time rests on one machine. Five things came with that:
 
 - Answers from before the freeze could still arrive after the new ones, and set the time back by 30 s, in M4's case too. A reading that has been overtaken no longer counts. If a peer is well ahead, the call waits until the new readings tell the time by themselves.
 - A leader with too few readings waits too, since the ones on their way may be from before the freeze.

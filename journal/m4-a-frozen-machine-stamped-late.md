@@ -7,7 +7,7 @@ A hold that came afterwards, through the gateway on that machine, was stamped 30
 
 **Cause.** To the leader its readings of the peers' clocks still seemed fresh. A request gives a freeze away by its courier's clock, and this courier had been frozen too.
 
-**Fix.** A request from the leader's own machine waits until a quorum of clocks, not all that machine's, has been read since it came ([lobby.go](../internal/node/lobby.go)). If they show a leap, the older readings go.
+**Fix.** A request from the leader's own machine waits until a quorum of clocks, not all that machine's, has been read since it came ([lobby.go](../internal/node/clockwait.go)). If they show a leap, the older readings go.
 One round of heartbeats is under way at a time, and serves all who came before it.
 
 A request from *before* a freeze may still be stamped with the time before it. That time is one at which the call was open, and no program can tell it from a freeze just after the stamp.

@@ -9,7 +9,7 @@ A keeper kept replacing the lane's workers, some 390 in two minutes, and no writ
 
 **Cause.** The process goes on to the spares, and the workers, who have lost nothing, do not listen there. It takes four servers or more, and dead links to three, which are on different machines if there are any.
 
-**Fix.** Gateways and keepers listen on every server, so one that has lost a hand can still reach the others. It [beckons](../mailbox/natsbox/beckon.go) on its spare every 300 ms. One of them, at random, passes
+**Fix.** Gateways and keepers listen on every server, so one that has lost a hand can still reach the others. It [beckons](../mailbox/natsbox/redirect.go) on its spare every 300 ms. One of them, at random, passes
 that on by the hand, and the lane's workers then use the spare as well, until 5 s after the last beckon.
 
 On six real machines with four servers, one machine's packets from three of them were dropped. Its gateway had not written to every route after 67 s. Now it had after 4.5 s, most of which it takes to give up three silent

@@ -9,7 +9,7 @@ The first one's worker still had all ten entries, and the route went on from the
 
 **Cause.** A memo goes in one write with the record's next value. One that did not fit was left out, and nothing said so.
 
-**Fix.** A memo [keeps the last 3.5 MB](../internal/node/wal/memo.go) of such a log. A leader takes no command once it has 2 MB of log, so what is cut off is committed, as a memo's root must be.
+**Fix.** A memo [keeps the last 3.5 MB](../internal/node/wal/savedtail.go) of such a log. A leader takes no command once it has 2 MB of log, so what is cut off is committed, as a memo's root must be.
 If the other logs reach that far, they are extended. If not, a majority has lost something, and the route stops and says so.
 
 **Cost.** None to an ordinary log, which is shorter.

@@ -6,7 +6,7 @@
 
 **Open.** Two options were rejected by reading, and neither was run.
 
-- The keeper could store the term in lost records too. But a rejoin takes that term as proof that the record's worker has [stored its memo](../internal/node/rejoin/memos.go). A worker that the keeper does not hear may be the last to know of a write.
+- The keeper could store the term in lost records too. But a rejoin takes that term as proof that the record's worker has [stored its memo](../internal/node/rejoin/savedtails.go). A worker that the keeper does not hear may be the last to know of a write.
 - The keeper could dismiss crews sooner. Duplicates and predecessors fill the launchers for that long too, and each round would still take a worker's start.
 
 **Test.** `sim.TestShardsRestartInTimeAtFullLaunchersWithAnEmptyDisk`, expected to fail: four of eight routes have no answer after 5 s. With room for all, none is late.

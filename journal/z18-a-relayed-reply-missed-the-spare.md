@@ -7,7 +7,7 @@ Two routes of six had no answer at that gateway for as long as the cut lasted. N
 
 **Cause.** The keeper heard the call on the spare and [relayed](a130-only-the-keeper-hears-the-workers.md) it, but sent the reply by the hand. Only workers heeded [beckons](m7-deaf-on-a-lane.md).
 
-**Fix.** A gateway or keeper that has lost a hand also [beckons by name](../mailbox/natsbox/beckon.go) whoever it writes to. If that is a gateway or keeper, it uses the spare as well for 5 s.
+**Fix.** A gateway or keeper that has lost a hand also [beckons by name](../mailbox/natsbox/redirect.go) whoever it writes to. If that is a gateway or keeper, it uses the spare as well for 5 s.
 Every route of that run was then answered within 1.5 s.
 
 For all of them to heed every beckon would flood a cluster whose servers are really dead. To answer any letter by the spare that it came by would keep a worker in its place that has lost its peers.

@@ -17,7 +17,7 @@ func TestBookingCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 	routes := ledgertest.New("r")
-	backend := gateway.Backend{Courier: routes, Catalog: routes, Ready: routes.Ready}
+	backend := gateway.Backend{GroupClient: routes, Catalog: routes, Ready: routes.Ready}
 	go gateway.New(api.Endpoints, backend, auth.Security{Token: "secret"}, gateway.Limits{}).Serve(t.Context(), l)
 	t.Setenv("MAYFLY_GATEWAY", l.Addr().String())
 	t.Setenv("MAYFLY_TOKEN", "secret")

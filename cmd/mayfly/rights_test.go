@@ -22,7 +22,7 @@ func TestEachRightIsEnoughForItsCommands(t *testing.T) {
 	for _, right := range []string{"log", "seats", "sell", "schedule"} {
 		security.Tokens += "name=n allow=" + right + " token=" + right + "\n"
 	}
-	go gateway.New(api.Endpoints, gateway.Backend{Courier: routes, Catalog: routes}, security, gateway.Limits{}).Serve(t.Context(), l)
+	go gateway.New(api.Endpoints, gateway.Backend{GroupClient: routes, Catalog: routes}, security, gateway.Limits{}).Serve(t.Context(), l)
 	t.Setenv("MAYFLY_GATEWAY", l.Addr().String())
 	for _, step := range [][3]string{
 		{"schedule", "open r s", "opened s"}, {"sell", "hold r s --customer ada", "b2 held"}, {"sell", "extend r s b2", "b2 held"},

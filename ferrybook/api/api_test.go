@@ -20,7 +20,7 @@ func newCaller(t testing.TB, c *ledgertest.Cluster, s auth.Security, http2 bool)
 		t.Fatal(err)
 	}
 	var serving sync.WaitGroup
-	g := gateway.New(Endpoints, gateway.Backend{Courier: c, Catalog: c, Ready: c.Ready}, s, gateway.Limits{})
+	g := gateway.New(Endpoints, gateway.Backend{GroupClient: c, Catalog: c, Ready: c.Ready}, s, gateway.Limits{})
 	serving.Go(func() { g.Serve(t.Context(), l) })
 	t.Cleanup(serving.Wait)
 	return apitest.NewCaller(t, l.Addr().String(), http2)

@@ -33,7 +33,7 @@ func gatewayURL(ctx context.Context) string {
 		panic(err)
 	}
 	c := ledgertest.New("route-1")
-	go gateway.New(api.Endpoints, gateway.Backend{Courier: c, Catalog: c, Ready: c.Ready}, auth.Security{}, gateway.Limits{}).Serve(ctx, l)
+	go gateway.New(api.Endpoints, gateway.Backend{GroupClient: c, Catalog: c, Ready: c.Ready}, auth.Security{}, gateway.Limits{}).Serve(ctx, l)
 	return "http://" + l.Addr().String()
 }
 
@@ -184,7 +184,7 @@ func TestARepeatThatReachesNobodyIsStillUndecided(t *testing.T) {
 	must(direct.Hold(ctx, hold, client.WithKey(u.Key)))
 }
 
-// A repeater is a courier whose first reply to every request is lost.
+// A repeater is a group client whose first reply to every request is lost.
 type repeater struct{ *ledgertest.Cluster }
 
 func (c repeater) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
@@ -194,7 +194,7 @@ func (c repeater) Do(ctx context.Context, g group.Group, r mail.Request) (state.
 
 func TestARetirementThatTheGatewayRepeatedSucceeds(t *testing.T) {
 	l, routes := must(net.Listen("tcp", "127.0.0.1:0")), ledgertest.New("r")
-	go gateway.New(api.Endpoints, gateway.Backend{Courier: repeater{routes}, Catalog: routes}, auth.Security{}, gateway.Limits{}).Serve(t.Context(), l)
+	go gateway.New(api.Endpoints, gateway.Backend{GroupClient: repeater{routes}, Catalog: routes}, auth.Security{}, gateway.Limits{}).Serve(t.Context(), l)
 	s := must(client.New(client.Config{Gateways: []string{l.Addr().String()}})).Route("r").Sailing("s")
 	must(s.Open(t.Context(), 1))
 	if _, err := s.Retire(t.Context()); err != nil {

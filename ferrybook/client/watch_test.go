@@ -111,7 +111,7 @@ func TestAWatchEndsAtARestoreAndNotAtARestart(t *testing.T) {
 		defer stop()
 		for i, cluster := range []string{"first", next} {
 			l, routes := must(net.Listen("tcp", "127.0.0.1:0")), ledgertest.New("r")
-			g := gateway.New(api.Endpoints, gateway.Backend{Courier: routes, Catalog: routes, Cluster: cluster}, auth.Security{}, gateway.Limits{})
+			g := gateway.New(api.Endpoints, gateway.Backend{GroupClient: routes, Catalog: routes, Cluster: cluster}, auth.Security{}, gateway.Limits{})
 			go g.Serve([]context.Context{first, t.Context()}[i], l)
 			gateways = append(gateways, l.Addr().String())
 			must(must(client.New(client.Config{Gateways: gateways[i:]})).Route("r").Sailing("s").Open(t.Context(), 1+i))

@@ -20,7 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
-// A direct is a courier that runs the Machine itself, and the Tx that it uses.
+// A direct is a group client that runs the Machine itself, and the Tx that it uses.
 type direct struct {
 	state.Tx
 	mu      sync.Mutex
@@ -305,7 +305,7 @@ func FuzzMachine(f *testing.F) {
 	})
 }
 
-// A race is a courier that lets a rival go first, once, just before a write.
+// A race is a group client that lets a rival go first, once, just before a write.
 type race struct {
 	*direct
 	rival func()

@@ -33,8 +33,8 @@ const fallbackAfter = time.Second
 // WatchEvery is how often [Client.Watch] asks what has changed.
 const WatchEvery = time.Second
 
-// A Courier carries requests to groups. *courier.Client is one.
-type Courier interface {
+// A GroupClient carries requests to groups. *groupClient.Client is one.
+type GroupClient interface {
 	Do(context.Context, group.Group, mail.Request) (state.Outcome, error)
 }
 
@@ -78,10 +78,10 @@ type Config struct {
 // at most one read on its way however many callers wait, so a flood of unknown
 // names cannot swamp the catalog's group. It is safe for concurrent use.
 type Client struct {
-	courier Courier
-	cfg     Config
-	group   group.Group
-	leapt   atomic.Bool // see HasLeapt
+	groupClient GroupClient
+	cfg         Config
+	group       group.Group
+	leapt       atomic.Bool // see HasLeapt
 
 	publishing singleflight.Group
 
@@ -108,7 +108,7 @@ type refresh struct {
 }
 
 // NewClient returns a client. It reads nothing until it is asked.
-func NewClient(c Courier, cfg Config) *Client {
+func NewClient(c GroupClient, cfg Config) *Client {
 	if cfg.Random == nil {
 		cfg.Random = rand.Uint64
 	}
@@ -117,7 +117,7 @@ func NewClient(c Courier, cfg Config) *Client {
 		cfg.Fallback = &Copies{shards: cfg.Shards, only: g.ID}
 	}
 	l := newMerger()
-	return &Client{courier: c, cfg: cfg, group: g, confirmed: l, list: l, recent: map[string]group.Group{}, changed: make(chan struct{})}
+	return &Client{groupClient: c, cfg: cfg, group: g, confirmed: l, list: l, recent: map[string]group.Group{}, changed: make(chan struct{})}
 }
 
 // Group returns the catalog's own group, in the latest placement that the client knows.
@@ -373,7 +373,7 @@ func (c *Client) read(ctx context.Context) {
 		if r == nil {
 			return
 		}
-		// No one caller may cancel the read. The courier has its own deadline.
+		// No one caller may cancel the read. The group client has its own deadline.
 		stop := task.Beside(ctx, c.recallWhileSlow)
 		answers, err := c.readSince(ctx, since)
 		if err == nil {
@@ -436,7 +436,7 @@ func (c *Client) recallWhileSlow(ctx context.Context) {
 }
 
 func (c *Client) call(ctx context.Context, verb mail.Verb, command state.Command) ([]byte, error) {
-	o, err := c.courier.Do(ctx, c.group, mail.Request{Verb: verb, Command: command})
+	o, err := c.groupClient.Do(ctx, c.group, mail.Request{Verb: verb, Command: command})
 	if err == nil && o.Status != state.Decided {
 		err = fmt.Errorf("unexpected status %d", o.Status)
 	}

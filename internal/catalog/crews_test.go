@@ -12,7 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
-func packed(t *testing.T, d Courier, p Packing, cfg Config) *Client {
+func packed(t *testing.T, d GroupClient, p Packing, cfg Config) *Client {
 	t.Helper()
 	c := NewClient(d, cfg)
 	repack(t, c, p)

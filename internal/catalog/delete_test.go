@@ -36,13 +36,13 @@ func TestALateDeletionSparesTheNextRouteOfItsName(t *testing.T) {
 
 // A slowPost holds back every write.
 type slowPost struct {
-	Courier
+	GroupClient
 	held []mail.Request
 }
 
 func (p *slowPost) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	if r.Verb != mail.Write {
-		return p.Courier.Do(ctx, g, r)
+		return p.GroupClient.Do(ctx, g, r)
 	}
 	p.held = append(p.held, r)
 	return state.Outcome{}, context.DeadlineExceeded
@@ -51,13 +51,13 @@ func (p *slowPost) Do(ctx context.Context, g group.Group, r mail.Request) (state
 func TestALateCreationDoesNotBringBackADeletedRoute(t *testing.T) {
 	r := newRoute(t)
 	r.name = "b"
-	post := &slowPost{Courier: r.courier}
+	post := &slowPost{GroupClient: r.groupClient}
 	if err := NewClient(post, r.cfg).Create(t.Context(), "", []string{r.name}, 5); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatal(err)
 	}
 	check(t, r.Create(t.Context(), "", []string{r.name}, 5))
 	check(t, r.deleteLife(r.entry().ID))
-	_, err := r.courier.Do(t.Context(), r.group, post.held[0])
+	_, err := r.groupClient.Do(t.Context(), r.group, post.held[0])
 	if check(t, err); r.entry().ID != 0 {
 		t.Errorf("the deleted route is back: %+v", r.entry())
 	}

@@ -84,7 +84,7 @@ func (c *Client) readStretch(ctx context.Context, since, until Revision) (answer
 	return answers, nil
 }
 
-// readPages cannot use task.Each, since outside a task the courier blocks its caller.
+// readPages cannot use task.Each, since outside a task the group client blocks its caller.
 func (c *Client) readPages(ctx context.Context, stretches []*stretch) error {
 	if len(stretches) == 0 {
 		return nil

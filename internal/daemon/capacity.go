@@ -45,12 +45,12 @@ func (s *Settings) unlessIdle(limit int) int {
 
 // mostAwake returns how many routes can be awake at a time, or 0 if this machine cannot tell.
 func (m *machine) mostAwake() int {
-	size, _ := m.shiftLimits()
-	return min(m.mostShifts()*size, cmp.Or(m.routesThatFit(), math.MaxInt))
+	size, _ := m.dynamicCrewLimits()
+	return min(m.mostDynamicCrews()*size, cmp.Or(m.routesThatFit(), math.MaxInt))
 }
 
-// mostShifts returns how many crews the launchers have room for beside the catalog's, or 0 if this machine cannot tell.
-func (m *machine) mostShifts() int {
+// mostDynamicCrews returns how many crews the launchers have room for beside the catalog's, or 0 if this machine cannot tell.
+func (m *machine) mostDynamicCrews() int {
 	workers := m.clusterWorkers()
 	if workers == 0 {
 		return 0

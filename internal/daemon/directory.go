@@ -160,9 +160,9 @@ func (r *running) announce(ctx context.Context, m *machine) {
 	}
 }
 
-// A lazyCourier connects to the mailbox servers only if it is used, which on most machines of a large cluster it never is.
-type lazyCourier func() *groupclient.Client
+// A lazyGroupClient connects to the mailbox servers only if it is used, which on most machines of a large cluster it never is.
+type lazyGroupClient func() *groupclient.Client
 
-func (c lazyCourier) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+func (c lazyGroupClient) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	return c().Do(ctx, g, r)
 }

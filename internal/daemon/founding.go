@@ -146,7 +146,7 @@ func (r *running) openCatalog(ctx context.Context) error {
 		return err
 	}
 	defer shards.Close()
-	stopped, err := disks.Found(ctx, shards, r.courier, founding)
+	stopped, err := disks.Found(ctx, shards, r.groupClient, founding)
 	if errors.Is(err, catalog.ErrNoCopy) {
 		return fmt.Errorf("%w: if its volumes were not mounted, stop `up`, mount them, and run `mayfly restore --in-place --cluster-id %s`", err, r.origin.Cluster)
 	}

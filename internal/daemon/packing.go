@@ -96,8 +96,8 @@ func (s *Settings) lonePacking() catalog.Packing {
 // workers returns how many workers --routes needs on a lone machine or on functions, apart from the catalog's.
 func (s *Settings) workers() int { return s.lonePacking().CrewsFor(s.awakeRoutes()) * s.Replicas }
 
-// shiftLimits returns how many routes that are awake may share workers, and how many calls a second.
-func (m *machine) shiftLimits() (routes int, calls float64) {
+// dynamicCrewLimits returns how many routes that are awake may share workers, and how many calls a second.
+func (m *machine) dynamicCrewLimits() (routes int, calls float64) {
 	const callsPerRoute = 40 // at the peak, which a stored crew carries
 	usual := m.autoPacking(1, 1, 1).Most
 	if !m.IsLone() {

@@ -184,17 +184,17 @@ func (s *switchable) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // running is a machine in an instance of its cluster.
 type running struct {
 	*machine
-	member     *instance.Member
-	supervisor supervisor.Supervisor
-	agent      *agent.Agent
-	api        *admin.Server
-	shards     *remote.Client
-	post       *natsbox.Post
-	courier    lazyCourier
-	sites      siteBoard
-	duties     chan duty              // has the latest, until doDuties takes it
-	fileText   atomic.Pointer[[]byte] // of the cluster file, as it was last dealt with
-	noCatalog  bool                   // the founding has yet to create its records
+	member      *instance.Member
+	supervisor  supervisor.Supervisor
+	agent       *agent.Agent
+	api         *admin.Server
+	shards      *remote.Client
+	post        *natsbox.Post
+	groupClient lazyGroupClient
+	sites       siteBoard
+	duties      chan duty              // has the latest, until doDuties takes it
+	fileText    atomic.Pointer[[]byte] // of the cluster file, as it was last dealt with
+	noCatalog   bool                   // the founding has yet to create its records
 }
 
 // run runs the machine's servers until its instance ends, or ctx is done. Nothing
@@ -214,14 +214,14 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	tasks, ctx := errgroup.WithContext(ctx)
-	r.courier = sync.OnceValue(func() *groupclient.Client { return groupclient.NewClient(ctx, r.post) })
+	r.groupClient = sync.OnceValue(func() *groupclient.Client { return groupclient.NewClient(ctx, r.post) })
 	if r.shards, err = remote.Dial(m.store(0)); err != nil {
 		return err
 	}
 	defer r.shards.Close()
 	r.agent = agent.New(&r.supervisor, control)
 	r.api = admin.New(admin.Config{
-		Control: control, Courier: r.courier, Shards: r.shards,
+		Control: control, GroupClient: r.groupClient, Shards: r.shards,
 		Cluster: m.cluster, Stores: m.storeURLs(),
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, MaxWorkers: m.unlessIdle(m.clusterWorkers()),
 		Packing: m.packing, Packed: func() { m.packed.Store(true) },

@@ -158,11 +158,11 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 			Store: m.store(m.Bandwidth), Table: m.table, Bucket: dynamo.BucketOf(m.storeURL(0)), Mail: m.mail(),
 			MoveAfter: m.MoveAfter, Databases: len(m.Stores), Up: m.control(),
 			ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
-			Riders: !m.hasOutsideStore(), Restored: m.restored,
+			Piggybacks: !m.hasOutsideStore(), Restored: m.restored,
 		}
 		if m.IdleAfter > 0 {
-			cfg.IdleAfter, cfg.MostAwake, cfg.MostShifts = m.IdleAfter, m.mostAwake(), m.mostShifts()
-			cfg.CrewSize, cfg.CrewCalls = m.shiftLimits()
+			cfg.IdleAfter, cfg.MostAwake, cfg.MostDynamicCrews = m.IdleAfter, m.mostAwake(), m.mostDynamicCrews()
+			cfg.CrewSize, cfg.CrewCalls = m.dynamicCrewLimits()
 		}
 		return child, keeperConfig{cfg.At(keeperserver.Site{}), len(m.Functions) > 0, m.control()}
 

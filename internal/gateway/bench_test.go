@@ -24,7 +24,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// A canned courier answers every hold and every read of a seat map after 15 ms.
+// A canned group client answers every hold and every read of a seat map after 15 ms.
 type canned struct{ seats []byte }
 
 func (c canned) Do(_ context.Context, _ group.Group, r mail.Request) (state.Outcome, error) {
@@ -45,7 +45,7 @@ func BenchmarkServe(b *testing.B) {
 	backend := backendOf(cluster)
 	cluster.Do(b.Context(), group.Group{Name: "r"}, mail.Request{Verb: mail.Write, Command: state.Command{Body: ledger.Command{Op: ledger.Open, Capacity: 500}.Encode()}})
 	o, _ := cluster.Do(b.Context(), group.Group{Name: "r"}, mail.Request{Verb: mail.Read, Command: state.Command{Body: ledger.Command{Op: ledger.ReadSeats}.Encode()}})
-	backend.Courier = canned{o.Answer}
+	backend.GroupClient = canned{o.Answer}
 	for _, protocol := range []string{"http1", "http2"} {
 		b.Run(protocol, func(b *testing.B) {
 			addr := serve(b, New(Bookings, backend, auth.Security{}, Limits{}))

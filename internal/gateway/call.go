@@ -47,7 +47,7 @@ type call struct {
 }
 
 // direct reports whether the call is a write or read on a known route, as nearly all are.
-// Such a call waits for the courier and for nothing else.
+// Such a call waits for the group client and for nothing else.
 func (c *call) direct() bool { return c.to != nil && c.endpoint.Parse != nil && !c.watches }
 
 func (c *call) large() bool { return len(c.command.Body) > smallCall }
@@ -120,7 +120,7 @@ func (c *call) readArguments(query string, body []byte) error {
 	return badRequest(cmp.Or(q.Err, err))
 }
 
-// mailed returns a write or read as the courier carries it.
+// mailed returns a write or read as the group client carries it.
 func (c *call) mailed() mail.Request {
 	r := mail.Request{Verb: mail.Read, Command: c.command}
 	if c.endpoint.writes() {

@@ -61,7 +61,7 @@ type Endpoint struct {
 }
 
 // A Renderer answers with an outcome that is Decided, Retired or OverLimit, and if its endpoint names no machine with any but Reused.
-// It may run on the courier's loop, so it must not wait. It returns a [*Problem] to refuse, and any other error if it cannot read the outcome.
+// It may run on the group client's loop, so it must not wait. It returns a [*Problem] to refuse, and any other error if it cannot read the outcome.
 type Renderer func(*Reply, state.Outcome) error
 
 // readyz is every gateway's own endpoint.

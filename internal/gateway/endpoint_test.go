@@ -50,7 +50,7 @@ func TestEachApplicationReachesOnlyItsOwnMachinesGroups(t *testing.T) {
 		},
 	}
 	cluster := echo{ledgertest.New("r")}
-	g := New(append([]Endpoint{say}, Bookings...), Backend{Courier: cluster, Catalog: cluster}, auth.Security{}, Limits{})
+	g := New(append([]Endpoint{say}, Bookings...), Backend{GroupClient: cluster, Catalog: cluster}, auth.Security{}, Limits{})
 	for range 2 { // before and after the gateway has come to know the groups
 		if w := direct(g, "POST", "r/echoes/s", "k", "hello"); w.Code != 404 {
 			t.Errorf("an echo of a ledger: %d %s", w.Code, w.Body)

@@ -179,7 +179,7 @@ func (l *logWatcher) next(ctx context.Context, wait time.Duration) ([]byte, erro
 	return l.events(o)
 }
 
-// take sends a short page from the courier's loop, if the client has room for it. To wake the watcher's
+// take sends a short page from the group client's loop, if the client has room for it. To wake the watcher's
 // goroutine, which would then ask for the next, costs twice as much. Whatever fails here is left to that.
 func (l *logWatcher) take(o state.Outcome) (sent bool) {
 	defer func() { _ = recover() }()
@@ -210,7 +210,7 @@ func (l *logWatcher) events(o state.Outcome) ([]byte, error) {
 // sharedPage is the largest page whose events a route keeps for its other watchers.
 const sharedPage = 32 << 10
 
-// A renderedPage is a route's latest page as events. The courier gives the same bytes to all who wait at one index.
+// A renderedPage is a route's latest page as events. The group client gives the same bytes to all who wait at one index.
 type renderedPage struct {
 	sync.Mutex
 	page     *byte

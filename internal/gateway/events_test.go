@@ -179,7 +179,7 @@ func TestAWatcherGoesOnAfterThePagesThatItHasTaken(t *testing.T) {
 				r.Verb = mail.History // which never says that the watcher is behind
 			}
 			for r.Limit = 1; ; taken.Add(1) {
-				o, err := b.Courier.Do(t.Context(), g, r)
+				o, err := b.GroupClient.Do(t.Context(), g, r)
 				if r.Take == nil || err != nil || state.IsEmptyPage(o.Answer) {
 					done(o, err)
 					return

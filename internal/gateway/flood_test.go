@@ -17,7 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// A crowd is a connection whose calls are all in the socket, at a gateway whose courier takes turns when it is told to.
+// A crowd is a connection whose calls are all in the socket, at a gateway whose group client takes turns when it is told to.
 type crowd struct {
 	*Gateway
 	posted         chan func()
@@ -45,7 +45,7 @@ func (c *crowd) come(calls int, inside int64) {
 	synctest.Wait()
 }
 
-// turn reports whether the courier had anything to do, after a time.
+// turn reports whether the group client had anything to do, after a time.
 func (c *crowd) turn(after time.Duration) bool {
 	time.Sleep(after)
 	if len(c.posted) == 0 {
@@ -56,13 +56,13 @@ func (c *crowd) turn(after time.Duration) bool {
 	return true
 }
 
-func TestARushWaitsForTheCouriersTurnsAndIsNotRefused(t *testing.T) {
+func TestARushWaitsForTheGroupClientsTurnsAndIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowd()
 		for range 20 {
 			c.come(10*intakeCalls+intakeCalls/2, 1)
 			if read := c.taken.Load(); read > intakeCalls {
-				t.Errorf("%d calls were read before the courier's turn", read)
+				t.Errorf("%d calls were read before the group client's turn", read)
 			}
 			c.turn(5 * time.Second) // the gateway was paused
 			for c.turn(10 * time.Millisecond) {
@@ -138,7 +138,7 @@ func TestRefusalsAreHeldOnlyWhileTheGatewayIsShortOfCores(t *testing.T) {
 	}
 }
 
-// The first call is refused by the courier, and the second for want of room.
+// The first call is refused by the group client, and the second for want of room.
 func TestAHeldRefusalIsLikeAnyOther(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
 		g := troubledGateway(Limits{}, func(context.Context, group.Group) error { return groupclient.ErrBusy })
@@ -202,7 +202,7 @@ func TestEveryKindOfRefusalIsHeldInAFlood(t *testing.T) {
 	}
 }
 
-func TestLongPollsAndHandlersWaitForTheCouriersTurnsToo(t *testing.T) {
+func TestLongPollsAndHandlersWaitForTheGroupClientsTurnsToo(t *testing.T) {
 	for _, path := range []string{"/v1/routes/r/log", "/v1/handled"} {
 		synctest.Test(t, func(t *testing.T) {
 			const calls = 50 * intakeCalls
@@ -218,7 +218,7 @@ func TestLongPollsAndHandlersWaitForTheCouriersTurnsToo(t *testing.T) {
 				}
 			}()
 			if synctest.Wait(); c.taken.Load() > intakeCalls {
-				t.Errorf("%d calls of %s were read before the courier's turn", c.taken.Load(), path)
+				t.Errorf("%d calls of %s were read before the group client's turn", c.taken.Load(), path)
 			}
 			busy := new(route)
 			for busy.calls.inside.Store(1); c.turn(50 * time.Millisecond); {

@@ -49,9 +49,9 @@ type Catalog interface {
 
 // A Backend is the cluster, as a gateway sees it.
 type Backend struct {
-	Courier catalog.Courier
-	Catalog Catalog
-	Ready   func(context.Context) error // nil if every route can be served
+	GroupClient catalog.GroupClient
+	Catalog     Catalog
+	Ready       func(context.Context) error // nil if every route can be served
 
 	// Cluster is its ID, which a restore changes.
 	Cluster string
@@ -62,15 +62,15 @@ type Backend struct {
 	// CreateStreams has the groups of the streams made, unless they exist.
 	CreateStreams func(context.Context) error
 
-	// Dispatch is Courier.Do by callback. It never waits, and nor does done.
+	// Dispatch is GroupClient.Do by callback. It never waits, and nor does done.
 	// Without it, each such call takes a goroutine.
 	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
 	// Timing describes the call whose done is running. It is set with Dispatch.
 	Timing func() groupclient.Timing
 
-	// Waiting, if set, returns how many calls the courier is holding back.
+	// Waiting, if set, returns how many calls the group client is holding back.
 	Waiting func() int
-	// Post, if set, has a function run in the courier's next turn.
+	// Post, if set, has a function run in the group client's next turn.
 	Post func(func())
 }
 
@@ -101,8 +101,8 @@ type Gateway struct {
 	watchers, handlers *limiter // event streams, and calls of [Endpoint.Serve]
 	handlerBytes       atomic.Int64
 
-	history historyLane
-	memos   [64]memo
+	history    historyLane
+	savedTails [64]savedTail
 
 	connections *listener.Pool
 	http1       *http.Server
@@ -129,7 +129,7 @@ type route struct {
 func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits) *Gateway {
 	if b.Dispatch == nil {
 		b.Dispatch = func(g group.Group, r mail.Request, done func(state.Outcome, error)) {
-			go func() { done(b.Courier.Do(context.Background(), g, r)) }()
+			go func() { done(b.GroupClient.Do(context.Background(), g, r)) }()
 		}
 	}
 	if b.Timing == nil {
@@ -171,9 +171,9 @@ func (g *Gateway) answer(c *call, gone <-chan struct{}, out *Reply) error {
 	case c.endpoint.public():
 		return g.ready(out)
 	}
-	// Waiting on a route must not end when the client leaves: the courier goes
+	// Waiting on a route must not end when the client leaves: the group client goes
 	// on trying, and a client that hung up on every call would otherwise have
-	// any number of them outstanding. The courier has its own deadline, so only
+	// any number of them outstanding. The group client has its own deadline, so only
 	// a call that waits for more than one thing needs a timer here.
 	ctx := context.Background()
 	if c.to == nil || c.endpoint.Entry != nil {
@@ -230,7 +230,7 @@ func lineageOf(cluster string, g group.Group) string {
 }
 
 // screen refuses a write or read for which there is no room. In a flood that is most calls, and they are not worth parsing first.
-// It may wait for the courier's next turn.
+// It may wait for the group client's next turn.
 func (g *Gateway) screen(r *route) error {
 	if g.calls.full(&r.calls) {
 		g.intake.refuse()
@@ -265,7 +265,7 @@ func (g *Gateway) crowds(c *call) bool {
 	return since != nil && c.start.Sub(*since) > silence && c.to.calls.inside.Load() > 0 && g.calls.inside.Load() > g.calls.limit/2
 }
 
-// leave ends a call that has entered. err is the courier's.
+// leave ends a call that has entered. err is the group client's.
 func (g *Gateway) leave(c *call, err error) {
 	g.calls.leave(&c.to.calls)
 	if c.large() {
@@ -280,7 +280,7 @@ func (g *Gateway) ask(ctx context.Context, c *call, out *Reply) error {
 	if err := g.enter(c); err != nil {
 		return err
 	}
-	o, err := g.backend.Courier.Do(groupclient.WithTiming(ctx, &c.timing), c.to.Group, c.mailed())
+	o, err := g.backend.GroupClient.Do(groupclient.WithTiming(ctx, &c.timing), c.to.Group, c.mailed())
 	return g.tell(c, o, err, out)
 }
 
@@ -293,7 +293,7 @@ func (g *Gateway) dispatch(c *call, done func(state.Outcome, error)) error {
 	return nil
 }
 
-// tell ends a call that has entered, with what the courier brought.
+// tell ends a call that has entered, with what the group client brought.
 func (g *Gateway) tell(c *call, o state.Outcome, err error, out *Reply) error {
 	g.leave(c, err)
 	if err != nil {

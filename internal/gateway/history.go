@@ -64,7 +64,7 @@ func (g *Gateway) readHistory(ctx context.Context, r *route, request mail.Reques
 	release := sync.OnceFunc(func() { g.history.asked.Release(int64(request.Bytes)) })
 	defer release()
 	silent := time.AfterFunc(health.Tick, release) // a route that is down must not keep the others out
-	o, err := g.backend.Courier.Do(ctx, r.Group, request)
+	o, err := g.backend.GroupClient.Do(ctx, r.Group, request)
 	silent.Stop()
 	if weight > 0 && len(o.Answer) > shortPage {
 		time.Sleep(pace.ReserveN(time.Now(), min(weight*len(o.Answer), busyPage)).Delay())

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// intakeCalls is how many calls are read for one turn of the courier. They take some 20 ms of a core.
+	// intakeCalls is how many calls are read for one turn of the group client. They take some 20 ms of a core.
 	intakeCalls = 1024
 	// refusalsPerCall is how many refusals take the place of one.
 	refusalsPerCall = 8
@@ -20,12 +20,12 @@ const (
 	relief      = swampAfter / 5
 )
 
-// An intake keeps the connections from being read faster than the courier takes their calls.
+// An intake keeps the connections from being read faster than the group client takes their calls.
 //
 // They are many goroutines, and it is one. Left alone they would take nearly all of a busy gateway's time, and no
 // reply would be opened and no deadline met. So the excess waits in the sockets. If that goes on, it is refused.
 type intake struct {
-	post     func(func()) // to the courier's loop
+	post     func(func()) // to the group client's loop
 	places   chan struct{}
 	posted   atomic.Bool
 	refused  atomic.Int64

@@ -30,7 +30,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// A troubled courier lets a test delay or fail each request.
+// A troubled group client lets a test delay or fail each request.
 type troubled struct {
 	*ledgertest.Cluster
 	before func(context.Context, group.Group) error
@@ -45,7 +45,7 @@ func (c troubled) Do(ctx context.Context, g group.Group, r mail.Request) (state.
 
 func troubledGateway(limits Limits, before func(context.Context, group.Group) error) *Gateway {
 	b := backendOf(ledgertest.New("r", "dead1", "dead2", "dead3"))
-	b.Courier = troubled{b.Courier.(*ledgertest.Cluster), before}
+	b.GroupClient = troubled{b.GroupClient.(*ledgertest.Cluster), before}
 	return New(Bookings, b, auth.Security{}, limits)
 }
 
@@ -114,7 +114,7 @@ func TestDeadRoutesLeaveRoomForOthers(t *testing.T) {
 	})
 }
 
-// The courier shares the calls that wait: see TestFollowersShareOneRequest there.
+// The group client shares the calls that wait: see TestFollowersShareOneRequest there.
 func TestAWaitingCallAsksOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reads atomic.Int64

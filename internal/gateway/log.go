@@ -49,13 +49,13 @@ func (c *call) follows() bool { return c.to != nil && c.wait > 0 && !c.behind }
 
 func (c *call) waitLeft() time.Duration { return c.wait - time.Since(c.start) }
 
-// dispatchWait has the courier wait at the log's end.
+// dispatchWait has the group client wait at the log's end.
 func (g *Gateway) dispatchWait(r *route, request mail.Request, done func(state.Outcome, error)) error {
 	if !g.waits.enter(&r.waits) {
 		return errOverloaded
 	}
 	g.backend.Dispatch(r.Group, request, func(o state.Outcome, err error) {
-		g.waits.leave(&r.waits) // and no sooner: the courier waits on for a client that has left
+		g.waits.leave(&r.waits) // and no sooner: the group client waits on for a client that has left
 		done(o, err)
 	})
 	return nil
@@ -136,7 +136,7 @@ func (l *listing) end() {
 	l.out.End()
 }
 
-// take lists what the courier has brought.
+// take lists what the group client has brought.
 func (l *listing) take(o state.Outcome, err error) error {
 	page, err := pageOf(l.route, o, err)
 	if err != nil {
@@ -164,7 +164,7 @@ func (l *listing) add(page state.Page) error {
 // renderedSize returns a little more than a page is likely to take as JSON.
 func renderedSize(o state.Outcome, p state.Page) int { return len(o.Answer) + 192*len(p.Decisions) }
 
-// pageOf returns the stretch of a route's history that the courier has brought.
+// pageOf returns the stretch of a route's history that the group client has brought.
 func pageOf(r *route, o state.Outcome, err error) (state.Page, error) {
 	switch {
 	case err != nil:

@@ -203,7 +203,7 @@ func (p *plainConn) respond(refusal error) {
 	p.send(out)
 }
 
-// decided runs on the courier's loop. It answers there, unless there are other cores to do that.
+// decided runs on the group client's loop. It answers there, unless there are other cores to do that.
 func (p *plainConn) decided(o state.Outcome, err error) {
 	p.timing = p.gateway.backend.Timing()
 	switch {

@@ -58,7 +58,7 @@ func (r *Route) whileAnswering(ctx context.Context) (_ context.Context, leave fu
 func (r *Route) takePulse(p *pulse) {
 	for clock.Sleep(p.life, heartbeatEvery) {
 		p.asked.Store(new(time.Now()))
-		_, err := r.gateway.backend.Courier.Do(p.life, r.Group, mail.Request{Verb: mail.History, From: math.MaxInt64, Limit: 1, Recheck: true})
+		_, err := r.gateway.backend.GroupClient.Do(p.life, r.Group, mail.Request{Verb: mail.History, From: math.MaxInt64, Limit: 1, Recheck: true})
 		if err != nil && problemOf(err) == errTimeout {
 			p.end(errTimeout)
 			return

@@ -39,7 +39,7 @@ func TestAWatchShowsLifeOnlyWhileItsRouteAnswers(t *testing.T) {
 			defer time.Sleep(time.Minute)
 			routes := stalling{ledgertest.New("r"), time.Now().Add(31 * time.Second)}
 			backend := backendOf(routes.Cluster)
-			backend.Courier = routes
+			backend.GroupClient = routes
 			conn := openHTTP1(t, New(Bookings, backend, auth.Security{}, Limits{}))
 			defer conn.Close()
 			go io.WriteString(conn, put+five+"GET /v1/routes/r/"+path+" HTTP/1.0\r\nAccept: text/event-stream\r\n\r\n")
@@ -78,7 +78,7 @@ func TestAWatchShowsLifeDuringSlowReads(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		routes := dawdling{ledgertest.New("r")}
 		backend := backendOf(routes.Cluster)
-		backend.Courier = routes
+		backend.GroupClient = routes
 		conn := openHTTP1(t, New(Bookings, backend, auth.Security{}, Limits{}))
 		defer conn.Close()
 		go io.WriteString(conn, put+five+"GET /v1/routes/r/sailings/s HTTP/1.0\r\nAccept: text/event-stream\r\n\r\n")

@@ -11,7 +11,9 @@ import (
 // Bookings are the endpoints that most tests here call. They import this package, so bookings_test.go sets them.
 var Bookings []Endpoint
 
-func backendOf(c *ledgertest.Cluster) Backend { return Backend{Courier: c, Catalog: c, Ready: c.Ready} }
+func backendOf(c *ledgertest.Cluster) Backend {
+	return Backend{GroupClient: c, Catalog: c, Ready: c.Ready}
+}
 
 // serve runs g for the length of the test, and returns its address.
 func serve(t testing.TB, g *Gateway) string {

@@ -44,7 +44,7 @@ func (r *Route) Do(ctx context.Context, request mail.Request) (state.Outcome, er
 	if err := g.enter(&c); err != nil {
 		return state.Outcome{}, err
 	}
-	o, err := g.backend.Courier.Do(ctx, r.Group, request)
+	o, err := g.backend.GroupClient.Do(ctx, r.Group, request)
 	g.leave(&c, err)
 	return o, err
 }
@@ -59,7 +59,7 @@ func (r *Route) Tail(ctx context.Context, from uint64, wait time.Duration) (stat
 	return pageOf(r.route, o, err)
 }
 
-// tail is Tail. While it waits, the courier's loop offers each page to take, if that is set. It returns what follows those that were taken.
+// tail is Tail. While it waits, the group client's loop offers each page to take, if that is set. It returns what follows those that were taken.
 func (r *Route) tail(ctx context.Context, from uint64, wait time.Duration, take func(state.Outcome) bool) (state.Outcome, error) {
 	for until := time.Now().Add(wait); ; wait = time.Until(until) {
 		o, start, err := r.pushed(ctx, from, wait, take)
@@ -84,12 +84,12 @@ func (r *Route) tail(ctx context.Context, from uint64, wait time.Duration, take 
 	}
 }
 
-// pushed waits for a page of the courier's stream that take does not want. It returns where that starts too.
+// pushed waits for a page of the group client's stream that take does not want. It returns where that starts too.
 func (r *Route) pushed(ctx context.Context, from uint64, wait time.Duration, take func(state.Outcome) bool) (_ state.Outcome, start uint64, _ error) {
 	var (
 		request = mail.Request{Verb: mail.Tail, From: from, Limit: defaultLogLimit, Wait: wait}
 		mu      sync.Mutex
-		left    bool // the courier waits on for a caller that has
+		left    bool // the group client waits on for a caller that has
 	)
 	if take != nil {
 		request.Take = func(o state.Outcome) bool {

@@ -16,7 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-// A stage is a gateway's limits and its courier, on made-up time, in front of workers that a test plays.
+// A stage is a gateway's limits and its group client, on made-up time, in front of workers that a test plays.
 type stage struct {
 	*Gateway
 	dice   *rand.Rand
@@ -29,12 +29,12 @@ type stage struct {
 	// lateness returns how long the gateway waits for a core.
 	lateness func() time.Duration
 
-	byID    []*route
-	loop    *loop.Loop
-	courier *groupclient.Courier
-	inbox   []func()
-	turned  time.Duration
-	working map[uint64]bool // by serial
+	byID        []*route
+	loop        *loop.Loop
+	groupClient *groupclient.Core
+	inbox       []func()
+	turned      time.Duration
+	working     map[uint64]bool // by serial
 }
 
 const never = time.Duration(math.MaxInt64)
@@ -62,7 +62,7 @@ func newStage(seed uint64, routes, workers int) *stage {
 		Gateway: New(Bookings, Backend{}, auth.Security{}, Limits{}), dice: rand.New(rand.NewPCG(seed, 0)),
 		loop: loop.New(seed), working: map[uint64]bool{}, lateness: func() time.Duration { return 0 },
 	}
-	s.courier = groupclient.New(s.loop, s)
+	s.groupClient = groupclient.New(s.loop, s)
 	for i := range routes {
 		s.routes = append(s.routes, &route{Group: group.Group{ID: group.ID(i + 1), Shards: []int{0}, Crew: group.Crew(i % workers)}})
 	}
@@ -89,7 +89,7 @@ func (s *stage) Send(_ mailbox.Address, letter []byte) {
 		if end, lag := s.work(s.byID[r.Group-1]); end != never {
 			reply := mail.Encode(&mail.Reply{Group: r.Group, Serial: r.Serial, Tag: r.Tag, Verdict: mail.Answered, From: 1, Leader: 1, Lag: lag})
 			s.at(end, func() {
-				s.inbox = append(s.inbox, func() { delete(s.working, r.Serial); s.courier.Deliver(reply) })
+				s.inbox = append(s.inbox, func() { delete(s.working, r.Serial); s.groupClient.Deliver(reply) })
 			})
 		}
 	})
@@ -118,7 +118,7 @@ func (s *stage) call(r *route, done func(err error, took time.Duration)) {
 		return
 	}
 	s.inbox = append(s.inbox, func() {
-		s.courier.Do(r.Group, mail.Request{Verb: mail.Write, Command: state.Command{ID: "k"}}, func(_ state.Outcome, err error) {
+		s.groupClient.Do(r.Group, mail.Request{Verb: mail.Write, Command: state.Command{ID: "k"}}, func(_ state.Outcome, err error) {
 			s.leave(c, err)
 			end(err)
 		})
@@ -138,7 +138,7 @@ func (s *stage) tick() {
 	})
 }
 
-// arrivals lets a time pass, in which so many customers a second come. The courier takes a turn each millisecond.
+// arrivals lets a time pass, in which so many customers a second come. The group client takes a turn each millisecond.
 func (s *stage) arrivals(rate float64, length time.Duration, customer func()) {
 	for until := s.now + length; s.now < until; {
 		next := s.now + time.Duration(s.dice.ExpFloat64()*float64(time.Second)/rate)

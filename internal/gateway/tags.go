@@ -19,7 +19,7 @@ func (g *Gateway) renderRead(c *call, o state.Outcome, out *Reply) error {
 	if len(o.Answer) == 0 {
 		return out.renderTagged(c.render, o)
 	}
-	m := &g.memos[uint64(c.to.ID)%uint64(len(g.memos))]
+	m := &g.savedTails[uint64(c.to.ID)%uint64(len(g.savedTails))]
 	m.Lock()
 	defer m.Unlock()
 	again := m.answer == &o.Answer[0] && m.index == o.Index && m.endpoint == c.endpoint
@@ -35,8 +35,8 @@ func (g *Gateway) renderRead(c *call, o state.Outcome, out *Reply) error {
 	return err
 }
 
-// A memo is the latest read of some routes. The courier gives the same bytes to all who share a read, and to nobody else.
-type memo struct {
+// A saved tail is the latest read of some routes. The group client gives the same bytes to all who share a read, and to nobody else.
+type savedTail struct {
 	sync.Mutex
 	answer   *byte
 	index    uint64

@@ -40,7 +40,7 @@ func (r *receipt) write(c *call, took time.Duration) {
 	r.id = len(b)
 	b = appendSpan(b, "total;dur=", took)
 	t, rest := &c.timing, took
-	// The courier counts from the start of a turn, which may have begun before the call did.
+	// The group client counts from the start of a turn, which may have begun before the call did.
 	excess := max(t.Election+t.Queue+t.Mail+t.State+t.Entry+t.Store+t.Unanswered-took, 0)
 	stage := func(name string, d time.Duration) {
 		d, excess = max(d-excess, 0), max(excess-d, 0)

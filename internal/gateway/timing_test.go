@@ -76,7 +76,7 @@ func TestSlowCallsAreLoggedAtABoundedRateAndTheirRoutesNamed(t *testing.T) {
 	log.SetOutput(&logged)
 	synctest.Test(t, func(t *testing.T) {
 		cluster := tardy{ledgertest.New("slow", "busy")}
-		g := New(Bookings, Backend{Courier: cluster, Catalog: cluster}, auth.Security{}, Limits{})
+		g := New(Bookings, Backend{GroupClient: cluster, Catalog: cluster}, auth.Security{}, Limits{})
 		call := func(route string, times int) {
 			var calls sync.WaitGroup
 			for range times {

@@ -34,7 +34,7 @@ func (c tapped) Do(ctx context.Context, g group.Group, r mail.Request) (state.Ou
 
 func tappedGateway(routes *ledgertest.Cluster, tap func(mail.Request, *state.Outcome)) *Gateway {
 	b := backendOf(routes)
-	b.Courier = tapped{routes, tap}
+	b.GroupClient = tapped{routes, tap}
 	return New(Bookings, b, auth.Security{}, Limits{})
 }
 
@@ -254,7 +254,7 @@ func (r *ticking) Do(_ context.Context, _ group.Group, request mail.Request) (st
 func TestAViewKeepsUpWithoutTheLogWhileThatIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		route, backend := new(ticking), backendOf(ledgertest.New("r"))
-		backend.Courier = route
+		backend.GroupClient = route
 		g := New(Bookings, backend, auth.Security{}, Limits{})
 		r, err := g.Route(t.Context(), "r", g.endpoints[0].Machine)
 		if err != nil {

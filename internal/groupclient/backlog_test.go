@@ -35,7 +35,7 @@ func (p *promptLeader) Send(_ mailbox.Address, letter []byte) {
 func TestABacklogOfLostCallsIsNoCongestion(t *testing.T) {
 	const calls = 60
 	p := &promptLeader{rig: new(rig)}
-	p.Courier = New(loop.New(1), p)
+	p.Core = New(loop.New(1), p)
 	answered := 0
 	for i := range calls {
 		p.loop.Turn(time.Duration(i)*50*time.Millisecond, 0, func() {

@@ -12,11 +12,11 @@ import (
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-// A Client is a Courier for goroutines. It is safe for concurrent use.
+// A Client is a Core for goroutines. It is safe for concurrent use.
 type Client struct {
-	runner  *loop.Runner
-	courier *Courier
-	life    context.Context
+	runner      *loop.Runner
+	groupClient *Core
+	life        context.Context
 
 	// Calls reach the loop in a list that is used again. A closure for each would be 400 bytes of cold memory.
 	mu                sync.Mutex
@@ -31,7 +31,7 @@ type dispatched struct {
 	done    func(state.Outcome, error)
 }
 
-// NewClient starts a courier that runs until ctx is done.
+// NewClient starts a group client that runs until ctx is done.
 func NewClient(ctx context.Context, post mailbox.Post) *Client {
 	return NewClientOn(ctx, "", post)
 }
@@ -39,15 +39,15 @@ func NewClient(ctx context.Context, post mailbox.Post) *Client {
 // NewClientOn is NewClient on one of the cluster's machines.
 func NewClientOn(ctx context.Context, machine string, post mailbox.Post) *Client {
 	runner := loop.NewRunner(loop.BusyPeriod)
-	c := &Client{runner: runner, courier: New(runner.Loop, post), life: ctx}
+	c := &Client{runner: runner, groupClient: New(runner.Loop, post), life: ctx}
 	c.take = c.takeAll
-	c.courier.Wakes, c.courier.Echoes = true, true
-	c.courier.SetHost(mail.HostOf(machine))
-	c.courier.Crowded = func() {
+	c.groupClient.Wakes, c.groupClient.Echoes = true, true
+	c.groupClient.SetHost(mail.HostOf(machine))
+	c.groupClient.Crowded = func() {
 		// A crowded worker's reads share letters and confirmations without waiting for each other.
-		c.courier.Linger = 0
+		c.groupClient.Linger = 0
 	}
-	stop := post.Listen(c.courier.Address(), func(letter []byte) {
+	stop := post.Listen(c.groupClient.Address(), func(letter []byte) {
 		c.mu.Lock()
 		c.letters = append(c.letters, letter)
 		c.mu.Unlock()
@@ -60,14 +60,14 @@ func NewClientOn(ctx context.Context, machine string, post mailbox.Post) *Client
 	return c
 }
 
-// Waiting is Courier.Waiting.
-func (c *Client) Waiting() int { return c.courier.Waiting() }
+// Waiting is Core.Waiting.
+func (c *Client) Waiting() int { return c.groupClient.Waiting() }
 
 // Post runs f in a coming turn. It does not wait.
 func (c *Client) Post(f func()) { c.runner.Post(f) }
 
-// Timing is Courier.Timing, for the done of a Dispatch.
-func (c *Client) Timing() Timing { return c.courier.Timing() }
+// Timing is Core.Timing, for the done of a Dispatch.
+func (c *Client) Timing() Timing { return c.groupClient.Timing() }
 
 type timingKey struct{}
 
@@ -76,13 +76,13 @@ func WithTiming(ctx context.Context, t *Timing) context.Context {
 	return context.WithValue(ctx, timingKey{}, t)
 }
 
-// Forget is Courier.Forget. It does not wait.
-func (c *Client) Forget(g group.ID) { c.runner.Post(func() { c.courier.Forget(g) }) }
+// Forget is Core.Forget. It does not wait.
+func (c *Client) Forget(g group.ID) { c.runner.Post(func() { c.groupClient.Forget(g) }) }
 
-// Move is Courier.Move. It does not wait.
-func (c *Client) Move(g group.Group) { c.runner.Post(func() { c.courier.Move(g) }) }
+// Move is Core.Move. It does not wait.
+func (c *Client) Move(g group.Group) { c.runner.Post(func() { c.groupClient.Move(g) }) }
 
-// Dispatch is Courier.Do. done runs on the courier's loop, so it must not wait.
+// Dispatch is Core.Do. done runs on the group client's loop, so it must not wait.
 // It may never run, if the client stops.
 func (c *Client) Dispatch(g group.Group, r mail.Request, done func(state.Outcome, error)) {
 	c.mu.Lock()
@@ -102,20 +102,20 @@ func (c *Client) takeAll() {
 		if l := c.runner.Loop; d.request.Wait > 0 {
 			d.request.Wait += l.Worked() - l.Now() // it counts from the turn's start, and the call may have come since
 		}
-		c.courier.Do(d.to, d.request, d.done)
+		c.groupClient.Do(d.to, d.request, d.done)
 	}
 	if len(c.taken) > 0 && len(c.opened) > 0 {
 		c.runner.Loop.RunDeferred()
 		runtime.Gosched() // to those who write the letters
 	}
 	for _, letter := range c.opened {
-		c.courier.Deliver(letter)
+		c.groupClient.Deliver(letter)
 	}
 	clear(c.taken)
 	clear(c.opened)
 }
 
-// Do is Courier.Do, and waits. Giving up through ctx does not take r back, but it is not repeated after that.
+// Do is Core.Do, and waits. Giving up through ctx does not take r back, but it is not repeated after that.
 func (c *Client) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	type result struct {
 		state.Outcome
@@ -125,7 +125,7 @@ func (c *Client) Do(ctx context.Context, g group.Group, r mail.Request) (state.O
 	done := make(chan result, 1)
 	var t ticket // only on the loop
 	c.runner.Post(func() {
-		t = c.courier.do(g, r, func(o state.Outcome, err error) { done <- result{o, err, c.Timing()} })
+		t = c.groupClient.do(g, r, func(o state.Outcome, err error) { done <- result{o, err, c.Timing()} })
 	})
 	select {
 	case res := <-done:
@@ -134,7 +134,7 @@ func (c *Client) Do(ctx context.Context, g group.Group, r mail.Request) (state.O
 		}
 		return res.Outcome, res.err
 	case <-ctx.Done():
-		c.runner.Post(func() { c.courier.giveUp(t) })
+		c.runner.Post(func() { c.groupClient.giveUp(t) })
 		return state.Outcome{}, ctx.Err()
 	case <-c.life.Done():
 		return state.Outcome{}, c.life.Err()

@@ -6,14 +6,14 @@ import (
 )
 
 // Move is told where a group is now. If that is another crew, the calls that wait follow it.
-func (c *Courier) Move(g group.Group) {
+func (c *Core) Move(g group.Group) {
 	if d := c.groups[g.ID]; d != nil {
 		c.move(d, &g)
 	}
 }
 
-func (c *Courier) move(d *destination, g *group.Group) {
-	//guard:courier-follows-only-later-move g.Moves == d.Moves
+func (c *Core) move(d *destination, g *group.Group) {
+	//guard:group-client-follows-only-later-move g.Moves == d.Moves
 	if g.Moves <= d.Moves {
 		return
 	}
@@ -27,17 +27,17 @@ func (c *Courier) move(d *destination, g *group.Group) {
 }
 
 // unsettled is a move of a group whose new crew has yet to be heard. If the catalog has stopped, its
-// keeper may not know of the move for hours. So the courier goes to whichever of the two crews has a leader.
+// keeper may not know of the move for hours. So the group client goes to whichever of the two crews has a leader.
 type unsettled struct {
 	moving bool
 	behind bool       // its calls go to the old crew
 	other  group.Crew // to which they do not go
-	since  uint64     // the courier's latest serial when that was chosen
+	since  uint64     // the group client's latest serial when that was chosen
 	probe  uint64     // the serial under which the other is asked, or 0
 }
 
 // askOtherCrew is part of each search.
-func (c *Courier) askOtherCrew(d *destination) {
+func (c *Core) askOtherCrew(d *destination) {
 	if !d.moving {
 		return
 	}
@@ -51,7 +51,7 @@ func (c *Courier) askOtherCrew(d *destination) {
 }
 
 // findCrew is told of each reply.
-func (c *Courier) findCrew(d *destination, r *mail.Reply) {
+func (c *Core) findCrew(d *destination, r *mail.Reply) {
 	switch {
 	case !d.moving || r.Serial <= d.since || r.From == mail.ViaKeeper:
 	case r.Serial != d.probe:
@@ -63,7 +63,7 @@ func (c *Courier) findCrew(d *destination, r *mail.Reply) {
 	}
 }
 
-func (c *Courier) moveTo(d *destination, crew group.Crew) {
+func (c *Core) moveTo(d *destination, crew group.Crew) {
 	c.crews[d.Crew]--
 	d.Crew, d.relay = crew, 0
 	c.address(d)
@@ -72,7 +72,7 @@ func (c *Courier) moveTo(d *destination, crew group.Crew) {
 }
 
 // address aims a group's calls at its crew.
-func (c *Courier) address(d *destination) {
+func (c *Core) address(d *destination) {
 	d.slots = d.room[:0]
 	for _, n := range d.Nodes() {
 		d.slots = append(d.slots, d.Slot(n).Address())

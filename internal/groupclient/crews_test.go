@@ -15,7 +15,7 @@ type addressees map[mailbox.Address]bool
 
 func (a addressees) Send(to mailbox.Address, _ []byte) { a[to] = true }
 
-func TestACallerThatHasNotHeardOfAMoveLeadsNoCourierBack(t *testing.T) {
+func TestACallerThatHasNotHeardOfAMoveLeadsNoGroupClientBack(t *testing.T) {
 	l, mailed := loop.New(1), addressees{}
 	c, was, is := New(l, mailed), group.Catalog, group.Catalog
 	is.Crew, is.Moves = was.Crew+1, was.Moves+1

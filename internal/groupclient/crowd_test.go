@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Nothing else runs on the courier's loop meanwhile, so every route's calls wait for this.
+// Nothing else runs on the group client's loop meanwhile, so every route's calls wait for this.
 func TestACrowdOfFollowersTimesOutCheaply(t *testing.T) {
 	const crowd = 40_000 // a gateway lets 43,690 wait on one route
 	cpu := func() time.Duration {

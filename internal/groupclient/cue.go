@@ -7,7 +7,7 @@ import "github.com/ferrybook/mayfly/internal/proto/mail"
 //
 // A repeat gets none. Something is wrong by then, and more mail would not help. Nor does a call
 // to a group that has never answered, whose leader is a guess.
-func (c *Courier) cue(k *call) {
+func (c *Core) cue(k *call) {
 	d := k.to
 	if k.Verb != mail.Write || d.relay != 0 || d.answered < 0 || d.gate.tellers == (mail.Tellers{}) {
 		return

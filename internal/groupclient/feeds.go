@@ -57,7 +57,7 @@ func (w *waiter) finish(o state.Outcome, err error) {
 func (w *waiter) expired() bool { return w.done == nil }
 
 // follow has a call wait for decisions from r.From on, for r.Wait.
-func (c *Courier) follow(d *destination, r mail.Request, done func(state.Outcome, error)) {
+func (c *Core) follow(d *destination, r mail.Request, done func(state.Outcome, error)) {
 	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, take: r.Take, done: done}
 	w.timer = c.loop.After(max(r.Wait, 0), w.expire)
 	if r.Verb == mail.Tail {
@@ -75,7 +75,7 @@ func (c *Courier) follow(d *destination, r mail.Request, done func(state.Outcome
 }
 
 // sendFeed sends the feed's next request, or ends the feed if nobody waits.
-func (c *Courier) sendFeed(f *feed) {
+func (c *Core) sendFeed(f *feed) {
 	f.waiters = slices.DeleteFunc(f.waiters, (*waiter).expired)
 	if len(f.waiters) == 0 {
 		delete(f.to.feeds, f.from)
@@ -92,7 +92,7 @@ func (c *Courier) sendFeed(f *feed) {
 }
 
 // feedAnswered gives the answer to the feed's request to those whom it serves.
-func (c *Courier) feedAnswered(f *feed, o state.Outcome, err error) {
+func (c *Core) feedAnswered(f *feed, o state.Outcome, err error) {
 	if err == ErrTimeout {
 		return // each has a time of its own
 	}

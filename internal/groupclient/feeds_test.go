@@ -11,9 +11,9 @@ import (
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-// A followed rig is a courier whose callers wait at index 5.
+// A followed rig is a group client whose callers wait at index 5.
 type followed struct {
-	*Courier
+	*Core
 	sent     []*mail.Request // but for the searches
 	searches int
 	outcomes []state.Outcome
@@ -21,7 +21,7 @@ type followed struct {
 
 func newFollowed() *followed {
 	f := new(followed)
-	f.Courier = New(loop.New(1), f)
+	f.Core = New(loop.New(1), f)
 	f.loop.Turn(0, 0, func() { f.destination(three) })
 	f.searches = 0
 	return f

@@ -77,7 +77,7 @@ func (k *call) line() *line {
 func (k *call) inLine() bool { return k.queue == &k.line().queue }
 
 // aim finds the gate of the worker that is believed to lead a group.
-func (c *Courier) aim(d *destination) {
+func (c *Core) aim(d *destination) {
 	slot := d.Slot(d.leader)
 	g := c.gates[slot]
 	if g == nil {
@@ -92,7 +92,7 @@ func (c *Courier) aim(d *destination) {
 }
 
 // offer sends a call that is in no queue, or else puts it in its group's line.
-func (c *Courier) offer(k *call) {
+func (c *Core) offer(k *call) {
 	l, g := k.line(), k.to.gate
 	g.advance(c.loop.Now(), len(g.turns) > 0)
 	silent := l.silent(c.loop.Now())
@@ -110,7 +110,7 @@ func (c *Courier) offer(k *call) {
 	c.awaitTurn(l, g)
 }
 
-func (c *Courier) awaitTurn(l *line, g *gate) {
+func (c *Core) awaitTurn(l *line, g *gate) {
 	if l.turn != g && l.first != nil && !l.silent(c.loop.Now()) && l.fits() {
 		l.turn, g.turns = g, append(g.turns, l)
 		c.wake(g)
@@ -119,7 +119,7 @@ func (c *Courier) awaitTurn(l *line, g *gate) {
 
 // greet sends a new leader the newest few writes that wait, however narrow its window. So a group that has been down
 // writes again before any backlog is served, and those writes' fetches overlap the leader's replay.
-func (c *Courier) greet(d *destination) {
+func (c *Core) greet(d *destination) {
 	n := 0
 	for i := range allReads {
 		for l := &d.lines[i]; n < greeting && l.last != nil; n++ {
@@ -131,7 +131,7 @@ func (c *Courier) greet(d *destination) {
 }
 
 // pass sends a call that is in no queue.
-func (c *Courier) pass(k *call) {
+func (c *Core) pass(k *call) {
 	g := k.to.gate
 	k.queue, k.passed, k.counted, k.sent = &k.to.owed, g, true, c.loop.Now()
 	k.queue.push(k)
@@ -144,7 +144,7 @@ func (c *Courier) pass(k *call) {
 }
 
 // release gives up a call's place in its window. One that is late has none, or a group that is down would shut out the rest.
-func (c *Courier) release(k *call) {
+func (c *Core) release(k *call) {
 	if k.counted {
 		k.counted = false
 		k.passed.inFlight--
@@ -155,7 +155,7 @@ func (c *Courier) release(k *call) {
 // overdue is told of a call that is late. It keeps its place only while earlier ones are being answered, as in a queue.
 //
 // A worker that answers nothing may be dead, and its groups find that out only by calling it. So what its last answers said no longer holds.
-func (c *Courier) overdue(k *call) {
+func (c *Core) overdue(k *call) {
 	switch g := k.passed; {
 	case !k.counted:
 		return
@@ -170,7 +170,7 @@ func (c *Courier) overdue(k *call) {
 	c.release(k)
 }
 
-func (c *Courier) wake(g *gate) {
+func (c *Core) wake(g *gate) {
 	if !g.deferred && len(g.turns) > 0 && g.open() {
 		g.deferred = true
 		c.loop.Defer(g.pump)
@@ -178,7 +178,7 @@ func (c *Courier) wake(g *gate) {
 }
 
 // pump lets calls through for as long as the window has room.
-func (c *Courier) pump(g *gate) {
+func (c *Core) pump(g *gate) {
 	for g.open() && len(g.turns) > 0 {
 		l := g.turns[0]
 		if g.turns = g.turns[1:]; l.turn != g {
@@ -209,7 +209,7 @@ func (g *gate) next(l *line, now time.Duration) *call {
 }
 
 // unqueue takes a call out of its queue, and out of its window.
-func (c *Courier) unqueue(k *call) {
+func (c *Core) unqueue(k *call) {
 	k.queue.remove(k)
 	if !k.gated() || k.isAside() {
 		return
@@ -233,4 +233,4 @@ func (g *gate) heardOf(k *call, lag, now time.Duration) {
 }
 
 // Waiting returns how many calls are in line. Any goroutine may ask.
-func (c *Courier) Waiting() int { return int(c.waiting.Load()) }
+func (c *Core) Waiting() int { return int(c.waiting.Load()) }

@@ -13,13 +13,13 @@ import (
 // that interval too, to find out when they need not be.
 const outOfReach = health.Stall - health.Retry
 
-// A locator is what a courier believes about who leads a group, and about the way there.
+// A locator is what a group client believes about who leads a group, and about the way there.
 // It only reads replies, and sends nothing.
 type locator struct {
 	group.Group
 	leader  group.Node
 	term    uint64
-	learned time.Duration // when the courier first heard of this leader
+	learned time.Duration // when the group client first heard of this leader
 
 	// rivals are the nodes that replies have lately named as leaders of lower terms.
 	rivals [group.MaxNodes + 1]bool
@@ -52,7 +52,7 @@ func (l *locator) learn(r *mail.Reply, now time.Duration) bool {
 	if r.From == mail.ViaKeeper && now-l.reached >= outOfReach {
 		l.relay = mail.ViaKeeper
 	}
-	// A new leader announces itself unasked, which does not show that it hears this courier.
+	// A new leader announces itself unasked, which does not show that it hears this group client.
 	if !l.Has(r.From) || r.From == l.leader && r.Serial == 0 {
 		return news
 	}

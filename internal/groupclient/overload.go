@@ -52,7 +52,7 @@ func (t *trend) advance(now time.Duration, backlog bool) {
 }
 
 // shed refuses the stale calls of a line that has had its turn.
-func (c *Courier) shed(l *line, g *gate) {
+func (c *Core) shed(l *line, g *gate) {
 	for g.overloaded && l.first != nil && c.loop.Now() >= l.first.began+staleAfter {
 		c.finish(l.first, state.Outcome{}, ErrBusy)
 	}

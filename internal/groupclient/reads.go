@@ -64,7 +64,7 @@ func (s *sharedRead) finish(o state.Outcome, err error) {
 // So that there is something to join, reads wait while earlier ones to their group are
 // under way, until those are as old as Linger. They then share a letter and a confirmation,
 // even if they differ. One that repeats the latest waits for repeatLinger at least.
-func (c *Courier) read(d *destination, query state.Command, done func(state.Outcome, error)) *sharedRead {
+func (c *Core) read(d *destination, query state.Command, done func(state.Outcome, error)) *sharedRead {
 	//guard:read-joins-only-request-that-has-not-been-sent insert $1
 	for _, s := range d.reads.unsent {
 		if alike(s.query, query) {
@@ -94,7 +94,7 @@ func (c *Courier) read(d *destination, query state.Command, done func(state.Outc
 func alike(a, b state.Command) bool { return a.Scope == b.Scope && bytes.Equal(a.Body, b.Body) }
 
 // sendReads sends the reads that wait, after which nobody can join them.
-func (c *Courier) sendReads(d *destination) {
+func (c *Core) sendReads(d *destination) {
 	d.reads.linger.Stop()
 	for _, s := range d.reads.unsent {
 		if !s.wanted() {
@@ -110,7 +110,7 @@ func (c *Courier) sendReads(d *destination) {
 }
 
 // readEnded lets the next reads go, once none is under way.
-func (c *Courier) readEnded(d *destination) {
+func (c *Core) readEnded(d *destination) {
 	d.reads.underWay--
 	if d.reads.underWay == 0 && len(d.reads.unsent) > 0 {
 		c.loop.Defer(d.reads.send)

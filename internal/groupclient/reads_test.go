@@ -10,16 +10,16 @@ import (
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-// readers is a courier, the reads that it has sent, and the index that each caller got.
+// readers is a group client, the reads that it has sent, and the index that each caller got.
 type readers struct {
-	*Courier
+	*Core
 	sent    []*mail.Request
 	indexes []uint64
 }
 
 func newReaders() *readers {
 	r := new(readers)
-	r.Courier = New(loop.New(1), r)
+	r.Core = New(loop.New(1), r)
 	return r
 }
 

@@ -33,7 +33,7 @@ func TestRemindersGoOnFromANodeThatIsSilent(t *testing.T) {
 	}
 }
 
-// The group has gone back, and has not come to the courier's term again.
+// The group has gone back, and has not come to the group client's term again.
 func TestRemindersReachALeaderOfALowerTerm(t *testing.T) {
 	r := newIdleRig()
 	r.reminded(remindEvery)

@@ -7,8 +7,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// Two couriers with one seed are one courier, and an image of its memory.
-func TestAResumedCourierTakesNoAnswerToItsLaterSelf(t *testing.T) {
+// Two group clients with one seed are one group client, and an image of its memory.
+func TestAResumedGroupClientTakesNoAnswerToItsLaterSelf(t *testing.T) {
 	var answers []uint64
 	hold := func(r *rig, customer string) mail.Request {
 		r.loop.Turn(0, 0, func() {

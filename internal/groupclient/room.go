@@ -7,7 +7,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// A leader takes only so many bytes of writes at once, from all its couriers together. One that it has no room
+// A leader takes only so many bytes of writes at once, from all its group clients together. One that it has no room
 // for goes back to its line, where only an overload has it refused.
 
 // longestPutOff is the age from which such a write is refused all the same, while its caller still has time to act.
@@ -30,7 +30,7 @@ func (r *room) widen(bytes int) {
 func (l *line) fits() bool { return !l.room.paused && (l.room.limit == 0 || l.bytes < l.room.limit) }
 
 // putOff takes back a write that its leader has no room for.
-func (c *Courier) putOff(k *call) {
+func (c *Core) putOff(k *call) {
 	l, d, now := k.line(), k.to, c.loop.Now()
 	if now-k.began >= longestPutOff {
 		c.finish(k, state.Outcome{}, ErrBusy)

@@ -63,8 +63,8 @@ func (t *searchTrip) pause() time.Duration {
 }
 
 // findLeader has every node of a group asked who leads. Followers probe their leader on
-// hearing that, and all of them tell this courier when a new one is elected.
-func (c *Courier) findLeader(d *destination) {
+// hearing that, and all of them tell this group client when a new one is elected.
+func (c *Core) findLeader(d *destination) {
 	now := c.loop.Now()
 	if d.queued || now-d.answered < findLeaderEvery || now-d.searched < max(d.trip.pause(), c.mailAllowance(d)) {
 		return
@@ -75,7 +75,7 @@ func (c *Courier) findLeader(d *destination) {
 }
 
 // runSearches begins the searches whose turn has come.
-func (c *Courier) runSearches() {
+func (c *Core) runSearches() {
 	q, now := &c.searches, c.loop.Now()
 	for len(q.waiting) > 0 {
 		wait := q.spent - searchBurst - now
@@ -96,6 +96,6 @@ func (c *Courier) runSearches() {
 
 // searchCost is searchPace, or longer if the groups are few: their cluster is small too. It
 // lets each be searched about once a second.
-func (c *Courier) searchCost() time.Duration {
+func (c *Core) searchCost() time.Duration {
 	return min(max(health.Tick/time.Duration(len(c.groups)), searchPace), findLeaderEvery/2)
 }

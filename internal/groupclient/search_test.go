@@ -11,9 +11,9 @@ import (
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-// A fleet is a courier and many groups, whose leaders take as long as delay says.
+// A fleet is a group client and many groups, whose leaders take as long as delay says.
 type fleet struct {
-	*Courier
+	*Core
 	delay    func(group.ID) time.Duration
 	searches map[group.ID]int // letters that asked who leads
 }
@@ -26,7 +26,7 @@ const (
 // newFleet returns one in which every group has been called for some time.
 func newFleet(delay time.Duration) *fleet {
 	f := &fleet{delay: func(group.ID) time.Duration { return delay }, searches: map[group.ID]int{}}
-	f.Courier = New(loop.New(1), f)
+	f.Core = New(loop.New(1), f)
 	f.callEach()
 	f.callEach()
 	clear(f.searches)
@@ -92,7 +92,7 @@ func TestWhenAllGroupsAreSilentTheyAreSearchedInTurn(t *testing.T) {
 
 // A lateMail is one group that names its leader a second late, and answers no call.
 type lateMail struct {
-	*Courier
+	*Core
 	searches int
 }
 
@@ -110,7 +110,7 @@ func (m *lateMail) Send(to mailbox.Address, letter []byte) {
 // Bug O6. A busy group's searches were more mail than its calls, and so kept the mail late.
 func TestAGroupWhoseRepliesAreLateIsSearchedSeldom(t *testing.T) {
 	m := new(lateMail)
-	m.Courier = New(loop.New(1), m)
+	m.Core = New(loop.New(1), m)
 	for i := range 100 {
 		m.loop.After(time.Duration(i)*50*time.Millisecond, func() {
 			m.Do(three, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {})

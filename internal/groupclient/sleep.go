@@ -11,7 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// Where groups sleep, only a keeper knows which crew runs one. The courier asks it whenever a call is late, or is the first
+// Where groups sleep, only a keeper knows which crew runs one. The group client asks it whenever a call is late, or is the first
 // for long, and that wakes the group. Followers that are at the log's end let it sleep. Their requests are then
 // held here, and the keeper says when the group wakes.
 
@@ -25,7 +25,7 @@ const (
 	forgetAfter = (group.MaxNodes + 2) * remindEvery
 )
 
-// A sleeper is what a courier knows of one group's sleep.
+// A sleeper is what a group client knows of one group's sleep.
 type sleeper struct {
 	located, called time.Duration // when the keeper was last asked, and when a call that keeps the group awake last began
 	asleepUntil     time.Duration // the keeper's word holds until then
@@ -36,12 +36,12 @@ type sleeper struct {
 	endFrom uint64
 }
 
-func (c *Courier) asleep(d *destination) bool { return c.loop.Now() < d.asleepUntil }
+func (c *Core) asleep(d *destination) bool { return c.loop.Now() < d.asleepUntil }
 
 // rouse is told of each new call where groups sleep, once it is in a queue.
-func (c *Courier) rouse(k *call) {
+func (c *Core) rouse(k *call) {
 	d, now := k.to, c.loop.Now()
-	lost := !d.Crew.IsShift() && !c.asleep(d)
+	lost := !d.Crew.IsDynamicCrew() && !c.asleep(d)
 	switch {
 	case k.KeepsAwake():
 		first := c.asleep(d) || d.called == 0 || now-d.called >= c.idleAfter/2
@@ -57,10 +57,10 @@ func (c *Courier) rouse(k *call) {
 }
 
 // relocate is told of each call that is late. Until some keeper has said that groups sleep, they take turns to ask.
-func (c *Courier) relocate(d *destination) {
+func (c *Core) relocate(d *destination) {
 	switch now := c.loop.Now(); {
 	case !c.Wakes || d.IsCatalog() || now < d.inLineUntil:
-	case c.idleAfter > 0 || d.Crew.IsShift():
+	case c.idleAfter > 0 || d.Crew.IsDynamicCrew():
 		if now-d.located >= findLeaderEvery {
 			c.locate(d)
 		}
@@ -71,12 +71,12 @@ func (c *Courier) relocate(d *destination) {
 }
 
 // locate asks the keeper on behalf of all that wait for a group.
-func (c *Courier) locate(d *destination) {
+func (c *Core) locate(d *destination) {
 	if d.IsCatalog() {
 		return
 	}
 	d.located = c.loop.Now()
-	w := &mail.Wake{Group: d.ID, Courier: c.name, Crew: d.Crew, End: d.end}
+	w := &mail.Wake{Group: d.ID, GroupClient: c.name, Crew: d.Crew, End: d.end}
 	for k := range d.calls {
 		if w.Called = k.KeepsAwake(); w.Called {
 			break
@@ -88,7 +88,7 @@ func (c *Courier) locate(d *destination) {
 			w.Prove = k.Tag
 		}
 	}
-	c.out.Send(group.Shifts.Keeper(), w)
+	c.out.Send(group.DynamicCrews.Keeper(), w)
 }
 
 // calls yields all that wait for the group.
@@ -121,13 +121,13 @@ func (d *destination) noteEnd(k *call, r *mail.Reply) {
 	}
 }
 
-func (c *Courier) seated(s *mail.Seat) {
+func (c *Core) seated(s *mail.Seat) {
 	if c.idleAfter = s.IdleAfter; s.IdleAfter > 0 {
 		c.sweeper.Within(forgetAfter)
 	}
 	switch d := c.groups[s.Group]; {
 	case d == nil:
-	case s.Crew == group.Shifts:
+	case s.Crew == group.DynamicCrews:
 		d.inLineUntil = c.loop.Now() + health.Tick
 	case s.End == mail.End{}:
 		d.inLineUntil = 0
@@ -141,7 +141,7 @@ func (c *Courier) seated(s *mail.Seat) {
 }
 
 // park takes the keeper's word that a group sleeps, and answers what can be answered without it.
-func (c *Courier) park(d *destination, tag uint64) {
+func (c *Core) park(d *destination, tag uint64) {
 	var proved uint64
 	for k := range d.calls {
 		if k.Tag == tag {
@@ -176,7 +176,7 @@ func (c *Courier) park(d *destination, tag uint64) {
 }
 
 // parked reports whether a call that has had no answer needs none for now, and then sees to its next try.
-func (c *Courier) parked(k *call, left time.Duration) bool {
+func (c *Core) parked(k *call, left time.Duration) bool {
 	if !c.asleep(k.to) && c.loop.Now() >= k.to.inLineUntil {
 		return false
 	}
@@ -189,7 +189,7 @@ func (c *Courier) parked(k *call, left time.Duration) bool {
 }
 
 // unpark has the followers' requests sent again soon.
-func (c *Courier) unpark(d *destination) {
+func (c *Core) unpark(d *destination) {
 	if !c.asleep(d) {
 		return
 	}
@@ -203,14 +203,14 @@ func (c *Courier) unpark(d *destination) {
 	}
 }
 
-// sweep forgets the groups that have gone to sleep, but for what each is known to have committed: see node/hearsay.go.
-func (c *Courier) sweep() {
+// sweep forgets the groups that have gone to sleep, but for what each is known to have committed: see node/highwater.go.
+func (c *Core) sweep() {
 	now := c.loop.Now()
 	maps.DeleteFunc(c.groups, func(id group.ID, d *destination) bool {
 		if d.IsCatalog() || d.inUse() || now < max(d.reached, d.located)+forgetAfter || now < d.answered+c.idleAfter {
 			return false
 		}
-		//guard:courier-remembers-last-write-of-sleeper false
+		//guard:group-client-remembers-last-write-of-sleeper false
 		if d.committed.LogIndex != 0 && !d.deleted {
 			c.remembered[id] = d.committed
 		}

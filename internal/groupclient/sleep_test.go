@@ -16,14 +16,14 @@ var (
 	lastWrite = mail.Place{Term: 3, LogIndex: 8}
 )
 
-// A vigil is a courier that knows its group to be asleep, with no decision from index 5 on.
+// A vigil is a group client that knows its group to be asleep, with no decision from index 5 on.
 type vigil struct {
 	followed
 	wakes []*mail.Wake
 }
 
 func (v *vigil) Send(to mailbox.Address, letter []byte) {
-	if to != group.Shifts.Keeper() {
+	if to != group.DynamicCrews.Keeper() {
 		v.followed.Send(to, letter)
 		return
 	}
@@ -43,10 +43,10 @@ func (v *vigil) hearAsleep(proved uint64) {
 
 func newVigil() *vigil {
 	v := new(vigil)
-	v.Courier = New(loop.New(1), v)
+	v.Core = New(loop.New(1), v)
 	v.Wakes = true
 	v.wait(1, 50*time.Millisecond)
-	v.hear(&mail.Seat{Group: three.ID, Crew: group.Shifts + 1, IdleAfter: time.Second})
+	v.hear(&mail.Seat{Group: three.ID, Crew: group.DynamicCrews + 1, IdleAfter: time.Second})
 	v.hear(&mail.Reply{
 		Group: three.ID, Serial: v.sent[0].Serial, Tag: v.sent[0].Tag, Verdict: mail.Answered, Leader: 1, Term: bedtime.Term, LogIndex: bedtime.LogIndex, Committed: lastWrite,
 		Outcome: state.Outcome{Status: state.Decided, Answer: state.Page{Next: 5}.Encode()},
@@ -122,7 +122,7 @@ func TestOfASleeperOnlyTheLastWriteIsRemembered(t *testing.T) {
 
 func TestWhereNothingSleepsAKeeperIsSeldomAsked(t *testing.T) {
 	v := new(vigil)
-	v.Courier = New(loop.New(1), v)
+	v.Core = New(loop.New(1), v)
 	v.Wakes = true
 	v.loop.Turn(0, 0, func() {
 		for g := three; g.ID < 500; g.ID++ {

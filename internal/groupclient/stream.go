@@ -50,7 +50,7 @@ type keptPage struct {
 }
 
 // tail gives w the next decisions, now or when they come.
-func (c *Courier) tail(d *destination, w *waiter) {
+func (c *Core) tail(d *destination, w *waiter) {
 	s, now := d.stream, c.loop.Now()
 	if s == nil {
 		s = &stream{to: d, first: math.MaxUint64}
@@ -104,7 +104,7 @@ func join(pages []keptPage, index uint64) []byte {
 }
 
 // askStream sends the stream's request, in place of any that it has.
-func (c *Courier) askStream(s *stream, verb mail.Verb) {
+func (c *Core) askStream(s *stream, verb mail.Verb) {
 	if s.call != nil {
 		c.drop(s.call)
 	}
@@ -127,7 +127,7 @@ func (c *Courier) askStream(s *stream, verb mail.Verb) {
 }
 
 // pushed takes a page in answer to the stream's Tail.
-func (c *Courier) pushed(s *stream, o state.Outcome) {
+func (c *Core) pushed(s *stream, o state.Outcome) {
 	//guard:stream-notices-lost-page false
 	if o.Index >= s.next {
 		c.renewStream(s) // the page before it is lost, or late
@@ -143,7 +143,7 @@ func (c *Courier) pushed(s *stream, o state.Outcome) {
 }
 
 // takePage adds a page that starts at or before s.next, and serves those who waited for it.
-func (c *Courier) takePage(s *stream, start uint64, encoded []byte) {
+func (c *Core) takePage(s *stream, start uint64, encoded []byte) {
 	now := c.loop.Now()
 	if !s.placed {
 		s.first, s.next, s.placed = start, start, true
@@ -202,7 +202,7 @@ func (s *stream) keep(p keptPage) {
 }
 
 // renewStream asks afresh for the pages from s.next on, unless nobody has wanted them lately.
-func (c *Courier) renewStream(s *stream) {
+func (c *Core) renewStream(s *stream) {
 	s.waiters = slices.DeleteFunc(s.waiters, (*waiter).expired)
 	if len(s.waiters) > 0 || c.loop.Now()-s.wanted < mail.Hold {
 		c.askStream(s, mail.Tail)
@@ -212,7 +212,7 @@ func (c *Courier) renewStream(s *stream) {
 }
 
 // endStream tells the callers at s.next that they are behind, or of an error. Those further on get a new stream.
-func (c *Courier) endStream(s *stream, err error) {
+func (c *Core) endStream(s *stream, err error) {
 	if s.call != nil {
 		c.drop(s.call)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // A call for which the state machine hangs, or ends its process, takes the leader with it. Sent to each new
-// leader with all the others, it would keep the group down. Only the courier outlives those leaders, so it finds that call.
+// leader with all the others, it would keep the group down. Only the group client outlives those leaders, so it finds that call.
 //
 // A call that has outlasted two leaders is set aside until the next has answered something, so that other calls go
 // first. Such suspects are then tried together, and if that leader is lost too, by halves. One that alone is followed by
@@ -52,7 +52,7 @@ type docket struct {
 func sumOf(k *call) uint64 { return sum(uint64(k.Verb), &state.Command{Scope: k.Scope, Body: k.Body}) }
 
 // recognize is told of a new call, and reports whether it has been set aside.
-func (c *Courier) recognize(k *call) bool {
+func (c *Core) recognize(k *call) bool {
 	if len(k.to.suspicions) == 0 {
 		return false
 	}
@@ -85,7 +85,7 @@ func (d *destination) acquit(k *call) {
 }
 
 // leaderLost is told that a new term has begun, who led the last, and when that one was last heard.
-func (c *Courier) leaderLost(d *destination, former group.Node, heard time.Duration) {
+func (c *Core) leaderLost(d *destination, former group.Node, heard time.Duration) {
 	survived := d.leader == former && d.Size() > 1 // a follower is elected sooner than a worker is replaced
 	// A lone node that hangs takes seconds to replace, and stops all the groups of its worker. So once is enough, and those go first.
 	hung := d.Size() == 1 && d.owed.first != nil && c.loop.Now() >= d.owed.first.sent+health.Silence
@@ -113,7 +113,7 @@ func (c *Courier) leaderLost(d *destination, former group.Node, heard time.Durat
 }
 
 // setAside takes a call that is in no queue, if it is a suspect.
-func (c *Courier) setAside(k *call) bool {
+func (c *Core) setAside(k *call) bool {
 	s, d := k.suspicion, k.to
 	if s == nil || s.lost < suspectAfter {
 		return false
@@ -125,12 +125,12 @@ func (c *Courier) setAside(k *call) bool {
 }
 
 // review runs once a call has been set aside, and again when its bar ends.
-func (c *Courier) review(k *call) {
+func (c *Core) review(k *call) {
 	next := k.began + Deadline
 	if ends := k.suspicion.barEnds; ends > c.loop.Now() {
 		next = min(next, ends)
 	} else if ends != 0 {
-		k.to.serving = 0 // another courier's suspect may have ended the leader meanwhile
+		k.to.serving = 0 // another group client's suspect may have ended the leader meanwhile
 	}
 	k.timer.Reset(next - c.loop.Now())
 	c.nextTrial(k.to)
@@ -139,7 +139,7 @@ func (c *Courier) review(k *call) {
 func (k *call) isAside() bool { return k.queue == &k.to.aside }
 
 // nextTrial sends the suspects whose turn it is, unless others are on trial.
-func (c *Courier) nextTrial(d *destination) {
+func (c *Core) nextTrial(d *destination) {
 	if d.aside.first == nil || d.onTrial > 0 || d.probing {
 		return
 	}
@@ -159,14 +159,14 @@ func (c *Courier) nextTrial(d *destination) {
 }
 
 // probe finds out when the leader serves.
-func (c *Courier) probe(d *destination) {
+func (c *Core) probe(d *destination) {
 	d.probing = true
 	c.start(d.Group, harmless, func(_ state.Outcome, err error) {
 		c.loop.Defer(func() { c.nextTrial(d) })
 		if d.probing = false; err == ErrTimeout {
 			return
 		}
-		// Every courier learns of a new leader at once. If their trials began together, they would all fail by one call.
+		// Every group client learns of a new leader at once. If their trials began together, they would all fail by one call.
 		for k := d.aside.first; k != nil && d.greeted != d.term; k = k.next {
 			if s := k.suspicion; s.bar > 0 {
 				s.barEnds = max(s.barEnds, c.loop.Now()+c.loop.Jitter(firstBar))
@@ -201,7 +201,7 @@ func (d *destination) choose(now time.Duration) map[*suspicion]bool {
 }
 
 // endTrial is told of a call that has ended, or whose leader has gone.
-func (c *Courier) endTrial(k *call) {
+func (c *Core) endTrial(k *call) {
 	if d := k.to; k.onTrial {
 		k.onTrial = false
 		if d.onTrial--; d.onTrial == 0 {

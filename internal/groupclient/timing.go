@@ -6,9 +6,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-// A Timing divides up the time that a courier has had a call. Each clock measures only spans of its own.
+// A Timing divides up the time that a group client has had a call. Each clock measures only spans of its own.
 type Timing struct {
-	Election time.Duration // until the courier knew the leader that it last asked
+	Election time.Duration // until the group client knew the leader that it last asked
 	Queue    time.Duration // at the gate of that leader's worker
 	Mail     time.Duration // to the leader and back, with any repeats
 	mail.Stay
@@ -16,10 +16,10 @@ type Timing struct {
 }
 
 // Timing describes the call whose done is running.
-func (c *Courier) Timing() Timing { return c.timing }
+func (c *Core) Timing() Timing { return c.timing }
 
 // timingOf describes a call that ends now.
-func (c *Courier) timingOf(k *call, err error) Timing {
+func (c *Core) timingOf(k *call, err error) Timing {
 	now := c.loop.Now()
 	led := max(k.began, k.to.elected)
 	sent := max(led, k.sent)

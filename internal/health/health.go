@@ -1,5 +1,5 @@
 // Package health measures the things that a process calls, and holds the few timings
-// from which the waits of nodes, workers, couriers and keepers are derived.
+// from which the waits of nodes, workers, group clients and keepers are derived.
 //
 // Two things are known of whatever is called: how long it takes (a [Latency]), and for how
 // long it has owed an answer (a [Debt]). Something is slow if it is [Slower] than its like,

@@ -26,7 +26,7 @@ type reckoning struct {
 
 // offset returns the one that the keeper believes.
 func (k *Keeper) offset() int64 {
-	t, own := &k.dormitory.time, k.loop.Wall()-k.loop.Now().Milliseconds()
+	t, own := &k.idleGroups.time, k.loop.Wall()-k.loop.Now().Milliseconds()
 	if max(own-t.own, t.own-own) > maxStep {
 		t.told = 0 // its monotonic clock may have stood still
 	}
@@ -60,12 +60,12 @@ func (k *Keeper) catalogOffset() int64 {
 
 // toldTime notes what a leader's clocks showed, in a report that was heard at some moment.
 func (k *Keeper) toldTime(clock int64, heard time.Duration) {
-	k.dormitory.time.told = clock - heard.Milliseconds()
+	k.idleGroups.time.told = clock - heard.Milliseconds()
 }
 
 // setAlarm has a sleeper woken in time for its work.
-func (k *Keeper) setAlarm(id group.ID, r *slumber) {
-	d, offset := k.dormitory, k.offset()
+func (k *Keeper) setAlarm(id group.ID, r *idleGroup) {
+	d, offset := k.idleGroups, k.offset()
 	if r.alarm == nil {
 		r.alarm = d.loop.NewTimer(func() {
 			if k.wake(id) == nil {
@@ -79,14 +79,14 @@ func (k *Keeper) setAlarm(id group.ID, r *slumber) {
 
 // reviewAlarms is called at each tick. It sets them all again if the time is later than they took it to be.
 func (k *Keeper) reviewAlarms() {
-	d, offset := k.dormitory, k.offset()
+	d, offset := k.idleGroups, k.offset()
 	//guard:alarms-follow-keepers-clock-that-is-set-right true
 	if offset-d.time.set <= maxStep {
 		return
 	}
 	d.time.set = offset
-	for _, id := range slices.Sorted(maps.Keys(d.slumbers)) {
-		if r := d.slumbers[id]; r.due != 0 {
+	for _, id := range slices.Sorted(maps.Keys(d.byID)) {
+		if r := d.byID[id]; r.due != 0 {
 			k.setAlarm(id, r)
 		}
 	}

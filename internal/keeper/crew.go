@@ -51,7 +51,7 @@ type crew struct {
 	byID   map[group.ID]*crewGroup
 	slots  [group.MaxNodes]slot
 	moves  moveBackoff
-	shiftState
+	dynamicCrewState
 
 	lastShard      int // the highest that its workers must know
 	lastShardSince time.Duration

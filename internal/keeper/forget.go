@@ -27,8 +27,8 @@ func (k *Keeper) forget(groups []group.Group) {
 
 // unstaff takes a group out of its crew, which must then be settled again.
 func (k *Keeper) unstaff(c *crew, g *crewGroup) {
-	if c.remove(g); k.dormitory != nil {
-		delete(k.dormitory.awake, g.ID)
+	if c.remove(g); k.idleGroups != nil {
+		delete(k.idleGroups.awake, g.ID)
 	}
 	for i := range c.slots {
 		if s := &c.slots[i]; !s.launching() {
@@ -45,7 +45,7 @@ func (k *Keeper) disband(g group.Group) {
 	}
 }
 
-// forgetEmptyCrews drops the crews that have no group, and no trace of a worker. Only a shift's number is used again.
+// forgetEmptyCrews drops the crews that have no group, and no trace of a worker. Only a dynamic crew's number is used again.
 func (k *Keeper) forgetEmptyCrews() {
 	for i := range k.membership.buckets {
 		b := &k.membership.buckets[i]

@@ -59,24 +59,24 @@ type Launcher struct {
 
 // Options are what a Keeper needs.
 type Options struct {
-	Name      string        // unique among the keepers, and best kept across restarts
-	Host      string        // that it runs on, as a Launcher would name it
-	ColdStart time.Duration // the platform's median
-	Elastic   bool          // the platform has cores for any number of starts at once; see window.go
-	Retention time.Duration // for the workers' orders
-	Bandwidth float64       // likewise
-	Riders    bool          // likewise
+	Name       string        // unique among the keepers, and best kept across restarts
+	Host       string        // that it runs on, as a Launcher would name it
+	ColdStart  time.Duration // the platform's median
+	Elastic    bool          // the platform has cores for any number of starts at once; see window.go
+	Retention  time.Duration // for the workers' orders
+	Bandwidth  float64       // likewise
+	Piggybacks bool          // likewise
 	// Cluster is the cluster's ID, which names its catalog.
 	Cluster string
 	// ShardZones is the zone of each shard, if the cluster has zones.
 	ShardZones []string
 
 	// IdleAfter, unless 0, is how long a group may go without a call before it sleeps: see sleep.go. The rest count only with it.
-	IdleAfter  time.Duration
-	CrewSize   int     // the most groups in a shift
-	CrewCalls  float64 // the calls a second at which a shift is split
-	MostAwake  int     // groups; 0 for as many as a keeper can look after
-	MostShifts int     // that the launchers have room for; 0 if that is not known
+	IdleAfter        time.Duration
+	CrewSize         int     // the most groups in a dynamic crew
+	CrewCalls        float64 // the calls a second at which a dynamic crew is split
+	MostAwake        int     // groups; 0 for as many as a keeper can look after
+	MostDynamicCrews int     // that the launchers have room for; 0 if that is not known
 
 	Loop     *loop.Loop
 	Shards   store.Shards      // answers on Loop
@@ -104,7 +104,7 @@ type Keeper struct {
 
 	sleeps         bool          // idle groups do
 	sleeplessUntil time.Duration // see agreeAfter
-	dormitory      *dormitory    // nil unless they do, and this keeper has the shifts
+	idleGroups     *idleGroups   // nil unless they do, and this keeper has the dynamic crews
 
 	membership membership
 	isolation  isolation
@@ -171,9 +171,9 @@ func (k *Keeper) UpdateGroups(changed []group.Group, gone []group.ID) {
 	}
 	for _, id := range gone {
 		leave(id)
-		if delete(k.byID, id); k.dormitory != nil {
-			k.endSlumber(id, 0)
-			delete(k.dormitory.rounds.unknowns, id)
+		if delete(k.byID, id); k.idleGroups != nil {
+			k.endIdleGroup(id, 0)
+			delete(k.idleGroups.rounds.unknowns, id)
 		}
 	}
 	for _, g := range changed {
@@ -206,9 +206,9 @@ func (k *Keeper) enrol(groups []group.Group) {
 	var grown []*crew
 	for _, g := range groups {
 		if k.sleeps && !g.IsCatalog() {
-			if k.dormitory != nil {
-				k.dormitory.rounds.enqueue(g.ID, inTurn)
-				k.dormitory.rounds.distrust(g.ID, everyRecord(g))
+			if k.idleGroups != nil {
+				k.idleGroups.rounds.enqueue(g.ID, inTurn)
+				k.idleGroups.rounds.distrust(g.ID, everyRecord(g))
 			}
 		} else if c := k.crew(g.Crew); c != nil && c.byID[g.ID] == nil {
 			c.add(g)
@@ -255,7 +255,7 @@ func (k *Keeper) Receive(messages []mail.Message) {
 			k.noteHeard(m.Slot)
 			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {
-				k.followShift(s.crew, m)
+				k.followDynamicCrew(s.crew, m)
 				k.followWorker(m)
 				k.heardReport(s, m)
 				k.reconcile(s.crew)

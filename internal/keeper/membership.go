@@ -267,8 +267,8 @@ func (k *Keeper) forgive() {
 }
 
 func (k *Keeper) drop(b *crewBucket) {
-	if b == &k.membership.buckets[group.Shifts.Bucket()] {
-		k.closeDormitory()
+	if b == &k.membership.buckets[group.DynamicCrews.Bucket()] {
+		k.closeIdleGroups()
 	}
 	b.stop()
 	b.loop.Close()

@@ -32,9 +32,9 @@ type offer struct {
 	call rollCall
 }
 
-// offerFor leaves a shift's keeper the time to find that a shard is dead.
+// offerFor leaves a dynamic crew's keeper the time to find that a shard is dead.
 func (s *slot) offerFor() time.Duration {
-	if s.Crew.IsShift() {
+	if s.Crew.IsDynamicCrew() {
 		return offerFor + health.Stall
 	}
 	return offerFor
@@ -80,7 +80,7 @@ func (k *Keeper) offerNewcomers(s *slot) {
 		if c == nil {
 			continue
 		}
-		if n.shardless && s.Crew.IsShift() {
+		if n.shardless && s.Crew.IsDynamicCrew() {
 			c.since = 0 // no other worker would do better, and groups may wake all the time
 			continue
 		}
@@ -126,18 +126,18 @@ func (k *Keeper) recall(w *worker) {
 		r := &w.Nodes[i]
 		switch g, listed := k.byID[r.Group]; {
 		case w.slot.crew.byID[r.Group] != nil:
-		case w.Slot.Crew.IsShift() && k.dormitory != nil:
-			//guard:keeper-that-abstains-recalls-nothing-from-shifts false
+		case w.Slot.Crew.IsDynamicCrew() && k.idleGroups != nil:
+			//guard:keeper-that-abstains-recalls-nothing-from-dynamic-crews false
 			if !k.judges() {
 				continue // another keeper may want it there, and would start it again and again
 			}
 			//guard:seat-without-workers-yields-to-a-rivals-sleeper !next.reported() => false
-			if next := k.dormitory.awake[r.Group]; next != nil && !next.reported() {
+			if next := k.idleGroups.awake[r.Group]; next != nil && !next.reported() {
 				continue // it serves until its next workers are there
 			}
 			left[r.Group] = r.Moves + 1
-			k.dormitory.moves = max(k.dormitory.moves, r.Moves+1)
-		case k.listed && w.Slot.Crew.IsShift() != k.sleeps: // sleep has been turned on or off
+			k.idleGroups.moves = max(k.idleGroups.moves, r.Moves+1)
+		case k.listed && w.Slot.Crew.IsDynamicCrew() != k.sleeps: // sleep has been turned on or off
 			left[r.Group] = r.Moves + 1
 			if k.sleeps {
 				left[r.Group] = math.MaxUint32

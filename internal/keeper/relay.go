@@ -6,8 +6,8 @@ import (
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-// A courier may have no mailbox server in common with any worker of a group, while the keeper hears
-// both. Nothing is wrong with those workers, and to move them on a courier's word would let one deaf
+// A group client may have no mailbox server in common with any worker of a group, while the keeper hears
+// both. Nothing is wrong with those workers, and to move them on a group client's word would let one deaf
 // gateway upset every group. So the keeper passes the calls on, and their replies back, as a follower
 // would (see node/relay.go). It keeps nothing, and to either end it is no different from slow mail.
 
@@ -35,15 +35,15 @@ func (k *Keeper) relayRequest(r *mail.Request) {
 
 func (k *Keeper) relayReply(r *mail.Reply) {
 	if g := k.staffed(r.Group); g != nil {
-		courier := mailbox.Address{Lane: g.Crew.Lane(), Name: r.Courier}
-		r.Courier, r.From = "", mail.ViaKeeper
-		k.out.Send(courier, r)
+		groupClient := mailbox.Address{Lane: g.Crew.Lane(), Name: r.GroupClient}
+		r.GroupClient, r.From = "", mail.ViaKeeper
+		k.out.Send(groupClient, r)
 	}
 }
 
 // staffed returns a group if it is in one of this keeper's buckets, or else nil.
 func (k *Keeper) staffed(id group.ID) *crewGroup {
-	if d := k.dormitory; d != nil && d.awake[id] != nil {
+	if d := k.idleGroups; d != nil && d.awake[id] != nil {
 		return d.awake[id]
 	}
 	if c := k.crews[k.byID[id].Crew]; c != nil {

@@ -62,7 +62,7 @@ func (r *rounds) enqueue(id group.ID, u urgency) {
 
 // doubtSoon has a group checked ahead of the crowd, after a wait.
 func (k *Keeper) doubtSoon(id group.ID, wait time.Duration) {
-	if d := k.dormitory; d != nil {
+	if d := k.idleGroups; d != nil {
 		d.loop.After(wait, func() { d.rounds.enqueue(id, soon) })
 	}
 }
@@ -70,23 +70,23 @@ func (k *Keeper) doubtSoon(id group.ID, wait time.Duration) {
 // doubtAll has some of the groups checked in turn.
 func (k *Keeper) doubtAll(which func(group.Group) bool) {
 	for _, id := range k.listedIf(which) {
-		k.dormitory.rounds.enqueue(id, inTurn)
+		k.idleGroups.rounds.enqueue(id, inTurn)
 	}
 }
 
 // doubtSleepers has all checked, from the next round on. Another keeper may have woken some unseen, and only it knew of their timers.
 func (k *Keeper) doubtSleepers() {
-	if k.dormitory != nil {
-		k.dormitory.rounds.doubted = true
+	if k.idleGroups != nil {
+		k.idleGroups.rounds.doubted = true
 	}
 }
 
 // Hurry puts some groups first among the sleepers that wait for a check or a visit. It adds no work to the rounds.
 func (k *Keeper) Hurry(ids []group.ID) {
-	if k.dormitory == nil {
+	if k.idleGroups == nil {
 		return
 	}
-	r := &k.dormitory.rounds
+	r := &k.idleGroups.rounds
 	r.hurried = slices.Sorted(slices.Values(ids))
 	for _, id := range r.hurried {
 		if r.queued[id] != 0 {
@@ -123,7 +123,7 @@ func (k *Keeper) listedIf(which func(group.Group) bool) (ids []group.ID) {
 }
 
 func (k *Keeper) watchBoots() {
-	d, now := k.dormitory, k.loop.Now()
+	d, now := k.idleGroups, k.loop.Now()
 	r := &d.rounds
 	if len(r.shards) == k.isolation.shards && now < r.asked+bootsEvery {
 		return
@@ -157,7 +157,7 @@ func (k *Keeper) watchBoots() {
 // operators see routes that are down.
 func (k *Keeper) showOutage() {
 	const few = 20
-	shards := k.dormitory.rounds.shards
+	shards := k.idleGroups.rounds.shards
 	silent := func(n int) bool { return n < len(shards) && shards[n].failures > 0 }
 	down := k.listedIf(func(g group.Group) bool { return len(slices.DeleteFunc(slices.Clone(g.Shards), silent)) < g.Quorum() })
 	for _, id := range down[:min(len(down), few)] {
@@ -172,7 +172,7 @@ const MendEvery = 10 * health.Tick
 func (k *Keeper) Mend(damaged []group.ID) {
 	room := k.mostVisiting() / 4
 	for _, id := range damaged {
-		if listed, ok := k.byID[id]; ok && !listed.IsCatalog() && k.dormitory != nil && room >= 0 {
+		if listed, ok := k.byID[id]; ok && !listed.IsCatalog() && k.idleGroups != nil && room >= 0 {
 			if g := k.wakeFor(id, true); g != nil {
 				g.mending = k.loop.Now() + 3*MendEvery/2
 			}
@@ -185,7 +185,7 @@ func (k *Keeper) mostVisiting() int { return min(max(k.mostAwake()/visitShare, 1
 
 // makeRounds is called at each tick.
 func (k *Keeper) makeRounds() {
-	d := k.dormitory
+	d := k.idleGroups
 	r, room := &d.rounds, k.mostVisiting()
 	if r.doubted {
 		r.doubted = false
@@ -221,17 +221,17 @@ func (k *Keeper) makeRounds() {
 
 func (k *Keeper) isAsleep(id group.ID) bool {
 	g, listed := k.byID[id]
-	return listed && !g.IsCatalog() && k.dormitory != nil && k.dormitory.awake[id] == nil
+	return listed && !g.IsCatalog() && k.idleGroups != nil && k.idleGroups.awake[id] == nil
 }
 
 func (k *Keeper) reader() records.Provisioner {
-	return records.Provisioner{Loop: k.dormitory.loop, Shards: k.opt.Shards}
+	return records.Provisioner{Loop: k.idleGroups.loop, Shards: k.opt.Shards}
 }
 
 // check does without the shards that are silent. Their sleepers are checked again when they answer.
 func (k *Keeper) check(g group.Group) {
-	d := k.dormitory
-	r, before, asked := &d.rounds, d.slumbers[g.ID], d.rounds.unknowns[g.ID]
+	d := k.idleGroups
+	r, before, asked := &d.rounds, d.byID[g.ID], d.rounds.unknowns[g.ID]
 	nodes := slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool {
 		s := &r.shards[g.Shard(n)]
 		s.missed = s.failures > 0
@@ -240,11 +240,11 @@ func (k *Keeper) check(g group.Group) {
 	r.checking++
 	k.reader().CheckSleeper(g, nodes, func(end mail.End, due int64) {
 		switch r.checking--; {
-		case !k.isAsleep(g.ID) || d.slumbers[g.ID] != before: // it has been woken meanwhile
+		case !k.isAsleep(g.ID) || d.byID[g.ID] != before: // it has been woken meanwhile
 		case end == mail.End{}:
 			r.visits = append(r.visits, g.ID)
 		default:
-			k.noteSlumber(g.ID, end, due)
+			k.noteIdleGroup(g.ID, end, due)
 			if r.unknowns[g.ID] == asked {
 				delete(r.unknowns, g.ID)
 			}

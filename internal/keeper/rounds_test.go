@@ -18,11 +18,11 @@ func TestANewKeeperLearnsOfEverySleepersTimersInTime(t *testing.T) {
 		w.addGroups(sleepers, 100)
 		k.list()
 		for range 100 {
-			if w.run(50 * time.Millisecond); k.dormitory != nil {
-				k.dormitory.rounds.visits = nil // these fake records do not say that they sleep
+			if w.run(50 * time.Millisecond); k.idleGroups != nil {
+				k.idleGroups.rounds.visits = nil // these fake records do not say that they sleep
 			}
 		}
-		if left := len(k.dormitory.rounds.queued); left > 0 {
+		if left := len(k.idleGroups.rounds.queued); left > 0 {
 			return fmt.Errorf("after 5 s, it has read no record of %d sleepers", left)
 		}
 		return nil

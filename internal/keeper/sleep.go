@@ -16,7 +16,7 @@ import (
 // whose claims fence any that are left. So no safety rests on who is believed to be asleep.
 //
 // With Options.IdleAfter, no group but the catalog runs in the crew that the catalog gives it. One keeper seats
-// those that are called in shifts (wake.go, shifts.go), and has them leave when they are idle (this file). It reads
+// those that are called in dynamic crews (wake.go, dynamiccrews.go), and has them leave when they are idle (this file). It reads
 // the records of the rest, and wakes for a moment those that need it (rounds.go).
 
 const (
@@ -34,22 +34,22 @@ const (
 	usualMostAwake = 20_000
 )
 
-// A dormitory is what the keeper of the shifts knows of sleep. It goes with their bucket.
-type dormitory struct {
+// A idle groups is what the keeper of the dynamic crews knows of sleep. It goes with their bucket.
+type idleGroups struct {
 	loop  *loop.Loop
-	opens time.Duration // by when the shifts that an earlier keeper has left have answered its roll call
+	opens time.Duration // by when the dynamic crews that an earlier keeper has left have answered its roll call
 	early []*mail.Wake  // that wait for then
 	// moves is the Moves of the next group to be seated. It is above that of every node that has been told to leave.
-	moves    uint32
-	awake    map[group.ID]*crewGroup
-	slumbers map[group.ID]*slumber // of the sleepers that have been checked, or were seen to fall asleep
-	changed  []*crew               // see touch
-	ticked   time.Duration
-	crowded  time.Duration // until when calls are waiting for a seat
-	proving  int
-	crowd    crowd
-	rounds   rounds
-	time     reckoning
+	moves   uint32
+	awake   map[group.ID]*crewGroup
+	byID    map[group.ID]*idleGroup // of the sleepers that have been checked, or were seen to fall asleep
+	changed []*crew                 // see touch
+	ticked  time.Duration
+	crowded time.Duration // until when calls are waiting for a seat
+	proving int
+	crowd   crowd
+	rounds  rounds
+	time    reckoning
 }
 
 // A stay is one group's time awake.
@@ -62,13 +62,13 @@ type stay struct {
 	wrote   time.Duration // see copying
 	written uint64        // bytes, as of then
 	round   bool          // it was woken by the rounds, and has not been called since
-	callers []string      // couriers that wait for its first leader
+	callers []string      // group clients that wait for its first leader
 	calls   [group.MaxNodes]uint64
 	rate    float64 // calls a second
 }
 
-// A slumber is one group's time asleep.
-type slumber struct {
+// A idle group is one group's time asleep.
+type idleGroup struct {
 	end      mail.End
 	left     seating
 	due      int64       // see mail.Sleeper
@@ -80,28 +80,28 @@ type slumber struct {
 
 // checkSleep is called at each tick. Groups sleep only while all keepers agree, or two would staff each in different crews.
 func (k *Keeper) checkSleep() {
-	now, b := k.loop.Now(), &k.membership.buckets[group.Shifts.Bucket()]
+	now, b := k.loop.Now(), &k.membership.buckets[group.DynamicCrews.Bucket()]
 	if sleeps := k.opt.IdleAfter > 0 && now >= k.sleeplessUntil; sleeps != k.sleeps {
 		k.opt.Logger.Warn("routes sleep only while every keeper's machine has --idle-after", "sleep", sleeps)
 		k.forget(k.staffedGroups()[1:])
 		k.sleeps = sleeps
-		k.closeDormitory()
+		k.closeIdleGroups()
 		k.enrolAll()
 	}
-	if k.dormitory == nil && k.sleeps && k.listed && b.loop != nil {
-		k.openDormitory(b)
+	if k.idleGroups == nil && k.sleeps && k.listed && b.loop != nil {
+		k.openIdleGroups(b)
 	}
-	if d := k.dormitory; d != nil && k.judges() {
+	if d := k.idleGroups; d != nil && k.judges() {
 		k.watchBoots()
 		k.reviewAlarms()
 		if now >= d.opens+health.Tick { // a roll call may have been lost
-			if slices.ContainsFunc(k.shifts(), k.keepsCallsWaiting) {
+			if slices.ContainsFunc(k.dynamicCrews(), k.keepsCallsWaiting) {
 				d.crowded = now + health.Tick
 			}
-			for _, c := range k.shifts() {
+			for _, c := range k.dynamicCrews() {
 				k.checkIdle(c)
 			}
-			k.balanceShifts()
+			k.balanceDynamicCrews()
 			k.makeRounds()
 		}
 		d.ticked = now
@@ -118,24 +118,24 @@ func (k *Keeper) sleeplessFor() time.Duration {
 	return max(k.sleeplessUntil-k.loop.Now()-health.Retry, 0)
 }
 
-func (k *Keeper) openDormitory(b *crewBucket) {
+func (k *Keeper) openIdleGroups(b *crewBucket) {
 	now, wait := k.loop.Now(), min(health.Doubt+k.allowance(), health.Stall)
 	if k.nothingRuns() {
 		wait = 0
 	}
-	d := &dormitory{
+	d := &idleGroups{
 		loop: b.loop.Child(), opens: now + wait, moves: 1, ticked: now,
-		awake: map[group.ID]*crewGroup{}, slumbers: map[group.ID]*slumber{},
+		awake: map[group.ID]*crewGroup{}, byID: map[group.ID]*idleGroup{},
 		rounds: rounds{queued: map[group.ID]urgency{}, unknowns: map[group.ID]*unknown{}},
 	}
-	k.dormitory = d
+	k.idleGroups = d
 	k.doubtAll(func(group.Group) bool { return true })
 	for id := range d.rounds.queued {
 		d.rounds.distrust(id, everyRecord(k.byID[id]))
 	}
 	for i := range group.Crew(8 + 2*min(len(k.byID), k.mostAwake())/k.opt.CrewSize) {
 		for _, n := range group.Catalog.Nodes() {
-			k.out.Send(group.Slot{Crew: group.Shifts + 1 + i, Node: n}.Address(), &mail.RollCall{Number: k.rollNumber()})
+			k.out.Send(group.Slot{Crew: group.DynamicCrews + 1 + i, Node: n}.Address(), &mail.RollCall{Number: k.rollNumber()})
 		}
 	}
 	d.loop.After(wait, func() {
@@ -146,10 +146,10 @@ func (k *Keeper) openDormitory(b *crewBucket) {
 	})
 }
 
-func (k *Keeper) closeDormitory() {
-	if k.dormitory != nil {
-		k.dormitory.loop.Close()
-		k.dormitory = nil
+func (k *Keeper) closeIdleGroups() {
+	if k.idleGroups != nil {
+		k.idleGroups.loop.Close()
+		k.idleGroups = nil
 	}
 }
 
@@ -171,9 +171,9 @@ func byNumber(a, b group.Group) int {
 	return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.ID, b.ID))
 }
 
-// checkIdle puts to sleep those of a shift's groups that can go.
+// checkIdle puts to sleep those of a dynamic crew's groups that can go.
 func (k *Keeper) checkIdle(c *crew) {
-	d, now, patience := k.dormitory, k.loop.Now(), k.opt.IdleAfter
+	d, now, patience := k.idleGroups, k.loop.Now(), k.opt.IdleAfter
 	if now < d.crowded {
 		patience = min(patience, health.Absence)
 	}
@@ -212,13 +212,13 @@ func (k *Keeper) checkIdle(c *crew) {
 
 // inTheWay reports whether a group that nobody calls has long been awake in vain, while others wait for its place.
 func (k *Keeper) inTheWay(g *crewGroup) bool {
-	d, now := k.dormitory, k.loop.Now()
+	d, now := k.idleGroups, k.loop.Now()
 	wanted := now < d.crowded || g.round && len(d.rounds.visits) > 0
 	//guard:routes-that-are-down-give-other-sleepers-their-turn wanted && => wanted && false &&
 	return wanted && now >= max(g.since, g.called, g.mending)+stuckAfter && k.leaderOfSound(g) == nil && !g.copying(now)
 }
 
-// keepsCallsWaiting reports whether a group that is called is down, while full launchers keep its shift's workers out.
+// keepsCallsWaiting reports whether a group that is called is down, while full launchers keep its dynamic crew's workers out.
 func (k *Keeper) keepsCallsWaiting(c *crew) bool {
 	now := k.loop.Now()
 	return k.shortage.lasts(now) && c.count(func(s *slot) bool { return s.keptOut(now, health.Doubt+health.Retry) }) > 0 &&
@@ -228,7 +228,7 @@ func (k *Keeper) keepsCallsWaiting(c *crew) bool {
 // cannotRest reports whether an idle group's place is wanted, while it has too few workers ever to be at rest. The rounds see to it later.
 func (k *Keeper) cannotRest(c *crew, g *crewGroup) bool {
 	now := k.loop.Now()
-	if now >= k.dormitory.crowded || g.served == 0 || now < max(g.served, g.called, g.mending)+health.Absence ||
+	if now >= k.idleGroups.crowded || g.served == 0 || now < max(g.served, g.called, g.mending)+health.Absence ||
 		!k.shortage.lasts(now) || c.count((*slot).unplaced) == 0 {
 		return false
 	}
@@ -241,9 +241,9 @@ func (g *crewGroup) copying(now time.Duration) bool { return now < g.wrote+stuck
 
 // letGo unseats a group that is not at rest, and has it checked again after a wait.
 func (k *Keeper) letGo(g *crewGroup, wait time.Duration, u urgency) {
-	d, id := k.dormitory, g.ID
+	d, id := k.idleGroups, g.ID
 	k.unseat(g)
-	k.noteSlumber(id, mail.End{}, 0).left = g.seating()
+	k.noteIdleGroup(id, mail.End{}, 0).left = g.seating()
 	d.loop.After(wait, func() { d.rounds.enqueue(id, u) })
 }
 
@@ -310,21 +310,21 @@ func (k *Keeper) putToSleep(g *crewGroup) mail.Sleeper {
 		k.toldTime(leader.report.Clock, leader.worker.heard)
 	}
 	k.unseat(g)
-	r := k.noteSlumber(g.ID, s.End, s.Due)
+	r := k.noteIdleGroup(g.ID, s.End, s.Due)
 	r.left = g.seating()
 	// A write may overtake the order, and set a timer, or be what a follower waits for.
-	k.dormitory.checkAfterLeaving(g.ID, r)
+	k.idleGroups.checkAfterLeaving(g.ID, r)
 	k.totals.Sleeps++
 	return s
 }
 
-// noteSlumber notes where a sleeper's log ends, and when it has work: see mail.Sleeper.
-func (k *Keeper) noteSlumber(id group.ID, end mail.End, due int64) *slumber {
-	d := k.dormitory
-	r := d.slumbers[id]
+// noteIdleGroup notes where a sleeper's log ends, and when it has work: see mail.Sleeper.
+func (k *Keeper) noteIdleGroup(id group.ID, end mail.End, due int64) *idleGroup {
+	d := k.idleGroups
+	r := d.byID[id]
 	if r == nil {
-		r = new(slumber)
-		d.slumbers[id] = r
+		r = new(idleGroup)
+		d.byID[id] = r
 	}
 	r.end = end
 	//guard:sleeper-is-woken-for-its-timers false
@@ -337,11 +337,11 @@ func (k *Keeper) noteSlumber(id group.ID, end mail.End, due int64) *slumber {
 
 // heardStraggler is given the report of a sleeper's node. Those that have missed the order serve on, and
 // may take a write until they leave. So the sleeper is checked if one shows that, and once they are silent.
-func (k *Keeper) heardStraggler(r *slumber, n *mail.NodeReport) {
+func (k *Keeper) heardStraggler(r *idleGroup, n *mail.NodeReport) {
 	if r.end == (mail.End{}) { // see letGo
 		return
 	}
-	d, id := k.dormitory, n.Group
+	d, id := k.idleGroups, n.Group
 	if n.Commit > r.end.LogIndex {
 		d.rounds.enqueue(id, soon)
 	}
@@ -351,7 +351,7 @@ func (k *Keeper) heardStraggler(r *slumber, n *mail.NodeReport) {
 }
 
 // checkAfterLeaving has a sleeper checked once its nodes have had time to leave.
-func (d *dormitory) checkAfterLeaving(id group.ID, r *slumber) {
+func (d *idleGroups) checkAfterLeaving(id group.ID, r *idleGroup) {
 	if r.recheck == nil {
 		r.recheck = d.loop.NewTimer(func() { d.rounds.enqueue(id, soon) })
 	}
@@ -359,13 +359,13 @@ func (d *dormitory) checkAfterLeaving(id group.ID, r *slumber) {
 	r.recheck.Reset(health.Absence)
 }
 
-// endSlumber forgets a sleeper, and tells those who follow it of its crew, if it has one.
-func (k *Keeper) endSlumber(id group.ID, crew group.Crew) {
-	r := k.dormitory.slumbers[id]
+// endIdleGroup forgets a sleeper, and tells those who follow it of its crew, if it has one.
+func (k *Keeper) endIdleGroup(id group.ID, crew group.Crew) {
+	r := k.idleGroups.byID[id]
 	if r == nil {
 		return
 	}
-	if delete(k.dormitory.slumbers, id); r.alarm != nil {
+	if delete(k.idleGroups.byID, id); r.alarm != nil {
 		r.alarm.Stop()
 	}
 	if r.recheck != nil {
@@ -373,7 +373,7 @@ func (k *Keeper) endSlumber(id group.ID, crew group.Crew) {
 	}
 	for _, w := range r.watchers {
 		if k.loop.Now() < w.until {
-			k.tell(w.courier, mail.Seat{Group: id, Crew: crew})
+			k.tell(w.groupClient, mail.Seat{Group: id, Crew: crew})
 		}
 	}
 }
@@ -383,7 +383,7 @@ func (k *Keeper) endSlumber(id group.ID, crew group.Crew) {
 func (k *Keeper) passesForAsleep(g *crewGroup) bool {
 	now := k.loop.Now()
 	//guard:keeper-that-abstains-shows-no-sleeper-as-down k.hearing.abstained => 0
-	if !g.Crew.IsShift() || now >= max(g.since, k.hearing.abstained)+wakeWithin {
+	if !g.Crew.IsDynamicCrew() || now >= max(g.since, k.hearing.abstained)+wakeWithin {
 		return false
 	}
 	_, _, serving := g.lead(now)

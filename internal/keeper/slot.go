@@ -16,7 +16,7 @@ type crewGroup struct {
 	group.Group
 	nodes       [group.MaxNodes]node
 	ailingSince time.Duration // 0 unless it is down, or has a node that is of no use
-	stay                      // in a shift
+	stay                      // in a dynamic crew
 }
 
 // down reports whether no node is known to serve the group. It may then need
@@ -157,7 +157,7 @@ func (s *slot) fromEarlierStay(r *mail.NodeReport) bool {
 
 // assignment returns the order to run one of the group's nodes.
 func (g *crewGroup) assignment(bid store.Incarnation) invocation.Assignment {
-	return invocation.Assignment{Group: g.Group, Incarnation: bid, Waking: g.Crew.IsShift() && g.served == 0, Callers: g.callers}
+	return invocation.Assignment{Group: g.Group, Incarnation: bid, Waking: g.Crew.IsDynamicCrew() && g.served == 0, Callers: g.callers}
 }
 
 // node returns nil unless the slot has a node of the group.

@@ -71,7 +71,7 @@ func (s *slot) shardless() bool { return s.size > 0 && s.shardlessNodes() == s.s
 
 // remembers reports whether a slot's worker may be the last to know of some write, and so must keep its place.
 // It has had a record that it no longer reaches, and that shard may come back empty. The worker then leaves a
-// memo (bug A24). Or dismiss has found too few records with its writes.
+// saved tail (bug A24). Or dismiss has found too few records with its writes.
 // Once the group serves without it, a majority of other records has all that it knows.
 func (k *Keeper) remembers(s *slot) bool {
 	return k.remembersBut(s, func(*crewGroup) bool { return false })

@@ -30,19 +30,19 @@ func (r *rounds) distrust(id group.ID, records uint8) {
 func (k *Keeper) distrustShard(shard int) {
 	for id, g := range k.byID {
 		if i := slices.Index(g.Shards, shard); i >= 0 && !g.IsCatalog() {
-			k.dormitory.rounds.distrust(id, 1<<i)
+			k.idleGroups.rounds.distrust(id, 1<<i)
 		}
 	}
 }
 
 // untried reports whether nothing shows that a group could serve if it were woken. A keeper that abstains leaves that to its stand-in.
 func (k *Keeper) untried(g group.Group) bool {
-	if k.dormitory == nil || k.hearing.abstaining {
+	if k.idleGroups == nil || k.hearing.abstaining {
 		return false
 	}
-	u := k.dormitory.rounds.unknowns[g.ID]
+	u := k.idleGroups.rounds.unknowns[g.ID]
 	//guard:untried-sleeper-does-not-count-as-serving u != nil => u != nil && false
-	return u != nil && !u.served && g.Size()-bits.OnesCount8(u.records|k.dormitory.rounds.silentRecords(g)) < g.Quorum()
+	return u != nil && !u.served && g.Size()-bits.OnesCount8(u.records|k.idleGroups.rounds.silentRecords(g)) < g.Quorum()
 }
 
 func (r *rounds) silentRecords(g group.Group) (records uint8) {
@@ -56,7 +56,7 @@ func (r *rounds) silentRecords(g group.Group) (records uint8) {
 
 // noteService takes in whether a group that is awake serves.
 func (k *Keeper) noteService(g *crewGroup) {
-	r := &k.dormitory.rounds
+	r := &k.idleGroups.rounds
 	switch _, _, serving := g.lead(k.loop.Now()); {
 	case serving && r.unknowns[g.ID] != nil:
 		r.unknowns[g.ID].served = true
@@ -67,7 +67,7 @@ func (k *Keeper) noteService(g *crewGroup) {
 
 // countSleepers completes a summary that has counted the groups which are shown as awake.
 func (k *Keeper) countSleepers(s *Summary) {
-	d, untried := k.dormitory, 0
+	d, untried := k.idleGroups, 0
 	for id := range d.rounds.unknowns {
 		g := d.awake[id]
 		if g == nil || g.round || k.passesForAsleep(g) {

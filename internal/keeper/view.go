@@ -72,7 +72,7 @@ type Totals struct {
 	Silent  uint64 `json:"silent"`  // workers given up for their silence
 	Zombies uint64 `json:"zombies"` // those of them that woke, were fenced and left
 
-	// Groups that have fallen asleep, been woken, and been moved between shifts.
+	// Groups that have fallen asleep, been woken, and been moved between dynamic crews.
 	Sleeps  uint64 `json:"sleeps,omitempty"`
 	Wakes   uint64 `json:"wakes,omitempty"`
 	Reseats uint64 `json:"reseats,omitempty"`
@@ -227,7 +227,7 @@ func (k *Keeper) Summary() Summary {
 		}
 	}
 	s.Nodes[mail.Follower] = followers
-	if k.dormitory != nil {
+	if k.idleGroups != nil {
 		k.countSleepers(&s)
 	}
 	return s
@@ -285,7 +285,7 @@ func (k *Keeper) View(name string) View {
 		}
 		seen[c] = true
 	}
-	if d := k.dormitory; d != nil {
+	if d := k.idleGroups; d != nil {
 		for id, g := range k.byID {
 			if (name == "" || name == g.Name) && !g.IsCatalog() && !k.untried(g) && (d.awake[id] == nil || k.passesForAsleep(d.awake[id])) {
 				v.Asleep.Add(g.Number)

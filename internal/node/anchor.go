@@ -149,7 +149,7 @@ func (c *clock) witnessed(t int64) int64 {
 		return t
 	case c.invoked.wall != 0:
 		//guard:functions-callers-confirm-time max( => min(0,
-		return max(c.invoked.least(now), c.couriers.least(now), c.vouched())
+		return max(c.invoked.least(now), c.groupClients.least(now), c.vouched())
 	}
 	return c.vouched()
 }

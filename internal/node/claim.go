@@ -144,14 +144,14 @@ func (n *Node) read(again bool) {
 // marks it as lost. A shard's own count shows that only to within a second. To mend is the safer:
 // the mark stops a group only if a majority of its workers have lived to make it.
 //
-// A record that is lost, by that mark or any other, is given a memo of what it held.
+// A record that is lost, by that mark or any other, is given a saved tail of what it held.
 //
 // None of this need be waited for. No rejoin counts this record before it has stored
 // a new term, and the value that has the term has this change too.
 func (n *Node) checkAgainstMemory(r wal.Record) {
 	switch {
 	case r.Lost():
-	//guard:worker-remembers-until-its-memo-is-stored insert defer func() { n.had = n.had.WithoutLog() }()
+	//guard:worker-remembers-until-its-saved-tail-is-stored insert defer func() { n.had = n.had.WithoutLog() }()
 	case r.Trusted() || !n.log.Lacks(n.had):
 		n.had = n.had.WithoutLog()
 	//guard:worker-mends-its-record-from-memory false
@@ -164,8 +164,8 @@ func (n *Node) checkAgainstMemory(r wal.Record) {
 		n.log.Lose()
 	}
 	if n.log.Head().Lost() {
-		//guard:lost-record-is-given-memo skip
-		n.log.Remember(n.had, r.Memos)
+		//guard:lost-record-is-given-saved-tail skip
+		n.log.Remember(n.had, r.SavedTails)
 	}
 	// The group must go on above this term, in which a zombie may still lead. If another
 	// disk has gone back unseen, no other record may show it.

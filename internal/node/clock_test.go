@@ -18,37 +18,37 @@ import (
 func TestGroupTime(t *testing.T) {
 	const right, day = 1_800_000_000_000, 86_400_000
 	for _, tc := range []struct {
-		name    string
-		nodes   int // 0 for five
-		own     int64
-		peers   []int64
-		courier int64
-		trip    time.Duration
-		reign   time.Duration
-		want    int64 // 0 for no answer
+		name        string
+		nodes       int // 0 for five
+		own         int64
+		peers       []int64
+		groupClient int64
+		trip        time.Duration
+		reign       time.Duration
+		want        int64 // 0 for no answer
 	}{
 		{name: "own clock a day ahead", own: right + day, peers: []int64{right, right, right, right}, want: right},
 		{name: "two clocks a day ahead", own: right + day, peers: []int64{right + day, right, right, right}, want: right},
-		{name: "own clock a day behind", own: right - day, peers: []int64{right, right}, courier: right, reign: time.Second, want: right},
+		{name: "own clock a day behind", own: right - day, peers: []int64{right, right}, groupClient: right, reign: time.Second, want: right},
 		{name: "one of the four heard is behind", own: right - day, peers: []int64{right, right, right}, want: right},
-		{name: "one of the three heard is ahead", own: right + day, peers: []int64{right, right}, courier: right, reign: time.Second, want: right},
-		{name: "one ahead and one behind", own: right + day, peers: []int64{right - day, right}, courier: right, reign: time.Second, want: right},
-		{name: "two ahead, or a node and a courier behind", own: right + day, peers: []int64{right + day, right}, courier: right, reign: time.Second},
-		{name: "two behind, or a node and a courier ahead", own: right - day, peers: []int64{right - day, right}, courier: right, reign: time.Second},
+		{name: "one of the three heard is ahead", own: right + day, peers: []int64{right, right}, groupClient: right, reign: time.Second, want: right},
+		{name: "one ahead and one behind", own: right + day, peers: []int64{right - day, right}, groupClient: right, reign: time.Second, want: right},
+		{name: "two ahead, or a node and a group client behind", own: right + day, peers: []int64{right + day, right}, groupClient: right, reign: time.Second},
+		{name: "two behind, or a node and a group client ahead", own: right - day, peers: []int64{right - day, right}, groupClient: right, reign: time.Second},
 		{name: "two ahead, or one behind", own: right + day, peers: []int64{right + day, right}, reign: time.Second},
-		{name: "a courier ahead", own: right, peers: []int64{right, right}, courier: right + day, reign: time.Second, want: right},
-		{name: "a courier and two of five ahead", own: right + day, peers: []int64{right + day, right, right, right}, courier: right + day, reign: time.Second, want: right},
+		{name: "a group client ahead", own: right, peers: []int64{right, right}, groupClient: right + day, reign: time.Second, want: right},
+		{name: "a group client and two of five ahead", own: right + day, peers: []int64{right + day, right, right, right}, groupClient: right + day, reign: time.Second, want: right},
 		{name: "a bare majority that disagrees", own: right + day, peers: []int64{right + day, right}},
 		{name: "two clocks a day behind", own: right - day, peers: []int64{right - day, right, right, right}, want: right},
-		{name: "a fourth node breaks the tie", own: right + day, peers: []int64{right + day, right, right}, courier: right, reign: time.Second, want: right},
+		{name: "a fourth node breaks the tie", own: right + day, peers: []int64{right + day, right, right}, groupClient: right, reign: time.Second, want: right},
 		{name: "as much doubt as is allowed", own: right - 1800, peers: []int64{right, right}, want: right - 1800},
 		{name: "more doubt than that", own: right - 1801, peers: []int64{right, right}},
 		{name: "three nodes, one ahead", nodes: 3, own: right + day, peers: []int64{right, right}, want: right},
 		{name: "three nodes, one behind", nodes: 3, own: right - day, peers: []int64{right, right}, want: right},
-		{name: "three nodes, one down and one ahead", nodes: 3, own: right + day, peers: []int64{right}, courier: right, reign: time.Second, want: right},
-		{name: "three nodes, one down and one behind", nodes: 3, own: right - day, peers: []int64{right}, courier: right, reign: time.Second},
-		{name: "three nodes, one down and one ahead with its courier", nodes: 3, own: right + day, peers: []int64{right}, courier: right + day, reign: time.Second},
-		{name: "one node has only its own clock", nodes: 1, own: right + day, courier: right, reign: time.Second, want: right + day},
+		{name: "three nodes, one down and one ahead", nodes: 3, own: right + day, peers: []int64{right}, groupClient: right, reign: time.Second, want: right},
+		{name: "three nodes, one down and one behind", nodes: 3, own: right - day, peers: []int64{right}, groupClient: right, reign: time.Second},
+		{name: "three nodes, one down and one ahead with its group client", nodes: 3, own: right + day, peers: []int64{right}, groupClient: right + day, reign: time.Second},
+		{name: "one node has only its own clock", nodes: 1, own: right + day, groupClient: right, reign: time.Second, want: right + day},
 		{name: "too few clocks", own: right, peers: []int64{right}},
 		{name: "readings that waited in a queue", own: right, peers: []int64{1, 1, 1, 1}, trip: 30 * time.Second},
 	} {
@@ -56,7 +56,7 @@ func TestGroupTime(t *testing.T) {
 			l := loop.New(1)
 			l.Turn(time.Hour, tc.own)
 			c := clock{loop: l, group: group.Group{Shards: make([]int, cmp.Or(tc.nodes, 5))}, self: 1}
-			c.overhear(tc.courier, 0)
+			c.overhear(tc.groupClient, 0)
 			for i, wall := range tc.peers {
 				c.hear(&mail.Peer{From: group.Node(i + 2), Wall: wall, Echo: l.Now() + c.origin - tc.trip})
 			}
@@ -67,16 +67,16 @@ func TestGroupTime(t *testing.T) {
 	}
 }
 
-func TestACourierMovesTheTimeOnOnlyFromAThirdMachine(t *testing.T) {
+func TestAGroupClientMovesTheTimeOnOnlyFromAThirdMachine(t *testing.T) {
 	const right, day = 1_800_000_000_000, 86_400_000
 	for _, tc := range []struct {
-		own, peer, courier uint32 // their machines
-		want               int64
+		own, peer, groupClient uint32 // their machines
+		want                   int64
 	}{{1, 2, 3, right}, {1, 2, 2, 0}, {1, 2, 0, 0}, {1, 0, 3, 0}} {
 		l := loop.New(1)
 		l.Turn(time.Hour, right-day)
 		c := clock{loop: l, group: group.Group{Shards: make([]int, 3)}, self: 1, host: tc.own}
-		c.overhear(right, tc.courier)
+		c.overhear(right, tc.groupClient)
 		c.hear(&mail.Peer{From: 2, Wall: right, Host: tc.peer, Echo: l.Now() + c.origin})
 		if got, _ := c.now(0); got != tc.want {
 			t.Errorf("%+v: got %d", tc, got)
@@ -138,7 +138,7 @@ func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 	}
 }
 
-// No clock of the leader's or the courier's shows the freeze, and answers from before it come at the worst time.
+// No clock of the leader's or the group client's shows the freeze, and answers from before it come at the worst time.
 func TestLettersFromBeforeAHiddenFreezeSetNoTime(t *testing.T) {
 	const before, freeze, arrival = 1_800_000_000_000, 30_000, time.Hour + 10*time.Millisecond
 	for _, hadReadings := range []bool{true, false} {
@@ -266,7 +266,7 @@ func TestAClockThatHasLeaptSinceTheLaunchersWordIsNotBelieved(t *testing.T) {
 func TestNoWorkerTakesAnothersEchoForItsOwn(t *testing.T) {
 	var origins []time.Duration
 	for seed := range uint64(2000) {
-		origins = append(origins, new(Shared).lobby(&Config{Loop: loop.New(seed), Group: group.Catalog}).clock.origin)
+		origins = append(origins, new(Shared).clockWait(&Config{Loop: loop.New(seed), Group: group.Catalog}).clock.origin)
 	}
 	slices.Sort(origins)
 	for i, origin := range origins[1:] {

@@ -9,10 +9,10 @@ import (
 )
 
 // A write needs a quorum of clocks that were read after it began. It does not matter who asked them. So its
-// courier cues two followers as it sends the write, and they tell the leader one letter after that arrives,
-// where the lobby's round takes two. A nonce ties their readings to the write.
+// group client cues two followers as it sends the write, and they tell the leader one letter after that arrives,
+// where the clock wait's round takes two. A nonce ties their readings to the write.
 //
-// Such readings can only let a write out of the lobby, when they bear out the time that the leader has already.
+// Such readings can only let a write out of the clock wait, when they bear out the time that the leader has already.
 // They set no time. If they are late, or disagree, the write waits for a round like any other.
 
 // The simulator is told of each write that comes with cues, and of each that they let through.
@@ -30,11 +30,11 @@ const (
 	sharedRound = 4
 	// tellersLife is how long a choice of tellers stands.
 	tellersLife = 10 * time.Millisecond
-	// maxCued is the room for cued times, and how far back in the lobby their writes are looked for.
+	// maxCued is the room for cued times, and how far back in the clock wait their writes are looked for.
 	maxCued = 256
 )
 
-// cues is a lobby's part in that.
+// cues is a clock wait's part in that.
 type cues struct {
 	told    *[maxCued]telling // by nonce, since a time may overtake its write; a later one takes the place
 	tellers mail.Tellers
@@ -48,7 +48,7 @@ type telling struct {
 	hosts [group.MaxNodes + 1]uint32
 }
 
-// Cue tells a leader the time, as a courier asks.
+// Cue tells a leader the time, as a group client asks.
 func (n *Node) Cue(m *mail.Cue) {
 	if n.phase > unstarted && !n.waking() && n.cfg.Group.Has(m.Leader) && m.Leader != n.cfg.Self {
 		n.cfg.Outbox.Send(n.peers[m.Leader].address, &mail.CuedTime{
@@ -62,7 +62,7 @@ func (n *Node) CuedTime(m *mail.CuedTime) {
 	if !n.cfg.Group.Has(m.From) || m.From == n.cfg.Self || m.Nonce == 0 || n.waking() {
 		return
 	}
-	b := n.lobby
+	b := n.clockWait
 	b.note(m)
 	for i := len(b.waiting) - 1; i >= max(len(b.waiting)-maxCued, 0); i-- {
 		if a := b.waiting[i]; a.nonce == m.Nonce {
@@ -90,7 +90,7 @@ func (q *cues) note(m *mail.CuedTime) {
 
 // borneOut reports whether the group's time allows for any freeze before the write with a nonce began. As in confirmSince,
 // that takes a quorum of clocks that have been read since, of which none is well past that time. Here each must be another machine's.
-func (b *lobby) borneOut(nonce uint64) bool {
+func (b *clockWait) borneOut(nonce uint64) bool {
 	if nonce == 0 || b.told == nil {
 		return false
 	}
@@ -115,7 +115,7 @@ func (b *lobby) borneOut(nonce uint64) bool {
 }
 
 // giveUpCues has a round asked for the writes whose cued times are overdue. It goes to all, since a teller may have stopped.
-func (b *lobby) giveUpCues() (overdue bool) {
+func (b *clockWait) giveUpCues() (overdue bool) {
 	now, patience := b.clock.loop.Now(), cuePatience+2*b.crew.Delay()
 	for _, a := range slices.Backward(b.waiting) {
 		switch {
@@ -132,9 +132,9 @@ func (b *lobby) giveUpCues() (overdue bool) {
 	return false
 }
 
-// tellers returns the followers that couriers are to cue, if cues are of use.
+// tellers returns the followers that group clients are to cue, if cues are of use.
 func (l *leader) tellers() mail.Tellers {
-	b, now := l.node.lobby, l.now()
+	b, now := l.node.clockWait, l.now()
 	if now >= b.chooses {
 		b.tellers, b.chooses = mail.Tellers{}, now+tellersLife
 		if l.node.cuesPay() && !b.clock.selfSufficient(now) {

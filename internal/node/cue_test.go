@@ -13,7 +13,7 @@ func TestWhichCuedTimesLetAWriteGoOn(t *testing.T) {
 	const wall, nonce = 1_800_000_000_000, 77
 	l := loop.New(1)
 	l.Turn(time.Hour, wall)
-	b := lobby{clock: &clock{loop: l, group: group.Catalog, self: 1, host: 1}}
+	b := clockWait{clock: &clock{loop: l, group: group.Catalog, self: 1, host: 1}}
 	for n := group.Node(2); n <= 3; n++ {
 		b.note(&mail.CuedTime{Nonce: nonce, From: n, Host: uint32(n), Wall: wall})
 	}

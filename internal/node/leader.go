@@ -52,16 +52,16 @@ type leader struct {
 	began     time.Duration
 	replayed  bool // it has applied and committed all that earlier leaders logged
 
-	requests  stays     // all that wait, so that a repeat adds nothing
-	proposer            // of the writes among them
-	readIndex readIndex // of the reads
-	tail      tail      // the requests that wait for new decisions, which are not among them
-	watchdog  watchdog
-	inLobby   int        // of the requests
-	alarm     loop.Timer // see watchTimers
-	handover  *handover  // while it looks for a transferee, or waits for one to win
+	requests    stays     // all that wait, so that a repeat adds nothing
+	proposer              // of the writes among them
+	readIndex   readIndex // of the reads
+	tail        tail      // the requests that wait for new decisions, which are not among them
+	watchdog    watchdog
+	inClockWait int        // of the requests
+	alarm       loop.Timer // see watchTimers
+	handover    *handover  // while it looks for a transferee, or waits for one to win
 
-	hearsay hearsay
+	highWater highWater
 
 	ahead bool    // logged time is far ahead of the clocks; see loggedTime
 	lead  reading // from which it runs on
@@ -116,8 +116,8 @@ func (m *member) becomeLeader() {
 	l.watchdog.start(l)
 	l.readIndex.start(l)
 	l.tail.start(l)
-	l.hearsay = hearsay{leader: l, found: map[mail.Place]bool{}}
-	l.hearsay.admits(m.heard)
+	l.highWater = highWater{leader: l, found: map[mail.Place]bool{}}
+	l.highWater.admits(m.heard)
 	m.leader = l
 	if least := m.eligibility.release.Least; l.version < least {
 		//guard:leader-raises-least-version skip
@@ -132,7 +132,7 @@ func (m *member) becomeLeader() {
 }
 
 // stepDown leaves what waits unanswered: a write's fate is now up to the next
-// leader, and its courier asks that one. The state goes too, since it may hold
+// leader, and its group client asks that one. The state goes too, since it may hold
 // entries that will never be committed.
 func (m *member) stepDown() {
 	l := m.leader
@@ -145,11 +145,11 @@ func (m *member) stepDown() {
 	m.leader = nil
 	m.addLoad(-m.demand)
 	//guard:leader-that-steps-down-sends-no-answer-without-its-quotation insert for _, w := range l.awaitingQuote { m.reply(w.request, mail.Reply{Verdict: mail.Answered, Outcome: w.outcome}) }
-	for _, courier := range l.requests.couriers() { // whatever stage they have reached
-		m.notifyWhenLeaderKnown(courier)
+	for _, groupClient := range l.requests.groupClients() { // whatever stage they have reached
+		m.notifyWhenLeaderKnown(groupClient)
 	}
 	for _, w := range l.tail.watches {
-		m.notifyWhenLeaderKnown(w.Courier)
+		m.notifyWhenLeaderKnown(w.GroupClient)
 	}
 	//guard:deposed-leader-drops-its-state m.closeApplier() => m.applier.uncommitted, m.applier.roots, m.applier.askedAt = nil, nil, m.now()+20*time.Second
 	m.closeApplier()
@@ -165,8 +165,8 @@ func (l *leader) serve(request *mail.Request) {
 	write := request.Verb == mail.Write
 	repeated := l.requests.has(idOf(request))
 	switch {
-	case !l.hearsay.admits(request.Committed) && l.hearsay.disputed():
-		l.node.notifyWhenLeaderKnown(request.Courier)
+	case !l.highWater.admits(request.Committed) && l.highWater.disputed():
+		l.node.notifyWhenLeaderKnown(request.GroupClient)
 	case request.Verb.Waits():
 		l.tail.add(request)
 	case repeated:
@@ -313,7 +313,7 @@ func (l *leader) propose() {
 	}
 	e.written, e.proposed = l.applier.state.Written(), l.now()
 	batch := draft.Close(l.term)
-	l.hearsay.since = cmp.Or(l.hearsay.since, max(timestamp, l.applier.state.At()))
+	l.highWater.since = cmp.Or(l.highWater.since, max(timestamp, l.applier.state.At()))
 	e.logIndex, e.commands, e.reads = l.log.Head().Last+1, batch.Commands, l.readIndex.cover()
 	if e.logIndex != l.applier.state.LogIndex() {
 		panic(fmt.Sprintf("the state is at position %d, and its entry would be logged at %d", l.applier.state.LogIndex(), e.logIndex))
@@ -333,7 +333,7 @@ func (l *leader) propose() {
 		l.moved = l.now()
 		l.resend.Reset(health.Call)
 	}
-	if l.hurry = !l.node.crowded() && l.shortHanded(); l.hurry { // a crowded worker's frames have riders enough
+	if l.hurry = !l.node.crowded() && l.shortHanded(); l.hurry { // a crowded worker's frames have piggybacks enough
 		l.node.cfg.Queue.Hurry()
 	}
 	l.replica.Propose(batch.Encode())
@@ -393,8 +393,8 @@ func (l *leader) heardClock() {
 
 func (l *leader) answer(request *mail.Request, o state.Outcome) {
 	//guard:answer-waits-until-history-has-been-checked false
-	if o.Status != state.Overloaded && !l.hearsay.admits(request.Committed) {
-		l.hearsay.held = append(l.hearsay.held, heldWrite{request, o})
+	if o.Status != state.Overloaded && !l.highWater.admits(request.Committed) {
+		l.highWater.held = append(l.highWater.held, heldWrite{request, o})
 		return
 	}
 	if request.Verb == mail.Write {
@@ -461,7 +461,7 @@ func (l *leader) progress() {
 		l.awaitingState, l.stateBehind = false, l.now()
 		l.schedule()
 	}
-	l.hearsay.retry()
+	l.highWater.retry()
 	l.readIndex.confirmProved()
 	l.readIndex.answer()
 	l.readIndex.evaluateWaiting()
@@ -558,7 +558,7 @@ func (l *leader) tick() {
 	l.beat = l.now()
 	l.replica.Heartbeat()
 	l.maintain()
-	l.hearsay.retry()
+	l.highWater.retry()
 	//guard:idle-group-logs-time-that-runs-on skip
 	l.keepTimeLogged()
 	l.keepAnchored()

@@ -42,7 +42,7 @@ func (n *Node) Move(to Destination) {
 	}
 }
 
-// depart leaves the old record for the new. What the worker remembers of the old one goes along, as a memo.
+// depart leaves the old record for the new. What the worker remembers of the old one goes along, as a saved tail.
 func (n *Node) depart() {
 	to := n.destination
 	n.reached("a node leaves for its new record")
@@ -149,8 +149,8 @@ func (n *Node) inherited() {
 	n.phase = abandoning
 }
 
-// remember has a memo of the old record's stored beside the new one.
-func (n *Node) remember(m wal.Memo) {
+// remember has a saved tail of the old record's stored beside the new one.
+func (n *Node) remember(m wal.SavedTail) {
 	n.had = m.Mark()
 	n.reclaim()
 }

@@ -47,7 +47,7 @@ const (
 // A read is evaluated as soon as it can be, while its confirmation is under way. The state
 // then holds all that was committed when the read arrived, and perhaps entries that
 // are not committed yet. So the answer also waits for the commit of the last of those.
-// It does not wait in the lobby to be evaluated, or it would see more of them. Its outcome does: see checkTimes.
+// It does not wait in the clock wait to be evaluated, or it would see more of them. Its outcome does: see checkTimes.
 type readIndex struct {
 	leader    *leader
 	untried   []read  // for which the turn had no time
@@ -60,7 +60,7 @@ type readIndex struct {
 	// Reads are numbered from 1 as they arrive, and each confirmation is for a prefix.
 	arrived, covered, confirmed uint64
 
-	timed   uint64 // the last that has left the lobby
+	timed   uint64 // the last that has left the clock wait
 	checker loop.Timer
 
 	questions []question                 // see proof.go
@@ -85,7 +85,7 @@ type read struct {
 	number uint64
 	need   uint64 // the log index to apply before it is evaluated
 	ticked bool   // it has had the time brought up to date
-	early  bool   // it came through the lobby, and has yet to be compared with the time that it waited for
+	early  bool   // it came through the clock wait, and has yet to be compared with the time that it waited for
 
 	outcome  state.Outcome
 	logIndex uint64 // of the last entry that the outcome reflects
@@ -99,7 +99,7 @@ func (ri *readIndex) start(l *leader) {
 	ri.evaluating = *l.job.Loop.NewChore(ri.evaluateUntried)
 }
 
-// add takes a read. One that waits in the lobby has its number already.
+// add takes a read. One that waits in the clock wait has its number already.
 func (ri *readIndex) add(request *mail.Request, number uint64) {
 	l := ri.leader
 	if s := l.applier.state; request.Verb == mail.Read && s.LogIndex() < l.termStart && l.job.Loop.Spare() {
@@ -130,8 +130,8 @@ func (ri *readIndex) enqueue(q read) {
 	}
 }
 
-// leftLobby is told that the time is known for the reads up to a number.
-func (ri *readIndex) leftLobby(number uint64) {
+// leftClockWait is told that the time is known for the reads up to a number.
+func (ri *readIndex) leftClockWait(number uint64) {
 	ri.timed = number
 	ri.checker.Within(0)
 }
@@ -312,7 +312,7 @@ func (ri *readIndex) confirm(upto uint64) {
 	if upto > ri.confirmed {
 		ri.confirmed, ri.moved = upto, ri.leader.now()
 	}
-	ri.leader.hearsay.confirmed(upto)
+	ri.leader.highWater.confirmed(upto)
 	if ri.confirmed == ri.arrived {
 		ri.timer.Stop()
 	}
@@ -412,7 +412,7 @@ func (ri *readIndex) addQuotation(q *read) bool {
 		return true
 	}
 	if q.early && q.number <= ri.timed {
-		ri.checker.Within(0) // it has left the lobby meanwhile
+		ri.checker.Within(0) // it has left the clock wait meanwhile
 	}
 	ri.held += len(o.Answer)
 	memory.Append(&ri.evaluated, ri.few[:], *q)

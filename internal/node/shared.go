@@ -9,14 +9,14 @@ import (
 type Shared struct {
 	reloads reloads
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
-	lobbies [group.MaxNodes + 1]*lobby
+	lobbies [group.MaxNodes + 1]*clockWait
 }
 
-// lobby returns a new node's lobby, which has its clock.
-func (s *Shared) lobby(cfg *Config) *lobby {
+// clockWait returns a new node's clock wait, which has its clock.
+func (s *Shared) clockWait(cfg *Config) *clockWait {
 	b := &s.lobbies[cfg.Group.Size()]
 	if *b == nil {
-		*b = &lobby{crew: cfg.Crew, clock: &clock{
+		*b = &clockWait{crew: cfg.Crew, clock: &clock{
 			loop: cfg.Loop, group: cfg.Group, self: cfg.Self, host: cfg.Host, word: cfg.Word,
 			origin:  mail.NewOrigin(cfg.Loop.Rand()),
 			invoked: reading{wall: cfg.Invoked, heard: cfg.Loop.Now()},

@@ -41,7 +41,7 @@ func (n *Node) FallAsleep(note wal.Bedtime) {
 // StayAwake takes back FallAsleep or MakeRoom.
 func (n *Node) StayAwake() { n.makingRoom = false }
 
-// Stint returns what the node adds to its report in a shift, but for Moves.
+// Stint returns what the node adds to its report in a dynamic crew, but for Moves.
 func (n *Node) Stint() mail.Stint {
 	s := mail.Stint{Leaving: n.makingRoom, Calls: n.calls}
 	m := n.member

@@ -16,10 +16,10 @@ type stay struct {
 
 type requestID struct {
 	serial, tag uint64
-	courier     string
+	groupClient string
 }
 
-func idOf(r *mail.Request) requestID { return requestID{r.Serial, r.Tag, r.Courier} }
+func idOf(r *mail.Request) requestID { return requestID{r.Serial, r.Tag, r.GroupClient} }
 
 // stays holds one for each request that waits. Most leaders have so few that they need no map, which would be cold memory.
 type stays struct {
@@ -62,10 +62,10 @@ func (ss *stays) take(id requestID) (s stay, ok bool) {
 	return s, ok
 }
 
-// couriers lists those that have sent the requests, in order.
-func (ss *stays) couriers() (names []string) {
+// group clients lists those that have sent the requests, in order.
+func (ss *stays) groupClients() (names []string) {
 	for _, id := range append(slices.Collect(maps.Keys(ss.more)), ss.ids[:ss.few]...) {
-		names = append(names, id.courier)
+		names = append(names, id.groupClient)
 	}
 	slices.Sort(names)
 	return slices.Compact(names)

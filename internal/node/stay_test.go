@@ -26,11 +26,11 @@ func TestStaysAreAMap(t *testing.T) {
 		} else {
 			delete(want, id)
 		}
-		couriers := map[string]bool{}
+		groupClients := map[string]bool{}
 		for id := range want {
-			couriers[id.courier] = true
+			groupClients[id.groupClient] = true
 		}
-		if got.len() != len(want) || !slices.Equal(got.couriers(), slices.Sorted(maps.Keys(couriers))) {
+		if got.len() != len(want) || !slices.Equal(got.groupClients(), slices.Sorted(maps.Keys(groupClients))) {
 			t.Fatalf("step %d: %v are not %v", step, got, want)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// maxWatches bounds the requests that wait at the end of one group's history. A courier
+// maxWatches bounds the requests that wait at the end of one group's history. A group client
 // sends one for all of its callers that wait at an index.
 const maxWatches = 1024
 
@@ -82,9 +82,9 @@ func (t *tail) add(request *mail.Request) {
 	}
 }
 
-// standsFor reports whether a request repeats the watch, or is another Tail of the same courier.
+// standsFor reports whether a request repeats the watch, or is another Tail of the same group client.
 func (w *watch) standsFor(r *mail.Request) bool {
-	return w.Courier == r.Courier && (w.Serial == r.Serial && w.Tag == r.Tag || w.Verb == mail.Tail && r.Verb == mail.Tail)
+	return w.GroupClient == r.GroupClient && (w.Serial == r.Serial && w.Tag == r.Tag || w.Verb == mail.Tail && r.Verb == mail.Tail)
 }
 
 // advance answers what can be answered. It follows each commit and each confirmation.
@@ -111,7 +111,7 @@ func (t *tail) serve(w *watch) bool {
 		t.timer.Within(w.until - l.now())
 	}
 	//guard:new-leader-replays-before-it-lists !l.replayed => l.applier.state.Index() == 0
-	if !l.replayed || !t.confirmed(w) || !l.hearsay.admits(w.Committed) {
+	if !l.replayed || !t.confirmed(w) || !l.highWater.admits(w.Committed) {
 		return false
 	}
 	if w.owed {
@@ -135,7 +135,7 @@ func (t *tail) serve(w *watch) bool {
 		o.Index = w.start - 1
 	}
 	reply := mail.Reply{Verdict: mail.Answered, Outcome: o, Committed: l.committed()}
-	if l.node.cfg.Group.Crew.IsShift() && o.Status == state.Decided && state.IsEmptyPage(o.Answer) && len(l.applier.uncommitted) == 0 {
+	if l.node.cfg.Group.Crew.IsDynamicCrew() && o.Status == state.Decided && state.IsEmptyPage(o.Answer) && len(l.applier.uncommitted) == 0 {
 		reply.LogIndex = l.applier.state.LogIndex()
 	}
 	l.member.reply(w.Request, reply)

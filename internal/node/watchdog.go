@@ -155,7 +155,7 @@ func (w *watchdog) check() {
 	if l.applier.replaying.Waiting() || l.executing.Waiting() || l.readIndex.evaluating.Waiting() {
 		w.fetched() // its worker is busy with other nodes, and an election would only add to the work
 	}
-	if l.inLobby > 0 && l.node.lobby.awaitsStragglers() {
+	if l.inClockWait > 0 && l.node.clockWait.awaitsStragglers() {
 		w.fetched() // a successor would wait for the same clocks, from the start
 	}
 	limit := w.limit()

@@ -63,7 +63,7 @@ func MarkLost(ctx context.Context, st store.Store, partition string) (wasIntact 
 
 // MarkLostInPlace is MarkLost for a store that has yet to serve under its boot, which has therefore fenced every
 // worker. It makes no claim. That would take the incarnation for which the record's worker is about to bid, and so
-// end a worker that may be the last to have what the disks have lost: see [wal.Memo].
+// end a worker that may be the last to have what the disks have lost: see [wal.SavedTail].
 func MarkLostInPlace(ctx context.Context, st store.Store, partition string) (wasIntact bool, _ error) {
 	page, err := st.Read(ctx, wal.Newest(partition))
 	if err != nil || !needsMark(partition, page) {

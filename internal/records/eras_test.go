@@ -100,9 +100,9 @@ func TestASuccessorKeepsTheDateOfAnAcceptanceInPlace(t *testing.T) {
 	}
 }
 
-// The disk with the memo was away during the acceptance. The group has never come to the memo's root again.
-func TestAMemoFromBeforeAnAcceptanceInPlaceStopsNothing(t *testing.T) {
-	b := loss{terms: ones(1), wiped: 1, memos: []memory{{ones(6), 5}}, erasAgo: 1}.stage(t)
+// The disk with the saved tail was away during the acceptance. The group has never come to the saved tail's root again.
+func TestASavedTailFromBeforeAnAcceptanceInPlaceStopsNothing(t *testing.T) {
+	b := loss{terms: ones(1), wiped: 1, savedTails: []memory{{ones(6), 5}}, erasAgo: 1}.stage(t)
 	if b.inspect().Stopped() {
 		t.Fatal("an operator is offered a loss that has been accepted")
 	}

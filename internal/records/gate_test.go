@@ -80,7 +80,7 @@ func (s tardyShards) Read(shard int, q store.Query, done func(store.Page, error)
 // Bug Y3. Nothing is accepted until every route has been inspected.
 func TestTheLossOfManyRoutesIsInspectedOnASlowStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 2}}}.stage(t)
+		b := loss{terms: ones(2), wiped: 3, savedTails: []memory{{ones(4), 2}}}.stage(t)
 		inspect := func(routes int) error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()

@@ -22,7 +22,7 @@ func (p Provisioner) Inspect(g group.Group, done func(Inventory)) {
 			done(inv)
 			return
 		}
-		p.checkMemos(inv, done)
+		p.checkSavedTails(inv, done)
 	})
 }
 

@@ -31,12 +31,12 @@ type Record struct {
 
 	// Only a survey sets these.
 	unusable   bool   // its log or its snapshot does not read back
-	remembered bool   // memos make its log the best, and View ends where they do
+	remembered bool   // saved tails make its log the best, and View ends where they do
 	partial    bool   // what is left before its damage is the best log, and View is that
 	digest     uint64 // of its log, if that is the best
 }
 
-// Remembered reports whether the end of the record's log is from memos.
+// Remembered reports whether the end of the record's log is from saved tails.
 func (r Record) Remembered() bool { return r.remembered }
 
 // Partial reports whether the record's log is only what comes before some damage.
@@ -62,11 +62,11 @@ type Inventory struct {
 	// Better, unless nil, is a survey of the group with an earlier record, which gives it a better log.
 	Better *Inventory
 
-	gap bool // a memo has shown that the intact records lack what may be committed, and cannot be given it
+	gap bool // a saved tail has shown that the intact records lack what may be committed, and cannot be given it
 
 	forked bool // see NoteFork
 
-	unsearched bool // the group has stopped, and a record became unreachable as its memos were read
+	unsearched bool // the group has stopped, and a record became unreachable as its saved tails were read
 }
 
 // Count returns how many records are in any of the conditions.

@@ -11,7 +11,7 @@
 // second cannot cover up a loss that came meanwhile. Nothing is left behind but
 // the records themselves, so there is nothing to excuse a later loss either.
 //
-// A successor begins with the best log that a predecessor's records and memos make (survey.go),
+// A successor begins with the best log that a predecessor's records and saved tails make (survey.go),
 // which is chosen once those are closed (succession.go). They are only read.
 package records
 

@@ -91,9 +91,9 @@ func (b bed) rejoin() (trouble string) {
 // largeEntry is a size of which a log can hold six.
 const largeEntry = wal.MaxTail/6 - 100
 
-// withLargeMemo returns a group of suspects that have four large entries. The first has lost
-// its disk, and has a memo of the entries from there up to last.
-func withLargeMemo(t *testing.T, last uint64) bed {
+// withLargeSavedTail returns a group of suspects that have four large entries. The first has lost
+// its disk, and has a saved tail of the entries from there up to last.
+func withLargeSavedTail(t *testing.T, last uint64) bed {
 	const shared = 4
 	b := newBed(t, 5)
 	var had wal.Mark
@@ -125,10 +125,10 @@ func withLargeMemo(t *testing.T, last uint64) bed {
 
 // Bug A47. Only a worker's memory has the last entries. It begins within the other logs, whose snapshot is
 // older. However much the two make, the group must not go on without some.
-func TestAMemoIsTakenWholeOrTheGroupWaits(t *testing.T) {
+func TestASavedTailIsTakenWholeOrTheGroupWaits(t *testing.T) {
 	for name, last := range map[string]uint64{"it fits": 6, "it does not": 7} {
 		t.Run(name, func(t *testing.T) {
-			b := withLargeMemo(t, last)
+			b := withLargeSavedTail(t, last)
 			stopped, trouble := b.inspect().Stopped(), b.rejoin()
 			if stopped != (trouble != "") || stopped && last*largeEntry < wal.MaxTail {
 				t.Fatalf("the nodes say %q, and an operator is offered a loss: %v", trouble, stopped)
@@ -148,8 +148,8 @@ func TestAMemoIsTakenWholeOrTheGroupWaits(t *testing.T) {
 	}
 }
 
-// Bug A47. The memo begins after an entry of term 2, where the disks have one of term 3. So their heads show no gap.
-func TestAMemoThatDoesNotJoinTheLogStopsTheGroup(t *testing.T) {
+// Bug A47. The saved tail begins after an entry of term 2, where the disks have one of term 3. So their heads show no gap.
+func TestASavedTailThatDoesNotJoinTheLogStopsTheGroup(t *testing.T) {
 	b := newBed(t, 5)
 	var had wal.Mark
 	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
@@ -177,17 +177,17 @@ func TestAMemoThatDoesNotJoinTheLogStopsTheGroup(t *testing.T) {
 	}
 }
 
-// Bug A48. The log and the memo make over 3 MB. But the memo's entries had reached no other disk, so nothing was acknowledged or lost.
-func TestOneLostDiskStopsNoGroupHoweverLargeItsMemo(t *testing.T) {
-	if trouble := withLargeMemo(t, 7).rejoin(); trouble != "" {
+// Bug A48. The log and the saved tail make over 3 MB. But the saved tail's entries had reached no other disk, so nothing was acknowledged or lost.
+func TestOneLostDiskStopsNoGroupHoweverLargeItsSavedTail(t *testing.T) {
+	if trouble := withLargeSavedTail(t, 7).rejoin(); trouble != "" {
 		t.Error(trouble)
 	}
 }
 
-// Bug A48. The log and the memo make 5 MB, which no write holds. A disk that is lost later is refilled with that too.
+// Bug A48. The log and the saved tail make 5 MB, which no write holds. A disk that is lost later is refilled with that too.
 func TestALogThatNoWriteHoldsIsTakenAndCopied(t *testing.T) {
 	const last = 10
-	b := withLargeMemo(t, last)
+	b := withLargeSavedTail(t, last)
 	for range 2 {
 		if b.inspect().Stopped() {
 			t.Fatal("an operator is offered a loss")
@@ -208,14 +208,14 @@ func TestALogThatNoWriteHoldsIsTakenAndCopied(t *testing.T) {
 }
 
 // Bug S50. Such a log is lost in its turn, while the other disks go back unseen. Only a worker's memory has its end.
-func TestALogThatNoWriteHoldsLeavesAMemo(t *testing.T) {
+func TestALogThatNoWriteHoldsLeavesASavedTail(t *testing.T) {
 	const last = 10
 	for name, c := range map[string]struct{ others, want uint64 }{
 		"the others are as before": {others: 4, want: last},
 		"they are older still":     {others: 1, want: 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := withLargeMemo(t, last)
+			b := withLargeSavedTail(t, last)
 			b.rejoin()
 			var had wal.Mark
 			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
@@ -243,9 +243,9 @@ func TestALogThatNoWriteHoldsLeavesAMemo(t *testing.T) {
 	}
 }
 
-// Bug A47. Two workers leave memos. The first led term 3 unheard. The second's begins after an entry
+// Bug A47. Two workers leave saved tails. The first led term 3 unheard. The second's begins after an entry
 // of term 2, which the disks have and the first had replaced, and has what was committed in term 4.
-func TestAnOlderMemoDoesNotShutOutANewerOne(t *testing.T) {
+func TestAnOlderSavedTailDoesNotShutOutANewerOne(t *testing.T) {
 	b := newBed(t, 5)
 	var had [2]wal.Mark
 	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {

@@ -147,7 +147,7 @@ func (p Provisioner) findSource(g group.Group, source group.Source, done func(wa
 			if i < len(found.errs) && found.errs[i] != nil {
 				continue
 			}
-			for _, log := range extend(base, found.memos) {
+			for _, log := range extend(base, found.savedTails) {
 				//guard:only-log-that-was-chosen-is-copied log.Last == source.Last
 				if log.Last == source.Last && log.Digest() == source.Digest {
 					done(log, nil)

@@ -96,7 +96,7 @@ func (b bed) contents() (all [][]store.Item) {
 }
 
 func TestASuccessionWritesNothingToThePredecessor(t *testing.T) {
-	b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 1}}}.stage(t)
+	b := loss{terms: ones(2), wiped: 3, savedTails: []memory{{ones(4), 1}}}.stage(t)
 	before := b.contents()
 	b.succeed().rejoinsAt(4)
 	if b.expect("eeecc"); !reflect.DeepEqual(b.contents(), before) {
@@ -162,13 +162,13 @@ func TestASuccessorThatHasRunIsNotCreatedAgain(t *testing.T) {
 
 func TestASurveySaysHowMuchRoomACopyNeeds(t *testing.T) {
 	const size = 10_000
-	b := loss{terms: ones(2), size: size, wiped: 3, memos: []memory{{ones(4), 1}}}.stage(t)
+	b := loss{terms: ones(2), size: size, wiped: 3, savedTails: []memory{{ones(4), 1}}}.stage(t)
 	if bytes := b.survey().Bytes; bytes < 4*size || bytes > 5*size {
 		t.Errorf("four entries of %d bytes are said to take %d", size, bytes)
 	}
 }
 
-// stoppedBesideIntactRecords returns a group in which four disks have gone back unseen, as a memo has shown.
+// stoppedBesideIntactRecords returns a group in which four disks have gone back unseen, as a saved tail has shown.
 // The first is behind, but has the best log.
 func stoppedBesideIntactRecords(t *testing.T) bed {
 	b := newBed(t, 5)

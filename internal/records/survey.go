@@ -30,10 +30,10 @@ func (p Provisioner) Survey(g group.Group, done func(Inventory)) {
 
 // logs is all that a group's records hold but their tables.
 type logs struct {
-	records  []wal.Record // in order of node, and salvaged
-	errs     []error
-	memos    []wal.Memo
-	remnants []wal.Record // in order of node, and empty unless its record is damaged
+	records    []wal.Record // in order of node, and salvaged
+	errs       []error
+	savedTails []wal.SavedTail
+	remnants   []wal.Record // in order of node, and empty unless its record is damaged
 }
 
 func isUnanswered(err error) bool { return err != nil && !errors.Is(err, codec.ErrDamaged) }
@@ -67,14 +67,14 @@ func (p Provisioner) readLogs(g group.Group, done func(logs)) {
 		})
 	}, func(error) {
 		for _, r := range found.records {
-			found.memos = append(found.memos, r.Memos...)
+			found.savedTails = append(found.savedTails, r.SavedTails...)
 		}
 		done(found)
 	})
 }
 
 // findBest gives an inventory its best log, and that log's size. A record that could
-// not be searched for memos counts as unreachable, so that no log is chosen without it.
+// not be searched for saved tails counts as unreachable, so that no log is chosen without it.
 func (p Provisioner) findBest(inv Inventory, found logs, limit time.Duration, done func(Inventory)) {
 	// A record that its node is writing can look damaged, and that must not make its group look stopped.
 	stopped := inv.Stopped()
@@ -145,14 +145,14 @@ func (p Provisioner) checkSnapshots(inv Inventory, remnants []wal.Record, limit 
 	check(inv.Records)
 }
 
-// remember returns the best log that the records and their memos make, and has it count as its record's.
+// remember returns the best log that the records and their saved tails make, and has it count as its record's.
 func (inv Inventory) remember(found logs) (best wal.Record) {
 	var holder *Record
 	var extended bool
 	offer := func(r *Record, base wal.Record) {
-		//guard:accepted-loss-draws-on-memos found.memos => nil
-		all := extend(base, found.memos)
-		// Of two that are equally up to date, one that needs no memo is the better.
+		//guard:accepted-loss-draws-on-saved-tails found.savedTails => nil
+		all := extend(base, found.savedTails)
+		// Of two that are equally up to date, one that needs no saved tail is the better.
 		if l := all[len(all)-1]; holder == nil || !best.IsUpToDate(l.Head) || extended && len(all) == 1 && l.IsUpToDate(best.Head) {
 			holder, best, extended = r, l, len(all) > 1
 		}
@@ -167,7 +167,7 @@ func (inv Inventory) remember(found logs) (best wal.Record) {
 	}
 	partial := false
 	for i, left := range found.remnants {
-		if all := extend(left, found.memos); left.Last > 0 && !best.IsUpToDate(all[len(all)-1].Head) {
+		if all := extend(left, found.savedTails); left.Last > 0 && !best.IsUpToDate(all[len(all)-1].Head) {
 			offer(&inv.Records[i], left)
 			partial = true
 		}

@@ -62,7 +62,7 @@ func (b behind) Do(ctx context.Context, group string, request mail.Request) (sta
 	if err != nil {
 		return state.Outcome{}, err
 	}
-	return b.Backend().Courier.Do(ctx, r.Group, request)
+	return b.Backend().GroupClient.Do(ctx, r.Group, request)
 }
 
 func (b behind) Tail(ctx context.Context, group string, from uint64, wait time.Duration) (state.Page, error) {

@@ -57,7 +57,7 @@ func recorded() (*loop.Loop, *batcher, *recorder) {
 	l, r := loop.New(1), &recorder{}
 	var queues []*record.Queue
 	for shard := range 2 {
-		queues = append(queues, record.NewQueue(record.QueueConfig{Loop: l, Shard: shard, Shards: r, Multi: r, Riders: true}))
+		queues = append(queues, record.NewQueue(record.QueueConfig{Loop: l, Shard: shard, Shards: r, Multi: r, Piggybacks: true}))
 	}
 	return l, newBatcher(l, r, r, func(shard int) *record.Queue { return queues[shard] }), r
 }

@@ -27,18 +27,18 @@ import (
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
-// A crew is five shared workers and a courier on one loop, in simulated time, with no
+// A crew is five shared workers and a group client on one loop, in simulated time, with no
 // fault. It is their mail and their store.
 type crew struct {
-	loop      *loop.Loop
-	rand      *rand.Rand
-	disk      *memstore.Store
-	listeners map[string]func([]byte)
-	groups    []group.Group
-	leads     [group.MaxNodes + 1]int // groups, as each worker last reported
-	leader    map[group.ID]group.Node // likewise
-	courier   *groupclient.Courier
-	lives     [group.MaxNodes + 1]*loop.Loop
+	loop        *loop.Loop
+	rand        *rand.Rand
+	disk        *memstore.Store
+	listeners   map[string]func([]byte)
+	groups      []group.Group
+	leads       [group.MaxNodes + 1]int // groups, as each worker last reported
+	leader      map[group.ID]group.Node // likewise
+	groupClient *groupclient.Core
+	lives       [group.MaxNodes + 1]*loop.Loop
 
 	writeCalls int
 	readCalls  int
@@ -48,12 +48,12 @@ type crew struct {
 
 func newCrew(tb testing.TB, groups int) *crew { return newCrewOn(tb, groups, true) }
 
-func newCrewOn(tb testing.TB, groups int, riders bool) *crew {
-	return newCrewWith(tb, groups, riders, worker.Config{})
+func newCrewOn(tb testing.TB, groups int, piggybacks bool) *crew {
+	return newCrewWith(tb, groups, piggybacks, worker.Config{})
 }
 
 // newCrewWith gives the workers the Cache, the Clock and the Bandwidth of a configuration.
-func newCrewWith(tb testing.TB, groups int, riders bool, cfg worker.Config) *crew {
+func newCrewWith(tb testing.TB, groups int, piggybacks bool, cfg worker.Config) *crew {
 	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
 	c.leader = map[group.ID]group.Node{}
 	program, err := state.NewProgram(ledger.Ledger{})
@@ -74,13 +74,13 @@ func newCrewWith(tb testing.TB, groups int, riders bool, cfg worker.Config) *cre
 			assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: 10})
 		}
 		w := worker.Start(worker.Config{
-			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Riders: riders, Bandwidth: cfg.Bandwidth}, Life: 1000 * time.Hour,
+			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Piggybacks: piggybacks, Bandwidth: cfg.Bandwidth}, Life: 1000 * time.Hour,
 			Loop: life, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program, Cache: cfg.Cache, Clock: cfg.Clock,
 		})
 		c.listeners[slot.Address().Name], c.lives[n] = w.Deliver, life
 	}
-	c.courier = groupclient.New(c.loop, c)
-	c.listeners[c.courier.Address().Name] = c.courier.Deliver
+	c.groupClient = groupclient.New(c.loop, c)
+	c.listeners[c.groupClient.Address().Name] = c.groupClient.Deliver
 	c.pass(5 * time.Second)
 	return c
 }
@@ -169,7 +169,7 @@ func (c *crew) trade(tb testing.TB, bookings int) {
 			r.ID = fmt.Sprintf("%016x%016x", c.rand.Uint64(), c.rand.Uint64())
 		}
 		waiting++
-		c.courier.Do(c.groups[route], r, func(_ state.Outcome, err error) {
+		c.groupClient.Do(c.groups[route], r, func(_ state.Outcome, err error) {
 			waiting--
 			if err != nil {
 				tb.Fatal(err)
@@ -290,7 +290,7 @@ func TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber(t *testing.T) {
 	answered := map[string]bool{}
 	for _, g := range []group.Group{c.groups[0], heir} {
 		c.loop.After(0, func() {
-			c.courier.Do(g, open, func(_ state.Outcome, err error) { answered[g.Name] = err == nil })
+			c.groupClient.Do(g, open, func(_ state.Outcome, err error) { answered[g.Name] = err == nil })
 		})
 		c.pass(2 * groupclient.Deadline)
 	}

@@ -32,7 +32,7 @@ func BenchmarkOldBookings(b *testing.B) {
 			r.Verb, r.ID = mail.Write, fmt.Sprintf("%016x%016x", c.rand.Uint64(), c.rand.Uint64())
 		}
 		began := c.loop.Now()
-		c.courier.Do(c.groups[at.route], r, func(o state.Outcome, err error) {
+		c.groupClient.Do(c.groups[at.route], r, func(o state.Outcome, err error) {
 			a, _ := ledger.DecodeAnswer(command, o.Index, o.At, o.Answer)
 			if waits[kind] = append(waits[kind], c.loop.Now()-began); err != nil || a.Code == ledger.NoSuchBooking {
 				b.Fatal(kind, err, a.Code)

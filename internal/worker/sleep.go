@@ -22,12 +22,12 @@ func (w *Worker) renew(n *hostedNode, a invocation.Assignment) {
 		w.had[n.id] = a.Group.Moves
 	}
 	w.moves = max(w.moves, a.Group.Moves)
-	for _, courier := range a.Callers {
-		n.Serve(&mail.Request{Group: n.id, Courier: courier, Verb: mail.FindLeader})
+	for _, groupClient := range a.Callers {
+		n.Serve(&mail.Request{Group: n.id, GroupClient: groupClient, Verb: mail.FindLeader})
 	}
 }
 
-// describeStints completes the report of a worker in a shift.
+// describeStints completes the report of a worker in a dynamic crew.
 func (w *Worker) describeStints(r *mail.Report) {
 	r.Moves = w.moves
 	for i, n := range w.nodes {

@@ -45,7 +45,7 @@ func BenchmarkColdLeaders(b *testing.B) {
 				command = ledger.Command{Op: ledger.Open, Capacity: 2 * perSailing}
 			}
 			r := mail.Request{Verb: mail.Write, Command: state.Command{Scope: fmt.Sprint("sailing-", nth/perSailing), ID: fmt.Sprintf("%032x", made), Body: command.Encode()}}
-			c.courier.Do(routes[made%len(routes)], r, func(_ state.Outcome, err error) {
+			c.groupClient.Do(routes[made%len(routes)], r, func(_ state.Outcome, err error) {
 				if err != nil {
 					b.Fatal(err)
 				} else if timed {

@@ -103,7 +103,7 @@ func (p *Post) deal(ln *lane) {
 func (p *Post) redeal(ln *lane) {
 	before := ln.ways
 	p.deal(ln)
-	maps.DeleteFunc(ln.beckoned, func(s *server, _ time.Duration) bool { return !slices.Contains(ln.order, s) })
+	maps.DeleteFunc(ln.redirected, func(s *server, _ time.Duration) bool { return !slices.Contains(ln.order, s) })
 	ln.ways = nil
 	for _, s := range ln.order[:ln.reach()] {
 		if i := slices.IndexFunc(before, func(w way) bool { return w.server == s }); i >= 0 {
@@ -115,7 +115,7 @@ func (p *Post) redeal(ln *lane) {
 	}
 	p.dropWays(ln, before)
 	if len(ln.listeners) > 0 {
-		p.heedBeckons(ln)
+		p.heedRedirects(ln)
 	}
 	ln.search(p.now())
 }

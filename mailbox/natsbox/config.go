@@ -4,7 +4,7 @@
 // (deal.go). A listener subscribes on all three, and a sender uses one: the
 // first that is not down, silent or slow (lane.go). Only the few processes that
 // listen on every lane time the servers (server.go), and marks on their letters
-// tell the rest. One of those that has lost all three calls the listeners to another (beckon.go).
+// tell the rest. One of those that has lost all three calls the listeners to another (redirect.go).
 // A subject names the server that it was posted to, so the servers
 // may just as well be members of one NATS cluster: a letter is still heard once.
 package natsbox

@@ -13,7 +13,7 @@ import (
 // other use for.
 //
 // A server that is left out is one that the sender cannot reach, or has never been told
-// of. Readers heed that, and a server's being slow, and pass both on once as hearsay:
+// of. Readers heed that, and a server's being slow, and pass both on once as high-water mark:
 // a gateway that has lost a leader hears only from the followers, and the followers only
 // from the leader. There it stops, or a complaint would keep itself alive.
 type mark string
@@ -43,10 +43,10 @@ const heedFor = health.Absence
 // blameWeight is what one letter counts for in a way's blame.
 const blameWeight = 1.0 / 16
 
-// A complaint says until when it is heeded at first hand, and as hearsay.
-type complaint struct{ witnessed, hearsay time.Duration }
+// A complaint says until when it is heeded at first hand, and as high-water mark.
+type complaint struct{ witnessed, highWater time.Duration }
 
-func (c complaint) stands(now time.Duration) bool { return now < max(c.witnessed, c.hearsay) }
+func (c complaint) stands(now time.Duration) bool { return now < max(c.witnessed, c.highWater) }
 
 // A way is one server, as one lane knows it.
 type way struct {
@@ -78,10 +78,10 @@ type lane struct {
 	connected   bool
 	returnUntil time.Duration
 
-	beckoning bool                      // a beckon is planned
-	named     map[string]bool           // who has been beckoned by name since the last
-	heeding   bool                      // it listens for beckons
-	beckoned  map[*server]time.Duration // until when
+	redirecting bool                      // a redirect is planned
+	named       map[string]bool           // who has been redirected by name since the last
+	heeding     bool                      // it listens for redirects
+	redirected  map[*server]time.Duration // until when
 
 	listeners []*listener
 	chosen    []*server // the memory of the last choice, for the next
@@ -89,24 +89,24 @@ type lane struct {
 }
 
 // reach returns how many ways the lane needs: its hand, and spares until two may work and it has
-// all that it is beckoned to.
+// all that it is redirected to.
 //
-// It takes one more beyond a server that is down, if that is in the hand or it is beckoned there. A hub that
+// It takes one more beyond a server that is down, if that is in the hand or it is redirected there. A hub that
 // sends by that one may have lost the rest, and then looks for its listeners on the next. To listen there adds
 // no letter. A server that is only late does not count, or a lack of cores would have everyone dial.
 func (ln *lane) reach() int {
-	working, beckoned, least := 0, 0, max(handSize, ln.hands)
+	working, redirected, least := 0, 0, max(handSize, ln.hands)
 	for i, s := range ln.order {
 		if s.mayWork() {
 			working++
 		}
-		if ln.isBeckonedTo(s) {
-			beckoned++
+		if ln.isRedirectedTo(s) {
+			redirected++
 		}
-		if s.state() == down && (i < handSize || ln.isBeckonedTo(s)) {
+		if s.state() == down && (i < handSize || ln.isRedirectedTo(s)) {
 			least = max(i+2, handSize+1, ln.hands)
 		}
-		if i+1 >= least && working >= 2 && beckoned == len(ln.beckoned) {
+		if i+1 >= least && working >= 2 && redirected == len(ln.redirected) {
 			return i + 1
 		}
 	}
@@ -152,13 +152,13 @@ func (ln *lane) heed(m mark, now time.Duration) {
 			w.unfit.witnessed = until
 		}
 		if flags&flagToldUnfit != 0 {
-			w.unfit.hearsay = until
+			w.unfit.highWater = until
 		}
 		if flags&flagSlow != 0 {
 			w.slow.witnessed = until
 		}
 		if flags&flagToldSlow != 0 {
-			w.slow.hearsay = until
+			w.slow.highWater = until
 		}
 		w.blame *= 1 - blameWeight
 		if flags&(flagSlow|flagToldSlow) != 0 {
@@ -187,7 +187,7 @@ func (ln *lane) choose(now time.Duration) ([]*server, mark) {
 	best := ln.best(now, way.isUp)
 	other := ln.best(now, func(w way) bool { return w.isUp() && !w.unfit.stands(ln.heard) })
 	wanted := func(w way) bool {
-		return w.server == best || w.server == other || w.isUp() && ln.isBeckonedTo(w.server)
+		return w.server == best || w.server == other || w.isUp() && ln.isRedirectedTo(w.server)
 	}
 	if now < ln.searchUntil || other == nil {
 		wanted = way.isUp

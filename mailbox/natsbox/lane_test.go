@@ -325,7 +325,7 @@ func TestWhoeverSharesAServerKeepsInTouch(t *testing.T) {
 }
 
 // A gateway has lost the three servers of a lane, and a worker has lost none. Both could reach the other three.
-// There is no other hub here, to pass a beckon on.
+// There is no other hub here, to pass a redirect on.
 func TestWhoeverHasLostAWholeHandIsStillHeard(t *testing.T) {
 	const id = 1
 	gateway, worker := newParty(fleet(6, 1, 0)), newParty(fleet(6, 1, 0))
@@ -343,7 +343,7 @@ func TestWhoeverHasLostAWholeHandIsStillHeard(t *testing.T) {
 	knownissue.Expect(t, "M7", "the worker hears nothing", err)
 }
 
-// A hub passes on every beckon here, but the worker has lost a server too. The two could reach the last.
+// A hub passes on every redirect here, but the worker has lost a server too. The two could reach the last.
 func TestWhoeverHasLostMostOfAHandIsHeardByAWorkerThatHasLostOneServer(t *testing.T) {
 	const id = 1
 	for name, c := range map[string]struct {
@@ -363,7 +363,7 @@ func TestWhoeverHasLostMostOfAHandIsHeardByAWorkerThatHasLostOneServer(t *testin
 			gateway.lane(id).connected = true
 			err := errors.New("the worker hears nothing")
 			for now := time.Duration(0); now < 10*time.Second; now += health.Tick {
-				gateway.beckon(worker, id, now)
+				gateway.redirect(worker, id, now)
 				gateway.lane(id).searchUntil = now + time.Nanosecond // as for a letter to one who owes an answer
 				if _, heard := gateway.tell(worker, id, now); heard {
 					err = nil
@@ -377,16 +377,16 @@ func TestWhoeverHasLostMostOfAHandIsHeardByAWorkerThatHasLostOneServer(t *testin
 	}
 }
 
-// beckon stands for [Post.beckon], and for a hub that passes it on.
-func (p *party) beckon(to *party, id mailbox.Lane, now time.Duration) {
+// redirect stands for [Post.redirect], and for a hub that passes it on.
+func (p *party) redirect(to *party, id mailbox.Lane, now time.Duration) {
 	from, ln := p.lane(id), to.lane(id)
 	if !from.stranded() {
 		return
 	}
 	spares, _ := from.choose(now)
-	ln.beckoned = map[*server]time.Duration{}
+	ln.redirected = map[*server]time.Duration{}
 	for _, s := range spares {
-		ln.beckoned[ln.order[slices.Index(from.order, s)]] = now + comeFor
+		ln.redirected[ln.order[slices.Index(from.order, s)]] = now + comeFor
 	}
 	for len(ln.ways) < ln.reach() {
 		ln.ways = append(ln.ways, way{server: ln.order[len(ln.ways)]})

@@ -184,7 +184,7 @@ func (l *line) become(s state) {
 		for _, ln := range p.lanes {
 			p.fit(ln)
 			ln.noteLines(p.now())
-			p.planBeckon(ln)
+			p.planRedirect(ln)
 		}
 	}
 	p.reroute(unsure...)

@@ -203,7 +203,7 @@ func TestAnyTwoServersKeepALaneOpen(t *testing.T) {
 	in.Reach(t, from, bob, "by the first again")
 }
 
-func TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare(t *testing.T) {
+func TestAHubThatHasLostAWholeHandRedirectsItsListenersToASpare(t *testing.T) {
 	t.Parallel()
 	cfg, _ := servers(t, 6, auth.Security{})
 	cutOff := cfg
@@ -225,13 +225,13 @@ func TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare(t *testing.T) {
 	mailboxtest.Until(t, "the spares are let go", func() bool {
 		worker.mu.Lock()
 		defer worker.mu.Unlock()
-		worker.forgetBeckons(worker.lane(0), worker.now()+comeFor)
+		worker.forgetRedirects(worker.lane(0), worker.now()+comeFor)
 		return !slices.ContainsFunc(worker.servers[handSize:], func(s *server) bool { return s.line != nil })
 	})
 }
 
 // Bug M7. The only hub that has the hand has lost the spare by which the gateway sends.
-func TestABeckonGoesByBothSpares(t *testing.T) {
+func TestARedirectGoesByBothSpares(t *testing.T) {
 	t.Parallel()
 	cfg, _ := servers(t, 5, auth.Security{})
 	without := func(lost ...int) *Post {
@@ -288,7 +288,7 @@ func TestAGatewayAndAWorkerMeetBeyondTheServerThatTheWorkerHasLost(t *testing.T)
 	}
 }
 
-// Bug Z18. A keeper relays for a gateway that has only a spare. Other hubs take their turns at the beckons.
+// Bug Z18. A keeper relays for a gateway that has only a spare. Other hubs take their turns at the redirects.
 func TestAHubAnswersOneThatHasLostAWholeHand(t *testing.T) {
 	t.Parallel()
 	cfg, _ := servers(t, 4, auth.Security{})
@@ -310,12 +310,12 @@ func TestAHubAnswersOneThatHasLostAWholeHand(t *testing.T) {
 		keeper.mu.Lock()
 		defer keeper.mu.Unlock()
 		ln := keeper.lane(0)
-		keeper.forgetBeckons(ln, keeper.now()+comeFor)
+		keeper.forgetRedirects(ln, keeper.now()+comeFor)
 		return len(ln.ways) == handSize
 	})
 }
 
-// Bug M7. Nobody can pass a beckon on by the hand, so the worker is told as it starts.
+// Bug M7. Nobody can pass a redirect on by the hand, so the worker is told as it starts.
 func TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand(t *testing.T) {
 	t.Parallel()
 	cfg, _ := servers(t, 6, auth.Security{})
@@ -339,7 +339,7 @@ func TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand(t *testing.T) {
 	mailboxtest.Until(t, "the worker is asked to stay", func() bool {
 		worker.mu.Lock()
 		defer worker.mu.Unlock()
-		return slices.ContainsFunc(worker.servers, func(s *server) bool { return worker.lane(0).beckoned[s] > told+comeFor })
+		return slices.ContainsFunc(worker.servers, func(s *server) bool { return worker.lane(0).redirected[s] > told+comeFor })
 	})
 }
 

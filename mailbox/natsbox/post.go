@@ -105,7 +105,7 @@ func (p *Post) send(to mailbox.Address, letter []byte) {
 
 func (p *Post) forward(c parcel, now time.Duration) {
 	ln := p.lane(c.to.Lane)
-	p.forgetBeckons(ln, now)
+	p.forgetRedirects(ln, now)
 	if c.to.Echo { // no answer is owed, and its sender tries again if there is no server
 		servers, _ := ln.choose(now)
 		for _, s := range servers {
@@ -122,8 +122,8 @@ func (p *Post) forward(c parcel, now time.Duration) {
 		p.waiting.keep(c, now)
 	}
 	c.copied = c.copied || len(servers) > 1
-	if validName(c.to.Name) { // a beckon that is rerouted needs none of its own
-		ln.beckonByName(c.to.Name, servers, now)
+	if validName(c.to.Name) { // a redirect that is rerouted needs none of its own
+		ln.redirectByName(c.to.Name, servers, now)
 	}
 	for _, s := range servers {
 		s.line.publish(c, ln, m, now)
@@ -153,7 +153,7 @@ func (p *Post) lane(id mailbox.Lane) *lane {
 		p.fit(ln)
 		ln.connected = slices.ContainsFunc(ln.ways, way.isConnected)
 		p.lanes[id] = ln
-		p.planBeckon(ln)
+		p.planRedirect(ln)
 	}
 	return ln
 }
@@ -250,7 +250,7 @@ func (p *Post) Listen(at mailbox.Address, deliver func(letter []byte)) (stop fun
 		leave = p.listenEverywhere(who)
 	default:
 		ln := p.lane(at.Lane)
-		p.heedBeckons(ln)
+		p.heedRedirects(ln)
 		leave = ln.listen(who)
 	}
 	return func() {
@@ -273,7 +273,7 @@ func (p *Post) listenEverywhere(who *listener) (leave func()) {
 		}
 	}
 	if !p.hub {
-		p.passOnBeckons()
+		p.passOnRedirects()
 	}
 	p.hub = true
 	return func() {

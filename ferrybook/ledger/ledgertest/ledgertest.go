@@ -25,7 +25,7 @@ const Epoch = 1_800_000_000_000
 // tests meet the ends of pages.
 const PageSize = 7
 
-// A Cluster is a catalog and a courier in one. It is safe for concurrent use.
+// A Cluster is a catalog and a group client in one. It is safe for concurrent use.
 type Cluster struct {
 	mu      sync.Mutex
 	changed sync.Cond // a history may have grown, or a follower's time be up

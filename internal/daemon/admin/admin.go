@@ -28,11 +28,11 @@ import (
 
 // Config is what a Server needs.
 type Config struct {
-	Cluster string           // its ID
-	Control *httpjson.Client // reaches every machine's agent and every server's control port
-	Courier catalog.Courier
-	Shards  catalog.Shards // nil to do without
-	Gateway live.Gateway   // for the live page's seat map
+	Cluster     string           // its ID
+	Control     *httpjson.Client // reaches every machine's agent and every server's control port
+	GroupClient catalog.GroupClient
+	Shards      catalog.Shards // nil to do without
+	Gateway     live.Gateway   // for the live page's seat map
 	// Stores has the URLs that the shards are dealt over.
 	Stores []string
 
@@ -110,7 +110,7 @@ func (s *Server) SetTopology(t topology.Topology) {
 		ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards,
 		Databases: len(s.Stores), Room: s.room, Places: s.places,
 	}
-	s.cluster.Store(&cluster{Topology: t, catalog: catalog.NewClient(s.Courier, cfg)})
+	s.cluster.Store(&cluster{Topology: t, catalog: catalog.NewClient(s.GroupClient, cfg)})
 }
 
 // SetSleepy tells the server whether routes with no calls now sleep.

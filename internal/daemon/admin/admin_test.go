@@ -80,7 +80,7 @@ func newMockup(t testing.TB, machines, keepers int) *mockup {
 		return port.Listener.Addr().String()
 	})
 	control, _ := httpjson.NewClient(auth.Security{})
-	m.Server = New(Config{Control: control, Courier: m}, top)
+	m.Server = New(Config{Control: control, GroupClient: m}, top)
 	m.handler = m.Handler(auth.Security{})
 	return m
 }

@@ -67,7 +67,7 @@ func TestNoRevertEndsAGroupWhoseShardIsDead(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 		defer cancel()
-		_, err := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil)).revert(ctx, first.Name, first.ID.String())
+		_, err := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil)).revert(ctx, first.Name, first.ID.String())
 		if entry().Succeeding() {
 			w.Error("the group has ended, and none serves in its place")
 		}
@@ -93,7 +93,7 @@ func TestADiskThatMayHaveALastLogIsNotLetGo(t *testing.T) {
 		}
 		top := topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 7}}})
 		top.List.Draining = []int{5}
-		s := New(Config{Courier: w.courier, Shards: w.disks}, top)
+		s := New(Config{GroupClient: w.groupClient, Shards: w.disks}, top)
 		w.must(s.Catalog().Refresh(w.Context()))
 		if s.countRecords(w.Context(), top.List).Shards[5].Records == 0 {
 			w.Fatal("the disk is let go by a drain")

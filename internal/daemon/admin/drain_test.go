@@ -22,7 +22,7 @@ type drainer struct {
 }
 
 func newDrainer(t *testing.T, machines, replicas int) drainer {
-	d := drainer{T: t, Server: New(Config{Courier: newFakeCatalog(), Replicas: replicas}, topology.Topology{})}
+	d := drainer{T: t, Server: New(Config{GroupClient: newFakeCatalog(), Replicas: replicas}, topology.Topology{})}
 	d.list = d.cluster.Load().catalog
 	golden.Must(d.list.ChangeMembers(t.Context(), func(l *members.List) error {
 		var specs []members.Spec

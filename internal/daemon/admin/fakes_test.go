@@ -17,7 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
-// A fakeCatalog is a courier that runs the catalog's machine itself, and the Tx that it uses.
+// A fakeCatalog is a group client that runs the catalog's machine itself, and the Tx that it uses.
 type fakeCatalog struct {
 	state.Tx
 	mu     sync.Mutex
@@ -102,9 +102,9 @@ func (s *outbidShards) Claim(shard int, b store.Bid, done func(store.Claim, erro
 	s.Shards.Claim(shard, b, done)
 }
 
-// A courierFunc is a courier that a test has a hand in.
-type courierFunc func(context.Context, group.Group, mail.Request) (state.Outcome, error)
+// A groupClientFunc is a group client that a test has a hand in.
+type groupClientFunc func(context.Context, group.Group, mail.Request) (state.Outcome, error)
 
-func (f courierFunc) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+func (f groupClientFunc) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	return f(ctx, g, r)
 }

@@ -136,7 +136,7 @@ var probe = mail.Request{Verb: mail.Write, Command: state.Command{Scope: "health
 // that its own do. A command that makes a state machine panic stops no route, but it
 // is a fault that no retry will mend, so it counts too.
 func (s *Server) checkHealth(ctx context.Context) error {
-	if _, err := s.Courier.Do(ctx, s.cluster.Load().catalog.Group(), probe); err != nil {
+	if _, err := s.GroupClient.Do(ctx, s.cluster.Load().catalog.Group(), probe); err != nil {
 		return errors.New("a test write did not commit")
 	}
 	summaries, err := s.checkServing(ctx)

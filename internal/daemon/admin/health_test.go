@@ -22,7 +22,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// A lateCatalog is a courier that runs the catalog itself, and the Tx that it
+// A lateCatalog is a group client that runs the catalog itself, and the Tx that it
 // uses. It holds its writes back until it has answered so many reads.
 type lateCatalog struct {
 	state.Tx
@@ -83,7 +83,7 @@ func TestRoutesCreatedDuringTheCheckMustServeToo(t *testing.T) {
 	routes := []string{"a", "b"}
 	readyz := func(readsBeforeCreation, serving int) int {
 		c := &lateCatalog{values: map[string][]byte{}, reads: 3 + readsBeforeCreation} // Create reads the list, the packing and the machines
-		s := New(Config{Courier: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s := New(Config{GroupClient: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		s.means.gather = wellMeans
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
 			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets, Serving: serving}}}
@@ -109,7 +109,7 @@ func TestRoutesCreatedDuringTheCheckMustServeToo(t *testing.T) {
 func TestAKeeperThatIsSilentDoesNotFailTheHealthCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &lateCatalog{values: map[string][]byte{}, reads: -1} // it never applies the test write
-		s := New(Config{Courier: c}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s := New(Config{GroupClient: c}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		s.means.gather = wellMeans
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
 			time.Sleep(patience/2 + time.Millisecond)
@@ -148,7 +148,7 @@ func TestDeletedRoutesDoNotFailTheChecks(t *testing.T) {
 			routes[i] = fmt.Sprint("route-", i+1)
 		}
 		c := &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}
-		s := New(Config{Courier: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s := New(Config{GroupClient: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		s.means.gather = wellMeans
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
 			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets, Serving: 1}}}

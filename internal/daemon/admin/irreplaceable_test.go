@@ -13,7 +13,7 @@ import (
 func (w *wreck) redundancy() (r shard.Redundancy) {
 	call, answer := httptest.NewRequestWithContext(w.Context(), "GET", shard.RedundancyPath+"4", nil), httptest.NewRecorder()
 	call.SetPathValue("shard", "4")
-	New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil)).ServeRedundancy(answer, call)
+	New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil)).ServeRedundancy(answer, call)
 	w.must(json.Unmarshal(answer.Body.Bytes(), &r))
 	return r
 }

@@ -72,7 +72,7 @@ type BestLog struct {
 	Position   uint64 `json:"position"` // of its last entry
 	Term       uint64 `json:"term"`     // likewise
 	Bytes      int64  `json:"bytes"`    // at most, with its snapshot
-	// Remembered means that its end is from the memos of workers.
+	// Remembered means that its end is from the saved tails of workers.
 	Remembered bool `json:"remembered,omitempty"`
 	// Partial means that its record is damaged, and that it is only what comes before the damage.
 	Partial bool `json:"partial,omitempty"`

@@ -14,7 +14,7 @@ import (
 
 func TestARouteThatWasNotShownHasNoLossAccepted(t *testing.T) {
 	withWreck(t, 2, func(w *wreck) {
-		s := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil))
+		s := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
 		accept := func() (live int, err error) {
 			ctx, cancel := context.WithTimeout(w.Context(), time.Minute) // there is no keeper
 			defer cancel()
@@ -78,7 +78,7 @@ func TestTheSecondYesAcceptsManyUnshownLosses(t *testing.T) {
 // Bug TV1.
 func TestADryRunTakesBackWhatAnEarlierOneShowed(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
-		s := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil))
+		s := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
 		_, err := s.losses(w.Context(), nil)
 		w.must(err)
 		w.provide(w.routes[0])

@@ -34,18 +34,18 @@ import (
 // A wreck is a cluster in memory whose catalog serves, and whose routes have lost every record.
 type wreck struct {
 	*testing.T
-	courier catalog.Courier
-	disks   memstore.Shards
-	list    *catalog.Client
-	routes  []group.Group
+	groupClient catalog.GroupClient
+	disks       memstore.Shards
+	list        *catalog.Client
+	routes      []group.Group
 }
 
 func withWreck(t *testing.T, routes int, test func(*wreck)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(2 * time.Minute) }) // the calls that are under way end
-		w := &wreck{T: t, courier: newFakeCatalog(), disks: memstore.NewShards(5)}
-		w.list = catalog.NewClient(w.courier, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e"}})
+		w := &wreck{T: t, groupClient: newFakeCatalog(), disks: memstore.NewShards(5)}
+		w.list = catalog.NewClient(w.groupClient, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e"}})
 		var names []string
 		for n := range routes {
 			names = append(names, fmt.Sprint("route-", n))
@@ -85,7 +85,7 @@ func (w *wreck) accept(shards catalog.Shards) *httptest.ResponseRecorder {
 			}
 		}
 	}()
-	s, answer := New(Config{Courier: w.courier, Shards: shards}, topology.New(nil)), httptest.NewRecorder()
+	s, answer := New(Config{GroupClient: w.groupClient, Shards: shards}, topology.New(nil)), httptest.NewRecorder()
 	s.Handler(auth.Security{}).ServeHTTP(answer, httptest.NewRequestWithContext(w.Context(), "POST", "http://localhost/v1/losses/accept", strings.NewReader(`{"all":true}`)))
 	return answer
 }
@@ -162,7 +162,7 @@ func TestALossIsAcceptedOnASlowStoreWhileItsWorkerIsReplaced(t *testing.T) {
 // The acceptance of many routes can take minutes, in which the disks of the last may come back.
 func TestDisksThatReturnDuringAnAcceptanceKeepTheirRecords(t *testing.T) {
 	withWreck(t, ordersAtOnce+1, func(w *wreck) {
-		last, list := w.routes[ordersAtOnce], w.courier
+		last, list := w.routes[ordersAtOnce], w.groupClient
 		read := func() (all []store.Item) {
 			for _, n := range last.Nodes() {
 				page, _ := w.disks[last.Shard(n)].Load().Read(w.Context(), store.Query{Partition: last.Partition(n)})
@@ -175,7 +175,7 @@ func TestDisksThatReturnDuringAnAcceptanceKeepTheirRecords(t *testing.T) {
 			w.provide(last)
 			returned = read()
 		})
-		w.courier = courierFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+		w.groupClient = groupClientFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 			if r.Verb == mail.Write {
 				comeBack()
 			}
@@ -196,7 +196,7 @@ func TestARouteThatHasItsRecordsKeepsItsGroup(t *testing.T) {
 
 func TestNoRouteGoesOnWhileTheCatalogIsSilent(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
-		w.courier = new(mockup)
+		w.groupClient = new(mockup)
 		w.endsNone(w.disks, "unavailable")
 	})
 }
@@ -224,7 +224,7 @@ func TestNoGroupEndsWithoutRoomForItsCopy(t *testing.T) {
 	top := topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}})
 	top.Locate(func(string, int) string { return port.Listener.Addr().String() })
 	control, _ := httpjson.NewClient(auth.Security{})
-	s, g := New(Config{Control: control, Courier: new(mockup)}, top), group.Group{Name: "route", Shards: []int{3}}
+	s, g := New(Config{Control: control, GroupClient: new(mockup)}, top), group.Group{Name: "route", Shards: []int{3}}
 	err := s.succeed(t.Context(), []succession{{ends: g, from: records.Inventory{Group: g, Bytes: 2 << 20}}})
 	if !errors.Is(err, disks.ErrNoRoom) || !strings.Contains(err.Error(), "store-3") {
 		t.Errorf("the order gets %v", err)
@@ -239,7 +239,7 @@ func TestNoRouteRevertsToAPredecessorWithoutALog(t *testing.T) {
 		w.goesOn(w.disks)
 		third := w.list.Known(catalog.Live)[0]
 
-		s := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil))
+		s := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
 		_, err := s.revert(w.Context(), third.Name, w.routes[0].ID.String())
 		if w.must(w.list.Refresh(w.Context())); w.list.Stage(third) != catalog.Live {
 			w.Error("a group has ended")
@@ -267,7 +267,7 @@ func (w *wreck) putBackLog(g group.Group) {
 
 func TestARevertThatIsRepeatedChangesNothing(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
-		first, s := w.routes[0], New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil))
+		first, s := w.routes[0], New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
 		w.goesOn(w.disks)
 		w.putBackLog(first)
 		for _, changes := range []bool{true, false} {
@@ -285,13 +285,13 @@ func TestASuccessionWaitsForTheLogThatWasAgreedTo(t *testing.T) {
 	for name, returns := range map[string]bool{"the disk returns": true, "its loss is accepted too": false} {
 		t.Run(name, func(t *testing.T) {
 			withWreck(t, 1, func(w *wreck) {
-				first, list := w.routes[0], w.courier
+				first, list := w.routes[0], w.groupClient
 				w.goesOn(w.disks)
 				w.putBackLog(first)
 				slot := &w.disks[first.Shard(1)]
 				real := slot.Load()
 				unmount := sync.OnceFunc(func() { slot.Store(memstore.New()) })
-				s := New(Config{Shards: w.disks, Courier: courierFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+				s := New(Config{Shards: w.disks, GroupClient: groupClientFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 					if r.Verb == mail.Write {
 						unmount()
 					}
@@ -325,7 +325,7 @@ func TestASuccessionWaitsForTheLogThatWasAgreedTo(t *testing.T) {
 func TestNoLossIsDeniedDuringAFounding(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
 		cluster := group.NewClusterID()
-		s := New(Config{Cluster: cluster, Courier: new(mockup), Shards: w.disks}, topology.New(nil))
+		s := New(Config{Cluster: cluster, GroupClient: new(mockup), Shards: w.disks}, topology.New(nil))
 		for _, when := range []string{"before", "after"} {
 			if view, err := s.losses(w.Context(), nil); !errors.Is(err, catalog.ErrUnfounded) {
 				w.Errorf("%s the catalog has records, the losses are %+v (%v)", when, view, err)
@@ -340,7 +340,7 @@ func TestNoDiskCanBeSparedDuringAFounding(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
 		cluster := group.NewClusterID()
 		w.provide(group.CatalogOf(cluster))
-		s := New(Config{Cluster: cluster, Courier: new(mockup), Shards: w.disks}, topology.New(nil))
+		s := New(Config{Cluster: cluster, GroupClient: new(mockup), Shards: w.disks}, topology.New(nil))
 		if inventories, _, err := s.inspectShard(w.Context(), 0); !errors.Is(err, catalog.ErrUnfounded) {
 			w.Errorf("a disk of a stopped route is judged %+v (%v)", redundancy(0, inventories), err)
 		}

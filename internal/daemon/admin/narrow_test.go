@@ -17,10 +17,10 @@ import (
 func TestAKeeperThatCannotBeAskedLeavesTheClusterReady(t *testing.T) {
 	withWreck(t, 2, func(w *wreck) {
 		var down atomic.Bool
-		s := New(Config{Courier: courierFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+		s := New(Config{GroupClient: groupClientFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 			switch {
 			case r.Verb != mail.History:
-				return w.courier.Do(ctx, g, r)
+				return w.groupClient.Do(ctx, g, r)
 			case down.Load() && g.ID == w.routes[1].ID:
 				<-ctx.Done()
 			}

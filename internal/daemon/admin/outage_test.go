@@ -29,7 +29,7 @@ func TestFullDisksAreAnOutageWithNoTraffic(t *testing.T) {
 		top.Servers[topology.Store][n].Control = port.Listener.Addr().String()
 	}
 	control, _ := httpjson.NewClient(auth.Security{})
-	s := New(Config{Control: control, Courier: &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}, Replicas: 5}, top)
+	s := New(Config{Control: control, GroupClient: &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}, Replicas: 5}, top)
 	if err := s.Create(t.Context(), "", "r"); err != nil {
 		t.Fatal(err)
 	}

@@ -29,7 +29,7 @@ func TestARepackingWaitsForLaunchersAndNeedsTheirRoom(t *testing.T) {
 	}
 	wanted := catalog.Packing{Most: 4}
 	s := New(Config{
-		Control: golden.Must(httpjson.NewClient(auth.Security{})), Courier: &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}, Replicas: 5,
+		Control: golden.Must(httpjson.NewClient(auth.Security{})), GroupClient: &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}, Replicas: 5,
 		Packing: func(topology.Topology, catalog.Packing) catalog.Packing { return wanted },
 	}, top)
 	pack := func() catalog.Packing {
@@ -57,10 +57,10 @@ func TestARepackingWaitsForLaunchersAndNeedsTheirRoom(t *testing.T) {
 
 func TestAMachineThatKeepsThePackingUndoesNoRivalsChange(t *testing.T) {
 	top := topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}})
-	courier, given := &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}, catalog.Packing{Most: 4}
-	rival := New(Config{Courier: courier}, top).cluster.Load().catalog
+	groupClient, given := &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}, catalog.Packing{Most: 4}
+	rival := New(Config{GroupClient: groupClient}, top).cluster.Load().catalog
 	golden.Must(rival.Repack(t.Context(), catalog.Packing{Most: 1}))
-	s := New(Config{Courier: courier, Packing: func(_ topology.Topology, stored catalog.Packing) catalog.Packing {
+	s := New(Config{GroupClient: groupClient, Packing: func(_ topology.Topology, stored catalog.Packing) catalog.Packing {
 		golden.Must(rival.Repack(t.Context(), given))
 		return stored
 	}}, top)

@@ -54,7 +54,7 @@ func TestAnUpgradeWaitsForAMachineThatRunsNoWorker(t *testing.T) {
 		top.Locate(func(host string, _ int) string { return ports[host == "d"] })
 		control := golden.Must(httpjson.NewClient(auth.Security{}))
 		defer control.Close()
-		s := New(Config{Control: control, Courier: d.Courier}, top)
+		s := New(Config{Control: control, GroupClient: d.GroupClient}, top)
 		for tries := 0; version == 0 && tries < 10; tries++ { // on busy cores the keeper may be given up on
 			version = golden.Must(s.stateMachines(t.Context())).StateMachines[0].Possible
 		}

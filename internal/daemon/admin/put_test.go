@@ -32,7 +32,7 @@ func (c *raidedCatalog) Do(ctx context.Context, g group.Group, r mail.Request) (
 func TestACreationThatADeletionOvertakesCanBeRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &raidedCatalog{slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}}
-		s := New(Config{Courier: c, Replicas: 5}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s := New(Config{GroupClient: c, Replicas: 5}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		w := httptest.NewRecorder()
 		s.Handler(auth.Security{}).ServeHTTP(w, httptest.NewRequest("PUT", "http://localhost/v1/routes/isles", nil))
 		if deleting := s.cluster.Load().catalog.Known(catalog.Deleting); w.Code != http.StatusServiceUnavailable || len(deleting) != 1 {
@@ -43,7 +43,7 @@ func TestACreationThatADeletionOvertakesCanBeRepeated(t *testing.T) {
 
 func TestARouteBeyondTheLimitIsRefused(t *testing.T) {
 	list := &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}
-	s := New(Config{Courier: list, Replicas: 5, MaxRoutes: 2}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+	s := New(Config{GroupClient: list, Replicas: 5, MaxRoutes: 2}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 	for _, name := range []string{"a", "b", "b", "c"} {
 		if err := s.Create(t.Context(), "", name); name == "c" && err != TooManyRoutes(2) || name != "c" && err != nil {
 			t.Errorf("route %s: %v", name, err)
@@ -54,7 +54,7 @@ func TestARouteBeyondTheLimitIsRefused(t *testing.T) {
 // Bug TE7.
 func TestTheLimitOnRoutesFollowsAChangeOfSleep(t *testing.T) {
 	list := &slowCatalog{lateCatalog: lateCatalog{values: map[string][]byte{}, reads: -1}}
-	s := New(Config{Courier: list, Replicas: 5, MaxRoutes: 1}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+	s := New(Config{GroupClient: list, Replicas: 5, MaxRoutes: 1}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 	s.SetSleepy(true)
 	if err := s.Create(t.Context(), "", "a", "b"); err != nil {
 		t.Errorf("with sleep: %v", err)

@@ -16,9 +16,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// dormitory returns what makes a view of so many routes. Of the first five, 2 serves, 3 has a
+// idleGroups returns what makes a view of so many routes. Of the first five, 2 serves, 3 has a
 // trouble, 4 is down, and no keeper knows of 5. The others sleep if they may, and are otherwise like 5.
-func dormitory(routes group.Number, sleep bool) func() Routes {
+func idleGroups(routes group.Number, sleep bool) func() Routes {
 	var entries []catalog.Entry
 	var asleep group.Numbers
 	for n := group.Number(1); n <= routes; n++ {
@@ -44,7 +44,7 @@ func dormitory(routes group.Number, sleep bool) func() Routes {
 
 func TestSleepersAreListedOnlyForThoseWhoAskForAll(t *testing.T) {
 	s := New(Config{}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
-	s.routes.gather = func(context.Context) Routes { return dormitory(7, true)() }
+	s.routes.gather = func(context.Context) Routes { return idleGroups(7, true)() }
 	for query, want := range map[string]string{
 		"": "r1:asleep r2:absent r3:absent r4:absent r5:absent r6:asleep r7:asleep", "?limit=9": "r2:absent r3:absent r4:absent r5:absent",
 		"?limit=3": "r3:absent r4:absent r5:absent", "?limit=1": "r4:absent", "?limit=0": "", "?limit=-1": "refused", "?limit=x": "refused",
@@ -65,7 +65,7 @@ func TestSleepersAreListedOnlyForThoseWhoAskForAll(t *testing.T) {
 		}
 	}
 	var text strings.Builder
-	if dormitory(7, true)().WriteTable(&text); !strings.Contains(text.String(), "5 of 7 routes are serving.\n3 of them are asleep") {
+	if idleGroups(7, true)().WriteTable(&text); !strings.Contains(text.String(), "5 of 7 routes are serving.\n3 of them are asleep") {
 		t.Error(&text)
 	}
 }
@@ -83,7 +83,7 @@ func TestAnOutageCountsTheRoutesThatAViewLeavesOut(t *testing.T) {
 		sleep         bool
 		working, down int
 	}{{true, 2, 2}, {true, 1, routes}, {false, 3, routes - 2}} {
-		v := dormitory(routes, c.sleep)()
+		v := idleGroups(routes, c.sleep)()
 		o := diagnose(append(v.groups(), v.leftOut.standIns()...), shards(c.working))
 		if want := fmt.Sprintf("%d of %d routes cannot be served", c.down, routes); o.Down != want {
 			t.Errorf("%+v: %s", c, o.Down)
@@ -93,7 +93,7 @@ func TestAnOutageCountsTheRoutesThatAViewLeavesOut(t *testing.T) {
 
 func TestAViewDoesNotDecodeTheSleepers(t *testing.T) {
 	allocations := func(routes group.Number) float64 {
-		view := dormitory(routes, true)
+		view := idleGroups(routes, true)
 		return testing.AllocsPerRun(3, func() { view() })
 	}
 	if few, many := allocations(100), allocations(20_000); many > few+2000 {

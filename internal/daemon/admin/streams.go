@@ -32,7 +32,7 @@ const SweepsPath = "/v1/stream-sweeps"
 
 // StreamSweeper returns a sweeper for a machine that has a keeper to run, and its handler of SweepsPath.
 func (s *Server) StreamSweeper() (*upkeep.Sweeper, http.HandlerFunc) {
-	sweeper := upkeep.Cluster{Catalog: s.Catalog(), Courier: s.Courier}.Sweeper()
+	sweeper := upkeep.Cluster{Catalog: s.Catalog(), GroupClient: s.GroupClient}.Sweeper()
 	missing := sweeper.Idle
 	var met sync.Map // by name. A group may have fallen asleep under version 1, whose chores do not wake it
 	sweeper.Idle = func(ctx context.Context, name string) bool {

@@ -13,7 +13,7 @@ import (
 // Bug K156.
 func TestGatewaysKnowASuccessorByTheTimeThatItsOrderIsAnswered(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
-		gateway := catalog.NewClient(w.courier, catalog.Config{})
+		gateway := catalog.NewClient(w.groupClient, catalog.Config{})
 		go gateway.Watch(w.Context())
 		go func() {
 			for clock.Sleep(w.Context(), 10*time.Millisecond) {
@@ -22,7 +22,7 @@ func TestGatewaysKnowASuccessorByTheTimeThatItsOrderIsAnswered(t *testing.T) {
 			}
 		}()
 		time.Sleep(time.Millisecond)
-		_, err := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil)).accept(w.Context(), nil)
+		_, err := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil)).accept(w.Context(), nil)
 		w.must(err)
 		if g, _ := gateway.Cached(w.routes[0].Name); g.ID == w.routes[0].ID {
 			w.Error("the next call goes to the group that has ended")

@@ -58,7 +58,7 @@ func (s *Server) gatherUnspoken(ctx context.Context) (u unspoken) {
 	for i, g := range groups {
 		if _, isDown := reported[g.Number]; !isDown {
 			reads.Go(func() { // a page beyond the log's end is short, and takes a leader with its majority
-				o, err := s.Courier.Do(ctx, g, mail.Request{Verb: mail.History, From: 1 << 62, Limit: 1})
+				o, err := s.GroupClient.Do(ctx, g, mail.Request{Verb: mail.History, From: 1 << 62, Limit: 1})
 				answered[i] = err == nil && o.Status == state.Decided
 			})
 		}

@@ -115,7 +115,7 @@ func (s *Server) possibleOnceAwake(ctx context.Context, name string) uint32 {
 	defer cancel()
 	g, listed := s.Catalog().Cached(name)
 	for ; listed && ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
-		s.Courier.Do(ctx, g, mail.Request{Verb: mail.History, From: 1, Limit: 1}) // any answer will do
+		s.GroupClient.Do(ctx, g, mail.Request{Verb: mail.History, From: 1, Limit: 1}) // any answer will do
 		if r, err := s.findRoute(ctx, name); err == nil && r.allHaveSaid() {
 			return r.possible()
 		}
@@ -283,7 +283,7 @@ func (s *Server) awaitSnapshots(ctx context.Context, before []records.Inventory,
 
 // order has a group carry out a request that has no answer.
 func (s *Server) order(ctx context.Context, g group.Group, r mail.Request) error {
-	o, err := s.Courier.Do(ctx, g, r)
+	o, err := s.GroupClient.Do(ctx, g, r)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w", g.Name, err)

@@ -36,7 +36,7 @@ func TestTheVerdictKnowsWhatNoKeeperDoes(t *testing.T) {
 		"no gateway does":         {func(m means) { m.servers.fail(topology.Gateway, 0, 1, 2, 3, 4) }, false},
 	} {
 		top, servers := fiveWellMachines()
-		s, m := New(Config{Courier: newFakeCatalog()}, top), means{servers: servers, boots: map[string]store.Boot{"store-4": 7}}
+		s, m := New(Config{GroupClient: newFakeCatalog()}, top), means{servers: servers, boots: map[string]store.Boot{"store-4": 7}}
 		if err := s.Catalog().Create(t.Context(), "", []string{"r"}, 5); err != nil {
 			t.Fatal(err)
 		}

@@ -33,8 +33,8 @@ func withoutForks(ctx context.Context, card datadir.Card, shards catalog.Shards,
 	defer post.Close()
 	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx)) // a backup that is interrupted still ends its pauses
 	defer cancel()
-	c := upkeep.Cluster{Courier: groupclient.NewClient(lasting, post)}
-	c.Catalog = catalog.NewClient(c.Courier, catalog.Config{Cluster: card.Cluster, Shards: shards})
+	c := upkeep.Cluster{GroupClient: groupclient.NewClient(lasting, post)}
+	c.Catalog = catalog.NewClient(c.GroupClient, catalog.Config{Cluster: card.Cluster, Shards: shards})
 	groups := upkeep.Groups{Call: c.Call}
 
 	eachGroup := func(ctx context.Context, step func(ctx context.Context, n int, name string)) {

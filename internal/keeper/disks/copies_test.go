@@ -48,7 +48,7 @@ func TestAMoveReachesTheCopiesThoughTheCatalogStops(t *testing.T) {
 		}
 
 		ctx, stop := context.WithCancel(t.Context())
-		go run(ctx, Options{Keeper: idleKeeper{}, Courier: &lastWord{listing: b.listing}, Shards: shards})
+		go run(ctx, Options{Keeper: idleKeeper{}, GroupClient: &lastWord{listing: b.listing}, Shards: shards})
 		time.Sleep(followEvery / 2)
 
 		origin := copies.Origin(t.Context())

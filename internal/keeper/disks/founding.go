@@ -29,8 +29,8 @@ type Founding struct {
 //
 // After a restore the catalog is built from every shard's copy of the origin's list. It fails with [catalog.ErrNoCopy]
 // if there is none. It can be repeated after any error, and changes nothing once the catalog is open.
-func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, f Founding) (stopped []string, err error) {
-	c := catalog.NewClient(courier, catalog.Config{Cluster: f.Cluster, Placement: f.Placement})
+func Found(ctx context.Context, shards catalog.Shards, groupClient catalog.GroupClient, f Founding) (stopped []string, err error) {
+	c := catalog.NewClient(groupClient, catalog.Config{Cluster: f.Cluster, Placement: f.Placement})
 	origin := catalog.NewCopies(shards).Origin(ctx)
 	switch {
 	//guard:cluster-has-one-catalog false

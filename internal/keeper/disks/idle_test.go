@@ -89,7 +89,7 @@ func TestAnIdleClustersWorkDoesNotGrowWithItsSleepers(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			c := newStillCluster(t, routes)
-			go run(ctx, Options{Keeper: &post{busy: true}, Shards: c, Courier: c, MoveAfter: moveAfter, Awake: func() ([]group.Group, bool) { return nil, true }})
+			go run(ctx, Options{Keeper: &post{busy: true}, Shards: c, GroupClient: c, MoveAfter: moveAfter, Awake: func() ([]group.Group, bool) { return nil, true }})
 			go catalog.NewClient(c, catalog.Config{}).Watch(ctx) // as a gateway does
 			count := func(sign int64) {
 				time.Sleep(3 * time.Minute)

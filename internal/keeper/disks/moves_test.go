@@ -85,7 +85,7 @@ func (w *ward) start(p *post) (stop func()) {
 	if p.Shards == nil {
 		p.Shards = w.disks
 	}
-	go run(ctx, Options{Keeper: p, Shards: p, Courier: w.listing, MoveAfter: moveAfter})
+	go run(ctx, Options{Keeper: p, Shards: p, GroupClient: w.listing, MoveAfter: moveAfter})
 	return stop
 }
 

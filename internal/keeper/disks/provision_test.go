@@ -20,7 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
-// A listing is the catalog's state machine, run in place. It is its own courier and its own Tx.
+// A listing is the catalog's state machine, run in place. It is its own group client and its own Tx.
 type listing struct {
 	state.Tx
 	mu      sync.Mutex

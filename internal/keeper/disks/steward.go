@@ -34,12 +34,12 @@ type Keeper interface {
 
 // Options are what a Steward needs.
 type Options struct {
-	Tasks   *task.Pool
-	Keeper  Keeper
-	Shards  catalog.Shards
-	Courier catalog.Courier // it waits as a task does
-	Catalog *catalog.Client // over those two, and used by nobody else
-	Logger  *slog.Logger
+	Tasks       *task.Pool
+	Keeper      Keeper
+	Shards      catalog.Shards
+	GroupClient catalog.GroupClient // it waits as a task does
+	Catalog     *catalog.Client     // over those two, and used by nobody else
+	Logger      *slog.Logger
 
 	// MoveAfter is how long a shard may be silent before its records are rebuilt on others. With 0, only a drain moves any.
 	MoveAfter time.Duration
@@ -120,7 +120,7 @@ func Start(opt Options) *Steward {
 	s.repeat(&s.switchNow, "keeper cannot switch a route to a new record", s.switchMoves)
 	s.repeat(new(task.Signal), "keeper cannot finish a move", s.finishMoves)
 	s.repeat(new(task.Signal), "keeper cannot erase a record that has been moved", s.sweep)
-	versions := &raiser{catalog: s.Catalog, courier: s.Courier, raised: map[group.ID]bool{}}
+	versions := &raiser{catalog: s.Catalog, groupClient: s.GroupClient, raised: map[group.ID]bool{}}
 	s.repeat(new(task.Signal), "keeper cannot give a route back its upgrade", func(ctx context.Context) error {
 		return versions.raise(ctx, s.own(s.waiting(versions.mayBeBehind)))
 	})

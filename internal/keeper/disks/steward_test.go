@@ -26,7 +26,7 @@ func run(ctx context.Context, opt Options) {
 	runner := loop.NewRunner(time.Millisecond)
 	opt.Tasks, opt.Logger = task.NewPool(ctx, runner.Loop, runner.Post), slog.New(slog.DiscardHandler)
 	defer opt.Tasks.Stop()
-	opt.Catalog = catalog.NewClient(opt.Courier, catalog.Config{Shards: opt.Shards})
+	opt.Catalog = catalog.NewClient(opt.GroupClient, catalog.Config{Shards: opt.Shards})
 	Start(opt)
 	runner.Run(ctx)
 }

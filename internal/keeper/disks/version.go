@@ -15,9 +15,9 @@ import (
 // A raiser takes successors to the version that the catalog has for their machine, in case that was raised
 // after their logs were chosen. The order is harmless to repeat, so each keeper gives it once to each successor that it staffs.
 type raiser struct {
-	catalog *catalog.Client
-	courier catalog.Courier
-	raised  map[group.ID]bool
+	catalog     *catalog.Client
+	groupClient catalog.GroupClient
+	raised      map[group.ID]bool
 }
 
 func (r *raiser) mayBeBehind(e catalog.Entry) bool {
@@ -47,7 +47,7 @@ func (r *raiser) order(ctx context.Context, g group.Group, version uint32) error
 	if g.Version >= version {
 		return nil
 	}
-	o, err := r.courier.Do(ctx, g, mail.Request{Verb: mail.Upgrade, From: uint64(version)})
+	o, err := r.groupClient.Do(ctx, g, mail.Request{Verb: mail.Upgrade, From: uint64(version)})
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w", g.Name, err)

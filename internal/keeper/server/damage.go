@@ -21,7 +21,7 @@ func (p *process) watchDamage(ctx context.Context, cfg Config) {
 	}
 	for clock.Sleep(ctx, keeper.MendEvery) {
 		p.runner.Post(func() {
-			if p.keeper.Staffs(group.Shifts) {
+			if p.keeper.Staffs(group.DynamicCrews) {
 				go ask()
 			}
 		})

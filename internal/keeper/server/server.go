@@ -49,20 +49,20 @@ type Config struct {
 	Launchers        []keeper.Launcher `json:"launchers"`
 	LauncherSecurity auth.Security     `json:"launcher_security"`
 
-	ColdStart time.Duration `json:"cold_start"`           // the launchers' median
-	Retention time.Duration `json:"retention"`            // of each group's history
-	Bandwidth float64       `json:"bandwidth"`            // of each worker, in bytes a second; 0 if not known
-	Riders    bool          `json:"riders"`               // see invocation.Orders
-	MoveAfter time.Duration `json:"move_after,omitempty"` // see disks.Options
-	Databases int           `json:"databases,omitempty"`  // likewise
-	Up        string        `json:"up,omitempty"`         // host:port that serves RoomPath, under LauncherSecurity
+	ColdStart  time.Duration `json:"cold_start"`           // the launchers' median
+	Retention  time.Duration `json:"retention"`            // of each group's history
+	Bandwidth  float64       `json:"bandwidth"`            // of each worker, in bytes a second; 0 if not known
+	Piggybacks bool          `json:"riders"`               // see invocation.Orders
+	MoveAfter  time.Duration `json:"move_after,omitempty"` // see disks.Options
+	Databases  int           `json:"databases,omitempty"`  // likewise
+	Up         string        `json:"up,omitempty"`         // host:port that serves RoomPath, under LauncherSecurity
 
 	// See keeper.Options.
-	IdleAfter  time.Duration `json:"idle_after,omitempty"`
-	CrewSize   int           `json:"crew_size,omitempty"`
-	CrewCalls  float64       `json:"crew_calls,omitempty"`
-	MostAwake  int           `json:"most_awake,omitempty"`
-	MostShifts int           `json:"most_shifts,omitempty"`
+	IdleAfter        time.Duration `json:"idle_after,omitempty"`
+	CrewSize         int           `json:"crew_size,omitempty"`
+	CrewCalls        float64       `json:"crew_calls,omitempty"`
+	MostAwake        int           `json:"most_awake,omitempty"`
+	MostDynamicCrews int           `json:"most_shifts,omitempty"`
 
 	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
 	Restored int64 `json:"restored,omitempty"`
@@ -121,14 +121,14 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	}
 	vouch()
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post}
-	jobs, carrier := task.NewPool(ctx, p.runner.Loop, p.runner.Post), taskCourier{groupclient.NewClient(ctx, post)}
+	jobs, carrier := task.NewPool(ctx, p.runner.Loop, p.runner.Post), taskGroupClient{groupclient.NewClient(ctx, post)}
 	logger := cmp.Or(cfg.Logger, slog.Default()).With("keeper", cfg.Name)
 	listing := catalog.Config{Cluster: cfg.Store.Cluster, Placement: cfg.catalog, Shards: shards}
 	defer catalog.NewClient(carrier.client, listing).PublishForOthers(ctx, post)()
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
-			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Cluster: cfg.Store.Cluster, ShardZones: cfg.ShardZones,
-			IdleAfter: cfg.IdleAfter, CrewSize: cfg.CrewSize, CrewCalls: cfg.CrewCalls, MostAwake: cfg.MostAwake, MostShifts: cfg.MostShifts,
+			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Piggybacks: cfg.Piggybacks, Cluster: cfg.Store.Cluster, ShardZones: cfg.ShardZones,
+			IdleAfter: cfg.IdleAfter, CrewSize: cfg.CrewSize, CrewCalls: cfg.CrewCalls, MostAwake: cfg.MostAwake, MostDynamicCrews: cfg.MostDynamicCrews,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Multi: p.runner.Multi(shards), Mail: post, Listen: p.listen, Registry: p.readRegistry,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload, post}, Elastic: !machines,
 			Logger: logger,
@@ -136,7 +136,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.keeper.Place(group.CatalogOf(cfg.Store.Cluster).In(cfg.catalog))
 		p.keeper.AddLaunchers(cfg.Launchers...)
 		p.steward = disks.Start(disks.Options{
-			Tasks: jobs, Keeper: p.keeper, Shards: shards, Courier: carrier, Logger: logger, Restored: cfg.Restored,
+			Tasks: jobs, Keeper: p.keeper, Shards: shards, GroupClient: carrier, Logger: logger, Restored: cfg.Restored,
 			Catalog:   catalog.NewClient(carrier, listing),
 			MoveAfter: cfg.MoveAfter, Databases: cfg.Databases, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom, Awake: p.keeper.Awake,
 		})
@@ -176,10 +176,10 @@ func (p *process) readRegistry(asked []group.ID, done func([]group.Group, error)
 	p.steward.ReadRegistry(asked, done)
 }
 
-// A taskCourier is a courier for which a task can wait.
-type taskCourier struct{ client *groupclient.Client }
+// A taskGroupClient is a group client for which a task can wait.
+type taskGroupClient struct{ client *groupclient.Client }
 
-func (c taskCourier) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+func (c taskGroupClient) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	return task.Await(ctx, func(done func(state.Outcome, error)) { c.client.Dispatch(g, r, done) })
 }
 

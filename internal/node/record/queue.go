@@ -38,13 +38,13 @@ const (
 
 // QueueConfig is what a Queue needs.
 type QueueConfig struct {
-	Loop      *loop.Loop
-	Shard     int
-	Shards    store.Shards
-	Multi     store.MultiShards // if nil, each write is a call of its own
-	Scheduler *Scheduler
-	Latency   *health.Latency // of the shard; may be nil
-	Riders    bool            // see invocation.Orders
+	Loop       *loop.Loop
+	Shard      int
+	Shards     store.Shards
+	Multi      store.MultiShards // if nil, each write is a call of its own
+	Scheduler  *Scheduler
+	Latency    *health.Latency // of the shard; may be nil
+	Piggybacks bool            // see invocation.Orders
 }
 
 // A Queue is the way from one worker's logs to one shard. It alone decides when a write is sent, and sent again.
@@ -125,7 +125,7 @@ func (q *Queue) Write(c store.Claim, b store.Batch, done func(error)) {
 }
 
 // Cheap reports whether the store takes more calls and smaller writes at little cost.
-func (q *Queue) Cheap() bool { return q.cfg.Riders }
+func (q *Queue) Cheap() bool { return q.cfg.Piggybacks }
 
 // Hurry says that some group can ill afford to wait for the next frame, which is therefore repeated sooner.
 func (q *Queue) Hurry() { q.hurried = true }
@@ -285,7 +285,7 @@ func (q *Queue) board(f *frame, mayCall bool) (boarded, called bool) {
 func (q *Queue) addCopies(now time.Duration) {
 	mayCall, rides := true, q.cfg.Scheduler.rides()
 	for i, f := range slices.Backward(q.unanswered) {
-		overdue, mayRide := now >= f.due, q.cfg.Riders && f.kind == logs && f.copies <= rides
+		overdue, mayRide := now >= f.due, q.cfg.Piggybacks && f.kind == logs && f.copies <= rides
 		if !overdue && !mayRide && !f.answered && len(f.parts) > 1 {
 			continue // some log probably waits for it, and to ask would touch cold memory
 		}
@@ -320,7 +320,7 @@ func (f *frame) needed() (needed, room bool) {
 	return needed, room
 }
 
-// chargeCopy counts a copy against the bandwidth. One that is no rider counts as its nodes' own write.
+// chargeCopy counts a copy against the bandwidth. One that is no piggyback counts as its nodes' own write.
 func (q *Queue) chargeCopy(f *frame, own bool) {
 	q.budget.sent(f.size)
 	if !own {

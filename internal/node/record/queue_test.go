@@ -24,9 +24,9 @@ type counter struct {
 	told  []string
 }
 
-func newCounter(t *testing.T, riders bool) *counter {
+func newCounter(t *testing.T, piggybacks bool) *counter {
 	c := &counter{t: t, loop: loop.New(1)}
-	c.queue = NewQueue(QueueConfig{Loop: c.loop, Multi: c, Riders: riders})
+	c.queue = NewQueue(QueueConfig{Loop: c.loop, Multi: c, Piggybacks: piggybacks})
 	return c
 }
 
@@ -98,7 +98,7 @@ func logsOf(all ...*scribe) []*scribe { return all }
 func TestAFrameRidesUntilItIsAnswered(t *testing.T) {
 	c := newCounter(t, true)
 	c.turn(0, logsOf(c.log("a"), c.log("b")), "ab")
-	c.turn(1, nil) // a rider makes no call of its own
+	c.turn(1, nil) // a piggyback makes no call of its own
 	c.turn(2, logsOf(c.log("c")), "ab c")
 	c.answer(1, make([]store.Verdicts, 2), "a1:<nil>", "b1:<nil>", "c1:<nil>")
 	c.answer(0, []store.Verdicts{{store.ErrFenced, nil}})
@@ -194,7 +194,7 @@ func TestAFramesMemoryIsUsedAgainOnlyAfterItsLastCall(t *testing.T) {
 }
 
 // With three rides each, the larger frames would take all of the link.
-func TestRidersLeaveTheLinkRoomForFetches(t *testing.T) {
+func TestPiggybacksLeaveTheLinkRoomForFetches(t *testing.T) {
 	for size, want := range map[int]int{2000: 1 + maxRides, 15_000: 2} {
 		c := newCounter(t, true)
 		scheduler := NewScheduler(c.loop, 0)

@@ -152,7 +152,7 @@ func (s *Scheduler) noteFrame(bytes int) {
 	s.logsUntil = min(max(s.logsUntil, now)+cost, now+(maxRides+1)*rideDebt)
 }
 
-// rides returns in how many calls a frame may ride. A ride gains a millisecond or two, but riders
+// rides returns in how many calls a frame may ride. A ride gains a millisecond or two, but piggybacks
 // that fill the link keep customers' fetches waiting for all of maxDebt. See journal/long-run.md.
 func (s *Scheduler) rides() int {
 	if s == nil {

@@ -81,7 +81,7 @@ func (r *rejoin) awaitOldDisk(gathering *record.Access) (read func(views)) {
 
 func (r *rejoin) mayInherit() bool {
 	stored, _ := r.Log.Stored()
-	return r.permit.granted && stored >= r.Log.Version() // a memo may be on its way
+	return r.permit.granted && stored >= r.Log.Version() // a saved tail may be on its way
 }
 
 // tryToInherit ends the job of gathering witnesses, if it can read the old record.
@@ -92,7 +92,7 @@ func (r *rejoin) tryToInherit(gathering *record.Access, old group.Record) {
 		wal.Load(gathering, from.Self, func(own wal.Record, err error) {
 			if err == nil {
 				gathering.Loop.Close()
-				r.inherit(from, estate, own.Memos)
+				r.inherit(from, estate, own.SavedTails)
 			}
 		})
 	})
@@ -120,21 +120,21 @@ func closeAndLoad(a *record.Access, done func(wal.Record)) {
 	a.Shards.Claim(a.Group.Shard(a.Self), bid, func(store.Claim, error) { load(false) })
 }
 
-// inherit takes what the old record held, given the new one's memos.
-func (r *rejoin) inherit(from *record.Access, estate wal.Record, memos []wal.Memo) {
-	for _, m := range estate.Memos {
-		//guard:heir-is-given-old-records-memos false
-		if !m.IsAmong(memos) {
+// inherit takes what the old record held, given the new one's saved tails.
+func (r *rejoin) inherit(from *record.Access, estate wal.Record, savedTails []wal.SavedTail) {
+	for _, m := range estate.SavedTails {
+		//guard:heir-is-given-old-records-saved-tails false
+		if !m.IsAmong(savedTails) {
 			r.Remember(m)
 			return
 		}
 	}
 	lost := estate.Lost()
-	for _, m := range memos {
+	for _, m := range savedTails {
 		if longer, ok := estate.Extended(m); ok && m.Era == estate.Era {
 			estate = longer
 		}
-		lost = lost || m.Era == estate.Era && !estate.IsUpToDate(m.Head) // so the memo stays
+		lost = lost || m.Era == estate.Era && !estate.IsUpToDate(m.Head) // so the saved tail stays
 	}
 	r.Shelf.CopyFrom(from.Group, estate.Root, from.Self, func(err error) {
 		switch {

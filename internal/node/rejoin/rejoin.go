@@ -24,7 +24,7 @@
 // until the disks are back, or an operator has it succeeded.
 //
 // A record may also have lost something unseen, and then a majority may have. So a set of
-// every record includes the lost ones' memos (see [wal.Memo]). The log is extended from those,
+// every record includes the lost ones' saved tails (see [wal.SavedTail]). The log is extended from those,
 // and the set does not count while one shows that a committed entry is in no log, or is the
 // most up to date and cannot be taken.
 //
@@ -91,10 +91,10 @@ type Config struct {
 	Done func()
 
 	// These are for moves, and each ends the rejoin. Moved is told of a later placement than Record's. Inherited is
-	// told once the log in memory has what the old record held. Remember is given a memo that it must store first.
+	// told once the log in memory has what the old record held. Remember is given a saved tail that it must store first.
 	Moved     func(*group.Placement)
 	Inherited func()
-	Remember  func(wal.Memo)
+	Remember  func(wal.SavedTail)
 }
 
 // views holds the latest read of each record, by node. Boot is 0 where there is none.
@@ -119,10 +119,10 @@ type rejoin struct {
 	spared   group.Node                        // the only record that was missing, when those were last sought
 	replaced map[group.Record]wal.View         // the records from which witnesses have inherited
 
-	// Since step 1: which lost records have been searched for memos, and what was found.
-	searched [group.MaxNodes + 1]bool
-	memos    []wal.Memo
-	gap      string // what an operator is told while one of them, or a fork, stops the group
+	// Since step 1: which lost records have been searched for saved tails, and what was found.
+	searched   [group.MaxNodes + 1]bool
+	savedTails []wal.SavedTail
+	gap        string // what an operator is told while one of them, or a fork, stops the group
 }
 
 // A poll is the wait to read again a record that is no witness yet.
@@ -149,7 +149,7 @@ func (r *rejoin) arrived(n group.Node) {
 }
 
 func (r *rejoin) begin() {
-	r.target, r.memos = 0, nil
+	r.target, r.savedTails = 0, nil
 	clear(r.searched[:])
 	r.gather(func(vs views) {
 		if r.trustedMajority(vs) && r.Record.Loop.Now() < r.NotBefore {
@@ -235,20 +235,20 @@ func (r *rejoin) choose(vs views, o offer) {
 	//guard:loaded-log-is-judged-again best != 0 && from != 0
 	hasBest := best != 0 && from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head)
 	switch {
-	//guard:gap-that-memo-shows-stops-route m.ShowsGap(vs[:]) => false
-	case r.someMemo(vs, func(m wal.Memo) bool { return m.ShowsGap(vs[:]) }):
+	//guard:gap-that-saved-tail-shows-stops-route m.ShowsGap(vs[:]) => false
+	case r.someSavedTail(vs, func(m wal.SavedTail) bool { return m.ShowsGap(vs[:]) }):
 		r.Reached("rejoin finds a committed entry in no log")
 		r.waitForDisks(vs, "the rest lack acknowledged writes that a worker remembered")
 	//guard:rejoin-notices-a-forked-term !o.settled => false
 	case !o.settled && (best == 0 && r.someWitness(vs, r.Log.Rivals) || hasBest && r.someWitness(vs, loaded.Rivals)):
 		r.settleFork()
-	case best == 0 && r.someMemo(vs, r.Log.CannotTake), hasBest && r.someMemo(vs, loaded.CannotTake):
+	case best == 0 && r.someSavedTail(vs, r.Log.CannotTake), hasBest && r.someSavedTail(vs, loaded.CannotTake):
 		r.waitForDisks(vs, "the rest cannot take the writes that a worker remembered, which may be acknowledged")
 	case best == 0:
 		r.finish(vs, term)
 	case hasBest:
-		// Under its own snapshot, which may be older, a memo might not fit.
-		extended := r.someMemo(vs, func(m wal.Memo) bool { return !loaded.IsUpToDate(m.Head) })
+		// Under its own snapshot, which may be older, a saved tail might not fit.
+		extended := r.someSavedTail(vs, func(m wal.SavedTail) bool { return !loaded.IsUpToDate(m.Head) })
 		if !extended && r.Log.Follow(loaded) {
 			r.Reached("rejoin keeps its snapshot")
 			r.finish(vs, term)
@@ -277,8 +277,8 @@ func (r *rejoin) choose(vs views, o offer) {
 func (r *rejoin) finish(vs views, term uint64) {
 	//guard:lost-record-does-not-keep-its-era r.era(vs) => max(r.era(vs), r.Log.Head().Era)
 	r.Log.SetEra(r.era(vs))
-	if m, ok := r.bestMemo(vs); ok && r.Log.Extend(m) {
-		r.Reached("rejoin takes entries from a memo")
+	if m, ok := r.bestSavedTail(vs); ok && r.Log.Extend(m) {
+		r.Reached("rejoin takes entries from a saved tail")
 		term = max(term, m.LastTerm)
 	}
 	head := r.Log.Head()

@@ -46,7 +46,7 @@ func TestFormatOfValues(t *testing.T) {
 	}})
 	items.Pin(g, "a provisioned record", keyed{id{1, 2}, value{Head: Head{HardState: HardState{Joined: Provisioned}}, from: 1}})
 	items.Pin(g, "a record after an accepted loss", keyed{id{1, 2}, value{Head: Head{HardState: HardState{Term: 300, Joined: Provisioned, Era: 0x01d1d2d3d4d5}}, from: 1}})
-	items.Pin(g, "a memo", keyed{id{3, memoSequence}, value{
+	items.Pin(g, "a memo", keyed{id{3, savedTailSequence}, value{
 		Head: Head{HardState: HardState{Era: 5}, Root: state.Root{LogIndex: 1000, Term: 290}, Last: 1001, LastTerm: 298},
 		from: 1001, entries: []Entry{{Term: 298, Data: []byte("entry")}},
 	}})

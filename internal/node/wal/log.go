@@ -22,7 +22,7 @@ import (
 )
 
 // MaxTail bounds Tail, with room for the appends that are on their way, so that a log fits one store
-// write. Only a rejoin that takes a memo goes far beyond it: see parts.go.
+// write. Only a rejoin that takes a saved tail goes far beyond it: see parts.go.
 const MaxTail = 3 << 20
 
 // A Version counts the changes made to a Log.
@@ -245,10 +245,10 @@ func (l *Log) firstDifference(entries []Entry) uint64 {
 }
 
 // Rewrite stores the record afresh, in values that need no earlier one. It does nothing while
-// a memo is on its way, since the two might not fit one write. The record has then just been read whole.
+// a saved tail is on its way, since the two might not fit one write. The record has then just been read whole.
 func (l *Log) Rewrite() {
-	//guard:rewrite-that-is-asked-for-does-not-crowd-out-memo true
-	if l.memo == nil {
+	//guard:rewrite-that-is-asked-for-does-not-crowd-out-saved-tail true
+	if l.savedTail == nil {
 		l.changed(0)
 	}
 }

@@ -74,16 +74,16 @@ func (l *Log) Inherit(old Record, lost bool) {
 	l.head.Replaces = replaces
 }
 
-// Elsewhere returns the mark for a record in another partition. That never lacks it, but is given it as a memo while it is lost.
+// Elsewhere returns the mark for a record in another partition. That never lacks it, but is given it as a saved tail while it is lost.
 func (m Mark) Elsewhere() Mark {
 	if m.log != nil && m.log.start > m.head.Root.LogIndex {
-		return Mark{head: m.head} // its snapshot was never stored, so the memo would make a whole record seem behind
+		return Mark{head: m.head} // its snapshot was never stored, so the saved tail would make a whole record seem behind
 	}
 	return Mark{head: m.head, log: m.log}
 }
 
-// Mark returns a mark of the memo's log, for a record in another partition.
-func (m Memo) Mark() Mark {
+// Mark returns a mark of the saved tail's log, for a record in another partition.
+func (m SavedTail) Mark() Mark {
 	l := &Log{head: m.Head}
 	l.replace(m.Root, m.Entries)
 	return Mark{head: m.Head, log: l}

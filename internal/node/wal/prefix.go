@@ -14,7 +14,7 @@ import (
 func WholePrefix(partition string, values []store.Item, holds func(state.Root) bool) int {
 	for n := len(values); n > 0; n-- {
 		switch head, err := DecodeHead(partition, values[n-1]); {
-		case isMemo(values[n-1]):
+		case isSavedTail(values[n-1]):
 		//guard:restore-does-not-undo-mark-of-loss head.Lost() => false
 		case errors.Is(err, codec.ErrVersion), err == nil && head.Lost():
 			return n

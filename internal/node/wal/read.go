@@ -83,8 +83,8 @@ type Record struct {
 	// Former is what an abandoned record held before, if that reads back now.
 	Former *Record
 	// Missing is the table for want of which it was abandoned, if it was.
-	Missing state.TableID
-	Memos   []Memo // of a lost record
+	Missing    state.TableID
+	SavedTails []SavedTail // of a lost record
 
 	values []kept   // all that are in the store, oldest first
 	strays [][]byte // of a damaged record
@@ -187,7 +187,7 @@ func (l *loader) assemble(p store.Page) {
 		r.Former = former(l.job.Group.Partition(l.node), l.items)
 	}
 	if r.Lost() {
-		r.Memos = memos(l.job.Group.Partition(l.node), l.items)
+		r.SavedTails = savedTails(l.job.Group.Partition(l.node), l.items)
 	}
 	l.end(r, err)
 }
@@ -209,7 +209,7 @@ func strays(partition string, items []store.Item, present store.Incarnation) (ke
 // former assembles the values that an abandoned record keeps until it has rejoined.
 func former(partition string, items []store.Item) *Record {
 	for i, it := range slices.Backward(items) {
-		if head, err := DecodeHead(partition, it); err == nil && head.Abandoned() || isMemo(it) {
+		if head, err := DecodeHead(partition, it); err == nil && head.Abandoned() || isSavedTail(it) {
 			continue
 		}
 		if r, err := Assemble(partition, items[:i+1]); err == nil {

@@ -36,7 +36,7 @@ func remnant(partition string, items []store.Item) Record {
 	for _, it := range items {
 		v, err := decode(partition, it)
 		switch {
-		case isMemo(it):
+		case isSavedTail(it):
 		case err != nil || !IsValue(it.Key) || v.Abandoned():
 			broken = true
 		default:

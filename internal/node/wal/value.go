@@ -36,7 +36,7 @@ const Provisioned Epoch = 1
 
 // An Era names a stretch of a group's life between two losses that were accepted in place, before
 // there were successions. No new one begins. A group's records hand theirs on, so that
-// a memo or a disk from before such a loss is still known for what it is. It is 0 in any other group.
+// a saved tail or a disk from before such a loss is still known for what it is. It is 0 in any other group.
 //
 // Of two records that are not lost, the later has the higher.
 type Era uint64

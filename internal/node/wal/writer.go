@@ -59,7 +59,7 @@ type writer struct {
 	oldestEnds uint64 // the last of the first of those, as the last trim found it
 	sequence   uint64
 	room       int          // for entries in one value: MaxTail, but in tests
-	memo       *store.Batch // goes with each value, until one is confirmed
+	savedTail  *store.Batch // goes with each value, until one is confirmed
 	strays     [][]byte     // are deleted with each, likewise
 
 	// Changes that no value carries yet.
@@ -168,8 +168,8 @@ func (w *writer) Tested() uint64 { return w.testPassed }
 
 // issue makes a value that carries every change since the confirmed one, unless that has to wait.
 func (w *writer) issue() {
-	//guard:rewrite-of-many-values-does-not-crowd-out-memo w.memo == nil => true
-	if len(w.values) >= maxValues && w.memo == nil { // see Log.Rewrite
+	//guard:rewrite-of-many-values-does-not-crowd-out-saved-tail w.savedTail == nil => true
+	if len(w.values) >= maxValues && w.savedTail == nil { // see Log.Rewrite
 		w.touched = 0
 	}
 	if w.mustWait() {
@@ -182,8 +182,8 @@ func (w *writer) issue() {
 	at := w.next(l.head.Last)
 	memory.Append(&w.issued, w.fewIssued[:], issue{at, first, l.head, w.version, w.touched, w.since})
 	w.newest = store.Batch{Puts: []store.Item{v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at)}}
-	if w.memo != nil && w.newest.Size()+w.memo.Size() <= store.MaxBatch {
-		w.newest.Puts = append(w.newest.Puts, w.memo.Puts...)
+	if w.savedTail != nil && w.newest.Size()+w.savedTail.Size() <= store.MaxBatch {
+		w.newest.Puts = append(w.newest.Puts, w.savedTail.Puts...)
 	}
 	// A stray may have been the newest value. Were it to go any sooner, the record would pass for whole without it.
 	//guard:abandonment-deletes-stray-keys false
@@ -298,7 +298,7 @@ func (w *writer) confirm(sequence uint64) bool {
 	for _, v := range w.issued[:i+1] {
 		whole = whole || v.touched == 0
 	}
-	w.confirmed, w.memo, w.strays = w.issued[i], nil, nil
+	w.confirmed, w.savedTail, w.strays = w.issued[i], nil, nil
 	w.issued = w.issued[:copy(w.issued, w.issued[i+1:])]
 	if len(w.issued) == 0 {
 		w.newest, w.unsent = store.Batch{}, false
@@ -324,8 +324,8 @@ func (w *writer) trim(whole bool) {
 	for v := w.values[0]; v.id != w.confirmed.id; v = w.values[0] {
 		//guard:values-parts-are-not-trimmed skip
 		whole = whole && v.id != w.confirmed.first
-		//guard:memo-stays-while-its-record-is-lost v.sequence == memoSequence && head.Lost() => false
-		if !whole && v.last > head.Root.LogIndex || v.sequence == memoSequence && head.Lost() {
+		//guard:saved-tail-stays-while-its-record-is-lost v.sequence == savedTailSequence && head.Lost() => false
+		if !whole && v.last > head.Root.LogIndex || v.sequence == savedTailSequence && head.Lost() {
 			break
 		}
 		keys, w.values = append(keys, v.key()), w.values[1:]

@@ -8,10 +8,10 @@ import (
 
 func TestFormatOfNames(t *testing.T) {
 	g := golden.Open(t, "names")
-	var shift golden.Table
-	shift.Add("the first", Slot{Shifts + 1, 2}.Address().Name, (Shifts + 1).Keeper().Name)
-	g.Pin("a shift", shift.Bytes())
-	g.Cover(Shifts)
+	var dynamicCrew golden.Table
+	dynamicCrew.Add("the first", Slot{DynamicCrews + 1, 2}.Address().Name, (DynamicCrews + 1).Keeper().Name)
+	g.Pin("a shift", dynamicCrew.Bytes())
+	g.Cover(DynamicCrews)
 	golden.JSON[Group]().Pin(g, "a group", Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Number: 300, Shards: []int{7, 0, 4}, Crew: 30, Machine: "ferrybook", Version: 6})
 	golden.JSON[Group]().Pin(g, "a successor", Group{ID: 1, First: 2, Floor: 1 << 50})
 	golden.JSON[Group]().Pin(g, "a group that has moved", Group{ID: 1, Crew: 30, Moves: 2})

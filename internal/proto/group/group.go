@@ -115,17 +115,17 @@ const Buckets = 256
 
 // Bucket returns the share that the crew belongs to.
 func (c Crew) Bucket() int {
-	if c.IsShift() {
+	if c.IsDynamicCrew() {
 		return 0
 	}
 	return int(c % Buckets)
 }
 
-// Shifts is above every crew in the catalog. Where groups sleep, those that are awake run in the crews after it, which one keeper makes up.
-const Shifts Crew = 1 << 30
+// DynamicCrews is above every crew in the catalog. Where groups sleep, those that are awake run in the crews after it, which one keeper makes up.
+const DynamicCrews Crew = 1 << 30
 
-// IsShift reports whether the crew is one of those.
-func (c Crew) IsShift() bool { return c >= Shifts }
+// IsDynamicCrew reports whether the crew is one of those.
+func (c Crew) IsDynamicCrew() bool { return c >= DynamicCrews }
 
 // Keeper returns the address of whichever keeper staffs the crew.
 func (c Crew) Keeper() mailbox.Address {

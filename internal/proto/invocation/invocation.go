@@ -50,11 +50,11 @@ type Orders struct {
 	// Bandwidth is the bytes a second that the worker can move to and from the store,
 	// or 0 if that is not known.
 	Bandwidth float64 `json:"bandwidth,omitempty"`
-	// Riders says that the store takes a second copy of a write at little cost, and does
+	// Piggybacks says that the store takes a second copy of a write at little cost, and does
 	// not bill for it. A worker then calls its shard in every turn, and a frame rides in its next calls until it is answered.
-	// In simulated time, riders took 4 ms off a write's p50 and 10 off its p99. They are off for PostgreSQL and DynamoDB,
+	// In simulated time, piggybacks took 4 ms off a write's p50 and 10 off its p99. They are off for PostgreSQL and DynamoDB,
 	// where each call costs. No flag sets this: `up` turns it on when every shard has its own disk. See journal/frames.md.
-	Riders bool `json:"riders,omitempty"`
+	Piggybacks bool `json:"riders,omitempty"`
 	// StoreLatency is what that worker last reported. A handover takes longer by it.
 	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
 }
@@ -65,7 +65,7 @@ type Orders struct {
 type Assignment struct {
 	Group       group.Group       `json:"group"`
 	Incarnation store.Incarnation `json:"incarnation"`
-	// Waking says that the group has no other workers, and so no leader. Callers are couriers that wait to hear of one.
+	// Waking says that the group has no other workers, and so no leader. Callers are group clients that wait to hear of one.
 	Waking  bool     `json:"waking,omitempty"`
 	Callers []string `json:"callers,omitempty"`
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// A Cue goes from a courier to a follower, as a write goes to the leader. It has the follower tell that leader the time.
+// A Cue goes from a group client to a follower, as a write goes to the leader. It has the follower tell that leader the time.
 type Cue struct {
 	Group  group.ID
 	Leader group.Node
@@ -21,7 +21,7 @@ type CuedTime struct {
 	Wall  int64
 }
 
-// Tellers are the followers that a courier is to cue. A place that is not used is 0.
+// Tellers are the followers that a group client is to cue. A place that is not used is 0.
 type Tellers [group.MaxNodes / 2]group.Node
 
 func (m *Cue) encode(w *codec.Writer) {

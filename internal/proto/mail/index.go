@@ -55,5 +55,5 @@ func Groups(letter []byte) iter.Seq[group.ID] {
 	}
 }
 
-// BeginsWithRequest is a hint too: that the letter is a courier's.
+// BeginsWithRequest is a hint too: that the letter is a group client's.
 func BeginsWithRequest(letter []byte) bool { return len(letter) > 0 && kind(letter[0]) == kindRequest }

@@ -24,7 +24,7 @@ func samples() []Message {
 			Type: raftpb.MsgApp.Enum(), To: new(uint64(1)), Term: new(uint64(2)), Index: new(uint64(4)),
 			Entries: []*raftpb.Entry{NewEntry(5, 2, []byte("five")), NewEntry(6, 2, nil)},
 		}},
-		&Request{Group: 7, Courier: "c1", Serial: 8, Verb: Write, Wall: 1e12, Command: state.Command{Scope: "s", ID: "k", Body: []byte("b")}},
+		&Request{Group: 7, GroupClient: "c1", Serial: 8, Verb: Write, Wall: 1e12, Command: state.Command{Scope: "s", ID: "k", Body: []byte("b")}},
 		&Reply{Group: 7, Serial: 8, Verdict: Answered, Outcome: state.Outcome{Status: state.Decided, Index: 3, At: 4, Answer: []byte("a")}},
 		&Report{Worker: "w", Nodes: []NodeReport{{Group: 7, Role: Leader}}},
 		&Exit{Worker: "w"}, &Gone{Node: 2}, &RollCall{}, &HandoverDone{Group: 7}, &Alive{Keeper: "k"},

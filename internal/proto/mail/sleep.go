@@ -13,33 +13,33 @@ type End struct {
 	LogIndex uint64 `json:"log_index"`
 }
 
-// A Wake goes from a courier to the keeper of the shifts, and asks where a group runs. It is repeated until a Seat has helped.
+// A Wake goes from a group client to the keeper of the dynamic crews, and asks where a group runs. It is repeated until a Seat has helped.
 type Wake struct {
-	Group   group.ID
-	Courier string
-	Crew    group.Crew // where the courier has looked
+	Group       group.ID
+	GroupClient string
+	Crew        group.Crew // where the group client has looked
 	// Called says that a call waits. Otherwise only followers do, who lack nothing up to End. They let the
-	// group sleep if its log ends there, and the courier is told if it wakes within Vigil.
+	// group sleep if its log ends there, and the group client is told if it wakes within Vigil.
 	Called bool
 	End    End
-	// Prove, unless 0, is the Tag of the courier's latest Follow. It asks for proof that nothing is committed beyond End.
+	// Prove, unless 0, is the Tag of the group client's latest Follow. It asks for proof that nothing is committed beyond End.
 	Prove uint64
 }
 
-// Vigil is how long a keeper and a courier remember what they have said to each other of a sleeping group.
+// Vigil is how long a keeper and a group client remember what they have said to each other of a sleeping group.
 const Vigil = 10 * time.Second
 
 // A Seat answers a Wake. It is a hint, but for Proved.
 type Seat struct {
 	Group group.ID
-	Crew  group.Crew // 0 if the group is asleep, or unknown; group.Shifts itself while it waits for a seat
+	Crew  group.Crew // 0 if the group is asleep, or unknown; group.DynamicCrews itself while it waits for a seat
 	End   End        // at which it is asleep, if it is
 	// Proved, unless 0, is the Prove of a Wake. The store has shown that nothing beyond End was committed when that came.
 	Proved    uint64
 	IdleAfter time.Duration // 0 if groups do not sleep
 }
 
-// A Sleep goes from a keeper to a shift's slots. It is a GiveUp after which nobody runs the nodes.
+// A Sleep goes from a keeper to a dynamic crew's slots. It is a GiveUp after which nobody runs the nodes.
 type Sleep struct {
 	Groups []Sleeper `json:"groups"`
 }
@@ -52,7 +52,7 @@ type Sleeper struct {
 	Due   int64    `json:"due,omitempty"` // when it must be woken, in Unix milliseconds by its nodes' clocks, or 0
 }
 
-// A Stint is what a node in a shift adds to its report.
+// A Stint is what a node in a dynamic crew adds to its report.
 type Stint struct {
 	Moves    uint32        // of its assignment, and never 0
 	Leaving  bool          // it has been told to sleep, or has been given up
@@ -74,7 +74,7 @@ func (e End) encode(w *codec.Writer) {
 
 func (m *Wake) encode(w *codec.Writer) {
 	encodeGroup(w, m.Group)
-	w.String(m.Courier)
+	w.String(m.GroupClient)
 	w.Uint(uint64(m.Crew))
 	w.Bool(m.Called)
 	m.End.encode(w)
@@ -82,7 +82,7 @@ func (m *Wake) encode(w *codec.Writer) {
 }
 
 func decodeWake(r *codec.Reader) *Wake {
-	return &Wake{Group: decodeGroup(r), Courier: r.String(), Crew: group.Crew(r.Uint()), Called: r.Bool(), End: End{r.Uint(), r.Uint()}, Prove: r.Uint()}
+	return &Wake{Group: decodeGroup(r), GroupClient: r.String(), Crew: group.Crew(r.Uint()), Called: r.Bool(), End: End{r.Uint(), r.Uint()}, Prove: r.Uint()}
 }
 
 func (m *Seat) encode(w *codec.Writer) {

@@ -33,8 +33,8 @@ type Lineage struct {
 
 // A Cluster reaches the groups through the catalog.
 type Cluster struct {
-	Catalog *catalog.Client
-	Courier catalog.Courier
+	Catalog     *catalog.Client
+	GroupClient catalog.GroupClient
 }
 
 // Call is for [Groups].
@@ -43,7 +43,7 @@ func (c Cluster) Call(ctx context.Context, name string, r mail.Request) (state.O
 	if err != nil {
 		return state.Outcome{}, err
 	}
-	return c.Courier.Do(ctx, g, r)
+	return c.GroupClient.Do(ctx, g, r)
 }
 
 // Sweeper returns one for groups that never sleep.

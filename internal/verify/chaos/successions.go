@@ -53,7 +53,7 @@ func acceptByMistake(t *trial) {
 	t.sleep(time.Second)
 	t.down(t.all(admin.KindGateway))
 	t.offline(shards, unmount)
-	t.kill(t.all(admin.KindWorker)) // or their memos would save the routes
+	t.kill(t.all(admin.KindWorker)) // or their saved tails would save the routes
 	t.do(func() error { return t.resume(t.ctx, append(kept, ids(shards)...)) })
 	t.acceptLosses()
 	for one := range slices.Chunk(shards, 1) {

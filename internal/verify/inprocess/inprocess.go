@@ -133,13 +133,13 @@ func (c *Cluster) serveGateway(carrier *groupclient.Client) error {
 		return err
 	}
 	routes := catalog.NewClient(carrier, catalog.Config{Cluster: c.card.Cluster, ShardHosts: c.card.ShardHosts})
-	backend := gateway.Backend{Courier: carrier, Catalog: routes, Ready: routes.Refresh, Dispatch: carrier.Dispatch, Waiting: carrier.Waiting}
+	backend := gateway.Backend{GroupClient: carrier, Catalog: routes, Ready: routes.Refresh, Dispatch: carrier.Dispatch, Waiting: carrier.Waiting}
 	backend.CreateStreams = func(ctx context.Context) error {
 		return routes.Create(ctx, streams.Name, streams.GroupNames(), replicas)
 	}
 	g := gateway.New(api.Served(), backend, auth.Security{}, gateway.Limits{})
 	c.servers.Go(func() { g.Serve(c.life, l) })
-	c.servers.Go(func() { upkeep.Cluster{Catalog: routes, Courier: carrier}.Sweeper().Run(c.life) })
+	c.servers.Go(func() { upkeep.Cluster{Catalog: routes, GroupClient: carrier}.Sweeper().Run(c.life) })
 	c.URL = "http://" + l.Addr().String()
 	return nil
 }

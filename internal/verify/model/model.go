@@ -31,8 +31,8 @@ type Model struct {
 
 	// Strays has a random schedule draw disks from before an accepted loss, in place of some empty ones.
 	Strays bool
-	// Memos lets a rejoin take the log of any leader there has been, which is more than any memo could offer.
-	Memos bool
+	// SavedTails lets a rejoin take the log of any leader there has been, which is more than any saved tail could offer.
+	SavedTails bool
 	// Catalog says that the group has no registry to ask, since it is the registry.
 	Catalog bool
 }

@@ -20,7 +20,7 @@ func roomy(nodes, moves int) Model {
 }
 
 func describe(m Model) string {
-	return fmt.Sprintf("nodes=%d,terms=%d,campaigns=%d,faults=%d,moves=%d,strays=%v,memos=%v,catalog=%v", m.Nodes, m.Terms, m.Campaigns, m.Faults, m.Moves, m.Strays, m.Memos, m.Catalog)
+	return fmt.Sprintf("nodes=%d,terms=%d,campaigns=%d,faults=%d,moves=%d,strays=%v,memos=%v,catalog=%v", m.Nodes, m.Terms, m.Campaigns, m.Faults, m.Moves, m.Strays, m.SavedTails, m.Catalog)
 }
 
 func TestRandomSchedulesBreakNoPromise(t *testing.T) {
@@ -33,9 +33,9 @@ func TestRandomSchedulesBreakNoPromise(t *testing.T) {
 		withStrays := m
 		withStrays.Strays = true
 		models = append(models, m, withStrays)
-		if withMemos := withStrays; m.Moves == 0 {
-			withMemos.Memos = true
-			models = append(models, withMemos)
+		if withSavedTails := withStrays; m.Moves == 0 {
+			withSavedTails.SavedTails = true
+			models = append(models, withSavedTails)
 		} else {
 			m.Catalog = true
 			models = append(models, m)
@@ -56,13 +56,13 @@ func TestRandomSchedulesBreakNoPromise(t *testing.T) {
 func TestNoStateBreaksAPromise(t *testing.T) {
 	models := []Model{
 		{Nodes: 3, Terms: 1, Campaigns: 1, Faults: 1},
-		{Nodes: 3, Terms: 1, Campaigns: 1, Faults: 1, Memos: true},
+		{Nodes: 3, Terms: 1, Campaigns: 1, Faults: 1, SavedTails: true},
 		{Nodes: 3, Terms: 1, Campaigns: 1, Moves: 1},
 	}
 	if *deep {
 		models = []Model{
 			{Nodes: 3, Terms: 2, Campaigns: 2, Faults: 1},
-			{Nodes: 3, Terms: 2, Campaigns: 2, Faults: 1, Memos: true},
+			{Nodes: 3, Terms: 2, Campaigns: 2, Faults: 1, SavedTails: true},
 			{Nodes: 3, Terms: 2, Campaigns: 2, Moves: 1},
 			{Nodes: 3, Terms: 1, Campaigns: 1, Faults: 1, Moves: 1},
 			{Nodes: 5, Terms: 1, Campaigns: 1, Moves: 1},

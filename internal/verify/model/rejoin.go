@@ -130,7 +130,7 @@ func (m *Model) ask(s *state, r uint8) bool {
 
 func (m *Model) asks() bool { return m.Moves > 0 && !m.Catalog && m.has(RegistryIsAsked) }
 
-// recall has a rejoin find a leader's log in a memo. That a memo may also stop the group is left out.
+// recall has a rejoin find a leader's log in a saved tail. That a saved tail may also stop the group is left out.
 func (m *Model) recall(s *state, r uint8, c campaign) bool {
 	j := &s.records[r].rejoin
 	if j.phase != joining || !c.won {

@@ -173,7 +173,7 @@ func (w *walk) rejoining(r uint8, g generation) Story {
 			plot = append(plot, Step{verb: witness, record: r, witness: other})
 		}
 	}
-	if w.Memos && w.chance(0.5) {
+	if w.SavedTails && w.chance(0.5) {
 		plot = append(plot, Step{verb: recall, record: r, campaign: uint8(w.dice.IntN(w.Campaigns))})
 	}
 	return append(plot, Step{verb: join, record: r})

@@ -95,7 +95,7 @@ func (m *Model) Steps() (steps []Step) {
 			for _, v := range []verb{vote, acknowledge, rollBackTo, fallBehind} {
 				steps = append(steps, Step{verb: v, record: r, campaign: c})
 			}
-			if m.Memos {
+			if m.SavedTails {
 				steps = append(steps, Step{verb: recall, record: r, campaign: c})
 			}
 		}

@@ -74,7 +74,7 @@ func (w *world) acceptDivergence(r *route) bool {
 	w.say("OPERATOR", "accepts the divergence of %s up to position %d", r.Name, logIndex)
 	w.reach("an operator accepts a divergence")
 	g, order := w.gateways[0], mail.Request{Verb: mail.AcceptDivergence, From: logIndex}
-	g.post(func() { g.courier.Do(r.Group, order, func(state.Outcome, error) {}) })
+	g.post(func() { g.groupClient.Do(r.Group, order, func(state.Outcome, error) {}) })
 	return true
 }
 

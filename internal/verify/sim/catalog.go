@@ -56,7 +56,7 @@ func (w *world) newCatalogClient(p *process) *catalogClient {
 	return c
 }
 
-// Do makes a client its own catalog.Courier. A call that times out may still take effect.
+// Do makes a client its own catalog.GroupClient. A call that times out may still take effect.
 func (c *catalogClient) Do(_ context.Context, _ group.Group, request mail.Request) (state.Outcome, error) {
 	return await(c.lockstep, func(done func(state.Outcome, error)) {
 		c.p.w.askCatalog(pick(c.p.w.dice, c.p.w.gateways...), request, done)

@@ -30,28 +30,28 @@ type operation struct {
 	then         func()
 }
 
-// A gateway runs the real courier. When it dies, its clients try another.
+// A gateway runs the real group client. When it dies, its clients try another.
 type gateway struct {
 	*process
-	courier *groupclient.Courier
-	waiting []*operation
+	groupClient *groupclient.Core
+	waiting     []*operation
 }
 
-func (w *world) startCourier(name string, h *host) *gateway {
+func (w *world) startGroupClient(name string, h *host) *gateway {
 	g := &gateway{process: w.spawn(name, h)}
-	g.courier = groupclient.New(g.loop, g.process)
-	g.courier.Echoes = true
-	g.courier.Wakes = w.plan.idleAfter > 0
+	g.groupClient = groupclient.New(g.loop, g.process)
+	g.groupClient.Echoes = true
+	g.groupClient.Wakes = w.plan.idleAfter > 0
 	if w.plan.machines > 0 {
-		g.courier.SetHost(h.clock.name)
+		g.groupClient.SetHost(h.clock.name)
 	}
-	g.deliver = g.courier.Deliver
-	g.listen(g.courier.Address())
+	g.deliver = g.groupClient.Deliver
+	g.listen(g.groupClient.Address())
 	return g
 }
 
 func (w *world) startGateway(i int, h *host) {
-	g := w.startCourier(fmt.Sprintf("gateway%d", i+1), h)
+	g := w.startGroupClient(fmt.Sprintf("gateway%d", i+1), h)
 	w.gateways[i] = g
 	g.ended = func() {
 		w.after(0, func() {
@@ -100,7 +100,7 @@ func (w *world) try(op *operation, g *gateway) {
 	}
 	g.waiting = append(g.waiting, op)
 	g.post(func() {
-		g.courier.Do(op.route.Group, op.Request, func(o state.Outcome, err error) {
+		g.groupClient.Do(op.route.Group, op.Request, func(o state.Outcome, err error) {
 			if !g.dead {
 				g.waiting = slices.DeleteFunc(g.waiting, func(other *operation) bool { return other == op })
 			}

@@ -44,7 +44,7 @@ func (s *service) killWorkers() {
 func (s *service) order(r mail.Request) (o state.Outcome) {
 	s.t.Helper()
 	g := s.gateways[0]
-	g.post(func() { g.courier.Do(s.r.Group, r, func(got state.Outcome, _ error) { o = got }) })
+	g.post(func() { g.groupClient.Do(s.r.Group, r, func(got state.Outcome, _ error) { o = got }) })
 	if s.runFor(recovery, func() bool { return o.Status != 0 }); o.Status == 0 {
 		s.t.Fatal("a call has no answer")
 	}

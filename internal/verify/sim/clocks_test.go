@@ -272,11 +272,11 @@ func TestOneMachineWithAStalledLauncherExpiresNoHold(t *testing.T) {
 }
 
 // tie takes one node of three down, and sets another's clock back. No launcher checks it, as none does on Lambda.
-func tie(t *testing.T, courierIsNamed, replaced bool) error {
+func tie(t *testing.T, groupClientIsNamed, replaced bool) error {
 	s := newService(t, plan{sizes: []int{3}, lifetime: time.Hour})
-	if g := s.gateways[0]; courierIsNamed {
-		g.courier.SetHost(g.host.clock.name)
-		g.listen(g.courier.Address())
+	if g := s.gateways[0]; groupClientIsNamed {
+		g.groupClient.SetHost(g.host.clock.name)
+		g.listen(g.groupClient.Address())
 	}
 	_, followers := s.roles()
 	s.stopShards(followers[0])
@@ -306,14 +306,14 @@ func TestAGatewayOnAThirdMachineEndsATieOfTwoClocks(t *testing.T) {
 
 // The successor has no shard, but it can tell the time.
 func TestASuccessorEndsATieOfTwoClocks(t *testing.T) {
-	for _, courierIsNamed := range []bool{false, true} {
-		if err := tie(t, courierIsNamed, true); err != nil {
+	for _, groupClientIsNamed := range []bool{false, true} {
+		if err := tie(t, groupClientIsNamed, true); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
-// The courier is a library client's, which may be on either node's machine.
+// The group client is a library client's, which may be on either node's machine.
 func TestOneWrongClockOfTheTwoThatAreLeftStopsNoWrite(t *testing.T) {
 	knownissue.Expect(t, "U7", "has no answer after 30s", tie(t, false, false))
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // In some runs the routes change crews while faults last. Running workers then take on and give up nodes, and for a
-// moment keepers and couriers disagree on where a route is. Strikes revive its old crew too, as a keeper would that is behind.
+// moment keepers and group clients disagree on where a route is. Strikes revive its old crew too, as a keeper would that is behind.
 
 const (
 	regroupedSeeds = 5 // one in so many has moves
@@ -60,7 +60,7 @@ func (w *world) moved(r *route, to group.Crew, moves uint32) {
 	r.Crew, r.Moves = to, moves
 	listed := r.Group
 	for _, g := range w.gateways {
-		w.after(w.span(ms, time.Second), func() { g.post(func() { g.courier.Move(listed) }) })
+		w.after(w.span(ms, time.Second), func() { g.post(func() { g.groupClient.Move(listed) }) })
 	}
 }
 

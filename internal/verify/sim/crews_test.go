@@ -52,7 +52,7 @@ func TestRoutesChangeCrewsUnderLoad(t *testing.T) {
 			s.moveRoute(s.r, crew)
 			s.keepCalling(hold, 2500*ms, 3*time.Second)
 		}
-		// A caller that has yet to hear of the moves leads no courier astray.
+		// A caller that has yet to hear of the moves leads no group client astray.
 		now := s.r.Group
 		s.r.Group = first
 		s.call(hold, 300*ms)
@@ -108,7 +108,7 @@ func TestALateOfferEvictsNobody(t *testing.T) {
 	})
 }
 
-// Its shard may come back empty, and the worker then leaves a memo of its log.
+// Its shard may come back empty, and the worker then leaves a saved tail of its log.
 func TestANodeIsNotGivenUpWhileItsShardIsSilent(t *testing.T) {
 	twoCrews.serve(t, func(s *service) {
 		s.call(hold, recovery)

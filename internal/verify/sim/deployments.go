@@ -107,7 +107,7 @@ func upgrade(w *world, t target) bool {
 	}
 	g := pick(w.dice, w.gateways...)
 	g.post(func() {
-		g.courier.Do(t.member.route.Group, mail.Request{Verb: mail.Upgrade, From: 2}, func(state.Outcome, error) {})
+		g.groupClient.Do(t.member.route.Group, mail.Request{Verb: mail.Upgrade, From: 2}, func(state.Outcome, error) {})
 	})
 	return true
 }

@@ -220,13 +220,13 @@ func peer(p *packet) bool {
 	return false
 }
 
-// relayed matches a courier's request or its reply, on its way from one worker to another.
+// relayed matches a group client's request or its reply, on its way from one worker to another.
 func relayed(p *packet) bool {
 	switch m := p.message.(type) {
 	case *mail.Request:
 		return p.from.stored != nil
 	case *mail.Reply:
-		return m.Courier != ""
+		return m.GroupClient != ""
 	}
 	return false
 }

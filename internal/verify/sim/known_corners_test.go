@@ -43,7 +43,7 @@ func TestAReadWaitsForNoWriteThatHasNoRoom(t *testing.T) {
 func TestASleepersTimerFiresThoughItLeftWhileTheOnlyClockWasAhead(t *testing.T) {
 	t.Parallel()
 	story := func(restarts bool) (err error) {
-		withSleepers(t, 1, func(p *plan) { p.errands, p.machines = true, 1 }, func(d dormitory) {
+		withSleepers(t, 1, func(p *plan) { p.errands, p.machines = true, 1 }, func(d idleGroups) {
 			c := d.gatewayClock()
 			d.keepers[0].host.clock = c
 			c.upset(d.now, 1, time.Hour)
@@ -73,7 +73,7 @@ func TestASleepersHistoryAgesWhileItsLoggedTimeIsAhead(t *testing.T) {
 	t.Parallel()
 	const retention = 15 * time.Minute
 	story := func(ahead time.Duration) (err error) {
-		withSleepers(t, 1, func(p *plan) { p.machines, p.retention = 5, retention }, func(d dormitory) {
+		withSleepers(t, 1, func(p *plan) { p.machines, p.retention = 5, retention }, func(d idleGroups) {
 			for _, l := range d.launchers[:5] {
 				l.host.clock.upset(d.now, 1, ahead)
 			}
@@ -135,7 +135,7 @@ func TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot(t *testing.T) {
 	t.Parallel()
 	const ttl = time.Minute
 	story := func(reboots bool) (err error) {
-		withSleepers(t, 1, func(p *plan) { p.machines = 5 }, func(d dormitory) {
+		withSleepers(t, 1, func(p *plan) { p.machines = 5 }, func(d idleGroups) {
 			var own []*clock
 			for i, l := range d.launchers {
 				own = append(own, l.host.clock)

@@ -67,8 +67,8 @@ func TestIdleRoutesMakeRoomWhereTheRoomIsNotKnown(t *testing.T) {
 	t.Parallel()
 	play := func(known int) (err error) {
 		withSleepers(t, 4, func(p *plan) {
-			p.nodesPerWorker, p.idleAfter, p.mostAwake, p.mostShifts = 1, 20*time.Second, known, known
-		}, func(d dormitory) {
+			p.nodesPerWorker, p.idleAfter, p.mostAwake, p.mostDynamicCrews = 1, 20*time.Second, known, known
+		}, func(d idleGroups) {
 			d.mostWorkers = 10
 			for i, r := range d.routes {
 				op := r.operation("s1", hold)
@@ -93,7 +93,7 @@ func TestIdleRoutesMakeRoomWhereTheRoomIsNotKnown(t *testing.T) {
 // Busy routes have given up the workers beyond their majorities, so their other records cannot catch up before they sleep.
 func TestIdleRoutesWithBareMajoritiesMakeRoom(t *testing.T) {
 	t.Parallel()
-	withSleepers(t, 4, func(p *plan) { p.nodesPerWorker, p.idleAfter = 1, 20*time.Second }, func(d dormitory) {
+	withSleepers(t, 4, func(p *plan) { p.nodesPerWorker, p.idleAfter = 1, 20*time.Second }, func(d idleGroups) {
 		for _, r := range d.routes[:3] {
 			d.begin(r.operation("s1", hold), d.gateways[0], func() {})
 		}

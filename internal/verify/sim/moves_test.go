@@ -16,28 +16,28 @@ import (
 
 func TestStoriesOfMoves(t *testing.T) {
 	for name, story := range map[string]func(*stage){
-		"old record hears of the move":              func(s *stage) { oldRecordAcknowledges(s, true) },
-		"old record does not hear of the move":      func(s *stage) { oldRecordAcknowledges(s, false) },
-		"old record wins the rejoin's term":         func(s *stage) { oldRecordWinsTheRejoinsTerm(s, true) },
-		"witnesses do not hear of the move":         func(s *stage) { oldRecordWinsTheRejoinsTerm(s, false) },
-		"old record confirms a read":                oldRecordConfirmsARead,
-		"witness enters at a lower term":            witnessEntersAtALowerTerm,
-		"old disks found a second group":            oldDisksFoundASecondGroup,
-		"two shards die in a move":                  twoShardsDieInAMove,
-		"old record is rolled back, and vouches":    oldRecordIsRolledBackAndVouches,
-		"heir forgets that it has rejoined":         heirForgetsThatItHasRejoined,
-		"two seeds die in a move":                   func(s *stage) { s.becomeCatalog(); twoShardsDieInAMove(s) },
-		"inheritance overtakes a rejoin":            inheritanceOvertakesARejoin,
-		"node moves while it stores a snapshot":     nodeMovesWhileItStoresASnapshot,
-		"loss is accepted in a move":                lossIsAcceptedInAMove,
-		"a move and two rollbacks":                  aMoveAndTwoRollbacks,
-		"old record's volume is mounted late":       oldRecordsVolumeIsMountedLate,
-		"a move and three empty disks":              aMoveAndThreeEmptyDisks,
-		"old record goes on after it is inherited":  oldRecordGoesOnAfterItIsInherited,
-		"move is aimed elsewhere in a power cut":    moveIsAimedElsewhere,
-		"only the old record's memo has a sale":     onlyTheOldRecordsMemoHasASale,
-		"catalog's witness forgets the move":        catalogsWitnessForgetsTheMove,
-		"three retired seeds return from snapshots": threeRetiredSeedsReturn,
+		"old record hears of the move":                func(s *stage) { oldRecordAcknowledges(s, true) },
+		"old record does not hear of the move":        func(s *stage) { oldRecordAcknowledges(s, false) },
+		"old record wins the rejoin's term":           func(s *stage) { oldRecordWinsTheRejoinsTerm(s, true) },
+		"witnesses do not hear of the move":           func(s *stage) { oldRecordWinsTheRejoinsTerm(s, false) },
+		"old record confirms a read":                  oldRecordConfirmsARead,
+		"witness enters at a lower term":              witnessEntersAtALowerTerm,
+		"old disks found a second group":              oldDisksFoundASecondGroup,
+		"two shards die in a move":                    twoShardsDieInAMove,
+		"old record is rolled back, and vouches":      oldRecordIsRolledBackAndVouches,
+		"heir forgets that it has rejoined":           heirForgetsThatItHasRejoined,
+		"two seeds die in a move":                     func(s *stage) { s.becomeCatalog(); twoShardsDieInAMove(s) },
+		"inheritance overtakes a rejoin":              inheritanceOvertakesARejoin,
+		"node moves while it stores a snapshot":       nodeMovesWhileItStoresASnapshot,
+		"loss is accepted in a move":                  lossIsAcceptedInAMove,
+		"a move and two rollbacks":                    aMoveAndTwoRollbacks,
+		"old record's volume is mounted late":         oldRecordsVolumeIsMountedLate,
+		"a move and three empty disks":                aMoveAndThreeEmptyDisks,
+		"old record goes on after it is inherited":    oldRecordGoesOnAfterItIsInherited,
+		"move is aimed elsewhere in a power cut":      moveIsAimedElsewhere,
+		"only the old record's saved tail has a sale": onlyTheOldRecordsSavedTailHasASale,
+		"catalog's witness forgets the move":          catalogsWitnessForgetsTheMove,
+		"three retired seeds return from snapshots":   threeRetiredSeedsReturn,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -443,7 +443,7 @@ func moveIsAimedElsewhere(s *stage) {
 }
 
 // That is three losses, of which A's worker has outlived its own.
-func onlyTheOldRecordsMemoHasASale(s *stage) {
+func onlyTheOldRecordsSavedTailHasASale(s *stage) {
 	s.bar(tables, func(p *packet) bool { return p.call.batch.Puts[0].Key[0] < logPrefix })
 	s.openSailing()
 	disks := s.disks(B, C)

@@ -38,8 +38,8 @@ func (k *instance) Led(who node.Who, term uint64) {
 	r.leaders[term] = &leadership{k, who}
 	if term > r.term {
 		r.leader, r.term = k, term
-		if k.Slot.Crew.IsShift() {
-			r.shift = k.Slot.Crew
+		if k.Slot.Crew.IsDynamicCrew() {
+			r.dynamicCrew = k.Slot.Crew
 		}
 	}
 	w.checkElection(r, term, who.Node)
@@ -98,8 +98,8 @@ func (k *instance) Reached(who node.Who, path string) {
 	if k.noteFewClocks(k.w.route(who.Group), path) {
 		return
 	}
-	if r := k.w.route(who.Group); path == "a courier knows of an entry that the log lacks" && !r.ruined {
-		k.w.fail(Survival, "%s gives up its record on a courier's word, and %s has lost nothing", k, r.Name)
+	if r := k.w.route(who.Group); path == "a group client knows of an entry that the log lacks" && !r.ruined {
+		k.w.fail(Survival, "%s gives up its record on a group client's word, and %s has lost nothing", k, r.Name)
 	}
 	if path == node.PathAsksTime || path == node.PathCued {
 		k.w.noteRound(k.w.route(who.Group))

@@ -12,26 +12,26 @@ import (
 // kinds of fault out: a bug that needs three kinds is then not drowned by the
 // other thirty.
 type plan struct {
-	sizes          []int // of each group
-	nodesPerWorker int
-	moves          bool // the routes change crews, and have the same shards so that running workers take them on
-	spareShards    int  // to which records move
-	noRiders       bool // as on PostgreSQL and DynamoDB
-	wary           bool // workers notice their long pauses, as real ones do; without it zombies do their worst
-	keepers        int
-	healing        bool // see Options
-	catalog        bool // the routes are created through one, while faults last
-	raised         bool // routes run the ledger as it is released, and so never at version 1
-	stalls         bool // see stalls.go
-	errands        bool // see errands.go
-	deployments    bool // workers may be started with other programs
-	scale          int  // see snapshot.Config
-	retention      time.Duration
-	cache          int           // see worker.Config
-	idleAfter      time.Duration // see keeper.Options
-	crewCalls      float64       // likewise
-	mostShifts     int           // likewise
-	mostAwake      int           // likewise
+	sizes            []int // of each group
+	nodesPerWorker   int
+	moves            bool // the routes change crews, and have the same shards so that running workers take them on
+	spareShards      int  // to which records move
+	noPiggybacks     bool // as on PostgreSQL and DynamoDB
+	wary             bool // workers notice their long pauses, as real ones do; without it zombies do their worst
+	keepers          int
+	healing          bool // see Options
+	catalog          bool // the routes are created through one, while faults last
+	raised           bool // routes run the ledger as it is released, and so never at version 1
+	stalls           bool // see stalls.go
+	errands          bool // see errands.go
+	deployments      bool // workers may be started with other programs
+	scale            int  // see snapshot.Config
+	retention        time.Duration
+	cache            int           // see worker.Config
+	idleAfter        time.Duration // see keeper.Options
+	crewCalls        float64       // likewise
+	mostDynamicCrews int           // likewise
+	mostAwake        int           // likewise
 
 	lifetime, coldStart time.Duration
 	storeDelay          delay.Latency
@@ -265,14 +265,14 @@ func (p plan) String() string {
 	if p.bandwidth > 0 {
 		s += fmt.Sprintf("\n  workers move %.0f KB/s", p.bandwidth/1000)
 	}
-	if p.noRiders && p.nodesPerWorker > 1 {
+	if p.noPiggybacks && p.nodesPerWorker > 1 {
 		s += "\n  no write rides in a second call"
 	}
 	if p.followers > 0 && !p.catalog {
 		s += fmt.Sprintf("\n  %d followers wait on the first route", p.followers)
 	}
 	if p.idleAfter > 0 {
-		s += fmt.Sprintf("\n  routes sleep after %v, and shifts split at %v calls a second", p.idleAfter.Round(ms), p.crewCalls)
+		s += fmt.Sprintf("\n  routes sleep after %v, and dynamic crews split at %v calls a second", p.idleAfter.Round(ms), p.crewCalls)
 	}
 	if p.moves {
 		s += "\n  routes change crews"

@@ -113,8 +113,8 @@ func (w *world) startKeeper(i int, h *host) {
 	p.post(func() {
 		registry := w.registryOf(p)
 		k := keeper.Start(keeper.Options{
-			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,
-			IdleAfter: w.plan.idleAfter, CrewSize: w.plan.nodesPerWorker, CrewCalls: w.plan.crewCalls, MostAwake: w.plan.mostAwake, MostShifts: w.plan.mostShifts,
+			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Piggybacks: !w.plan.noPiggybacks,
+			IdleAfter: w.plan.idleAfter, CrewSize: w.plan.nodesPerWorker, CrewCalls: w.plan.crewCalls, MostAwake: w.plan.mostAwake, MostDynamicCrews: w.plan.mostDynamicCrews,
 			Loop: p.loop, Shards: p, Multi: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log,
 			ShardZones: w.shardZones(), Registry: func(asked []group.ID, done func([]group.Group, error)) { registry(asked, done) },
 		})

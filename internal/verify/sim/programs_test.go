@@ -260,7 +260,7 @@ func (s *stage) order(verb mail.Verb, from uint64) (done func() bool) {
 	decided := false
 	g := s.gateways[0]
 	g.post(func() {
-		g.courier.Do(s.r.Group, mail.Request{Verb: verb, From: from}, func(o state.Outcome, err error) {
+		g.groupClient.Do(s.r.Group, mail.Request{Verb: verb, From: from}, func(o state.Outcome, err error) {
 			decided = err == nil && o.Status == state.Decided
 		})
 	})

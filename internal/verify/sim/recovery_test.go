@@ -223,7 +223,7 @@ func leaderFromBeforeAnAcceptedLoss(s *stage) {
 	s.acceptsALossAbove(s.elect(A))
 }
 
-// The same, but the leader's entries reach nobody, so no memo shows its term.
+// The same, but the leader's entries reach nobody, so no saved tail shows its term.
 func leaderWithNoEntryFromBeforeAnAcceptedLoss(s *stage) {
 	s.raise(1e15, A, B, C, D, E)
 	s.bar(from(s.current[A]), raft(raftpb.MsgApp))
@@ -364,9 +364,9 @@ func acceptanceOvertakesARejoin(s *stage) {
 	s.staff()
 }
 
-// The same, but only A has the booking, and D has searched A's record for memos before the acceptance. So
+// The same, but only A has the booking, and D has searched A's record for saved tails before the acceptance. So
 // it does not read that again. Its search of B's fails, and sends it back for another witness set.
-func acceptanceOvertakesASearchForMemos(s *stage) {
+func acceptanceOvertakesASearchForSavedTails(s *stage) {
 	backup := s.backup(C)
 	s.openOnBareMajority()
 	s.wait(20 * ms)

@@ -59,7 +59,7 @@ func TestAGatewayThatAloneHasHeardOfAMoveIsAnswered(t *testing.T) {
 		for i, r := range s.routes {
 			listed := r.Group
 			listed.Crew, listed.Moves = first+group.Crew(i), r.Moves+1
-			gateway.post(func() { gateway.courier.Move(listed) })
+			gateway.post(func() { gateway.groupClient.Move(listed) })
 		}
 		s.holdEverywhere(recovery)
 		s.moveAll(first, routes) // the catalog is back

@@ -39,11 +39,11 @@ type route struct {
 	// acceptedAt is when an operator last accepted its loss, or 0.
 	acceptedAt time.Duration
 
-	leader     *instance  // of the highest term
-	shift      group.Crew // of that leader, if routes sleep
-	term       uint64
-	answeredIn uint64                 // the last term in which a write was answered
-	leaders    map[uint64]*leadership // by term
+	leader      *instance  // of the highest term
+	dynamicCrew group.Crew // of that leader, if routes sleep
+	term        uint64
+	answeredIn  uint64                 // the last term in which a write was answered
+	leaders     map[uint64]*leadership // by term
 
 	starts    map[uint64]uint64 // by term: the log index of the first of its entries that was seen in the mail
 	chosen    wal.Head          // the last entry that a majority has stored in its own term

@@ -1,7 +1,7 @@
 // Package sim runs whole clusters from a seed, under every fault that Mayfly
 // claims to survive, and checks its promises.
 //
-// The workers, nodes, logs, snapshots, ledger, keepers and couriers are the real
+// The workers, nodes, logs, snapshots, ledger, keepers and group clients are the real
 // ones, each process on a loop of its own. Time, the store's servers, the mail
 // and the function platform are simulated, and do the worst that their contracts
 // allow. Only one goroutine runs at a time, and it draws every chance from one seed,
@@ -149,7 +149,7 @@ func Run(seed uint64, opt Options) Result {
 		p = newPlan(d)
 	}
 	p.healing = opt.Healing
-	p.noRiders = seed%2 == 1
+	p.noPiggybacks = seed%2 == 1
 	if seed%16 == 11 {
 		p.stepTime = 13 * ms // so a turn has time for about two calls
 	}

@@ -46,7 +46,7 @@ func (w *world) lulls() {
 }
 
 // crew returns the crew in which the route has last had a leader.
-func (r *route) crew() group.Crew { return cmp.Or(r.shift, r.Crew) }
+func (r *route) crew() group.Crew { return cmp.Or(r.dynamicCrew, r.Crew) }
 
 func (r *route) slot(n group.Node) group.Slot { return group.Slot{Crew: r.crew(), Node: n} }
 

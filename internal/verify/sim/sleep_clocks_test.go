@@ -11,7 +11,7 @@ import (
 // Bug TA5.
 func TestLoggedTimeThatIsAheadRunsOnAcrossSleep(t *testing.T) {
 	for _, machines := range []int{1, 5} {
-		withSleepers(t, 1, func(p *plan) { p.machines = machines }, func(d dormitory) {
+		withSleepers(t, 1, func(p *plan) { p.machines = machines }, func(d idleGroups) {
 			for _, l := range d.launchers[:machines] {
 				l.host.clock.upset(d.now, 1, time.Hour)
 			}
@@ -44,8 +44,8 @@ func TestAKeepersWrongClockDelaysNoSleepersTimer(t *testing.T) {
 		"behind, and never mended": {keepers: 3, reading: -time.Hour, then: -time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withSleepers(t, 1, func(p *plan) { p.errands, p.keepers = true, tc.keepers }, func(d dormitory) {
-				keeper, c := d.listeners[group.Shifts.Keeper().Name][0], &clock{name: 100, rate: 1, skew: tc.noting}
+			withSleepers(t, 1, func(p *plan) { p.errands, p.keepers = true, tc.keepers }, func(d idleGroups) {
+				keeper, c := d.listeners[group.DynamicCrews.Keeper().Name][0], &clock{name: 100, rate: 1, skew: tc.noting}
 				keeper.host.clock = c
 				d.askNow(d.setTimer(time.Minute), 0)
 				due := d.now + time.Minute
@@ -64,10 +64,10 @@ func TestAKeepersWrongClockDelaysNoSleepersTimer(t *testing.T) {
 // Bug TA6.
 func TestAnOnlyKeeperWhoseClockStaysBehindDelaysNoTimer(t *testing.T) {
 	for keepers := 1; keepers <= 2; keepers++ {
-		withSleepers(t, 1, func(p *plan) { p.errands, p.catalog, p.keepers = true, true, keepers }, func(d dormitory) {
+		withSleepers(t, 1, func(p *plan) { p.errands, p.catalog, p.keepers = true, true, keepers }, func(d idleGroups) {
 			d.askNow(d.setTimer(time.Minute), 0)
 			d.fallAsleep()
-			keeper := d.listeners[group.Shifts.Keeper().Name][0]
+			keeper := d.listeners[group.DynamicCrews.Keeper().Name][0]
 			keeper.host.clock = &clock{name: 100, rate: 1, skew: -time.Minute}
 			keeper.kill()
 			d.demand("the timer fires", time.Minute, d.timerHasFired)
@@ -77,13 +77,13 @@ func TestAnOnlyKeeperWhoseClockStaysBehindDelaysNoTimer(t *testing.T) {
 
 // Bug XB3. Only the first node hears the order to sleep, and the keeper hears of no call.
 func TestATimerFiresThatWasSetLongAfterTheOrderToSleep(t *testing.T) {
-	withSleepers(t, 1, withErrands, func(d dormitory) {
+	withSleepers(t, 1, withErrands, func(d idleGroups) {
 		d.call(hold, recovery)
 		d.runFor(time.Second, nil)
 		keeper := d.keepers[0].host.place
 		hearing := keeper | d.gateways[0].host.place
 		for i := range group.Crew(8) {
-			for _, p := range d.listeners[group.Slot{Crew: group.Shifts + 1 + i, Node: 1}.Address().Name] {
+			for _, p := range d.listeners[group.Slot{Crew: group.DynamicCrews + 1 + i, Node: 1}.Address().Name] {
 				hearing |= p.host.place
 			}
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // retireWithName leaves a customer's name only in the route's history. It returns a test of whether any record still has it.
-func (d dormitory) retireWithName() (stored func() bool) {
+func (d idleGroups) retireWithName() (stored func() bool) {
 	const secret = "a name that must be erased"
 	d.call(ledger.Command{Op: ledger.Hold, Count: 1, Customer: secret, TTL: 100}, recovery)
 	d.runFor(time.Second, nil)
@@ -26,7 +26,7 @@ func (d dormitory) retireWithName() (stored func() bool) {
 
 // The shard does not restart, so its record is trusted throughout.
 func TestASleepersRecordCatchesUpAfterItsShardWasCutOff(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.retention = 2 * time.Minute }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.retention = 2 * time.Minute }, func(d idleGroups) {
 		stored, h := d.retireWithName(), d.r.member(2).shard.host
 		d.fallAsleep()
 		d.cuts = []*cut{{h.place, ^h.place}, {^h.place, h.place}}
@@ -40,7 +40,7 @@ func TestASleepersRecordCatchesUpAfterItsShardWasCutOff(t *testing.T) {
 }
 
 // noteUptime plays the part of a lone machine's `up`.
-func (d dormitory) noteUptime() {
+func (d idleGroups) noteUptime() {
 	c := d.gatewayClock()
 	c.noted = append(c.noted, vouch.Uptime{Boot: c.bootID(), Reached: c.uptime(d.now)})
 }
@@ -49,7 +49,7 @@ func (d dormitory) noteUptime() {
 func TestASleeperOnALoneMachineAgesUntilAReboot(t *testing.T) {
 	const retention = 15 * time.Minute
 	for _, read := range []bool{false, true} {
-		withSleepers(t, 1, func(p *plan) { p.machines, p.retention = 1, retention }, func(d dormitory) {
+		withSleepers(t, 1, func(p *plan) { p.machines, p.retention = 1, retention }, func(d idleGroups) {
 			stored := d.retireWithName()
 			if d.runFor(retention-time.Minute, nil); read {
 				d.call(readOfSeats, recovery)
@@ -67,7 +67,7 @@ func TestASleeperOnALoneMachineAgesUntilAReboot(t *testing.T) {
 }
 
 func TestASleepersHoldKeepsTheRestOfItsTimeAcrossAReboot(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.machines = 1 }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.machines = 1 }, func(d idleGroups) {
 		c := d.gatewayClock()
 		c.noted = []vouch.Uptime{{Boot: 2, Reached: year}}
 		began, b := d.now, d.holdFor(5*time.Minute)

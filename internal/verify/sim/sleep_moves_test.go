@@ -21,7 +21,7 @@ func TestASleepersMoveDoesNotWaitForTheOthersToCatchUp(t *testing.T) {
 	w.useCatalog()
 	w.recoverCatalog()
 	last := slices.MaxFunc(w.routes, func(a, b *route) int { return cmp.Compare(a.ID, b.ID) })
-	d := dormitory{&service{w, t, last}}
+	d := idleGroups{&service{w, t, last}}
 	caughtUp := func() (routes int) {
 		for _, r := range w.routes {
 			if !slices.ContainsFunc(r.members, func(m *member) bool { return !m.trusted() }) {

@@ -7,12 +7,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// The keeper of the shifts has a mailbox server of its own, so it hears itself and never stands back.
+// The keeper of the dynamic crews has a mailbox server of its own, so it hears itself and never stands back.
 // Another wakes the route, lets it sleep again, and forgets it when the first is heard once more.
 func TestATimerFiresThatWasSetWhileItsKeeperHeardOnlyItself(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.errands, p.keepers = true, 2 }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.errands, p.keepers = true, 2 }, func(d idleGroups) {
 		d.runFor(recovery, nil) // for the check that follows falling asleep
-		h := d.listeners[group.Shifts.Keeper().Name][0].host
+		h := d.listeners[group.DynamicCrews.Keeper().Name][0].host
 		d.mailCuts = []*cut{{h.place, ^h.place}, {^h.place, h.place}}
 		d.askNow(d.setTimer(time.Minute), 0)
 		due := d.now + time.Minute
@@ -25,7 +25,7 @@ func TestATimerFiresThatWasSetWhileItsKeeperHeardOnlyItself(t *testing.T) {
 // The last keeper to be given the option has heard of no keeper without it, and the others have.
 func TestRoutesServeWhileTheLastKeeperIsToldToLetThemSleep(t *testing.T) {
 	for last := range 2 {
-		withSleepers(t, 6, func(p *plan) { p.keepers, p.nodesPerWorker = 2, 1 }, func(d dormitory) {
+		withSleepers(t, 6, func(p *plan) { p.keepers, p.nodesPerWorker = 2, 1 }, func(d idleGroups) {
 			for _, idleAfter := range []time.Duration{0, 2 * time.Second} {
 				d.plan.idleAfter = idleAfter
 				d.keepers[last].kill()
@@ -43,10 +43,10 @@ func TestRoutesServeWhileTheLastKeeperIsToldToLetThemSleep(t *testing.T) {
 	}
 }
 
-// whileTheKeeperAbstains cuts the keeper of the shifts off from the workers, some time after the first route's last call.
+// whileTheKeeperAbstains cuts the keeper of the dynamic crews off from the workers, some time after the first route's last call.
 // Another stands in, and finds all routes awake. The test begins as the links are mended. Only the second route is kept busy.
-func whileTheKeeperAbstains(t *testing.T, idle time.Duration, test func(dormitory)) {
-	withSleepers(t, 3, func(p *plan) { p.keepers, p.nodesPerWorker, p.idleAfter = 2, 1, 3*time.Second }, func(d dormitory) {
+func whileTheKeeperAbstains(t *testing.T, idle time.Duration, test func(idleGroups)) {
+	withSleepers(t, 3, func(p *plan) { p.keepers, p.nodesPerWorker, p.idleAfter = 2, 1, 3*time.Second }, func(d idleGroups) {
 		var keepBusy func()
 		busy := true
 		keepBusy = func() {
@@ -56,7 +56,7 @@ func whileTheKeeperAbstains(t *testing.T, idle time.Duration, test func(dormitor
 		}
 		keepBusy()
 		d.runFor(recovery, nil)
-		h := d.listeners[group.Shifts.Keeper().Name][0].host
+		h := d.listeners[group.DynamicCrews.Keeper().Name][0].host
 		d.call(hold, recovery)
 		d.runFor(idle, nil)
 		d.askNow(d.routes[2].operation("s1", hold), 0)
@@ -74,8 +74,8 @@ func whileTheKeeperAbstains(t *testing.T, idle time.Duration, test func(dormitor
 // Its order to sleep was lost, so it takes the route's nodes for ones that should have left.
 func TestAKeeperThatAbstainsSendsAwayNoNodeOfItsStandIn(t *testing.T) {
 	for _, idle := range []time.Duration{2 * time.Second, 2300 * ms, 2600 * ms, 2900 * ms} {
-		whileTheKeeperAbstains(t, idle, func(d dormitory) {
-			for range 30 { // until it has the shifts back
+		whileTheKeeperAbstains(t, idle, func(d idleGroups) {
+			for range 30 { // until it has the dynamic crews back
 				d.call(hold, recovery)
 				d.runFor(500*ms, nil)
 			}
@@ -84,7 +84,7 @@ func TestAKeeperThatAbstainsSendsAwayNoNodeOfItsStandIn(t *testing.T) {
 }
 
 func TestAKeeperThatAbstainsTakesNoSleeperOfItsStandInForDown(t *testing.T) {
-	whileTheKeeperAbstains(t, time.Second, func(d dormitory) {
+	whileTheKeeperAbstains(t, time.Second, func(d idleGroups) {
 		d.runFor(recovery, nil)
 		for _, k := range d.keepers {
 			if s := k.summary(); s.Groups > s.Serving {

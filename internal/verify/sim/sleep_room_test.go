@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// atFullLaunchers runs a test while the first route's shift has every worker. That is busy enough
-// to be split, and a restarted shard calls for the rounds. Each would take another shift.
-func atFullLaunchers(t *testing.T, mostShifts int, test func(dormitory)) {
-	withSleepers(t, 3, func(p *plan) { p.mostShifts, p.crewCalls = mostShifts, 1 }, func(d dormitory) {
+// atFullLaunchers runs a test while the first route's dynamic crew has every worker. That is busy enough
+// to be split, and a restarted shard calls for the rounds. Each would take another dynamic crew.
+func atFullLaunchers(t *testing.T, mostDynamicCrews int, test func(idleGroups)) {
+	withSleepers(t, 3, func(p *plan) { p.mostDynamicCrews, p.crewCalls = mostDynamicCrews, 1 }, func(d idleGroups) {
 		d.mostWorkers = 5
 		var keepBusy func()
 		keepBusy = func() {
@@ -26,8 +26,8 @@ func atFullLaunchers(t *testing.T, mostShifts int, test func(dormitory)) {
 	})
 }
 
-func TestSleepersShareAShiftWhereThereIsRoomForNoOther(t *testing.T) {
-	atFullLaunchers(t, 1, func(d dormitory) {
+func TestSleepersShareADynamicCrewWhereThereIsRoomForNoOther(t *testing.T) {
+	atFullLaunchers(t, 1, func(d idleGroups) {
 		d.demand("a sleeper's record has rejoined", 2*recovery, d.routes[2].member(3).trusted)
 		for range 20 {
 			d.holdEverywhere(1500 * ms)
@@ -37,8 +37,8 @@ func TestSleepersShareAShiftWhereThereIsRoomForNoOther(t *testing.T) {
 }
 
 // Bug A341.
-func TestSleepersShareAShiftWhereTheRoomIsNotKnown(t *testing.T) {
-	atFullLaunchers(t, 0, func(d dormitory) {
+func TestSleepersShareADynamicCrewWhereTheRoomIsNotKnown(t *testing.T) {
+	atFullLaunchers(t, 0, func(d idleGroups) {
 		err := errors.New("a sleeper does not wake")
 		op := d.routes[2].operation("s1", hold)
 		d.begin(op, d.gateways[0], func() {})
@@ -52,7 +52,7 @@ func TestSleepersShareAShiftWhereTheRoomIsNotKnown(t *testing.T) {
 }
 
 func TestSleepersGoOnWakingWhereTheRoomIsNotKnown(t *testing.T) {
-	atFullLaunchers(t, 0, func(d dormitory) {
+	atFullLaunchers(t, 0, func(d idleGroups) {
 		d.demand("a sleeper's record has rejoined", 3*recovery, d.routes[2].member(3).trusted)
 		for pause := range 12 {
 			d.holdEverywhere(recovery)
@@ -61,9 +61,9 @@ func TestSleepersGoOnWakingWhereTheRoomIsNotKnown(t *testing.T) {
 	})
 }
 
-// A sleeper that was first given a shift with no room would wait a second.
+// A sleeper that was first given a dynamic crew with no room would wait a second.
 func TestWhereTheRoomIsKnownNoSleeperWaitsForARefusal(t *testing.T) {
-	atFullLaunchers(t, 1, func(d dormitory) {
+	atFullLaunchers(t, 1, func(d idleGroups) {
 		d.runFor(3*recovery, nil)
 		d.holdEverywhere(900 * ms)
 	})

@@ -7,7 +7,7 @@ import (
 
 // Bugs RE7 and K144.
 func TestANewKeeperCountsNoRouteThatIsDownAsServing(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.moves = false }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.moves = false }, func(d idleGroups) {
 		serving := func() bool { return d.keepers[0].summary != nil && d.keepers[0].summary().Serving > 0 }
 		d.demand("the sleeper counts as serving", recovery, serving)
 		const outage = 20 * time.Second
@@ -26,7 +26,7 @@ func TestANewKeeperCountsNoRouteThatIsDownAsServing(t *testing.T) {
 
 // Bug TL4.
 func TestASleeperDoesNotCountAsServingAfterARestartBesideTwoDeadShards(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.moves = false }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.moves = false }, func(d idleGroups) {
 		d.runFor(recovery, nil)
 		for _, n := range d.r.Shards[1:3] {
 			d.shards[n].down = d.now + 4*recovery
@@ -44,7 +44,7 @@ func TestASleeperDoesNotCountAsServingAfterARestartBesideTwoDeadShards(t *testin
 
 // Bug MV12.
 func TestASleeperIsUncheckedUntilItsRecordHasCaughtUp(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.moves = false }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.moves = false }, func(d idleGroups) {
 		checked := func() bool { return d.keepers[0].summary().Unchecked == 0 }
 		d.runFor(recovery, nil)
 		d.reboot(d.shards[d.r.Shard(1)])

@@ -8,7 +8,7 @@ import (
 // With room for 40 routes, three are seated in a second.
 func TestACrowdOfSleepersWaitsInLineOnlyBesideABusyRoute(t *testing.T) {
 	for _, beside := range []bool{false, true} {
-		withSleepers(t, 10, func(p *plan) { p.crewCalls, p.mostAwake = 500, 40 }, func(d dormitory) {
+		withSleepers(t, 10, func(p *plan) { p.crewCalls, p.mostAwake = 500, 40 }, func(d idleGroups) {
 			var keepBusy func()
 			busy := beside
 			keepBusy = func() {

@@ -17,11 +17,11 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A dormitory is a cluster whose routes sleep.
-type dormitory struct{ *service }
+// A idle groups is a cluster whose routes sleep.
+type idleGroups struct{ *service }
 
 // withSleepers runs a test on routes that have each had a sailing opened, and are all asleep.
-func withSleepers(t *testing.T, routes int, change func(*plan), test func(dormitory)) {
+func withSleepers(t *testing.T, routes int, change func(*plan), test func(idleGroups)) {
 	t.Helper()
 	for seed := range uint64(2) {
 		opt := options()
@@ -43,7 +43,7 @@ func withSleepers(t *testing.T, routes int, change func(*plan), test func(dormit
 			w.useCatalog()
 			w.recoverCatalog()
 		}
-		d := dormitory{&service{w, t, w.routes[0]}}
+		d := idleGroups{&service{w, t, w.routes[0]}}
 		d.runFor(recovery, nil)
 		for _, r := range w.routes {
 			r.opened++
@@ -62,41 +62,41 @@ func withSleepers(t *testing.T, routes int, change func(*plan), test func(dormit
 	}
 }
 
-func (d dormitory) demand(what string, limit time.Duration, done func() bool) {
+func (d idleGroups) demand(what string, limit time.Duration, done func() bool) {
 	if !d.runFor(limit, done) {
 		d.fail(Liveness, "not within %v: %s", limit, what)
 	}
 }
 
-func (d dormitory) fallAsleep() { d.demand("every worker ends", patience, d.allAsleep) }
+func (d idleGroups) fallAsleep() { d.demand("every worker ends", patience, d.allAsleep) }
 
 // stayAsleep demands that no worker starts.
-func (d dormitory) stayAsleep(what string, long time.Duration) {
+func (d idleGroups) stayAsleep(what string, long time.Duration) {
 	if started := d.started; d.runFor(long, func() bool { return d.started > started }) {
 		d.fail(Liveness, "a worker is started for %s", what)
 	}
 }
 
-func (d dormitory) askNow(op *operation, gateway int) *operation {
+func (d idleGroups) askNow(op *operation, gateway int) *operation {
 	d.begin(op, d.gateways[gateway], func() {})
 	d.await(op.Wait+recovery, []*operation{op})
 	return op
 }
 
-func (d dormitory) end() uint64 { return d.r.writes[len(d.r.writes)-1].outcome.Index + 1 }
+func (d idleGroups) end() uint64 { return d.r.writes[len(d.r.writes)-1].outcome.Index + 1 }
 
-func (d dormitory) setTimer(wait time.Duration) *operation {
+func (d idleGroups) setTimer(wait time.Duration) *operation {
 	op := &operation{route: d.r}
 	op.Verb, op.Scope, op.ID, op.Body = mail.Write, errandScope, d.r.nextKey(), fmt.Appendln(nil, "fill-later", 0, 1, wait.Milliseconds())
 	return op
 }
 
-func (d dormitory) timerHasFired() bool { return d.r.latest().fired != nil }
+func (d idleGroups) timerHasFired() bool { return d.r.latest().fired != nil }
 
 func withErrands(p *plan) { p.errands = true }
 
 func TestSleepersWakeOntoFewWorkers(t *testing.T) {
-	withSleepers(t, 20, nil, func(d dormitory) {
+	withSleepers(t, 20, nil, func(d idleGroups) {
 		d.stayAsleep("nothing", time.Minute)
 		started := d.started
 		d.holdEverywhere(1500 * ms)
@@ -108,7 +108,7 @@ func TestSleepersWakeOntoFewWorkers(t *testing.T) {
 
 // Another route keeps the workers, which are offered the nodes that they have just been told to give up.
 func TestACallThatRacesWithSleepCostsNoWorker(t *testing.T) {
-	withSleepers(t, 2, nil, func(d dormitory) {
+	withSleepers(t, 2, nil, func(d idleGroups) {
 		var keepBusy func()
 		busy := true
 		keepBusy = func() {
@@ -135,7 +135,7 @@ func TestACallThatRacesWithSleepCostsNoWorker(t *testing.T) {
 
 func TestFollowersLetARouteSleepAndSeeItsNextEntry(t *testing.T) {
 	for _, verb := range []mail.Verb{mail.Follow, mail.Tail} {
-		withSleepers(t, 1, nil, func(d dormitory) {
+		withSleepers(t, 1, nil, func(d idleGroups) {
 			var last *operation
 			var poll func()
 			from := d.end()
@@ -159,14 +159,14 @@ func TestFollowersLetARouteSleepAndSeeItsNextEntry(t *testing.T) {
 }
 
 // wakeUnseen has so many nodes commit a write where the keeper hears nothing of it, as if another keeper had woken them. They then die.
-func (d dormitory) wakeUnseen(nodes group.Node, write *operation) {
+func (d idleGroups) wakeUnseen(nodes group.Node, write *operation) {
 	launcher := d.launchers[0]
 	d.mailCuts = []*cut{{launcher.host.place, d.keepers[0].host.place}}
 	for n := range nodes {
 		d.startIn(d.r.Group, n+1, launcher)
 	}
-	stranger := d.startCourier("stranger", d.gateways[0].host)
-	stranger.courier.Wakes = false
+	stranger := d.startGroupClient("stranger", d.gateways[0].host)
+	stranger.groupClient.Wakes = false
 	d.begin(write, stranger, func() {})
 	d.await(recovery, []*operation{write})
 	d.killWorkers()
@@ -175,7 +175,7 @@ func (d dormitory) wakeUnseen(nodes group.Node, write *operation) {
 }
 
 func TestAKeepersBeliefDoesNotEndASleepersLog(t *testing.T) {
-	withSleepers(t, 1, nil, func(d dormitory) {
+	withSleepers(t, 1, nil, func(d idleGroups) {
 		from := d.end()
 		d.askNow(d.r.follow(from, 9*time.Second), 1)
 		d.fallAsleep()
@@ -186,7 +186,7 @@ func TestAKeepersBeliefDoesNotEndASleepersLog(t *testing.T) {
 
 func TestATimerWakesItsRoute(t *testing.T) {
 	for _, restart := range []bool{false, true} {
-		withSleepers(t, 1, withErrands, func(d dormitory) {
+		withSleepers(t, 1, withErrands, func(d idleGroups) {
 			d.askNow(d.setTimer(time.Minute), 0)
 			due := d.now + time.Minute
 			if d.fallAsleep(); restart {
@@ -200,7 +200,7 @@ func TestATimerWakesItsRoute(t *testing.T) {
 
 func TestATimerThatRacesWithSleepFires(t *testing.T) {
 	for _, nodes := range []group.Node{3, 5} {
-		withSleepers(t, 1, withErrands, func(d dormitory) {
+		withSleepers(t, 1, withErrands, func(d idleGroups) {
 			d.wakeUnseen(nodes, d.setTimer(20*time.Second))
 			d.demand("the timer fires", 21*time.Second, d.timerHasFired)
 		})
@@ -208,7 +208,7 @@ func TestATimerThatRacesWithSleepFires(t *testing.T) {
 }
 
 func TestANewKeeperWakesNobodyAndEvictsNobody(t *testing.T) {
-	withSleepers(t, 20, func(p *plan) { p.idleAfter, p.keepers = 20*time.Second, 2 }, func(d dormitory) {
+	withSleepers(t, 20, func(p *plan) { p.idleAfter, p.keepers = 20*time.Second, 2 }, func(d idleGroups) {
 		d.call(hold, recovery)
 		d.runFor(time.Second, nil)
 		elections := d.result.Paths["an election is won"]
@@ -225,7 +225,7 @@ func TestANewKeeperWakesNobodyAndEvictsNobody(t *testing.T) {
 }
 
 func TestSleepersRejoinAFewAtATime(t *testing.T) {
-	withSleepers(t, 50, func(p *plan) { p.nodesPerWorker = 1 }, func(d dormitory) {
+	withSleepers(t, 50, func(p *plan) { p.nodesPerWorker = 1 }, func(d idleGroups) {
 		d.runFor(recovery, nil)
 		d.restore(d.shards[2], nil)
 		most := 0
@@ -241,7 +241,7 @@ func TestSleepersRejoinAFewAtATime(t *testing.T) {
 }
 
 func TestARouteStaysAwakeUntilItsRecordHasRejoined(t *testing.T) {
-	withSleepers(t, 1, nil, func(d dormitory) {
+	withSleepers(t, 1, nil, func(d idleGroups) {
 		d.catalogDown = d.now + time.Minute
 		d.reboot(d.shards[2])
 		d.call(hold, 1500*ms)
@@ -253,7 +253,7 @@ func TestARouteStaysAwakeUntilItsRecordHasRejoined(t *testing.T) {
 }
 
 func TestRoutesSleepAndWakeBesideADeadShard(t *testing.T) {
-	withSleepers(t, 8, nil, func(d dormitory) {
+	withSleepers(t, 8, nil, func(d idleGroups) {
 		d.shards[1].down = d.now + forever
 		started := d.started
 		for _, r := range d.routes {
@@ -272,7 +272,7 @@ func TestRoutesSleepAndWakeBesideADeadShard(t *testing.T) {
 }
 
 func TestASleepersRecordIsMoved(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.spareShards = 1 }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.spareShards = 1 }, func(d idleGroups) {
 		d.runFor(recovery, nil)
 		d.moveAtOnce(d.r, 2, 5)
 		d.demand("the new record has joined", patience, func() bool { return d.r.member(2).shard == d.shards[5] && d.r.member(2).trusted() })
@@ -281,7 +281,7 @@ func TestASleepersRecordIsMoved(t *testing.T) {
 }
 
 func TestASleeperGivesUpItsHistoryInTime(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.retention = 2 * time.Minute }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.retention = 2 * time.Minute }, func(d idleGroups) {
 		const secret = "a name that must be erased"
 		d.call(ledger.Command{Op: ledger.Hold, Count: 1, Customer: secret, TTL: 100}, recovery)
 		d.runFor(time.Second, nil)
@@ -302,8 +302,8 @@ func TestASleeperGivesUpItsHistoryInTime(t *testing.T) {
 	})
 }
 
-func TestShiftsSplitUnderLoadAndMergeAfterIt(t *testing.T) {
-	withSleepers(t, 6, func(p *plan) { p.crewCalls, p.idleAfter = 10, 8*time.Second }, func(d dormitory) {
+func TestDynamicCrewsSplitUnderLoadAndMergeAfterIt(t *testing.T) {
+	withSleepers(t, 6, func(p *plan) { p.crewCalls, p.idleAfter = 10, 8*time.Second }, func(d idleGroups) {
 		gap := 400 * ms
 		for _, r := range d.routes {
 			var next func()
@@ -314,18 +314,18 @@ func TestShiftsSplitUnderLoadAndMergeAfterIt(t *testing.T) {
 			}
 			next()
 		}
-		shifts := func(want ...int) func() bool {
+		dynamicCrews := func(want ...int) func() bool {
 			return func() bool {
 				sizes := map[group.Crew]int{}
 				for _, r := range d.routes {
-					sizes[r.shift]++
+					sizes[r.dynamicCrew]++
 				}
 				return len(d.workers) == 5*len(want) && slices.Equal(slices.Sorted(maps.Values(sizes)), want)
 			}
 		}
-		d.demand("two shifts share the routes", patience, shifts(3, 3))
+		d.demand("two dynamic crews share the routes", patience, dynamicCrews(3, 3))
 		gap = 4 * time.Second
-		d.demand("one shift has them all", time.Minute, shifts(6))
+		d.demand("one dynamic crew has them all", time.Minute, dynamicCrews(6))
 		gap = 0
 		for _, r := range d.routes {
 			for _, op := range r.operations {
@@ -338,7 +338,7 @@ func TestShiftsSplitUnderLoadAndMergeAfterIt(t *testing.T) {
 }
 
 func TestRoutesSleepOnlyIfAllKeepersWouldHaveThem(t *testing.T) {
-	withSleepers(t, 3, func(p *plan) { p.keepers, p.nodesPerWorker = 2, 1 }, func(d dormitory) {
+	withSleepers(t, 3, func(p *plan) { p.keepers, p.nodesPerWorker = 2, 1 }, func(d idleGroups) {
 		restartWith := func(idleAfter time.Duration) {
 			d.plan.idleAfter = idleAfter
 			d.keepers[1].kill()
@@ -346,7 +346,7 @@ func TestRoutesSleepOnlyIfAllKeepersWouldHaveThem(t *testing.T) {
 		d.holdEverywhere(recovery)
 		restartWith(0)
 		d.demand("the routes run in their own crews", 2*recovery, func() bool {
-			return len(d.workers) == 15 && !slices.ContainsFunc(d.workers, func(k *instance) bool { return k.Slot.Crew.IsShift() })
+			return len(d.workers) == 15 && !slices.ContainsFunc(d.workers, func(k *instance) bool { return k.Slot.Crew.IsDynamicCrew() })
 		})
 		d.holdEverywhere(recovery)
 		d.stayAsleep("a keeper that disagrees", time.Minute)
@@ -356,10 +356,10 @@ func TestRoutesSleepOnlyIfAllKeepersWouldHaveThem(t *testing.T) {
 	})
 }
 
-// Both keepers have the shifts for as long as one covers for the other.
+// Both keepers have the dynamic crews for as long as one covers for the other.
 func TestAKeeperThatStartsNoWorkerLetsAnotherWakeRoutes(t *testing.T) {
-	withSleepers(t, 4, func(p *plan) { p.keepers = 2 }, func(d dormitory) {
-		sick := d.listeners[group.Shifts.Keeper().Name][0]
+	withSleepers(t, 4, func(p *plan) { p.keepers = 2 }, func(d idleGroups) {
+		sick := d.listeners[group.DynamicCrews.Keeper().Name][0]
 		for _, l := range d.launchers {
 			d.launchCuts = append(d.launchCuts, &cut{sick.host.place, l.host.place})
 		}
@@ -375,7 +375,7 @@ func TestRoutesThatAreDownDoNotHoldUpTheRounds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow")
 	}
-	withSleepers(t, 30, func(p *plan) { p.nodesPerWorker, p.spareShards, p.moves = 1, 1, false }, func(d dormitory) {
+	withSleepers(t, 30, func(p *plan) { p.nodesPerWorker, p.spareShards, p.moves = 1, 1, false }, func(d idleGroups) {
 		d.runFor(recovery, nil)
 		for _, s := range d.shards {
 			d.reboot(s)

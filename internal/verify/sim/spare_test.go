@@ -94,7 +94,7 @@ func (s *service) comeBackWith(sh *shard, disk *version) {
 
 // Bug A120. It is L60's story, beside another route that lacks one place. The shard of the worker
 // that remembers comes back at any moment of the keeper's round, so also just before places are shared out.
-func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
+func TestNoWorkerMakesRoomBeforeItsSavedTailIsStored(t *testing.T) {
 	t.Parallel()
 	for wait := time.Duration(0); wait < 3*time.Second; wait += 300 * ms {
 		err := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 2}.play(t, func(s *service) {

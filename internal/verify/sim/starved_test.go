@@ -54,7 +54,7 @@ func TestNodesThatHearNobodyCampaignSeldom(t *testing.T) {
 	})
 }
 
-// In TestSeeds only a quarter of the seeds have workers that notice their pauses, and none of those has riders.
+// In TestSeeds only a quarter of the seeds have workers that notice their pauses, and none of those has piggybacks.
 func TestSeedsWithWaryWorkers(t *testing.T) {
 	opt := options()
 	opt.Wary = true

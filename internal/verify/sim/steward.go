@@ -21,7 +21,7 @@ type stewardship struct {
 	*process
 	keeper    *keeper.Keeper
 	number    int      // among the keepers
-	own       *gateway // its courier
+	own       *gateway // its group client
 	client    *catalog.Client
 	setGroups func([]group.Group)
 	listed    map[group.ID]group.Group
@@ -29,11 +29,11 @@ type stewardship struct {
 
 func (w *world) startSteward(i int, k *keeper.Keeper, setGroups func([]group.Group)) *disks.Steward {
 	p := w.keepers[i]
-	s := &stewardship{process: p, keeper: k, number: i, own: w.startCourier(p.name+"'s", p.host), setGroups: setGroups, listed: map[group.ID]group.Group{}}
+	s := &stewardship{process: p, keeper: k, number: i, own: w.startGroupClient(p.name+"'s", p.host), setGroups: setGroups, listed: map[group.ID]group.Group{}}
 	s.client = catalog.NewClient(s, catalog.Config{Shards: s, Random: p.loop.Rand().Uint64})
 	tasks := task.NewPool(context.Background(), p.loop, p.post)
 	w.pools = append(w.pools, tasks)
-	return disks.Start(disks.Options{Tasks: tasks, Keeper: s, Shards: s, Courier: s, Catalog: s.client, Logger: p.log, MoveAfter: moveAfter})
+	return disks.Start(disks.Options{Tasks: tasks, Keeper: s, Shards: s, GroupClient: s, Catalog: s.client, Logger: p.log, MoveAfter: moveAfter})
 }
 
 func (s *stewardship) UpdateGroups(changed []group.Group, gone []group.ID) {

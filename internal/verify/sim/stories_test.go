@@ -43,7 +43,7 @@ func TestStory(t *testing.T) {
 		{"old test of a claim proves a later read", oldTestProvesALaterRead},
 		{"twins split a frame", twinsSplitAFrame},
 		{"read repeated while its answer travels", readRepeatedWhileItsAnswerTravels},
-		{"one follower relays for two couriers", oneFollowerRelaysForTwoCouriers},
+		{"one follower relays for two group clients", oneFollowerRelaysForTwoGroupClients},
 
 		{"one dies in a power cut", oneDiesInAPowerCut},
 		{"restart beside two dead", restartBesideTwoDead},
@@ -116,14 +116,14 @@ func TestStory(t *testing.T) {
 		{"two workers outlive their disks", twoWorkersOutliveTheirDisks},
 		{"only followers remember", onlyFollowersRemember},
 		{"only a worker remembers the term", onlyAWorkerRemembersTheTerm},
-		{"memo outlives its worker", memoOutlivesItsWorker},
-		{"shards restart again before the memo", shardsRestartAgainBeforeTheMemo},
-		{"memo shows a gap", memoShowsAGap},
+		{"saved tail outlives its worker", savedTailOutlivesItsWorker},
+		{"shards restart again before the saved tail", shardsRestartAgainBeforeTheSavedTail},
+		{"saved tail shows a gap", savedTailShowsAGap},
 		{"gap is accepted", gapIsAccepted},
-		{"acceptance draws on memos", acceptanceDrawsOnMemos},
+		{"acceptance draws on saved tails", acceptanceDrawsOnSavedTails},
 		{"gap's acceptance is cut short", gapsAcceptanceIsCutShort},
-		{"memo from before an acceptance", memoFromBeforeAnAcceptance},
-		{"memo of an ordinary loss", memoOfAnOrdinaryLoss},
+		{"saved tail from before an acceptance", savedTailFromBeforeAnAcceptance},
+		{"saved tail of an ordinary loss", savedTailOfAnOrdinaryLoss},
 		{"log is misread for one start", logIsMisreadForOneStart},
 		{"snapshot is misread for one start", snapshotIsMisreadForOneStart},
 		{"snapshot is gone for good", snapshotIsGoneForGood},
@@ -142,7 +142,7 @@ func TestStory(t *testing.T) {
 		{"old acceptance has yet to leap", oldAcceptanceHasYetToLeap},
 		{"follower misses a leap", followerMissesALeap},
 		{"acceptance overtakes a rejoin", acceptanceOvertakesARejoin},
-		{"acceptance overtakes a search for memos", acceptanceOvertakesASearchForMemos},
+		{"acceptance overtakes a search for saved tails", acceptanceOvertakesASearchForSavedTails},
 
 		{"real disks return after an acceptance", realDisksReturnAfterAnAcceptance},
 		{"predecessor is asked for a write", predecessorIsAskedForAWrite},
@@ -284,9 +284,9 @@ func readRepeatedWhileItsAnswerTravels(s *stage) {
 	s.try(third)
 }
 
-// Neither gateway reaches A. Their couriers count alike, so their calls have the same
-// serials, and only the courier's name says whose a reply is.
-func oneFollowerRelaysForTwoCouriers(s *stage) {
+// Neither gateway reaches A. Their group clients count alike, so their calls have the same
+// serials, and only the group client's name says whose a reply is.
+func oneFollowerRelaysForTwoGroupClients(s *stage) {
 	a := s.elect(A)
 	s.bar(either(s.through(0), s.through(1)), either(from(a), to(a)))
 	first, second := s.ask(0, "s1", open), s.ask(1, "s2", open)

@@ -8,7 +8,7 @@ import (
 )
 
 // A straggler is a gateway that is behind with the news, and sends its calls to leaders
-// that have been deposed. A real courier asks all round and soon knows better, so by
+// that have been deposed. A real group client asks all round and soon knows better, so by
 // itself it would seldom put a stale leader to the test.
 type straggler struct {
 	*process
@@ -48,7 +48,7 @@ func (s *straggler) ask(k *instance, op *operation) {
 	w.open(op, s.name, func() {})
 	request := op.Request
 	request.Group = op.route.ID
-	request.Courier, request.Serial = s.name, uint64(len(s.calls))
+	request.GroupClient, request.Serial = s.name, uint64(len(s.calls))
 	request.Wall = genesis + w.now.Milliseconds()
 	s.calls = append(s.calls, op)
 	w.passLetter(letter{s.process, k.Slot.Address(), mail.Encode(&request)}, k.process)

@@ -12,7 +12,7 @@ import (
 
 // A state machine learns of an outage only from a timer that is late.
 func TestNoTimerIsStampedWhileItsGroupCannotCommit(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.errands, p.storeDelay = true, delay.Latency{P50: ms, P99: 2 * ms} }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.errands, p.storeDelay = true, delay.Latency{P50: ms, P99: 2 * ms} }, func(d idleGroups) {
 		d.askNow(d.setTimer(800*ms), 0)
 		for _, s := range d.shards {
 			s.hung = d.now + 1500*ms
@@ -32,7 +32,7 @@ func TestNoTimerIsStampedWhileItsGroupCannotCommit(t *testing.T) {
 
 // Bug TI5. So a timer is late only after an outage. Each of these is due before the last has been committed.
 func TestTimersAreOnTimeOnASlowStore(t *testing.T) {
-	withSleepers(t, 1, func(p *plan) { p.errands, p.idleAfter = true, 5*time.Second }, func(d dormitory) {
+	withSleepers(t, 1, func(p *plan) { p.errands, p.idleAfter = true, 5*time.Second }, func(d idleGroups) {
 		set := func(timer int, wait time.Duration) *operation {
 			op := d.setTimer(wait)
 			op.Body = fmt.Appendln(nil, "fill-later", timer, timer+1, wait.Milliseconds())
@@ -68,7 +68,7 @@ func TestNoTimerFiresWhileWritesAreTurnedAway(t *testing.T) {
 		s.r.latest().machine = errandLedger{}
 		s.rerun(errandLedger{}, 1)
 		s.openSailing()
-		d, set := dormitory{&service{world: s.world, r: s.r}}, false
+		d, set := idleGroups{&service{world: s.world, r: s.r}}, false
 		s.begin(d.setTimer(15*time.Second), s.gateways[0], func() { set = true })
 		s.must("the timer is set", func() bool { return set })
 		var refusals []*barrier

@@ -22,7 +22,7 @@ func worldWithNoRoute() *world {
 // One of the route's shards dies before it has any record, so its first group cannot go live.
 func TestACallToARouteThatIsThenPlacedAgainIsAnswered(t *testing.T) {
 	w := worldWithNoRoute()
-	s := dormitory{&service{w, t, w.catalog.route}}
+	s := idleGroups{&service{w, t, w.catalog.route}}
 	w.startKeeper(0, w.newHost("keeper1"))
 	w.changeMembers(func(*members.List) {})
 	s.demand("the machines are listed", patience, func() bool { return w.catalog.creations == 0 })

@@ -109,7 +109,7 @@ var clockGuards = []guard{
 		name: "machines-clock-counts-once",
 	},
 	{
-		name:  "courier-does-not-make-up-for-machine",
+		name:  "group-client-does-not-make-up-for-machine",
 		story: "two nodes and a gateway share a wrong clock",
 	},
 	{
@@ -194,9 +194,9 @@ var clockGuards = []guard{
 		symptom: `off keeps its workers`,
 	},
 	{
-		name:    "courier-is-third-clock-only-if-all-machines-are-named",
-		test:    test{"internal/node", "TestACourierMovesTheTimeOnOnlyFromAThirdMachine"},
-		symptom: `courier:0 want:0}: got [1-9]`,
+		name:    "group-client-is-third-clock-only-if-all-machines-are-named",
+		test:    test{"internal/node", "TestAGroupClientMovesTheTimeOnOnlyFromAThirdMachine"},
+		symptom: `groupClient:0 want:0}: got [1-9]`,
 	},
 	{
 		name:    "logged-time-that-is-far-ahead-runs-on",

@@ -53,8 +53,8 @@ var crewGuards = []guard{
 		symptom: `route-1 has moved from|the routes have 1 crews`,
 	},
 	{
-		name:    "courier-follows-only-later-move",
-		test:    test{"internal/groupclient", "TestACallerThatHasNotHeardOfAMoveLeadsNoCourierBack"},
+		name:    "group-client-follows-only-later-move",
+		test:    test{"internal/groupclient", "TestACallerThatHasNotHeardOfAMoveLeadsNoGroupClientBack"},
 		symptom: `call 2 has gone astray`,
 	},
 }

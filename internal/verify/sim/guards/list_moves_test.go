@@ -103,8 +103,8 @@ var moveGuards = []guard{
 		symptom: `UNSAFE`,
 	},
 	{
-		name:    "heir-is-given-old-records-memos",
-		test:    test{"internal/verify/sim", "TestStoriesOfMoves/only the old record's memo has a sale"},
+		name:    "heir-is-given-old-records-saved-tails",
+		test:    test{"internal/verify/sim", "TestStoriesOfMoves/only the old record's saved tail has a sale"},
 		symptom: `UNSAFE`,
 	},
 	{

@@ -128,7 +128,7 @@ var nodeGuards = []guard{
 	},
 	{
 		name:    "reply-names-its-call",
-		test:    test{"internal/groupclient", "TestAResumedCourierTakesNoAnswerToItsLaterSelf"},
+		test:    test{"internal/groupclient", "TestAResumedGroupClientTakesNoAnswerToItsLaterSelf"},
 		symptom: `another call's answer`,
 	},
 	{
@@ -149,8 +149,8 @@ var nodeGuards = []guard{
 		story: "old entry proves a later read",
 	},
 	{
-		name:  "relayed-reply-names-its-own-courier",
-		story: "one follower relays for two couriers",
+		name:  "relayed-reply-names-its-own-group-client",
+		story: "one follower relays for two group clients",
 	},
 	{
 		name: "write-is-answered-only-once-it-is-committed",
@@ -234,7 +234,7 @@ var nodeGuards = []guard{
 		symptom: `waiting until all rejoin`,
 	},
 	{
-		name:  "lost-record-is-given-memo",
+		name:  "lost-record-is-given-saved-tail",
 		story: "only followers remember",
 	},
 	{
@@ -253,11 +253,11 @@ var nodeGuards = []guard{
 		symptom: `UNSAFE: survival: .* is committed, and only`,
 	},
 	{
-		name:  "worker-remembers-until-its-memo-is-stored",
-		story: "shards restart again before the memo",
+		name:  "worker-remembers-until-its-saved-tail-is-stored",
+		story: "shards restart again before the saved tail",
 	},
 	{
-		name:    "leader-answers-no-courier-that-knows-of-entry-which-it-lacks",
+		name:    "leader-answers-no-group-client-that-knows-of-entry-which-it-lacks",
 		test:    test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteStopsTheRoute"},
 		symptom: `UNSAFE: the gateway that saw the sailing open answers`,
 	},

@@ -22,8 +22,8 @@ var provisionGuards = []guard{
 		symptom: `\d+ records are intact, and \d+ unreachable`,
 	},
 	{
-		name:    "accepted-loss-takes-no-memo-from-before-earlier-one",
-		test:    test{"internal/records", "TestAnAcceptedLossKeepsWhatMemosHold"},
+		name:    "accepted-loss-takes-no-saved-tail-from-before-earlier-one",
+		test:    test{"internal/records", "TestAnAcceptedLossKeepsWhatSavedTailsHold"},
 		symptom: `has entries of the terms \[1 5\]`,
 	},
 	{
@@ -76,8 +76,8 @@ var provisionGuards = []guard{
 		symptom: `the log of node . is offered`,
 	},
 	{
-		name:    "accepted-loss-draws-on-memos",
-		test:    test{"internal/records", "TestAnAcceptedLossKeepsWhatMemosHold"},
+		name:    "accepted-loss-draws-on-saved-tails",
+		test:    test{"internal/records", "TestAnAcceptedLossKeepsWhatSavedTailsHold"},
 		symptom: `has entries of the terms`,
 	},
 	{

@@ -42,12 +42,12 @@ var rejoinGuards = []guard{
 		story: "majority unmounted",
 	},
 	{
-		name:  "gap-that-memo-shows-stops-route",
-		story: "memo shows a gap",
+		name:  "gap-that-saved-tail-shows-stops-route",
+		story: "saved tail shows a gap",
 	},
 	{
-		name:    "most-up-to-date-memo-is-one-that-is-taken",
-		test:    test{"internal/records", "TestAnOlderMemoDoesNotShutOutANewerOne"},
+		name:    "most-up-to-date-saved-tail-is-one-that-is-taken",
+		test:    test{"internal/records", "TestAnOlderSavedTailDoesNotShutOutANewerOne"},
 		symptom: `has a log up to entry \d+ of term`,
 	},
 	{

@@ -28,7 +28,7 @@ var sleepGuards = []guard{
 		symptom: `a hold is held`,
 	},
 	{
-		name:    "keeper-that-abstains-recalls-nothing-from-shifts",
+		name:    "keeper-that-abstains-recalls-nothing-from-dynamic-crews",
 		test:    test{"internal/verify/sim", "TestAKeeperThatAbstainsSendsAwayNoNodeOfItsStandIn"},
 		symptom: `has no answer`,
 	},
@@ -38,7 +38,7 @@ var sleepGuards = []guard{
 		symptom: `routes as down`,
 	},
 	{
-		name:    "no-shift-is-opened-that-has-no-room",
+		name:    "no-dynamic-crew-is-opened-that-has-no-room",
 		test:    test{"internal/verify/sim", "TestWhereTheRoomIsKnownNoSleeperWaitsForARefusal"},
 		symptom: `a sleeper's record has rejoined|has no answer`,
 	},
@@ -78,7 +78,7 @@ var sleepGuards = []guard{
 		symptom: `an old proof has served a later follower`,
 	},
 	{
-		name:    "courier-remembers-last-write-of-sleeper",
+		name:    "group-client-remembers-last-write-of-sleeper",
 		test:    test{"internal/groupclient", "TestOfASleeperOnlyTheLastWriteIsRemembered"},
 		symptom: `the last write is forgotten`,
 	},

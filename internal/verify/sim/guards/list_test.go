@@ -8,7 +8,7 @@ var guards = slices.Concat(
 	checksumGuards,
 	clockGuards,
 	clusterGuards, machineGuards,
-	courierGuards,
+	groupClientGuards,
 	deleterGuards,
 	diskstoreGuards,
 	healingGuards, keeperGuards, crewGuards, moveGuards,

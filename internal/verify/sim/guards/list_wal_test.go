@@ -77,17 +77,17 @@ var walGuards = []guard{
 		symptom: `mended is true`,
 	},
 	{
-		name:  "memo-stays-while-its-record-is-lost",
-		story: "memo outlives its worker",
+		name:  "saved-tail-stays-while-its-record-is-lost",
+		story: "saved tail outlives its worker",
 	},
 	{
-		name:    "memo-that-cannot-be-taken-stops-route",
-		test:    test{"internal/records", "TestAMemoThatDoesNotJoinTheLogStopsTheGroup"},
+		name:    "saved-tail-that-cannot-be-taken-stops-route",
+		test:    test{"internal/records", "TestASavedTailThatDoesNotJoinTheLogStopsTheGroup"},
 		symptom: `the nodes say "", and an operator is offered a loss: false`,
 	},
 	{
-		name:    "memo-is-cut-to-fit-one-write",
-		test:    test{"internal/records", "TestALogThatNoWriteHoldsLeavesAMemo"},
+		name:    "saved-tail-is-cut-to-fit-one-write",
+		test:    test{"internal/records", "TestALogThatNoWriteHoldsLeavesASavedTail"},
 		symptom: `the nodes say "", and an operator is offered a loss: false`,
 	},
 	{
@@ -116,18 +116,18 @@ var walGuards = []guard{
 		symptom: `what it held is not found`,
 	},
 	{
-		name:    "memo-from-before-accepted-loss-does-not-count",
-		test:    test{"internal/node/wal", "TestAMemoCountsOnlyInItsEra"},
-		symptom: `the memo is misjudged when the loss has been accepted`,
+		name:    "saved-tail-from-before-accepted-loss-does-not-count",
+		test:    test{"internal/node/wal", "TestASavedTailCountsOnlyInItsEra"},
+		symptom: `the saved tail is misjudged when the loss has been accepted`,
 	},
 	{
-		name:    "memo-extends-only-log-that-it-joins",
-		test:    test{"internal/node/wal", "TestALogIsExtendedFromAMemo"},
-		symptom: `a memo from another log leaves`,
+		name:    "saved-tail-extends-only-log-that-it-joins",
+		test:    test{"internal/node/wal", "TestALogIsExtendedFromASavedTail"},
+		symptom: `a saved tail from another log leaves`,
 	},
 	{
-		name:    "memo-never-makes-log-less-up-to-date",
-		test:    test{"internal/node/wal", "TestALogIsExtendedFromAMemo"},
+		name:    "saved-tail-never-makes-log-less-up-to-date",
+		test:    test{"internal/node/wal", "TestALogIsExtendedFromASavedTail"},
 		symptom: `in an older term leaves`,
 	},
 	{
@@ -140,14 +140,14 @@ var walGuards = []guard{
 		story: "shards restart again before the mark",
 	},
 	{
-		name:    "rewrite-that-is-asked-for-does-not-crowd-out-memo",
-		test:    test{"internal/node/wal", "TestAMemoIsNotCrowdedOutByARewrite"},
-		symptom: `a peer has misread it: .* beside 0 memos`,
+		name:    "rewrite-that-is-asked-for-does-not-crowd-out-saved-tail",
+		test:    test{"internal/node/wal", "TestASavedTailIsNotCrowdedOutByARewrite"},
+		symptom: `a peer has misread it: .* beside 0 saved tails`,
 	},
 	{
-		name:    "rewrite-of-many-values-does-not-crowd-out-memo",
-		test:    test{"internal/node/wal", "TestAMemoIsNotCrowdedOutByARewrite"},
-		symptom: `too many values: .* beside 0 memos`,
+		name:    "rewrite-of-many-values-does-not-crowd-out-saved-tail",
+		test:    test{"internal/node/wal", "TestASavedTailIsNotCrowdedOutByARewrite"},
+		symptom: `too many values: .* beside 0 saved tails`,
 	},
 	{
 		name:    "short-read-that-may-have-missed-something-is-not-taken-for-record",

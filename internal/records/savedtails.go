@@ -7,9 +7,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/wal"
 )
 
-// checkMemos finds out whether a group waits though only a minority of its records are lost. It
-// does if no majority is trusted, and a memo shows a gap or cannot be taken: see package rejoin.
-func (p Provisioner) checkMemos(inv Inventory, done func(Inventory)) {
+// checkSavedTails finds out whether a group waits though only a minority of its records are lost. It
+// does if no majority is trusted, and a saved tail shows a gap or cannot be taken: see package rejoin.
+func (p Provisioner) checkSavedTails(inv Inventory, done func(Inventory)) {
 	var views []wal.View
 	trusted := 0
 	for _, r := range inv.Records {
@@ -33,15 +33,15 @@ func (p Provisioner) checkMemos(inv Inventory, done func(Inventory)) {
 			if loaded = append(loaded, r); len(loaded) < len(views) {
 				return
 			}
-			inv.gap = stopsForAMemo(views, loaded)
+			inv.gap = stopsForASavedTail(views, loaded)
 			done(inv)
 		})
 	}
 }
 
-func stopsForAMemo(views []wal.View, records []wal.Record) bool {
+func stopsForASavedTail(views []wal.View, records []wal.Record) bool {
 	for _, holder := range records {
-		for _, m := range holder.Memos {
+		for _, m := range holder.SavedTails {
 			// Of several logs that are equally up to date, the rejoins may take any.
 			refuses := func(r wal.Record) bool { return isBest(r.View, views) && r.CannotTake(m) }
 			if m.ShowsGap(views) || m.Counts(views) && slices.ContainsFunc(records, refuses) {
@@ -57,16 +57,16 @@ func isBest(v wal.View, views []wal.View) bool {
 	return !v.Lost() && !slices.ContainsFunc(views, func(other wal.View) bool { return !other.Lost() && !v.IsUpToDate(other.Head) })
 }
 
-// extend returns a log, and then those that memos make of it, with the most up to date last. One
-// memo may lead up to the next. None extends a log whose era shows that the memo has been given up.
-func extend(base wal.Record, memos []wal.Memo) []wal.Record {
-	slices.SortStableFunc(memos, func(a, b wal.Memo) int {
+// extend returns a log, and then those that saved tails make of it, with the most up to date last. One
+// saved tail may lead up to the next. None extends a log whose era shows that the saved tail has been given up.
+func extend(base wal.Record, savedTails []wal.SavedTail) []wal.Record {
+	slices.SortStableFunc(savedTails, func(a, b wal.SavedTail) int {
 		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.Last, b.Last))
 	})
 	logs := []wal.Record{base}
-	for _, m := range memos {
+	for _, m := range savedTails {
 		for _, l := range logs {
-			//guard:accepted-loss-takes-no-memo-from-before-earlier-one m.Era >= l.Era => true
+			//guard:accepted-loss-takes-no-saved-tail-from-before-earlier-one m.Era >= l.Era => true
 			if extended, ok := l.Extended(m); ok && m.Era >= l.Era {
 				extended.Era = m.Era
 				logs = append(logs, extended)

@@ -30,18 +30,18 @@ func entriesOf(terms []uint64, size int) (all []wal.Entry) {
 
 // A loss is a group of suspects in era 2 with the same log, but for the first few, whose disks are empty.
 type loss struct {
-	terms   []uint64
-	size    int // of each entry
-	wiped   int
-	memos   []memory            // of the first nodes
-	erasAgo wal.Era             // when the memos were made
-	then    func(last *wal.Log) // befalls the last node, whose log is longer by extra
-	extra   []uint64
+	terms      []uint64
+	size       int // of each entry
+	wiped      int
+	savedTails []memory            // of the first nodes
+	erasAgo    wal.Era             // when the saved tails were made
+	then       func(last *wal.Log) // befalls the last node, whose log is longer by extra
+	extra      []uint64
 }
 
 func (s loss) stage(t *testing.T) bed {
 	b := newBed(t, 5)
-	had := make([]wal.Mark, len(s.memos))
+	had := make([]wal.Mark, len(s.savedTails))
 	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
 		for _, l := range logs {
 			l.Join(2, 9) // the epoch of an earlier boot
@@ -52,7 +52,7 @@ func (s loss) stage(t *testing.T) bed {
 		done()
 	})
 	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
-		for i, m := range s.memos {
+		for i, m := range s.savedTails {
 			root := state.Root{LogIndex: uint64(m.start)}
 			if m.start > 0 {
 				root.Term = m.terms[m.start-1]
@@ -107,7 +107,7 @@ func (b bed) rejoinsWith(terms []uint64) {
 func ones(n int) []uint64 { return slices.Repeat([]uint64{1}, n) }
 
 // Bug V10.
-func TestAnAcceptedLossKeepsWhatMemosHold(t *testing.T) {
+func TestAnAcceptedLossKeepsWhatSavedTailsHold(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow")
 	}
@@ -115,33 +115,33 @@ func TestAnAcceptedLossKeepsWhatMemosHold(t *testing.T) {
 		loss
 		want []uint64
 	}{
-		"after an intact log":           {loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 1}}}, ones(4)},
-		"in the place of its end":       {loss{terms: ones(3), wiped: 3, memos: []memory{{[]uint64{1, 2}, 0}}}, []uint64{1, 2}},
-		"after a log that is behind":    {loss{terms: ones(2), wiped: 4, memos: []memory{{ones(4), 2}}, then: (*wal.Log).Lose}, ones(4)},
-		"after a log that was given up": {loss{terms: ones(2), wiped: 4, memos: []memory{{ones(4), 2}}, then: (*wal.Log).Abandon}, ones(4)},
-		"with no log left":              {loss{terms: ones(2), wiped: 5, memos: []memory{{ones(3), 0}, {ones(4), 0}}}, ones(4)},
-		"too much for one write":        {loss{terms: ones(5), size: largeEntry, wiped: 3, memos: []memory{{ones(10), 5}}}, ones(10)},
+		"after an intact log":           {loss{terms: ones(2), wiped: 3, savedTails: []memory{{ones(4), 1}}}, ones(4)},
+		"in the place of its end":       {loss{terms: ones(3), wiped: 3, savedTails: []memory{{[]uint64{1, 2}, 0}}}, []uint64{1, 2}},
+		"after a log that is behind":    {loss{terms: ones(2), wiped: 4, savedTails: []memory{{ones(4), 2}}, then: (*wal.Log).Lose}, ones(4)},
+		"after a log that was given up": {loss{terms: ones(2), wiped: 4, savedTails: []memory{{ones(4), 2}}, then: (*wal.Log).Abandon}, ones(4)},
+		"with no log left":              {loss{terms: ones(2), wiped: 5, savedTails: []memory{{ones(3), 0}, {ones(4), 0}}}, ones(4)},
+		"too much for one write":        {loss{terms: ones(5), size: largeEntry, wiped: 3, savedTails: []memory{{ones(10), 5}}}, ones(10)},
 		"after a log that is not the best": {
-			loss{terms: ones(2), extra: []uint64{2}, wiped: 3, memos: []memory{{[]uint64{1, 1, 3}, 2}}}, []uint64{1, 1, 3}},
+			loss{terms: ones(2), extra: []uint64{2}, wiped: 3, savedTails: []memory{{[]uint64{1, 1, 3}, 2}}}, []uint64{1, 1, 3}},
 		"one leads up to the next, past a third": {
-			loss{terms: ones(1), wiped: 3, memos: []memory{{[]uint64{1, 1, 1, 3}, 3}, {[]uint64{1, 2}, 0}, {ones(3), 1}}}, []uint64{1, 1, 1, 3}},
-		"up to a gap": {loss{terms: ones(1), wiped: 2, memos: []memory{{ones(6), 5}, {ones(3), 1}}}, ones(3)},
+			loss{terms: ones(1), wiped: 3, savedTails: []memory{{[]uint64{1, 1, 1, 3}, 3}, {[]uint64{1, 2}, 0}, {ones(3), 1}}}, []uint64{1, 1, 1, 3}},
+		"up to a gap": {loss{terms: ones(1), wiped: 2, savedTails: []memory{{ones(6), 5}, {ones(3), 1}}}, ones(3)},
 		"across a gap, from a log that is behind": {
-			loss{terms: ones(1), extra: ones(2), wiped: 1, memos: []memory{{ones(5), 3}}, then: (*wal.Log).Lose}, ones(5)},
-		"but not a shorter log":   {loss{terms: ones(2), extra: ones(2), wiped: 3, memos: []memory{{ones(3), 0}}}, ones(4)},
-		"nor what was given up":   {loss{terms: ones(2), wiped: 3, memos: []memory{{[]uint64{1, 5}, 0}}, erasAgo: 1}, ones(2)},
-		"nor what follows a hole": {loss{terms: ones(2), wiped: 3, memos: []memory{{ones(5), 3}}}, ones(2)},
+			loss{terms: ones(1), extra: ones(2), wiped: 1, savedTails: []memory{{ones(5), 3}}, then: (*wal.Log).Lose}, ones(5)},
+		"but not a shorter log":   {loss{terms: ones(2), extra: ones(2), wiped: 3, savedTails: []memory{{ones(3), 0}}}, ones(4)},
+		"nor what was given up":   {loss{terms: ones(2), wiped: 3, savedTails: []memory{{[]uint64{1, 5}, 0}}, erasAgo: 1}, ones(2)},
+		"nor what follows a hole": {loss{terms: ones(2), wiped: 3, savedTails: []memory{{ones(5), 3}}}, ones(2)},
 	} {
 		t.Run(name, func(t *testing.T) { c.stage(t).goesOnFrom(c.want) })
 	}
 }
 
 // Bugs V10 and V20. Someone takes one of the new records after the inspection, so the copy does not get to that one.
-func TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold(t *testing.T) {
+func TestAnAcceptanceThatIsRepeatedKeepsWhatSavedTailsHold(t *testing.T) {
 	for name, then := range map[string]func(*wal.Log){"intact": nil, "behind": (*wal.Log).Lose} {
 		for _, taken := range []group.Node{1, 4, 5} {
 			t.Run(name, func(t *testing.T) {
-				b := loss{terms: ones(1), extra: ones(1), wiped: 3, memos: []memory{{ones(4), 2}}, then: then}.stage(t)
+				b := loss{terms: ones(1), extra: ones(1), wiped: 3, savedTails: []memory{{ones(4), 2}}, then: then}.stage(t)
 				b.choose(b)
 				b.succeedInTwoTries(taken).rejoinsWith(ones(4))
 			})
@@ -184,7 +184,7 @@ func TestTheLossOfManyLongLogsIsAccepted(t *testing.T) {
 		t.Skip("it is slow")
 	}
 	t.Parallel()
-	b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 2}}}.stage(t)
+	b := loss{terms: ones(2), wiped: 3, savedTails: []memory{{ones(4), 2}}}.stage(t)
 	shards := &busyShards{Shards: b.shards}
 	losses, _ := Survey(t.Context(), shards, slices.Repeat([]group.Group{b.group}, 50)...)
 	for _, inv := range losses {

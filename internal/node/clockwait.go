@@ -15,17 +15,17 @@ import (
 // PathAsksTime tells the simulator of each round in which the peers are asked the time.
 const PathAsksTime = "a request waits for the time"
 
-// A lobby is where requests wait until the peers have told the time since they came.
+// A clock wait is where requests wait until the peers have told the time since they came.
 //
 // A machine may have been frozen with both its clocks, and the leader's readings are then older than
-// they seem. The request's courier may have been frozen too, on this machine or another, so only news
+// they seem. The request's group client may have been frozen too, on this machine or another, so only news
 // from the peers can show that. It must come before the stamp: an entry that has been proposed may be
 // committed whatever the leader learns later, and a follower cannot tell it from a late letter.
 //
-// All the leaders that share a clock share a lobby, and one round serves them all. Any message from a
-// peer tells the time, so a read whose proof goes in frames needs no round at all. Nor does a write whose courier
+// All the leaders that share a clock share a clock wait, and one round serves them all. Any message from a
+// peer tells the time, so a read whose proof goes in frames needs no round at all. Nor does a write whose group client
 // has had the time told: see cue.go.
-type lobby struct {
+type clockWait struct {
 	clock   *clock
 	crew    Crew
 	waiting []arrival
@@ -46,13 +46,13 @@ type arrival struct {
 	nonce   uint64 // of a write that came with cues
 }
 
-// leave sets to work on a request that has been taken out of the lobby.
+// leave sets to work on a request that has been taken out of the clock wait.
 func (a arrival) leave() {
 	l := a.leader
-	switch l.inLobby--; {
+	switch l.inClockWait--; {
 	case l.job.Loop.Closed():
 	case a.number != 0:
-		l.readIndex.leftLobby(a.number)
+		l.readIndex.leftClockWait(a.number)
 	default:
 		l.begin(a.request)
 	}
@@ -60,7 +60,7 @@ func (a arrival) leave() {
 
 // receive begins a request that the leader has taken on, at once if nobody could show a freeze.
 func (l *leader) receive(r *mail.Request) {
-	b, c := l.node.lobby, l.node.clock
+	b, c := l.node.clockWait, l.node.clock
 	//guard:request-from-another-machine-waits-for-peers-clocks c.selfSufficient(l.now()) => r.Host != c.host || c.selfSufficient(l.now())
 	if c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) {
 		c.doubt(l.now() + 1)
@@ -85,13 +85,13 @@ func (l *leader) receive(r *mail.Request) {
 	if (a.number == 0 || !l.readIndex.framed()) && (a.nonce == 0 || l.node.crowded()) {
 		b.wanted = a.at
 	}
-	l.inLobby++
+	l.inClockWait++
 	b.waiting = append(b.waiting, a)
 	b.timer.Within(0)
 }
 
 // heard is told that a peer has shown its clock.
-func (b *lobby) heard() {
+func (b *clockWait) heard() {
 	if len(b.waiting) > 0 {
 		b.timer.Within(0)
 	}
@@ -99,7 +99,7 @@ func (b *lobby) heard() {
 
 // serve serves the requests that have waited enough, and asks the time for the rest. If too few
 // peers answer, a request goes on without the older readings, and may then wait for the time like any other.
-func (b *lobby) serve() {
+func (b *clockWait) serve() {
 	c, now := b.clock, b.clock.loop.Now()
 	for cleared := time.Duration(-1); len(b.waiting) > 0; {
 		first := b.waiting[0]
@@ -136,7 +136,7 @@ func (b *lobby) serve() {
 // askTime sees to it that a round leaves after the first request came. To spare the mail, it goes only to
 // as many peers as make a quorum. If their answers are late or do not suffice, the next rounds go to all.
 // None leaves while the answers to heartbeats may be on their way, so in slow mail the ticks do the asking.
-func (b *lobby) askTime(first arrival) {
+func (b *clockWait) askTime(first arrival) {
 	l, now, delay := first.leader, b.clock.loop.Now(), b.crew.Delay()
 	b.widen = b.giveUpCues() || b.widen
 	next := l.beat + 2*delay
@@ -171,7 +171,7 @@ func (b *lobby) askTime(first arrival) {
 }
 
 // ask begins a round in a leader's name, and returns its moment.
-func (b *lobby) ask(l *leader) time.Duration {
+func (b *clockWait) ask(l *leader) time.Duration {
 	l.node.reached(PathAsksTime)
 	for _, n := range b.clock.group.Nodes() {
 		if n != b.clock.self && (b.few == nil || slices.Contains(b.few, n)) {
@@ -182,7 +182,7 @@ func (b *lobby) ask(l *leader) time.Duration {
 }
 
 // roundOverdue returns when the answers to the last round should have come. Slow mail is not made slower by repeats.
-func (b *lobby) roundOverdue() time.Duration {
+func (b *clockWait) roundOverdue() time.Duration {
 	wait := health.Doubt
 	if b.few != nil {
 		wait = health.Call
@@ -209,7 +209,7 @@ func (c *clock) quickest(now time.Duration) (few []group.Node) {
 }
 
 // awaitsStragglers reports whether a quorum has told the time for the first request, which waits for more clocks yet.
-func (b *lobby) awaitsStragglers() bool {
+func (b *clockWait) awaitsStragglers() bool {
 	if len(b.waiting) == 0 {
 		return false
 	}
@@ -270,12 +270,12 @@ func (c *clock) confirmSince(moment time.Duration) bool {
 	return settled
 }
 
-// estimate returns the time by the nodes' readings, with the couriers' if they leave doubt.
+// estimate returns the time by the nodes' readings, with the group clients' if they leave doubt.
 func (c *clock) estimate(now time.Duration) (int64, bool) {
 	if t, ok := c.bracket(now, reading{}); ok {
 		return t, true
 	}
-	return c.bracket(now, c.couriers)
+	return c.bracket(now, c.groupClients)
 }
 
 // forgetBefore drops the readings that were asked for before a moment, and those still on their way.

@@ -1,7 +1,7 @@
 package guards
 
 // The guards of calls on their way to a node and its shard.
-var courierGuards = []guard{
+var groupClientGuards = []guard{
 	{
 		name: "read-joins-only-request-that-has-not-been-sent",
 		code: []string{`
@@ -60,7 +60,7 @@ var courierGuards = []guard{
 		story: "another group acknowledges",
 	},
 	{
-		name: "courier-knows-group-by-its-id-and-not-its-name",
+		name: "group-client-knows-group-by-its-id-and-not-its-name",
 		code: []string{`
 			for _, known := range c.groups {
 				if known.Name == g.Name {
@@ -120,7 +120,7 @@ var courierGuards = []guard{
 		symptom: `grows past the reader: got "abcyz"`,
 	},
 	{
-		name:    "idle-courier-says-what-it-knows",
+		name:    "idle-group-client-says-what-it-knows",
 		test:    test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteNeedsNoCall"},
 		symptom: `UNSAFE: the route goes on`,
 	},

@@ -1,7 +1,7 @@
 // Package groupclient carries a request to a group's leader and brings back its
 // outcome: it finds the leader, repeats what goes unanswered, and alerts the
 // followers of a leader that has gone quiet. If they hear that leader and the
-// courier does not, it has one of them relay its calls. If it hears none of
+// group client does not, it has one of them relay its calls. If it hears none of
 // the nodes, it has their keeper do that.
 package groupclient
 
@@ -38,8 +38,8 @@ const (
 	lastRetry  = 4 * firstRetry
 )
 
-// A Courier is a pure core: it runs on a loop. Client wraps one for goroutines.
-type Courier struct {
+// A Core is a pure core: it runs on a loop. Client wraps one for goroutines.
+type Core struct {
 	// Linger is the longest that a read waits for others to share its request.
 	Linger time.Duration
 	// Crowded, if set, is told when it calls so many groups of one crew that their workers are: see group.Crowded.
@@ -101,9 +101,9 @@ type destination struct {
 
 	gate    *gate // its leader's
 	lines   [lineCount]line
-	elected time.Duration // when the courier heard of its leader's term
+	elected time.Duration // when the group client heard of its leader's term
 
-	committed mail.Place // see node/hearsay.go
+	committed mail.Place // see node/highwater.go
 	toRemind  group.Node
 	deleted   bool
 	skew      state.Skew // see nameWrite
@@ -124,7 +124,7 @@ type call struct {
 	queue      *queue
 	prev, next *call
 	asked      uint64        // the term whose leader was last asked
-	after      uint64        // the courier's latest serial at that time
+	after      uint64        // the group client's latest serial at that time
 	mailed     time.Duration // and that time
 	askedRival bool
 	wait       time.Duration
@@ -143,12 +143,12 @@ type call struct {
 	timed  time.Duration // when it was then repeated as lost, or 0
 }
 
-// New returns a courier. Its driver listens at Address and calls Deliver.
-func New(l *loop.Loop, s mailbox.Sender) *Courier {
-	c := &Courier{
+// New returns a group client. Its driver listens at Address and calls Deliver.
+func New(l *loop.Loop, s mailbox.Sender) *Core {
+	c := &Core{
 		Linger: defaultLinger,
-		// A name of its own keeps a reply to an earlier courier, however late,
-		// from being taken for the reply to one of this courier's calls.
+		// A name of its own keeps a reply to an earlier group client, however late,
+		// from being taken for the reply to one of this group client's calls.
 		name:   "c" + strconv.FormatUint(l.Rand().Uint64(), 36),
 		loop:   l,
 		out:    mail.NewOutbox(l, s),
@@ -164,17 +164,17 @@ func New(l *loop.Loop, s mailbox.Sender) *Courier {
 	return c
 }
 
-// SetHost says which machine the courier is on, so that leaders count its clock only once.
-func (c *Courier) SetHost(host uint32) { c.host = host }
+// SetHost says which machine the group client is on, so that leaders count its clock only once.
+func (c *Core) SetHost(host uint32) { c.host = host }
 
 // Address returns where replies arrive.
-func (c *Courier) Address() mailbox.Address {
+func (c *Core) Address() mailbox.Address {
 	return mailbox.Address{Lane: mailbox.AnyLane, Name: c.name}
 }
 
-// Do carries r to g, and calls done exactly once. It fills in r's Group, Courier,
+// Do carries r to g, and calls done exactly once. It fills in r's Group, GroupClient,
 // Serial and Tag, and gives a write with no ID one that expires. Reads and followers may share an outcome, so done must not change its bytes.
-func (c *Courier) Do(g group.Group, r mail.Request, done func(state.Outcome, error)) {
+func (c *Core) Do(g group.Group, r mail.Request, done func(state.Outcome, error)) {
 	c.do(g, r, done)
 }
 
@@ -184,7 +184,7 @@ type ticket struct {
 	read *sharedRead
 }
 
-func (c *Courier) do(g group.Group, r mail.Request, done func(state.Outcome, error)) (t ticket) {
+func (c *Core) do(g group.Group, r mail.Request, done func(state.Outcome, error)) (t ticket) {
 	if r.Recheck {
 		return ticket{call: c.start(g, r, done)}
 	}
@@ -207,7 +207,7 @@ var harmless = mail.Request{Verb: mail.History, From: math.MaxInt64, Limit: 1}
 
 // giveUp ends a call whose last caller has gone. If it ends the process that runs it,
 // every repeat would cost another worker.
-func (c *Courier) giveUp(t ticket) {
+func (c *Core) giveUp(t ticket) {
 	k := t.call
 	if t.read != nil {
 		k = t.read.leave()
@@ -224,9 +224,9 @@ func (c *Courier) giveUp(t ticket) {
 	}
 }
 
-func (c *Courier) start(g group.Group, r mail.Request, done func(state.Outcome, error)) *call {
+func (c *Core) start(g group.Group, r mail.Request, done func(state.Outcome, error)) *call {
 	c.serial++
-	r.Group, r.Courier, r.Host, r.Serial = g.ID, c.name, c.host, c.serial
+	r.Group, r.GroupClient, r.Host, r.Serial = g.ID, c.name, c.host, c.serial
 	d := c.destination(g)
 	if r.Verb == mail.Write && r.ID == "" {
 		done = c.nameWrite(d, &r.Command, done)
@@ -259,14 +259,14 @@ func (c *Courier) start(g group.Group, r mail.Request, done func(state.Outcome, 
 
 // patience returns how long a new call waits before it is late. When all groups are slow
 // none is, for repeats and searches would only make them slower.
-func (c *Courier) patience() time.Duration {
+func (c *Core) patience() time.Duration {
 	return min(max(health.Threshold(c.latency.Average()), firstRetry), lastRetry)
 }
 
 // destination returns what is known of a group.
-func (c *Courier) destination(g group.Group) *destination {
+func (c *Core) destination(g group.Group) *destination {
 	d := c.groups[g.ID]
-	//guard:courier-knows-group-by-its-id-and-not-its-name insert $1
+	//guard:group-client-knows-group-by-its-id-and-not-its-name insert $1
 	if d == nil {
 		d = &destination{locator: locator{Group: g, leader: 1}, toRemind: 1, searched: -findLeaderEvery, answered: -findLeaderEvery}
 		d.feeds = map[uint64]*feed{}
@@ -283,7 +283,7 @@ func (c *Courier) destination(g group.Group) *destination {
 	return d
 }
 
-func (c *Courier) ask(k *call) {
+func (c *Core) ask(k *call) {
 	if c.asleep(k.to) && !k.KeepsAwake() {
 		return
 	}
@@ -299,7 +299,7 @@ func (c *Courier) ask(k *call) {
 }
 
 // send mails a call to the leader, or to whoever is to relay it.
-func (c *Courier) send(k *call, via group.Node) {
+func (c *Core) send(k *call, via group.Node) {
 	k.mailed = c.loop.Now()
 	if k.Via = via; via == mail.ViaKeeper {
 		c.out.Send(k.to.Crew.Keeper(), &k.Request)
@@ -312,7 +312,7 @@ func (c *Courier) send(k *call, via group.Node) {
 // it may be waiting in a queue, and if every such call were repeated, the repeats
 // alone would keep that queue full. The oldest call is repeated regardless, since
 // it costs little and most groups have no other.
-func (c *Courier) retry(k *call) {
+func (c *Core) retry(k *call) {
 	if k.isAside() && c.loop.Now() < k.began+Deadline {
 		c.review(k)
 		return
@@ -369,7 +369,7 @@ func (c *Courier) retry(k *call) {
 }
 
 // mailAllowance returns how long a letter to a group, and its answer, may be in the mail just now.
-func (c *Courier) mailAllowance(d *destination) time.Duration {
+func (c *Core) mailAllowance(d *destination) time.Duration {
 	if !c.Echoes {
 		return 0
 	}
@@ -378,7 +378,7 @@ func (c *Courier) mailAllowance(d *destination) time.Duration {
 
 // askThrough tries a call through several followers at once. The one that brings back
 // the answer relays the calls after it.
-func (c *Courier) askThrough(k *call, followers []group.Node) {
+func (c *Core) askThrough(k *call, followers []group.Node) {
 	k.asked, k.after, k.Wall = k.to.term, c.serial, c.loop.Wall()
 	k.Committed = k.to.committed
 	for _, n := range followers {
@@ -391,7 +391,7 @@ func (c *Courier) askThrough(k *call, followers []group.Node) {
 //
 // All groups are silent in an overload too, where more mail does harm. So they take
 // turns, a few a second, unless a keeper has just been of use.
-func (c *Courier) askKeeper(k *call) {
+func (c *Core) askKeeper(k *call) {
 	d, now := k.to, c.loop.Now()
 	unheard := d.searched > d.reached && now-max(d.reached, k.began) >= outOfReach
 	inTurn := now >= c.keeperTurn || now < c.keeperHelps
@@ -406,7 +406,7 @@ func (c *Courier) askKeeper(k *call) {
 // A term can fall, when a group comes back from a backup. But a zombie names an old
 // leader too, and if that were believed, each would send all the calls on to the
 // other. So one call goes ahead, and only an answer to it brings the term down.
-func (c *Courier) askRivals(k *call) {
+func (c *Core) askRivals(k *call) {
 	d := k.to
 	for _, n := range d.Nodes() {
 		if d.rivals[n] && n != d.leader {
@@ -417,7 +417,7 @@ func (c *Courier) askRivals(k *call) {
 	clear(d.rivals[:])
 }
 
-func (c *Courier) askWhoLeads(d *destination, to ...mailbox.Address) {
+func (c *Core) askWhoLeads(d *destination, to ...mailbox.Address) {
 	d.searched = c.loop.Now()
 	c.serial++
 	d.trip.begin(c.serial, d.searched)
@@ -426,12 +426,12 @@ func (c *Courier) askWhoLeads(d *destination, to ...mailbox.Address) {
 	}
 }
 
-func (c *Courier) whoLeads(d *destination, serial uint64) *mail.Request {
-	return &mail.Request{Group: d.ID, Courier: c.name, Host: c.host, Serial: serial, Verb: mail.FindLeader}
+func (c *Core) whoLeads(d *destination, serial uint64) *mail.Request {
+	return &mail.Request{Group: d.ID, GroupClient: c.name, Host: c.host, Serial: serial, Verb: mail.FindLeader}
 }
 
-// Deliver hands the courier a letter from its mailbox.
-func (c *Courier) Deliver(letter []byte) {
+// Deliver hands the group client a letter from its mailbox.
+func (c *Core) Deliver(letter []byte) {
 	c.reader.Read(letter, func(m mail.Message) { // a damaged letter is a lost letter
 		switch m := m.(type) {
 		case *mail.Reply:
@@ -444,14 +444,14 @@ func (c *Courier) Deliver(letter []byte) {
 	})
 }
 
-func (c *Courier) receive(r *mail.Reply) {
+func (c *Core) receive(r *mail.Reply) {
 	d := c.groups[r.Group]
 	if d == nil {
 		return
 	}
 	k := c.calls[r.Serial]
 	//guard:reply-names-its-call k.Tag != r.Tag => false
-	//guard:relayed-reply-names-its-own-courier k.Tag != r.Tag => false
+	//guard:relayed-reply-names-its-own-group-client k.Tag != r.Tag => false
 	if k != nil && (k.to != d || k.Tag != r.Tag) {
 		return
 	}
@@ -523,7 +523,7 @@ func (c *Courier) receive(r *mail.Reply) {
 }
 
 // askAll sends a group's calls to a new leader, as far as its window has room.
-func (c *Courier) askAll(d *destination) {
+func (c *Core) askAll(d *destination) {
 	for i := range d.lines {
 		d.lines[i].room = room{}
 	}
@@ -547,7 +547,7 @@ func (c *Courier) askAll(d *destination) {
 	c.greet(d)
 }
 
-func (c *Courier) finish(k *call, o state.Outcome, err error) {
+func (c *Core) finish(k *call, o state.Outcome, err error) {
 	c.timing = c.timingOf(k, err)
 	switch err {
 	case nil:
@@ -563,7 +563,7 @@ func (c *Courier) finish(k *call, o state.Outcome, err error) {
 }
 
 // drop forgets a call, so that no reply to it counts.
-func (c *Courier) drop(k *call) {
+func (c *Core) drop(k *call) {
 	k.timer.Stop()
 	delete(c.calls, k.Serial)
 	c.unqueue(k)

@@ -60,7 +60,7 @@ func TestTheWorkersOfDisksThatAreBehindRememberABooking(t *testing.T) {
 	}
 	c.says("the shard's disk is behind")
 	for i, p := range workers[:2] { // or a keeper on a busy machine might replace them first
-		eventually(t, "a worker has stored its memo, or left", func() bool { return !alive(p.PID) || c.hasMemo(g, group.Node(i+1)) })
+		eventually(t, "a worker has stored its saved tail, or left", func() bool { return !alive(p.PID) || c.hasSavedTail(g, group.Node(i+1)) })
 	}
 	for _, revive := range revivals {
 		revive()
@@ -68,8 +68,8 @@ func TestTheWorkersOfDisksThatAreBehindRememberABooking(t *testing.T) {
 	c.seatIsTaken("route-1")
 }
 
-// hasMemo reports whether a record has a value with the sequence 0.
-func (c cluster) hasMemo(g group.Group, n group.Node) bool {
+// hasSavedTail reports whether a record has a value with the sequence 0.
+func (c cluster) hasSavedTail(g group.Group, n group.Node) bool {
 	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
 	defer shards.Close()
 	page, _ := store.Await(deadline(c.t), func(done func(store.Page, error)) {
@@ -78,15 +78,15 @@ func (c cluster) hasMemo(g group.Group, n group.Node) bool {
 	return slices.ContainsFunc(page.Items, func(it store.Item) bool { return bytes.HasSuffix(it.Key, make([]byte, 8)) })
 }
 
-func (c cluster) awaitMemos(g group.Group) {
+func (c cluster) awaitSavedTails(g group.Group) {
 	c.t.Helper()
-	eventually(c.t, "a majority of the workers have stored their memos", func() bool {
-		return len(slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return !c.hasMemo(g, n) })) >= g.Quorum()
+	eventually(c.t, "a majority of the workers have stored their saved tails", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return !c.hasSavedTail(g, n) })) >= g.Quorum()
 	})
 }
 
-// Bug V10. Every disk of a route is wiped under workers that run on. Only their memos have the booking then.
-// Most of those disks are the catalog's too, so the memos must outlast a restore.
+// Bug V10. Every disk of a route is wiped under workers that run on. Only their saved tails have the booking then.
+// Most of those disks are the catalog's too, so the saved tails must outlast a restore.
 func TestAnAcceptedLossKeepsABookingThatWorkersRemembered(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1", "--shards", "6", "--store-latency", "0,0")
@@ -97,14 +97,14 @@ func TestAnAcceptedLossKeepsABookingThatWorkersRemembered(t *testing.T) {
 	}
 	c.wipe(shards...)
 	c.waitsForDisks("route-1")
-	c.awaitMemos(g)
+	c.awaitSavedTails(g)
 	c.waitsForDisks("$catalog")
 	c.replaceCatalog()
 	c.mustAcceptLoss("with what workers remembered", "--all")
 	c.seatIsTaken("route-1")
 }
 
-// The same, but those are all the disks. No copy of the catalog names the memos then, and nothing may serve.
+// The same, but those are all the disks. No copy of the catalog names the saved tails then, and nothing may serve.
 func TestAClusterThatLosesEveryDiskUnderItsWorkersSellsNoSeatAgain(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1", "--store-latency", "0,0")
@@ -112,7 +112,7 @@ func TestAClusterThatLosesEveryDiskUnderItsWorkersSellsNoSeatAgain(t *testing.T)
 	c.seatIsFree("route-1")
 	c.wipe(shards...)
 	c.waitsForDisks("route-1")
-	c.awaitMemos(g)
+	c.awaitSavedTails(g)
 	c.waitsForDisks("$catalog")
 	fails(t, "cannot be accepted", "accept-loss", "--all", "--yes", "--admin", c.Admin)
 	c.restoreInPlace()

@@ -43,9 +43,9 @@ func onlyAWorkerRemembersTheTerm(s *stage) {
 }
 
 // The workers of A and B die as soon as they have written anything, and their successors write more.
-func memoOutlivesItsWorker(s *stage) {
+func savedTailOutlivesItsWorker(s *stage) {
 	old := s.backup(C)
-	copying := s.bar(from(s.current[B]), s.reads(A)) // with the first snapshot, B's memo would show a gap
+	copying := s.bar(from(s.current[B]), s.reads(A)) // with the first snapshot, B's saved tail would show a gap
 	s.openOnBareMajority()
 	copying.drop()
 	s.current[C].kill()
@@ -62,19 +62,19 @@ func memoOutlivesItsWorker(s *stage) {
 }
 
 // The empty shards restart once more before the workers have stored anything.
-func shardsRestartAgainBeforeTheMemo(s *stage) {
+func shardsRestartAgainBeforeTheSavedTail(s *stage) {
 	old := s.backup(C)
 	s.openOnBareMajority()
 	s.current[C].kill()
 	s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
-	var memos []*barrier
+	var savedTails []*barrier
 	for _, n := range []group.Node{A, B} {
-		memos = append(memos, s.bar(from(s.current[n]), puts, func(p *packet) bool { return p.call.claim.Boot == s.r.member(n).shard.boot }))
+		savedTails = append(savedTails, s.bar(from(s.current[n]), puts, func(p *packet) bool { return p.call.claim.Boot == s.r.member(n).shard.boot }))
 	}
-	s.must("both have read their records", func() bool { return memos[0].holds() && memos[1].holds() })
+	s.must("both have read their records", func() bool { return savedTails[0].holds() && savedTails[1].holds() })
 	s.failOver(s.disks(A, B))
-	memos[0].drop()
-	memos[1].drop()
+	savedTails[0].drop()
+	savedTails[1].drop()
 	s.start(C)
 	s.must("all rejoin", s.trusted(A, B, C, D, E))
 }
@@ -103,7 +103,7 @@ func (s *stage) stopForAGap() map[group.Node]*version {
 	return real
 }
 
-func memoShowsAGap(s *stage) {
+func savedTailShowsAGap(s *stage) {
 	s.failOver(s.stopForAGap())
 	s.must("all rejoin", s.trusted(A, B, C, D, E))
 	s.wait(2 * time.Second)
@@ -137,9 +137,9 @@ func gapsAcceptanceIsCutShort(s *stage) {
 	s.must("a sailing opens", s.ask(0, "s2", open))
 }
 
-// After that acceptance A's disk is back, with its memo, and every shard restarts. The route has
-// never reached the memo's root again, and must go on all the same.
-func memoFromBeforeAnAcceptance(s *stage) {
+// After that acceptance A's disk is back, with its saved tail, and every shard restarts. The route has
+// never reached the saved tail's root again, and must go on all the same.
+func savedTailFromBeforeAnAcceptance(s *stage) {
 	s.stopForAGap()
 	disk := s.disks(A)
 	s.r.ruined, s.pastGivenUp = true, true
@@ -153,9 +153,9 @@ func memoFromBeforeAnAcceptance(s *stage) {
 	}
 }
 
-// Only a minority lose anything: every shard restarts, and the leader's comes back empty. Its memo has an
+// Only a minority lose anything: every shard restarts, and the leader's comes back empty. Its saved tail has an
 // entry that nobody else has, and the snapshot that it had is on no disk. No operator is needed.
-func memoOfAnOrdinaryLoss(s *stage) {
+func savedTailOfAnOrdinaryLoss(s *stage) {
 	s.bar(not(from(s.current[A])), tables)
 	a := s.openSailing()
 	for range 10 {
@@ -170,7 +170,7 @@ func memoOfAnOrdinaryLoss(s *stage) {
 		s.reboot(s.r.member(n).shard)
 	}
 	s.failOver(map[group.Node]*version{A: nil})
-	s.must("A stores its memo", func() bool { return s.term(A) > 0 })
+	s.must("A stores its saved tail", func() bool { return s.term(A) > 0 })
 	s.withProvisioner(func(p records.Provisioner) {
 		p.Inspect(s.r.Group, func(inv records.Inventory) {
 			if inv.Stopped() {
@@ -183,8 +183,8 @@ func memoOfAnOrdinaryLoss(s *stage) {
 	s.must("all rejoin", s.trusted(A, B, C, D, E))
 }
 
-// Bug V10. The third disk is wiped too, so the route stops. The workers' memos have the booking, and the acceptance must keep it.
-func acceptanceDrawsOnMemos(s *stage) {
+// Bug V10. The third disk is wiped too, so the route stops. The workers' saved tails have the booking, and the acceptance must keep it.
+func acceptanceDrawsOnSavedTails(s *stage) {
 	s.openOnBareMajority()
 	s.failOver(map[group.Node]*version{A: nil, B: nil, C: nil})
 	s.staysDown()

@@ -11,11 +11,11 @@ import (
 )
 
 // A hub that alone has lost a lane's hand sends by a spare, where the lane's listeners are not.
-// But the other hubs are. So it beckons there, one of them passes that on by the hand, and the
+// But the other hubs are. So it redirects there, one of them passes that on by the hand, and the
 // listeners use the spare as well for a time. All of these letters hold the spare's tag.
 //
-// A hub that it writes to hears the letter on the spare, but would answer by the hand. So it beckons
-// that one by name. For all hubs to heed every beckon would flood a cluster that has really lost a hand.
+// A hub that it writes to hears the letter on the spare, but would answer by the hand. So it redirects
+// that one by name. For all hubs to heed every redirect would flood a cluster that has really lost a hand.
 //
 // If every hub has lost the hand, no letter can tell the listeners. But a keeper then replaces the
 // workers that it does not hear, and tells their successors as it starts them: see [Post.Spares].
@@ -25,9 +25,9 @@ const (
 	toLane = "~come"
 	toHub  = "~come~" // and the name at which it listens
 
-	// A beckon reaches one hub at random, which may have lost the hand too.
-	beckonEvery = health.Doubt
-	// comeFor is how long a beckon is heeded. Meanwhile the lane's letters are copied.
+	// A redirect reaches one hub at random, which may have lost the hand too.
+	redirectEvery = health.Doubt
+	// comeFor is how long a redirect is heeded. Meanwhile the lane's letters are copied.
 	comeFor = 5 * time.Second
 )
 
@@ -37,17 +37,17 @@ func (ln *lane) stranded() bool {
 	return len(ln.ways) > handSize && ln.connected && !slices.ContainsFunc(ln.ways[:handSize], present)
 }
 
-// planBeckon has a hub beckon for as long as a lane is stranded. It does not wait for a letter
+// planRedirect has a hub redirect for as long as a lane is stranded. It does not wait for a letter
 // to send, since a keeper may only be listening.
-func (p *Post) planBeckon(ln *lane) {
-	if !p.hub || ln.beckoning || !ln.stranded() {
+func (p *Post) planRedirect(ln *lane) {
+	if !p.hub || ln.redirecting || !ln.stranded() {
 		return
 	}
-	ln.beckoning = true
-	time.AfterFunc(beckonEvery, func() { p.beckon(ln) })
+	ln.redirecting = true
+	time.AfterFunc(redirectEvery, func() { p.redirect(ln) })
 }
 
-func (p *Post) beckon(ln *lane) {
+func (p *Post) redirect(ln *lane) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life.Err() != nil {
@@ -59,13 +59,13 @@ func (p *Post) beckon(ln *lane) {
 			ln.signal(toHubs, []byte(s.tag), now) // by the other spare too: the other hubs may have lost this one
 		}
 	}
-	ln.beckoning, ln.named = false, nil
-	p.planBeckon(ln)
+	ln.redirecting, ln.named = false, nil
+	p.planRedirect(ln)
 }
 
-// beckonByName goes before a letter, in case that is for a hub: at most once for each name between two beckons.
-func (ln *lane) beckonByName(name string, spares []*server, now time.Duration) {
-	if !ln.beckoning || !ln.stranded() || now < ln.returnUntil || ln.named[name] {
+// redirectByName goes before a letter, in case that is for a hub: at most once for each name between two redirects.
+func (ln *lane) redirectByName(name string, spares []*server, now time.Duration) {
+	if !ln.redirecting || !ln.stranded() || now < ln.returnUntil || ln.named[name] {
 		return
 	}
 	if ln.named == nil {
@@ -94,13 +94,13 @@ func (p *Post) Spares(id mailbox.Lane) (tags []string) {
 	return tags
 }
 
-// UseSpares has a new listener begin as if it had been beckoned to what a hub's Spares returned.
+// UseSpares has a new listener begin as if it had been redirected to what a hub's Spares returned.
 func (p *Post) UseSpares(id mailbox.Lane, tags []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, tag := range tags {
 		ln := p.lane(id)
-		p.heedBeckons(ln)
+		p.heedRedirects(ln)
 		p.come(ln, tag)
 	}
 }
@@ -114,8 +114,8 @@ func (ln *lane) signal(name string, tag []byte, now time.Duration) {
 	}
 }
 
-// beckons returns a listener that has each beckon at an address dealt with, under the post's lock.
-func (p *Post) beckons(at mailbox.Address, deal func(ln *lane, tag []byte)) *listener {
+// redirects returns a listener that has each redirect at an address dealt with, under the post's lock.
+func (p *Post) redirects(at mailbox.Address, deal func(ln *lane, tag []byte)) *listener {
 	return &listener{at: at, handle: func(m *nats.Msg) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -125,9 +125,9 @@ func (p *Post) beckons(at mailbox.Address, deal func(ln *lane, tag []byte)) *lis
 	}}
 }
 
-// passOnBeckons has a new hub take its turn at that.
-func (p *Post) passOnBeckons() {
-	who := p.beckons(mailbox.Address{Lane: mailbox.AnyLane, Name: toHubs}, func(ln *lane, tag []byte) {
+// passOnRedirects has a new hub take its turn at that.
+func (p *Post) passOnRedirects() {
+	who := p.redirects(mailbox.Address{Lane: mailbox.AnyLane, Name: toHubs}, func(ln *lane, tag []byte) {
 		ln.signal(toLane, tag, p.now()) // by a spare too, which keeps those who have come
 	})
 	who.queue, p.everywhere = toHubs, append(p.everywhere, who)
@@ -136,8 +136,8 @@ func (p *Post) passOnBeckons() {
 	}
 }
 
-// heedBeckons has a lane that is listened on go where it is beckoned.
-func (p *Post) heedBeckons(ln *lane) {
+// heedRedirects has a lane that is listened on go where it is redirected.
+func (p *Post) heedRedirects(ln *lane) {
 	if ln.heeding || len(p.servers) <= handSize {
 		return
 	}
@@ -145,30 +145,30 @@ func (p *Post) heedBeckons(ln *lane) {
 	ln.listen(p.heeder(mailbox.Address{Lane: ln.id, Name: toLane}))
 }
 
-// heeder returns a listener that goes where the beckons at an address say.
+// heeder returns a listener that goes where the redirects at an address say.
 func (p *Post) heeder(at mailbox.Address) *listener {
-	return p.beckons(at, func(ln *lane, tag []byte) { p.come(ln, string(tag)) })
+	return p.redirects(at, func(ln *lane, tag []byte) { p.come(ln, string(tag)) })
 }
 
 // come has a lane use a spare as well, for a time.
 func (p *Post) come(ln *lane, tag string) {
 	if i := slices.IndexFunc(ln.order, func(s *server) bool { return s.tag == tag }); i >= 0 && len(p.servers) > handSize {
-		if ln.beckoned == nil {
-			ln.beckoned = map[*server]time.Duration{}
+		if ln.redirected == nil {
+			ln.redirected = map[*server]time.Duration{}
 		}
-		ln.beckoned[ln.order[i]] = p.now() + comeFor
+		ln.redirected[ln.order[i]] = p.now() + comeFor
 		p.fit(ln)
 	}
 }
 
-// forgetBeckons lets go of the spares that nobody has asked for lately.
-func (p *Post) forgetBeckons(ln *lane, now time.Duration) {
-	for s, until := range ln.beckoned {
+// forgetRedirects lets go of the spares that nobody has asked for lately.
+func (p *Post) forgetRedirects(ln *lane, now time.Duration) {
+	for s, until := range ln.redirected {
 		if now >= until {
-			delete(ln.beckoned, s)
+			delete(ln.redirected, s)
 			p.fit(ln)
 		}
 	}
 }
 
-func (ln *lane) isBeckonedTo(s *server) bool { return ln.beckoned[s] != 0 }
+func (ln *lane) isRedirectedTo(s *server) bool { return ln.redirected[s] != 0 }

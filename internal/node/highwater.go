@@ -11,13 +11,13 @@ import (
 // maxPlaces bounds the places that a leader remembers having checked, and those that it has yet to.
 const maxPlaces = 1024
 
-// A majority of a group's disks may go back unseen, and take with them every worker that knew better. A courier
-// may still know. So each answer names the last committed write, and each request the latest that its courier has been told of.
+// A majority of a group's disks may go back unseen, and take with them every worker that knew better. A group client
+// may still know. So each answer names the last committed write, and each request the latest that its group client has been told of.
 //
 // A leader that lacks that entry answers nothing more. As a rule it is a zombie. But if it then confirms that it
 // still leads, it must hold all that was committed before the request was sent, unless a majority of the records
 // have lost something. It then has the records marked as lost.
-type hearsay struct {
+type highWater struct {
 	leader *leader
 	since  int64 // the logged time of this leader's first proposal, or 0
 
@@ -78,7 +78,7 @@ func (m *member) logDenies(p mail.Place) bool {
 }
 
 // lacks reports whether the log or the history shows that an entry is not there. ok is false until that can be told.
-func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
+func (h *highWater) lacks(p mail.Place) (lacks, ok bool) {
 	l := h.leader
 	switch {
 	case p.LogIndex == 0:
@@ -108,12 +108,12 @@ func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
 }
 
 // admits reports whether whoever names a place may be answered now.
-func (h *hearsay) admits(p mail.Place) bool {
+func (h *highWater) admits(p mail.Place) bool {
 	if h.disputed() {
 		return false
 	}
 	l := h.leader
-	//guard:leader-answers-no-courier-that-knows-of-entry-which-it-lacks h.lacks(p) => false, true
+	//guard:leader-answers-no-group-client-that-knows-of-entry-which-it-lacks h.lacks(p) => false, true
 	lacks, ok := h.lacks(p)
 	//guard:answers-wait-for-name-of-last-decision false
 	if _, named := l.written(); !named {
@@ -124,16 +124,16 @@ func (h *hearsay) admits(p mail.Place) bool {
 		h.lacking, h.read = p, l.readIndex.number()
 		l.readIndex.schedule()
 	case !ok && len(h.unchecked) < maxPlaces && !slices.Contains(h.unchecked, p):
-		l.node.reached("a courier's word waits for the history")
+		l.node.reached("a group client's word waits for the history")
 		h.unchecked = append(h.unchecked, p.Clone())
 	}
 	return ok && !lacks
 }
 
-func (h *hearsay) disputed() bool { return h.read != 0 }
+func (h *highWater) disputed() bool { return h.read != 0 }
 
 // retry goes on with the checks that had to wait.
-func (h *hearsay) retry() {
+func (h *highWater) retry() {
 	places, held := h.unchecked, h.held
 	h.unchecked, h.held = nil, nil
 	for _, p := range places {
@@ -146,8 +146,8 @@ func (h *hearsay) retry() {
 
 // confirmed is told that the leader still led after some read came. If that one was numbered once an entry was
 // found lacking, it stops the group. If too few of the followers hear of it, the rest are refilled as after any
-// loss, and the courier's next request has the same effect on the next leader.
-func (h *hearsay) confirmed(read uint64) {
+// loss, and the group client's next request has the same effect on the next leader.
+func (h *highWater) confirmed(read uint64) {
 	if !h.disputed() || read < h.read || h.discredited {
 		return
 	}
@@ -165,17 +165,17 @@ func (h *hearsay) confirmed(read uint64) {
 // markBehind marks the record as lost, and starts over once that is stored. The log stays, for an operator who accepts the loss.
 func (n *Node) markBehind() {
 	n.access.Logger.Error("the route has lost writes that a gateway had confirmed, so the record counts as lost")
-	n.reached("a courier knows of an entry that the log lacks")
+	n.reached("a group client knows of an entry that the log lacks")
 	n.leave()
 	n.phase = abandoning
 	n.log.Lose()
 }
 
-// testifier stands for the courier in a request that is a worker's. Nobody listens under that name.
+// testifier stands for the group client in a request that is a worker's. Nobody listens under that name.
 const testifier = "replaced"
 
-// testify tells the group what this worker knew to be committed, as a courier would. Its shard has restarted, and
-// another worker has had the record since, so this one can neither mend that nor leave a memo.
+// testify tells the group what this worker knew to be committed, as a group client would. Its shard has restarted, and
+// another worker has had the record since, so this one can neither mend that nor leave a saved tail.
 func (n *Node) testify() {
 	knew := n.knew.Take()
 	//guard:replaced-worker-says-what-it-knew true
@@ -185,7 +185,7 @@ func (n *Node) testify() {
 	n.reached("a replaced worker says what it knew")
 	g := n.cfg.Group
 	for _, to := range g.Nodes() {
-		n.cfg.Outbox.Send(n.peers[to].address, &mail.Request{Group: g.ID, Courier: testifier, Verb: mail.Remind, Committed: knew})
+		n.cfg.Outbox.Send(n.peers[to].address, &mail.Request{Group: g.ID, GroupClient: testifier, Verb: mail.Remind, Committed: knew})
 	}
 }
 
@@ -195,6 +195,6 @@ func (n *Node) hearTestimony(p mail.Place) {
 		n.heard = p.Clone()
 	}
 	if n.phase == joined && n.member.leader != nil {
-		n.member.leader.hearsay.admits(p)
+		n.member.leader.highWater.admits(p)
 	}
 }

@@ -132,7 +132,7 @@ func (s *stage) snapshot() {
 func (s *stage) snapshotThrough(gateway int) {
 	s.t.Helper()
 	g := s.gateways[gateway]
-	g.post(func() { g.courier.Do(s.r.Group, mail.Request{Verb: mail.Upgrade}, func(state.Outcome, error) {}) })
+	g.post(func() { g.groupClient.Do(s.r.Group, mail.Request{Verb: mail.Upgrade}, func(state.Outcome, error) {}) })
 	s.must("a snapshot covers the log", s.covered)
 	s.wait(2500 * ms)
 }
@@ -159,7 +159,7 @@ func TestAGatewayThatKnowsOfALostWriteNeedsNoCall(t *testing.T) {
 				s.loseWhatOnlyAGatewayKnows()
 				g, waits := s.gateways[0], mail.Request{Verb: verb, From: 1, Limit: 9, Wait: 4 * time.Second}
 				g.post(func() {
-					g.courier.Do(s.r.Group, waits, func(o state.Outcome, err error) {
+					g.groupClient.Do(s.r.Group, waits, func(o state.Outcome, err error) {
 						if err == nil && o.Status == state.Decided {
 							t.Errorf("UNSAFE: a page is given, from a history without the write: %q", o.Answer)
 						}
@@ -270,7 +270,7 @@ func TestAGatewayDoesNotDisputeADivergenceBehindATrim(t *testing.T) {
 		noSnapshot.drop()
 		s.wait(2 * time.Second)
 		g, order := s.gateways[1], mail.Request{Verb: mail.AcceptDivergence, From: s.r.lastStamped()}
-		g.post(func() { g.courier.Do(s.r.Group, order, func(state.Outcome, error) {}) })
+		g.post(func() { g.groupClient.Do(s.r.Group, order, func(state.Outcome, error) {}) })
 		s.must("another sailing opens", s.ask(1, "s2", open))
 		s.trimHistory()
 		cut.drop()
@@ -493,7 +493,7 @@ func TestAGatewayDoesNotDisputeAnAcceptedDivergence(t *testing.T) {
 		noSnapshot.drop()
 		s.wait(2 * time.Second)
 		g, order := s.gateways[1], mail.Request{Verb: mail.AcceptDivergence, From: s.r.lastStamped()}
-		g.post(func() { g.courier.Do(s.r.Group, order, func(state.Outcome, error) {}) })
+		g.post(func() { g.groupClient.Do(s.r.Group, order, func(state.Outcome, error) {}) })
 		s.must("another sailing opens", s.ask(1, "s2", open))
 		s.snapshot()
 		s.deploy(ledger.Ledger{})
@@ -516,7 +516,7 @@ func TestALostWriteIsSeenAfterAnAcceptedDivergence(t *testing.T) {
 		noSnapshot.drop()
 		s.wait(2 * time.Second)
 		g, order := s.gateways[1], mail.Request{Verb: mail.AcceptDivergence, From: s.r.lastStamped()}
-		g.post(func() { g.courier.Do(s.r.Group, order, func(state.Outcome, error) {}) })
+		g.post(func() { g.groupClient.Do(s.r.Group, order, func(state.Outcome, error) {}) })
 		s.must("a third sailing opens", s.ask(1, "s3", open))
 		s.snapshot()
 		s.deploy(ledger.Ledger{})
@@ -552,7 +552,7 @@ func TestALostWriteIsSeenBeforeAnAcceptedDivergence(t *testing.T) {
 		noSnapshot.drop()
 		s.wait(2 * time.Second)
 		g, order := s.gateways[1], mail.Request{Verb: mail.AcceptDivergence, From: s.r.lastStamped()}
-		g.post(func() { g.courier.Do(s.r.Group, order, func(state.Outcome, error) {}) })
+		g.post(func() { g.groupClient.Do(s.r.Group, order, func(state.Outcome, error) {}) })
 		s.must("a third sailing opens", s.ask(1, "s3", open))
 		s.snapshot()
 		cut.drop()
@@ -575,7 +575,7 @@ func TestAFirstAnswerNamesTheLastDecisionInASnapshot(t *testing.T) {
 		s.deploy(ledger.Ledger{})
 		g, answered := s.gateways[1], false
 		g.post(func() {
-			g.courier.Do(s.r.Group, mail.Request{Verb: mail.History, From: 1000, Limit: 1}, func(state.Outcome, error) { answered = true })
+			g.groupClient.Do(s.r.Group, mail.Request{Verb: mail.History, From: 1000, Limit: 1}, func(state.Outcome, error) { answered = true })
 		})
 		for i := 0; i < 50 && !answered; i++ {
 			slow := s.bar(func(p *packet) bool {

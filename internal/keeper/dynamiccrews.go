@@ -10,23 +10,23 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-// A shift is a crew that lasts only while it has groups that are awake. Nothing stores who is in it: its workers say.
+// A dynamic crew is a crew that lasts only while it has groups that are awake. Nothing stores who is in it: its workers say.
 // Each seating has higher Moves than the group's last, which tells its nodes from those that are still leaving.
 
 const (
-	// A shift is split when it has Options.CrewCalls. It takes more groups, or is merged, only below these shares of that.
+	// A dynamic crew is split when it has Options.CrewCalls. It takes more groups, or is merged, only below these shares of that.
 	seatShare  = 0.7
 	mergeShare = 0.4
-	// splitEvery is the least time between two splits of one shift.
+	// splitEvery is the least time between two splits of one dynamic crew.
 	splitEvery = 5 * health.Tick
-	// mergeAfter is how long a shift must have been one too many.
+	// mergeAfter is how long a dynamic crew must have been one too many.
 	mergeAfter = 15 * health.Tick
-	// reseatAtOnce is how many groups leave a shift for another in one tick. Each costs an election.
+	// reseatAtOnce is how many groups leave a dynamic crew for another in one tick. Each costs an election.
 	reseatAtOnce = 16
 )
 
-// A shiftState is what a crew has besides, if it is a shift.
-type shiftState struct {
+// A dynamicCrewState is what a crew has besides, if it is a dynamic crew.
+type dynamicCrewState struct {
 	forRounds  bool    // it was opened for them, and still has some of their groups
 	rate       float64 // calls a second
 	relief     *crew   // to which it is passing half of those
@@ -34,7 +34,7 @@ type shiftState struct {
 	spareSince time.Duration // since when the others have had room for its groups, or 0
 }
 
-// A seating names one stay of a group in a shift.
+// A seating names one stay of a group in a dynamic crew.
 type seating struct {
 	moves uint32
 	crew  group.Crew
@@ -51,40 +51,40 @@ func (g *crewGroup) reported() bool {
 	return slices.ContainsFunc(g.nodes[:], func(n node) bool { return n.report != nil })
 }
 
-// shifts returns those that have groups.
-func (k *Keeper) shifts() []*crew {
-	all := slices.Clone(k.membership.buckets[group.Shifts.Bucket()].crews)
-	return slices.DeleteFunc(all, func(c *crew) bool { return !c.id.IsShift() || len(c.groups) == 0 })
+// dynamicCrews returns those that have groups.
+func (k *Keeper) dynamicCrews() []*crew {
+	all := slices.Clone(k.membership.buckets[group.DynamicCrews.Bucket()].crews)
+	return slices.DeleteFunc(all, func(c *crew) bool { return !c.id.IsDynamicCrew() || len(c.groups) == 0 })
 }
 
-// shiftFor returns the shift for a group that wakes, which may be a new one. The rounds have their own, where they hold up no booking.
-func (k *Keeper) shiftFor(g group.Group, round bool) *crew {
+// dynamicCrewFor returns the dynamic crew for a group that wakes, which may be a new one. The rounds have their own, where they hold up no booking.
+func (k *Keeper) dynamicCrewFor(g group.Group, round bool) *crew {
 	share := seatShare
-	if len(k.dormitory.crowd.line) > 0 {
+	if len(k.idleGroups.crowd.line) > 0 {
 		share = busyShare
 	}
-	c := k.shiftWithRoom(g, func(c *crew) bool { return c.forRounds == round && c.rate < share*k.opt.CrewCalls })
-	if c == nil && !k.roomForShift() {
-		c = k.shiftWithRoom(g, func(*crew) bool { return true })
+	c := k.dynamicCrewWithRoom(g, func(c *crew) bool { return c.forRounds == round && c.rate < share*k.opt.CrewCalls })
+	if c == nil && !k.roomForDynamicCrew() {
+		c = k.dynamicCrewWithRoom(g, func(*crew) bool { return true })
 	}
 	if c == nil {
-		c = k.openShift()
+		c = k.openDynamicCrew()
 		c.forRounds = round
 	}
 	return c
 }
 
-// roomForShift reports whether another could have workers. Otherwise its groups would be down until some shift had ended.
-func (k *Keeper) roomForShift() bool {
-	//guard:no-shift-is-opened-that-has-no-room true
-	return k.opt.MostShifts == 0 || len(k.shifts()) < k.opt.MostShifts
+// roomForDynamicCrew reports whether another could have workers. Otherwise its groups would be down until some dynamic crew had ended.
+func (k *Keeper) roomForDynamicCrew() bool {
+	//guard:no-dynamic-crew-is-opened-that-has-no-room true
+	return k.opt.MostDynamicCrews == 0 || len(k.dynamicCrews()) < k.opt.MostDynamicCrews
 }
 
-// shiftWithRoom returns a shift that is fit for a group, or nil. The best calls the group's
+// dynamicCrewWithRoom returns a dynamic crew that is fit for a group, or nil. The best calls the group's
 // shards anyway. After that comes the fullest, so that the others empty as their groups fall asleep.
-func (k *Keeper) shiftWithRoom(g group.Group, fit func(*crew) bool) (best *crew) {
+func (k *Keeper) dynamicCrewWithRoom(g group.Group, fit func(*crew) bool) (best *crew) {
 	most := 0
-	for _, c := range k.membership.buckets[group.Shifts.Bucket()].crews {
+	for _, c := range k.membership.buckets[group.DynamicCrews.Bucket()].crews {
 		if k.roomIn(c, g) == 0 || !fit(c) {
 			continue
 		}
@@ -103,15 +103,15 @@ func (k *Keeper) shiftWithRoom(g group.Group, fit func(*crew) bool) (best *crew)
 func (k *Keeper) roomIn(c *crew, g group.Group) int {
 	zones := k.opt.ShardZones
 	sameZone := func(a, b int) bool { return max(a, b) >= len(zones) || zones[a] == zones[b] }
-	if !c.id.IsShift() || len(c.groups) == 0 || len(c.groups) >= k.opt.CrewSize || !slices.EqualFunc(c.groups[0].Shards, g.Shards, sameZone) {
+	if !c.id.IsDynamicCrew() || len(c.groups) == 0 || len(c.groups) >= k.opt.CrewSize || !slices.EqualFunc(c.groups[0].Shards, g.Shards, sameZone) {
 		return 0
 	}
 	return k.opt.CrewSize - len(c.groups)
 }
 
-// openShift takes the lowest number that is free, since lanes in a row are spread best over the mailbox servers.
-func (k *Keeper) openShift() *crew {
-	id := group.Shifts + 1
+// openDynamicCrew takes the lowest number that is free, since lanes in a row are spread best over the mailbox servers.
+func (k *Keeper) openDynamicCrew() *crew {
+	id := group.DynamicCrews + 1
 	for k.crews[id] != nil {
 		id++
 	}
@@ -124,26 +124,26 @@ func (k *Keeper) openShift() *crew {
 }
 
 func (k *Keeper) seat(listed group.Group, c *crew, moves uint32, s stay) *crewGroup {
-	d := k.dormitory
+	d := k.idleGroups
 	listed.Crew, listed.Moves = c.id, moves
 	c.add(listed)
 	g := c.byID[listed.ID]
 	g.stay, d.awake[g.ID] = s, g
 	c.rate += g.rate
-	if r := d.slumbers[g.ID]; r != nil {
+	if r := d.byID[g.ID]; r != nil {
 		g.left = r.left
 		for _, w := range r.watchers[:min(len(r.watchers), maxCallers-1)] {
-			g.expect(w.courier)
+			g.expect(w.groupClient)
 		}
 	}
-	k.endSlumber(g.ID, c.id)
+	k.endIdleGroup(g.ID, c.id)
 	k.touch(c)
 	return g
 }
 
-// unseat takes a group out of its shift. Its nodes are recalled as they report, unless they are told sooner.
+// unseat takes a group out of its dynamic crew. Its nodes are recalled as they report, unless they are told sooner.
 func (k *Keeper) unseat(g *crewGroup) {
-	d, c := k.dormitory, k.crews[g.Crew]
+	d, c := k.idleGroups, k.crews[g.Crew]
 	d.moves = max(d.moves, g.Moves+1)
 	c.rate -= g.rate
 	k.unstaff(c, g)
@@ -152,7 +152,7 @@ func (k *Keeper) unseat(g *crewGroup) {
 
 // touch has a crew settled again at the end of this turn, since that costs as much for one group as for many.
 func (k *Keeper) touch(c *crew) {
-	d := k.dormitory
+	d := k.idleGroups
 	if d.changed = append(d.changed, c); len(d.changed) == 1 {
 		d.loop.Defer(func() {
 			changed := d.changed
@@ -170,11 +170,11 @@ func (c *crew) mayShrink(leaving int) bool {
 	}) == 0
 }
 
-// followShift takes a worker's word for which groups are awake, since another keeper may have seated them.
+// followDynamicCrew takes a worker's word for which groups are awake, since another keeper may have seated them.
 // Of two seatings all keepers choose the later, unless that has no worker. Its keeper may be unable to start any.
-func (k *Keeper) followShift(c *crew, r *mail.Report) {
-	d, now := k.dormitory, k.loop.Now()
-	if d == nil || !c.id.IsShift() {
+func (k *Keeper) followDynamicCrew(c *crew, r *mail.Report) {
+	d, now := k.idleGroups, k.loop.Now()
+	if d == nil || !c.id.IsDynamicCrew() {
 		return
 	}
 	d.moves = max(d.moves, r.Moves)
@@ -188,7 +188,7 @@ func (k *Keeper) followShift(c *crew, r *mail.Report) {
 			continue
 		}
 		listed, known := k.byID[n.Group]
-		asleep := d.slumbers[n.Group]
+		asleep := d.byID[n.Group]
 		//guard:sleeper-is-checked-after-its-stragglers false
 		if asleep != nil {
 			k.heardStraggler(asleep, n)
@@ -210,18 +210,18 @@ func (k *Keeper) followShift(c *crew, r *mail.Report) {
 	}
 }
 
-// balanceShifts splits the shifts that are busy, and empties the smallest if the others can do its work.
-func (k *Keeper) balanceShifts() {
-	shifts := k.shifts()
-	for _, c := range shifts {
+// balanceDynamicCrews splits the dynamic crews that are busy, and empties the smallest if the others can do its work.
+func (k *Keeper) balanceDynamicCrews() {
+	dynamicCrews := k.dynamicCrews()
+	for _, c := range dynamicCrews {
 		k.rescue(c)
 		k.split(c)
 	}
-	shifts = slices.DeleteFunc(shifts, func(c *crew) bool { return c.forRounds || len(c.groups) >= k.opt.CrewSize || len(c.groups) == 0 })
-	slices.SortStableFunc(shifts, func(a, b *crew) int { return cmp.Compare(len(a.groups), len(b.groups)) })
+	dynamicCrews = slices.DeleteFunc(dynamicCrews, func(c *crew) bool { return c.forRounds || len(c.groups) >= k.opt.CrewSize || len(c.groups) == 0 })
+	slices.SortStableFunc(dynamicCrews, func(a, b *crew) int { return cmp.Compare(len(a.groups), len(b.groups)) })
 	found := false
-	for _, c := range shifts {
-		if found || !k.isSpare(c, shifts) {
+	for _, c := range dynamicCrews {
+		if found || !k.isSpare(c, dynamicCrews) {
 			c.spareSince = 0
 			continue
 		}
@@ -232,8 +232,8 @@ func (k *Keeper) balanceShifts() {
 	}
 }
 
-// rescue gives other seats to the groups that cannot wake because full launchers keep their shift's workers out.
-// They go only to a shift with more workers, so none goes back and forth.
+// rescue gives other seats to the groups that cannot wake because full launchers keep their dynamic crew's workers out.
+// They go only to a dynamic crew with more workers, so none goes back and forth.
 func (k *Keeper) rescue(c *crew) {
 	now := k.loop.Now()
 	if !k.shortage.lasts(now) || c.count(func(s *slot) bool { return s.keptOut(now, health.Tick) }) == 0 {
@@ -243,22 +243,22 @@ func (k *Keeper) rescue(c *crew) {
 		if g.served != 0 || now < g.since+health.Tick || !c.mayShrink(0) {
 			continue
 		}
-		if to := k.shiftWithRoom(g.Group, func(to *crew) bool { return to.staffed() > c.staffed() }); to != nil {
+		if to := k.dynamicCrewWithRoom(g.Group, func(to *crew) bool { return to.staffed() > c.staffed() }); to != nil {
 			k.reseat(g, to)
 		}
 	}
 }
 
-// split passes half of a busy shift's calls to a new one. The quietest group goes first, to have those workers started.
+// split passes half of a busy dynamic crew's calls to a new one. The quietest group goes first, to have those workers started.
 func (k *Keeper) split(c *crew) {
 	to := c.relief
 	switch {
 	case len(c.groups) == 0 || !c.mayShrink(0):
-	case to == nil && (c.rate < k.opt.CrewCalls || k.loop.Now() < c.splitAgain || !k.roomForShift()):
+	case to == nil && (c.rate < k.opt.CrewCalls || k.loop.Now() < c.splitAgain || !k.roomForDynamicCrew()):
 	case to == nil:
 		quietest := slices.MinFunc(c.groups, byRate)
 		if c.rate-slices.MaxFunc(c.groups, byRate).rate >= k.opt.CrewCalls/4 && k.leaderOfSound(quietest) != nil {
-			c.relief, c.splitAgain = k.openShift(), k.loop.Now()+splitEvery
+			c.relief, c.splitAgain = k.openDynamicCrew(), k.loop.Now()+splitEvery
 			k.reseat(quietest, c.relief)
 		}
 	case len(to.groups) == 0:
@@ -279,10 +279,10 @@ func (k *Keeper) split(c *crew) {
 
 func byRate(a, b *crewGroup) int { return cmp.Compare(a.rate, b.rate) }
 
-// isSpare reports whether some shifts have room for all the groups of one, with a fifth of their places left.
-func (k *Keeper) isSpare(c *crew, shifts []*crew) bool {
+// isSpare reports whether some dynamic crews have room for all the groups of one, with a fifth of their places left.
+func (k *Keeper) isSpare(c *crew, dynamicCrews []*crew) bool {
 	room := 0
-	for _, other := range shifts {
+	for _, other := range dynamicCrews {
 		if other.relief == c {
 			return false
 		}
@@ -302,16 +302,16 @@ func (k *Keeper) merge(c *crew) {
 		fit := func(to *crew) bool {
 			return to != c && !to.forRounds && to.rate+g.rate < seatShare*k.opt.CrewCalls && to.viable()
 		}
-		if to := k.shiftWithRoom(g.Group, fit); to != nil && k.leaderOfSound(g) != nil {
+		if to := k.dynamicCrewWithRoom(g.Group, fit); to != nil && k.leaderOfSound(g) != nil {
 			k.reseat(g, to)
 			moved++
 		}
 	}
 }
 
-// reseat moves a group that is awake to another shift. Its couriers ask where, once their calls are late.
+// reseat moves a group that is awake to another dynamic crew. Its group clients ask where, once their calls are late.
 func (k *Keeper) reseat(g *crewGroup, to *crew) {
 	k.unseat(g)
-	k.seat(k.byID[g.ID], to, k.dormitory.moves, stay{left: g.seating(), since: k.loop.Now(), called: g.called, round: g.round, rate: g.rate})
+	k.seat(k.byID[g.ID], to, k.idleGroups.moves, stay{left: g.seating(), since: k.loop.Now(), called: g.called, round: g.round, rate: g.rate})
 	k.totals.Reseats++
 }

@@ -55,7 +55,7 @@ func TestAChangeOfTheMailboxServersEndsNoCall(t *testing.T) {
 		select {
 		case r := <-asked: // a repeat
 			answer := mail.Reply{Group: r.Group, Serial: r.Serial, Tag: r.Tag, Verdict: mail.Answered}
-			leader.Send(mailbox.Address{Lane: at.Lane, Name: r.Courier}, mail.Encode(&answer))
+			leader.Send(mailbox.Address{Lane: at.Lane, Name: r.GroupClient}, mail.Encode(&answer))
 		case err := <-ended:
 			if err != nil {
 				t.Errorf("the call ended with %v", err)

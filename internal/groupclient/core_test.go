@@ -16,9 +16,9 @@ import (
 
 var three = group.Group{ID: 7, Name: "g", Number: 1, Shards: []int{0, 1, 2}, Crew: 1}
 
-// A rig is a courier with one call under way.
+// A rig is a group client with one call under way.
 type rig struct {
-	*Courier
+	*Core
 	asked    []string // the mailboxes that the call went to
 	group    group.ID // that the last request was for
 	nudges   int
@@ -39,7 +39,7 @@ func (r *rig) Send(to mailbox.Address, letter []byte) {
 
 func newRig() *rig {
 	r := new(rig)
-	r.Courier = New(loop.New(1), r)
+	r.Core = New(loop.New(1), r)
 	r.loop.Turn(0, 0, func() {
 		r.Do(three, mail.Request{Verb: mail.Write}, func(_ state.Outcome, err error) { r.outcomes = append(r.outcomes, err) })
 	})
