@@ -75,7 +75,7 @@ func TestTheManualNamesOnlyTestsThatExist(t *testing.T) {
 	mention := regexp.MustCompile("`((?:\\w+\\.)?Test[A-Z]\\w*)`")
 	for name, page := range filesEndingIn(t, ".md") {
 		for _, m := range mention.FindAllStringSubmatch(page, -1) {
-			if !exists[m[1]] && path.Dir(name) != "journal" {
+			if !exists[m[1]] && !strings.HasPrefix(name, "journal/") {
 				t.Errorf("%s names %s, which does not exist", name, m[1])
 			}
 		}

@@ -41,7 +41,7 @@ var sleepy = []string{"--idle-after", "2s"}
 var keepHistory = []string{"--log-retention", "2000000h"}
 
 // -record-folder pins what this version stores; there is no gain to measure. It is off because an old folder
-// must never be recorded anew. Use it, by `make data-folder`, for a new format. See journal/formats.md.
+// must never be recorded anew. Use it, by `make data-folder`, for a new format. See journal/decisions/formats.md.
 var folderToRecord = flag.String("record-folder", "", "first record a new data folder of this `name`")
 
 // An exchange is one call of the booking API.

@@ -27,7 +27,7 @@ var (
 	subjects = flag.Int("subjects", 10_000, "jetstream-appends: subjects that are appended to")
 	tickMs   = flag.Uint64("tick", 200, "dragonboat: RTTMillisecond; a heartbeat is 2 ticks, the election timeout 10")
 	// What Tan gains was not measured, or not recorded. It is off because the published comparison used Pebble. Turn
-	// it on to see whether Dragonboat does better with it. It has no journal entry; see journal/runs-on-one-machine.md.
+	// it on to see whether Dragonboat does better with it. It has no journal entry; see journal/measurements/runs-on-one-machine.md.
 	useTan = flag.Bool("tan", false, "dragonboat: use the Tan log store (a log per shard) instead of Pebble")
 )
 

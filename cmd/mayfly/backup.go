@@ -80,10 +80,10 @@ copies only what has changed. With --every that goes on until it is stopped.`,
 	cmd.Flags().StringVar(&data, "data", "data", "this machine's data `folder`")
 	cmd.Flags().Float64Var(&flags.speed, "bandwidth", 100, "`MB/s` to read from all the shards together; 0 for no cap")
 	// With --partial one dead route does not stop all backups; there is no figure to measure. It is off because such
-	// a backup lacks saved writes. Use it while a route has lost most of its records. See journal/slips.md.
+	// a backup lacks saved writes. Use it while a route has lost most of its records. See journal/decisions/slips.md.
 	cmd.Flags().BoolVar(&flags.Partial, "partial", false, "back up what is left, although some routes have lost most of their records")
 	// A series copies each write a few times in all, where full backups copy it every time. These are off because a plain
-	// backup stands alone, and ends. Use --every wherever an hour's writes matter. See journal/incremental-backups.md.
+	// backup stands alone, and ends. Use --every wherever an hour's writes matter. See journal/decisions/incremental-backups.md.
 	cmd.Flags().BoolVar(&flags.Incremental, "incremental", false, "make FOLDER a series, in which each backup has only what has changed")
 	cmd.Flags().DurationVar(&flags.Every, "every", 0, "add a backup to a series this often, until stopped")
 	cmd.Flags().DurationVar(&flags.Keep, "keep", 7*24*time.Hour, "prune the series to this age; without --every, only if it is given")

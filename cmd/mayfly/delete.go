@@ -53,7 +53,7 @@ MAYFLY_ADMIN_TOKEN.`,
 	}
 	port.addFlags(cmd)
 	// --yes is consent, with no gain to measure. It is off because a deletion cannot be undone. Give it once you are
-	// sure of the name. See journal/catalog.md.
+	// sure of the name. See journal/decisions/catalog.md.
 	cmd.Flags().BoolVar(&yes, "yes", false, "delete it for good")
 	return cmd
 }

@@ -70,20 +70,20 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.IntVar(&w.GiveUp, "give-up", 0, "customers give up after `N` refusals in a row (default: never, but in an overload 3, or 1 on a light day)")
 	// Followers add the load of long polls, and check the log as it grows. They are off on a light day, so that it
 	// stays comparable with the old figures. Turn them on to time what followers see. They gain no speed. See
-	// journal/load-generator.md.
+	// journal/decisions/load-generator.md.
 	flags.BoolVar(&w.Follow, "follow", false, "follow every route's log as server-sent events; --follow=false does not (default: on a heavy day)")
 	flags.Var(&f.past, "past", "first grow each route to this size, through the API (default: 100kB, or 0 on a light day)")
 	flags.IntVar(&w.PastRoutes, "past-routes", 0, "grow only route-1 to route-`N` (default: all)")
 	flags.Float64Var(&w.OldShare, "old", 0.05, "`share` of reads and of new customers that turn to a past booking, where a route has any")
 	// --old-rate loads a route's cold state, and gains no speed. It is off because an ordinary day has few such
-	// calls. Use it to test a new leader of a large route. See journal/cold-leader.md.
+	// calls. Use it to test a new leader of a large route. See journal/decisions/cold-leader.md.
 	flags.Float64Var(&w.OldRate, "old-rate", 0, "so many more `calls` a second on the past bookings of each route that has any")
 	flags.Float64Var(&w.OldWrites, "old-writes", 0.33, "`share` of --old-rate that are refunds; the rest are reads")
 	// --revisit saves growing a large past again; the time saved was not measured. It is off because another run on
 	// those sailings would spoil the check. Use it with --data. It has no journal entry; see docs/internals/bench.md.
 	flags.BoolVar(&w.Revisit, "revisit", false, "count the sailings of earlier runs as old ones; no other run may be using them")
 	// Retiring bounds the state of a long run; its effect on speed was not measured. It is off because it takes away
-	// the past that old calls turn to. Use it to watch for growth. See journal/growth.md.
+	// the past that old calls turn to. Use it to watch for growth. See journal/decisions/growth.md.
 	flags.DurationVar(&w.RetireAfter, "retire-after", 0, "retire each sailing this long after it fills (default: never)")
 	flags.Float64Var(&w.Echoes, "echoes", echoes, "`share` of writes that are sent twice, to test at-most-once")
 	flags.IntVar(&w.Connections, "connections", 14000, "most HTTP/1.1 connections to the gateways")

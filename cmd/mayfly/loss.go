@@ -56,7 +56,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 	// --all saves naming each route, and --yes lets the routes serve again; neither has a figure to measure. They
 	// are off because an accepted loss gives up saved writes. Use --all when many routes have
 	// stopped, and --yes only once you have read the description and the disks cannot be brought back. See
-	// journal/losses.md.
+	// journal/decisions/losses.md.
 	cmd.Flags().BoolVar(&all, "all", false, "every route that has stopped")
 	cmd.Flags().BoolVar(&yes, "yes", false, "accept the loss, and not just describe it")
 	return cmd

@@ -98,7 +98,7 @@ func onPredecessor(cmd *cobra.Command, effect string, change func(cmd *cobra.Com
 	}
 	port.addFlags(cmd)
 	// --yes is consent, with no gain to measure. It is off because both changes take saved writes out of use. Give it
-	// once you have read the description. See journal/predecessors.md.
+	// once you have read the description. See journal/decisions/predecessors.md.
 	cmd.Flags().BoolVar(&yes, "yes", false, "make the change, and not just describe the predecessor")
 	return cmd
 }

@@ -109,7 +109,7 @@ If the command is cut short, run it again.`,
 		cmd.Flags().AddFlag(upFlags.Lookup(name))
 	}
 	// --check finds a flaw before the backup is needed; there is no figure to measure. It is off because it restores
-	// nothing. Use it on each backup that you keep. See journal/s4-backup-called-whole.md.
+	// nothing. Use it on each backup that you keep. See journal/bugs/s4-backup-called-whole.md.
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read the whole backup, and say whether it could be restored")
 	cmd.Flags().BoolVar(&inPlace, "in-place", false, "restore from this machine's own stores, and not from a backup")
 	cmd.MarkFlagsMutuallyExclusive("check", "in-place")

@@ -21,7 +21,7 @@ const streamsOnly = "streams"
 func (f *loadFlags) registerStreams(flags *pflag.FlagSet) {
 	w := &f.streams
 	// Streams are off so that a run stays comparable with the figures for bookings alone. Turn them on to measure
-	// or attack them. They gain no speed. See journal/streams.md.
+	// or attack them. They gain no speed. See journal/decisions/streams.md.
 	flags.IntVar(&w.Streams, "streams", 0, "also append to `N` streams, and check those")
 	flags.Float64Var(&w.Rate, "append-rate", 500, "with --streams: appends a second")
 	flags.IntVar(&w.Size, "append-size", 256, "with --streams: `bytes` in each")

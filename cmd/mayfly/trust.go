@@ -48,7 +48,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 	}
 	port.addFlags(cmd)
 	// --dry-run shows the shards and the risk first; there is no figure to measure. It is off because the
-	// command's name is the operator's word. Use it when in doubt. See journal/trust-disks.md.
+	// command's name is the operator's word. Use it when in doubt. See journal/decisions/trust-disks.md.
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say what it would do, and what that risks")
 	return cmd
 }

@@ -14,7 +14,7 @@ import (
 
 // upgradeCommand raises a version, which an existing cluster never does unasked, so that its older program can
 // be taken back. Version 2 of the ledger gives no booking's name out twice, for about nine more characters in
-// each. Raise it once every server and worker has been replaced. See journal/g1-reused-names.md.
+// each. Raise it once every server and worker has been replaced. See journal/bugs/g1-reused-names.md.
 func upgradeCommand() *cobra.Command {
 	var port adminPort
 	cmd := &cobra.Command{

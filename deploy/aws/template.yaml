@@ -17,7 +17,7 @@ Parameters:
     Type: List<AWS::EC2::Subnet::Id>
     Description: Where workers run. They need no way to the internet.
   # A table spares you the shards' disks. It is off because it costs over ten times as much under load, and is
-  # slower. It may suit a cluster with few writes. See journal/dynamodb.md.
+  # slower. It may suit a cluster with few writes. See journal/decisions/dynamodb.md.
   DynamoPrefixList:
     Type: String
     Default: ""

@@ -141,7 +141,7 @@ func seatsCommand() *cobra.Command {
 		Short:   "Show a sailing's seat map",
 		Example: "  mayfly seats route-1 morning",
 	}
-	// --watch is off because the command then never ends. See journal/watching.md.
+	// --watch is off because the command then never ends. See journal/decisions/watching.md.
 	watch := cmd.Flags().BoolP("watch", "w", false, "show the map again whenever it changes")
 	return c.command(cmd, func(ctx context.Context, _ []string) error {
 		if *watch {
@@ -178,7 +178,7 @@ func logCommand() *cobra.Command {
 	}
 	from := cmd.Flags().Uint64("from", 0, "the first index to list (default the oldest that is kept)")
 	// --follow shows new entries as they are saved; there is no gain to measure. It is off because the command then
-	// never ends. Use it to watch a route. See journal/following.md.
+	// never ends. Use it to watch a route. See journal/decisions/following.md.
 	follow := cmd.Flags().BoolP("follow", "f", false, "wait at the end for more")
 	return c.command(cmd, func(ctx context.Context, _ []string) error {
 		entries := c.route.Log

@@ -40,7 +40,7 @@ func (Ledger) Name() string { return Name }
 func (Ledger) Versions() (oldest, newest int) { return 1, 2 }
 
 // LeastVersion has every route raised to version 2 before its next command. A name with no mark
-// could be given out again, so version 1 is only for replaying old logs: see journal/ledger-version-1.md.
+// could be given out again, so version 1 is only for replaying old logs: see journal/decisions/ledger-version-1.md.
 func (Ledger) LeastVersion() int { return 2 }
 
 // Apply carries out a write.

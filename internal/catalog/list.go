@@ -18,7 +18,7 @@ import (
 //
 // Every gateway, keeper and `up` holds one, so entries stay in their stored form: some 50 bytes, with no
 // pointer for the collector to follow. Work that is repeated must not go through [List.All]. It has
-// [List.Changes], [List.Unsettled] and [List.Cohorts], which routes at rest make no dearer. See journal/many-routes.md.
+// [List.Changes], [List.Unsettled] and [List.Cohorts], which routes at rest make no dearer. See journal/decisions/many-routes.md.
 type List struct {
 	own     Entry                  // the catalog's, if it has had a move
 	pages   map[group.Number]*page // by their first numbers

@@ -21,7 +21,7 @@ type Packing struct {
 	Crews int
 }
 
-// fewest is the size below which no crew is split for the sake of cores. Every crew costs wake-ups: see journal/crews.md.
+// fewest is the size below which no crew is split for the sake of cores. Every crew costs wake-ups: see journal/decisions/crews.md.
 const fewest = 10
 
 // CrewsFor returns how many crews there should be for so many groups of one size.

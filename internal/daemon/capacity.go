@@ -19,7 +19,7 @@ import (
 const (
 	workersPerCore = 260
 	bytesPerWorker = 4 << 20
-	// nodesAsOneWorker further nodes on a worker cost as much again. See journal/how-many-routes.md.
+	// nodesAsOneWorker further nodes on a worker cost as much again. See journal/decisions/how-many-routes.md.
 	nodesAsOneWorker = 40
 	// routesPerKeeper is the most that one keeper has been seen to start promptly.
 	routesPerKeeper = 6000

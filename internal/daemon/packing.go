@@ -13,16 +13,16 @@ import (
 )
 
 // A worker runs on one core, and each further crew costs wake-ups. So unless --nodes-per-worker is a number,
-// routes are spread over as many workers as there are cores for, and no more. See journal/crews.md.
+// routes are spread over as many workers as there are cores for, and no more. See journal/decisions/crews.md.
 const (
 	// coresPerWorker leaves half of a lone machine to its servers.
 	coresPerWorker = 2
 	// workersPerLauncher is for several machines, of which none knows the others' cores.
 	workersPerLauncher = 2
 	// routesPerCrew is as many as a crew carries on a busy day, while one of its workers is being replaced.
-	// With more, its links have less room for the backlog of an outage. See journal/a400-a-backlog-fills-the-link.md.
+	// With more, its links have less room for the backlog of an outage. See journal/bugs/a400-a-backlog-fills-the-link.md.
 	routesPerCrew = 500
-	// On a lone machine, the workers of a crew too many would take turns with the others on their cores. See journal/cold-nodes.md.
+	// On a lone machine, the workers of a crew too many would take turns with the others on their cores. See journal/decisions/cold-nodes.md.
 	routesPerCrewOfOneMachine = 667
 
 	// A function has a share of a core, and a megabyte for each node.

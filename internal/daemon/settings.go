@@ -30,7 +30,7 @@ import (
 const (
 	// The two tokens keep other users from the booking and admin ports. Their cost was not measured. They are unset
 	// so that a first try needs no set-up, and the ports then stay on loopback. Set both to serve the network, or on
-	// a machine that others use. See journal/c3-a-port-taken-by-another-user.md and docs/operate/secure.md.
+	// a machine that others use. See journal/bugs/c3-a-port-taken-by-another-user.md and docs/operate/secure.md.
 	EnvToken        = "MAYFLY_TOKEN"
 	EnvAdminToken   = "MAYFLY_ADMIN_TOKEN"
 	envStore        = "MAYFLY_STORE"
@@ -122,18 +122,18 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.MaxWorkers, "max-workers", 0, fmt.Sprintf("the most workers that this machine takes on (default: %d for each core, and one for every %d MB)", workersPerCore, bytesPerWorker>>20))
 	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
 	// Functions spare you the launchers' machines. No gain was measured: they have run only against emulators. They
-	// are off because they need an AWS account. Turn them on as docs/operate/aws.md says. See journal/dynamodb.md.
+	// are off because they need an AWS account. Turn them on as docs/operate/aws.md says. See journal/decisions/dynamodb.md.
 	f.StringSliceVar(&s.Functions, "lambda", nil, "AWS Lambda `functions` to run the workers on, in place of launchers")
 	// An outside store lets a shard's machine keep no records. No gain in speed was measured. It is off because a
-	// shard's own disk needs no other service. Turn it on where disks do not last. See journal/outside-stores.md.
+	// shard's own disk needs no other service. Turn it on where disks do not last. See journal/decisions/outside-stores.md.
 	f.StringArrayVar(&s.Stores, "store", nil, "`URL` of the shards' store, also read from $"+envStore+"; repeat it to deal the shards over several (default: disk:, which is the data folder)")
 	f.DurationVar(&s.Retention, "log-retention", 168*time.Hour, "how long entries stay readable through the log call")
 	// With a wait, a machine that dies in a power cut keeps routes down for that long, and not until someone wakes up.
 	// It is off because a saved write is then lost if two of its disks have also gone back unseen. Turn it on if disks
-	// are never reverted, and honour their syncs. See journal/trust-disks.md.
+	// are never reverted, and honour their syncs. See journal/decisions/trust-disks.md.
 	f.DurationVar(&s.TrustDisksAfter, "trust-disks-after", 0, "after a full stop, let a route go on without one shard that has been silent this `long`; see \"mayfly trust-disks\" for the risk (default: never)")
 	// Sleep saves every idle route's workers. It is off because a sleeper's first call takes some tenths of a second, and no worker's
-	// memory guards a sleeper against rollbacks. Turn it on when most routes are idle for most of the day. See journal/sleep.md.
+	// memory guards a sleeper against rollbacks. Turn it on when most routes are idle for most of the day. See journal/decisions/sleep.md.
 	f.DurationVar(&s.IdleAfter, "idle-after", 0, "let a route that has had no call for this long sleep, with no worker until its next call; with 0, none does")
 	f.DurationVar(&s.MoveAfter, "move-after", 10*time.Minute, "rebuild on others the records of a shard that has been silent this long; with 0, only a drain moves records")
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
@@ -151,23 +151,23 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Machine, "machine", "", "the `host` by which the other machines reach this one (default: found in the cluster file by its name or address; with --join, the address that it calls from)")
 	// With it, the cluster outlives the machines that were given its keepers, launchers and mailbox servers. It is off
 	// with --lambda, where a keeper needs permission to invoke the functions. Turn it on there if every machine with a
-	// shard has that. See journal/machines-in-the-catalog.md.
+	// shard has that. See journal/decisions/machines-in-the-catalog.md.
 	f.BoolVar(&s.StandIn, "stand-in", true, "as a seed, run a keeper, and a mailbox server or launcher in place of one that is dead or drained; off unless given, with --lambda")
 	f.StringVar(&s.SecretFile, "secret-file", "", "the `file` that all credentials derive from (default: one is made in the data folder)")
 	// With an ID, a missing data folder is never taken for the first day. That is safety, with no figure to measure.
 	// It is off because the first start makes the ID, and because it allows a takeover of that cluster's stores.
-	// Give it to a lone machine from its second start on. See journal/n2-folder-is-missing.md and journal/slips.md.
+	// Give it to a lone machine from its second start on. See journal/bugs/n2-folder-is-missing.md and journal/decisions/slips.md.
 	f.StringVar(&s.ClusterID, "cluster-id", "", "take over the stores of the cluster with this `ID`, whose data folder is lost or older than they are")
 	f.IntVar(&s.BasePort, "base-port", 12000, fmt.Sprintf("on several machines, the first of the %d ports that a machine may use", topology.PortSpan))
 
 	// TLS keeps tokens and bookings from whoever watches the network or takes a port. Its cost was not measured. It
 	// is off because the default is one machine on loopback, and every client must be given the authority. Turn it
-	// on for several machines, or for one that others use. See journal/c3-a-port-taken-by-another-user.md.
+	// on for several machines, or for one that others use. See journal/bugs/c3-a-port-taken-by-another-user.md.
 	f.BoolVar(&s.TLS, "tls", false, "use TLS on every link; clients trust ca.pem in the data folder")
 	f.StringVar(&s.CertFile, "tls-cert", "", "with --tls, your own certificate `file` for the booking and admin APIs")
 	f.StringVar(&s.KeyFile, "tls-key", "", "the key `file` of --tls-cert")
 	// Outside servers spare you running mailboxes. No gain was measured. They are off because Mayfly's own need no
-	// set-up. Turn them on if you already run NATS. See journal/mailboxes.md.
+	// set-up. Turn them on if you already run NATS. See journal/decisions/mailboxes.md.
 	f.StringSliceVar(&s.NATS, "nats", nil, "`URLs` of NATS servers to use as the mailboxes; $"+envNATSToken+", or $"+envNATSUser+" and $"+envNATSPassword+", log in")
 	f.StringVar(&s.NATSCredentials, "nats-credentials", "", "a NATS credentials `file` to log in with")
 	f.StringVar(&s.NATSCA, "nats-ca", "", "the `file` of the authority that vouches for those servers")
@@ -179,26 +179,26 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.Float64Var(&s.RandomKills, "random-kills", 0.1, "`share` of workers killed without warning at a random age"+unlessReal)
 	// Duplicates test the fence, as a platform that retries a launch would. Their effect on speed was not measured.
 	// They are off because they are a fault. Turn them on to test a change to claims or to the keeper. See
-	// journal/l4-twins.md.
+	// journal/bugs/l4-twins.md.
 	f.Float64Var(&s.Duplicates, "duplicate-launches", 0, "`share` of requested workers that are started twice")
 	f.Var(&s.StoreLatency, "store-latency", "lognormal delay of every store call; 0,0 turns it off"+unlessReal)
 	// The next three gain no speed: they show how far the short tail rests on store calls that overlap and are slow
 	// independently. They are off because the main job's store is like that. Turn one on in a benchmark, to imitate
 	// a store that is not. With spells, write p99 was 42 to 51 ms for 42 to 77, which is within the noise
-	// (journal/write-path.md).
+	// (journal/decisions/write-path.md).
 	f.BoolVar(&s.StoreSpells, "store-spells", false, "make a node's store calls within 100 ms slow together")
-	// Write p99 was 74 ms for 36 on a busy machine, and 84 for 95 on a busier one (journal/load-generator.md).
+	// Write p99 was 74 ms for 36 on a busy machine, and 84 for 95 on a busier one (journal/decisions/load-generator.md).
 	f.BoolVar(&s.StoreTogether, "store-together", false, "make all store calls within 100 ms slow together, on every shard")
 	// Write p99 was 78 ms for 36, and 113 for 95. This is the rule under which the peers were measured.
 	f.BoolVar(&s.StoreSerial, "store-serial", false, "let a node have one store write under way at a time; those that wait share the next")
 	f.Float64Var(&s.Bandwidth, "worker-bandwidth", 75, "`MB/s` that one worker can move to or from the store; 0 for no cap"+unlessReal)
 	// A delay shows what a cloud queue would cost: at 16 ms, write p99 was 225 ms. It is off because
 	// the mailboxes are meant to be near. Turn it on before you choose ones that are not. No journal entry has that
-	// figure; journal/mailboxes.md is on the mailboxes.
+	// figure; journal/decisions/mailboxes.md is on the mailboxes.
 	f.Var(&s.MailFaults.Latency, "mailbox-latency", "lognormal delay of every message")
 	// Faults test that no answer rests on a letter's arriving once and in order. Their effect on speed was not
 	// measured. They are off because they do harm. Turn them on to test a change to the mail. They have no journal
-	// entry of their own; journal/mailboxes.md is on the mailboxes.
+	// entry of their own; journal/decisions/mailboxes.md is on the mailboxes.
 	f.Func("mail-faults", "`shares` of letters that go wrong, as loss=0.01,duplication=0.01,hold-back=0.01", s.setMailFaults)
 }
 
@@ -273,7 +273,7 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 // insecure ends the URL of an outside NATS server that is to do without TLS on purpose.
 // That lets a cluster with --tls use a server that has none; no gain in speed was measured. It is off because
 // the login and every booking can then be read on the wire. Use it only on a link that is protected otherwise.
-// See journal/c8-outside-links-in-the-clear.md.
+// See journal/bugs/c8-outside-links-in-the-clear.md.
 const insecure = "?insecure=true"
 
 // checkOutsideLinks returns an error if --tls is on, and a link to an outside service could be
@@ -307,7 +307,7 @@ func (s *Settings) hasOutsideStore() bool {
 // dropImitation turns off what only imitates a cloud, unless it was asked for, in a
 // cluster that has a real store or real machines.
 // There they would only add to real delays and deaths. Ask for --store-latency, --worker-bandwidth or
-// --random-kills in a benchmark that is to match the main job (journal/main-job.md). They gain no speed, and
+// --random-kills in a benchmark that is to match the main job (journal/decisions/main-job.md). They gain no speed, and
 // what turning them off gains was not measured by itself.
 func (s *Settings) dropImitation(f *pflag.FlagSet) {
 	if s.IsLone() && !s.hasOutsideStore() {

@@ -9,7 +9,7 @@ import (
 )
 
 // watchdog returns the task that has the service manager restart this `up` if it stops answering on its control
-// port. Shards serve only while some witness does. See journal/watchdog.md.
+// port. Shards serve only while some witness does. See journal/decisions/watchdog.md.
 func (m *machine) watchdog(ctx context.Context, control *httpjson.Client) func() error {
 	caller, own := control.Once(), m.control()
 	return func() error {

@@ -11,7 +11,7 @@ const (
 //
 // That is one caller's batch: a proxy's connection has other calls in between. Taken at once, it would fill the
 // route's leader, and its worker's turns. So while other routes have customers, the rest of it waits in
-// the socket, where it costs nothing, and is read about as fast as the route answers. See journal/fairness.md.
+// the socket, where it costs nothing, and is read about as fast as the route answers. See journal/decisions/fairness.md.
 type run struct {
 	to     *route
 	length int

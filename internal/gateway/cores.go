@@ -87,7 +87,7 @@ func cpuTime() time.Duration {
 
 // cores keeps GOMAXPROCS a little above what the gateway uses. Requests are tiny,
 // and the scheduler wakes an idle core for each one: a request costs least on
-// one core, and far more with cores to spare (journal/gateway.md).
+// one core, and far more with cores to spare (journal/decisions/gateway.md).
 type cores struct {
 	now, least, most int
 	used             float64 // smoothed
@@ -99,7 +99,7 @@ type cores struct {
 // threads would only take time from the workers that it waits for.
 //
 // On one core it naps, and grows cheaper as it gets busier. A second costs a third
-// more for the same work (journal/front.md), so that is only for one that cannot keep up.
+// more for the same work (journal/decisions/front.md), so that is only for one that cannot keep up.
 func (c *cores) adjust(used float64, strained bool) {
 	c.used += (used - c.used) / 4 // a burst, or a collection, is no reason to grow
 	switch share := min(used, c.used) / float64(c.now); {

@@ -31,7 +31,7 @@ const (
 	mostWeight = 4
 )
 
-// A historyLane is where the readers of old pages wait behind customers. See journal/fairness.md.
+// A historyLane is where the readers of old pages wait behind customers. See journal/decisions/fairness.md.
 type historyLane struct {
 	asked              *semaphore.Weighted
 	followers, exports *rate.Limiter

@@ -119,7 +119,7 @@ func printable(s string) bool {
 
 // A plainConn is an HTTP/1.1 connection on which every request so far has been plain,
 // and has borne the token. Serving those needs little of what net/http does for each
-// request, or keeps for each connection (journal/gateway.md).
+// request, or keeps for each connection (journal/decisions/gateway.md).
 type plainConn struct {
 	*conn
 	exchange

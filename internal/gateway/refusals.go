@@ -28,7 +28,7 @@ const (
 // refusals holds 429s until the gateway has time for them. Its times are since the gateway began.
 //
 // A refusal comes back as a retry, on the cores that the answers need. But nobody retries a call that is
-// still open. So their pace halves at each tick that is late, and otherwise grows. See journal/flood.md.
+// still open. So their pace halves at each tick that is late, and otherwise grows. See journal/decisions/flood.md.
 type refusals struct {
 	second, prompt atomic.Int64 // how many that second has had
 

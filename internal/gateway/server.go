@@ -34,7 +34,7 @@ const (
 // Serve answers HTTP/1.1 and HTTP/2 until ctx is done, and closes the listeners.
 //
 // HTTP/2 and plain HTTP/1.1 requests have fast paths, which take much less CPU time than
-// net/http does (journal/gateway.md). Everything else is net/http's.
+// net/http does (journal/decisions/gateway.md). Everything else is net/http's.
 func (g *Gateway) Serve(ctx context.Context, listeners ...net.Listener) {
 	var accepting sync.WaitGroup
 	for _, l := range listeners {

@@ -23,7 +23,7 @@ const (
 // A window is how many writes and reads may be on their way to one worker.
 //
 // Each reply says how far behind the worker is with its turns. That is next to nothing unless it lacks cores,
-// so a slow store or network narrows no window. See journal/recovery-under-load.md.
+// so a slow store or network narrows no window. See journal/decisions/recovery-under-load.md.
 type window struct {
 	size     float64
 	inFlight int

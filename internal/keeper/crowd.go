@@ -10,7 +10,7 @@ import (
 )
 
 // To wake a group costs as much as dozens of bookings. So while some dynamic crew is busy, a crowd of sleepers
-// that are called at once waits in line, and is seated away from that dynamic crew. See journal/many-routes.md.
+// that are called at once waits in line, and is seated away from that dynamic crew. See journal/decisions/many-routes.md.
 
 const (
 	// crowdTime is how long it takes to seat as many groups as may be awake.

@@ -6,7 +6,7 @@ import "slices"
 const reloadsAtOnce = 96
 
 // reloads has a worker's nodes take turns to read their logs after a shard has restarted. All at once, most reads would
-// time out in the shard's queue and be made again, and it would do nothing else. See journal/a400-a-backlog-fills-the-link.md.
+// time out in the shard's queue and be made again, and it would do nothing else. See journal/bugs/a400-a-backlog-fills-the-link.md.
 type reloads struct {
 	line []reload // the first are reading
 }

@@ -7,7 +7,7 @@ import "github.com/ferrybook/mayfly/internal/health"
 // After an outage every group has a backlog. If each logged all of its own at once, the crew's links would be seconds behind,
 // the nodes would look stalled, and their groups would change leaders in place of answering. So each begins with an
 // even share of a link, which doubles for as long as that is too little, commits are prompt and the link has room.
-// See journal/a403-a-backlog-is-logged-at-once.md.
+// See journal/bugs/a403-a-backlog-is-logged-at-once.md.
 //
 // None of this bears on safety.
 type window struct {

@@ -11,7 +11,7 @@ const (
 )
 
 // A leisure is how long a quiet shard's calls wait for its store anyway. Its turns and looks
-// are spaced by that, so that calls share them. See journal/quiet-crews.md.
+// are spaced by that, so that calls share them. See journal/decisions/quiet-crews.md.
 type leisure struct {
 	median time.Duration // about that of the calls
 	parts  int           // in this span

@@ -20,7 +20,7 @@ const restFor = 20 * time.Millisecond
 // A loop is the one goroutine that reads, times and answers all of a shard's
 // calls. While there is traffic it runs once a tick and sleeps deaf in between,
 // so a call wakes nobody: waking threads costs several times more than the work
-// does (journal/store.md). Ticks make a delay a little longer, never shorter.
+// does (journal/decisions/store.md). Ticks make a delay a little longer, never shorter.
 type loop struct {
 	*Server
 	now     func() time.Duration

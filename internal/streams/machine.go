@@ -3,7 +3,7 @@
 //
 // A hash of its path puts a stream in one of a few groups. All of a group's streams share a scope, so that
 // one command can carry appends to many. A stream is a [Head] under its path, and its bytes under its [ID].
-// So an idle stream costs only those rows, and a deleted one leaves at most a digest. See journal/streams.md.
+// So an idle stream costs only those rows, and a deleted one leaves at most a digest. See journal/decisions/streams.md.
 package streams
 
 import (

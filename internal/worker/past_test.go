@@ -16,7 +16,7 @@ import (
 )
 
 // BenchmarkOldBookings times refunds and reads of old bookings, in simulated time. Its routes, load and caches are a
-// hundredth of the peak's, after ten minutes, and its leaders are new. An iteration is a second. See journal/long-run.md.
+// hundredth of the peak's, after ten minutes, and its leaders are new. An iteration is a second. See journal/decisions/long-run.md.
 func BenchmarkOldBookings(b *testing.B) {
 	const routes, perSailing, cache = 20, 230, 56 << 20 / 25 * 4 / 5
 	type booking struct {

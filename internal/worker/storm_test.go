@@ -28,7 +28,7 @@ func (c *crew) kill(dead ...group.Node) {
 }
 
 // BenchmarkColdLeaders kills one worker of a crew, whose routes, load and bandwidth are a tenth of the peak's after ten minutes.
-// It times the new holds of the next second, in simulated time. See journal/slow-writes.md.
+// It times the new holds of the next second, in simulated time. See journal/decisions/slow-writes.md.
 func BenchmarkColdLeaders(b *testing.B) {
 	const perSailing, past = 230, 5000
 	var waits []time.Duration

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// roundEvery is how long a busy server lets letters gather. A booking waits for half of it four times. See journal/front-again.md.
+	// roundEvery is how long a busy server lets letters gather. A booking waits for half of it four times. See journal/decisions/front-again.md.
 	roundEvery = 400 * time.Microsecond
 	// A server is busy from so many writes in that time. With fewer, hardly two are for one listener.
 	busyWrites = 5

@@ -126,7 +126,7 @@ func onlyFirst(w weather) weather {
 }
 
 // Loss does not always meet that aim. Its misses are counted exactly, so that they can only
-// become fewer: see journal/mailboxes.md.
+// become fewer: see journal/decisions/mailboxes.md.
 func TestASlowServerIsLeftWithinFiveSecondsAndForAsLongAsItLasts(t *testing.T) {
 	for name, c := range map[string]struct {
 		weather weather

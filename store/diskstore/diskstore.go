@@ -1,5 +1,5 @@
 // Package diskstore is a store in a folder. It writes most bytes once, and takes little
-// more room than its items need. journal/engine.md says why it is not a library.
+// more room than its items need. journal/decisions/engine.md says why it is not a library.
 //
 // # The files
 //

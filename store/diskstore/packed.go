@@ -10,7 +10,7 @@ import (
 )
 
 // Nearly all of a large store's keys are of tables' pieces, which differ in their last byte and lie end to end in
-// blob files. A leaf of those is packed to about a third. That is only in memory: see journal/long-run.md.
+// blob files. A leaf of those is packed to about a third. That is only in memory: see journal/decisions/long-run.md.
 //
 // A packed leaf starts with a zero, which is no key's length, and ends with its last entry as it was. Each
 // other entry is how many bytes its key shares with the one before, how many follow, those, and one of these.

@@ -12,7 +12,7 @@ import (
 // and removes every log file that has a freed value, and overwrites those in blob files with zeros.
 //
 // A purge copies each live value at most once, and waits for a second for each purgeRate of them.
-// So that is the most that purges copy on average. See journal/freed-bytes.md.
+// So that is the most that purges copy on average. See journal/decisions/freed-bytes.md.
 const (
 	purgeAfter = 30 * time.Second
 	purgeRate  = 1 << 20

@@ -32,12 +32,12 @@ const (
 	// fails independently of the others. A failover is then one disk's rollback.
 	// It allows asynchronous standbys; what that gains in speed was not measured. It is off because Mayfly cannot
 	// check that servers fail independently. Choose it when they do, and each has at most two shards. See
-	// journal/standbys.md and journal/w1-unseen-failovers.md.
+	// journal/decisions/standbys.md and journal/bugs/w1-unseen-failovers.md.
 	Minority Failover = "minority"
 	// AcceptLoss says that the operator answers for what a failover loses.
 	// It allows quorum commit and any other arrangement; what that gains in speed was not measured. It is off
 	// because a failover can then lose saved writes. Choose it only with a manager that promotes no standby that
-	// lags. See journal/standbys.md and journal/a8-failover-accept-loss.md.
+	// lags. See journal/decisions/standbys.md and journal/bugs/a8-failover-accept-loss.md.
 	AcceptLoss Failover = "accept-loss"
 )
 

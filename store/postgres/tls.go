@@ -26,7 +26,7 @@ func CheckTLS(rawURL string) error {
 	query, _ := url.ParseQuery(rawQuery)
 	// The waiver lets a cluster with --tls use a server that cannot be verified; no gain in speed was measured. It
 	// is off because others can then overhear the server or pose as it. Use it only on a link that is protected
-	// otherwise. See journal/c8-outside-links-in-the-clear.md.
+	// otherwise. See journal/bugs/c8-outside-links-in-the-clear.md.
 	if safe || query.Get("insecure") == "true" || query.Get("sslmode") == "disable" {
 		return nil
 	}

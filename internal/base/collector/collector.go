@@ -3,7 +3,7 @@
 // A busy loop is cheapest on one core. But there the collector takes turns with it, and the runtime
 // does not look at the network until the heap has been marked and swept. All the process's calls wait
 // for that. So the garbage is collected before the runtime would do it, on cores that are lent
-// for the purpose. See journal/the-peak.md.
+// for the purpose. See journal/decisions/the-peak.md.
 package collector
 
 import (

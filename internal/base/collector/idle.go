@@ -19,7 +19,7 @@ const (
 )
 
 // ReleaseWhenIdle gives the system back the memory that a burst of work has left behind, until ctx is done.
-// The runtime would keep twice the live heap for good, and more than that for minutes. See journal/many-routes.md.
+// The runtime would keep twice the live heap for good, and more than that for minutes. See journal/decisions/many-routes.md.
 func ReleaseWhenIdle(ctx context.Context) {
 	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
 	for before, burst := uint64(0), uint64(0); clock.Sleep(ctx, idleFor); {

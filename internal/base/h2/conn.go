@@ -4,7 +4,7 @@
 // A connection has two goroutines however many streams it carries. One read
 // brings every request that has arrived, and one write takes every answer that
 // is ready. net/http spends a goroutine and several hand-overs on each stream
-// (journal/gateway.md).
+// (journal/decisions/gateway.md).
 //
 // conn.go, receive.go and send.go are what both ends share. Frames and header
 // compression are golang.org/x/net's.

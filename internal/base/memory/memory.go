@@ -1,7 +1,7 @@
 // Package memory keeps together what is used together.
 //
 // Most groups are used a few times a second, so all that a worker has of one is cold. To follow a pointer
-// into another page then takes about 250 ns, and within a page a quarter of that. See journal/cold-nodes.md.
+// into another page then takes about 250 ns, and within a page a quarter of that. See journal/decisions/cold-nodes.md.
 package memory
 
 import "unsafe"

@@ -27,7 +27,7 @@ import (
 // Those hold all that was saved, can go on serving, and are all that the others need in order to rejoin.
 //
 // The views may lag, so none is used. The catalog, the records and the servers are all asked after
-// the question, and what does not answer counts as lost. See journal/safe-to-stop.md.
+// the question, and what does not answer counts as lost. See journal/decisions/safe-to-stop.md.
 
 // SafetyPath is where a Question is posted, for a Safety.
 const SafetyPath = "/v1/safety"

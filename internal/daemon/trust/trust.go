@@ -4,7 +4,7 @@
 // show that it is not, so the group waits. An operator can take that risk, at the time with `mayfly trust-disks`,
 // or a part of it beforehand with --trust-disks-after. Both come here, and give the shards a [quorum.Warrant].
 //
-// The package is pure. Package admin looks and acts, and so does the simulator. See journal/trust-disks.md.
+// The package is pure. Package admin looks and acts, and so does the simulator. See journal/decisions/trust-disks.md.
 package trust
 
 import (

@@ -2,7 +2,7 @@
 //
 // A record moves because its shard is silent, because that is draining, to part it from another of its group, or to even the shards out.
 // No promise rests on the plan: any move is safe. What rests on it is that zones and machines can still be lost, that disks do not
-// fill, and that customers hardly notice. See journal/healing.md.
+// fill, and that customers hardly notice. See journal/decisions/healing.md.
 package placement
 
 import (

@@ -7,7 +7,7 @@ import (
 
 // A bulk tree is one whose rows are its commands' payloads, megabytes a second of them. Each byte that it writes,
 // every follower reads and writes too, so a worker's bandwidth bounds its rate. This file has what it does to write
-// fewer, and to erase what it has deleted. Other trees do none of it. See journal/appends.md.
+// fewer, and to erase what it has deleted. Other trees do none of it. See journal/decisions/appends.md.
 
 // Bulk is the configuration of such a tree.
 type Bulk struct {

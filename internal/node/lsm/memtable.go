@@ -9,7 +9,7 @@ import (
 // them in order, so they are sorted on demand.
 //
 // A worker has hundreds, each used a few times a second, so their memory is cold and their cost is
-// cache misses. Hence a hash table of its own, in three flat parts: see journal/state-speed.md.
+// cache misses. Hence a hash table of its own, in three flat parts: see journal/decisions/state-speed.md.
 type memtable struct {
 	slots  []slot // open addressing, at most half full
 	rows   []memRow

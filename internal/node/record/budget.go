@@ -29,7 +29,7 @@ const (
 
 // A budget bounds the bytes that a queue has handed to its link. A call cannot be taken back, and a late
 // value makes its log's next one larger. So with no bound, a link that is once behind stays so. What waits
-// in the queue instead is only a note that a log has changed. See journal/a400-a-backlog-fills-the-link.md.
+// in the queue instead is only a note that a log has changed. See journal/bugs/a400-a-backlog-fills-the-link.md.
 //
 // It goes by the answers, so it also suits a link that is faster than it is said to be, or up to five times slower.
 type budget struct {

@@ -153,7 +153,7 @@ func (s *Scheduler) noteFrame(bytes int) {
 }
 
 // rides returns in how many calls a frame may ride. A ride gains a millisecond or two, but piggybacks
-// that fill the link keep customers' fetches waiting for all of maxDebt. See journal/long-run.md.
+// that fill the link keep customers' fetches waiting for all of maxDebt. See journal/decisions/long-run.md.
 func (s *Scheduler) rides() int {
 	if s == nil {
 		return maxRides

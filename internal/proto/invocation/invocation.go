@@ -53,7 +53,7 @@ type Orders struct {
 	// Piggybacks says that the store takes a second copy of a write at little cost, and does
 	// not bill for it. A worker then calls its shard in every turn, and a frame rides in its next calls until it is answered.
 	// In simulated time, piggybacks took 4 ms off a write's p50 and 10 off its p99. They are off for PostgreSQL and DynamoDB,
-	// where each call costs. No flag sets this: `up` turns it on when every shard has its own disk. See journal/frames.md.
+	// where each call costs. No flag sets this: `up` turns it on when every shard has its own disk. See journal/decisions/frames.md.
 	Piggybacks bool `json:"riders,omitempty"`
 	// StoreLatency is what that worker last reported. A handover takes longer by it.
 	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`

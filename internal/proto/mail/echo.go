@@ -13,7 +13,7 @@ import (
 //
 // Silence does not say whether a peer is dead or the mail is late. The first calls for quick repeats. In the second
 // they are what keeps it late, since each must be carried and answered. A process's own letters are late only
-// in the second. So nothing is repeated while the last try may still be on its way. See journal/echoes.md.
+// in the second. So nothing is repeated while the last try may still be on its way. See journal/decisions/echoes.md.
 //
 // Nothing is sent until somebody asks, and nothing here bears on safety.
 type Echo struct {

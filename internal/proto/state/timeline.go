@@ -27,7 +27,7 @@ type ClockLeap struct {
 // reach returns the last deadline that the leap can put off.
 func (l ClockLeap) reach() int64 { return max(l.To, l.Until) }
 
-// A Timeline is what the log knows of the clock behind its stamps. See journal/clock-leaps.md.
+// A Timeline is what the log knows of the clock behind its stamps. See journal/decisions/clock-leaps.md.
 type Timeline struct {
 	Anchor  Anchor      // the latest
 	Leaps   []ClockLeap // forwards and in order; only those that may still put a deadline off

@@ -15,7 +15,7 @@ const shortSlice = 100 * time.Microsecond
 //
 // A thread with a short slice gets a core as soon as it wakes, where it would wait for the end of a
 // worker's turn. It gets no more time than before, and so this takes no privilege. It does nothing before
-// Linux 6.12. Neither new threads nor the cluster's processes inherit it. See journal/front-again.md.
+// Linux 6.12. Neither new threads nor the cluster's processes inherit it. See journal/decisions/front-again.md.
 func askForSlices(slice time.Duration) {
 	threads, _ := procfs.AllThreads(os.Getpid())
 	for _, thread := range threads {

@@ -14,7 +14,7 @@ import (
 //
 // When Go times its own collections, it makes whoever allocates help to finish them in time,
 // and the load is late. One that is asked for has no deadline, and runs beside the load.
-// Each still makes some 20 ms of calls late, and so they are rare. See journal/turns.md.
+// Each still makes some 20 ms of calls late, and so they are rare. See journal/decisions/turns.md.
 func (c Config) tune() (undo func()) {
 	if c.Cores == 0 {
 		return func() {}

@@ -24,7 +24,7 @@ import (
 
 // Adding reports whether `make golden` is running the tests.
 // They then write the samples that are missing. That is off so that a missing sample fails a test. Turn it on
-// for a new format. It has no gain to measure. See journal/formats.md.
+// for a new format. It has no gain to measure. See journal/decisions/formats.md.
 func Adding() bool { return os.Getenv("MAYFLY_GOLDEN") == "add" }
 
 // A File is the samples of one test, which must use them all.

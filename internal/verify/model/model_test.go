@@ -8,7 +8,7 @@ import (
 
 var (
 	// -deep searches millions of schedules. It is off because it takes about 18 CPU-minutes, for a second. Use it
-	// after a change to the rules of rejoining. See journal/rejoin.md.
+	// after a change to the rules of rejoining. See journal/decisions/rejoin.md.
 	deep      = flag.Bool("deep", false, "search for minutes, and for the rare violations too")
 	schedules = flag.Int("schedules", 4000, "how many random schedules each model gets, without -deep")
 	first     = flag.Uint64("first", 0, "the seed of the first schedule of the real protocol")

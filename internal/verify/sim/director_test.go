@@ -18,10 +18,10 @@ import (
 
 var (
 	// -story.trace is for finding out why one story fails, and is off because it prints so much. It has no gain to
-	// measure. See journal/simulator.md.
+	// measure. See journal/decisions/simulator.md.
 	traced = flag.Bool("story.trace", false, "print all that happens in a story")
 	// -sim.ignore lets a run go past a known failure, to see what follows; there is no gain to measure. It is off
-	// because it hides broken promises. Use it only to trace one. See journal/simulator.md.
+	// because it hides broken promises. Use it only to trace one. See journal/decisions/simulator.md.
 	ignored = flag.String("sim.ignore", "", "checks, separated by commas, that do not end a run")
 )
 

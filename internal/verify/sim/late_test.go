@@ -9,7 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// Each story in this file stages what a fresh seed met when it missed the five seconds, or a case near that. See journal/soak.md.
+// Each story in this file stages what a fresh seed met when it missed the five seconds, or a case near that. See journal/decisions/soak.md.
 
 // oneRoute plays each of them, until a seed is late.
 var oneRoute = fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 5}

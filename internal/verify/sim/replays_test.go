@@ -6,7 +6,7 @@ import (
 )
 
 // In these stories a new leader is lost while it replays, and the next begins again. Soaks found them:
-// see journal/z75-late-seeds-with-no-known-cause.md.
+// see journal/bugs/z75-late-seeds-with-no-known-cause.md.
 
 // The route can do without that follower.
 func TestAReplayOutlastsTheDeathOfAFollowersShard(t *testing.T) {

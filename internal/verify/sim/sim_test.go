@@ -12,7 +12,7 @@ import (
 var (
 	seeds = flag.Int("sim.seeds", defaultSeeds, "how many seeds TestSeeds runs; the other sweeps keep in proportion")
 	// -sim.hunt ends a search sooner, by a time that was not measured. It is off because it overlooks late answers.
-	// The guards' tests turn it on. See journal/search.md.
+	// The guards' tests turn it on. See journal/decisions/search.md.
 	hunt = flag.Bool("sim.hunt", false, "stop at the first breach of safety, and overlook all else")
 )
 

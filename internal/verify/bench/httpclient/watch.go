@@ -33,7 +33,7 @@ func Nap(d time.Duration) {
 var napping atomic.Int32
 
 // watchers read the plain sockets, which Go's scheduler then never hears of. With a goroutine for each,
-// it wakes an idle core for nearly every answer (journal/front.md).
+// it wakes an idle core for nearly every answer (journal/decisions/front.md).
 type watchers struct {
 	want int // see [Pool.SetWatchers]
 	once sync.Once

@@ -1,5 +1,5 @@
 // Package frames is an abstract model of what a worker's frames promise: an acknowledgment of an entry,
-// and the proof of a read. See journal/frames.md.
+// and the proof of a read. See journal/decisions/frames.md.
 //
 // It has one group of three nodes, whose first leader may be deposed at any time. The adversary has the rest:
 //

@@ -1,5 +1,5 @@
 // Package succession is an abstract model of a route that goes on as a new group, after an accepted
-// loss or to go back to a predecessor. See journal/successions-model.md.
+// loss or to go back to a predecessor. See journal/decisions/successions-model.md.
 //
 // The model keeps only what the safety argument needs, and gives the adversary the rest:
 //

@@ -7,7 +7,7 @@ import (
 )
 
 // -deep searches millions of states. It is off because it takes minutes, for a few seconds. Use it after a change
-// to the steps of a succession. See journal/successions-model.md.
+// to the steps of a succession. See journal/decisions/successions-model.md.
 var deep = flag.Bool("deep", false, "search for minutes, within wider bounds")
 
 const anyViolation = ^Violation(0)

@@ -19,7 +19,7 @@ import (
 var (
 	// -detect measures how well the seeds search: at 7a85ad6 they found 55 of 70 guards within 10,000. It is off
 	// because it runs so many for each guard. Use it, by `make detection`, after a change to the mail or the
-	// nemesis. See journal/search.md.
+	// nemesis. See journal/decisions/search.md.
 	detect = flag.Bool("detect", false, "count the seeds that find each removed guard")
 	first  = flag.Uint64("first", 1<<32+rand.Uint64N(1<<52), "the first seed of that count")
 	seeds  = flag.Int("seeds", 10_000, "the most seeds to try for each guard")

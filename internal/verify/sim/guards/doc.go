@@ -19,7 +19,7 @@
 //
 // In the compiler's overlay, each marked function begins with a switch that runs a changed copy of
 // its body. So one build of a package's tests serves all its guards, and no released program holds
-// a switch. See journal/guards.md.
+// a switch. See journal/decisions/guards.md.
 //
 // A second test measures the random search: for each guard, it counts the seeds that
 // it takes to notice the removal with no story to help.

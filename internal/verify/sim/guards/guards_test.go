@@ -18,7 +18,7 @@ import (
 )
 
 // -remove shows that a test notices the loss of each safety rule; there is no gain in speed. It is off because
-// it runs hundreds of slow tests. `make guards` and CI turn it on. See journal/guards.md.
+// it runs hundreds of slow tests. `make guards` and CI turn it on. See journal/decisions/guards.md.
 var remove = flag.Bool("remove", false, "run each guard's test without the guard")
 
 // A guard is a rule that the promises rest on, and what notices its loss.

@@ -35,11 +35,11 @@ var (
 	cores    = flag.Int("cores", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	save     = flag.String("json", "", "save the tally in this `file` too")
 	// -merge gives one tally for a soak on several machines; there is no gain to measure. It is off because it runs
-	// no seed. See journal/soak.md.
+	// no seed. See journal/decisions/soak.md.
 	merge  = flag.Bool("merge", false, "run nothing: add up the saved tallies that are named as arguments")
 	replay = flag.Uint64("replay", 0, "run only this `seed`, and print its trace")
 	// -ignore lets a run go past a known failure, to see what follows; there is no gain to measure. It is off
-	// because it hides broken promises. Use it only to trace one. See journal/simulator.md.
+	// because it hides broken promises. Use it only to trace one. See journal/decisions/simulator.md.
 	ignore   = flag.String("ignore", "", "`checks`, separated by commas, that do not end a run")
 	breaches = flag.Int("breaches", 0, "stop once so many seeds have broken a check of safety (default: never)")
 )

@@ -1,41 +1,0 @@
-# XA6. Rows vanished from one PostgreSQL database, and a seat was sold twice
-
-A model tester zeroed the page that had one record's newest values, under a running server with data checksums. PostgreSQL takes such a page for a new one.
-The record had then simply gone back. Its boot had not changed, so it was trusted, and it made a majority with two records that had missed a sale.
-
-**Cause.** The store assumed that within a boot PostgreSQL either returns a row or reports an error. [XA7](xa7-fences-that-vanish-from-postgresql.md) and [XA5](xa5-a-bad-page-stopped-a-route.md) are the same mistake.
-
-## Noticing
-
-| option | why not |
-|---|---|
-| The newest key in a column of `fences` | A record's overlapping writes would wait for each other's commits on that row. It misses tables, stamps and fences. |
-| Compare the index with the table | SQL cannot read an index alone, and a scan marks the entries of missing rows as dead. |
-| **Each key and each fence in a second table** | Chosen. |
-
-Every read compares the keys of its range in both tables, in one snapshot, and every call compares the fence. That also finds a page of either table, or of an index, that has gone back.
-New rows take the places of those that vanished, while the index still leads there, and PostgreSQL does not check. So puts and deletes check which rows they have reached.
-
-## Mending
-
-| option | why not |
-|---|---|
-| Give `LostValue`, as a shard's own disk does | The index stays wrong, and a bad page can be neither read nor vacuumed. |
-| Copy what can be read into new tables | A disk that gave zeros for a moment would lose all five records of one server for good. |
-| **Fail the call, and set the schema aside when it can be spared** | Chosen. It is the rule for a damaged folder, and destroys nothing until the shard has refilled. |
-
-A new schema has a new boot, so no record goes back within an epoch. The tester's lead on epochs had one more case: a database that went back whole while its shard was down was marked as lost under its old boot. That boot is now ended too.
-
-**Cost.** Each put or delete changes two rows. With the fix of [ST3](st3-a-reload-between-check-and-commit.md), `BenchmarkCalls` on three shared cores gave 1.9 and 2.4 ms for a write, against 1.5 and 1.9, and 0.7 and 0.9 ms for a read, against 0.4 and 0.5.
-The tables are in format 3. The first start copies the keys of format 2, and ends the boot, so every shard must be up for it.
-One bad page refills the whole shard.
-
-## Both tables at once
-
-A row and its copy are both on the newest pages, so one fault can take both. A third table would only move that corner. The store now [remembers each record's highest confirmed key](../store/postgres/tails.go), and a read that should reach it and does not is damage. That costs a lock for each call, and one key for each record.
-
-It still goes unseen if the shard restarts first, or if a deletion of that worker's had an unknown outcome. To a restarted shard, those tables are the same as if the write had never come. Ending the boot at each start would close that.
-We left it, since restarts beside a dead shard would then stop routes on PostgreSQL too, as in L3. That is an ordinary fault, and this takes three rare ones.
-
-**Tests.** `postgres.TestACallThatMeetsDamageFails`, `TestACallChangesNoRowThatHasTakenAnothersPlace`, `TestRacingPutsAndDeletesAreNoDamage` and `TestFormatOfTheLayout`;
-`shard.TestADamagedSchemaIsKeptWhileItMayBeNeeded`; `progress.TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot`; `e2e.TestAShardWhoseDatabaseIsDamagedRefills`.
