@@ -1,6 +1,6 @@
 # A120. At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 
-**Fixed** for a worker that has been a member of its group, and for any whose shard fails before its last write. For one that has only read a suspect record, it is fixed by [steps](../measurements/steps.md), which also has their cost: the disk that went back is now found behind, and the route waits.
+**Fixed** for a worker that has been a member of its group, and for any whose shard fails before its last write. For one that has only read a suspect record, it is fixed by [steps](../decisions/steps.md), which also has their cost: the disk that went back is now found behind, and the route waits.
 
 It is a gap in the fix for [L60](l60-the-last-to-know-made-room.md).
 

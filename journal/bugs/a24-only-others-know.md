@@ -1,6 +1,6 @@
 # A24. A disk lost its last second with its worker, and only other processes knew of the writes
 
-**Fixed** by [steps](../measurements/steps.md), which also has their cost. Every case needs one disk that went back unseen, and that disk is now found behind. What follows is the earlier fix. It stays for what is left of [N3](n3-the-last-second.md).
+**Fixed** by [steps](../decisions/steps.md), which also has their cost. Every case needs one disk that went back unseen, and that disk is now found behind. What follows is the earlier fix. It stays for what is left of [N3](n3-the-last-second.md).
 
 **Showed.** In the simulator, in a check of the argument for [N3](n3-the-last-second.md). A booking was on three disks. Two were wiped under workers that ran on. The third went back to just before the booking, and its worker died. The route went on without it.
 

@@ -27,7 +27,7 @@ Meanwhile every look is a call, and every step replaces a file.
 **A route of one node** needs [its launcher's word on the clock](u21-paused-ups.md), which only `up` could get. We tried letting its node go on under the old word, and in the simulator a hold for a minute then expired after 57 s.
 A launcher whose `up` hangs now [asks the chiefs' clocks itself](../../internal/daemon/timecheck/standin.go). That costs a call every 30 s, to learn who they are.
 
-**What is left.** Only an `up` takes [a census](../measurements/census.md), or tells the time. So a large cluster stops if every `up` of a shard's circle hangs, and a route of one node if nearly every chief's does. Deputies could do both, which we have not built.
+**What is left.** Only an `up` takes [a census](../decisions/census.md), or tells the time. So a large cluster stops if every `up` of a shard's circle hangs, and a route of one node if nearly every chief's does. Deputies could do both, which we have not built.
 
 **Test.** `progress.TestAShardOfSeveralMachinesServesWhileItsUpHangs`, which was expected to fail, and `e2e.TestShardsWhoseUpsAreFrozenAnswerOnlyWhileAWitnessHearsThem`.
 In `progress`: `TestAnUpThatWakesKnowsWhatItsShardToldTheOthers`, `TestAShardWhoseUpHangsStopsWhereItsUpWouldHaveStoppedIt` and `TestAShardThatIsDisownedCountsNoMoreUntilItsUpIsBack`.

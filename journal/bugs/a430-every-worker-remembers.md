@@ -22,7 +22,7 @@ A real crew is mixed after moves or a change of packing. So is a shift.
 
 **Fix.** The second, and an entry on two of the four is enough. Before it dismisses a crew, the keeper [reads](../../internal/records/held.go) each route's records. If just one of five is silent and the other four are trusted, nobody need stay for that route.
 
-No disk has gone back then, so each committed write is still on its whole quorum, and two of those answer. To lose it, all three must fail afterwards, which is beyond promise 1, and [steps](../measurements/steps.md) would have the route stop.
+No disk has gone back then, so each committed write is still on its whole quorum, and two of those answer. To lose it, all three must fail afterwards, which is beyond promise 1, and [steps](../decisions/steps.md) would have the route stop.
 In L60's and A120's stories a disk has already gone back, so its record is suspect, and their workers stay as before.
 
 A memo on two other shards was the other design. It needs a partition that is not the node's own, and rejoins and erasure that look there. It was not built.

@@ -4,7 +4,7 @@
 
 **Cause.** An empty mount point is the same as a new folder.
 
-**Fix.** [The landmark](../measurements/landmark.md) names the cluster and the volume that were last at that path. `init` refuses unless `--replace` gives that ID, or the folder has plainly been deleted: its volume is mounted, and it is not beside its path under another name.
+**Fix.** [The landmark](../decisions/landmark.md) names the cluster and the volume that were last at that path. `init` refuses unless `--replace` gives that ID, or the folder has plainly been deleted: its volume is mounted, and it is not beside its path under another name.
 So `rm -r data; make run` works as before. Among several machines, one that misses its folder is enough. A lone `up` checks again, which also catches a snapshot from between `init` and the founding.
 
 **Cost.** Starting over on a new volume, or after `mv data data.old`, takes the flag.

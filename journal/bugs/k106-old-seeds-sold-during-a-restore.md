@@ -4,7 +4,7 @@
 
 **Cause.** Old seeds stopped only once most seeds were restored. They could not stop sooner, since a trial may run on two of their machines.
 
-**Fix.** A restored machine says which cluster's folder it has replaced, by [its landmark](../measurements/landmark.md). A trial's folder is at another path, and replaces none. Each machine of that cluster stops when it next asks that seed, which takes up to five seconds.
+**Fix.** A restored machine says which cluster's folder it has replaced, by [its landmark](../decisions/landmark.md). A trial's folder is at another path, and replaces none. Each machine of that cluster stops when it next asks that seed, which takes up to five seconds.
 Nothing is saved, so the old cluster goes on once that seed is stopped or emptied. A restore needs every seed, so it cannot be finished without that one.
 
 **Cost.** One seed that is restored by mistake stops the whole cluster until it is mended. The log says how.

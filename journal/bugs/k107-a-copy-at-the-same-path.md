@@ -4,7 +4,7 @@
 
 **Cause.** Only a folder's path told a copy from its original.
 
-**Fix.** `cluster.json` has the folder's inode and time of birth, which `cp` and `rsync` do not keep. With others it is a copy, unless it has taken the original's place: [the landmark](../measurements/landmark.md) shows the same machine, or among several machines it has the same name.
+**Fix.** `cluster.json` has the folder's inode and time of birth, which `cp` and `rsync` do not keep. With others it is a copy, unless it has taken the original's place: [the landmark](../decisions/landmark.md) shows the same machine, or among several machines it has the same name.
 Our first design lacked that exception, and would have refused a machine whose folder was put back from last night's copy.
 
 **Cost.** A single machine on PostgreSQL or DynamoDB that is moved by copying its files needs `--cluster-id` once, as it did for a new path.

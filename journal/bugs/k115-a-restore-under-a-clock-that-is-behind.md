@@ -4,7 +4,7 @@
 
 **Cause.** A restored cluster's indexes leap by the clock, or past what its backup shows. The backup shows nothing of what ran after it.
 
-**Fix, in part.** They now also leap past the time at which [the landmark](../measurements/landmark.md) of any seed was last saved. That covers a restore on the same machines, and costs nothing.
+**Fix, in part.** They now also leap past the time at which [the landmark](../decisions/landmark.md) of any seed was last saved. That covers a restore on the same machines, and costs nothing.
 
 **No fix exists for the rest.** Take a backup, new machines, and clocks that read T. In one run that is the time, and this is the first restore, which must serve. Say that it begins at index I.
 In the other it is a day later. The same backup was restored at T, with the same outcome, on machines that are gone. Every byte and every reading is the same, so the second restore can begin at I again.

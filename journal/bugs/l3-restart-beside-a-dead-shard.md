@@ -44,7 +44,7 @@ The two histories above need every process to be gone. Here the machines' `up` h
 | what might prove the disks whole | verdict |
 |---|---|
 | A worker that finds its record as it left it | Still unsound: it may be a zombie. It also fails when workers are replaced. |
-| The [steps](../measurements/steps.md) in the data folders of the machines that answer | A step is saved at home and on one other machine, which may be the dead one. The home folder may go back with the disk. |
+| The [steps](../decisions/steps.md) in the data folders of the machines that answer | A step is saved at home and on one other machine, which may be the dead one. The home folder may go back with the disk. |
 | The same, if the dead shard's machine answers too | Two machines that go back together may have been each other's only witness. It would not cover a dead machine either. |
 | `up`'s own memory of the counts | It is a second behind. To tell it of each step would make answers wait for an `up` that hangs. |
 | Keep the boot if the disk has its last step | No rejoin at all, but one mistake in that proof would lose a write after any crash. |

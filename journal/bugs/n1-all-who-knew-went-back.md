@@ -11,9 +11,9 @@ Only the time of day differs, and a power cut may last any time. Promise 5 oblig
 **Fix.** None is possible within the cluster: a program that refuses the first history refuses the second. Customers remember their bookings, but nobody can ask them before selling a seat.
 It is narrower than it was, since [more machines are witnesses](a13-a-gateway-knew.md).
 
-That proof is whole where every listed machine answers, since the faults have then stopped. Where the one that knows is only silent, a start waits if that is a seed. To wait for any other [breaks the promises](../measurements/saved-witnesses.md), by the same pair of histories.
+That proof is whole where every listed machine answers, since the faults have then stopped. Where the one that knows is only silent, a start waits if that is a seed. To wait for any other [breaks the promises](../decisions/saved-witnesses.md), by the same pair of histories.
 
-Where only the data volumes go back, the two histories do differ, on the machines' other volumes. [The landmark](../measurements/landmark.md) catches that case.
+Where only the data volumes go back, the two histories do differ, on the machines' other volumes. [The landmark](../decisions/landmark.md) catches that case.
 
 A second reader checked the argument. It holds only if *no* machine that can be reached has run on past the snapshot. One that has could have been told, whatever its roles:
 see [A31](a31-a-bystander-knew.md) and [A32](a32-beyond-the-seeds.md). Nor does it cover a machine that comes later, knows better and is overruled. That cannot be told from a folder that was in a copy

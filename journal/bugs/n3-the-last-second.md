@@ -1,6 +1,6 @@
 # N3. Most disks lose their last second, and the workers go too
 
-**Fixed** where a data folder that saved the write's step is whole. **Open** where all of those lose it too: see [what is left](../measurements/steps.md#what-is-left).
+**Fixed** where a data folder that saved the write's step is whole. **Open** where all of those lose it too: see [what is left](../decisions/steps.md#what-is-left).
 
 **Showed.** A PostgreSQL primary and all of Mayfly were killed together, and a copy that lagged by 0.1 s was promoted under the standby's name. All six routes sold on, and 56 holds of 1,488 were lost.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A shard's count was as a rule up to a second old, its witnesses saved it a second later still, and the [workers](a4-worker-forgot-its-record.md) who knew better are gone. It is the same if they reach the end of their lifetimes before the shards are back.
 
-**Fix.** A shard answers only once its witnesses have [saved a step](../measurements/steps.md) that it stored after the write. A disk that lacks the write is then behind, and a route with three such disks waits for the right ones.
+**Fix.** A shard answers only once its witnesses have [saved a step](../decisions/steps.md) that it stored after the write. A disk that lacks the write is then behind, and a route with three such disks waits for the right ones.
 
 We had argued that no fix was possible, since a witness "would only be one more disk that must not lose it". But in the failover that showed the bug, every data folder was whole.
 
@@ -16,11 +16,11 @@ A step does not say which records were written. So a disk that was put back just
 If one is intact, it waits until a count that lists it has been saved. That costs a refilling shard a count for each such step: `progress.TestTheFirstDiskReturnsJustAfterItsStandInHasRefilled`.
 
 **What is left.** If every machine loses the step, the bytes are those of a power cut just before the write, and the faults have stopped, so the route must serve.
-If only those that saved it do, another could have known. Above twelve machines, [a census](../measurements/census.md) now tells each of all but the last steps. A model tester pointed out that the argument does not cover a machine that was well, and was just not told.
+If only those that saved it do, another could have known. Above twelve machines, [a census](../decisions/census.md) now tells each of all but the last steps. A model tester pointed out that the argument does not cover a machine that was well, and was just not told.
 So a step now goes to four witnesses in place of three, which on five machines is all of them: `progress.TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep`. That costs a third more datagrams and saves, which we have not measured. It has not been staged on real processes.
 An answer still waits for only one. To wait for every machine that is prompt, or to take one more census after each last step, would narrow it further at a cost to every write. We have tried neither.
 
-**Cost.** Two more syncs in a row before each answer, and two more round trips to PostgreSQL: see [the numbers](../measurements/steps.md#cost).
+**Cost.** Two more syncs in a row before each answer, and two more round trips to PostgreSQL: see [the numbers](../decisions/steps.md#cost).
 
 **Test.** `e2e.TestARouteWhoseDisksLoseTheirLastWriteWaitsForThem`, `progress.TestADiskThatLacksOneConfirmedWriteIsBehind` and `sim.TestAMajorityGoesBackAndItsWorkersDie`.
 The tester's script passes. So does the same on five machines, where three lose their shard's folder or their whole data folder. The last sold the seat twice before.

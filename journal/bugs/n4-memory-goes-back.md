@@ -23,7 +23,7 @@ The older vmgenid device is not used. Linux tells of it only by an event, some t
 
 | case | fix | cost |
 |---|---|---|
-| Above twelve machines, the shard goes back with its three peers | Every call waits for [a census](../measurements/census.md) of all machines | Measured there: write p99 rises by a third on 160 machines, and over twofold on 1,000 |
+| Above twelve machines, the shard goes back with its three peers | Every call waits for [a census](../decisions/census.md) of all machines | Measured there: write p99 rises by a third on 160 machines, and over twofold on 1,000 |
 | Beyond a burst, critical calls asked no machine | They wait, and share the next canvass | Up to 250 ms on 1,000 machines, and eight times the datagrams in a storm |
 | A firewall drops UDP | A canvass calls the machines that send no datagram | 250 ms once for each machine that dies |
 | The shard counts past the one machine that knows | Counts have tags. One that differs is remembered as a run that the disk lacks | 8 bytes a shard in each fetch, and a call after a gap. A single count's tag is the same by chance once in 65,536 times |
@@ -33,6 +33,6 @@ The older vmgenid device is not used. Linux tells of it only by an event, some t
 The tags are random, not a hash of the writes. Only a shard that has gone back takes a count twice, so the write path need hash nothing.
 
 **A peer that answers late** has no whole fix. Take a run in which the one machine that knows answers after six seconds, and another in which it has died and nothing went back. For five seconds every live process sees the same, and in the second run the route must answer within those.
-We [tried longer waits](../measurements/saved-witnesses.md), and did not keep them.
+We [tried longer waits](../decisions/saved-witnesses.md), and did not keep them.
 
 **Test.** `progress.TestAMachineGoesBackWithItsMemory`, of which one half is expected to fail, as is the last case of `TestALookoutClearsNoCallOnceAMachineKnowsBetter`.

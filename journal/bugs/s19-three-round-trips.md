@@ -1,6 +1,6 @@
 # S19. A PostgreSQL that took 0.6 s for a round trip stopped its shard
 
-**Found by** the model that built [steps](../measurements/steps.md#cost), when it measured their cost. In 12 s, one client made 1 write at 0.6 s and none at 1.2 s. Before steps it made 18 and 9.
+**Found by** the model that built [steps](../decisions/steps.md#cost), when it measured their cost. In 12 s, one client made 1 write at 0.6 s and none at 1.2 s. Before steps it made 18 and 9.
 
 **Cause.** A write's answer waits for a step, which is taken once the write has ended. On PostgreSQL a step is [a read and a bid](../../internal/shard/stamp.go). That makes three round trips in a row, and the caller waits 1.875 s.
 

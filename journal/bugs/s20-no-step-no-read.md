@@ -1,6 +1,6 @@
 # S20. A shard that could save no step answered no read
 
-**Found by** the model that built [steps](../measurements/steps.md#cost), as one of their costs. Such shards used to answer reads.
+**Found by** the model that built [steps](../decisions/steps.md#cost), as one of their costs. Such shards used to answer reads.
 
 **Cause.** A read waits for a step that covers every write which it may have seen. After a restart that is always a new step, since the last run may have left writes that no witness has heard of. Two faults hold that step up for as long as they last:
 
@@ -24,7 +24,7 @@ Each of these smaller changes is unsafe:
 | Let reads pass | A rejoin takes a term that it reads as stored, and the disk could still lose that unseen. |
 | Let any other witness stand in for the folder | Only the shard's own folder is always heard when its disk is judged. A single machine has no other. |
 | Let a run's first reads pass if the disk has the step that witnesses saved | A write may have landed after that step. |
-| Take steps before the first count | That [put whole disks behind](../measurements/steps.md#wrong-turns). |
+| Take steps before the first count | That [put whole disks behind](../decisions/steps.md#wrong-turns). |
 
 **Tests.** `progress.TestAShardAnswersWhileItsDataFolderTakesNoStep`, `progress.TestAShardThatRestartsWithNoRoomForACountAnswersReads` and `diskstore.TestAFullDiskTakesStepsAndARunsFirstCountsLongestOfAll`.
 The read of an unwitnessed write is still open. To answer it would show a write that the disk could yet lose unseen, and without its store a call may wait. `progress.TestAShardWithNoRoomForAStepAnswersReads` is expected to fail.

@@ -11,7 +11,7 @@
 **Cost.** A power cut beside a dead keeper's machine took 5.2 and 5.7 s, where it had taken 4.9, since each question waited a second for that machine. [A33](a33-a-dead-witness-at-every-step.md) mends that.
 
 And this gives something up. If the only machine that knows better has no shard and is silent, an old disk is let in. All that can be seen is then just as after
-a power cut beside a dead machine. To wait there would be safe, but [stops every route](../measurements/saved-witnesses.md) while every disk is whole, which the promises forbid. So it is a case of [N1](n1-all-who-knew-went-back.md). We narrowed it to what really looks so:
+a power cut beside a dead machine. To wait there would be safe, but [stops every route](../decisions/saved-witnesses.md) while every disk is whole, which the promises forbid. So it is a case of [N1](n1-all-who-knew-went-back.md). We narrowed it to what really looks so:
 a witness that is [up and has yet to join](a11-a-witness-yet-to-join.md) is waited for, and one that [comes late](a18-a-late-witness.md) stops the routes.
 
 **Test.** `progress.TestADiskWaitsForOneKeepersMachineAndNoMore`. What is given up is in `TestADiskGoesBackWithEveryWitnessThatAnswers`, which is expected to fail.

@@ -2,7 +2,7 @@
 
 **Found by** a model tester, on real processes. Of 13 machines, an idle one with a gateway got a round trip of 100 ms. A hold then took 0.3 s, and a recovery up to 7.9 s.
 
-**Cause.** It took every [census](../measurements/census.md), and shards passed over only a silent taker. As any other machine of a census, it would still have held each up for 100 ms.
+**Cause.** It took every [census](../decisions/census.md), and shards passed over only a silent taker. As any other machine of a census, it would still have held each up for 100 ms.
 
 **Fix.** Shards prefer a chief that has not been slow for 1.5 s on end. After three slow answers in a row, a machine has only 20 ms, until it is prompt again. A hold then took 0.04 s, and that recovery 2.7 s.
 

@@ -1,6 +1,6 @@
 # TT5. Lost datagrams held up every census
 
-**Found by** a model tester, on real processes. When 14 machines lost 30% of their datagrams, a recovery took 6 s, where it had taken 1.8 before [the census](../measurements/census.md).
+**Found by** a model tester, on real processes. When 14 machines lost 30% of their datagrams, a recovery took 6 s, where it had taken 1.8 before [the census](../decisions/census.md).
 
 **Cause.** A census waits for every machine, and asked again only after 20 and 80 ms. A shard did so after 100 or more.
 

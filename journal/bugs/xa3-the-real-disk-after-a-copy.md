@@ -4,7 +4,7 @@
 
 **Cause.** The witness saves counts up to a second late, so the copy seems to lack nothing, and its run is marked as ended there. The real disk has one more count, which looks like a fork.
 
-**Fix.** A disk that is at most three counts past such an end, and has taken no [step](../measurements/steps.md) since, has confirmed nothing that the copy lacks. It is let in as behind, and drops those counts.
+**Fix.** A disk that is at most three counts past such an end, and has taken no [step](../decisions/steps.md) since, has confirmed nothing that the copy lacks. It is let in as behind, and drops those counts.
 
 **Cost.** None. One that has a later step is still refused, since it may have confirmed a write elsewhere.
 

@@ -5,7 +5,7 @@ Only minorities were ever cut off, and yet Bob got Alice's seat and index.
 
 **Cause.** Each value had a seal, but nothing said that the newest was there. The shards' protocol had no checksum, so an older record passed for the present one, and voted.
 
-**Fix.** Every message of `store/wire` ends with a seal: see [the decision](../measurements/checksums-on-every-link.md).
+**Fix.** Every message of `store/wire` ends with a seal: see [the decision](../decisions/checksums-on-every-link.md).
 
 **Cost.** Five bytes and two passes of CRC-32C for each message, and protocol 4. A flip costs a connection.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The orders were plain JSON over plain HTTP.
 
-**Fix.** The call has a checksum, and so does the payload itself, which covers Lambda and a launcher's memory too: see [the decision](../measurements/checksums-on-every-link.md). A worker also refuses a group that has one shard twice.
+**Fix.** The call has a checksum, and so does the payload itself, which covers Lambda and a launcher's memory too: see [the decision](../decisions/checksums-on-every-link.md). A worker also refuses a group that has one shard twice.
 
 **Cost.** The keeper and the worker each go through the payload's JSON twice more.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Calls between machines had no checksum, and a witness rightly believes any higher count.
 
-**Fix.** `httpjson` checks every request and answer: see [the decision](../measurements/checksums-on-every-link.md). The tester also suggested refusing a count that rises faster than time. That was left out: a witness with a wrong clock would then miss a real rollback.
+**Fix.** `httpjson` checks every request and answer: see [the decision](../decisions/checksums-on-every-link.md). The tester also suggested refusing a count that rises faster than time. That was left out: a witness with a wrong clock would then miss a real rollback.
 
 **Cost.** Two headers in each message. An answer is held in memory until it is whole, and metrics travel between machines uncompressed.
 

@@ -154,7 +154,7 @@ A model that had written none of these changes checked seven tests whose names h
 | A name that has gone | Verdict |
 |---|---|
 | `TestACriticalCallDoesNotWaitForAMachineThatGetsNoDatagrams`, `TestAShardCountsPastABystanderThatKnowsLittleMore`, `TestCriticalCallsBeyondABurstWaitForNoCanvass` (`3f3eee84`) | Stricter. They expected cases of N4, and their successors demand the promise. Each fails without its guard's rule. The third now has fake peers, and checks that the calls wait |
-| `TestEntriesAreForgottenAfterACommitThatWentRoundTheLibrary`, `TestWhatGoesRoundTheLibraryIsWhatItWouldDo` (`558378b2`) | They went with [their mechanism](../measurements/no-fast-path.md). The second would compare the library with itself |
+| `TestEntriesAreForgottenAfterACommitThatWentRoundTheLibrary`, `TestWhatGoesRoundTheLibraryIsWhatItWouldDo` (`558378b2`) | They went with [their mechanism](no-fast-path.md). The second would compare the library with itself |
 | `TestOnlyADeadlineThatWasLeaptOverIsPutOff` (`29024807`) | It demanded bug K102. `TestALeapPutsOffExactlyTheHoldsThatWerePending` keeps its other checks, adds four, and fails without the fix |
 | `TestWithoutTheCatalogWorkersAreReplacedAndNoRecordRejoins` (renamed in `4898a32a`) | A crashed shard's record may now rejoin, by K120's fix. The same kill must show that, and a wiped disk must still wait. The wait of a whole disk after a reboot is left to K120's own test |
 

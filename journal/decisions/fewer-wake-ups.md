@@ -3,7 +3,7 @@
 **The problem.** At 2,000 writes a second we took 1.45, 1.36 and 1.51 times the cores of `52f117e` on 10, 40 and 160 machines. The goals are 1.4, 1.15 and 1.15.
 But write p99 was 20 ms, where 26 is allowed. [An earlier try](quiet-crews.md) had refused every trade of wait for cores. This one takes the cheap ones.
 
-160 machines went from 17 or 18 cores to 13.2. **Like for like, [the goal is met on ten machines, and missed on 40 and 160](../../docs/reference/performance.md#more-machines).**
+160 machines went from 17 or 18 cores to 13.2. **Like for like, [the goal is met on ten machines, and missed on 40 and 160](../measurements/figures-up-to-0.3.0.md#more-machines).**
 
 ## Why 160 machines cost more than 40
 

@@ -45,7 +45,7 @@ That is all of the most, so it wins on throughput. But the flood stays in the so
 
 ## The goal is still missed
 
-[On a quiet VM](../../docs/reference/performance.md#a-flood-of-retries), floods of 30 s decided 74% and 63%, where the code before decided 21%. In those, 80 to 83% of the decided writes succeeded, against a usual 98%, probably since routes that became popular ran out of sailings.
+[On a quiet VM](../measurements/figures-up-to-0.3.0.md#a-flood-of-retries), floods of 30 s decided 74% and 63%, where the code before decided 21%. In those, 80 to 83% of the decided writes succeeded, against a usual 98%, probably since routes that became popular ran out of sailings.
 
 The gateway takes 0.7 of the two cores, against 0.5 in the climb. A refusal costs it about 4 µs on one machine, by its profile, and about 7 on that VM, by subtraction. By the roofline, those leave 89% and 82%.
 In a profile of the gateway, 43% is reading: 21 for frames and headers, 15 for finding the route and for parsing what is admitted, and the rest for admitting or holding. The courier has 37%, and the collector 9%. In another, sending the held refusals took 11%. No single function has over 5%.

@@ -32,7 +32,7 @@ PostgreSQL and DynamoDB get a frame's parts as the writes that they always got.
 Now [a queue](../../internal/node/record/queue.go) for each shard alone decides when a write is sent, and sent again. It takes a log's write only as the call leaves, so a log that changes twice in a turn writes once.
 The shard knows a copy [by its frame's number](../../internal/shard/frames.go), and does not decode it.
 
-**Going round etcd's Raft.** Three steps make up nearly all the traffic: send the next entry, append it, count its acknowledgment. They were done outside the library, which was told in bulk before it was asked anything else. [That has since been deleted](../measurements/no-fast-path.md).
+**Going round etcd's Raft.** Three steps make up nearly all the traffic: send the next entry, append it, count its acknowledgment. They were done outside the library, which was told in bulk before it was asked anything else. [That has since been deleted](no-fast-path.md).
 The prototype wrote the library's private fields. Its API does as well: the library is now 3.5% of a worker's profile. A Raft of our own could save only that.
 A test runs the same random histories through both ways, and compares what they send and store.
 

@@ -40,7 +40,7 @@ A plan takes 0.9 ms for 2,000 routes on 210 shards, and 8 ms for 20,000 (`Benchm
 A move costs its route one election. A fixed number of moves a second would be too slow for 2,000 quiet routes, and too fast for 20 busy ones. So the pace is a share of the traffic.
 If an election holds writes up for 0.1 s, then 2% a second delays one write in 500, which p99 hardly shows. A drain of one shard in eight then takes half a minute under any load.
 
-[The runs under load](../../docs/reference/performance.md#moving-records) bear that out for a drain and a rebuild. Only this one pace was measured.
+[The runs under load](../measurements/figures-up-to-0.3.0.md#moving-records) bear that out for a drain and a rebuild. Only this one pace was measured.
 On three cores of a busy machine, at 800 writes/s on 40 routes with one of 200 MB, a drain took 30 s with every answer right, and p99 went from 29 to 45 ms. That is 1.57 times, where the goal is 1.25. It was one run, and was not profiled.
 
 With no traffic, 1,000 routes went from 8 shards to 16 in about 35 s, with 2,385 moves and no new worker, and ended with 282 to 344 records on each. That was one run, on three cores of a busy machine.

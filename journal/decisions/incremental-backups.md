@@ -55,7 +55,7 @@ These found nothing wrong. Each ran once, on real processes, at about 70 writes 
 
 ## Results
 
-Write p99 was 1.00 to 1.02 times the usual, and at most 36 s would have been lost: see [Performance](../../docs/reference/performance.md#backups).
+Write p99 was 1.00 to 1.02 times the usual, and at most 36 s would have been lost: see [Performance](../measurements/figures-up-to-0.3.0.md#backups).
 A shard rests for a millisecond after each 0.3 ms of such a dump. That was there from the start, so what it gains by itself is not known.
 
 **A minute's run does not show the saving.** The cluster was so young that the changes were most of it: each backup wrote 300 to 330 MB, while the data grew from 550 to 840 MB.

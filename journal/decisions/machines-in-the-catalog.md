@@ -54,7 +54,7 @@ A machine was ready 0.2 to 0.8 s after `up --join` began. A seed was healed 13 t
 At 10,000 writes a second on 32 cores, with 200 routes of which two had 200 MB, four stopped seeds were healed in 27 to 38 s each. We had given the run too little time for the fifth, so it has no power cut and no verdict on its answers.
 
 1,000 machines were ready in 41.5 s, where they had taken 10 to 18, and idled on 5.2 cores, for 3.6. That is one run, in which the VM's host took about ten cores away. Write p99 was 48 ms.
-Two new tickers woke every machine each second, and are gone since. 150 machines' `up`s then idled on 0.52 cores, and on 0.53 before the list. Their start was too noisy to compare. On quiet hosts, [the 1,000 were since ready in 11 to 12 s](../../docs/reference/performance.md#more-machines).
+Two new tickers woke every machine each second, and are gone since. 150 machines' `up`s then idled on 0.52 cores, and on 0.53 before the list. Their start was too noisy to compare. On quiet hosts, [the 1,000 were since ready in 11 to 12 s](../measurements/figures-up-to-0.3.0.md#more-machines).
 A machine spends some 10 ms on drawing a list of 1,000, which does not explain the start.
 
 ## What failed

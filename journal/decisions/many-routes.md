@@ -1,7 +1,7 @@
 # A hundred thousand routes
 
 **Problem.** [Sleep](sleep.md) takes an idle route's workers away. Reading the code showed how much else grew with every route. No run was made of the old code at this size, so the costs "before" below are calculated.
-Local figures are single runs on three cores of a busy machine. The others are from two runs on a 32-core AMD EPYC VM, of which [the second is in the manual](../../docs/reference/performance.md#a-hundred-thousand-routes).
+Local figures are single runs on three cores of a busy machine. The others are from two runs on a 32-core AMD EPYC VM, of which [the second is in the manual](../measurements/figures-up-to-0.3.0.md#a-hundred-thousand-routes).
 
 ## The list
 

@@ -54,4 +54,4 @@ So that half is at its roofline, and fills the machine.
 | and a read shared for 12 ms in place of 8, with the generator's naps twice as long or more† | 75, 78, 87 | 14 | 0.1 |
 
 The second saved no cores, and its gain may be the host's, so it was not kept. What is left to try is a generator on another machine, which would free eight cores.
-[Performance](../../docs/reference/performance.md#an-on-sale) has the runs by HTTP/2. Those also have gateways that collect their garbage on lent cores.
+[Performance](../measurements/figures-up-to-0.3.0.md#an-on-sale) has the runs by HTTP/2. Those also have gateways that collect their garbage on lent cores.

@@ -67,7 +67,7 @@ Nine in ten misses since have had that fault.
 Two candidates used to defer to each other, because a candidate backed itself for 100 ms and its pre-votes took 120.
 
 We proposed to allow such runs 8 s, as a power cut on a slow store is allowed. An independent review refused that as a limit raised after a failure, and pointed out that the demand had
-already found real flaws. So it stands, and [soak.txt](../soak.txt) has the seeds that miss it. Those that we traced are replays and reads of twenty or more store calls in a row, on the simulator's smallest tables.
+already found real flaws. So it stands, and [soak.txt](../measurements/soak.txt) has the seeds that miss it. Those that we traced are replays and reads of twenty or more store calls in a row, on the simulator's smallest tables.
 
 ## The soak
 

@@ -71,7 +71,7 @@ Now each takes a third, and leaves for last the routes that another has reached.
 That showed a slow machine to be the worst case. Its workers passed on a route every 12.5 ms, by timers that were themselves late, and in any order. They now keep that pace by the clock, and pass on the busiest first.
 With 667 routes in a crew, write p99 was high for 4 s, where it had been for 8. In the simulator, nine tenths of 70 routes had gone after 0.8 s, for 2.5.
 
-**That case still [misses the goal](../../docs/reference/performance.md#one-bad-machine-of-fifteen).** By its timings, a crew takes over a second to judge a worker slow. A pace of 5 ms left the minute's p99 at 59 and 60 ms, for 58, and raised that of the first 5 s from 150 ms to 490. It is not in the history.
+**That case still [misses the goal](../measurements/figures-up-to-0.3.0.md#one-bad-machine-of-fifteen).** By its timings, a crew takes over a second to judge a worker slow. A pace of 5 ms left the minute's p99 at 59 and 60 ms, for 58, and raised that of the first 5 s from 150 ms to 490. It is not in the history.
 At half the peak, p99 also stayed high while a machine in front hung. The three mailbox servers took a core each beforehand, so the other two probably lacked cores. That was not traced.
 
 Followers stayed on a slow gateway, because only calls chose among them. A stream now leaves one that has been avoided for 4 s. It does not come back, so a shorter time would let one hiccup empty a gateway.

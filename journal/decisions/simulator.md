@@ -17,7 +17,7 @@ With `make soak` on some 150 four-core AMD EPYC VMs, at about 20 ms of CPU a see
 
 In the second, every route answered a write within 1 s of healing in 1,276,120 seeds, within 2 s in 133,063,
 within 3 s in 7,444, within 4 s in 133 and within 5 s in one. So the bound holds, and a longer soak may yet pass it.
-[soak.txt](../soak.txt) says how often each fault and each rare path was reached.
+[soak.txt](../measurements/soak.txt) says how often each fault and each rare path was reached.
 
 In a fifth of the seeds the clients stay silent until there is a leader, which has its own limit of 5 s;
 for those, the time above starts at that leader.

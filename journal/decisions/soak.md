@@ -20,7 +20,7 @@ in 20,000. That says little about a million. So we ran `make soak` on 18 to 32 m
 From `4e969cc` until `2c94465`, which takes in the four rows from `278fdf7` to `10cbcad`, [one check of safety was blind](search.md#a-check-that-went-blind). The last row has it back.
 
 The three with "about" were stopped before every machine had saved its tally, so their counts are partly from the lines of progress, and a seed that
-was under way then was not judged. [soak.txt](../soak.txt) has the latest soak. Each cause that is fixed has a line and a test in [bugs.md](bugs.md).
+was under way then was not judged. [soak.txt](../measurements/soak.txt) has the latest soak. Each cause that is fixed has a line and a test in [bugs.md](bugs.md).
 
 ## What the causes have in common
 

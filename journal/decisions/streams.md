@@ -52,7 +52,7 @@ Those make a random number of calls in a row, so CI gives each case a minute.
 
 ## Speed
 
-[The figures](../../docs/reference/performance.md#streams) miss two goals. An append costs about 70 µs in a gateway and 220 µs in the whole cluster at 75,000 a second, so 100,000 needs 22 cores and 3 more for the generator.
+[The figures](../measurements/figures-up-to-0.3.0.md#streams) miss two goals. An append costs about 70 µs in a gateway and 220 µs in the whole cluster at 75,000 a second, so 100,000 needs 22 cores and 3 more for the generator.
 The disk gives out first. 256 bytes become 10 kB there, which is eight copies on each of five nodes: the log, the history, and a table with its merges. That would be 1 GB/s. With the data in memory the rate is met, at a p99 of 107 ms.
 
 **Shared commands gain less than we guessed.** We built the alternative by having `exchange.write` send every op alone, and did not commit that one line. At 10,000 appends a second on one stream, in two rough runs each:

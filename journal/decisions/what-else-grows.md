@@ -68,7 +68,7 @@ A booking depends on three machines, so it meets one such stop with a chance of 
 
 On 10 to 40 machines a worker leads 40 writes a second, so frames batch nothing. A write and a read then take 20.8 letters, where `52f117e` took 11.4: four more for the round of clocks, and the rest for the read's proof.
 Confirming reads from the stored terms instead took 17.8 letters, about the same cores, and raised read p99 from 21 to 35 ms.
-That is why [the goals for cores are missed](../../docs/reference/performance.md#more-machines). A worker's profile is mostly system calls and scheduling, with no one hot spot.
+That is why [the goals for cores are missed](../measurements/figures-up-to-0.3.0.md#more-machines). A worker's profile is mostly system calls and scheduling, with no one hot spot.
 Gathering a quiet crew's leaders on one worker, and letting acknowledgments ride on later frames, [were tried later](quiet-crews.md).
 
 ## The first run of 1,000

@@ -5,7 +5,7 @@ At `dcd26a5`, by an interim count, [3 fresh seeds of 84,247](../decisions/soak.m
 
 | check | commit | result |
 |---|---|---|
-| `make soak` | `85114f4` | 1,414,337 fresh seeds. None broke a check of safety, and **65 missed the 5 s** or ran out of events. In 59 every host was slow on top of other faults, and one (612001367) missed it after all faults had ended. They are [not fixed](../decisions/one-model.md#the-soak), and [soak.txt](../soak.txt) lists them |
+| `make soak` | `85114f4` | 1,414,337 fresh seeds. None broke a check of safety, and **65 missed the 5 s** or ran out of events. In 59 every host was slow on top of other faults, and one (612001367) missed it after all faults had ended. They are [not fixed](../decisions/one-model.md#the-soak), and [soak.txt](soak.txt) lists them |
 | `make soak` | `ff73fc7` | 73,622 fresh seeds. None broke a check of safety, and [**two missed the 5 s**](../decisions/soak.md#since-552bef5), by known issues L70 and L71 |
 | `make guards` | `85114f4` | each of 158 removals was caught |
 | `make detection` | `7a85ad6` | with no story, 10,000 fresh seeds found 55 of the 70 removals of safety that it tries, which is short of the goal of nine in ten ([the table](../decisions/search.md)) |

@@ -20,7 +20,7 @@ put old and empty ones in their place, set clocks wrong, restored backups, faile
 **Of the 96 promises, 63 are kept, 7 partly kept and 26 broken.** The check itself saw seven broken, and the other 19 are broken by known issues that it did not meet.
 It lost no write and got no wrong answer, but where it staged known issues. It found one new breach, of U3: [bug Z14](../bugs/z14-a-keeper-that-loses-large-packets.md), which is open.
 
-**"Kept" is no proof.** Testers who attacked the real system after `0a166e2` found bugs that this check does not reach, lost writes among them. They are the [journal](../README.md#bugs)'s Z files.
+**"Kept" is no proof.** Testers who attacked the real system after `0a166e2` found bugs that this check does not reach, lost writes among them. They are the [journal](../bugs/README.md)'s Z files.
 
 Some runs are not in the rows. One missed U2 (8.4 s) and U5 (39 tries of over 11 s) while two other clusters kept its cores full, and passed without them. One missed U5 when a thin link slowed the clients' own packets too,
 so that fault now spares the gateways' machines. Five failed by mistakes in the checker, which were mended.

@@ -7,7 +7,7 @@ One host cannot answer these questions. They were written down before the runs.
 2. **Does the peak hold on a real network now?** 42 machines in three zones, default settings, followers, routes with a past, two lifetimes, and two machines slow. The goal is a write p99 of 50 ms, and it was 84. Then every route must write within 2 s of a storm, and 5 s of a zone's loss. It was 3.7 and 7.5.
 3. **Does it grow?** Forty machines should carry 3.4 times what ten do, at that p99.
 
-**Nothing was lost, and no answer was wrong. Every goal for time was missed, and a zone's loss did more harm than before.** [The manual](../../docs/reference/performance.md#separate-machines) has the main figures.
+**Nothing was lost, and no answer was wrong. Every goal for time was missed, and a zone's loss did more harm than before.** [The manual](figures-up-to-0.3.0.md#separate-machines) has the main figures.
 Each test ran once, at `ba4351f7`, with the machines and faults of last time. The [results](results/real) are named `again-*`. They took 117 core-hours. A run marked † is invalid, since a generator was late.
 
 ## Power cuts

@@ -1,6 +1,6 @@
 # What the fixes since 6a125c19 cost
 
-[The manual](../../docs/reference/performance.md#what-the-present-code-takes) has the method, and the runs of `158cc15c`, after which the write path changed only on DynamoDB. These are the earlier ones. † marks an invalid run.
+[The manual](figures-up-to-0.3.0.md#what-the-present-code-takes) has the method, and the runs of `158cc15c`, after which the write path changed only on DynamoDB. These are the earlier ones. † marks an invalid run.
 
 ## At aba5a963, with three witnesses of a step
 

@@ -22,7 +22,7 @@ import (
 
 const (
 	// Steps are stepEach apart for each shard of the cluster, within these bounds, and the writes that end meanwhile
-	// share the next. So up to 200 shards take 2,000 a second between them at most. See journal/measurements/steps.md.
+	// share the next. So up to 200 shards take 2,000 a second between them at most. See journal/decisions/steps.md.
 	stepEach               = 500 * time.Microsecond
 	minStepGap, maxStepGap = 4 * time.Millisecond, 100 * time.Millisecond
 	// stepLate is how long a step may be with the store before the next is taken, and with the witnesses before all are told.

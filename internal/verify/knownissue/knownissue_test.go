@@ -49,12 +49,19 @@ func TestTheManualListsWhatIsExpectedToFail(t *testing.T) {
 	for _, line := range regexp.MustCompile(`(?m)^- \*\*(\w+)\.`).FindAllStringSubmatch(string(page), -1) {
 		untested[line[1]] = true
 	}
-	inReadme := map[string]bool{}
-	for _, line := range regexp.MustCompile(`(?m)^- ([A-Z]+\d+): `).FindAllStringSubmatch(string(readme), -1) {
-		inReadme[line[1]] = true
+	inManual := maps.Clone(untested)
+	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z]+\d+) \|`).FindAllStringSubmatch(string(page), -1) {
+		inManual[row[1]] = true // seen, and not traced
 	}
-	if !maps.Equal(inReadme, untested) {
-		t.Errorf("the README's known issues are %v, and docs/limitations.md lists %v", slices.Sorted(maps.Keys(inReadme)), slices.Sorted(maps.Keys(untested)))
+	inReadme := map[string]bool{}
+	_, table, _ := strings.Cut(string(readme), "## Known issues")
+	for _, row := range regexp.MustCompile(`(?m)\|((?: [A-Z]+\d+)+) \|$`).FindAllStringSubmatch(table, -1) {
+		for id := range strings.FieldsSeq(row[1]) {
+			inReadme[id] = true
+		}
+	}
+	if !maps.Equal(inReadme, inManual) {
+		t.Errorf("the README's known issues are %v, and docs/limitations.md lists %v", slices.Sorted(maps.Keys(inReadme)), slices.Sorted(maps.Keys(inManual)))
 	}
 
 	expect := regexp.MustCompile(`knownissue\.Expect\(t, "(\w+)"`)

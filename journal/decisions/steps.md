@@ -44,7 +44,7 @@ Both tables are of a first version, whose steps were 2 ms apart. The runs of thi
 | their cores | 13.6, 12.3, 12.5 | 19.7, 19.9, 20.3 |
 
 With the other fixes alone, peaks of 40 s had a p50 of 19 to 20 ms and a p99 of 37 to 44, on 20.3 cores.
-Seven cores for 32 shards would not have let 1,000 machines fit that VM. So steps are now at least 4 ms apart, and 0.5 ms for each shard: 16 ms for those 32. [The manual](../../docs/reference/performance.md#what-the-present-code-takes) has the figures at that pace. The peak's p99 has not been traced.
+Seven cores for 32 shards would not have let 1,000 machines fit that VM. So steps are now at least 4 ms apart, and 0.5 ms for each shard: 16 ms for those 32. [The manual](../measurements/figures-up-to-0.3.0.md#what-the-present-code-takes) has the figures at that pace. The peak's p99 has not been traced.
 
 Next are one client's writes in a row, with every process on the same three cores of a busy machine. These are single runs.
 
@@ -76,5 +76,5 @@ Those three stories used to expect a loss. They now demand that the route waits,
 
 ## Measured again at `e4df6fad`
 
-At `54b7bf5d`, write p99 at the peak was 103, 52 and 64 ms. After the later fixes it was [higher](../../docs/reference/performance.md#what-the-present-code-takes), on a host where `6a125c19` was a few milliseconds slower too. The two were not run in turn, so we do not know how much is the fixes'.
+At `54b7bf5d`, write p99 at the peak was 103, 52 and 64 ms. After the later fixes it was [higher](../measurements/figures-up-to-0.3.0.md#what-the-present-code-takes), on a host where `6a125c19` was a few milliseconds slower too. The two were not run in turn, so we do not know how much is the fixes'.
 On 1,000 machines it had been 47 to 50 ms, and rose likewise. Six earlier runs there gave no figure. We left out the flags that limit their shards and gateways, and the host was overloaded under both releases.

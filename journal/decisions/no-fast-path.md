@@ -1,6 +1,6 @@
 # The fast path round Raft is deleted
 
-**Problem.** While a group was in step, `node/replica` appended, counted acknowledgments and answered heartbeats by hand, and told etcd's Raft in bulk ([frames.md](../decisions/frames.md)).
+**Problem.** While a group was in step, `node/replica` appended, counted acknowledgments and answered heartbeats by hand, and told etcd's Raft in bulk ([frames.md](frames.md)).
 That second copy of Raft's rules [sold a seat twice](../bugs/rc1-an-early-append-outlived-its-term.md). Its test compared it with the library on 600,000 steps, but not through the caller that had the bug.
 
 **Options.** Keep it with the one-line fix and a wider comparison, or delete it. Only a cluster that could not carry the peak without it would have been a reason to keep it.

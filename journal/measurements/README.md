@@ -1,0 +1,25 @@
+# Measurements
+
+Runs and checks of earlier code. [The manual](../../docs/reference/performance.md) has the present figures.
+
+| file | contents |
+|---|---|
+| [runs-before-the-release.md](runs-before-the-release.md) | the last runs in order, their probes, and three crews against four |
+| [older-figures.md](older-figures.md) | the manual's figures from before frames |
+| [runs-on-one-machine.md](runs-on-one-machine.md) | the peak on 32 cores; PostgreSQL, etcd and Dragonboat under the same load |
+| [real-machines.md](real-machines.md) | frames on separate machines: power cuts, the peak in three zones, and growth |
+| [a-zone-at-the-peak.md](a-zone-at-the-peak.md) | why a zone's loss kept routes down, and the same cuts on real machines afterwards |
+| [real-machines-again.md](real-machines-again.md) | the same three questions, after the write path, the disk store and restarts were made faster |
+| [ten-thousand-workers.md](ten-thousand-workers.md) | one node a worker on 156 machines, destroyed shards at the peak, and where the memory goes |
+| [runs-on-many-machines.md](runs-on-many-machines.md) | 8 to 156 machines, with slow ones and a lost zone; their [results](results) |
+| [runs-of-recycling.md](runs-of-recycling.md) | what it costs to replace workers, with routes of 200 MB |
+| [runs-on-postgres.md](runs-on-postgres.md) | load and faults with PostgreSQL as the store |
+| [independent-check.md](independent-check.md) | an independent check of frames, crews, circles, successions, watchers, upgrades, moves, joins and floods, on real processes |
+| [starved-check.md](starved-check.md) | why that check found answers late, and its attacks on new routes, `safe-to`, full launchers, held refusals and flipped bits |
+| [attack-sleep.md](attack-sleep.md) | an independent attack on sleep: no wrong answer, a timer that never fired, and six other bugs |
+| [abstaining-keeper.md](abstaining-keeper.md) | a keeper that abstained kept sleepers down for ten seconds |
+| [earlier-checks.md](earlier-checks.md), [soak.txt](soak.txt) | the tallies of soaks and independent checks |
+| [promise-list.md](promise-list.md) | every promise of `52f117e`, with what an independent check found |
+| [what-the-fixes-cost.md](what-the-fixes-cost.md) | earlier runs against `6a125c19`, at the peak and on 160 and 1,000 machines |
+| [figures-up-to-0.3.0.md](figures-up-to-0.3.0.md) | every figure that the manual had at `17bf798e` |
+| [limits-seen-up-to-0.3.0.md](limits-seen-up-to-0.3.0.md) | the runs behind its limits of load and scale |
