@@ -133,3 +133,4 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [landmark.md](landmark.md) | what a machine remembers outside its data folder, and why nothing waits for it |
 | [copies-of-five-moments.md](copies-of-five-moments.md) | why machines that are copied one by one are found behind |
 | [names.md](names.md) | plain names for packages and private words |
+| [two-assumptions.md](two-assumptions.md) | the two assumptions that no fix removes, with their proofs |

@@ -33,3 +33,8 @@ The format samples, which pin every such byte, passed unchanged. Two guesses wer
 and the courier's type could not become `Client`, which its package already had. It is `Core`.
 
 These tests were renamed by the same rule, and not otherwise changed: `TestABeckonGoesByBothSpares`, `TestACallerThatHasNotHeardOfAMoveLeadsNoCourierBack`, `TestACourierMovesTheTimeOnOnlyFromAThirdMachine`, `TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare`, `TestALogIsExtendedFromAMemo`, `TestALogThatNoWriteHoldsLeavesAMemo`, `TestAMemoCountsOnlyInItsEra`, `TestAMemoFromBeforeAnAcceptanceInPlaceStopsNothing`, `TestAMemoIsNotCrowdedOutByARewrite`, `TestAMemoIsTakenWholeOrTheGroupWaits`, `TestAMemoStaysUntilItsRecordHasRejoined`, `TestAMemoThatDoesNotJoinTheLogStopsTheGroup`, `TestAMemoThatIsAheadAndDoesNotJoinTheLogIsNotPassedOver`, `TestAResumedCourierTakesNoAnswerToItsLaterSelf`, `TestARushWaitsForTheCouriersTurnsAndIsNotRefused`, `TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold`, `TestAnAcceptedLossKeepsWhatMemosHold`, `TestAnOlderMemoDoesNotShutOutANewerOne`, `TestLongPollsAndHandlersWaitForTheCouriersTurnsToo`, `TestNoWorkerMakesRoomBeforeItsMemoIsStored`, `TestOneLostDiskStopsNoGroupHoweverLargeItsMemo`, `TestRidersLeaveTheLinkRoomForFetches`, `TestShiftsSplitUnderLoadAndMergeAfterIt`, `TestSleepersShareAShiftWhereTheRoomIsNotKnown`, `TestSleepersShareAShiftWhereThereIsRoomForNoOther`.
+
+## A deletion that we did not make
+
+The group client's `askRivals` lets one stuck call try a leader of a lower term. It was there for restores, which now make a new cluster, so it looked needless.
+But a term can still fall with no write lost: a route elects a leader, commits nothing that a caller hears of, and its machines go back to just before that. A caller outside them would then name the higher term for good, and never be answered. It stays, at 30 lines.
