@@ -198,7 +198,7 @@ func ParseHello(body []byte) (Hello, error) {
 		return Hello{}, errors.New("not the store's protocol")
 	}
 	theirs := int(r.Uint())
-	if err := sealed.Err(); err != nil && !unsealed(theirs) {
+	if err := sealed.Err(); err != nil && (!unsealed(theirs) || isOursButForItsNumber(body)) {
 		return Hello{}, err
 	}
 	if err := protocol.Check("the caller", theirs); err != nil {
@@ -206,6 +206,14 @@ func ParseHello(body []byte) (Hello, error) {
 	}
 	h := Hello{Token: r.String(), Cluster: r.String(), Instance: r.String(), Shard: int(r.Uint())}
 	return h, r.Err()
+}
+
+// isOursButForItsNumber tells a hello whose number is damaged from one of a protocol without seals.
+func isOursButForItsNumber(hello []byte) bool {
+	mended := slices.Clone(hello)
+	mended[1+len(magic)] = protocol.Number
+	r := open(mended)
+	return r.Err() == nil
 }
 
 // Append appends the call's message.

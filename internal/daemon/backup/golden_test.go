@@ -41,13 +41,16 @@ func TestFormatOfTheManifest(t *testing.T) {
 	format.Reads(g, "backup.json", whole)
 	whole.Restored, whole.Shards[1].Down = 1_800_000_000_000, true
 	format.Reads(g, "backup.json, format 3", whole)
-	format.Pin(g, "backup.json, format 4", whole)
+	format.Reads(g, "backup.json, format 4", whole)
 	inSeries := Manifest{Name: "00000002-20270104T203000Z", Shards: []Shard{{Dump: &dump.Summary{Items: 1}, Boot: 1<<63 + 1, Outline: "0c0d"}}}
 	format.Reads(g, "one of a series", inSeries)
-	format.Pin(g, "one of a series, format 4", inSeries)
-	format.Pin(g, "one with a retention", Manifest{Retention: time.Hour})
-	format.Pin(g, "one with no pause of forks", Manifest{ForksUnpaused: true})
-	format.Pin(g, "one with zones", Manifest{Shards: []Shard{{Host: "host-1", Zone: "north", Store: "disk"}}})
+	format.Reads(g, "one of a series, format 4", inSeries)
+	format.Reads(g, "one with a retention", Manifest{Retention: time.Hour})
+	format.Reads(g, "one with no pause of forks", Manifest{ForksUnpaused: true})
+	format.Reads(g, "one with zones", Manifest{Shards: []Shard{{Host: "host-1", Zone: "north", Store: "disk"}}})
+	whole.Retention, whole.ForksUnpaused, whole.Shards[0].Zone = time.Hour, true, "north"
+	format.Pin(g, "backup.json, format 5", whole)
+	format.Pin(g, "one of a series, format 5", inSeries)
 	g.Pin("the files of a series", golden.Table{{seriesFile, outlinePath("", 3)}}.Bytes())
 	golden.Format[label]{Encode: label.encode, Decode: func(sample []byte) (label, error) { return readLabel(bytes.NewReader(sample)) }}.
 		Pin(g, "a dump's label", label{"cluster", "00000002-20270104T203000Z", 3, "00000001-20270104T202930Z"})

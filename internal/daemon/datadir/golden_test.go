@@ -68,11 +68,15 @@ func TestFormatOfTheCard(t *testing.T) {
 	file.Reads(g, "cluster.json during a founding", Card{Format: 4, Cluster: "cluster", Origin: whole.Origin, AwaitsCatalog: true})
 
 	whole.Format, whole.AwaitsCatalog = 5, true
-	file.Pin(g, "cluster.json, format 5", whole)
-	file.Pin(g, "cluster.json of a lone machine with two gateways", Card{Format: 5, Cluster: "cluster", Gateways: []string{"127.0.0.1:40001", "127.0.0.1:40003"}})
-	file.Pin(g, "cluster.json with its origin's retention", Card{Format: 5, Cluster: "cluster", OriginRetention: 3600e9})
-	file.Pin(g, "cluster.json in the place of another cluster's", Card{Format: 5, Cluster: "cluster", Supplanted: "old"})
-	file.Pin(g, "cluster.json after init --replace", Card{Format: 5, Founding: true, Replaces: []string{"earlier"}})
-	file.Pin(g, "cluster.json with its folder's birth", Card{Format: 5, Cluster: "cluster", Birth: "12@1800000000.000000001"})
+	file.Reads(g, "cluster.json, format 5", whole)
+	file.Reads(g, "cluster.json of a lone machine with two gateways", Card{Format: 5, Cluster: "cluster", Gateways: []string{"127.0.0.1:40001", "127.0.0.1:40003"}})
+	file.Reads(g, "cluster.json with its origin's retention", Card{Format: 5, Cluster: "cluster", OriginRetention: 3600e9})
+	file.Reads(g, "cluster.json in the place of another cluster's", Card{Format: 5, Cluster: "cluster", Supplanted: "old"})
+	file.Reads(g, "cluster.json after init --replace", Card{Format: 5, Founding: true, Replaces: []string{"earlier"}})
+	file.Reads(g, "cluster.json with its folder's birth", Card{Format: 5, Cluster: "cluster", Birth: "12@1800000000.000000001"})
+
+	whole.Format, whole.Gateways, whole.OriginRetention = 6, []string{"127.0.0.1:40001"}, time.Hour
+	whole.Supplanted, whole.Replaces, whole.Birth = "old", []string{"earlier"}, "12@1800000000.000000001"
+	file.Pin(g, "cluster.json, format 6", whole)
 	golden.JSON[Landmark]().Pin(g, "landmark.json", Landmark{"/var/lib/mayfly", "cluster", "12@1800000000.000000001", "/var 2@0.000000000"})
 }
