@@ -24,12 +24,7 @@ type link struct {
 	to   atomic.Value // where new connections go
 
 	mu      sync.Mutex
-	sockets []socket
-}
-
-type socket interface {
-	io.Closer
-	syscall.Conn
+	sockets []io.Closer
 }
 
 func newLink(t *testing.T, to string) *link {
@@ -37,9 +32,9 @@ func newLink(t *testing.T, to string) *link {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &link{t: t, addr: listener.Addr().String(), sockets: []socket{listener.(socket)}}
+	l := &link{t: t, addr: listener.Addr().String(), sockets: []io.Closer{listener}}
 	l.to.Store(to)
-	t.Cleanup(func() { l.each(socket.Close) })
+	t.Cleanup(l.close)
 	go func() {
 		for {
 			near, err := listener.Accept()
@@ -52,7 +47,7 @@ func newLink(t *testing.T, to string) *link {
 				continue
 			}
 			l.mu.Lock()
-			l.sockets = append(l.sockets, near.(socket), far.(socket))
+			l.sockets = append(l.sockets, near, far)
 			l.mu.Unlock()
 			go func() {
 				if _, err := io.Copy(near, far); err == nil { // the server has hung up
@@ -65,18 +60,18 @@ func newLink(t *testing.T, to string) *link {
 	return l
 }
 
-func (l *link) each(do func(socket) error) {
+func (l *link) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range l.sockets {
-		if err := do(s); err != nil {
-			l.t.Error(err)
-		}
+		s.Close()
 	}
 }
 
-func (l *link) cut() {
-	l.each(func(s socket) error { return linktest.Deafen(s) })
+func (l *link) cut(network *linktest.Network) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	network.Deafen(l.sockets...)
 }
 
 func addressOf(t *testing.T, pg *pgtest.Server) string {
@@ -90,42 +85,46 @@ func addressOf(t *testing.T, pg *pgtest.Server) string {
 // The server lets only a hundred in, and by default would keep these for two hours.
 func TestTheServerEndsTheSessionsOfAShardThatHasLostPower(t *testing.T) {
 	t.Parallel()
-	pg := pgtest.New(t)
-	l := newLink(t, addressOf(t, pg))
-	backends(t, mustOpen(t, fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", l.addr), "shard"))
-	const sessions = "(SELECT count(*) FROM pg_stat_activity WHERE application_name = 'shard')"
-	pg.Await(fmt.Sprint(sessions, " = ", connections))
-	l.cut()
-	pg.Await(sessions + " = 0")
+	linktest.Run(t, func(network *linktest.Network) {
+		pg := pgtest.New(t)
+		l := newLink(t, addressOf(t, pg))
+		backends(t, mustOpen(t, fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", l.addr), "shard"))
+		const sessions = "(SELECT count(*) FROM pg_stat_activity WHERE application_name = 'shard')"
+		pg.Await(fmt.Sprint(sessions, " = ", connections))
+		l.cut(network)
+		pg.Await(sessions + " = 0")
+	})
 }
 
 // The second address stands for a standby that is promoted as the first dies.
 func TestAShardLeavesADeadMachineForTheNextInTime(t *testing.T) {
-	pg := pgtest.New(t)
-	l := newLink(t, addressOf(t, pg))
-	url := fmt.Sprintf("postgres://mayfly@%s,%s/postgres?target_session_attrs=read-write", l.addr, addressOf(t, pg))
-	s := mustOpen(t, url, "shard")
-	backends(t, s)
-	read := func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*store.Timeout)
-		defer cancel()
-		_, err := s.Read(ctx, store.Query{Partition: "p"})
-		return err
-	}
+	linktest.Run(t, func(network *linktest.Network) {
+		pg := pgtest.New(t)
+		l := newLink(t, addressOf(t, pg))
+		url := fmt.Sprintf("postgres://mayfly@%s,%s/postgres?target_session_attrs=read-write", l.addr, addressOf(t, pg))
+		s := mustOpen(t, url, "shard")
+		backends(t, s)
+		read := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*store.Timeout)
+			defer cancel()
+			_, err := s.Read(ctx, store.Query{Partition: "p"})
+			return err
+		}
 
-	l.cut()
-	died := time.Now()
-	for read() != nil && time.Since(died) < 5*time.Second {
-	}
-	s.Close()
-	for range 3 { // as a shard does when it has found a new boot
-		mustOpen(t, url, "shard").Close()
-	}
-	if took := time.Since(died); took > 5*time.Second {
-		t.Errorf("it took %v", took)
-	} else {
-		t.Logf("it took %v", took)
-	}
+		died := time.Now()
+		l.cut(network)
+		for read() != nil && time.Since(died) < 5*time.Second {
+		}
+		s.Close()
+		for range 3 { // as a shard does when it has found a new boot
+			mustOpen(t, url, "shard").Close()
+		}
+		if took := time.Since(died); took > 5*time.Second {
+			t.Errorf("it took %v", took)
+		} else {
+			t.Logf("it took %v", took)
+		}
+	})
 }
 
 // Bug ST7. The old connections end at a proxy, whose kernel goes on answering.

@@ -1,2 +1,3 @@
-// Package linktest cuts real connections for tests, with no privileges. It needs Linux.
+// Package linktest cuts real connections for tests, with nftables in a network namespace of the test's own.
+// It needs Linux, nft, and either root or user namespaces.
 package linktest

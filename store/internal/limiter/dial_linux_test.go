@@ -21,30 +21,32 @@ func TestOnlyADeadServerLosesItsConnection(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			check := func(err error) {
-				t.Helper()
-				if err != nil {
-					t.Fatal(err)
+			linktest.Run(t, func(network *linktest.Network) {
+				check := func(err error) {
+					t.Helper()
+					if err != nil {
+						t.Fatal(err)
+					}
 				}
-			}
-			l, err := net.Listen("tcp", "127.0.0.1:0")
-			check(err)
-			defer l.Close()
-			client, err := Dialer().Dial("tcp", l.Addr().String())
-			check(err)
-			defer client.Close()
-			server, err := l.Accept()
-			check(err)
-			defer server.Close()
-			if test.dead {
-				check(linktest.Deafen(server.(syscall.Conn)))
-			}
-			client.Write([]byte(test.request))
-			client.SetReadDeadline(time.Now().Add(5 * time.Second))
-			_, err = client.Read(make([]byte, 1))
-			if errors.Is(err, syscall.ETIMEDOUT) != test.dead {
-				t.Errorf("got %v", err)
-			}
+				l, err := net.Listen("tcp", "127.0.0.1:0")
+				check(err)
+				defer l.Close()
+				client, err := Dialer().Dial("tcp", l.Addr().String())
+				check(err)
+				defer client.Close()
+				server, err := l.Accept()
+				check(err)
+				defer server.Close()
+				if test.dead {
+					network.Deafen(server)
+				}
+				client.Write([]byte(test.request))
+				client.SetReadDeadline(time.Now().Add(5 * time.Second))
+				_, err = client.Read(make([]byte, 1))
+				if errors.Is(err, syscall.ETIMEDOUT) != test.dead {
+					t.Errorf("got %v", err)
+				}
+			})
 		})
 	}
 }
