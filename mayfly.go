@@ -22,8 +22,8 @@
 // which only rises, and can skip.
 //
 // A group's state is divided into scopes: an account, a sailing, a lock. A
-// command or query names one scope, and sees only its keys. Scopes need no
-// creating, and are read from the store when they are used, so a group may hold
+// command names one scope, and sees only its keys. So does a query, unless it visits others.
+// Scopes need no creating, and are read from the store when they are used, so a group may hold
 // far more than a worker's memory.
 //
 // Every command carries an ID, unique within the scope, under which its first answer
@@ -147,11 +147,17 @@ type Tx = interface {
 	// with nothing if it kept none there. Those bytes are not stored again, nor do they
 	// count towards the answer's limit. Of several calls, the last counts.
 	Quote(index uint64)
+	// Kept returns the command that the scope kept at an index, or nil. Only a query may
+	// call it. One that needs many should ask for all, whatever it gets: they are then fetched together.
+	Kept(index uint64) (command []byte)
 
 	// List enters the scope in the group's directory, with a short label.
 	List(label []byte)
 	// Listed yields the directory's scopes and labels from a name on, in order.
 	Listed(from string) iter.Seq2[string, []byte]
+	// Visit calls read, during which the Tx is a view of another of the group's scopes. It does
+	// not call it if that scope is retired. Only a query may visit, and read must not quote.
+	Visit(scope string, read func())
 	// Retire drops the scope's keys, timers, IDs and listing when the command
 	// ends. Every later call on the scope is refused.
 	Retire()

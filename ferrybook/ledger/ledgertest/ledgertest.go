@@ -221,6 +221,15 @@ func (t *tx) Get(key string) ([]byte, bool) {
 func (t *tx) Scan(from string) iter.Seq2[string, []byte]   { return ascend(t.scope.values, from) }
 func (t *tx) Listed(from string) iter.Seq2[string, []byte] { return ascend(t.route.listed, from) }
 
+func (t *tx) Kept(index uint64) []byte { return t.scope.kept[index] }
+
+func (t *tx) Visit(name string, read func()) {
+	defer func(was tx) { *t = was }(*t)
+	if t.name, t.scope = name, t.route.scope(name); !t.scope.retired {
+		read()
+	}
+}
+
 func (t *tx) Retire() {
 	t.scope.retired = true
 	delete(t.route.listed, t.name)

@@ -28,6 +28,9 @@ func (t *Tree) Note(index uint64, at int64, data []byte) []byte {
 // Trimmed returns the last index that the history has given up, or 0.
 func (t *Tree) Trimmed() uint64 { return t.manifest.trimmed }
 
+// Trimmed is its tree's.
+func (x *Txn) Trimmed() uint64 { return x.tree.Trimmed() }
+
 // LastStored returns the last index in the newest snapshot's history, even if that has been given up, or 0.
 func (t *Tree) LastStored() uint64 { return t.manifest.lastNoted() }
 

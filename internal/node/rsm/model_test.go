@@ -58,6 +58,11 @@ func (script) Apply(tx state.Tx, command []byte) []byte {
 		case "quote":
 			index, _ := strconv.ParseUint(key, 10, 64)
 			tx.Quote(index)
+		case "kept":
+			index, _ := strconv.ParseUint(key, 10, 64)
+			answer = append(answer, tx.Kept(index)...)
+		case "visit":
+			tx.Visit(key, func() { answer = append(answer, script{}.Apply(tx, []byte(value))...) })
 		case "retire":
 			tx.Retire()
 		default:
@@ -121,6 +126,20 @@ func (m *model) Quote(index uint64) {
 	m.quote = index
 	if index > m.index {
 		m.quote = 0
+	}
+}
+
+func (m *model) Kept(index uint64) []byte {
+	if c := m.kept[index]; c.Scope == m.scope {
+		return c.Body
+	}
+	return nil
+}
+
+func (m *model) Visit(scope string, read func()) {
+	defer func(was string) { m.scope = was }(m.scope)
+	if m.scope = scope; !m.retired[scope] {
+		read()
 	}
 }
 

@@ -1,6 +1,7 @@
 package rsm
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 
@@ -24,6 +25,11 @@ func (t *tx) Quote(index uint64) {
 	if index <= t.index { // what a later command will keep is not yet known
 		t.quote = index
 	}
+}
+
+func (t *tx) Kept(index uint64) []byte {
+	t.mustQuery("Kept")
+	return bytes.Clone(t.kept(index, t.txn.Trimmed()))
 }
 
 // kept returns the body of the command that the scope has kept at an index, or nil.

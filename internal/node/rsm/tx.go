@@ -228,6 +228,12 @@ func (t *tx) mustWrite() {
 	}
 }
 
+func (t *tx) mustQuery(method string) {
+	if t.writable {
+		panic("state: only a query may call " + method)
+	}
+}
+
 // write sets a key of the tree, or deletes it if value is nil.
 func (t *tx) write(key, value []byte) {
 	t.mustWrite()
@@ -288,6 +294,19 @@ func (t *tx) Rows(from string) iter.Seq2[string, []byte] {
 
 func (t *tx) Listed(from string) iter.Seq2[string, []byte] {
 	return t.scan((*lsm.Txn).Scan, listingKey(from), len(directory))
+}
+
+func (t *tx) Visit(scope string, read func()) {
+	t.mustQuery("Visit")
+	defer t.enter(t.scope)
+	if t.enter(scope); len(scope) <= state.MaxScope && !t.retired() {
+		read()
+	}
+}
+
+func (t *tx) enter(scope string) {
+	t.scope, t.buf = scope, lsm.AppendFamily(t.buf[:0], scopeFamily, scope)
+	t.family = len(t.buf)
 }
 
 // scan yields the keys that share the first n bytes of from, without those.

@@ -31,9 +31,11 @@ type (
 
 		Keep()
 		Quote(index uint64)
+		Kept(index uint64) (command []byte)
 
 		List(label []byte)
 		Listed(from string) iter.Seq2[string, []byte]
+		Visit(scope string, read func())
 		Retire()
 	}
 )

@@ -125,7 +125,7 @@ func (m *model) fire(c state.Command) (*model, state.Outcome) {
 	if s.retired || t.due != c.Due {
 		return next, state.Outcome{Status: state.Expired}
 	}
-	if deadline := (tx{m: m}).Deadline(t.due); deadline > m.at {
+	if deadline := (&tx{m: m}).Deadline(t.due); deadline > m.at {
 		s.timers[c.ID] = timer{deadline, t.command, t.failing}
 		return next, state.Outcome{Status: state.Expired}
 	}
@@ -161,7 +161,7 @@ func (w *world) awaitTimers() {
 		fired := func() bool {
 			for _, s := range r.latest().scopes {
 				for _, t := range s.timers {
-					if (tx{m: r.latest()}).Deadline(t.due) < limit {
+					if (&tx{m: r.latest()}).Deadline(t.due) < limit {
 						return false
 					}
 				}

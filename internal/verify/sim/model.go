@@ -109,7 +109,7 @@ func (m *model) fork(name string) (*model, *scope) {
 func (m *model) decide(s *scope, c state.Command) state.Outcome {
 	m.decided++
 	d := &decision{Decision: state.Decision{Index: m.index, At: m.at, Command: c}, leaps: m.leaps, before: s.last}
-	d.Answer = m.machine.Apply(tx{m, c.Scope, s, d}, c.Body)
+	d.Answer = m.machine.Apply(&tx{m, c.Scope, s, d}, c.Body)
 	s.last = d
 	return outcomeOf(&d.Decision)
 }
@@ -121,13 +121,19 @@ func outcomeOf(d *state.Decision) state.Outcome {
 
 // complete returns an outcome as a client must get it.
 func (s *scope) complete(o state.Outcome) state.Outcome {
-	for d := s.last; d != nil && o.Quote != 0; d = d.before {
-		if d.Index == o.Quote && d.kept {
-			o.Answer = slices.Concat(o.Answer, d.Body)
+	if o.Quote != 0 {
+		o.Answer, o.Quote = slices.Concat(o.Answer, s.kept(o.Quote)), 0
+	}
+	return o
+}
+
+func (s *scope) kept(index uint64) []byte {
+	for d := s.last; d != nil; d = d.before {
+		if d.Index == index && d.kept {
+			return d.Body
 		}
 	}
-	o.Quote = 0
-	return o
+	return nil
 }
 
 func (m *model) query(c state.Command) state.Outcome {
@@ -136,7 +142,7 @@ func (m *model) query(c state.Command) state.Outcome {
 		return state.Outcome{Status: state.Retired}
 	}
 	d := &decision{Decision: state.Decision{Index: m.index, At: m.at}}
-	d.Answer = m.machine.Query(tx{m, c.Scope, s, d}, c.Body)
+	d.Answer = m.machine.Query(&tx{m, c.Scope, s, d}, c.Body)
 	return s.complete(outcomeOf(&d.Decision))
 }
 
@@ -154,34 +160,43 @@ type tx struct {
 	d    *decision // that the call is making
 }
 
-func (t tx) Scope() string                { return t.name }
-func (t tx) Index() uint64                { return t.m.index }
-func (t tx) Version() int                 { return int(t.m.version) }
-func (t tx) Now() int64                   { return t.m.at }
-func (t tx) Reached(at int64) bool        { return t.m.at >= at }
-func (t tx) Put(key string, value []byte) { t.s.keys[key] = value }
-func (t tx) Delete(key string)            { delete(t.s.keys, key) }
-func (t tx) List(label []byte)            { t.s.label, t.s.listed = label, true }
-func (t tx) Keep()                        { t.d.kept = true }
-func (t tx) Quote(index uint64)           { t.d.Quote = index }
-func (t tx) Retire()                      { t.s.retired = true }
+func (t *tx) Scope() string                { return t.name }
+func (t *tx) Index() uint64                { return t.m.index }
+func (t *tx) Version() int                 { return int(t.m.version) }
+func (t *tx) Now() int64                   { return t.m.at }
+func (t *tx) Reached(at int64) bool        { return t.m.at >= at }
+func (t *tx) Put(key string, value []byte) { t.s.keys[key] = value }
+func (t *tx) Delete(key string)            { delete(t.s.keys, key) }
+func (t *tx) List(label []byte)            { t.s.label, t.s.listed = label, true }
+func (t *tx) Keep()                        { t.d.kept = true }
+func (t *tx) Quote(index uint64)           { t.d.Quote = index }
+func (t *tx) Retire()                      { t.s.retired = true }
 
-func (t tx) Deadline(at int64) int64 {
+func (t *tx) Kept(index uint64) []byte { return bytes.Clone(t.s.kept(index)) }
+
+func (t *tx) Visit(name string, read func()) {
+	defer func(was tx) { *t = was }(*t)
+	if t.name, t.s = name, t.m.scope(name); !t.s.retired {
+		read()
+	}
+}
+
+func (t *tx) Deadline(at int64) int64 {
 	return (&state.Timeline{Leaps: t.m.leaps}).Deadline(at)
 }
 
-func (t tx) DeadlineSince(since, at int64) int64 {
+func (t *tx) DeadlineSince(since, at int64) int64 {
 	return (&state.Timeline{Leaps: t.m.leaps}).DeadlineSince(since, at)
 }
 
-func (t tx) Get(key string) ([]byte, bool) {
+func (t *tx) Get(key string) ([]byte, bool) {
 	value, ok := t.s.keys[key]
 	return bytes.Clone(value), ok
 }
 
-func (t tx) Scan(from string) iter.Seq2[string, []byte] { return inOrder(t.s.keys, from) }
+func (t *tx) Scan(from string) iter.Seq2[string, []byte] { return inOrder(t.s.keys, from) }
 
-func (t tx) Listed(from string) iter.Seq2[string, []byte] {
+func (t *tx) Listed(from string) iter.Seq2[string, []byte] {
 	labels := map[string][]byte{}
 	for name, s := range t.m.scopes {
 		if s.listed && !s.retired {
