@@ -15,6 +15,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
@@ -83,15 +85,69 @@ func (r *recorder) sail(sailing string) {
 	r.retired = append(r.retired, sailing)
 }
 
+// leaveHolds makes holds that are still live at the end, on a sailing that is not read.
+func (r *recorder) leaveHolds(sailing string) {
+	r.write("PUT", sailing, `{"seats":10}`)
+	for range 2 {
+		r.write("POST", sailing+"/bookings", fmt.Sprintf(`{"customer":%q,"count":2,"ttl_ms":86400000}`, undecidedCustomer))
+	}
+}
+
+// readAll reads some paths, every booking and every retired sailing.
+func (r *recorder) readAll(paths ...string) {
+	time.Sleep(3 * time.Second) // until reads show every short hold as ended
+	r.settleRetries()
+	for _, path := range slices.Concat(paths, r.bookings, r.retired) {
+		if answer := r.read(path); answer["state"] == "held" || strings.Contains(fmt.Sprint(answer["map"]), "H") {
+			r.t.Fatalf("%s shows a hold, and so will be answered otherwise one day", path)
+		}
+	}
+	r.readStreams()
+}
+
+// tradeBriefly makes one of everything on two routes, on both sides of a restart.
+func (r *recorder) tradeBriefly(restart func()) {
+	morning, other := "route-1/sailings/"+lastingSailing, "route-2/sailings/noon"
+	r.write("PUT", morning, `{"seats":300}`)
+	r.trade(morning, "an early customer")
+	restart()
+	r.write("PUT", other, `{"seats":300}`)
+	r.trade(other, "a customer elsewhere")
+	r.sail("route-1/sailings/retired")
+	r.leaveHolds("route-2/sailings/pending")
+	r.writeStreams("late/")
+	r.readAll(morning, other, "route-1/sailings", "route-1/log", "route-2/log")
+}
+
+func mustBeNew(t *testing.T, into string) {
+	if err := os.Mkdir(into, 0o755); err != nil {
+		t.Fatalf("an old folder is never replaced: %v", err)
+	}
+}
+
+func recordOnPostgreSQL(t *testing.T, into string) {
+	mustBeNew(t, into)
+	db := pgtest.New(t)
+	r := &recorder{cluster: startWith(t, spawn.Options{StateHome: t.TempDir(), Flags: append([]string{"--store", db.URL + "&pool_max_conns=4"}, keepHistory...)})}
+	r.tradeBriefly(func() {
+		r.Kill()
+		check(t, r.Restart(deadline(t)))
+	})
+	succeeds(t, "Backed up", "backup", filepath.Join(into, "backup"), "--data", r.Dir)
+	r.Kill()
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	check(t, os.WriteFile(filepath.Join(into, databaseFile), must(os.ReadFile(filepath.Join(db.Dir, "dump"))), 0o644))
+	r.saveFolder(filepath.Join(into, "data"))
+	r.saveAnswers(into)
+}
+
 // recordFolder makes a small data folder that has some of everything, and its answers.
 func recordFolder(t *testing.T, into string) {
-	if _, err := os.Stat(into); err == nil {
-		t.Fatalf("%s exists, and an old folder is never replaced", into)
-	}
+	mustBeNew(t, into)
 	// A leader takes a snapshot when its history has waited for a quarter of the retention.
 	// So each round makes one, some are merged, and early history is trimmed.
 	const rounds, retention = 18, 8 * time.Second
-	r := &recorder{cluster: start(t, "--log-retention", retention.String())}
+	r := &recorder{cluster: startWith(t, spawn.Options{StateHome: t.TempDir(), Flags: []string{"--log-retention", retention.String()}})}
 	morning, evening, other := "route-1/sailings/"+lastingSailing, "route-1/sailings/evening", "route-2/sailings/noon"
 	r.write("PUT", morning, `{"seats":300}`)
 	r.write("PUT", evening, `{"seats":20}`)
@@ -111,7 +167,6 @@ func recordFolder(t *testing.T, into string) {
 	r.Flags = slices.Concat(r.Flags, keepHistory, []string{"--replicas", "3"})
 	check(t, r.Restart(deadline(t)))
 	addToSeries := func() { succeeds(t, "", "backup", filepath.Join(into, "series"), "--data", r.Dir, "--incremental") }
-	check(t, os.MkdirAll(into, 0o755))
 	addToSeries()
 	r.giveUpASale()
 	addToSeries()
@@ -125,23 +180,17 @@ func recordFolder(t *testing.T, into string) {
 	r.trade(morning, "a late customer")
 	r.sail("route-1/sailings/retired-late")
 	r.write("POST", "route-1/sailings/unopened/bookings", `{"customer":"too early","count":1}`)
-	time.Sleep(3 * time.Second) // until reads show every hold as ended
-
-	r.settleRetries()
-	for _, path := range slices.Concat([]string{morning, evening, other, "route-1/sailings", "route-2/log"}, r.bookings, r.retired) {
-		if answer := r.read(path); answer["state"] == "held" || strings.Contains(fmt.Sprint(answer["map"]), "H") {
-			t.Fatalf("%s shows a hold, and so will be answered otherwise one day", path)
-		}
-	}
+	r.leaveHolds("route-2/sailings/pending")
+	r.readAll(morning, evening, other, "route-1/sailings", "route-2/log")
 	r.read(fmt.Sprint("route-1/log?from=", r.read("route-1/log")["first"]))
-	r.readStreams()
 	r.awaitSleep()
 	addToSeries()
 	succeeds(t, "Backed up", "backup", filepath.Join(into, "backup"), "--data", r.Dir)
 	first := r.group("route-1")
 	r.Kill()
 	r.compact("store-[^0]") // one keeps its log as the kill left it
-	r.save(into)
+	r.saveFolder(filepath.Join(into, "data"))
+	r.saveAnswers(into)
 	checkRecord(t, filepath.Join(r.Dir, "store-0"), first, rounds)
 }
 
@@ -203,19 +252,23 @@ func unplaced(e exchange) exchange {
 	return e
 }
 
-// save copies the data folder, without its credentials, and writes the answers.
-func (r *recorder) save(into string) {
-	data := filepath.Join(into, "data")
-	check(r.t, os.CopyFS(data, os.DirFS(r.Dir)))
+// saveFolder copies the data folder, without its credentials, and its landmark.
+func (c cluster) saveFolder(data string) {
+	copyMachine(c.t, c.Dir, landmarkOf(c.StateHome, c.Dir), data, data+landmarkSuffix, c.Dir, placeholder)
 	for _, needless := range append(must(filepath.Glob(filepath.Join(data, "*", "RESERVE"))), filepath.Join(data, datadir.SecretFile)) {
-		check(r.t, os.RemoveAll(needless))
+		check(c.t, os.RemoveAll(needless))
 	}
 	card := must(os.ReadFile(filepath.Join(data, datadir.CardFile)))
-	card = regexp.MustCompile(`("(?:token|secret_file|path)": )".*"`).ReplaceAll(card, []byte(`$1"removed"`))
-	check(r.t, os.WriteFile(filepath.Join(data, datadir.CardFile), card, 0o644))
+	card = regexp.MustCompile(`("(?:token|secret_file)": )".*"`).ReplaceAll(card, []byte(`$1"removed"`))
+	check(c.t, os.WriteFile(filepath.Join(data, datadir.CardFile), card, 0o644))
+}
+
+func (r *recorder) saveAnswers(into string) {
 	writeLines(r.t, filepath.Join(into, answersFile), r.exchanges)
-	writeLines(r.t, filepath.Join(into, givenUpFile), r.givenUp)
 	writeLines(r.t, filepath.Join(into, streamsFile), r.streamCalls)
+	if r.givenUp != nil {
+		writeLines(r.t, filepath.Join(into, givenUpFile), r.givenUp)
+	}
 }
 
 func writeLines[T any](t *testing.T, path string, exchanges []T) {

@@ -169,15 +169,19 @@ var asItWas = append([]string{"--routes", "0", "--shards", "5", "--random-kills"
 
 // begin starts a cluster on a copy of the data folder.
 func (f oldFolder) begin(t *testing.T, flags ...string) cluster {
-	dir := filepath.Join(t.TempDir(), "data")
-	check(t, os.CopyFS(dir, os.DirFS(f.path("data"))))
-	return beginIn(t, dir, spawn.Options{Flags: slices.Concat(f.stores(t), asItWas, flags)})
+	dir, state := filepath.Join(t.TempDir(), "data"), t.TempDir()
+	f.install(t, "data", dir, state)
+	if !f.has("data" + landmarkSuffix) {
+		state = ""
+	}
+	return beginIn(t, dir, spawn.Options{StateHome: state, Flags: slices.Concat(f.stores(t), asItWas, flags)})
 }
 
 // No recorded answer depends on today's date: no read shows a hold that had not ended.
 func TestOldDataFoldersGiveTheirOldAnswers(t *testing.T) {
 	t.Parallel()
 	if *folderToRecord != "" {
+		recordOnPostgreSQL(t, filepath.Join(oldFolders, *folderToRecord+"-postgres"))
 		recordFolder(t, filepath.Join(oldFolders, *folderToRecord))
 	}
 	eachOldFolder(t, "data", func(t *testing.T, old oldFolder) { old.begin(t).goesOnFrom(old) })

@@ -42,8 +42,11 @@ bookings would have made it megabytes. A short `--log-retention` makes a leader 
 however little is written, and trims the history too, so the folder is under 250 KB.
 
 The first folder had a hold with ten minutes left, by an oversight in the script. That showed when the programs were built
-with their clock ten years ahead. The recorder now refuses a live hold, and the test passes ten years ahead and two behind.
+with their clock ten years ahead. The recorder now refuses a read that shows a live hold, and the test passes ten years ahead and two behind.
 
 **The folders `v2-*`** were written by the programs of `cb00b65`, before eras and lineages were removed. They went through a restore (on disks, and on PostgreSQL under one machine
 and five), a route's loss and the catalog's. Two were stopped before their index had leapt. Each keeps the answers that were undone too, so that new indexes are checked against those.
 They have live holds: no read of one is recorded, and the test demands only that it is held until it is due. The recorder drove commands that no longer exist, and is in commit `63295a7`.
+
+**The folders `v4*`** were written by the programs of `17bf798e`, with today's recorder copied into its tests. One lone machine could not show all of format 5. Only several machines list each other, and only a state machine that calls `Deadline` makes its notes, which the ledger does not. So there are four.
+The older folders start as copies would, at a path that their card does not name. These have their landmarks, and the path is put back, so they start as an upgrade does. The five machines keep their addresses, since their catalog lists those.
