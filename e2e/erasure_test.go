@@ -1,39 +1,16 @@
 package e2e
 
 import (
-	"bytes"
 	"crypto/rand"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/ferrybook/mayfly/ferrybook/client"
 )
-
-// foundIn returns those of some texts that are in any file under a folder.
-func foundIn(t *testing.T, dir string, texts ...string) (found []string) {
-	check(t, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) (err error) {
-		data, _ := os.ReadFile(path) // it may be a folder, or have just gone
-		if filepath.Ext(path) == ".zst" {
-			data, err = zstd.DecodeTo(nil, data)
-		}
-		for _, text := range texts {
-			if bytes.Contains(data, []byte(text)) && !slices.Contains(found, text) {
-				found = append(found, text)
-			}
-		}
-		return err
-	}))
-	return found
-}
 
 func (c cluster) foundInNewBackup(texts ...string) []string {
 	dir := filepath.Join(c.t.TempDir(), "backup")
@@ -41,7 +18,7 @@ func (c cluster) foundInNewBackup(texts ...string) []string {
 	return foundIn(c.t, dir, texts...)
 }
 
-// The details are random, so that no compression hides them. The workers' lives are shorter than the usual grace for garbage.
+// The workers' lives are shorter than the usual grace for garbage.
 func TestACustomersDetailsAreErasedAfterARetirement(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1", "--log-retention", "5s", "--lifetime", "10s")

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	streamclient "github.com/ferrybook/mayfly/internal/streamapi/client"
 	"github.com/ferrybook/mayfly/internal/streams"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // markers has the way by which each of some random texts was planted.
@@ -22,6 +23,16 @@ func (m markers) by(way string) string {
 	text := rand.Text()
 	m[text] = way
 	return text
+}
+
+// of returns the text that was planted in a way.
+func (m markers) of(way string) string {
+	for text := range m {
+		if m[text] == way {
+			return text
+		}
+	}
+	panic("nothing was planted as " + way)
 }
 
 // in returns the ways of those that are in any file under a folder.
@@ -46,9 +57,10 @@ func (c cluster) plantInSailing(m markers, route, sailing string) {
 	}
 }
 
-// plantInStream makes a stream, with headers that are names and values.
-func (c cluster) plantInStream(m markers, path string, headers ...string) {
+// plantInStream makes a stream, with headers that are names and values. It returns the bytes that it has written.
+func (c cluster) plantInStream(m markers, path string, headers ...string) (written string) {
 	send := func(method, body string, headers ...string) {
+		written += body
 		header := http.Header{"Content-Type": {"text/plain"}}
 		for h := range slices.Chunk(headers, 2) {
 			header.Set(h[0], h[1])
@@ -62,7 +74,17 @@ func (c cluster) plantInStream(m markers, path string, headers ...string) {
 	send("POST", m.by(path+": append"))
 	send("POST", m.by(path+": append with a key"), "Idempotency-Key", m.by(path+": key"))
 	send("POST", m.by(path+": producer's append"), "Producer-Id", m.by(path+": producer"), "Producer-Epoch", "0", "Producer-Seq", "0")
-	send("POST", m.by(path+": append in parts")+strings.Repeat(".", 600<<10))
+	send("POST", m.by(path+": append in parts")+strings.Repeat(".", 600<<10)+m.by(path+": last part"))
+	return written
+}
+
+func (c cluster) readStream(path string) (text string) {
+	for from := "-1"; ; {
+		a := must(c.streams().Read(deadline(c.t), path, from, false))
+		if text, from = text+string(a.Body), a.Next(); a.UpToDate() {
+			return text
+		}
+	}
 }
 
 func TestWhateverIsDeletedLeavesEveryFileAndNothingElseDoes(t *testing.T) {
@@ -72,7 +94,7 @@ func TestWhateverIsDeletedLeavesEveryFileAndNothingElseDoes(t *testing.T) {
 	series := filepath.Join(t.TempDir(), "series")
 	backUp := func() { succeeds(t, "Backed up", "backup", "--data", c.Dir, series, "--incremental", "--keep", "0") }
 
-	c.plantInStream(kept, "kept")
+	keptBytes := c.plantInStream(kept, "kept")
 	c.plantInStream(doomed, "deleted")
 	c.plantInStream(markers{}, "trimmed") // its keys and producers stay
 	c.plantInStream(doomed, "source")
@@ -81,7 +103,8 @@ func TestWhateverIsDeletedLeavesEveryFileAndNothingElseDoes(t *testing.T) {
 	c.plantInSailing(doomed, "route-1", "sailed")
 	c.plantInSailing(doomed, "route-2", "first")
 	must(c.client().Route("route-1").Sailing("next").Open(deadline(t), 9))
-	must(c.client().Route("route-1").Sailing("next").Hold(deadline(t), client.Hold{Count: 1, Customer: "grace", Details: kept.by("next sailing")}))
+	keptDetails := kept.by("next sailing")
+	keptHold := must(c.client().Route("route-1").Sailing("next").Hold(deadline(t), client.Hold{Count: 1, Customer: "grace", Details: keptDetails}))
 	trimmed := must(c.streams().Do(deadline(t), "POST", streamclient.URLPath("trimmed"), http.Header{"Content-Type": {"text/plain"}}, []byte(doomed.by("trimmed"))))
 	trimAt := trimmed.Header.Get("Stream-Next-Offset")
 	backUp()
@@ -119,5 +142,21 @@ func TestWhateverIsDeletedLeavesEveryFileAndNothingElseDoes(t *testing.T) {
 	}
 	if found := kept.in(t, series); !slices.Equal(found, kept.all()) {
 		t.Errorf("of %q, only %q are kept", kept.all(), found)
+	}
+
+	t.Log("the search is content with a trace, so what is kept is also read back whole")
+	check(t, c.Stop())
+	dir := filepath.Join(t.TempDir(), "data")
+	succeeds(t, "", "restore", series, "--data", dir)
+	c = beginIn(t, dir, spawn.Options{Flags: c.Flags})
+	check(t, c.WaitReady(deadline(t)))
+	for _, again := range [][]string{{"Idempotency-Key", kept.of("kept: key")}, {"Producer-Id", kept.of("kept: producer"), "Producer-Epoch", "0", "Producer-Seq", "0"}} {
+		c.callStream("POST", "kept", kept.of("kept: append with a key"), append(again, "Content-Type", "text/plain")...) // adds nothing, if that is remembered
+	}
+	if got := c.readStream("kept"); got != keptBytes {
+		t.Errorf("the kept stream had %d bytes, %.200q, and has %d, %.200q", len(keptBytes), keptBytes, len(got), got)
+	}
+	if got := must(c.client().Route("route-1").Sailing("next").Booking(deadline(t), keptHold.Name)).Details; got != keptDetails {
+		t.Errorf("the kept booking's details were %q, and are %q", keptDetails, got)
 	}
 }
