@@ -24,7 +24,16 @@ func leaderOf(r admin.Route) (n admin.Node) {
 
 // victims returns the workers that pick chooses, in a quarter of the routes. Of
 // routes that share workers only one is chosen, so that none loses more than was meant.
-func (t *trial) victims(pick func(admin.Route) []admin.Node) (workers []string) {
+// A route shows no leader during an election, and none does while its keeper is silent, so it may look again.
+func (t *trial) victims(pick func(admin.Route) []admin.Node) []string {
+	for limit := time.Now().Add(promised); ; t.sleep(viewLag / 10) {
+		if workers := t.victimsNow(pick); len(workers) > 0 || t.err != nil || time.Now().After(limit) {
+			return workers
+		}
+	}
+}
+
+func (t *trial) victimsNow(pick func(admin.Route) []admin.Node) (workers []string) {
 	view, spoken := t.viewNow(), map[string]bool{}
 	for _, r := range some(t.rng, view, min(50, (len(view)+3)/4)) {
 		if slices.ContainsFunc(r.Nodes, func(n admin.Node) bool { return n.Worker != "" && spoken[n.Worker] }) {
