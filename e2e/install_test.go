@@ -34,6 +34,8 @@ func TestAnArchiveThatIsInstalledAsTheManualSaysSellsASeat(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 
+	wantLinksToLeadSomewhere(t, filepath.Dir(must(filepath.Glob(filepath.Join(dist, "*", "README.md")))[0]))
+
 	check(t, os.RemoveAll(dist))
 	c := startWith(t, spawn.Options{Program: filepath.Join(installed, "mayfly"), Flags: []string{"--demo"}})
 	morning := c.client().Route("route-1").Sailing("morning")
@@ -41,4 +43,17 @@ func TestAnArchiveThatIsInstalledAsTheManualSaysSellsASeat(t *testing.T) {
 		sailing, err := morning.Seats(deadline(t))
 		return err == nil && strings.Contains(sailing.Map, "S")
 	})
+}
+
+// Bug VA4. The repository's own test of its links is run in the unpacked archive.
+func wantLinksToLeadSomewhere(t *testing.T, unpacked string) {
+	test := filepath.Join(t.TempDir(), "test")
+	if out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", test, "..").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	links := exec.CommandContext(t.Context(), test, "-test.v", "-test.run=^TestLinksLeadSomewhere$")
+	links.Dir = unpacked
+	if out, err := links.CombinedOutput(); err != nil || !strings.Contains(string(out), "--- PASS") {
+		t.Errorf("%d links in the archive lead nowhere: %v\n%.1000s", strings.Count(string(out), " links to "), err, out)
+	}
 }

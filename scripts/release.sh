@@ -22,8 +22,8 @@ for system; do
 		build -o "$work/$name/bin/" ./cmd/mayfly-worker
 		build -tags lambda.norpc -o "$work/$name/lambda/bootstrap" ./cmd/mayfly-lambda
 	fi
-	cp -r LICENSE README.md CHANGELOG.md docs deploy "$work/$name/"
-	tar -C "$work" --exclude='*.go' --sort=name --mtime=@0 --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX -czf "$out/$name.tar.gz" "$name"
+	git ls-files -z | xargs -0 cp --parents -t "$work/$name" # the manual links to the source, the examples and the journal
+	tar -C "$work" --sort=name --mtime=@0 --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX -czf "$out/$name.tar.gz" "$name"
 done
 cd "$out"
 sha256sum ./*.tar.gz | tee SHA256SUMS
