@@ -4,6 +4,9 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/ferrybook/mayfly/internal/daemon/membership"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 )
 
 // awaitsDisks waits until an alert would page, and `mayfly status` names the shards that are awaited, and the way out.
@@ -76,6 +79,44 @@ func TestTrustDisksAfterCoversOneDeadMachine(t *testing.T) {
 	succeeds(t, "If even one of these disks", "trust-disks", "--admin", c.Admin)
 	crowd.progress()
 	crowd.audit()
+}
+
+// Bug VS2. The catalog is down, and every machine's copy of its list has the others' flags.
+func TestNoDiskIsTrustedOnceTheFlagIsGoneFromEveryMachine(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	machines := s.foundAll()
+	c, usual := machines[0], len(machines[0].Flags)
+	check(t, c.WaitReady(deadline(t)))
+	ask := func(m cluster) {
+		m.Kill()
+		m.Flags = append(m.Flags, "--trust-disks-after", "1s")
+		check(t, m.BeginAgain())
+	}
+	for _, m := range machines[:2] {
+		ask(m)
+	}
+	for _, m := range machines {
+		eventually(t, "both flags are listed", func() bool {
+			words := must(membership.Read(m.Dir)).List.Settings[members.TrustDisksAfter].Words
+			return words[s.host(0)].Value > 0 && words[s.host(1)].Value > 0
+		})
+	}
+	succeeds(t, "", "safe-to", "stop", "--wait", patience.String(), "store-3", "store-4", "--admin", c.Admin) // so every record has caught up
+
+	for _, m := range machines {
+		m.Flags = m.Flags[:usual]
+	}
+	cutPower(t, machines, 4)
+	c.awaitsDisks("store-4")
+	succeeds(t, "would be trusted", "trust-disks", "--dry-run", "--admin", c.Admin) // which takes longer than the wait
+	for _, m := range machines {
+		if strings.Contains(m.Output(), "disks are trusted") {
+			t.Fatal("disks are trusted unasked")
+		}
+	}
+	ask(machines[1])
+	check(t, c.WaitReady(deadline(t)))
 }
 
 // Bug L3.

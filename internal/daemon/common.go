@@ -3,9 +3,11 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 )
@@ -47,6 +49,10 @@ func (m *machine) takeCommon(l members.List) {
 			*value = s.Value
 		}
 	}
+}
+
+func (m *machine) serveTrustWord(w http.ResponseWriter, _ *http.Request) {
+	httpjson.Answer(w, m.started[members.TrustDisksAfter])
 }
 
 // packedAs returns the cluster's --nodes-per-worker, or this machine's until that is known.

@@ -254,6 +254,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.HandleFunc("GET "+admin.RoomPath, r.api.ServeRoom)
 	inside.HandleFunc("GET "+admin.DamagedPath, r.api.ServeDamaged)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
+	inside.HandleFunc("GET "+admin.TrustWordPath, m.serveTrustWord)
 	inside.Handle("GET "+sitePath, &r.sites)
 	inside.Handle("POST "+admitPath, r.admissions(m))
 	m.handleWelcome(inside, r.member)

@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/trust"
 	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -28,6 +29,9 @@ import (
 
 // TrustPath answers GET with the Trust that a POST would give.
 const TrustPath = "/v1/trust-disks"
+
+// TrustWordPath answers GET, on a control port, with the --trust-disks-after that the machine was started with.
+const TrustWordPath = "/v1/trust-word"
 
 const (
 	// warrantPatience is how long shards may take to store their warrants, and then the catalog to serve.
@@ -73,6 +77,7 @@ func (w *watch) trustDisks(ctx context.Context) (t Trust, _ error) {
 
 // TrustDisksAfter lets routes go on without a shard that has been silent or full for so long, if two
 // witnesses of every quorum are left. It does so until ctx is done, or never if the wait is 0.
+// The wait is from a list of machines that may be out of date, so it asks them first.
 func (s *Server) TrustDisksAfter(ctx context.Context, wait time.Duration) {
 	var (
 		w       = s.newWatch(wait, quorum.InPairs)
@@ -88,6 +93,11 @@ func (s *Server) TrustDisksAfter(ctx context.Context, wait time.Duration) {
 		if len(now.Vigils) == 0 && s.Ready(ctx) == nil { // a look at every record would slow the bookings
 			continue
 		}
+		asked := w.askedWait(ctx, wait)
+		if asked == 0 || asked > w.wait {
+			w.wait = max(w.wait, asked)
+			continue
+		}
 		switch plan, complete, err := w.plan(ctx, now); {
 		case err == nil:
 			if err := w.carryOut(ctx, plan, "--trust-disks-after"); err != nil && ctx.Err() == nil {
@@ -99,6 +109,29 @@ func (s *Server) TrustDisksAfter(ctx context.Context, wait time.Duration) {
 			clock.Sleep(ctx, patience) // the catalog is down, maybe for hours
 		}
 	}
+}
+
+// askedWait returns the --trust-disks-after that the machines which answer still ask for. A lone machine has only its own.
+func (w *watch) askedWait(ctx context.Context, own time.Duration) time.Duration {
+	t := w.Topology()
+	if t.List.Alone {
+		return own
+	}
+	hosts := slices.Collect(maps.Keys(t.List.Settings[members.TrustDisksAfter].Words))
+	if !slices.Contains(hosts, w.Host) {
+		hosts = append(hosts, w.Host)
+	}
+	answers := map[string]members.Word{}
+	for i, r := range rollcall.Ask(ctx, w.roll, hosts, func(ctx context.Context, i int) (word members.Word, err error) {
+		machine, _ := t.Machine(hosts[i])
+		err = w.Control.Get(ctx, machine.Control, TrustWordPath, &word)
+		return word, err
+	}) {
+		if r.Err == nil {
+			answers[hosts[i]] = r.Value
+		}
+	}
+	return t.List.TrustAfter(answers)
 }
 
 // A watch measures the shards' silence, once for both waits: a rejoin's, and a disk's for its seeds.

@@ -86,7 +86,7 @@ func (s *Setting) hear(l List, host string, had Word) {
 		s.forgetMissed(func(other string) bool { return other == host })
 	}
 	s.vote(host, had)
-	byFlag := s.count(func(_ string, w Word) bool { return w.Source == FromFlag && w.Value == s.Value }) > 0
+	byFlag := s.count(s.holdsByFlag) > 0
 	switch {
 	case w.Source == FromFlag && (had.Source != 0 || !byFlag):
 		s.take(w.Value)
@@ -215,13 +215,12 @@ func (s Setting) count(is func(host string, w Word) bool) (n int) {
 // and a retention whose successor has waited only for machines that have left or died.
 func (l *List) ForgetWords() {
 	for name, s := range l.Settings {
-		holds := func(_ string, w Word) bool { return w.Source == FromFlag && w.Value == s.Value }
-		flags := s.count(holds)
+		flags := s.count(s.holdsByFlag)
 		s.Words = maps.Clone(s.Words)
 		maps.DeleteFunc(s.Words, func(host string, _ Word) bool { return !l.Has(host) })
 		s.forgetMissed(func(host string) bool { return !l.Has(host) })
 		//guard:trust-goes-with-the-machine-that-gave-it flags > 0 => flags < 0
-		if name == TrustDisksAfter && flags > 0 && s.count(holds) == 0 {
+		if name == TrustDisksAfter && flags > 0 && s.count(s.holdsByFlag) == 0 {
 			s.take(s.usual())
 		}
 		s.keepRaise(*l)
@@ -230,6 +229,28 @@ func (l *List) ForgetWords() {
 		}
 		l.Settings = with(l.Settings, name, s)
 	}
+}
+
+// TrustAfter returns the --trust-disks-after that some machines still ask for, given their present words by host.
+// Trust is needed while the catalog is down, so the list may have words that have been taken back. Nobody can tell that of a silent machine's flag.
+func (l List) TrustAfter(answers map[string]Word) time.Duration {
+	for _, host := range slices.Sorted(maps.Keys(answers)) {
+		//guard:trust-that-is-taken-back-ends skip
+		l.Hear(host, map[string]Word{TrustDisksAfter: answers[host]})
+	}
+	s := l.Settings[TrustDisksAfter]
+	flags := s.count(s.holdsByFlag)
+	s.Words = maps.Clone(s.Words)
+	//guard:flag-of-a-silent-machine-gives-no-trust skip
+	maps.DeleteFunc(s.Words, func(host string, _ Word) bool { return answers[host] == Word{} })
+	if s.Value > 0 && flags > 0 && s.count(s.holdsByFlag) == 0 {
+		return s.usual()
+	}
+	return s.Value
+}
+
+func (s Setting) holdsByFlag(_ string, w Word) bool {
+	return w.Source == FromFlag && w.Value == s.Value
 }
 
 func (l List) isAlive(host string) bool { return l.Has(host) && !l.find(host).Dead }

@@ -110,6 +110,16 @@ var trustGuards = []guard{
 		symptom: `a pause has passed for silence`,
 	},
 	{
+		name:    "trust-that-is-taken-back-ends",
+		test:    test{"internal/proto/members", "TestTrustLastsOnlyWhileItIsAskedFor"},
+		symptom: `every flag is taken away: disks are trusted after 5s`,
+	},
+	{
+		name:    "flag-of-a-silent-machine-gives-no-trust",
+		test:    test{"internal/proto/members", "TestTrustLastsOnlyWhileItIsAskedFor"},
+		symptom: `one that had it is silent: disks are trusted after 5s`,
+	},
+	{
 		name:    "no-disk-is-trusted-unasked",
 		test:    test{"internal/daemon/admin", "TestNoShardIsWatchedWithoutTrustDisksAfter"},
 		symptom: `it watches the shards`,
