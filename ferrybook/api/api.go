@@ -27,9 +27,14 @@ var Endpoints = []gateway.Endpoint{
 	endpoint(ledger.Release, auth.Sell, "POST", "/{sailing}/bookings/{booking}/release"),
 	endpoint(ledger.Refund, auth.Sell, "POST", "/{sailing}/bookings/{booking}/refund"),
 	endpoint(ledger.Extend, auth.Sell, "POST", "/{sailing}/bookings/{booking}/extend"),
+	endpoint(ledger.Amend, auth.Sell, "POST", "/{sailing}/bookings/{booking}/amend"),
+	{Name: ledger.Search.String(), Method: "GET", Path: "/v1/availability", Machine: ledger.Name, Needs: auth.Seats, Lists: true, Serve: serveSearch},
 	endpoint(ledger.Open, auth.Schedule, "PUT", "/{sailing}"),
+	endpoint(ledger.Alter, auth.Schedule, "PATCH", "/{sailing}"),
+	endpoint(ledger.Cancel, auth.Schedule, "POST", "/{sailing}/cancel"),
 	endpoint(ledger.Retire, auth.Schedule, "DELETE", "/{sailing}"),
 	endpoint(ledger.ListSailings, auth.Seats, "GET", "", "from", "limit"),
+	endpoint(ledger.ListBookings, auth.Log, "GET", "/{sailing}/bookings", "state", "customer", "from", "limit"),
 	{Name: "read_log", Method: "GET", Path: "/v1/routes/{route}/log", Machine: ledger.Name, Needs: auth.Log, Entry: renderEntry},
 	{Name: "openapi", Method: "GET", Path: "/openapi.json", Document: openapi.JSON},
 }
@@ -43,8 +48,7 @@ func endpoint(op ledger.Op, needs auth.Right, method, path string, parameters ..
 			if err != nil {
 				return state.Command{}, nil, err
 			}
-			render := func(out *gateway.Reply, o state.Outcome) error { return renderAnswer(out, c, o) }
-			return state.Command{Scope: scope, Body: c.Encode()}, render, nil
+			return state.Command{Scope: scope, Body: c.Encode()}, renderer(&c), nil
 		},
 	}
 }

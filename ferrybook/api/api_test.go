@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -46,7 +47,13 @@ func TestOpenAPIListsEveryEndpoint(t *testing.T) {
 func TestBadRequestsChangeNothing(t *testing.T) {
 	const hold = `POST sailings/s/bookings k `
 	const maxBody = 64 << 10
+	const open, amend = `PUT sailings/s k {"seats":5,`, `POST sailings/s/bookings/b1/amend k `
+	const list, search = `GET sailings/s/bookings?`, `GET /v1/availability?`
 	long := strings.Repeat
+	seventeen, routes := `{"`+strings.Join(strings.Split("abcdefghijklmnopq", ""), `":1,"`)+`":1}`, "r"
+	for i := range 100 {
+		routes += fmt.Sprint(",r", i)
+	}
 	for _, http2 := range []bool{false, true} {
 		c := newCaller(t, ledgertest.New("r"), auth.Security{}, http2)
 		for _, line := range []string{
@@ -69,6 +76,24 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 			`GET log?from=-1`, `GET log?from=x`, `GET log?from=`, `GET log?limit=-1`, `GET log?limit=1.5`, `GET log?wait_ms=-5`,
 			`GET log?from=1&from=2`, `GET log?from=%zz`, `GET sailings?limit=-1`, `GET sailings?from=a.b`,
 			`PUT sailings/s k ` + long(" ", maxBody),
+
+			`PUT sailings/s k {"pools":{"a":1}}`, open + `"pools":{"a":-1}}`, open + `"pools":{"a":1000000001}}`, open + `"pools":{"a.b":1}}`,
+			open + `"pools":{"":1}}`, open + `"pools":{"a":1,"a":2}}`, open + `"pools":{"a":1.5}}`, open + `"pools":[1]}`, open + `"pools":` + seventeen + `}`,
+			open + `"departs_at":-1}`, open + `"departs_at":9007199254740992}`, open + `"departs_at":"noon"}`, open + `"selling":true}`,
+			open + `"details":"` + long("d", 1025) + `"}`,
+			`PATCH sailings/s k`, `PATCH sailings/s k {}`, `PATCH sailings/s k {"seats":null}`, `PATCH sailings/s k {"seats":0}`, `PATCH sailings/s  {"seats":5}`,
+			`PATCH sailings/s k {"selling":"no"}`, `PATCH sailings/s k {"cancelled":true}`, `PATCH sailings/s k {"pools":` + seventeen + `}`,
+			`POST sailings/s/cancel`, `POST sailings/s/cancel k {"bookings":["b2"]}`,
+			hold + `{"take":{},"customer":"c"}`, hold + `{"take":{"a":0},"customer":"c"}`, hold + `{"take":{"a":-1},"count":1,"customer":"c"}`,
+			hold + `{"take":{"a":1},"count":0,"customer":"c"}`, hold + `{"take":{"a":1},"seats":[1],"count":1,"customer":"c"}`,
+			hold + `{"take":{"a b":1},"customer":"c"}`, hold + `{"take":` + seventeen + `,"customer":"c"}`,
+			amend + `{}`, amend + `{"if_revision":0}`, amend + `{"seats":[1],"if_revision":-1}`, amend + `{"count":1}`, amend + `{"customer":"c"}`,
+			amend + `{"seats":[0]}`, amend + `{"seats":[1,1]}`, amend + `{"take":{"a":0}}`, amend + `{"details":"` + long("d", 1025) + `"}`,
+			list + `state=`, list + `state=paid`, list + `state=sold&state=held`, list + `customer=`, list + `customer=` + long("c", 129),
+			list + `from=a.b`, list + `from=morning`, list + `limit=-1`,
+			`GET /v1/availability`, search + `routes=`, search + `routes=r,`, search + `routes=a.b`, search + `routes=r&routes=r`, search + `routes=` + routes,
+			search + `routes=r&from=-1`, search + `routes=r&to=x`, search + `routes=r&count=1.5`, search + `routes=r&limit=5`, search + `routes=r&cursor=x`,
+			search + `routes=r&take=a`, search + `routes=r&take=a:0`, search + `routes=r&take=:1`, search + `routes=r&take=a:1,a:2`, search + `routes=r&take=`,
 		} {
 			c.Expect(line, 400, "bad_request")
 		}
@@ -78,7 +103,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		for _, path := range []string{"/", "/v1", "sailings/s/", "sailings//bookings", "sailings/s/bookings/b1/steal", "a/b/c/d/e/f/g/h/i/j"} {
 			c.Expect("GET "+path, 404, "not_found")
 		}
-		if allow := c.Expect(`PATCH sailings/s`, 405, "method_not_allowed").Get("Allow"); allow != "GET, PUT, DELETE" {
+		if allow := c.Expect(`POST sailings/s`, 405, "method_not_allowed").Get("Allow"); allow != "GET, PUT, PATCH, DELETE" {
 			t.Errorf("Allow: %s", allow)
 		}
 		if _, _, log := c.Call(`GET log`); string(log) != `{"entries":[],"next":1}`+"\n" {
@@ -89,12 +114,14 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 
 // It goes over the table of endpoints, so a new one is tested too.
 func TestNoCallTakesWhatItWouldIgnore(t *testing.T) {
-	bodies := map[string]string{"open": `"seats":5`, "hold": `"count":1,"customer":"c"`, "extend": `"ttl_ms":700000`}
-	names := strings.NewReplacer("{route}", "r", "{sailing}", "s", "{booking}", "b2")
+	bodies := map[string]string{"open": `"seats":5`, "hold": `"count":1,"customer":"c"`, "extend": `"ttl_ms":700000`, "alter": `"selling":false`, "amend": `"seats":[2]`}
+	names := strings.NewReplacer("availability", "availability?routes=r", "{route}", "r", "{sailing}", "s", "{booking}", "b2")
 	for _, http2 := range []bool{false, true} {
 		c := newCaller(t, ledgertest.New("r"), auth.Security{}, http2)
 		for _, e := range append([]gateway.Endpoint{{Method: "GET", Path: "/readyz"}}, Endpoints...) {
-			call := func(query, body string) string { return e.Method + " " + names.Replace(e.Path) + query + " k " + body }
+			call := func(query, body string) string {
+				return e.Method + " " + strings.Replace(names.Replace(e.Path)+query, "=r?", "=r&", 1) + " k " + body
+			}
 			valid := bodies[e.Name]
 			with := func(member string) string { return "{" + strings.TrimPrefix(valid+","+member, ",") + "}" }
 			wrong := []string{with(`"places":[2]`), with(`"places":null`), "{" + valid + "}{}", "{" + valid + "}]", "[2]", "2", `"s"`, "\u00a0"}

@@ -12,10 +12,12 @@ import (
 // parse returns the valid command that a request makes for an op.
 func parse(op ledger.Op, r *gateway.Request) (scope string, c ledger.Command, _ error) {
 	c, scope = ledger.Command{Op: op, Booking: r.PathValue("booking")}, ledger.Directory
-	if op == ledger.ListSailings {
-		c.From = r.Query.Text("from")
-		c.Count = int(min(cmp.Or(r.Query.Number("limit"), ledger.MaxListed), ledger.MaxListed))
-	} else {
+	if op == ledger.ListSailings || op == ledger.ListBookings {
+		if err := parseList(&c, &r.Query); err != nil {
+			return "", c, err
+		}
+	}
+	if op != ledger.ListSailings {
 		scope = r.PathValue("sailing")
 		if err := ledger.CheckName("sailing", scope); err != nil {
 			return "", c, err
@@ -27,17 +29,43 @@ func parse(op ledger.Op, r *gateway.Request) (scope string, c ledger.Command, _ 
 	return scope, c, c.Validate()
 }
 
+func parseList(c *ledger.Command, q *strict.Query) error {
+	c.From, c.Customer = q.Text("from"), q.Text("customer")
+	c.Count = int(min(cmp.Or(q.Number("limit"), ledger.MaxListed), ledger.MaxListed))
+	for s := ledger.Held; s <= ledger.Expired; s++ {
+		if q.Text("state") == s.String() {
+			c.State = s
+		}
+	}
+	switch {
+	case q.Has("state") && c.State == 0:
+		return errors.New("state must be held, sold, released, refunded or expired")
+	case q.Has("customer") && c.Customer == "": // it would list everybody's
+		return errors.New("customer is empty")
+	}
+	return nil
+}
+
 func parseBody(c *ledger.Command, body []byte) error {
 	switch c.Op {
 	case ledger.Open:
+		var b timetableBody
+		err := strict.Unmarshal(body, &b)
+		b.give(c)
+		return err
+	case ledger.Alter:
 		var b struct {
-			Seats int `json:"seats"`
+			timetableBody
+			Selling *bool `json:"selling"`
 		}
 		err := strict.Unmarshal(body, &b)
-		c.Capacity = b.Seats
+		b.give(c)
+		c.Selling = given(c, ledger.GivenSelling, b.Selling)
 		return err
 	case ledger.Hold:
 		return parseHold(c, body)
+	case ledger.Amend:
+		return parseAmend(c, body)
 	case ledger.Extend:
 		var b struct {
 			TTL *int64 `json:"ttl_ms"`
@@ -49,27 +77,71 @@ func parseBody(c *ledger.Command, body []byte) error {
 	return strict.NoBody(body)
 }
 
+// given returns a member that may be absent, and notes in c if it is not.
+func given[T any](c *ledger.Command, member ledger.Members, value *T) (zero T) {
+	if value == nil {
+		return zero
+	}
+	c.Given |= member
+	return *value
+}
+
+type timetableBody struct {
+	Seats     *int               `json:"seats"`
+	Pools     *map[string]*int64 `json:"pools"`
+	DepartsAt *int64             `json:"departs_at"`
+	Details   *string            `json:"details"`
+}
+
+func (b *timetableBody) give(c *ledger.Command) {
+	c.Capacity, c.DepartsAt = given(c, ledger.GivenSeats, b.Seats), given(c, ledger.GivenDeparture, b.DepartsAt)
+	c.Details = given(c, ledger.GivenDetails, b.Details)
+	sizes := map[string]int64{}
+	for pool, size := range given(c, ledger.GivenPools, b.Pools) {
+		if size != nil { // a null counts as absent, and must not empty the pool
+			sizes[pool] = *size
+		}
+	}
+	c.Pools = ledger.AmountsOf(sizes)
+}
+
 func parseHold(c *ledger.Command, body []byte) error {
 	var b struct {
-		Seats    []int  `json:"seats"`
-		Count    *int   `json:"count"`
-		Customer string `json:"customer"`
-		TTL      *int64 `json:"ttl_ms"`
-		Details  string `json:"details"`
+		Seats    []int            `json:"seats"`
+		Count    *int             `json:"count"`
+		Customer string           `json:"customer"`
+		TTL      *int64           `json:"ttl_ms"`
+		Details  string           `json:"details"`
+		Take     map[string]int64 `json:"take"`
 	}
 	if err := strict.Unmarshal(body, &b); err != nil {
 		return err
 	}
-	switch {
-	case (b.Seats == nil) == (b.Count == nil):
+	switch takes := len(b.Take) > 0; {
+	case b.Seats != nil && b.Count != nil, b.Seats == nil && b.Count == nil && !takes:
 		return errors.New("give either seats or count")
 	case b.Count != nil:
-		c.Count = *b.Count
-	case len(b.Seats) == 0:
+		if c.Count = *b.Count; c.Count == 0 && takes {
+			return errors.New("count is 0: leave it out for a hold with no seats")
+		}
+	case len(b.Seats) == 0 && !takes:
 		return errors.New("seats is empty")
 	}
-	c.Seats, c.Customer, c.TTL, c.Details = b.Seats, b.Customer, ttlOrDefault(b.TTL), b.Details
+	c.Seats, c.Take, c.Customer, c.TTL, c.Details = b.Seats, ledger.AmountsOf(b.Take), b.Customer, ttlOrDefault(b.TTL), b.Details
 	return nil
+}
+
+func parseAmend(c *ledger.Command, body []byte) error {
+	var b struct {
+		Seats    *[]int            `json:"seats"`
+		Take     *map[string]int64 `json:"take"`
+		Details  *string           `json:"details"`
+		Revision *int64            `json:"if_revision"`
+	}
+	err := strict.Unmarshal(body, &b)
+	c.Seats, c.Take = given(c, ledger.GivenSeats, b.Seats), ledger.AmountsOf(given(c, ledger.GivenPools, b.Take))
+	c.Details, c.Revision = given(c, ledger.GivenDetails, b.Details), given(c, ledger.GivenRevision, b.Revision)
+	return err
 }
 
 func ttlOrDefault(ttl *int64) int64 {

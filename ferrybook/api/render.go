@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"net/http"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
@@ -10,6 +9,9 @@ import (
 )
 
 var errRetired = &gateway.Problem{Status: 410, Code: "sailing_retired", Detail: "the sailing has been retired"}
+
+// errNotRaised is the answer to a new call on a route that is still at an older version.
+var errNotRaised = &gateway.Problem{Status: 503, Code: "unavailable", Detail: "the route has yet to be raised to a version of the ledger that has this call"}
 
 // refusals gives the status and detail of each of the ledger's refusals.
 var refusals = [...]gateway.Problem{
@@ -23,6 +25,17 @@ var refusals = [...]gateway.Problem{
 	ledger.HoldsLive:     {Status: 409, Detail: "the sailing has holds that have not expired"},
 	ledger.Invalid:       {Status: 500, Detail: "the route's workers do not know this call"},
 	ledger.Damaged:       {Status: 500, Detail: "what is stored for the sailing cannot be read"},
+
+	ledger.NoSuchPool:       {Status: 409, Detail: "the sailing has no such pool"},
+	ledger.PoolShort:        {Status: 409, Detail: "too little of a pool is free"},
+	ledger.NotSelling:       {Status: 409, Detail: "the sailing is not selling"},
+	ledger.SailingCancelled: {Status: 409, Detail: "the sailing has been cancelled"},
+	ledger.InUse:            {Status: 409, Detail: "a seat beyond the new last is held or sold, or a pool would be smaller than what is taken of it"},
+	ledger.TooManyPools:     {Status: 409, Detail: "a sailing has 16 pools at most"},
+	ledger.NotDeparted:      {Status: 409, Detail: "the sailing has sold bookings, and has not departed"},
+	ledger.Changed:          {Status: 409, Detail: "the booking's revision is not if_revision"},
+	ledger.NothingLeft:      {Status: 409, Detail: "the booking would have no seat and no amount; release or refund it instead"},
+	ledger.TooManyHolds:     {Status: 409, Detail: "the sailing has 100,000 live holds that take from a pool or were amended"},
 }
 
 // statusOf returns the HTTP status of a decided answer.
@@ -36,14 +49,31 @@ func statusOf(op ledger.Op, code ledger.Code) int {
 	return http.StatusOK
 }
 
-// renderAnswer answers with what the ledger said.
-func renderAnswer(r *gateway.Reply, c ledger.Command, o state.Outcome) error {
+// renderer keeps only what an answer leaves to its command, since every call that waits has one on the heap.
+func renderer(c *ledger.Command) gateway.Renderer {
+	op, isNew, booking := c.Op, c.Version() > 1, c.Booking
+	if op != ledger.Hold {
+		return func(r *gateway.Reply, o state.Outcome) error {
+			return renderAnswer(r, &ledger.Command{Op: op, Booking: booking}, isNew, o)
+		}
+	}
+	seats, count, take, customer, details, ttl := c.Seats, c.Count, c.Take, c.Customer, c.Details, c.TTL
+	return func(r *gateway.Reply, o state.Outcome) error {
+		return renderAnswer(r, &ledger.Command{Op: op, Seats: seats, Count: count, Take: take, Customer: customer, Details: details, TTL: ttl}, isNew, o)
+	}
+}
+
+// renderAnswer answers with what the ledger said to a command, which may be one that its older versions do not know.
+func renderAnswer(r *gateway.Reply, c *ledger.Command, isNew bool, o state.Outcome) error {
 	if o.Status == state.Retired {
 		return errRetired
 	}
-	a, err := ledger.DecodeAnswer(c, o.Index, o.At, o.Answer)
+	a, err := ledger.DecodeAnswer(*c, o.Index, o.At, o.Answer)
 	if err != nil {
 		return err
+	}
+	if a.Code == ledger.Invalid && isNew {
+		return errNotRaised
 	}
 	r.Begin(statusOf(c.Op, a.Code))
 	r.Place(o.Index, o.At)
@@ -57,18 +87,98 @@ func renderAnswer(r *gateway.Reply, c ledger.Command, o state.Outcome) error {
 		r.Number("seats", int64(a.Map.Capacity()))
 		r.Number("free", int64(a.Map.Free()))
 		r.PlainText("map", a.Map.Append)
+		renderStock(r, a.Timetable.Pools, a.Free)
+		renderTerms(r, &a.Timetable)
 	case c.Op == ledger.ListSailings:
 		renderSailings(r, &a)
+	case c.Op == ledger.ListBookings:
+		renderBookings(r, &a, o)
 	case b.Name != "":
-		r.Text("booking", b.Name)
-		r.Text("state", b.State.String())
-		renderSeats(r, b.Seats)
-		r.Text("customer", b.Customer)
-		r.Text("details", b.Details)
-		r.Number("expires_at", b.ExpiresAt)
+		renderBooking(r, b)
 	}
 	r.End()
 	return nil
+}
+
+// renderBooking appends a booking's members, but for its index and time.
+func renderBooking(r *gateway.Reply, b *ledger.Booking) {
+	r.Text("booking", b.Name)
+	r.Text("state", b.State.String())
+	renderSeats(r, b.Seats)
+	if len(b.Take) > 0 {
+		renderAmounts(r, "take", b.Take)
+	}
+	r.Text("customer", b.Customer)
+	r.Text("details", b.Details)
+	r.Number("expires_at", b.ExpiresAt)
+	if b.Revision > 0 {
+		r.Number("revision", b.Revision)
+	}
+	if b.Cancelled {
+		r.Raw("cancelled", "true")
+	}
+}
+
+func renderBookings(r *gateway.Reply, a *ledger.Answer, o state.Outcome) {
+	r.Raw("bookings", "[")
+	for i := range a.Bookings {
+		r.Raw("", "{")
+		r.Place(o.Index, o.At)
+		renderBooking(r, &a.Bookings[i])
+		r.Close('}')
+	}
+	r.Close(']')
+	if a.Next != "" {
+		r.Text("next", a.Next)
+	}
+}
+
+// renderTimetable appends a timetable's members. Those of an Open are a body that makes it.
+func renderTimetable(r *gateway.Reply, t *ledger.Timetable) {
+	if r.Number("seats", int64(t.Seats)); len(t.Pools) > 0 {
+		renderAmounts(r, "pools", t.Pools)
+	}
+	renderTerms(r, t)
+}
+
+// renderTerms appends what a timetable has beside its seats and pools.
+func renderTerms(r *gateway.Reply, t *ledger.Timetable) {
+	if t.DepartsAt.Given {
+		r.Number("departs_at", t.DepartsAt.Value)
+	}
+	if t.Details != "" {
+		r.Text("details", t.Details)
+	}
+	if t.Stopped {
+		r.Raw("selling", "false")
+	}
+	if t.Cancelled {
+		r.Raw("cancelled", "true")
+	}
+}
+
+// renderAmounts needs no escapes, since the ledger takes only valid names.
+func renderAmounts(r *gateway.Reply, name string, amounts ledger.Amounts) {
+	r.Raw(name, "{")
+	for _, a := range amounts {
+		r.Number(a.Pool, a.N)
+	}
+	r.Close('}')
+}
+
+// renderStock appends the size of each pool, and how much of it is free.
+func renderStock(r *gateway.Reply, sizes, free ledger.Amounts) {
+	if len(sizes) == 0 {
+		return
+	}
+	r.Raw("pools", "{")
+	for i, size := range sizes {
+		r.Raw(size.Pool, "{")
+		r.Number("size", size.N)
+		r.Number("free", free[i].N)
+		r.Close('}')
+	}
+	r.Close('}')
 }
 
 func renderSailings(r *gateway.Reply, a *ledger.Answer) {
@@ -84,69 +194,6 @@ func renderSailings(r *gateway.Reply, a *ledger.Answer) {
 	if a.Next != "" {
 		r.Text("next", a.Next)
 	}
-}
-
-// renderEntry appends one write to the log's list.
-func renderEntry(r *gateway.Reply, d *state.Decision) error {
-	c, unreadable := ledger.DecodeCommand(d.Body)
-	a, err := ledger.DecodeAnswer(c, d.Index, d.At, d.Answer)
-	if err != nil {
-		return err
-	}
-	op := c.Op.String()
-	if unreadable != nil || !c.Op.Writes() {
-		if a.Code != ledger.Invalid {
-			return errors.Join(unreadable, errors.New("the ledger has taken a command that is no write"))
-		}
-		op, c = "invalid", ledger.Command{} // a library client can write any bytes
-	}
-	r.Raw("", "{")
-	r.Place(d.Index, d.At)
-	r.Text("op", op)
-	r.Text("sailing", d.Scope)
-	r.Text("key", d.ID)
-	renderArguments(r, &c)
-	r.Number("status", int64(statusOf(c.Op, a.Code)))
-	if a.Code != ledger.OK {
-		r.Text("code", a.Code.String())
-	}
-	if c.Booking != "" {
-		r.Text("booking", c.Booking)
-	} else if a.Booking.Name != "" {
-		r.Text("booking", a.Booking.Name)
-	}
-	if len(a.Booking.Seats) > 0 {
-		renderSeats(r, a.Booking.Seats)
-	}
-	r.Close('}')
-	return nil
-}
-
-// renderArguments appends a body that, sent again, is the same request as c.
-func renderArguments(r *gateway.Reply, c *ledger.Command) {
-	switch c.Op {
-	case ledger.Open:
-		r.Raw("body", "{")
-		r.Number("seats", int64(c.Capacity))
-	case ledger.Hold:
-		r.Raw("body", "{")
-		if c.Count > 0 {
-			r.Number("count", int64(c.Count))
-		} else {
-			renderSeats(r, c.Seats)
-		}
-		r.Text("customer", c.Customer)
-		r.Number("ttl_ms", c.TTL)
-		if c.Details != "" {
-			r.Text("details", c.Details)
-		}
-	case ledger.Extend:
-		r.Raw("body", "{")
-		r.Number("ttl_ms", c.TTL)
-	default:
-		return
-	}
-	r.Close('}')
 }
 
 func renderSeats(r *gateway.Reply, seats []int) {

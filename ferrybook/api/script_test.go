@@ -17,7 +17,7 @@ import (
 var rewrite = flag.Bool("rewrite", false, "write the answers into the scripts in testdata")
 
 // TestScripts plays testdata/*.txt. A line is a request as Caller.Call takes it,
-// "pass MS", "trim INDEX" or a comment. Indented lines are the answers.
+// "upgrade", "pass MS", "trim INDEX" or a comment. $1 is the first hold's booking, and so on. Indented lines are the answers.
 func TestScripts(t *testing.T) {
 	scripts, _ := filepath.Glob("testdata/*.txt")
 	for _, path := range scripts {
@@ -42,6 +42,7 @@ func play(t *testing.T, script string, http2 bool) string {
 	cluster := ledgertest.New("r")
 	c := newCaller(t, cluster, auth.Security{}, http2)
 	var out strings.Builder
+	var held []string
 	for line := range strings.Lines(script) {
 		if strings.HasPrefix(line, " ") {
 			continue
@@ -52,8 +53,13 @@ func play(t *testing.T, script string, http2 bool) string {
 			cluster.Pass(n)
 		} else if _, err := fmt.Sscanf(line, "trim %d", &n); err == nil {
 			cluster.Trim("r", uint64(n))
+		} else if line == "upgrade\n" {
+			cluster.Upgrade()
 		} else if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
-			status, _, body := c.Call(line)
+			status, _, body := c.Call(strings.NewReplacer(held...).Replace(line))
+			if _, rest, found := strings.Cut(string(body), `"booking":"`); found && status == 201 {
+				held = append(held, fmt.Sprint("$", len(held)/2+1), rest[:strings.Index(rest, `"`)])
+			}
 			fmt.Fprintf(&out, "  %d %s", status, strings.ReplaceAll(string(body), `{"index"`, "\n      {\"index\""))
 		}
 	}

@@ -19,7 +19,12 @@ const (
 	MaxTTL      = 86_400_000
 	MaxCustomer = 128
 	MaxDetails  = 1024
-	MaxListed   = 1000 // sailings in one answer
+	MaxListed   = 1000 // sailings or bookings in one answer
+	MaxPools    = 16   // in a sailing
+	MaxPoolSize = 1_000_000_000
+	MaxNumber   = 1<<53 - 1 // any other: the most that all readers of JSON take exactly
+	// MaxLeases is how many live holds of a sailing may have a take or an amendment. One call must be able to read them all.
+	MaxLeases = 100_000
 )
 
 // An Op says what a Command asks for. The numbers are stored: never change one.
@@ -27,13 +32,16 @@ type Op uint8
 
 // Writes.
 const (
-	Open    Op = iota + 1 // Capacity
-	Hold                  // Seats or Count; Customer, TTL, Details
+	Open    Op = iota + 1 // Capacity, Pools, DepartsAt, Details
+	Hold                  // Seats or Count; Take, Customer, TTL, Details
 	Sell                  // Booking
 	Release               // Booking
 	Refund                // Booking
 	Retire
 	Extend // Booking, TTL
+	Alter  // what is Given of Capacity, Pools, DepartsAt, Details and Selling
+	Cancel
+	Amend // Booking; what is Given of Seats, Take, Details and Revision
 )
 
 // Reads.
@@ -41,14 +49,17 @@ const (
 	ReadSeats    Op = iota + 64
 	ReadBooking     // Booking
 	ListSailings    // From, Count; its scope is Directory
+	ListBookings    // From, Count; the filters State, Customer, OnlyCancelled and EndsAfter
+	Search          // Wanted; its scope is Directory
 )
 
-// Directory is the scope in which to ask ListSailings. No sailing has its name.
+// Directory is the scope in which to ask ListSailings and Search. No sailing has its name.
 const Directory = "$sailings"
 
 var opNames = [...]string{
 	Open: "open", Hold: "hold", Sell: "sell", Release: "release", Refund: "refund", Retire: "retire", Extend: "extend",
-	ReadSeats: "read_seats", ReadBooking: "read_booking", ListSailings: "list_sailings",
+	Alter: "alter", Cancel: "cancel", Amend: "amend",
+	ReadSeats: "read_seats", ReadBooking: "read_booking", ListSailings: "list_sailings", ListBookings: "list_bookings", Search: "search",
 }
 
 // String returns the op's name in the booking API.
@@ -64,21 +75,70 @@ func nameOf(names []string, i int) string {
 	return "#" + strconv.Itoa(i)
 }
 
+// Members says which of its optional arguments a command has. The numbers are stored.
+type Members uint8
+
+const (
+	GivenSeats Members = 1 << iota // Capacity, or Seats
+	GivenPools                     // Pools, or Take
+	GivenDetails
+	GivenDeparture
+	GivenSelling
+	GivenRevision
+)
+
+// Has reports whether a member is given.
+func (m Members) Has(member Members) bool { return m&member != 0 }
+
+// An Optional is a value that may be left out.
+type Optional[T any] struct {
+	Value T
+	Given bool
+}
+
 // A Command is a write to one sailing, or a read. Each Op lists the fields that
 // it uses, and the others are ignored.
 type Command struct {
-	Op       Op
-	Capacity int
-	Seats    []int // numbered from 1
-	Count    int
-	Customer string
-	TTL      int64
-	Details  string
-	Booking  string
-	From     string
+	Op            Op
+	Given         Members // of Open, only GivenDeparture counts
+	Selling       bool
+	State         State
+	OnlyCancelled bool // list only the bookings that the sailing's cancellation has ended
+
+	Capacity  int
+	Seats     []int // numbered from 1
+	Count     int
+	Customer  string
+	TTL       int64
+	Details   string
+	Booking   string
+	From      string
+	Pools     Amounts // their sizes
+	Take      Amounts
+	DepartsAt int64
+	Revision  int64           // that the booking must have
+	EndsAfter Optional[int64] // list only the held and expired bookings whose Ends is later
+	Wanted    *Wanted
 }
 
-// ValidName reports whether s can name a route, a sailing or a booking.
+// Version returns the first version of the ledger that knows the command.
+func (c *Command) Version() int {
+	switch c.Op {
+	case Alter, Cancel, Amend, ListBookings, Search:
+		return 3
+	case Open:
+		if len(c.Pools) > 0 || c.Given.Has(GivenDeparture) || c.Details != "" {
+			return 3
+		}
+	case Hold:
+		if len(c.Take) > 0 {
+			return 3
+		}
+	}
+	return 1
+}
+
+// ValidName reports whether s can name a route, a sailing, a pool or a booking.
 func ValidName(s string) bool {
 	for i := range len(s) {
 		switch c := s[i]; {
@@ -95,42 +155,92 @@ func ValidName(s string) bool {
 func (c Command) Validate() error {
 	switch c.Op {
 	case Open:
-		return within("seats", c.Capacity, 1, MaxSeats)
+		return errors.Join(within("seats", c.Capacity, 1, MaxSeats), c.validateTimetable())
+	case Alter:
+		return c.validateAlter()
 	case Hold:
 		return errors.Join(
-			c.validateSeats(),
+			c.validateHeld(),
 			within("the bytes in customer", len(c.Customer), 1, MaxCustomer),
 			within("ttl_ms", c.TTL, MinTTL, MaxTTL),
-			within("the bytes in details", len(c.Details), 0, MaxDetails))
+			validateDetails(c.Details))
+	case Amend:
+		return c.validateAmend()
 	case Sell, Release, Refund, ReadBooking:
 		return CheckName("booking", c.Booking)
 	case Extend:
 		return errors.Join(CheckName("booking", c.Booking), within("ttl_ms", c.TTL, MinTTL, MaxTTL))
-	case Retire, ReadSeats:
+	case Retire, Cancel, ReadSeats:
 		return nil
 	case ListSailings:
 		if c.From != "" && !ValidName(c.From) {
 			return CheckName("sailing", c.From)
 		}
 		return within("limit", c.Count, 1, MaxListed)
+	case ListBookings:
+		if c.From != "" && (!ValidName(c.From) || HoldIndex(c.From) == 0) {
+			return errors.New("from must be the next of an earlier page")
+		}
+		return errors.Join(
+			within("limit", c.Count, 1, MaxListed),
+			within("state", int(c.State), 0, int(Expired)),
+			within("the bytes in customer", len(c.Customer), 0, MaxCustomer))
+	case Search:
+		return c.Wanted.validate()
 	}
 	return fmt.Errorf("unknown op %v", c.Op)
 }
 
-func (c Command) validateSeats() error {
-	switch {
-	case len(c.Seats) == 0:
-		return within("count", c.Count, 1, MaxHeld)
-	case c.Count != 0:
-		return errors.New("give seats or count, not both")
-	case len(c.Seats) > MaxHeld:
-		return within("the length of seats", len(c.Seats), 1, MaxHeld)
+func validateDetails(details string) error {
+	return within("the bytes in details", len(details), 0, MaxDetails)
+}
+
+func (c *Command) validateTimetable() error {
+	return errors.Join(c.Pools.validate("pools", 0, MaxPoolSize), within("departs_at", c.DepartsAt, 0, MaxNumber), validateDetails(c.Details))
+}
+
+func (c *Command) validateAlter() error {
+	if c.Given == 0 || c.Given >= GivenRevision {
+		return errors.New("give one or more of seats, pools, departs_at, details and selling")
 	}
-	for i, seat := range c.Seats {
+	if c.Given.Has(GivenSeats) {
+		return errors.Join(within("seats", c.Capacity, 1, MaxSeats), c.validateTimetable())
+	}
+	return c.validateTimetable()
+}
+
+func (c *Command) validateAmend() error {
+	const changes = GivenSeats | GivenPools | GivenDetails
+	if !c.Given.Has(changes) || c.Given&^(changes|GivenRevision) != 0 {
+		return errors.New("give one or more of seats, take and details")
+	}
+	return errors.Join(CheckName("booking", c.Booking), validateSeats(c.Seats), c.Take.validate("take", 1, MaxNumber),
+		validateDetails(c.Details), within("if_revision", c.Revision, 0, MaxNumber))
+}
+
+func (c *Command) validateHeld() error {
+	switch err := c.Take.validate("take", 1, MaxNumber); {
+	case err != nil:
+		return err
+	case len(c.Seats) > 0 && c.Count != 0:
+		return errors.New("give seats or count, not both")
+	case len(c.Seats) > 0:
+		return validateSeats(c.Seats)
+	case len(c.Take) > 0 && c.Count == 0:
+		return nil
+	}
+	return within("count", c.Count, 1, MaxHeld)
+}
+
+func validateSeats(seats []int) error {
+	if len(seats) > MaxHeld {
+		return within("the length of seats", len(seats), 1, MaxHeld)
+	}
+	for i, seat := range seats {
 		if seat < 1 {
 			return fmt.Errorf("seats are numbered from 1, not %d", seat)
 		}
-		if slices.Contains(c.Seats[:i], seat) {
+		if slices.Contains(seats[:i], seat) {
 			return fmt.Errorf("seat %d is repeated", seat)
 		}
 	}
@@ -153,27 +263,59 @@ func within[N int | int64](what string, n, least, most N) error {
 }
 
 // Encode returns the command's bytes. The same op and arguments always give the
-// same bytes, which is how the library tells a retry from a reused key.
+// same bytes, which is how the library tells a retry from a reused key. What
+// version 3 has added to an older op comes last, and only if it is used.
 func (c Command) Encode() []byte {
 	w := make(codec.Writer, 0, 14+2*len(c.Seats)+len(c.Customer)+len(c.Details)+len(c.Booking))
 	w.Byte(byte(c.Op))
 	switch c.Op {
 	case Open:
-		w.Uint(uint64(c.Capacity))
+		if w.Uint(uint64(c.Capacity)); c.Version() > 1 {
+			c.Pools.write(&w)
+			w.String(c.Details)
+			if c.Given.Has(GivenDeparture) {
+				w.Int(c.DepartsAt)
+			}
+		}
 	case Hold:
 		writeSeats(&w, c.Seats)
 		w.Uint(uint64(c.Count))
 		w.Uint(uint64(c.TTL))
 		w.String(c.Customer)
-		w.String(c.Details)
+		if w.String(c.Details); len(c.Take) > 0 {
+			c.Take.write(&w)
+		}
 	case Sell, Release, Refund, ReadBooking:
 		w.String(c.Booking)
 	case Extend:
 		w.String(c.Booking)
 		w.Uint(uint64(c.TTL))
+	case Alter:
+		w.Byte(byte(c.Given))
+		w.Uint(uint64(c.Capacity))
+		c.Pools.write(&w)
+		w.String(c.Details)
+		w.Int(c.DepartsAt)
+		w.Bool(c.Selling)
+	case Amend:
+		w.String(c.Booking)
+		w.Byte(byte(c.Given))
+		writeSeats(&w, c.Seats)
+		c.Take.write(&w)
+		w.String(c.Details)
+		w.Int(c.Revision)
 	case ListSailings:
 		w.String(c.From)
 		w.Uint(uint64(c.Count))
+	case ListBookings:
+		w.String(c.From)
+		w.Uint(uint64(c.Count))
+		w.Byte(byte(c.State))
+		w.String(c.Customer)
+		w.Bool(c.OnlyCancelled)
+		writeTime(&w, c.EndsAfter)
+	case Search:
+		c.Wanted.write(&w)
 	}
 	return w
 }
@@ -188,22 +330,58 @@ func DecodeCommand(data []byte) (Command, error) {
 	return c, c.Validate()
 }
 
+// readCommand reads to the end of r.
 func readCommand(r *codec.Reader) Command {
 	c := Command{Op: Op(r.Byte())}
 	switch c.Op {
 	case Open:
-		c.Capacity = int(r.Uint())
+		if c.Capacity = int(r.Uint()); r.Len() > 0 {
+			if c.Pools, c.Details = readAmounts(r), r.String(); r.Len() > 0 {
+				c.Given, c.DepartsAt = GivenDeparture, r.Int()
+			}
+			if c.Version() == 1 { // the older versions refuse these bytes, and so must their replay
+				r.Fail()
+			}
+		}
 	case Hold:
 		c.Seats, c.Count, c.TTL = readSeats(r), int(r.Uint()), int64(r.Uint())
-		c.Customer, c.Details = r.String(), r.String()
+		if c.Customer, c.Details = r.String(), r.String(); r.Len() > 0 {
+			if c.Take = readAmounts(r); c.Take == nil { // likewise
+				r.Fail()
+			}
+		}
 	case Sell, Release, Refund, ReadBooking:
 		c.Booking = r.String()
 	case Extend:
 		c.Booking, c.TTL = r.String(), int64(r.Uint())
+	case Alter:
+		c.Given, c.Capacity, c.Pools = Members(r.Byte()), int(r.Uint()), readAmounts(r)
+		c.Details, c.DepartsAt, c.Selling = r.String(), r.Int(), r.Bool()
+	case Amend:
+		c.Booking, c.Given = r.String(), Members(r.Byte())
+		c.Seats, c.Take, c.Details, c.Revision = readSeats(r), readAmounts(r), r.String(), r.Int()
 	case ListSailings:
 		c.From, c.Count = r.String(), int(r.Uint())
+	case ListBookings:
+		c.From, c.Count = r.String(), int(r.Uint())
+		c.State, c.Customer, c.OnlyCancelled, c.EndsAfter = State(r.Byte()), r.String(), r.Bool(), readTime(r)
+	case Search:
+		c.Wanted = readWanted(r)
 	}
 	return c
+}
+
+func writeTime(w *codec.Writer, t Optional[int64]) {
+	if w.Bool(t.Given); t.Given {
+		w.Int(t.Value)
+	}
+}
+
+func readTime(r *codec.Reader) Optional[int64] {
+	if !r.Bool() {
+		return Optional[int64]{}
+	}
+	return Optional[int64]{r.Int(), true}
 }
 
 func writeSeats(w *codec.Writer, seats []int) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
@@ -61,7 +62,7 @@ func TestFormatOfTheLedger(t *testing.T) {
 	}
 
 	marked := newSailing()
-	marked.Upgrade()
+	marked.Raise(2)
 	marked.do(t, pinnedCommands[1])
 	for _, c := range pinnedCommands[3:5] {
 		a, o := marked.do(t, c)
@@ -87,4 +88,73 @@ func TestFormatOfTheLedger(t *testing.T) {
 	marked.Leap(1000)
 	marked.do(t, ledger.Command{Op: ledger.Hold, Seats: []int{77}, Customer: "eve", TTL: 1000})
 	g.Pin("when a hold after a leap began", marked.Values("r", "s")["$77"])
+
+	pinVersion3(t, g)
+	for code := ledger.NoSuchPool; code <= ledger.TooManyHolds; code++ {
+		answers(ledger.Command{Op: ledger.Hold}).Pin(g, code.String(), ledger.Answer{Code: code})
+	}
+	next := ledger.Optional[ledger.Departure]{Value: ledger.Departure{At: 7, Sailing: "b"}, Given: true}
+	answers(ledger.Command{Op: ledger.Search}).Pin(g, "a search that goes on", ledger.Answer{Found: &ledger.Found{Next: next}})
+}
+
+// pinnedOfVersion3 is as pinnedCommands. A booking is given by the number of its hold, from 0.
+var pinnedOfVersion3 = []ledger.Command{
+	{Op: ledger.Open, Capacity: 12, Pools: amounts("cabins", 4, "lane_cm", 9000), Given: ledger.GivenDeparture, DepartsAt: 1_800_000_900_000, Details: "MV Ada"},
+	{Op: ledger.Hold, Count: 2, Take: amounts("cabins", 1, "lane_cm", 450), Customer: "ada", TTL: 600_000, Details: "a car"},
+	{Op: ledger.Hold, Take: amounts("lane_cm", 1200), Customer: "freight", TTL: 1500},
+	{Op: ledger.Hold, Seats: []int{7}, Customer: "ben", TTL: 500_000},
+	{Op: ledger.Hold, Seats: []int{9}, Customer: "cy", TTL: 400_000},
+	{Op: ledger.Extend, Booking: "0", TTL: 700_000},
+	{Op: ledger.Sell, Booking: "0"},
+	{Op: ledger.Amend, Booking: "0", Given: ledger.GivenPools, Take: amounts("lane_cm", 500)},
+	{Op: ledger.Amend, Booking: "2", Given: ledger.GivenSeats, Seats: []int{8, 3}},
+	{Op: ledger.Amend, Booking: "2", Given: ledger.GivenDetails, Details: "a dog"},
+	{Op: ledger.Amend, Booking: "2", Given: ledger.GivenSeats | ledger.GivenRevision, Seats: []int{4}, Revision: 1},
+	{Op: ledger.Search, Wanted: &ledger.Wanted{From: ledger.Departure{At: 5, Sailing: "a"}, Before: ledger.Undated, Seats: 2, Take: amounts("cabins", 3), Limit: 10}},
+	{Op: ledger.Alter, Given: ledger.GivenSelling, Selling: true},
+	{Op: ledger.Alter, Given: 31, Capacity: 20, Pools: amounts("bikes", 30), DepartsAt: 1_800_000_950_000, Details: "MV Grace"},
+	{Op: ledger.ReadSeats},
+	{Op: ledger.ListBookings, From: "b1", Count: 2, EndsAfter: ledger.Optional[int64]{Value: 5, Given: true}},
+	{Op: ledger.Cancel},
+	{Op: ledger.ListBookings, Count: 10, State: ledger.Released, Customer: "ben", OnlyCancelled: true},
+	{Op: ledger.Retire},
+}
+
+func pinVersion3(t *testing.T, g *golden.File) {
+	s := newSailing()
+	s.Raise(3)
+	g.Cover(ledger.GivenRevision) // which is never given alone
+	var held []string
+	for i, c := range pinnedOfVersion3 {
+		if n, err := strconv.Atoi(c.Booking); err == nil {
+			c.Booking = held[n]
+		}
+		name := fmt.Sprintf("version 3, %d, %v", i+1, c.Op)
+		golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}.Pin(g, name+": the command", c)
+
+		s.Pass(1000)
+		a, o := s.do(t, c)
+		if g.Cover(a); c.Op == ledger.Hold {
+			held = append(held, a.Booking.Name)
+		}
+		var effect golden.Table
+		effect.Add("answer", o.Index, o.At, o.Answer)
+		effect.Add("which is read as", a.Code, a.Map, a.Free, a.Timetable, a.Next)
+		for _, b := range append(a.Bookings, a.Booking) {
+			if b.Name != "" {
+				effect.Add("with", b.Name, b.State, b.Seats, b.Take, b.Customer, b.Details, b.OwnDetails, b.ExpiresAt, b.Ends, b.Revision, b.Cancelled)
+			}
+		}
+		if a.Found != nil {
+			effect.Add("with", a.Found.Offers)
+		}
+		if c.Op.Writes() && a.Code == ledger.OK {
+			values := s.Values("r", "s")
+			for _, key := range slices.Sorted(maps.Keys(values)) {
+				effect.Add("stored", key, values[key])
+			}
+			effect.Add("listed", s.Label("r", "s"))
+		}
+		g.Pin(name+": what it does", effect.Bytes())
+	}
 }

@@ -22,7 +22,7 @@ func startMatters(tx mayfly.Tx, expiresAt int64) bool {
 	return tx.DeadlineSince(0, expiresAt) != fromNow(tx, expiresAt)
 }
 
-// noteStart follows each setting of a booking's ExpiresAt.
+// noteStart follows each setting of a plain booking's ExpiresAt. Any other stores its own start.
 func noteStart(tx mayfly.Tx, b *Booking) {
 	if startMatters(tx, b.ExpiresAt) {
 		for _, seat := range b.Seats {
@@ -31,12 +31,16 @@ func noteStart(tx mayfly.Tx, b *Booking) {
 	}
 }
 
-// holdEnds returns when the hold of a seat does end.
-func holdEnds(tx mayfly.Tx, seat int, expiresAt int64) int64 {
-	var since int64
+// holdBegan returns when the plain hold of a seat began, or 0 if that makes no difference.
+func holdBegan(tx mayfly.Tx, seat int, expiresAt int64) (since int64) {
 	if startMatters(tx, expiresAt) {
 		note, _ := tx.Get(startKey(seat))
 		since, _ = binary.Varint(note)
 	}
-	return tx.DeadlineSince(since, expiresAt)
+	return since
+}
+
+// holdEnds returns when the plain hold of a seat does end.
+func holdEnds(tx mayfly.Tx, seat int, expiresAt int64) int64 {
+	return tx.DeadlineSince(holdBegan(tx, seat, expiresAt), expiresAt)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 )
 
 func TestAHoldThatTheClockLeapsOverLastsForTheRestOfItsTime(t *testing.T) {
@@ -64,6 +65,77 @@ func TestALeapPutsOffOnlyTheHoldsFromBeforeIt(t *testing.T) {
 		b, _ := s.do(t, ledger.Command{Op: ledger.ReadBooking, Booking: after.Booking.Name})
 		if a.Map.String() != step.seats || (b.Booking.State == ledger.Held) != (step.seats[2] == 'H') {
 			t.Fatalf("the seats are %s and the later hold is %v, for %s", a.Map, b.Booking.State, step.seats)
+		}
+	}
+}
+
+// cabins is a sailing with ten of them.
+type cabins struct {
+	*testing.T
+	*sailing
+}
+
+func newCabins(t *testing.T) cabins {
+	c := cabins{t, newSailing()}
+	c.Upgrade()
+	c.do(t, ledger.Command{Op: ledger.Open, Capacity: 5, Pools: amounts("cabins", 10)})
+	return c
+}
+
+func (c cabins) hold(n int, ttl int64) string {
+	a, _ := c.do(c, ledger.Command{Op: ledger.Hold, Take: amounts("cabins", n), Customer: "c", TTL: ttl})
+	return a.Booking.Name
+}
+
+func (c cabins) wantFree(n int64) {
+	c.Helper()
+	if a, _ := c.do(c, ledger.Command{Op: ledger.ReadSeats}); a.Free.Of("cabins") != n {
+		c.Fatalf("%d cabins are free (%v), not %d", a.Free.Of("cabins"), a.Code, n)
+	}
+}
+
+func TestALeapPutsOffAHoldOfAPoolAndFreesEachOnce(t *testing.T) {
+	c := newCabins(t)
+	c.hold(4, 1000)
+	c.Leap(10_000)
+	c.hold(2, 100)
+	c.wantFree(4)
+	c.Pass(100) // the later hold ends first, though its row comes second
+	c.wantFree(6)
+	c.hold(3, 60_000)
+	c.wantFree(3)
+	c.Pass(899)
+	c.wantFree(3)
+	c.Pass(1)
+	c.wantFree(7)
+}
+
+func TestAmendingAHoldThatALeapPutOffFreesNothing(t *testing.T) {
+	c := newCabins(t)
+	c.hold(5, ledger.MaxTTL)
+	early, _ := c.do(t, ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: 1000})
+	c.Leap(10_000)
+	c.hold(2, 100)
+	c.Pass(100)
+	c.do(t, ledger.Command{Op: ledger.Amend, Booking: early.Booking.Name, Given: ledger.GivenPools, Take: amounts("cabins", 1)})
+	c.Pass(899)
+	c.wantFree(4)
+	c.Pass(1)
+	c.wantFree(5)
+}
+
+func TestALeapOverADepartureDoesNotLetItsBookingsBeDropped(t *testing.T) {
+	c := newCabins(t)
+	c.do(t, ledger.Command{Op: ledger.Alter, Given: ledger.GivenDeparture, DepartsAt: ledgertest.Epoch + 5000})
+	c.do(t, ledger.Command{Op: ledger.Sell, Booking: c.hold(1, 1000)})
+	c.Leap(10_000)
+	for _, step := range []struct {
+		pass int64
+		code ledger.Code
+	}{{4999, ledger.NotDeparted}, {1, ledger.OK}} {
+		c.Pass(step.pass)
+		if a, _ := c.do(t, ledger.Command{Op: ledger.Retire}); a.Code != step.code {
+			t.Fatalf("a retirement is answered %v, not %v", a.Code, step.code)
 		}
 	}
 }

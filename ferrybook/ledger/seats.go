@@ -121,8 +121,13 @@ func (ls leases) offset(l lease) int {
 	return leaseSize * sort.Search(ls.len(), func(i int) bool { return ls.at(i) >= l })
 }
 
+func (ls leases) has(l lease) bool {
+	i := ls.offset(l) / leaseSize
+	return i < ls.len() && ls.at(i) == l
+}
+
 // seats is all that is stored about a sailing's seats: the map, and a lease for
-// each held seat.
+// each seat of a plain hold. Any other hold has a leaseRow.
 type seats struct {
 	SeatMap
 	leases leases
@@ -132,18 +137,19 @@ func newSeats(capacity int) seats {
 	return seats{SeatMap: SeatMap{capacity, newBitmap(capacity), newBitmap(capacity)}}
 }
 
-// decodeSeats returns a view of value as it stands at logged time, with the
-// seats of expired holds free. Expiry is written back only along with some
-// other change, so it costs no timer and no entry of its own.
-func decodeSeats(value []byte, tx mayfly.Tx) (s seats, ok bool) {
+// readLeasedSeats returns a view of a stored value's end.
+func readLeasedSeats(value []byte) (s seats, ok bool) {
 	r := codec.NewReader(value)
 	s.SeatMap = readSeatMap(&r)
 	s.leases = value[len(value)-r.Len():]
-	if r.Err() != nil || len(s.leases)%leaseSize != 0 {
-		return seats{}, false
-	}
+	return s, r.Err() == nil && len(s.leases)%leaseSize == 0
+}
+
+// expire frees the seats whose leases have ended by logged time. That is written back
+// only along with some other change, so it costs no timer and no entry of its own.
+func (s *seats) expire(tx mayfly.Tx) (ok bool) {
 	if s.leases.len() == 0 || !tx.Reached(s.leases.at(0).expiresAt()) {
-		return s, true
+		return true
 	}
 	passed := sort.Search(s.leases.len(), func(i int) bool { return !tx.Reached(s.leases.at(i).expiresAt()) })
 	s.held = slices.Clone(s.held)
@@ -151,7 +157,7 @@ func decodeSeats(value []byte, tx mayfly.Tx) (s seats, ok bool) {
 	for i := range passed {
 		switch l := s.leases.at(i); {
 		case !s.exists(l.seat()):
-			return seats{}, false
+			return false
 			//guard:unconfirmed-leap-frees-no-seat true
 		case tx.Reached(holdEnds(tx, l.seat(), l.expiresAt())):
 			s.held.unset(l.seat())
@@ -162,16 +168,31 @@ func decodeSeats(value []byte, tx mayfly.Tx) (s seats, ok bool) {
 	if s.leases = s.leases[passed*leaseSize:]; putOff != nil {
 		s.leases = append(putOff, s.leases...)
 	}
-	return s, true
+	return true
 }
 
-// encode returns the value that stores s after a booking has changed from
+// resize sets the number of seats, unless that would drop one that is taken.
+func (s *seats) resize(capacity int) (ok bool) {
+	for seat := capacity + 1; seat <= s.capacity; seat++ {
+		//guard:no-taken-seat-is-altered-away false
+		if s.taken(seat) {
+			return false
+		}
+	}
+	resized := newSeats(capacity).SeatMap
+	copy(resized.sold, s.sold)
+	copy(resized.held, s.held)
+	s.SeatMap = resized
+	return true
+}
+
+// encode returns a header, and then s as it is after a booking has changed from
 // before to after. Either may be the zero Booking. It leaves s as it is, and
 // copies its bytes once.
-func (s seats) encode(before, after *Booking) []byte {
-	w := make(codec.Writer, 0, s.size()+len(s.leases)+leaseSize*len(after.Seats))
+func (s *seats) encode(header []byte, before, after *Booking) []byte {
+	w := append(make(codec.Writer, 0, len(header)+s.size()+len(s.leases)+leaseSize*len(after.Seats)), header...)
 	s.write(&w)
-	r := codec.NewReader(w)
+	r := codec.NewReader(w[len(header):])
 	next := seats{readSeatMap(&r), append(leases(w[len(w):]), s.leases...)} // views of w
 	for _, seat := range before.Seats {
 		next.vacate(seat, before)
@@ -188,7 +209,7 @@ func (s *seats) vacate(seat int, b *Booking) {
 		s.sold.unset(seat)
 	case Held:
 		s.held.unset(seat)
-		if i := s.leases.offset(newLease(b.ExpiresAt, seat)); i < len(s.leases) {
+		if i := s.leases.offset(newLease(b.ExpiresAt, seat)); b.plain() && i < len(s.leases) {
 			s.leases = slices.Delete(s.leases, i, i+leaseSize)
 		}
 	}
@@ -199,7 +220,9 @@ func (s *seats) occupy(seat int, b *Booking) {
 	case Sold:
 		s.sold.set(seat)
 	case Held:
-		s.held.set(seat)
+		if s.held.set(seat); !b.plain() {
+			return
+		}
 		l := newLease(b.ExpiresAt, seat)
 		var bytes [leaseSize]byte
 		binary.BigEndian.PutUint64(bytes[:], uint64(l))

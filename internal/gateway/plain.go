@@ -100,7 +100,7 @@ func parsePlain(data []byte) (h plainHead, ok bool) {
 }
 
 func plainMethod(m string) bool {
-	return m == http.MethodGet || m == http.MethodPost || m == http.MethodPut || m == http.MethodDelete
+	return m == http.MethodGet || m == http.MethodPost || m == http.MethodPut || m == http.MethodPatch || m == http.MethodDelete
 }
 
 func plainTarget(t string) bool {

@@ -80,10 +80,16 @@ func (c *Cluster) Leap(ms int64) {
 
 // Upgrade raises every route to the ledger's newest version.
 func (c *Cluster) Upgrade() {
+	_, newest := ledger.Ledger{}.Versions()
+	c.Raise(newest)
+}
+
+// Raise raises every route to a version.
+func (c *Cluster) Raise(version int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range c.routes {
-		_, r.version = ledger.Ledger{}.Versions()
+		r.version = version
 	}
 }
 
@@ -93,6 +99,9 @@ func (c *Cluster) Trim(route string, first uint64) {
 	defer c.mu.Unlock()
 	c.routes[route].first = first
 }
+
+// Label returns a sailing's entry in its route's directory.
+func (c *Cluster) Label(route, sailing string) []byte { return c.routes[route].listed[sailing] }
 
 // Values returns a sailing's stored values, for a test to inspect or damage.
 func (c *Cluster) Values(route, sailing string) map[string][]byte {

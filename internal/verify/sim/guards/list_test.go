@@ -25,6 +25,7 @@ var guards = slices.Concat(
 	streamGuards,
 	timedGuards,
 	tokenGuards,
+	ledgerGuards,
 	trustGuards,
 	walGuards,
 )

@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/ferrybook/mayfly"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+)
+
+// Undated stands for the departure of a sailing that has none. It is after every other.
+const Undated = MaxNumber + 1
+
+// searchBytes is how much of the sailings' values one search reads, before it leaves the rest for the next.
+const searchBytes = 8 << 20
+
+// A Departure is a sailing's place in the order of a search.
+type Departure struct {
+	At      int64 // or Undated
+	Sailing string
+}
+
+// Compare orders departures by time, and then by name.
+func (d Departure) Compare(e Departure) int {
+	return cmp.Or(cmp.Compare(d.At, e.At), cmp.Compare(d.Sailing, e.Sailing))
+}
+
+// Wanted is what a Search looks for: the sailings that are selling, and have so much free.
+type Wanted struct {
+	From   Departure
+	Before int64
+	Seats  int64
+	Take   Amounts
+	Limit  int
+}
+
+// Found is the answer to a Search.
+type Found struct {
+	Offers []Offer             // in order
+	Next   Optional[Departure] // the From that continues the search, if it has not looked at all
+}
+
+// An Offer is a sailing that a search has found.
+type Offer struct {
+	Departure
+	Seats, FreeSeats int
+	Pools, Free      Amounts
+}
+
+// search reads the directory, and then only those sailings that depart in time.
+func search(tx mayfly.Tx, w *Wanted) (*Found, Code) {
+	var departures []Departure
+	for sailing, value := range tx.Listed("") {
+		l, ok := decodeLabel(sailing, value)
+		if !ok {
+			return nil, Damaged
+		}
+		d := Departure{Undated, sailing}
+		if l.departsAt.Given {
+			d.At = l.departsAt.Value
+		}
+		if !l.stopped && !l.isCancelled && d.Compare(w.From) >= 0 && d.At < w.Before {
+			departures = append(departures, d)
+		}
+	}
+	slices.SortFunc(departures, Departure.Compare)
+
+	var found Found
+	var read, size, missing int
+	for i, d := range departures {
+		if len(found.Offers)+missing == w.Limit || i == pageRows || read >= searchBytes || size >= pageBytes {
+			found.Next = Optional[Departure]{d, true}
+			break
+		}
+		tx.Visit(d.Sailing, func() {
+			s, code := loadPresent(tx)
+			if code != OK {
+				missing++ // it goes on, to have them all fetched together
+				return
+			}
+			read += s.size() + len(s.leases)
+			if o := s.offer(d); w.suits(&o) {
+				found.Offers = append(found.Offers, o)
+				size += 20 + len(d.Sailing) + 2*o.Pools.mostBytes()
+			}
+		})
+	}
+	if missing > 0 {
+		return nil, Damaged
+	}
+	return &found, OK
+}
+
+func (s *sailing) offer(d Departure) Offer {
+	o := Offer{Departure: d, Seats: s.capacity, FreeSeats: s.Free()}
+	o.Pools, o.Free = s.amounts()
+	return o
+}
+
+func (w *Wanted) suits(o *Offer) bool {
+	return int64(o.FreeSeats) >= w.Seats && !slices.ContainsFunc(w.Take, func(a Amount) bool { return o.Free.Of(a.Pool) < a.N })
+}
+
+func (w *Wanted) validate() error {
+	if w == nil {
+		return errors.New("a search must say what it wants")
+	}
+	return errors.Join(w.Take.validate("take", 1, MaxNumber), within("limit", w.Limit, 1, MaxListed))
+}
+
+func (w *Wanted) write(out *codec.Writer) {
+	w.From.write(out)
+	out.Int(w.Before)
+	out.Int(w.Seats)
+	w.Take.write(out)
+	out.Uint(uint64(w.Limit))
+}
+
+func readWanted(r *codec.Reader) *Wanted {
+	return &Wanted{readDeparture(r), r.Int(), r.Int(), readAmounts(r), int(r.Uint())}
+}
+
+func (d Departure) write(w *codec.Writer) {
+	w.Int(d.At)
+	w.String(d.Sailing)
+}
+
+func readDeparture(r *codec.Reader) Departure { return Departure{r.Int(), r.String()} }
+
+func (f *Found) write(w *codec.Writer) {
+	if w.Bool(f.Next.Given); f.Next.Given {
+		f.Next.Value.write(w)
+	}
+	for _, o := range f.Offers {
+		o.Departure.write(w)
+		w.Uint(uint64(o.Seats))
+		w.Uint(uint64(o.FreeSeats))
+		o.Pools.write(w)
+		o.Free.write(w)
+	}
+}
+
+func readFound(r *codec.Reader) *Found {
+	var f Found
+	if r.Bool() {
+		f.Next = Optional[Departure]{readDeparture(r), true}
+	}
+	for r.Len() > 0 {
+		o := Offer{Departure: readDeparture(r), Seats: int(r.Uint()), FreeSeats: int(r.Uint()), Pools: readAmounts(r)}
+		o.Free = readFree(r, o.Pools)
+		f.Offers = append(f.Offers, o)
+	}
+	return &f
+}

@@ -1,0 +1,52 @@
+package guards
+
+var ledgerRules = test{"ferrybook/ledger", "TestVersion3FollowsTheRules"}
+
+// The guards of the ledger's pools, alterations and cancellations.
+var ledgerGuards = []guard{
+	{
+		name:    "pools-are-never-oversold",
+		test:    ledgerRules,
+		symptom: `want pool_short`,
+	},
+	{
+		name:    "no-pool-is-altered-below-what-is-taken",
+		test:    ledgerRules,
+		symptom: `want in_use`,
+	},
+	{
+		name:    "no-taken-seat-is-altered-away",
+		test:    ledgerRules,
+		symptom: `want in_use`,
+	},
+	{
+		name:    "cancelled-sailing-takes-no-hold",
+		test:    ledgerRules,
+		symptom: `want sailing_cancelled`,
+	},
+	{
+		name:    "unconfirmed-leap-frees-no-pool",
+		test:    test{"ferrybook/ledger", "TestALeapPutsOffAHoldOfAPoolAndFreesEachOnce"},
+		symptom: `cabins are free`,
+	},
+	{
+		name:    "ended-lease-is-freed-once",
+		test:    test{"ferrybook/ledger", "TestALeapPutsOffAHoldOfAPoolAndFreesEachOnce"},
+		symptom: `cabins are free`,
+	},
+	{
+		name:    "lease-row-comes-after-those-that-have-ended",
+		test:    test{"ferrybook/ledger", "TestAmendingAHoldThatALeapPutOffFreesNothing"},
+		symptom: `cabins are free`,
+	},
+	{
+		name:    "old-version-refuses-new-commands",
+		test:    test{"ferrybook/ledger", "TestAnOlderVersionRefusesTheNewCommands"},
+		symptom: `is answered`,
+	},
+	{
+		name:    "search-needs-its-right-over-each-route",
+		test:    test{"internal/gateway", "TestATokenMakesOnlyTheCallsThatItMay"},
+		symptom: `is forbidden: false`,
+	},
+}
