@@ -178,6 +178,7 @@ func TestAProxysCustomersDoNotWaitForItsStrangers(t *testing.T) {
 		const requests = 500
 		start := time.Now()
 		go func() {
+			frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}) // room for all of the document
 			for i := range uint32(requests) {
 				block := getBlock("/openapi.json")
 				if i%100 == 0 {
