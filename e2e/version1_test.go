@@ -20,7 +20,7 @@ func TestNoRouteOfAnOldClusterStaysAtVersion1(t *testing.T) {
 	check(t, c.WaitReady(deadline(t)))
 	eventually(t, "every route is raised, with no call to it", func() bool {
 		m := get[admin.StateMachines](c, "/v1/state-machines").StateMachines[0]
-		return m.Version == ledger.Ledger{}.LeastVersion() && m.Routes > 0 && m.Behind == 0
+		return int(m.Version) == ledger.Ledger{}.LeastVersion() && m.Routes > 0 && m.Behind == 0
 	})
 	check(t, c.admin("PUT", "/v1/routes/new", nil, nil))
 	for _, route := range []string{"route-1", "new"} {
