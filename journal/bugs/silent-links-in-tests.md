@@ -1,8 +1,8 @@
-# Tests could not silence a link on Linux 7.3, and two did not notice
+# Tests could not silence a link on Linux 7.3
 
 **Showed.** `postgres.TestAShardLeavesADeadMachineForTheNextInTime` and `TestTheServerEndsTheSessionsOfAShardThatHasLostPower` failed with "operation not supported".
 
-**Cause.** `linktest.Deafen` attached a filter to a socket, which that kernel refused. `CutFirst` dropped the error. So the two tests of K134, in `natsbox` and `remote`, could pass on a link that lost no packet.
+**Cause.** `linktest.Deafen` attached a filter to a socket, which that kernel refused. `CutFirst` dropped the error. Of the two tests of K134 that use it, `natsbox`'s assertion holds on a link that loses no packet, and `remote`'s does not.
 
 **Fix.** `linktest.Run` starts the test again in a network namespace of its own, where nftables drops packets as they arrive. A test that cuts a link fails unless the rules' counter has moved. The socket filter is gone.
 
