@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"time"
 
@@ -16,34 +15,22 @@ import (
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		openCommand(),
+		alterCommand(),
+		searchCommand(),
 		holdCommand(),
 		extendCommand(),
 		changeCommand("sell", "Sell a held booking", client.Sailing.Sell),
 		changeCommand("release", "Give up a held booking", client.Sailing.Release),
 		changeCommand("refund", "Refund a sold booking", client.Sailing.Refund),
+		amendCommand(),
+		cancelCommand(),
 		retireCommand(),
 		sailingsCommand(),
 		seatsCommand(),
 		bookingCommand(),
+		bookingsCommand(),
 		logCommand(),
 	}
-}
-
-func openCommand() *cobra.Command {
-	var c counter
-	cmd := &cobra.Command{
-		Use:     "open ROUTE SAILING",
-		Short:   "Open a sailing",
-		Example: "  mayfly open route-1 morning --seats 500",
-	}
-	seats := cmd.Flags().Int("seats", 500, "how many seats it has, from 1 to 5000")
-	return c.write(cmd, func(ctx context.Context, args []string, key ...client.Option) error {
-		place, err := c.sailing.Open(ctx, *seats, key...)
-		if err != nil {
-			return err
-		}
-		return c.Done(fmt.Sprintf("opened %s on %s with %d seats", args[1], args[0], *seats), place)
-	})
 }
 
 // errNoTTL refuses a --ttl of 0, which package client would take for ten minutes. The gateway judges any other.
@@ -56,13 +43,14 @@ func holdCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "hold ROUTE SAILING",
-		Short: "Hold seats for a customer",
+		Short: "Hold seats, or room in pools, for a customer",
 		Example: "  mayfly hold route-1 morning --customer ada --seats 12,13\n" +
-			"  mayfly hold route-1 morning --customer ada --count 2 --ttl 5m",
+			"  mayfly hold route-1 morning --customer ada --count 2 --take lane_cm=450 --ttl 5m",
 	}
 	cmd.Flags().StringVar(&h.Customer, "customer", "", "who the seats are for (required)")
 	cmd.Flags().IntSliceVar(&h.Seats, "seats", nil, "which seats, all or none")
-	cmd.Flags().IntVar(&h.Count, "count", 1, "how many of the lowest-numbered free seats")
+	cmd.Flags().IntVar(&h.Count, "count", 1, "how many of the lowest-numbered free seats; with --take, none unless it is given")
+	cmd.Flags().Var((*amounts)(&h.Take), "take", "how much of each pool, as in lane_cm=450,cabins=1")
 	cmd.Flags().DurationVar(&h.TTL, "ttl", 10*time.Minute, "how long the hold lasts, from 100ms to 24h")
 	cmd.Flags().StringVar(&h.Details, "details", "", "anything else to keep with the booking")
 	cmd.MarkFlagRequired("customer")
@@ -71,7 +59,7 @@ func holdCommand() *cobra.Command {
 		if h.TTL == 0 {
 			return errNoTTL
 		}
-		if len(h.Seats) > 0 {
+		if len(h.Seats) > 0 || len(h.Take) > 0 && !cmd.Flags().Changed("count") {
 			h.Count = 0
 		}
 		return c.show(c.sailing.Hold(ctx, h, key...))
@@ -94,6 +82,40 @@ func extendCommand() *cobra.Command {
 	})
 }
 
+func amendCommand() *cobra.Command {
+	var (
+		c counter
+		a client.Amendment
+	)
+	cmd := &cobra.Command{
+		Use:   "amend ROUTE SAILING BOOKING",
+		Short: "Change a held or sold booking, all or nothing",
+		Example: "  mayfly amend route-1 morning b42-79qo1gfm --seats 12\n" +
+			"  mayfly amend route-1 morning b42-79qo1gfm --take lane_cm=600 --if-revision 1",
+	}
+	flags := cmd.Flags()
+	flags.IntSliceVar(&a.Seats, "seats", nil, "all the seats that it is to have")
+	flags.Var((*amounts)(&a.Take), "take", "all that it is to have of the pools, as in lane_cm=450,cabins=1")
+	// These two say what an empty list would, which a flag cannot be given. They have no gain to measure, and no journal entry.
+	noSeats := flags.Bool("no-seats", false, "give up all its seats")
+	noTake := flags.Bool("no-take", false, "give up all that it has of the pools")
+	details := flags.String("details", "", "its new details")
+	revision := flags.Int64("if-revision", 0, "refuse unless it has been amended so many times")
+	cmd.MarkFlagsMutuallyExclusive("seats", "no-seats")
+	cmd.MarkFlagsMutuallyExclusive("take", "no-take")
+	cmd.MarkFlagsOneRequired("seats", "no-seats", "take", "no-take", "details")
+	return c.write(cmd, func(ctx context.Context, _ []string, key ...client.Option) error {
+		if *noSeats {
+			a.Seats = []int{}
+		}
+		if *noTake {
+			a.Take = client.Amounts{}
+		}
+		a.Details, a.IfRevision = given(cmd, "details", details), given(cmd, "if-revision", revision)
+		return c.show(c.sailing.Amend(ctx, c.booking, a, key...))
+	})
+}
+
 func changeCommand(name, short string, change func(client.Sailing, context.Context, string, ...client.Option) (client.Booking, error)) *cobra.Command {
 	var c counter
 	return c.write(&cobra.Command{
@@ -102,24 +124,6 @@ func changeCommand(name, short string, change func(client.Sailing, context.Conte
 		Example: "  mayfly " + name + " route-1 morning b42-79qo1gfm",
 	}, func(ctx context.Context, _ []string, key ...client.Option) error {
 		return c.show(change(c.sailing, ctx, c.booking, key...))
-	})
-}
-
-func retireCommand() *cobra.Command {
-	var c counter
-	return c.write(&cobra.Command{
-		Use:     "retire ROUTE SAILING",
-		Short:   "Drop a sailing and its bookings for good",
-		Example: "  mayfly retire route-1 morning",
-	}, func(ctx context.Context, args []string, key ...client.Option) error {
-		place, err := c.sailing.Retire(ctx, key...)
-		if err != nil {
-			return err
-		}
-		if place.Index == 0 {
-			return c.Done(fmt.Sprintf("%s on %s is retired, by this command or an earlier one", args[1], args[0]), place)
-		}
-		return c.Done(fmt.Sprintf("retired %s on %s", args[1], args[0]), place)
 	})
 }
 

@@ -25,6 +25,7 @@ type counter struct {
 	config client.Config
 	key    string
 
+	api     *client.Client
 	route   client.Route
 	sailing client.Sailing
 	booking string
@@ -87,7 +88,7 @@ func (c *counter) connect(args []string) (names [3]string, err error) {
 		return names, err
 	}
 	copy(names[:], args)
-	c.route = api.Route(names[0])
+	c.api, c.route = api, api.Route(names[0])
 	c.sailing, c.booking = c.route.Sailing(names[1]), names[2]
 	return names, nil
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,9 +41,15 @@ func (p Printer) Done(what string, place client.Place) error {
 
 // Booking prints a booking. Its name comes first, for scripts to cut out.
 func (p Printer) Booking(b client.Booking) error {
-	text := fmt.Sprintf("%s %s: %s for %q", b.Name, b.State, seats(b.Seats), b.Customer)
+	text := fmt.Sprintf("%s %s: %s for %q", b.Name, b.State, holdings(b), b.Customer)
 	if b.State == client.Held {
 		text += ", until " + clock(b.ExpiresAt)
+	}
+	if b.Revision > 0 {
+		text += fmt.Sprint(", revision ", b.Revision)
+	}
+	if b.Cancelled {
+		text += ", with its cancelled sailing"
 	}
 	text += fmt.Sprintf(" (log index %d)", b.Index)
 	if b.Details != "" {
@@ -59,6 +67,20 @@ func (p Printer) SeatMap(m client.SeatMap) error {
 		}
 		rows.WriteString(" " + m.Map[i:min(i+10, len(m.Map))])
 	}
+	if len(m.Pools) > 0 {
+		rows.WriteString("\n" + stock(m.Pools))
+	}
+	if m.DepartsAt != nil {
+		rows.WriteString("\ndeparts " + clock(*m.DepartsAt))
+	}
+	if m.Details != "" {
+		fmt.Fprintf(&rows, "\ndetails: %q", m.Details)
+	}
+	if m.Cancelled {
+		rows.WriteString("\ncancelled")
+	} else if m.Stopped() {
+		rows.WriteString("\nnot selling")
+	}
 	return p.print(m, "%d seats: %d free (.), %d held (H), %d sold (S), as of log index %d%s",
 		m.Seats, m.Free, strings.Count(m.Map, "H"), strings.Count(m.Map, "S"), m.Index, &rows)
 }
@@ -66,6 +88,19 @@ func (p Printer) SeatMap(m client.SeatMap) error {
 // Listing prints one sailing of a list.
 func (p Printer) Listing(l client.Listing) error {
 	return p.print(l, "%-24s %4d seats, opened %s", l.Name, l.Seats, clock(l.OpenedAt))
+}
+
+// Offer prints one sailing that a search has found.
+func (p Printer) Offer(o client.Offer) error {
+	departs := "no date"
+	if o.DepartsAt != nil {
+		departs = clock(*o.DepartsAt)
+	}
+	text := fmt.Sprintf("%-19s  %s  %s  %d of %d seats free", departs, o.Route, o.Sailing, o.Free, o.Seats)
+	if len(o.Pools) > 0 {
+		text += ", " + stock(o.Pools)
+	}
+	return p.print(o, "%s", text)
 }
 
 // Entry prints one write of a log.
@@ -120,11 +155,17 @@ func adviceOn(p *client.Problem, route, sailing string) string {
 	case client.ErrNoSuchSailing:
 		return fmt.Sprintf("See the sailings with: mayfly sailings %s\nOr open it with: mayfly open %[1]s %s --seats 500", route, sailing)
 	case client.ErrNoSuchBooking:
-		return "A booking's name is the first word that 'mayfly hold' prints. Find it with: mayfly log " + route
-	case client.ErrSeatTaken, client.ErrNoSuchSeat, client.ErrSoldOut, client.ErrSailingExists:
+		return "A booking's name is the first word that 'mayfly hold' prints. Find it with: mayfly bookings " + route + " " + sailing
+	case client.ErrSeatTaken, client.ErrNoSuchSeat, client.ErrSoldOut, client.ErrSailingExists, client.ErrNoSuchPool, client.ErrPoolShort, client.ErrInUse:
 		return fmt.Sprintf("See what is free with: mayfly seats %s %s", route, sailing)
 	case client.ErrWrongState:
-		return fmt.Sprintf("The booking is %s. Only a held one can be sold, released or extended, and only a sold one refunded.", p.State)
+		return fmt.Sprintf("The booking is %s. Only a held one can be sold, released or extended, only a sold one refunded, and only those two amended.", p.State)
+	case client.ErrNotSelling:
+		return fmt.Sprintf("Let it sell again with: mayfly alter %s %s --selling=true", route, sailing)
+	case client.ErrNotDeparted:
+		return fmt.Sprintf("Wait until it has, or refund its bookings with: mayfly cancel %s %s", route, sailing)
+	case client.ErrChanged:
+		return "Somebody has amended it meanwhile. Read it again with: mayfly booking"
 	case client.ErrHoldsLive:
 		return "Sell or release them, or wait until they expire."
 	case client.ErrSailingRetired:
@@ -135,6 +176,26 @@ func adviceOn(p *client.Problem, route, sailing string) string {
 		return fmt.Sprintf("It now starts at --from %d", p.First)
 	}
 	return ""
+}
+
+// holdings says what a booking has, or had.
+func holdings(b client.Booking) string {
+	var parts []string
+	if len(b.Seats) > 0 {
+		parts = append(parts, seats(b.Seats))
+	}
+	if len(b.Take) > 0 {
+		parts = append(parts, amounts(b.Take).String())
+	}
+	return strings.Join(parts, " and ")
+}
+
+func stock(pools map[string]client.Pool) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(pools)) {
+		parts = append(parts, fmt.Sprintf("%d of %d %s free", pools[name].Free, pools[name].Size, name))
+	}
+	return strings.Join(parts, ", ")
 }
 
 func seats(numbers []int) string {

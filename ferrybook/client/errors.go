@@ -30,6 +30,17 @@ const (
 	ErrBadRequest     Code = "bad_request"
 	ErrUnauthorized   Code = "unauthorized"
 	ErrForbidden      Code = "forbidden" // the token lacks the right
+
+	ErrNoSuchPool       Code = "no_such_pool"
+	ErrPoolShort        Code = "pool_short"
+	ErrNotSelling       Code = "not_selling"
+	ErrSailingCancelled Code = "sailing_cancelled"
+	ErrInUse            Code = "in_use"
+	ErrTooManyPools     Code = "too_many_pools"
+	ErrTooManyHolds     Code = "too_many_holds"
+	ErrNotDeparted      Code = "not_departed"
+	ErrChanged          Code = "changed"
+	ErrNothingLeft      Code = "nothing_left"
 )
 
 // ErrRewound means that a route's log no longer has the last entry that [Route.Log] or [Route.Follow]

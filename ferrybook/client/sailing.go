@@ -9,6 +9,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strings"
 	"sync"
 	"time"
@@ -31,7 +32,7 @@ type Place struct {
 // A State is where a booking is in its life.
 type State string
 
-// Held and sold bookings occupy their seats.
+// Held and sold bookings occupy their seats and amounts.
 const (
 	Held     State = "held"
 	Sold     State = "sold"
@@ -49,23 +50,37 @@ type Booking struct {
 	Customer  string `json:"customer"`
 	Details   string `json:"details"`
 	ExpiresAt Time   `json:"expires_at"`
+
+	Take      Amounts `json:"take,omitempty"`
+	Revision  int64   `json:"revision,omitempty"`  // the number of its amendments
+	Cancelled bool    `json:"cancelled,omitempty"` // its sailing's cancellation has ended it
 }
 
-// A SeatMap says which seats are taken.
+// A SeatMap is a sailing as it stands: which seats are taken, and what else it was given.
 type SeatMap struct {
 	Place
 	Seats int    `json:"seats"`
 	Free  int    `json:"free"`
 	Map   string `json:"map"` // byte i is seat i+1: '.' free, 'H' held, 'S' sold
+
+	Pools     map[string]Pool `json:"pools,omitempty"`
+	DepartsAt *Time           `json:"departs_at,omitempty"`
+	Details   string          `json:"details,omitempty"`
+	Selling   *bool           `json:"selling,omitempty"` // nil unless it is false: see Stopped
+	Cancelled bool            `json:"cancelled,omitempty"`
 }
 
-// A Hold asks for Seats, or for the Count lowest-numbered free ones.
+// Stopped reports whether the sailing has been told not to sell.
+func (m SeatMap) Stopped() bool { return m.Selling != nil && !*m.Selling }
+
+// A Hold asks for Seats, or for the Count lowest-numbered free ones. With Take it needs neither.
 type Hold struct {
 	Seats    []int         `json:"seats,omitempty"`
 	Count    int           `json:"count,omitempty"`
 	Customer string        `json:"customer"`
 	Details  string        `json:"details,omitempty"`
 	TTL      time.Duration `json:"-"` // zero means ten minutes
+	Take     Amounts       `json:"take,omitempty"`
 }
 
 type lasting struct {
@@ -98,13 +113,13 @@ type Sailing struct {
 	path   string
 }
 
-// Open creates the sailing, with free seats numbered from 1.
+// Open creates the sailing, with free seats numbered from 1. [Sailing.Schedule] gives it more than seats.
 func (s Sailing) Open(ctx context.Context, seats int, options ...Option) (Place, error) {
-	return write[Place](ctx, s, http.MethodPut, "", map[string]int{"seats": seats}, options)
+	return s.Schedule(ctx, Timetable{Seats: seats}, options...)
 }
 
-// Hold takes all of the seats or none, until the hold is sold, is released or
-// expires.
+// Hold takes all of the seats and amounts or nothing, until the hold is sold, is
+// released or expires.
 func (s Sailing) Hold(ctx context.Context, h Hold, options ...Option) (Booking, error) {
 	if !utf8.ValidString(h.Customer) || !utf8.ValidString(h.Details) {
 		return Booking{}, invalid("customer and details must be UTF-8")
@@ -119,6 +134,23 @@ func (s Sailing) Hold(ctx context.Context, h Hold, options ...Option) (Booking, 
 // Extend makes a hold last at least ttl from now. Zero means ten minutes.
 func (s Sailing) Extend(ctx context.Context, booking string, ttl time.Duration, options ...Option) (Booking, error) {
 	return write[Booking](ctx, s, http.MethodPost, bookingPath(booking)+"/extend", lastingFor(ttl), options)
+}
+
+// An Amendment has what is to replace a booking's own. What is nil stays. What is empty, but not nil, is given up.
+type Amendment struct {
+	Seats   []int   `json:"seats,omitzero"`
+	Take    Amounts `json:"take,omitzero"`
+	Details *string `json:"details,omitzero"`
+	// IfRevision makes it fail with [ErrChanged] unless the booking has that Revision.
+	IfRevision *int64 `json:"if_revision,omitzero"`
+}
+
+// Amend changes a held or sold booking in one step. It gets all that it asks for, or stays as it was.
+func (s Sailing) Amend(ctx context.Context, booking string, a Amendment, options ...Option) (Booking, error) {
+	if a.Details != nil && !utf8.ValidString(*a.Details) {
+		return Booking{}, errDetails()
+	}
+	return write[Booking](ctx, s, http.MethodPost, bookingPath(booking)+"/amend", a, options)
 }
 
 // Sell turns a held booking into a sold one.
@@ -136,7 +168,7 @@ func (s Sailing) Refund(ctx context.Context, booking string, options ...Option) 
 	return write[Booking](ctx, s, http.MethodPost, bookingPath(booking)+"/refund", nil, options)
 }
 
-// Retire drops the sailing for good. A retired sailing forgets its keys, this
+// Retire drops the sailing for good, with its sold bookings. A retired sailing forgets its keys, this
 // one's too, so nobody can say which call retired it. If it is retired already,
 // by an earlier try or by another caller, Retire succeeds with the zero Place.
 func (s Sailing) Retire(ctx context.Context, options ...Option) (Place, error) {
@@ -173,12 +205,12 @@ func (s Sailing) Watch(ctx context.Context) iter.Seq2[SeatMap, error] {
 				newest <- m
 			})
 		})
-		last := ""
+		var last SeatMap
 		for m := range newest {
-			if m.Map != last && !yield(m, nil) {
+			if last.Place = m.Place; !reflect.DeepEqual(m, last) && !yield(m, nil) {
 				return
 			}
-			last = m.Map
+			last = m
 		}
 		yield(SeatMap{}, end)
 	}
@@ -223,6 +255,41 @@ func (s Sailing) Booking(ctx context.Context, name string) (Booking, error) {
 	return read[Booking](ctx, s.client, s.path+bookingPath(name))
 }
 
+// A Filter picks bookings. The zero Filter picks all.
+type Filter struct {
+	State    State
+	Customer string
+}
+
+// Bookings yields the sailing's bookings, in a fixed order. One that matches throughout is yielded once.
+// An error is the last thing yielded.
+func (s Sailing) Bookings(ctx context.Context, f Filter) iter.Seq2[Booking, error] {
+	type page struct {
+		Bookings []Booking `json:"bookings"`
+		Next     string    `json:"next"`
+	}
+	return func(yield func(Booking, error) bool) {
+		for next := ""; ; {
+			p, err := read[page](ctx, s.client, s.path+"/bookings"+query("state", string(f.State), "customer", f.Customer, "from", next))
+			if !yieldAll(yield, p.Bookings, err) || p.Next == "" {
+				return
+			}
+			next = p.Next
+		}
+	}
+}
+
+// query takes names and values in turn, and leaves out those that are empty.
+func query(pairs ...string) string {
+	values := url.Values{}
+	for i := 0; i < len(pairs); i += 2 {
+		if pairs[i+1] != "" {
+			values.Set(pairs[i], pairs[i+1])
+		}
+	}
+	return "?" + values.Encode()
+}
+
 func bookingPath(name string) string { return "/bookings/" + url.PathEscape(name) }
 
 func read[T any](ctx context.Context, c *Client, path string) (T, error) {
@@ -249,3 +316,5 @@ func write[T any](ctx context.Context, s Sailing, method, path string, body any,
 func invalid(detail string) error {
 	return &Problem{Status: http.StatusBadRequest, Code: ErrBadRequest, Detail: detail}
 }
+
+func errDetails() error { return invalid("details must be UTF-8") }

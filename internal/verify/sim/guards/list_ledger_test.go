@@ -45,6 +45,16 @@ var ledgerGuards = []guard{
 		symptom: `is answered`,
 	},
 	{
+		name:    "retire-asks-before-it-drops-a-sale",
+		test:    test{"cmd/mayfly", "TestRetireAsksBeforeItDropsASoldBooking"},
+		symptom: `without "add --yes"`,
+	},
+	{
+		name:    "manifest-runs-no-formula",
+		test:    test{"ferrybook/cli", "TestAManifestKeepsTextAsText"},
+		symptom: `is in the row`,
+	},
+	{
 		name:    "search-needs-its-right-over-each-route",
 		test:    test{"internal/gateway", "TestATokenMakesOnlyTheCallsThatItMay"},
 		symptom: `is forbidden: false`,

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"io"
+	"iter"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/ferrybook/client"
+)
+
+func bookingsCommand() *cobra.Command {
+	var (
+		c counter
+		f client.Filter
+	)
+	cmd := &cobra.Command{
+		Use:   "bookings ROUTE SAILING",
+		Short: "List a sailing's bookings, or print its manifest",
+		Example: "  mayfly bookings route-1 morning --customer ada\n" +
+			"  mayfly bookings route-1 morning --state sold --csv > manifest.csv",
+	}
+	cmd.Flags().StringVar((*string)(&f.State), "state", "", "only those that are held, sold, released, refunded or expired")
+	cmd.Flags().StringVar(&f.Customer, "customer", "", "only this customer's")
+	// --csv is for spreadsheets, and is off because people read the text more easily. See journal/decisions/manifest-as-csv.md.
+	asCSV := cmd.Flags().Bool("csv", false, "print CSV, with a ' before any text that a spreadsheet could take for a formula, a number or a date")
+	c.command(cmd, func(ctx context.Context, _ []string) error {
+		if cmd.Flags().Changed("state") && f.State == "" || cmd.Flags().Changed("customer") && f.Customer == "" {
+			return errors.New("--state or --customer is empty: leave it out to list all")
+		}
+		if *asCSV {
+			return printManifest(c.Out, c.sailing.Bookings(ctx, f))
+		}
+		return printEach(c.sailing.Bookings(ctx, f), c.Booking)
+	})
+	cmd.MarkFlagsMutuallyExclusive("csv", "json")
+	return cmd
+}
+
+func printManifest(out io.Writer, bookings iter.Seq2[client.Booking, error]) error {
+	w := csv.NewWriter(out)
+	w.Write([]string{"booking", "state", "seats", "take", "customer", "details", "revision", "cancelled"})
+	err := printEach(bookings, func(b client.Booking) error {
+		seats := make([]string, len(b.Seats))
+		for i, seat := range b.Seats {
+			seats[i] = strconv.Itoa(seat)
+		}
+		return w.Write([]string{
+			b.Name, string(b.State), strings.Join(seats, "+"), asText(amounts(b.Take).String()), // 12,13 and 1 200 are numbers somewhere
+			asText(b.Customer), asText(b.Details), strconv.FormatInt(b.Revision, 10), strconv.FormatBool(b.Cancelled),
+		})
+	})
+	if err != nil {
+		return err
+	}
+	w.Flush()
+	return w.Error()
+}
+
+// notText matches what a spreadsheet may evaluate or convert: whatever does not begin with
+// a letter, a truth value, and a date that begins with its month.
+var notText = regexp.MustCompile(`(?i)^(\PL|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*[\s.,/-]*\d)`)
+
+// asText marks a cell as text if it has to. Text that begins with the mark gets another, so to drop the first always gives it back.
+func asText(cell string) string {
+	//guard:manifest-runs-no-formula false
+	if notText.MatchString(cell) {
+		return "'" + cell
+	}
+	return cell
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"encoding/csv"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/ferrybook/client"
+)
+
+func TestAManifestKeepsTextAsText(t *testing.T) {
+	marked := []string{
+		`=HYPERLINK("http://example.com","x")`, "+44 20 7946 0000", "-1+1", "@SUM(A1)", "\t=1", "\r=1", "\n=1", " =1", "＝1",
+		"007", "1e5", "1/2", "(5)", "$5", "#N/A", "TRUE", "false ", "March 1", "sep-2", "'quoted", `"quoted"`,
+	}
+	plain := []string{"", "ada", "Zoë", "李", "c7", "Mary Truelove", "a car, and a \"bike\"\nwith =1"}
+	for i, text := range append(marked, plain...) {
+		var out strings.Builder
+		err := printManifest(&out, func(yield func(client.Booking, error) bool) {
+			yield(client.Booking{Name: "b2", State: client.Sold, Seats: []int{12, 13}, Take: client.Amounts{"-a": 1}, Customer: text, Details: text}, nil)
+		})
+		rows, unreadable := csv.NewReader(strings.NewReader(out.String())).ReadAll()
+		if err != nil || unreadable != nil || len(rows) != 2 {
+			t.Fatalf("%q is printed as %q: %v, %v", text, &out, err, unreadable)
+		}
+		want := text
+		if i < len(marked) {
+			want = "'" + text
+		}
+		if row := rows[1]; row[2] != "12+13" || row[3] != "'-a=1" || row[4] != want || row[5] != want {
+			t.Errorf("%q is in the row %q", text, row)
+		}
+	}
+}
+
+func TestAManifestThatCannotBeReadIsNotAnEmptyOne(t *testing.T) {
+	var out strings.Builder
+	err := printManifest(&out, func(yield func(client.Booking, error) bool) { yield(client.Booking{}, client.ErrNoSuchSailing) })
+	if !errors.Is(err, client.ErrNoSuchSailing) || out.Len() > 0 {
+		t.Errorf("it prints %q, and fails with %v", &out, err)
+	}
+}

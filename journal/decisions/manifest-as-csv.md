@@ -1,0 +1,14 @@
+# A manifest marks text that a spreadsheet would not leave alone
+
+**Problem.** A customer chooses the bytes of `customer` and `details`, and a clerk opens the manifest in a spreadsheet. That runs `=HYPERLINK(…)`, and turns `007` into 7 and `May 5` into a date. CSV's quotes change none of it.
+
+| option | |
+|---|---|
+| Mark only what begins with `=`, `+`, `-`, `@`, a tab or a return | Stops formulas, but a customer's number still loses its zeros. |
+| Write each cell as `="…"` | Looks clean in a spreadsheet, but every cell is then a formula, and other readers get rubbish. |
+| Mark every cell | Simple, but the mark shows, so every name would have one. |
+| **Put `'` before whatever does not begin with a letter, truth values, and dates that begin with a month** | Chosen. Ordinary names stay as they are, and to drop one leading mark always gives the text back. |
+
+Seats are joined by `+`, since `12,13` and `1 200` are numbers in some countries. There is no byte-order mark, which would spoil the first column's name for scripts.
+
+**Not tried.** No spreadsheet was run. The words for truth and for months are English ones. A spreadsheet that is told to split at semicolons makes other cells than ours.
