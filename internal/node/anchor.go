@@ -24,8 +24,9 @@ const (
 func (l *leader) confirmedTime(t int64) (confirmed int64, anchored bool) {
 	s, now := l.applier.state, l.anchorAt(t)
 	last := s.Timeline().Anchor
-	if last.Boot == 0 {
-		return now.Time, false // a new log, or one from before there were anchors
+	//guard:log-without-anchors-confirms-no-time s.At() == 0 => true
+	if last.Boot == 0 && s.At() == 0 { // a new log. One that 0.1.0 wrote has no anchor either, and goes on from its last stamp
+		return now.Time, false
 	}
 	confirmed = last.Time
 	//guard:unconfirmed-by-another-boots-clock true
@@ -71,9 +72,11 @@ func (n *Node) uptime() int64 { return (n.cfg.Boot.Uptime + n.now()).Millisecond
 
 // anchor gives an entry that is made at time t what the log has yet to learn of the clock.
 func (l *leader) anchor(b *state.Batch, t int64) {
-	doubted := l.doubtsTime()
+	s, doubted := l.applier.state, l.doubtsTime()
 	confirmed, anchored := l.confirmedTime(t)
-	if anchored && b.Stamp != 0 && !l.ahead && !doubted && !l.doubtIsLogged() { // see sinceStamp and reachedSince
+	//guard:first-entry-inherits-pending-deadlines false
+	b.Inherits = s.Timeline().Inherited.Until == 0
+	if anchored && !b.Inherits && b.Stamp != 0 && !l.ahead && !doubted && !l.doubtIsLogged() { // see sinceStamp and reachedSince
 		return
 	}
 	b.Anchor = l.anchorAt(t)
@@ -83,7 +86,7 @@ func (l *leader) anchor(b *state.Batch, t int64) {
 		l.node.reached("the clock has leapt, and nothing confirms it")
 		b.ClockLeap = state.ClockLeap{From: confirmed, To: b.Anchor.Time}
 		//guard:leap-puts-off-holds-that-end-beyond-it awaited > confirmed => awaited < 0
-		if awaited := l.applier.state.Timeline().Awaited; awaited > confirmed {
+		if awaited := s.Timeline().LastDeadline(s.At()); awaited > confirmed {
 			b.ClockLeap.Until = awaited
 		}
 	}

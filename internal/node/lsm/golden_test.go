@@ -75,6 +75,8 @@ func TestFormatOfPlainBytes(t *testing.T) {
 	extended.Timeline.Leaps[0].Until = 0
 	extended.Timeline.Anchor.Doubted = true
 	manifests.Pin(g, "a manifest whose time is in doubt", extended)
+	extended.Timeline.Inherited = state.Inherited{At: 900, Until: 10_000}
+	manifests.Pin(g, "a manifest with inherited deadlines", extended)
 	manifests.Pin(g, "a manifest with cuts, a timer and receipts that expire", markedManifest())
 	erasing := markedManifest()
 	erasing.deleted, erasing.erasing = 1_799_999_990_000, true

@@ -11,6 +11,9 @@ import (
 // began, so the state notes when a scope's command was first given each deadline. The notes are one family,
 // in the order of those deadlines. They are in no digest, and only an entry with Batch.NotesStarts makes any.
 // The streams make none, since every timer of theirs counts as a lease.
+//
+// 0.2.0 made none either, and its deadlines cannot be told from new ones. So up to the last that was
+// pending at the upgrade, one with no note counts as a lease from then: see state.Inherited.
 
 var starts = lsm.AppendFamily(nil, startFamily, "")
 
@@ -29,16 +32,31 @@ func (t *tx) Deadline(at int64) int64 {
 }
 
 // ends returns when a deadline falls due, and whether it is a lease that a leap has put off.
-func (t *tx) ends(at int64) (ends int64, noted bool) {
+func (t *tx) ends(at int64) (ends int64, lease bool) {
 	if ends = t.timeline.Deadline(at); t.timeline.DeadlineSince(0, at) == at || t.txn.InBulk() {
 		return ends, false
 	}
-	since, size := binary.Varint(t.txn.Peek(startKey(at, t.scope)))
+	since, noted := t.start(at)
+	//guard:leap-puts-off-lease-from-before-upgrade false
+	if old := t.timeline.Inherited; !noted && at <= old.Until {
+		return t.timeline.DeadlineSince(old.At, at), true
+	}
 	//guard:leap-puts-off-lease-whose-start-is-not-given true
-	if size == 0 {
+	if !noted {
 		return ends, false
 	}
 	return t.timeline.DeadlineSince(since, at), true
+}
+
+// start returns when the scope was first given a deadline, if there is a note of that.
+func (t *tx) start(deadline int64) (since int64, noted bool) {
+	since, size := binary.Varint(t.txn.Peek(startKey(deadline, t.scope)))
+	return since, size != 0
+}
+
+func (t *tx) noted(deadline int64) bool {
+	_, noted := t.start(deadline)
+	return noted
 }
 
 func (t *tx) DeadlineSince(since, at int64) int64 {

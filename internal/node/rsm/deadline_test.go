@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // leases knows only Deadline. The command "k 100" takes the lease k for so long, and "k" or the query "k" says when it ends.
@@ -152,28 +151,86 @@ func (reminder) Apply(tx state.Tx, kind []byte) []byte {
 // Bug UA3. The entries of earlier releases note no starts.
 func TestALeapShortensNoLeaseFromBeforeTheUpgrade(t *testing.T) {
 	t.Parallel()
-	story := func(old bool) error {
+	for _, old := range []bool{false, true} {
 		n := running(t, leases{})
 		draft := n.state.Draft(epoch, 1)
+		draft.Anchor = state.Anchor{Boot: 1, Time: epoch}
 		draft.Add(state.Command{Scope: "s", ID: "1", Body: []byte("k 40000")})
-		entry := draft.Close(1)
-		entry.NotesStarts = !old
-		n.restart()
-		n.lead()
+		log := []state.Batch{draft.Close(1)}
+		log[0].NotesStarts = !old
+		replay := func() {
+			n.restart()
+			n.lead()
+			for _, entry := range log {
+				stored, _ := state.DecodeBatch(entry.Encode())
+				if _, err := n.replay(stored); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		replay()
+		draft = n.state.Draft(epoch+30_000, 1)
+		draft.Anchor, draft.Inherits = state.Anchor{Boot: 1, Time: draft.Stamp}, true
+		draft.ClockLeap = state.ClockLeap{From: epoch + 10_000, To: draft.Stamp, Until: n.state.Timeline().Awaited}
+		draft.Add(state.Command{Scope: "s", ID: "2", Body: []byte("new 15000")})
+		log = append(log, draft.Close(1))
+		for _, next := range []func(){func() {}, replay, n.reopen} {
+			next()
+			for name, want := range map[string]string{"k": "60000", "new": "45000"} {
+				if got := n.query("s", []byte(name)).Answer; string(got) != want {
+					t.Errorf("the lease %q ends at %s, not %s (with an upgrade: %v)", name, got, want, old)
+				}
+			}
+		}
+	}
+}
+
+// 0.3.0 logged a leap, and then showed the lease as ended.
+func TestTheUpgradeBringsBackNoLeaseThatHasEnded(t *testing.T) {
+	t.Parallel()
+	n := running(t, leases{})
+	draft := n.state.Draft(epoch, 1)
+	draft.Add(state.Command{Scope: "s", ID: "1", Body: []byte("k 40000")})
+	draft.Add(state.Command{Scope: "s", ID: "2", Body: []byte("long 100000")})
+	first := draft.Close(1)
+	first.NotesStarts = false
+	n.restart()
+	n.lead()
+	for _, entry := range []state.Batch{
+		first,
+		{Stamp: epoch + 45_000, Version: 1, Anchor: state.Anchor{Boot: 1}, ClockLeap: state.ClockLeap{From: epoch + 10_000, To: epoch + 30_000, Until: epoch + 100_000}},
+		{Stamp: epoch + 46_000, Version: 1, Anchor: state.Anchor{Boot: 1}, Inherits: true},
+	} {
 		if _, err := n.replay(entry); err != nil {
 			t.Fatal(err)
 		}
-		draft = n.state.Draft(epoch+30_000, 1)
-		draft.Anchor = state.Anchor{Boot: 1, Time: draft.Stamp}
-		draft.ClockLeap = state.ClockLeap{From: epoch + 10_000, To: draft.Stamp, Until: n.state.Timeline().Awaited}
-		draft.Close(1)
-		if got := n.query("s", []byte("k")).Answer; string(got) != "60000" {
-			return fmt.Errorf("the lease ends at %s, not 60000", got)
+		if got := n.query("s", []byte("k")).Answer; string(got) != "40000" {
+			t.Errorf("the lease ends at %s, not 40000", got)
 		}
-		return nil
 	}
-	if err := story(false); err != nil {
-		t.Fatal("with no upgrade: ", err)
+}
+
+// The lease ends at second 20, and the clock leaps from 1 to 11. A timer for now is set just after that.
+func TestTimersBesideALeaseFromBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	n := running(t, reminder{})
+	draft := n.state.Draft(epoch, 1)
+	draft.Anchor = state.Anchor{Boot: 1, Time: epoch}
+	draft.Add(state.Command{Scope: "old", ID: "1", Body: []byte("lease")})
+	first := draft.Close(1)
+	first.NotesStarts = false
+	n.restart()
+	n.lead()
+	if _, err := n.replay(first); err != nil {
+		t.Fatal(err)
 	}
-	knownissue.Expect(t, "UA3", "ends at 40000", story(true))
+	n.sleep(time.Duration(epoch+12_000-n.loop.Wall()) * time.Millisecond)
+	draft = n.state.Draft(n.loop.Wall(), 1)
+	draft.Anchor, draft.Inherits = state.Anchor{Boot: 1, Time: draft.Stamp}, true
+	draft.ClockLeap = state.ClockLeap{From: epoch + 1000, To: epoch + 11_000, Until: epoch + 20_000}
+	draft.Add(state.Command{Scope: "new", ID: "1", Body: []byte("now")})
+	draft.Close(1)
+	if fired := n.unattended(time.Minute); len(fired) != 2 || (fired[0].At-epoch)/2000 != 12/2 || (fired[1].At-epoch)/2000 != 30/2 {
+		t.Errorf("%+v fired, and should have at seconds 12 and 30", fired)
+	}
 }

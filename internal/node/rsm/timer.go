@@ -88,7 +88,7 @@ func (t *tx) SetTimer(name string, at int64, command []byte) {
 	m := timer{due: max(at, t.now, 1), command: command}
 	ends, lease := t.ends(at)
 	if ends > m.due && t.notesStarts {
-		if at == t.now && !lease { // a leap has just ended here, and the timer is from after it
+		if at == t.now && !(lease && t.noted(at)) { // the timer is from after the leaps that would put it off
 			ends = at + 1
 		}
 		m.due, t.movedTimer = ends, true

@@ -51,6 +51,8 @@ type Batch struct {
 	// Few entries have an Anchor, and only those a ClockLeap. Both count before the commands run.
 	Anchor    Anchor
 	ClockLeap ClockLeap
+	// Inherits is set in one entry of a log, which has an anchor. It sets Timeline.Inherited, before any leap.
+	Inherits bool
 	// NotesStarts is set if the state notes when the commands' deadlines were first named, in case the clock leaps,
 	// or puts off a timer that they set for a time which it has leapt over. Earlier releases did neither.
 	NotesStarts bool
@@ -58,7 +60,7 @@ type Batch struct {
 }
 
 // These are set in the stored version of such entries. No machine's version is so high.
-const hasAnchor, notesStarts = 1 << 31, 1 << 32
+const hasAnchor, notesStarts, inherits = 1 << 31, 1 << 32, 1 << 33
 
 // A Status says what became of a call.
 type Status uint8
@@ -178,6 +180,9 @@ func (b Batch) Encode() []byte {
 	if b.NotesStarts {
 		head |= notesStarts
 	}
+	if b.Inherits {
+		head |= inherits
+	}
 	w.Uint(head)
 	w.Fixed(b.Digest)
 	w.Uint(uint64(b.Weight))
@@ -207,7 +212,7 @@ func DecodeBatch(data []byte) (Batch, error) {
 
 func decodeHeader(r *codec.Reader) Batch {
 	stamp, head := r.Int(), r.Uint()
-	b := Batch{Stamp: stamp, Version: uint32(head), NotesStarts: head&notesStarts != 0, Digest: r.Fixed(), Weight: int(uint32(r.Uint()))}
+	b := Batch{Stamp: stamp, Version: uint32(head), NotesStarts: head&notesStarts != 0, Inherits: head&inherits != 0, Digest: r.Fixed(), Weight: int(uint32(r.Uint()))}
 	if b.Version&hasAnchor != 0 {
 		b.Version, b.Anchor, b.ClockLeap = b.Version&^hasAnchor, decodeAnchor(r), decodeClockLeap(r)
 	}

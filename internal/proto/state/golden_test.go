@@ -73,4 +73,7 @@ func TestFormatOfEntries(t *testing.T) {
 	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry whose time is in doubt", Batch{
 		Stamp: at, Version: 6, Anchor: Anchor{Boot: 9, Uptime: 70_000, Time: at, Doubted: true},
 	})
+	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry that inherits the pending deadlines", Batch{
+		Stamp: at, Version: 6, Anchor: Anchor{Boot: 9, Uptime: 70_000, Time: at}, Inherits: true,
+	})
 }

@@ -33,6 +33,26 @@ type Timeline struct {
 	Leaps   []ClockLeap // forwards and in order; only those that may still put a deadline off
 	Skipped int64       // milliseconds in all leaps so far
 	Awaited int64       // no deadline that a command has named falls due after this
+	// Inherited stands for the notes of leases that 0.2.0 did not make. It is zero until an entry has Batch.Inherits.
+	Inherited Inherited
+}
+
+// Inherited says which deadlines may be of leases whose starts were never noted.
+type Inherited struct {
+	At    int64 // the logged time by which those had begun
+	Until int64 // the last of them; at least 1
+}
+
+// longestOldHold is the longest hold that 0.1.0 gave, in milliseconds.
+const longestOldHold = 24 * 60 * 60 * 1000
+
+// LastDeadline returns a time after which no deadline falls due, when the logged time is at.
+func (t *Timeline) LastDeadline(at int64) int64 {
+	//guard:log-without-anchors-may-have-holds false
+	if t.Anchor.Boot == 0 && at != 0 { // 0.1.0 wrote the log, and kept no account of them
+		return max(t.Awaited, at+longestOldHold)
+	}
+	return t.Awaited
 }
 
 // Deadline returns when a date falls due. Each leap over it puts it off by the leap's length.
@@ -73,6 +93,9 @@ func lastDue(deadline int64, leaps ...ClockLeap) int64 {
 // A leap begins no earlier than at, and only what lies beyond at can be taken back.
 // So a deadline that has fallen due stays so.
 func (t Timeline) After(b Batch, at int64) Timeline {
+	if b.Inherits {
+		t.Inherited, t.Awaited = Inherited{at, max(t.Awaited, 1)}, t.LastDeadline(at)
+	}
 	leaps, length := slices.Clone(t.Leaps), b.ClockLeap.To-b.ClockLeap.From
 	if length > 0 {
 		leaps = append(leaps, b.ClockLeap)
@@ -135,9 +158,16 @@ func decodeClockLeap(r *codec.Reader) ClockLeap {
 	return ClockLeap{From: first, To: r.Int()}
 }
 
+// hasInherited follows the anchor of a stored timeline that has that. Skipped is never negative.
+const hasInherited = -1
+
 // Encode appends the timeline to w.
 func (t Timeline) Encode(w *codec.Writer) {
-	t.Anchor.encode(w)
+	if t.Anchor.encode(w); t.Inherited.Until != 0 {
+		w.Int(hasInherited)
+		w.Int(t.Inherited.At)
+		w.Int(t.Inherited.Until)
+	}
 	w.Int(t.Skipped)
 	w.Int(t.Awaited)
 	w.Uint(uint64(len(t.Leaps)))
@@ -148,7 +178,11 @@ func (t Timeline) Encode(w *codec.Writer) {
 
 // DecodeTimeline undoes Timeline.Encode.
 func DecodeTimeline(r *codec.Reader) Timeline {
-	t := Timeline{Anchor: decodeAnchor(r), Skipped: r.Int(), Awaited: r.Int()}
+	t := Timeline{Anchor: decodeAnchor(r), Skipped: r.Int()}
+	if t.Skipped == hasInherited {
+		t.Inherited, t.Skipped = Inherited{r.Int(), r.Int()}, r.Int()
+	}
+	t.Awaited = r.Int()
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		t.Leaps = append(t.Leaps, decodeClockLeap(r))
 	}

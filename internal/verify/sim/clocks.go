@@ -21,6 +21,7 @@ type clock struct {
 	set    time.Duration
 	gained time.Duration // by its monotonic clock, as of then
 	boots  uint64
+	early  bool              // it names no boot, so its workers log no anchors, as those of 0.1.0 did not
 	noted  []vouch.Uptime    // by its `up`, where a test plays that part
 	wrong  bool              // at some time in the run
 	word   func() vouch.Word // of its launcher, where a test plays that part
@@ -42,7 +43,12 @@ func (p *process) boot() vouch.Boot {
 	return vouch.Boot{ID: c.bootID(), Uptime: c.uptime(p.w.now) - p.elapsed, Known: c.noted}
 }
 
-func (c *clock) bootID() uint64 { return (c.boots+1)<<32 | uint64(c.name) }
+func (c *clock) bootID() uint64 {
+	if c.early {
+		return 0
+	}
+	return (c.boots+1)<<32 | uint64(c.name)
+}
 
 // invoked returns the time that a new worker is given as a function is by its keeper. That also stands in
 // for the launchers' checks, which are not simulated. A lone machine has neither.

@@ -132,14 +132,23 @@ func alone(t *testing.T, lifetime time.Duration) (*service, *clock) {
 }
 
 func newService(t *testing.T, p plan) *service {
+	s := newIdleService(t, p)
+	s.openFirst()
+	return s
+}
+
+// newIdleService returns a service that has yet to start a worker.
+func newIdleService(t *testing.T, p plan) *service {
 	p.nodesPerWorker, p.keepers, p.scale, p.retention = 1, 1, 1, time.Hour
 	p.coldStart, p.storeDelay, p.mailDelay = 200*ms, delay.Latency{P50: ms, P99: 5 * ms}, ms
 	w := newWorld(newDice(1), p, options())
 	w.startKeeper(0, w.newHost("keeper1"))
-	s := &service{w, t, w.routes[0]}
+	return &service{w, t, w.routes[0]}
+}
+
+func (s *service) openFirst() {
 	s.r.opened++
 	s.call(open, 2*recovery)
-	return s
 }
 
 // booking makes a call, and returns the booking in its answer.

@@ -274,6 +274,26 @@ var clockGuards = []guard{
 		symptom: `UNSAFE: right answer: .* read_booking`,
 	},
 	{
+		name:    "log-without-anchors-confirms-no-time",
+		test:    test{"internal/verify/sim", "TestTheFirstStartOnALogWithoutAnchorsEndsNoHoldEarly"},
+		symptom: `a hold is expired, and should be held`,
+	},
+	{
+		name:    "log-without-anchors-may-have-holds",
+		test:    test{"internal/verify/sim", "TestTheFirstStartOnALogWithoutAnchorsEndsNoHoldEarly"},
+		symptom: `a hold is expired, and should be held`,
+	},
+	{
+		name:    "first-entry-inherits-pending-deadlines",
+		test:    test{"internal/verify/sim", "TestOnlyALogsFirstAnchorInheritsItsDeadlines"},
+		symptom: `the entries with anchors inherit`,
+	},
+	{
+		name:    "leap-puts-off-lease-from-before-upgrade",
+		test:    test{"internal/node/rsm", "TestALeapShortensNoLeaseFromBeforeTheUpgrade"},
+		symptom: `the lease "k" ends at 40000`,
+	},
+	{
 		name:    "stamped-leap-is-not-undone",
 		test:    test{"internal/proto/state", "TestALeapIsUndoneOnlyAsFarAsNoStampHasFollowedIt"},
 		symptom: `falls due at`,
