@@ -101,17 +101,7 @@ hosts = ['NET[9-14]']
 launchers = 1
 gateways = 1
 `, secret, c.replicas))
-			var all []cluster
-			var hosts []string
-			for i := range machines {
-				host, hidden := s.host(i), s.data(i)+".hidden"
-				check(t, os.WriteFile(hidden, make([]byte, 8), 0o600))
-				hosts, all = append(hosts, host), append(all, beginIn(t, s.data(i), spawn.Options{
-					Program: filepath.Join(programs, "mayfly"), Env: []string{envHidden + "=" + hidden},
-					Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", s.file(), "--machine", host},
-				}))
-			}
-			all[0].found()
+			all, hosts := beginWithClocksThatHide(t, s, programs, machines)
 			for _, m := range all[firstLauncher:] {
 				check(t, m.WaitReady(deadline(t)))
 			}
@@ -127,9 +117,7 @@ gateways = 1
 			}
 			time.Sleep(freeze)
 			for _, i := range []int{leader, gateway} {
-				f := must(os.OpenFile(s.data(i)+".hidden", os.O_WRONLY, 0))
-				check(t, binary.Write(f, binary.NativeEndian, freeze))
-				f.Close()
+				hideTime(t, s.data(i), freeze)
 			}
 			for _, m := range append(all[:firstLauncher:firstLauncher], all[leader], all[gateway]) {
 				m.Signal(syscall.SIGCONT)
@@ -140,20 +128,91 @@ gateways = 1
 				}
 			}).Stop()
 
-			var holds sync.WaitGroup
-			defer holds.Wait()
-			for range 20 {
-				holds.Go(func() {
-					began := time.Now()
-					b, err := sailing.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada"})
-					if early := began.Sub(time.UnixMilli(int64(b.At))); err != nil {
-						t.Error(err)
-					} else if early > 2*time.Second {
-						t.Errorf("a hold is stamped %v before it began", early)
-					}
-				})
-				time.Sleep(20 * time.Millisecond)
+			wantTimelyStamps(t, sailing)
+		})
+	}
+}
+
+// Bug U40. Two machines have all the workers, and hide a freeze. Their launchers do not wake, so only the shards can show it.
+func TestTheShardsOutvoteTheFrozenMachinesOfAllWorkers(t *testing.T) {
+	t.Parallel()
+	const machines, firstLauncher, freeze = 7, 5, 6 * time.Second
+	secret := filepath.Join(t.TempDir(), "secret")
+	must(command(t, nil, "secret", secret))
+	s := newSite(t, fmt.Sprintf(`[settings]
+secret-file = %q
+routes = 1
+[[machines]]
+hosts = ['NET[1-5]']
+shards = 1
+keepers = 1
+mailboxes = 1
+[[machines]]
+hosts = ['NET[6-7]']
+launchers = 1
+gateways = 1
+`, secret))
+	all, hosts := beginWithClocksThatHide(t, s, buildWithClocksThatHide(t), machines)
+	frozen := all[firstLauncher:]
+	check(t, frozen[0].WaitReady(deadline(t)))
+	frozen[0].settled("route-1")
+	sailing := frozen[0].client().Route("route-1").Sailing("morning")
+	must(sailing.Open(deadline(t), seats))
+	processes := frozen[0].processes("worker", "gateway")
+
+	for _, m := range all {
+		m.Signal(syscall.SIGSTOP)
+		defer m.Signal(syscall.SIGCONT)
+	}
+	time.Sleep(freeze)
+	for i := range frozen {
+		hideTime(t, s.data(firstLauncher+i), freeze)
+	}
+	for _, m := range all[:firstLauncher] {
+		m.Signal(syscall.SIGCONT)
+	}
+	for _, p := range processes {
+		if slices.Contains(hosts[firstLauncher:], p.Host) {
+			frozen[0].signal(p, syscall.SIGCONT)
+		}
+	}
+	wantTimelyStamps(t, sailing)
+}
+
+// beginWithClocksThatHide starts and founds a site's machines.
+func beginWithClocksThatHide(t *testing.T, s site, programs string, machines int) (all []cluster, hosts []string) {
+	for i := range machines {
+		host, hidden := s.host(i), s.data(i)+".hidden"
+		check(t, os.WriteFile(hidden, make([]byte, 8), 0o600))
+		hosts, all = append(hosts, host), append(all, beginIn(t, s.data(i), spawn.Options{
+			Program: filepath.Join(programs, "mayfly"), Env: []string{envHidden + "=" + hidden},
+			Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", s.file(), "--machine", host},
+		}))
+	}
+	all[0].found()
+	return all, hosts
+}
+
+// hideTime has the clocks of the machine with a data folder leave out some time.
+func hideTime(t *testing.T, data string, freeze time.Duration) {
+	f := must(os.OpenFile(data+".hidden", os.O_WRONLY, 0))
+	check(t, binary.Write(f, binary.NativeEndian, freeze))
+	f.Close()
+}
+
+func wantTimelyStamps(t *testing.T, sailing client.Sailing) {
+	var holds sync.WaitGroup
+	defer holds.Wait()
+	for range 20 {
+		holds.Go(func() {
+			began := time.Now()
+			b, err := sailing.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada"})
+			if early := began.Sub(time.UnixMilli(int64(b.At))); err != nil {
+				t.Error(err)
+			} else if early > 2*time.Second {
+				t.Errorf("a hold is stamped %v before it began", early)
 			}
 		})
+		time.Sleep(20 * time.Millisecond)
 	}
 }

@@ -156,6 +156,18 @@ type Holding interface {
 	IsHolding(shard int) bool
 }
 
+// A Time is what the clock of a shard's machine showed.
+type Time struct {
+	Wall    int64  // in Unix milliseconds
+	Machine string // as its workers name it; empty if that is not known
+}
+
+// Clocks is implemented by [Shards] that can tell the time. That is no call to their stores.
+type Clocks interface {
+	// Time reads a shard's clock, at some moment before done is called. It ends as a call of Shards does.
+	Time(shard int, done func(Time, error))
+}
+
 // Shards reaches every shard of a cluster, by number, without blocking. Each
 // call ends in exactly one call of done, never before the method has returned
 // to a caller on the same goroutine, and with an unknown outcome if the shard

@@ -209,7 +209,7 @@ func (m *machine) runsSeveralGateways() bool {
 
 func (m *machine) configureShard(s topology.Server) shard.Config {
 	cfg := shard.Config{
-		Cluster: m.cluster, Instance: m.instance, Origin: m.origin, Admin: m.control(),
+		Cluster: m.cluster, Instance: m.instance, Origin: m.origin, Admin: m.control(), Host: s.Host,
 		Number: s.Number, URL: m.pooledURL(s.Number, len(m.topology.Servers[topology.Store])), Stores: len(m.Stores),
 		Listen: m.ports.bind(s.Address), Security: m.links.store, Control: m.ports.bind(s.Control), ControlSecurity: m.links.control,
 		Latency: m.StoreLatency, SlowSpells: m.StoreSpells, SlowTogether: m.StoreTogether, SerialWrites: m.StoreSerial,

@@ -148,7 +148,7 @@ func (c *clock) vouched() int64 {
 // witnessed returns the latest time that another machine's clock bears out, or 0, when the group's time is t.
 func (c *clock) witnessed(t int64) int64 {
 	switch now := c.loop.Now(); {
-	case c.machines(now) > 1:
+	case c.machines(now) > 1 || c.shardsTellTime():
 		return t
 	case c.invoked.wall != 0:
 		//guard:functions-callers-confirm-time max( => min(0,

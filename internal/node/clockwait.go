@@ -62,7 +62,7 @@ func (a arrival) leave() {
 func (l *leader) receive(r *mail.Request) {
 	b, c := l.node.clockWait, l.node.clock
 	//guard:request-from-another-machine-waits-for-peers-clocks c.selfSufficient(l.now()) => r.Host != c.host || c.selfSufficient(l.now())
-	if c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) {
+	if c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) && !c.needsShards() {
 		c.doubt(l.now() + 1)
 		l.begin(r)
 		return
@@ -109,6 +109,8 @@ func (b *clockWait) serve() {
 		case first.at == cleared || l.job.Loop.Closed():
 		//guard:request-waits-for-peers-clocks true
 		case c.confirmSince(first.at):
+			//guard:on-too-few-machines-request-waits-for-shards-clocks false
+			forShards := b.awaitsShards(l.node.cfg.Group, first.at)
 			//guard:on-too-few-machines-request-waits-for-launchers-next-check false
 			if c.awaitsWord(first.at) {
 				if now-first.at >= vouch.Wait {
@@ -118,10 +120,15 @@ func (b *clockWait) serve() {
 				b.timer.Within(wordPoll)
 				return
 			}
+			if forShards {
+				return
+			}
 			cleared = first.at
+			c.forgetShardsBefore(first.at)
 			c.doubt(first.at)
 		case now >= first.at+maxRoundTrip+2*b.crew.Delay(): // the round under way came too soon for it
 			c.forgetBefore(first.at)
+			c.forgetShardsBefore(first.at)
 		default:
 			b.askTime(first)
 			return

@@ -11,7 +11,7 @@ import (
 //
 // So each such entry has an anchor that is marked as doubted. From there on no wall clock confirms that time has
 // passed, and only the monotonic clock of the anchor's machine does. The rest is a leap, which puts the deadlines off.
-// The doubt ends with an anchor whose time a quorum of machines has told.
+// The doubt ends with an anchor whose time a quorum of machines has told. Those of the shards count too.
 
 // An uptime is what a peer's monotonic clock showed before a moment.
 type uptime struct {
@@ -51,7 +51,13 @@ func (c *clock) toldByQuorum(since time.Duration) bool {
 			hosts.add(r.host)
 		}
 	}
-	return hosts.size >= c.group.Quorum()
+	if hosts.size >= c.group.Quorum() {
+		return true
+	}
+	_, unanimous, _ := c.withShards(since)
+	//guard:shards-end-doubt false
+	//guard:clock-that-dissents-leaves-doubt unanimous => unanimous || c.shardsTellTime()
+	return unanimous
 }
 
 // doubtsTime reports whether the next entry's time is in doubt. A lone machine's needs no mark, since nothing else confirms it.
@@ -60,8 +66,11 @@ func (l *leader) doubtsTime() bool {
 	if l.doubtIsLogged() { // this worker's older readings may be from before the freeze
 		return !c.toldByQuorum(max(c.doubted, l.began))
 	}
-	return !c.toldByQuorum(c.doubted) && (c.word != nil || !c.mayLeap())
+	return !c.toldByQuorum(c.doubted) && c.inCluster()
 }
+
+// inCluster reports whether there is any other machine that could tell the time.
+func (c *clock) inCluster() bool { return c.word != nil || !c.mayLeap() }
 
 func (l *leader) doubtIsLogged() bool { return l.applier.state.Timeline().Anchor.Doubted }
 

@@ -557,6 +557,8 @@ func (l *leader) tick() {
 	}
 	l.beat = l.now()
 	l.replica.Heartbeat()
+	//guard:idle-group-asks-its-shards-time skip
+	l.node.clockWait.pollShards(l.node.cfg.Group)
 	l.maintain()
 	l.highWater.retry()
 	//guard:idle-group-logs-time-that-runs-on skip

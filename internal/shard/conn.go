@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
@@ -147,6 +148,10 @@ func (l *loop) takeCall(c *conn, body []byte, lent bool) error {
 		return err
 	}
 	c.call, call.session = nil, c.session.use()
+	if call.request.Op == wire.Time {
+		l.tellTime(call)
+		return nil
+	}
 	l.arrive(call)
 	call.keepFrames(lent)
 	return nil
@@ -161,6 +166,12 @@ func (l *loop) resume(call *call) {
 		c.last = c.session.last
 	}
 	l.answer(c, &wire.Answer{Number: call.request.Number, Mark: c.last})
+	l.release(call)
+}
+
+// tellTime answers at once, since that says nothing of the store.
+func (l *loop) tellTime(call *call) {
+	l.answer(call.conn, &wire.Answer{Number: call.request.Number, Time: store.Time{Wall: time.Now().UnixMilli(), Machine: l.machine}})
 	l.release(call)
 }
 

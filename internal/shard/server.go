@@ -31,6 +31,7 @@ type Server struct {
 	database *pinned          // likewise
 	security auth.Security
 	identity wire.Hello // what a caller must name
+	machine  string     // see Config.Host
 	limits   listener.Limits
 	delays   *delays
 	budget   budget
@@ -39,10 +40,10 @@ type Server struct {
 	lease    *Lease // nil if there are no witnesses
 }
 
-// NewServer returns a server of st. It uses cfg's Cluster, Instance, Number,
+// NewServer returns a server of st. It uses cfg's Cluster, Instance, Number, Host,
 // Security, and the fields about delays.
 func NewServer(st store.Store, cfg Config) *Server {
-	s := &Server{store: blocking{st}, security: cfg.Security, delays: newDelays(cfg)}
+	s := &Server{store: blocking{st}, security: cfg.Security, machine: cfg.Host, delays: newDelays(cfg)}
 	s.identity = wire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
 	s.multi, _ = st.(store.MultiStore)
 	s.walker, _ = st.(store.Walker)

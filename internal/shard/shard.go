@@ -38,6 +38,8 @@ type Config struct {
 	// Origin is what the cluster was restored from. The shard takes over a store that was restored from the same.
 	Origin stamp.Origin `json:"origin,omitzero"`
 	Number int          `json:"number"`
+	// Host names its machine, as a launcher there does. Without it, the shard's clock counts for nothing.
+	Host string `json:"host,omitempty"`
 	// URL chooses the store. Empty, or "disk:", means files in Dir; see
 	// docs/reference/stores.md for the others.
 	URL string `json:"url,omitempty"`

@@ -269,7 +269,7 @@ func (c *conn) settle(number uint64, succeeded bool) (done callback, ok bool) {
 	switch {
 	case !ok || c.heard.Sub(p.sent) > quick:
 		c.grace = store.Grace
-	case succeeded: // a slow shard is quick to refuse
+	case succeeded && p.done.time == nil: // a slow shard is quick to refuse, and to tell the time
 		c.grace = 0
 	}
 	if succeeded && c.session != nil {

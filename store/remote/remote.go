@@ -50,7 +50,7 @@ const (
 	lastRedial = 8 * redial
 )
 
-// A Client is a [store.Shards] and a [store.MultiShards]. It is safe for concurrent use. Callbacks run on
+// A Client is a [store.Shards], a [store.MultiShards] and a [store.Clocks]. It is safe for concurrent use. Callbacks run on
 // its own goroutines, and must not block.
 type Client struct {
 	cfg      Config
@@ -159,8 +159,13 @@ func (c *Client) MultiRead(shard int, queries []store.Query, done func([]store.R
 	c.start(shard, call, store.CheckQueries(queries), callback{count: len(queries), parts: done})
 }
 
-// A callback is a caller's done, in one of its four shapes.
+func (c *Client) Time(shard int, done func(store.Time, error)) {
+	c.start(shard, wire.Call{Op: wire.Time}, nil, callback{time: done})
+}
+
+// A callback is a caller's done, in one of its five shapes.
 type callback struct {
+	time  func(store.Time, error)
 	bare  func(error)
 	page  func(store.Page, error)
 	parts func([]store.Result)
@@ -174,6 +179,8 @@ func (cb callback) run(a wire.Answer) {
 	switch {
 	case cb.bare != nil:
 		cb.bare(a.Err)
+	case cb.time != nil:
+		cb.time(a.Time, a.Err)
 	case cb.page != nil:
 		cb.page(a.Page, a.Err)
 	case cb.verdicts != nil && a.Err == nil && slices.EqualFunc(a.Verdicts, cb.frames, judges):

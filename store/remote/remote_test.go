@@ -231,6 +231,32 @@ func TestTheRunningInstanceIsThatOfAMajority(t *testing.T) {
 	}
 }
 
+// The store takes a minute. The question is part of the session, which the next connection goes on with.
+func TestAShardTellsTheTimeWithoutItsStore(t *testing.T) {
+	addr, _ := serve(t, memstore.New(), shard.Config{Host: "db1", Latency: delay.Latency{P50: time.Minute, P99: time.Minute}})
+	c := dial(t, Config{Shards: []string{addr}})
+	c.Client.Claim(0, store.Bid{Partition: "p", Incarnation: 1}, func(store.Claim, error) {})
+	for range 2 {
+		before, told := time.Now().UnixMilli(), make(chan store.Time)
+		c.Time(0, func(now store.Time, err error) {
+			if err != nil {
+				t.Error(err)
+			}
+			told <- now
+		})
+		if now := <-told; now.Machine != "db1" || now.Wall < before || now.Wall > time.Now().UnixMilli() {
+			t.Errorf("after %d, the shard tells %+v", before, now)
+		}
+		conn := c.conns[0]
+		conn.mu.Lock()
+		if conn.grace != store.Grace {
+			t.Error("the slow shard passes for a quick one")
+		}
+		conn.mu.Unlock()
+		conn.fail(errIdle)
+	}
+}
+
 func TestWrongTokenIsTurnedAway(t *testing.T) {
 	st := memstore.New()
 	addr, _ := serve(t, st, shard.Config{Security: auth.Security{Token: "secret"}})

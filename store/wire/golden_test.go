@@ -49,6 +49,7 @@ func TestFormatOfFrames(t *testing.T) {
 	})}})
 	calls.Pin(g, "a multi-read", Call{Number: 306, Op: MultiRead, Queries: []store.Query{{Partition: partition, Last: true}, {Partition: "route-2/2"}}})
 	calls.Pin(g, "a session", Call{Number: 307, Op: Resume, Session: 0xb1b2b3b4b5b6b7b8, Opens: true})
+	calls.Pin(g, "a question of the time", Call{Number: 309, Op: Time})
 
 	answers := framed((*Answer).Append, (*Answer).Parse)
 	answers.Pin(g, "written", Answer{Number: 301})
@@ -63,5 +64,6 @@ func TestFormatOfFrames(t *testing.T) {
 	answers.Pin(g, "the verdicts of frames", Answer{Number: 306, Verdicts: []store.Verdicts{nil, {nil, store.ErrFenced}}})
 	answers.Pin(g, "a session's last call", Answer{Number: 307, Mark: 0xc1c2c3c4})
 	answers.Pin(g, "an answer that is held", Answer{Number: 308, Held: true})
+	answers.Pin(g, "the time", Answer{Number: 309, Time: store.Time{Wall: 1_800_000_000_000, Machine: "db1"}})
 	answers.Pin(g, "another instance", Answer{Err: &OtherInstanceError{Running: "instance"}})
 }

@@ -47,6 +47,8 @@ const (
 	MultiRead
 	// Resume is no method. It makes the connection's further calls part of a session: see package remote.
 	Resume
+	// Time is that of [store.Clocks].
+	Time
 )
 
 // A Call holds the arguments of Op. The other fields are zero.
@@ -85,6 +87,7 @@ type Answer struct {
 	Mark uint32
 	// Held says only that the store is done with the call, and that its answer is yet to come.
 	Held bool
+	Time store.Time // answers that call
 }
 
 // Partitions lists the partition that each of the call's parts touches.
@@ -342,6 +345,7 @@ func (c *Call) Parse(body []byte) error {
 		c.Queries = readParts(&r, readQuery)
 	case Resume:
 		c.Session, c.Opens = r.Fixed(), r.Bool()
+	case Time:
 	default:
 		r.Fail()
 	}
@@ -358,6 +362,7 @@ const (
 	inFrames      = 0xfa // and so has each write of each frame
 	withMark      = 0xf9 // a session has had a call
 	stillHeld     = 0xf8 // there is none yet
+	withTime      = 0xf7 // the shard's clock follows
 	withPage      = 0xfd // a part has succeeded, and has a page
 	leftOut       = 0xfc // store.ErrLeftOut
 	otherProtocol = 0xfb // a [protocol.MismatchError]; every protocol must say this alike
@@ -379,6 +384,12 @@ func (a *Answer) Append(dst []byte) []byte {
 	}
 	if a.Held {
 		w.Byte(stillHeld)
+		return end(w, len(dst))
+	}
+	if a.Time.Wall != 0 {
+		w.Byte(withTime)
+		w.Int(a.Time.Wall)
+		w.String(a.Time.Machine)
 		return end(w, len(dst))
 	}
 	if a.Mark != 0 {
@@ -407,6 +418,9 @@ func (a *Answer) Parse(body []byte) error {
 		return r.Err()
 	case stillHeld:
 		a.Held = true
+		return r.Err()
+	case withTime:
+		a.Time = store.Time{Wall: r.Int(), Machine: r.String()}
 		return r.Err()
 	case withMark:
 		a.Mark = uint32(r.Uint())

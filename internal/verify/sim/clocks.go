@@ -8,6 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/node"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // genesis is the real time at which every run begins, in Unix milliseconds.
@@ -15,16 +16,17 @@ const genesis = 1_800_000_000_000
 
 // A clock is a machine's. It runs at some rate against real time, and shows some time of day.
 type clock struct {
-	name   uint32 // see mail.Peer
-	rate   float64
-	skew   time.Duration // at the time set
-	set    time.Duration
-	gained time.Duration // by its monotonic clock, as of then
-	boots  uint64
-	early  bool              // it names no boot, so its workers log no anchors, as those of 0.1.0 did not
-	noted  []vouch.Uptime    // by its `up`, where a test plays that part
-	wrong  bool              // at some time in the run
-	word   func() vouch.Word // of its launcher, where a test plays that part
+	machine string
+	name    uint32 // see mail.Peer
+	rate    float64
+	skew    time.Duration // at the time set
+	set     time.Duration
+	gained  time.Duration // by its monotonic clock, as of then
+	boots   uint64
+	early   bool              // it names no boot, so its workers log no anchors, as those of 0.1.0 did not
+	noted   []vouch.Uptime    // by its `up`, where a test plays that part
+	wrong   bool              // at some time in the run
+	word    func() vouch.Word // of its launcher, where a test plays that part
 }
 
 func (c *clock) ahead(now time.Duration) time.Duration {
@@ -67,13 +69,37 @@ func (c *clock) upset(now time.Duration, rate float64, jump time.Duration) {
 
 func (c *clock) setRight() { c.rate, c.skew = 1, 0 }
 
-// shareClocks puts the launchers on so many machines, so that a route has several workers to a
+// shareClocks puts the launchers and the shards on so many machines, so that a route has several workers to a
 // clock, as it has when other machines are down or avoided.
 func (w *world) shareClocks(machines int) {
 	for i, l := range w.launchers {
 		l.host.clock = w.launchers[i%machines].host.clock
 	}
+	for i, s := range w.shards {
+		s.host.clock = w.launchers[i%machines].host.clock
+	}
 }
+
+// Time makes a process a store.Clocks. A question is lost wherever a call would be held up.
+func (p *process) Time(number int, done func(store.Time, error)) {
+	w, s := p.w, p.w.shards[number]
+	answer := func(delay time.Duration, t store.Time, err error) {
+		w.after(delay, func() { p.post(func() { done(t, err) }) })
+	}
+	w.reach(pathAsksShard)
+	w.after(w.plan.mailDelay, func() {
+		switch {
+		case !w.reaches(p.host, s.host), !w.reaches(s.host, p.host), s.hung > w.now, s.host.slowness.stoppedFor(w.now) > 0:
+			answer(store.Timeout, store.Time{}, errTimeout)
+		case s.down > w.now:
+			answer(w.plan.mailDelay, store.Time{}, errRefused)
+		default:
+			answer(w.plan.mailDelay, store.Time{Wall: s.host.clock.wall(w.now), Machine: s.host.clock.machine}, nil)
+		}
+	})
+}
+
+const pathAsksShard = "a shard is asked the time"
 
 func (p *process) clock() *clock {
 	if p.w.plan.nodeClocks && p.node != 0 {

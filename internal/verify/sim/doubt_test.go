@@ -9,13 +9,40 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// onTwoMachines leaves a route with A and B on one machine, and C on another. A leads.
+// onTwoMachines leaves a route with A and B on one machine, C on another, and all its shards on those. A leads.
 func (s *stage) onTwoMachines() (v *service, clocks []*clock) {
 	clocks = []*clock{s.gather(0, A, B), s.gather(0, C), s.gatewayClock()}
+	s.putShardsOn(clocks[:2]...)
 	s.openSailing()
 	s.current[D].kill()
 	s.current[E].kill()
 	return &service{s.world, s.t, s.r}, clocks
+}
+
+// putShardsOn deals the shards over some machines.
+func (w *world) putShardsOn(machines ...*clock) {
+	for i, s := range w.shards {
+		s.host.clock = machines[i%len(machines)]
+	}
+}
+
+// hideFreeze stops every worker and the first gateway for a while, which some clocks do not show.
+func (s *stage) hideFreeze(length time.Duration, clocks []*clock) {
+	frozen := []*process{s.gateways[0].process}
+	for _, k := range s.workers {
+		frozen = append(frozen, k.process)
+	}
+	for _, p := range frozen {
+		p.pause(true)
+	}
+	s.wait(length)
+	for _, c := range clocks {
+		c.upset(s.now, 1, -length)
+		c.gained -= length
+	}
+	for _, p := range frozen {
+		p.resume()
+	}
 }
 
 // runOnly replaces the route's workers with some, of which the first leads.
@@ -59,21 +86,7 @@ func TestAHoldThatFrozenMachinesStampedLastsItsTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *stage) {
 				v, clocks := s.onTwoMachines()
-				frozen := []*process{s.gateways[0].process}
-				for _, k := range s.workers {
-					frozen = append(frozen, k.process)
-				}
-				for _, p := range frozen {
-					p.pause(true)
-				}
-				s.wait(freeze)
-				for _, c := range clocks {
-					c.upset(s.now, 1, -freeze)
-					c.gained -= freeze
-				}
-				for _, p := range frozen {
-					p.resume()
-				}
+				s.hideFreeze(freeze, clocks)
 				made, b := s.now, v.holdFor(ttl)
 				if early := time.Duration(genesis-b.ExpiresAt)*ms + made + ttl; early < freeze-clockSlack {
 					t.Fatalf("the story has lost its way: the stamp is only %v early", early)

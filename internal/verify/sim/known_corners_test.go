@@ -130,38 +130,11 @@ func TestReadsGoOnAfterOneOfThreeFullShardsDies(t *testing.T) {
 	}
 }
 
-// Bug TZ1. Every clock is right. Only two machines run workers when the hold is made, and the rest return while the route sleeps.
-func TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot(t *testing.T) {
+// What is left of bug TZ1. The shards are on those two machines as well.
+func TestASleepersHoldFromAClusterOfTwoMachinesEndsOnTimeAfterAReboot(t *testing.T) {
 	t.Parallel()
-	const ttl = time.Minute
-	story := func(reboots bool) (err error) {
-		withSleepers(t, 1, func(p *plan) { p.machines = 5 }, func(d idleGroups) {
-			var own []*clock
-			for i, l := range d.launchers {
-				own = append(own, l.host.clock)
-				l.host.clock = own[i%2]
-			}
-			began, b := d.now, d.holdFor(ttl)
-			d.runFor(ttl/2, nil)
-			for i, l := range d.launchers {
-				l.host.clock = own[i]
-			}
-			d.killWorkers() // if any are left, so that they spread
-			if d.runFor(2*recovery, nil); reboots {
-				own[0].boots++
-				own[1].boots++
-				d.killWorkers()
-			}
-			d.runFor(began+ttl+recovery-d.now, nil)
-			if d.stateOf(b) != ledger.Expired {
-				err = errors.New("the hold has outlasted its end")
-				d.wantAt(began+2*(ttl+recovery), b, ledger.Expired)
-			}
-		})
-		return err
-	}
-	if err := story(false); err != nil {
+	if err := sleepOnAHoldFromTwoMachines(t, 2, false); err != nil {
 		t.Fatal("with no reboot: ", err)
 	}
-	knownissue.Expect(t, "TZ1", "outlasted its end", story(true))
+	knownissue.Expect(t, "TZ1", "outlasted its end", sleepOnAHoldFromTwoMachines(t, 2, true))
 }

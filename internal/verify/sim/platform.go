@@ -49,7 +49,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	k.post(func() {
 		k.deliver = worker.Start(worker.Config{
 			Orders: o, Name: name, Host: k.host.name, Clock: k.clock().name, Word: k.clock().word, Life: w.plan.lifetime,
-			Loop: k.loop, Shards: k.process, Multi: k.process, Mail: k.process, Logger: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
+			Loop: k.loop, Shards: k.process, Multi: k.process, Clocks: k.process, Mail: k.process, Logger: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
 			Program: program, Rash: !w.plan.wary, Boot: k.boot(), Invoked: w.invoked(),
 			ShardCount: func() int { return len(w.shards) * min(w.plan.spareShards, 1) },
 			Done:       func() { k.loop.Defer(k.exit) },

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
@@ -194,7 +195,8 @@ type host struct {
 func (w *world) newHost(format string, a ...any) *host {
 	h := &host{name: fmt.Sprintf(format, a...), place: 2 << len(w.hosts), connections: map[*host]*connection{}}
 	w.hosts = append(w.hosts, h)
-	h.clock = &clock{name: uint32(len(w.hosts)), rate: 1}
+	machine := fmt.Sprint("machine", len(w.hosts))
+	h.clock = &clock{machine: machine, name: mail.HostOf(machine), rate: 1}
 	return h
 }
 

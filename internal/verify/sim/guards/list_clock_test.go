@@ -294,6 +294,46 @@ var clockGuards = []guard{
 		symptom: `the lease "k" ends at 40000`,
 	},
 	{
+		name:    "on-too-few-machines-request-waits-for-shards-clocks",
+		test:    test{"internal/verify/sim", "TestTheShardsOutvoteTwoFrozenMachines"},
+		symptom: `UNSAFE: logged time: .* before it began`,
+	},
+	{
+		name:    "shards-outvote-nodes-on-few-machines",
+		test:    test{"internal/verify/sim", "TestTheShardsOutvoteTwoFrozenMachines"},
+		symptom: `UNSAFE: logged time: .* before it began`,
+	},
+	{
+		name:    "shards-end-doubt",
+		test:    test{"internal/verify/sim", "TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot"},
+		symptom: `outlasted its end`,
+	},
+	{
+		name:    "clock-that-dissents-leaves-doubt",
+		test:    test{"internal/verify/sim", "TestAHoldLastsItsTimeIfOneShardsClockDissents"},
+		symptom: `and should be held`,
+	},
+	{
+		name:    "idle-group-asks-its-shards-time",
+		test:    test{"internal/verify/sim", "TestAnIdleRoutesDoubtEndsOnceAThirdMachineHasAShard"},
+		symptom: `still in doubt`,
+	},
+	{
+		name:    "shards-clock-counts-once-for-its-machine",
+		test:    test{"internal/node", "TestWhatTheShardsClocksDoToTheTime"},
+		symptom: `they are on those two: that it is in doubt is false`,
+	},
+	{
+		name:    "shards-move-time-only-with-most-clocks",
+		test:    test{"internal/node", "TestWhatTheShardsClocksDoToTheTime"},
+		symptom: `three of seven are later: the time is 30000 ms ahead`,
+	},
+	{
+		name:    "shards-answer-from-before-call-tells-no-time",
+		test:    test{"internal/node", "TestAShardsAnswerFromBeforeACallTellsNoTimeForIt"},
+		symptom: `old answers leave no doubt`,
+	},
+	{
 		name:    "stamped-leap-is-not-undone",
 		test:    test{"internal/proto/state", "TestALeapIsUndoneOnlyAsFarAsNoStampHasFollowedIt"},
 		symptom: `falls due at`,
