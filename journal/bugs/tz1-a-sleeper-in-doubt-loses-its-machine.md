@@ -4,7 +4,9 @@
 
 **Cause.** [U40](u40-only-frozen-machines-are-heard.md#the-hold-lasts-its-time)'s fix. After a stamp that too few machines told, only the monotonic clock of that boot confirms time. A route that is awake logs it every 5 s, and ends the doubt when the others return. A sleeper does neither, so the whole sleep is a leap.
 
-**Still open. One fix was built, and taken back.**
+**Fixed wherever a majority of machines has the route's workers or its shards.** [The shards tell the time too](../decisions/shard-clocks.md), so such a stamp is not in doubt.
+
+**Still open where the shards are on too few machines as well,** as in a cluster of three with one down. Nothing there shows that the two did not hide a freeze. One fix for that was built, and taken back.
 
 | option | why not |
 |---|---|
@@ -13,4 +15,4 @@
 | The rebooted machine tells every leader its noted uptime | It needs new mail, and a worker of the route on that machine. The time since the reboot would still be a leap. Not built. |
 | Believe the wall clocks once a majority agrees | That is U40 again: a hold that frozen machines stamped would end too soon. |
 
-**Test.** `sim.TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot`, expected to fail. With no reboot, the hold ends on time.
+**Tests.** `sim.TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot`, which was expected to fail, passes with shards on three machines and on five. `sim.TestASleepersHoldFromAClusterOfTwoMachinesEndsOnTimeAfterAReboot` is the same story with shards on two, and is expected to fail.

@@ -1,6 +1,6 @@
 # U40. A route that is heard only on frozen machines stamps a hold too early
 
-**No such hold is [cut short](#the-hold-lasts-its-time) any more. The stamp is right where other machines can outvote them, but for a late launcher on a route that is heard on two. Otherwise it cannot be fixed.** It is what was left of [M10](m10-two-frozen-machines.md).
+**No such hold is [cut short](#the-hold-lasts-its-time) any more. The stamp is right where other machines can outvote them, by a launcher's verdict or [by their shards](#the-shards-outvote-them). Otherwise it cannot be fixed.** It is what was left of [M10](m10-two-frozen-machines.md).
 
 **Showed.** By reading, and then on five real machines, of which two ran the workers. All were stopped for 6 s, and a `time.Now` that leaves that time out hid it on those two. All 20 holds that came next were stamped about 6 s early.
 
@@ -70,3 +70,12 @@ The simulator's oracle now allows just that leap: after a doubted anchor, and un
 At first a route that left a machine for want of its launcher's word put its holds off by the whole wait, 3.6 s, and we loosened `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`. A model tester objected. The leader now logs its monotonic clock during that wait, and the test is as it was.
 
 **Tests.** `sim.TestAHoldThatFrozenMachinesStampedLastsItsTime`, `sim.TestAHoldFromTwoMachinesEndsOnTime`, and two in `node/doubt_test.go`.
+
+## The shards outvote them
+
+That left two frozen machines of five with a stalled launcher, though three right clocks had the route's shards. The leader now [asks those](../decisions/shard-clocks.md).
+
+**What is left.** Most of the machines that answer are frozen, or too few others answer within 300 ms to make a majority of the route's size. `node.TestALeaderThatHearsOnlyFrozenMachinesStampsNothingLate` is still expected to fail.
+
+**Tests.** `sim.TestTheShardsOutvoteTwoFrozenMachines`, and `e2e.TestTheShardsOutvoteTheFrozenMachinesOfAllWorkers` on real processes.
+`sim.TestAHoldThatFrozenMachinesStampedLastsItsTime` and `sim.TestAHoldFromTwoMachinesEndsOnTime` now put the shards on their two machines too, since they are about a stamp that is in doubt. Their checks are as they were.

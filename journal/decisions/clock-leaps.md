@@ -40,7 +40,7 @@ If the clock is over 1.8 s from what is confirmed, the entry records a leap. The
 - After a reboot, a suspension or a freeze of a lone machine, a hold whose deadline passed meanwhile is still held, with an `expires_at` in the past. It lasts for what it had left at the last anchor, so up to 5 s more. The same goes for a backup that is restored on a lone machine under another boot.
 - A deadline beyond the leap is not moved. So a wrong leap of an hour still takes an hour from a hold for a day.
 - A clock that is set back and then forward again makes a leap. Holds that ran out unread within it are held again for a while.
-- A log from before anchors believes the clock once, at its first start.
+- A log from before anchors believed the clock once, at its first start. [That is fixed](../bugs/first-start-believes-the-clock.md).
 - Clocks that all run fast make no leap. Nor do clocks that hide a freeze ([U40](../bugs/u40-only-frozen-machines-are-heard.md)). Machines that are wrong alike confirm each other.
 - An ordinary entry has no more bytes, and costs no system call. A leader's first on a new machine has about 20 more.
 
