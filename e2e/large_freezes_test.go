@@ -133,10 +133,10 @@ gateways = 1
 	}
 }
 
-// Bug U40. Two machines have all the workers, and hide a freeze. Their launchers do not wake, so only the shards can show it.
+// Bug U40. Three machines with launchers are off. The other two have all the workers, and hide a freeze. Their launchers do not wake, so only the shards can show it.
 func TestTheShardsOutvoteTheFrozenMachinesOfAllWorkers(t *testing.T) {
 	t.Parallel()
-	const machines, firstLauncher, freeze = 7, 5, 6 * time.Second
+	const machines, firstLauncher, freeze = 10, 5, 6 * time.Second
 	secret := filepath.Join(t.TempDir(), "secret")
 	must(command(t, nil, "secret", secret))
 	s := newSite(t, fmt.Sprintf(`[settings]
@@ -148,14 +148,25 @@ shards = 1
 keepers = 1
 mailboxes = 1
 [[machines]]
-hosts = ['NET[6-7]']
+hosts = ['NET[6-10]']
 launchers = 1
 gateways = 1
 `, secret))
 	all, hosts := beginWithClocksThatHide(t, s, buildWithClocksThatHide(t), machines)
-	frozen := all[firstLauncher:]
+	frozen := all[firstLauncher : firstLauncher+2]
 	check(t, frozen[0].WaitReady(deadline(t)))
-	frozen[0].settled("route-1")
+	for _, m := range all[firstLauncher+2:] {
+		m.Kill()
+	}
+	all, hosts = all[:firstLauncher+2], hosts[:firstLauncher+2]
+	eventually(t, "the two machines have all the workers", func() bool {
+		for _, n := range frozen[0].settled("route-1").Nodes {
+			if !slices.Contains(hosts, frozen[0].process(n.Worker).Host) {
+				return false
+			}
+		}
+		return true
+	})
 	sailing := frozen[0].client().Route("route-1").Sailing("morning")
 	must(sailing.Open(deadline(t), seats))
 	processes := frozen[0].processes("worker", "gateway")

@@ -30,3 +30,6 @@ One case was caught before, and is not now. The workers are on two machines, and
 No process can tell that run from TZ1's. The promise was always limited to fewer than three such machines.
 
 The simulator's shards had no clocks. Where launchers share machines, the shards are now on those too.
+Right shards then hid the removal of five guards. So these stories now put the shards on their wrong machines, and are otherwise as they were: *three nodes share a wrong clock*, *two nodes and a gateway share a wrong clock*,
+*three nodes on two wrong machines*, *the only clock leaps* and *the only two clocks leap*.
+So do `sim.TestAnIDThatWrongClocksRefuseIsTakenOnceTheyAreSet` and `sim.TestNoOtherRefusalOfAnIDIsExcused`, whose wrong clock the shards outvoted.

@@ -37,7 +37,7 @@ func (s *stage) gather(ahead time.Duration, nodes ...group.Node) *clock {
 // A majority of the nodes have one wrong clock, and answer their leader sooner than the rest.
 func threeNodesShareAWrongClock(s *stage) {
 	s.strictTime = true
-	s.gather(year, A, B, C)
+	s.putShardsOn(s.gather(year, A, B, C))
 	far := s.bar(peer, from(s.current[D], s.current[E]))
 	s.elect(A)
 	opened := s.ask(0, "s1", open)
@@ -50,6 +50,7 @@ func threeNodesShareAWrongClock(s *stage) {
 func twoNodesAndAGatewayShareAWrongClock(s *stage) {
 	s.strictTime = true
 	s.gateways[0].host.clock = s.gather(year, A, B)
+	s.putShardsOn(s.gatewayClock())
 	s.bar(peer, from(s.current[D], s.current[E]))
 	s.elect(A)
 	s.try(s.ask(0, "s1", open))
@@ -69,8 +70,7 @@ func twoWrongMachinesAndAGatewayOnOne(s *stage) {
 // A majority of the nodes are on two machines that are wrong alike, and answer sooner than the rest.
 func threeNodesOnTwoWrongMachines(s *stage) {
 	s.strictTime = true
-	s.gather(year, A, B)
-	s.gather(year, C)
+	s.putShardsOn(s.gather(year, A, B), s.gather(year, C))
 	far := s.bar(peer, from(s.current[D], s.current[E]))
 	s.elect(A)
 	s.ask(0, "s1", open)
@@ -82,6 +82,7 @@ func threeNodesOnTwoWrongMachines(s *stage) {
 func theOnlyClockLeaps(s *stage) {
 	s.strictTime = true
 	c := s.gather(0, A, B, C, D, E)
+	s.putShardsOn(c)
 	s.openSailing()
 	c.upset(s.now, 1, year)
 	s.ask(0, "s1", hold)
@@ -93,6 +94,7 @@ func theOnlyClockLeaps(s *stage) {
 func theOnlyTwoClocksLeap(s *stage) {
 	s.strictTime = true
 	clocks := []*clock{s.gather(0, A, B, C), s.gather(0, D, E)}
+	s.putShardsOn(clocks...)
 	s.openSailing()
 	for _, c := range clocks {
 		c.upset(s.now, 1, year)

@@ -28,10 +28,11 @@ func TestSeedsWithErrands(t *testing.T) {
 	}
 }
 
-// refuseByWrongClocks sets every worker's clock back by a year, so that an ID which has an hour to live seems to have too long.
+// refuseByWrongClocks sets the clock of every worker and shard back by a year, so that an ID which has an hour to live seems to have too long.
 func (s *stage) refuseByWrongClocks() (*operation, *clock) {
 	c := s.gather(-year, A, B, C, D, E)
 	s.gateways[0].host.clock = c
+	s.putShardsOn(c)
 	s.elect(A)
 	op := s.r.operation("s1", open)
 	op.Expires = genesis + time.Hour.Milliseconds()

@@ -296,12 +296,12 @@ var clockGuards = []guard{
 	{
 		name:    "on-too-few-machines-request-waits-for-shards-clocks",
 		test:    test{"internal/verify/sim", "TestTheShardsOutvoteTwoFrozenMachines"},
-		symptom: `UNSAFE: logged time: .* before it began`,
+		symptom: `the hold is stamped \S+ early`,
 	},
 	{
 		name:    "shards-outvote-nodes-on-few-machines",
 		test:    test{"internal/verify/sim", "TestTheShardsOutvoteTwoFrozenMachines"},
-		symptom: `UNSAFE: logged time: .* before it began`,
+		symptom: `the hold is stamped \S+ early`,
 	},
 	{
 		name:    "shards-end-doubt",
