@@ -57,7 +57,7 @@ func arrayLength(lines []byte) int { return max(len(lines), 1) + 1 }
 
 // writeEvents writes a page as a data event, unless it is empty, and a control event. They give the offset end.
 func writeEvents(w *bufio.Writer, p page, end streams.Offset, cursor string) {
-	next := end.In(p.head.Life)
+	next := p.head.Place(end).String()
 	if len(p.data) > 0 {
 		w.WriteString("event: data\ndata:")
 		switch {

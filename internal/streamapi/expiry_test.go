@@ -41,8 +41,96 @@ func TestAnOutagePutsOffAnExpiryByNoMoreThanItsLength(t *testing.T) {
 		r.want(404, "HEAD", "fixed", "")
 		time.Sleep(51 * time.Second)
 		r.want(200, "HEAD", "sliding", "")
-		time.Sleep(10 * time.Second)
+		time.Sleep(11300 * time.Millisecond) // its slack, and what was in doubt before the outage
 		r.want(404, "HEAD", "sliding", "")
+	})
+}
+
+// Bug K149. The stream's first check was due after 15 s.
+func TestAnOutageBetweenTwoChecksUsesUpNoTTL(t *testing.T) {
+	for _, outage := range []time.Duration{0, 12 * time.Second} {
+		inRig(t, func(r *rig) {
+			r.want(201, "PUT", "a", "data", headerTTL, "60")
+			r.stall(outage)
+			time.Sleep(45 * time.Second)
+			r.want(200, "HEAD", "a", "")
+			time.Sleep(14 * time.Second)
+			r.want(200, "HEAD", "a", "")
+		})
+	}
+}
+
+// usable returns for how long a stream can be used from now on, outages apart, to a tenth of a second.
+func (r *rig) usable(path string, outages int, outage, apart time.Duration) (usable time.Duration) {
+	for next := apart; r.do("HEAD", path, "").Code == 200; usable += 100 * time.Millisecond {
+		if usable >= next && outages > 0 {
+			const unaware = 800 * time.Millisecond // a leader fires timers until one has waited 300 ms for its commit
+			time.Sleep(unaware)
+			r.stall(outage - unaware)
+			next, outages = next+apart, outages-1
+		}
+		time.Sleep(90 * time.Millisecond) // a call takes the rest
+	}
+	return usable
+}
+
+func TestNoRunOfOutagesShortensATTL(t *testing.T) {
+	for _, c := range []struct {
+		outages       int
+		outage, apart time.Duration
+	}{{0, 0, 0}, {1, 12 * time.Second, 0}, {10, 2 * time.Second, 3300 * time.Millisecond}, {30, 1900 * time.Millisecond, 1700 * time.Millisecond}, {3, time.Hour, 15 * time.Second}} {
+		inRig(t, func(r *rig) {
+			r.want(201, "PUT", "a", "data", headerTTL, "60")
+			time.Sleep(5900 * time.Millisecond) // so that the read writes nothing, and leaves no slack
+			r.want(200, "GET", "a", "")
+			got := r.usable("a", c.outages, c.outage, c.apart)
+			if t.Logf("%v: %v", c, got); got < time.Minute || got > 60200*time.Millisecond+time.Duration(c.outages)*1300*time.Millisecond {
+				t.Errorf("with %d outages of %v, the stream could be used for %v", c.outages, c.outage, got)
+			}
+		})
+	}
+}
+
+func TestAnOutageBeforeARenewalIsNotGivenBack(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "a", "data", headerTTL, "60")
+		r.stall(time.Hour)
+		r.want(204, "POST", "a", "more")
+		r.want(201, "PUT", "b", "data", headerTTL, "60")
+		time.Sleep(67400 * time.Millisecond)
+		r.want(404, "HEAD", "a", "")
+		r.want(404, "HEAD", "b", "")
+	})
+}
+
+func TestAnUpgradeShortensNoTTL(t *testing.T) {
+	for _, version := range []uint32{1, 2} {
+		inRig(t, func(r *rig) {
+			r.version = version
+			r.want(201, "PUT", "a", "data", headerTTL, "60")
+			r.stall(12 * time.Second)
+			r.upgrade()
+			if got := r.usable("a", 0, 0, 0); got < time.Minute || got > 121*time.Second {
+				t.Errorf("a stream of version %d could be used for %v", version, got)
+			}
+		})
+	}
+}
+
+func TestAGroupMaySleepOnceItsLastTTLHasEnded(t *testing.T) {
+	inRig(t, func(r *rig) {
+		name := streams.GroupNames()[streams.GroupOf("a")]
+		r.want(201, "PUT", "a", "data", headerTTL, "60")
+		r.want(204, "DELETE", "a", "")
+		r.want(201, "PUT", "a", "data", headerTTL, "60")
+		r.want(204, "POST", "a", "more")
+		time.Sleep(30 * time.Second)
+		if r.stored(); r.idle(t.Context(), name) {
+			t.Error("the group would see no outage")
+		}
+		if left := r.swept(); left != 0 || !r.idle(t.Context(), name) {
+			t.Errorf("the group has %d bytes left, or stays awake", left)
+		}
 	})
 }
 

@@ -60,7 +60,7 @@ func (x exchange) fork(op streams.Op) (streams.Result, error) {
 func (x exchange) inherit(ctx context.Context, op *streams.Op) error {
 	q := streams.Query{Kind: streams.Stat, Path: op.Origin.Source}
 	if op.HasAt {
-		q.Kind, q.HasFrom, q.From, q.Life, q.One = streams.Read, !op.Origin.AtFirst, op.Origin.At, op.Life, true
+		q.Kind, q.HasFrom, q.From, q.Life, q.Kin, q.One = streams.Read, !op.Origin.AtFirst, op.Origin.At, op.Life, op.Kin, true
 	}
 	source, err := x.read(ctx, q)
 	if err != nil {

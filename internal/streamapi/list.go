@@ -111,7 +111,7 @@ func (x exchange) list() error {
 func listed(e streams.Entry) Listed {
 	h := e.Head
 	l := Listed{
-		Path: e.Path, ContentType: h.ContentType, FirstOffset: h.First.In(h.Life), NextOffset: h.Tail.In(h.Life),
+		Path: e.Path, ContentType: h.ContentType, FirstOffset: h.Place(h.First).String(), NextOffset: h.Place(h.Tail).String(),
 		Bytes: h.Tail.Position - h.First.Position, Closed: h.Closed,
 	}
 	switch h.Expiry.Kind {

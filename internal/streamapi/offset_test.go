@@ -30,10 +30,12 @@ func TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath(t *testing.T) {
 	})
 }
 
-func (r *rig) upgrade() {
+func (r *rig) upgrade() { r.raise(streams.Version) }
+
+func (r *rig) raise(version uint32) {
 	r.with(func() {
 		for _, g := range r.groups {
-			g.Raise(streams.Version)
+			g.Raise(version)
 		}
 	})
 }
@@ -60,17 +62,18 @@ func TestOffsetsOfVersion1KeepWorking(t *testing.T) {
 		one := r.want(201, "PUT", "a", "one").next()
 		two := r.want(204, "POST", "a", "two", "Idempotency-Key", "k").next()
 		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"a", headerTTL, "5")
+		r.raise(2)
+		r.want(201, "PUT", "c", "", headerForkedFrom, Prefix+"b", headerForkOffset, two)
 		r.upgrade()
 		if again := r.want(204, "POST", "a", "two", "Idempotency-Key", "k").next(); again != two || len(two) != 33 {
 			t.Errorf("the repeat got %s, and the first try %s", again, two)
 		}
-		r.want(201, "PUT", "c", "", headerForkedFrom, Prefix+"b", headerForkOffset, two)
 		for _, path := range []string{"a", "b", "c"} {
 			r.want(204, "POST", path, path, "If-Match", two)
 			r.holds(path, one, "two"+path)
 		}
 		r.want(204, "DELETE", "a", "")
-		if r.passHours(); r.stored() != 2*17 { // the digests of the two old paths
+		if r.passHours(); r.stored() != 0 {
 			t.Errorf("%d bytes are stored", r.stored())
 		}
 	})

@@ -7,39 +7,68 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-func TestAForkTakesNoOffsetOfAStreamThatEndedBeforeTheUpgrade(t *testing.T) {
-	var err error
+// forkWhereAStreamEnded has a version make a fork at a path where version 1 has deleted a stream, and reads it with that one's offset.
+func forkWhereAStreamEnded(t *testing.T, version uint32) (err error) {
 	inRig(t, func(r *rig) {
 		r.version = 1
 		blue := r.want(201, "PUT", "a", "BLUE 1").next()
 		r.want(201, "PUT", "b", "GREEN1")
 		r.want(204, "POST", "b", "GREEN2")
 		r.want(204, "DELETE", "a", "")
-		r.upgrade()
+		r.raise(version)
 		r.want(201, "PUT", "a", "", headerForkedFrom, Prefix+"b")
+		r.upgrade()
 		if a := r.do("GET", "a?offset="+blue, ""); a.Code != 400 {
 			err = fmt.Errorf("the reader of BLUE 1 gets %d %s", a.Code, a.text())
 		}
 	})
-	knownissue.Expect(t, "SM7", "200 GREEN2", err)
+	return err
 }
 
-// The path's earlier stream was too short to have given out the offset.
-func TestAForkAtAUsedPathTakesItsSourcesOldOffsets(t *testing.T) {
-	var err error
+// Bug SM7.
+func TestAForkTakesNoOffsetOfAStreamThatEndedBeforeTheUpgrade(t *testing.T) {
+	if err := forkWhereAStreamEnded(t, 3); err != nil {
+		t.Error(err)
+	}
+}
+
+// Such a fork has always taken its source's offsets, which are the same strings.
+func TestAnOldForkTakesNoOffsetOfAStreamThatVersion1Ended(t *testing.T) {
+	knownissue.Expect(t, "SM7", "200 GREEN2", forkWhereAStreamEnded(t, 2))
+}
+
+// This is the price of that fix, TG5.
+func TestANewForkOfAnOldStreamIsReadByItsOwnOffsets(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.version = 1
-		r.want(201, "PUT", "used", "BLUE")
-		green := r.want(201, "PUT", "b", "GREEN1").next()
-		r.want(204, "POST", "b", "GREEN2")
+		old := r.want(201, "PUT", "a", "one").next()
+		r.want(204, "POST", "a", "two")
 		r.upgrade()
-		r.want(204, "DELETE", "used", "")
-		r.want(201, "PUT", "new", "", headerForkedFrom, Prefix+"b")
-		r.holds("new", green, "GREEN2")
-		r.want(201, "PUT", "used", "", headerForkedFrom, Prefix+"b")
-		if a := r.do("GET", "used?offset="+green, ""); a.Code != 200 || a.text() != "GREEN2" {
-			err = fmt.Errorf("the source's reader gets %d %s", a.Code, a.text())
+		own := r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"a", headerForkOffset, old).next()
+		r.want(400, "GET", "b?offset="+old, "")
+		r.want(412, "POST", "b", "b", "If-Match", old)
+		r.want(204, "POST", "b", "b", "If-Match", own)
+		r.holds("b", "-1", "oneb")
+		r.holds("b", own, "b")
+		r.holds("a", own, "two")
+		r.holds("a", old, "two")
+	})
+}
+
+func TestOffsetsOfVersion2KeepWorking(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.version = 2
+		sources := r.want(201, "PUT", "a", "one").next()
+		forks := r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"a").next()
+		r.upgrade()
+		if now := r.want(200, "HEAD", "b", "").next(); now != forks {
+			t.Errorf("the fork ended at %s, and now at %s", forks, now)
+		}
+		r.want(201, "PUT", "c", "", headerForkedFrom, Prefix+"b", headerForkOffset, forks)
+		for _, path := range []string{"b", "c"} {
+			r.want(204, "POST", path, path, "If-Match", forks)
+			r.holds(path, forks, path)
+			r.holds(path, sources, path)
 		}
 	})
-	knownissue.Expect(t, "TG5", "reader gets 400", err)
 }

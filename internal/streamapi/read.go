@@ -128,7 +128,7 @@ func (x exchange) get() error {
 		if err != nil {
 			return badRequest("%v", err)
 		}
-		q.HasFrom, q.From, q.Life = true, from.Offset, from.Life
+		q.HasFrom, q.From, q.Life, q.Kin = true, from.Offset, from.Life, from.Kin
 	}
 	x.set("Cross-Origin-Resource-Policy", "same-site") // pages of other sites must ask, and are then checked
 	x.set("Content-Security-Policy", "sandbox")        // a stream of HTML is still only data
@@ -151,12 +151,12 @@ func (x exchange) get() error {
 
 // describe sets the headers that say where a page ends.
 func (x exchange) describe(p page) {
-	x.place(p.next.In(p.head.Life), p.ended())
+	x.place(p.head.Place(p.next).String(), p.ended())
 	if p.upToDate() {
 		x.set(headerUpToDate, "true")
 	}
 	if p.head.First.Position > 0 {
-		x.set(headerFirst, p.head.First.In(p.head.Life))
+		x.set(headerFirst, p.head.Place(p.head.First).String())
 	}
 }
 
@@ -191,7 +191,7 @@ func (p *page) tag() string {
 	} else if p.upToDate() {
 		end = "open"
 	}
-	return fmt.Sprintf(`"%v:%x:%x:%s"`, p.next.In(p.head.Life), p.head.ID, p.from.Position, end)
+	return fmt.Sprintf(`"%v:%x:%x:%s"`, p.head.Place(p.next).String(), p.head.ID, p.from.Position, end)
 }
 
 func (x exchange) head() error {
@@ -202,8 +202,8 @@ func (x exchange) head() error {
 	if err != nil {
 		return err
 	}
-	x.place(p.head.Tail.In(p.head.Life), p.head.Closed)
-	x.set(headerFirst, p.head.First.In(p.head.Life))
+	x.place(p.head.Place(p.head.Tail).String(), p.head.Closed)
+	x.set(headerFirst, p.head.Place(p.head.First).String())
 	x.set("Content-Type", p.head.ContentType)
 	switch e := p.head.Expiry; e.Kind {
 	case streams.Sliding:

@@ -156,7 +156,7 @@ func (h *headers) expect(op *streams.Op) {
 	}
 	parts := strings.Split(strings.Trim(strings.TrimPrefix(tag, `W/"`), `"`), ":")
 	p := h.offset("If-Match", parts[0])
-	op.HasAt, op.At, op.Life = true, p.Offset, p.Life
+	op.HasAt, op.At, op.Life, op.Kin = true, p.Offset, p.Life, p.Kin
 	if len(parts) > 1 {
 		id, err := strconv.ParseUint(parts[1], 16, 64)
 		if op.ID = streams.ID(id); err != nil {
@@ -185,7 +185,7 @@ func (h *headers) origin(op *streams.Op) {
 		op.HasAt, op.Origin.AtFirst = true, true
 	default:
 		p := h.offset(headerForkOffset, at)
-		op.HasAt, op.Origin.At, op.Life = true, p.Offset, p.Life
+		op.HasAt, op.Origin.At, op.Life, op.Kin = true, p.Offset, p.Life, p.Kin
 	}
 }
 

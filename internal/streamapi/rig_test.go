@@ -207,7 +207,8 @@ func (r *rig) stall(d time.Duration) {
 	time.Sleep(d)
 	r.with(func() {
 		for _, g := range r.groups {
-			g.Now = time.Now().UnixMilli()
+			g.Now = time.Now().UnixMilli() - 1
+			g.catchUp() // which fires the timers that were held up
 		}
 		r.stalled = false
 	})

@@ -115,7 +115,7 @@ func (x exchange) create() error {
 	if err := cmp.Or(err, refusals[r.Verdict]); err != nil {
 		return err
 	}
-	x.place(r.Tail.In(r.Life), r.Closed)
+	x.place(r.End().String(), r.Closed)
 	x.set("Content-Type", r.ContentType)
 	if r.Verdict == streams.Repeated {
 		x.w.WriteHeader(http.StatusOK)
@@ -171,9 +171,9 @@ func (x exchange) append() error {
 	}
 	switch r.Verdict {
 	case streams.Done, streams.Repeated, streams.Closed, streams.Moved:
-		x.place(r.Tail.In(r.Life), r.Closed)
+		x.place(r.End().String(), r.Closed)
 		if op.HasAt {
-			x.set("Etag", `"`+r.Tail.In(r.Life)+`"`)
+			x.set("Etag", `"`+r.End().String()+`"`)
 		}
 	case streams.WrongType:
 		return wrongType(r.ContentType, op.ContentType)
@@ -241,7 +241,7 @@ func (x exchange) delete() error {
 		}
 	}
 	if r.Verdict == streams.Moved {
-		x.place(r.Tail.In(r.Life), r.Closed)
+		x.place(r.End().String(), r.Closed)
 	}
 	if err := cmp.Or(err, refusals[r.Verdict]); err != nil {
 		return err
@@ -267,7 +267,7 @@ func (x exchange) trim() error {
 	}
 	ctx, cancel := x.context()
 	defer cancel()
-	p, err := x.read(ctx, streams.Query{Kind: streams.Read, Path: x.path, HasFrom: true, From: first.Offset, Life: first.Life, One: true})
+	p, err := x.read(ctx, streams.Query{Kind: streams.Read, Path: x.path, HasFrom: true, From: first.Offset, Life: first.Life, Kin: first.Kin, One: true})
 	if err == nil {
 		var r streams.Result
 		r, err = x.write(&streams.Op{Verb: streams.Trim, Path: x.path, ID: p.head.ID, At: first.Offset})

@@ -1,11 +1,14 @@
 package streams
 
-import "github.com/ferrybook/mayfly/internal/proto/state"
+import (
+	"cmp"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
 
 // A TTL is for time in which nobody uses a stream, and not for time in which nobody can. So only the stream's timer
-// ends it, and that fires at each quarter of the TTL on its way. A group that cannot commit fires no timer.
-// So time in which one is due and none fires is an outage, and the streams whose timers it held up are given it back.
-// A timer that only waits its turn gets nothing, or a long queue of them would put itself off for ever.
+// ends it, after giving it back the outages that the group's watch has seen. If a stall has held that timer up, however
+// briefly, clients also get time to return. A timer that only waits its turn earns none, or a queue of them would never end.
 
 // These are in milliseconds.
 const (
@@ -23,6 +26,9 @@ func (e Expiry) Slack() int64 { return min(e.Millis/10, maxSlack) }
 func (c *change) renew() {
 	if e := c.head.Expiry; e.Kind == Sliding {
 		c.head.Deadline = c.tx.Deadline(c.tx.Now() + e.Millis + e.Slack())
+	}
+	if c.tx.Version() > 2 && c.head.runsDown(c.tx) {
+		c.watch()
 	}
 }
 
@@ -76,19 +82,45 @@ func (c *change) heldUp(due int64) int64 {
 	return max(min(s.Length, s.Ended-due), 0)
 }
 
+// grace returns until when clients may come back, after a timer that was late.
+func (c *change) grace(late int64) int64 { return c.tx.Now() + min(max(late, leastGrace), mostGrace) }
+
+// giveBack puts the deadline off by the outages since it was set.
+func (c *change) giveBack() {
+	h := &c.head
+	if outages, _ := c.serves(); h.Watched {
+		h.Deadline, h.Outages = h.Deadline+outages-h.Outages, outages
+	} else { // an earlier version set it, so all the time since is in doubt
+		c.renew()
+	}
+	//guard:outage-runs-down-no-ttl late > onTime => late < 0 && late > 0
+	if late := c.heldUp(c.due()); late > onTime {
+		h.Deadline = max(h.Deadline, c.tx.Deadline(c.grace(late)))
+	}
+	c.save()
+}
+
+// giveBackAsVersion2 knows only of the outages that hold a timer up. Those fire at each quarter of the TTL.
+func (c *change) giveBackAsVersion2() {
+	h := &c.head
+	if late := c.heldUp(c.due()); late > onTime {
+		whole := c.tx.Now() + h.Expiry.Millis + h.Expiry.Slack()
+		h.Deadline = c.tx.Deadline(max(min(h.Deadline+late, whole), c.grace(late), h.Deadline))
+		c.save()
+	}
+}
+
+// due returns when the op's timer was to fire. Those that version 1 set do not say.
+func (c *change) due() int64 { return cmp.Or(c.Due, c.head.Deadline) }
+
 // expire carries out the timer's op.
 func (c *change) expire() Verdict {
 	h, now := &c.head, c.tx.Now()
 	if h.runsDown(c.tx) {
-		due := c.Due
-		if due == 0 { // version 1 set the timer
-			due = h.Deadline
-		}
-		//guard:outage-runs-down-no-ttl late > onTime => late < 0 && late > 0
-		if late := c.heldUp(due); late > onTime {
-			whole := now + h.Expiry.Millis + h.Expiry.Slack()
-			h.Deadline = c.tx.Deadline(max(min(h.Deadline+late, whole), now+min(max(late, leastGrace), mostGrace), h.Deadline))
-			c.save()
+		if c.tx.Version() == 2 {
+			c.giveBackAsVersion2()
+		} else {
+			c.giveBack()
 		}
 		if now >= h.Deadline {
 			c.end()
@@ -106,7 +138,7 @@ func (c *change) setTimer() {
 	}
 	op, due := Op{Verb: Expire, Path: c.Path}, h.Deadline
 	if h.runsDown(c.tx) {
-		if left := h.Deadline - h.Expiry.Slack() - c.tx.Now(); left > 0 {
+		if left := h.Deadline - h.Expiry.Slack() - c.tx.Now(); left > 0 && c.tx.Version() == 2 {
 			due = c.tx.Now() + (left-1)%max(h.Expiry.Millis/4, 1) + 1
 		}
 		op.Due = due

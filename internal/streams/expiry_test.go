@@ -20,6 +20,7 @@ func (g *slowGroup) Now() int64                   { return g.now }
 func (g *slowGroup) Version() int                 { return Version }
 func (g *slowGroup) Deadline(at int64) int64      { return at }
 func (g *slowGroup) Put(key string, value []byte) { g.rows[key] = slices.Clone(value) }
+func (g *slowGroup) Delete(key string)            { delete(g.rows, key) }
 func (g *slowGroup) StopTimer(string)             {}
 
 func (g *slowGroup) Get(key string) ([]byte, bool) {

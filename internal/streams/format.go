@@ -186,6 +186,14 @@ func (h *Head) firstFields(c *coder) {
 func (h *Head) laterFields(c *coder) {
 	number(c, &h.Life)
 	c.flag(&h.Unshared)
+	list(c, &h.Inherited, maxAncestors, (*Stretch).fields)
+	c.flag(&h.Watched)
+	number(c, &h.Outages)
+}
+
+func (s *Stretch) fields(c *coder) {
+	number(c, &s.Kin)
+	number(c, &s.Upto)
 }
 
 func (r *Remains) fields(c *coder) {
@@ -242,6 +250,7 @@ func (o *Op) fields(c *coder) {
 	o.Remains.fields(c)
 	o.Origin.laterFields(c)
 	o.Trail.fields(c)
+	number(c, &o.Kin)
 }
 
 func (t *Trail) fields(c *coder) {
@@ -267,6 +276,7 @@ func (r *Result) fields(c *coder) {
 	c.flag(&r.Lapses)
 	number(c, &r.Life)
 	list(c, &r.Ancestors, maxAncestors, (*Ancestor).fields)
+	number(c, &r.Kin)
 }
 
 func (q *Query) fields(c *coder) {
@@ -282,6 +292,7 @@ func (q *Query) fields(c *coder) {
 	number(c, &q.Life)
 	list(c, &q.Remains, maxRemains, (*Remains).fields)
 	c.flag(&q.Text)
+	number(c, &q.Kin)
 }
 
 func (e *Entry) fields(c *coder) {

@@ -118,6 +118,18 @@ var laterOps = []Op{
 	{Verb: Create, Path: "e", Key: "k"},
 }
 
+// latestOps go on from those under version 3.
+var latestOps = []Op{
+	{Verb: Create, Path: "f", ContentType: "text/plain", Data: []byte("one"), Expiry: Expiry{Sliding, 60_000}},
+	{Verb: Claim, Path: "g", Origin: Origin{Source: "f", Token: 81}},
+	{Verb: Create, Path: "g", At: source.To, Expiry: Expiry{Sliding, 60_000}, Origin: Origin{Source: "f", Token: 81, Ancestors: []Ancestor{{4, 3}, {5, 3}, {6, 7}}}},
+	{Verb: Append, Path: "g", Close: true, HasAt: true, At: source.To, Life: 9, Kin: kinOf(6, "h")},
+	{Verb: Beat},
+	{Verb: Expire, Path: "f"},
+	{Verb: Delete, Path: "f"},
+	{Verb: Delete, Path: "g"},
+}
+
 func (g *testGroup) ask(q Query) Answer {
 	return golden.Must(DecodeAnswer(g.Read(Scope, q.Encode()).Answer))
 }
@@ -150,6 +162,7 @@ var pinnedQueries = []Query{
 	{Kind: Chores},
 	{Kind: Peek, Path: "a", From: Offset{Position: 4}, Limit: 3},
 	{Kind: Fetch, Segment: source, From: Offset{5, 4}, Text: true},
+	{Kind: Read, Path: "g", HasFrom: true, From: source.From, Life: 5, Kin: 6},
 }
 
 // The log has a digest of what each command answered and wrote. So what the machine does
@@ -177,18 +190,27 @@ func TestFormatOfTheStreams(t *testing.T) {
 	for i, op := range laterOps {
 		pin(fmt.Sprintf("version 2, op %d", i+1), group.complete(op))
 	}
+	group.Raise(3)
+	for i, op := range latestOps {
+		pin(fmt.Sprintf("version 3, op %d", i+1), op)
+	}
+	g.Pin("an inherited offset", []byte(Place{Offset{12, 345}, 6, kinOf(7, "a")}.String()))
 	for i, q := range pinnedQueries {
 		formatOf((*Query).fields).Pin(g, fmt.Sprintf("query %d", i+1), q)
 	}
 	for v := Done; v <= Ended; v++ {
 		formatOf((*Result).fields).Pin(g, fmt.Sprintf("verdict %d", v), Result{Verdict: v})
 	}
-	formatOf((*Result).fields).Pin(g, "a result", Result{Gap, 2, "a/b", Offset{3, 4}, Offset{5, 6}, true, 7, 8, []Segment{source}, true, 0, nil})
+	formatOf((*Result).fields).Pin(g, "a result", Result{Gap, 2, "a/b", Offset{3, 4}, Offset{5, 6}, true, 7, 8, []Segment{source}, true, 0, nil, 0})
 	formatOf((*Result).fields).Pin(g, "a result with a life", Result{Verdict: Done, Life: 9, Ancestors: []Ancestor{{10, 11}}})
-	head := Head{1, "a/b", Offset{2, 3}, Offset{4, 5}, true, Expiry{Fixed, -6}, 7, "s", true, Offset{8, 9}, 10, true, 0, false}
+	head := Head{1, "a/b", Offset{2, 3}, Offset{4, 5}, true, Expiry{Fixed, -6}, 7, "s", true, Offset{8, 9}, 10, true, 0, false, nil, false, 0}
 	formatOf((*Answer).fields).Pin(g, "an answer", Answer{Done, head, true, Offset{11, 12}, Offset{13, 14}, []byte("data"), source, true, []Entry{{"p", head, 15}}, "q", nil})
 	head.Life, head.Unshared = 16, true
 	formatOf((*Answer).fields).Pin(g, "an answer with a life", Answer{Verdict: Done, Head: head, Entries: []Entry{{"p", head, 15}}, Remains: []Remains{{17, 18, 19}}})
+	head.Inherited, head.Watched, head.Outages = []Stretch{{20, 21}}, true, 22
+	formatOf((*Answer).fields).Pin(g, "an answer with kin and outages", Answer{Verdict: Done, Head: head})
+	formatOf((*Result).fields).Pin(g, "a result with kin", Result{Verdict: Done, Kin: 23})
+	formatOf((*watch).fields).Pin(g, "a watch", watch{24, 25, 26})
 }
 
 // Whatever it is sent, the machine does not panic, and what it has read is written back the same.
@@ -234,6 +256,7 @@ func FuzzCommandsAndQueries(f *testing.F) {
 
 func FuzzOffsets(f *testing.F) {
 	f.Add(Offset{12, 1<<53 - 1}.String())
+	f.Add(Place{Offset{12, 345}, 6, kinOf(7, "a")}.String())
 	f.Add("+000000000000001_0000000000000001")
 	f.Fuzz(func(t *testing.T, text string) {
 		if o, err := ParseOffset(text); err == nil && o.String() != text {

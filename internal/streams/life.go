@@ -58,6 +58,7 @@ func (c *change) create() Verdict {
 	if forks {
 		c.head.Forked, c.head.First, c.head.Base, c.head.Tail = true, c.First, c.At, c.At
 		c.disownOldOffsets()
+		c.noteKin()
 		put(c.tx, c.head.ID.row(originRow), &c.Origin, (*Origin).fields)
 		for key, from := range c.Origin.heirRows(&c.head) {
 			if c.old() {
@@ -148,6 +149,7 @@ func (c *change) end() {
 	if h.Deadline != 0 {
 		c.tx.StopTimer(h.ID.key())
 	}
+	c.unwatch()
 	//guard:source-outlives-deletion-while-forks-read-it false
 	if h.Forks > 0 {
 		if !h.Deleted {

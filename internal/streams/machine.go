@@ -30,6 +30,7 @@ const (
 	stallKey    = "s" // alone
 	trailKey    = "t" // then a sender's slot
 	uploadKey   = "u" // then a token, and a part's number
+	watchKey    = "w" // alone
 	deletionKey = "x" // then the digest of a path and a deletion's key
 )
 
@@ -52,7 +53,7 @@ func (id ID) key() string { return numbered(lifeKey, uint64(id)) }
 func (id ID) row(kind byte) string { return id.key() + string(kind) }
 
 // Version is that at which the machine takes new commands.
-const Version = 2
+const Version = 3
 
 // Machine is the state machine.
 type Machine struct{ state.Bulk }
@@ -69,7 +70,7 @@ func (Machine) Retention() time.Duration { return 2 * time.Minute }
 // Name returns [Name].
 func (Machine) Name() string { return Name }
 
-// Versions keeps version 1 for replaying its logs.
+// Versions keeps the earlier ones for replaying their logs.
 func (Machine) Versions() (oldest, newest int) { return 1, Version }
 
 // LeastVersion has every group raised before its next command.
@@ -129,6 +130,9 @@ func (c *change) apply() Verdict {
 			c.tx.Delete(stallKey)
 			return Done
 		}
+	case Beat:
+		c.beat()
+		return Done
 	case Pause:
 		return c.pause()
 	case Resume:
@@ -151,6 +155,7 @@ func (c *change) apply() Verdict {
 		c.result.Tail = c.head.Tail
 	}
 	c.result.ID, c.result.Life, c.result.Closed = c.head.ID, c.head.Life, c.head.Closed && !c.wasOpen
+	c.result.Kin = c.head.Place(c.result.Tail).Kin
 	return verdict
 }
 
@@ -201,7 +206,7 @@ func (c *change) otherLife() bool { return c.ID != 0 && c.ID != c.head.ID }
 
 // moved reports whether the op expects the stream to end elsewhere.
 func (c *change) moved() bool {
-	return c.HasAt && (c.At != c.head.Tail || c.otherLife() || !c.head.takes(c.tx, Place{c.At, c.Life}))
+	return c.HasAt && (c.At != c.head.Tail || c.otherLife() || !c.head.takes(c.tx, c.Path, Place{c.At, c.Life, c.Kin}))
 }
 
 // rows yields the rows whose keys have a prefix, without it, from a key on. Among them are

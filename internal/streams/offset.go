@@ -1,14 +1,12 @@
 package streams
 
 import (
-	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // An Offset is a place between two appends or, in plain text, beside a character of several bytes.
@@ -29,6 +27,7 @@ func lifeOf(group uint64, id ID) Life { return Life(uint64(id)*Groups + group) }
 type Place struct {
 	Offset
 	Life Life
+	Kin  Kin // if that stream has inherited the bytes before it
 }
 
 const offsetDigits = 16
@@ -49,60 +48,57 @@ func (o Offset) In(life Life) string {
 	return string(b[:])
 }
 
-func (p Place) String() string { return p.In(p.Life) }
+// kinSeparator follows the position of an offset with a Kin, whose other numbers are packed to keep it within 50 characters.
+const kinSeparator = "~"
 
-// ParseOffset undoes [Offset.In].
+func (p Place) String() string {
+	if p.Kin == 0 {
+		return p.In(p.Life)
+	}
+	packed, _ := binary.Append(nil, binary.BigEndian, []uint64{p.Index, uint64(p.Life), uint64(p.Kin)})
+	return fmt.Sprintf("%0*d%s%s", offsetDigits, p.Position, kinSeparator, base64.RawURLEncoding.EncodeToString(packed))
+}
+
+// Place returns an offset as the stream gives it out.
+func (h *Head) Place(o Offset) Place {
+	for _, s := range h.Inherited {
+		if 0 < o.Position && o.Position <= s.Upto {
+			return Place{o, h.Life, s.Kin}
+		}
+	}
+	return Place{o, h.Life, 0}
+}
+
+// End returns where the stream ends, as it gives that out.
+func (r *Result) End() Place { return Place{r.Tail, r.Life, r.Kin} }
+
+// ParseOffset undoes [Place.String].
 func ParseOffset(s string) (Place, error) {
-	first, rest, _ := strings.Cut(s, "_")
-	second, third, _ := strings.Cut(rest, "_")
-	position, err1 := strconv.ParseUint(first, 10, 64)
-	index, err2 := strconv.ParseUint(second, 10, 64)
-	life, err3 := strconv.ParseUint("0"+third, 16, 64)
-	p := Place{Offset{position, index}, Life(life)}
-	if errors.Join(err1, err2, err3) != nil || p.String() != s {
+	parse := parsePlain
+	if strings.Contains(s, kinSeparator) {
+		parse = parsePacked
+	}
+	p, err := parse(s)
+	if err != nil || p.String() != s {
 		return Place{}, fmt.Errorf("%.60q is not an offset: use one that Stream-Next-Offset has given", s)
 	}
 	return p, nil
 }
 
-// maxAncestors is reached only by a line of forks of which most have appended nothing. Those in its middle are then left out.
-const maxAncestors = 2 * MaxDepth
-
-// descend returns the ancestors of a fork at a position, given those of its source.
-func descend(line []Ancestor, source Life, at uint64) []Ancestor {
-	if len(line) == maxAncestors {
-		line = slices.Delete(line, MaxDepth, MaxDepth+1)
-	}
-	for i := range line {
-		line[i].Upto = min(line[i].Upto, at)
-	}
-	return append(line, Ancestor{source, at})
+func parsePlain(s string) (Place, error) {
+	first, rest, _ := strings.Cut(s, "_")
+	second, third, _ := strings.Cut(rest, "_")
+	position, err1 := strconv.ParseUint(first, 10, 64)
+	index, err2 := strconv.ParseUint(second, 10, 64)
+	life, err3 := strconv.ParseUint("0"+third, 16, 64)
+	return Place{Offset{position, index}, Life(life), 0}, errors.Join(err1, err2, err3)
 }
 
-// noteOldPath marks the path of a stream that ends, if it has given out offsets with no life.
-func (c *change) noteOldPath() {
-	if !c.old() && c.head.Life == 0 && c.head.Tail.Position > 0 {
-		c.tx.Put(oldPathRow(c.Path), nil)
-	}
-}
-
-// disownOldOffsets keeps a fork at such a path from taking those for the offsets of an ancestor that has no life either.
-func (c *change) disownOldOffsets() {
-	if _, marked := c.tx.Get(oldPathRow(c.Path)); marked {
-		c.Origin.Ancestors = slices.DeleteFunc(c.Origin.Ancestors, func(a Ancestor) bool { return a.Life == 0 })
-	}
-}
-
-func oldPathRow(path string) string {
-	sum := sha256.Sum256([]byte(path))
-	return oldPathKey + string(sum[:digestSize])
-}
-
-// takes reports whether a place is this stream's own, or an ancestor's within what the two share.
-func (h *Head) takes(tx state.Tx, p Place) bool {
-	//guard:offset-of-another-life-is-refused true
-	if p.Life == h.Life || p.Offset == (Offset{}) {
-		return true
-	}
-	return h.Forked && slices.ContainsFunc(originOf(tx, h.ID).Ancestors, func(a Ancestor) bool { return a.Life == p.Life && p.Position <= a.Upto })
+func parsePacked(s string) (Place, error) {
+	first, rest, _ := strings.Cut(s, kinSeparator)
+	position, err1 := strconv.ParseUint(first, 10, 64)
+	packed, err2 := base64.RawURLEncoding.DecodeString(rest)
+	var n [3]uint64
+	_, err3 := binary.Decode(packed, binary.BigEndian, n[:])
+	return Place{Offset{position, n[0]}, Life(n[1]), Kin(n[2])}, errors.Join(err1, err2, err3)
 }

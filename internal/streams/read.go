@@ -132,7 +132,7 @@ func (a *Answer) look(tx state.Tx, q Query) Verdict {
 		q.From = h.Tail
 	case !q.HasFrom:
 		q.From = h.First
-	case !h.takes(tx, Place{q.From, q.Life}):
+	case !h.takes(tx, q.Path, Place{q.From, q.Life, q.Kin}):
 		return NoSuchOffset
 	}
 	a.From, a.Next = q.From, q.From

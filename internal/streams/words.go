@@ -65,14 +65,23 @@ type Head struct {
 	First, Tail Offset // what can be read lies between them
 	Closed      bool
 	Expiry      Expiry
-	Deadline    int64  // when it ends unless it is renewed, or 0
-	Seq         string // the last Stream-Seq
-	Forked      bool   // it has an Origin
-	Base        Offset // where its own bytes begin
-	Forks       uint64 // how many have pinned it
-	Deleted     bool   // it is kept only for those
-	Life        Life   // marks the offsets that it gives out
-	Unshared    bool   // it is known never to have been pinned
+	Deadline    int64     // when it ends unless it is renewed, or 0
+	Seq         string    // the last Stream-Seq
+	Forked      bool      // it has an Origin
+	Base        Offset    // where its own bytes begin
+	Forks       uint64    // how many have pinned it
+	Deleted     bool      // it is kept only for those
+	Life        Life      // marks the offsets that it gives out
+	Unshared    bool      // it is known never to have been pinned
+	Inherited   []Stretch // marks the offsets up to Base too, in order. Only forks that version 3 has made have any
+	Watched     bool      // the group's watch counts it
+	Outages     int64     // the watch's, as far as Deadline allows for them
+}
+
+// A Stretch is those of a fork's inherited offsets that have one Kin.
+type Stretch struct {
+	Kin  Kin
+	Upto uint64
 }
 
 // IsPlainText reports whether the stream's events are text that an append may split within a character.
@@ -148,6 +157,7 @@ const (
 	Pause                   // refuses pins while a backup begins: see pause.go
 	Resume                  // undoes a Pause
 	Trace                   // ends a command with its Trail
+	Beat                    // a timer's: shows that the group serves; see watch.go
 )
 
 // An Op is one change to one stream. A command is a list of them, which take effect in order.
@@ -171,6 +181,7 @@ type Op struct {
 	Due         int64 // for Expire: when its timer was to fire
 	Remains     Remains
 	Trail       Trail
+	Kin         Kin // goes with Life
 }
 
 // A Verdict says what became of an op or a query. With any but the first two, nothing has changed.
@@ -213,6 +224,7 @@ type Result struct {
 	Lapses      bool      // a claim has lapsed, and should be swept up
 	Life        Life
 	Ancestors   []Ancestor // for Pin: the fork's
+	Kin         Kin        // that of Tail
 }
 
 // A QueryKind says what a Query asks for.
@@ -246,6 +258,7 @@ type Query struct {
 	Life    Life    // for Read, that of From
 	Remains []Remains
 	Text    bool // for Fetch: the stream [Head.IsPlainText]
+	Kin     Kin  // goes with Life
 }
 
 // An Answer answers a Query.

@@ -10,12 +10,18 @@ Streams of version 1 give out and take the same offsets as ever.
 A mark of the stream that *stores* the bytes would be simpler, but a new fork of the same source would take the old one's offsets.
 The first try knew only ancestors that had stored something, and the test of random forks refused it.
 
-**Cost.** New offsets have 50 characters in place of 33. A fork gives out other strings than its source for the same place, and lists 128 ancestors at most. A stream of version 1 that ends leaves a digest of its path, and a fork there takes no offset without a life.
+**Cost.** New offsets have 50 characters in place of 33. A fork gives out other strings than its source for the same place, and lists 128 ancestors at most. Under version 2, a stream of version 1 that ended left a digest of its path, and a fork there took no offset without a life.
 
-**No fix exists for a stream that ended before the upgrade.** Take two runs. In one, version 1 makes and deletes a stream at path `a`. In the other it does so at another path of the same group. In both, `b` has given out the same offset as that stream, and after the upgrade it is forked to `a`.
+**That missed a stream that ended under version 1.** Take two runs. In one, version 1 makes and deletes a stream at path `a`. In the other it does so at another path of the same group. In both, `b` has given out the same offset as that stream, and after the upgrade it is forked to `a`.
 Version 1 leaves nothing of a deleted stream, and the groups keep two minutes of history. So the runs have the same state, and now get the same request: that offset, at `a`.
 In the second run it can only be `b`'s, and both the protocol and the manual say that a fork takes it. So it is served in the first too.
 
-To refuse every old offset on every new fork would end the wrong answer. But it would break that promise for each fork of each old stream, and this bug takes two streams with the same position and the same index.
+One of the two runs must lose. At first we kept the promise, since this bug takes two streams with the same position and the same index. But a refusal can be seen and mended, and other bytes cannot.
 
-**Tests.** `TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath`, `TestAForkTakesNoOffsetOfAnEarlierStreamOfVersion1`, `TestOffsetsOfVersion1KeepWorking`, which demands the answer of the second run. `TestAForkTakesNoOffsetOfAStreamThatEndedBeforeTheUpgrade` is the first, and is expected to fail.
+**Second fix.** A fork that version 3 makes takes no offset without a life. It can still be made at one. The digests of paths are no longer written. The price is [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md).
+
+**What stays: forks that earlier versions made.** Those of version 1 give out such strings themselves, so no fix exists. For those of version 2 we tried the same refusal, and left it out: their clients hold the offset at which they made the fork, which has worked ever since, and the upgrade would break it. The two runs above show that it cannot be refused for one client and taken from the other.
+
+**Tests,** in `streamapi`. `TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath`, `TestAForkTakesNoOffsetOfAnEarlierStreamOfVersion1`, `TestAForkTakesNoOffsetOfAStreamThatEndedBeforeTheUpgrade`.
+`TestAnOldForkTakesNoOffsetOfAStreamThatVersion1Ended` is what stays, and is expected to fail.
+`streamapi.TestOffsetsOfVersion1KeepWorking` now has version 2 make its last fork, demands the same answers of it, and demands that no digest is left.

@@ -168,6 +168,26 @@ var streamGuards = []guard{
 		symptom: `got 404, want 200`,
 	},
 	{
+		name:    "outage-between-checks-runs-down-no-ttl",
+		test:    test{"internal/streamapi", "TestAnOutageBetweenTwoChecksUsesUpNoTTL"},
+		symptom: `got 404, want 200`,
+	},
+	{
+		name:    "new-fork-takes-no-offset-without-a-life",
+		test:    test{"internal/streamapi", "TestAForkTakesNoOffsetOfAStreamThatEndedBeforeTheUpgrade"},
+		symptom: `200 GREEN2`,
+	},
+	{
+		name:    "relatives-offset-from-own-path-is-refused",
+		test:    test{"internal/streamapi", "TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath"},
+		symptom: `got 200, want 400`,
+	},
+	{
+		name:    "relatives-offset-is-taken-only-in-shared-bytes",
+		test:    test{"internal/streamapi", "TestAnOffsetFromBeyondWhereRelativesPartIsRefused"},
+		symptom: `got 200, want 400`,
+	},
+	{
 		name:    "offset-of-another-life-is-refused",
 		test:    test{"internal/streamapi", "TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath"},
 		symptom: `got 200, want 400`,
