@@ -3,6 +3,9 @@ package e2e
 import (
 	"errors"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"syscall"
@@ -166,6 +169,54 @@ func TestADeletionThatNamesItsRouteSparesTheNext(t *testing.T) {
 	c.seatIsFree("route-1")
 	check(t, c.admin("DELETE", path, nil, nil))
 	c.seatIsTaken("route-1")
+}
+
+// A proxy holds the command's DELETE up, while the name is given to a new route.
+func TestTheCommandNeverDeletesALaterRoute(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	port := httputil.NewSingleHostReverseProxy(must(url.Parse(c.AdminURL())))
+	held, release := make(chan struct{}), make(chan struct{})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete {
+			held <- struct{}{}
+			<-release
+		}
+		port.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	for _, story := range []struct {
+		route         string
+		deletedBefore bool
+	}{{"route-1", false}, {"route-1", true}, {"never-made", false}} {
+		path := "/v1/routes/" + story.route
+		if story.deletedBefore {
+			check(t, c.admin("DELETE", path, nil, nil))
+			eventually(t, "no keeper speaks of it", func() bool { return c.admin("GET", path, nil, nil) != nil })
+		}
+		ended := make(chan error)
+		go func() {
+			_, err := command(t, nil, "delete", story.route, "--yes", "--admin", proxy.Listener.Addr().String())
+			ended <- err
+		}()
+		select {
+		case err := <-ended:
+			if err == nil || story.route != "never-made" {
+				t.Fatalf("%+v: the command has sent no DELETE: %v", story, err)
+			}
+			continue
+		case <-held:
+		}
+		c.admin("DELETE", path, nil, nil)
+		check(t, c.admin("PUT", path, nil, nil))
+		c.seatIsFree(story.route)
+		release <- struct{}{}
+		check(t, <-ended)
+		if err := c.admin("GET", path, nil, nil); err != nil {
+			t.Fatalf("%+v: the next route is gone: %v", story, err)
+		}
+		c.seatIsTaken(story.route)
+	}
 }
 
 func TestBadDeletionsChangeNothing(t *testing.T) {

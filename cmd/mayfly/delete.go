@@ -35,13 +35,8 @@ MAYFLY_ADMIN_TOKEN.`,
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 			defer cancel()
-			// With the route's ID, a call that is held up spares the next route of the name.
-			path := "/v1/routes/" + url.PathEscape(route)
-			var present admin.Route
-			err := port.call(ctx, http.MethodGet, path, nil, &present)
-			if problem, ok := errors.AsType[*httpjson.Problem](err); err == nil {
-				path += "?id=" + present.ID
-			} else if !ok || problem.Status != http.StatusNotFound { // then it may be in the middle of its deletion
+			path, err := port.findLife(ctx, route)
+			if err != nil {
 				return err
 			}
 			if err := port.call(ctx, http.MethodDelete, path, nil, nil); err != nil {
@@ -56,4 +51,19 @@ MAYFLY_ADMIN_TOKEN.`,
 	// sure of the name. See journal/decisions/catalog.md.
 	cmd.Flags().BoolVar(&yes, "yes", false, "delete it for good")
 	return cmd
+}
+
+// findLife returns the address of the route that has a name, or else of the last that had it, which may be in the middle
+// of its deletion. A call to that address spares the next route of the name, however long it is held up.
+func (p *adminPort) findLife(ctx context.Context, name string) (path string, _ error) {
+	var present admin.Route
+	err := p.call(ctx, http.MethodGet, "/v1/routes/"+url.PathEscape(name), nil, &present)
+	problem, refused := errors.AsType[*httpjson.Problem](err)
+	switch {
+	case !refused || problem.Code != "no_such_route":
+		return admin.LifePath(name, present.ID), err
+	case problem.Instance == "":
+		return "", fmt.Errorf("there has never been a route %.80q", name)
+	}
+	return problem.Instance, nil
 }

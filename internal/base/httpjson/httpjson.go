@@ -36,6 +36,8 @@ type Problem struct {
 	Status int    `json:"status"`
 	Code   string `json:"code"`
 	Detail string `json:"detail,omitempty"`
+	// Instance is the address of the very thing that the problem is about, where the call has not named that.
+	Instance string `json:"instance,omitempty"`
 }
 
 func (p *Problem) Error() string {
@@ -47,13 +49,19 @@ func (p *Problem) Error() string {
 
 // Refuse answers with a problem document.
 func Refuse(w http.ResponseWriter, status int, code, detail string) {
+	Problem{Status: status, Code: code, Detail: detail}.Send(w)
+}
+
+// Send answers with the problem, under the title of its status.
+func (p Problem) Send(w http.ResponseWriter) {
+	p.Title = http.StatusText(p.Status)
 	w.Header().Set("Content-Type", "application/problem+json")
-	switch status {
+	switch p.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		w.Header().Set("Retry-After", "1")
 	}
-	w.WriteHeader(status)
-	json.NewEncoder(w).Encode(Problem{http.StatusText(status), status, code, detail})
+	w.WriteHeader(p.Status)
+	json.NewEncoder(w).Encode(p)
 }
 
 // Answer answers with v as JSON.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"sync"
@@ -156,12 +157,19 @@ func unstaffed(g group.Group) Route {
 	return r
 }
 
+// LifePath returns the address at which a DELETE ends only the route with an ID, however late it comes.
+func LifePath(name, id string) string { return "/v1/routes/" + url.PathEscape(name) + "?id=" + id }
+
 func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("route")
 	asked := s.doubtsSoon(r.Context())
 	switch route, err := s.findRoute(r.Context(), name); {
 	case errors.Is(err, catalog.ErrNotFound):
-		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("there is no route %.80q", name))
+		missing := httpjson.Problem{Status: http.StatusNotFound, Code: "no_such_route", Detail: fmt.Sprintf("there is no route %.80q", name)}
+		if last, found := s.Catalog().Latest(name); found {
+			missing.Instance = LifePath(name, last.ID.String())
+		}
+		missing.Send(w)
 	case err != nil:
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 	default:
