@@ -232,6 +232,10 @@ func TestAnotherProgramNeverChangesAnAnswer(t *testing.T) {
 	eventually(t, "the route serves", func() bool { return d.route("route-1").Serving })
 	d.roll("locks", true)
 	d.stops("route-1", "is needed, and this worker program has only")
+	eventually(t, "the only remedy is to install a program", func() bool {
+		status, _ := d.mayfly("status")
+		return strings.Contains(status, "remedy: install a worker program") && !strings.Contains(status, "accept-loss")
+	})
 	d.roll("mayfly-worker", true)
 	d.settled("route-1")
 	if again := write("POST", booking+"/extend", "extend", ""); again != extended || !strings.HasPrefix(again, "200") {

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // OutagePath answers with an Outage: of the cluster, or of the routes in the parameter "route".
@@ -43,6 +44,7 @@ const (
 		"and see that an outside --store is up, with its synchronous standby if it has one. Empty no disk to hurry it (\"A store outage\" in the runbook)"
 	mendCatalog = "mend what the catalog's nodes name: mount missing disks, and set wrong clocks. If most of its disks are gone for good, " +
 		"stop every machine, and see `mayfly restore --in-place`"
+	mendProgram  = "install a worker program that has the state machine and the version that the nodes ask for. No disk or record needs mending for that"
 	mendMail     = "see that the mailbox servers, or the NATS servers of --nats, are up, and that keepers and workers can reach them"
 	awaitWorkers = "workers may only be starting. If this lasts, look at the keepers' logs and the machines' load, and " + mendMail
 )
@@ -54,7 +56,7 @@ var remedies = map[keeper.Cause]string{
 	keeper.NoCommit:    mendMail,
 	keeper.ShardSilent: mendShards,
 	keeper.Suspect:     "suspect records catch up by themselves, once all of their route's shards and workers are up (\"A restart beside a dead or full shard\" in the runbook)",
-	keeper.Trouble:     "mend what the nodes name: mount missing disks, or else see `mayfly accept-loss`; set wrong clocks; install the worker program that they ask for",
+	keeper.Trouble:     "mend what the nodes name, in the way that they say, and set any clock that they find wrong",
 	keeper.Crashing:    "install a --worker program that starts, and is built from the same release as `mayfly`",
 	keeper.NoWorker:    "if workers are not started within seconds, see that the launchers are up and have room, or that Lambda's concurrency limit has",
 	keeper.NoLauncher:  "start `mayfly up` on the machines with launchers, or see that the functions of --lambda can be invoked",
@@ -116,10 +118,10 @@ func diagnose(routes []Route, servers serverStates) (o Outage) {
 	for _, k := range topology.Kinds {
 		o.blameServers(servers[k])
 	}
-	var told []keeper.Cause // one route stands for all with its cause
+	told := map[[2]string]bool{} // one route stands for all with its cause and remedy
 	for _, r := range down {
-		if !r.Serving && !slices.Contains(told, r.cause) {
-			told, o.Causes = append(told, r.cause), append(o.Causes, r.troubleLine())
+		if kind := [2]string{string(r.cause), r.remedy()}; !r.Serving && !told[kind] {
+			told[kind], o.Causes = true, append(o.Causes, r.troubleLine())
 		}
 		if !servers.canStore(r.shards) {
 			o.addRemedy(mendShards)
@@ -127,16 +129,24 @@ func diagnose(routes []Route, servers serverStates) (o Outage) {
 		if last := slices.Max(r.shards); last >= len(servers[topology.Store]) {
 			o.addRemedy(servers.whyNot(last) + ": see that this machine reaches the seeds")
 		}
-		if r.Route == group.Catalog.Name && r.cause == keeper.Trouble {
-			o.addRemedy(mendCatalog)
-		} else {
-			o.addRemedy(remedies[r.cause])
-		}
+		o.addRemedy(r.remedy())
 	}
 	if o.Remedies == nil {
 		o.addRemedy(awaitWorkers)
 	}
 	return o
+}
+
+// remedy says what to do about a route that is down.
+func (r Route) remedy() string {
+	switch {
+	case r.cause != keeper.Trouble:
+	case slices.ContainsFunc(r.Nodes, func(n Node) bool { return strings.Contains(n.Trouble, state.Lacking) }):
+		return mendProgram
+	case r.Route == group.Catalog.Name:
+		return mendCatalog
+	}
+	return remedies[r.cause]
 }
 
 // countDown returns a clause for the catalog and one for the routes, if they are down.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/shard"
 )
 
@@ -46,6 +49,26 @@ func TestFullDisksAreAnOutageWithNoTraffic(t *testing.T) {
 	for _, want := range []string{"1 of 1 routes cannot be served", "store-2: disk full", "make room", "\nmayfly_routes_serving 0\n", "\nmayfly_catalog_serving 0\n"} {
 		if !strings.Contains(told, want) {
 			t.Errorf("nothing says %q", want)
+		}
+	}
+}
+
+// Bug VA3.
+func TestAProgramThatLacksAVersionIsNotTakenForLostDisks(t *testing.T) {
+	_, noMachine := state.Program{{Name: "bank"}}.Find("ledger")
+	down := func(name, trouble string) Route {
+		return Route{Route: name, Trouble: trouble, Nodes: []Node{{Trouble: trouble}}, cause: keeper.Trouble, shards: []int{0}}
+	}
+	servers := serverStates{topology.Store: {{answered: true, working: true}}}
+	for _, lack := range []error{state.Release{Name: "ledger", Oldest: 1, Newest: 1}.Supports(2), noMachine} {
+		for _, name := range []string{"route-1", group.Catalog.Name} {
+			if o := diagnose([]Route{down(name, lack.Error())}, servers); !slices.Equal(o.Remedies, []string{mendProgram}) {
+				t.Errorf("%v", o)
+			}
+		}
+		o := diagnose([]Route{down("route-1", lack.Error()), down("route-2", mail.SnapshotLost)}, servers)
+		if len(o.Causes) != 2 || len(o.Remedies) != 2 {
+			t.Errorf("one trouble hides the other: %v", o)
 		}
 	}
 }

@@ -96,8 +96,11 @@ func (r Release) Supports(version uint32) error {
 	if r.Oldest == r.Newest {
 		has = fmt.Sprintf("version %d", r.Newest)
 	}
-	return fmt.Errorf("version %d of the state machine %q is needed, and this worker program has only %s", version, r.Name, has)
+	return fmt.Errorf("version %d of the state machine %q %s %s", version, r.Name, Lacking, has)
 }
+
+// Lacking is in each sentence which says that a program lacks a machine, or a version of one.
+const Lacking = "is needed, and this worker program has only"
 
 // A Program is the machines that a worker program carries.
 type Program []Release
@@ -131,5 +134,5 @@ func (p Program) Find(name string) (Release, error) {
 		}
 		others = append(others, fmt.Sprintf("%q", r.Name))
 	}
-	return Release{}, fmt.Errorf("the state machine %q is needed, and this worker program has only %s", name, strings.Join(others, ", "))
+	return Release{}, fmt.Errorf("the state machine %q %s %s", name, Lacking, strings.Join(others, ", "))
 }
