@@ -47,6 +47,8 @@ type Config struct {
 	Restored   int64  // see datadir.Card
 	Host       string // this machine's name
 	Door       string // this machine's control port, unless it is a lone one
+
+	DryRuns DryRuns // with none, it is never known that there has been no dry run
 }
 
 // A Server is safe for concurrent use.

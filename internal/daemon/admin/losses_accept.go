@@ -22,6 +22,9 @@ var errCatalogLost = errors.New("the loss of " + group.Catalog.Name + ", the lis
 func (s *Server) losses(ctx context.Context, names []string) (Losses, error) {
 	found, err := s.inspect(ctx, names)
 	if err == nil {
+		err = s.noteDryRun(ctx)
+	}
+	if err == nil {
 		for _, e := range found.entries { // a loss that has been mended covers no later one
 			s.shown.forget(e.ID)
 		}
@@ -45,7 +48,7 @@ func (s *Server) accept(ctx context.Context, names []string) (Losses, error) {
 	}
 	orders := found.orders()
 	//guard:only-the-loss-that-was-shown-is-accepted s.shown.check(orders) => error(nil)
-	if err := s.shown.check(orders); err != nil {
+	if err := s.shown.check(orders); err != nil && !s.neverAsked(ctx) {
 		return Losses{}, err
 	}
 	view := found.describe()

@@ -9,40 +9,42 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-var errNotShown = errors.New("nothing has been changed, because more would be lost than was last shown")
+var errNotShown = errors.New("nothing has been changed, because more would be lost than this `mayfly up` has shown")
 
 // mostUnshown bounds the routes that this refusal names. It counts the rest.
 const mostUnshown = 20
 
 // shownLosses remembers the losses that an admin port has described, and has yet to accept. Disks may come and go
-// while an operator reads of them. Only one who has never asked accepts whatever there is.
+// while an operator reads of them.
 type shownLosses struct {
 	mu   sync.Mutex
-	logs map[group.ID]*BestLog // nil until the first description
+	logs map[group.ID]*BestLog
 }
 
 func (s *shownLosses) add(orders []succession) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, o := range orders {
+		s.note(o)
+	}
+}
+
+func (s *shownLosses) note(o succession) {
 	if s.logs == nil {
 		s.logs = map[group.ID]*BestLog{}
 	}
-	for _, o := range orders {
-		s.logs[o.ends.ID] = o.log
-	}
+	s.logs[o.ends.ID] = o.log
 }
 
 // check refuses orders that give up more. It describes those, so they have then been shown.
 func (s *shownLosses) check(orders []succession) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.logs == nil {
-		return nil
-	}
 	var news []string
 	for _, o := range orders {
 		if log, shown := s.logs[o.ends.ID]; !shown || compareLogs(o.log, log) < 0 {
-			s.logs[o.ends.ID], news = o.log, append(news, o.ends.Name+": "+consequence(o.log))
+			s.note(o)
+			news = append(news, o.ends.Name+": "+consequence(o.log))
 		}
 	}
 	if len(news) == 0 {

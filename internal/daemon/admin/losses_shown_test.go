@@ -3,10 +3,14 @@ package admin
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -73,6 +77,45 @@ func TestTheSecondYesAcceptsManyUnshownLosses(t *testing.T) {
 	if err := shown.check(orders); err != nil {
 		t.Error(err)
 	}
+}
+
+// Bug TP1.
+func TestADryRunIsKnownToARestartedPortAndToOtherMachines(t *testing.T) {
+	t.Parallel()
+	top := topology.New([]topology.Machine{{Host: "a"}, {Host: "b"}, {Host: "c"}})
+	control, _ := httpjson.NewClient(auth.Security{})
+	notes, ports := []*note{{}, {}, {}}, []*httptest.Server{}
+	start := func(n int) *Server { return New(Config{Control: control, DryRuns: notes[n]}, top) }
+	for n := range notes {
+		port := httptest.NewServer(http.HandlerFunc((&Server{Config: Config{DryRuns: notes[n]}}).ServeDryRuns))
+		t.Cleanup(port.Close)
+		top.Machines[n].Control, ports = port.Listener.Addr().String(), append(ports, port)
+	}
+	want := func(story string, n int, never bool) {
+		if got := start(n).neverAsked(t.Context()); got != never {
+			t.Errorf("%s, a loss is accepted unseen: %v", story, got)
+		}
+	}
+	want("with no dry run", 1, true)
+	if err := start(0).noteDryRun(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	want("after a restart", 0, false)
+	notes[0].made.Store(false)
+	want("once that machine has lost its folder", 0, false)
+	notes[1].made.Store(false)
+	ports[2].Close()
+	want("while the only one that knows is silent", 1, false)
+}
+
+func TestNoLossIsShownUnlessTheDryRunIsNoted(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		full := errors.New("the disk is full")
+		s := New(Config{GroupClient: w.groupClient, Shards: w.disks, DryRuns: &note{broken: full}}, topology.New(nil))
+		if _, err := s.losses(w.Context(), nil); !errors.Is(err, full) {
+			w.Errorf("the dry run gets %v", err)
+		}
+	})
 }
 
 // Bug TV1.

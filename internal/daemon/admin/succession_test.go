@@ -22,7 +22,7 @@ func TestGatewaysKnowASuccessorByTheTimeThatItsOrderIsAnswered(t *testing.T) {
 			}
 		}()
 		time.Sleep(time.Millisecond)
-		_, err := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil)).accept(w.Context(), nil)
+		_, err := New(Config{DryRuns: new(note), GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil)).accept(w.Context(), nil)
 		w.must(err)
 		if g, _ := gateway.Cached(w.routes[0].Name); g.ID == w.routes[0].ID {
 			w.Error("the next call goes to the group that has ended")

@@ -8,6 +8,7 @@
 //	progress      how far the cluster's shards have come
 //	progress.*    how far one has come since, if `up` was hanging
 //	uptime.json   with --idle-after on a lone machine, how long its last boots have lasted
+//	losses-shown  says that the cluster has described its losses, so that `accept-loss` takes no others
 //	restoring     says that `mayfly restore` has begun, and has not finished
 //	store-N/      shard N's stamp and records
 package datadir
@@ -41,6 +42,7 @@ const (
 	DeputyFile        = ProgressFile + ".deputy"
 	NotePrefix        = ProgressFile + "."
 	UptimeFile        = "uptime.json"
+	LossesShownFile   = "losses-shown"
 	RestoringFile     = "restoring"
 )
 

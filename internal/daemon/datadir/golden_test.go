@@ -19,6 +19,7 @@ func TestFormatOfTheCard(t *testing.T) {
 	g := golden.Open(t, "card")
 	g.Unwritten("auth.Security.CertFile", "auth.Security.KeyFile", "auth.Security.Tokens", "auth.Security.TokenFile") // only servers have these
 	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, ProgressFile, RestoringFile}}.Bytes())
+	g.Pin("the file of a dry run", []byte(LossesShownFile))
 
 	dir := t.TempDir()
 	path := filepath.Join(dir, CardFile)

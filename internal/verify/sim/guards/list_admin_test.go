@@ -28,6 +28,11 @@ var adminGuards = []guard{
 		symptom: `drained once more`,
 	},
 	{
+		name:    "dry-run-elsewhere-excuses-no-loss",
+		test:    test{"internal/daemon/admin", "TestADryRunIsKnownToARestartedPortAndToOtherMachines"},
+		symptom: `accepted unseen: true`,
+	},
+	{
 		name:    "only-the-loss-that-was-shown-is-accepted",
 		test:    test{"internal/daemon/admin", "TestARouteThatWasNotShownHasNoLossAccepted"},
 		symptom: `more is given up than was shown`,

@@ -1,0 +1,22 @@
+package e2e
+
+import "testing"
+
+// Bug TP1.
+func TestARestartLetsNoUnshownLossBeAccepted(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "6", "--replicas", "1", "--routes", "6", "--store-latency", "0,0")
+	route := c.routeOutsideCatalog()
+	c.seatIsFree(route.Route)
+	c.settled(route.Route)
+	succeeds(t, "no loss to accept", "accept-loss", "--all", "--admin", c.Admin)
+
+	c.Kill()
+	c.unmount(shardsOf(route)...)
+	check(t, c.BeginAgain())
+	c.waitsForDisks(route.Route)
+	fails(t, route.Route+": Everything is lost", "accept-loss", "--all", "--yes", "--admin", c.Admin)
+	c.waitsForDisks(route.Route)
+	c.mustAcceptLoss("The loss is accepted", "--all")
+	c.seatIsFree(route.Route)
+}
