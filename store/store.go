@@ -118,7 +118,8 @@ const (
 var (
 	// ErrFenced means that a higher incarnation has claimed the partition. Stop.
 	ErrFenced = errors.New("store: fenced by a newer incarnation")
-	// ErrRestarted means that the claim is from an earlier boot of the shard.
+	// ErrRestarted means that the claim is from an earlier boot of the shard, or that the store has
+	// forgotten what was written under it. Its holder may claim again.
 	// The holder may bid again, and must forget all that it knew of the record.
 	ErrRestarted = errors.New("store: shard restarted since the claim")
 	// ErrGone means that the shard has left its cluster for good. Only [Shards] return it.

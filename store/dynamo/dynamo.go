@@ -180,7 +180,7 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	if b.Incarnation == 0 {
 		return store.Claim{}, store.ErrFenced
 	}
-	err := s.table.raise(ctx, b)
+	last, err := s.table.raise(ctx, b)
 	switch {
 	case errors.Is(err, errCondition):
 		return store.Claim{}, store.ErrFenced
@@ -190,6 +190,7 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	if b.Incarnation%sweepEvery == 0 {
 		s.start(func() { s.sweep(b.Partition) })
 	}
+	s.adopt(b, last)
 	return store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}, nil
 }
 

@@ -19,7 +19,7 @@ import (
 
 func TestFormatOfBodies(t *testing.T) {
 	g := golden.Open(t, "bodies")
-	g.Unwritten("dynamo.head.Fence", "dynamo.head.serial", "dynamo.head.boot", "store.Fence.Incarnation", "store.Fence.Token") // attributes of their own
+	g.Unwritten("dynamo.head.Fence", "dynamo.head.serial", "dynamo.head.boot", "dynamo.head.mark", "store.Fence.Incarnation", "store.Fence.Token") // attributes of their own
 	spilled := cell{object: stem(0x0102030405060708, 9) + "a1a2a3a4a5a6a7a8", offset: 300, size: 4000}
 	golden.Format[head]{Encode: head.encode, Decode: func(sample []byte) (h head, err error) {
 		err = h.decode(sample)
@@ -77,7 +77,8 @@ func TestFormatOfTheLayout(t *testing.T) {
 	storetest.WriteSample(t, written)
 	wantSample(g.Recall("all in the head", nil))
 	wantSample(g.Recall("in the head, and flushed after a delete", nil))
-	wantSample(g.Pin("flushed to rows that have their serials", dumpTable(t, written)))
+	wantSample(g.Recall("flushed to rows that have their serials", nil))
+	wantSample(g.Pin("flushed, under a head with a mark", dumpTable(t, written)))
 
 	// One more change is in the bucket. All are copied to rows, and leave the head.
 	const partition, object, content = "route-1/2", "an object", "..large.."
@@ -91,7 +92,8 @@ func TestFormatOfTheLayout(t *testing.T) {
 	if err := written.commit(t.Context(), new(writer), claim(t, written, "route-1/4", 1), large); err != nil {
 		t.Fatal(err)
 	}
-	for _, sample := range [][]byte{g.Recall("in rows, and in the bucket", nil), g.Recall("in rows after a flush, and in the bucket", nil), g.Pin("in rows that have their serials, and in the bucket", dumpTable(t, written))} {
+	for _, sample := range [][]byte{g.Recall("in rows, and in the bucket", nil), g.Recall("in rows after a flush, and in the bucket", nil), g.Recall("in rows that have their serials, and in the bucket", nil),
+		g.Pin("in rows and in the bucket, under heads with marks", dumpTable(t, written))} {
 		read := wantSample(sample)
 		golden.Must(read.bucket.s3.PutObject(t.Context(), &s3.PutObjectInput{
 			Bucket: read.bucket.name, Key: new("726f7574652d312f34/" + object), Body: strings.NewReader(content),

@@ -292,7 +292,8 @@ func (s *Store) Exhume(ctx context.Context, counts string, c store.Claim, wholeU
 			break
 		}
 	}
-	return s.table.raise(ctx, store.Bid{Partition: s.exhumedMark(c.Partition), Incarnation: 1})
+	_, err = s.table.raise(ctx, store.Bid{Partition: s.exhumedMark(c.Partition), Incarnation: 1})
+	return err
 }
 
 // exhumedMark names an empty partition, which is claimed once this table has exhumed another.

@@ -15,6 +15,7 @@ type head struct {
 	changes []change // oldest first, one for a key at most
 
 	boot store.Boot // of its writer, in a partition of counts; see counts.go
+	mark mark       // see resumed.go
 }
 
 // A change is a put or a delete.

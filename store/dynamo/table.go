@@ -23,7 +23,7 @@ import (
 
 // A table makes every call to DynamoDB. Under a partition's name it holds
 //
-//	sk = "head"            inc, bid, seq, body, and in a partition of counts, boot
+//	sk = "head"            inc, bid, seq, body, mark, and in a partition of counts, boot
 //	sk = "k" + hex(key)    body, and put, which is the seq that first had it. Older rows have no put
 //
 // Numbers are strings of sixteen hex digits, which compare as they should.
@@ -44,15 +44,18 @@ var (
 )
 
 // raise sets a partition's fence, by the rule of [store.Fence.Raise]. It does
-// not depend on the rest of the head, so a busy zombie cannot starve it.
-func (t table) raise(ctx context.Context, b store.Bid) error {
-	_, err := persist(ctx, t.db.UpdateItem, &dynamodb.UpdateItemInput{
-		TableName: t.name, Key: key(b.Partition, headKey),
+// not depend on the rest of the head, so a busy zombie cannot starve it. It returns the head's mark.
+func (t table) raise(ctx context.Context, b store.Bid) (mark, error) {
+	out, err := persist(ctx, t.db.UpdateItem, &dynamodb.UpdateItemInput{
+		TableName: t.name, Key: key(b.Partition, headKey), ReturnValues: types.ReturnValueAllNew,
 		UpdateExpression:          aws.String("SET inc = :inc, bid = :bid"),
 		ConditionExpression:       aws.String("attribute_not_exists(inc) OR inc < :inc OR (inc = :inc AND bid = :bid)"),
 		ExpressionAttributeValues: item{":inc": number(uint64(b.Incarnation)), ":bid": number(b.Token)},
 	})
-	return err
+	if err != nil {
+		return "", err
+	}
+	return mark(textOf(out.Attributes["mark"])), nil
 }
 
 // head returns the zero head for a partition that was never claimed.
@@ -71,6 +74,7 @@ func (t table) head(ctx context.Context, partition string) (h head, err error) {
 		h.serial = parse("seq")
 		err = errors.Join(err, h.decode(bytesOf(out.Item["body"])))
 	}
+	h.mark = mark(textOf(out.Item["mark"]))
 	if out.Item["boot"] != nil {
 		h.boot = store.Boot(parse("boot"))
 	}
@@ -96,6 +100,9 @@ func (t table) replace(ctx context.Context, partition string, h head, copies []c
 	put.Item["seq"], put.Item["body"] = number(h.serial), binary(h.encode())
 	if h.boot != 0 {
 		put.Item["boot"] = number(uint64(h.boot))
+	}
+	if h.mark != "" {
+		put.Item["mark"] = text(string(h.mark))
 	}
 	if len(copies) == 0 {
 		_, err := t.db.PutItem(ctx, &dynamodb.PutItemInput{

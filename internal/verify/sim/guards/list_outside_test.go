@@ -82,4 +82,14 @@ var outsideGuards = []guard{
 		test:    test{"store/postgres", "TestAStandbyThatWasPromotedAtARecoveryTargetIsRefused"},
 		symptom: `got <nil>, want a refusal`,
 	},
+	{
+		name:    "table-takes-no-write-after-one-that-its-store-has-forgotten",
+		test:    test{"store/dynamo", "TestAResumedFunctionWritesNothing"},
+		symptom: `overwritten with other bytes`,
+	},
+	{
+		name:    "late-copy-of-a-bid-adopts-no-write",
+		test:    test{"store/dynamo", "TestALateCopyOfABidLetsNoResumedFunctionWrite"},
+		symptom: `its write gets <nil>`,
+	},
 }
