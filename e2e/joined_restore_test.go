@@ -69,6 +69,44 @@ func followsTheDatabase(t *testing.T, oldContact, seedsDiffer bool) {
 	db.Await("EXISTS (SELECT FROM pg_stat_activity WHERE datname = 'successor' AND application_name = 'mayfly_shard_5')")
 }
 
+// Bug TS1. The old database runs on, and one machine starts by the file that names it.
+func TestAMachineWithAnOutdatedStoreRunsNoShard(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	db.Exec("CREATE DATABASE successor")
+	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 1\nstore = %q", db.URL), "mailboxes = 1"))
+	machines := s.foundAll()
+	check(t, machines[0].WaitReady(deadline(t)))
+	machines[0].seatIsFree("route-1")
+	killAll(machines)
+	const onOld = "EXISTS (SELECT FROM pg_stat_activity WHERE datname = 'postgres' AND application_name LIKE 'mayfly_shard_%')"
+	db.Await("NOT " + onOld)
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	db.Run("pg_restore", "--dbname="+db.URLOf("successor"), "dump")
+
+	outdated := s.begin(4)
+	outdated.says("has not joined its cluster")
+	file := string(must(os.ReadFile(s.file())))
+	name := func(url string) {
+		check(t, os.WriteFile(s.file(), []byte(strings.Replace(file, db.URL, url, 1)), 0o600))
+	}
+	name(db.URLOf("successor"))
+	for i := range 4 {
+		machines[i] = s.begin(i)
+	}
+	eventually(t, "the outdated machine has said so", func() bool {
+		return strings.Contains(outdated.Output(), "its --store is not that of the seeds")
+	})
+	db.Await("EXISTS (SELECT FROM pg_stat_activity WHERE datname = 'successor' AND application_name = 'mayfly_shard_3')")
+	db.Exec("SELECT 1 / (NOT " + onOld + ")::integer")
+
+	outdated.Kill()
+	name(strings.Replace(db.URLOf("successor"), "127.0.0.1", "localhost", 1)) // so only the database can show that it is the same
+	s.begin(4)
+	check(t, machines[0].WaitReady(deadline(t)))
+	machines[0].seatIsTaken("route-1")
+}
+
 // Bug TS7.
 func TestARestoredClusterKeepsItsOriginsLongerRetention(t *testing.T) {
 	t.Parallel()

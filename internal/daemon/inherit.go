@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -37,20 +36,27 @@ const (
 type fileStores struct {
 	Cluster string   `json:"cluster"`
 	URLs    []string `json:"urls"`
+	// InUse are those that the machine goes by, with a file or without. One that inherits them names none until it has.
+	InUse []string `json:"in_use"`
 }
 
-func (s *Settings) handleStores(mux *http.ServeMux, member *instance.Member) {
-	var urls []string
-	if s.File != "" {
-		urls = s.storeURLs()
+func (m *machine) handleStores(mux *http.ServeMux, member *instance.Member) {
+	var urls, own []string
+	if m.File != "" {
+		urls = m.storeURLs()
 	}
+	if !m.inheritsStores {
+		own = m.storeURLs()
+	}
+	inUse := m.storesInUse
+	inUse.Store(&own)
 	mux.HandleFunc("GET "+storesPath, func(w http.ResponseWriter, _ *http.Request) {
-		httpjson.Answer(w, fileStores{member.List().Cluster, urls})
+		httpjson.Answer(w, fileStores{member.List().Cluster, urls, *inUse.Load()})
 	})
 	mux.HandleFunc("GET "+storeBootPath+"{shard}", func(w http.ResponseWriter, r *http.Request) {
 		if number, err := strconv.ParseUint(r.PathValue("shard"), 10, 31); err != nil {
 			httpjson.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
-		} else if boot, err := bootOfStore(r.Context(), urls, int(number)); err != nil {
+		} else if boot, err := bootOfStore(r.Context(), *inUse.Load(), int(number)); err != nil {
 			httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		} else {
 			httpjson.Answer(w, boot)
@@ -157,17 +163,12 @@ func (m *machine) askStores(ctx context.Context, control *httpjson.Client) []str
 
 // chooseStores returns the first URLs that lead this machine's shards to the very stores that a seed reaches.
 func (m *machine) chooseStores(ctx context.Context, control *httpjson.Client, seed string, candidates [][]string) ([]string, error) {
-	wanted := map[int]store.Boot{}
 	asking, cancel := context.WithTimeout(ctx, 2*bootPatience)
 	defer cancel()
-	for _, s := range m.ownShards() {
-		var boot store.Boot
-		if err := control.Get(asking, m.ports.of(seed, 0), fmt.Sprint(storeBootPath, s.Number), &boot); err != nil {
-			return nil, err
-		}
-		wanted[s.Number] = boot
+	wanted, err := askBoots(asking, control, m.ports.of(seed, 0), m.ownShardNumbers())
+	if err != nil {
+		return nil, err
 	}
-	var err error
 	for _, urls := range slices.CompactFunc(candidates, slices.Equal) {
 		if err = checkBoots(ctx, urls, wanted); err == nil {
 			return urls, nil
@@ -176,10 +177,12 @@ func (m *machine) chooseStores(ctx context.Context, control *httpjson.Client, se
 	return nil, err
 }
 
+var errAnotherStore = errors.New("its URL leads to another store from here")
+
 func checkBoots(ctx context.Context, urls []string, wanted map[int]store.Boot) error {
 	for number, want := range wanted {
 		if boot, err := bootOfStore(ctx, urls, number); err != nil || boot != want {
-			return cmp.Or(err, errors.New("its URL leads to another store from here"))
+			return cmp.Or(err, errAnotherStore)
 		}
 	}
 	return nil

@@ -97,12 +97,14 @@ type machine struct {
 	uptimes []vouch.Uptime // as noted before it started
 
 	packed *atomic.Bool // its --nodes-per-worker has had its turn: see packing
+
+	storesInUse *atomic.Pointer[[]string] // see fileStores
 }
 
 // Up runs this machine's servers until ctx is done. If it fails to start them,
 // it has changed nothing.
 func Up(ctx context.Context, s Settings, on Events) error {
-	m := &machine{Settings: s, packed: new(atomic.Bool)}
+	m := &machine{Settings: s, packed: new(atomic.Bool), storesInUse: new(atomic.Pointer[[]string])}
 	defer func() {
 		if m.ports.release(); m.folder != nil {
 			m.folder.Unlock()
@@ -155,6 +157,9 @@ func Up(ctx context.Context, s Settings, on Events) error {
 				return err
 			}
 			if err := m.followStores(life, control); err != nil {
+				return err
+			}
+			if err := m.awaitSameStores(life, control); err != nil {
 				return err
 			}
 			r := &running{machine: m, member: member, duties: make(chan duty, 1), noCatalog: m.founding || member.SawFounding()}

@@ -92,4 +92,9 @@ var outsideGuards = []guard{
 		test:    test{"store/dynamo", "TestALateCopyOfABidLetsNoResumedFunctionWrite"},
 		symptom: `its write gets <nil>`,
 	},
+	{
+		name:    "machine-on-another-store-than-most-seeds-runs-nothing",
+		test:    test{"e2e", "TestAMachineWithAnOutdatedStoreRunsNoShard"},
+		symptom: `the outdated machine has said so`,
+	},
 }
