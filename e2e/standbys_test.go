@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -119,4 +120,38 @@ func TestAnOldCopyWithTheStandbysNameSellsNothing(t *testing.T) {
 	old.Kill()
 	promote(standby)
 	c.seatIsTaken("route-2")
+}
+
+// Each start of a shard is a new boot, so its streak must stand in for the dead shard's record.
+func TestShardsOnADatabaseThatCrashBesideADeadOneNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--store", pgtest.New(t).URL)
+	crowd := gather(t, c.client(), "route-1")
+	crowd.progress()
+	succeeds(t, "", "safe-to", "stop", "--wait", patience.String(), "store-1", "store-2", "--admin", c.Admin) // so every record has caught up
+
+	c.keepDead("store-4")
+	first, second := c.keepDead("store-1"), c.keepDead("store-2")
+	first()
+	second()
+	crowd.progress()
+	crowd.audit()
+}
+
+// The database's server has run on, and so proves the streaks that `up` has forgotten.
+func TestUpRestartsBesideADeadDatabase(t *testing.T) {
+	t.Parallel()
+	healthy, dying := pgtest.New(t), pgtest.New(t)
+	args := []string{"--routes", "1", "--store", dying.URL}
+	for n := range 4 {
+		healthy.Exec(fmt.Sprint("CREATE DATABASE d", n))
+		args = append(args, "--store", healthy.URLOf(fmt.Sprint("d", n)))
+	}
+	c := start(t, args...)
+	c.seatIsFree("route-1")
+	succeeds(t, "", "safe-to", "stop", "--wait", patience.String(), "store-0", "store-1", "--admin", c.Admin) // so every record has caught up
+	dying.Kill()
+	c.Kill()
+	check(t, c.BeginAgain())
+	c.seatIsTaken("route-1")
 }

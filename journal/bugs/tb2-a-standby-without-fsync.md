@@ -2,11 +2,23 @@
 
 A model tester cut the power of the primary and of such a standby, and promoted the standby with `fsync` on. A confirmed hold was gone.
 
-**Cause, fix and cost** are those of [TB1](tb1-a-standby-with-a-recovery-target.md). A reload can change `fsync`, so that goes unseen for up to two seconds. On a standby that the shards cannot reach, it is never seen.
+**Cause.** That of [TB1](tb1-a-standby-with-a-recovery-target.md), whose fix read the settings of listed standbys every two seconds. A reload went unseen for that long, and a standby that the shards could not reach was never judged.
 
-**No fix exists for that.** Take two runs behind a proxy, which the manual allows, that differ only in the standby's `fsync`. A standby tells its primary how far it has flushed, and no setting, so the shards see the same in both. Promise 5 makes the first serve.
-We could dial the address in `pg_stat_replication`, but it has no port, and that would send the password to a server that nobody named. Such a standby is a disk that lies about its syncs. Its loss is found when it is promoted, as in [K109](k109-a-copy-with-the-standbys-name.md), so routes stop and no seat is sold again.
+**A wrong guess.** We wrote that no fix exists. Two runs behind a proxy that differ only in the standby's `fsync` look the same to the shards, and one must serve. But nothing makes us serve either: the shards can refuse both.
+To dial the address in `pg_stat_replication` is no way out. It has no port, and would send the password to a server that nobody named.
 
-**What that leaves out,** by a model tester's review. The two seconds on a listed standby could be closed by asking it after each commit, at the price of another round trip. And a shard could refuse every standby that it has not judged, which would stop the proxy set-ups that the manual allows. Neither was tried.
+**Fix.** [A standby that cannot be asked is refused](../../store/postgres/inspector.go). The store keeps a session on each, and after every commit asks when it last read its settings. If that has changed, or it does not answer, the call does not count.
+To read `fsync` again would miss a setting that was off only during the commit. Calls that end together share one question, and the timer is gone.
 
-**Test.** `postgres.TestAStandbyThatCouldLoseWhatItConfirmsIsRefused`.
+Only a server that receives the log counts as the standby, so an idle copy of its name vouches for nothing. `up` makes the same check before a first start.
+
+**Cost.** One more round trip for each call beside a standby, and a connection to it from each shard. Behind a proxy, the URL must list the servers too. ST7's check had only the proxy in its URL, and is staged with the standby after it.
+
+**Tests.** `postgres.TestAStandbyWithoutFsyncIsRefusedThoughTheURLOmitsIt` and `TestACommitThatAStandbyConfirmsBetweenTwoReloadsDoesNotCount`.
+
+| rewritten in `postgres` | is it as strict? |
+|---|---|
+| `newPair`, and so its users; `TestConformanceWithASynchronousStandby`, `TestCommitsAreSeenToWaitThroughAPooler`, `TestASecondStandbyOfOneNameIsCountedBeforeAnyAnswer`, `TestAStandbysFaultGoesWhenItIsGivenUp` | Their URLs list the standbys, and they demand what they did. Yes. |
+| `TestAStandbyThatCouldLoseWhatItConfirmsIsRefused` | It let writes pass until the setting was noticed. Now none may. Stricter. |
+| `TestAStandbyThatPatroniHasNamedServesOnceItIsPromoted` | A standby that cannot show its name is refused at once, so the write comes after the remedy. It must still outlast the failover. Yes. |
+| `TestAStandbyThatWasPromotedAtARecoveryTargetIsRefused` | The store can no longer confirm the write that is lost, so plain SQL makes it. The promoted server must still be refused. The first patch took any refusal beforehand, and we demand the right one. Yes. |

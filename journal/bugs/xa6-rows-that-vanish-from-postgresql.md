@@ -34,8 +34,13 @@ One bad page refills the whole shard.
 
 A row and its copy are both on the newest pages, so one fault can take both. A third table would only move that corner. The store now [remembers each record's highest confirmed key](../../store/postgres/tails.go), and a read that should reach it and does not is damage. That costs a lock for each call, and one key for each record.
 
-It still goes unseen if the shard restarts first, or if a deletion of that worker's had an unknown outcome. To a restarted shard, those tables are the same as if the write had never come. Ending the boot at each start would close that.
-We left it, since restarts beside a dead shard would then stop routes on PostgreSQL too, as in L3. That is an ordinary fault, and this takes three rare ones.
+That still left two cases.
+
+- **The shard restarts first.** To it, those tables are the same as if the write had never come. So [each start is now a new boot](k181-a-restarted-shard-forgets-its-sessions.md), and the record must rejoin before it counts.
+  We had left that, since restarts beside a dead shard would then stop routes, as in L3. Streaks prevent that, and one record that has a streak cannot speak alone.
+- **A deletion had an unknown outcome.** The store then remembered no key until the next claim. It now passes over only the keys of such deletions.
+
+`TestRowsThatVanishFromBothTablesAreMissed` expected a restarted store to report the damage, which it cannot know of. It now demands that or a new boot, and is unchanged for a store that runs on. `TestADeletionThatMayYetLandHidesNoLaterLoss` is new.
 
 **Tests.** `postgres.TestACallThatMeetsDamageFails`, `TestACallChangesNoRowThatHasTakenAnothersPlace`, `TestRacingPutsAndDeletesAreNoDamage` and `TestFormatOfTheLayout`;
 `shard.TestADamagedSchemaIsKeptWhileItMayBeNeeded`; `progress.TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot`; `e2e.TestAShardWhoseDatabaseIsDamagedRefills`.

@@ -22,6 +22,6 @@ It gives up a branch only if a majority deny it: each is on another branch, or i
 **Cost.** Up to 14 bytes in each stored value, and 9 in each append and heartbeat. Values have a new version, and the old ones are still read.
 If the records cannot tell, as with two on each branch and an empty fifth, the route waits and says so. `mayfly accept-loss` then goes on from the longer log. That command was not run on a real fork.
 
-**Left.** A shard that restarts on PostgreSQL forgets its sessions, though the claims stand. That is [K181](k181-a-restarted-shard-forgets-its-sessions.md).
+**Left.** A shard that restarted on PostgreSQL forgot its sessions, though the claims stood. That was [K181](k181-a-restarted-shard-forgets-its-sessions.md).
 
 **Tests.** `sim.TestARejoinTakesTheCommittedBranchOfAForkedTerm`, `sim.TestASnapshotNamesItsBranchOfAForkedTerm` and `provision.TestSuspectsTakeTheBranchThatMayBeCommittedOrWait`.

@@ -9,15 +9,12 @@ import (
 
 // boots turns the server's boots into the store's.
 //
-// As a rule they are the same, for a server's boot never comes back. But without a
-// synchronous standby nothing stops an old primary, and a shard that found its way
-// back there would find records that look trusted and have missed everything since.
-// So where such standbys are allowed, the store draws a boot of its own when it is
-// opened, and again whenever it is answered under another boot than the last time.
-// Each move between servers is then a rollback like any other.
+// What guards a boot is in the shard's memory: the sessions, and the tails. So a boot must not outlast that.
+// And without a synchronous standby nothing stops an old primary, where a shard that found its way
+// back would find records that look trusted and have missed everything since.
+// So the store draws a boot of its own when it is opened, and again whenever it is
+// answered under another boot than the last time.
 type boots struct {
-	draw bool
-
 	mu          sync.Mutex
 	server, own store.Boot
 }
@@ -25,13 +22,12 @@ type boots struct {
 // fromServer returns the store's boot for an answer under the server's, and
 // whether that is a change from an earlier one.
 func (b *boots) fromServer(server store.Boot) (own store.Boot, changed bool) {
-	if !b.draw {
-		return server, false
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if server != b.server {
 		changed = b.server != 0
+		//guard:postgres-store-draws-its-own-boot store.NewBoot() => server
+		//guard:tails-are-forgotten-only-with-their-boot store.NewBoot() => server
 		b.server, b.own = server, store.NewBoot()
 	}
 	return b.own, changed
@@ -40,15 +36,22 @@ func (b *boots) fromServer(server store.Boot) (own store.Boot, changed bool) {
 // toServer returns the server's boot that a claim was made under, or 0, which is
 // no server's, if the store's boot has changed since.
 func (b *boots) toServer(own store.Boot) store.Boot {
-	if !b.draw {
-		return own
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if own != b.own {
 		return 0
 	}
 	return b.server
+}
+
+// ServerBoot returns the server's boot behind the store's present one, as a [View] shows it. While that stays the same the
+// server has lost nothing, but by damage. It returns 0 for any other boot, and if an old primary could be served.
+func (s *Store) ServerBoot(own store.Boot) store.Boot {
+	//guard:server-that-may-be-an-old-primary-vouches-for-nothing false
+	if s.failover != Synchronous {
+		return 0
+	}
+	return s.boots.toServer(own)
 }
 
 // bootOf returns the server's boot that a bid names, or nil if it names none.

@@ -26,7 +26,7 @@ type approval struct {
 	loaded time.Time
 	// lacksStandby says that one is away. If a commit ends all the same, one has come, though it may have gone again.
 	lacksStandby bool
-	hasStandby   bool // the note names one
+	survey       *survey // of the standbys that are attached; nil if none is
 }
 
 // codeRearranged is the error of the SQL function admit.
@@ -90,7 +90,7 @@ func (s *Store) runAdmitted(ctx context.Context, statements []statement) (err er
 			endFailingSession(ctx, c.Conn())
 		}
 	}()
-	err = run(ctx, c.Conn(), *s.approved.Load(), statements)
+	err = s.run(ctx, c.Conn(), *s.approved.Load(), statements)
 	if codeOf(err) != codeRearranged {
 		return err
 	}
@@ -98,11 +98,11 @@ func (s *Store) runAdmitted(ctx context.Context, statements []statement) (err er
 	if err != nil {
 		return err
 	}
-	return run(ctx, c.Conn(), approved, statements)
+	return s.run(ctx, c.Conn(), approved, statements)
 }
 
 // run runs statements in one transaction with admit. That and a look for a reload after its commit take one round trip.
-func run(ctx context.Context, c *pgx.Conn, approved approval, statements []statement) error {
+func (s *Store) run(ctx context.Context, c *pgx.Conn, approved approval, statements []statement) error {
 	var loaded, loadedAfter time.Time
 	var batch pgx.Batch
 	const admit = "SELECT admit(CASE WHEN $2 AND pg_conf_load_time() > $3 OR $4 <> " + sessionSQL + " THEN '' ELSE $1 END, $2)"
@@ -124,7 +124,7 @@ func run(ctx context.Context, c *pgx.Conn, approved approval, statements []state
 		return err
 	}
 	if approved.waits {
-		return checkStandbyConfirmed(ctx, c, approved, loaded)
+		return s.checkStandbyConfirmed(ctx, c, approved, loaded)
 	}
 	// A reload can come between the last statement and the commit, and no transaction can pin fsync.
 	//guard:commit-that-meets-reload-does-not-count false
@@ -135,7 +135,7 @@ func run(ctx context.Context, c *pgx.Conn, approved approval, statements []state
 }
 
 // checkStandbyConfirmed follows a commit that was to wait, and was admitted under the settings of a reload.
-func checkStandbyConfirmed(ctx context.Context, c *pgx.Conn, approved approval, loaded time.Time) error {
+func (s *Store) checkStandbyConfirmed(ctx context.Context, c *pgx.Conn, approved approval, loaded time.Time) error {
 	// PostgreSQL reports success for a commit whose wait for the standby was cut
 	// short. If the wait was cancelled it adds a warning. If a reload ended it, or
 	// a newcomer answered in the standby's place, it says nothing.
@@ -150,7 +150,14 @@ func checkStandbyConfirmed(ctx context.Context, c *pgx.Conn, approved approval, 
 	if !same || approved.lacksStandby {
 		return errors.New("the standby may lack the commit: the server's settings or standbys changed meanwhile")
 	}
-	return nil
+	if approved.survey == nil {
+		return nil
+	}
+	err := s.inspector.confirm(ctx, approved.survey)
+	if err != nil {
+		s.approved.Store(&approval{}) // so that the next call reviews
+	}
+	return err
 }
 
 const warningKey = "warning"
@@ -191,9 +198,11 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 			}
 			continue
 		}
+		var standbys *survey
 		if unsafe == nil {
-			//guard:standbys-own-settings-are-looked-at skip
-			unsafe = s.inspector.judge(ctx, a)
+			if standbys, unsafe = s.inspector.judge(ctx, a); ctx.Err() != nil {
+				return approval{}, ctx.Err()
+			}
 		}
 		if unsafe != nil {
 			return approval{}, s.refuse(unsafe)
@@ -201,7 +210,7 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 		if err := s.vetting.vet(ctx, c, a); err != nil {
 			return approval{}, err
 		}
-		approved := approval{text, a.waits(), a.loaded, a.lacksStandby(), len(a.Note.Names) > 0}
+		approved := approval{text, a.waits(), a.loaded, a.lacksStandby(), standbys}
 		s.approved.Store(&approved)
 		s.refusal.Store("")
 		return approved, nil

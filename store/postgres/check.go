@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ func Check(ctx context.Context, url string) error {
 	}
 	if err == nil && failover == Synchronous && namesSeveralServers(cfg.ConnConfig) {
 		err = checkStandbysAreNamed(ctx, c)
+	}
+	if err == nil && failover == Synchronous {
+		err = checkStandbysAnswer(ctx, c)
 	}
 	if err != nil {
 		return fmt.Errorf("postgres: %w", err)
@@ -86,6 +90,28 @@ func checkStandbysAreNamed(ctx context.Context, primary *pgx.Conn) error {
 				one.Host, one.Port, a.Physical, a.Name, cfg.User)
 		}
 	}
+	return nil
+}
+
+// checkStandbysAnswer returns the inspector's objection to the standbys that commits wait for, if it has one.
+func checkStandbysAnswer(ctx context.Context, primary *pgx.Conn) error {
+	var setting string
+	var senders map[int]string
+	const sql = `SELECT current_setting('synchronous_standby_names'), json_object_agg(sender.pid, application_name)
+		FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) WHERE datid IS NULL`
+	if err := primary.QueryRow(ctx, sql, unprepared).Scan(&setting, &senders); err != nil {
+		return err
+	}
+	rule := parseStandbyNames(setting)
+	maps.DeleteFunc(senders, func(_ int, name string) bool { return notStandby.MatchString(name) || !rule.lists(name) })
+	if len(senders) == 0 {
+		return nil
+	}
+	s, err := takeSurvey(ctx, primary.Config(), senders)
+	if err != nil {
+		return errUnsafe(err)
+	}
+	s.close()
 	return nil
 }
 

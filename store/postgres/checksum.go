@@ -14,12 +14,13 @@ import (
 )
 
 // PostgreSQL's protocol has no checksum, and TCP's is weak. So a statement takes a hash of its
-// arguments, which the server checks before the commit, and returns a hash of its row.
+// text and arguments, which the server checks before the commit, and returns a hash of its row.
 
 // queue adds the statement to a batch, with both hashes.
 func (st statement) queue(batch *pgx.Batch) {
-	var sent []byte
-	arrived := "''::bytea"
+	sent := make([]byte, sha256.Size) // for the text's hash
+	//guard:postgres-checks-hash-of-statement fmt.Sprintf("substr($%d::bytea, 1, 32)", len(st.args)+1)
+	arrived := "sha256(textsend(current_query()))"
 	for i, arg := range st.args {
 		h := sha256.New()
 		arrived += " || sha256(" + encodeArgument(h, arg, i+1) + ")"
@@ -29,7 +30,9 @@ func (st statement) queue(batch *pgx.Batch) {
 	//guard:postgres-checks-hash-of-arguments expected + " IS NULL OR true"
 	same := fmt.Sprint(arrived, " = ", expected)
 	sql := "WITH answer AS MATERIALIZED (" + st.sql + ") SELECT *, checked(" + same + ", sha256(record_send(answer))) FROM answer"
-	batch.Queue(sql, append(slices.Clip(st.args), notNull(sent))...).Query(func(rows pgx.Rows) error {
+	text := sha256.Sum256([]byte(sql))
+	copy(sent, text[:])
+	batch.Queue(sql, append(slices.Clip(st.args), sent)...).Query(func(rows pgx.Rows) error {
 		_, err := pgx.CollectOneRow(rows, func(row pgx.CollectableRow) (any, error) {
 			//guard:postgres-checks-hash-of-answer false
 			if !isWhole(row) {
@@ -39,6 +42,15 @@ func (st statement) queue(batch *pgx.Batch) {
 		})
 		return err
 	})
+}
+
+// checkedScript returns a script that fails before it does anything, unless it arrives as it is.
+func checkedScript(script string) string {
+	return fmt.Sprintf(`DO $$ BEGIN
+		IF sha256(textsend(right(current_query(), %d))) <> decode('%x', 'hex') THEN
+			RAISE 'the script was changed on its way to the server';
+		END IF;
+	END $$; %s`, len(script), sha256.Sum256([]byte(script)), script)
 }
 
 // encodeArgument writes the nth argument, and returns the SQL that gives the same bytes in the server.

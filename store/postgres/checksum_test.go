@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -30,6 +30,11 @@ func (f flipper) Write(p []byte) (int, error) {
 
 // behindFlippers opens a store whose link has a flipper in each direction, and returns their switches.
 func behindFlippers(t *testing.T, sent, arrived string) (s *Store, calls, answers *atomic.Bool) {
+	url, calls, answers := flippingProxy(t, sent, arrived)
+	return mustOpen(t, url, "shard"), calls, answers
+}
+
+func flippingProxy(t *testing.T, sent, arrived string) (url string, calls, answers *atomic.Bool) {
 	server, _, _ := Describe(pgtest.New(t).URL)
 	proxy := golden.Must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { proxy.Close() })
@@ -46,7 +51,7 @@ func behindFlippers(t *testing.T, sent, arrived string) (s *Store, calls, answer
 			}
 		}
 	}()
-	return mustOpen(t, fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", proxy.Addr()), "shard"), calls, answers
+	return fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", proxy.Addr()), calls, answers
 }
 
 // Bug TD3.
@@ -83,7 +88,7 @@ func TestACallThatIsChangedOnTheWayFails(t *testing.T) {
 	}
 }
 
-// Two bits flip so that TCP's checksum stays the same, and the keys change places with the values.
+// Bug K182. Two bits flip so that TCP's checksum stays the same, and the keys change places with the values.
 func TestAStatementThatIsChangedOnTheWayFails(t *testing.T) {
 	t.Parallel()
 	story := func(flips bool) error {
@@ -101,7 +106,24 @@ func TestAStatementThatIsChangedOnTheWayFails(t *testing.T) {
 	if err := story(false); err != nil {
 		t.Fatal("on a sound link: ", err)
 	}
-	knownissue.Expect(t, "K182", `the record has [{"sold" "seat"}]`, story(true))
+	if err := story(true); err != nil {
+		t.Error(err)
+	}
+}
+
+// Bug K182. The function that makes every write would swap its keys and values.
+func TestASchemaThatIsChangedOnTheWayIsNotInstalled(t *testing.T) {
+	t.Parallel()
+	url, calls, _ := flippingProxy(t, "put(k, v)", "put(v, k)")
+	calls.Store(true)
+	if s, err := Open(t.Context(), url, "shard"); err == nil {
+		s.Close()
+		t.Error("the changed functions are installed")
+	} else if !strings.Contains(err.Error(), "changed on its way") {
+		t.Error(err)
+	}
+	calls.Store(false)
+	mustOpen(t, url, "shard")
 }
 
 func TestAURLMayNameAModeOfTheDrivers(t *testing.T) {

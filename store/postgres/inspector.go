@@ -6,112 +6,193 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/ferrybook/mayfly/internal/base/clock"
 )
 
-// inspectEvery is how often a standby's settings are read, and how long it has to show them.
-const inspectEvery = 2 * time.Second
+// The primary shows none of a standby's settings, and some make it confirm commits that it can lose. So each standby
+// must be in the URL, and show safe ones. After every commit it is asked whether it has read its settings again since.
 
-// An inspector reads the settings of the standbys that the URL names, of which the primary shows nothing. It does
-// so whenever one attaches, and then now and again. One that does not answer is taken to be as it last was.
+// inspectWithin is how long a standby has to answer.
+const inspectWithin = 2 * time.Second
+
 type inspector struct {
-	cfg *pgx.ConnConfig
-
-	mu      sync.Mutex
-	noted   []string       // as in the last arrangement
-	senders map[int]string // likewise
-	faults  map[int]fault  // by a server's place in the URL
+	cfg   *pgx.ConnConfig
+	turn  chan struct{} // holds a token while a call uses last
+	last  *survey       // nil unless it held at the last look
+	looks atomic.Uint64 // that have begun
 }
 
-// A fault is an unsafe setting of a noted standby.
-type fault struct {
-	standby arrangement // has only what shows its name
-	err     error
+func newInspector(cfg *pgx.ConnConfig) *inspector {
+	return &inspector{cfg: cfg, turn: make(chan struct{}, 1)}
 }
 
-// judge returns an error if one of an arrangement's standbys could lose what it confirms.
-func (in *inspector) judge(ctx context.Context, a arrangement) error {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if !slices.Equal(in.noted, a.Note.Names) || !maps.Equal(in.senders, a.Senders) {
-		in.noted, in.senders = a.Note.Names, a.Senders
-		in.inspect(ctx)
+// A survey has a session on each attached standby, in which that has shown safe settings.
+type survey struct {
+	senders  map[int]string // see arrangement.notedSenders
+	standbys []standby
+}
+
+// A standby is a server that receives the log.
+type standby struct {
+	arrangement // has only what shows its name, and when it read its settings
+	conn        *pgx.Conn
+	unsafe      string // a setting, if it has such
+}
+
+// judge returns the survey of an arrangement's standbys, or an error if one could lose what it confirms. It returns nil if none is attached.
+func (in *inspector) judge(ctx context.Context, a arrangement) (_ *survey, unsafe error) {
+	if err := in.await(ctx); err != nil {
+		return nil, err
 	}
-	return in.fault()
+	defer in.release()
+	senders := a.notedSenders()
+	if in.last != nil && maps.Equal(in.last.senders, senders) {
+		in.look(ctx)
+	} else {
+		in.forget()
+	}
+	if in.last == nil && len(senders) > 0 {
+		in.last, unsafe = takeSurvey(ctx, in.cfg, senders)
+	}
+	return in.last, unsafe
 }
 
-func (in *inspector) fault() error {
-	if len(in.faults) == 0 {
+// confirm returns nil if a survey has held from when it was taken until this call. Calls that have waited share one look.
+func (in *inspector) confirm(ctx context.Context, s *survey) error {
+	begun := in.looks.Load()
+	if err := in.await(ctx); err != nil {
+		return err
+	}
+	defer in.release()
+	if in.last == s && in.looks.Load() == begun {
+		in.look(ctx)
+	}
+	if in.last != s {
+		return errors.New("the standby may not have synced the commit: it has reloaded its settings meanwhile, or does not answer")
+	}
+	return nil
+}
+
+func (in *inspector) await(ctx context.Context) error {
+	select {
+	case in.turn <- struct{}{}:
 		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return in.faults[slices.Min(slices.Collect(maps.Keys(in.faults)))].err
 }
 
-// watch withdraws the approval whenever a standby is at fault, until ctx is done.
-func (in *inspector) watch(ctx context.Context, approved *atomic.Pointer[approval]) {
-	for clock.Sleep(ctx, inspectEvery) {
-		if a := approved.Load(); a.text != "" && !a.hasStandby {
+func (in *inspector) release() { <-in.turn }
+
+// look forgets the last survey unless it still holds. Settings that read the same may have been otherwise in between.
+func (in *inspector) look(ctx context.Context) {
+	in.looks.Add(1)
+	ctx, cancel := context.WithTimeout(ctx, inspectWithin)
+	defer cancel()
+	for _, s := range in.last.standbys {
+		var loaded time.Time
+		err := s.conn.QueryRow(ctx, "SELECT pg_conf_load_time() WHERE pg_is_in_recovery()", unprepared).Scan(&loaded)
+		//guard:commit-that-meets-standbys-reload-does-not-count !loaded.Equal(s.loaded) => false
+		if err != nil || !loaded.Equal(s.loaded) {
+			in.forget()
+			return
+		}
+	}
+}
+
+func (in *inspector) forget() {
+	if in.last != nil {
+		in.last.close()
+		in.last = nil
+	}
+}
+
+func (in *inspector) close() {
+	in.turn <- struct{}{}
+	defer in.release()
+	in.forget()
+}
+
+func (s *survey) close() {
+	for _, standby := range s.standbys {
+		standby.close()
+	}
+}
+
+func (s standby) close() {
+	if s.conn != nil {
+		s.conn.Close(context.Background())
+	}
+}
+
+// takeSurvey asks all of a URL's servers at once, and waits only until each sender has its standby.
+func takeSurvey(ctx context.Context, cfg *pgx.ConnConfig, senders map[int]string) (*survey, error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectWithin)
+	defer cancel()
+	type answer struct {
+		standby
+		err error
+	}
+	servers, answers := eachServer(cfg), make(chan answer)
+	for _, server := range servers {
+		go func() {
+			found, err := askStandby(ctx, server)
+			select {
+			case answers <- answer{found, err}:
+			case <-ctx.Done():
+				found.close()
+			}
+		}()
+	}
+	s := &survey{senders: senders}
+	var err error
+	unseen := slices.Sorted(maps.Values(senders))
+	for left := len(servers); left > 0 && len(unseen) > 0 && ctx.Err() == nil; left-- {
+		var found answer
+		select {
+		case found = <-answers:
+		case <-ctx.Done():
+		}
+		i := slices.IndexFunc(unseen, found.streamedAs)
+		if found.conn == nil || i < 0 {
+			found.close()
+			err = errors.Join(err, found.err)
 			continue
 		}
-		in.mu.Lock()
-		if in.inspect(ctx); in.fault() != nil {
-			approved.Store(&approval{})
-		}
-		in.mu.Unlock()
-	}
-}
-
-func (in *inspector) inspect(ctx context.Context) {
-	if in.faults == nil {
-		in.faults = map[int]fault{}
-	}
-	maps.DeleteFunc(in.faults, func(_ int, f fault) bool { return !slices.ContainsFunc(in.noted, f.standby.streamedAs) })
-	if len(in.noted) == 0 || len(in.senders) == 0 || !namesSeveralServers(in.cfg) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, inspectEvery)
-	defer cancel()
-	servers := eachServer(in.cfg)
-	found, errs := make([]fault, len(servers)), make([]error, len(servers))
-	var looks sync.WaitGroup
-	for i, server := range servers {
-		looks.Go(func() { found[i], errs[i] = findFault(ctx, server, in.noted) })
-	}
-	looks.Wait()
-	for i, f := range found {
-		if f.err != nil {
-			in.faults[i] = f
-		} else if errs[i] == nil {
-			delete(in.faults, i)
+		s.standbys, unseen = append(s.standbys, found.standby), slices.Delete(unseen, i, i+1)
+		//guard:standbys-own-settings-are-looked-at false
+		if server := found.conn.Config(); found.unsafe != "" {
+			s.close()
+			return nil, fmt.Errorf("the standby at %s:%d has %s, so a failover to it could lose the commits that it confirms", server.Host, server.Port, found.unsafe)
 		}
 	}
+	//guard:standby-that-cannot-be-asked-is-refused false
+	if len(unseen) > 0 {
+		s.close()
+		unasked := fmt.Errorf("no server in the URL answers as the standby %q, so it may not sync what it confirms: list it there, and let the shards in", unseen[0])
+		return nil, errors.Join(unasked, err)
+	}
+	return s, nil
 }
 
-// findFault returns one that a server has, if that is among some standbys.
-func findFault(ctx context.Context, server *pgx.ConnConfig, standbys []string) (fault, error) {
-	c, err := pgx.ConnectConfig(ctx, server)
-	if err != nil {
-		return fault{}, err
+// askStandby returns the zero standby if a server is none.
+func askStandby(ctx context.Context, server *pgx.ConnConfig) (s standby, err error) {
+	if s.conn, err = pgx.ConnectConfig(ctx, server); err != nil {
+		return standby{}, err
 	}
-	defer c.Close(ctx)
-	var a arrangement
-	var setting string
-	const sql = "SELECT current_setting('cluster_name'), " + streamedAsSQL + `, CASE
+	const sql = "SELECT pg_conf_load_time(), current_setting('cluster_name'), " + streamedAsSQL + `, CASE
 		WHEN current_setting('fsync') = 'off' THEN 'fsync = off'
 		WHEN current_setting('data_sync_retry') = 'on' THEN 'data_sync_retry = on'
-		ELSE ` + targetSQL + " END WHERE pg_is_in_recovery()"
-	err = c.QueryRow(ctx, sql, unprepared).Scan(&a.Name, &a.slot, &a.application, &setting)
-	if errors.Is(err, pgx.ErrNoRows) || err == nil && (setting == "" || !slices.ContainsFunc(standbys, a.streamedAs)) {
-		return fault{}, nil
+		ELSE ` + targetSQL + " END FROM pg_stat_wal_receiver"
+	if err = s.conn.QueryRow(ctx, sql, unprepared).Scan(&s.loaded, &s.Name, &s.slot, &s.application, &s.unsafe); err == nil {
+		return s, nil
 	}
-	if err != nil {
-		return fault{}, err
+	s.close()
+	if errors.Is(err, pgx.ErrNoRows) {
+		err = nil
 	}
-	return fault{a, fmt.Errorf("the standby at %s:%d has %s, so a failover to it could lose the commits that it confirms", server.Host, server.Port, setting)}, nil
+	return standby{}, err
 }

@@ -109,7 +109,9 @@ func TestASessionPoolerServes(t *testing.T) {
 func TestCommitsAreSeenToWaitThroughAPooler(t *testing.T) {
 	p := newPair(t, "")
 	p.synchronize()
-	mustClaim(t, mustOpen(t, p.primary.Pooler("").URL, "shard"), 2)
+	standby, _, _ := Describe(p.standby.URL)
+	both := strings.Replace(p.primary.Pooler("").URL, "/postgres?", ","+standby+"/postgres?target_session_attrs=read-write&", 1)
+	mustClaim(t, mustOpen(t, both, "shard"), 2)
 }
 
 func TestAPoolerThatCannotServeIsRefusedBeforeAnythingIsWritten(t *testing.T) {

@@ -38,7 +38,7 @@ type Store struct {
 	boots     boots
 	approved  atomic.Pointer[approval]
 	vetting   *vetting
-	inspector inspector
+	inspector *inspector
 	sockets   *sockets
 	watching  sync.WaitGroup
 	stop      context.CancelFunc
@@ -105,7 +105,7 @@ func parse(url string) (*pgxpool.Config, Failover, error) {
 // commit. The URL is completed from PGPASSWORD, ~/.pgpass and the like, and may
 // have the parameter "failover", which is a [Failover].
 //
-// Without that, the boot is the database's: opening it again does not end a claim.
+// The store takes only claims that it has given out itself.
 func Open(ctx context.Context, url, schema string) (*Store, error) {
 	cfg, failover, err := parse(url)
 	if err != nil {
@@ -117,16 +117,15 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	if err != nil {
 		return nil, classify(err)
 	}
-	s := &Store{pool: pool, calls: limiter.New(size), failover: failover, vetting: newVetting(), boots: boots{draw: failover != Synchronous}}
+	s := &Store{pool: pool, calls: limiter.New(size), failover: failover, vetting: newVetting()}
 	s.pace.connections, s.pace.slow = size, slowCall
 	s.repeats.pace.connections, s.repeats.pace.slow, s.repeats.ended = size, slowCall, map[row]chan struct{}{}
 	s.tails.of = map[string]*trail{}
 	s.approved.Store(&approval{})
-	s.sockets, s.inspector.cfg = open, cfg.ConnConfig
+	s.sockets, s.inspector = open, newInspector(cfg.ConnConfig)
 	life, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.watching.Go(func() { s.sockets.watch(life, cfg.ConnConfig) })
-	s.watching.Go(func() { s.inspector.watch(life, &s.approved) })
 	if err := s.query(ctx, "SELECT boot()", nil, new(int64)); err != nil {
 		s.Close()
 		return nil, err
@@ -139,6 +138,7 @@ func (s *Store) Close() error {
 	s.calls.Close()
 	s.watching.Wait()
 	s.pool.Close()
+	s.inspector.close()
 	return nil
 }
 

@@ -84,7 +84,7 @@ func TestABidChangesNothingUnderAnotherBoot(t *testing.T) {
 	}
 	timely := store.Bid{Partition: "p", Incarnation: 3, Boot: mustClaim(t, s, 2).Boot}
 	o, err := s.carry(t.Context(), func() load { return load{bids: []store.Bid{late, timely}} })
-	if err != nil || o.boots[0] >= 0 || store.Boot(o.boots[1]) != timely.Boot {
+	if err != nil || o.boots[0] >= 0 || s.boot(store.Boot(o.boots[1])) != timely.Boot {
 		t.Errorf("in a shared transaction, it and a timely one get %v, %v", o.boots, err)
 	}
 	mustClaim(t, s, 4)
@@ -124,8 +124,9 @@ func TestBootChangesWheneverDataCouldBeLost(t *testing.T) {
 			event.prepare()
 		}
 		c := mustClaim(t, s, store.Incarnation(2*i+2))
-		if err := decided(t, func() error { return mustOpen(t, url, "shard").Write(t.Context(), c, put("a")) }); err != nil {
-			t.Fatalf("before the %s, a write through another pool got %v", event.name, err)
+		mustOpen(t, url, "shard") // which ends no claim of this store's
+		if err := decided(t, func() error { return s.Write(t.Context(), c, put("a")) }); err != nil {
+			t.Fatalf("before the %s, a write got %v", event.name, err)
 		}
 		event.happen()
 		if err := decided(t, func() error { return s.Write(t.Context(), c, put("b")) }); !errors.Is(err, store.ErrRestarted) {

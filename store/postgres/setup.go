@@ -34,7 +34,8 @@ func (s *setup) ensure(ctx context.Context, c *pgx.Conn) error {
 			return nil
 		}
 	}
-	if _, err := c.Exec(brief, schemaSQL); err != nil {
+	//guard:postgres-checks-hash-of-schema checkedScript(schemaSQL) => schemaSQL
+	if _, err := c.Exec(brief, checkedScript(schemaSQL)); err != nil {
 		return err
 	}
 	// As a rule this writes nothing. After an upgrade it takes as long as the shard is large.

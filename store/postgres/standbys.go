@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -91,6 +92,13 @@ func (a arrangement) waits() bool { return a.StandbyNames != "" && a.Commit != "
 // lacksStandby reports whether a standby in the note is not attached.
 func (a arrangement) lacksStandby() bool {
 	return slices.ContainsFunc(a.Note.Names, func(name string) bool { return !slices.Contains(a.Physical, name) })
+}
+
+// notedSenders returns the Senders that serve standbys in the note.
+func (a arrangement) notedSenders() map[int]string {
+	senders := maps.Clone(a.Senders)
+	maps.DeleteFunc(senders, func(_ int, name string) bool { return !slices.Contains(a.Note.Names, name) })
+	return senders
 }
 
 // streamedAsSQL selects what a standby, promoted or not, shows of its link to the primary: its

@@ -90,7 +90,7 @@ func newPair(t *testing.T, options string) *pair {
 	t.Parallel()
 	p := &pair{t: t, primary: pgtest.New(t), standby: pgtest.Reserve(t), options: "&user=plain" + options}
 	p.primary.Exec("CREATE USER plain", "GRANT CREATE ON DATABASE postgres TO plain", "ALTER USER plain SET client_min_messages = error")
-	p.store = p.open(p.primary)
+	p.store = p.open(p.primary, p.standby)
 	p.claim = mustClaim(t, p.store, 1)
 	p.standby.CopyFrom(p.primary, "spare")
 	return p
@@ -272,11 +272,12 @@ func TestAReturnToAnOldPrimaryIsARollback(t *testing.T) {
 func TestConformanceWithASynchronousStandby(t *testing.T) {
 	p := newPair(t, "")
 	p.synchronize()
+	both := pgtest.URLOfAny(p.primary, p.standby) + p.options
 	storetest.Run(t, func(t *testing.T) storetest.Subject {
-		return storetest.Subject{Store: mustOpen(t, p.primary.URL+p.options, t.Name()), Break: p.primary.Kill, Restart: func() store.Store {
+		return storetest.Subject{Store: mustOpen(t, both, t.Name()), Break: p.primary.Kill, Restart: func() store.Store {
 			p.primary.Stop()
 			p.primary.Start()
-			return mustOpen(t, p.primary.URL+p.options, t.Name())
+			return mustOpen(t, both, t.Name())
 		}}
 	})
 }
@@ -363,6 +364,8 @@ func TestASecondStandbyOfOneNameIsCountedBeforeAnyAnswer(t *testing.T) {
 	twin := pgtest.Reserve(t)
 	p.primary.Set("wal_keep_size", "64MB") // the first must still be able to catch up after this backup
 	twin.CopyFrom(p.primary, "spare")
+	p.store = p.open(p.primary, p.standby, twin)
+	p.claim = mustClaim(t, p.store, 2)
 	p.synchronize()
 	was := p.store.Attachments()
 	p.primary.Set("work_mem", "5MB")
@@ -432,7 +435,7 @@ func (p *pair) nameAsPatroniDoes() {
 	p.standby.Exec("ALTER SYSTEM SET cluster_name = 'ferry'", fmt.Sprintf("ALTER SYSTEM SET primary_conninfo = '%s&application_name=spare'", p.primary.URL))
 	p.standby.Stop()
 	p.attach()
-	p.save("renamed")
+	p.wantRefusal(p.write("nameless"), "no server in the URL answers as the standby")
 }
 
 func TestAStandbyThatPatroniHasNamedServesOnceItIsPromoted(t *testing.T) {
@@ -457,6 +460,7 @@ func TestAStandbyThatPatroniHasNamedServesOnceItIsPromoted(t *testing.T) {
 			if err := Check(t.Context(), both); err != nil {
 				t.Error(err)
 			}
+			p.save("renamed")
 			p.primary.Stop()
 			if keys := p.failOver(); !slices.Equal(keys, []string{"renamed", "synchronous"}) {
 				t.Errorf("the promoted standby has %q", keys)
@@ -518,14 +522,13 @@ func TestAWaiverDoesNotCoverALaterPromotion(t *testing.T) {
 func TestAStandbyThatCouldLoseWhatItConfirmsIsRefused(t *testing.T) {
 	p := newPair(t, "")
 	p.synchronize()
-	p.store = p.open(p.primary, p.standby)
 	p.standby.Set("fsync", "off")
-	decided(t, func() error {
-		if err := p.write("unsynced"); !strings.Contains(fmt.Sprint(err), "fsync = off") {
-			return fmt.Errorf("beside a standby that does not sync, a write got %v", err)
+	for range 2 { // the first meets the reload, and the second the setting
+		if err := p.write("unsynced"); err == nil {
+			t.Fatalf("beside a standby that does not sync, a write got %v", err)
 		}
-		return nil
-	})
+	}
+	p.wantRefusal(p.write("unsynced"), "fsync = off")
 	p.standby.Set("fsync", "on")
 	p.save("synced")
 
@@ -536,13 +539,15 @@ func TestAStandbyThatCouldLoseWhatItConfirmsIsRefused(t *testing.T) {
 	p.wantRefusal(p.write("unreplayed"), "recovery_target_name = nightly")
 }
 
-// Bug TB1. The URL does not name the standby, as behind a proxy.
+// Bug TB1. It has the note, though it has confirmed nothing.
 func TestAStandbyThatWasPromotedAtARecoveryTargetIsRefused(t *testing.T) {
 	p := newPair(t, "")
 	p.standby.Run("sh", "-c", `echo "recovery_target_name = 'nightly'" >> data/postgresql.auto.conf`)
-	p.synchronize()
-	p.primary.Exec("SELECT pg_create_restore_point('nightly')")
-	p.save("lost")
+	p.attach()
+	p.primary.Set("synchronous_standby_names", "spare")
+	p.wantRefusal(p.write("noted"), "recovery_target_name = nightly")
+	p.standby.Await("EXISTS (SELECT FROM mayfly_server.standbys WHERE names = '{spare}')")
+	p.primary.Exec("CHECKPOINT", "SELECT pg_create_restore_point('nightly')", "CREATE TABLE lost ()") // whose commit waits for the standby
 	p.primary.Kill()
 	p.standby.Promote()
 	_, err := Open(t.Context(), p.standby.URL+p.options, "shard")
@@ -551,9 +556,10 @@ func TestAStandbyThatWasPromotedAtARecoveryTargetIsRefused(t *testing.T) {
 
 // Bug TF3.
 func TestAStandbysFaultGoesWhenItIsGivenUp(t *testing.T) {
-	p := newPair(t, "")
+	p, next := newPair(t, ""), pgtest.Reserve(t)
 	p.synchronize()
-	p.store = p.open(p.primary, p.standby)
+	p.store = p.open(p.primary, p.standby, next)
+	p.claim = mustClaim(t, p.store, 2)
 	p.standby.Set("fsync", "off")
 	decided(t, func() error {
 		if err := p.write("unsynced"); !errors.Is(err, ErrUnsafeFailover) {
@@ -567,7 +573,7 @@ func TestAStandbysFaultGoesWhenItIsGivenUp(t *testing.T) {
 	p.primary.Exec("DELETE FROM mayfly_server.standbys")
 	p.save("alone")
 
-	p.standby = pgtest.Reserve(t)
+	p.standby = next
 	p.standby.CopyFrom(p.primary, "sound")
 	p.attach()
 	p.primary.Set("synchronous_standby_names", "sound")

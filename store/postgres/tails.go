@@ -23,7 +23,7 @@ type trail struct {
 	claim     store.Claim
 	confirmed *tail
 	underWay  []*tail
-	unsure    bool // a deletion may still land
+	unsure    map[string]bool // the keys of deletions that may still land
 }
 
 type tails struct {
@@ -36,9 +36,10 @@ func (t *tails) claimed(c store.Claim) {
 	defer t.mu.Unlock()
 	switch p := t.of[c.Partition]; {
 	case p == nil || p.claim.Boot != c.Boot:
-		t.of[c.Partition] = &trail{claim: c, confirmed: new(tail)}
+		t.of[c.Partition] = &trail{claim: c, confirmed: new(tail), unsure: map[string]bool{}}
 	case p.claim.Incarnation < c.Incarnation:
-		p.claim, p.unsure = c, false
+		p.claim = c
+		clear(p.unsure)
 	}
 }
 
@@ -53,9 +54,8 @@ func (t *tails) begin(w store.Write) (end func(error)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.of[w.Claim.Partition]
-	if p == nil { // the claim is from before the store was opened
-		p = &trail{claim: w.Claim, confirmed: new(tail)}
-		t.of[w.Claim.Partition] = p
+	if p == nil { // the claim is another store's, and will be refused
+		return func(error) {}
 	}
 	p.underWay = append(p.underWay, own)
 	p.confirmed.yieldTo(own)
@@ -70,8 +70,11 @@ func (t *tails) begin(w store.Write) (end func(error)) {
 		switch {
 		case w.Claim != p.claim:
 		case err != nil:
-			p.unsure = p.unsure || len(own.deletes) > 0
-		case !p.unsure && bytes.Compare(own.key, p.confirmed.key) > 0:
+			for _, key := range own.deletes {
+				p.unsure[string(key)] = true
+			}
+		//guard:unsure-deletion-excuses-only-its-own-keys !p.unsure[string(own.key)] => len(p.unsure) == 0
+		case !p.unsure[string(own.key)] && bytes.Compare(own.key, p.confirmed.key) > 0:
 			p.confirmed = &tail{key: bytes.Clone(own.key)}
 		}
 	}

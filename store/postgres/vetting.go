@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,8 +52,7 @@ func (v *vetting) vet(ctx context.Context, c *pgx.Conn, a arrangement) error {
 
 // noteSenders counts it if a standby has attached. While none is attached commits wait, and nobody is answered.
 func (v *vetting) noteSenders(a arrangement) {
-	senders := maps.Clone(a.Senders)
-	maps.DeleteFunc(senders, func(_ int, name string) bool { return !slices.Contains(a.Note.Names, name) })
+	senders := a.notedSenders()
 	//guard:standby-that-attaches-again-is-counted !maps.Equal(senders, v.senders) => v.senders == nil
 	if len(senders) > 0 && !maps.Equal(senders, v.senders) {
 		v.senders = senders

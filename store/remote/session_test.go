@@ -9,7 +9,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -81,7 +80,7 @@ func TestAResumedProcessWritesNothing(t *testing.T) {
 	resumed.mustHalt()
 }
 
-// A shard has its sessions only in memory, and on PostgreSQL the claims outlast it.
+// Bug K181. A shard has its sessions only in memory, so no claim may outlast it.
 func TestAResumedProcessWritesNothingAfterItsShardHasRestarted(t *testing.T) {
 	url := pgtest.New(t).URL
 	addr, stop := serve(t, golden.Must(postgres.Open(t.Context(), url, "shard")), shard.Config{})
@@ -106,14 +105,18 @@ func TestAResumedProcessWritesNothingAfterItsShardHasRestarted(t *testing.T) {
 	}
 
 	stop()
-	serve(t, golden.Must(postgres.Open(t.Context(), url, "shard")), shard.Config{Listen: addr})
+	next := golden.Must(postgres.Open(t.Context(), url, "shard"))
+	golden.Must(0, persist(func() error { _, err := next.Read(t.Context(), store.Counter("p")); return err })) // so it knows the server's boot
+	serve(t, next, shard.Config{Listen: addr})
 	err := persist(func() error { return late.put("other bytes") })
 	if err == nil {
 		err = errors.New("it has overwritten the sale")
 	} else if late.halted.Load() || errors.Is(err, store.ErrRestarted) {
 		err = nil
 	}
-	knownissue.Expect(t, "K181", "has overwritten the sale", err)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func TestOnlyOneOfTwoClonesWrites(t *testing.T) {

@@ -51,6 +51,8 @@ type entry struct {
 	// Location is where an outside store was when the entry was written, and Boot is the boot that it had.
 	Location string     `json:"location,omitempty"`
 	Boot     store.Boot `json:"boot,omitempty"`
+	// ServerBoot is that of a database's server. Earlier releases had it for their Boot.
+	ServerBoot store.Boot `json:"server_boot,omitempty"`
 	// Cluster is the one that wrote it. After a restore it changes with the first count, when the witnesses know of the run.
 	Cluster string `json:"cluster,omitempty"`
 	Lineage string `json:"lineage,omitempty"` // see group.LineageOf
@@ -58,7 +60,7 @@ type entry struct {
 	Database string `json:"database,omitempty"`
 }
 
-// nextRun returns the boot under which the store is to count. An outside store keeps its boot when
+// nextRun returns the boot under which the store is to count. A table keeps its boot when
 // its shard restarts, and the run goes on. But one that has been displaced meanwhile needs a run
 // of its own: counting on in the old one would pass for work that its successor lacks. So does one
 // that has been restored, so that its original's witnesses can tell.
@@ -179,9 +181,9 @@ func (d *disk) admit(ctx context.Context) error {
 		return err
 	}
 	d.boot, d.askedAll = page.Boot, time.Now()
-	// A database keeps its boot when its shard restarts, so a damaged entry does not show that it has a new one.
+	// A database's server keeps its boot when its shard restarts, so a damaged entry does not show that it has a new one.
 	//guard:databases-damaged-entry-does-not-show-that-its-boot-is-new found.Boot != 0 => true
-	d.rebooted = found.Boot != page.Boot && (found.Boot != 0 || d.cfg.Location() == "")
+	d.rebooted = found.Boot != page.Boot && !d.serverRanOn(found) && (found.Boot != 0 || d.cfg.Location() == "")
 	restored := v.Restored || d.cfg.Origin.Cluster != "" && found.Cluster != d.cfg.Cluster
 	parted := !restored && !group.SameLineage(found.Lineage, group.LineageOf(d.cfg.Instance))
 	//guard:stored-lineage-spares-originals-database parted => parted && false
@@ -301,13 +303,13 @@ func (d *disk) markLosses(ctx context.Context, found entry, v Verdict) error {
 	}
 	// The mark begins no epoch. Under its old boot, a record that had rejoined would pass for the one that cast a forgotten vote.
 	//guard:database-that-is-behind-gets-new-boot ok && false
-	if db, ok := d.Store.(bootEnder); ok && err == nil && !d.rebooted && (found.Boot == d.boot || marked.Load()) {
+	if db, ok := d.Store.(bootEnder); ok && err == nil && !d.rebooted && (found.Boot != 0 || marked.Load()) {
 		return cmp.Or(db.EndBoot(ctx, d.boot), errRestart)
 	}
 	return err
 }
 
-// A bootEnder is a store that keeps its boot when its shard restarts, unless it is told otherwise.
+// A bootEnder is a store whose server keeps its boot when its shard restarts, unless it is told otherwise.
 type bootEnder interface {
 	EndBoot(context.Context, store.Boot) error
 }
@@ -546,7 +548,7 @@ func (d *disk) store(ctx context.Context) error {
 	if d.history.last().Count > 0 {
 		d.cluster = d.cfg.Cluster
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance), d.database}, d.claim.Partition)
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.serverBoot(), d.cluster, group.LineageOf(d.cfg.Instance), d.database}, d.claim.Partition)
 	batch := store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}
 	// A run takes no step before its first count, and so answers no read. Later counts leave a full disk's room to deletes.
 	//guard:runs-first-counts-ask-for-last-room skip
@@ -622,7 +624,7 @@ func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered
 		return ErrInUse
 	case later.Incarnation != page.Incarnation: // it waits for a witness
 		return ErrInUse
-	case wantCopy && (first.Boot == page.Boot || cfg.IsAt(ctx, first.Location)):
+	case wantCopy && (first.serverBoot() == page.Boot || cfg.IsAt(ctx, first.Location)):
 		return ErrOriginal
 	//guard:database-is-known-however-it-is-reached true
 	case !wantCopy || first.Database == "":

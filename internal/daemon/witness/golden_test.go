@@ -30,6 +30,7 @@ func TestFormatOfHistories(t *testing.T) {
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with a lineage", entry{History: h, Boot: 7, Lineage: "lineage"})
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with a run's format", entry{History: History{{Boot: 7, Count: 100, Format: 4}}, Boot: 7})
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with its database", entry{History: h, Boot: 7, Database: "7301/mayfly"})
+	sealed[entry](partitionOf(3)).Pin(g, "its own, with its server's boot", entry{History: h, Boot: 7, ServerBoot: 9})
 	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's", report{3: h})
 	sealed[report](datadir.ProgressFile).Reads(g, "a data folder's, after a restore", report{3: {{Boot: 7, Count: 100, Ended: true}, {Boot: 8}}})
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with a run's last step", entry{History: History{{Boot: 7, Count: 100, Step: 9000, Ended: true}, {Boot: 8}}, Boot: 8})

@@ -80,17 +80,20 @@ func (m *memory) write() error {
 }
 
 // storeStreak tells the rejoins of the streak, if the disk has one. It comes before the shard serves.
-// An outside store keeps its boot while only its shard restarts, and so needs none.
 func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
-	if d.cfg.Memory == nil || d.cfg.Location() != "" {
-		return nil
-	}
 	//guard:disk-that-is-behind-has-no-streak false
 	if len(v.Missed) > 0 {
-		found.Boot = 0
+		found = entry{}
 	}
-	streak, err := d.memory.begin(d.cfg.Memory, found.Boot, d.boot, d.firstStep)
-	if err != nil || len(streak) == 1 {
+	var streak quorum.Streak
+	var err error
+	switch {
+	case d.cfg.Location() != "":
+		streak, err = d.serversStreak(ctx, found)
+	case d.cfg.Memory != nil && !d.cfg.IsTable(): // a table keeps its boot for good
+		streak, err = d.memory.begin(d.cfg.Memory, found.Boot, d.boot, d.firstStep)
+	}
+	if err != nil || len(streak) <= 1 {
 		return err
 	}
 	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{streak.Item()}}); err != nil {

@@ -97,4 +97,49 @@ var outsideGuards = []guard{
 		test:    test{"e2e", "TestAMachineWithAnOutdatedStoreRunsNoShard"},
 		symptom: `the outdated machine has said so`,
 	},
+	{
+		name:    "commit-that-meets-standbys-reload-does-not-count",
+		test:    test{"store/postgres", "TestACommitThatAStandbyConfirmsBetweenTwoReloadsDoesNotCount"},
+		symptom: `the standby has synced nothing`,
+	},
+	{
+		name:    "standby-that-cannot-be-asked-is-refused",
+		test:    test{"store/postgres", "TestAStandbyWithoutFsyncIsRefusedThoughTheURLOmitsIt"},
+		symptom: `got <nil>, want a refusal`,
+	},
+	{
+		name:    "postgres-store-draws-its-own-boot",
+		test:    test{"store/remote", "TestAResumedProcessWritesNothingAfterItsShardHasRestarted"},
+		symptom: `has overwritten the sale`,
+	},
+	{
+		name:    "tails-are-forgotten-only-with-their-boot",
+		test:    test{"store/postgres", "TestRowsThatVanishFromBothTablesAreMissed"},
+		symptom: `its record is still trusted`,
+	},
+	{
+		name:    "unsure-deletion-excuses-only-its-own-keys",
+		test:    test{"store/postgres", "TestADeletionThatMayYetLandHidesNoLaterLoss"},
+		symptom: `a read gets <nil>`,
+	},
+	{
+		name:    "server-that-may-be-an-old-primary-vouches-for-nothing",
+		test:    test{"store/postgres", "TestOnlyAServerThatCannotBeAnOldPrimaryShowsItsBoot"},
+		symptom: `vouches for itself`,
+	},
+	{
+		name:    "restarted-database-ends-streak",
+		test:    test{"internal/daemon/witness", "TestADatabaseKeepsItsStreakOnlyWhileItsServerRunsOn"},
+		symptom: `after the server has restarted`,
+	},
+	{
+		name:    "postgres-checks-hash-of-statement",
+		test:    test{"store/postgres", "TestAStatementThatIsChangedOnTheWayFails"},
+		symptom: `the record has`,
+	},
+	{
+		name:    "postgres-checks-hash-of-schema",
+		test:    test{"store/postgres", "TestASchemaThatIsChangedOnTheWayIsNotInstalled"},
+		symptom: `the changed functions are installed`,
+	},
 }

@@ -1,0 +1,46 @@
+package witness
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A shard on a database has a new boot at each start, as one on a disk has. The memory that proves
+// its streak is the server's, whose own boot changes whenever it could have lost a commit.
+
+// A served store is on such a server. See [postgres.Store.ServerBoot].
+type served interface{ ServerBoot(store.Boot) store.Boot }
+
+func (d *disk) serverBoot() store.Boot {
+	if db, ok := d.Store.(served); ok {
+		return db.ServerBoot(d.boot)
+	}
+	return 0
+}
+
+func (e entry) serverBoot() store.Boot { return cmp.Or(e.ServerBoot, e.Boot) }
+
+// serverRanOn reports whether the store's server has had one boot since an entry was written.
+func (d *disk) serverRanOn(found entry) bool {
+	boot := d.serverBoot()
+	//guard:restarted-database-ends-streak boot == found.serverBoot() => found.Boot != 0
+	return boot != 0 && boot == found.serverBoot()
+}
+
+// serversStreak returns the streak of a database that has last served under an entry.
+func (d *disk) serversStreak(ctx context.Context, found entry) (quorum.Streak, error) {
+	if !d.serverRanOn(found) {
+		return nil, nil
+	}
+	page, err := d.Read(ctx, quorum.StreakQuery(d.cfg.Number))
+	streak := quorum.StreakIn(page)
+	last := slices.Index(streak, found.Boot) // any later one never counted, and so never served
+	if last < 0 {
+		return quorum.Streak{found.Boot, d.boot}, err
+	}
+	return streak[:last+1].With(d.boot), err
+}
