@@ -227,8 +227,11 @@ func (c *Client) Watch(ctx context.Context) {
 // error it returns those that it knows of.
 func (c *Client) List(ctx context.Context) ([]group.Group, error) {
 	err := c.Refresh(ctx)
-	return c.Known(Pending, Live), err
+	return c.Existing(), err
 }
+
+// Existing is List, without asking anyone.
+func (c *Client) Existing() []group.Group { return c.Known(Pending, Live) }
 
 // Known returns the groups at any of some stages, in order of number, without asking anyone.
 // Each was at its stage when the last Refresh that succeeded began, or later.

@@ -16,7 +16,7 @@ import (
 const maxSegments = 10
 
 // An Endpoint is one method on one shape of path. An application is a list of them.
-// Each has one of Parse, Entry, Serve and Document.
+// Each has one of Parse, Entry, Change, Serve and Document.
 type Endpoint struct {
 	Name   string // in metrics
 	Method string // any but GET is a write, and needs an Idempotency-Key
@@ -41,6 +41,10 @@ type Endpoint struct {
 
 	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision.
 	Entry func(*Reply, *state.Decision) error
+
+	// Change makes the endpoint a feed of all the groups that run its Machine, or else the path's {machine}.
+	// It appends a line's members, which follow the route's name. It is never given state.ManyItems.
+	Change func(*Reply, *state.Change) error
 
 	// Serve answers the request by itself, on a goroutine, for what takes more than one call or is no JSON. Only the token, its right and
 	// the body's size have been checked. Its Path may end in {name...}, and needs no {route}. The request's context ends when the
@@ -70,6 +74,9 @@ var readyz = Endpoint{Name: "ready", Method: "GET", Path: "/readyz"}
 // compile returns the table that calls are looked up in.
 func compile(endpoints []Endpoint) (table []*Endpoint) {
 	for _, e := range slices.Concat(endpoints, []Endpoint{readyz}) {
+		if e.Change != nil {
+			e.Serve, e.Reads, e.Lists, e.MaxBody = e.serveFeed, true, true, maxFeedBody
+		}
 		e.segments = strings.Split(e.Path, "/")
 		e.rest, e.handlers, e.MaxBody = strings.HasSuffix(e.Path, "...}"), new(share), max(e.MaxBody, maxBody)
 		table = append(table, &e)

@@ -59,6 +59,8 @@ type Backend struct {
 	Refresh func(context.Context) error
 	// Edition, if set, returns a number above zero that changes whenever the Catalog's answers may have.
 	Edition func() uint64
+	// Known returns the groups that the Catalog has, without asking anyone. A feed needs it.
+	Known func() []group.Group
 	// CreateStreams has the groups of the streams made, unless they exist.
 	CreateStreams func(context.Context) error
 
@@ -100,6 +102,7 @@ type Gateway struct {
 
 	watchers, handlers *limiter // event streams, and calls of [Endpoint.Serve]
 	handlerBytes       atomic.Int64
+	followers          atomic.Int64 // the routes of all feeds
 
 	history    historyLane
 	savedTails [64]savedTail

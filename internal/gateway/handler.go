@@ -30,7 +30,7 @@ func (x *exchange) handled() bool { return x.endpoint.Serve != nil || x.watches 
 
 // runHandler has an exchange's handler answer it, or else returns the refusal.
 func (g *Gateway) runHandler(x *exchange, body []byte, w *response, r *http.Request) (refusal error) {
-	if w.gateway, w.exchange = g, x; x.method == http.MethodGet { // it may stay open for days
+	if w.gateway, w.exchange = g, x; x.method == http.MethodGet || x.endpoint.Change != nil { // it may stay open for days
 		ctx, cancel := x.grant.Bound(r.Context())
 		defer cancel()
 		if ctx != r.Context() {

@@ -88,11 +88,12 @@ type destination struct {
 	sleeper
 	unsettled
 	docket
-	slots  []mailbox.Address
-	room   [group.MaxNodes]mailbox.Address // for those
-	reads  readQueue
-	feeds  map[uint64]*feed // by the index at which they wait
-	stream *stream          // nil unless the history's end is wanted
+	slots []mailbox.Address
+	room  [group.MaxNodes]mailbox.Address // for those
+	reads readQueue
+	feeds map[uint64]*feed // by the index at which they wait
+	// The history's end, as decisions and as a feed's changes. Each is nil unless it is wanted.
+	streams [2]*stream
 
 	// The calls that the leader may hold are kept apart, so that none of them stands
 	// in the place of the oldest that it owes an answer.
@@ -185,6 +186,9 @@ type ticket struct {
 }
 
 func (c *Core) do(g group.Group, r mail.Request, done func(state.Outcome, error)) (t ticket) {
+	if r.Recheck || r.Verb.Waits() {
+		c.takeEnd(c.destination(g), &r)
+	}
 	if r.Recheck {
 		return ticket{call: c.start(g, r, done)}
 	}
@@ -497,7 +501,7 @@ func (c *Core) receive(r *mail.Reply) {
 		}
 		d.noteEnd(k, r)
 		if k.Verb == mail.Tail && r.Status == state.Decided {
-			c.pushed(d.stream, r.Outcome)
+			c.pushed(*d.stream(k.Feed), r.Outcome)
 		} else {
 			c.finish(k, r.Outcome, nil)
 		}

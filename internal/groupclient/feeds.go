@@ -29,6 +29,7 @@ type feed struct {
 type waiter struct {
 	from  uint64
 	limit int
+	feed  bool // see mail.Request
 	asked bool // the feed's request was sent after it began
 	atEnd bool // a leader has said that the history ends before from
 
@@ -58,8 +59,20 @@ func (w *waiter) expired() bool { return w.done == nil }
 
 // follow has a call wait for decisions from r.From on, for r.Wait.
 func (c *Core) follow(d *destination, r mail.Request, done func(state.Outcome, error)) {
-	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, take: r.Take, done: done}
-	w.timer = c.loop.After(max(r.Wait, 0), w.expire)
+	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, feed: r.Feed, take: r.Take, done: done}
+	expire := w.expire
+	if ended := r.Ended; ended != nil {
+		expire = func() {
+			if s := *d.stream(w.feed); s != nil && s.placed && w.from >= s.first {
+				w.from = max(w.from, s.next) // past the commands that have changed nothing
+			}
+			if w.from >= d.endFrom {
+				ended(d.end)
+			}
+			w.expire()
+		}
+	}
+	w.timer = c.loop.After(max(r.Wait, 0), expire)
 	if r.Verb == mail.Tail {
 		c.tail(d, w)
 		return

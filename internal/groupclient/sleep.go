@@ -3,6 +3,7 @@ package groupclient
 import (
 	"errors"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -34,6 +35,19 @@ type sleeper struct {
 	// A leader has said that its log, up to end, has no decision from this index on.
 	end     mail.End
 	endFrom uint64
+	claimed bool // or rather, a caller says that one has: see takeEnd
+}
+
+// takeEnd is told of each follower's request. One caller's word of where the log ends stands only while all have the same.
+func (c *Core) takeEnd(d *destination, r *mail.Request) {
+	switch none := (mail.End{}); {
+	case d.end == none && r.End != none && !d.inUse():
+		d.end, d.endFrom, d.claimed = r.End, r.From, true
+	//guard:callers-word-of-logs-end-binds-no-other false
+	case d.claimed && r.End != d.end:
+		d.end, d.endFrom, d.claimed = none, math.MaxUint64, false
+		c.unpark(d)
+	}
 }
 
 func (c *Core) asleep(d *destination) bool { return c.loop.Now() < d.asleepUntil }
@@ -116,8 +130,8 @@ func (d *destination) noteEnd(k *call, r *mail.Reply) {
 	if k.Verb == mail.Tail {
 		from = r.Index + 1
 	}
-	if end != d.end || from < d.endFrom {
-		d.end, d.endFrom = end, from
+	if end != d.end || from < d.endFrom || d.claimed {
+		d.end, d.endFrom, d.claimed = end, from, false
 	}
 }
 
@@ -159,9 +173,11 @@ func (c *Core) park(d *destination, tag uint64) {
 		}
 	}
 	d.asleepUntil = c.loop.Now() + mail.Vigil
-	if s := d.stream; s != nil && s.next >= d.endFrom {
-		for _, w := range s.waiters {
-			w.atEnd = true
+	for _, s := range d.streams {
+		if s != nil && s.next >= d.endFrom {
+			for _, w := range s.waiters {
+				w.atEnd = true
+			}
 		}
 	}
 	for _, k := range ended {
@@ -198,8 +214,10 @@ func (c *Core) unpark(d *destination) {
 		k.wait = firstRetry
 		k.timer.Within(firstRetry)
 	}
-	if d.stream != nil {
-		d.stream.heard = c.loop.Now() + lastRetry // or its callers would turn to the history, and so keep the group awake
+	for _, s := range d.streams {
+		if s != nil {
+			s.heard = c.loop.Now() + lastRetry // or its callers would turn to the history, and so keep the group awake
+		}
 	}
 }
 
@@ -227,5 +245,5 @@ func (d *destination) inUse() bool {
 	for range d.calls {
 		return true
 	}
-	return d.queued || d.stream != nil || len(d.feeds) > 0 || d.reads.linger.Active()
+	return d.queued || d.streams != [2]*stream{} || len(d.feeds) > 0 || d.reads.linger.Active()
 }

@@ -133,3 +133,18 @@ func TestWhereNothingSleepsAKeeperIsSeldomAsked(t *testing.T) {
 		t.Errorf("%d wakes in a second", len(v.wakes))
 	}
 }
+
+func TestACallersWordOfTheLogsEndLetsOnlyItsOwnCallsSleep(t *testing.T) {
+	v := new(vigil)
+	v.Core = New(loop.New(1), v)
+	v.Wakes = true
+	v.call(mail.Request{Verb: mail.Tail, Feed: true, From: 1, Wait: time.Minute, End: bedtime}, 1)
+	if len(v.wakes) == 0 || v.wakes[0].End != bedtime {
+		t.Fatalf("a feed that knows where the log ends does not tell the keeper: %+v", v.wakes)
+	}
+	v.hearAsleep(0)
+	v.wait(3, time.Second)
+	if last := v.wakes[len(v.wakes)-1]; last.End != (mail.End{}) {
+		t.Error("a follower that may be behind lets the group sleep, on another's word")
+	}
+}

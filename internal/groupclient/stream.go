@@ -30,6 +30,7 @@ const (
 // Each page says where it starts. So one that is lost, late or repeated shows, whichever leader sent it.
 type stream struct {
 	to   *destination
+	feed bool  // see mail.Request
 	call *call // its one request
 
 	first, next uint64 // the pages have every decision from first up to next
@@ -49,12 +50,19 @@ type keptPage struct {
 	encoded     []byte
 }
 
+func (d *destination) stream(feed bool) **stream {
+	if feed {
+		return &d.streams[1]
+	}
+	return &d.streams[0]
+}
+
 // tail gives w the next decisions, now or when they come.
 func (c *Core) tail(d *destination, w *waiter) {
-	s, now := d.stream, c.loop.Now()
+	s, now := *d.stream(w.feed), c.loop.Now()
 	if s == nil {
-		s = &stream{to: d, first: math.MaxUint64}
-		d.stream = s
+		s = &stream{to: d, feed: w.feed, first: math.MaxUint64}
+		*d.stream(w.feed) = s
 	}
 	if !s.placed && w.from < s.first {
 		s.first, s.next = w.from, w.from
@@ -109,7 +117,7 @@ func (c *Core) askStream(s *stream, verb mail.Verb) {
 		c.drop(s.call)
 	}
 	start := s.next
-	s.call = c.start(s.to.Group, mail.Request{Verb: verb, From: start, Limit: streamLimit}, func(o state.Outcome, err error) {
+	s.call = c.start(s.to.Group, mail.Request{Verb: verb, From: start, Limit: streamLimit, Feed: s.feed}, func(o state.Outcome, err error) {
 		s.call = nil
 		switch {
 		case err == ErrTimeout: // each caller has a time of its own
@@ -216,7 +224,7 @@ func (c *Core) endStream(s *stream, err error) {
 	if s.call != nil {
 		c.drop(s.call)
 	}
-	s.to.stream = nil
+	*s.to.stream(s.feed) = nil
 	slices.SortStableFunc(s.waiters, func(a, b *waiter) int { return cmp.Compare(a.from, b.from) })
 	for _, w := range s.waiters {
 		switch {

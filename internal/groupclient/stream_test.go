@@ -75,7 +75,7 @@ func TestASlowCallerCostsTheStreamNothing(t *testing.T) {
 	for index := uint64(5); index < 1005; index++ {
 		f.reply(pageFrom(index, index+1, 1000))
 	}
-	if s := f.groups[three.ID].stream; s.size > keptBytes || len(*prompt) != 1000 {
+	if s := f.groups[three.ID].streams[0]; s.size > keptBytes || len(*prompt) != 1000 {
 		t.Errorf("it keeps %d bytes, and a prompt caller has %d decisions", s.size, len(*prompt))
 	}
 	if near := f.watch(1000); !slices.Equal(*near, []uint64{1000, 1001, 1002, 1003, 1004}) {
@@ -113,7 +113,7 @@ func TestAStreamEndsWithItsCallers(t *testing.T) {
 	f.reply(pageFrom(5, 6, 0))
 	f.pass(mail.Hold)
 	f.reply(pageFrom(6, 6, 0))
-	if _, pending := f.loop.Next(); pending || f.groups[three.ID].stream != nil || len(f.sent) != 1 {
+	if _, pending := f.loop.Next(); pending || f.groups[three.ID].streams[0] != nil || len(f.sent) != 1 {
 		t.Errorf("it goes on, after %v", f.verbs())
 	}
 }

@@ -378,7 +378,11 @@ func (ri *readIndex) evaluate(q *read) bool {
 	case mail.Read:
 		o, until, ok = s.Evaluate(q.Scope, q.Body)
 	case mail.History:
-		o, ok = s.HistoryWithin(q.From, q.Limit, cmp.Or(q.Bytes, state.MaxHistory))
+		if size := cmp.Or(q.Bytes, state.MaxHistory); q.Feed {
+			o, until, ok = s.Feed(q.From, q.Body, size)
+		} else {
+			o, ok = s.HistoryWithin(q.From, q.Limit, size)
+		}
 	}
 	if !ok {
 		return false

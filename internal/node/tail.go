@@ -82,9 +82,9 @@ func (t *tail) add(request *mail.Request) {
 	}
 }
 
-// standsFor reports whether a request repeats the watch, or is another Tail of the same group client.
+// standsFor reports whether a request repeats the watch, or is another such Tail of the same group client.
 func (w *watch) standsFor(r *mail.Request) bool {
-	return w.GroupClient == r.GroupClient && (w.Serial == r.Serial && w.Tag == r.Tag || w.Verb == mail.Tail && r.Verb == mail.Tail)
+	return w.GroupClient == r.GroupClient && (w.Serial == r.Serial && w.Tag == r.Tag || w.Verb == mail.Tail && r.Verb == mail.Tail && w.Feed == r.Feed)
 }
 
 // advance answers what can be answered. It follows each commit and each confirmation.
@@ -126,7 +126,12 @@ func (t *tail) serve(w *watch) bool {
 	if committed < w.next && !expired {
 		return false
 	}
-	o := l.applier.state.Tail(w.next, committed, w.Limit)
+	var o state.Outcome
+	if w.Feed {
+		o = l.applier.state.TailChanges(w.next, committed)
+	} else {
+		o = l.applier.state.Tail(w.next, committed, w.Limit)
+	}
 	if o.Status == state.Decided && state.IsEmptyPage(o.Answer) && !expired {
 		w.next = committed + 1
 		return false

@@ -25,6 +25,7 @@ var Endpoints = []gateway.Endpoint{
 	{Name: "query", Method: "POST", Path: scopePath + "/queries", Needs: auth.Query, MaxBody: state.MaxBody, Parse: parseQuery, Reads: true},
 	{Name: "query_by_url", Method: "GET", Path: scopePath, Needs: auth.Query, Parameters: []string{"query"}, Parse: parseQueryInURL},
 	{Name: "read_history", Method: "GET", Path: "/v1/routes/{route}/history", Needs: auth.History, Entry: renderDecision},
+	{Name: "machine_feed", Method: "POST", Path: "/v1/feeds/{machine}", Needs: auth.History, Change: renderChange},
 }
 
 func parseCommand(r *gateway.Request) (state.Command, gateway.Renderer, error) {
@@ -105,6 +106,21 @@ func renderDecision(out *gateway.Reply, d *state.Decision) error {
 		out.Number("quote", int64(d.Quote))
 	}
 	out.Close('}')
+	return nil
+}
+
+// renderChange appends a feed's line.
+func renderChange(out *gateway.Reply, c *state.Change) error {
+	renderBytes(out, "scope", []byte(c.Scope))
+	if out.Place(c.Index, c.At); c.Kind == state.ScopeRetired {
+		out.Raw("retired", "true")
+		return nil
+	}
+	if renderBytes(out, "key", []byte(c.Key)); c.Kind == state.ItemGone {
+		out.Raw("gone", "true")
+	} else {
+		renderBytes(out, "value", c.Value)
+	}
 	return nil
 }
 

@@ -167,7 +167,10 @@ func (t *Tree) checkpoint(f *flush) {
 		if len(f.changes.retired) > 0 && !t.manifest.hasDead() {
 			m.buried = m.lastNoted()
 		}
-		if len(f.changes.retired) > 0 && m.orphaned == 0 {
+		if f.changes.overdue {
+			m.buried = min(m.buried, m.trimmed)
+		}
+		if (len(f.changes.retired) > 0 || f.changes.lingering) && m.orphaned == 0 {
 			m.orphaned = m.lastNoted()
 		}
 		//guard:flush-trims-only-history-whose-rows-it-has insert m.trim(t.active.salvaged)

@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -11,7 +12,7 @@ import (
 // The manifest says only how much of each table is dead. If it named the families, it
 // would grow with every retirement. So the reaper walks the tombstones beside the rows,
 // which come in the same order. A row is dropped only on sight of its tombstone in the
-// snapshot that the step started from, and tombstones are never dropped.
+// snapshot that the step started from, and tombstones are never dropped. One with a value does not count: see Txn.RetireFrom.
 type reaper struct {
 	runs    []run                  // that may have the tombstones
 	tainted map[state.TableID]bool // the step's tables that may have dead rows
@@ -67,7 +68,9 @@ func (r *reaper) judge(t *Tree, at *cursor) (dead, known bool) {
 	if !r.merge.cursors.seek(tombstone, src) {
 		return false, false
 	}
-	next := r.merge.cursors.least()
-	r.tombstone, r.dead = tombstone, next != nil && bytes.Equal(next.row.key, tombstone)
+	r.tombstone, r.dead = tombstone, slices.ContainsFunc(r.merge.cursors, func(c *cursor) bool {
+		//guard:merge-keeps-rows-that-linger len(c.row.value) == 0 => true
+		return !c.done && bytes.Equal(c.row.key, tombstone) && len(c.row.value) == 0
+	})
 	return r.dead, true
 }

@@ -99,6 +99,7 @@ func (t *Tree) salvageStride() {
 		return
 	}
 	x.apply()
+	t.active.overdue = t.active.overdue || len(x.retired) > 0
 	//guard:volume-is-salvaged-to-its-end s.last
 	t.active.salvaged = reached
 	if reached < s.last && !t.swollen() && len(s.hold.pieces) <= maxPieces {

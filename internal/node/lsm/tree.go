@@ -80,6 +80,9 @@ type changes struct {
 	deletes  bool             // a command has deleted a range
 	midway   bool             // part of the next entry is here too
 
+	// A command has retired a family whose rows are to stay, or a salvage has let such rows go: see RetireFrom.
+	lingering, overdue bool
+
 	salvageBegan time.Duration // on the loop's clock, or 0
 }
 

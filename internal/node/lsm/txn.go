@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -21,6 +22,7 @@ type Txn struct {
 	missed    bool
 	writes    memtable
 	retired   []string
+	lingering bool // see changes
 	deletions []deletion
 	blocks    []span // that it has read, one each
 	read      tally
@@ -337,15 +339,32 @@ func (x *Txn) Writes() iter.Seq2[[]byte, []byte] {
 // Discard drops the transaction's writes so far.
 func (x *Txn) Discard() {
 	x.writes.reset()
-	x.retired, x.deletions = nil, nil
+	x.retired, x.lingering, x.deletions = nil, false, nil
 }
 
 // Retire gives up a family for good. Its rows linger until merges drop them, so
 // the caller must ask Retired before it reads or writes any family.
-func (x *Txn) Retire(family []byte) {
+func (x *Txn) Retire(family []byte) { x.RetireFrom(family, 0) }
+
+// RetireFrom is Retire, but with an index no merge drops the family's rows until it is retired again with none.
+// That is for Salvage to do, when it is shown that index. The rows are then overdue.
+func (x *Txn) RetireFrom(family []byte, index uint64) {
 	x.tree.living.put(family, nil, false)
+	if index != 0 {
+		x.Put(appendTombstone(nil, family), indexKey(index))
+		x.lingering = true
+		return
+	}
 	x.retired = append(x.retired, string(family))
 	x.Put(appendTombstone(nil, family), []byte{})
+}
+
+// Lingers returns the index that a retired family was last given by RetireFrom.
+func (x *Txn) Lingers(family []byte) uint64 {
+	if index := x.Get(appendTombstone(nil, family)); len(index) == 8 {
+		return binary.BigEndian.Uint64(index)
+	}
+	return 0
 }
 
 // Retired reports whether a family has been given up.
@@ -376,8 +395,7 @@ func (x *Txn) Commit() {
 	x.apply()
 	x.countReads()
 	active := x.tree.active
-	active.retired = append(active.retired, x.retired...)
-	active.midway = true
+	active.lingering, active.midway = active.lingering || x.lingering, true
 }
 
 // Pass ends the transaction of a command that is logged but changes nothing, such as a retry. A
@@ -410,6 +428,7 @@ func (x *Txn) countReads() {
 }
 
 func (x *Txn) apply() {
+	x.tree.active.retired = append(x.tree.active.retired, x.retired...)
 	for _, d := range x.deletions {
 		d.apply(&x.tree.active.memtable)
 		x.tree.active.deletes = x.tree.cfg.Bulk != nil

@@ -111,8 +111,8 @@ func (t *tx) note(index uint64) note {
 	return decodeNote(index, data)
 }
 
-// salvage writes what a living scope still needs of a note. A retired one needs nothing,
-// and must be given no row, since no merge would know to drop it.
+// salvage writes what a living scope still needs of a note. A retired one needs nothing once it has ceased
+// to linger, and must be given no row, since no merge would know to drop it.
 func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	n, tx := decodeNote(index, data), &s.tx
 	tx.begin(txn, string(n.scope), s.applied, false)
@@ -125,6 +125,13 @@ func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 		txn.Put(lastTrimmedKey, append(binary.BigEndian.AppendUint64(nil, index), encodeNote(name, state.Outcome{At: n.outcome.At}, false)...))
 	}
 	if tx.retired() {
+		switch from := tx.lingers(); {
+		//guard:lingering-scope-goes-with-its-last-command false
+		case from != 0 && index >= from:
+			tx.retire(0)
+		case from != 0 && n.kept:
+			txn.Put(tx.keptKey(index), notNil(n.body))
+		}
 		return
 	}
 	//guard:receipt-that-expires-outlives-history n.expires > s.ended => false

@@ -255,7 +255,7 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 	s.digest.addOutcome(o)
 	if first {
 		s.digest.addWrites(s.tx.txn, s.tx.retiring, s.tx.keeping)
-		if s.tx.commit(c); c.Due != 0 {
+		if s.tx.commit(c, s.lingerFrom(o.Index)); c.Due != 0 {
 			c.Body = s.tx.fired
 		}
 		txn := s.tx.txn
@@ -318,7 +318,7 @@ func (s *State) finish(term uint64, b state.Batch) {
 
 // failed tells the owner of the panic that has just failed a call.
 func (s *State) failed() {
-	if s.cfg.Panicked != nil {
+	if s.cfg.Panicked != nil && s.tx.panicked != nil {
 		s.cfg.Panicked(s.tx.panicked)
 	}
 }

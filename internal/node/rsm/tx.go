@@ -141,6 +141,15 @@ func listingKey(scope string) []byte { return append(bytes.Clone(directory), sco
 
 func (t *tx) retired() bool { return t.txn.Retired(t.buf[:t.family]) }
 
+// lingers returns the index at which the scope was retired if its rows are still there for a feed to read, and otherwise 0.
+func (t *tx) lingers() uint64 { return t.txn.Lingers(t.buf[:t.family]) }
+
+// retire gives up the scope's families. With an index, their rows stay until that is salvaged.
+func (t *tx) retire(lingerFrom uint64) {
+	t.txn.RetireFrom(t.buf[:t.family], lingerFrom)
+	t.txn.RetireFrom(t.archive(), lingerFrom)
+}
+
 // outcome returns an outcome at the call's index and time.
 func (t *tx) outcome(status state.Status, answer []byte) state.Outcome {
 	return state.Outcome{Status: status, Index: t.index, At: t.now, Answer: answer}
@@ -188,12 +197,11 @@ func (t *tx) breach(l state.Limit) {
 	panic(l)
 }
 
-// commit makes the machine's writes, and the receipt of c, part of the state.
-func (t *tx) commit(c state.Command) {
+// commit makes the machine's writes, and the receipt of c, part of the state. See retire for lingerFrom.
+func (t *tx) commit(c state.Command, lingerFrom uint64) {
 	t.noteStarts()
 	if t.retiring {
-		t.txn.Retire(t.buf[:t.family])
-		t.txn.Retire(t.archive())
+		t.retire(lingerFrom)
 		t.txn.Put(listingKey(t.scope), nil)
 	} else if c.Due == 0 {
 		var short [binary.MaxVarintLen64]byte

@@ -26,7 +26,8 @@ type Release struct {
 	Least uint32
 	// Retention, unless it is 0, is the longest that the machine wants its history kept.
 	Retention time.Duration
-	Bulk      bool // see [Bulk]
+	Bulk      bool    // see [Bulk]
+	Feed      Feeding // the machine, if it is one
 }
 
 // Bulk is embedded in a machine that stores its commands' payloads as rows. Its history then keeps the
@@ -70,6 +71,7 @@ func Describe(m Machine) (Release, error) {
 		r.Retention = max(brief.Retention(), 0)
 	}
 	_, r.Bulk = m.(interface{ bulk() })
+	r.Feed, _ = m.(Feeding)
 	return r, nil
 }
 

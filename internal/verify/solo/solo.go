@@ -148,6 +148,12 @@ func (g *Group) Read(scope string, query []byte) (o state.Outcome) {
 	return o
 }
 
+// Feed answers a feed's request.
+func (g *Group) Feed(from uint64, view []byte, size int) (o state.Outcome) {
+	g.await(func() (ok bool) { o, _, ok = g.state.Feed(from, view, size); return ok })
+	return o
+}
+
 // Raise takes the group to a version of its machine.
 func (g *Group) Raise(version uint32) {
 	g.Version = version

@@ -3,6 +3,7 @@ package guards
 import "slices"
 
 var guards = slices.Concat(
+	feedGuards,
 	adminGuards, seriesGuards,
 	catalogGuards,
 	checksumGuards,

@@ -1,0 +1,532 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/groupclient"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/solo"
+)
+
+// loans is a machine with a feed. Its commands are "lend KEY MS GRACE", "renew KEY MS", "keep KEY", "return KEY", "close" and "retire".
+// A loan lapses its grace after it is due, as a hold does that a leap of the clock has put off. To close ends all that have not.
+type loans struct{}
+
+type loan struct {
+	changes    int
+	due, grace int64
+}
+
+func loanOf(value []byte) (l loan) {
+	fmt.Sscan(string(value), &l.changes, &l.due, &l.grace)
+	return l
+}
+
+func (l loan) bytes() []byte { return fmt.Append(nil, l.changes, l.due, l.grace) }
+
+func (l loan) item(key string, lapsed, closed bool) state.Item {
+	switch {
+	case lapsed:
+		return state.Item{Key: key, Value: []byte("lapsed"), Due: l.due, Lapsed: true}
+	case closed:
+		return state.Item{Key: key, Value: []byte("closed")}
+	}
+	return state.Item{Key: key, Value: []byte(strconv.Itoa(l.changes)), Due: l.due}
+}
+
+func (loans) Query(state.Tx, []byte) []byte { return nil }
+
+func (loans) Apply(tx state.Tx, command []byte) []byte {
+	var op, key string
+	var length, grace int64
+	fmt.Sscan(string(command), &op, &key, &length, &grace)
+	value, exists := tx.Get(key)
+	_, closed := tx.Get("!")
+	l := loanOf(value)
+	switch tx.List(nil); {
+	case op == "retire":
+		tx.Retire()
+	case closed, op != "lend" && op != "close" && !exists, l.due != 0 && tx.Reached(l.due+l.grace):
+		return nil
+	case op == "close":
+		tx.Put("!", fmt.Append(nil, 0, tx.Now()))
+	case op == "return":
+		tx.Delete(key)
+	default:
+		if l = (loan{l.changes + 1, 0, grace}); op != "keep" {
+			l.due = tx.Now() + length
+		}
+		tx.Put(key, l.bytes())
+	}
+	return l.bytes()
+}
+
+func (loans) Items(tx state.Tx, from string) iter.Seq[state.Item] {
+	return func(yield func(state.Item) bool) {
+		closing, closed := tx.Get("!")
+		for key, value := range tx.Scan(max(from, "a")) {
+			l := loanOf(value)
+			lapsed := l.due != 0 && (closed && l.due+l.grace <= loanOf(closing).due || !closed && tx.Reached(l.due+l.grace))
+			if !yield(l.item(key, lapsed, closed)) {
+				return
+			}
+		}
+	}
+}
+
+func (m loans) Changes(tx state.Tx, command, answer []byte, from string) iter.Seq[state.Item] {
+	return func(yield func(state.Item) bool) {
+		var op, key string
+		switch fmt.Sscan(string(command), &op, &key); {
+		case len(answer) == 0:
+		case op == "retire":
+			yield(state.Item{Retired: true})
+		case op == "return":
+			yield(state.Item{Key: key})
+		case op == "close":
+			for item := range m.Items(tx, from) {
+				if !item.Lapsed && !yield(item) {
+					return
+				}
+			}
+		default:
+			yield(loanOf(answer).item(key, false, false))
+		}
+	}
+}
+
+// A lender is a cluster of loans on a bubble's clock, whose answers are late, short or lost.
+type lender struct {
+	*testing.T
+	gateway *Gateway
+	grant   *auth.Grant
+
+	mu     sync.Mutex
+	dice   *rand.Rand
+	groups map[string]*loanGroup
+	flaky  bool
+	ids    int
+	truth  map[string][]string // each item's states, by route/scope/key
+	ends   map[string]int64    // of those that have yet to lapse
+}
+
+type loanGroup struct {
+	*solo.Group
+	listed  group.Group
+	down    bool
+	trimmed uint64
+}
+
+func newLender(t *testing.T, seed uint64, routes ...string) *lender {
+	l := &lender{
+		T: t, grant: auth.Anyone, dice: rand.New(rand.NewPCG(seed, 0)), groups: map[string]*loanGroup{},
+		truth: map[string][]string{}, ends: map[string]int64{},
+	}
+	feed := Endpoint{Name: "feed", Method: "POST", Path: "/v1/feed", Machine: "loans", Needs: auth.Log, Change: func(out *Reply, c *state.Change) error {
+		out.Text("scope", c.Scope)
+		out.Text("key", c.Key)
+		out.Text("value", map[state.ChangeKind]string{state.ItemGone: "gone", state.ScopeRetired: "retired"}[c.Kind]+string(c.Value))
+		return nil
+	}}
+	l.gateway = New([]Endpoint{feed}, Backend{GroupClient: l, Known: l.known}, auth.Security{}, Limits{})
+	for _, name := range routes {
+		l.create(name)
+	}
+	return l
+}
+
+func (l *lender) change(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f()
+}
+
+func (l *lender) create(name string) {
+	release, _ := state.Describe(loans{})
+	l.change(func() {
+		l.ids++
+		l.groups[name] = &loanGroup{
+			Group:  solo.New(solo.Config{Release: release, Version: 1, Now: time.Now().UnixMilli()}),
+			listed: group.Group{ID: group.ID(l.ids), Name: name, Machine: "loans"},
+		}
+	})
+}
+
+func (l *lender) known() (all []group.Group) {
+	l.change(func() {
+		for _, g := range l.groups {
+			all = append(all, g.listed)
+		}
+	})
+	return all
+}
+
+func (l *lender) Do(ctx context.Context, to group.Group, r mail.Request) (o state.Outcome, err error) {
+	for until := time.Now().Add(r.Wait); ; {
+		var travel time.Duration
+		l.change(func() {
+			travel, err = time.Duration(1+l.dice.IntN(60))*time.Millisecond, nil
+			switch g := l.groups[to.Name]; {
+			case g == nil || g.listed.ID != to.ID || g.down:
+				travel, err = groupclient.Deadline, groupclient.ErrTimeout
+			case l.flaky && l.dice.IntN(10) == 0:
+				err = groupclient.ErrBusy
+			case r.From != 0 && r.From <= g.trimmed:
+				o = state.Outcome{Status: state.Trimmed}
+			default:
+				if len(r.Body) > 0 {
+					g.Advance(time.Since(time.UnixMilli(g.Now)))
+				}
+				o = g.Feed(r.From, r.Body, 100+l.dice.IntN(400))
+			}
+		})
+		select {
+		case <-time.After(travel):
+		case <-ctx.Done():
+			return o, ctx.Err()
+		}
+		if r.Verb != mail.Tail || err != nil || !state.IsEmptyPage(o.Answer) || time.Now().After(until) {
+			return o, err
+		}
+	}
+}
+
+// write runs a command, and notes what a consumer is to be told.
+func (l *lender) write(route, scope, command string) {
+	l.change(func() {
+		g, now, prefix := l.groups[route], time.Now().UnixMilli(), route+"/"+scope+"/"
+		l.noteLapses()
+		l.ids++
+		g.Now = now
+		o := g.Write(state.Command{Scope: scope, ID: strconv.Itoa(l.ids), Body: []byte(command)})
+		if o.Status != state.Decided || len(o.Answer) == 0 {
+			return
+		}
+		op, key, _ := strings.Cut(command, " ")
+		key, _, _ = strings.Cut(key, " ")
+		add := func(name, value string) {
+			l.truth[name] = append(l.truth[name], value)
+			delete(l.ends, name)
+		}
+		for name, states := range l.truth {
+			last := states[len(states)-1]
+			if in := strings.HasPrefix(name, prefix); in && op == "retire" && last != "gone" {
+				add(name, "retired")
+			} else if _, err := strconv.Atoi(last); in && op == "close" && err == nil {
+				add(name, "closed")
+			}
+		}
+		if loan := loanOf(o.Answer); op == "return" {
+			add(prefix+key, "gone")
+		} else if key != "" {
+			if add(prefix+key, strconv.Itoa(loan.changes)); loan.due != 0 {
+				l.ends[prefix+key] = loan.due + loan.grace
+			}
+		}
+	})
+}
+
+func (l *lender) noteLapses() {
+	for name, end := range l.ends {
+		if end <= time.Now().UnixMilli() {
+			l.truth[name] = append(l.truth[name], "lapsed")
+			delete(l.ends, name)
+		}
+	}
+}
+
+// A borrower is a consumer, which stores a route's lines only with its position.
+type borrower struct {
+	*lender
+	part, parts int
+	slow        time.Duration // for each write
+
+	mu        sync.Mutex
+	positions map[string]string
+	states    map[string][]string
+	events    []string // resets, deletions and troubles
+	rest      []byte
+	open      map[string][]feedLine
+}
+
+type feedLine struct {
+	Route, Scope, Key, Value, Position, Trouble string
+	Reset, Deleted                              bool
+}
+
+func (l *lender) borrower() *borrower {
+	return &borrower{lender: l, parts: 1, positions: map[string]string{}, states: map[string][]string{}}
+}
+
+// follow makes one call, which lasts for so long.
+func (b *borrower) follow(d time.Duration) {
+	b.rest, b.open = nil, map[string][]feedLine{}
+	body, _ := json.Marshal(map[string]any{"after": b.positions, "part": b.part, "parts": b.parts})
+	ctx, cancel := context.WithTimeout(b.Context(), d)
+	defer cancel()
+	e := b.gateway.endpoints[0]
+	x := &exchange{head: head{grant: b.grant}, call: call{Request: Request{endpoint: e}, start: time.Now()}}
+	w := &response{header: http.Header{}, to: b, gateway: b.gateway, exchange: x}
+	if e.Serve(b.gateway, w, httptest.NewRequestWithContext(ctx, "POST", e.Path, bytes.NewReader(body))); w.status != 200 {
+		b.Errorf("the feed is answered %d", w.status)
+	}
+}
+
+func (b *borrower) begin(int, http.Header) {}
+func (b *borrower) flush() error           { return nil }
+func (b *borrower) tryWrite([]byte) bool   { return false }
+
+func (b *borrower) Write(p []byte) (int, error) {
+	time.Sleep(b.slow)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.rest = append(b.rest, p...); ; {
+		text, rest, whole := bytes.Cut(b.rest, []byte("\n"))
+		if !whole {
+			return len(p), nil
+		}
+		var line feedLine
+		if b.rest = rest; json.Unmarshal(text, &line) != nil {
+			b.Errorf("a line is %q", text)
+		}
+		if b.open[line.Route] = append(b.open[line.Route], line); line.Position != "" || line.Deleted || line.Trouble != "" {
+			for _, line := range b.open[line.Route] {
+				b.store(line)
+			}
+			delete(b.open, line.Route)
+		}
+	}
+}
+
+func (b *borrower) store(line feedLine) {
+	prefix := line.Route + "/" + line.Scope + "/"
+	switch {
+	case line.Trouble != "":
+		b.events = append(b.events, line.Route+": "+line.Trouble)
+	case line.Reset, line.Deleted:
+		b.events = append(b.events, line.Route+map[bool]string{true: " reset", false: " deleted"}[line.Reset])
+		maps.DeleteFunc(b.states, func(name string, _ []string) bool { return strings.HasPrefix(name, line.Route+"/") })
+		delete(b.positions, line.Route)
+	case line.Position != "":
+		b.positions[line.Route] = line.Position
+	case line.Value == "retired":
+		for name, states := range b.states {
+			if strings.HasPrefix(name, prefix) && states[len(states)-1] != "gone" {
+				b.states[name] = append(states, "retired")
+			}
+		}
+	default:
+		b.states[prefix+line.Key] = append(b.states[prefix+line.Key], line.Value)
+	}
+}
+
+// compare demands of each item the end of its states. That must be all of them, unless it is one of the old ones.
+func (b *borrower) compare(old map[string]bool) {
+	b.Helper()
+	b.change(b.noteLapses)
+	for name, want := range b.truth {
+		got, last := b.states[name], want[len(want)-1]
+		whole := len(got) == len(want) || old[name] && len(got) < len(want) && (len(got) > 0 || last == "gone" || last == "retired")
+		if !whole || !slices.Equal(got, want[len(want)-len(got):]) {
+			b.Fatalf("the consumer has %q of %s, whose states were %q", got, name, want)
+		}
+	}
+	if len(b.states) > len(b.truth) {
+		b.Fatal("the consumer has items that never were")
+	}
+}
+
+func (b *borrower) expect(events ...string) {
+	b.Helper()
+	if slices.Sort(b.events); !slices.Equal(b.events, events) {
+		b.Fatalf("the consumer is told %q, want %q", b.events, events)
+	}
+	b.events = nil
+}
+
+// settled lets the calls end that a feed has left behind.
+func settled(f func(*testing.T)) func(*testing.T) {
+	return func(t *testing.T) { f(t); time.Sleep(time.Minute) }
+}
+
+func TestAFeedTellsEachChangeOnceWhereverItIsCut(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		synctest.Test(t, settled(func(t *testing.T) {
+			l, dice := newLender(t, seed, "r"), rand.New(rand.NewPCG(seed, 1))
+			l.flaky = true
+			scopes, lent := []int{0, 1, 2}, [][2]string{}
+			work := func(commands int) {
+				for range commands {
+					time.Sleep(time.Duration(dice.IntN(60)) * time.Millisecond)
+					i := dice.IntN(len(scopes))
+					scope := fmt.Sprint("s", scopes[i])
+					switch n := dice.IntN(200); {
+					case n < 130 || len(lent) == 0:
+						key := fmt.Sprint("k", dice.IntN(1000), "-", len(lent))
+						lent = append(lent, [2]string{scope, key})
+						l.write("r", scope, fmt.Sprint("lend ", key, " ", 1+dice.IntN(12_000), " ", dice.IntN(4)/3*5000))
+					case n < 198:
+						some := lent[len(lent)-1-dice.IntN(min(len(lent), 100))]
+						l.write("r", some[0], fmt.Sprint([]string{"renew ", "keep ", "return "}[n%3], some[1], " ", 1+dice.IntN(5000)))
+					default:
+						if n == 198 {
+							l.write("r", scope, "close")
+						}
+						l.write("r", scope, "retire")
+						scopes[i] = 3 + len(lent)
+					}
+				}
+			}
+			work(300)
+			var working sync.WaitGroup
+			working.Go(func() { work(1200) })
+			b, cuts, old := l.borrower(), rand.New(rand.NewPCG(seed, 2)), map[string]bool{}
+			for listing, end := true, time.Now().Add(time.Minute); time.Now().Before(end); {
+				if b.follow(time.Duration(cuts.IntN([]int{300, 300, 5000}[cuts.IntN(3)])) * time.Millisecond); listing {
+					p, ok := parsePosition(b.positions["r"])
+					listing = !ok || p.listing
+					l.change(func() {
+						for name := range l.truth {
+							old[name] = true
+						}
+					})
+				}
+				time.Sleep(time.Duration(cuts.IntN(4)/3*cuts.IntN(6000)) * time.Millisecond)
+			}
+			working.Wait()
+			b.follow(time.Minute)
+			b.expect("r reset")
+			b.compare(old)
+			if len(old) > len(l.truth)*9/10 {
+				t.Errorf("only %d items of %d are new to the consumer", len(l.truth)-len(old), len(l.truth))
+			}
+		}))
+	}
+}
+
+func TestALapseIsToldInFiveSecondsThoughAnotherRouteIsDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "up")
+		for i := range 5 * feedReaders {
+			l.create(fmt.Sprint("down", i))
+			l.groups[fmt.Sprint("down", i)].down = true
+		}
+		for i := range 20 {
+			l.write("up", "s", fmt.Sprint("lend k", i, " ", 1+100*i))
+		}
+		b := l.borrower()
+		b.follow(2*time.Second + 5*time.Second)
+		b.expect("up reset")
+		old := map[string]bool{}
+		for name := range l.truth {
+			old[name] = true
+		}
+		b.compare(old)
+	}))
+}
+
+func TestAFeedIsResetOnlyWhereItsPositionIsUndone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		routes := []string{"deleted", "kept", "remade", "rewound", "trimmed"}
+		l := newLender(t, 1, routes...)
+		for _, route := range routes {
+			l.write(route, "s", "lend k 3600000")
+			l.write(route, "s", "lend k 3600000")
+		}
+		b := l.borrower()
+		b.follow(time.Second)
+		b.expect("deleted reset", "kept reset", "remade reset", "rewound reset", "trimmed reset")
+
+		was := l.groups["rewound"].listed
+		l.create("rewound")
+		l.groups["rewound"].listed = was
+		l.create("remade")
+		for range 9 {
+			l.write("remade", "s", "lend k 3600000")
+			l.write("trimmed", "s", "lend k 3600000")
+		}
+		l.groups["trimmed"].trimmed = 8
+		delete(l.groups, "deleted")
+		b.follow(time.Second)
+		b.expect("deleted deleted", "remade reset", "rewound reset", "trimmed reset")
+
+		t.Log("and while it is open")
+		time.AfterFunc(time.Second, func() {
+			l.create("later")
+			l.create("remade")
+			l.change(func() { delete(l.groups, "kept") })
+		})
+		b.follow(2 * time.Second)
+		b.expect("kept deleted", "later reset", "remade reset")
+	}))
+}
+
+func TestPartsShareTheRoutesThatATokenMaySee(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "hidden")
+		l.grant = auth.Security{Token: "all", Tokens: "name=n allow=log:r* token=some"}.Gate().Admit("some")
+		var want []string
+		for i := range 30 {
+			l.create(fmt.Sprint("r", i))
+			want = append(want, fmt.Sprint("r", i, " reset"))
+		}
+		slices.Sort(want)
+		b := l.borrower()
+		for b.parts = 3; b.part < b.parts; b.part++ {
+			had := len(b.events)
+			if b.follow(time.Second); len(b.events) == had {
+				t.Errorf("part %d has no route", b.part)
+			}
+		}
+		b.expect(want...)
+
+		b.positions["missing"] = b.positions["r1"]
+		for i := range 30 {
+			l.write(fmt.Sprint("r", i), "s", "lend k 3600000")
+		}
+		for b.part, b.parts = 0, 2; b.part < b.parts; b.part++ {
+			b.follow(time.Second)
+		}
+		b.expect()
+		b.compare(nil)
+	}))
+}
+
+func TestASlowConsumerOnlyFallsBehind(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "r")
+		b := l.borrower()
+		b.follow(time.Second)
+		const lines = 3 * feedBacklog / 1000
+		for i := range lines {
+			l.write("r", "s", fmt.Sprintf("lend k%01000d 86400000", i))
+		}
+		b.slow = 5 * time.Second
+		b.follow(time.Hour)
+		b.expect("r reset")
+		b.compare(nil)
+	}))
+}

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"encoding/base64"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A position says what a feed's consumer has of one route. Consumers store it, so its form is one of docs/reference/formats.md.
+type position struct {
+	lineage string
+	next    uint64 // it has the changes before this index. With 0 it has nothing, and is reset
+	end     mail.End
+
+	// While it is being given the route's items, it has only those before the cursor, and only their changes.
+	listing bool
+	cursor  state.Name
+
+	// It has the lapses that were due up to a logged time, but for those of the late items, which a leap of the clock has put off.
+	lapsed int64
+	late   []lateItem
+	// No item whose lapse it is owed is due before earliest, or has a key before least. If earliest is 0 there is none.
+	earliest int64
+	least    string
+}
+
+type lateItem struct {
+	state.Name
+	due int64
+}
+
+const (
+	positionVersion = 1
+	// maxLate bounds a position's size. One that would list more stands for a reset.
+	maxLate = 256
+)
+
+var positionSeal = []byte("feed position")
+
+func (p *position) appendText(text []byte) []byte {
+	w := make(codec.Writer, 0, 96)
+	w.String(p.lineage)
+	if len(p.late) > maxLate {
+		p = new(position)
+	}
+	w.Uint(p.next)
+	w.Uint(p.end.Term)
+	w.Uint(p.end.LogIndex)
+	if w.Bool(p.listing); p.listing {
+		p.cursor.Encode(&w)
+	}
+	w.Int(p.lapsed)
+	w.Int(p.earliest)
+	w.String(p.least)
+	for _, l := range p.late {
+		l.Name.Encode(&w)
+		w.Int(l.due)
+	}
+	return base64.RawURLEncoding.AppendEncode(text, codec.Seal(w, positionVersion, positionSeal))
+}
+
+func parsePosition(text string) (p position, ok bool) {
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err == nil {
+		data, err = codec.Open(data, positionVersion, positionSeal)
+	}
+	r := codec.NewReader(data)
+	p = position{lineage: r.String(), next: r.Uint(), end: mail.End{Term: r.Uint(), LogIndex: r.Uint()}, listing: r.Bool()}
+	if p.listing {
+		p.cursor = state.DecodeName(&r)
+	}
+	for p.lapsed, p.earliest, p.least = r.Int(), r.Int(), r.String(); r.Len() > 0; {
+		p.late = append(p.late, lateItem{state.DecodeName(&r), r.Int()})
+	}
+	fits := func(n state.Name) bool { return len(n.Scope) <= state.MaxScope && len(n.Key) <= state.MaxKey }
+	ok = err == nil && r.Err() == nil && fits(p.cursor) && len(p.least) <= state.MaxKey && len(p.late) <= maxLate
+	for _, l := range p.late {
+		ok = ok && fits(l.Name)
+	}
+	return p, ok
+}
+
+// has reports whether the consumer has been given an item, or would have been if there were one.
+//
+//guard:feed-tells-no-change-of-item-that-it-has-yet-to-list !p.listing || n.Before(p.cursor) => true
+func (p *position) has(n state.Name) bool { return !p.listing || n.Before(p.cursor) }

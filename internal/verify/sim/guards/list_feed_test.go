@@ -1,0 +1,58 @@
+package guards
+
+var feedCut = test{"internal/gateway", "TestAFeedTellsEachChangeOnceWhereverItIsCut"}
+
+// The guards of feeds.
+var feedGuards = []guard{
+	{name: "feed-sends-no-change-twice", test: feedCut, symptom: `the consumer has`},
+	{name: "feed-tells-no-change-of-item-that-it-has-yet-to-list", test: feedCut, symptom: `the consumer has`},
+	{name: "feed-lists-no-lapse-that-it-will-tell", test: feedCut, symptom: `the consumer has`},
+	{name: "feed-tells-lapses-before-retirement", test: feedCut, symptom: `the consumer has`},
+	{name: "position-lists-lapses-that-are-put-off", test: feedCut, symptom: `the consumer has`},
+	{name: "lapse-follows-changes-before-it", test: feedCut, symptom: `the consumer has`},
+	{
+		name:    "feed-resumes-only-in-its-lineage",
+		test:    test{"internal/gateway", "TestAFeedIsResetOnlyWhereItsPositionIsUndone"},
+		symptom: `the consumer is told`,
+	},
+	{
+		name:    "feed-is-reset-if-its-route-has-gone-back",
+		test:    test{"internal/gateway", "TestAFeedIsResetOnlyWhereItsPositionIsUndone"},
+		symptom: `the consumer is told`,
+	},
+	{
+		name:    "feed-shows-only-routes-of-its-token",
+		test:    test{"internal/gateway", "TestPartsShareTheRoutesThatATokenMaySee"},
+		symptom: `hidden reset`,
+	},
+	{
+		name:    "feed-skips-no-trimmed-change",
+		test:    test{"internal/node/rsm", "TestARetiredScopeStaysForFeedsUntilItsLastCommandIsTrimmed"},
+		symptom: `goes on from what has been trimmed`,
+	},
+	{
+		name:    "retired-scope-stays-for-feed",
+		test:    test{"internal/node/rsm", "TestARetiredScopeStaysForFeedsUntilItsLastCommandIsTrimmed"},
+		symptom: `behind the retirement is shown`,
+	},
+	{
+		name:    "lingering-scope-goes-with-its-last-command",
+		test:    test{"internal/node/rsm", "TestARetiredScopeStaysForFeedsUntilItsLastCommandIsTrimmed"},
+		symptom: `outlasts its history`,
+	},
+	{
+		name:    "merge-keeps-rows-that-linger",
+		test:    test{"internal/node/rsm", "TestAMergeKeepsTheRowsThatLinger"},
+		symptom: `behind the retirement is shown`,
+	},
+	{
+		name:    "feed-reads-no-scope-whose-rows-are-going",
+		test:    test{"internal/node/rsm", "TestAFeedIsResetAtAScopeThatHasNotLingered"},
+		symptom: `goes on without the scope's items`,
+	},
+	{
+		name:    "callers-word-of-logs-end-binds-no-other",
+		test:    test{"internal/groupclient", "TestACallersWordOfTheLogsEndLetsOnlyItsOwnCallsSleep"},
+		symptom: `on another's word`,
+	},
+}
