@@ -9,6 +9,7 @@ case ${1:-} in
 peak) flags="$peak --duration 10m" ;;
 headroom) flags="$peak --rate 60000 --duration 2m" ;;
 most) flags="$peak --rate 30000 --duration 2m" ;;
+feed) flags="$peak --duration 90s --feed 4" ;;
 unfollowed) flags="$peak --duration 90s --follow=false" ;;
 storm) flags="$peak --duration 15s --scenario storm --repeat 3" ;;
 stall) flags="$peak --duration 15s --scenario stall --repeat 3" ;;
@@ -29,7 +30,7 @@ wake | wake-all | many-routes) flags="$many --sleepers 10000 --sleeper-past 5MB 
 day) flags="--routes 5000 --rate 10000 --past 0 --echoes 0 --follow=false --duration 8s --scenario day" ;; # and again with --idle-after
 reads) flags="--routes 200 --rate 4000 --duration 1m --reads-per-write 20 --gateways 4" ;;
 *)
-	echo "usage: $0 peak|headroom|most|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|{dead,hung,slow}-{leader,seed,front}|retries|flood|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|views|asleep|restart-machine|wake|wake-all|many-routes|day|reads [bench flags]" >&2
+	echo "usage: $0 peak|headroom|most|feed|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|{dead,hung,slow}-{leader,seed,front}|retries|flood|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|views|asleep|restart-machine|wake|wake-all|many-routes|day|reads [bench flags]" >&2
 	exit 2
 	;;
 esac

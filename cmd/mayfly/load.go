@@ -72,6 +72,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	// stays comparable with the old figures. Turn them on to time what followers see. They gain no speed. See
 	// journal/decisions/load-generator.md.
 	flags.BoolVar(&w.Follow, "follow", false, "follow every route's log as server-sent events; --follow=false does not (default: on a heavy day)")
+	flags.IntVar(&w.Feed, "feed", 0, "follow by a feed in `N` parts, in place of the logs")
 	flags.Var(&f.past, "past", "first grow each route to this size, through the API (default: 100kB, or 0 on a light day)")
 	flags.IntVar(&w.PastRoutes, "past-routes", 0, "grow only route-1 to route-`N` (default: all)")
 	flags.Float64Var(&w.OldShare, "old", 0.05, "`share` of reads and of new customers that turn to a past booking, where a route has any")

@@ -36,6 +36,7 @@ var Endpoints = []gateway.Endpoint{
 	endpoint(ledger.ListSailings, auth.Seats, "GET", "", "from", "limit"),
 	endpoint(ledger.ListBookings, auth.Log, "GET", "/{sailing}/bookings", "state", "customer", "from", "limit"),
 	{Name: "read_log", Method: "GET", Path: "/v1/routes/{route}/log", Machine: ledger.Name, Needs: auth.Log, Entry: renderEntry},
+	feed,
 	{Name: "openapi", Method: "GET", Path: "/openapi.json", Document: openapi.JSON},
 }
 

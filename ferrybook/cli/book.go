@@ -30,6 +30,7 @@ func Commands() []*cobra.Command {
 		bookingCommand(),
 		bookingsCommand(),
 		logCommand(),
+		feedCommand(),
 	}
 }
 

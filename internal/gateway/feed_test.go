@@ -445,6 +445,23 @@ func TestALapseIsToldInFiveSecondsThoughAnotherRouteIsDown(t *testing.T) {
 	}))
 }
 
+func TestALapseWaitsForTheChangesBeforeIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "r")
+		l.write("r", "s", "lend k 1000")
+		time.AfterFunc(900*time.Millisecond, func() {
+			for i := range 500 {
+				l.write("r", "s", fmt.Sprint("lend other", i, " 3600000"))
+			}
+			l.write("r", "s", "renew k 1")
+		})
+		b := l.borrower()
+		b.follow(time.Minute)
+		b.compare(nil)
+	}))
+}
+
 func TestAFeedIsResetOnlyWhereItsPositionIsUndone(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, settled(func(t *testing.T) {

@@ -41,8 +41,8 @@ type sleeper struct {
 // takeEnd is told of each follower's request. One caller's word of where the log ends stands only while all have the same.
 func (c *Core) takeEnd(d *destination, r *mail.Request) {
 	switch none := (mail.End{}); {
-	case d.end == none && r.End != none && !d.inUse():
-		d.end, d.endFrom, d.claimed = r.End, r.From, true
+	case d.end == none && r.End != none && d.streams == [2]*stream{} && len(d.feeds) == 0:
+		d.end, d.endFrom, d.claimed = r.End, 0, true
 	//guard:callers-word-of-logs-end-binds-no-other false
 	case d.claimed && r.End != d.end:
 		d.end, d.endFrom, d.claimed = none, math.MaxUint64, false

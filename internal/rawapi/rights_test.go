@@ -12,7 +12,7 @@ func TestOnlyTheRightToCommandCanWrite(t *testing.T) {
 	for _, e := range rawapi.Endpoints {
 		want := auth.Command
 		switch {
-		case e.Entry != nil:
+		case e.Entry != nil, e.Change != nil:
 			want = auth.History
 		case e.Reads || e.Method == "GET":
 			want = auth.Query

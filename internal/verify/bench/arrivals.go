@@ -26,7 +26,9 @@ const callsPerLane = 30_000
 func (l *Load) Begin(at time.Time) {
 	l.start = l.clock.Now().Add(time.Until(at))
 	l.series = series.NewRecorder()
-	if l.Follow {
+	if l.Feed > 0 {
+		l.followFeed()
+	} else if l.Follow {
 		l.follow()
 	}
 	calls := l.Rate * (1 + l.ReadsPerWrite) * l.popularity.total()

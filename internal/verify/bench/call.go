@@ -230,7 +230,7 @@ func (c *call) end() {
 	if c.timed {
 		c.count(now, decided)
 	}
-	if c.timed && c.route.follower != nil && c.order.Op.Write() && c.Answer.Placed() {
+	if c.timed && c.route.follower != nil && c.order.Op.Write() && c.Answer.Placed() && (c.route.follower.load.Feed == 0 || c.Answer.Status < 300 && c.order.Op != history.Retire) {
 		c.route.follower.acknowledged(c.Answer.Index, now)
 	}
 	if c.times.Stream == series.Sale && c.route.audience != nil && c.Answer.OK() {

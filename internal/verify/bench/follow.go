@@ -148,12 +148,15 @@ func (f *follower) see(entries []history.Entry) {
 	next := entries[len(entries)-1].Answer.Index + 1
 	p := history.Poll{Start: f.began, End: f.load.clock.Now(), From: f.next, Next: next, Listing: history.ListingOf(entries)}
 	f.route.recorder.Poll(p)
-	f.next = next
+	f.reach(next, p.End.Sub(f.load.start))
+}
 
+func (f *follower) reach(next uint64, now time.Duration) {
+	f.next = next
 	waiting := f.unseen[:0]
 	for _, a := range f.unseen {
 		if a.index < next {
-			f.load.series.Followed(a.at, p.End.Sub(f.load.start))
+			f.load.series.Followed(a.at, now)
 		} else {
 			waiting = append(waiting, a)
 		}
@@ -181,7 +184,7 @@ func (f *follower) stop() (unseen int, wrong error) {
 
 // stopFollowers lets them catch up for a while, and returns what their history does not show.
 func (l *Load) stopFollowers(ctx context.Context) (verdict check.Report) {
-	if !l.Follow {
+	if !l.Follow && l.Feed == 0 {
 		return verdict
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.Drain)

@@ -43,6 +43,8 @@ type Workload struct {
 	Echoes float64 `json:"echoes"`
 	// Follow gives every route a consumer of its log.
 	Follow bool `json:"follow"`
+	// Feed, unless it is 0, has a feed in so many parts take their place.
+	Feed int `json:"feed,omitempty"`
 	// GiveUp is how many refusals in a row make a customer give up. Zero is never.
 	GiveUp int `json:"give_up,omitempty"`
 	// RetryEvery, if set, is the pause after a refusal. RetryFor, if set, is for how long a customer who is only ever refused goes on.
@@ -93,7 +95,7 @@ func (w Workload) Check() error {
 		return fmt.Errorf("the profile must be %s or %s", Heavy, Light)
 	case !(w.Rate >= 0 && w.OldRate >= 0 && w.Rate+w.OldRate > 0):
 		return errors.New("the rate or the rate of old calls must be positive, and neither negative")
-	case !(w.ReadsPerWrite >= 0 && w.Zipf >= 0) || min(w.GiveUp, w.Past, w.PastRoutes, w.Awake, w.Sleepers) < 0 || min(w.MaxLag, w.RetryEvery, w.RetryFor) < 0:
+	case !(w.ReadsPerWrite >= 0 && w.Zipf >= 0) || min(w.GiveUp, w.Past, w.PastRoutes, w.Awake, w.Sleepers, w.Feed) < 0 || min(w.MaxLag, w.RetryEvery, w.RetryFor) < 0:
 		return errors.New("no count or exponent may be negative")
 	case !isShare(w.OldShare) || !isShare(w.OldWrites) || !isShare(w.Echoes):
 		return errors.New("a share must be between 0 and 1")

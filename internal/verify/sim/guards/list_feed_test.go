@@ -9,7 +9,11 @@ var feedGuards = []guard{
 	{name: "feed-lists-no-lapse-that-it-will-tell", test: feedCut, symptom: `the consumer has`},
 	{name: "feed-tells-lapses-before-retirement", test: feedCut, symptom: `the consumer has`},
 	{name: "position-lists-lapses-that-are-put-off", test: feedCut, symptom: `the consumer has`},
-	{name: "lapse-follows-changes-before-it", test: feedCut, symptom: `the consumer has`},
+	{
+		name:    "lapse-follows-changes-before-it",
+		test:    test{"internal/gateway", "TestALapseWaitsForTheChangesBeforeIt"},
+		symptom: `the consumer has`,
+	},
 	{
 		name:    "feed-resumes-only-in-its-lineage",
 		test:    test{"internal/gateway", "TestAFeedIsResetOnlyWhereItsPositionIsUndone"},

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/ferrybook/client"
+)
+
+func feedCommand() *cobra.Command {
+	var c counter
+	cmd := &cobra.Command{
+		Use:   "feed",
+		Short: "Follow the bookings of every route",
+		Long: "Print every sailing and booking of every route, and then each change, until interrupted.\n" +
+			"With --json the lines are those of POST /v1/feed, positions included.",
+		Example: "  mayfly feed\n  mayfly feed --json --after positions.json --part 0 --parts 4",
+	}
+	var from client.Feed
+	after := cmd.Flags().String("after", "", "go on from the positions in this `file`, a JSON object with one for each route")
+	cmd.Flags().IntVar(&from.Part, "part", 0, "which share of the routes to follow, from 0")
+	cmd.Flags().IntVar(&from.Parts, "parts", 1, "how many shares there are")
+	return c.command(cmd, func(ctx context.Context, _ []string) error {
+		if from.Parts < 1 {
+			return errors.New("--parts must be at least 1")
+		}
+		if *after != "" {
+			text, err := os.ReadFile(*after)
+			if err != nil {
+				return err
+			}
+			if json.Unmarshal(text, &from.After) != nil {
+				return fmt.Errorf(`%s is not of the form {"route-1":"POSITION"}`, *after)
+			}
+		}
+		if err := printEach(c.api.Follow(ctx, from), c.Update); ctx.Err() == nil { // an interrupt is how following ends
+			return err
+		}
+		return nil
+	})
+}
+
+// Update prints what a feed has brought of one route.
+func (p Printer) Update(u client.Update) (err error) {
+	type line struct {
+		Route string `json:"route"`
+		*client.Change
+		Reset    bool   `json:"reset,omitzero"`
+		Deleted  bool   `json:"deleted,omitzero"`
+		Position string `json:"position,omitzero"`
+	}
+	switch {
+	case u.Deleted:
+		return p.print(line{Route: u.Route, Deleted: true}, "%s is deleted", u.Route)
+	case u.Reset:
+		err = p.print(line{Route: u.Route, Reset: true}, "%s from the start", u.Route)
+	}
+	for i := 0; i < len(u.Changes) && err == nil; i++ {
+		err = p.print(line{Route: u.Route, Change: &u.Changes[i]}, "%s %s %s", u.Route, u.Changes[i].Sailing, describeChange(u.Changes[i]))
+	}
+	if err == nil && p.JSON {
+		err = p.print(line{Route: u.Route, Position: u.Position}, "")
+	}
+	return err
+}
+
+func describeChange(c client.Change) string {
+	switch b, t := c.Booking, c.Timetable; {
+	case b != nil && len(b.Seats) == 0:
+		return fmt.Sprintf("%s %s for %q (log index %d)", b.Name, b.State, b.Customer, b.Index)
+	case b != nil:
+		return fmt.Sprintf("%s %s: %s for %q (log index %d)", b.Name, b.State, seats(b.Seats), b.Customer, b.Index)
+	case t != nil && t.Cancelled:
+		return fmt.Sprintf("is cancelled (log index %d)", t.Index)
+	case t != nil && t.Selling != nil:
+		return fmt.Sprintf("has %d seats, and is not selling (log index %d)", t.Seats, t.Index)
+	case t != nil:
+		return fmt.Sprintf("has %d seats (log index %d)", t.Seats, t.Index)
+	}
+	return "is retired"
+}
