@@ -8,17 +8,17 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A Streak lists boots of a shard in a row, between which its disk is known to have lost nothing. The present one is last.
+// A Streak lists boots of a shard in order, between which its disk is known to have lost nothing. The present one is last.
 //
 // That is known only while the shard's machine runs on, and keeps in its memory how far the shard has come.
 type Streak []store.Boot
 
-// maxStreak bounds a streak, so that a disk which is nearly full takes it.
-const maxStreak = 20
+// MaxStreak bounds a streak, so that a disk which is nearly full takes it.
+const MaxStreak = 20
 
 // With returns the streak one boot further on.
 func (s Streak) With(boot store.Boot) Streak {
-	return append(slices.Clone(s[max(len(s)+1-maxStreak, 0):]), boot)
+	return append(slices.Clone(s[max(len(s)+1-MaxStreak, 0):]), boot)
 }
 
 // EndsWith reports whether the streak holds under a boot. After any other restart, the disk may be an old one.

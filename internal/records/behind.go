@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -20,6 +21,21 @@ func IsIntact(ctx context.Context, st store.Store, partition string) (bool, erro
 		return false, err
 	}
 	return showsIntact(partition, page)
+}
+
+// ReliesOn returns those of some boots under which the record in a partition has rejoined, or has been begun by a move.
+func ReliesOn(ctx context.Context, st store.Store, partition string, boots []store.Boot) []store.Boot {
+	page, err := st.Read(ctx, wal.Newest(partition))
+	if err != nil || len(page.Items) == 0 {
+		return nil
+	}
+	head, err := wal.DecodeHead(partition, page.Items[0])
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(boots), func(boot store.Boot) bool {
+		return head.Joined != head.Epoch(boot) && (head.Replaces == nil || head.Replaces.Since != boot)
+	})
 }
 
 // JudgeItem reports whether an item is a value of a record's log, and whether the record is

@@ -8,7 +8,19 @@ so those three are a majority that lacks the writes.
 **Cause.** Take the history in which A was paused at the snapshot, and B and C then failed. A, D and E have the same memory and the same disks in both. In that one they are a healthy majority,
 and must serve.
 
-**Fix.** None is possible. If A reaches any machine that knows better, [it stops](a2-lease.md), so a machine with a keeper or a gateway on its side is as a rule enough.
+**Fix, for one machine.** That argument assumes that a paused machine must serve beside two silent ones. The promises do not ask that, and a restarted one already waits there.
+So an absence of a second [counts as a restart](../../docs/internals/rollbacks.md#an-absence-counts-as-a-restart), unless every witness answers.
+
+| option | verdict |
+|---|---|
+| End the boot and the streak, unless every witness but one answers | Each step must then be with two other machines. Writes would stop while four `up`s of five hang. |
+| Answer nothing until every witness is back | One pause beside one dead machine would take a second shard away for good. |
+| Take any one clock's leap for an absence | One stepped clock beside two dead machines would stop every route. All that answer must show it, by clocks that are never set. |
+| **End the boot unless every witness answers, and keep the streak** | Chosen. Whole records speak only in pairs, so one that is wrong does no harm, and no write waits for more than it did. |
+
+The price is that a machine which is paused beside two dead ones waits for them. Tests: `witness/absence_test.go`, with four guards.
+
+**For machines that go back together,** no fix is possible. If A reaches any machine that knows better, [it stops](a2-lease.md), so a machine with a keeper or a gateway on its side is as a rule enough.
 
 If its clocks hide the pause, *reaching* a machine means that it [answers in time](a19-hidden-pause.md).
 

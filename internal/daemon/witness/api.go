@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/quorum"
@@ -55,7 +56,8 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		if given.Digest == r.URL.Query().Get(digestParameter) {
 			given.Rest = nil
 		}
-		given.Warrant, given.Panel = m.warrantOf(body), m.panel()
+		_, back := m.pulse.lastGap()
+		given.Warrant, given.Panel, given.Steady = m.warrantOf(body), m.panel(), time.Since(back)
 		return given, err
 	})
 	handle(mux, recallPath, func(_ *http.Request, body report) (any, error) {

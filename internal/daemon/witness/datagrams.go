@@ -17,7 +17,8 @@ import (
 // A sighting is a machine's answer to a look.
 type sighting struct {
 	recollection
-	Time time.Time `json:"time,omitzero"` // by its clock
+	Time   time.Time `json:"time,omitzero"`   // by its clock
+	Steady time.Time `json:"steady,omitzero"` // see steadyTime
 	// Objection is what a bystander has told it of the shard. Only a call carries that.
 	Objection recollection `json:"objection,omitzero"`
 	// Step is the last that it knows of in the asker's run.
@@ -27,7 +28,7 @@ type sighting struct {
 // sightingFor returns what a machine that knows so much tells an asker.
 func (r recollection) sightingFor(asker History) sighting {
 	run, _ := r.History.find(asker.last().Boot)
-	return sighting{recollection: r.beyond(asker), Time: time.Now(), Step: run.Step}
+	return sighting{recollection: r.beyond(asker), Time: time.Now(), Steady: steadyTime(), Step: run.Step}
 }
 
 // A query is a question on its way, and a response its answer.
@@ -84,6 +85,7 @@ func (a response) encode() []byte {
 		w.Byte(flags)
 	}
 	w.Uint(uint64(a.Step))
+	w.Int(a.Steady.UnixMicro())
 	return w
 }
 
@@ -98,7 +100,7 @@ func decodeResponse(b []byte) (a response, _ error) {
 		}
 		a.History = append(a.History, run)
 	}
-	a.Step = tally.Step(r.Uint())
+	a.Step, a.Steady = tally.Step(r.Uint()), time.UnixMicro(r.Int())
 	return a, r.Err()
 }
 

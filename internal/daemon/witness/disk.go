@@ -341,6 +341,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	if !d.cfg.IsTable() {
 		lease.Written.Follow(steps.lists)
 		lease.SetTally(steps.tally)
+		looking.Go(func() { d.lookout.absence.pulse.run(ctx) })
 	}
 	d.lookout.step = steps.tally.ToTell
 	lease.SetDeputy(d.deputy())
@@ -358,6 +359,8 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 		case errors.Is(err, store.ErrFenced):
 			//guard:shard-gives-up-store-that-another-has-taken nil
 			return ErrInUse
+		case errors.Is(err, errAbsent):
+			return err
 		case errors.Is(err, store.ErrRestarted):
 			d.memory.forget()
 			return err
@@ -451,6 +454,9 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 	if d.lookout.behind.Load() {
 		return errRestart
 	}
+	if d.lookout.absent.Load() {
+		return errAbsent
+	}
 	d.lookout.told.Store(&h)
 	began := time.Now()
 	// A shard that has been paused may have gone back, and any machine may know.
@@ -482,7 +488,7 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 // announce has a history noted, through `up` as a rule.
 func (d *disk) announce(ctx context.Context, h History) (given receipt, err error) {
 	last, brief := *d.lookout.given.Load(), ctx
-	if last.Folder != "" || last.Proxy != nil {
+	if last.Steady = 0; last.Folder != "" || last.Proxy != nil {
 		var cancel func()
 		brief, cancel = context.WithTimeout(ctx, notePatience)
 		defer cancel()

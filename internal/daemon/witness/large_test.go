@@ -447,7 +447,7 @@ func TestTheLongestHistoryFitsADatagram(t *testing.T) {
 		h = append(h, Run{Boot: store.NewBoot(), Count: 1<<34 + i, Ended: i%2 == 0, Partial: i%3 == 0})
 	}
 	h[3].Holds = []string{"some"}
-	sent := response{7, 999, sighting{recollection: recollection{h, true}, Time: time.UnixMicro(1 << 51)}, 1 << 34}
+	sent := response{7, 999, sighting{recollection: recollection{h, true}, Time: time.UnixMicro(1 << 51), Steady: time.UnixMicro(1 << 50)}, 1 << 34}
 	got, err := decodeResponse(sent.encode())
 	if size := len(sent.encode()); size > datagram.MaxSize || err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("%d bytes came back as %v, %v", size, got, err)

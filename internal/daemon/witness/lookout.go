@@ -55,6 +55,7 @@ type lookout struct {
 	told   atomic.Pointer[History] // the latest that any machine may have been told
 	given  atomic.Pointer[receipt] // the latest
 	behind atomic.Bool             // some machine knows better, and that is for good
+	absent atomic.Bool             // an absence could not be accounted for, and that is for good too
 	doubts chan struct{}           // has a value if the last count should be noted again
 	// forsaken is nil unless no `up` notes the shard's counts. See deputy.go.
 	forsaken atomic.Pointer[proxy]
@@ -66,6 +67,8 @@ type lookout struct {
 	seats  [][]*other
 	noted  time.Time // when the shard began to tell of the last count that was noted
 	leapt  time.Time // when a clock was last seen to leap
+
+	absence absence
 
 	seenStep tally.Step // the highest that any machine has said it knows of
 
@@ -94,6 +97,7 @@ type look struct {
 	fronts   map[*other]bool      // see promptFronts
 	quorum   int                  // how many more seeds must answer, before a machine that has been prompt is done without
 	prompt   map[*other]bool      // those, until they answer or fail
+	heard    []*other             // those that have answered
 	answered bool
 	failed   bool
 }
@@ -115,6 +119,7 @@ func (l *lookout) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 	}
 	now := time.Now()
 	l.noticePause(now)
+	l.noticeAbsence()
 	l.expire(now)
 	l.looks = slices.DeleteFunc(l.looks, func(k *look) bool { return l.conclude(k, now, lease) })
 
@@ -174,6 +179,9 @@ func (l *lookout) begin(calls uint64, now time.Time, leisure time.Duration) {
 			//guard:machine-that-has-been-silent-is-still-waited-for now
 			k.due[o] = now.Add(slowPatience)
 		}
+		if l.absence.open {
+			k.due[o] = now.Add(askTimeout)
+		}
 		l.ask(o, k, now)
 	}
 	// Nothing waits for these. They show who is prompt, and have each clock read, before any is needed.
@@ -198,6 +206,9 @@ func (l *lookout) begin(calls uint64, now time.Time, leisure time.Duration) {
 func (l *lookout) seated() (seated []*other) {
 	//guard:glance-that-falls-short-calls-for-whole-look false
 	if !l.wary.IsZero() {
+		return nil
+	}
+	if l.absence.open {
 		return nil
 	}
 	for _, seat := range l.seats {
@@ -235,7 +246,9 @@ func promptFronts(machines []*other) map[*other]bool {
 // hear is told that a machine has answered, or has failed to.
 func (k *look) hear(o *other, answered bool) {
 	k.answered, k.failed = k.answered || answered, k.failed || !answered
-	delete(k.due, o)
+	if delete(k.due, o); answered {
+		k.heard = append(k.heard, o)
+	}
 	if delete(k.prompt, o); answered && o.isSeed {
 		k.quorum--
 	}
@@ -269,7 +282,7 @@ func (l *lookout) conclude(k *look, now time.Time, lease *shard.Lease) (over boo
 	}
 	//guard:only-look-that-finds-nothing-clears-calls !l.behind.Load() => true
 	//guard:another-clocks-leap-clears-no-call-until-count-is-noted-again !l.doubtsItsClock() => true
-	if passed && !l.behind.Load() && !l.doubtsItsClock() {
+	if passed && !l.behind.Load() && !l.doubtsItsClock() && l.accountForAbsence(k, now) {
 		lease.Clear(k.calls)
 	} else if over {
 		l.retry = now.Add(mutePatience)
@@ -308,6 +321,7 @@ func (l *lookout) follow(began time.Time, given receipt) {
 	last := l.given.Swap(&given)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.excuseAbsence(began, given.Steady)
 	l.noted, l.retry, l.circle, l.seats = began, time.Time{}, nil, make([][]*other, len(given.Seats))
 	for _, m := range given.Others {
 		o := l.other(m.Host)

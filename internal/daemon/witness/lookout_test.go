@@ -25,6 +25,7 @@ type peer struct {
 	asked       atomic.Int64
 	called      atomic.Int64 // of those, by other means than a datagram
 	ahead       atomic.Int64 // its clock
+	ranOn       atomic.Int64 // its steady clock
 	pause       atomic.Int64 // it runs only for a moment, at each multiple of this
 }
 
@@ -35,6 +36,7 @@ type watched struct {
 	shard.Lease
 	lookout *lookout
 	peers   []peer
+	given   *receipt
 	seat    func(seats ...[]string)
 }
 
@@ -99,7 +101,7 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 				known.History = own.Advance(nil, true)
 			}
 			clock.Sleep(ctx, time.Duration(p.delay.Load()))
-			return sighting{recollection: known, Time: time.Now().Add(time.Duration(p.ahead.Load()))}, ctx.Err()
+			return sighting{recollection: known, Time: time.Now().Add(time.Duration(p.ahead.Load())), Steady: time.Now().Add(time.Duration(p.ranOn.Load()))}, ctx.Err()
 		}
 		post := fakePost{t.Context(), l.recall, make(chan response, 10_000), byHost}
 		l.post, l.recall = post, func(ctx context.Context, m topology.Machine, own Run) (sighting, error) {
@@ -111,7 +113,7 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 		}
 		l.recallOnce = l.recall
 		l.told.Store(&own)
-		w.lookout = l
+		w.lookout, w.given = l, &given
 		for _, m := range given.Others { // it has been running for a while
 			l.other(m.Host).leaps(start, start)
 		}

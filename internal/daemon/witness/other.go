@@ -38,6 +38,9 @@ type other struct {
 	read    time.Time // when it was last asked for that clock,
 	showed  time.Time // and what that showed
 	leaptAt time.Time
+
+	steady   time.Time // what its steady clock showed
+	ranAhead bool      // by an absence or more, since a look last passed
 }
 
 // took is told how long a question took. A machine that always just meets its deadline

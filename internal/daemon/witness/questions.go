@@ -91,7 +91,7 @@ func (l *lookout) collect() {
 		l.hearCanvassed(a.number)
 		if age := l.asked - a.number; age < uint64(len(l.recent)) {
 			q := l.recent[len(l.recent)-1-int(age)]
-			l.settle(q, a.Time)
+			l.settle(q, a.sighting)
 			q.to.quietSince, q.to.answered, q.to.calls, q.to.served = time.Now(), time.Now(), 0, 0
 		}
 	}
@@ -150,7 +150,7 @@ func (l *lookout) call(ctx context.Context, q *question, to topology.Machine, ow
 		return
 	}
 	l.weigh(known)
-	if l.settle(q, known.Time); q.to.served > blockedAfter {
+	if l.settle(q, known); q.to.served > blockedAfter {
 		sayBlocked.Do(func() {
 			go slog.Warn("store calls cost more than they need, because a machine answers no datagrams: open its base port for UDP too", "address", to.Control)
 		})
@@ -178,15 +178,15 @@ func (l *lookout) fail(q *question) {
 	}
 }
 
-// settle is told the time at which a machine answered a question. That answers those before it too.
-func (l *lookout) settle(q *question, showed time.Time) {
+// settle is told a machine's answer to a question. That answers those before it too.
+func (l *lookout) settle(q *question, seen sighting) {
 	o := q.to
 	i := slices.Index(o.open, q)
 	if i < 0 {
 		return
 	}
 	//guard:answer-settles-no-later-question insert i = len(o.open) - 1
-	vouches := l.readClock(o, q.at, showed)
+	vouches := l.readClock(o, q.at, seen)
 	for _, earlier := range o.open[:i+1] {
 		if k := earlier.look; k != nil && !k.answered {
 			l.roundTrip = time.Since(earlier.at)
@@ -204,8 +204,9 @@ func (q *question) end(answered bool) {
 }
 
 // readClock reports whether a machine's clock is known to have kept pace since the last count. If not, that is noted again.
-func (l *lookout) readClock(o *other, asked, showed time.Time) bool {
-	if o.leaps(asked, showed) {
+func (l *lookout) readClock(o *other, asked time.Time, seen sighting) bool {
+	o.ranAhead = o.ranAhead || !o.steady.IsZero() && seen.Steady.Sub(o.steady)-time.Since(o.read) > maxAbsence
+	if o.steady = seen.Steady; o.leaps(asked, seen.Time) {
 		go slog.Warn("another machine's clock has leapt, or this machine was paused", "machine", o.Host) // the loop waits for no log
 		l.leapt = time.Now()
 	}

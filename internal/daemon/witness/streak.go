@@ -7,10 +7,12 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/ferrybook/mayfly/internal/base/vmclock"
 	"github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -35,23 +37,27 @@ type memory struct {
 	kept keepsake
 }
 
-// begin returns the streak of a disk that opens under a boot. It last served under another, and has a step.
-func (m *memory) begin(file *os.File, last, boot store.Boot, step tally.Step) (quorum.Streak, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+// recallStreak returns the streak of a disk that last served under a boot, and has a step. Any boots
+// that the memory has after that one confirmed nothing, or else the disk would lack their steps.
+func recallStreak(file *os.File, last store.Boot, step tally.Step) quorum.Streak {
 	var k keepsake
 	err := json.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)).Decode(&k)
-	if k.Streak.EndsWith(boot) { // the gate is tried again
-		k.Streak = k.Streak[:len(k.Streak)-1]
-	}
+	i := slices.Index(k.Streak, last)
+	//guard:disk-of-another-run-ends-streak insert if i < 0 { i = len(k.Streak) - 1 }
 	//guard:disk-that-lacks-remembered-step-ends-streak step < k.Step => false
-	//guard:disk-of-another-run-ends-streak !k.Streak.EndsWith(last) => false
 	//guard:resumed-memory-ends-streak k.Generation != vmclock.Generation() => false
-	if err != nil || step < k.Step || !k.Streak.EndsWith(last) || k.Generation != vmclock.Generation() {
-		k.Streak = nil
+	if err != nil || step < k.Step || k.Generation != vmclock.Generation() {
+		return nil
 	}
-	m.file, m.kept = file, keepsake{k.Streak.With(boot), step, vmclock.Generation()}
-	return m.kept.Streak, m.write()
+	return k.Streak[:i+1]
+}
+
+// begin has the memory hold the streak of a disk that has a step.
+func (m *memory) begin(file *os.File, streak quorum.Streak, step tally.Step) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.file, m.kept = file, keepsake{streak, step, vmclock.Generation()}
+	return m.write()
 }
 
 // note must return nil before a step is told.
@@ -91,7 +97,8 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 	case d.cfg.Location() != "":
 		streak, err = d.serversStreak(ctx, found)
 	case d.cfg.Memory != nil && !d.cfg.IsTable(): // a table keeps its boot for good
-		streak, err = d.memory.begin(d.cfg.Memory, found.Boot, d.boot, d.firstStep)
+		streak = d.shorten(ctx, recallStreak(d.cfg.Memory, found.Boot, d.firstStep)).With(d.boot)
+		err = d.memory.begin(d.cfg.Memory, streak, d.firstStep)
 	}
 	if err != nil || len(streak) <= 1 {
 		return err
@@ -100,4 +107,22 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 		slog.Warn("the shard cannot note that it has lost nothing, so its routes may wait for every other shard", "shard", d.cfg.Number, "err", err)
 	}
 	return nil
+}
+
+// shorten makes room in a full streak, so that a loop of crashes does not push out the boots that records rely on. It keeps the last.
+func (d *disk) shorten(ctx context.Context, streak quorum.Streak) quorum.Streak {
+	if len(streak) < quorum.MaxStreak {
+		return streak
+	}
+	partitions, err := d.partitions(ctx)
+	if err != nil {
+		return streak
+	}
+	needed := map[store.Boot]bool{streak[len(streak)-1]: true}
+	for _, p := range partitions {
+		for _, boot := range records.ReliesOn(ctx, d, p, streak) {
+			needed[boot] = true
+		}
+	}
+	return slices.DeleteFunc(streak, func(boot store.Boot) bool { return !needed[boot] })
 }

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // No witness hears of the step, so only the memory can show that a disk lacks it.
@@ -29,9 +31,23 @@ func TestOnlyADiskThatHasLostNothingKeepsItsStreak(t *testing.T) {
 			defer r.counts(1)
 			return disk.copy()
 		}},
-		"another was opened meanwhile": {false, func(m *machine, _ *running, disk, _ *volume) *volume {
-			golden.Must(m.judge(disk.copy()))
+		// Bug VS1.
+		"it crashes again before it has counted": {true, func(m *machine, _ *running, disk, _ *volume) *volume {
+			second := disk.copy()
+			golden.Must(m.judge(second))
+			return second.copy()
+		}},
+		"another has taken a step meanwhile": {false, func(m *machine, _ *running, disk, _ *volume) *volume {
+			another := golden.Must(m.judge(disk.copy()))
+			golden.Must(0, another.storeStep(m.t.Context(), another.firstStep+1, nil))
 			return disk.copy()
+		}},
+		"it has run under another `up` meanwhile": {false, func(m *machine, _ *running, disk, _ *volume) *volume {
+			memory, second := m.shard.Memory, disk.copy()
+			m.shard.Memory = nil
+			m.run(second)
+			m.shard.Memory = memory
+			return second.copy()
 		}},
 		"the machine restarts": {false, func(m *machine, _ *running, disk, _ *volume) *volume {
 			m.shard.Memory.Truncate(0)
@@ -60,5 +76,24 @@ func TestOnlyADiskThatHasLostNothingKeepsItsStreak(t *testing.T) {
 				t.Errorf("that the streak goes on is %v", kept)
 			}
 		})
+	}
+}
+
+// Bug VS1.
+func TestALoopOfCrashesKeepsTheBootUnderWhichARecordWasTrusted(t *testing.T) {
+	t.Parallel()
+	m, disk := newSite(t, withAll)[0], newVolume(t)
+	m.shard.Memory = golden.Must(os.Create(filepath.Join(t.TempDir(), "memory")))
+	defer m.shard.Memory.Close()
+	disk.boot = store.Boot(wal.Provisioned) // so the record is trusted under it
+	trusted := disk.boot
+	for range 2 * quorum.MaxStreak {
+		m.run(disk)
+		disk = disk.copy()
+	}
+	m.run(disk)
+	streak := quorum.StreakIn(golden.Must(disk.Read(t.Context(), quorum.StreakQuery(m.shard.Number))))
+	if !streak.EndsWith(disk.boot) || !slices.Contains(streak, trusted) {
+		t.Errorf("the streak is %x", streak)
 	}
 }

@@ -83,6 +83,7 @@ type Mirror struct {
 	circles circle.Cache
 	copier  datadir.Copier
 	bureau  *bureau
+	pulse   pulse
 
 	failedChiefs map[string]time.Time // by host; only fetch uses it
 	copiedHeard  report               // see landmark.go; only Save uses it
@@ -124,6 +125,7 @@ func NewMirror(cfg Config, remembered map[int]History) *Mirror {
 
 // Run saves what the mirror has been told, until ctx is done.
 func (m *Mirror) Run(ctx context.Context) {
+	go m.pulse.run(ctx)
 	if !circle.IsSmall(m.cfg.Topology()) {
 		clock.Sleep(ctx, rand.N(CountEvery)) // machines join together, and must not call the chiefs together
 	}
@@ -236,6 +238,8 @@ type receipt struct {
 	Folder string `json:"folder,omitempty"`
 	Proxy  *proxy `json:"proxy,omitempty"` // any other gives this
 	Panel  *panel `json:"panel,omitempty"`
+	// Steady is for how long `up` has run without a gap.
+	Steady time.Duration `json:"steady_ns,omitempty"`
 	// Warrant is for the shard to store.
 	Warrant quorum.Warrant `json:"warrant,omitzero"`
 }

@@ -118,6 +118,8 @@ type rejoin struct {
 	reading  [group.MaxNodes + 1]bool          // that streak
 	spared   group.Node                        // the only record that was missing, when those were last sought
 	replaced map[group.Record]wal.View         // the records from which witnesses have inherited
+	// wholeEstate is the one from which this record has, once that has been found to have been whole.
+	wholeEstate wal.View
 
 	// Since step 1: which lost records have been searched for saved tails, and what was found.
 	searched   [group.MaxNodes + 1]bool

@@ -113,3 +113,73 @@ func TestShardsCrashWhileTheCatalogIsDown(t *testing.T) {
 		s.catalogDown = 0
 	})
 }
+
+// Bug VS3. Only A, B and E have a booking. E is dead, and A is being moved.
+func TestShardsCrashInAMoveBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	for name, heirCrashes := range map[string]bool{"the old shard and another": false, "the new one too": true} {
+		t.Run(name, func(t *testing.T) {
+			playBothWays(t, func(s *stage) {
+				s.holdWithout(C, D)
+				s.killWorkersOf(A, E)
+				s.silent(E)
+				s.crash(s.move(A).shard)
+				s.crashAll(B)
+				s.start(A)
+				s.start(C)
+				s.start(D)
+				if heirCrashes {
+					s.must("the new record inherits", func() bool { return !s.r.member(A).head.Lost() })
+					s.crashAll(A)
+				}
+				if !s.mayHold()() {
+					t.Error("no answer in 5 s")
+				}
+				s.restart(E)
+			})
+		})
+	}
+}
+
+// A's old record or its new one goes back, so that it lacks the booking, and B's loses that in some way that its step does not show.
+func TestAnHeirThatMayHaveLostSomethingIsNotWhole(t *testing.T) {
+	t.Parallel()
+	loseTheRest := func(s *stage, ofB *version) {
+		s.silent(E)
+		wrong := s.r.member(B).shard.streak
+		s.rollBack(B, ofB)
+		s.keepStreak(s.r.member(B).shard, wrong)
+		s.start(C)
+		s.start(D)
+		s.mayHold()
+		s.restart(E)
+	}
+	t.Run("the old record", func(t *testing.T) {
+		play(t, func(s *stage) {
+			old := s.holdWithout(C, D)
+			s.killWorkersOf(A, B, E)
+			s.putBack(s.move(A), old[A])
+			s.start(A)
+			loseTheRest(s, old[B])
+		})
+	})
+	t.Run("the new one", func(t *testing.T) {
+		play(t, func(s *stage) {
+			s.openSailing().kill()
+			s.move(A)
+			heir := s.start(A)
+			apart := s.bar(from(heir), either(peer, s.reads(B, C, D, E)))
+			s.must("the new record inherits", func() bool { return !s.r.member(A).head.Lost() })
+			ofA := s.backup(A)
+			apart.lift()
+			s.must("it rejoins", s.trusted(A))
+			s.reelect(A)
+			ofB := s.backup(B)
+			s.killWorkersOf(C, D)
+			s.must("a seat is held", s.ask(0, "s1", hold))
+			s.killWorkersOf(A, B, E)
+			s.rollBack(A, ofA)
+			loseTheRest(s, ofB)
+		})
+	})
+}

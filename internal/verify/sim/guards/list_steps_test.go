@@ -3,6 +3,26 @@ package guards
 // The guards of the steps that answers wait for.
 var stepGuards = []guard{
 	{
+		name:    "absence-is-accounted-for-by-every-witness",
+		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "absence-that-other-clocks-show-is-accounted-for",
+		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "only-up-that-ran-on-excuses-absence",
+		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "absence-that-own-clock-shows-is-accounted-for",
+		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `an old disk serves`,
+	},
+	{
 		name:    "disk-that-lacks-saved-step-is-behind",
 		test:    test{"internal/verify/sim", "TestAShardIsLostJustAfterItsWorkerHasMadeRoom"},
 		symptom: `is committed, and only`,

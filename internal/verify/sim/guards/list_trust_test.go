@@ -3,6 +3,16 @@ package guards
 // The guards of `mayfly trust-disks` and --trust-disks-after.
 var trustGuards = []guard{
 	{
+		name:    "heir-is-whole-only-if-its-streak-reaches-its-beginning",
+		test:    test{"internal/verify/sim", "TestAnHeirThatMayHaveLostSomethingIsNotWhole"},
+		symptom: `UNSAFE`,
+	},
+	{
+		name:    "heir-is-whole-only-if-old-record-was",
+		test:    test{"internal/verify/sim", "TestAnHeirThatMayHaveLostSomethingIsNotWhole"},
+		symptom: `UNSAFE`,
+	},
+	{
 		name:    "only-trusted-records-cover-silent-one",
 		test:    test{"internal/records", "TestOnlyTrustedRecordsCoverASilentOne"},
 		symptom: `a suspect covers`,
