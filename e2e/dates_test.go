@@ -173,13 +173,17 @@ func (s oneStore) Write(_ int, c store.Claim, b store.Batch, _ func(error)) {
 
 // undate makes a backup's manifest what an older program would have written.
 func undate(t *testing.T, path string) {
+	editManifest(t, path, func(m *backup.Manifest) { m.Dated = 0 })
+}
+
+func editManifest(t *testing.T, path string, edit func(*backup.Manifest)) {
 	var file struct {
 		Format   int             `json:"format"`
 		SHA256   string          `json:"sha256"`
 		Manifest backup.Manifest `json:"manifest"`
 	}
 	check(t, json.Unmarshal(must(os.ReadFile(path)), &file))
-	file.Manifest.Dated = 0
+	edit(&file.Manifest)
 	file.SHA256 = fmt.Sprintf("%x", sha256.Sum256(must(json.Marshal(file.Manifest))))
 	check(t, os.WriteFile(path, must(json.Marshal(file)), 0o600))
 }
@@ -253,4 +257,28 @@ func TestAnUpThatEndsBeforeARestoredClustersFirstStartMovesNoDate(t *testing.T) 
 	if next := open("after"); next <= given+aMonthOfIndexes || next > state.Floor(state.TimeAbove(given)+fiftyDays) {
 		t.Errorf("the route goes on from index %d, and had come to %d", next, given)
 	}
+}
+
+// K115.
+func TestARestoreIsRefusedByAClockThatIsBeforeItsBackup(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	c.seatIsFree("route-1")
+	saved, dir, tomorrow := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "data"), time.Now().Add(24*time.Hour)
+	succeeds(t, "Backed up", "backup", "--data", c.Dir, saved)
+	c.Kill()
+	editManifest(t, filepath.Join(saved, datadir.BackupFile), func(m *backup.Manifest) { m.Began = tomorrow })
+	if out, err := command(t, nil, "restore", saved, "--data", dir); err == nil || !strings.Contains(fmt.Sprint(out, err), "Set the clock") {
+		t.Fatalf("a clock that is a day behind restores it: %s, %v", out, err)
+	}
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the refusal has made a folder")
+	}
+
+	t.Log("it was the backup's clock that was wrong")
+	succeeds(t, "Restored", "restore", saved, "--data", dir, "--misdated")
+	c = beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "1"}})
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken("route-1")
+	c.beginsFarAbove(state.Floor(uint64(tomorrow.UnixMilli())))
 }

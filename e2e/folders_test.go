@@ -200,7 +200,7 @@ func TestOldBackupsInASeriesGiveTheirOldAnswers(t *testing.T) {
 func restoreEach(t *testing.T, backup string) {
 	eachOldFolder(t, backup, func(t *testing.T, old oldFolder) {
 		dir, stores := filepath.Join(t.TempDir(), "data"), old.stores(t)
-		succeeds(t, "", "restore", old.path(backup), "--data", dir)
+		succeeds(t, "", "restore", old.path(backup), "--data", dir, "--misdated") // whatever today's date is
 		beginIn(t, dir, spawn.Options{Flags: append(stores, asItWas...)}).goesOnFrom(old)
 	})
 }

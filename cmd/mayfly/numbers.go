@@ -10,16 +10,20 @@ import (
 	"github.com/xhit/go-str2duration/v2"
 )
 
-// readAsTyped has every flag under cmd read numbers as people mean them, and so the cluster file too.
+// readAsTyped has every flag under cmd read numbers and paths as people mean them, and so the cluster file too.
 func readAsTyped(cmd *cobra.Command) {
+	checkPathArguments(cmd)
 	cmd.Flags().VisitAll(readFlagAsTyped)
 	for _, sub := range cmd.Commands() {
 		readAsTyped(sub)
 	}
 }
 
-// readFlagAsTyped makes a flag's number decimal, and lets its duration have days and weeks.
+// readFlagAsTyped makes a flag's number decimal, lets its duration have days and weeks, and keeps its path local.
 func readFlagAsTyped(f *pflag.Flag) {
+	if takesPath(f) {
+		f.Value = localPath{f.Value}
+	}
 	switch f.Value.Type() {
 	case "duration":
 		f.Value = longDuration{f.Value}

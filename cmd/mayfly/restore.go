@@ -14,6 +14,7 @@ import (
 
 func restoreCommand() *cobra.Command {
 	var s daemon.Settings
+	var options daemon.RestoreOptions
 	var checkOnly, inPlace bool
 	// A cluster file may hold any flag of `up`, and only a few of them matter here.
 	upFlags := pflag.NewFlagSet("up", pflag.ContinueOnError)
@@ -95,7 +96,7 @@ If the command is cut short, run it again.`,
 				}
 				return nil
 			}
-			m, err := daemon.Restore(cmd.Context(), s, upFlags, args[0])
+			m, err := daemon.Restore(cmd.Context(), s, args[0], options)
 			if err != nil {
 				return advise(err)
 			}
@@ -112,6 +113,9 @@ If the command is cut short, run it again.`,
 	// nothing. Use it on each backup that you keep. See journal/bugs/s4-backup-called-whole.md.
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read the whole backup, and say whether it could be restored")
 	cmd.Flags().BoolVar(&inPlace, "in-place", false, "restore from this machine's own stores, and not from a backup")
+	// Without --misdated, a backup from a clock that was years ahead could not be restored. It is off because a clock
+	// that is behind looks the same. See journal/bugs/k115-a-restore-under-a-clock-that-is-behind.md.
+	cmd.Flags().BoolVar(&options.Misdated, "misdated", false, "go on although the backup's date is in the future: this machine's clock is right")
 	cmd.MarkFlagsMutuallyExclusive("check", "in-place")
 	return cmd
 }

@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
-	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/daemon/backup"
@@ -29,9 +29,17 @@ import (
 // A restore takes a machine's folder and stores out of their cluster, and leaves them with an origin
 // in its place. The cluster that is founded on them has a new ID, so nothing of the old one reaches it.
 
-// Restore makes this machine's data folder from the backup in dir. f holds the flags that s was completed from.
-func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b backup.Manifest, err error) {
+// RestoreOptions are the operator's word on what a restore cannot find out.
+type RestoreOptions struct {
+	Misdated bool // the backup was taken by a clock that was ahead
+}
+
+// Restore makes this machine's data folder from the backup in dir.
+func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (b backup.Manifest, err error) {
 	if b, err = backup.ReadManifest(dir); err != nil {
+		return b, err
+	}
+	if err := b.CheckClock(time.Now()); err != nil && !o.Misdated {
 		return b, err
 	}
 	if s.ClusterID != "" && s.ClusterID != b.Cluster {

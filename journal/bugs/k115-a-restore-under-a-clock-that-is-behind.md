@@ -12,4 +12,9 @@ A random start would make the same indexes unlikely, but they would go back half
 
 **Tests.** `e2e.TestARestoreIsDatedAfterTheLastClusterOnItsMachine`. `state.TestAClockThatIsBehindGivesNoIndexAgain` is expected to fail.
 
-**A model tester's review** found that the argument holds for a second restore on new machines. Refusing a clock that is before the backup's date would narrow it, and was not tried.
+**A model tester's review** found that the argument holds for a second restore on new machines. Refusing a clock that is before the backup's date narrows it.
+
+**That refusal.** `mayfly restore` refuses a clock that is over 10 s before the backup's date, which catches one that has been reset. A clock that is behind, and still after the backup, passes.
+A backup that was dated by a clock far ahead looks the same, and must stay restorable, so `--misdated` takes the operator's word. The indexes then leap past that date, as before.
+Whether the kernel calls its clock synchronized is not asked: one that a hypervisor keeps right says no, and one that follows a wrong server says yes.
+Test: `e2e.TestARestoreIsRefusedByAClockThatIsBeforeItsBackup`.

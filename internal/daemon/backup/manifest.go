@@ -90,6 +90,17 @@ func (m Manifest) Outside() string {
 	return ""
 }
 
+// CheckClock returns an error if a clock reads earlier than the backup. A restored cluster's indexes leap by its clock.
+func (m Manifest) CheckClock(now time.Time) error {
+	const skew = 10 * time.Second // as between machines whose clocks are right
+	//guard:no-restore-by-a-clock-before-its-backup false
+	if now.Add(skew).Before(m.Began) {
+		return fmt.Errorf("this machine's clock reads %s, and the backup began later, at %s. Set the clock, or indexes may be given out twice. "+
+			"If it is the backup's date that is wrong, add --misdated", now.UTC().Format(time.RFC3339), m.Began.Format(time.RFC3339))
+	}
+	return nil
+}
+
 // Down names the shards that did not answer.
 func (m Manifest) Down() (ids []string) {
 	for n, s := range m.Shards {

@@ -19,6 +19,7 @@ var guards = slices.Concat(
 	provisionGuards,
 	readGuards,
 	rejoinGuards,
+	restoreGuards,
 	shardGuards,
 	sleepGuards,
 	stateGuards,
