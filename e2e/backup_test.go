@@ -404,13 +404,13 @@ func TestABackupOfPostgreSQLIsRestoredBesideTheOriginal(t *testing.T) {
 	crowd := gather(t, c.client(), "route-1")
 	saved := crowd.saved()
 	runbook := rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "B=backup"}}
-	if out := runbook.run("Backup", 0); !strings.Contains(out, "NOT the records that are in postgres") {
-		t.Errorf("the backup said: %s", out)
-	}
+	runbook.run("Backup", 0)
 	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
 	db.Run("psql", "--command=CREATE DATABASE trial", db.URL)
 	db.Run("pg_restore", "--dbname="+strings.Replace(db.URL, "/postgres?", "/trial?", 1), "dump")
-	runbook.run("Testing a backup", 0)
+	if out := runbook.run("Testing a backup", 0); !strings.Contains(out, "records were NOT loaded") {
+		t.Errorf("the restore said: %s", out)
+	}
 	dir := filepath.Join(runbook.dir, "trial")
 
 	refusesToStart(t, dir, "another cluster is running on it", "--store", url("postgres"))

@@ -44,3 +44,35 @@ func TestRealDisksFromBeforeAnOlderProgramsAcceptanceKeepTheirSale(t *testing.T)
 		})
 	}
 }
+
+// K117. Nothing remembers the shards' counts, so each real disk is let in, and its list of routes is brought up to date.
+func TestTheRoutesFromBeforeAnOlderProgramsAcceptanceCanBeGoneBackTo(t *testing.T) {
+	t.Parallel()
+	archive := must(zip.OpenReader("testdata/accepted-by-mistake.zip"))
+	defer archive.Close()
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, must(fs.Sub(archive, "route-made-again"))))
+	data := filepath.Join(dir, "data")
+	mountReal := func(ids ...string) {
+		for _, file := range must(filepath.Glob(filepath.Join(data, "progress*"))) {
+			check(t, os.Remove(file))
+		}
+		for _, id := range ids {
+			check(t, os.RemoveAll(filepath.Join(data, id)))
+			check(t, os.Rename(filepath.Join(dir, "real", id), filepath.Join(data, id)))
+		}
+	}
+	mountReal(catalogShards[0])
+	c := beginIn(t, data, spawn.Options{Flags: asItWas})
+	c.says("--earlier-routes")
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken("route-1")
+	c.sellSeat("route-1", "grace")
+	c.Kill()
+
+	mountReal(catalogShards[1:]...)
+	c.restoreInPlace("--earlier-routes")
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken("route-1")
+	c.sellSeat("route-1", "ada")
+}

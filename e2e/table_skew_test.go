@@ -145,7 +145,7 @@ func TestARestoreOfTwoTablesMendsTheirListsAndAddsUpTheirLosses(t *testing.T) {
 	}
 	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
 	for name, flags := range map[string][]string{"alone": nil, "with one of the tables": {"--cluster", s.file(), "--machine", s.host(0)}} {
-		restore := []string{"restore", filepath.Join(dir, "shape"), "--data", filepath.Join(dir, name), "--store", copyOf(0), "--store", copyOf(1)}
+		restore := []string{"restore", filepath.Join(dir, "shape"), "--data", filepath.Join(dir, name), "--store", copyOf(0), "--store", copyOf(1), "--one-instant"}
 		fails(t, "no majority of whole records of route-1", append(restore, flags...)...)
 	}
 }

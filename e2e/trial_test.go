@@ -97,7 +97,7 @@ func TestARouteThatIsCreatedBetweenTwoDumpsServesAfterTheRestore(t *testing.T) {
 	})
 	duplicate("even")
 	c.Kill()
-	must(command(t, nil, "restore", backup, "--data", dir))
+	must(command(t, nil, "restore", backup, "--data", dir, "--one-instant")) // as a backup of 0.3.0 is taken unasked
 
 	c = beginIn(t, dir, flags("even2", "odd2"))
 	check(t, c.WaitReady(deadline(t)))

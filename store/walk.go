@@ -13,7 +13,7 @@ type Lister interface {
 }
 
 // A Walker is a store that can show all that it holds, as of one moment. That is
-// how it is backed up. A database has its own tools, and need not be one.
+// how it is backed up.
 type Walker interface {
 	// Walk stops at the visitor's first error, and returns it.
 	Walk(Visitor) error

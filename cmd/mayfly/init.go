@@ -18,7 +18,7 @@ import (
 func initCommand() *cobra.Command {
 	var port adminPort
 	var data string
-	var replaces []string
+	var order instance.Order
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Found a new cluster",
@@ -33,12 +33,16 @@ empty, unless "mayfly restore" has been run on them.
 It fails if a machine remembers a cluster whose folder is away, as when its volume
 is not mounted, unless --replace names that. Still, never put it in a script that
 starts machines: a new machine remembers nothing.
+
+After a restore it asks the backup's machines, and fails while the old cluster
+runs there, unless it is given --trial. If some are silent, --replace with the
+old cluster's ID is your word that they are off.
 The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		Example: "  mayfly init --data data\n  mayfly init --admin store1:8081",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("data") {
-				if err := datadir.Init(data, replaces...); err != nil {
+				if err := datadir.Init(data, order.Replaces...); err != nil {
 					return err
 				}
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "The next `mayfly up` in %s founds a new cluster.\n", data)
@@ -47,7 +51,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 			defer cancel()
 			var id string
-			if err := port.call(ctx, http.MethodPost, admin.InitPath+instance.Replacing(replaces), nil, &id); err != nil {
+			if err := port.call(ctx, http.MethodPost, admin.InitPath+order.Query(), nil, &id); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Founded cluster %s.\n", id)
@@ -55,7 +59,11 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "", "the data `folder` of a lone machine, which is not running")
-	cmd.Flags().StringSliceVar(&replaces, "replace", nil, "give up the cluster with this `ID`, which has run in the same folders")
+	cmd.Flags().StringSliceVar(&order.Replaces, "replace", nil, "give up the cluster with this `ID`, which has run in the same folders, or was backed up on machines that are now off")
+	// --trial lets a backup be tried on several machines beside its cluster. It is off because the two would sell the
+	// same seats. See journal/bugs/k106-old-seeds-sold-during-a-restore.md.
+	cmd.Flags().BoolVar(&order.Trial, "trial", false, "after a restore: the new cluster is not for customers, so the old one may run on")
+	cmd.MarkFlagsMutuallyExclusive("data", "trial")
 	port.addFlags(cmd)
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagsMutuallyExclusive("data", "admin")

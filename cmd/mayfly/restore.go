@@ -35,8 +35,9 @@ On a lone machine, the next "mayfly up" founds the new cluster. With --cluster,
 run this on every machine, start them, and run "mayfly init" once. Each needs the
 backup's backup.json and the files of its own shards.
 
-Give --store as "mayfly up" will have it. With a backup it must be a copy of the
-database or table. In place, only a DynamoDB table must be a copy.
+Give --store as "mayfly up" will have it. An empty PostgreSQL database is filled
+from the backup. Any other store must be a copy that its own tools have made,
+and several such need --one-instant. In place, only a table must be a copy.
 If the command is cut short, run it again.`,
 		Example: `  mayfly restore backups/monday --data restored
   mayfly restore backups/monday --cluster cluster.toml
@@ -45,6 +46,9 @@ If the command is cut short, run it again.`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) > 1 || inPlace == (len(args) == 1) {
 				return errors.New("give either the folder of one backup, or --in-place")
+			}
+			if options.EarlierRoutes && !inPlace {
+				return errors.New("--earlier-routes goes with --in-place")
 			}
 			return nil
 		},
@@ -83,7 +87,7 @@ If the command is cut short, run it again.`,
 					"Or go on with %s, where those routes will wait for `mayfly accept-loss`. %s", err, s.Data, next)
 			}
 			if inPlace {
-				from, empty, err := daemon.RestoreInPlace(cmd.Context(), s)
+				from, empty, err := daemon.RestoreInPlace(cmd.Context(), s, options)
 				if err != nil {
 					return advise(err)
 				}
@@ -96,12 +100,17 @@ If the command is cut short, run it again.`,
 				}
 				return nil
 			}
-			m, err := daemon.Restore(cmd.Context(), s, args[0], options)
+			r, err := daemon.Restore(cmd.Context(), s, args[0], options)
 			if err != nil {
 				return advise(err)
 			}
+			m := r.Manifest
 			fmt.Fprintf(out, "Restored and checked: %s\n%s is ready. %s\n", describe(m), s.Data, next)
 			warnOfLosses(out, m)
+			if r.Unloaded {
+				fmt.Fprintln(out, "The backup's records were NOT loaded, since --store named no empty database. The cluster goes on from the copy that `up` has as --store.\n"+
+					"To load them, restore again into an empty folder, with an empty database as --store.")
+			}
 			warnOfOutsideStore(out, m, "Those come from a copy under a new name, made with its own tools, which `up` needs as --store")
 			return nil
 		},
@@ -116,6 +125,13 @@ If the command is cut short, run it again.`,
 	// Without --misdated, a backup from a clock that was years ahead could not be restored. It is off because a clock
 	// that is behind looks the same. See journal/bugs/k115-a-restore-under-a-clock-that-is-behind.md.
 	cmd.Flags().BoolVar(&options.Misdated, "misdated", false, "go on although the backup's date is in the future: this machine's clock is right")
+	// --one-instant lets a point-in-time recovery of several stores be used. It is off because copies from different
+	// times can lack a whole route. See journal/bugs/tc5-a-move-between-two-dumps.md.
+	cmd.Flags().BoolVar(&options.OneInstant, "one-instant", false, "take several stores that other tools have copied: all show one instant, or the stopped cluster")
+	// --earlier-routes goes back to a history that release 0.1.0 gave up. It is off because it gives up the present
+	// one. See journal/bugs/k117-a-copy-of-another-history.md.
+	cmd.Flags().BoolVar(&options.EarlierRoutes, "earlier-routes", false, "with --in-place: go back to the routes from before release 0.1.0 accepted the catalog's loss")
+	cmd.MarkFlagsMutuallyExclusive("in-place", "one-instant")
 	cmd.MarkFlagsMutuallyExclusive("check", "in-place")
 	return cmd
 }

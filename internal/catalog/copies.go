@@ -122,12 +122,16 @@ func readCopy(ctx context.Context, shards store.Shards, shard int, q store.Query
 
 // ReadCopy returns the entries in the copy on a shard's store, for when no shard is running.
 func ReadCopy(ctx context.Context, st store.Store) ([]Entry, error) {
-	var items []store.Item
-	for q := (store.Query{Partition: CopyPartition}); ; {
+	items, _, err := readItems(ctx, st, CopyPartition)
+	return InCopies(items), err
+}
+
+func readItems(ctx context.Context, st store.Store, partition string) (items []store.Item, _ store.Incarnation, _ error) {
+	for q := (store.Query{Partition: partition}); ; {
 		page, err := st.Read(ctx, q)
 		items = append(items, page.Items...)
 		if err != nil || !page.More || len(page.Items) == 0 {
-			return InCopies(items), err
+			return items, page.Incarnation, err
 		}
 		q.From = store.After(page.Items[len(page.Items)-1].Key)
 	}

@@ -1,13 +1,10 @@
 package catalog
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
-	"github.com/ferrybook/mayfly/store"
 )
 
 // An older program's acceptance of the catalog's loss left two catalogs with one ID. A disk of the first returns.
@@ -19,11 +16,27 @@ func TestACopyOfAnotherHistoryOfTheCatalogIsKept(t *testing.T) {
 	}
 	shards[0].Store(away[0].Load())
 	save(t, clientWithCopies(second, shards))
-	err := errors.New("its list of routes is overwritten")
-	for _, it := range readCopy(t.Context(), shards, 0, store.Query{}).items {
-		if slices.ContainsFunc(golden.Must(openCopyItem(it)).Entries, func(e Entry) bool { return e.Name == "before" }) {
-			err = nil
+	live := func(entries []Entry) (names []string) {
+		for _, g := range Groups(entries, Live) {
+			names = append(names, g.Name)
+		}
+		return names
+	}
+	if o := NewCopies(shards).Origin(t.Context()); o.Doubt != nil || !slices.Equal(live(o.Entries), names("after-%d", 3)) {
+		t.Errorf("a restore would go on with %v: %v", live(o.Entries), o.Doubt)
+	}
+	for range 2 {
+		check(t, TakeBack(t.Context(), shards[0].Load()))
+		if kept := live(golden.Must(ReadCopy(t.Context(), shards[0].Load()))); !slices.Equal(kept, []string{"before"}) {
+			t.Fatalf("its list of routes is overwritten with %v", kept)
 		}
 	}
-	knownissue.Expect(t, "K117", "overwritten", err)
+
+	t.Log("the copies of one history leave nothing aside")
+	keeper := clientWithCopies(second, shards)
+	establish(t, keeper, []string{"later"})
+	save(t, keeper)
+	if aside, _, err := readItems(t.Context(), shards[1].Load(), asidePartition); len(aside) > 0 || err != nil {
+		t.Errorf("%d items are set aside: %v", len(aside), err)
+	}
 }

@@ -40,10 +40,10 @@ func (c *Client) publish(ctx context.Context) (Revision, error) {
 	if err != nil {
 		return 0, err
 	}
-	own, items, highest := c.Group(), s.items(), max(s.List.highest(), s.Own.Revision)
+	own, items := c.Group(), s.items()
 	results := make(chan error, own.Size())
 	for _, shard := range own.Shards {
-		go func() { results <- saveCopy(ctx, c.cfg.Shards, shard, items, highest, edit{writes: difference}) }()
+		go func() { results <- saveCopy(ctx, c.cfg.Shards, shard, s, items, edit{writes: difference}) }()
 	}
 	saved := 0
 	for range own.Shards {

@@ -117,14 +117,14 @@ func SaveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int) map[
 }
 
 func saveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int, e edit) map[int]error {
-	items, highest := s.items(), max(s.List.highest(), s.Own.Revision)
+	items := s.items()
 	failed := map[int]error{}
 	errs := task.Each(ctx, 0, on, func(ctx context.Context, _, shard int) error {
-		err := saveCopy(ctx, shards, shard, items, highest, e)
+		err := saveCopy(ctx, shards, shard, s, items, e)
 		// A rival is most likely saving the same items, so it is given the time to.
 		for wait := probeEvery / 2; wait < time.Second && errors.Is(err, store.ErrFenced); wait *= 2 {
 			task.Sleep(ctx, wait+time.Duration(task.Random(ctx)%uint64(wait)))
-			err = saveCopy(ctx, shards, shard, items, highest, e)
+			err = saveCopy(ctx, shards, shard, s, items, e)
 		}
 		return err
 	})
@@ -136,8 +136,9 @@ func saveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int, e ed
 	return failed
 }
 
-// saveCopy edits one shard's copy. It leaves the items with a revision above highest, which come from a list that is newer than this one.
-func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store.Item, highest Revision, e edit) error {
+// saveCopy edits one shard's copy. It leaves the items with a revision above the snapshot's, which come from a list that is newer than this one.
+func saveCopy(ctx context.Context, shards store.Shards, shard int, s Snapshot, items []store.Item, e edit) error {
+	highest := max(s.List.highest(), s.Own.Revision)
 	q := store.Query{To: sinceKey(highest + 1), KeysOnly: !e.mends}
 	if e.mends {
 		q.Prefix = len(store.LostValue) + 1
@@ -153,6 +154,12 @@ func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store
 	batches := e.writes(found.items, items)
 	if len(batches) == 0 {
 		return nil
+	}
+	//guard:copy-of-another-history-is-set-aside false
+	if s.Catalog == group.Catalog.ID && len(batches[len(batches)-1].Deletes) > 0 {
+		if err := setAside(ctx, shards, shard, s.List, highest); err != nil {
+			return err
+		}
 	}
 
 	// A new claim for each change keeps a late write from undoing a later one.

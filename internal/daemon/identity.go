@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,9 +56,9 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		return err
 	}
 	if card.Cluster == "" && card.Origin != (stamp.Origin{}) {
-		m.awaitsCatalog = true
+		m.awaitsCatalog, m.originControls = true, card.OriginControls
 		m.dateAfterFormer()
-		if err := m.finishRestore(ctx); err != nil {
+		if err := m.finishRestore(ctx, card); err != nil {
 			return err
 		}
 	}
@@ -70,8 +71,10 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	return nil
 }
 
+var errNoStore = errors.New("none of this machine's stores belongs to cluster")
+
 func errNoStoreOf(cluster string) error {
-	return fmt.Errorf("none of this machine's stores belongs to cluster %s: check --store, $%s and the volumes", cluster, envStore)
+	return fmt.Errorf("%w %s: check --store, $%s and the volumes", errNoStore, cluster, envStore)
 }
 
 // checkStores refuses stores that are not those of this machine's shards. Each shard checks its
@@ -254,6 +257,8 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	}
 	if m.cluster == "" && !m.IsLone() {
 		cfg.State.Former, cfg.State.FormerIsAway = former.Cluster, former.IsAway()
+		cfg.State.Earlier = strings.Join(former.Earlier(), " ")
+		cfg.OriginControls = m.originControls
 	}
 	if m.isNew() {
 		cfg.Apply = func(ctx context.Context, seed topology.Machine, nonce string) error {
@@ -300,7 +305,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	case m.cluster != "":
 		err = m.writeCard()
 	case m.IsLone():
-		_, err = member.Found(ctx) // prepare has seen that it was told to
+		_, err = member.Found(ctx, instance.Order{}) // prepare has seen that it was told to
 	}
 	if err != nil {
 		return err
@@ -314,7 +319,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 		defer answering.Unlock()
 		member.ServeFound(w, r)
 		http.NewResponseController(w).Flush()
-	}, instance.ReplaceParameter)))
+	}, instance.ReplaceParameter, instance.TrialParameter)))
 	if m.awaitsFoundingInPlace() {
 		explain.Handle("GET "+admin.JoinPath, admin.Guard(m.links.admin, admin.UnfoundedDoor(m.doorForOthers())))
 	}

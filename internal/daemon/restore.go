@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/backup"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/membership"
@@ -31,19 +32,30 @@ import (
 
 // RestoreOptions are the operator's word on what a restore cannot find out.
 type RestoreOptions struct {
-	Misdated bool // the backup was taken by a clock that was ahead
+	Misdated   bool // the backup was taken by a clock that was ahead
+	OneInstant bool // the stores are copies as of one instant
+	// EarlierRoutes has a restore in place go by the list that a disk of another history had: see catalog.TakeBack.
+	EarlierRoutes bool
+}
+
+// A Restored is the outcome of a restore from a backup.
+type Restored struct {
+	backup.Manifest
+	// Unloaded says that the backup has dumps of this machine's databases, and that some were not given an empty one to go into.
+	Unloaded bool
 }
 
 // Restore makes this machine's data folder from the backup in dir.
-func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (b backup.Manifest, err error) {
-	if b, err = backup.ReadManifest(dir); err != nil {
-		return b, err
+func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (r Restored, err error) {
+	if r.Manifest, err = backup.ReadManifest(dir); err != nil {
+		return r, err
 	}
+	b := r.Manifest
 	if err := b.CheckClock(time.Now()); err != nil && !o.Misdated {
-		return b, err
+		return r, err
 	}
 	if s.ClusterID != "" && s.ClusterID != b.Cluster {
-		return b, fmt.Errorf("--cluster-id: the backup is of cluster %s", b.Cluster)
+		return r, fmt.Errorf("--cluster-id: the backup is of cluster %s", b.Cluster)
 	}
 	s.Roles.Shards, s.cached = len(b.Shards), membership.Cache{}
 	for _, shard := range b.Shards {
@@ -51,30 +63,41 @@ func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (b b
 	}
 	m := &machine{Settings: s, origin: b.Origin()}
 	if _, err = m.survey(); err != nil {
-		return b, err
+		return r, err
 	}
-	target := backup.Target{Data: s.Data, Self: m.self}
+	target := backup.Target{Data: s.Data, Self: m.self, BasePort: s.BasePort, NoCopies: !o.OneInstant && !b.TakesAnyCopies()}
 	if len(m.topology.Machines) > 1 {
 		target.ShardHosts = m.topology.Hosts(topology.Store)
 	}
 	var lost []string
-	if b.Outside() != "" {
-		stores := m.storesToRestore(ctx)
-		if err := m.checkRestore(ctx, stores, true); err != nil {
-			return b, err
+	if b.Outside() != "" || b.HasDatabases() {
+		empty, err := m.emptyDatabases(ctx, b)
+		if err != nil {
+			return r, err
 		}
+		if len(empty) > 0 && o.OneInstant {
+			return r, errors.New("--one-instant is for copies, and a --store is an empty database")
+		}
+		// The stamps of a database that is being filled are checked too: a cluster may have been founded on it.
+		stores := m.storesToRestore(ctx)
+		if err := m.checkCopies(ctx, stores, target.NoCopies); err != nil && !(len(empty) > 0 && errors.Is(err, errNoStore)) {
+			return r, err
+		}
+		copies := slices.DeleteFunc(stores, func(cfg shard.Config) bool { return empty[cfg.URL] })
+		r.Unloaded = slices.ContainsFunc(m.ownShards(), func(s topology.Server) bool { return b.HasDatabase(s.Number) && !empty[m.configureShard(s).URL] })
+		target.Load = m.loader(empty)
 		target.TakeStores = func(ctx context.Context) (err error) {
-			lost, err = m.takeStores(ctx, stores)
+			lost, err = m.takeStores(ctx, copies)
 			return err
 		}
 	}
 	err = backup.Restore(ctx, dir, b, target)
-	return b, cmp.Or(err, partial(lost))
+	return r, cmp.Or(err, partial(lost))
 }
 
 // RestoreInPlace restores this machine from its own stores, and returns the cluster that they were of, and the
 // folders of its disks that are empty. It keeps what the machine has witnessed, so a disk that is behind stays so.
-func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []string, err error) {
+func RestoreInPlace(ctx context.Context, s Settings, o RestoreOptions) (from string, empty []string, err error) {
 	m := &machine{Settings: s}
 	if _, err = m.survey(); err != nil {
 		return "", nil, err
@@ -108,6 +131,13 @@ func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []strin
 	}
 	empty = emptyAmong(m.ownDisks())
 	lost, err := m.takeStores(ctx, stores)
+	for _, s := range m.ownShards() {
+		if cfg := m.configureShard(s); err == nil && o.EarlierRoutes {
+			if err = shard.Amend(ctx, cfg, catalog.TakeBack); err != nil {
+				err = inStore(cfg, err)
+			}
+		}
+	}
 	return m.origin.Cluster, empty, cmp.Or(err, partial(lost))
 }
 
@@ -208,9 +238,9 @@ func (m *machine) unfoundedStores(ctx context.Context) []shard.Config {
 }
 
 // finishRestore takes the outside stores of a restored folder, in case `mayfly restore` was not given them.
-func (m *machine) finishRestore(ctx context.Context) error {
+func (m *machine) finishRestore(ctx context.Context, card datadir.Card) error {
 	stores := m.unfoundedStores(ctx)
-	if err := m.checkRestore(ctx, stores, true); err != nil {
+	if err := m.checkCopies(ctx, stores, card.NoCopies); err != nil {
 		return err
 	}
 	lost, err := m.takeStores(ctx, stores)
@@ -289,12 +319,7 @@ func (m *machine) checkRestore(ctx context.Context, stores []shard.Config, wantC
 		if used.Store(true); cfg.Dir != "" || found.Origin == m.origin {
 			return nil
 		}
-		st, err := shard.View(ctx, cfg)
-		if err != nil {
-			return err
-		}
-		defer st.Close()
-		err = witness.CheckIdle(ctx, st, cfg, nil, cfg.IsTable() || wantCopy && m.ClusterID == "")
+		err = checkUnused(ctx, cfg, cfg.IsTable() || wantCopy && m.ClusterID == "")
 		switch {
 		case !errors.Is(err, witness.ErrOriginal):
 			return err
@@ -307,6 +332,16 @@ func (m *machine) checkRestore(ctx context.Context, stores []shard.Config, wantC
 		return errNoStoreOf(m.origin.Cluster)
 	}
 	return err
+}
+
+// checkUnused is [witness.CheckIdle] for a shard's outside store.
+func checkUnused(ctx context.Context, cfg shard.Config, wantCopy bool) error {
+	st, err := shard.View(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	return witness.CheckIdle(ctx, st, cfg, nil, wantCopy)
 }
 
 // eachStore takes a step on some shards' stores at once, and returns the error of the first that fails.

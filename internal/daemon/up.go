@@ -89,6 +89,7 @@ type machine struct {
 	restored        int64         // likewise
 	originRetention time.Duration // likewise
 	supplanted      string        // likewise
+	originControls  []string      // likewise
 	instance        string        // empty until it has joined one
 	lastInstance    string        // the last one that it has run in
 	cardOwed        bool          // see writeCard

@@ -41,7 +41,11 @@ const MaxOutline = 60 << 20
 const dumpPatience = 5 * time.Minute
 
 func (s *Server) serveDump(w http.ResponseWriter, r *http.Request) {
-	if s.walker == nil {
+	walker := s.walker
+	if s.database != nil {
+		walker = snapshotter{r.Context(), s.database.Store, s.database.boot}
+	}
+	if walker == nil {
 		httpjson.Refuse(w, http.StatusConflict, "outside_store", "this shard's store is backed up with its own tools")
 		return
 	}
@@ -54,9 +58,9 @@ func (s *Server) serveDump(w http.ResponseWriter, r *http.Request) {
 	outline, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxOutline))
 	if err == nil && r.Method == http.MethodPost {
 		boot, _ := strconv.ParseUint(r.URL.Query().Get("boot"), 10, 64) // none is like another
-		_, err = dump.WriteChanges(patientWriter{w, control}, s.walker, bytes.NewReader(outline), store.Boot(boot), begun, newBreather())
+		_, err = dump.WriteChanges(patientWriter{w, control}, walker, bytes.NewReader(outline), store.Boot(boot), begun, newBreather())
 	} else if err == nil {
-		_, err = dump.Write(patientWriter{w, control}, s.walker, begun)
+		_, err = dump.Write(patientWriter{w, control}, walker, begun)
 	}
 	if err != nil {
 		slog.Warn("a dump was cut short", "err", err)

@@ -2,9 +2,11 @@ package shard
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
 
@@ -78,4 +80,19 @@ func (cfg Config) eachPlace(ctx context.Context, open func(context.Context, stri
 		return err
 	}
 	return visit(cfg.schema(), cfg.shardStamp())
+}
+
+// Amend opens the shard's own part of a store that [Restore] has taken, and passes it to a function. It passes over any other.
+func Amend(ctx context.Context, cfg Config, amend func(context.Context, store.Store) error) error {
+	if found, err := CheckRestore(ctx, cfg); err != nil || found.Origin != cfg.Origin {
+		return err
+	}
+	if cfg.scheme() != "disk" {
+		return cfg.withStore(ctx, cfg.schema(), func(st store.Store) error { return amend(ctx, st) })
+	}
+	st, err := diskstore.Open(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(amend(ctx, st), st.Close())
 }

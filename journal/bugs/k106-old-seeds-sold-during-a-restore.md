@@ -9,7 +9,13 @@ Nothing is saved, so the old cluster goes on once that seed is stopped or emptie
 
 **Cost.** One seed that is restored by mistake stops the whole cluster until it is mended. The log says how.
 
-**What is left.** A backup is restored on other machines or in other folders, and founded. It is meant for customers; or it is a trial, beside which the original must serve. Only the operator knows. Without landmarks, every restore looks so.
-A restore could ask the operator which it is, and then have the old seeds retire. That has not been tried: it would need a way for one cluster to stop another, and a slip in a trial would stop the original.
+**On other machines** a restore looked like a trial, beside which the original must serve. Only the operator knows which it is, so `init` now asks the machines that had the backup's shards.
+It refuses while one runs the old cluster or another restore of it, unless it is told `--trial`. One that is silent or cannot be understood needs `--replace`, as the operator's word that it is off.
+A refused connection counts as an answer: to demand the word there too would have every restore give it, by habit.
+The answer has no instance, so it lets nobody in. No cluster stops another, and so a slip in a trial cannot stop the original.
 
-**Tests.** `e2e.TestOldSeedsSellNothingOnceARestoreHasBegun` and `instance.TestAClusterStopsWhileASeedIsRestoredInItsPlace`. `instance.TestARestoreOnOtherMachinesStopsTheOldCluster` is expected to fail.
+**What is left.** An old cluster that is started after the founding sees just what it would after a power cut, and must serve. The new one could go on calling it, but may never reach it.
+A restore onto a single machine is the manual's trial, and a single machine listens only on loopback, so neither is asked about. A backup of 0.3.0 has no base port, and the new cluster's is assumed.
+
+**Tests.** `e2e.TestOldSeedsSellNothingOnceARestoreHasBegun`, `e2e.TestARestoreOnOtherMachinesWaitsUntilTheOldClusterHasStopped`, `instance.TestAClusterStopsWhileASeedIsRestoredInItsPlace`, `instance.TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster` and `instance.TestATrialIsFoundedBesideTheOldCluster`.
+They replace `instance.TestARestoreOnOtherMachinesStopsTheOldCluster`. For what is left, `instance.TestAnOldClusterThatIsStartedAgainSellsNothingBesideItsRestore` is expected to fail.

@@ -9,8 +9,12 @@
 - Every later save to that shard failed, and so did `catalog.TestADiskFromAHistoryThatWasGivenUpChangesNoGroup`. An accepted loss needs that save on every shard of its route.
 - A founding on those disks was refused, as of two histories. One such disk of seven was enough, and each backup would have had its copy. So no backup of the live routes could be restored.
 
-To set the old copy aside would keep bytes that no command reads. To let a founding choose would need to know which history is meant, and the disks look the same whether the operator wants to go on or to go back.
+**To refuse such a cluster** until it is restored in place was weighed next. The only sign is a catalog's term that is a time, which that release's restores leave too, and which only a running shard can read.
+So sound clusters would have stopped at an upgrade, for the sake of a disk that may never return.
 
-**Still open.** No later release can make such a cluster, and a restore in place ends it.
+**Fix.** Before a keeper deletes from the copy of such a catalog, it moves aside each item that lists a live route which the catalog does not know. The copy is then brought up to date as before, so saves, foundings and backups work.
+The disks look the same whether the operator wants to go on or to go back. So `mayfly restore --in-place --earlier-routes` says the latter, and puts those items back.
 
-**Test.** `catalog.TestACopyOfAnotherHistoryOfTheCatalogIsKept`, expected to fail.
+**Cost.** One more read for each save of a copy, only in clusters that 0.1.0 founded. The items hold names, and are never erased.
+
+**Tests.** `catalog.TestACopyOfAnotherHistoryOfTheCatalogIsKept`, which was expected to fail and now looks for the list after it has been taken back, and `e2e.TestTheRoutesFromBeforeAnOlderProgramsAcceptanceCanBeGoneBackTo`, on that release's own folders.

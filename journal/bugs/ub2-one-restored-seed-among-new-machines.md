@@ -9,3 +9,6 @@
 **Cost.** A new field in the card. A trial at a seed's own path now stops the original for as long as it runs, and not only until `init`.
 
 **Test.** `instance.TestAClusterStopsWhileASeedIsRestoredAmongNewMachines`.
+
+**A second restore** of that seed made it forget the first cluster, as a model found by reading. The card now keeps every cluster that the landmark has seen at its path.
+Test: `instance.TestAClusterStopsWhileASeedHasBeenRestoredTwice`.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -53,7 +54,12 @@ func withoutForks(ctx context.Context, card datadir.Card, shards catalog.Shards,
 		// A pause that was not waited for could be logged after its end.
 		eachGroup(lasting, func(ctx context.Context, n int, name string) {
 			g, exists := c.Catalog.Cached(name)
-			if !exists {
+			if !exists { // the lookup may have failed, and the group may be created meanwhile
+				//guard:group-that-was-not-found-is-not-taken-for-paused skip
+				resumes[n] = func(ctx context.Context) bool {
+					_, err := c.Catalog.Lookup(ctx, name)
+					return errors.Is(err, catalog.ErrNotFound)
+				}
 				return
 			}
 			if end := records.SleepsAt(ctx, shards, g); end != (mail.End{}) {

@@ -7,8 +7,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-func TestARestoreOnADatabaseNeedsNoHealedMachine(t *testing.T) {
-	m := Manifest{Shards: []Shard{{Host: "a", Store: "postgres"}, {Host: "b", Store: "postgres"}}}
+func TestARestoreOnATableNeedsNoHealedMachine(t *testing.T) {
+	m := Manifest{Shards: []Shard{{Host: "a", Store: "dynamodb"}, {Host: "b", Store: "dynamodb"}}}
 	m.retireHealed([]members.Shard{{}, {Dead: true}}, nil, nil)
 	knownissue.Expect(t, "UB3", "the backup has 2 shards", m.checkHosts([]string{"a", ""}))
 }

@@ -12,14 +12,18 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -53,6 +57,8 @@ type Manifest struct {
 	Restored int64 `json:"restored,omitempty"`
 	// Retention is the --log-retention of a cluster of several machines.
 	Retention time.Duration `json:"retention,omitempty"`
+	// BasePort is that of a cluster of several machines.
+	BasePort int `json:"base_port,omitempty"`
 	// Dated is the date of the last event that any dump shows. Only format 2 has it.
 	Dated uint64 `json:"dated,omitempty"`
 
@@ -66,7 +72,7 @@ type Shard struct {
 	Host  string        `json:"host"` // empty for one that has left the cluster, which is Down too
 	Zone  string        `json:"zone,omitempty"`
 	Store string        `json:"store"`          // as in datadir.Card
-	Dump  *dump.Summary `json:"dump,omitempty"` // nil for an outside store
+	Dump  *dump.Summary `json:"dump,omitempty"` // nil for a table, and before format 5 for a database
 	// Down says that it did not answer. It has no dump, and refills after a restore.
 	Down bool `json:"down,omitempty"`
 	// In a series: the shard's boot, and the checksum of the dump's outline.
@@ -88,6 +94,33 @@ func (m Manifest) Outside() string {
 		}
 	}
 	return ""
+}
+
+// HasDatabases reports whether some of the dumps are of PostgreSQL.
+func (m Manifest) HasDatabases() bool {
+	return slices.ContainsFunc(m.allShards(), m.HasDatabase)
+}
+
+// HasDatabase reports whether a shard's is.
+func (m Manifest) HasDatabase(n int) bool {
+	return n < len(m.Shards) && m.Shards[n].Dump != nil && !m.Shards[n].isOnDisk()
+}
+
+// TakesAnyCopies reports whether the backup is from when the manual let each store be copied at a time of its own. There may be no other copies.
+func (m Manifest) TakesAnyCopies() bool { return m.format < 5 }
+
+// controls returns the control addresses of the machines with its shards, if those were several. An older backup does not know their base port.
+func (m Manifest) controls(basePort int) (addresses []string) {
+	for _, s := range m.Shards {
+		if s.Host != "" {
+			addresses = append(addresses, net.JoinHostPort(s.Host, strconv.Itoa(cmp.Or(m.BasePort, basePort))))
+		}
+	}
+	slices.Sort(addresses)
+	if addresses = slices.Compact(addresses); len(addresses) == 1 && m.BasePort == 0 {
+		return nil // a lone machine listens on loopback
+	}
+	return addresses
 }
 
 // CheckClock returns an error if a clock reads earlier than the backup. A restored cluster's indexes leap by its clock.

@@ -125,6 +125,10 @@ type Target struct {
 	// ShardHosts names the machine of each shard of the restored cluster. It is nil
 	// for a machine on its own, which takes them all.
 	ShardHosts []string
+	BasePort   int  // of the restored cluster
+	NoCopies   bool // as in datadir.Card
+	// Load is given each dump of a database. read passes it to a function, and checks what that found.
+	Load func(ctx context.Context, shard int, read func(func(io.Reader) (dump.Summary, error)) error) error
 	// TakeStores is the last step before the folder counts as restored. It may be nil.
 	TakeStores func(context.Context) error
 }
@@ -151,6 +155,9 @@ func Restore(ctx context.Context, dir string, m Manifest, t Target) error {
 		return err
 	}
 	err = eachShard(ctx, own, m.longestChain(), func(ctx context.Context, n int) error {
+		if !m.Shards[n].isOnDisk() {
+			return t.Load(ctx, n, func(use func(io.Reader) (dump.Summary, error)) error { return m.readDump(dir, n, use) })
+		}
 		return m.restoreShard(ctx, dir, t.Data, stamp.Stamp{Origin: card.Origin, Number: n})
 	})
 	if err == nil && t.TakeStores != nil {
@@ -167,7 +174,7 @@ func Restore(ctx context.Context, dir string, m Manifest, t Target) error {
 
 // card returns the card of a restored folder, which belongs to no cluster yet.
 func (m Manifest) card(t Target) (datadir.Card, error) {
-	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil}
+	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil, NoCopies: t.NoCopies}
 	card.Origin, card.Founding, card.Restored = m.Origin(), card.Alone, max(m.Began.UnixMilli(), m.Restored, int64(m.Dated))
 	for _, s := range m.Shards {
 		card.Stores = append(card.Stores, s.Store)
@@ -177,7 +184,7 @@ func (m Manifest) card(t Target) (datadir.Card, error) {
 	} else if err := m.checkHosts(t.ShardHosts); err != nil {
 		return card, err
 	} else {
-		card.ShardHosts, card.OriginRetention = t.ShardHosts[:len(m.Shards)], m.Retention
+		card.ShardHosts, card.OriginRetention, card.OriginControls = t.ShardHosts[:len(m.Shards)], m.Retention, m.controls(t.BasePort)
 	}
 	return card, nil
 }

@@ -63,9 +63,12 @@ func (s *source) open(ctx context.Context, control *httpjson.Client, addr string
 func (s *source) confirm(ctx context.Context, shards store.Shards) error {
 	page, err := s.probe(ctx, shards)
 	if err == nil && page.Boot != s.boot {
-		return errors.New("it restarted as the backup began: try again")
+		err = errors.New("it restarted as the backup began")
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: %w", err, errFalseStart)
+	}
+	return nil
 }
 
 // answers reports whether the shard answers a read promptly.

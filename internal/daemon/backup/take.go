@@ -93,7 +93,7 @@ func Take(ctx context.Context, data, into string, o Options) (m Manifest, err er
 // readCard returns a data folder's card, if its cluster can be backed up into a folder.
 func readCard(data, into string, inSeries bool) (datadir.Card, error) {
 	card, err := datadir.ReadCard(data)
-	switch isOutside := func(s Shard) bool { return !s.Down && !s.isDumped() }; {
+	switch isOutside := func(s Shard) bool { return !s.Down && !s.isOnDisk() }; {
 	case errors.Is(err, fs.ErrNotExist):
 		return card, fmt.Errorf("no cluster has run in %s: name its data folder with --data", data)
 	case err != nil:
@@ -101,13 +101,13 @@ func readCard(data, into string, inSeries bool) (datadir.Card, error) {
 	case card.LastInstance == "":
 		return card, fmt.Errorf("the machine of %s has never joined its cluster", data)
 	case inSeries && slices.ContainsFunc(newManifest(card).Shards, isOutside):
-		return card, errors.New("a series is for shards on their own disks: back up a database with its own tools, and the cluster's shape with a plain `mayfly backup`")
+		return card, errors.New("a series is for shards on their own disks: take a plain `mayfly backup`")
 	}
 	return card, checkOutside(into, data)
 }
 
 func newManifest(card datadir.Card) Manifest {
-	m := Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker, Restored: card.Restored}
+	m := Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker, Restored: card.Restored, BasePort: card.BasePort}
 	for n, host := range card.ShardHosts {
 		m.Shards = append(m.Shards, Shard{Host: host, Store: card.Stores[n], Down: host == ""})
 		if n < len(card.ShardZones) {
@@ -117,6 +117,9 @@ func newManifest(card datadir.Card) Manifest {
 	return m
 }
 
+// errFalseStart means that a shard has stopped or restarted as the dumps began. Nothing has been stored, and they can begin again.
+var errFalseStart = errors.New("try again")
+
 // take fills an empty folder, and completes the manifest.
 func (m *Manifest) take(ctx context.Context, card datadir.Card, into string, o Options, bases map[int]base) (err error) {
 	defer func() {
@@ -124,8 +127,15 @@ func (m *Manifest) take(ctx context.Context, card datadir.Card, into string, o O
 			os.Remove(dumpPath(into, n))
 		}
 	}()
-	if err := m.download(ctx, card, into, o, bases); err != nil {
-		return err
+	const tries = 3
+	for try, shards := 1, m.Shards; ; try++ {
+		m.Shards, m.Lost = slices.Clone(shards), nil
+		err := m.download(ctx, card, into, o, bases)
+		if err == nil {
+			break
+		} else if !errors.Is(err, errFalseStart) || try == tries {
+			return err
+		}
 	}
 	if err := m.readBack(ctx, into, m.allShards()); err != nil {
 		return err
@@ -289,7 +299,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	return m.refuseLosses(o)
 }
 
-// checkStores fails if a shard that would be left to a database's tools says that it is on its own disk.
+// checkStores fails if a shard that this machine takes to be on an outside store says that it is on its own disk.
 func (m *Manifest) checkStores(ctx context.Context, card datadir.Card, control *httpjson.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
 	defer cancel()
@@ -297,7 +307,7 @@ func (m *Manifest) checkStores(ctx context.Context, card datadir.Card, control *
 	for n, s := range m.Shards {
 		calls.Go(func() error {
 			var said shard.Counters
-			if s.isDumped() || s.Down || control.Get(ctx, card.ShardControls[n], shard.CountersPath, &said) != nil || said.FreeBytes == nil {
+			if s.isOnDisk() || s.Down || control.Get(ctx, card.ShardControls[n], shard.CountersPath, &said) != nil || said.FreeBytes == nil {
 				return nil
 			}
 			return fmt.Errorf("%s keeps its records on %s's disk, and this machine's --store is %s, so no backup would have them: drain it", topology.ID(topology.Store, n), s.Host, s.Store)
@@ -361,7 +371,7 @@ func (m *Manifest) findLosses(ctx context.Context, where remote.Config, listed [
 		case inv.Stopped():
 			m.Lost = append(m.Lost, inv.Group.Name)
 		case inv.Count(records.Intact) < inv.Group.Quorum():
-			return nil, nil, fmt.Errorf("too few of the records of %s could be read: try again", inv.Group.Name)
+			return nil, nil, fmt.Errorf("too few of the records of %s could be read: %w", inv.Group.Name, errFalseStart)
 		}
 	}
 	entries = slices.Concat(entries, listed)
@@ -405,14 +415,16 @@ func (m *Manifest) listRoutes(ctx context.Context, shards catalog.Shards) ([]cat
 	entries, silent, err := catalog.NewCopies(shards).LoadAll(ctx, 0)
 	for _, n := range silent {
 		if s := m.Shards[n]; s.isDumped() && !s.Down {
-			return nil, fmt.Errorf("%s did not give its list of routes: try again", topology.ID(topology.Store, n))
+			return nil, fmt.Errorf("%s did not give its list of routes: %w", topology.ID(topology.Store, n), errFalseStart)
 		}
 	}
 	return entries, err
 }
 
 // isDumped reports whether a shard's records are Mayfly's to copy.
-func (s Shard) isDumped() bool { return strings.HasPrefix(s.Store, "disk") }
+func (s Shard) isDumped() bool { return s.isOnDisk() || strings.HasPrefix(s.Store, "postgres") }
+
+func (s Shard) isOnDisk() bool { return strings.HasPrefix(s.Store, "disk") }
 
 // checkOutside returns an error if a backup would be inside the data folder, whose parts
 // the runbook empties and moves.

@@ -79,7 +79,11 @@ type Card struct {
 	Restored int64 `json:"restored,omitempty"`
 	// OriginRetention is the --log-retention that a restored cluster begins with, or 0.
 	OriginRetention time.Duration `json:"origin_retention,omitempty"`
-	// Supplanted is the cluster whose folder this restored one has replaced at its path. That must not run beside it.
+	// OriginControls are the control addresses of the machines that had the backup's shards, which a founding asks.
+	// NoCopies says that, among several stores, none may be a copy that other tools have made. Both end with the founding.
+	OriginControls []string `json:"origin_controls,omitempty"`
+	NoCopies       bool     `json:"no_copies,omitempty"`
+	// Supplanted has the clusters whose folders this restored one has replaced at its path, separated by spaces. None may run beside it.
 	Supplanted string `json:"supplanted,omitempty"`
 	// LastInstance is the last that the machine was in. Store names one only while it still is.
 	LastInstance string `json:"last_instance,omitempty"`
@@ -105,6 +109,7 @@ type Card struct {
 	// What a backup needs in order to reach the shards' control ports.
 	ShardControls []string `json:"shard_controls"`
 	SecretFile    string   `json:"secret_file"`
+	BasePort      int      `json:"base_port,omitempty"` // 0 on a lone machine
 }
 
 // ErrUnfinished means that a folder holds part of a backup, and is of use only to another restore.

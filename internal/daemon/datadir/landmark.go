@@ -140,6 +140,21 @@ func (l Landmark) IsAway() bool {
 	})
 }
 
+// Earlier returns the other clusters that have run at the path.
+func (l Landmark) Earlier() (clusters []string) {
+	place, err := landmarksOf(l.Path)
+	if err != nil || l.Cluster == "" {
+		return nil
+	}
+	entries, _ := os.ReadDir(place)
+	for _, e := range entries {
+		if e.IsDir() && e.Name() != l.Cluster {
+			clusters = append(clusters, e.Name())
+		}
+	}
+	return clusters
+}
+
 // RanUntil returns when the cluster was last seen to run, by the clock of that time, in Unix milliseconds, or 0.
 func (l Landmark) RanUntil() int64 {
 	place, err := landmarksOf(l.Path)

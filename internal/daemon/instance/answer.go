@@ -17,6 +17,7 @@ const (
 	statePath   = "/v1/instance"
 	noncePath   = "/v1/instance/nonce"
 	foundPath   = "/v1/instance/found"
+	servicePath = "/v1/instance/service"
 	listPath    = "/v1/instance/machines"
 	unheardPath = "/v1/instance/unheard"
 
@@ -50,6 +51,7 @@ func (m *Member) question(to string, v view) question {
 // Handle adds the calls that members make of each other to mux. The caller guards them.
 func (m *Member) Handle(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+noncePath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, m.nonce) })
+	mux.HandleFunc("GET "+servicePath, m.serveService)
 	mux.HandleFunc("POST "+statePath, m.serveState)
 	mux.HandleFunc("POST "+foundPath, m.ServeFound)
 	mux.HandleFunc("POST "+listPath, m.serveList)

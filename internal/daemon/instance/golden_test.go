@@ -25,4 +25,6 @@ func TestFormatOfQuestions(t *testing.T) {
 	golden.JSON[State]().Pin(g, "a founder's answer", State{Cluster: "cluster", Founding: true, Origin: stamp.Origin{Cluster: "original", Backup: "backup"}})
 	golden.JSON[question]().Pin(g, "a question with its cluster", question{Host: "host-1", Cluster: "cluster"})
 	golden.JSON[State]().Pin(g, "the answer of one that has supplanted a cluster", State{Cluster: "cluster", Supplanted: "original"})
+	golden.JSON[State]().Pin(g, "the answer of one that has had several clusters", State{Former: "third", Earlier: "first second"})
+	golden.JSON[service]().Pin(g, "the answer to a restored cluster", service{"cluster", "original"})
 }

@@ -96,7 +96,9 @@ func TestWhichInstance(t *testing.T) {
 
 // A box is an address at which one machine after another runs.
 type box struct {
-	former string // the cluster whose folder it misses
+	former         string // the cluster whose folder it misses
+	earlier        string // and those before that
+	originControls []string
 
 	t       *testing.T
 	host    string
@@ -167,9 +169,9 @@ func (b *box) boot(file []*box, control *httpjson.Client) *Member {
 		return topology.Machine{Host: host}
 	}
 	cfg := Config{
-		Self: b.host, List: listOf(file), State: State{Cluster: b.cluster, Origin: b.origin, Former: b.former, FormerIsAway: b.former != ""}, Last: b.last, Control: control, Tokenless: control, Key: "ours",
+		Self: b.host, List: listOf(file), State: State{Cluster: b.cluster, Origin: b.origin, Former: b.former, Earlier: b.earlier, FormerIsAway: b.former != ""}, Last: b.last, Control: control, Tokenless: control, Key: "ours",
 		Remember: func(_ context.Context, s State) error { b.cluster, b.origin = s.Cluster, s.Origin; return nil },
-		Locate:   locate, Keep: func(l members.List) { b.kept = l }, Apply: b.apply,
+		Locate:   locate, Keep: func(l members.List) { b.kept = l }, Apply: b.apply, OriginControls: b.originControls,
 		File: func() (specs []members.Spec) {
 			for _, other := range *b.file.Load() {
 				specs = append(specs, other.spec())
@@ -229,7 +231,7 @@ func foundAll(t *testing.T, boxes []*box) State {
 }
 
 func (b *box) found() error {
-	_, err := b.member.Load().Found(b.t.Context())
+	_, err := b.member.Load().Found(b.t.Context(), Order{})
 	return err
 }
 

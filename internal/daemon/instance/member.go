@@ -8,7 +8,6 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -49,6 +48,8 @@ type Config struct {
 	Key       string
 	// Last is the instance that the machine was last in, if any.
 	Last string
+	// OriginControls are as in datadir.Card.
+	OriginControls []string
 	// Remember stores the machine's state, once its cluster's ID has been learned or drawn, or
 	// refuses that. Nobody hears of it from this machine before then.
 	Remember func(context.Context, State) error
@@ -194,9 +195,9 @@ func (m *Member) learn(ctx context.Context, seed State) error {
 
 func (m *Member) remember(ctx context.Context, own State) error {
 	if before, _ := m.snapshot(); before.awaitsFounding() {
-		own.Supplanted = before.Former
+		own.Supplanted = before.formers()
 	}
-	own.Former, own.FormerIsAway = "", false
+	own.Former, own.FormerIsAway, own.Earlier = "", false, ""
 	if err := m.cfg.Remember(ctx, own); err != nil {
 		return err
 	}
@@ -218,8 +219,7 @@ func (m *Member) EndFounding() {
 // It needs every seed, since a silent one may be the only one whose volume is mounted, and it
 // fails if any machine that answers knows better. Restored seeds need only agree among
 // themselves: a machine that the restore left out belongs to another cluster.
-// replaces names the clusters that are given up, though machines miss their folders.
-func (m *Member) Found(ctx context.Context, replaces ...string) (cluster string, _ error) {
+func (m *Member) Found(ctx context.Context, o Order) (cluster string, _ error) {
 	_, t := m.snapshot()
 	seeds := m.poll(ctx, t.Seeds())
 	if err := cmp.Or(seeds.evidence(), m.catchUp(ctx, seeds)); err != nil {
@@ -231,7 +231,7 @@ func (m *Member) Found(ctx context.Context, replaces ...string) (cluster string,
 	}
 	// The first seed decides, in case two operators ask at once.
 	if seeds.rank != 0 {
-		err := m.cfg.Control.Do(ctx, http.MethodPost, t.Seeds()[0].Control, foundPath+Replacing(replaces), nil, &cluster)
+		err := m.cfg.Control.Do(ctx, http.MethodPost, t.Seeds()[0].Control, foundPath+o.Query(), nil, &cluster)
 		return cluster, err
 	}
 
@@ -250,30 +250,21 @@ func (m *Member) Found(ctx context.Context, replaces ...string) (cluster string,
 	if err := cmp.Or(p.evidence(), seeds.checkOrigin(own.Origin, m.cfg.Self), p.checkOrigin(own.Origin, m.cfg.Self)); err != nil {
 		return "", err
 	}
-	if err := cmp.Or(seeds.checkFormer(replaces), p.checkFormer(replaces)); err != nil {
+	if err := cmp.Or(seeds.checkFormer(o.Replaces), p.checkFormer(o.Replaces)); err != nil {
+		return "", err
+	}
+	if err := m.checkOriginStopped(ctx, own.Origin.Cluster, o); err != nil {
 		return "", err
 	}
 	own.Cluster, own.Founding, own.Restored = group.NewClusterID(), true, seeds.restored()
 	return own.Cluster, m.remember(ctx, own)
 }
 
-// ReplaceParameter is the one parameter that ServeFound takes.
-const ReplaceParameter = "replace"
-
-// Replacing returns the query by which ServeFound is told to give up some clusters.
-func Replacing(clusters []string) string {
-	if len(clusters) == 0 {
-		return ""
-	}
-	return "?" + url.Values{ReplaceParameter: {strings.Join(clusters, " ")}}.Encode()
-}
-
 // ServeFound answers a call with the outcome of Found.
 func (m *Member) ServeFound(w http.ResponseWriter, r *http.Request) {
-	replaces := strings.Fields(r.URL.Query().Get(ReplaceParameter))
-	cluster, err := m.Found(r.Context(), replaces...)
+	cluster, err := m.Found(r.Context(), orderOf(r))
 	if errors.Is(err, errNewList) {
-		cluster, err = m.Found(r.Context(), replaces...)
+		cluster, err = m.Found(r.Context(), orderOf(r))
 	}
 	if problem, ok := errors.AsType[*httpjson.Problem](err); ok {
 		err = errors.New(problem.Detail)

@@ -124,11 +124,11 @@ func TestNoClusterIsFoundedWhileAMachineMissesItsFolder(t *testing.T) {
 	boxes[2].former = "earlier"
 	startAll(boxes, boxes)
 	boxes[1].doesNotFound("--replace earlier")
-	if _, err := boxes[1].member.Load().Found(t.Context(), "another"); err == nil {
+	if _, err := boxes[1].member.Load().Found(t.Context(), Order{Replaces: []string{"another"}}); err == nil {
 		t.Fatal("any ID will do")
 	}
 	eventually(t, func() error {
-		_, err := boxes[1].member.Load().Found(t.Context(), "another", "earlier")
+		_, err := boxes[1].member.Load().Found(t.Context(), Order{Replaces: []string{"another", "earlier"}})
 		return err
 	})
 	agreed(t, boxes)
@@ -203,13 +203,85 @@ func TestAClusterStopsWhileASeedIsRestoredAmongNewMachines(t *testing.T) {
 	}
 }
 
-// It is just what a trial does.
-func TestARestoreOnOtherMachinesStopsTheOldCluster(t *testing.T) {
+// The seed's first restore was founded, and it is restored again.
+func TestAClusterStopsWhileASeedHasBeenRestoredTwice(t *testing.T) {
 	t.Parallel()
-	old, boxes := newBoxes(t), newBoxes(t)
-	restoreAll(boxes, boxes, stamp.Origin{Cluster: foundAll(t, old).Cluster, Backup: "monday"})
-	eventually(t, boxes[0].found)
+	boxes := newBoxes(t)
+	old := boxes[:5]
+	original := foundAll(t, old)
+	seed, file := old[0], []*box{old[0], boxes[5], boxes[6]}
+	seed.former, seed.earlier = "restored", original.Cluster
+	restoreAll(file, file, stamp.Origin{Cluster: original.Cluster, Backup: "tuesday"})
+	stops := func() {
+		m := old[1].member.Load()
+		_, v := m.snapshot()
+		if _, err := m.poll(t.Context(), v.Seeds()).instance(State{}); !errors.Is(err, errSupplanted) {
+			t.Fatalf("the old cluster sells on: %v", err)
+		}
+	}
+	stops()
+	eventually(t, seed.found)
+	stops()
+}
+
+// restoreElsewhere returns a running cluster, and other machines that have been restored from its backup.
+func restoreElsewhere(t *testing.T) (old, boxes []*box, origin string) {
+	old, boxes = newBoxes(t), newBoxes(t)
+	origin = foundAll(t, old).Cluster
+	for _, b := range boxes {
+		for _, o := range old {
+			b.originControls = append(b.originControls, o.address)
+		}
+	}
+	restoreAll(boxes, boxes, stamp.Origin{Cluster: origin, Backup: "monday"})
+	return old, boxes, origin
+}
+
+func (b *box) founds(o Order) {
+	eventually(b.t, func() error {
+		_, err := b.member.Load().Found(b.t.Context(), o)
+		return err
+	})
+}
+
+// K106.
+func TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster(t *testing.T) {
+	t.Parallel()
+	old, boxes, origin := restoreElsewhere(t)
+	boxes[1].doesNotFound("cluster " + origin + " still runs")
+	if _, err := boxes[1].member.Load().Found(t.Context(), Order{Replaces: []string{origin}}); err == nil {
+		t.Fatal("the operator's word outweighs a machine that runs")
+	}
+
+	t.Log("the old machines no longer say what they run")
+	for _, b := range old {
+		b.stop()
+	}
+	boxes[1].doesNotFound("--replace " + origin)
+	boxes[1].founds(Order{Replaces: []string{origin}})
 	agreed(t, boxes)
+}
+
+func TestATrialIsFoundedBesideTheOldCluster(t *testing.T) {
+	t.Parallel()
+	old, boxes, origin := restoreElsewhere(t)
+	boxes[1].founds(Order{Trial: true})
+	if trial, original := agreed(t, boxes), agreed(t, old); trial.Cluster == origin || original.Cluster != origin {
+		t.Errorf("the trial is %+v, and the original %+v", trial, original)
+	}
+}
+
+// To the old machines, this is a restart after a power cut.
+func TestAnOldClusterThatIsStartedAgainSellsNothingBesideItsRestore(t *testing.T) {
+	t.Parallel()
+	old, boxes, origin := restoreElsewhere(t)
+	for _, b := range old {
+		b.stop()
+	}
+	boxes[0].founds(Order{Replaces: []string{origin}})
+	agreed(t, boxes)
+	startAll(old, old)
+	agreed(t, old)
 	m := old[0].member.Load()
 	_, v := m.snapshot()
 	var err error

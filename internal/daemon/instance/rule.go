@@ -28,6 +28,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -49,6 +50,8 @@ type State struct {
 	// that one's folder may still exist. See datadir.Landmark.
 	Former       string `json:"former,omitempty"`
 	FormerIsAway bool   `json:"former_is_away,omitempty"`
+	// Earlier has the others that have run there, separated by spaces.
+	Earlier string `json:"earlier,omitempty"`
 	// Supplanted is as in datadir.Card.
 	Supplanted string `json:"supplanted,omitempty"`
 
@@ -63,7 +66,17 @@ func (s State) awaitsFounding() bool { return s.Cluster == "" && s.Origin != sta
 
 // supplants reports whether the machine has a restored folder in the place of one of another cluster.
 func (s State) supplants(cluster string) bool {
-	return cluster != "" && cluster != s.Cluster && (cluster == s.Supplanted || cluster == s.Former && s.awaitsFounding())
+	supplanted := s.Supplanted
+	if s.awaitsFounding() {
+		supplanted += " " + s.formers()
+	}
+	return cluster != s.Cluster && slices.Contains(strings.Fields(supplanted), cluster)
+}
+
+// formers returns all the clusters that have run at the path of the machine's folder, separated by spaces.
+func (s State) formers() string {
+	//guard:second-restore-still-supplants-the-first-cluster s.Earlier => ""
+	return strings.TrimSpace(s.Former + " " + s.Earlier)
 }
 
 // A poll is one round of asking the seeds.

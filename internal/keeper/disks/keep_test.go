@@ -1,14 +1,12 @@
 package disks
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/records"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
@@ -109,20 +107,5 @@ func TestAStoppedRouteKeepsTheRecordThatAFinishedMoveLeft(t *testing.T) {
 		if w.after(time.Minute); !w.hasOldRecord() {
 			w.Error("the route's last log is erased")
 		}
-	})
-}
-
-// The spare shard's database is dumped before the move, and the others after it.
-func TestARecordThatMovesBetweenTwoDumpsIsInOne(t *testing.T) {
-	inWard(t, func(w *ward) {
-		e, _ := w.switched()
-		w.rejoin()
-		w.after(time.Minute)
-		w.disks[w.spare].Store(memstore.New())
-		var err error
-		if !w.hasOldRecord() && !w.holds(e.Group, 1) {
-			err = errors.New("the record is in neither dump")
-		}
-		knownissue.Expect(t, "TC5", "in neither dump", err)
 	})
 }

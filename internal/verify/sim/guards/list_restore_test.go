@@ -12,4 +12,49 @@ var restoreGuards = []guard{
 		test:    test{"e2e", "TestARestoreIsRefusedByAClockThatIsBeforeItsBackup"},
 		symptom: `a clock that is a day behind restores it`,
 	},
+	{
+		name:    "no-founding-beside-a-running-origin",
+		test:    test{"internal/daemon/instance", "TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster"},
+		symptom: `a cluster is founded, although cluster`,
+	},
+	{
+		name:    "no-founding-beside-a-silent-origin",
+		test:    test{"internal/daemon/instance", "TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster"},
+		symptom: `a cluster is founded, although --replace`,
+	},
+	{
+		name:    "second-restore-still-supplants-the-first-cluster",
+		test:    test{"internal/daemon/instance", "TestAClusterStopsWhileASeedHasBeenRestoredTwice"},
+		symptom: `the old cluster sells on`,
+	},
+	{
+		name:    "dump-of-a-database-is-one-snapshot",
+		test:    test{"store/postgres", "TestAWalkShowsOneMoment"},
+		symptom: `the walk shows`,
+	},
+	{
+		name:    "dump-of-a-database-is-under-its-shards-boot",
+		test:    test{"store/postgres", "TestAWalkShowsOneMoment"},
+		symptom: `a walk under an old boot`,
+	},
+	{
+		name:    "database-with-another-backup-is-no-copy",
+		test:    test{"e2e", "TestABackupOfSeveralDatabasesHasTheRecordsThatMoveMeanwhile"},
+		symptom: `another backup is restored over it`,
+	},
+	{
+		name:    "several-copies-need-the-operators-word",
+		test:    test{"e2e", "TestABackupOfSeveralDatabasesHasTheRecordsThatMoveMeanwhile"},
+		symptom: `copies from different times are taken`,
+	},
+	{
+		name:    "group-that-was-not-found-is-not-taken-for-paused",
+		test:    test{"internal/daemon/backup", "TestForksAreNotTakenForPausedIfTheirGroupsCannotBeLookedUp"},
+		symptom: `it is sure`,
+	},
+	{
+		name:    "copy-of-another-history-is-set-aside",
+		test:    test{"internal/catalog", "TestACopyOfAnotherHistoryOfTheCatalogIsKept"},
+		symptom: `its list of routes is overwritten`,
+	},
 }

@@ -1,0 +1,74 @@
+package postgres
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A tour notes what a walk shows.
+type tour struct {
+	begun func()
+	seen  []string
+}
+
+func (v *tour) Begin(store.Boot) error { v.begun(); return nil }
+
+func (v *tour) Partition(name string, f store.Fence) error {
+	v.seen = append(v.seen, fmt.Sprint(name, " ", f.Incarnation, " ", f.Token))
+	return nil
+}
+
+func (v *tour) Item(it store.Item) error {
+	v.seen = append(v.seen, fmt.Sprintf("%s=%d", it.Key, len(it.Value)))
+	return nil
+}
+
+func TestAWalkShowsOneMoment(t *testing.T) {
+	t.Parallel()
+	pg, ctx := pgtest.New(t), t.Context()
+	s := mustOpen(t, pg.URL, "s")
+	golden.Must(s.Claim(ctx, store.Bid{Partition: "q", Incarnation: store.LastIncarnation, Token: 1<<64 - 1}))
+	claim := golden.Must(s.Claim(ctx, store.Bid{Partition: "p", Incarnation: 3, Token: 7}))
+	for _, key := range []string{"c", "a", "b"} { // a page each
+		golden.Must(0, s.Write(ctx, claim, store.Batch{Puts: []store.Item{{Key: []byte(key), Value: bytes.Repeat([]byte{1}, store.MaxPage)}}}))
+	}
+	v := &tour{begun: func() {
+		golden.Must(0, s.Write(ctx, claim, store.Batch{Puts: []store.Item{{Key: []byte("d")}}, Deletes: [][]byte{[]byte("b")}}))
+	}}
+	want := []string{"p 3 7", "a=2097152", "b=2097152", "c=2097152", "q 18446744073709551615 18446744073709551615"}
+	if err := s.WalkUnder(ctx, claim.Boot, v); err != nil || !slices.Equal(v.seen, want) {
+		t.Fatalf("the walk shows %v: %v", v.seen, err)
+	}
+
+	quiet := &tour{begun: func() {}}
+	pg.Exec("DELETE FROM s.items WHERE key = 'c'")
+	if err := s.WalkUnder(ctx, claim.Boot, quiet); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a walk over a row that has vanished ends with %v", err)
+	}
+	golden.Must(0, s.EndBoot(ctx, claim.Boot))
+	if err := s.WalkUnder(ctx, claim.Boot, quiet); !errors.Is(err, store.ErrRestarted) {
+		t.Errorf("a walk under an old boot ends with %v", err)
+	}
+}
+
+func TestInstallReplacesOnlyAnEmptySchema(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	for _, schema := range []string{"first", "second"} {
+		mustClaim(t, mustOpen(t, pg.URL, schema), 1)
+	}
+	mustOpen(t, pg.URL, "s")
+	if err := Install(t.Context(), pg.URL, "first", "s"); err != nil {
+		t.Fatal(err)
+	}
+	if err := Install(t.Context(), pg.URL, "second", "s"); err == nil {
+		t.Error("a schema with records is replaced")
+	}
+}
