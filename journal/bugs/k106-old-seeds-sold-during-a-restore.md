@@ -12,6 +12,7 @@ Nothing is saved, so the old cluster goes on once that seed is stopped or emptie
 **On other machines** a restore looked like a trial, beside which the original must serve. Only the operator knows which it is, so `init` now asks the machines that had the backup's shards.
 It refuses while one runs the old cluster or another restore of it, unless it is told `--trial`. One that is silent or cannot be understood needs `--replace`, as the operator's word that it is off.
 A refused connection counts as an answer: to demand the word there too would have every restore give it, by habit.
+A machine with one of the new cluster's shards is not asked, since nothing is served until it has been restored. At first it was, and one that a second restore had left out then held up the founding for ever.
 The answer has no instance, so it lets nobody in. No cluster stops another, and so a slip in a trial cannot stop the original.
 
 **What is left.** An old cluster that is started after the founding sees just what it would after a power cut, and must serve. The new one could go on calling it, but may never reach it.

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
 )
 
 // A restored cluster never hears its origin, so both would sell the same seats. A founding therefore first asks the origin's machines.
@@ -72,7 +73,11 @@ func (m *Member) checkOriginStopped(ctx context.Context, origin string, o Order)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*m.patience)
 	defer cancel()
-	addresses := m.cfg.OriginControls
+	// The new cluster serves nothing until each of its own shards is up, in the place of whatever ran there.
+	_, v := m.snapshot()
+	addresses := slices.DeleteFunc(slices.Clone(m.cfg.OriginControls), func(address string) bool {
+		return slices.ContainsFunc(v.Machines, func(own topology.Machine) bool { return own.Control == address && own.Shards > 0 })
+	})
 	said, errs := make([]service, len(addresses)), make([]error, len(addresses))
 	var calls sync.WaitGroup
 	for i, address := range addresses {
