@@ -285,8 +285,8 @@ func TestConformanceWithASynchronousStandby(t *testing.T) {
 // BenchmarkCalls times calls one after another, and so shows what waiting for a
 // standby on the same machine adds to each.
 func BenchmarkCalls(b *testing.B) {
-	primary := pgtest.New(b)
-	s, err := Open(b.Context(), primary.URL, "shard")
+	primary, standby := pgtest.New(b), pgtest.Reserve(b)
+	s, err := Open(b.Context(), pgtest.URLOfAny(primary, standby), "shard")
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -306,7 +306,6 @@ func BenchmarkCalls(b *testing.B) {
 	measure("alone/write", write)
 	measure("alone/read", read)
 
-	standby := pgtest.Reserve(b)
 	standby.CopyFrom(primary, "spare")
 	standby.Start()
 	primary.Set("synchronous_standby_names", "spare")
