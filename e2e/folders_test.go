@@ -248,6 +248,7 @@ func (c cluster) goesOnFrom(old oldFolder) {
 	if b.Index <= before.Index || before.Map[b.Seats[0]-1] != '.' {
 		t.Errorf("a new hold got %+v, after index %d and the map %s", b, before.Index, before.Map)
 	}
+	c.wantListedAndAmended(sailing)
 	c.Kill()
 	check(t, c.Restart(deadline(t)))
 	c.wantAllAgain(slices.DeleteFunc(exchanges, func(e exchange) bool { return e.Method == "GET" }))

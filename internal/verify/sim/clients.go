@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -154,6 +155,9 @@ type market struct {
 	bookings   []booking
 	writes     []*operation // that were answered
 	mixedKeys  bool
+
+	rules map[string]*ledgertest.Model // of each sailing, with Options.Line
+	leapt bool                         // the route's clock has, and so those no longer hold
 }
 
 type booking struct{ sailing, name string }
@@ -184,12 +188,19 @@ func (w *world) invent(r *route) *operation {
 	if len(r.sailings) == 0 || len(r.sailings) < 3 && w.chance(0.05) {
 		r.opened++
 		r.sailings = append(r.sailings, fmt.Sprintf("s%d", r.opened))
-		return r.operation(r.sailings[len(r.sailings)-1], ledger.Command{Op: ledger.Open, Capacity: seats})
+		open := ledger.Command{Op: ledger.Open, Capacity: seats}
+		if w.plan.line {
+			open = w.timetable()
+		}
+		return r.operation(r.sailings[len(r.sailings)-1], open)
 	}
 	sailing := pick(w.dice, r.sailings...)
 	known := booking{sailing, "none"}
 	if n := len(r.bookings); n > 0 {
 		known = r.bookings[n-int(w.spread(1, float64(n+1)))] // mostly a recent one
+	}
+	if w.plan.line && w.chance(0.5) {
+		return w.inventOnLine(r, sailing, known)
 	}
 	if w.chance(w.plan.readShare) {
 		switch w.IntN(10) {

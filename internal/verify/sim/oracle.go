@@ -144,6 +144,9 @@ func (w *world) commit(r *route, e wal.Entry) {
 		next, o := m.tick(m.index+1, at).apply(c)
 		if next.decided > m.decided {
 			r.decisions = append(r.decisions, next.scope(c.Scope).last.Decision)
+			if w.plan.line && r.Number != group.Catalog.Number {
+				w.checkLine(r, next, &next.scope(c.Scope).last.Decision)
+			}
 		} else {
 			w.reach("a command is logged again, or too late")
 		}

@@ -68,6 +68,8 @@ type Options struct {
 	Healing bool
 	// Errands has half the calls set timers, delete ranges, and carry IDs that expire: see errands.go.
 	Errands bool
+	// Line has half the calls take from pools, amend, alter, cancel, list and search: see line.go.
+	Line bool
 	// Moves has records move in every seed: see moves.go.
 	Moves bool
 	// Sleep has idle routes sleep: see sleep.go.
@@ -168,6 +170,8 @@ func Run(seed uint64, opt Options) Result {
 	p.catalog = p.catalog && !opt.Successions
 	p.wary = opt.Wary || seed%4 == 3
 	p.errands = opt.Errands && !p.deployments
+	p.line = opt.Line && !p.deployments
+	p.raised = p.raised || p.line
 	if opt.Crowd > 0 {
 		p.sizes, p.nodesPerWorker, p.catalog = slices.Repeat(p.sizes, opt.Crowd)[:opt.Crowd], opt.Crowd, false
 	}
@@ -366,6 +370,9 @@ func (w *world) readBack() {
 		ask(&operation{route: r, Request: mail.Request{Verb: mail.History, Limit: 1000}})
 		for i := range r.opened {
 			ask(r.operation(fmt.Sprintf("s%d", i+1), ledger.Command{Op: ledger.ReadSeats}))
+			if w.plan.line {
+				ask(r.operation(fmt.Sprintf("s%d", i+1), ledger.Command{Op: ledger.ListBookings, Count: ledger.MaxListed}))
+			}
 		}
 		for _, b := range r.bookings {
 			ask(r.operation(b.sailing, ledger.Command{Op: ledger.ReadBooking, Booking: b.name}))

@@ -6,8 +6,8 @@ var ledgerRules = test{"ferrybook/ledger", "TestVersion3FollowsTheRules"}
 var ledgerGuards = []guard{
 	{
 		name:    "pools-are-never-oversold",
-		test:    ledgerRules,
-		symptom: `want pool_short`,
+		test:    test{simulator, "TestSeedsOfAFerryLine"},
+		symptom: `never oversold`,
 	},
 	{
 		name:    "no-pool-is-altered-below-what-is-taken",
