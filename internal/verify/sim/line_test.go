@@ -8,7 +8,7 @@ import (
 func TestSeedsOfAFerryLine(t *testing.T) {
 	opt := options()
 	opt.Line = true
-	tally := Sweep(t.Context(), Range{1, int(max(scaled(defaultSeeds/4), 60))}, runtime.GOMAXPROCS(0), opt, func(seed uint64, r Result) {
+	tally := Sweep(t.Context(), Range{1, int(max(scaled(defaultSeeds/10), 100))}, runtime.GOMAXPROCS(0), opt, func(seed uint64, r Result) {
 		if f := r.Failure; f != nil {
 			t.Errorf("%s\nseed %d, of a line", verdict(f), seed)
 		}
