@@ -143,7 +143,7 @@ func BenchmarkLineSearch(b *testing.B) {
 			}
 			l.each(2*size.routes*size.sailings, func(i int) error { // two weeks' sailings
 				n := i / size.routes
-				departs := client.Time(monday.Add(week * time.Duration(n) / time.Duration(size.sailings)).UnixMilli() + 1)
+				departs := client.Time(monday.Add(week*time.Duration(n)/time.Duration(size.sailings)).UnixMilli() + 1)
 				sailing := l.Route(s.Routes[i%size.routes]).Sailing(fmt.Sprint("s", n))
 				_, err := sailing.Schedule(b.Context(), client.Timetable{Seats: 500, Pools: client.Amounts{"lane_cm": 90_000, "cabins": 40}, DepartsAt: &departs})
 				if err == nil {
