@@ -63,6 +63,10 @@ func (s *Settings) sharedSettings(f *pflag.FlagSet) map[string][]string {
 			shared[flag.Name] = []string{flag.Value.String()}
 		}
 	})
+	// A copy would outlast the flag, and with it a risk that only this machine has accepted.
+	if s.started[members.TrustDisksAfter].Source == members.FromFlag {
+		delete(shared, members.TrustDisksAfter)
+	}
 	return shared
 }
 

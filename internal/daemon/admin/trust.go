@@ -94,8 +94,7 @@ func (s *Server) TrustDisksAfter(ctx context.Context, wait time.Duration) {
 			continue
 		}
 		asked := w.askedWait(ctx, wait)
-		if asked == 0 || asked > w.wait {
-			w.wait = max(w.wait, asked)
+		if now.Absent, now.decided = w.silence.Absent(max(wait, asked)); asked == 0 || len(now.Absent) == 0 {
 			continue
 		}
 		switch plan, complete, err := w.plan(ctx, now); {
