@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // ErrNoCopy means that no shard has a copy of the catalog to found another from.
@@ -129,6 +132,17 @@ func (c *Client) checkNotEmptied(ctx context.Context, names []string) error {
 		return ErrEmptied
 	}
 	return nil
+}
+
+// Time returns the catalog's logged time, on which most of its clocks agree. It is for a founding.
+// It imports nothing, since only a write is sure to be stamped.
+func (c *Client) Time(ctx context.Context) (int64, error) {
+	command := state.Command{Scope: scope, ID: strconv.FormatUint(c.cfg.Random(), 36), Body: []byte{byte(opImport)}}
+	o, err := c.groupClient.Do(ctx, c.group, mail.Request{Verb: mail.Write, Command: command})
+	if err == nil && o.Status != state.Decided {
+		err = fmt.Errorf("unexpected status %d", o.Status)
+	}
+	return o.At, err
 }
 
 // Found gives a new cluster's catalog its origin's list, and then opens it. All its groups, present

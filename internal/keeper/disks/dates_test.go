@@ -70,3 +70,14 @@ func TestARightClockDatesAFounding(t *testing.T) {
 		t.Errorf("it is dated %v off", off)
 	}
 }
+
+// Bug YA3. The backup was restored an hour ago too, on machines that are gone. The founder's clock is a day behind the others.
+func TestAFounderWhoseClockIsBehindGivesNoIndexOutAgain(t *testing.T) {
+	next, now := newLateKeeper(t).unfounded(), time.Now().AddDate(0, 0, 1)
+	next.listing.now = now.UnixMilli()
+	_, err := next.found("origin", 0)
+	next.check(err)
+	if floor, given := next.entry("route").Floor, state.Floor(uint64(now.Add(-time.Hour).UnixMilli())); floor <= given {
+		t.Errorf("it goes on from index %d, and %d has been given out", floor, given)
+	}
+}

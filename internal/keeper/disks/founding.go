@@ -64,7 +64,13 @@ func Found(ctx context.Context, shards catalog.Shards, groupClient catalog.Group
 	if err != nil {
 		return nil, fmt.Errorf("read how far the routes' indexes have come: %w", err)
 	}
-	return stopped, open(ctx, c, shards, origin, state.Floor(state.Date(task.Wall(ctx), append(earlier, latest)...)), unborn...)
+	agreed, err := c.Time(ctx)
+	if err != nil {
+		return nil, err
+	}
+	//guard:one-clock-that-is-behind-dates-no-restore agreed) => min(agreed, 0))
+	now := max(task.Wall(ctx), agreed)
+	return stopped, open(ctx, c, shards, origin, state.Floor(state.Date(now, append(earlier, latest)...)), unborn...)
 }
 
 // followRecords takes each live entry to the latest placement that its records show. The copies may have been

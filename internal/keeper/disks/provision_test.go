@@ -43,7 +43,11 @@ func (l *listing) Do(_ context.Context, _ group.Group, r mail.Request) (state.Ou
 		return state.Outcome{}, errors.New("the catalog has stopped")
 	}
 	l.scope = r.Scope
-	return state.Outcome{Status: state.Decided, Index: l.index, Answer: run(l, r.Body)}, nil
+	o := state.Outcome{Status: state.Decided, Index: l.index, Answer: run(l, r.Body)}
+	if r.Verb == mail.Write {
+		o.At = l.now
+	}
+	return o, nil
 }
 
 func (l *listing) stop() {

@@ -81,6 +81,11 @@ var stateGuards = []guard{
 		symptom: `goes on from index \d+, and \d+ has been given out`,
 	},
 	{
+		name:    "one-clock-that-is-behind-dates-no-restore",
+		test:    test{"internal/keeper/disks", "TestAFounderWhoseClockIsBehindGivesNoIndexOutAgain"},
+		symptom: `has been given out`,
+	},
+	{
 		name:    "restore-is-dated-after-events-that-its-backup-shows",
 		test:    test{"internal/keeper/disks", "TestAFoundingIsDatedAfterEarlierEvents"},
 		symptom: `it begins at index \d+, before the backup`,
