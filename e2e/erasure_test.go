@@ -25,19 +25,20 @@ func TestACustomersDetailsAreErasedAfterARetirement(t *testing.T) {
 	route := c.client().Route("route-1")
 	sailed, next := route.Sailing("sailed"), route.Sailing("next")
 	early, late, refused, kept := rand.Text(), rand.Text(), rand.Text(), rand.Text()
+	keptDetails := kept + strings.Repeat(".", 900)
 	must(sailed.Open(deadline(t), 9))
 	must(next.Open(deadline(t), 99))
 
 	// The first hold outlives the log, and so moves to a table. Most of that is another sailing's.
-	var last uint64 // not a read's index, which may be that of an entry that the log never lists
+	var last client.Booking // not a read's index, which may be that of an entry that the log never lists
 	for i := range 20 {
-		last = must(next.Hold(deadline(t), client.Hold{Count: 1, Customer: "grace", Details: kept + strings.Repeat(".", 900)})).Index
+		last = must(next.Hold(deadline(t), client.Hold{Count: 1, Customer: "grace", Details: keptDetails}))
 		if i == 10 {
 			must(sailed.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada", Details: early, TTL: 100 * time.Millisecond}))
 		}
 	}
 	eventually(t, "the log is empty", func() bool {
-		status, _ := c.request("GET", c.URL()+"/v1/routes/route-1/log?from="+fmt.Sprint(last), "")
+		status, _ := c.request("GET", c.URL()+"/v1/routes/route-1/log?from="+fmt.Sprint(last.Index), "")
 		return status == http.StatusGone
 	})
 	if len(c.foundInNewBackup(early)) == 0 || len(foundIn(t, c.Dir, early)) == 0 {
@@ -57,6 +58,9 @@ func TestACustomersDetailsAreErasedAfterARetirement(t *testing.T) {
 	eventually(t, "the details leave the shards' files", func() bool { return len(foundIn(t, c.Dir, early, late, refused)) == 0 })
 	if len(c.foundInNewBackup(kept)) == 0 {
 		t.Error("the other sailing's details are gone too")
+	}
+	if got := must(next.Booking(deadline(t), last.Name)).Details; got != keptDetails { // the search is content with a trace
+		t.Errorf("the other sailing's details are now %q", got)
 	}
 
 	check(t, c.admin("DELETE", "/v1/routes/route-1", nil, nil))
