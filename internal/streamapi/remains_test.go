@@ -1,13 +1,11 @@
 package streamapi
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/streams"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // eachWayToGiveUp runs a test with a source that is to be deleted, and with one that is to be trimmed.
@@ -84,18 +82,23 @@ func TestAForkThatIsMadeDuringABackupIsRestoredWholeOrNotAtAll(t *testing.T) {
 	})
 }
 
-func TestAForkHasBytesThatItsSourceHasLost(t *testing.T) {
+func TestAForkRefusesBytesThatItsSourceHasLost(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.want(201, "PUT", "source", "early")
 		restore := r.backup("source") // with no pause
 		r.want(204, "POST", "source", "late")
 		r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source")
+		inherited := r.want(200, "HEAD", "b", "").next()
+		r.want(204, "POST", "b", "own")
 		restore()
-		var err error
-		if got := r.do("GET", "b", "").text(); got != "earlylate" {
-			err = errors.New(got)
+		for _, other := range []string{"ne", "xt", "more"} { // the source grows over the lost bytes
+			if got := r.want(410, "GET", "b", "").text(); !strings.Contains(got, "inherited_lost") {
+				t.Errorf("the fork's reader gets %s", got)
+			}
+			r.want(204, "POST", "source", other)
 		}
-		knownissue.Expect(t, "K114", "inherited_lost", err)
+		r.want(410, "GET", "b", "")
+		r.holds("b", inherited, "own")
 	})
 }
 

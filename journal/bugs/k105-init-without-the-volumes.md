@@ -13,3 +13,6 @@ So `rm -r data; make run` works as before. Among several machines, one that miss
 A model tester proposed a flag that a script cannot repeat, such as today's date. That would stop the mistake. But `mayfly init --data DIR` is promised to work as written on a new machine, so we did not build it.
 
 **Tests.** `e2e.TestInitFoundsNothingWhileEveryVolumeIsUnmounted`, `datadir.TestInitTellsAFolderThatIsAwayFromOneThatIsDeleted` and `instance.TestNoClusterIsFoundedWhileAMachineMissesItsFolder`. `e2e.TestInitFoundsNothingOnAMachineThatRemembersNothing` is expected to fail.
+
+**It stays open.** It was proposed as a limit of the design, since `init` is an order. A model tester's review disagreed: `init` is promised to fail on a cluster that exists, and here it succeeds, and a seat is sold twice.
+It is a case of [the first assumption](../decisions/two-assumptions.md).

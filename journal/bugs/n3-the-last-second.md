@@ -20,6 +20,8 @@ If only those that saved it do, another could have known. Above twelve machines,
 So a step now goes to four witnesses in place of three, which on five machines is all of them: `progress.TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep`. That costs a third more datagrams and saves, which we have not measured. It has not been staged on real processes.
 An answer still waits for only one. To wait for every machine that is prompt, or to take one more census after each last step, would narrow it further at a cost to every write. We have tried neither.
 
+**Part of that can be fixed,** as [a review of the proof](../decisions/two-assumptions.md#the-review) found: a gateway that answered the write, and is well and within reach, is not asked before the route serves again.
+
 **Cost.** Two more syncs in a row before each answer, and two more round trips to PostgreSQL: see [the numbers](../decisions/steps.md#cost).
 
 **Test.** `e2e.TestARouteWhoseDisksLoseTheirLastWriteWaitsForThem`, `progress.TestADiskThatLacksOneConfirmedWriteIsBehind` and `sim.TestAMajorityGoesBackAndItsWorkersDie`.
