@@ -47,7 +47,7 @@ func (c cluster) leapAhead() uint64 {
 	}
 	restartWith(time.Now().AddDate(1, 0, 0).UnixMilli())
 	c.nextIndex("leap")
-	succeeds(c.t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", "2") // which waits for the snapshots
+	succeeds(c.t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", ledgerVersion) // which waits for the snapshots
 	restartWith(0)
 	return c.nextIndex("before")
 }

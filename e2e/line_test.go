@@ -3,17 +3,23 @@ package e2e
 import (
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
 )
 
+// ledgerVersion is the one that every route has.
+var ledgerVersion = strconv.Itoa(ledger.Ledger{}.LeastVersion())
+
 // wantListedAndAmended demands that a sailing's list accounts for its seat map, whichever release
-// made its bookings, and that each can be amended.
+// made its bookings, and that it can be altered and each of them amended.
 func (c cluster) wantListedAndAmended(sailing client.Sailing) {
 	t := c.t
 	m := must(sailing.Seats(deadline(t)))
+	must(sailing.Alter(deadline(t), client.Alteration{Pools: client.Amounts{"bikes": 5}}))
 	seats := slices.Repeat([]byte{'.'}, m.Seats)
 	for listed, err := range sailing.Bookings(deadline(t), client.Filter{}) {
 		check(t, err)

@@ -342,7 +342,7 @@ func TestAnUpgradeReturnsOnceItsSnapshotsAreStored(t *testing.T) {
 	c := start(t, "--routes", "1", "--store-latency", "60ms,100ms")
 	c.seatIsFree("route-1")
 	c.settled("route-1")
-	succeeds(t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", "2")
+	succeeds(t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", ledgerVersion)
 	if positions := c.snapshotsOf("route-1"); slices.Min(positions) == 0 {
 		t.Errorf("the snapshots are at %v", positions)
 	}
@@ -352,7 +352,7 @@ func TestTheLossOfALoneNodesSnapshotCanBeAccepted(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1", "--replicas", "1")
 	c.seatIsFree("route-1")
-	succeeds(t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", "2")
+	succeeds(t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", ledgerVersion)
 	node, partition := c.settled("route-1").Nodes[0], c.group("route-1").Partition(1)
 	c.onShard(node.StoreShard, func(st *diskstore.Store) {
 		page := must(st.Read(t.Context(), store.Query{Partition: partition}))

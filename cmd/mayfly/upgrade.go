@@ -13,8 +13,8 @@ import (
 )
 
 // upgradeCommand raises a version, which an existing cluster never does unasked, so that its older program can
-// be taken back. Version 2 of the ledger gives no booking's name out twice, for about nine more characters in
-// each. Raise it once every server and worker has been replaced. See journal/bugs/g1-reused-names.md.
+// be taken back. Raise it once every server and worker has been replaced. The ledger needs none: see
+// journal/decisions/ledger-version-1.md.
 func upgradeCommand() *cobra.Command {
 	var port adminPort
 	cmd := &cobra.Command{
@@ -26,7 +26,7 @@ no route, and the version is never lowered.
 
 It refuses while any worker lacks the version, and can be repeated.
 The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
-		Example: "  mayfly upgrade\n  mayfly upgrade ferrybook 2",
+		Example: "  mayfly upgrade\n  mayfly upgrade bank 2",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			method, path, body := http.MethodGet, "/v1/state-machines", any(nil)

@@ -121,6 +121,9 @@ func parseSearch(r *http.Request) (*search, error) {
 		err = cmp.Or(err, ledger.CheckName("route", route))
 		s.ahead = append(s.ahead, place{start.on(route), route})
 	}
+	if r.Header["If-Match"] != nil || r.Header["If-Unmodified-Since"] != nil {
+		err = errors.New("this call takes no If-Match or If-Unmodified-Since")
+	}
 	body, unread := io.ReadAll(r.Body)
 	return s, cmp.Or(q.Err, err, unread, strict.NoBody(body), ledger.Command{Op: ledger.Search, Wanted: &s.wanted}.Validate())
 }

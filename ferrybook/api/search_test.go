@@ -174,3 +174,13 @@ func TestARouteThatIsDownIsNamedAndTheRestAreSearched(t *testing.T) {
 		t.Errorf("it finds %v, and not %v", got, unavailable)
 	}
 }
+
+func TestASearchRefusesAConditionThatItWouldIgnore(t *testing.T) {
+	req, _ := http.NewRequest("GET", newFleet(t, "r").url, nil)
+	req.Header.Set("If-Match", `"1"`)
+	resp, err := apitest.NewClient(t, false).Do(req)
+	if err != nil || resp.StatusCode != http.StatusBadRequest {
+		t.Fatalf("it is answered %+v, %v", resp, err)
+	}
+	resp.Body.Close()
+}

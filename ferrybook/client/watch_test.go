@@ -34,6 +34,29 @@ func (a answerer) route(t *testing.T) client.Route {
 	return c.Route("r")
 }
 
+func TestWatchShowsAChangeThatLeavesTheMapAsItIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rests := []string{`"pools":{"a":{"free":2}}`, `"pools":{"a":{"free":2}}`, `"pools":{"a":{"free":1}}`, `"pools":{"a":{"free":1}},"cancelled":true`}
+		index := 0
+		route := answerer(func(r *http.Request) (int, string) {
+			if time.Sleep(time.Second); r.Header.Get("Accept") != "" || index == len(rests) {
+				return 410, `{"code":"sailing_retired"}`
+			}
+			index++
+			return 200, fmt.Sprintf(`{"index":%d,"map":"..",%s}`, index, rests[index-1])
+		}).route(t)
+		var seen []uint64
+		for m, err := range route.Sailing("s").Watch(t.Context()) {
+			if err == nil {
+				seen = append(seen, m.Index)
+			}
+		}
+		if fmt.Sprint(seen) != "[1 3 4]" {
+			t.Errorf("it is given the maps %v", seen)
+		}
+	})
+}
+
 func TestASlowConsumerOfWatchGetsTheNewestMap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		route := answerer(func(r *http.Request) (int, string) {
