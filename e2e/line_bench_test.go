@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -78,19 +79,34 @@ func (l line) sell(sailings, bookings, details int) {
 	})
 }
 
-// chill kills every worker, and waits for the first answer from a new leader.
-func (l line) chill() {
+func (l line) workers() []admin.Process {
 	api, err := httpjson.NewClient(auth.Security{})
 	l.check(err)
 	var view admin.Processes
 	l.check(api.Get(l.Context(), l.up.Admin, "/v1/processes", &view))
-	for _, p := range view.Processes {
-		if p.Kind == "worker" {
-			syscall.Kill(p.PID, syscall.SIGKILL)
-		}
+	return slices.DeleteFunc(view.Processes, func(p admin.Process) bool { return p.Kind != "worker" })
+}
+
+// chill kills every worker, and waits for the first answer from a new leader.
+func (l line) chill() {
+	for _, p := range l.workers() {
+		syscall.Kill(p.PID, syscall.SIGKILL)
 	}
-	_, err = l.Route("route-1").Sailing("s0").Seats(l.Context())
+	_, err := l.Route("route-1").Sailing("s0").Seats(l.Context())
 	l.check(err)
+}
+
+// reportMemory reports the most that any living worker has had.
+func (l line) reportMemory() {
+	most := 0.0
+	for _, p := range l.workers() {
+		status, _ := os.ReadFile(fmt.Sprint("/proc/", p.PID, "/status"))
+		_, peak, _ := strings.Cut(string(status), "VmHWM:")
+		var kilobytes float64
+		fmt.Sscan(peak, &kilobytes)
+		most = max(most, kilobytes/1024)
+	}
+	l.ReportMetric(most, "worker-MB")
 }
 
 // timeManifest lists s0, which must have so many bookings in a state.
@@ -111,7 +127,7 @@ func (l line) timeManifest(bookings int, state client.State) time.Duration {
 func (l line) report(d time.Duration, name string) { l.ReportMetric(d.Seconds()*1000, name+"-ms") }
 
 func BenchmarkLineManifest(b *testing.B) {
-	for _, size := range []struct{ sailings, bookings, details int }{{1, 500, 100}, {1, 5000, 100}, {1, 50_000, 100}, {1, 5000, 1024}, {10, 5000, 100}} {
+	for _, size := range []struct{ sailings, bookings, details int }{{1, 500, 100}, {1, 5000, 100}, {1, 50_000, 100}, {1, 5000, 1024}, {10, 5000, 100}, {50, 5000, 100}, {100, 5000, 100}} {
 		b.Run(fmt.Sprintf("%d sailings of %d with %d bytes", size.sailings, size.bookings, size.details), func(b *testing.B) {
 			l := startLine(b, 1)
 			l.sell(size.sailings, size.bookings, size.details)
@@ -120,6 +136,7 @@ func BenchmarkLineManifest(b *testing.B) {
 				l.chill()
 				cold, warm = append(cold, l.timeManifest(size.bookings, client.Sold)), append(warm, l.timeManifest(size.bookings, client.Sold))
 			}
+			l.reportMemory()
 			began := time.Now()
 			_, err := l.Route("route-1").Sailing("s0").Cancel(b.Context())
 			l.check(err)
