@@ -13,7 +13,7 @@ import (
 func filesEndingIn(t *testing.T, suffix string) map[string]string {
 	files := map[string]string{}
 	err := fs.WalkDir(os.DirFS("."), ".", func(name string, entry fs.DirEntry, err error) error {
-		if (name == ".git" || name == "bin" || name == "data") && entry.IsDir() { // `make run` may be writing the last
+		if (name == ".git" || name == "bin" || name == "data" || entry.Name() == "node_modules") && entry.IsDir() { // `make run` may be writing data
 			return fs.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(name, suffix) {

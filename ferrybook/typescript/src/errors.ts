@@ -1,0 +1,65 @@
+import type { Code, Schemas, State } from "./types.js";
+
+/** A refusal. A write that throws one did not take effect, and never will. */
+export class Problem extends Error {
+  override name = "Problem";
+  /** Absent if the answer was not a gateway's. */
+  readonly code?: Code;
+  /** `index` and `at` are there if the route decided the refusal. */
+  readonly index?: number;
+  readonly at?: number;
+  /** With `wrong_state`: the booking's. */
+  readonly state?: State;
+  /** With `log_trimmed`: where the log now starts. */
+  readonly first?: number;
+
+  constructor(
+    readonly status: number,
+    document: Partial<Schemas["Problem"]>,
+    readonly retryAfterMs = 0,
+  ) {
+    super(`${document.detail ?? "the answer is not a gateway's"} (${status} ${document.code ?? "with no code"})`);
+    ({ code: this.code, index: this.index, at: this.at, state: this.state, first: this.first } = document);
+  }
+}
+
+/** A write may or may not take effect, or may have already. Repeat it with `key`, however much later, to find out. */
+export class UndecidedError extends Error {
+  override name = "UndecidedError";
+
+  constructor(
+    readonly key: string,
+    cause: unknown,
+  ) {
+    super(`the write with key ${key} may or may not take effect: ${cause}`, { cause });
+  }
+}
+
+/** A route may lack writes that were read from it: it was restored or made again, or its loss was accepted. */
+export class RewoundError extends Error {
+  override name = "RewoundError";
+
+  constructor() {
+    super("the route has gone back, and may lack writes that were read from it");
+  }
+}
+
+/** Whether another try may get another answer. */
+export function passing(error: unknown): boolean {
+  return error instanceof Problem ? error.status === 429 || error.status >= 500 : !(error instanceof RewoundError);
+}
+
+/** Whether this answers every try with the key. A retired sailing has forgotten its keys, so it speaks for none. */
+export function settles(error: unknown): boolean {
+  if (!(error instanceof Problem) || passing(error)) return false;
+  return error.code === "key_reused" || (!!error.index && error.code !== "sailing_retired");
+}
+
+const gatewayCodes: (Code | undefined)[] = [
+  "bad_request", "unauthorized", "forbidden", "foreign_origin", "no_such_route", "not_found", "method_not_allowed", "body_too_large",
+];
+
+/** Whether a gateway refused this one try before it sent the route anything. */
+export function turnedAway(error: unknown): boolean {
+  return error instanceof Problem && gatewayCodes.includes(error.code);
+}
