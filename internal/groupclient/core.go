@@ -62,6 +62,9 @@ type Core struct {
 	gates   map[group.Slot]*gate
 	waiting atomic.Int64 // calls, at all of them
 
+	spareCalls spares[call]
+	spareReads spares[sharedRead]
+
 	witnessed []*destination // those with a committed place
 
 	// From when a keeper may be asked again, and until when that need not be waited for.
@@ -104,7 +107,7 @@ type destination struct {
 	lines   [lineCount]line
 	elected time.Duration // when the group client heard of its leader's term
 
-	committed mail.Place // see node/highwater.go
+	committed mail.KeptPlace // see node/highwater.go
 	toRemind  group.Node
 	deleted   bool
 	skew      state.Skew // see nameWrite
@@ -181,8 +184,9 @@ func (c *Core) Do(g group.Group, r mail.Request, done func(state.Outcome, error)
 
 // A ticket is what a caller waits for. A follower's is empty: it has a timer of its own, and runs no machine.
 type ticket struct {
-	call *call
-	read *sharedRead
+	serial uint64 // of its call, or else
+	read   *sharedRead
+	use    uint64 // of that
 }
 
 func (c *Core) do(g group.Group, r mail.Request, done func(state.Outcome, error)) (t ticket) {
@@ -190,18 +194,18 @@ func (c *Core) do(g group.Group, r mail.Request, done func(state.Outcome, error)
 		c.takeEnd(c.destination(g), &r)
 	}
 	if r.Recheck {
-		return ticket{call: c.start(g, r, done)}
+		return ticket{serial: c.start(g, r, done).Serial}
 	}
 	switch r.Verb {
 	case mail.Read:
-		t.read = c.read(c.destination(g), r.Command, done)
+		t = c.read(c.destination(g), r.Command, done)
 	case mail.Write:
-		t.call = c.start(g, r, done)
+		t.serial = c.start(g, r, done).Serial
 		c.sendReads(c.destination(g)) // the write's entry will confirm them for nothing
 	case mail.Follow, mail.Tail:
 		c.follow(c.destination(g), r, done)
 	default:
-		t.call = c.start(g, r, done)
+		t.serial = c.start(g, r, done).Serial
 	}
 	return t
 }
@@ -212,11 +216,12 @@ var harmless = mail.Request{Verb: mail.History, From: math.MaxInt64, Limit: 1}
 // giveUp ends a call whose last caller has gone. If it ends the process that runs it,
 // every repeat would cost another worker.
 func (c *Core) giveUp(t ticket) {
-	k := t.call
-	if t.read != nil {
-		k = t.read.leave()
+	//guard:caller-gives-up-only-its-own-read t.read != nil
+	if t.read != nil && t.read.use == t.use {
+		t.serial = t.read.leave()
 	}
-	if k == nil || c.calls[k.Serial] != k {
+	k := c.calls[t.serial]
+	if k == nil {
 		return
 	}
 	c.finish(k, state.Outcome{}, ErrTimeout)
@@ -236,12 +241,13 @@ func (c *Core) start(g group.Group, r mail.Request, done func(state.Outcome, err
 		done = c.nameWrite(d, &r.Command, done)
 	}
 	r.Tag = c.tag(&r.Command)
-	k := &call{Request: r, to: d, queue: &d.owed, wait: c.patience(), began: c.loop.Now(), sent: c.loop.Now(), done: done}
+	k := c.newCall()
+	k.Request, k.to, k.queue, k.done = r, d, &d.owed, done
+	k.wait, k.began, k.sent = c.patience(), c.loop.Now(), c.loop.Now()
 	silence := k.wait
 	if r.Verb.Waits() {
 		k.queue, silence = &d.held, mail.Hold+k.wait
 	}
-	k.timer = *c.loop.NewTimer(func() { c.retry(k) })
 	k.timer.Reset(silence)
 	c.calls[k.Serial] = k
 	if !k.gated() {
@@ -292,13 +298,12 @@ func (c *Core) ask(k *call) {
 		return
 	}
 	k.asked, k.after, k.Wall = k.to.term, c.serial, c.loop.Wall()
-	k.Committed = k.to.committed
 	if k.Verb != mail.AcceptDivergence {
 		c.send(k, k.to.relay)
 		return
 	}
 	for _, slot := range k.to.slots { // the group has no leader until its nodes have heard this
-		c.out.Send(slot, &k.Request)
+		c.post(slot, k)
 	}
 }
 
@@ -306,10 +311,17 @@ func (c *Core) ask(k *call) {
 func (c *Core) send(k *call, via group.Node) {
 	k.mailed = c.loop.Now()
 	if k.Via = via; via == mail.ViaKeeper {
-		c.out.Send(k.to.Crew.Keeper(), &k.Request)
+		c.post(k.to.Crew.Keeper(), k)
 		return
 	}
-	c.out.Send(k.to.slots[cmp.Or(via, k.to.leader)-1], &k.Request)
+	c.post(k.to.slots[cmp.Or(via, k.to.leader)-1], k)
+}
+
+// post puts one copy of a call in the mail.
+func (c *Core) post(to mailbox.Address, k *call) {
+	k.Committed = k.to.committed.View()
+	c.out.Send(to, &k.Request)
+	k.Committed = mail.Place{}
 }
 
 // retry repeats a call only if something sent after it has had a reply. Otherwise
@@ -384,7 +396,6 @@ func (c *Core) mailAllowance(d *destination) time.Duration {
 // the answer relays the calls after it.
 func (c *Core) askThrough(k *call, followers []group.Node) {
 	k.asked, k.after, k.Wall = k.to.term, c.serial, c.loop.Wall()
-	k.Committed = k.to.committed
 	for _, n := range followers {
 		c.send(k, n)
 	}
@@ -415,7 +426,7 @@ func (c *Core) askRivals(k *call) {
 	for _, n := range d.Nodes() {
 		if d.rivals[n] && n != d.leader {
 			k.askedRival, k.Via = true, 0
-			c.out.Send(d.slots[n-1], &k.Request)
+			c.post(d.slots[n-1], k)
 		}
 	}
 	clear(d.rivals[:])
@@ -504,6 +515,7 @@ func (c *Core) receive(r *mail.Reply) {
 			c.pushed(*d.stream(k.Feed), r.Outcome)
 		} else {
 			c.finish(k, r.Outcome, nil)
+			defer c.recycle(k)
 		}
 		if k.askedRival && r.Term < d.term && d.Has(r.Leader) {
 			d.follow(r, c.loop.Now())

@@ -35,24 +35,22 @@ type sharedRead struct {
 	callers []func(state.Outcome, error)
 	room    [1]func(state.Outcome, error) // for the first of those
 	gone    int                           // how many of them have given up
-	call    *call                         // nil until it is sent
+	serial  uint64                        // of its call, once it is sent
+	use     uint64                        // how many other queries it has been
+	finish  func(state.Outcome, error)    // tells the callers, and makes it a spare
 }
 
-// leave notes that a caller has given up. If that was the last, it returns the call, if there is one yet.
-func (s *sharedRead) leave() *call {
+// leave notes that a caller has given up. If that was the last, it returns the serial of the call, if there is one yet.
+func (s *sharedRead) leave() (serial uint64) {
 	if s.gone++; s.wanted() {
-		return nil
+		return 0
 	}
-	return s.call
+	return s.serial
 }
+
+func (s *sharedRead) ticket() ticket { return ticket{read: s, use: s.use} }
 
 func (s *sharedRead) wanted() bool { return s.gone < len(s.callers) }
-
-func (s *sharedRead) finish(o state.Outcome, err error) {
-	for _, done := range s.callers {
-		done(o, err)
-	}
-}
 
 // read has a query sent, together with any like it.
 //
@@ -64,18 +62,18 @@ func (s *sharedRead) finish(o state.Outcome, err error) {
 // So that there is something to join, reads wait while earlier ones to their group are
 // under way, until those are as old as Linger. They then share a letter and a confirmation,
 // even if they differ. One that repeats the latest waits for repeatLinger at least.
-func (c *Core) read(d *destination, query state.Command, done func(state.Outcome, error)) *sharedRead {
+func (c *Core) read(d *destination, query state.Command, done func(state.Outcome, error)) ticket {
 	//guard:read-joins-only-request-that-has-not-been-sent insert $1
 	for _, s := range d.reads.unsent {
 		if alike(s.query, query) {
 			s.callers = append(s.callers, done)
-			return s
+			return s.ticket()
 		}
 	}
-	s := &sharedRead{query: query}
-	s.callers = append(s.room[:0], done)
+	s := c.newRead()
+	s.query, s.callers = query, append(s.room[:0], done)
 	d.reads.unsent = append(d.reads.unsent, s)
-	linger := c.Linger
+	t, linger := s.ticket(), c.Linger
 	if d.reads.underWay > 0 && alike(query, d.reads.latest) {
 		linger = max(linger, repeatLinger)
 	}
@@ -88,7 +86,7 @@ func (c *Core) read(d *destination, query state.Command, done func(state.Outcome
 	default:
 		d.reads.linger.Reset(d.reads.sentAt + linger - c.loop.Now())
 	}
-	return s
+	return t
 }
 
 func alike(a, b state.Command) bool { return a.Scope == b.Scope && bytes.Equal(a.Body, b.Body) }
@@ -103,7 +101,7 @@ func (c *Core) sendReads(d *destination) {
 		}
 		d.reads.underWay++
 		d.reads.sentAt, d.reads.latest = c.loop.Now(), s.query
-		s.call = c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query}, s.finish)
+		s.serial = c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query}, s.finish).Serial
 	}
 	clear(d.reads.unsent)
 	d.reads.unsent = d.reads.unsent[:0]

@@ -24,7 +24,7 @@ func (c *Core) remind() {
 		if d.owed.first == nil && d.held.first == nil && c.loop.Now()-d.answered >= health.Tick {
 			c.serial++
 			//guard:follower-passes-reminder-on d.toRemind => 0
-			r := &mail.Request{Group: d.ID, GroupClient: c.name, Serial: c.serial, Verb: mail.Remind, Via: d.toRemind, Committed: d.committed}
+			r := &mail.Request{Group: d.ID, GroupClient: c.name, Serial: c.serial, Verb: mail.Remind, Via: d.toRemind, Committed: d.committed.View()}
 			c.out.Send(d.slots[d.toRemind-1], r)
 			d.toRemind = d.toRemind%group.Node(d.Size()) + 1
 		}
@@ -44,14 +44,11 @@ func (c *Core) Forget(g group.ID) {
 
 // noteCommitted keeps the latest place that a group's replies have named.
 func (c *Core) noteCommitted(d *destination, p mail.Place) {
-	if !d.committed.Before(p) {
-		return
-	}
-	if d.committed.LogIndex == 0 {
+	if known := d.committed.View(); known.LogIndex == 0 && known.Before(p) {
 		if len(c.witnessed) == 0 {
 			c.loop.After(remindEvery, c.remind)
 		}
 		c.witnessed = append(c.witnessed, d)
 	}
-	d.committed = p
+	d.committed.Advance(p)
 }

@@ -229,8 +229,8 @@ func (c *Core) sweep() {
 			return false
 		}
 		//guard:group-client-remembers-last-write-of-sleeper false
-		if d.committed.LogIndex != 0 && !d.deleted {
-			c.remembered[id] = d.committed
+		if last := d.committed.View(); last.LogIndex != 0 && !d.deleted {
+			c.remembered[id] = last.Clone()
 		}
 		d.deleted = true
 		c.crews[d.Crew]--

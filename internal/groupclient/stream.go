@@ -42,6 +42,7 @@ type stream struct {
 	heard, wanted time.Duration // when a page last came, and when a caller last had one or asked
 
 	waiters []*waiter
+	spare   []*waiter // room for the next list of those
 }
 
 type keptPage struct {
@@ -175,7 +176,7 @@ func (c *Core) takePage(s *stream, start uint64, encoded []byte) {
 		ready bool
 	)
 	waiters := s.waiters
-	s.waiters = nil
+	s.waiters, s.spare = s.spare, nil
 	for _, w := range waiters {
 		if w.expired() {
 			continue
@@ -195,6 +196,8 @@ func (c *Core) takePage(s *stream, start uint64, encoded []byte) {
 		w.atEnd = true
 		s.waiters = append(s.waiters, w)
 	}
+	clear(waiters)
+	s.spare = waiters[:0]
 }
 
 // keep lets go of the old pages, and adds p unless it has nothing.
@@ -203,8 +206,13 @@ func (s *stream) keep(p keptPage) {
 	for ; old < len(s.pages) && (s.size+len(p.encoded) > keptBytes || p.came-s.pages[old].came > keptFor); old++ {
 		s.first, s.size = s.pages[old].next, s.size-len(s.pages[old].encoded)
 	}
-	clear(s.pages[:old])
-	if s.pages = s.pages[old:]; p.encoded != nil {
+	if len(s.pages)-old <= old { // as on a quiet route, whose list then needs no new room
+		s.pages = slices.Delete(s.pages, 0, old)
+	} else {
+		clear(s.pages[:old])
+		s.pages = s.pages[old:]
+	}
+	if p.encoded != nil {
 		s.pages, s.size = append(s.pages, p), s.size+len(p.encoded)
 	}
 }

@@ -2,6 +2,7 @@ package mail
 
 import (
 	"strings"
+	"unsafe"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 )
@@ -69,6 +70,13 @@ func (k *KeptPlace) Advance(p Place) {
 	k.nameless = p
 }
 
+// View returns the place, whose names hold only until the next Advance.
+func (k *KeptPlace) View() Place {
+	p, names := k.nameless, unsafe.String(unsafe.SliceData(k.names), len(k.names))
+	p.Scope, p.ID = names[:k.scope], names[k.scope:]
+	return p
+}
+
 // Take returns the place, and leaves none.
 func (k *KeptPlace) Take() Place {
 	p := k.nameless
@@ -76,8 +84,6 @@ func (k *KeptPlace) Take() Place {
 	*k = KeptPlace{}
 	return p
 }
-
-func decodePlace(r *codec.Reader) Place { return viewPlace(r).Clone() }
 
 // viewPlace returns a place that points into r's bytes.
 func viewPlace(r *codec.Reader) Place {

@@ -8,10 +8,15 @@ var groupClientGuards = []guard{
 			for k := d.owed.first; k != nil; k = k.next {
 				if first := k.done; k.Verb == mail.Read && k.Scope == query.Scope && bytes.Equal(k.Body, query.Body) {
 					k.done = func(o state.Outcome, err error) { first(o, err); done(o, err) }
-					return nil
+					return ticket{}
 				}
 			}`},
 		story: "read repeated while its answer travels",
+	},
+	{
+		name:    "caller-gives-up-only-its-own-read",
+		test:    test{"internal/groupclient", "TestACallerWhoLeavesLateEndsNobodyElsesCall"},
+		symptom: "another caller's call has ended",
 	},
 	{
 		name:    "frames-memory-is-kept-until-its-last-call-ends",
