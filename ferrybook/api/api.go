@@ -49,7 +49,14 @@ func endpoint(op ledger.Op, needs auth.Right, method, path string, parameters ..
 			if err != nil {
 				return state.Command{}, nil, err
 			}
-			return state.Command{Scope: scope, Body: c.Encode()}, renderer(&c), nil
+			body := readSeats
+			if op != ledger.ReadSeats {
+				body = c.Encode()
+			}
+			return state.Command{Scope: scope, Body: body}, renderAnswer, nil
 		},
 	}
 }
+
+// readSeats is the commonest call's body, which has no arguments.
+var readSeats = ledger.Command{Op: ledger.ReadSeats}.Encode()

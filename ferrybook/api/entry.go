@@ -11,8 +11,10 @@ import (
 
 // renderEntry appends one write to the log's list.
 func renderEntry(r *gateway.Reply, d *state.Decision) error {
-	c, unreadable := ledger.DecodeCommand(d.Body)
-	a, err := ledger.DecodeAnswer(c, d.Index, d.At, d.Answer)
+	v := viewers.Get().(*ledger.Viewer)
+	defer viewers.Put(v)
+	c, unreadable := v.Command(d.Body)
+	a, err := v.Answer(&c, d.Index, d.At, d.Answer)
 	if err != nil {
 		return err
 	}

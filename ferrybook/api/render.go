@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"sync"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/gateway"
@@ -49,30 +50,24 @@ func statusOf(op ledger.Op, code ledger.Code) int {
 	return http.StatusOK
 }
 
-// renderer keeps only what an answer leaves to its command, since every call that waits has one on the heap.
-func renderer(c *ledger.Command) gateway.Renderer {
-	op, isNew, booking := c.Op, c.Version() > 1, c.Booking
-	if op != ledger.Hold {
-		return func(r *gateway.Reply, o state.Outcome) error {
-			return renderAnswer(r, &ledger.Command{Op: op, Booking: booking}, isNew, o)
-		}
-	}
-	seats, count, take, customer, details, ttl := c.Seats, c.Count, c.Take, c.Customer, c.Details, c.TTL
-	return func(r *gateway.Reply, o state.Outcome) error {
-		return renderAnswer(r, &ledger.Command{Op: op, Seats: seats, Count: count, Take: take, Customer: customer, Details: details, TTL: ttl}, isNew, o)
-	}
-}
+var viewers = sync.Pool{New: func() any { return new(ledger.Viewer) }}
 
 // renderAnswer answers with what the ledger said to a command, which may be one that its older versions do not know.
-func renderAnswer(r *gateway.Reply, c *ledger.Command, isNew bool, o state.Outcome) error {
+func renderAnswer(r *gateway.Reply, asked state.Command, o state.Outcome) error {
 	if o.Status == state.Retired {
 		return errRetired
 	}
-	a, err := ledger.DecodeAnswer(*c, o.Index, o.At, o.Answer)
+	v := viewers.Get().(*ledger.Viewer)
+	defer viewers.Put(v)
+	c, err := v.Command(asked.Body)
 	if err != nil {
 		return err
 	}
-	if a.Code == ledger.Invalid && isNew {
+	a, err := v.Answer(&c, o.Index, o.At, o.Answer)
+	if err != nil {
+		return err
+	}
+	if a.Code == ledger.Invalid && c.Version() > 1 {
 		return errNotRaised
 	}
 	r.Begin(statusOf(c.Op, a.Code))

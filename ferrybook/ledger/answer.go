@@ -121,15 +121,20 @@ func (c Code) showsBooking(op Op) bool {
 // DecodeAnswer undoes Answer.Encode, given the command that was answered and
 // the index and logged time of its outcome. The answer may share data's bytes.
 // The history leaves quotations out, so a booking from there has no customer or details.
-func DecodeAnswer(c Command, index uint64, at int64, data []byte) (a Answer, _ error) {
-	r := codec.NewReader(data)
+func DecodeAnswer(c Command, index uint64, at int64, data []byte) (Answer, error) {
+	return (*Viewer)(nil).Answer(&c, index, at, data)
+}
+
+// Answer is DecodeAnswer.
+func (v *Viewer) Answer(c *Command, index uint64, at int64, data []byte) (a Answer, _ error) {
+	r := v.reader(data)
 	switch a.Code = Code(r.Byte()); {
 	case int(a.Code) >= len(codeNames):
 		r.Fail()
 	case a.Code == OK:
-		a.read(&r, &c, index, at)
+		a.read(&r, v, c, index, at)
 	case a.Code.showsBooking(c.Op):
-		a.Booking = Booking{Name: c.Booking, State: checkState(&r, r.Byte()), Seats: readSeats(&r)}
+		a.Booking = Booking{Name: c.Booking, State: checkState(&r, r.Byte()), Seats: readSeats(&r, v)}
 	}
 	if err := finish(&r); err != nil {
 		return Answer{}, err
@@ -137,21 +142,19 @@ func DecodeAnswer(c Command, index uint64, at int64, data []byte) (a Answer, _ e
 	return a, nil
 }
 
-func (a *Answer) read(r *codec.Reader, c *Command, index uint64, at int64) {
+func (a *Answer) read(r *codec.Reader, v *Viewer, c *Command, index uint64, at int64) {
 	switch c.Op {
 	case Open:
 		a.Timetable = c.Opened()
 	case Hold:
 		seats := c.Seats
 		if c.Count > 0 {
-			seats = readSeats(r)
+			seats = readSeats(r, v)
 		}
-		if a.Booking = newBooking(c, seats, index, at); r.Len() > 0 {
-			a.Booking.Name += markSeparator + r.String()
-		}
+		a.Booking = newBooking(c, seats, v.bookingName(index, r), at)
 	case Sell, Release, Refund, Extend, Amend, ReadBooking:
-		if a.Booking.read(r, c.Booking); r.Len() > 0 {
-			a.Booking.readHold(r)
+		if a.Booking.read(r, v, c.Booking); r.Len() > 0 {
+			a.Booking.readHold(r, v)
 		}
 	case Alter, Cancel:
 		a.Timetable = readTimetable(r)

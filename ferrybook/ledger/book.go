@@ -27,7 +27,7 @@ func hold(tx mayfly.Tx, c *Command, answer *Booking) Code {
 	if code := s.admits(&none.Booking, wanted, c.Take); code != OK {
 		return code
 	}
-	b := row{Booking: newBooking(c, wanted, tx.Index(), tx.Now())}
+	b := row{Booking: newBooking(c, wanted, BookingName(tx.Index()), tx.Now())}
 	if !s.hasRoom(&none, &b) {
 		return TooManyHolds
 	}

@@ -47,9 +47,9 @@ type Booking struct {
 	Ends int64
 }
 
-func newBooking(hold *Command, seats []int, index uint64, at int64) Booking {
+func newBooking(hold *Command, seats []int, name string, at int64) Booking {
 	return Booking{
-		Name: BookingName(index), State: Held, Seats: seats, Take: hold.Take, ExpiresAt: at + hold.TTL,
+		Name: name, State: Held, Seats: seats, Take: hold.Take, ExpiresAt: at + hold.TTL,
 		Customer: hold.Customer, Details: hold.Details,
 	}
 }
@@ -69,9 +69,10 @@ func (b Booking) AfterCancel() Booking {
 }
 
 // BookingName returns the name of the booking made by the hold at an index, without its mark.
-func BookingName(index uint64) string {
-	var name [21]byte
-	return string(strconv.AppendUint(append(name[:0], firstName...), index, 10))
+func BookingName(index uint64) string { return string(appendBookingName(make([]byte, 0, 21), index)) }
+
+func appendBookingName(b []byte, index uint64) []byte {
+	return strconv.AppendUint(append(b, firstName...), index, 10)
 }
 
 const (
@@ -128,10 +129,10 @@ func flag(set bool, bit byte) byte {
 
 func (b *Booking) size() int { return 10 + 2*len(b.Seats) }
 
-func (b *Booking) read(r *codec.Reader, name string) {
+func (b *Booking) read(r *codec.Reader, v *Viewer, name string) {
 	head := r.Byte()
 	b.Name, b.State = name, checkState(r, head&^(amendedOrTakes|hasOwnDetails|wasCancelled))
-	b.Seats, b.ExpiresAt, b.Cancelled = readSeats(r), r.Int(), head&wasCancelled != 0
+	b.Seats, b.ExpiresAt, b.Cancelled = readSeats(r, v), r.Int(), head&wasCancelled != 0
 	if head&amendedOrTakes != 0 {
 		b.Take, b.Revision = readAmounts(r), int64(r.Uint())
 	}
@@ -149,8 +150,8 @@ func checkState(r *codec.Reader, stored byte) State {
 }
 
 // readHold fills in the rest from the hold's command.
-func (b *Booking) readHold(r *codec.Reader) {
-	hold := readCommand(r)
+func (b *Booking) readHold(r *codec.Reader, v *Viewer) {
+	hold := readCommand(r, v)
 	if b.Customer = hold.Customer; !b.OwnDetails {
 		b.Details = hold.Details
 	}
@@ -159,7 +160,7 @@ func (b *Booking) readHold(r *codec.Reader) {
 // complete is readHold for a query that answers with more bookings than it can quote.
 func (b *Booking) complete(tx mayfly.Tx) (ok bool) {
 	r := codec.NewReader(tx.Kept(HoldIndex(b.Name)))
-	b.readHold(&r)
+	b.readHold(&r, nil)
 	return finish(&r) == nil
 }
 
@@ -174,7 +175,7 @@ func (b *Booking) writeWhole(w *codec.Writer) {
 }
 
 func readWholeBooking(r *codec.Reader) (b Booking) {
-	b.read(r, r.String())
+	b.read(r, nil, r.String())
 	if b.Ends, b.Customer = r.Int(), r.String(); !b.OwnDetails {
 		b.Details = r.String()
 	}
@@ -202,7 +203,7 @@ func (b *row) put(tx mayfly.Tx) {
 
 func (b *row) decode(name string, value []byte) Code {
 	r := codec.NewReader(value)
-	if b.read(&r, name); b.leasedByRow() {
+	if b.read(&r, nil, name); b.leasedByRow() {
 		b.since, b.due = r.Int(), r.Int()
 	}
 	if finish(&r) != nil || len(b.Seats) == 0 && len(b.Take) == 0 {

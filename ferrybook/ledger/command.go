@@ -321,17 +321,10 @@ func (c Command) Encode() []byte {
 }
 
 // DecodeCommand undoes Command.Encode. It returns only valid commands.
-func DecodeCommand(data []byte) (Command, error) {
-	r := codec.NewReader(data)
-	c := readCommand(&r)
-	if err := finish(&r); err != nil {
-		return Command{}, err
-	}
-	return c, c.Validate()
-}
+func DecodeCommand(data []byte) (Command, error) { return (*Viewer)(nil).Command(data) }
 
 // readCommand reads to the end of r.
-func readCommand(r *codec.Reader) Command {
+func readCommand(r *codec.Reader, v *Viewer) Command {
 	c := Command{Op: Op(r.Byte())}
 	switch c.Op {
 	case Open:
@@ -344,7 +337,7 @@ func readCommand(r *codec.Reader) Command {
 			}
 		}
 	case Hold:
-		c.Seats, c.Count, c.TTL = readSeats(r), int(r.Uint()), int64(r.Uint())
+		c.Seats, c.Count, c.TTL = readSeats(r, v), int(r.Uint()), int64(r.Uint())
 		if c.Customer, c.Details = r.String(), r.String(); r.Len() > 0 {
 			if c.Take = readAmounts(r); c.Take == nil { // likewise
 				r.Fail()
@@ -359,7 +352,7 @@ func readCommand(r *codec.Reader) Command {
 		c.Details, c.DepartsAt, c.Selling = r.String(), r.Int(), r.Bool()
 	case Amend:
 		c.Booking, c.Given = r.String(), Members(r.Byte())
-		c.Seats, c.Take, c.Details, c.Revision = readSeats(r), readAmounts(r), r.String(), r.Int()
+		c.Seats, c.Take, c.Details, c.Revision = readSeats(r, v), readAmounts(r), r.String(), r.Int()
 	case ListSailings:
 		c.From, c.Count = r.String(), int(r.Uint())
 	case ListBookings:
@@ -391,7 +384,7 @@ func writeSeats(w *codec.Writer, seats []int) {
 	}
 }
 
-func readSeats(r *codec.Reader) []int {
+func readSeats(r *codec.Reader, v *Viewer) []int {
 	n := r.Count()
 	if n > MaxHeld {
 		r.Fail()
@@ -399,7 +392,7 @@ func readSeats(r *codec.Reader) []int {
 	if n == 0 || n > MaxHeld {
 		return nil
 	}
-	seats := make([]int, n)
+	seats := v.makeSeats(n)
 	for i := range seats {
 		seats[i] = int(r.Uint())
 	}

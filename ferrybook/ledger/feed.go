@@ -94,7 +94,7 @@ func DecodeTimetable(value []byte) (Timetable, error) {
 // DecodeBooking reads a booking's item.
 func DecodeBooking(key string, value []byte) (b Booking, _ error) {
 	r := codec.NewReader(value)
-	b.read(&r, key)
-	b.readHold(&r)
+	b.read(&r, nil, key)
+	b.readHold(&r, nil)
 	return b, finish(&r)
 }

@@ -108,7 +108,7 @@ func (s sailing) sweep(tx mayfly.Tx) (ok bool) {
 
 // free gives back what the rest of a lease row lists.
 func (s *sailing) free(r *codec.Reader) (ok bool) {
-	for _, seat := range readSeats(r) {
+	for _, seat := range readSeats(r, nil) {
 		if !s.exists(seat) {
 			return false
 		}

@@ -72,7 +72,7 @@ func TestAViewsEventsKeepTheirDistanceAfterASlowRead(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, _ state.Outcome) error {
+		w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, _ state.Command, _ state.Outcome) error {
 			out.Bytes(200, "text/plain", fmt.Append(nil, reads))
 			return nil
 		}})

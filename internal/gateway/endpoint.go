@@ -39,7 +39,7 @@ type Endpoint struct {
 	// Watched lets a read be watched, as server-sent events. Only writes to its scope, and time, may change its answer.
 	Watched bool
 
-	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision.
+	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision, and must keep no part of it.
 	Entry func(*Reply, *state.Decision) error
 
 	// Change makes the endpoint a feed of all the groups that run its Machine, or else the path's {machine}.
@@ -64,9 +64,9 @@ type Endpoint struct {
 	handlers *share
 }
 
-// A Renderer answers with an outcome that is Decided, Retired or OverLimit, and if its endpoint names no machine with any but Reused.
+// A Renderer answers the command that Parse made with an outcome that is Decided, Retired or OverLimit, and if its endpoint names no machine with any but Reused.
 // It may run on the group client's loop, so it must not wait. It returns a [*Problem] to refuse, and any other error if it cannot read the outcome.
-type Renderer func(*Reply, state.Outcome) error
+type Renderer func(*Reply, state.Command, state.Outcome) error
 
 // readyz is every gateway's own endpoint.
 var readyz = Endpoint{Name: "ready", Method: "GET", Path: "/readyz"}

@@ -41,7 +41,7 @@ func TestEachApplicationReachesOnlyItsOwnMachinesGroups(t *testing.T) {
 	say := Endpoint{
 		Name: "say", Method: "POST", Path: "/v1/routes/{route}/echoes/{scope}", Machine: "echo",
 		Parse: func(r *Request) (state.Command, Renderer, error) {
-			return state.Command{Scope: r.PathValue("scope"), Body: bytes.Clone(r.Body)}, func(r *Reply, o state.Outcome) error {
+			return state.Command{Scope: r.PathValue("scope"), Body: bytes.Clone(r.Body)}, func(r *Reply, _ state.Command, o state.Outcome) error {
 				r.Begin(200)
 				r.Text("said", string(o.Answer))
 				r.End()

@@ -320,7 +320,7 @@ func (g *Gateway) render(c *call, o state.Outcome, out *Reply) (err error) {
 		if c.tagged() {
 			err = g.renderRead(c, o, out)
 		} else {
-			err = c.render(out, o)
+			err = c.render(out, c.command, o)
 		}
 		if _, refused := err.(*Problem); err != nil && !refused {
 			return broken(c.to, err)

@@ -17,7 +17,7 @@ func (c *call) tagged() bool { return c.endpoint.Method == http.MethodGet }
 // renderRead renders a read's outcome with its ETag. Callers who have shared a read share this work too.
 func (g *Gateway) renderRead(c *call, o state.Outcome, out *Reply) error {
 	if len(o.Answer) == 0 {
-		return out.renderTagged(c.render, o)
+		return out.renderTagged(c, o)
 	}
 	m := &g.savedTails[uint64(c.to.ID)%uint64(len(g.savedTails))]
 	m.Lock()
@@ -28,7 +28,7 @@ func (g *Gateway) renderRead(c *call, o state.Outcome, out *Reply) error {
 		return nil
 	}
 	m.answer, m.index, m.endpoint, m.reply.status = &o.Answer[0], o.Index, c.endpoint, 0
-	err := out.renderTagged(c.render, o)
+	err := out.renderTagged(c, o)
 	if again && err == nil { // and no sooner, since most reads have one caller
 		m.reply.copy(out)
 	}
@@ -46,8 +46,8 @@ type savedTail struct {
 
 // renderTagged gives a good answer an ETag. That is a hash of all but its index and time, which
 // every write on the route moves. So it is weak, and stays the same for as long as what was read does.
-func (r *Reply) renderTagged(render Renderer, o state.Outcome) error {
-	if err := render(r, o); err != nil || r.status != http.StatusOK {
+func (r *Reply) renderTagged(c *call, o state.Outcome) error {
+	if err := c.render(r, c.command, o); err != nil || r.status != http.StatusOK {
 		return err
 	}
 	sum := sha256.Sum256(r.json[r.placed:])

@@ -332,7 +332,7 @@ func (r *Route) look(ctx context.Context, v *view, recheck bool) (s sight, lasts
 	body := new(Reply)
 	if s.err == nil {
 		r.views.index.Store(o.Index)
-		s.err = r.gateway.render(&call{Request: Request{endpoint: v.endpoint}, to: r.route, render: v.render}, o, body)
+		s.err = r.gateway.render(&call{Request: Request{endpoint: v.endpoint}, to: r.route, command: v.query, render: v.render}, o, body)
 	}
 	if s.err == nil && body.status != http.StatusOK {
 		s.err = &Problem{Status: body.status, Code: "refused", rendered: body}

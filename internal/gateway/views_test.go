@@ -71,7 +71,7 @@ func TestAReadThatTheClientHasGets304(t *testing.T) {
 
 func TestASharedReadIsRenderedAtMostTwice(t *testing.T) {
 	g, rendered := New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{}), 0
-	c := call{Request: Request{endpoint: g.endpoints[0]}, to: &route{}, render: func(out *Reply, o state.Outcome) error {
+	c := call{Request: Request{endpoint: g.endpoints[0]}, to: &route{}, render: func(out *Reply, _ state.Command, o state.Outcome) error {
 		rendered++
 		out.Bytes(200, "text/plain", o.Answer)
 		return nil
@@ -192,7 +192,7 @@ func TestAWatcherSeesAnExpiryOnTimeAfterASlowRead(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, o state.Outcome) error {
+		w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, _ state.Command, o state.Outcome) error {
 			out.Bytes(200, "text/plain", fmt.Append(nil, "held: ", o.Lasts > 0))
 			return nil
 		}})
@@ -261,7 +261,7 @@ func TestAViewKeepsUpWithoutTheLogWhileThatIsBusy(t *testing.T) {
 			t.Fatal(err)
 		}
 		var shown, reads atomic.Uint64
-		w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, o state.Outcome) error {
+		w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, _ state.Command, o state.Outcome) error {
 			shown.Store(o.Index)
 			reads.Add(1)
 			out.Bytes(200, "text/plain", fmt.Append(nil, o.Index))
@@ -300,7 +300,7 @@ func TestAWatcherThatJoinsDuringASlowReadIsAnsweredInTime(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c := &call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, _ state.Outcome) error {
+		c := &call{Request: Request{endpoint: g.endpoints[0]}, render: func(out *Reply, _ state.Command, _ state.Outcome) error {
 			out.Bytes(200, "text/plain", []byte("a map"))
 			return nil
 		}}
@@ -339,7 +339,7 @@ func TestAWatchersTimeIncludesTheLookupOfItsRoute(t *testing.T) {
 		g.backend.Catalog = &slowCatalog{Catalog: g.backend.Catalog}
 		watched := *g.endpoints[0]
 		watched.Watched = true
-		c := &call{Request: Request{endpoint: &watched}, render: func(*Reply, state.Outcome) error { return errTimeout }}
+		c := &call{Request: Request{endpoint: &watched}, render: func(*Reply, state.Command, state.Outcome) error { return errTimeout }}
 		c.route = "r"
 		began := time.Now()
 		if err := g.watch(t.Context(), c, new(response)); time.Since(began) > patience || problemOf(err) != errTimeout {
@@ -362,7 +362,7 @@ func TestAViewIsNotReadOnceItsWatchersHaveLeft(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(*Reply, state.Outcome) error { return errTimeout }})
+			w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, render: func(*Reply, state.Command, state.Outcome) error { return errTimeout }})
 			time.Sleep(time.Second)
 			w.leave()
 			time.Sleep(time.Minute)

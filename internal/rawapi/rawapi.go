@@ -63,7 +63,7 @@ var (
 	errExpired = &gateway.Problem{Status: http.StatusGone, Code: "key_expired", Detail: "the Idempotency-Key has expired; the history says whether an earlier try took effect, and no later one will"}
 )
 
-func render(out *gateway.Reply, o state.Outcome) error {
+func render(out *gateway.Reply, _ state.Command, o state.Outcome) error {
 	switch o.Status {
 	case state.Decided:
 		out.Bytes(http.StatusOK, "application/octet-stream", o.Answer)

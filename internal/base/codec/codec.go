@@ -42,10 +42,14 @@ func (w *Writer) Bool(v bool) {
 type Reader struct {
 	rest   []byte
 	failed bool
+	views  bool
 }
 
 // NewReader returns a reader of b.
 func NewReader(b []byte) Reader { return Reader{rest: b} }
+
+// NewViewer returns a reader of b whose String is View.
+func NewViewer(b []byte) Reader { return Reader{rest: b, views: true} }
 
 // Fail marks the input as damaged.
 func (r *Reader) Fail() { r.rest, r.failed = nil, true }
@@ -104,9 +108,15 @@ func (r *Reader) Fixed() uint64 {
 	return 0
 }
 
-func (r *Reader) Bool() bool     { return r.Byte() != 0 }
-func (r *Reader) Bytes() []byte  { return r.take(r.Uint()) }
-func (r *Reader) String() string { return string(r.Bytes()) }
+func (r *Reader) Bool() bool    { return r.Byte() != 0 }
+func (r *Reader) Bytes() []byte { return r.take(r.Uint()) }
+
+func (r *Reader) String() string {
+	if r.views {
+		return r.View()
+	}
+	return string(r.Bytes())
+}
 
 // View is String without a copy. The input must never change, and stays alive for as long as the result.
 func (r *Reader) View() string {
