@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -176,7 +177,7 @@ func (l *logWatcher) next(ctx context.Context, wait time.Duration) ([]byte, erro
 	if state.IsEmptyPage(o.Answer) {
 		return nil, nil
 	}
-	return l.events(o)
+	return l.events(o, new(Reply))
 }
 
 // take sends a short page from the group client's loop, if the client has room for it. To wake the watcher's
@@ -186,23 +187,27 @@ func (l *logWatcher) take(o state.Outcome) (sent bool) {
 	if len(o.Answer) > shortPage {
 		return false
 	}
-	if events, err := l.events(o); err != nil || !l.to.to.tryWrite(events) {
+	out := spareReplies.Get().(*Reply)
+	defer out.release()
+	if events, err := l.events(o, out); err != nil || !l.to.to.tryWrite(events) {
 		return false
 	}
 	l.from = state.NextOfPage(o.Answer)
 	return true
 }
 
-func (l *logWatcher) events(o state.Outcome) ([]byte, error) {
+// events returns a page as events: in out, unless the route's other watchers may want them.
+func (l *logWatcher) events(o state.Outcome, out *Reply) ([]byte, error) {
 	if l.watchers.inside.Load() == 1 || len(o.Answer) > sharedPage {
-		return l.render(o)
+		return l.render(o, out)
 	}
 	last := &l.rendered
 	last.Lock()
 	defer last.Unlock()
 	if last.page != &o.Answer[0] || last.endpoint != l.endpoint {
 		last.page, last.endpoint = &o.Answer[0], l.endpoint
-		last.events, last.err = l.render(o)
+		//guard:shared-events-have-their-own-bytes new(Reply) => out
+		last.events, last.err = l.render(o, new(Reply))
 	}
 	return last.events, last.err
 }
@@ -219,14 +224,19 @@ type renderedPage struct {
 	err      error
 }
 
-func (l *logWatcher) render(o state.Outcome) ([]byte, error) {
-	page, err := pageOf(l.route, o, nil)
-	out := Reply{status: http.StatusOK, json: make([]byte, 0, renderedSize(o, page))}
+func (l *logWatcher) render(o state.Outcome, out *Reply) ([]byte, error) {
+	page := &out.page
+	if err := page.View(o.Answer); err != nil {
+		return nil, broken(l.route, err)
+	}
+	defer clear(page.Decisions) // or they would keep its bytes alive
+	out.Begin(http.StatusOK)
+	out.json = slices.Grow(out.json[:0], renderedSize(o, *page))
 	for i := range page.Decisions {
 		d := &page.Decisions[i]
-		if err := out.appendEvent(d.Index, func() error { return l.endpoint.Entry(&out, d) }); err != nil {
+		if err := out.appendEvent(d.Index, func() error { return l.endpoint.Entry(out, d) }); err != nil {
 			return nil, broken(l.route, err)
 		}
 	}
-	return out.json, err
+	return out.json, nil
 }

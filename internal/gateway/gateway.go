@@ -114,9 +114,9 @@ type Gateway struct {
 // A route is a group, and what this gateway has outstanding with it.
 type route struct {
 	// Every call touches these, so they share cache lines.
-	edition atomic.Uint64             // of the catalog, when that last listed it
-	unused  atomic.Bool               // see forgetIdle
-	owing   atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
+	edition atomic.Uint64 // of the catalog, when that last listed it
+	unused  atomic.Bool   // see forgetIdle
+	owing   atomic.Int64  // since when it has answered no call, as Gateway.age has it; 0 if it has
 	calls   share
 	usage   usage
 	group.Group
@@ -255,17 +255,20 @@ func (g *Gateway) enter(c *call) error {
 		g.calls.leave(&c.to.calls)
 		return errOverloaded
 	}
-	if c.to.owing.Load() == nil {
-		c.to.owing.Store(new(c.start))
+	if c.to.owing.Load() == 0 {
+		c.to.owing.Store(int64(g.age(c)))
 	}
 	return nil
 }
 
+// age returns how old the gateway was when a call began. It is never 0.
+func (g *Gateway) age(c *call) time.Duration { return c.start.Sub(g.began) | 1 }
+
 // crowds reports whether c is for a route that has gone silent, while half of the room is taken. Hundreds
 // of those would otherwise leave none for the rest. Each may still have one call, to find out when it is back.
 func (g *Gateway) crowds(c *call) bool {
-	since := c.to.owing.Load()
-	return since != nil && c.start.Sub(*since) > silence && c.to.calls.inside.Load() > 0 && g.calls.inside.Load() > g.calls.limit/2
+	since := time.Duration(c.to.owing.Load())
+	return since != 0 && g.age(c)-since > silence && c.to.calls.inside.Load() > 0 && g.calls.inside.Load() > g.calls.limit/2
 }
 
 // leave ends a call that has entered. err is the group client's.
@@ -275,7 +278,7 @@ func (g *Gateway) leave(c *call, err error) {
 		g.large.leave(&c.to.large)
 	}
 	if err == nil || err == groupclient.ErrAsleep {
-		c.to.owing.Store(nil)
+		c.to.owing.Store(0)
 	}
 }
 

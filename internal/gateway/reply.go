@@ -6,10 +6,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ferrybook/mayfly/internal/base/h2"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // A Reply is an answer being written. Its JSON is appended member by member to
@@ -22,7 +24,9 @@ type Reply struct {
 	tag    string // its ETag, if any
 	placed int    // where json goes on after the index and time
 	json   []byte
-	wire   []byte // all of it, as plain HTTP/1.1
+	wire   []byte     // all of it, as plain HTTP/1.1
+	values []byte     // of extra and tag
+	page   state.Page // that is being rendered as events
 
 	receipt receipt
 }
@@ -92,12 +96,24 @@ func (r *Reply) writeTo(w http.ResponseWriter) {
 // Begin starts the answer afresh.
 func (r *Reply) Begin(status int) {
 	r.status, r.allow, r.kind, r.extra, r.json = status, "", "", r.extra[:0], append(r.json[:0], '{')
-	r.tag, r.placed = "", 0
+	r.tag, r.placed, r.values = "", 0, r.values[:0]
 }
 
 func (r *Reply) copy(from *Reply) {
 	r.Bytes(from.status, from.kind, from.json)
-	r.tag, r.extra = from.tag, append(r.extra, from.extra...)
+	r.tag = r.keep(from.tag)
+	for _, f := range from.extra {
+		//guard:copied-answer-has-its-own-headers skip
+		f.Value = r.keep(f.Value)
+		r.extra = append(r.extra, f)
+	}
+}
+
+// keep returns a copy of a header's value, which holds until the answer is begun afresh.
+func (r *Reply) keep(value string) string {
+	r.values = append(r.values, value...)
+	kept := r.values[len(r.values)-len(value):]
+	return unsafe.String(unsafe.SliceData(kept), len(kept))
 }
 
 // Bytes makes the answer a body of any media type, in place of Begin and End.
@@ -108,7 +124,7 @@ func (r *Reply) Bytes(status int, mediaType string, body []byte) {
 
 // Header adds a header, after Begin or Bytes. The name is in lower case, and the value seldom repeats.
 func (r *Reply) Header(name, value string) {
-	r.extra = append(r.extra, h2.Field{Name: name, Value: value, Sensitive: true})
+	r.extra = append(r.extra, h2.Field{Name: name, Value: r.keep(value), Sensitive: true})
 }
 
 // End ends the answer.

@@ -52,7 +52,7 @@ func (r *Reply) renderTagged(c *call, o state.Outcome) error {
 	}
 	sum := sha256.Sum256(r.json[r.placed:])
 	tag := base64.RawURLEncoding.AppendEncode(append(make([]byte, 0, 32), `W/"`...), sum[:15])
-	r.tag = string(append(tag, '"'))
+	r.tag = r.keep(string(append(tag, '"')))
 	r.Header("etag", r.tag)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -342,6 +343,6 @@ func (r *Route) look(ctx context.Context, v *view, recheck bool) (s sight, lasts
 	}
 	var out Reply
 	out.appendEvent(o.Index, func() error { out.json = append(out.json, bytes.TrimSpace(body.json)...); return nil })
-	s.tag, s.events = body.tag, out.json
+	s.tag, s.events = strings.Clone(body.tag), out.json
 	return s, o.Lasts
 }

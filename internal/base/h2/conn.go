@@ -97,10 +97,9 @@ type conn struct {
 
 	mu      sync.Mutex
 	streams map[uint32]*Stream // that are open or half closed
-	spare   []*Stream
-	last    uint32 // the highest stream so far
-	err     error  // why the connection is ending
-	greeted bool   // the peer's first settings have come
+	last    uint32             // the highest stream so far
+	err     error              // why the connection is ending
+	greeted bool               // the peer's first settings have come
 	ticks   int
 	clock   *time.Timer
 
@@ -219,12 +218,7 @@ func (c *conn) fail(err error) {
 }
 
 func (c *conn) add(id uint32) *Stream {
-	var s *Stream
-	if n := len(c.spare) - 1; n >= 0 {
-		s, c.spare = c.spare[n], c.spare[:n]
-	} else {
-		s = new(Stream)
-	}
+	s := spareStreams.Get().(*Stream)
 	s.id, s.since, s.window, s.length = id, c.ticks, c.streamWindow, -1
 	c.streams[id], c.last = s, max(c.last, id)
 	return s
@@ -239,16 +233,15 @@ func (c *conn) remove(s *Stream) {
 	c.charge(s, 0)
 }
 
-// recycle keeps a closed stream for its buffers. Spares outnumber open streams
-// by only a few, so an idle connection keeps next to nothing.
+// spareStreams are shared, so that idle connections have none.
+var spareStreams = sync.Pool{New: func() any { return new(Stream) }}
+
+// recycle keeps a closed stream for its buffers.
 func (c *conn) recycle(s *Stream) {
-	if n := len(c.streams) + 2; len(c.spare) >= n {
-		clear(c.spare[n:])
-		c.spare = c.spare[:n]
-	} else if cap(s.Body) <= keptBuffer && cap(s.Header) <= 16 {
+	if cap(s.Body) <= keptBuffer && cap(s.Header) <= 16 {
 		clear(s.Header)
 		*s = Stream{Header: s.Header[:0], Body: s.Body[:0]}
-		c.spare = append(c.spare, s)
+		spareStreams.Put(s)
 	}
 }
 

@@ -65,8 +65,7 @@ func (c *conn) write() {
 		var err error
 		if len(batch) > 0 {
 			err = c.writeInParts(batch)
-			batch = batch[:0]
-			buffers.Put(&batch)
+			buffers.Put(new(batch[:0]))
 		}
 		c.mu.Lock()
 		if c.writing = 0; err != nil {
@@ -120,15 +119,21 @@ func (c *conn) field(name, value string) { c.encoder.WriteField(Field{Name: name
 // fields adds several. A short one that is Sensitive goes as it is. The encoder would search both of its
 // tables and compress it, which takes a tenth of a small exchange's time at the two ends, to save a few bytes.
 func (c *conn) fields(header ...Field) {
-	const neverIndexed, short = 0x10, 127 // RFC 7541, 6.2.3; such a length takes one byte
+	const short = 127 // such a length takes one byte
 	for _, f := range header {
 		if !f.Sensitive || len(f.Name) >= short || len(f.Value) >= short || len(c.encoded) == 0 { // the encoder may have a table's size to say first
 			c.encoder.WriteField(f)
-			continue
+		} else {
+			c.literal(f.Name, f.Value)
 		}
-		c.encoded = append(append(c.encoded, neverIndexed, byte(len(f.Name))), f.Name...)
-		c.encoded = append(append(c.encoded, byte(len(f.Value))), f.Value...)
 	}
+}
+
+// literal adds a short header, which is not the first, as it is.
+func (c *conn) literal(name, value string) {
+	const neverIndexed = 0x10 // RFC 7541, 6.2.3
+	c.encoded = append(append(c.encoded, neverIndexed, byte(len(name))), name...)
+	c.encoded = append(append(c.encoded, byte(len(value))), value...)
 }
 
 func (c *conn) sendHeaders(s *Stream, endsStream bool) {

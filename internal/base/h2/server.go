@@ -159,7 +159,7 @@ func (c *serverConn) respond(s *Stream, status int, header []Field, body []byte)
 	}
 	c.status(status)
 	if status != http.StatusNoContent && status != http.StatusNotModified {
-		c.fields(Field{Name: "content-length", Value: strconv.Itoa(len(body)), Sensitive: true})
+		c.literal("content-length", string(strconv.AppendInt(make([]byte, 0, 20), int64(len(body)), 10)))
 	}
 	if s.Get(":method") == http.MethodHead {
 		body = nil

@@ -260,10 +260,18 @@ func NextOfPage(data []byte) uint64 {
 
 // DecodePage undoes Page.Encode.
 func DecodePage(data []byte) (Page, error) {
-	r := codec.NewReader(data)
-	p := Page{Next: r.Uint()}
+	var p Page
+	err := p.read(codec.NewReader(data))
+	return p, err
+}
+
+// View is DecodePage into p's own list. Its names then point into data too.
+func (p *Page) View(data []byte) error { return p.read(codec.NewViewer(data)) }
+
+func (p *Page) read(r codec.Reader) error {
+	p.Next, p.Decisions = r.Uint(), p.Decisions[:0]
 	for r.Len() > 0 {
 		p.Decisions = append(p.Decisions, Decision{r.Uint(), r.Int(), DecodeCommand(&r), Status(r.Byte()), r.Bytes(), r.Uint()})
 	}
-	return p, r.Err()
+	return r.Err()
 }

@@ -19,6 +19,16 @@ var groupClientGuards = []guard{
 		symptom: "another caller's call has ended",
 	},
 	{
+		name:    "copied-answer-has-its-own-headers",
+		test:    test{"internal/gateway", "TestACopiedAnswerOutlivesItsOriginal"},
+		symptom: "the copy has another's",
+	},
+	{
+		name:    "shared-events-have-their-own-bytes",
+		test:    test{"internal/gateway", "TestSharedEventsOutliveTheAnswerThatMadeThem"},
+		symptom: "the second watcher gets",
+	},
+	{
 		name:    "frames-memory-is-kept-until-its-last-call-ends",
 		test:    test{"internal/node/record", "TestAFramesMemoryIsUsedAgainOnlyAfterItsLastCall"},
 		symptom: "a call under way now has",
