@@ -36,6 +36,7 @@ type Post struct {
 	end         context.CancelFunc
 	tasks       sync.WaitGroup
 	began       time.Time
+	dispatch    func(mailbox.Address, []byte) // send, bound once
 	reached     atomic.Bool
 
 	mu      sync.Mutex // guards the servers, lines and lanes too; never held across a wait
@@ -65,6 +66,7 @@ func Dial(cfg Config) (*Post, error) {
 		return nil, err
 	}
 	p := &Post{cfg: cfg, credentials: credentials, began: time.Now(), lanes: map[mailbox.Lane]*lane{}}
+	p.dispatch = p.send
 	p.lists = []*list{p.newList(cfg.Servers)}
 	p.servers = p.lists[0].servers
 	p.life, p.end = context.WithCancel(context.Background())
@@ -74,7 +76,7 @@ func Dial(cfg Config) (*Post, error) {
 // Send implements [mailbox.Sender].
 func (p *Post) Send(to mailbox.Address, letter []byte) {
 	if len(letter) <= mailbox.MaxLetter && validName(to.Name) {
-		p.cfg.Faults.send(to, letter, p.send)
+		p.cfg.Faults.send(to, letter, p.dispatch)
 	}
 }
 

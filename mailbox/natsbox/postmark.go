@@ -16,9 +16,15 @@ const sumSize = 8
 // postmark returns what travels as a letter's reply subject: a checksum of all that is published, and then the mark.
 // A letter's own seal does not say whom it is for, and the largest leaves no room for another.
 func postmark(subject string, m mark, letter []byte) string {
+	sum := checksum(subject, m, letter)
+	return string(sum[:]) + string(m)
+}
+
+func checksum(subject string, m mark, letter []byte) (text [sumSize]byte) {
 	var sum [sumSize / 2]byte
-	binary.BigEndian.PutUint32(sum[:], codec.Checksum([]byte(subject+" "+string(m)), letter))
-	return hex.EncodeToString(sum[:]) + string(m)
+	binary.BigEndian.PutUint32(sum[:], codec.ChecksumOfWords(letter, subject, " ", string(m)))
+	hex.Encode(text[:], sum[:])
+	return text
 }
 
 // checked returns a handler of a subscription that drops whatever was not published to it just so. The subscription
@@ -31,8 +37,9 @@ func checked(subscribed string, handle nats.MsgHandler) nats.MsgHandler {
 		}
 		marked := m.Reply[sumSize:]
 		ours := m.Subject == subscribed || anyLane && strings.HasPrefix(m.Subject, stem)
+		sum := checksum(m.Subject, mark(marked), m.Data)
 		//guard:letter-reaches-only-its-address true
-		if ours && m.Reply == postmark(m.Subject, mark(marked), m.Data) {
+		if ours && m.Reply[:sumSize] == string(sum[:]) {
 			m.Reply = marked
 			handle(m)
 		}

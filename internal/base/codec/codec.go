@@ -144,6 +144,14 @@ func Checksum(name, b []byte) uint32 {
 	return crc32.Update(crc32.Checksum(name, castagnoli), castagnoli, b)
 }
 
+// ChecksumOfWords is Checksum with a name that is in parts, and allocates nothing.
+func ChecksumOfWords(b []byte, name ...string) (sum uint32) {
+	for _, part := range name {
+		sum = crc32.Update(sum, castagnoli, unsafe.Slice(unsafe.StringData(part), len(part)))
+	}
+	return crc32.Update(sum, castagnoli, b)
+}
+
 // SealSize is how many bytes Seal adds.
 const SealSize = 5
 
