@@ -47,6 +47,10 @@ func watching(t *testing.T, c *apitest.Caller, path string, headers ...string) f
 	if resp.StatusCode != 200 || resp.Header.Get("Content-Type") != sse.MediaType {
 		t.Fatalf("%s: %s, %v", path, resp.Status, resp.Header)
 	}
+	return eventsOf(resp)
+}
+
+func eventsOf(resp *http.Response) func() (id, data string) {
 	stream := bufio.NewScanner(resp.Body)
 	stream.Split(sse.Split)
 	return func() (id, data string) {

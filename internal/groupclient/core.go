@@ -515,6 +515,8 @@ func (c *Core) receive(r *mail.Reply) {
 			c.pushed(*d.stream(k.Feed), r.Outcome)
 		} else {
 			c.finish(k, r.Outcome, nil)
+		}
+		if c.calls[r.Serial] == nil {
 			defer c.recycle(k)
 		}
 		if k.askedRival && r.Term < d.term && d.Has(r.Leader) {

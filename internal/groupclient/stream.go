@@ -231,6 +231,7 @@ func (c *Core) renewStream(s *stream) {
 func (c *Core) endStream(s *stream, err error) {
 	if s.call != nil {
 		c.drop(s.call)
+		s.call = nil
 	}
 	*s.to.stream(s.feed) = nil
 	slices.SortStableFunc(s.waiters, func(a, b *waiter) int { return cmp.Compare(a.from, b.from) })

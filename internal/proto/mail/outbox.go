@@ -15,10 +15,11 @@ const fullLetter = 64 << 10
 type Outbox struct {
 	Letters, Messages uint64 // sent so far
 
-	loop   *loop.Loop
-	sender mailbox.Sender
-	drafts []draft // in order of first use, so that runs replay
-	index  map[mailbox.Address]int
+	loop     *loop.Loop
+	sender   mailbox.Sender
+	drafts   []draft // in order of first use, so that runs replay
+	index    map[mailbox.Address]int
+	turnEnds func() // flush, bound once
 }
 
 type draft struct {
@@ -42,7 +43,9 @@ func (d *draft) add(m Message) {
 
 // NewOutbox returns an outbox that sends at the end of l's turns.
 func NewOutbox(l *loop.Loop, s mailbox.Sender) *Outbox {
-	return &Outbox{loop: l, sender: s, index: map[mailbox.Address]int{}}
+	o := &Outbox{loop: l, sender: s, index: map[mailbox.Address]int{}}
+	o.turnEnds = o.flush
+	return o
 }
 
 // Send adds m to the letter for an address. It does not keep m.
@@ -71,7 +74,7 @@ func (o *Outbox) draftFor(to mailbox.Address) *draft {
 	i, ok := o.index[to]
 	if !ok {
 		if i = len(o.drafts); i == 0 {
-			o.loop.Defer(o.flush)
+			o.loop.Defer(o.turnEnds)
 		}
 		if i < cap(o.drafts) {
 			o.drafts = o.drafts[:i+1] // with the buffer that was there
