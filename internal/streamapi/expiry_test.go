@@ -33,17 +33,20 @@ func TestAnOutageTakesNoStreamFromItsReader(t *testing.T) {
 }
 
 func TestAnOutagePutsOffAnExpiryByNoMoreThanItsLength(t *testing.T) {
-	inRig(t, func(r *rig) {
-		r.want(201, "PUT", "sliding", "", headerTTL, "100")
-		r.want(201, "PUT", "fixed", "", headerExpiresAt, time.Now().Add(100*time.Second).Format(time.RFC3339))
-		time.Sleep(49 * time.Second)
-		r.stall(time.Hour)
-		r.want(404, "HEAD", "fixed", "")
-		time.Sleep(51 * time.Second)
-		r.want(200, "HEAD", "sliding", "")
-		time.Sleep(11300 * time.Millisecond) // its slack, and what was in doubt before the outage
-		r.want(404, "HEAD", "sliding", "")
-	})
+	for version, inDoubt := range map[uint32]time.Duration{2: 0, streams.Version: 1300 * time.Millisecond} {
+		inRig(t, func(r *rig) {
+			r.version = version
+			r.want(201, "PUT", "sliding", "", headerTTL, "100")
+			r.want(201, "PUT", "fixed", "", headerExpiresAt, time.Now().Add(100*time.Second).Format(time.RFC3339))
+			time.Sleep(49 * time.Second)
+			r.stall(time.Hour)
+			r.want(404, "HEAD", "fixed", "")
+			time.Sleep(51 * time.Second)
+			r.want(200, "HEAD", "sliding", "")
+			time.Sleep(10*time.Second + inDoubt) // its slack, and what was in doubt before the outage
+			r.want(404, "HEAD", "sliding", "")
+		})
+	}
 }
 
 // Bug K149. The stream's first check was due after 15 s.

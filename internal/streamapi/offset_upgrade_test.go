@@ -37,6 +37,26 @@ func TestAnOldForkTakesNoOffsetOfAStreamThatVersion1Ended(t *testing.T) {
 	knownissue.Expect(t, "SM7", "200 GREEN2", forkWhereAStreamEnded(t, 2))
 }
 
+// Logs of version 2 are replayed, and its forks stay as it made them.
+func TestAForkOfVersion2TakesOldOffsetsOnlyAtANewPath(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.version = 1
+		blue := r.want(201, "PUT", "a", "BLUE 1").next()
+		if green := r.want(201, "PUT", "b", "GREEN1").next(); green != blue {
+			t.Fatalf("the streams end at %s and %s", blue, green)
+		}
+		r.want(204, "POST", "b", "GREEN2")
+		r.raise(2)
+		r.want(204, "DELETE", "a", "")
+		r.want(201, "PUT", "a", "", headerForkedFrom, Prefix+"b")
+		r.want(201, "PUT", "new", "", headerForkedFrom, Prefix+"b")
+		r.upgrade()
+		r.want(400, "GET", "a?offset="+blue, "")
+		r.holds("a", "-1", "GREEN1GREEN2")
+		r.holds("new", blue, "GREEN2")
+	})
+}
+
 // This is the price of that fix, TG5.
 func TestANewForkOfAnOldStreamIsReadByItsOwnOffsets(t *testing.T) {
 	inRig(t, func(r *rig) {
