@@ -7,7 +7,7 @@
 **Fix.** The first entry that 0.4.0 adds to a log has `Inherits` set. The timeline then keeps the logged time and the last pending deadline. Up to that deadline, one with no note counts as a lease that began at that time.
 Old entries have no such mark, so they replay as before. Counting such a lease as older than every leap, as first planned, would have brought back one that 0.3.0 had shown as ended.
 
-**Cost.** A new lease has no note when it is set. So if it ends by that last deadline, each leap since the upgrade lengthens it, and any such timer too, but for one that is set for now.
+**Cost.** A new lease has no note when it is set. So if it ends by that last deadline, each leap since the upgrade lengthens it. Later timers were put off too, until [YC1](yc1-a-leap-lengthens-later-leases.md).
 With a lease of a month pending at the upgrade, a single machine that is then off for an hour makes short leases an hour longer for that month. That holds for logs that 0.3.0 began as well, since no snapshot says so. `DeadlineSince`, and so the ledger, is exact.
 
 | other options | why not |

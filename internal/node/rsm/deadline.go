@@ -22,7 +22,10 @@ func startKey(deadline int64, scope string) []byte {
 }
 
 func (t *tx) Deadline(at int64) int64 {
-	ends, _ := t.ends(at)
+	ends, lease := t.ends(at)
+	if lease {
+		t.tested = append(t.tested, at)
+	}
 	if t.notesStarts && !t.txn.InBulk() && ends > t.now {
 		if key := startKey(ends, t.scope); t.txn.Peek(key) == nil {
 			t.begun = append(t.begun, key)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // leases knows only Deadline. The command "k 100" takes the lease k for so long, and "k" or the query "k" says when it ends.
@@ -233,4 +234,49 @@ func TestTimersBesideALeaseFromBeforeTheUpgrade(t *testing.T) {
 	if fired := n.unattended(time.Minute); len(fired) != 2 || (fired[0].At-epoch)/2000 != 12/2 || (fired[1].At-epoch)/2000 != 30/2 {
 		t.Errorf("%+v fired, and should have at seconds 12 and 30", fired)
 	}
+}
+
+// afterAnUpgradeAndALeap has 0.3.0 give a lease of a month. After the upgrade, the clock leaps from second 1 to 11, and it is 12.
+func afterAnUpgradeAndALeap(t *testing.T, m state.Machine, command string) *node {
+	n := running(t, m)
+	draft := n.state.Draft(epoch, 1)
+	draft.Anchor = state.Anchor{Boot: 1, Time: epoch}
+	draft.Add(state.Command{Scope: "s", ID: "1", Body: []byte("long 2592000000")})
+	draft.Close(1)
+	n.sleep(time.Duration(epoch+12_000-n.loop.Wall()) * time.Millisecond)
+	draft = n.state.Draft(n.loop.Wall(), 1)
+	draft.Anchor, draft.Inherits = state.Anchor{Boot: 1, Time: draft.Stamp}, true
+	draft.ClockLeap = state.ClockLeap{From: epoch + 1000, To: epoch + 11_000, Until: n.state.Timeline().Awaited}
+	draft.Add(state.Command{Scope: "s", ID: "2", Body: []byte(command)})
+	draft.Close(1)
+	return n
+}
+
+// remindedLeases takes the commands of both.
+type remindedLeases struct{ leases }
+
+func (m remindedLeases) Apply(tx state.Tx, command []byte) []byte {
+	reminder{}.Apply(tx, command)
+	return m.leases.Apply(tx, command)
+}
+
+// Bug YC1. The timer is for second 20. A command that tests that deadline may have had it from 0.2.0.
+func TestALeapPutsOffNoLaterTimerButThatOfALease(t *testing.T) {
+	t.Parallel()
+	for command, want := range map[string]int64{"date": 20, "lease": 30} {
+		n := afterAnUpgradeAndALeap(t, remindedLeases{}, command)
+		if fired := n.unattended(time.Minute); len(fired) != 1 || (fired[0].At-epoch)/2000 != want/2 {
+			t.Errorf("for a %s, %+v fired, and should have at second %d", command, fired, want)
+		}
+	}
+}
+
+// What is left of bug YC1.
+func TestALeapLengthensNoLaterLeaseBesideOneFromBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	var err error
+	if got := afterAnUpgradeAndALeap(t, leases{}, "short 2000").query("s", []byte("short")).Answer; string(got) != "14000" {
+		err = fmt.Errorf("the lease ends at %s, not 14000", got)
+	}
+	knownissue.Expect(t, "YC1", "ends at 24000", err)
 }

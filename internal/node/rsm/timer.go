@@ -87,6 +87,10 @@ func (t *tx) SetTimer(name string, at int64, command []byte) {
 	}
 	m := timer{due: max(at, t.now, 1), command: command}
 	ends, lease := t.ends(at)
+	//guard:timer-moves-with-old-lease-that-is-tested !slices.Contains(t.tested, at) => true
+	if lease && !t.noted(at) && !slices.Contains(t.tested, at) { // nothing shows that it is for a lease from before the upgrade
+		ends = t.timeline.Deadline(at)
+	}
 	if ends > m.due && t.notesStarts {
 		if at == t.now && !(lease && t.noted(at)) { // the timer is from after the leaps that would put it off
 			ends = at + 1

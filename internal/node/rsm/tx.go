@@ -100,6 +100,7 @@ type tx struct {
 	panicked *state.Panic // if the machine did
 
 	notesStarts bool     // see deadline.go
+	tested      []int64  // the leases that it has asked Deadline about, and that a leap has put off
 	movedTimer  bool     // as only an entry with notesStarts does
 	begun       [][]byte // the keys of the notes that it is to make
 
@@ -168,7 +169,7 @@ func (t *tx) run(method func(state.Tx, []byte) []byte, input []byte) state.Outco
 		return o
 	}
 	t.txn.Discard()
-	t.retiring, t.keeping, t.cutting, t.earliest, t.begun = false, false, false, 0, nil
+	t.retiring, t.keeping, t.cutting, t.earliest, t.begun, t.tested = false, false, false, 0, nil, nil
 	if t.breached != 0 {
 		return t.outcome(state.OverLimit, []byte{byte(t.breached)})
 	}

@@ -294,6 +294,11 @@ var clockGuards = []guard{
 		symptom: `the lease "k" ends at 40000`,
 	},
 	{
+		name:    "timer-moves-with-old-lease-that-is-tested",
+		test:    test{"internal/node/rsm", "TestALeapPutsOffNoLaterTimerButThatOfALease"},
+		symptom: `for a lease, .* should have at second 30`,
+	},
+	{
 		name:    "on-too-few-machines-request-waits-for-shards-clocks",
 		test:    test{"internal/verify/sim", "TestTheShardsOutvoteTwoFrozenMachines"},
 		symptom: `the hold is stamped \S+ early`,
