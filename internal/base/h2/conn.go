@@ -121,6 +121,7 @@ type Stream struct {
 	Note   any  // what Wants leaves for Handle
 
 	id       uint32
+	open     bool // it is in its connection's streams
 	since    int  // the tick at which it began to wait on the peer
 	headed   bool // the peer's headers have come
 	ended    bool // and all the rest
@@ -219,16 +220,15 @@ func (c *conn) fail(err error) {
 
 func (c *conn) add(id uint32) *Stream {
 	s := spareStreams.Get().(*Stream)
-	s.id, s.since, s.window, s.length = id, c.ticks, c.streamWindow, -1
+	s.id, s.since, s.window, s.length, s.open = id, c.ticks, c.streamWindow, -1, true
 	c.streams[id], c.last = s, max(c.last, id)
 	return s
 }
 
-func (c *conn) has(s *Stream) bool { return c.streams[s.id] == s }
-
 // remove closes a stream. The caller may go on using what the peer sent.
 func (c *conn) remove(s *Stream) {
 	delete(c.streams, s.id)
+	s.open = false
 	c.unblock(s)
 	c.charge(s, 0)
 }

@@ -14,7 +14,7 @@ func (s *Stream) Begin(status int, header []Field) {
 	c := s.server
 	c.mu.Lock()
 	defer c.unlock()
-	if s.more = true; !c.has(s) || c.err != nil {
+	if s.more = true; !s.open || c.err != nil {
 		return
 	}
 	c.status(status)
@@ -28,7 +28,7 @@ func (s *Stream) Write(piece []byte) (int, error) {
 	c := s.server
 	c.mu.Lock()
 	defer c.unlock()
-	if !c.has(s) || c.err != nil {
+	if !s.open || c.err != nil {
 		return 0, ErrGone
 	}
 	c.account(s, piece)
@@ -40,7 +40,7 @@ func (s *Stream) Write(piece []byte) (int, error) {
 		<-drained
 		c.mu.Lock()
 	}
-	if !c.has(s) {
+	if !s.open {
 		return 0, ErrGone
 	}
 	return len(piece), nil
@@ -52,7 +52,7 @@ func (s *Stream) TryWrite(piece []byte) bool {
 	c := s.server
 	c.mu.Lock()
 	defer c.unlock()
-	if !c.has(s) || c.err != nil || len(c.out) >= maxFramed || len(piece) > min(maxFrame, c.window, s.window) {
+	if !s.open || c.err != nil || len(c.out) >= maxFramed || len(piece) > min(maxFrame, c.window, s.window) {
 		return false
 	}
 	c.account(s, piece)
@@ -67,7 +67,7 @@ func (s *Stream) End(whole bool) {
 	defer c.unlock()
 	c.serving--
 	switch s.served = false; {
-	case !c.has(s) || c.err != nil:
+	case !s.open || c.err != nil:
 	case whole:
 		c.framer.WriteData(s.id, true, nil)
 		c.sent(s)

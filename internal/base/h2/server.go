@@ -154,7 +154,7 @@ func (s *Stream) Respond(status int, header []Field, body []byte) {
 }
 
 func (c *serverConn) respond(s *Stream, status int, header []Field, body []byte) {
-	if s.served = false; !c.has(s) || c.err != nil {
+	if s.served = false; !s.open || c.err != nil {
 		return
 	}
 	c.status(status)
@@ -205,7 +205,7 @@ func (s *Stream) OnGone(f func()) {
 	c := s.server
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.gone = f; !c.has(s) {
+	if s.gone = f; !s.open {
 		f()
 	}
 }

@@ -20,7 +20,7 @@ func (s *Stream) Shelve() Shelved {
 	c.credit.earned = true // as an answer would, or the connection would be read in crumbs
 	switch {
 	case s.Get(":method") == http.MethodHead: // which its answer must know
-	case c.has(s) && !s.cut && s.window == c.streamWindow:
+	case s.open && !s.cut && s.window == c.streamWindow:
 		i, _ := c.onShelf(id)
 		c.shelf = slices.Insert(c.shelf, i, id)
 		c.remove(s)
