@@ -9,3 +9,7 @@ A model tester cut a primary's power behind HAProxy, which by default leaves old
 **Cost.** Those connections, while a server is slow. A frozen old primary that comes first in the URL still delays each new connection.
 
 **Test.** `postgres.TestCallsLeaveAServerThatAProxyHasLeft`.
+
+**Since [TB2](tb2-a-standby-without-fsync.md)** the URL must list the standby after the proxy. So the tester's script, which named only the proxy, is refused at its start, and was staged again with the standby listed.
+A model tester who wrote neither judged that copy: its faults, load and limit of 5 s are the same, but it is a little easier, since a shard can reach the promoted server without the proxy.
+`postgres.TestCallsFollowAProxyToAPromotedStandbyInTime` closes that way at the failover, and has the same limit. It fails without the fix.

@@ -151,3 +151,33 @@ func TestCallsLeaveAServerThatAProxyHasLeft(t *testing.T) {
 		t.Error("it waited for the old server as it closed")
 	}
 }
+
+// Bug ST7, beside a standby. The URL must list that, and its address is gone after the failover, so only the proxy leads on.
+func TestCallsFollowAProxyToAPromotedStandbyInTime(t *testing.T) {
+	old, next := pgtest.New(t), pgtest.Reserve(t)
+	next.CopyFrom(old, "spare")
+	next.Start()
+	old.Set("synchronous_standby_names", "spare")
+	old.Await("EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
+	old.Exec("CHECKPOINT")
+	proxy, direct := newLink(t, addressOf(t, old)), newLink(t, addressOf(t, next))
+	s := mustOpen(t, fmt.Sprintf("postgres://mayfly@%s,%s/postgres?sslmode=disable&target_session_attrs=read-write", proxy.addr, direct.addr), "shard")
+	mustClaim(t, s, 1)
+	for _, pid := range backends(t, s) {
+		syscall.Kill(pid, syscall.SIGSTOP)
+		defer syscall.Kill(pid, syscall.SIGCONT)
+	}
+	direct.to.Store("127.0.0.1:0")
+	next.Promote()
+	proxy.to.Store(addressOf(t, next))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	for {
+		c, err := s.Claim(ctx, store.Bid{Partition: "p", Incarnation: 2})
+		if err == nil && s.Write(ctx, c, put("sale")) == nil {
+			break
+		} else if ctx.Err() != nil {
+			t.Fatal("it still waits for the old server: ", err)
+		}
+	}
+}

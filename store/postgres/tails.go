@@ -102,10 +102,45 @@ func (s *Store) expect(q store.Query) func(store.Page) error {
 		if t.of[q.Partition].confirmed != before || before.key == nil || page.Boot != p.claim.Boot || page.Incarnation != p.claim.Incarnation || !omits(q, page, before.key) {
 			return nil
 		}
-		err := fmt.Errorf("postgres: %w: the newest row of %s has vanished", ErrDamaged, q.Partition)
+		err := errVanished(q.Partition)
 		s.damage.CompareAndSwap(nil, &err)
 		return err
 	}
+}
+
+// follow is called before a snapshot is taken, and end after that. It returns the tails that the snapshot must have, by partition.
+func (t *tails) follow(boot store.Boot) (end func() map[string]due) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	followed := map[*trail]*tail{}
+	for _, p := range t.of {
+		if p.claim.Boot == boot {
+			followed[p] = &tail{key: p.confirmed.key}
+			p.underWay = append(p.underWay, followed[p]) // so that it yields to deletions
+		}
+	}
+	return func() map[string]due {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		dues := map[string]due{}
+		for p, own := range followed {
+			p.underWay = slices.DeleteFunc(p.underWay, func(other *tail) bool { return other == own })
+			if own.key != nil {
+				dues[p.claim.Partition] = due{own.key, p.claim.Incarnation}
+			}
+		}
+		return dues
+	}
+}
+
+// A due key is in its partition, unless another store has claimed that past an incarnation.
+type due struct {
+	key  []byte
+	upTo store.Incarnation
+}
+
+func errVanished(partition string) error {
+	return fmt.Errorf("postgres: %w: the newest row of %s has vanished", ErrDamaged, partition)
 }
 
 // omits reports whether a page ends before a key that it should reach.

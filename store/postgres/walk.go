@@ -1,8 +1,11 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -13,6 +16,14 @@ import (
 // WalkUnder shows a visitor all that the store holds in one snapshot, if it still has a boot. It takes a connection
 // of its own, since it may last for long. Like any read, it fails where rows have vanished.
 func (s *Store) WalkUnder(ctx context.Context, boot store.Boot, v store.Visitor) error {
+	err := s.walkUnder(ctx, boot, v)
+	if errors.Is(err, ErrDamaged) {
+		s.damage.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+func (s *Store) walkUnder(ctx context.Context, boot store.Boot, v store.Visitor) error {
 	cfg := s.pool.Config().ConnConfig
 	c, err := pgx.ConnectConfig(ctx, cfg)
 	if err != nil {
@@ -27,10 +38,12 @@ func (s *Store) WalkUnder(ctx context.Context, boot store.Boot, v store.Visitor)
 	if _, err := c.Exec(ctx, "BEGIN READ ONLY ISOLATION LEVEL "+isolation+"; SET LOCAL idle_in_transaction_session_timeout = 0"); err != nil {
 		return classify(err)
 	}
-	snap := snapshot{c}
+	snap := snapshot{conn: c}
 	var server store.Boot
 	var names [][]byte
-	if err := snap.query(ctx, "SELECT boot(), partitions()", nil, (*uint64)(&server), &names); err != nil {
+	followed := s.tails.follow(boot)
+	err = snap.query(ctx, "SELECT boot(), partitions()", nil, (*uint64)(&server), &names)
+	if snap.dues = followed(); err != nil {
 		return err
 	}
 	//guard:dump-of-a-database-is-under-its-shards-boot false
@@ -46,11 +59,18 @@ func (s *Store) WalkUnder(ctx context.Context, boot store.Boot, v store.Visitor)
 			return err
 		}
 	}
+	//guard:dump-of-a-database-has-each-confirmed-tail false
+	if len(snap.dues) > 0 {
+		return errVanished(slices.Sorted(maps.Keys(snap.dues))[0])
+	}
 	return nil
 }
 
 // A snapshot is a connection in a transaction that only reads.
-type snapshot struct{ conn *pgx.Conn }
+type snapshot struct {
+	conn *pgx.Conn
+	dues map[string]due // that it has yet to show
+}
 
 func (s snapshot) query(ctx context.Context, sql string, args []any, results ...any) error {
 	var batch pgx.Batch
@@ -73,6 +93,9 @@ func (s snapshot) walk(ctx context.Context, name []byte, v store.Visitor) error 
 			if err := v.Partition(string(name), f); err != nil {
 				return err
 			}
+		}
+		if d := s.dues[string(name)]; f.Incarnation > d.upTo || slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, d.key) }) {
+			delete(s.dues, string(name))
 		}
 		for _, it := range itemsOf(keys, values) {
 			if err := v.Item(it); err != nil {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/verify/golden"
@@ -55,6 +58,67 @@ func TestAWalkShowsOneMoment(t *testing.T) {
 	golden.Must(0, s.EndBoot(ctx, claim.Boot))
 	if err := s.WalkUnder(ctx, claim.Boot, quiet); !errors.Is(err, store.ErrRestarted) {
 		t.Errorf("a walk under an old boot ends with %v", err)
+	}
+}
+
+// Bug YB1.
+func TestAWalkMissesRowsThatVanishFromBothTables(t *testing.T) {
+	t.Parallel()
+	for name, tables := range map[string][]string{
+		"the newest row":    {"items", "key_copies"},
+		"and the fence too": {"items", "key_copies", "fences", "fence_copies"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pg, ctx := pgtest.NewWithSmallCache(t), t.Context()
+			s := mustOpen(t, pg.URL, "s")
+			golden.Must(0, s.Write(ctx, mustClaim(t, s, 1), put("sale")))
+			c := mustClaim(t, s, 2)
+			for _, table := range tables {
+				pg.Damage("s."+table, pgtest.Blank)
+			}
+			v := &tour{begun: func() { s.Write(ctx, c, put("the next")) }}
+			if err := s.WalkUnder(ctx, c.Boot, v); !errors.Is(err, ErrDamaged) || s.Damage() == nil {
+				t.Errorf("the walk shows %v, and ends with %v", v.seen, err)
+			}
+		})
+	}
+}
+
+func TestAWalkTakesNoDeletionForDamage(t *testing.T) {
+	t.Parallel()
+	s, ctx := mustOpen(t, pgtest.New(t).URL, "s"), t.Context()
+	c := mustClaim(t, s, 1)
+	var writing sync.WaitGroup
+	var done atomic.Bool
+	defer writing.Wait()
+	defer done.Store(true)
+	writing.Go(func() {
+		for !done.Load() {
+			golden.Must(0, s.Write(ctx, c, put("newest")))
+			golden.Must(0, s.Write(ctx, c, remove("newest")))
+		}
+	})
+	for range 50 {
+		if err := s.WalkUnder(ctx, c.Boot, &tour{begun: func() {}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// A snapshot does not pin names, and sees no row in tables that are newer than itself.
+func TestAWalkFailsIfItsSchemaIsReplaced(t *testing.T) {
+	t.Parallel()
+	pg, ctx := pgtest.New(t), t.Context()
+	s := mustOpen(t, pg.URL, "s")
+	golden.Must(0, s.Write(ctx, mustClaim(t, s, 1), put("sale")))
+	s = mustOpen(t, pg.URL, "s") // which knows no tail
+	v := &tour{begun: func() {
+		golden.Must(SetAside(ctx, pg.URL, "s"))
+		mustOpen(t, pg.URL, "s")
+	}}
+	if err := s.WalkUnder(ctx, mustClaim(t, s, 2).Boot, v); err == nil && !slices.ContainsFunc(v.seen, func(seen string) bool { return strings.HasPrefix(seen, "sale=") }) {
+		t.Errorf("the walk ends well, and shows %v", v.seen)
 	}
 }
 

@@ -38,6 +38,11 @@ var restoreGuards = []guard{
 		symptom: `a walk under an old boot`,
 	},
 	{
+		name:    "dump-of-a-database-has-each-confirmed-tail",
+		test:    test{"store/postgres", "TestAWalkMissesRowsThatVanishFromBothTables"},
+		symptom: `the walk shows`,
+	},
+	{
 		name:    "database-with-another-backup-is-no-copy",
 		test:    test{"e2e", "TestABackupOfSeveralDatabasesHasTheRecordsThatMoveMeanwhile"},
 		symptom: `another backup is restored over it`,
