@@ -67,8 +67,13 @@ func printManifest(out io.Writer, bookings iter.Seq2[client.Booking, error]) err
 // a letter, a truth value, and a date that begins with its month.
 var notText = regexp.MustCompile(`(?i)^(\PL|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*[\s.,/-]*\d)`)
 
-// asText marks a cell as text if it has to. Text that begins with the mark gets another, so to drop the first always gives it back.
+// innerFormula matches a formula, or the mark, where a spreadsheet that does not split at commas alone would begin a cell.
+var innerFormula = regexp.MustCompile(`([;\t\r\n])('|[ "]*[=+@-])`)
+
+// asText marks a cell as text if it has to. Where the text has the mark itself it gets another, so to drop the first always gives it back.
 func asText(cell string) string {
+	//guard:manifest-has-no-formula-amid-a-cell skip
+	cell = innerFormula.ReplaceAllString(cell, "$1'$2")
 	//guard:manifest-runs-no-formula false
 	if notText.MatchString(cell) {
 		return "'" + cell

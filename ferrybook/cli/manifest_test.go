@@ -11,7 +11,7 @@ import (
 
 func TestAManifestKeepsTextAsText(t *testing.T) {
 	marked := []string{
-		`=HYPERLINK("http://example.com","x")`, "+44 20 7946 0000", "-1+1", "@SUM(A1)", "\t=1", "\r=1", "\n=1", " =1", "＝1",
+		`=HYPERLINK("http://example.com","x")`, "+44 20 7946 0000", "-1+1", "@SUM(A1)", " =1", "＝1",
 		"007", "1e5", "1/2", "(5)", "$5", "#N/A", "TRUE", "false ", "March 1", "sep-2", "'quoted", `"quoted"`,
 	}
 	plain := []string{"", "ada", "Zoë", "李", "c7", "Mary Truelove", "a car, and a \"bike\"\nwith =1"}
@@ -30,6 +30,28 @@ func TestAManifestKeepsTextAsText(t *testing.T) {
 		}
 		if row := rows[1]; row[2] != "12+13" || row[3] != "'-a=1" || row[4] != want || row[5] != want {
 			t.Errorf("%q is in the row %q", text, row)
+		}
+	}
+}
+
+// Bug YD1. Where a comma is the decimal sign, a spreadsheet splits at semicolons, and our quotes are then amid its cells.
+func TestAManifestHasNoFormulaWhereverItIsSplit(t *testing.T) {
+	for text, want := range map[string]string{
+		"ada;=1+1;": "ada;'=1+1;", "a;;@b;+1;-1": "a;;'@b;'+1;'-1", `a;"=1`: `a;'"=1`, "a; =1": "a;' =1", "a\n=1": "a\n'=1", "a\t=1": "a\t'=1",
+		"\t=1": "'\t'=1", "\r=1": "'\r'=1", "\n=1": "'\n'=1", "a;'b": "a;''b", "ada; a car\n2 dogs": "ada; a car\n2 dogs",
+	} {
+		var out strings.Builder
+		err := printManifest(&out, func(yield func(client.Booking, error) bool) {
+			yield(client.Booking{Name: "b2", State: client.Sold, Customer: text, Details: text}, nil)
+		})
+		rows, unreadable := csv.NewReader(strings.NewReader(out.String())).ReadAll()
+		if err != nil || unreadable != nil || len(rows) != 2 || rows[1][4] != want || rows[1][5] != want {
+			t.Errorf("%q is printed as %q: %v, %v", text, &out, err, unreadable)
+		}
+		for _, cell := range strings.FieldsFunc(out.String(), func(r rune) bool { return strings.ContainsRune(";\t\r\n", r) }) {
+			if strings.IndexAny(strings.TrimLeft(cell, ` "`), "=+-@") == 0 {
+				t.Errorf("%q makes the formula %s", text, cell)
+			}
 		}
 	}
 }

@@ -55,6 +55,11 @@ var ledgerGuards = []guard{
 		symptom: `is in the row`,
 	},
 	{
+		name:    "manifest-has-no-formula-amid-a-cell",
+		test:    test{"ferrybook/cli", "TestAManifestHasNoFormulaWhereverItIsSplit"},
+		symptom: `makes the formula`,
+	},
+	{
 		name:    "search-needs-its-right-over-each-route",
 		test:    test{"internal/gateway", "TestATokenMakesOnlyTheCallsThatItMay"},
 		symptom: `is forbidden: false`,
