@@ -139,3 +139,24 @@ func TestALeapOverADepartureDoesNotLetItsBookingsBeDropped(t *testing.T) {
 		}
 	}
 }
+
+// Bug YD2.
+func TestManyHoldsThatEndBehindOneThatALeapPutOffStopNoWrite(t *testing.T) {
+	const many = ledger.MaxLeases / 2
+	c := newCabins(t)
+	c.do(t, ledger.Command{Op: ledger.Alter, Given: ledger.GivenPools, Pools: amounts("cabins", many+3)})
+	first := c.hold(1, 10_050)
+	c.hold(2, 10_200) // whose row comes amid the later ones
+	c.Leap(10_000)
+	for i := range many {
+		c.hold(1, 100+int64(i%200))
+	}
+	c.Pass(300)
+	c.wantFree(many)
+	if a, _ := c.do(t, ledger.Command{Op: ledger.Sell, Booking: first}); a.Code != ledger.OK {
+		t.Fatalf("the sale is answered %v", a.Code)
+	}
+	c.wantFree(many)
+	c.Pass(9900)
+	c.wantFree(many + 2)
+}

@@ -38,6 +38,9 @@ func parseLeaseKey(key string) (k leaseKey, ok bool) {
 	return leaseKey{int64(binary.BigEndian.Uint64([]byte(rest[:8]))), binary.BigEndian.Uint64([]byte(rest[8:]))}, true
 }
 
+// A keyRange is the keys from one up to, but not including, another.
+type keyRange struct{ from, to string }
+
 // moveLease replaces a booking's lease row. Either state may have none.
 func (s *sailing) moveLease(tx mayfly.Tx, before, after *row) {
 	if before.leasedByRow() {
@@ -75,7 +78,7 @@ func (s *sailing) expireRows(tx mayfly.Tx) (ok bool) {
 
 // sweep takes its sailing by value, which keeps every caller's off the heap. What it changes, they share.
 func (s sailing) sweep(tx mayfly.Tx) (ok bool) {
-	unseen, live := s.rows, false
+	unseen, live, inRun := s.rows, false, false
 	for name, value := range tx.Scan(s.first.String()) {
 		key, ok := parseLeaseKey(name)
 		if !ok {
@@ -91,11 +94,13 @@ func (s sailing) sweep(tx mayfly.Tx) (ok bool) {
 		switch since, expiresAt := r.Int(), r.Int(); {
 		//guard:unconfirmed-leap-frees-no-pool false
 		case !tx.Reached(tx.DeadlineSince(since, expiresAt)):
-			live = true // it is put off
+			live, inRun = true, false // it is put off
 		case !s.free(&r):
 			return false
+		case inRun:
+			s.ended[len(s.ended)-1].to = name + "\x00"
 		case live:
-			s.ended = append(s.ended, name)
+			s.ended, inRun = append(s.ended, keyRange{name, name + "\x00"}), true
 		default:
 			s.first.hold++
 		}

@@ -19,9 +19,9 @@ type header struct {
 	hasDetails bool
 	pools      []pool // in the order in which they were added; none is ever removed
 
-	rows  int      // how many of its lease rows are live
-	first leaseKey // those from here on are, and no others
-	ended []string // rows beyond first that are no longer, and so must be deleted with this value's next write
+	rows  int        // how many of its lease rows are live
+	first leaseKey   // those from here on are, and no others
+	ended []keyRange // runs of rows beyond first that are no longer, and so must be deleted with this value's next write
 }
 
 // terms are what a search must know of a sailing before it looks at the seats.
@@ -179,9 +179,9 @@ func (s *sailing) count(b *row, sign int64) {
 func (s *sailing) put(tx mayfly.Tx, before, after *Booking) {
 	var w codec.Writer
 	if s.header != nil {
-		for _, key := range s.ended {
+		for _, run := range s.ended {
 			//guard:ended-lease-is-freed-once skip
-			tx.Delete(key)
+			tx.DeleteRange(run.from, run.to)
 		}
 		w = append(make(codec.Writer, 0, 128), 0)
 		s.header.write(&w)

@@ -206,21 +206,43 @@ type tx struct {
 	name     string
 	body     []byte
 	quote    uint64
+	written  int
 }
 
-func (t *tx) Scope() string                { return t.name }
-func (t *tx) Index() uint64                { return t.route.index }
-func (t *tx) Version() int                 { return t.route.version }
-func (t *tx) Now() int64                   { return t.route.now }
-func (t *tx) Reached(at int64) bool        { return t.route.now >= at }
-func (t *tx) Deadline(at int64) int64      { return t.route.timeline.Deadline(at) }
-func (t *tx) Put(key string, value []byte) { t.scope.values[key] = value }
-func (t *tx) Delete(key string)            { delete(t.scope.values, key) }
-func (t *tx) Keep()                        { t.scope.kept[t.route.index] = t.body }
-func (t *tx) Quote(index uint64)           { t.quote = index }
-func (t *tx) List(label []byte)            { t.route.listed[t.name] = label }
+func (t *tx) Scope() string           { return t.name }
+func (t *tx) Index() uint64           { return t.route.index }
+func (t *tx) Version() int            { return t.route.version }
+func (t *tx) Now() int64              { return t.route.now }
+func (t *tx) Reached(at int64) bool   { return t.route.now >= at }
+func (t *tx) Deadline(at int64) int64 { return t.route.timeline.Deadline(at) }
+func (t *tx) Keep()                   { t.scope.kept[t.route.index] = t.body }
+func (t *tx) Quote(index uint64)      { t.quote = index }
+func (t *tx) List(label []byte)       { t.route.listed[t.name] = label }
 
 func (t *tx) DeadlineSince(since, at int64) int64 { return t.route.timeline.DeadlineSince(since, at) }
+
+func (t *tx) Put(key string, value []byte) {
+	t.weigh(key, len(value))
+	t.scope.values[key] = value
+}
+
+func (t *tx) Delete(key string) {
+	t.weigh(key, 0)
+	delete(t.scope.values, key)
+}
+
+func (t *tx) DeleteRange(from, to string) {
+	t.weigh(from, 0)
+	t.weigh(to, 0)
+	maps.DeleteFunc(t.scope.values, func(key string, _ []byte) bool { return from <= key && (to == "" || key < to) })
+}
+
+// weigh panics where a node would refuse the command for what it writes.
+func (t *tx) weigh(key string, value int) {
+	if t.written += len(t.name) + len(key) + 35 + value; t.written > state.MaxWritten {
+		panic("the command writes more than a node allows")
+	}
+}
 
 func (t *tx) Get(key string) ([]byte, bool) {
 	value, ok := t.scope.values[key]
