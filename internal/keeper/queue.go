@@ -202,13 +202,14 @@ func (q *queue) bringForward(c *crew) {
 // and the news of a storm takes a moment to arrive. So a launch that no quorum needs waits
 // a little for the deaths to stop, and for those that are needed to be accepted.
 //
-// Slow starts share too few cores. Then a worker that may only be paused is given until the quorums have started.
+// Slow starts share too few cores. Then a worker that may only be paused is given until the quorums have started,
+// unless its group is down with a suspect record, and so may need every node.
 func (k *Keeper) heldUntil(s *slot) time.Duration {
 	latest := s.launch.wanted + 2*health.Doubt
 	switch {
 	case s.launch.reason.pressing():
 		return 0
-	case k.queue.awaited > 0 && k.queue.lastStart > k.opt.ColdStart+health.Doubt && !k.opt.Elastic && k.mayWake(s):
+	case k.queue.awaited > 0 && k.queue.lastStart > k.opt.ColdStart+health.Doubt && !k.opt.Elastic && k.mayWake(s) && !(s.crew.down() && s.crew.suspect()):
 		return s.launch.wanted + health.Absence + k.allowance()
 	case k.queue.pressing > 0:
 		return latest

@@ -1,0 +1,10 @@
+# YG1. A keeper crashed as it filled a record whose disk had lost a value
+
+**Found by** seed 89 of `sim.TestSeedsInWhichLossesAreAcceptedByMistake`, once our own Raft had changed what the seeds draw. The code is older than that.
+
+**Cause.** After an accepted loss, a keeper copies the chosen snapshot into the successor's records, through a shelf that belongs to no node.
+A listing of such a record can name a value that its disk has lost. The shelf then asked its node to write the log again, and had none.
+
+**Fix.** Such a shelf mends nothing. The node that claims the record lists it too, and mends it then, as it would had the damage come a moment later.
+
+**Test.** That seed, which panics without the fix. No story stages it, so a change in what the seeds draw can hide it again.
