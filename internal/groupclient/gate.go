@@ -135,7 +135,7 @@ func (c *Core) pass(k *call) {
 	g := k.to.gate
 	k.queue, k.passed, k.counted, k.sent = &k.to.owed, g, true, c.loop.Now()
 	k.queue.push(k)
-	g.inFlight++
+	g.send()
 	k.line().bytes += k.Size()
 	k.timer.Reset(min(k.wait, k.began+Deadline-k.sent))
 	c.cue(k)
@@ -229,7 +229,7 @@ func (g *gate) heardOf(k *call, lag, now time.Duration) {
 	g.newest = max(g.newest, k.sent)
 	g.answers++
 	k.line().room.widen(k.Size())
-	g.answered(now-k.sent, lag)
+	g.answered(now-k.sent, lag, now)
 }
 
 // Waiting returns how many calls are in line. Any goroutine may ask.
