@@ -106,3 +106,12 @@ func TestTheWorkerLinksNoServer(t *testing.T) {
 		}
 	}
 }
+
+// It is the oracle of one test, and no more.
+func TestNoPackageImportsEtcdsRaft(t *testing.T) {
+	for pkg, imports := range list(t, "Imports", "./...") {
+		if slices.ContainsFunc(imports, func(imported string) bool { return within(imported, "go.etcd.io") }) {
+			t.Errorf("%s imports etcd's Raft", pkg)
+		}
+	}
+}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
@@ -351,23 +349,23 @@ func (e *election) changed(was replica.Status) {
 // admit reports whether Raft should see a message.
 func (e *election) admit(p *mail.Peer) bool {
 	m, from, msg := e.m, p.From, p.Raft
-	switch msg.GetType() {
-	case raftpb.MsgPreVoteResp:
-		return msg.GetReject() || !e.gaveWay
-	case raftpb.MsgTimeoutNow:
+	switch msg.Type {
+	case mail.MsgPreVoteResp:
+		return msg.Reject || !e.gaveWay
+	case mail.MsgTimeoutNow:
 		return m.electable()
-	case raftpb.MsgPreVote:
+	case mail.MsgPreVote:
 	default:
 		return true
 	}
 	switch {
 	case m.stalled():
 		return false // its vote would never arrive
-	case msg.GetTerm() <= m.replica.Term:
+	case msg.Term <= m.replica.Term:
 		return true // to be told of the newer term
-	case m.leader != nil && msg.GetTerm()-1 > m.replica.Term:
+	case m.leader != nil && msg.Term-1 > m.replica.Term:
 		// The sender is in a later term, and would say so if it heard this leader. A rejoin may wait for that.
-		m.replica.AdvanceTerm(msg.GetTerm() - 1)
+		m.replica.AdvanceTerm(msg.Term - 1)
 		return false
 	case m.leader != nil:
 		m.replica.Restarted(from) // it has lost sight of its leader
@@ -381,7 +379,7 @@ func (e *election) admit(p *mail.Peer) bool {
 	}
 	// Two that stand together would split the vote. But each hears the other before it has its own pre-votes, however slow
 	// the mail is. So the better log goes on, or else the lower number. As in grant, the other gives way only once.
-	ours, theirs := m.log.Head(), wal.Head{Last: msg.GetIndex(), LastTerm: msg.GetLogTerm()}
+	ours, theirs := m.log.Head(), wal.Head{Last: msg.Index, LastTerm: msg.LogTerm}
 	if !ours.IsUpToDate(theirs) || from < m.cfg.Self && theirs.IsUpToDate(ours) {
 		e.gaveWay = e.gaveWay || !e.granted[from]
 	}

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -74,9 +72,9 @@ func (c *copier) follow(p *mail.Peer) {
 	m := c.member
 	c.leaderRoot = p.Root
 	c.tail.weigh(m.log) // while the new entries are in the processor's cache
-	if p.Raft.GetType() == raftpb.MsgHeartbeat {
+	if p.Raft.Type == mail.MsgHeartbeat {
 		c.failed = state.Root{}
-		if own := m.log.Head().Root; p.Raft.GetCommit() < p.Root.LogIndex && p.Root.LogIndex <= own.LogIndex {
+		if own := m.log.Head().Root; p.Raft.Commit < p.Root.LogIndex && p.Root.LogIndex <= own.LogIndex {
 			// The leader may have trimmed all that it could probe with. Say again
 			// how far this node has come.
 			m.replica.Install(own)

@@ -5,10 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/replica"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
@@ -33,9 +32,9 @@ func (m *member) retire() {
 	m.retiring = true
 	// A transferee's election might need this node's vote, and only a successor could store it.
 	// A candidate stays to the end of its election, or the group would need another.
-	//guard:retired-candidate-ends-its-election m.replica.Role != raft.StateCandidate => true
+	//guard:retired-candidate-ends-its-election m.replica.Role != replica.Candidate => true
 	//guard:retiring-leader-hands-over true
-	if m.leader == nil && m.replica.Role != raft.StateCandidate || m.cfg.Group.Size() == 1 || m.stalled() {
+	if m.leader == nil && m.replica.Role != replica.Candidate || m.cfg.Group.Size() == 1 || m.stalled() {
 		m.stop()
 		return
 	}

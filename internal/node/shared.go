@@ -7,7 +7,8 @@ import (
 
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
 type Shared struct {
-	reloads reloads
+	reloads  reloads
+	outgoing mail.Raft // the message that is being sent
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
 	lobbies [group.MaxNodes + 1]*clockWait
 }

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // A ballot keeps a candidate's votes away from Raft until they are confirmed.
@@ -25,37 +23,34 @@ type ballot struct {
 	due   bool                          // it is to be tallied at the end of this turn
 }
 
-func (r *Replica) standing(term uint64) bool { return r.Role == raft.StateCandidate && r.Term == term }
+func (r *Replica) standing(term uint64) bool { return r.Role == Candidate && r.Term == term }
 
-// Canvass repeats a candidate's request for n's vote, which Raft itself sends only once. It
+// Canvass repeats a candidate's request for n's vote. It
 // reports whether this node is a candidate, and lacks that vote.
 func (r *Replica) Canvass(n group.Node) bool {
-	if r.Role != raft.StateCandidate || r.ballot.term == r.Term && r.ballot.votes[n] != 0 {
+	if r.Role != Candidate || r.ballot.term == r.Term && r.ballot.votes[n] != 0 {
 		return false
 	}
-	head := r.cfg.Log.Head()
-	m := r.message(raftpb.MsgVote, r.cfg.Record.Self, n, r.Term)
-	m.Index, m.LogTerm = &head.Last, &head.LastTerm
-	r.route(m)
+	r.ask(n)
 	return true
 }
 
-func (r *Replica) count(vote *raftpb.Message, epoch wal.Epoch) {
-	if !r.standing(vote.GetTerm()) {
+func (r *Replica) count(vote *mail.Raft, epoch wal.Epoch) {
+	if !r.standing(vote.Term) {
 		return
 	}
 	if r.ballot.term != r.Term {
 		r.ballot = ballot{term: r.Term}
 	}
-	if r.ballot.votes[vote.GetFrom()] == epoch {
+	if r.ballot.votes[vote.From] == epoch {
 		return
 	}
 	//guard:votes-are-confirmed-only-once-majority-is-in insert $1
 	//guard:votes-are-confirmed-only-once-majority-is-in skip
-	r.ballot.votes[vote.GetFrom()] = epoch
+	r.ballot.votes[vote.From] = epoch
 	if r.carries(r.ballot) && !r.ballot.due {
 		r.ballot.due = true
-		r.cfg.Record.Loop.Defer(r.tally)
+		r.record.Loop.Defer(r.tally)
 	}
 }
 
@@ -77,15 +72,15 @@ func (r *Replica) carries(b ballot) bool {
 			votes++
 		}
 	}
-	//guard:winners-own-vote-is-among-them b.votes[r.cfg.Record.Self] != 0 => true
-	return votes >= r.cfg.Record.Group.Quorum() && b.votes[r.cfg.Record.Self] != 0
+	//guard:winners-own-vote-is-among-them b.votes[r.self] != 0 => true
+	return votes >= r.record.Group.Quorum() && b.votes[r.self] != 0
 }
 
 // confirm reads the epochs of b's voters. Each turn with further votes starts a round of its
 // own, and the first round to succeed wins.
 func (r *Replica) confirm(b ballot) {
 	confirmed := ballot{term: b.term}
-	for _, n := range r.cfg.Record.Group.Nodes() {
+	for _, n := range r.record.Group.Nodes() {
 		if b.votes[n] == 0 {
 			continue
 		}
@@ -99,8 +94,8 @@ func (r *Replica) confirm(b ballot) {
 				r.win(confirmed)
 			}
 		}
-		wal.PeekHardState(r.cfg.Record, n, check)
-		wal.PeekHardState(r.cfg.Record, n, check) // the faster of two, since writes are waiting
+		wal.PeekHardState(r.record, n, check)
+		wal.PeekHardState(r.record, n, check) // the faster of two, since writes are waiting
 	}
 }
 
@@ -108,7 +103,7 @@ func (r *Replica) win(b ballot) {
 	defer r.notify()
 	for n, epoch := range b.votes {
 		if epoch != 0 {
-			r.step(r.message(raftpb.MsgVoteResp, group.Node(n), r.cfg.Record.Self, b.term))
+			r.step(&mail.Raft{Type: mail.MsgVoteResp, From: group.Node(n), To: r.self, Term: b.term})
 		}
 	}
 }

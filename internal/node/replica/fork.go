@@ -3,10 +3,7 @@ package replica
 import (
 	"bytes"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // Raft knows an entry by its term and position, since a leader fills each position once. But a worker
@@ -20,65 +17,55 @@ import (
 //   - A follower gives up its branch for a snapshot of another, which is committed.
 
 // Sum returns what goes with a message that is being sent.
-func (r *Replica) Sum(m *raftpb.Message) uint32 {
-	if m.GetType() == raftpb.MsgApp || accepts(m) || grants(m) {
-		return r.cfg.Log.Sum(m.GetIndex())
+func (r *Replica) Sum(m *mail.Raft) uint32 {
+	if m.Type == mail.MsgApp || m.Accepts() || m.Grants() {
+		return r.log.Sum(m.Index)
 	}
 	return 0
 }
 
-func grants(m *raftpb.Message) bool {
-	return (m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp) && !m.GetReject()
-}
-
 // neverSent reports whether m acknowledges an entry of this leader's term that is not in its log.
-func (r *Replica) neverSent(m *raftpb.Message, sum uint32) bool {
-	if r.Role != raft.StateLeader || m.GetTerm() != r.Term || m.GetReject() {
+func (r *Replica) neverSent(m *mail.Raft, sum uint32) bool {
+	if !m.Accepts() || r.Role != Leader || m.Term != r.Term {
 		return false
 	}
+	last, _ := r.log.End()
 	//guard:acknowledgment-names-its-entry false
-	return m.GetIndex() > r.cfg.Log.Head().Last || r.cfg.Log.Differs(m.GetIndex(), r.Term, sum)
+	return m.Index > last || r.log.Differs(m.Index, r.Term, sum)
 }
 
 // fromOtherBranch reports whether m is the vote of one whose log ends in the same term as this, and is no prefix of it.
-func (r *Replica) fromOtherBranch(m *raftpb.Message, sum uint32) bool {
+func (r *Replica) fromOtherBranch(m *mail.Raft, sum uint32) bool {
 	//guard:vote-of-another-branch-does-not-count false
-	return grants(m) && m.GetLogTerm() == r.cfg.Log.Head().LastTerm && r.cfg.Log.Differs(m.GetIndex(), m.GetLogTerm(), sum)
-}
-
-// An arrival is an append, and the sum of the entry that it follows.
-type arrival struct {
-	*raftpb.Message
-	sum uint32
+	return m.Grants() && m.LogTerm == r.log.Head().LastTerm && r.log.Differs(m.Index, m.LogTerm, sum)
 }
 
 // fork returns the first position at which an append shows that this log is on another branch, or 0.
-func (r *Replica) fork(a arrival) uint64 {
-	if r.cfg.Log.Differs(a.GetIndex(), a.GetLogTerm(), a.sum) {
-		return a.GetIndex()
+func (r *Replica) fork(m *mail.Raft, sum uint32) uint64 {
+	if r.log.Differs(m.Index, m.LogTerm, sum) {
+		return m.Index
 	}
-	log := r.cfg.Log
-	for _, e := range a.Entries {
-		at := e.GetIndex()
-		if at >= log.First() && at <= log.Head().Last && log.Term(at) == e.GetTerm() && !bytes.Equal(log.Entry(at).Data, e.Data) {
+	for i, e := range m.Entries {
+		if at := m.Index + 1 + uint64(i); at >= r.log.First() && r.has(at, e.Term) && !bytes.Equal(r.log.Entry(at).Data, e.Data) {
 			return at
 		}
 	}
 	return 0
 }
 
-func (r *Replica) stepAppend(a arrival) {
-	//guard:append-is-compared-with-the-log r.fork(a) => uint64(0)
-	switch at := r.fork(a); {
-	case at == 0 || a.GetTerm() < r.Term:
-		r.step(a.Message)
-	case r.cfg.Log.Term(at) == a.GetTerm():
-		m := r.message(raftpb.MsgAppResp, r.cfg.Record.Self, group.Node(a.GetFrom()), r.Term)
-		m.Index = &at
-		r.route(m)
+// stepAppend gives Raft an append, once it is known to be of this log's branch. sum is that of the entry that it follows.
+func (r *Replica) stepAppend(m *mail.Raft, sum uint32) {
+	//guard:append-is-compared-with-the-log r.fork(m, sum) => uint64(0)
+	switch at := r.fork(m, sum); {
+	case at == 0 || m.Term < r.Term:
+		r.step(m)
+	case r.log.Term(at) == m.Term:
+		answer := r.answer(m, mail.MsgAppResp)
+		answer.Index = at
+		r.route(answer)
 	case at > r.Commit:
-		r.cfg.Log.Cut(at)
-		r.boot()
-		r.step(a.Message)
+		r.log.Cut(at)
+		r.restart()
+		r.step(m)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"log/slog"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -32,7 +30,7 @@ func newParty(size int) (party [group.MaxNodes + 1]*peer) {
 	return party
 }
 
-func (p *peer) Send(*raftpb.Message)                             {}
+func (p *peer) Send(mail.Raft)                                   {}
 func (p *peer) Forgot()                                          {}
 func (p *peer) Changed(Status)                                   {}
 func (p *peer) Write(int, store.Claim, store.Batch, func(error)) {}

@@ -4,8 +4,6 @@ import (
 	"log/slog"
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -25,9 +23,8 @@ func TestEarlyAppendsAreLetInWithinBounds(t *testing.T) {
 	log := wal.Open(access, wal.Record{}, func() {})
 	r := new(Replica).Init(Config{Record: access, Log: log, Owner: new(peer)})
 	arrive := func(logIndex uint64) {
-		m := r.message(raftpb.MsgApp, 1, 2, 1)
-		m.Index, m.LogTerm = new(logIndex-1), new(min(logIndex-1, 1))
-		m.Entries = []*raftpb.Entry{{Index: &logIndex, Term: m.Term, Data: make([]byte, MaxAppend)}}
+		m := &mail.Raft{Type: mail.MsgApp, From: 1, To: 2, Term: 1, Index: logIndex - 1, LogTerm: min(logIndex-1, 1)}
+		m.Entries = []mail.Entry{{Term: m.Term, Data: make([]byte, MaxAppend)}}
 		r.Step(m, 0, 0)
 	}
 
@@ -49,17 +46,16 @@ func TestEarlyAppendsAreLetInWithinBounds(t *testing.T) {
 func TestAnEarlyAppendDoesNotOutliveItsTerm(t *testing.T) {
 	p := newParty(5)[2]
 	give := func(term, after, afterTerm uint64, entryTerms ...uint64) {
-		m := p.message(raftpb.MsgApp, 1, 2, term)
-		m.Index, m.LogTerm = &after, &afterTerm
-		for i, each := range entryTerms {
-			m.Entries = append(m.Entries, mail.NewEntry(after+1+uint64(i), each, nil))
+		m := &mail.Raft{Type: mail.MsgApp, From: 1, To: 2, Term: term, Index: after, LogTerm: afterTerm}
+		for _, each := range entryTerms {
+			m.Entries = append(m.Entries, mail.Entry{Term: each})
 		}
 		p.turn(func() { p.Step(m, 0, 0) })
 	}
 	give(1, 0, 0, 1)
 	give(1, 2, 1, 1, 1) // early; its sender never stored these
 	give(2, 1, 1, 1)    // only entry 2, which fills a message
-	if last := p.cfg.Log.Head().Last; last != 2 {
+	if last := p.log.Head().Last; last != 2 {
 		t.Errorf("the log ends at %d, and the leader of its term has sent only entry 2", last)
 	}
 }

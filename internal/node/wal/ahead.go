@@ -60,7 +60,7 @@ func (l *Log) complete(partition string, p store.Page) (_ Record, ok bool) {
 	if err != nil || p.More || !l.mayLeadTo(r.Head) || r.Entries[0].Term != l.head.LastTerm {
 		return Record{}, false
 	}
-	if e := r.Entries[0]; l.Differs(seam, e.Term, e.sum()) {
+	if e := r.Entries[0]; l.Differs(seam, e.Term, sumOf(e)) {
 		return Record{}, false
 	}
 	entries := slices.Concat(l.entries[r.Root.LogIndex-l.start:seam-l.First()], r.Entries)

@@ -45,7 +45,7 @@ func (r *rig) stores(change func()) {
 // grow stores entries one by one, up to a log index.
 func (r *rig) grow(last, term uint64, history string) {
 	for i := r.Head().Last + 1; i <= last; i++ {
-		r.stores(func() { r.Append(i, Entry{term, fmt.Appendf(nil, "%500s %d %d", history, i, term)}) })
+		r.stores(func() { r.Append(i, Entry{Term: term, Data: fmt.Appendf(nil, "%500s %d %d", history, i, term)}) })
 	}
 }
 

@@ -19,9 +19,12 @@ func longRig(t *testing.T, epoch Epoch, history string) *rig {
 
 func TestFollowStoresOnlyWhatDiffers(t *testing.T) {
 	for name, differ := range map[string]func(other *rig){
-		"longer":  func(other *rig) { other.grow(103, 1, "") },
-		"forked":  func(other *rig) { other.stores(func() { other.Append(98, Entry{2, nil}) }); other.grow(101, 2, "") },
-		"shorter": func(other *rig) { other.stores(func() { other.Append(90, Entry{2, nil}) }) },
+		"longer": func(other *rig) { other.grow(103, 1, "") },
+		"forked": func(other *rig) {
+			other.stores(func() { other.Append(98, Entry{Term: 2, Data: nil}) })
+			other.grow(101, 2, "")
+		},
+		"shorter": func(other *rig) { other.stores(func() { other.Append(90, Entry{Term: 2, Data: nil}) }) },
 	} {
 		own, other := longRig(t, 7, ""), longRig(t, 8, "")
 		differ(other)
@@ -74,7 +77,7 @@ func (r *rig) actOrFollow(rng *rand.Rand, step int) {
 	other := Record{View: View{Head: head}}
 	other.Entries = slices.Clone(r.entries[head.Root.LogIndex-r.start:][:rng.Uint64N(head.Last-head.Root.LogIndex+1)])
 	for range rng.IntN(4) {
-		other.Entries = append(other.Entries, Entry{head.Term + 1, fmt.Append(nil, step)})
+		other.Entries = append(other.Entries, Entry{Term: head.Term + 1, Data: fmt.Append(nil, step)})
 	}
 	other.Last = head.Root.LogIndex + uint64(len(other.Entries))
 	r.SetVote(head.Term+1, 0)

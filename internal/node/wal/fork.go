@@ -8,14 +8,14 @@ import (
 // A leader that is resumed from an image of its memory fills some positions of its term a second
 // time: see package replica. This file tells the branches of such a term apart.
 
-func (e Entry) sum() uint32 { return max(codec.Checksum(nil, e.Data), 1) }
+func sumOf(e Entry) uint32 { return max(codec.Checksum(nil, e.Data), 1) }
 
 // sumsDiffer reports whether two sums are known, and are of different entries.
 func sumsDiffer(a, b uint32) bool { return a != 0 && b != 0 && a != b }
 
-// ends reports whether an entry at a snapshot's log index is the last of that snapshot.
-func (e Entry) ends(root state.Root) bool {
-	return e.Term == root.Term && !sumsDiffer(e.sum(), root.Sum)
+// endsRoot reports whether an entry at a snapshot's log index is the last of that snapshot.
+func endsRoot(e Entry, root state.Root) bool {
+	return e.Term == root.Term && !sumsDiffer(sumOf(e), root.Sum)
 }
 
 // logOf returns a log that has no writer.

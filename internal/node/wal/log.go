@@ -83,6 +83,9 @@ func (l *Log) First() uint64 { return l.start + 1 }
 // Entry returns the entry at a log index from First to Head().Last.
 func (l *Log) Entry(logIndex uint64) Entry { return l.entries[logIndex-l.First()] }
 
+// From returns the entries from a log index on, which is at least First. They are good until the log changes.
+func (l *Log) From(logIndex uint64) []Entry { return l.entries[logIndex-l.First():] }
+
 // Term returns the term at a log index from First()-1 to Head().Last.
 func (l *Log) Term(logIndex uint64) uint64 {
 	switch {
@@ -102,7 +105,7 @@ func (l *Log) Sum(logIndex uint64) uint32 {
 	case logIndex < l.start || logIndex > l.head.Last:
 		return 0
 	}
-	return l.Entry(logIndex).sum()
+	return sumOf(l.Entry(logIndex))
 }
 
 // Differs reports whether the log has an entry of a term at a log index, and one with another sum.
@@ -141,8 +144,8 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 	l.sameTerm++
 	keep := logIndex - l.First()
 	l.tail += weigh(e) - weigh(l.entries[keep:]...)
-	l.entries = append(l.entries[:keep], Entry{e.Term, l.keep(e.Data)})
-	l.head.Last, l.head.LastTerm, l.head.LastSum = logIndex, e.Term, e.sum()
+	l.entries = append(l.entries[:keep], Entry{Term: e.Term, Data: l.keep(e.Data)})
+	l.head.Last, l.head.LastTerm, l.head.LastSum = logIndex, e.Term, sumOf(e)
 	l.access.Meter.BytesLogged += uint64(len(e.Data))
 	l.changed(logIndex)
 }

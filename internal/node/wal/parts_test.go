@@ -11,7 +11,7 @@ import (
 
 func longLog() (entries []Entry) {
 	for range 8 {
-		entries = append(entries, Entry{1, make([]byte, 1<<20)})
+		entries = append(entries, Entry{Term: 1, Data: make([]byte, 1<<20)})
 	}
 	return entries
 }

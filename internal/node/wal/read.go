@@ -333,7 +333,7 @@ func assembleFrom(partition string, items []store.Item, first uint64) (Record, e
 		}
 		if want >= v.from {
 			e := v.entries[want-v.from]
-			backward = append(backward, Entry{e.Term, bytes.Clone(e.Data)}) // let the page go
+			backward = append(backward, Entry{Term: e.Term, Data: bytes.Clone(e.Data)}) // let the page go
 			want--
 			continue
 		}

@@ -31,7 +31,7 @@ func loadInShortPages(t *testing.T, values []int) (reads, rounds int) {
 		d.incarnation++
 		r = newRig(t, d.disk, d.incarnation)
 		for range n {
-			r.turn(func() { r.Append(r.Head().Last+1, Entry{1, []byte("x")}) })
+			r.turn(func() { r.Append(r.Head().Last+1, Entry{Term: 1, Data: []byte("x")}) })
 			r.settle()
 		}
 	}

@@ -57,7 +57,7 @@ func remnant(partition string, items []store.Item) Record {
 		}
 		// The snapshot may be from after the damage. The tables of an older one are gone by now.
 		covered := root.LogIndex - was.Root.LogIndex
-		if was.Last > root.LogIndex && (covered == 0 || was.Entries[covered-1].ends(root)) {
+		if was.Last > root.LogIndex && (covered == 0 || endsRoot(was.Entries[covered-1], root)) {
 			r.Entries, r.Last, r.LastTerm, r.LastSum, r.Era = was.Entries[covered:], was.Last, was.LastTerm, was.LastSum, was.Era
 		}
 		break

@@ -64,7 +64,7 @@ func (k *link) run(milliseconds int, logs []*Log, bytes int) (most int) {
 			}
 			if len(logs) > 0 {
 				l := logs[i%len(logs)]
-				l.Append(l.Head().Last+1, Entry{0, make([]byte, bytes)})
+				l.Append(l.Head().Last+1, Entry{Term: 0, Data: make([]byte, bytes)})
 			}
 		})
 		most = max(most, k.owed)

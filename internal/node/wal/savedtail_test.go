@@ -105,7 +105,7 @@ func TestASavedTailStaysUntilItsRecordHasRejoined(t *testing.T) {
 
 // Bug V12. The log and the saved tail do not fit one write, so no rewrite of the log may land before the saved tail.
 func TestASavedTailIsNotCrowdedOutByARewrite(t *testing.T) {
-	entries := []Entry{{1, make([]byte, MaxTail-100)}}
+	entries := []Entry{{Term: 1, Data: make([]byte, MaxTail-100)}}
 	for name, rewrite := range map[string]func(*rig){
 		"it has too many values": func(r *rig) { r.values = slices.Insert(r.values, 0, make([]kept, maxValues)...) },
 		"a peer has misread it":  func(r *rig) { r.Rewrite() },

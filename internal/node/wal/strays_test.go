@@ -8,7 +8,7 @@ func TestOneAbandonmentEndsAnyDamageToAKey(t *testing.T) {
 		d := &shortPages{disk: &disk{items: map[string][]byte{}}, incarnation: 2}
 		r := newRig(t, d.disk, 1)
 		for range 2 {
-			r.turn(func() { r.Append(r.Head().Last+1, Entry{1, []byte("x")}) })
+			r.turn(func() { r.Append(r.Head().Last+1, Entry{Term: 1, Data: []byte("x")}) })
 			r.settle()
 		}
 		newest := d.list()[1]

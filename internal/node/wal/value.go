@@ -10,6 +10,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -21,10 +22,7 @@ const (
 )
 
 // An Entry is one place in a Raft log.
-type Entry struct {
-	Term uint64
-	Data []byte
-}
+type Entry = mail.Entry
 
 // An Epoch names a stretch of a record's life in which it can have lost nothing.
 // It changes when the shard restarts, and when the record is found damaged.
@@ -267,7 +265,7 @@ func decode(partition string, it store.Item) (value, error) {
 	}
 	v.from = v.Last + 1 - n
 	for range n {
-		v.entries = append(v.entries, Entry{r.Uint(), r.Bytes()})
+		v.entries = append(v.entries, Entry{Term: r.Uint(), Data: r.Bytes()})
 	}
 	if r.Len() > 0 {
 		v.missing = state.DecodeTableID(&r)

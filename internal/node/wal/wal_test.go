@@ -124,14 +124,14 @@ func recoverAtEveryStep(t *testing.T, room int) {
 
 func (r *rig) act(rng *rand.Rand, step int) {
 	head := r.Head()
-	entry := Entry{head.Term, fmt.Append(nil, step)}
+	entry := Entry{Term: head.Term, Data: fmt.Append(nil, step)}
 	within := head.Root.LogIndex + rng.Uint64N(head.Last-head.Root.LogIndex+1)
 	switch n := rng.IntN(40); {
 	case n < 10:
 		r.Append(head.Last+1, entry)
 	case n < 12: // a new leader overwrites a suffix
 		r.SetVote(head.Term+1, 2)
-		r.Append(within+1, Entry{head.Term + 1, entry.Data})
+		r.Append(within+1, Entry{Term: head.Term + 1, Data: entry.Data})
 	case n < 14 && within > 0:
 		r.SetRoot(state.Root{LogIndex: within, Term: r.Term(within), Manifest: state.TableID{Maker: uint64(step)}})
 		r.Forget(within - rng.Uint64N(2))
@@ -172,7 +172,7 @@ func (r *rig) settle() {
 func filled(t testing.TB, entries uint64) *rig {
 	r := newRig(t, &disk{items: map[string][]byte{}}, 1)
 	for logIndex := range entries {
-		r.turn(func() { r.Append(logIndex+1, Entry{1, []byte("entry")}) })
+		r.turn(func() { r.Append(logIndex+1, Entry{Term: 1, Data: []byte("entry")}) })
 		r.settle()
 	}
 	return r
@@ -180,8 +180,8 @@ func filled(t testing.TB, entries uint64) *rig {
 
 func TestSlowCallHoldsUpNothing(t *testing.T) {
 	r := filled(t, 0)
-	r.turn(func() { r.Append(1, Entry{1, []byte("slow")}) })
-	r.turn(func() { r.Append(2, Entry{1, []byte("fast")}) })
+	r.turn(func() { r.Append(1, Entry{Term: 1, Data: []byte("slow")}) })
+	r.turn(func() { r.Append(2, Entry{Term: 1, Data: []byte("fast")}) })
 	r.disk.flight = r.disk.flight[1:] // the first never lands
 	r.settle()
 	if stored, head := r.Stored(); stored != r.Version() || head.Last != 2 {
@@ -261,15 +261,15 @@ func TestOnlyAPrefixFromTheSameEpochIsMended(t *testing.T) {
 			r := newRig(t, d, 1)
 			r.turn(func() {
 				r.Join(7, 1)
-				r.Append(1, Entry{1, []byte("a")})
-				r.Append(2, Entry{1, []byte("b")})
+				r.Append(1, Entry{Term: 1, Data: []byte("a")})
+				r.Append(2, Entry{Term: 1, Data: []byte("b")})
 			})
 			r.settle()
 			old := maps.Clone(d.items)
 			r.turn(func() {
 				r.SetVote(2, 1)
 				c.since(r.Log)
-				r.Append(r.Head().Last+1, Entry{2, []byte("c")})
+				r.Append(r.Head().Last+1, Entry{Term: 2, Data: []byte("c")})
 			})
 			r.settle()
 			mark := r.Mark(Mark{})
@@ -379,7 +379,7 @@ func TestAMendedLogFitsOneWrite(t *testing.T) {
 		r := newRig(t, d, 1)
 		grow := func(entries int) {
 			for range entries {
-				r.turn(func() { r.Append(r.Head().Last+1, Entry{1, make([]byte, size)}) })
+				r.turn(func() { r.Append(r.Head().Last+1, Entry{Term: 1, Data: make([]byte, size)}) })
 				r.settle()
 			}
 		}
@@ -462,7 +462,7 @@ func TestEveryLogThatFollowsAnotherBecomesIt(t *testing.T) {
 	for i := 0; len(logs[i]) < 5; i++ {
 		for term := uint64(1); term <= 3; term++ {
 			if n := len(logs[i]); n == 0 || logs[i][n-1].Term <= term {
-				logs = append(logs, append(slices.Clone(logs[i]), Entry{term, append(path(logs[i]), byte(term))}))
+				logs = append(logs, append(slices.Clone(logs[i]), Entry{Term: term, Data: append(path(logs[i]), byte(term))}))
 			}
 		}
 	}

@@ -97,6 +97,10 @@ func (w *writer) Version() Version { return w.version }
 // Stored returns the newest version that is certainly in the store, and its head.
 func (w *writer) Stored() (Version, Head) { return w.confirmed.version, w.confirmed.head }
 
+// StoredVersion and StoredTerm are parts of Stored.
+func (w *writer) StoredVersion() Version { return w.confirmed.version }
+func (w *writer) StoredTerm() uint64     { return w.confirmed.head.Term }
+
 // A Mark is the newest value that a record is known to have had. The zero Mark is none.
 type Mark struct {
 	id   id

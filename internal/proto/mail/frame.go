@@ -3,8 +3,6 @@ package mail
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -20,14 +18,14 @@ type Peer struct {
 	From        group.Node
 	Incarnation store.Incarnation
 	Signal      Signal
-	Raft        *raftpb.Message // with SignalRaft
-	Term        uint64          // with SignalAdvanceTerm, SignalResigned, SignalBehind and those of a proof
-	Read        uint64          // with those: it names the reads that the proof is for
-	Sum         uint32          // with SignalRaft: of the entry that it names, or 0
-	Reach       uint64          // with SignalProved: the sender's last entry, if that is of Term
-	Epoch       uint64          // with a vote: the voter's epoch
-	Root        state.Root      // from a leader: its snapshot
-	Table       state.TableID   // with SignalLacking
+	Raft        *Raft         // with SignalRaft
+	Term        uint64        // with SignalAdvanceTerm, SignalResigned, SignalBehind and those of a proof
+	Read        uint64        // with those: it names the reads that the proof is for
+	Sum         uint32        // with SignalRaft: of the entry that it names, or 0
+	Reach       uint64        // with SignalProved: the sender's last entry, if that is of Term
+	Epoch       uint64        // with a vote: the voter's epoch
+	Root        state.Root    // from a leader: its snapshot
+	Table       state.TableID // with SignalLacking
 
 	Generation group.Generation // of the sender's placement
 	Placement  *group.Placement // that one, unless it is the first; it is sent only with SignalAdvanceTerm and SignalPlacement
@@ -82,7 +80,7 @@ func (m *Peer) Copy() *Peer {
 	c := *m
 	c.Committed = m.Committed.Clone()
 	if m.Raft != nil {
-		c.Raft = CopyRaft(m.Raft)
+		c.Raft = m.Raft.Copy()
 	}
 	return &c
 }
@@ -175,7 +173,7 @@ func (m *Peer) encode(w *codec.Writer) {
 	}
 	switch m.Signal {
 	case SignalRaft:
-		encodeRaft(w, m.Raft)
+		m.Raft.encode(w)
 		w.Uint(uint64(m.Sum))
 	case SignalLacking:
 		m.Table.Encode(w)
@@ -186,7 +184,7 @@ func (m *Peer) encode(w *codec.Writer) {
 	m.Committed.encode(w)
 }
 
-func (m *Peer) decode(r *codec.Reader, from sender, room *raftRoom) {
+func (m *Peer) decode(r *codec.Reader, from sender, room *Raft) {
 	*m = Peer{From: from.node, Host: from.host, Wall: from.wall, Sent: from.sent, Life: from.life, Load: from.load, Boot: from.boot, Uptime: from.uptime}
 	m.Group, m.Incarnation, m.Signal = decodeGroup(r), store.Incarnation(r.Uint()), Signal(r.Byte())
 	m.Term, m.Epoch, m.Echo, m.Latency = r.Uint(), r.Uint(), time.Duration(r.Fixed()), milliseconds(r)
@@ -202,7 +200,8 @@ func (m *Peer) decode(r *codec.Reader, from sender, room *raftRoom) {
 	}
 	switch m.Signal {
 	case SignalRaft:
-		m.Raft, m.Sum = decodeRaft(r, m.From, room), uint32(r.Uint())
+		room.decode(r, m.From)
+		m.Raft, m.Sum = room, uint32(r.Uint())
 	case SignalLacking:
 		m.Table = state.DecodeTableID(r)
 	case SignalProve, SignalProved:

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -20,9 +18,9 @@ import (
 func samples() []Message {
 	return []Message{
 		&Peer{Group: 7, From: 2, Incarnation: 3, Signal: SignalAdvanceTerm, Term: 9, Wall: 1e12, Sent: time.Second, Life: time.Minute},
-		&Peer{Group: 7, From: 2, Root: state.Root{LogIndex: 4, Term: 2}, Raft: &raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), To: new(uint64(1)), Term: new(uint64(2)), Index: new(uint64(4)),
-			Entries: []*raftpb.Entry{NewEntry(5, 2, []byte("five")), NewEntry(6, 2, nil)},
+		&Peer{Group: 7, From: 2, Root: state.Root{LogIndex: 4, Term: 2}, Raft: &Raft{
+			Type: MsgApp, To: 1, Term: 2, Index: 4,
+			Entries: []Entry{{2, []byte("five")}, {2, nil}},
 		}},
 		&Request{Group: 7, GroupClient: "c1", Serial: 8, Verb: Write, Wall: 1e12, Command: state.Command{Scope: "s", ID: "k", Body: []byte("b")}},
 		&Reply{Group: 7, Serial: 8, Verdict: Answered, Outcome: state.Outcome{Status: state.Decided, Index: 3, At: 4, Answer: []byte("a")}},
@@ -38,7 +36,7 @@ func TestRoundTrip(t *testing.T) {
 	if err != nil || len(got) != len(samples()) || !bytes.Equal(Encode(got...), letter) {
 		t.Fatalf("got %d messages, %v", len(got), err)
 	}
-	if e := got[1].(*Peer).Raft.Entries[1]; e.GetIndex() != 6 || e.GetTerm() != 2 {
+	if e := got[1].(*Peer).Raft.Entries[1]; e.Term != 2 {
 		t.Errorf("entry %v", e)
 	}
 	for i := range letter {

@@ -1,129 +1,102 @@
 package mail
 
 import (
+	"fmt"
 	"slices"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// raftTypes lists the types of Raft message that are mailed. A type goes by its
-// place in the list, from 1, and not by the number that the library gives it.
-var raftTypes = [...]raftpb.MessageType{
-	raftpb.MsgApp, raftpb.MsgAppResp,
-	raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
-	raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
-	raftpb.MsgVote, raftpb.MsgVoteResp,
-	raftpb.MsgTimeoutNow,
+// A Raft message is one of those in the Raft thesis. Snapshots do not go by mail.
+type Raft struct {
+	Type     RaftType
+	From, To group.Node
+	Reject   bool   // in an answer
+	Term     uint64 // the sender's; in a pre-vote, and an answer that grants it, the term that is asked for
+
+	// Index and LogTerm name an entry: in an append, the one before Entries; in a request for a vote,
+	// or an answer that grants it, the sender's last. An answer to an append has the Index up to
+	// which it accepts the leader's log, or else the Index that it rejects.
+	Index, LogTerm uint64
+	// RejectHint is the last position at which the logs may still agree. LogTerm is then that entry's.
+	RejectHint uint64
+	Commit     uint64 // from a leader
+	Entries    []Entry
 }
 
-// unknownRaftType stands for any type that is not in the list. Replicas ignore it.
-const unknownRaftType raftpb.MessageType = -1
+// An Entry is one of a Raft log's.
+type Entry struct {
+	Term uint64
+	Data []byte
+}
 
-func encodeRaftType(t raftpb.MessageType) byte { return byte(slices.Index(raftTypes[:], t) + 1) }
+// A RaftType says what a Raft message is. A replica ignores one that it does not know.
+type RaftType uint8
 
-func decodeRaftType(code byte) raftpb.MessageType {
-	if code == 0 || int(code) > len(raftTypes) {
-		return unknownRaftType
+const (
+	MsgApp RaftType = iota + 1
+	MsgAppResp
+	MsgHeartbeat
+	MsgHeartbeatResp
+	MsgPreVote
+	MsgPreVoteResp
+	MsgVote
+	MsgVoteResp
+	MsgTimeoutNow
+)
+
+func (t RaftType) String() string {
+	if t < MsgApp || t > MsgTimeoutNow {
+		return fmt.Sprintf("RaftType(%d)", uint8(t))
 	}
-	return raftTypes[code-1]
+	return [...]string{
+		"MsgApp", "MsgAppResp", "MsgHeartbeat", "MsgHeartbeatResp", "MsgPreVote", "MsgPreVoteResp", "MsgVote", "MsgVoteResp", "MsgTimeoutNow",
+	}[t-MsgApp]
 }
 
-// encodeRaft writes the fields that Mayfly's use of Raft needs. There are no
-// snapshots, forwarded proposals or configuration changes in the mail.
-func encodeRaft(w *codec.Writer, m *raftpb.Message) {
-	w.Byte(encodeRaftType(m.GetType()))
-	w.Byte(byte(m.GetTo()))
-	w.Uint(m.GetTerm())
-	w.Uint(m.GetLogTerm())
-	w.Uint(m.GetIndex())
-	w.Uint(m.GetCommit())
-	w.Uint(m.GetRejectHint())
-	w.Bool(m.GetReject())
+// FromLeader reports whether only the leader of its term sends such a message, to say that it leads.
+func (m *Raft) FromLeader() bool { return m.Type == MsgApp || m.Type == MsgHeartbeat }
+
+// Accepts reports whether m acknowledges entries.
+func (m *Raft) Accepts() bool { return m.Type == MsgAppResp && !m.Reject }
+
+// Grants reports whether m gives a vote or a pre-vote.
+func (m *Raft) Grants() bool { return (m.Type == MsgVoteResp || m.Type == MsgPreVoteResp) && !m.Reject }
+
+// Copy returns a message that shares only its entries' data with m.
+func (m *Raft) Copy() *Raft {
+	c := *m
+	if c.Entries = nil; len(m.Entries) > 0 {
+		c.Entries = slices.Clone(m.Entries)
+	}
+	return &c
+}
+
+func (m *Raft) encode(w *codec.Writer) {
+	w.Byte(byte(m.Type))
+	w.Byte(byte(m.To))
+	w.Uint(m.Term)
+	w.Uint(m.LogTerm)
+	w.Uint(m.Index)
+	w.Uint(m.Commit)
+	w.Uint(m.RejectHint)
+	w.Bool(m.Reject)
 	w.Uint(uint64(len(m.Entries)))
 	for _, e := range m.Entries {
-		w.Uint(e.GetTerm())
+		w.Uint(e.Term)
 		w.Bytes(e.Data)
 	}
 }
 
-func decodeRaft(r *codec.Reader, from group.Node, room *raftRoom) *raftpb.Message {
-	m := room.fill(raftFields{
-		Type: decodeRaftType(r.Byte()), From: uint64(from), To: uint64(r.Byte()),
-		Term: r.Uint(), LogTerm: r.Uint(), Index: r.Uint(), Commit: r.Uint(), RejectHint: r.Uint(), Reject: r.Bool(),
-	})
+// decode writes over m, and over its entries.
+func (m *Raft) decode(r *codec.Reader, from group.Node) {
+	clear(m.Entries) // so that they keep no letter alive
+	*m = Raft{
+		Type: RaftType(r.Byte()), From: from, To: group.Node(r.Byte()),
+		Term: r.Uint(), LogTerm: r.Uint(), Index: r.Uint(), Commit: r.Uint(), RejectHint: r.Uint(), Reject: r.Bool(), Entries: m.Entries[:0],
+	}
 	for range r.Count() {
-		room.addEntry(r.Uint(), r.Bytes())
+		m.Entries = append(m.Entries, Entry{r.Uint(), r.Bytes()})
 	}
-	return m
-}
-
-// raftFields are those of a Raft message that are mailed, but for its entries.
-type raftFields struct {
-	Type                                               raftpb.MessageType
-	From, To, Term, LogTerm, Index, Commit, RejectHint uint64
-	Reject                                             bool
-}
-
-// A raftRoom holds one Raft message at a time. The library's messages have a pointer for each
-// field, and a room can be filled again and again with no allocation.
-type raftRoom struct {
-	message raftpb.Message
-	fields  raftFields
-
-	// The first entry, which is the only one as a rule.
-	entries [1]*raftpb.Entry
-	first   entryRoom
-}
-
-// fill returns a message with no entries, which is good until the next fill.
-func (room *raftRoom) fill(fields raftFields) *raftpb.Message {
-	m, f := &room.message, &room.fields
-	if m.Type == nil {
-		m.Type, m.From, m.To, m.Term, m.LogTerm = &f.Type, &f.From, &f.To, &f.Term, &f.LogTerm
-		m.Index, m.Commit, m.RejectHint, m.Reject = &f.Index, &f.Commit, &f.RejectHint, &f.Reject
-	}
-	*f, m.Entries, room.first.entry.Data = fields, nil, nil
-	return m
-}
-
-// addEntry gives the message one more entry.
-func (room *raftRoom) addEntry(term uint64, data []byte) {
-	m := &room.message
-	logIndex := room.fields.Index + 1 + uint64(len(m.Entries))
-	if len(m.Entries) > 0 {
-		m.Entries = append(m.Entries, NewEntry(logIndex, term, data))
-		return
-	}
-	room.entries[0], m.Entries = room.first.fill(logIndex, term, data), room.entries[:]
-}
-
-// CopyRaft returns a message that shares only its entries' data with m.
-func CopyRaft(m *raftpb.Message) *raftpb.Message {
-	room := new(raftRoom)
-	c := room.fill(raftFields{m.GetType(), m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), m.GetReject()})
-	for _, e := range m.Entries {
-		room.addEntry(e.GetTerm(), e.Data)
-	}
-	return c
-}
-
-// NewEntry returns a Raft entry, in one allocation.
-func NewEntry(logIndex, term uint64, data []byte) *raftpb.Entry {
-	return new(entryRoom).fill(logIndex, term, data)
-}
-
-// An entryRoom is a raftRoom for one entry.
-type entryRoom struct {
-	entry          raftpb.Entry
-	logIndex, term uint64
-}
-
-// fill returns an entry, which is good until the next fill.
-func (room *entryRoom) fill(logIndex, term uint64, data []byte) *raftpb.Entry {
-	room.logIndex, room.term = logIndex, term
-	room.entry.Index, room.entry.Term, room.entry.Data = &room.logIndex, &room.term, data
-	return &room.entry
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -159,14 +157,14 @@ func mailForTwoZombies(s *stage) {
 		s.start(B)
 		s.wait(20 * ms)
 	}
-	missed := s.bar(to(zombies...), raft(raftpb.MsgApp))
+	missed := s.bar(to(zombies...), raft(mail.MsgApp))
 	s.must("a sailing opens", s.ask(0, "s1", open))
 	s.wait(20 * ms)
 	missed.drop()
 
 	// A further successor greets the leader, which starts to probe, and hears only the zombies.
 	s.start(B)
-	s.bar(to(a), raft(raftpb.MsgAppResp), not(from(zombies...)), func(p *packet) bool { return p.from.node == B })
+	s.bar(to(a), raft(mail.MsgAppResp), not(from(zombies...)), func(p *packet) bool { return p.from.node == B })
 	before := s.messages
 	s.wait(25 * ms)
 	if sent := s.messages - before; sent > 200 {

@@ -84,14 +84,14 @@ func describeMessage(message mail.Message) string {
 	switch m := message.(type) {
 	case *mail.Peer:
 		if r := m.Raft; r != nil {
-			s := fmt.Sprintf("r%v %v term=%d at=%d/t%d", m.Group, r.GetType(), r.GetTerm(), r.GetIndex(), r.GetLogTerm())
+			s := fmt.Sprintf("r%v %v term=%d at=%d/t%d", m.Group, r.Type, r.Term, r.Index, r.LogTerm)
 			if len(r.Entries) > 0 {
 				s += fmt.Sprintf(" +%d", len(r.Entries))
 			}
 			if m.Root.LogIndex > 0 {
 				s += fmt.Sprintf(" root=%d", m.Root.LogIndex)
 			}
-			if r.GetReject() {
+			if r.Reject {
 				s += " REJECT"
 			}
 			return s

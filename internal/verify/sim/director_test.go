@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
@@ -97,7 +95,7 @@ func performOn(t *testing.T, oneClock bool, story func(*stage)) *Failure {
 	}
 	s := &stage{world: w, t: t, r: w.routes[0]}
 	w.director = s
-	s.silence = s.bar(raft(raftpb.MsgPreVote), func(p *packet) bool {
+	s.silence = s.bar(raft(mail.MsgPreVote), func(p *packet) bool {
 		return !slices.ContainsFunc(s.candidates, func(k *instance) bool { return k.process == p.from })
 	})
 	for _, n := range s.r.Nodes() {
@@ -236,10 +234,10 @@ func raises(p *packet) bool {
 	return ok && m.Signal == mail.SignalAdvanceTerm
 }
 
-func raft(kinds ...raftpb.MessageType) match {
+func raft(kinds ...mail.RaftType) match {
 	return func(p *packet) bool {
 		m, ok := p.message.(*mail.Peer)
-		return ok && m.Raft != nil && slices.Contains(kinds, m.Raft.GetType())
+		return ok && m.Raft != nil && slices.Contains(kinds, m.Raft.Type)
 	}
 }
 

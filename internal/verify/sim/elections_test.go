@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
@@ -14,7 +12,7 @@ import (
 func TestACandidateAsksANewcomerForItsVote(t *testing.T) {
 	play(t, func(s *stage) {
 		a := s.current[A]
-		s.bar(from(a), raft(raftpb.MsgVote), to(s.current[C], s.current[D], s.current[E]))
+		s.bar(from(a), raft(mail.MsgVote), to(s.current[C], s.current[D], s.current[E]))
 		s.stand(A)
 		term := s.term(A)
 		s.replace(s.current[C])
@@ -30,7 +28,7 @@ func TestACandidateAsksANewcomerForItsVote(t *testing.T) {
 func TestPreVotesThatARejoinOvertakesHoldUpNobody(t *testing.T) {
 	play(t, func(s *stage) {
 		s.candidates = []*instance{s.current[B], s.current[C]}
-		late := s.bar(raft(raftpb.MsgPreVote))
+		late := s.bar(raft(mail.MsgPreVote))
 		s.wait(2 * time.Second)
 		s.raise(11, A, B, C, D, E)
 		late.lift()
@@ -51,7 +49,7 @@ func TestNobodyWaitsForARejoiningNodeToStand(t *testing.T) {
 		s.bar(from(a), puts)
 		s.must("A asks for a term", raised.holds)
 		s.bar(from(a), s.reads(A, B, C, D, E))
-		asks := s.bar(from(s.current[B]), raft(raftpb.MsgPreVote), func(p *packet) bool { return p.message.(*mail.Peer).Raft.GetTerm() == 12 })
+		asks := s.bar(from(s.current[B]), raft(mail.MsgPreVote), func(p *packet) bool { return p.message.(*mail.Peer).Raft.Term == 12 })
 		s.candidates = []*instance{s.current[B]}
 		raised.lift()
 		s.wait(10 * ms)
@@ -66,7 +64,7 @@ func TestNobodyWaitsForARejoiningNodeToStand(t *testing.T) {
 func TestALeaderThatHearsNoPeerSoonStoresARejoinsTerm(t *testing.T) {
 	play(t, func(s *stage) {
 		a := s.openSailing()
-		beats := s.bar(from(a), raft(raftpb.MsgHeartbeat))
+		beats := s.bar(from(a), raft(mail.MsgHeartbeat))
 		s.must("A sends heartbeats", beats.holds)
 		beats.lift()
 		s.wait(10 * ms)

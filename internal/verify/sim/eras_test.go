@@ -3,8 +3,6 @@ package sim
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -100,7 +98,7 @@ func routeComesNearAForgottenLeadersTerm(s *stage) {
 func survivorsHearAForgottenLeader(s *stage) {
 	s.bar(to(s.current[D], s.current[E]), peer)
 	s.raise(1e15, A, B, C)
-	appends := s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	appends := s.bar(from(s.current[A]), raft(mail.MsgApp))
 	old := s.elect(A)
 	old.pause(false)
 	appends.drop()

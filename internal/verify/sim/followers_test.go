@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -46,10 +44,10 @@ func TestADeposedLeaderGivesNoShortPage(t *testing.T) {
 		s.must("it is read", s.ask(0, "s1", readSeats))
 		op := s.r.follow(s.r.latest().index+1, 2*time.Second)
 
-		acknowledgments := s.bar(to(a), raft(raftpb.MsgAppResp))
+		acknowledgments := s.bar(to(a), raft(mail.MsgAppResp))
 		s.ask(0, "s1", hold)
 		s.wait(20 * ms)
-		s.bar(peer, either(from(a), to(a)), not(raft(raftpb.MsgAppResp)))
+		s.bar(peer, either(from(a), to(a)), not(raft(mail.MsgAppResp)))
 		s.bar(s.through(0), not(either(from(a), to(a))))
 		s.bar(from(a), s.reads(B, C, D, E))
 		s.bar(s.through(1), to(a))

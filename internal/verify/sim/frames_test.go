@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/node"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
@@ -169,4 +167,4 @@ func twinsSplitAFrame(s *stage) {
 	s.wait(50 * ms)
 }
 
-var appends = []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat}
+var appends = []mail.RaftType{mail.MsgApp, mail.MsgHeartbeat}

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -520,7 +518,7 @@ func TestALostWriteIsSeenAfterAnAcceptedDivergence(t *testing.T) {
 		s.must("a third sailing opens", s.ask(1, "s3", open))
 		s.snapshot()
 		s.deploy(ledger.Ledger{})
-		s.silence = s.bar(raft(raftpb.MsgPreVote), not(from(s.current[A])))
+		s.silence = s.bar(raft(mail.MsgPreVote), not(from(s.current[A])))
 
 		s.loseWhatOnlyAGatewayKnows()
 		cut := s.bar(s.through(0))

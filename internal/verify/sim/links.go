@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
@@ -173,7 +171,7 @@ func trafficOf(message mail.Message) traffic {
 	case *mail.Peer:
 		switch m.Signal {
 		case mail.SignalRaft:
-			return raftTraffic(m.Raft.GetType())
+			return raftTraffic(m.Raft.Type)
 		case mail.SignalProve, mail.SignalAskTime:
 			return appendMail
 		case mail.SignalProved, mail.SignalTime:
@@ -183,11 +181,11 @@ func trafficOf(message mail.Message) traffic {
 	return signalMail
 }
 
-func raftTraffic(kind raftpb.MessageType) traffic {
+func raftTraffic(kind mail.RaftType) traffic {
 	switch kind {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+	case mail.MsgApp, mail.MsgHeartbeat:
 		return appendMail
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+	case mail.MsgAppResp, mail.MsgHeartbeatResp:
 		return ackMail
 	}
 	return voteMail

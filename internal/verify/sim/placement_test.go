@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
@@ -166,8 +164,8 @@ func TestAnswersFromAnEarlierTermKeepNoLeader(t *testing.T) {
 		s.stopShards(followers[0])
 		for _, m := range followers[2:] {
 			s.cutBothWays(s.machineOf(leader), s.machineOf(m))
-			late := mail.Encode(&mail.Peer{Group: s.r.ID, From: m.node, Raft: &raftpb.Message{
-				Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(m.node)), To: new(uint64(leader.node)), Term: &term,
+			late := mail.Encode(&mail.Peer{Group: s.r.ID, From: m.node, Raft: &mail.Raft{
+				Type: mail.MsgHeartbeatResp, From: m.node, To: leader.node, Term: term,
 			}})
 			for at := time.Duration(0); at < recovery; at += time.Second {
 				s.after(at, func() { old.receive(letter{s.launchers[0], old.Slot.Address(), late}) })

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -20,7 +18,7 @@ import (
 func (s *stage) stranded(c ledger.Command) (a *instance, cut *barrier) {
 	s.t.Helper()
 	a = s.openSailing()
-	cut = s.bar(from(a), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	cut = s.bar(from(a), raft(mail.MsgApp, mail.MsgHeartbeat))
 	last := s.r.member(A).head.Last
 	s.ask(0, "s1", c)
 	s.must("A logs the hold", func() bool { return s.r.member(A).head.Last > last })
@@ -67,14 +65,14 @@ func deposedByAnAppendThatOverwrites(s *stage) {
 	a, _ := s.stranded(hold)
 	stranded := s.r.member(A).head.Last
 	a.pause(false)
-	appends := s.bar(to(a), raft(raftpb.MsgApp))
+	appends := s.bar(to(a), raft(mail.MsgApp))
 	s.overwrite(a)
 	s.haunt(A)
 	s.start(A)
 	s.must("A's successor catches up", func() bool { return s.r.member(A).head.LastTerm == s.term(D) })
 	overwrites := func(p *packet) bool {
 		m := p.message.(*mail.Peer).Raft
-		return m.GetIndex() < stranded && m.GetCommit() >= stranded
+		return m.Index < stranded && m.Commit >= stranded
 	}
 	s.must("an append would overwrite the hold", func() bool { return slices.ContainsFunc(appends.kept, overwrites) })
 	for _, p := range appends.kept {
@@ -142,7 +140,7 @@ func deposedLeaderFailsAnAcknowledgedWrite(s *stage) {
 // an entry that has no digest. Then B leads, with the state that it had made ready.
 func heirHasAnEntryThatIsNeverCommitted(s *stage) {
 	a, b := s.openSailing(), s.current[B]
-	s.bar(from(a), not(to(b)), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(from(a), not(to(b)), raft(mail.MsgApp, mail.MsgHeartbeat))
 	s.ask(0, "s1", hold)
 	s.wait(20 * ms)
 	s.bar(s.through(0))

@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/records"
 )
 
@@ -120,7 +119,7 @@ func (s *stage) loseMajority() {
 // The three new records are a majority, and A needs no other vote than theirs.
 func acceptedLossKeepsTheLogsThatAreLeft(s *stage) {
 	s.loseMajority()
-	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgPreVote, raftpb.MsgVote))
+	s.bar(to(s.current[D], s.current[E]), raft(mail.MsgPreVote, mail.MsgVote))
 	s.elect(A)
 	s.must("a seat is held", s.ask(0, "s1", hold))
 }
@@ -148,7 +147,7 @@ func TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence(t *testing.T
 func acceptedLossExcusesNoLaterOne(s *stage) {
 	s.loseMajority()
 
-	s.bar(from(s.current[A]), to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(from(s.current[A]), to(s.current[D], s.current[E]), raft(mail.MsgApp, mail.MsgHeartbeat))
 	s.elect(A)
 	s.must("a seat is held", s.ask(0, "s1", hold))
 	mount := s.unmount(A, B, C)

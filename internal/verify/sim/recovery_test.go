@@ -5,10 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -188,10 +187,10 @@ func (s *stage) misreadSnapshot() (mend func()) {
 		s.wait(100 * ms)
 	}
 	s.wait(time.Second)
-	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(to(s.current[D], s.current[E]), raft(mail.MsgApp, mail.MsgHeartbeat))
 	s.must("only A, B and C have a booking", s.ask(0, "s1", hold))
 	mend = s.misread(func(pieces, _ []store.Item) []store.Item { return pieces })
-	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(to(s.current[D], s.current[E]), raft(mail.MsgApp, mail.MsgHeartbeat))
 	s.staysDown()
 	s.saysWhatToDo(A)
 	return mend
@@ -226,7 +225,7 @@ func leaderFromBeforeAnAcceptedLoss(s *stage) {
 // The same, but the leader's entries reach nobody, so no saved tail shows its term.
 func leaderWithNoEntryFromBeforeAnAcceptedLoss(s *stage) {
 	s.raise(1e15, A, B, C, D, E)
-	s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	s.bar(from(s.current[A]), raft(mail.MsgApp))
 	s.acceptsALossAbove(s.elect(A))
 }
 
@@ -245,7 +244,7 @@ func (s *stage) acceptsALossAbove(old *instance) {
 // forgetLeader pauses a leader in a term that is far ahead of the time, and has it forgotten.
 func (s *stage) forgetLeader() *instance {
 	s.raise(1e15, A, B, C, D, E)
-	appends := s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	appends := s.bar(from(s.current[A]), raft(mail.MsgApp))
 	old := s.elect(A)
 	old.pause(false)
 	appends.drop()

@@ -4,10 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // In these stories A's worker is resumed from an image of its memory, while it still has its claim and its term.
@@ -78,7 +77,7 @@ func TestAResumedLeaderAnswersNoCall(t *testing.T) {
 		"a read that knows of the sale": func(s *stage) { s.ask(0, "s1", readSeats) },
 		"a read whose proof is overtaken by a write": func(s *stage) {
 			a := s.current[A]
-			s.bar(from(a), raft(raftpb.MsgApp))
+			s.bar(from(a), raft(mail.MsgApp))
 			slow := s.bar(from(a))
 			s.ask(1, "s1", readSeats)
 			s.wait(10 * ms)
@@ -162,7 +161,7 @@ func TestASnapshotNamesItsBranchOfAForkedTerm(t *testing.T) {
 		},
 		"to a follower": func(s *stage) {
 			d, root := s.r.member(D), s.r.member(B).head.Root
-			s.bar(to(s.current[D]), raft(raftpb.MsgApp))
+			s.bar(to(s.current[D]), raft(mail.MsgApp))
 			s.bar(from(s.current[B]), tables)
 			s.elect(B)
 			s.must("D copies the snapshot", func() bool { return d.head.Root == root })

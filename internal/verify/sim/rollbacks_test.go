@@ -3,9 +3,8 @@ package sim
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // The stories in this file bring a disk back old or damaged. An old record is
@@ -81,14 +80,14 @@ func bestWitnessWipedBeforeItsLoad(s *stage) {
 // D. Then B is wiped, and A is among its witnesses.
 func longerLogOfAnOlderTerm(s *stage) {
 	a := s.openSailing()
-	s.bar(from(a), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(from(a), raft(mail.MsgApp, mail.MsgHeartbeat))
 	for range 6 {
 		s.ask(0, "s1", hold)
 		s.wait(15 * ms)
 	}
 	s.bar(s.through(0))
 	s.bar(peer, either(from(a), every(to(a), not(raises))))
-	s.bar(to(s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(to(s.current[E]), raft(mail.MsgApp, mail.MsgHeartbeat))
 	held := s.ask(1, "s1", hold)
 	s.elect(C)
 	s.must("a seat is held", held)

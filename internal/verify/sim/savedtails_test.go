@@ -3,9 +3,8 @@ package sim
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/records"
 )
 
@@ -27,7 +26,7 @@ func onlyAWorkerRemembersTheTerm(s *stage) {
 	old := s.backup(C)
 	unaware := s.bar(to(s.current[D], s.current[E]), peer)
 	s.raise(100, A, B, C)
-	s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	s.bar(from(s.current[A]), raft(mail.MsgApp))
 	zombie := s.elect(A)
 	s.bar(either(from(zombie), to(zombie)))
 	s.current[C].kill()
@@ -162,7 +161,7 @@ func savedTailOfAnOrdinaryLoss(s *stage) {
 		s.must("a seat is held", s.ask(0, "s1", hold))
 		s.wait(300 * ms)
 	}
-	appends := s.bar(from(a), raft(raftpb.MsgApp))
+	appends := s.bar(from(a), raft(mail.MsgApp))
 	s.ask(0, "s1", hold)
 	s.wait(50 * ms)
 	reading := s.bar(s.reads(E))

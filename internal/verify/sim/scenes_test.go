@@ -1,6 +1,6 @@
 package sim
 
-import "go.etcd.io/raft/v3/raftpb"
+import "github.com/ferrybook/mayfly/internal/proto/mail"
 
 // The steps in this file are shared by several stories.
 
@@ -16,7 +16,7 @@ func (s *stage) openSailing() (leader *instance) {
 // openOnBareMajority has A lead and open a sailing, which only A, B and C store.
 func (s *stage) openOnBareMajority() {
 	s.t.Helper()
-	s.bar(from(s.current[A]), to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(from(s.current[A]), to(s.current[D], s.current[E]), raft(mail.MsgApp, mail.MsgHeartbeat))
 	s.elect(A)
 	s.must("a sailing opens", s.ask(0, "s1", open))
 }
@@ -44,12 +44,12 @@ func (s *stage) oneVoteShort() (a *instance, lastVote *barrier) {
 	s.t.Helper()
 	a = s.current[A]
 	s.raise(11, A)
-	s.bar(from(a), raft(raftpb.MsgVote), to(s.current[D], s.current[E]))
-	s.bar(from(a), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
-	lastVote = s.bar(from(a), raft(raftpb.MsgVote), to(s.current[C]))
+	s.bar(from(a), raft(mail.MsgVote), to(s.current[D], s.current[E]))
+	s.bar(from(a), raft(mail.MsgApp, mail.MsgHeartbeat))
+	lastVote = s.bar(from(a), raft(mail.MsgVote), to(s.current[C]))
 	s.stand(A)
 	s.bar(from(a, s.current[C]), to(s.current[D], s.current[E]))
-	s.bar(from(a), raft(raftpb.MsgPreVoteResp))
+	s.bar(from(a), raft(mail.MsgPreVoteResp))
 	s.must("B votes for A", func() bool { return s.r.member(B).head.Vote == A })
 	s.wait(10 * ms)
 	s.current[B].kill()

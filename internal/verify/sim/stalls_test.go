@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 func TestSeedsWithStalledMailboxes(t *testing.T) {
@@ -36,7 +36,7 @@ func TestAnEarlyAppendOfAnOldTermCommitsNothing(t *testing.T) {
 	for _, unstored := range []int{2, 3, 4} {
 		t.Run(fmt.Sprint(unstored), func(t *testing.T) {
 			play(t, func(s *stage) {
-				appends, large := raft(raftpb.MsgApp), hold
+				appends, large := raft(mail.MsgApp), hold
 				large.Details = strings.Repeat("x", 70<<10)
 				s.atFullScale()
 				s.bar(tables)

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -170,7 +168,7 @@ func TestStory(t *testing.T) {
 // same, its successor would load the old term and win the new one again.
 func termNeverStored(s *stage) {
 	first := s.haunt(A)
-	s.bar(from(first), raft(raftpb.MsgApp, raftpb.MsgHeartbeat), not(to(s.current[E])))
+	s.bar(from(first), raft(mail.MsgApp, mail.MsgHeartbeat), not(to(s.current[E])))
 	s.campaign(first, s.leads(first))
 	s.bar(from(first), peer)
 	s.bar(from(s.current[E]), to(s.start(A)))
@@ -254,7 +252,7 @@ func oldTermsProveALaterRead(s *stage) {
 func oldEntryProvesALaterRead(s *stage) {
 	old := s.openSailing()
 	s.bar(from(old), s.reads(A, B, C, D, E))
-	acknowledgments := s.bar(to(old), raft(raftpb.MsgAppResp))
+	acknowledgments := s.bar(to(old), raft(mail.MsgAppResp))
 	s.ask(0, "s1", hold)
 	s.wait(20 * ms)
 	late := slices.Clone(acknowledgments.kept)
@@ -297,9 +295,9 @@ func oneFollowerRelaysForTwoGroupClients(s *stage) {
 // and C have besides.
 func acknowledgedBetweenReadAndClaim(s *stage) {
 	s.elect(A)
-	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(to(s.current[D], s.current[E]), raft(mail.MsgApp, mail.MsgHeartbeat))
 	successor := s.start(B)
-	s.bar(to(successor), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(to(successor), raft(mail.MsgApp, mail.MsgHeartbeat))
 	claims := s.bar(from(successor), func(p *packet) bool { return p.call != nil && p.call.bid != nil })
 	s.must("the successor bids", claims.holds)
 	s.must("a sailing opens", s.ask(0, "s1", open))
@@ -314,7 +312,7 @@ func anotherGroupAcknowledges(s *stage) {
 	a, _ := s.stranded(hold)
 	head := s.r.member(A).head
 	for _, n := range []group.Node{B, C} {
-		ack := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(n)), To: new(uint64(A)), Term: &head.Term, Index: &head.Last}
+		ack := &mail.Raft{Type: mail.MsgAppResp, From: n, To: A, Term: head.Term, Index: head.Last}
 		m := &mail.Peer{Group: s.r.ID + 1, From: n, Raft: ack}
 		a.receive(letter{s.launchers[0], a.Slot.Address(), mail.Encode(m)})
 	}
@@ -330,7 +328,7 @@ func zombieCollectsGarbage(s *stage) {
 	s.wait(100 * ms)
 	zombie := s.current[B]
 	s.bar(from(zombie), probes)
-	s.bar(to(zombie), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.bar(to(zombie), raft(mail.MsgApp, mail.MsgHeartbeat))
 	zombie.pause(false)
 	s.start(B)
 	for range 3 {
@@ -345,7 +343,7 @@ func zombieCollectsGarbage(s *stage) {
 // has none of those entries, hears it too.
 func zombieHearsItsSuccessorsCommit(s *stage) {
 	s.elect(A)
-	s.bar(to(s.haunt(B)), raft(raftpb.MsgApp))
+	s.bar(to(s.haunt(B)), raft(mail.MsgApp))
 	s.start(B)
 	s.must("a sailing opens", s.ask(0, "s1", open))
 	s.wait(2 * time.Second)
@@ -360,7 +358,7 @@ func unreadTableIsDamaged(s *stage) {
 	}
 	s.must("a sailing opens", s.ask(0, "s1", open))
 	s.wait(100 * ms)
-	s.bar(raft(raftpb.MsgApp), from(s.current[A]))
+	s.bar(raft(mail.MsgApp), from(s.current[A]))
 	s.ask(0, "s1", hold)
 	s.wait(100 * ms)
 	a := s.r.member(A)
@@ -376,7 +374,7 @@ func unreadTableIsDamaged(s *stage) {
 // A alone holds an entry. Every shard restarts and all rejoin. Then A is wiped.
 // Had the others only noted how far A's log went, none could ever lead.
 func unreachableFloor(s *stage) {
-	s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	s.bar(from(s.current[A]), raft(mail.MsgApp))
 	s.elect(A)
 	for _, n := range s.r.Nodes() {
 		s.current[n].kill()
@@ -401,9 +399,9 @@ func (s *stage) rejoin(n, unseen group.Node) {
 // votes of some nodes. The zombie hears those votes too.
 func (s *stage) standTwice(zombie *instance, term uint64, deaf ...group.Node) {
 	s.t.Helper()
-	late := s.bar(to(zombie), peer, not(raft(raftpb.MsgVoteResp)))
+	late := s.bar(to(zombie), peer, not(raft(mail.MsgVoteResp)))
 	for _, n := range deaf {
-		s.bar(to(s.current[n]), raft(raftpb.MsgPreVote, raftpb.MsgVote))
+		s.bar(to(s.current[n]), raft(mail.MsgPreVote, mail.MsgVote))
 	}
 	s.elect(A)
 	s.must("the term is the zombie's", func() bool { return s.r.term == term })
@@ -416,9 +414,9 @@ func (s *stage) standTwice(zombie *instance, term uint64, deaf ...group.Node) {
 func (s *stage) strand() (*instance, uint64) {
 	s.t.Helper()
 	k := s.current[A]
-	s.bar(from(k), raft(raftpb.MsgVote))
+	s.bar(from(k), raft(mail.MsgVote))
 	s.stand(A)
-	s.bar(to(k), peer, not(raft(raftpb.MsgVoteResp)))
+	s.bar(to(k), peer, not(raft(mail.MsgVoteResp)))
 	return k, s.term(A)
 }
 
@@ -452,15 +450,15 @@ func leapfrog(s *stage) {
 	// B's pre-vote is slow. By the time that C's completes the majority, B has
 	// been wiped and has rejoined at a lower term.
 	k := s.current[A]
-	slow := s.bar(to(k), raft(raftpb.MsgPreVoteResp))
-	others := s.bar(from(k), raft(raftpb.MsgPreVote), not(to(s.current[B])))
+	slow := s.bar(to(k), raft(mail.MsgPreVoteResp))
+	others := s.bar(from(k), raft(mail.MsgPreVote), not(to(s.current[B])))
 	s.campaign(k, slow.holds)
 	s.wipe(B)
 	s.rejoin(B, A)
 	s.raise(13, C)
 	others.drop()
-	s.bar(from(k), raft(raftpb.MsgPreVote), not(to(s.current[C])))
-	s.bar(from(k), raft(raftpb.MsgVote))
+	s.bar(from(k), raft(mail.MsgPreVote), not(to(s.current[C])))
+	s.bar(from(k), raft(mail.MsgVote))
 	s.campaign(k, func() bool { return from(s.current[C])(slow.kept[len(slow.kept)-1]) })
 	slow.lift()
 	zombie, term := s.strand()
@@ -530,8 +528,8 @@ func (s *stage) threeLossesInTurn(lose func(group.Node) *instance) {
 func acknowledgmentForgotten(s *stage) {
 	a := s.elect(A)
 	s.wait(100 * ms)
-	s.bar(from(a), to(s.current[C], s.current[D]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
-	slow := s.bar(from(a), to(s.current[E]), raft(raftpb.MsgApp))
+	s.bar(from(a), to(s.current[C], s.current[D]), raft(mail.MsgApp, mail.MsgHeartbeat))
+	slow := s.bar(from(a), to(s.current[E]), raft(mail.MsgApp))
 	opened := s.ask(0, "s1", open)
 	s.wait(50 * ms)
 	b := s.wipe(B)

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -15,7 +13,7 @@ import (
 // retireCandidate has A stand, and tells its worker to hand over while the barrier keeps its votes.
 func (s *stage) retireCandidate() (a *instance, votes *barrier) {
 	a = s.current[A]
-	votes = s.bar(to(a), raft(raftpb.MsgVoteResp))
+	votes = s.bar(to(a), raft(mail.MsgVoteResp))
 	s.stand(A)
 	bid := s.r.member(A).partition().fence.Incarnation + 1
 	ask := &mail.HandoverRequest{Invocation: "successor", Upto: map[group.ID]store.Incarnation{s.r.ID: bid}}
@@ -117,7 +115,7 @@ func TestANewcomerThatJustMissedACampaignGetsAnother(t *testing.T) {
 		a := s.current[A]
 		s.candidates = append(s.candidates, a)
 		s.wait(5 * time.Second)
-		round := s.bar(from(a), raft(raftpb.MsgPreVote))
+		round := s.bar(from(a), raft(mail.MsgPreVote))
 		s.must("A stands", round.holds)
 		round.lift()
 		s.start(C)

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -141,44 +139,44 @@ func (w *world) inspect(l letter) {
 }
 
 func (w *world) inspectRaft(from *process, m *member, p *mail.Peer) {
-	kind, term := p.Raft.GetType(), p.Raft.GetTerm()
-	if kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp {
+	kind, term := p.Raft.Type, p.Raft.Term
+	if kind == mail.MsgPreVote || kind == mail.MsgPreVoteResp {
 		return
 	}
 	w.count(termSent, true)
 	if term > from.stored[m] {
 		w.fail(StoredFirst, "%s sends %v at term %d, and has only had term %d in %s", from, kind, term, from.stored[m], m)
 	}
-	if kind == raftpb.MsgVoteResp && !p.Raft.GetReject() {
-		w.voted(m, ballot{wal.Epoch(p.Epoch), term}, vote{candidate: group.Node(p.Raft.GetTo())})
+	if kind == mail.MsgVoteResp && !p.Raft.Reject {
+		w.voted(m, ballot{wal.Epoch(p.Epoch), term}, vote{candidate: p.Raft.To})
 	}
 	w.checkAcknowledgment(from, m, p.Raft)
 	switch {
-	case kind == raftpb.MsgVote:
+	case kind == mail.MsgVote:
 		w.tempt(from, atCampaign)
-	case kind == raftpb.MsgVoteResp:
+	case kind == mail.MsgVoteResp:
 		w.tempt(from, atVote)
-	case kind == raftpb.MsgApp && len(p.Raft.Entries) > 0:
+	case kind == mail.MsgApp && len(p.Raft.Entries) > 0:
 		w.tempt(from, atAppend)
-	case kind == raftpb.MsgAppResp && !p.Raft.GetReject():
+	case kind == mail.MsgAppResp && !p.Raft.Reject:
 		w.tempt(from, atAcknowledge)
 	}
 }
 
 // checkAcknowledgment demands that a node acknowledges entries only to the leader of its term, and that
 // it has stored that leader's own, and not just others at their positions.
-func (w *world) checkAcknowledgment(from *process, m *member, msg *raftpb.Message) {
-	r, term, last := m.route, msg.GetTerm(), msg.GetIndex()
+func (w *world) checkAcknowledgment(from *process, m *member, msg *mail.Raft) {
+	r, term, last := m.route, msg.Term, msg.Index
 	if r.starts == nil {
 		r.starts = map[uint64]uint64{}
 	}
 	switch start := r.starts[term]; {
 	case w.pastGivenUp, r.givenUp, r.succeeded: // its writes are no longer noted
-	case msg.GetType() == raftpb.MsgApp && start == 0 && len(msg.Entries) > 0 && msg.Entries[len(msg.Entries)-1].GetTerm() == term:
+	case msg.Type == mail.MsgApp && start == 0 && len(msg.Entries) > 0 && msg.Entries[len(msg.Entries)-1].Term == term:
 		r.starts[term] = last + uint64(len(msg.Entries))
-	case msg.GetType() != raftpb.MsgAppResp || msg.GetReject() || last == 0:
-	case r.leaders[term] == nil || uint64(r.leaders[term].who.Node) != msg.GetTo():
-		w.fail(OneLeader, "%s acknowledges entries in term %d to node %d, which has not won it", from, term, msg.GetTo())
+	case msg.Type != mail.MsgAppResp || msg.Reject || last == 0:
+	case r.leaders[term] == nil || r.leaders[term].who.Node != msg.To:
+		w.fail(OneLeader, "%s acknowledges entries in term %d to node %d, which has not won it", from, term, msg.To)
 	case start != 0 && last >= start && m.longest[term] < last:
 		w.fail(StoredFirst, "%s acknowledges position %d of term %d, which it has never had in %s", from, last, term, m)
 	}

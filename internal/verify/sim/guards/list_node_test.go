@@ -321,9 +321,9 @@ var nodeGuards = []guard{
 	{
 		name: "votes-are-confirmed-only-once-majority-is-in",
 		code: []string{`
-			wal.Peek(r.cfg.Record, group.Node(vote.GetFrom()), func(v wal.View, err error) {
-				if err == nil && v.Epoch() == epoch && r.standing(vote.GetTerm()) {
-					if r.ballot.votes[vote.GetFrom()] = epoch; r.carries(r.ballot) {
+			wal.Peek(r.record, vote.From, func(v wal.View, err error) {
+				if err == nil && v.Epoch() == epoch && r.standing(vote.Term) {
+					if r.ballot.votes[vote.From] = epoch; r.carries(r.ballot) {
 						r.win(r.ballot)
 					}
 				}

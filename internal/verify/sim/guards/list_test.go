@@ -13,7 +13,7 @@ var guards = slices.Concat(
 	deleterGuards,
 	diskstoreGuards,
 	healingGuards, keeperGuards, crewGuards, moveGuards,
-	nodeGuards,
+	nodeGuards, raftGuards,
 	progressGuards, stepGuards,
 	circleGuards,
 	provisionGuards,
