@@ -42,6 +42,7 @@ type Log struct {
 	chunks           memory.Chunks // see keep
 	// The last entry's term is also that of so many entries before the end, if not more. Term need not look at those.
 	sameTerm uint64
+	sums     [8]uint32 // of the last of those, by log index. Each append and acknowledgment names one, whose data is cold by then.
 
 	missing state.TableID // see Record.Missing
 
@@ -104,6 +105,8 @@ func (l *Log) Sum(logIndex uint64) uint32 {
 		return l.startSum
 	case logIndex < l.start || logIndex > l.head.Last:
 		return 0
+	case l.head.Last-logIndex < min(l.sameTerm, uint64(len(l.sums))):
+		return l.sums[logIndex%uint64(len(l.sums))]
 	}
 	return sumOf(l.Entry(logIndex))
 }
@@ -146,6 +149,7 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 	l.tail += weigh(e) - weigh(l.entries[keep:]...)
 	l.entries = append(l.entries[:keep], Entry{Term: e.Term, Data: l.keep(e.Data)})
 	l.head.Last, l.head.LastTerm, l.head.LastSum = logIndex, e.Term, sumOf(e)
+	l.sums[logIndex%uint64(len(l.sums))] = l.head.LastSum
 	l.access.Meter.BytesLogged += uint64(len(e.Data))
 	l.changed(logIndex)
 }
