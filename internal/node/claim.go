@@ -82,7 +82,7 @@ func (n *Node) claimed(c store.Claim) {
 		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter, Memory: n,
 		//guard:reads-of-tables-are-rationed Scheduler: n.cfg.Scheduler, =>
-		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency, Queue: n.cfg.Queue,
+		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency, Queue: n.cfg.Queue, Items: &n.cfg.Shared.items,
 	}
 	n.phase = loading
 	n.report.Incarnation = c.Incarnation

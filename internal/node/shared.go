@@ -1,13 +1,16 @@
 package node
 
 import (
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
 type Shared struct {
 	reloads  reloads
+	items    memory.Slab[store.Item]
 	outgoing mail.Raft // the message that is being sent
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
 	lobbies [group.MaxNodes + 1]*clockWait

@@ -25,6 +25,22 @@ func String(room []byte, s string) string {
 	return unsafe.String(unsafe.SliceData(room), copy(room, s))
 }
 
+// A Slab hands out lists of one that lie end to end, for what is soon garbage. A nil Slab allocates each.
+type Slab[T any] struct{ free []T }
+
+// Of returns a list of just v.
+func (s *Slab[T]) Of(v T) []T {
+	if s == nil {
+		return []T{v}
+	}
+	if len(s.free) == 0 {
+		s.free = make([]T, 32)
+	}
+	list := s.free[:1:1]
+	list[0], s.free = v, s.free[1:]
+	return list
+}
+
 // Chunks hands out short runs of bytes that lie end to end. The collector frees a chunk when none of its runs is in use.
 type Chunks struct{ last []byte }
 

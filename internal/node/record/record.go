@@ -34,13 +34,14 @@ type Access struct {
 	// in place of that write's own callback. It closes Loop.
 	Fenced    func(error)
 	Meter     *mail.Meter
-	Scheduler *Scheduler      // of the worker
-	Latency   *health.Latency // of its own shard; may be nil
-	Queue     *Queue          // the worker's, to that shard; if nil, a log gets one to itself
-	Memory    memory.Chain    // what its log's verdicts will need; may be nil
-	Critical  bool            // its reads are; see store.Query
-	Needed    bool            // its group has no quorum until its background work is done
-	Refused   func()          // if set, is told each time a WriteYielding fails at once
+	Scheduler *Scheduler               // of the worker
+	Latency   *health.Latency          // of its own shard; may be nil
+	Queue     *Queue                   // the worker's, to that shard; if nil, a log gets one to itself
+	Items     *memory.Slab[store.Item] // the worker's, for its logs' writes; may be nil
+	Memory    memory.Chain             // what its log's verdicts will need; may be nil
+	Critical  bool                     // its reads are; see store.Query
+	Needed    bool                     // its group has no quorum until its background work is done
+	Refused   func()                   // if set, is told each time a WriteYielding fails at once
 
 	refused bool // an invalid write has been logged
 }

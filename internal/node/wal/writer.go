@@ -185,7 +185,7 @@ func (w *writer) issue() {
 	w.parts = w.split(&v)
 	at := w.next(l.head.Last)
 	memory.Append(&w.issued, w.fewIssued[:], issue{at, first, l.head, w.version, w.touched, w.since})
-	w.newest = store.Batch{Puts: []store.Item{v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at)}}
+	w.newest = store.Batch{Puts: w.access.Items.Of(v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at))}
 	if w.savedTail != nil && w.newest.Size()+w.savedTail.Size() <= store.MaxBatch {
 		w.newest.Puts = append(w.newest.Puts, w.savedTail.Puts...)
 	}
@@ -324,16 +324,21 @@ func (w *writer) trim(whole bool) {
 	if head.Abandoned() || !whole && w.oldestEnds > head.Root.LogIndex {
 		return
 	}
-	var keys [][]byte
-	for v := w.values[0]; v.id != w.confirmed.id; v = w.values[0] {
+	gone := 0
+	for v := w.values[0]; v.id != w.confirmed.id; v = w.values[gone] {
 		//guard:values-parts-are-not-trimmed skip
 		whole = whole && v.id != w.confirmed.first
 		//guard:saved-tail-stays-while-its-record-is-lost v.sequence == savedTailSequence && head.Lost() => false
 		if !whole && v.last > head.Root.LogIndex || v.sequence == savedTailSequence && head.Lost() {
 			break
 		}
-		keys, w.values = append(keys, v.key()), w.values[1:]
+		gone++
 	}
+	keys, room := make([][]byte, gone), make([]byte, gone*keyLen)
+	for i, v := range w.values[:gone] {
+		keys[i] = v.appendKey(room[i*keyLen : i*keyLen : (i+1)*keyLen])
+	}
+	w.values = w.values[gone:]
 	w.oldestEnds = w.values[0].last
 	for len(keys) > 0 {
 		n := min(len(keys), store.MaxOps)
