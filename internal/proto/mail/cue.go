@@ -30,8 +30,8 @@ func (m *Cue) encode(w *codec.Writer) {
 	w.Fixed(m.Nonce)
 }
 
-func decodeCue(r *codec.Reader) *Cue {
-	return &Cue{Group: decodeGroup(r), Leader: group.Node(r.Byte()), Nonce: r.Fixed()}
+func decodeCue(r *codec.Reader) Cue {
+	return Cue{Group: decodeGroup(r), Leader: group.Node(r.Byte()), Nonce: r.Fixed()}
 }
 
 func (m *CuedTime) encode(w *codec.Writer) {
@@ -42,8 +42,8 @@ func (m *CuedTime) encode(w *codec.Writer) {
 	w.Int(m.Wall)
 }
 
-func decodeCuedTime(r *codec.Reader) *CuedTime {
-	return &CuedTime{Group: decodeGroup(r), Nonce: r.Fixed(), From: group.Node(r.Byte()), Host: uint32(r.Uint()), Wall: r.Int()}
+func decodeCuedTime(r *codec.Reader) CuedTime {
+	return CuedTime{Group: decodeGroup(r), Nonce: r.Fixed(), From: group.Node(r.Byte()), Host: uint32(r.Uint()), Wall: r.Int()}
 }
 
 func (t Tellers) encode(w *codec.Writer) {

@@ -67,6 +67,14 @@ func (o *Outbox) SendReply(to mailbox.Address, m *Reply) {
 	o.added(d)
 }
 
+// SendCuedTime is the same for a write's other message.
+func (o *Outbox) SendCuedTime(to mailbox.Address, m *CuedTime) {
+	d := o.draftFor(to)
+	d.body.Byte(byte(kindCuedTime))
+	m.encode(&d.body)
+	o.added(d)
+}
+
 func (o *Outbox) draftFor(to mailbox.Address) *draft {
 	i, ok := o.index[to]
 	if !ok {
