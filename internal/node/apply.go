@@ -69,7 +69,8 @@ type execution struct {
 	reads    uint64          // how many had arrived before it did
 	proposed time.Duration   // and when that was
 
-	fewWrites [1]heldWrite
+	fewWrites   [1]heldWrite
+	fewCommands [1]state.Command
 }
 
 // openApplier must be called only on a node whose program has the group's machine.

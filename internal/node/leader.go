@@ -305,6 +305,7 @@ func (l *leader) propose() {
 	}
 	l.anchor(&draft.Batch, timestamp)
 	e := &execution{before: l.applier.state.Index()}
+	draft.Commands = e.fewCommands[:0]
 	if floor := l.floor(); floor != 0 && stamped {
 		l.node.reached("the index leaps")
 		draft.Leap(floor)
@@ -336,7 +337,9 @@ func (l *leader) propose() {
 	if l.hurry = !l.node.crowded() && l.shortHanded(); l.hurry { // a crowded worker's frames have piggybacks enough
 		l.node.cfg.Queue.Hurry()
 	}
-	l.replica.Propose(batch.Encode())
+	shared := l.node.cfg.Shared
+	shared.entry = batch.AppendTo(shared.entry[:0])
+	l.replica.Propose(shared.entry)
 	l.readIndex.evaluateWaiting()
 }
 

@@ -11,6 +11,7 @@ import (
 type Shared struct {
 	reloads  reloads
 	items    memory.Slab[store.Item]
+	entry    []byte    // the data of the entry that is being proposed, which its log copies
 	outgoing mail.Raft // the message that is being sent
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
 	lobbies [group.MaxNodes + 1]*clockWait

@@ -132,7 +132,7 @@ func (r *Replica) Campaign() {
 	}
 }
 
-// Propose appends an entry to a leader's log, at the log index after its last.
+// Propose appends an entry to a leader's log, at the log index after its last. It does not keep data.
 func (r *Replica) Propose(data []byte) {
 	defer r.notify()
 	if r.Role != Leader {

@@ -103,9 +103,10 @@ type tx struct {
 	movedTimer  bool     // as only an entry with notesStarts does
 	begun       [][]byte // the keys of the notes that it is to make
 
-	buf        []byte // the scope's family, then the key last asked for
-	family     int    // its length
-	archiveBuf []byte // the key last asked for in its archive
+	buf        []byte                      // the scope's family, then the key last asked for
+	family     int                         // its length
+	archiveBuf []byte                      // the key last asked for in its archive
+	receipt    [binary.MaxVarintLen64]byte // room for the command's
 }
 
 // begin starts a call that sees the index, time and version in p.
@@ -204,9 +205,8 @@ func (t *tx) commit(c state.Command, lingerFrom uint64) {
 		t.retire(lingerFrom)
 		t.txn.Put(listingKey(t.scope), nil)
 	} else if c.Due == 0 {
-		var short [binary.MaxVarintLen64]byte
 		//guard:refusals-are-remembered insert if !t.wrote { t.txn.Commit(); return }
-		t.txn.Put(t.receiptKey(c.ID, c.Expires), appendShortReceipt(short[:0], t.index))
+		t.txn.Put(t.receiptKey(c.ID, c.Expires), appendShortReceipt(t.receipt[:0], t.index))
 	}
 	t.txn.Commit()
 }

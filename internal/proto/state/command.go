@@ -3,6 +3,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -166,12 +167,15 @@ func readTime(r *codec.Reader) int64 {
 }
 
 // Encode returns the batch as the data of a log entry.
-func (b Batch) Encode() []byte {
+func (b Batch) Encode() []byte { return b.AppendTo(nil) }
+
+// AppendTo appends that data to room.
+func (b Batch) AppendTo(room []byte) []byte {
 	size := 28
 	for _, c := range b.Commands {
 		size += c.Size()
 	}
-	w := make(codec.Writer, 0, size)
+	w := codec.Writer(slices.Grow(room, size))
 	w.Int(b.Stamp)
 	if b.Anchor.Boot != 0 {
 		b.Version |= hasAnchor
