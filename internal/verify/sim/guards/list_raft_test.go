@@ -1,24 +1,24 @@
 package guards
 
-// The guards of Raft itself. The comparison with etcd's Raft catches each. Those that name
-// no test are also found by the simulator's seeds, with no story to help.
+// The guards of Raft itself. The simulator's seeds find most with no story to help.
+// The rest take a rare history to do harm, so they are left to the comparison with etcd's Raft.
 var raftGuards = []guard{
-	byOracle("append-of-an-earlier-term-is-refused"),
+	{name: "append-of-an-earlier-term-is-refused"},
+	{name: "append-follows-the-same-entry"},
+	{name: "late-append-cuts-no-entry"},
+	{name: "entry-of-another-term-is-replaced"},
+	{name: "snapshot-keeps-the-entries-after-it"},
+	{name: "snapshot-acknowledges-only-what-is-committed"},
+	{name: "node-votes-once-in-a-term"},
+	{name: "vote-needs-a-log-as-good"},
+	{name: "log-is-judged-by-its-term-first"},
+	{name: "commit-needs-a-majority"},
+	{name: "waiting-append-keeps-its-term", test: test{simulator, "TestSeedsWithStalledMailboxes"}, symptom: `UNSAFE: .*`}, // bug RC1
 	byOracle("answer-of-an-earlier-term-does-not-count"),
-	byOracle("append-follows-the-same-entry"),
-	byOracle("late-append-cuts-no-entry"),
-	byOracle("entry-of-another-term-is-replaced"),
 	byOracle("follower-commits-only-what-it-shares"),
 	byOracle("heartbeat-commits-only-its-leaders-log"),
-	byOracle("snapshot-keeps-the-entries-after-it"),
-	byOracle("snapshot-acknowledges-only-what-is-committed"),
-	byOracle("node-votes-once-in-a-term"),
-	byOracle("vote-needs-a-log-as-good"),
-	byOracle("log-is-judged-by-its-term-first"),
 	byOracle("new-leader-counts-no-earlier-acknowledgment"),
 	byOracle("only-entry-of-own-term-is-committed-by-count"),
-	byOracle("commit-needs-a-majority"),
-	byOracle("waiting-append-keeps-its-term"),
 }
 
 func byOracle(name string) guard {
