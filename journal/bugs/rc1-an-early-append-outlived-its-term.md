@@ -8,7 +8,7 @@ Once the late letters came, a hold and a sale were confirmed with one copy. Afte
 **Cause.** An append that comes early waits for the gap before it. When the new leader filled the gap, the hand-written fast path took the waiting append without a look at its term, and acknowledged it in the present one.
 etcd's Raft believes an acknowledgment beyond the leader's log, so the leader's next entries counted as copied.
 
-**Fix.** First one line, which tested the term. Then [the fast path went](../decisions/no-fast-path.md), so the library judges every append.
+**Fix.** First one line, which tested the term. Then [the fast path went](../decisions/no-fast-path.md), so one Raft judges every append. That is now [our own](../decisions/own-raft.md).
 A leader also believes no acknowledgment of an entry that it does not have ([XB1](xb1-a-resumed-leader.md)).
 
 **Why the tests missed it.** The test that compared the fast path with the library entered below the queue of early appends.

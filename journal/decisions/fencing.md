@@ -28,7 +28,7 @@ The whole rule is [two functions](../../store/rules.go). Timers still decide *wh
 It stops writes, and a zombie can still talk. Raft does two things on talk alone, and both went wrong when tried on etcd's library before Mayfly was written.
 
 *It asks for votes before its own is stored.* A candidate whose write never lands can win a term, and its successor can win the same term again. So
-[nothing is sent at a term until that term is stored](../../internal/node/replica/replica.go).
+[nothing is sent at a term until that term is stored](../../internal/node/replica/route.go).
 
 *It confirms a read with heartbeats.* A zombie answers those without touching the store, so a deposed leader finds a majority of names, and misses a sale. Ignoring old
 incarnations does not help, because that leader has never heard of the new one. A leader's lease would have the gap in the table above. So a read
