@@ -25,7 +25,7 @@ import (
 var oracleSeeds = flag.Uint64("oracle.seeds", 600, "how many histories to compare with etcd's Raft")
 
 // Replicas are called as a node calls them, and by nothing that is not exported. They have real logs on a slow store,
-// and their letters are encoded, lost, repeated and late. After each input, a replica and its oracle must
+// and their letters are encoded, lost, repeated and late. In the last third of the histories, zombies go on. After each input, a replica and its oracle must
 // agree on role, term, vote, leader, log, commit index, what each follower has, and all that they send.
 func TestRaftAgreesWithEtcds(t *testing.T) {
 	seeds := *oracleSeeds
@@ -33,8 +33,9 @@ func TestRaftAgreesWithEtcds(t *testing.T) {
 		seeds = 60
 	}
 	seen := map[string]int{}
-	for seed := range seeds {
+	for seed := range seeds + seeds/2 {
 		h := newHistory(t, seed, seen)
+		h.haunted = seed >= seeds
 		for range 2000 {
 			h.act()
 		}
@@ -43,6 +44,7 @@ func TestRaftAgreesWithEtcds(t *testing.T) {
 	for _, what := range []string{
 		"elections", "commits", "handovers", "resignations", "restarts", "restarts that lose entries", "entries replaced", "appends that are full",
 		"snapshots that replace a log", "snapshots within a log", "letters two terms late", "early appends", "early appends of a past term",
+		"letters to zombies",
 	} {
 		if t.Logf("%8d %s", seen[what], what); seen[what] == 0 {
 			t.Errorf("no history had %s", what)
@@ -61,6 +63,8 @@ type history struct {
 	group      group.Group
 	disk       *memstore.Store
 	twins      []*twin
+	haunted    bool
+	zombies    [group.MaxNodes + 1]*twin // if so, each node's last incarnation but one, whose store no longer answers
 	post, late [][]byte
 	cutOff     group.Node
 	chosen     map[uint64]string // by log index
@@ -148,6 +152,7 @@ func (w *twin) Send(m mail.Raft) {
 	case m.Type == mail.MsgPreVote, m.Type == mail.MsgPreVoteResp:
 	case stored.Term < m.Term,
 		stored.Term == m.Term && m.Accepts() && stored.Last < m.Index,
+		stored.Term == m.Term && m.Accepts() && w.knows(m.Index) && stored.LastTerm < w.wal.Term(m.Index), // it has others in their place
 		stored.Term == m.Term && m.Grants() && stored.Vote != m.To,
 		stored.Term == m.Term && m.Type == mail.MsgVote && stored.Vote != m.From:
 		w.h.fail("node %d sends %s, and has stored only %+v", w.node, describe(m), stored)
@@ -222,7 +227,16 @@ func (h *history) deliver(letter []byte) {
 		h.late = append(h.late, letter)
 		return
 	}
-	w := h.twins[m.To-1]
+	if zombie := h.zombies[m.To]; zombie != nil && h.dice.IntN(2) == 0 {
+		h.count("letters to zombies", true)
+		zombie.take(letter, m)
+	}
+	h.twins[m.To-1].take(letter, m)
+}
+
+// take gives a twin a letter, which holds m.
+func (w *twin) take(letter []byte, m *mail.Raft) {
+	h := w.h
 	o, waiting, was := w.oracle, len(w.early), w.Status
 	last, lastTerm := w.wal.End()
 	h.count("letters two terms late", m.Term+2 <= w.Term)
@@ -248,6 +262,9 @@ func (h *history) deliver(letter []byte) {
 // act does one thing, at random.
 func (h *history) act() {
 	w, draw := h.twins[h.dice.IntN(len(h.twins))], h.dice.IntN(1000)
+	if zombie := h.zombies[w.node]; zombie != nil && draw >= 820 && h.dice.IntN(3) == 0 {
+		w, zombie.calls = zombie, nil
+	}
 	switch {
 	case draw < 520 && len(h.post) > 0:
 		i := min(int(h.dice.ExpFloat64()*2), len(h.post)-1)
@@ -272,7 +289,10 @@ func (h *history) act() {
 	case draw < 853:
 		h.cutOff = group.Node(h.dice.IntN(2 * len(h.twins)))
 	case draw < 858:
-		had := w.wal.Head()
+		had := h.twins[w.node-1].wal.Head()
+		if h.haunted {
+			h.zombies[w.node] = h.twins[w.node-1]
+		}
 		h.twins[w.node-1] = h.start(w.node)
 		h.count("restarts", true)
 		h.count("restarts that lose entries", !h.twins[w.node-1].wal.Head().IsUpToDate(had))
@@ -367,6 +387,7 @@ func (w *twin) install(root state.Root) {
 // settle ends the faults, and demands that every node then commits all of a leader's log.
 func (h *history) settle() {
 	h.cutOff = 0
+	clear(h.zombies[:])
 	for round := range 60 {
 		for busy := true; busy; {
 			for busy = false; len(h.post) > 0; busy = true {
