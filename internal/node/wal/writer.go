@@ -25,6 +25,9 @@ const (
 	// nearer. A recovery reads them all, so at this many the record is written afresh.
 	maxValues = 8192
 
+	// A slab keeps all its values alive for as long as any one is, so it takes only short ones.
+	maxInSlab = 4 << 10
+
 	untouched = math.MaxUint64
 )
 
@@ -185,7 +188,11 @@ func (w *writer) issue() {
 	w.parts = w.split(&v)
 	at := w.next(l.head.Last)
 	memory.Append(&w.issued, w.fewIssued[:], issue{at, first, l.head, w.version, w.touched, w.since})
-	w.newest = store.Batch{Puts: w.access.Items.Of(v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at))}
+	item, slab := v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at), w.access.Items
+	if len(item.Value) > maxInSlab {
+		slab = nil
+	}
+	w.newest = store.Batch{Puts: slab.Of(item)}
 	if w.savedTail != nil && w.newest.Size()+w.savedTail.Size() <= store.MaxBatch {
 		w.newest.Puts = append(w.newest.Puts, w.savedTail.Puts...)
 	}
