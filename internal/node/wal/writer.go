@@ -25,6 +25,9 @@ const (
 	// nearer. A recovery reads them all, so at this many the record is written afresh.
 	maxValues = 8192
 
+	// A slab keeps all its values alive for as long as any one is, so it takes only short ones.
+	maxInSlab = 4 << 10
+
 	untouched = math.MaxUint64
 )
 
@@ -96,6 +99,10 @@ func (w *writer) Version() Version { return w.version }
 
 // Stored returns the newest version that is certainly in the store, and its head.
 func (w *writer) Stored() (Version, Head) { return w.confirmed.version, w.confirmed.head }
+
+// StoredVersion and StoredTerm are parts of Stored.
+func (w *writer) StoredVersion() Version { return w.confirmed.version }
+func (w *writer) StoredTerm() uint64     { return w.confirmed.head.Term }
 
 // A Mark is the newest value that a record is known to have had. The zero Mark is none.
 type Mark struct {
@@ -181,7 +188,11 @@ func (w *writer) issue() {
 	w.parts = w.split(&v)
 	at := w.next(l.head.Last)
 	memory.Append(&w.issued, w.fewIssued[:], issue{at, first, l.head, w.version, w.touched, w.since})
-	w.newest = store.Batch{Puts: []store.Item{v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at)}}
+	item, slab := v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at), w.access.Items
+	if len(item.Value) > maxInSlab {
+		slab = nil
+	}
+	w.newest = store.Batch{Puts: slab.Of(item)}
 	if w.savedTail != nil && w.newest.Size()+w.savedTail.Size() <= store.MaxBatch {
 		w.newest.Puts = append(w.newest.Puts, w.savedTail.Puts...)
 	}
@@ -320,16 +331,21 @@ func (w *writer) trim(whole bool) {
 	if head.Abandoned() || !whole && w.oldestEnds > head.Root.LogIndex {
 		return
 	}
-	var keys [][]byte
-	for v := w.values[0]; v.id != w.confirmed.id; v = w.values[0] {
+	gone := 0
+	for v := w.values[0]; v.id != w.confirmed.id; v = w.values[gone] {
 		//guard:values-parts-are-not-trimmed skip
 		whole = whole && v.id != w.confirmed.first
 		//guard:saved-tail-stays-while-its-record-is-lost v.sequence == savedTailSequence && head.Lost() => false
 		if !whole && v.last > head.Root.LogIndex || v.sequence == savedTailSequence && head.Lost() {
 			break
 		}
-		keys, w.values = append(keys, v.key()), w.values[1:]
+		gone++
 	}
+	keys, room := make([][]byte, gone), make([]byte, gone*keyLen)
+	for i, v := range w.values[:gone] {
+		keys[i] = v.appendKey(room[i*keyLen : i*keyLen : (i+1)*keyLen])
+	}
+	w.values = w.values[gone:]
 	w.oldestEnds = w.values[0].last
 	for len(keys) > 0 {
 		n := min(len(keys), store.MaxOps)
