@@ -131,15 +131,15 @@ func (l *leader) needsAnchors() bool {
 // mayLeap reports whether nothing would confirm a move of this machine's clock.
 func (c *clock) mayLeap() bool { return c.invoked.wall == 0 && !c.checked() }
 
-// checked reports whether another machine's clock has a part in the group's time, as a node's or through the launcher's word.
+// checked reports whether another machine's clock has a part in the group's time, as a node's or through the launcher's verdict.
 func (c *clock) checked() bool { return c.machines(c.loop.Now()) > 1 || c.vouched() != 0 }
 
-// vouched returns the time by the launcher's word, if another machine has agreed with that. Otherwise it returns 0.
+// vouched returns the time by the launcher's verdict, if another machine has agreed with that. Otherwise it returns 0.
 func (c *clock) vouched() int64 {
-	if c.word != nil {
-		//guard:word-that-no-other-machine-shares-confirms-nothing !w.Unconfirmed => true
-		if w := c.word(); !w.Unconfirmed {
-			return w.Time
+	if c.verdict != nil {
+		//guard:verdict-that-no-other-machine-shares-confirms-nothing !v.Unconfirmed => true
+		if v := c.verdict(); !v.Unconfirmed {
+			return v.Time
 		}
 	}
 	return 0

@@ -98,7 +98,7 @@ func TestAnOldWordStrandsOnlyANodeThatCannotDoWithoutIt(t *testing.T) {
 	} {
 		l := loop.New(1)
 		c := clock{loop: l, group: group.Group{Shards: make([]int, 5)}, self: 1, host: 1}
-		c.word = func() vouch.Word { return vouch.Word{Time: l.Wall(), Age: time.Minute} }
+		c.verdict = func() vouch.Verdict { return vouch.Verdict{Time: l.Wall(), Age: time.Minute} }
 		for i, peers := range [][]int64{tc.first, tc.then, tc.then, tc.then} {
 			l.Turn(time.Hour+time.Duration(i)*time.Second, right+int64(i)*1000)
 			for p, ahead := range peers {
@@ -196,17 +196,17 @@ func TestAQuorumOfNodesOnTwoFrozenMachinesConfirmsNoTime(t *testing.T) {
 	}
 }
 
-// The same, but the other two nodes do not answer. Nor does a majority of other witnesses, so the launcher renews its word.
+// The same, but the other two nodes do not answer. Nor does a majority of other witnesses, so the launcher renews its verdict.
 func TestALeaderThatHearsOnlyFrozenMachinesStampsNothingLate(t *testing.T) {
 	const before, freeze, arrival = 1_800_000_000_000, 30_000, time.Hour + 10*time.Millisecond
 	l := loop.New(1)
 	l.Turn(arrival, before)
-	c := clock{loop: l, group: group.Catalog, self: 1, host: 1, word: func() vouch.Word { return vouch.Word{Time: l.Wall()} }}
+	c := clock{loop: l, group: group.Catalog, self: 1, host: 1, verdict: func() vouch.Verdict { return vouch.Verdict{Time: l.Wall()} }}
 	c.hear(&mail.Peer{From: 2, Wall: before, Echo: arrival, Host: 1})
 	c.hear(&mail.Peer{From: 3, Wall: before, Echo: arrival, Host: 2})
-	l.Turn(arrival+wordPoll, before+wordPoll.Milliseconds())
+	l.Turn(arrival+verdictPoll, before+verdictPoll.Milliseconds())
 	var err error
-	if got, ok := c.now(0); c.confirmSince(arrival) && !c.awaitsWord(arrival) && ok && got < before+freeze {
+	if got, ok := c.now(0); c.confirmSince(arrival) && !c.awaitsVerdict(arrival) && ok && got < before+freeze {
 		err = fmt.Errorf("the time is %d ms behind", before+freeze-got)
 	}
 	knownissue.Expect(t, "U40", "ms behind", err)
@@ -247,14 +247,14 @@ func TestAnEchoForAnotherWorkerIsNotFresh(t *testing.T) {
 	}
 }
 
-// A launcher that is stalled renews no word, but its last one still tells that the clock has been set since.
+// A launcher that is stalled renews no verdict, but its last one still tells that the clock has been set since.
 func TestAClockThatHasLeaptSinceTheLaunchersWordIsNotBelieved(t *testing.T) {
 	const checked = 1_800_000_000_000
 	for _, leap := range []int64{0, 60_000, -60_000} {
 		for _, sole := range []bool{false, true} {
 			l := loop.New(1)
 			l.Turn(time.Hour, checked+leap)
-			c := clock{loop: l, word: func() vouch.Word { return vouch.Word{Time: checked, Age: time.Second} }}
+			c := clock{loop: l, verdict: func() vouch.Verdict { return vouch.Verdict{Time: checked, Age: time.Second} }}
 			if believed := c.consult(sole); believed != (leap == 0) {
 				t.Errorf("after a leap of %d ms, as the sole clock (%v), it is believed: %v", leap, sole, believed)
 			}

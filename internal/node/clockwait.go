@@ -62,7 +62,7 @@ func (a arrival) leave() {
 func (l *leader) receive(r *mail.Request) {
 	b, c := l.node.clockWait, l.node.clock
 	//guard:request-from-another-machine-waits-for-peers-clocks c.selfSufficient(l.now()) => r.Host != c.host || c.selfSufficient(l.now())
-	if c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) && !c.needsShards() {
+	if c.selfSufficient(l.now()) && !c.awaitsVerdict(l.now()) && !c.needsShards() {
 		c.doubt(l.now() + 1)
 		l.begin(r)
 		return
@@ -112,12 +112,12 @@ func (b *clockWait) serve() {
 			//guard:on-too-few-machines-request-waits-for-shards-clocks false
 			forShards := b.awaitsShards(l.node.cfg.Group, first.at)
 			//guard:on-too-few-machines-request-waits-for-launchers-next-check false
-			if c.awaitsWord(first.at) {
+			if c.awaitsVerdict(first.at) {
 				if now-first.at >= vouch.Wait {
 					l.job.Loop.After(0, l.node.leaveUnvouched)
 					b.timer.Within(0) // for the other nodes
 				}
-				b.timer.Within(wordPoll)
+				b.timer.Within(verdictPoll)
 				return
 			}
 			if forShards {

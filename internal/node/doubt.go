@@ -70,7 +70,7 @@ func (l *leader) doubtsTime() bool {
 }
 
 // inCluster reports whether there is any other machine that could tell the time.
-func (c *clock) inCluster() bool { return c.word != nil || !c.mayLeap() }
+func (c *clock) inCluster() bool { return c.verdict != nil || !c.mayLeap() }
 
 func (l *leader) doubtIsLogged() bool { return l.applier.state.Timeline().Anchor.Doubted }
 

@@ -27,7 +27,7 @@ func heardOnTwoMachines() (*clockWait, *questions) {
 	l.Turn(time.Hour, noon)
 	b := new(Shared).clockWait(&Config{
 		Loop: l, Group: group.Catalog, Self: 1, Host: mail.HostOf(machine(1)), Clocks: asked,
-		Word: func() vouch.Word { return vouch.Word{Time: l.Wall()} },
+		Verdict: func() vouch.Verdict { return vouch.Verdict{Time: l.Wall()} },
 	})
 	for n := range 2 {
 		b.clock.hear(&mail.Peer{From: group.Node(2 + n), Wall: noon, Echo: l.Now() + b.clock.origin, Host: mail.HostOf(machine(1 + n))})

@@ -17,7 +17,7 @@ func (s *Shared) clockWait(cfg *Config) *clockWait {
 	b := &s.lobbies[cfg.Group.Size()]
 	if *b == nil {
 		*b = &clockWait{crew: cfg.Crew, clock: &clock{
-			loop: cfg.Loop, group: cfg.Group, self: cfg.Self, host: cfg.Host, word: cfg.Word,
+			loop: cfg.Loop, group: cfg.Group, self: cfg.Self, host: cfg.Host, verdict: cfg.Verdict,
 			shards:  &shardClocks{source: cfg.Clocks},
 			origin:  mail.NewOrigin(cfg.Loop.Rand()),
 			invoked: reading{wall: cfg.Invoked, heard: cfg.Loop.Now()},

@@ -10,7 +10,7 @@ of 1,469 holds for a day 774 expired, and 695 seats were given twice.
 **Cause.** A lone machine has nobody to ask. In a cluster only the launcher asks, and a leader took its silence for agreement after 2.2 s.
 
 **Fix.** The launcher posts each good verdict on a [board](../../internal/proto/vouch/vouch.go), a few bytes of memory that its workers share. It says how the clock was then set against the time since boot, which nobody can set.
-A leader that hears too few machines [reads that](../../internal/node/word.go).
+A leader that hears too few machines [reads that](../../internal/node/verdict.go).
 It stamps nothing by a clock that has leapt since, or by a single one that no other machine has agreed with for 10 s. After 2 s of that, or of a tie under so old a word, the node leaves, and its keeper replaces it elsewhere. In the cluster's case no hold expired, and sales stopped for under 6 s.
 
 **What is left.** In each of these pairs of histories of a lone machine, everything that the programs can read is the same, the last stamp on disk too.

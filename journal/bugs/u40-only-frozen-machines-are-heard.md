@@ -8,7 +8,7 @@
 
 **Cause.** A route that is heard on fewer machines than a quorum goes by its launcher's word. The launcher was frozen too, so its word seemed new until its next check, up to two seconds later.
 
-**Fix.** A call on such a route [waits](../../internal/node/word.go) for a word whose check began after it came. A launcher that is outvoted gives none, and ends its workers. So that the wait is short, launchers check ten times a second.
+**Fix.** A call on such a route [waits](../../internal/node/verdict.go) for a word whose check began after it came. A launcher that is outvoted gives none, and ends its workers. So that the wait is short, launchers check ten times a second.
 The word is dated by the start of its check, since the answers may be from before the freeze. On two machines no call waits for a word that is 600 ms old, or a stalled launcher would stop the route.
 
 In the same run with the fix, and a further launcher that was started as the machines woke, none was stamped early, and all were answered within 2.1 s. Before the freeze, a write took 103 ms at the median, for 12 without the fix.

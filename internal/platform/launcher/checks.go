@@ -65,7 +65,7 @@ func (l *launcher) restAfter(took time.Duration, failure error) time.Duration {
 		close(c.doze)
 		c.doze = nil
 	}
-	// The word is dated by the start of one check, and must not be older than MaxRest at the end of the next.
+	// The verdict is dated by the start of one check, and must not be older than MaxRest at the end of the next.
 	rest := max(vouch.MaxRest-2*took, lookEvery)
 	if failure != nil || !l.clockIsGood() {
 		c.backoff = min(max(2*c.backoff, lookEvery), rest)

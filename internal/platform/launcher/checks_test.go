@@ -76,8 +76,8 @@ func TestALauncherChecksItsClockWhenAWorkerAsks(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The word is read last, so that a pause between the two readings cannot make it look new.
-	for asked := time.Now(); time.Since(asked)-2*time.Millisecond <= workers.Word().Age; time.Sleep(time.Millisecond) {
-		if workers.Word().Ask(); time.Since(asked) > dozeFor/4 {
+	for asked := time.Now(); time.Since(asked)-2*time.Millisecond <= workers.Verdict().Age; time.Sleep(time.Millisecond) {
+		if workers.Verdict().Ask(); time.Since(asked) > dozeFor/4 {
 			t.Fatal("the launcher does not hear")
 		}
 	}

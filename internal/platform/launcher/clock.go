@@ -51,7 +51,7 @@ func (l *launcher) askUpOfClock() error {
 		if err != nil {
 			return err
 		}
-		l.word, ask = board.Word, posting(board, vouch.Offset, ask)
+		l.verdict, ask = board.Verdict, posting(board, vouch.Offset, ask)
 		//guard:launcher-checks-its-clock-when-worker-asks skip
 		defer func() { go board.Listen(l.life, l.askForCheck) }()
 	}
@@ -175,11 +175,11 @@ func (l *launcher) clockIsGood() bool {
 	return l.clock == believed && (l.hasLeapt == nil || !l.hasLeapt())
 }
 
-// wordWillDo reports whether a worker may start under the word that it would read. A node that has left
-// for a late word must be replaced elsewhere. But a route that is spread out checks its own clocks, so
+// verdictWillDo reports whether a worker may start under the verdict that it would read. A node that has left
+// for a late verdict must be replaced elsewhere. But a route that is spread out checks its own clocks, so
 // one node of each may start even then, unless it is the only one. The caller has the lock.
-func (l *launcher) wordWillDo(orders invocation.Orders) bool {
-	if l.word == nil || !l.word().Late() {
+func (l *launcher) verdictWillDo(orders invocation.Orders) bool {
+	if l.verdict == nil || !l.verdict().Late() {
 		return true
 	}
 	for _, w := range l.workers {

@@ -175,7 +175,7 @@ func TestALauncherWhoseWordIsOldStartsOnlyOneNodeOfARoute(t *testing.T) {
 			r.invoke("stay")
 			running(t, r.Client, 1)
 			r.l.mu.Lock()
-			r.l.word = func() vouch.Word { return vouch.Word{Age: tc.age} }
+			r.l.verdict = func() vouch.Verdict { return vouch.Verdict{Age: tc.age} }
 			r.l.mu.Unlock()
 			p := payload("stay", 1)
 			p.Orders.Slot, p.Orders.Assignments[0].Group.Shards = tc.slot, make([]int, tc.nodes)
@@ -215,10 +215,10 @@ func TestOnlyAGoodVerdictOnALeapIsPosted(t *testing.T) {
 			offset += tc.meanwhile
 			return tc.ahead, tc.err
 		})(t.Context())
-		if ahead := time.Until(time.UnixMilli(board.Word().Time)); ahead > time.Hour != tc.posted {
+		if ahead := time.Until(time.UnixMilli(board.Verdict().Time)); ahead > time.Hour != tc.posted {
 			t.Errorf("%s: the word is %v ahead", name, ahead)
 		}
-		if got := board.Word().Unconfirmed; got != tc.alone {
+		if got := board.Verdict().Unconfirmed; got != tc.alone {
 			t.Errorf("%s: that the word is unconfirmed is %v", name, got)
 		}
 	}

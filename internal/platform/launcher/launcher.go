@@ -70,8 +70,8 @@ type launcher struct {
 
 	clock    verdict
 	checks   checks
-	hasLeapt func() bool       // since that verdict; nil if the clock is not checked
-	word     func() vouch.Word // what its workers read; likewise
+	hasLeapt func() bool          // since that verdict; nil if the clock is not checked
+	verdict  func() vouch.Verdict // what its workers read; likewise
 }
 
 // A worker is one launch of an invocation.
@@ -154,8 +154,8 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 		})
 	}
 	//guard:machine-whose-clock-is-outvoted-starts-no-worker !l.clockIsGood() => false
-	//guard:launcher-whose-word-is-old-gathers-no-route !l.wordWillDo(orders) => false
-	if full || !l.clockIsGood() || !l.wordWillDo(orders) || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
+	//guard:launcher-whose-word-is-old-gathers-no-route !l.verdictWillDo(orders) => false
+	if full || !l.clockIsGood() || !l.verdictWillDo(orders) || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
 		l.stats.Throttled++
 		if full && !l.anyStarting() {
 			return platform.ErrFull

@@ -40,7 +40,7 @@ func TestMain(m *testing.M) {
 			time.Sleep(time.Hour)
 		case "read the board":
 			fd, _ := strconv.Atoi(os.Getenv(invocation.EnvBoard))
-			if b, err := vouch.Open(fd); err == nil && time.Since(time.UnixMilli(b.Word().Time)).Abs() < time.Minute {
+			if b, err := vouch.Open(fd); err == nil && time.Since(time.UnixMilli(b.Verdict().Time)).Abs() < time.Minute {
 				os.Exit(0)
 			}
 		case "spoil the board":

@@ -1,8 +1,8 @@
 // Package vouch is how a launcher tells its workers which clock has been checked.
 //
-// A route that is heard on too few machines has only their launchers' word for the time. A launcher
+// A route that is heard on too few machines has only their launchers' verdict for the time. A launcher
 // ends its workers if the clock is found wrong, but one that is stalled ends nothing. So it also
-// keeps its word on a board, a few bytes of memory that its workers share, and they read it for themselves.
+// keeps its verdict on a board, a few bytes of memory that its workers share, and they read it for themselves.
 //
 // A lone machine has no board. Nobody can say whether its clock was set wrong or the machine was frozen.
 package vouch
@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A Word is what a launcher has last said.
-type Word struct {
+// A Verdict is what a launcher has last said.
+type Verdict struct {
 	// Time is what the clock that was checked would show now if it had not been set since, in Unix milliseconds.
 	Time int64
 	// Unconfirmed says that no other machine has agreed with the clock as it was then set.
@@ -36,8 +36,8 @@ type Word struct {
 const MaxRest = 2 * time.Second
 
 // Ask has the launcher check the clock soon. It may miss that, so repeat it while you wait.
-func (w Word) Ask() {
-	if b := w.board; b != nil {
+func (v Verdict) Ask() {
+	if b := v.board; b != nil {
 		if b.asked.Load() <= b.cells.posted.Load() {
 			b.asked.Store(sinceBoot())
 		}
@@ -49,20 +49,20 @@ func (w Word) Ask() {
 // bounds what it can gain unseen, if it drifts while its launcher or its `up` is stalled.
 const life = 10 * time.Second
 
-// Old reports whether the word no longer answers for a clock that a route has nothing to compare with.
-func (w Word) Old() bool { return w.Age > life }
+// Old reports whether the verdict no longer answers for a clock that a route has nothing to compare with.
+func (v Verdict) Old() bool { return v.Age > life }
 
-// Wait is how long a call waits for a newer word before its node leaves. That outlasts two checks in
+// Wait is how long a call waits for a newer verdict before its node leaves. That outlasts two checks in
 // which a witness hangs, and leaves time to replace the node within five seconds.
 const Wait = 2500 * time.Millisecond
 
-// Late reports whether a node may have left for want of a newer word.
-func (w Word) Late() bool { return w.Age >= Wait }
+// Late reports whether a node may have left for want of a newer verdict.
+func (v Verdict) Late() bool { return v.Age >= Wait }
 
-// A Board holds a launcher's Word. It has one writer.
+// A Board holds a launcher's Verdict. It has one writer.
 type Board struct {
 	cells *cells
-	asked atomic.Int64 // when this process first asked for a newer word, by sinceBoot
+	asked atomic.Int64 // when this process first asked for a newer verdict, by sinceBoot
 }
 
 // cells is the shared memory. A change to it needs a new protocol.Number.
@@ -158,8 +158,8 @@ func (b *Board) Renew(began Moment) {
 	b.cells.agreed.Store(int64(began))
 }
 
-// Word returns what was last posted.
-func (b *Board) Word() Word {
+// Verdict returns what was last posted.
+func (b *Board) Verdict() Verdict {
 	c, now := b.cells, sinceBoot()
 	agreed, posted, due := c.agreed.Load(), c.posted.Load(), b.asked.Load()
 	if due <= posted {
@@ -168,7 +168,7 @@ func (b *Board) Word() Word {
 	const ms = time.Millisecond
 	offset := c.offset.Load()
 	step := offset - c.confirmed.Load()
-	return Word{
+	return Verdict{
 		Time: now + offset, Unconfirmed: max(step, -step) > maxStep,
 		Age: time.Duration(now-agreed) * ms, Rest: min(time.Duration(due-posted)*ms, MaxRest), board: b,
 	}

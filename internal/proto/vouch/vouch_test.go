@@ -26,9 +26,9 @@ func TestAWorkerReadsWhatWasLastPosted(t *testing.T) {
 	}
 	for _, leap := range []time.Duration{0, 24 * time.Hour, time.Minute, -24 * time.Hour, 0} {
 		launcher.Post(Offset()+leap.Milliseconds(), Now())
-		w := worker.Word()
+		w := worker.Verdict()
 		if got := time.Until(time.UnixMilli(w.Time)).Round(time.Minute); got != leap || w.Age > time.Minute {
-			t.Errorf("after a leap of %v the word is %+v, which is %v ahead", leap, w, got)
+			t.Errorf("after a leap of %v the verdict is %+v, which is %v ahead", leap, w, got)
 		}
 	}
 }
@@ -47,9 +47,9 @@ func TestALauncherRestsUntilAWorkerAsks(t *testing.T) {
 		b.cells.posted.Store(now - c.ended.Milliseconds())
 		if b.asked.Store(now - time.Hour.Milliseconds()); c.asked > 0 {
 			b.asked.Store(now - c.asked.Milliseconds())
-			b.Word().Ask()
+			b.Verdict().Ask()
 		}
-		if got := b.Word().Rest; got < c.rest || got > c.rest+time.Duration(sinceBoot()-now)*ms {
+		if got := b.Verdict().Rest; got < c.rest || got > c.rest+time.Duration(sinceBoot()-now)*ms {
 			t.Errorf("%+v: it has rested for %v", c, got)
 		}
 	}

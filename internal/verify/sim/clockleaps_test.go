@@ -171,7 +171,7 @@ func TestAFunctionsWrongClockExpiresNoHoldOfARouteOfOneNode(t *testing.T) {
 // Bug TA3. A machine that another has joined has a launcher's word, even while that other is out of reach.
 func TestAWordThatNoOtherMachineSharesConfirmsNoLeap(t *testing.T) {
 	s, c := alone(t, time.Hour)
-	s.playLauncher(c, func() vouch.Word { return vouch.Word{Time: c.wall(s.now), Unconfirmed: c.wrong} })
+	s.playLauncher(c, func() vouch.Verdict { return vouch.Verdict{Time: c.wall(s.now), Unconfirmed: c.wrong} })
 	b := s.holdFor(time.Hour)
 	s.snapshot()
 	c.upset(s.now, 1, year)
@@ -184,7 +184,7 @@ func TestAWordThatNoOtherMachineSharesConfirmsNoLeap(t *testing.T) {
 // The same with no deadline pending, so that no doubt of the last stamp stands in for the rule.
 func TestAWordThatNoOtherMachineSharesTrimsNoLog(t *testing.T) {
 	s, c := alone(t, time.Hour)
-	s.playLauncher(c, func() vouch.Word { return vouch.Word{Time: c.wall(s.now), Unconfirmed: c.wrong} })
+	s.playLauncher(c, func() vouch.Verdict { return vouch.Verdict{Time: c.wall(s.now), Unconfirmed: c.wrong} })
 	s.snapshot()
 	c.upset(s.now, 1, year)
 	if s.runFor(time.Minute, nil); s.trimmed() {

@@ -23,10 +23,10 @@ type clock struct {
 	set     time.Duration
 	gained  time.Duration // by its monotonic clock, as of then
 	boots   uint64
-	early   bool              // it names no boot, so its workers log no anchors, as those of 0.1.0 did not
-	noted   []vouch.Uptime    // by its `up`, where a test plays that part
-	wrong   bool              // at some time in the run
-	word    func() vouch.Word // of its launcher, where a test plays that part
+	early   bool                 // it names no boot, so its workers log no anchors, as those of 0.1.0 did not
+	noted   []vouch.Uptime       // by its `up`, where a test plays that part
+	wrong   bool                 // at some time in the run
+	verdict func() vouch.Verdict // of its launcher, where a test plays that part
 }
 
 func (c *clock) ahead(now time.Duration) time.Duration {

@@ -229,8 +229,8 @@ func TestTheClocksCatchUpWithLoggedTime(t *testing.T) {
 }
 
 // playLauncher restarts the workers on a clock, under a launcher that gives its word on it.
-func (s *service) playLauncher(c *clock, word func() vouch.Word) {
-	c.word = word
+func (s *service) playLauncher(c *clock, verdict func() vouch.Verdict) {
+	c.verdict = verdict
 	for _, k := range slices.Clone(s.workers) {
 		k.kill()
 	}
@@ -246,11 +246,11 @@ func TestOneMachineWithAStalledLauncherExpiresNoHold(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, c := alone(t, time.Hour)
 			stalled := forever
-			s.playLauncher(c, func() vouch.Word {
+			s.playLauncher(c, func() vouch.Verdict {
 				if s.now < stalled {
-					return vouch.Word{Time: c.wall(s.now)}
+					return vouch.Verdict{Time: c.wall(s.now)}
 				}
-				return vouch.Word{Time: c.wall(s.now) - fault.jump.Milliseconds(), Age: s.now - stalled}
+				return vouch.Verdict{Time: c.wall(s.now) - fault.jump.Milliseconds(), Age: s.now - stalled}
 			})
 			b := s.booking(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: time.Minute.Milliseconds()})
 			began := s.now
@@ -259,7 +259,7 @@ func TestOneMachineWithAStalledLauncherExpiresNoHold(t *testing.T) {
 					s.launchCuts = append(s.launchCuts, &cut{^places(0), l.host.place})
 				} else {
 					other := &clock{name: uint32(100 + i), rate: 1} // the other machines are back, with launchers that are well
-					other.word = func() vouch.Word { return vouch.Word{Time: other.wall(s.now)} }
+					other.verdict = func() vouch.Verdict { return vouch.Verdict{Time: other.wall(s.now)} }
 					l.host.clock = other
 				}
 			}

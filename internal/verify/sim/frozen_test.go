@@ -115,11 +115,11 @@ func TestAFrozenMachineWithAllTheWorkersStampsNothingLate(t *testing.T) {
 	s, c := alone(t, time.Hour)
 	s.strictTime = true
 	woke := forever
-	s.playLauncher(c, func() vouch.Word {
+	s.playLauncher(c, func() vouch.Verdict {
 		if s.now < woke {
-			return vouch.Word{Time: c.wall(s.now), Age: s.now % check}
+			return vouch.Verdict{Time: c.wall(s.now), Age: s.now % check}
 		}
-		return vouch.Word{Time: c.wall(s.now), Age: s.now - woke}
+		return vouch.Verdict{Time: c.wall(s.now), Age: s.now - woke}
 	})
 	s.call(hold, recovery)
 	s.keepCalling(hold, 2*check, time.Second)
@@ -157,11 +157,11 @@ func TestAFrozenMachineWithALateLauncherStampsNothingLate(t *testing.T) {
 			s, c := alone(t, time.Hour)
 			s.strictTime = true
 			woke := forever
-			s.playLauncher(c, func() vouch.Word {
+			s.playLauncher(c, func() vouch.Verdict {
 				if s.now < woke {
-					return vouch.Word{Time: c.wall(s.now)}
+					return vouch.Verdict{Time: c.wall(s.now)}
 				}
-				return vouch.Word{Time: c.wall(s.now), Age: s.now - woke}
+				return vouch.Verdict{Time: c.wall(s.now), Age: s.now - woke}
 			})
 			s.call(hold, recovery)
 

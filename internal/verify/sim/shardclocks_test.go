@@ -59,7 +59,7 @@ func (s *stage) onTwoOfFiveMachines() (v *service, clocks []*clock, stall func()
 	stalled := forever
 	for _, n := range []int{int(A), int(C)} {
 		c := s.launchers[n].host.clock
-		c.word = func() vouch.Word { return vouch.Word{Time: c.wall(s.now), Age: max(s.now-stalled, 0)} }
+		c.verdict = func() vouch.Verdict { return vouch.Verdict{Time: c.wall(s.now), Age: max(s.now-stalled, 0)} }
 	}
 	v, clocks = s.onTwoMachines()
 	s.putShardsOn(clocks[0], clocks[1], s.launchers[6].host.clock, s.launchers[7].host.clock, s.launchers[8].host.clock)
@@ -95,7 +95,7 @@ func TestTheShardsOutvoteTwoFrozenMachines(t *testing.T) {
 		v.wantAt(made+ttl+clockSlack, b, ledger.Expired)
 		for _, c := range clocks {
 			c.setRight()
-			c.word = nil
+			c.verdict = nil
 		}
 		s.killWorkers()
 		s.staff()

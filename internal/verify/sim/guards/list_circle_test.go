@@ -185,7 +185,7 @@ var circleGuards = []guard{
 		symptom: `the server is back, and a call gets`,
 	},
 	{
-		name:    "call-that-waits-for-word-asks-for-one",
+		name:    "call-that-waits-for-verdict-asks-for-one",
 		test:    test{"internal/node", "TestACallThatWaitsForAWordAsksForOne"},
 		symptom: `the launcher is not asked`,
 	},

@@ -23,7 +23,7 @@ var clockGuards = []guard{
 		symptom: `the seats are HHHH`,
 	},
 	{
-		name:    "word-that-no-other-machine-shares-confirms-nothing",
+		name:    "verdict-that-no-other-machine-shares-confirms-nothing",
 		test:    test{"internal/verify/sim", "TestAWordThatNoOtherMachineSharesTrimsNoLog"},
 		symptom: `trimmed before its time`,
 	},
@@ -149,7 +149,7 @@ var clockGuards = []guard{
 		story: "the only two clocks leap",
 	},
 	{
-		name:    "machine-that-is-heard-alone-waits-for-its-launchers-word-however-late",
+		name:    "machine-that-is-heard-alone-waits-for-its-launchers-verdict-however-late",
 		test:    test{"internal/verify/sim", "TestAFrozenMachineWithALateLauncherStampsNothingLate"},
 		symptom: `UNSAFE: logged time: .* before it began`,
 	},
@@ -164,17 +164,17 @@ var clockGuards = []guard{
 		symptom: `got 0 ms and <nil>, want 0s`,
 	},
 	{
-		name:    "clock-is-compared-with-launchers-word",
+		name:    "clock-is-compared-with-launchers-verdict",
 		test:    test{"internal/node", "TestAClockThatHasLeaptSinceTheLaunchersWordIsNotBelieved"},
 		symptom: `it is believed: true`,
 	},
 	{
-		name:    "leap-needs-launchers-word",
+		name:    "leap-needs-launchers-verdict",
 		test:    test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
 		symptom: `logged time is \d+h\S+ ahead`,
 	},
 	{
-		name:    "launchers-word-on-only-clock-grows-old",
+		name:    "launchers-verdict-on-only-clock-grows-old",
 		test:    test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
 		symptom: `liveness: .* has no answer after`,
 	},
