@@ -14,8 +14,6 @@ type Edit struct {
 	Rename Rename `json:"rename,omitzero"`
 	// Set gives a machine other roles or another zone. It adds one only if that has no shards. Those are for a machine itself to ask for.
 	Set members.Spec `json:"set,omitzero"`
-	// Stayed goes with Set, in stored edits of older programs. Nothing reads it.
-	Stayed bool `json:"stayed,omitempty"`
 	// Drop drains a machine that has no shards.
 	Drop string `json:"drop,omitempty"`
 	// By goes with Drop, and is the host whose file it is.

@@ -300,13 +300,15 @@ func TestFormatOfTheCache(t *testing.T) {
 		Machines: []members.Machine{{DroppedBy: "b"}}, Settings: members.Settings{members.MoveAfter: {Missed: map[string][]time.Duration{"a": {time.Hour}}}},
 	}})
 	golden.JSON[Cache]().Pin(g, "one with forgotten machines", Cache{List: members.List{Forgotten: map[members.Kind]int{members.Mailbox: 3}}})
-	golden.JSON[Cache]().Pin(g, datadir.MachinesFile, Cache{
+	whole := Cache{
 		Self: spec, File: []members.Spec{spec}, Settings: map[string][]string{"tls": {"true"}}, Contact: "db2:8081",
-		Edits: Edits{{Rename: Rename{"db1", "db9"}}, {Set: spec, Stayed: true}, {Drop: "w1"}},
+		Edits: Edits{{Rename: Rename{"db1", "db9"}}, {Set: spec}, {Drop: "w1"}},
 		List: members.List{
 			Cluster: "cluster", Revision: 7, Alone: true, Issued: map[members.Kind]int{members.Store: 2}, Draining: []int{1}, Silent: []int{0},
 			Machines: []members.Machine{{Spec: spec, Servers: map[members.Kind][]int{members.Store: {1}}, Dead: true, Draining: true, Gone: true}},
 			Catalog:  group.Placement{{Node: 1, Shard: 1, Born: 3}},
 		},
-	})
+	}
+	golden.JSON[Cache]().Reads(g, datadir.MachinesFile, whole) // one of its edits has "stayed", which nothing reads
+	golden.JSON[Cache]().Pin(g, "one with edits of each kind", whole)
 }
