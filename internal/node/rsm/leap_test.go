@@ -24,7 +24,7 @@ func TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex(t *testing.T) {
 	leap.Leap(floor)
 	log = append(log, leap.Close(1))
 	n.state.Maintain(n.loop.Wall())
-	w.await("a snapshot of the leap, for an older program", func() bool { return n.stored.LogIndex == n.state.LogIndex() })
+	w.await("a snapshot of the leap", func() bool { return n.stored.LogIndex == n.state.LogIndex() })
 	after := write("after")
 	if after.Index != floor+1 {
 		t.Fatalf("after a leap to %d a command has index %d", floor, after.Index)

@@ -298,7 +298,7 @@ func (s *State) finish(term uint64, b state.Batch) {
 	}
 	if b.Leap() != 0 {
 		s.applied.Index = max(s.applied.Index, b.Leap())
-		s.Cover(s.applied.LogIndex + 1) // an older program can go on from the snapshot
+		s.Cover(s.applied.LogIndex + 1) // records.RecordReached finds a leap only in a snapshot
 	}
 	size := entryOverhead
 	for _, c := range b.Commands {
