@@ -501,9 +501,22 @@ func TestAGatewayThatStaysUpKnowsThatTheSeedsAreBehind(t *testing.T) {
 	check(t, gateway.WaitReady(deadline(t)))
 	gateway.seesRunOn(0, 1, 2, 3, 4)
 	gateway.group("route-1")
-	gateway.allSettled("route-1")
-	killAll(seeds[3:])
-	copyTogether(seeds[:3], func(i int) string { return seeds[i].Dir + ".snapshot" })
+	eventually(t, "three seeds are copied in a short pause, while the other two are dead", func() bool {
+		gateway.allSettled("route-1")
+		killAll(seeds[3:])
+		began := time.Now()
+		copyTogether(seeds[:3], func(i int) string { return seeds[i].Dir + ".snapshot" })
+		if time.Since(began) < 700*time.Millisecond {
+			return true
+		}
+		// A pause of a second counts as a restart, after which the three wait for the other two.
+		for _, m := range seeds[:3] {
+			check(t, os.RemoveAll(m.Dir+".snapshot"))
+		}
+		seeds[3], seeds[4] = s.begin(3), s.begin(4)
+		gateway.seesRunOn(0, 1, 2, 3, 4)
+		return false
+	})
 	gateway.seatIsFree("route-1")
 	gateway.seesRunOn(0, 1, 2)
 	killAll(seeds[:3])
