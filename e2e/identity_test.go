@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -89,7 +90,10 @@ func (c cluster) staysDown(shard, want string) {
 func runningIn(group int) (pids []int) {
 	all, _ := procfs.AllProcs()
 	for _, p := range all {
-		if stat, err := p.Stat(); err == nil && stat.PGRP == group && stat.State != "Z" {
+		if in, _ := syscall.Getpgid(p.PID); in != group { // to read every process's file would lengthen a pause
+			continue
+		}
+		if stat, err := p.Stat(); err == nil && stat.State != "Z" {
 			pids = append(pids, p.PID)
 		}
 	}
