@@ -34,6 +34,33 @@ We planted 51 bugs of our own, one at a time. The package's tests caught 36, and
 | 12 in the pace of appends: no window, a window that never opens, probes that never pause, hints ignored, a zombie's rejection answered, and so on | `flow_test.go` |
 | a heartbeat commits beyond the end of the log, which takes a zombie | 300 more histories, with zombies. The first 600 are as they were |
 | an acknowledgment leaves once the stored log is as long, though it has other entries | a look at the stored log's last term |
-| a held message of an earlier term is still sent | nothing. It is only late mail: the write that it waited for has landed, and the node's later votes took its entries into account |
+| a held message of an earlier term is still sent | the simulator's second seed, and nothing in the package |
 
 The real code passed all of those at the first try.
+
+## Planted bugs in the simulator
+
+We put 18 of those 51 in the simulator, and ran its plain seeds from 1, with no story. It found 14 within 21 seeds each, by a check of safety.
+It missed four, which the comparison with etcd's Raft catches:
+
+| missed | seeds tried |
+|---|---|
+| an acknowledgment names the follower's whole log | 129 |
+| the same, for an append below the commit index | 233 |
+| the last entry before the term's first is committed by count | 281 |
+| an order to stand, from an earlier term | 103 |
+
+So the seeds seldom make a follower's stale entries matter. The comparison must stay.
+
+## On real processes
+
+The scripts that once showed RC1, RC2, RC3 and XB1 to XB6 all passed, once each.
+
+An independent checker recorded what clients sent and got back, on five machines with seven routes and workers that lived 20 s. Neither run had a wrong answer or a lost write.
+
+| faults | terms | answers of 200 or 201 | promises of time |
+|---|---|---|---|
+| 14, drawn from kills and pauses of leaders and majorities, storms, and lossy or cut links. Three cores, which other tests used too | 250 | 29,433 | **Two broke, with the cores 100% busy.** After cut links, a route wrote in 5.1 s, not 5. And 26 calls were not given up in time: those listed were of that episode, and took 11 to 12 s |
+| 6: a killed majority, cut links three times, stale leaders, old disks. Four cores, 70 to 83% busy | 120 | 17,537 | All kept. Every route wrote within 0.6 s of a fault's end |
+
+We take the first run's lateness for want of cores. The checker has no seed, so the second run did not cut the same links, and the library's Raft was not run beside it.
