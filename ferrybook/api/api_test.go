@@ -82,6 +82,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 			open + `"departs_at":-1}`, open + `"departs_at":9007199254740992}`, open + `"departs_at":"noon"}`, open + `"selling":true}`,
 			open + `"details":"` + long("d", 1025) + `"}`,
 			`PATCH sailings/s k`, `PATCH sailings/s k {}`, `PATCH sailings/s k {"seats":null}`, `PATCH sailings/s k {"seats":0}`, `PATCH sailings/s  {"seats":5}`,
+			`PATCH sailings/s k {"pools":{}}`, `PATCH sailings/s k {"pools":{"a":null}}`,
 			`PATCH sailings/s k {"selling":"no"}`, `PATCH sailings/s k {"cancelled":true}`, `PATCH sailings/s k {"pools":` + seventeen + `}`,
 			`POST sailings/s/cancel`, `POST sailings/s/cancel k {"bookings":["b2"]}`,
 			hold + `{"take":{},"customer":"c"}`, hold + `{"take":{"a":0},"customer":"c"}`, hold + `{"take":{"a":-1},"count":1,"customer":"c"}`,

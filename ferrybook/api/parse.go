@@ -61,6 +61,9 @@ func parseBody(c *ledger.Command, body []byte) error {
 		err := strict.Unmarshal(body, &b)
 		b.give(c)
 		c.Selling = given(c, ledger.GivenSelling, b.Selling)
+		if err == nil && c.Given == ledger.GivenPools && len(c.Pools) == 0 {
+			return errors.New("pools is empty, so there is nothing to change: to close a pool, give it the size 0")
+		}
 		return err
 	case ledger.Hold:
 		return parseHold(c, body)
