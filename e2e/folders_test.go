@@ -16,6 +16,8 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/backup"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -197,10 +199,21 @@ func TestOldBackupsInASeriesGiveTheirOldAnswers(t *testing.T) {
 	restoreEach(t, "series")
 }
 
-func restoreEach(t *testing.T, backup string) {
-	eachOldFolder(t, backup, func(t *testing.T, old oldFolder) {
+func restoreEach(t *testing.T, saved string) {
+	eachOldFolder(t, saved, func(t *testing.T, old oldFolder) {
 		dir, stores := filepath.Join(t.TempDir(), "data"), old.stores(t)
-		succeeds(t, "", "restore", old.path(backup), "--data", dir, "--misdated") // whatever today's date is
+		restore := []string{"restore", old.path(saved), "--data", dir}
+		if _, err := command(t, nil, restore...); err != nil {
+			chosen, release, _ := backup.Choose(t.Context(), old.path(saved))
+			defer release()
+			if must(backup.ReadManifest(chosen)).Began.Before(time.Now()) {
+				t.Fatal(err)
+			}
+			succeeds(t, "", append(restore, "--misdated")...) // it was recorded by a clock that is ahead of this one
+		}
+		if must(datadir.ReadCard(dir)).NoCopies {
+			t.Error("copies of several stores would be refused, and its release made no others")
+		}
 		beginIn(t, dir, spawn.Options{Flags: append(stores, asItWas...)}).goesOnFrom(old)
 	})
 }

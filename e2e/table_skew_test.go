@@ -37,7 +37,7 @@ func TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore(t *testing.T) {
 		return c
 	}
 	c := run("old", url)
-	must(command(t, nil, "backup", "--data", filepath.Join(dir, "old"), filepath.Join(dir, "shape")))
+	succeeds(t, "NOT the records that are in dynamodb", "backup", "--data", filepath.Join(dir, "old"), filepath.Join(dir, "shape"))
 	write := func(method, path, body, key string) (status int) {
 		eventually(t, key+" is decided", func() bool {
 			status, _ = c.request(method, c.URL()+"/v1/routes/route-1/sailings/noon"+path, body, "Idempotency-Key", key)
