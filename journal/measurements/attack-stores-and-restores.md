@@ -13,8 +13,10 @@ The machines were processes on one host, with PostgreSQL 15. A backup had at mos
 | one machine, PgBouncer | the same, with the pooler killed in place of the failover | 17 | 0 |
 | one machine, `failover=accept-loss` | a standby that lacked two seconds was promoted. Every later backup was refused. | 2 earlier ones | 0 |
 | eight machines, eight databases | six drains, and two machines killed and started again. All eight restored at once, and every second restore was killed at random and repeated. | 10 | 0 |
+| eight machines, one database, with marks in the writes' transactions | the same, in two runs that were cut short for lack of time | 6 | 0 |
 
 The backups that met the server's crash failed, and the next ones worked. An attempt to end the dumps' sessions came too early, and ended none.
+On overloaded cores, four of eight restores into one database timed out once, and worked when repeated.
 
 A cluster of 0.3.0 on two databases with a standby was upgraded under load, kept all 441 holds, and was backed up and restored. That release's backup and two `pg_dump`s from different times were restored as its manual says.
 Restores into the original's databases, of that backup into empty ones, and with URLs for paths were refused.
