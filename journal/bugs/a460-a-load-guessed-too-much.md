@@ -35,3 +35,10 @@ A load now asks for each incarnation's last key beside its first page, and then 
 | the same, and then one of 100 | 423 in 8 | 222 in 6 |
 
 Seed 72 passes, under the same limit. `wal.TestOneShortIncarnationTakesFewReads`, which was expected to fail, is an ordinary test. The six seeds above were not run again, since their courses have changed.
+
+## A listing guessed too
+
+With [our own Raft](../decisions/own-raft.md) it was seed 75 that ran out of events. Over half of its trace was reads of tables' names that found nothing.
+After each short page, a listing cut the rest into up to 25 ranges, and did so again within each. In pages of one name, with forty makers, that was about a thousand reads.
+
+Only the first cut of the makers now has 16 shares, and the later ones 4. One maker's ranges grow fourfold, where they doubled. The three tests of a listing's time pass as they were, and the limit on events is unchanged.

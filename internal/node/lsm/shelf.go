@@ -275,14 +275,13 @@ func (s *Shelf) listRange(from, to []byte) {
 // cutsAfter returns keys that part the names after a table's into ranges: ever longer ones of
 // the same maker's, and then those of the other makers before a key, in equal shares. Makers are drawn at random.
 func cutsAfter(last state.TableID, page int, to []byte) (cuts [][]byte) {
-	for pages := uint32(2); pages <= 512; pages *= 2 {
+	for pages := uint32(2); pages <= 512; pages *= 4 {
 		cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker, Serial: last.Serial + pages*uint32(page)}))
 	}
 	cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker + 1}))
-	const shares = 16
-	end := uint64(math.MaxUint64)
+	end, shares := uint64(math.MaxUint64), uint64(16)
 	if id, _ := parseName(to); id.Maker != 0 { // a cut is no table's name
-		end = id.Maker
+		end, shares = id.Maker, 4 // it is a share already, with few makers: most further reads would find nothing
 	}
 	for i := uint64(1); i < shares && end > last.Maker+1; i++ {
 		cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker + (end-last.Maker)/shares*i}))
