@@ -9,28 +9,15 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 - [N1](n1-all-who-knew-went-back.md) Disks go back, and so has everyone who knew better; J1 and N6 are cases of it
 - [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
-- [TB2](tb2-a-standby-without-fsync.md) A standby with `fsync = off` confirmed commits that a power cut lost
 - [K108](k108-trusted-disks-that-go-back.md) On trusted disks, a write is lost after only one or two disks have gone back unseen
-- [XA6](xa6-rows-that-vanish-from-postgresql.md) Rows vanished from one PostgreSQL database, and a seat was sold twice
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
-- [K180](k180-a-resumed-function.md) A resumed function overwrites its later writes in DynamoDB
-- [K181](k181-a-restarted-shard-forgets-its-sessions.md) A shard that restarts on PostgreSQL lets a resumed worker write
-- [K182](k182-a-flip-in-a-statement.md) Bits that flip in a statement's text go unseen
 - [N6](n6-an-old-placement-of-the-catalog.md) A whole old placement of the catalog founded a second one
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
-- [UA3](ua3-a-leap-shortens-an-old-lease.md) A leap shortens a lease from before the upgrade
 - [TZ1](tz1-a-sleeper-in-doubt-loses-its-machine.md) With every clock right, a hold outlasted its end after a reboot
-- [TC5](tc5-a-move-between-two-dumps.md) A record that moves between two databases' dumps is in neither
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
-- [K117](k117-a-copy-of-another-history.md) A disk that returns loses its copy of an earlier list of routes
-- [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
-- [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
-- [UA2](ua2-a-source-refuses-its-forks-offsets.md) A fork's inherited offsets are refused by its source and siblings
-- [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
-- [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
 - [TM2](tm2-a-rehearsed-move-is-refused.md) After a rehearsal, a single machine's real move is refused
 - [UB1](ub1-a-second-upgrade-is-refused.md) After the way back, a second upgrade serves nothing
 - [UB3](ub3-a-restore-wants-a-healed-machine.md) On an outside store, a restore wants a machine that was dead and healed
@@ -78,6 +65,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced (partly open)
 - [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent (partly open)
 - [K138](k138-a-watchers-refusal-was-late.md) A watcher's refusal took 13 s (partly open)
+- [YC1](yc1-a-leap-lengthens-later-leases.md) After the upgrade, a leap lengthens later leases and timers
 
 ## Fixed: lost data and wrong answers
 
@@ -695,3 +683,44 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 - [Z11](z11-fixed-by-noting-a-tables-origin.md) After a DynamoDB restore, a deleted route's older objects stayed in S3
 - [Z75](z75-late-seeds-with-no-known-cause.md) A rejoin deposes a leader that replays, and other causes of late seeds
+
+## Closed since `17bf798e`
+
+K107, K114 and TG5 broke no promise, and are now limits of the design. The rest are fixed.
+
+- [TB2](tb2-a-standby-without-fsync.md) A standby with `fsync = off` confirmed commits that a power cut lost
+- [XA6](xa6-rows-that-vanish-from-postgresql.md) Rows vanished from one PostgreSQL database, and a seat was sold twice
+- [K180](k180-a-resumed-function.md) A resumed function overwrites its later writes in DynamoDB
+- [K181](k181-a-restarted-shard-forgets-its-sessions.md) A shard that restarts on PostgreSQL lets a resumed worker write
+- [K182](k182-a-flip-in-a-statement.md) Bits that flip in a statement's text go unseen
+- [UA3](ua3-a-leap-shortens-an-old-lease.md) A leap shortens a lease from before the upgrade
+- [TC5](tc5-a-move-between-two-dumps.md) A record that moves between two databases' dumps is in neither
+- [K117](k117-a-copy-of-another-history.md) A disk that returns loses its copy of an earlier list of routes
+- [K114](k114-a-source-from-before-its-fork.md) A restore took a source back to before its fork
+- [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md) A fork at a path from before the upgrade refuses its source's old offsets
+- [UA2](ua2-a-source-refuses-its-forks-offsets.md) A fork's inherited offsets are refused by its source and siblings
+- [K149](k149-an-outage-between-two-checks.md) An outage between two checks uses up part of a TTL
+- [K107](k107-a-copy-at-the-same-path.md) A copy at the same path on another machine took the original's database
+- [A](a-fault-with-no-victim.md) A fault was skipped if its one look at the routes fell in an election
+- [FIRST](first-start-believes-the-clock.md) The first start on a log of 0.1.0 ended holds early
+- [SEARCH](search-for-erased-text.md) The search for erased text missed one marker in fifty
+- [SILENT](silent-links-in-tests.md) Tests could not silence a link on Linux 7.3
+- [VA1](va1-a-url-taken-for-a-path.md) A backup to a URL reported success, and wrote a local folder
+- [VA2](va2-retire-drops-sold-bookings.md) `mayfly retire` dropped paid bookings with no question
+- [VA3](va3-status-pointed-to-accept-loss.md) `status` pointed to `accept-loss` where a program was too old
+- [VA4](va4-links-in-the-archive.md) The release archive's manual linked to files that it lacked
+- [VS1](vs1-a-second-crash-ended-a-streak.md) A shard that crashed as it started kept every route down beside one dead machine
+- [VS2](vs2-trust-outlives-its-flag.md) Disks were trusted after `--trust-disks-after` had been taken from every machine
+- [VS3](vs3-shards-crash-in-a-drain.md) Two shards that crashed in a drain kept routes down beside one dead machine
+- [VS4](vs4-a-crash-at-a-backups-start.md) A shard that died as a backup began failed the whole backup
+- [YA1](ya1-joined-machines-copy-a-flag-of-trust.md) Machines that joined kept a copy of `--trust-disks-after` after the flag had gone
+- [YA2](ya2-a-longer-wait-for-trust-stuck.md) A longer wait for trust stayed after the machine with the shorter flag was back
+- [YA3](ya3-one-clock-dated-a-restore.md) One machine's clock dated a restore, though the others were right
+- [YB1](yb1-a-dump-missed-a-vanished-tail.md) A dump of PostgreSQL passed over newest rows that had vanished
+- [YD1](yd1-a-formula-after-a-semicolon.md) A customer could put a formula in a manifest, after a semicolon
+- [YD2](yd2-ended-holds-behind-a-leap.md) After a leap, many ended holds could stop a sailing's writes
+- [YD3](yd3-an-alter-of-no-pool.md) An `alter` that named no pool succeeded
+- [YE2](ye2-a-slab-kept-long-values.md) A slab kept a worker's last long values in memory
+- [YG1](yg1-a-copier-mends.md) A keeper crashed as it filled a record whose disk had lost a value
+- [YG2](yg2-a-needed-worker-was-held-back.md) A worker that a rejoin needed was held back as a spare
+- [YG3](yg3-a-snapshots-pause-was-a-restart.md) A test's snapshot paused its machines for long enough to count as a restart

@@ -134,3 +134,14 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [copies-of-five-moments.md](copies-of-five-moments.md) | why machines that are copied one by one are found behind |
 | [names.md](names.md) | plain names for packages and private words |
 | [two-assumptions.md](two-assumptions.md) | the two assumptions that no fix removes, with their proofs |
+| [costs.md](costs.md) | what the fixes cost together |
+| [feed.md](feed.md) | a feed of all groups |
+| [gateway-garbage.md](gateway-garbage.md) | a gateway's garbage |
+| [ledger-version-3.md](ledger-version-3.md) | pools, changes, lists and a search cost a plain booking nothing |
+| [manifest-as-csv.md](manifest-as-csv.md) | a manifest marks text that a spreadsheet would not leave alone |
+| [marks.md](marks.md) | one rule for witnesses: marks, panels and rounds |
+| [own-raft.md](own-raft.md) | one Raft of our own |
+| [shard-clocks.md](shard-clocks.md) | the shards tell the time too |
+| [the-cliff.md](the-cliff.md) | the cliff at the peak |
+| [two-steps-the-checks-did-not-know.md](two-steps-the-checks-did-not-know.md) | two legal steps that the simulator's checks did not know |
+| [typescript-and-postgresql.md](typescript-and-postgresql.md) | a TypeScript client, and the feed in PostgreSQL |

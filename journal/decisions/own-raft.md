@@ -9,7 +9,7 @@ A hand-written path round it had once saved that, and [sold a seat twice](../bug
 
 | option | result |
 |---|---|
-| keep the library | A worker of `BenchmarkCrew` makes 295 allocations a booking. |
+| keep the library | `BenchmarkCrew`, with its stand-ins for the store and the gateway, makes 295 allocations a booking. |
 | feed it in bulk | A turn has about one entry for a group, so there is no bulk. A prototype took that benchmark from 297 µs to 289. |
 | a fast path beside it | It is Raft written twice, which is how RC1 came about. |
 | **one small Raft of our own, with the library as its oracle** | 102 allocations, and 214 µs in the prototype. |
@@ -25,11 +25,11 @@ A hand-written path round it had once saved that, and [sold a seat twice](../bug
 - **[A review](../measurements/review-of-own-raft.md)** against the thesis, by a model tester, who planted 51 more.
 - `mayfly chaos` ran 50 faults, and all five promises were kept. It met 20 of its 21 goals for time and size, on four shared cores. A soak of 2,000 fresh seeds had no failure.
 
-The change altered what every seed draws, and two fixed seeds then found older faults: [YG1](../bugs/yg1-a-copier-mends.md) and [YG2](../bugs/yg2-a-needed-worker-was-held-back.md).
+The change altered what every seed draws, and three fixed seeds then found older faults: [YG1](../bugs/yg1-a-copier-mends.md), [YG2](../bugs/yg2-a-needed-worker-was-held-back.md) and [a wasteful listing](../bugs/a460-a-load-guessed-too-much.md#a-listing-guessed-too).
 
 ## What it gained
 
-At the peak, [in two runs each](the-cliff.md#what-each-change-gained-by-itself), workers took 8.3 and 8.2 cores, for 9.3 and 9.7. That includes four small savings, which were not timed apart:
+At the peak, [in two runs each](the-cliff.md#what-each-change-gained-by-itself), workers took 8.3 and 8.2 cores, for 9.3 and 9.7. That includes four small savings, whose own gains in time were [lost in the noise](../measurements/own-raft-step-by-step.md):
 
 - The log remembers its last entries' sums. Working those out again read cold data sixteen times a booking, and was 4.7% of a worker's profile.
 - A value with one put, or one delete, allocates nothing.

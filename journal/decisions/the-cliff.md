@@ -69,6 +69,9 @@ Each build ran twice, in turn, for 17 s. *Main* has the fixes and the shop. The 
 **The honest delay alone about doubles the old rule's median,** to 69 ms on a host that was nearly quiet. The step in the commit more than wins that back.
 With everything, a shard holds an answer for 2.4 ms on average, and a calm second on a quiet host has a p50 of 22 and a p99 of 33 to 38.
 
+**The honest delay and the new witnesses are not merged:** a model tester found four faults in them. Without those, but with [less garbage in the gateways](gateway-garbage.md) and the usual past,
+`a6481d01` had a write p99 of 36, 40 and 36 on 19.2 to 19.5 cores. In turn with it, `17bf798e` had 167†, 121 and 94 on 20.6 to 21.2. No run had over 0.4 cores stolen.
+
 ## What lost
 
 Each is one or two runs with all of the above, but for the first three, which lacked the new core and the gate, and whose like had 23, 51 and 25, 92†.

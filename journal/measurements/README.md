@@ -23,3 +23,8 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | earlier runs against `6a125c19`, at the peak and on 160 and 1,000 machines |
 | [figures-up-to-0.3.0.md](figures-up-to-0.3.0.md) | every figure that the manual had at `17bf798e` |
 | [limits-seen-up-to-0.3.0.md](limits-seen-up-to-0.3.0.md) | the runs behind its limits of load and scale |
+| [attack-stores-and-restores.md](attack-stores-and-restores.md) | backups of PostgreSQL under faults, and a review of rewritten tests |
+| [check-of-the-line-and-the-feed.md](check-of-the-line-and-the-feed.md) | a check of the ledger's version 3 and of the feed |
+| [own-raft-step-by-step.md](own-raft-step-by-step.md) | our own Raft and four savings, step by step |
+| [review-of-own-raft.md](review-of-own-raft.md) | a review of our own Raft |
+| [review-of-rewritten-tests-and-trust.md](review-of-rewritten-tests-and-trust.md) | a review of some rewritten tests, and of VS2's fix |
