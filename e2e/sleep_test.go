@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/streams"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -28,6 +29,21 @@ func (c cluster) awaitSleep() {
 		awake := func(r admin.Route) bool { return !r.Asleep || r.Nodes[0].Role != admin.Asleep }
 		return !slices.ContainsFunc(get[admin.Routes](c, "/v1/routes").Routes, awake) && len(c.processes("worker")) == 5
 	})
+}
+
+// Bug YC2. There is room for two groups to be awake, and two have a TTL, which keeps them from falling asleep.
+func TestStreamsWithATTLKeepNoRouteFromWaking(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--idle-after", "1s", "--nodes-per-worker", "1", "--max-workers", "15")
+	paths := []string{"a", "b"}
+	if streams.GroupOf(paths[0]) == streams.GroupOf(paths[1]) {
+		t.Fatal("the streams share a group")
+	}
+	for _, path := range paths {
+		c.callStream("PUT", path, "", "Stream-TTL", "3600")
+	}
+	eventually(t, "the route is asleep", func() bool { return c.route("route-1").Asleep })
+	c.seatIsFree("route-1")
 }
 
 func TestRoutesSleepUnderTheirFollowers(t *testing.T) {

@@ -46,6 +46,7 @@ type idleGroups struct {
 	changed []*crew                 // see touch
 	ticked  time.Duration
 	crowded time.Duration // until when calls are waiting for a seat
+	yielded time.Duration // when a group last gave its seat up by onlyKeepsTime, which one does at each tick
 	proving int
 	crowd   crowd
 	rounds  rounds
@@ -190,6 +191,8 @@ func (k *Keeper) checkIdle(c *crew) {
 			idle = append(idle, g)
 		} else if k.inTheWay(g) || k.cannotRest(c, g) {
 			stuck = append(stuck, g)
+		} else if now > d.yielded && k.onlyKeepsTime(g) && c.mayShrink(len(idle)+len(stuck)+1) {
+			stuck, d.yielded = append(stuck, g), now
 		}
 	}
 	if !c.mayShrink(len(idle) + len(stuck)) {
@@ -234,6 +237,17 @@ func (k *Keeper) cannotRest(c *crew, g *crewGroup) bool {
 	}
 	_, leader, serving := g.lead(now)
 	return serving && !c.suspect() && cmp.Or(g.nodes[leader-1].report.Due, stuckAfter) >= stuckAfter
+}
+
+// onlyKeepsTime reports whether others wait for a place, while a group of streams that nobody calls has one only for
+// its timers. Those never let it rest while a stream has a TTL. It takes the time without a place for an outage, and so ends none early.
+func (k *Keeper) onlyKeepsTime(g *crewGroup) bool {
+	now := k.loop.Now()
+	if !group.BuiltIn(g.Name) || now >= k.idleGroups.crowded || g.served == 0 || now < max(g.served, g.called, g.mending)+health.Absence {
+		return false
+	}
+	leader := k.leaderOfSound(g)
+	return leader != nil && leader.report.Clock != 0 && leader.report.Due < shortestSleep
 }
 
 // copying reports whether the group's nodes have lately stored more than votes, as in the refill of a large record.

@@ -724,3 +724,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [YG1](yg1-a-copier-mends.md) A keeper crashed as it filled a record whose disk had lost a value
 - [YG2](yg2-a-needed-worker-was-held-back.md) A worker that a rejoin needed was held back as a spare
 - [YG3](yg3-a-snapshots-pause-was-a-restart.md) A test's snapshot paused its machines for long enough to count as a restart
+- [YC2](yc2-streams-with-a-ttl-kept-routes-from-waking.md) Streams with a TTL kept every route from waking

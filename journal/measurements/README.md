@@ -28,3 +28,4 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [own-raft-step-by-step.md](own-raft-step-by-step.md) | our own Raft and four savings, step by step |
 | [review-of-own-raft.md](review-of-own-raft.md) | a review of our own Raft |
 | [review-of-rewritten-tests-and-trust.md](review-of-rewritten-tests-and-trust.md) | a review of some rewritten tests, and of VS2's fix |
+| [check-of-clocks-streams-and-pauses.md](check-of-clocks-streams-and-pauses.md) | a check of the fixes to clocks, streams, deletions and pauses |
