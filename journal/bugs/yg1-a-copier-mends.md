@@ -7,4 +7,6 @@ A listing of such a record can name a value that its disk has lost. The shelf th
 
 **Fix.** Such a shelf mends nothing. The node that claims the record lists it too, and mends it then, as it would had the damage come a moment later.
 
+The first fix knew such a shelf by its lack of that callback. The state's own tests have none either, and four of them failed, so the keeper now says it outright.
+
 **Test.** That seed, which panics without the fix. No story stages it, so a change in what the seeds draw can hide it again.

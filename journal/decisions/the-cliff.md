@@ -71,6 +71,7 @@ With everything, a shard holds an answer for 2.4 ms on average, and a calm secon
 
 **The honest delay and the new witnesses are not merged:** a model tester found four faults in them. Without those, but with [less garbage in the gateways](gateway-garbage.md) and the usual past,
 `a6481d01` had a write p99 of 36, 40 and 36 on 19.2 to 19.5 cores. In turn with it, `17bf798e` had 167†, 121 and 94 on 20.6 to 21.2. No run had over 0.4 cores stolen.
+On another VM, `01d61a46` had 40, 42 and 36, and `17bf798e` 227†, 66 and 63.
 
 ## What lost
 

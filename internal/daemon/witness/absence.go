@@ -91,6 +91,7 @@ func (l *lookout) accountForAbsence(k *look, now time.Time) bool {
 	a := &l.absence
 	// One machine's clock may be at fault. A machine that was away sees every other's run ahead.
 	//guard:absence-that-other-clocks-show-is-accounted-for false
+	//guard:look-needs-answer !slices.ContainsFunc => len(k.heard) > 0 && !slices.ContainsFunc
 	if !slices.ContainsFunc(k.heard, func(o *other) bool { return !o.ranAhead }) {
 		a.noticed, a.open, a.left = now, true, time.Time{}
 	}

@@ -42,9 +42,10 @@ type Config struct {
 	// Lacking, if set, is told that a copy from a peer has failed for want of a
 	// table. The peer may never read that table itself: it must be told to Check.
 	Lacking func(peer group.Node, id state.TableID)
-	// RewriteLog is told that the store has lost a value which is no part of a table. Without it the
-	// shelf is no node's, and is only being filled. It leaves what is lost to the node that will claim the record.
+	// RewriteLog is told that the store has lost a value which is no part of a table.
 	RewriteLog func()
+	// Unclaimed says that the shelf is no node's, and is only being filled. It leaves what the store has lost to the node that will run the record.
+	Unclaimed bool
 	// Hint is the key of a value that nothing needs. It is deleted if the store has lost it.
 	Hint []byte
 	// Missing is the table for want of which the record was abandoned, if it was. Its name may
@@ -247,7 +248,7 @@ func (s *Shelf) listRange(from, to []byte) {
 				s.nextList = s.access.Loop.Now() + s.limits.grace // the store may yet find losses
 			}
 		}
-		if len(lost) > 0 && s.cfg.RewriteLog != nil {
+		if len(lost) > 0 && !s.cfg.Unclaimed {
 			s.listers = append(s.listers, func() { s.mend(lost) })
 		}
 		if p.More && len(p.Items) > 0 {
