@@ -44,6 +44,9 @@ func TestStreamsWithATTLKeepNoRouteFromWaking(t *testing.T) {
 	}
 	eventually(t, "the route is asleep", func() bool { return c.route("route-1").Asleep })
 	c.seatIsFree("route-1")
+	eventually(t, "the streams' groups count their time again", func() bool {
+		return !slices.ContainsFunc(paths, func(path string) bool { return c.route(streams.GroupNames()[streams.GroupOf(path)]).Leader == 0 })
+	})
 }
 
 func TestRoutesSleepUnderTheirFollowers(t *testing.T) {

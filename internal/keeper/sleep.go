@@ -191,8 +191,12 @@ func (k *Keeper) checkIdle(c *crew) {
 			idle = append(idle, g)
 		} else if k.inTheWay(g) || k.cannotRest(c, g) {
 			stuck = append(stuck, g)
-		} else if now > d.yielded && k.onlyKeepsTime(g) && c.mayShrink(len(idle)+len(stuck)+1) {
-			stuck, d.yielded = append(stuck, g), now
+		} else if k.onlyKeepsTime(g) {
+			g.round = false // its visit would never end, and would hold up the rest
+			wanted := now < d.crowded || len(d.rounds.visits) > 0 && len(d.awake) >= k.mostAwake()
+			if wanted && now > d.yielded && c.mayShrink(len(idle)+len(stuck)+1) {
+				stuck, d.yielded = append(stuck, g), now
+			}
 		}
 	}
 	if !c.mayShrink(len(idle) + len(stuck)) {
@@ -239,11 +243,11 @@ func (k *Keeper) cannotRest(c *crew, g *crewGroup) bool {
 	return serving && !c.suspect() && cmp.Or(g.nodes[leader-1].report.Due, stuckAfter) >= stuckAfter
 }
 
-// onlyKeepsTime reports whether others wait for a place, while a group of streams that nobody calls has one only for
-// its timers. Those never let it rest while a stream has a TTL. It takes the time without a place for an outage, and so ends none early.
+// onlyKeepsTime reports whether a group of streams that nobody calls is awake only for its timers, which never let it
+// rest while a stream has a TTL. It may give its place up: it takes that time for an outage, and so ends no stream early.
 func (k *Keeper) onlyKeepsTime(g *crewGroup) bool {
 	now := k.loop.Now()
-	if !group.BuiltIn(g.Name) || now >= k.idleGroups.crowded || g.served == 0 || now < max(g.served, g.called, g.mending)+health.Absence {
+	if !group.BuiltIn(g.Name) || g.served == 0 || now < max(g.served, g.called, g.mending)+health.Absence {
 		return false
 	}
 	leader := k.leaderOfSound(g)

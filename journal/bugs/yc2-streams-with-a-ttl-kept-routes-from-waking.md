@@ -4,8 +4,10 @@
 
 **Cause.** Since [K149](k149-an-outage-between-two-checks.md)'s fix such a group fires a timer twice a second. The keeper takes no place from a group that has work due within five seconds, however many wait.
 
-**Fix.** While others wait for a place, a group of streams that nobody has called for two seconds, and that has only timers to fire, gives up its own. One does so each second. It is woken by its next call, and should be by the rounds 30 s later.
+**Fix.** While others wait for a place, a group of streams that nobody has called for two seconds, and that has only timers to fire, gives up its own. One does so each second. It is woken by its next call, or by the rounds 30 s later.
 Its watch takes that time for an outage, so its streams last longer, and never shorter.
+
+Our first fix did only that, and the test then waited in vain for the second group to come back. A group that the rounds had woken counted as their visitor for as long as it was awake, so a few with a TTL used up their room, and no other sleeper was visited. Such a group now ends its visit and stays, and also gives its place to a visit that waits.
 
 | option | why not |
 |---|---|
@@ -14,8 +16,3 @@ Its watch takes that time for an outage, so its streams last longer, and never s
 | Let such a group sleep until the deadline, and only then count a whole TTL | Every stream would last twice its TTL, and the places would be taken all the same, only later. |
 
 **Test.** `e2e.TestStreamsWithATTLKeepNoRouteFromWaking`.
-
-## Left: YC3
-
-That test at first also demanded that both groups have a leader again within a minute, with no call. In the one run that we kept, they had not. The cause is not traced, and that check is not in the test.
-Until it is woken, such a group ends no stream, so a TTL can last longer than it should, but never shorter.
