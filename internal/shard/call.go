@@ -71,10 +71,9 @@ func (l *loop) admit(from *conn, n int) (c *call) {
 // arrive draws the delay of a call that has been read in full.
 func (l *loop) arrive(c *call) {
 	c.ticket = l.lease.admit(&c.request, &c.conn.clock) // so that it is cleared while it waits for the store
-	var effect time.Duration
 	c.arrived = l.now()
-	effect, c.due = l.delays.draw(&c.request, c.arrived)
-	l.agenda.add(effect, c)
+	c.due = l.delays.draw(&c.request, c.arrived)
+	l.agenda.add(c.due, c)
 }
 
 // start hands the call to the store.

@@ -1,23 +1,20 @@
 package shard
 
 import (
+	"context"
 	"hash/maphash"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
-const (
-	// spell is how long one delay is kept under Config.SlowSpells and Config.SlowTogether.
-	spell = 100 * time.Millisecond
-	// stride is the spacing of the moments at which calls take effect, when
-	// their delays allow it. Where in its delay a call takes effect costs its
-	// caller nothing, and calls that do so together share an fsync.
-	stride = 4 * time.Millisecond
-)
+// spell is how long one delay is kept under Config.SlowSpells and Config.SlowTogether.
+const spell = 100 * time.Millisecond
 
 // delays draws each call's delay.
 type delays struct {
@@ -44,21 +41,30 @@ func newDelays(cfg Config) *delays {
 	return d
 }
 
-// draw returns when a call that arrives now takes effect, and when its delay ends.
-func (d *delays) draw(call *wire.Call, now time.Duration) (effect, end time.Duration) {
+// draw returns when the delay of a call that arrives now ends. The call takes effect only then,
+// so nothing that must follow a real store's answer can hide in the delay.
+func (d *delays) draw(call *wire.Call, now time.Duration) (end time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := span{now, now + d.length(call, now)}
 	if d.serial && (call.Op == wire.Write || call.Op == wire.WriteFrames) {
 		s = d.queueParts(call, s)
 	}
-	effect = s.start + time.Duration(float64(s.end-s.start)*d.fresh.Float64())
-	if down := effect.Truncate(stride); down > s.start {
-		effect = down
-	} else if down+stride < s.end {
-		effect = down + stride
+	return s.end
+}
+
+// Delay waits for as long as a worker's write would. It is for the calls that the shard itself makes of its store while it serves.
+func (l *Lease) Delay(ctx context.Context) {
+	if l != nil && l.delay != nil {
+		clock.Sleep(ctx, l.delay())
 	}
-	return effect, s.end
+}
+
+// own draws the delay of one of the shard's own calls.
+func (d *delays) own() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.length(&wire.Call{Op: wire.Write, Claim: store.Claim{Partition: store.CountPrefix}}, time.Duration(d.wall().UnixNano()))
 }
 
 // length draws once for a call, however many parts it has. But a spell is a
@@ -89,8 +95,7 @@ func (d *delays) spellOf(partition string, now time.Duration) time.Duration {
 	return d.latency.Draw(d.replay)
 }
 
-// queueParts puts each part of a write in its own partition's queue. The call takes
-// effect once the last part has had its turn, and ends when all have ended.
+// queueParts puts each part of a write in its own partition's queue. The call ends when all have.
 func (d *delays) queueParts(call *wire.Call, alone span) (all span) {
 	for _, partition := range call.Partitions() {
 		s := d.queue(partition, alone)

@@ -19,8 +19,8 @@ func TestTheWholeStoreCanBeSlowTogether(t *testing.T) {
 	other.wall = func() time.Time { return wall.Add(spell - ms) }
 	var waits []time.Duration
 	for range 50_000 {
-		_, mine := one.draw(callOn(wire.Write, "a"), 0)
-		_, theirs := other.draw(callOn(wire.Read, "b"), 0)
+		mine := one.draw(callOn(wire.Write, "a"), 0)
+		theirs := other.draw(callOn(wire.Read, "b"), 0)
 		if mine != theirs {
 			t.Fatalf("in one spell, two shards drew %v and %v", mine, theirs)
 		}
@@ -36,26 +36,26 @@ func TestSerialWritesWaitAndShareTheNextDelay(t *testing.T) {
 	const ms = time.Millisecond
 	d := newDelays(Config{Latency: delay.Latency{P50: 10 * ms, P99: 10 * ms}, SerialWrites: true})
 	for _, c := range []struct {
-		partitions      string
-		op              wire.Op
-		now, start, end time.Duration
+		partitions string
+		op         wire.Op
+		now, end   time.Duration
 	}{
-		{"a", wire.Write, 1, 1, 11},
-		{"a", wire.Write, 3, 11, 21},
-		{"a", wire.Read, 4, 4, 14},
-		{"b", wire.Write, 5, 5, 15},
-		{"a", wire.Write, 9, 11, 21},
-		{"a", wire.Write, 12, 21, 31},
-		{"a", wire.Write, 40, 40, 50},
-		{"c a", wire.WriteFrames, 42, 50, 60},
-		{"a c", wire.MultiRead, 43, 43, 53},
-		{"c", wire.Write, 44, 52, 62},
-		{"d d", wire.WriteFrames, 45, 45, 55},
-		{"e d", wire.WriteFrames, 46, 55, 65},
+		{"a", wire.Write, 1, 11},
+		{"a", wire.Write, 3, 21},
+		{"a", wire.Read, 4, 14},
+		{"b", wire.Write, 5, 15},
+		{"a", wire.Write, 9, 21},
+		{"a", wire.Write, 12, 31},
+		{"a", wire.Write, 40, 50},
+		{"c a", wire.WriteFrames, 42, 60},
+		{"a c", wire.MultiRead, 43, 53},
+		{"c", wire.Write, 44, 62},
+		{"d d", wire.WriteFrames, 45, 55},
+		{"e d", wire.WriteFrames, 46, 65},
 	} {
-		effect, end := d.draw(callOn(c.op, c.partitions), c.now*ms)
-		if effect < c.start*ms || effect > end || end != c.end*ms {
-			t.Errorf("%+v takes effect at %v, and ends at %v", c, effect, end)
+		end := d.draw(callOn(c.op, c.partitions), c.now*ms)
+		if end != c.end*ms {
+			t.Errorf("%+v ends at %v", c, end)
 		}
 	}
 }
@@ -63,10 +63,10 @@ func TestSerialWritesWaitAndShareTheNextDelay(t *testing.T) {
 func TestAMultiCallWaitsForTheSlowestOfItsSpells(t *testing.T) {
 	d := newDelays(Config{Latency: delay.Latency{P50: 10 * ms, P99: 80 * ms}, SlowSpells: true})
 	for now := time.Duration(0); now < 100*spell; now += spell {
-		_, a := d.draw(callOn(wire.Read, "a"), now)
-		_, b := d.draw(callOn(wire.Write, "b"), now)
+		a := d.draw(callOn(wire.Read, "a"), now)
+		b := d.draw(callOn(wire.Write, "b"), now)
 		for _, op := range []wire.Op{wire.MultiRead, wire.WriteFrames} {
-			_, both := d.draw(callOn(op, "a b"), now)
+			both := d.draw(callOn(op, "a b"), now)
 			if both != max(a, b) {
 				t.Fatalf("calls that end at %v and %v alone end at %v together", a, b, both)
 			}

@@ -40,6 +40,8 @@ type Lease struct {
 	Written Written
 	changes [4096]changes // see stalled.go
 
+	delay func() time.Duration // nil if none is injected
+
 	attachments func() uint64 // of the store's standbys; nil if it can have none
 	covered     atomic.Uint64
 }

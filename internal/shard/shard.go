@@ -1,8 +1,8 @@
 // Package shard serves one [store.Store] to workers, as slowly as a cloud store
 // would.
 //
-// A call is read off its connection, waits part of its delay, takes effect,
-// waits the rest, and is answered. Once read it owes nothing to its connection:
+// A call is read off its connection, waits out its delay, takes effect,
+// and is answered. Once read it owes nothing to its connection:
 // it lands even if its caller has died, as a request in flight to a real store
 // does. No call has a goroutine or a timer of its own; see [loop].
 package shard
@@ -132,6 +132,7 @@ func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
 		}
 		s := NewServer(st, cfg)
 		s.lease = NewLease(st)
+		s.lease.delay = s.delays.own
 		g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
 		g.Go(func() error { return keep(ctx, s.lease) })
 		g.Go(func() error { s.lease.watch(ctx, slog.With("shard", cfg.Number)); return nil })

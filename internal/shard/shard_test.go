@@ -166,15 +166,9 @@ func TestDelaysKeepTheirPercentiles(t *testing.T) {
 	for _, spells := range []bool{false, true} {
 		d := newDelays(Config{Latency: delay.Latency{P50: 10 * ms, P99: 80 * ms}, SlowSpells: spells})
 		var waits []time.Duration
-		var repeats, early int
+		var repeats int
 		for now := time.Duration(0); len(waits) < 400_000; now += spell/4 + 1 {
-			effect, end := d.draw(callOn(wire.Write, "p"), now)
-			if effect < now || effect > end {
-				t.Fatalf("a call from %v to %v takes effect at %v", now, end, effect)
-			}
-			if effect-now < end-effect {
-				early++
-			}
+			end := d.draw(callOn(wire.Write, "p"), now)
 			if len(waits) > 0 && waits[len(waits)-1] == end-now {
 				repeats++
 			}
@@ -185,12 +179,26 @@ func TestDelaysKeepTheirPercentiles(t *testing.T) {
 		if p50, p99 := waits[n/2], waits[n*99/100]; (p50-10*ms).Abs() > ms/2 || (p99-80*ms).Abs() > 6*ms {
 			t.Errorf("spells %t: p50 %v, p99 %v", spells, p50, p99)
 		}
-		if early < n/3 || early > n*2/3 {
-			t.Errorf("spells %t: %d of %d calls take effect in the first half of their delay", spells, early, n)
-		}
 		if want := map[bool]int{true: n * 3 / 4}[spells]; max(repeats-want, want-repeats) > n/100 {
 			t.Errorf("spells %t: %d of %d calls wait as long as the one before", spells, repeats, n)
 		}
+	}
+}
+
+// Otherwise the witnesses' work would hide in the rest of the delay, which no real store allows.
+func TestACallTakesEffectOnlyWhenItsDelayHasEnded(t *testing.T) {
+	r := newRig(t, 100*ms)
+	c := r.connect()
+	for n := store.Incarnation(1); n <= 20; n++ {
+		c.send(bid(n))
+		r.pass(100 * ms)
+		if page, _ := r.mem.Read(t.Context(), read.Query); page.Incarnation == n {
+			t.Fatal("a bid has landed within its delay")
+		}
+		c.await()
+	}
+	if own := r.delays.own(); own != 100*ms {
+		t.Errorf("the shard's own calls wait for %v", own)
 	}
 }
 

@@ -526,6 +526,7 @@ func (d *disk) storeUnderLease(ctx context.Context, lease *shard.Lease) error {
 			d.tell(waiting, lease, last) // a refusal is repeated to the count that follows
 		}
 	})
+	lease.Delay(ctx)
 	return d.store(ctx)
 }
 

@@ -156,7 +156,7 @@ func (s *stepper) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 	if run.Count == 0 {
 		return stepLate
 	}
-	s.take(ctx, now, &lease.Written)
+	s.take(ctx, now, lease)
 	k := mark{Shard: s.d.cfg.Number, Boot: run.Boot, Step: s.tally.ToTell()}
 	if s.tally.IsClear(s.told) {
 		s.toldAt = now // the witnesses are not late for the time that the store has taken
@@ -197,7 +197,8 @@ func (s *stepper) seat(p *panel) {
 }
 
 // take stores a step, if one is due.
-func (s *stepper) take(ctx context.Context, now time.Time, w *shard.Written) {
+func (s *stepper) take(ctx context.Context, now time.Time, lease *shard.Lease) {
+	w := &lease.Written
 	gap := s.panel.Every
 	if s.storing > 0 {
 		gap = max(gap, stepLate)
@@ -214,6 +215,7 @@ func (s *stepper) take(ctx context.Context, now time.Time, w *shard.Written) {
 	step := s.tally.Take()
 	s.storing, s.taken = s.storing+1, now
 	s.start(ctx, func() func() {
+		lease.Delay(ctx)
 		err := s.d.storeStep(ctx, step, written)
 		return func() {
 			//guard:step-that-store-refuses-is-not-told err == nil => true
