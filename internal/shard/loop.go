@@ -80,6 +80,7 @@ func (l *loop) run(ctx context.Context, door *door) error {
 		}
 		leisure := l.leisure.at(woke)
 		l.lease.SetLeisure(leisure)
+		l.collect() // so that the witnesses hear of these commits in this turn
 		timeout = min(l.lease.tend(), time.Second)
 		l.advance()
 

@@ -7,8 +7,11 @@ import (
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
-// This file lets a shard whose steps have stalled answer the calls that can show no unwitnessed
-// write. On a disk with no byte left, the last write that fitted may never get its step.
+// This file lets a shard answer the calls that can show no unwitnessed write, while others wait.
+
+// knowsEveryChange reports whether it may. A write to an outside store can land after its call has failed,
+// and only a later step covers that. So such a shard does this only while its steps have stalled.
+func (l *Lease) knowsEveryChange() bool { return l.steps().Follows() || l.stall.Load() != nil }
 
 // changes are the writes to some partitions, which share a hash.
 type changes struct {

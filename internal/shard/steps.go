@@ -90,7 +90,7 @@ func (c *call) findStep() {
 	case t != nil:
 		c.step = t.Read()
 	}
-	if c.step != 0 && !changed && c.loop.lease.stall.Load() != nil && c.showsNothingNew() {
+	if c.step != 0 && !changed && c.loop.lease.knowsEveryChange() && c.showsNothingNew() {
 		c.step = c.loop.lease.steps().ReadCounter()
 	}
 	for _, to := range c.changing {

@@ -55,6 +55,7 @@ type Store struct {
 	// indexes change only under it and mu together, so either is enough to read them.
 	committing sync.Mutex
 	log        log
+	marker     *Marker
 
 	// staging is held while values are written to blob files.
 	staging  sync.Mutex

@@ -16,13 +16,14 @@ const maxWait = store.Timeout / 3
 
 var errBehind = errors.New("diskstore: too many calls are waiting for the disk")
 
-// A change is a bid, or else a write, on its way to the log.
+// A change is a bid, a write or a bare mark, on its way to the log.
 type change struct {
 	bid     *store.Bid
 	claim   store.Claim
 	batch   store.Batch
 	staged  []location // where the batch's values are, if they are not to go in the log
 	queued  time.Time  // of a bulky write
+	isMark  bool
 	verdict error
 	done    func(error)
 	part    int // of all, which is told in place of done

@@ -118,8 +118,8 @@ func (s *Store) fitsStep() bool { return s.look() >= s.sizes.reserve/32 }
 
 // isVital reports whether the shard answers no read without a change: it is a step, or one of a run's first counts.
 func (c *change) isVital() bool {
-	if c.bid != nil {
-		return strings.HasPrefix(c.bid.Partition, CountPrefix)
+	if c.isMark || c.bid != nil {
+		return c.isMark || strings.HasPrefix(c.bid.Partition, CountPrefix)
 	}
 	//guard:full-disk-takes-runs-first-counts c.batch.Critical => false
 	return c.batch.Critical && strings.HasPrefix(c.claim.Partition, CountPrefix)

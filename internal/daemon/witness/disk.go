@@ -138,6 +138,7 @@ type disk struct {
 
 	firstStep tally.Step // that the store had when it was judged
 	memory    memory
+	home      markFile
 	lookout   *lookout
 	askedAll  time.Time // when every machine last was
 
@@ -410,7 +411,7 @@ func (d *disk) count(ctx context.Context, lease *shard.Lease, refilled []string)
 			return err
 		}
 	}
-	d.history = d.history.Advance(refilled, d.whole.Load()).tagged(d.life, newTag())
+	d.history = d.history.Advance(refilled, d.whole.Load()).tagged(d.life, drawTag())
 	err := d.publish(ctx, lease)
 	d.unnoted = err != nil
 	return err

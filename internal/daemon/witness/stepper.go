@@ -21,10 +21,9 @@ import (
 // Its times say only when a step is taken, and who is told.
 
 const (
-	// Steps are stepEach apart for each shard of the cluster, within these bounds, and the writes that end meanwhile
-	// share the next. So up to 200 shards take 2,000 a second between them at most. See journal/decisions/steps.md.
-	stepEach               = 500 * time.Microsecond
-	minStepGap, maxStepGap = 4 * time.Millisecond, 100 * time.Millisecond
+	// Other machines are told of steps stepEach apart for each shard of the cluster, up to maxStepGap, and the commits
+	// that end meanwhile share the next. A step that needs a call of its own is storeGap from the last.
+	stepEach, maxStepGap, storeGap = 125 * time.Microsecond, 25 * time.Millisecond, 4 * time.Millisecond
 	// stepLate is how long a step may be with the store before the next is taken, and with the witnesses before all are told.
 	stepLate = 25 * time.Millisecond
 	// stagePatience is how long a step may be with the store, and then with a data folder, before the shard counts as stalled.
@@ -53,7 +52,7 @@ type panel struct {
 func (m *Mirror) panel() *panel {
 	t, c := m.cfg.Topology(), m.circle()
 	gap := stepEach * time.Duration(len(t.Servers[topology.Store]))
-	p := &panel{Folder: m.cfg.Folder.Path(), Every: min(max(gap, minStepGap), maxStepGap)}
+	p := &panel{Folder: m.cfg.Folder.Path(), Every: min(gap, maxStepGap)}
 	//guard:steps-need-witness-besides-own-folder false
 	if !m.isOwnWitness() {
 		p.Need = 1
@@ -88,10 +87,11 @@ type attester struct {
 
 // A stepper takes a shard's steps. Only the shard's loop uses it.
 type stepper struct {
-	d     *disk
-	tally *tally.Tally
-	post  *datagram.Client
-	jobs  sync.WaitGroup
+	d       *disk
+	tally   *tally.Tally
+	commits *commits // nil unless the store numbers its own
+	post    *datagram.Client
+	jobs    sync.WaitGroup
 
 	mu     sync.Mutex // is held in a turn
 	closed bool
@@ -108,7 +108,7 @@ type stepper struct {
 	taken        time.Time // when the last step was
 	toldAt       time.Time // when the witnesses began to owe an answer, or were last all told
 	told         tally.Step
-	home         markFile
+	nextTold     time.Time
 	atHome       tally.Step
 	savingAtHome bool
 
@@ -119,7 +119,11 @@ type stepper struct {
 }
 
 func newStepper(d *disk) *stepper {
-	return &stepper{d: d, lists: d.history.standsIn(), tally: tally.New(d.firstStep), post: datagram.NewClient(d.cfg.ControlSecurity), ended: make(chan func(), 64)}
+	s := &stepper{d: d, commits: d.markCommits(), lists: d.history.standsIn(), tally: tally.New(d.firstStep), post: datagram.NewClient(d.cfg.ControlSecurity), ended: make(chan func(), 64)}
+	if s.commits != nil {
+		s.tally.Follow(s.commits.step)
+	}
+	return s
 }
 
 // start runs a job in the background, and then what that returns in a turn.
@@ -156,15 +160,19 @@ func (s *stepper) tend(ctx context.Context, lease *shard.Lease) (again time.Dura
 	if run.Count == 0 {
 		return stepLate
 	}
+	if s.commits != nil && !s.lists {
+		s.tally.Stored(s.commits.step())
+	}
 	s.take(ctx, now, lease)
 	k := mark{Shard: s.d.cfg.Number, Boot: run.Boot, Step: s.tally.ToTell()}
 	if s.tally.IsClear(s.told) {
 		s.toldAt = now // the witnesses are not late for the time that the store has taken
 	}
 	late := now.Sub(s.since) >= stepLate && now.Sub(s.toldAt) >= s.pause(now, stepLate)
-	if k.Step > s.told || late {
+	if k.Step > s.told && !now.Before(s.nextTold) || late {
 		s.tell(k, now, late)
 	}
+	k.Step = s.told
 	s.saveAtHome(ctx, k)
 	for _, a := range s.seated {
 		if at := s.d.lookout.orDeputy(a.Machine).Control; a.calling != at && (a.needsCalls && a.told > a.called || late && now.Sub(a.heard) > CountEvery) {
@@ -199,11 +207,12 @@ func (s *stepper) seat(p *panel) {
 // take stores a step, if one is due.
 func (s *stepper) take(ctx context.Context, now time.Time, lease *shard.Lease) {
 	w := &lease.Written
-	gap := s.panel.Every
+	gap := storeGap
 	if s.storing > 0 {
 		gap = max(gap, stepLate)
 	}
-	if !s.tally.IsDue() || s.storing == maxStoring || s.lists && s.storing > 0 || now.Sub(s.taken) < s.pause(now, gap) {
+	unlisted := s.lists && s.commits != nil && s.commits.step() > s.tally.ToTell()
+	if !s.tally.IsDue() && !unlisted || s.storing == maxStoring || s.lists && s.storing > 0 || now.Sub(s.taken) < s.pause(now, gap) {
 		return
 	}
 	var written []string
@@ -212,11 +221,23 @@ func (s *stepper) take(ctx context.Context, now time.Time, lease *shard.Lease) {
 		s.lists, s.unlisted = s.d.noted.Load().standsIn(), nil
 		w.Follow(s.lists)
 	}
-	step := s.tally.Take()
+	step, isDue := tally.Step(0), s.tally.IsDue()
+	if s.commits == nil {
+		step = s.tally.Take()
+	} else {
+		step = s.commits.step() // a later one may cover a record that is not listed
+	}
 	s.storing, s.taken = s.storing+1, now
 	s.start(ctx, func() func() {
-		lease.Delay(ctx)
-		err := s.d.storeStep(ctx, step, written)
+		ctx, cancel := context.WithCancel(ctx) // with no deadline, as for a count
+		defer cancel()
+		defer time.AfterFunc(storePatience, cancel).Stop()
+		//guard:write-to-refilled-record-waits-until-that-is-listed written => nil
+		err := s.d.awaitListed(ctx, written)
+		if err == nil && isDue {
+			lease.Delay(ctx)
+			err = s.store(ctx, step)
+		}
 		return func() {
 			//guard:step-that-store-refuses-is-not-told err == nil => true
 			if s.storing--; err == nil {
@@ -225,27 +246,26 @@ func (s *stepper) take(ctx context.Context, now time.Time, lease *shard.Lease) {
 				}
 				s.tally.Stored(step)
 			} else {
-				s.tally.Failed(step)
+				if s.commits == nil {
+					s.tally.Failed(step)
+				}
 				s.unlisted, s.trouble = written, fmt.Errorf("its store does not take the step: %w", err)
 			}
 		}
 	})
 }
 
-func (d *disk) storeStep(ctx context.Context, step tally.Step, written []string) error {
-	ctx, cancel := context.WithCancel(ctx) // with no deadline, as for a count
-	defer cancel()
-	defer time.AfterFunc(storePatience, cancel).Stop()
-	//guard:write-to-refilled-record-waits-until-that-is-listed written => nil
-	if err := d.awaitListed(ctx, written); err != nil {
-		return err
+// store has the store take a step by itself.
+func (s *stepper) store(ctx context.Context, step tally.Step) error {
+	if s.commits != nil {
+		return s.commits.Mark(ctx)
 	}
+	return s.d.storeStep(ctx, step)
+}
+
+func (d *disk) storeStep(ctx context.Context, step tally.Step) error {
 	_, err := d.Claim(ctx, store.Bid{Partition: stepsOf(d.cfg.Number), Incarnation: store.Incarnation(step), Token: d.token, Boot: d.boot})
-	if err != nil {
-		return err
-	}
-	//guard:step-is-noted-in-memory d.memory.note(step) => nil
-	return d.memory.note(step)
+	return err
 }
 
 // saveAtHome writes the data folder itself, so that an `up` which hangs holds up no answer.
@@ -256,10 +276,7 @@ func (s *stepper) saveAtHome(ctx context.Context, k mark) {
 	s.savingAtHome = true
 	folder := s.panel.Folder
 	s.start(ctx, func() func() {
-		err := s.home.save(folder, k)
-		if err != nil && s.d.saveThroughUp(ctx, k) == nil {
-			err = nil
-		}
+		err := s.d.saveAtHome(ctx, folder, k)
 		if err != nil {
 			time.Sleep(stepLate) // before the next try
 		}
@@ -275,6 +292,19 @@ func (s *stepper) saveAtHome(ctx context.Context, k mark) {
 	})
 }
 
+// saveAtHome must not overlap with itself.
+func (d *disk) saveAtHome(ctx context.Context, folder string, k mark) error {
+	//guard:step-is-noted-in-memory d.memory.note(k.Step) => error(nil)
+	if err := d.memory.note(k.Step); err != nil {
+		return err
+	}
+	err := d.home.save(folder, k)
+	if err != nil && d.saveThroughUp(ctx, k) == nil {
+		return nil
+	}
+	return err
+}
+
 func (d *disk) saveThroughUp(ctx context.Context, k mark) error {
 	ctx, cancel := context.WithTimeout(ctx, stagePatience)
 	defer cancel()
@@ -285,6 +315,9 @@ func (d *disk) saveThroughUp(ctx context.Context, k mark) error {
 func (s *stepper) tell(k mark, now time.Time, all bool) {
 	if s.told = k.Step; all {
 		s.toldAt = now
+	}
+	if len(s.seated) > 0 {
+		s.nextTold = now.Add(s.panel.Every)
 	}
 	prompt := 0
 	for _, a := range s.seated {

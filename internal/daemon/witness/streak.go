@@ -60,7 +60,7 @@ func (m *memory) begin(file *os.File, streak quorum.Streak, step tally.Step) err
 	return m.write()
 }
 
-// note must return nil before a step is told.
+// note must return nil before an answer that waits for a step leaves.
 func (m *memory) note(step tally.Step) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -12,6 +12,12 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
+// stepsUnheard takes a step, and saves it in a folder that no machine reads.
+func (r *running) stepsUnheard() {
+	golden.Must(0, r.storeStep(r.t.Context(), r.firstStep+1))
+	golden.Must(0, r.saveAtHome(r.t.Context(), r.t.TempDir(), mark{Step: r.firstStep + 1}))
+}
+
 // No witness hears of the step, so only the memory can show that a disk lacks it.
 func TestOnlyADiskThatHasLostNothingKeepsItsStreak(t *testing.T) {
 	t.Parallel()
@@ -39,7 +45,7 @@ func TestOnlyADiskThatHasLostNothingKeepsItsStreak(t *testing.T) {
 		}},
 		"another has taken a step meanwhile": {false, func(m *machine, _ *running, disk, _ *volume) *volume {
 			another := golden.Must(m.judge(disk.copy()))
-			golden.Must(0, another.storeStep(m.t.Context(), another.firstStep+1, nil))
+			another.stepsUnheard()
 			return disk.copy()
 		}},
 		"it has run under another `up` meanwhile": {false, func(m *machine, _ *running, disk, _ *volume) *volume {
@@ -66,9 +72,7 @@ func TestOnlyADiskThatHasLostNothingKeepsItsStreak(t *testing.T) {
 			defer m.shard.Memory.Close()
 			r := m.run(disk)
 			old := disk.copy()
-			if err := r.storeStep(t.Context(), r.firstStep+1, nil); err != nil {
-				t.Fatal(err)
-			}
+			r.stepsUnheard()
 			next := c.restart(m, r, disk, old)
 			golden.Must(m.judge(next))
 			streak := quorum.StreakIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(m.shard.Number))))

@@ -2,10 +2,8 @@ package witness
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 )
@@ -23,9 +21,6 @@ const (
 	// keptTrails is how many counts of each of its own shards a machine remembers.
 	keptTrails = 4096
 )
-
-// newTag reads the clock too, since a snapshot has the generator's state.
-func newTag() uint16 { return uint16(rand.Int64() ^ time.Now().UnixNano()) }
 
 // tagged gives its tag to the count that Advance has just taken. It changes h.
 func (h History) tagged(life uint32, tag uint16) History {

@@ -35,6 +35,8 @@ type Tally struct {
 	wanted   Step // the last that an answer waits for
 
 	taken, stored, cleared Step
+	// committed returns the last step of a store that writes each in the commit that it numbers. It is nil for any other.
+	committed func() Step
 
 	panel  *Panel
 	atHome Step
@@ -48,15 +50,30 @@ func New(at Step) *Tally {
 	return &Tally{taken: at, covers: at + 1, fences: at + 1, abroad: map[string]Step{}}
 }
 
+// Follow is told that the store numbers its own commits. It then needs no step to be taken, but for a run's first.
+func (t *Tally) Follow(committed func() Step) { t.committed = committed }
+
+// Follows reports whether it has been.
+func (t *Tally) Follows() bool { return t.committed != nil }
+
+// cover returns a step that follows all which the store has done.
+func (t *Tally) cover() Step {
+	if t.committed != nil {
+		t.taken = max(t.taken, t.committed())
+		return max(t.taken, t.covers)
+	}
+	// A step that is already on its way may have reached the disk first.
+	//guard:write-waits-for-step-that-is-taken-after-it t.taken + 1 => t.taken
+	return t.taken + 1
+}
+
 // Begin is told of a call that may change the store, before the store is.
 func (t *Tally) Begin() { t.changing++ }
 
 // End is told that such a call has returned, and whether it can have changed anything. It returns the step for its answer.
 func (t *Tally) End(changed bool) Step {
 	if t.changing--; changed {
-		// A step that is already on its way may have reached the disk first.
-		//guard:write-waits-for-step-that-is-taken-after-it t.taken + 1 => t.taken
-		t.covers = t.taken + 1
+		t.covers = t.cover()
 	}
 	return t.Read()
 }
@@ -67,7 +84,7 @@ func (t *Tally) Read() Step {
 	s := t.covers
 	//guard:read-waits-for-write-that-it-may-have-seen false
 	if t.changing > 0 {
-		s = t.taken + 1
+		s = t.cover()
 	}
 	t.wanted = max(t.wanted, s)
 	return s
@@ -105,7 +122,7 @@ func (t *Tally) Take() Step {
 }
 
 // Stored is told that the disk has a step.
-func (t *Tally) Stored(s Step) { t.stored = max(t.stored, s) }
+func (t *Tally) Stored(s Step) { t.taken, t.stored = max(t.taken, s), max(t.stored, s) }
 
 // Failed is told that the disk may lack a step. A later one will do in its place.
 func (t *Tally) Failed(s Step) { t.wanted = max(t.wanted, s+1) }

@@ -3,6 +3,11 @@ package guards
 // The guards of the steps that answers wait for.
 var stepGuards = []guard{
 	{
+		name:    "commit-stores-its-mark",
+		test:    test{"store/diskstore", "TestWhichCommitsAreMarked"},
+		symptom: `takes the step from`,
+	},
+	{
 		name:    "absence-is-accounted-for-by-every-witness",
 		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `an old disk serves`,
