@@ -18,7 +18,7 @@ var (
 	cores = strings.Fields(`
 		./internal/node/... ./internal/worker ./internal/worker/crew ./internal/groupclient ./internal/keeper
 		./internal/records ./internal/keeper/disks ./internal/keeper/placement ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
-		./internal/shard/tally ./ferrybook/ledger`)
+		./internal/rollback ./ferrybook/ledger`)
 	// These files connect a core to the world, and the simulator takes their place.
 	edges = strings.Fields(`
 		internal/loop/runner.go internal/groupclient/client.go internal/records/behind.go`)

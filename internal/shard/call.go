@@ -3,7 +3,7 @@ package shard
 import (
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
@@ -40,8 +40,8 @@ type progress struct {
 	started  time.Duration
 	reminded time.Duration
 	ticket   ticket
-	changes  bool       // the tally has been told that it may
-	step     tally.Step // that its answer waits for
+	changes  bool          // the tally has been told that it may
+	step     rollback.Step // that its answer waits for
 	finished bool
 	isCopy   bool // one of its frames has another call's verdicts
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -26,15 +26,12 @@ type Lease struct {
 	missed atomic.Pointer[error] // why the latest try to renew it failed
 	lapse  atomic.Pointer[error] // that a renewal has ended since watch last looked
 
-	// Every call passes the first turnstile. The few by which one forgetful record does harm pass Critical too.
-	Turnstile
-	Critical Turnstile
-	Census   Turnstile // is for every call of a large cluster
-	lookout  atomic.Pointer[func() time.Duration]
-	leisure  atomic.Int64
-	deputy   atomic.Pointer[http.Handler]
+	witnesses atomic.Pointer[Witnesses] // see screen.go
+	demand    rollback.Demand           // only the loop uses these two
+	grant     rollback.Grant
+	deputy    atomic.Pointer[http.Handler]
 
-	tally atomic.Pointer[tally.Tally] // see steps.go
+	tally atomic.Pointer[rollback.Tally] // see steps.go
 	stall atomic.Pointer[error]
 
 	Written Written

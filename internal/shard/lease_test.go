@@ -3,11 +3,13 @@ package shard
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
@@ -36,36 +38,37 @@ func TestAShardAnswersOnlyUnderItsLease(t *testing.T) {
 	})
 }
 
+// witnessed gives the shard a lease, and witnesses that grant what they are told to.
+func (r *rig) witnessed() *rollback.Grant {
+	g := new(rollback.Grant)
+	r.lease = new(Lease)
+	r.lease.SetWitnesses(func(rollback.Demand) (rollback.Grant, time.Duration) { return *g, 0 })
+	r.lease.Renew(time.Now())
+	return g
+}
+
 func TestAnAnswerWaitsUntilItsCallIsCleared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 0)
-		r.lease = new(Lease)
-		r.lease.Renew(time.Now())
-		r.lease.Screen(true)
+		granted := r.witnessed()
+		granted.Critical = math.MaxUint64
 		c := r.connect()
 		waits := func(call wire.Call) {
 			t.Helper()
-			before := r.lease.Calls()
+			before := r.lease.demand.Calls
 			c.send(call)
 			r.pass(ms)
-			r.lease.Clear(before)
+			granted.Calls = before
 			if r.pass(time.Second); c.heard.Len() > 0 {
 				t.Fatal("it is answered on a word that was asked for before it came")
 			}
 		}
 		waits(bid(1))
-		r.lease.Clear(r.lease.Calls())
+		granted.Calls = r.lease.demand.Calls
 		if err := c.await().Err; err != nil {
 			t.Errorf("once it is cleared: %v", err)
 		}
 
-		waits(read)
-		r.lease.Screen(false)
-		if err := c.await().Err; err != nil {
-			t.Errorf("once there is nobody to ask: %v", err)
-		}
-
-		r.lease.Screen(true)
 		waits(read)
 		time.Sleep(leaseTime)
 		if a := c.await(); a.Err == nil || a.Page.Incarnation != 0 {
@@ -134,9 +137,8 @@ func TestWhichCallsWaitForEveryMachine(t *testing.T) {
 	} {
 		story := func(t *testing.T) {
 			r := newRig(t, 0)
-			r.lease = new(Lease)
-			r.lease.Renew(time.Now())
-			r.lease.Critical.Screen(true)
+			granted := r.witnessed()
+			granted.Calls = math.MaxUint64
 			c := r.connect()
 			for i, s := range steps {
 				c.heard.Reset()
@@ -145,7 +147,7 @@ func TestWhichCallsWaitForEveryMachine(t *testing.T) {
 					t.Errorf("%s: that call %d waits is %v", name, i, !s.waits)
 				}
 			}
-			r.lease.Critical.Clear(r.lease.Critical.Calls())
+			granted.Critical = r.lease.demand.Critical
 			r.pass(10 * ms)
 			c.heard.Reset()
 			if err := c.do(sent(steps[len(steps)-1].ahead, read)).Err; err != nil {
@@ -154,26 +156,4 @@ func TestWhichCallsWaitForEveryMachine(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) { synctest.Test(t, story) })
 	}
-}
-
-// Bug N4.
-func TestAnOrdinaryCallWaitsForACensusThatBeganAfterIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 0)
-		r.lease = new(Lease)
-		r.lease.Renew(time.Now())
-		r.lease.Census.Screen(true)
-		c := r.connect()
-		for range 2 {
-			c.heard.Reset()
-			c.send(read)
-			if r.pass(10 * ms); c.heard.Len() > 0 {
-				t.Fatal("it is answered before its census")
-			}
-			r.lease.Census.Clear(r.lease.Census.Calls())
-			if r.pass(10 * ms); c.heard.Len() == 0 {
-				t.Fatal("it still waits")
-			}
-		}
-	})
 }

@@ -6,7 +6,7 @@ const (
 	// A shard is quiet while it has fewer than quietParts writes and reads in quietSpan. Waking is then most of its work.
 	quietParts = 800
 	quietSpan  = 100 * time.Millisecond
-	// MaxLeisure bounds [Lease.Leisure].
+	// MaxLeisure bounds the leisure.
 	MaxLeisure = 10 * time.Millisecond
 )
 
@@ -43,14 +43,4 @@ func (c *call) parts() int {
 		return frames[len(frames)-1].Parts
 	}
 	return max(len(c.request.Queries), 1)
-}
-
-// Leisure returns how long a call may wait to be cleared, at little cost to its caller.
-func (l *Lease) Leisure() time.Duration { return time.Duration(l.leisure.Load()) }
-
-// SetLeisure sets that.
-func (l *Lease) SetLeisure(d time.Duration) {
-	if l != nil {
-		l.leisure.Store(int64(d))
-	}
 }

@@ -79,10 +79,7 @@ func (l *loop) run(ctx context.Context, door *door) error {
 			}
 		}
 		leisure := l.leisure.at(woke)
-		l.lease.SetLeisure(leisure)
-		l.collect() // so that the witnesses hear of these commits in this turn
-		timeout = min(l.lease.tend(), time.Second)
-		l.advance()
+		timeout = min(l.advance(leisure), time.Second)
 
 		// The poller counts in whole milliseconds.
 		if len(l.agenda) > 0 {
@@ -106,9 +103,10 @@ func (l *loop) welcome(door *door, p *poller) {
 	}
 }
 
-// advance does everything that is due.
-func (l *loop) advance() {
+// advance does everything that is due, and returns how soon the witnesses need another turn.
+func (l *loop) advance(leisure time.Duration) (again time.Duration) {
 	l.collect()
+	again = l.lease.tend(leisure)
 	now := l.now()
 	l.store.Together(func() { l.runAgenda(now) })
 	l.collect()
@@ -117,6 +115,7 @@ func (l *loop) advance() {
 		l.nextScan = now + time.Second
 		l.closeStalled(now)
 	}
+	return again
 }
 
 // runAgenda starts the calls whose moment has come, and answers those whose delay is over.

@@ -59,7 +59,7 @@ func (r *rig) pass(d time.Duration) {
 		for _, c := range r.conns {
 			r.loop.receive(c, r.scratch)
 		}
-		r.advance()
+		r.advance(0)
 	}
 }
 

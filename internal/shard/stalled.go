@@ -3,7 +3,7 @@ package shard
 import (
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
@@ -16,7 +16,7 @@ func (l *Lease) knowsEveryChange() bool { return l.steps().Follows() || l.stall.
 // changes are the writes to some partitions, which share a hash.
 type changes struct {
 	underWay int
-	step     tally.Step // that covers those which have ended
+	step     rollback.Step // that covers those which have ended
 }
 
 func (l *Lease) changesTo(partition string) *changes {

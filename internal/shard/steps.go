@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
-// This file holds each answer until the witnesses have saved a step that covers it: see package tally.
+// This file holds each answer until the witnesses have saved a step that covers it: see package rollback.
 
 // remindEvery is how often a caller is told that its answer is held, so that it goes on waiting.
 const remindEvery = store.Timeout / 2
@@ -21,7 +21,7 @@ var errUnwitnessed = errors.New("it confirms no write until its witnesses have s
 
 // SetTally has answers wait for a tally's steps. It is called before the first Renew. From then on
 // only the shard's loop may use the tally, as its lookout does.
-func (l *Lease) SetTally(t *tally.Tally) { l.tally.Store(t) }
+func (l *Lease) SetTally(t *rollback.Tally) { l.tally.Store(t) }
 
 // Stall is told why steps are not being saved, or nil once they are.
 func (l *Lease) Stall(cause error) {
@@ -43,7 +43,7 @@ func (l *Lease) Trouble() error {
 	return nil
 }
 
-func (l *Lease) steps() *tally.Tally {
+func (l *Lease) steps() *rollback.Tally {
 	if l == nil {
 		return nil
 	}

@@ -8,18 +8,20 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
 func (r *rig) takeSteps() (save func()) {
-	steps := tally.New(tally.First)
-	steps.Seat(tally.Panel{})
+	steps, saved := rollback.NewTally(rollback.First), rollback.Step(0)
 	r.lease = new(Lease)
 	r.lease.SetTally(steps)
+	r.lease.SetWitnesses(func(d rollback.Demand) (rollback.Grant, time.Duration) {
+		return rollback.Grant{Calls: d.Calls, Critical: d.Critical, Step: saved}, 0
+	})
 	r.lease.Renew(time.Now())
-	save = func() { steps.SavedAtHome(steps.Take()) }
+	save = func() { saved = steps.Take(); steps.Clear(saved) }
 	save()
 	return save
 }

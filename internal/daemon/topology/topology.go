@@ -219,6 +219,16 @@ func (t Topology) Witnesses() (witnesses []Machine) {
 	return witnesses
 }
 
+// ShardsInUse counts the shards that have not left the cluster.
+func (t Topology) ShardsInUse() (n int) {
+	for _, s := range t.Servers[Store] {
+		if !s.Gone() {
+			n++
+		}
+	}
+	return n
+}
+
 // On returns the servers of one machine, in the order of Kinds.
 func (t Topology) On(host string) (servers []Server) {
 	for _, k := range Kinds {

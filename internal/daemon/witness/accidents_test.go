@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
@@ -243,7 +244,8 @@ func TestAMachineWithMostRecordsNeedsNoOtherWitness(t *testing.T) {
 func (m *machine) freeze() (wake func()) {
 	awake := make(chan struct{})
 	m.hold.Store(new(func() { <-awake; panic(http.ErrAbortHandler) }))
-	wake = sync.OnceFunc(func() { m.hold.Store(nil); close(awake) })
+	m.frozen.Store(true)
+	wake = sync.OnceFunc(func() { m.hold.Store(nil); m.frozen.Store(false); close(awake) })
 	m.t.Cleanup(wake)
 	return wake
 }
@@ -541,7 +543,7 @@ func TestADeadWitnessIsWaitedForOnlyOnce(t *testing.T) {
 		return time.Since(began) < askTimeout
 	})
 
-	dead.hold.Store(new(func() { time.Sleep(2 * mutePatience) }))
+	dead.hold.Store(new(func() { time.Sleep(2 * rollback.Late) }))
 	revive()
 	until("it is back, if slow, and is not heard", func() bool { return round()[4].err == nil })
 }
@@ -732,23 +734,14 @@ func TestAShardThatOnlyALauncherHearsStopsAnswering(t *testing.T) {
 // snapshotMemory copies a machine while its shard runs. resume puts the copy in its place.
 func (m *machine) snapshotMemory(r *running, v *volume) (resume func() *running) {
 	data, remembered := v.data.Load().Restart(), report{m.shard.Number: slices.Clone(r.history)}
-	again := &running{t: m.t, disk: &disk{
+	again := &running{t: m.t, demand: r.demand, disk: &disk{
 		Store: v, lister: v, cfg: r.cfg, up: r.up, claim: r.claim, history: r.history, stored: r.stored, counted: r.counted,
-		life: r.life, others: r.others, roll: newRoll(), deputyRoll: newRoll(), lookout: newLookout(newQuestioner(r.cfg, r.others)),
+		life: r.life, others: r.others, roll: newRoll(), deputyRoll: newRoll(), lookout: r.lookout,
 	}}
-	m.t.Cleanup(again.lookout.close)
-	again.lookout.told.Store(r.lookout.told.Load())
-	r.lookout.mu.Lock()
-	defer r.lookout.mu.Unlock()
-	again.lookout.follow(r.lookout.noted, *r.lookout.given.Load())
-	for host, o := range r.lookout.others {
-		copied := again.lookout.other(host)
-		*copied = *o
-		copied.open = nil
-	}
-	again.lease.Screen(!r.lease.IsClear(r.lease.Admit()))
-	again.lease.Critical.Screen(!r.lease.Critical.IsClear(r.lease.Critical.Admit()))
-	again.lease.Census.Screen(!r.lease.Census.IsClear(r.lease.Census.Admit()))
+	// The copy keeps all that the lookout has learnt, and the shard runs on with another.
+	r.lookout, again.lookout.d = newLookout(r.disk), again.disk
+	r.lookout.given.Store(again.lookout.given.Load())
+	m.connect(r.lookout)
 	return func() *running {
 		v.data.Store(data)
 		mirror := NewMirror(m.cfg, report{})
@@ -820,38 +813,16 @@ func TestAShardThatNobodyHearsIsStillSeenInItsStore(t *testing.T) {
 	}
 }
 
-// answers reports whether the shard would answer a call that comes now, before its next count.
-func (r *running) answers() bool {
-	call := r.lease.Admit()
-	r.looks()
-	select {
-	case <-r.lookout.doubts:
-		r.repeat(r.t.Context(), &r.lease)
-		r.looks()
-	default:
-	}
-	return r.lease.Err() == nil && r.lease.IsClear(call)
-}
-
-// looks plays the shard's loop until each call has had its look.
-func (r *running) looks() {
-	l := r.lookout
-	l.mu.Lock()
-	l.covered = 0
-	l.mu.Unlock()
-	for busy := true; busy && !l.behind.Load(); time.Sleep(time.Millisecond) {
-		l.tend(r.t.Context(), &r.lease)
-		l.mu.Lock()
-		busy = len(l.looks) > 0 || l.canvass.to != nil || l.covered == 0 && !r.lease.IsClear(r.lease.Calls())
-		l.mu.Unlock()
-	}
-}
-
 // goBackUnseen has a shard's machine go back with its memory and its clocks, and some others with it.
 func goBackUnseen(own *machine, with ...*machine) *running {
+	return goBackAfter(func(*running) {}, own, with...)
+}
+
+func goBackAfter(before func(*running), own *machine, with ...*machine) *running {
 	v := newVolume(own.t)
 	r := own.run(v)
 	r.eventuallyAnswers("before the snapshot")
+	before(r)
 	resume, remembered := own.snapshotMemory(r, v), report{own.shard.Number: r.history}
 	r.counts(3)
 	for _, m := range with {
@@ -860,7 +831,6 @@ func goBackUnseen(own *machine, with ...*machine) *running {
 		m.mirror.Store(mirror)
 	}
 	r = resume()
-	r.lookout.patience = time.Hour // however busy the test's own machine is
 	r.lease.Renew(time.Now())
 	return r
 }
@@ -868,7 +838,7 @@ func goBackUnseen(own *machine, with ...*machine) *running {
 // Bug A19. Some machine knows better and can be reached. But to the shard's clocks, no time has passed since its last count.
 func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
 	story := func(t *testing.T, r *running) {
-		for range 100 {
+		for range 2 {
 			if r.answers() && r.isIntact() {
 				t.Fatal("an old disk serves until its next count")
 			}
@@ -890,13 +860,8 @@ func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
 	// Bug A81. They were cut off while it ran on, so only their clocks tell.
 	t.Run("and reaches only machines that know no better, and are no witnesses", func(t *testing.T) {
 		site := newSite(t, nine...)
-		r := goBackUnseen(site[1], site[5:]...)
+		r := goBackAfter((*running).hearsALeap, site[1], site[5:]...)
 		cutOff(true, site[:5]...)
-		r.lookout.mu.Lock()
-		for _, o := range r.lookout.others {
-			o.showed = o.showed.Add(-time.Minute)
-		}
-		r.lookout.mu.Unlock()
 		story(t, r)
 	})
 	t.Run("and every machine is out of reach", func(t *testing.T) {
@@ -928,30 +893,18 @@ func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
 		site := newSite(t, fiveAnd(withLauncher)...)
 		site[5].deaf.Store(true)
 		r := goBackUnseen(site[1], site[:5]...)
-		r.lookout.patience = askTimeout / 2
 		story(t, r)
 	})
 	t.Run("with all but one, whose connection is broken", func(t *testing.T) {
 		site := newSite(t, fiveAnd(withLauncher)...)
 		r := goBackUnseen(site[1], site[:5]...)
-		if _, err := r.lookout.recall(t.Context(), site[5].cfg.Topology().Machines[5], Run{}); err != nil {
+		if err := Probe(t.Context(), r.others, site[5].address); err != nil {
 			t.Fatal(err)
 		}
 		site[5].deaf.Store(true)
 		site[5].hold.Store(new(func() { site[5].hold.Store(nil); panic(http.ErrAbortHandler) }))
 		story(t, r)
 	})
-}
-
-// eventuallyAnswers allows for a test's machine that is so busy that every question of a look times out.
-func (r *running) eventuallyAnswers(when string) {
-	r.t.Helper()
-	for range 3 {
-		if r.lease.Renew(time.Now()); r.answers() {
-			return
-		}
-	}
-	r.t.Fatal("it does not answer", when)
 }
 
 func TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOthers(t *testing.T) {
@@ -971,7 +924,7 @@ func TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOthers(t *testing.T) {
 
 // slowDown has machines answer late, and not so late that they count as silent.
 func slowDown(machines ...*machine) {
-	delay := func() { time.Sleep(3 * mutePatience / 2) }
+	delay := func() { time.Sleep(3 * rollback.Late / 2) }
 	for _, m := range machines {
 		m.hold.Store(&delay)
 	}

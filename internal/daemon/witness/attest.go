@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"slices"
 
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/rollback"
 )
 
 // This file is a witness's part in the steps of other machines' shards.
@@ -20,32 +19,21 @@ var errUnknownRun = errors.New("it has saved no count of the shard's present run
 // A pendingMark waits to be saved.
 type pendingMark struct {
 	mark
-	done func(mark, error)
+	done func(error)
 }
 
-// attest saves a mark, and then calls done with the highest step that it has saved in that run. It does not block.
-// The marks that come during one save share the next.
-func (m *Mirror) attest(k mark, done func(mark, error)) {
-	if err := m.enqueue(k, done); err != nil {
-		done(mark{}, err)
-	}
-}
-
-func (m *Mirror) enqueue(k mark, done func(mark, error)) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+// attest has a mark saved that the mirror holds, and done told of that, unless it returns an error.
+// The marks that come during one save share the next. The caller holds mu.
+func (m *Mirror) attest(k mark, done func(error)) error {
 	switch {
-	// A step says nothing without its run, and one from a shard that has been replaced would take its successor's slot.
+	// A mark says nothing without its run, and one from a shard that has been replaced would take its successor's slot.
 	//guard:witness-saves-steps-only-of-run-that-it-has-saved m.saved[k.Shard].index(k.Boot) < 0 => false
-	//guard:witness-saves-no-step-of-earlier-run m.remembered[k.Shard].latest().Boot != k.Boot => false
-	case m.saved[k.Shard].index(k.Boot) < 0, m.remembered[k.Shard].latest().Boot != k.Boot:
+	//guard:witness-saves-no-step-of-earlier-run m.remembered[k.Shard].last().Boot != k.Boot => false
+	case m.saved[k.Shard].index(k.Boot) < 0, m.remembered[k.Shard].last().Boot != k.Boot:
 		return errUnknownRun
 	case len(m.pending) >= maxPending:
 		return errors.New("its disk hangs")
 	}
-	m.remembered.takeMarks(k)
-	//guard:late-step-sets-no-witness-back skip
-	k.Step = m.remembered[k.Shard].latest().Step
 	if m.pending = append(m.pending, pendingMark{k, done}); !m.attesting {
 		m.attesting = true
 		go m.savePending()
@@ -72,54 +60,57 @@ func (m *Mirror) savePending() {
 			err = fmt.Errorf("its data folder cannot be written: %w", err)
 		}
 		for _, p := range batch {
-			//guard:witness-that-cannot-save-attests-no-step p.mark, err => p.mark, nil
-			p.done(p.mark, err)
+			//guard:witness-that-cannot-save-attests-no-step p.done(err) => p.done(nil)
+			p.done(err)
 		}
 	}
 }
 
-// awaitAttest is attest for a call.
-func (m *Mirror) awaitAttest(ctx context.Context, k mark) (mark, error) {
-	outcome := make(chan reply[mark], 1)
-	m.attest(k, func(saved mark, err error) { outcome <- reply[mark]{answer: saved, err: err} })
-	select {
-	case <-ctx.Done():
-		return mark{}, ctx.Err()
-	case r := <-outcome:
-		return r.answer, r.err
-	}
+// A standIn asks a shard's `up` to make up for their folder, which has refused a mark.
+type standIn struct {
+	rollback.Standing
+	Panels []rollback.Panel
 }
 
-// standIn returns nil once a step of one of the machine's own shards is as sure to be heard of as if the shard had
-// saved it at home. While this `up` runs, it remembers. Once it has restarted, the disk waits for every seed, and
-// enough of those have the step that there are as many copies as ever. Failing that, the report must take it.
-func (m *Mirror) standIn(ctx context.Context, k mark) error {
+// standIn returns nil once the mark is as sure to be heard of as if the shard had saved it at home. While this `up` runs,
+// it remembers. For the time after, so many other machines save it that there are as many copies as ever.
+// Failing that, the report must take it.
+func (m *Mirror) standIn(ctx context.Context, s standIn) error {
 	m.mu.Lock()
-	isPresent := m.remembered[k.Shard].last().Boot == k.Boot
+	isPresent := m.remembered[s.Shard].last().Boot == s.Run
 	//guard:up-remembers-step-that-its-folder-refuses skip
-	m.remembered.takeMarks(k)
+	m.remembered.takeMarks(mark{s.Shard, s.Run, s.Mark})
 	m.unsaved = true
 	m.mu.Unlock()
 	if !isPresent {
 		return errUnknownRun
 	}
-	seeds := slices.DeleteFunc(slices.Clone(m.cfg.Topology().Seeds()), func(s topology.Machine) bool { return s.Host == m.cfg.Self })
-	outcomes := make(chan error, len(seeds))
-	for _, seed := range seeds {
+	for _, p := range s.Panels {
+		//guard:seed-that-stands-in-for-folder-is-one-more p.Need+1 => 1
+		if !m.areSavedBy(ctx, s.Standing, m.standInsOf(p), p.Need+1) {
+			return m.Save()
+		}
+	}
+	return nil
+}
+
+// areSavedBy reports whether so many of some machines have saved a standing's mark.
+func (m *Mirror) areSavedBy(ctx context.Context, s rollback.Standing, machines []topology.Machine, need int) bool {
+	outcomes := make(chan bool, len(machines))
+	for _, to := range machines {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout) // so that the slower keep their connections
 			defer cancel()
-			outcomes <- m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, stepPath, k, nil)
+			a, err := call(ctx, m.cfg.Control, to.Control, rollback.Question{Duty: rollback.ToSave, Standings: []rollback.Standing{s}})
+			outcomes <- err == nil && a.Saved.Step >= s.Mark.Step
 		}()
 	}
-	//guard:seed-that-stands-in-for-folder-is-one-more m.panel().Need + 1 => 1
-	need := m.panel().Need + 1
-	for range seeds {
-		if <-outcomes == nil {
+	for range machines {
+		if <-outcomes {
 			if need--; need == 0 {
-				return nil
+				return true
 			}
 		}
 	}
-	return m.Save()
+	return false
 }

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
@@ -41,4 +41,23 @@ func (d *disk) markCommits() *commits {
 	return c
 }
 
-func (c *commits) step() tally.Step { return tally.Step(c.packed.Load() >> 16) }
+func (c *commits) last() rollback.Mark {
+	packed := c.packed.Load()
+	return rollback.Mark{Step: rollback.Step(packed >> 16), Tag: rollback.Tag(packed)}
+}
+
+// checkTags adds to a verdict the branch that a disk has lost, if a machine holds a mark of it. The disk
+// has then gone back with its machine's memory, and taken as many steps again.
+func (d *disk) checkTags(ctx context.Context, found History, v *Verdict) error {
+	for _, m := range v.Marks {
+		tag, err := diskstore.TagOf(ctx, d, stepsOf(d.cfg.Number), uint64(m.Step))
+		if err != nil {
+			return err
+		}
+		//guard:disk-is-judged-by-its-tags rollback.Tag(tag) != m.Tag => false
+		if tag != 0 && rollback.Tag(tag) != m.Tag {
+			v.Missed = merge(v.Missed, History{found.latest().lostBranch()})
+		}
+	}
+	return nil
+}

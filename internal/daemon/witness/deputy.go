@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
@@ -49,9 +50,8 @@ func (d *disk) deputy() http.Handler {
 		return ""
 	}}
 	mux := http.NewServeMux()
-	handle(mux, recallPath, func(_ *http.Request, body report) (any, error) { return p.recall(body) })
 	handle(mux, mirrorPath, func(_ *http.Request, body report) (any, error) { return struct{}{}, p.count(body) })
-	handle(mux, stepPath, func(_ *http.Request, k mark) (any, error) { return p.step(k) })
+	handleQuestions(mux, p.answer)
 	return mux
 }
 
@@ -67,15 +67,24 @@ func (p *deputy) read(dir string) (report, error) {
 	return known, err
 }
 
-func (p *deputy) recall(asker report) (sighting, error) {
-	number, err := asker.onlyShard()
-	if last, dir := p.known.Load(), p.folder(); err == nil && (dir == "" || last == nil || !isWithin(mutePatience, last.at)) {
-		_, err = p.read(dir)
+func (p *deputy) answer(_ context.Context, q rollback.Question) (a rollback.Answer, err error) {
+	if q.Duty != rollback.ToLook && q.Duty != rollback.ToSave {
+		return a, errors.New("a deputy takes no census")
 	}
-	if err != nil {
-		return sighting{}, err
+	if last, dir := p.known.Load(), p.folder(); dir == "" || last == nil || q.Duty == rollback.ToSave || !isWithin(rollback.Late, last.at) {
+		if _, err := p.read(dir); err != nil {
+			return a, err
+		}
 	}
-	return recollection{History: p.known.Load().report[number]}.sightingFor(asker[number]), nil
+	s := &q.Standings[0]
+	known := recollection{History: p.known.Load().report[s.Shard]}
+	holds, f := known.meet(s)
+	if a = known.answerTo(&q, f); q.Duty == rollback.ToSave {
+		var saved Run
+		saved, err = p.save(s.Shard, Run{Boot: s.Run, Step: holds.Step, Tag: holds.Tag}, func(History) error { return nil })
+		a.Saved = saved.mark()
+	}
+	return a, err
 }
 
 func (p *deputy) count(r report) error {
@@ -91,12 +100,6 @@ func (p *deputy) count(r report) error {
 		return nil
 	})
 	return err
-}
-
-func (p *deputy) step(k mark) (mark, error) {
-	saved, err := p.save(k.Shard, Run{Boot: k.Boot, Step: k.Step}, func(History) error { return nil })
-	k.Step = saved.Step
-	return k, err
 }
 
 // save has the folder know that a run has come so far, unless vet objects to what it knows. It returns the run as the folder has it.
@@ -156,11 +159,12 @@ func (r report) takeRuns(runs report) {
 	for number, h := range runs {
 		run := h.last()
 		if i := r[number].index(run.Boot); i >= 0 && r[number][i].Count < run.Count {
-			run.Step = max(run.Step, r[number][i].Step)
+			counted := run
+			counted.Step, counted.Tag = r[number][i].Step, r[number][i].Tag
 			r[number] = slices.Clone(r[number])
-			r[number][i] = run
+			r[number][i] = counted
 		}
-		r.takeMarks(mark{Shard: number, Boot: run.Boot, Step: run.Step})
+		r.takeMarks(mark{number, run.Boot, run.mark()})
 	}
 }
 
@@ -189,12 +193,12 @@ func deputies(t topology.Topology, self string) (others map[string]string, own i
 	return others, own
 }
 
-// orDeputy returns a machine with the address at which it is to be called.
-func (l *lookout) orDeputy(m topology.Machine) topology.Machine {
-	if proxy := l.forsaken.Load(); proxy != nil && proxy.Deputies[m.Host] != "" {
-		m.Control = proxy.Deputies[m.Host]
+// orDeputy returns the address at which a machine is to be called.
+func (l *lookout) orDeputy(m rollback.Machine, duty rollback.Duty) string {
+	if proxy := l.forsaken.Load(); proxy != nil && duty != rollback.ToCensus {
+		return cmp.Or(proxy.Deputies[m.Host], m.Address)
 	}
-	return m
+	return m.Address
 }
 
 // tellDeputies reports whether one has noted a count. It fails if any knows better.

@@ -2,7 +2,6 @@ package witness
 
 import (
 	"errors"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
@@ -93,14 +93,19 @@ func TestADeputyStopsAShardThatHasGoneBack(t *testing.T) {
 	}
 }
 
+func (r *running) toSave(m rollback.Mark) rollback.Question {
+	s := rollback.Standing{Shard: r.cfg.Number, Run: r.history.last().Boot, Count: r.history.Count(), Mark: m}
+	return rollback.Question{Duty: rollback.ToSave, Standings: []rollback.Standing{s}}
+}
+
 func TestWhichStepsADeputySaves(t *testing.T) {
 	t.Parallel()
 	site, shards := withDeputies(t)
 	r := shards[1]
-	k := mark{Shard: 1, Boot: r.history.last().Boot, Step: 90}
-	tell := func() (saved mark, err error) {
-		err = r.others.Do(t.Context(), http.MethodPost, r.lookout.given.Load().Proxy.Deputies["m0"], stepPath, k, &saved)
-		return saved, err
+	k := rollback.Mark{Step: 90}
+	tell := func() (saved rollback.Mark, err error) {
+		a, err := call(t.Context(), r.others, r.lookout.given.Load().Proxy.Deputies["m0"], r.toSave(k))
+		return a.Saved, err
 	}
 	_, err := tell()
 	says(t, err, "no deputy")
@@ -132,7 +137,7 @@ func TestThereAreNoDeputiesWhileAMachineRefusesTheCounts(t *testing.T) {
 			continue
 		}
 		site[0].freeze()
-		time.Sleep(slowFor)
+		time.Sleep(rollback.Remembered)
 		if !stopped() {
 			t.Error("the old cluster sells again once that machine is silent")
 		}
@@ -146,7 +151,7 @@ func TestADeputysFileOutlivesAFlippedBit(t *testing.T) {
 	t.Parallel()
 	site, shards := withDeputies(t)
 	p := &deputy{folder: func() string { return site[0].dir }}
-	golden.Must(p.step(mark{Shard: 1, Boot: shards[1].history.last().Boot, Step: 90}))
+	golden.Must(p.answer(t.Context(), shards[1].toSave(rollback.Mark{Step: 90})))
 	path := filepath.Join(site[0].dir, datadir.DeputyFile)
 	file := golden.Must(os.ReadFile(path))
 	for i := range file {

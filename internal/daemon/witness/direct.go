@@ -52,7 +52,7 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 	}
 	count := directCount{given.Proxy.Sender, report{d.cfg.Number: h}}
 	// Calls are waiting, so the shard turns to the deputies before every `up` has had its second.
-	forsake := time.AfterFunc(lookPatience, func() { d.forsake(given.Proxy) })
+	forsake := time.AfterFunc(askTimeout/4, func() { d.forsake(given.Proxy) })
 	replies := gather(ctx, d.roll, given.Others, func(ctx context.Context, to topology.Machine, _ *struct{}) error {
 		err := d.others.Do(ctx, http.MethodPost, to.Control, directPath, count, nil)
 		if err == nil && slices.Contains(given.Witnesses, to.Host) {

@@ -24,8 +24,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/records"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/shard"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/postgres"
@@ -136,7 +136,7 @@ type disk struct {
 	noted   atomic.Pointer[History] // the last that the witnesses have
 	life    uint32                  // see Run
 
-	firstStep tally.Step // that the store had when it was judged
+	firstStep rollback.Step // that the store had when it was judged
 	memory    memory
 	home      markFile
 	lookout   *lookout
@@ -152,7 +152,6 @@ func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
 	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64(), roll: newRoll(), deputyRoll: newRoll()}
 	d.refills, d.life = make(chan []string), rand.Uint32()|1
 	d.lister, _ = st.(store.Lister)
-	d.lookout = newLookout(newQuestioner(cfg, d.others))
 	return d
 }
 
@@ -174,10 +173,14 @@ func (d *disk) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.firstStep = max(tally.Step(steps.Incarnation), tally.First)
+	d.firstStep = max(rollback.Step(steps.Incarnation), rollback.First)
 	//guard:disk-is-judged-by-its-step skip
 	found.History = found.History.at(d.firstStep)
+	d.lookout = newLookout(d)
 	v, err := d.awaitVerdict(ctx, found, page.Boot)
+	if err == nil {
+		err = d.checkTags(ctx, found.History, &v)
+	}
 	if err != nil {
 		return err
 	}
@@ -334,19 +337,17 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	// A look at every record can take longer than the lease lasts, so no count waits for one.
 	first := d.history
 	looking.Go(func() { d.watchRefills(ctx, first, d.refills) })
-	d.lookout.tended = d.askedAll
-	steps := newStepper(d)
-	looking.Go(func() { <-ctx.Done(); steps.close() })
 	// A table cannot go back, and any copy of one is refused.
 	//guard:shard-takes-steps false
 	if !d.cfg.IsTable() {
-		lease.Written.Follow(steps.lists)
-		lease.SetTally(steps.tally)
-		looking.Go(func() { d.lookout.absence.pulse.run(ctx) })
+		d.lookout.takeSteps(lease)
+		looking.Go(func() { d.lookout.pulse.run(ctx) })
 	}
-	d.lookout.step = steps.tally.ToTell
+	d.lookout.tended = d.askedAll
 	lease.SetDeputy(d.deputy())
-	lease.SetLookout(func() time.Duration { return min(d.lookout.tend(ctx, lease), steps.tend(ctx, lease)) })
+	lease.SetWitnesses(func(wanted rollback.Demand) (rollback.Grant, time.Duration) {
+		return d.lookout.tend(ctx, lease, wanted)
+	})
 	looking.Go(func() { d.lookout.settleDoubts(ctx, func() error { return d.repeat(ctx, lease) }) })
 
 	var refilled []string
@@ -452,37 +453,27 @@ func (d *disk) repeat(ctx context.Context, lease *shard.Lease) error {
 
 // round has a history noted, and the lookout told of that. The caller holds telling.
 func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
-	if d.lookout.behind.Load() {
-		return errRestart
+	inDoubt, err := d.lookout.announce(h)
+	if err != nil {
+		return err
 	}
-	if d.lookout.absent.Load() {
-		return errAbsent
-	}
-	d.lookout.told.Store(&h)
 	began := time.Now()
 	// A shard that has been paused may have gone back, and any machine may know.
 	//guard:lapsed-lease-has-every-machine-asked lease.Err() != nil => false
-	//guard:leap-has-every-machine-asked d.lookout.isInDoubt() => false
-	wary := lease.Err() != nil && !isWithin(askAllEvery, d.askedAll) || d.lookout.isInDoubt()
+	//guard:leap-has-every-machine-asked || inDoubt => || inDoubt && false
+	wary := lease.Err() != nil && !isWithin(askAllEvery, d.askedAll) || inDoubt
 	given, err := d.announce(ctx, h)
 	if err == nil && wary {
 		d.askedAll, err = began, d.askTheRest(ctx, h, given.Rest)
 	}
 	if errors.Is(err, errBehind) {
-		d.lookout.behind.Store(true)
+		d.lookout.findBehind()
 	}
 	if err != nil {
 		return err
 	}
 	d.noted.Store(&h)
 	d.lookout.follow(began, given)
-	//guard:shards-calls-are-screened-while-another-machine-answers skip
-	lease.Screen(len(given.Others) > 0)
-	//guard:large-clusters-critical-calls-are-screened skip
-	//guard:critical-calls-are-screened-though-circle-has-every-machine given.Seats => given.Rest
-	lease.Critical.Screen(len(given.Seats) > 0)
-	//guard:large-clusters-calls-wait-for-census skip
-	lease.Census.Screen(len(given.Seats) > 0)
 	return nil
 }
 
@@ -599,6 +590,9 @@ func (d *disk) renewClaim(ctx context.Context) error {
 var errAnotherTable = errors.New("its --store is not the table that it last served, but a copy, which may lack bookings. Give the right one, or restore the data folders too: see \"A shard stays down\" in the runbook")
 
 var errOtherLineage = errors.New("its --store was last used by another copy of this cluster, on the other side of a restore. Give the right one, or an empty one")
+
+// errAbsent has the shard start again, and keep its streak. Whole records speak only in pairs, so one machine that has been resumed does no harm.
+var errAbsent = fmt.Errorf("its machine has been paused or resumed, and too few witnesses answer: %w", store.ErrRestarted)
 
 // errRestart has the shard start again, and be judged.
 var errRestart = fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)

@@ -5,21 +5,17 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/daemon/circle"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/rollback"
 )
 
 // This file calls several machines at once.
 
-const (
-	askTimeout = time.Second
-	// mutePatience is how long a machine is waited for whose last call timed out.
-	mutePatience = 100 * time.Millisecond
-)
+const askTimeout = rollback.Longest
 
 // A reply is the outcome of a call to one machine.
 type reply[T any] struct {
@@ -71,7 +67,7 @@ func ask[T any](ctx context.Context, m *Mirror, machines []topology.Machine, pat
 }
 
 // newRoll returns what gather remembers. A dead machine would otherwise cost each step of a start a second.
-func newRoll() *rollcall.Roll { return &rollcall.Roll{Timeout: askTimeout, Grace: mutePatience} }
+func newRoll() *rollcall.Roll { return &rollcall.Roll{Timeout: askTimeout, Grace: rollback.Late} }
 
 // gather calls some machines at once.
 func gather[T any](ctx context.Context, roll *rollcall.Roll, machines []topology.Machine, call func(context.Context, topology.Machine, *T) error) []reply[T] {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
 
@@ -38,11 +39,10 @@ func TestFormatOfHistories(t *testing.T) {
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with a trail", entry{History: History{{Boot: 7, Count: 100, Life: 3, Trail: 1 << 63}}, Boot: 7})
 	sealed[report](datadir.ProgressFile).Pin(g, "a disk's that is judged", report{3: {{Boot: 7, Count: 100, Life: 3, Trail: 1 << 63}}})
 	g.Pin("where shard 130's steps are", golden.Table{{stepsOf(130), datadir.StepsFile, fmt.Sprint(slotsOf(130))}}.Bytes())
-	golden.Format[mark]{Encode: mark.encode, Decode: decodeMark}.Pin(g, "a mark", mark{Shard: 3, Boot: 7, Step: 9000, To: 2})
-	for _, duty := range []duty{toAnswer, toRelay, toTake} {
-		golden.Format[summons]{Encode: summons.encode, Decode: decodeSummons}.Pin(g, fmt.Sprint("a summons to duty ", duty), summons{1 << 16, duty, 2, 5, []standing{{3, 7, 100, 9000}}})
-	}
-	g.Pin("its findings", findings{{}, {101, 9001}, {Count: laterRun}}.encode(1<<16))
+	marks := golden.Format[mark]{Encode: mark.encode, Decode: decodeMark}
+	marks.Reads(g, "a mark", mark{3, 7, rollback.Mark{Step: 9000}})
+	marks.Pin(g, "a mark with its tag", mark{3, 7, rollback.Mark{Step: 9000, Tag: 515}})
+	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's, with a tag", report{3: {{Boot: 7, Count: 100, Step: 9000, Tag: 515}}})
 	golden.JSON[recollection]().Pin(g, "a seed's answer", recollection{History: h, FirstHand: true})
 	g.Pin("the paths between machines", golden.Table{{recallPath, mirrorPath}}.Bytes())
 }

@@ -59,7 +59,7 @@ func legacy(answers []Witness, asked int) (furthest History) {
 	}
 	all := report{0: furthest}
 	for _, w := range answers {
-		all.takeMarks(mark{Boot: w.History.latest().Boot, Step: w.History.latest().Step})
+		all.takeMarks(mark{Boot: w.History.latest().Boot, Mark: w.History.latest().mark()})
 	}
 	return all[0]
 }

@@ -61,7 +61,19 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	}
 	//guard:disk-is-judged-by-every-machine-that-knows-better tips => tips[:0]
 	v.Missed = merge(v.Missed, tips)
+	for _, known := range append(replies, reply[recollection]{answer: own}) {
+		if run, _ := known.answer.History.find(r[number].latest().Boot); run.Tag != 0 && !slices.Contains(v.Marks, run.mark()) {
+			v.Marks = append(v.Marks, run.mark())
+		}
+	}
 	return v, err
+}
+
+// A sighting is a machine's answer to one that judges a disk.
+type sighting struct {
+	recollection
+	// Objection is what a bystander has told it of the shard.
+	Objection recollection `json:"objection,omitzero"`
 }
 
 // An inquiry has what machines outside the circle have lately said of one of this machine's shards, by host.
@@ -119,7 +131,7 @@ func (m *Mirror) mostAreAhead(number int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.ahead[number] = true
-	return 2*len(m.ahead) > len(m.cfg.Topology().Servers[topology.Store])
+	return 2*len(m.ahead) > m.cfg.Topology().ShardsInUse()
 }
 
 // awaited returns the silent witnesses that a disk waits for. Those are the seeds, and for a while any

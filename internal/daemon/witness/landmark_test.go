@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
@@ -34,8 +34,8 @@ func TestAFolderThatGoesBackIsRaisedByItsLandmark(t *testing.T) {
 			defer folder.Unlock()
 			check(folder.WriteCard(datadir.Card{Cluster: "ours"}), folder.LeaveLandmark("ours"))
 			m := &Mirror{cfg: Config{Folder: folder}}
-			comeTo := func(h History, step tally.Step) History {
-				check(m.write(report{0: h}), m.marks.save(dir, mark{Boot: h.last().Boot, Step: step}))
+			comeTo := func(h History, step rollback.Step) History {
+				check(m.write(report{0: h}), m.marks.save(dir, mark{Boot: h.last().Boot, Mark: rollback.Mark{Step: step}}))
 				synctest.Wait() // for the copies
 				return golden.Must(Recall(dir))[0]
 			}

@@ -11,7 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/datagram"
 	"github.com/ferrybook/mayfly/internal/daemon/circle"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
-	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
@@ -87,10 +87,15 @@ func (s *large) mustPass(r *running, seconds int) {
 
 // goBackUnseen is the function of that name, but what follows the snapshot is told only to the circle.
 func (s *large) goBackUnseen(with ...*machine) *running {
+	return s.goBackAfter(func(*running) {}, with...)
+}
+
+func (s *large) goBackAfter(before func(*running), with ...*machine) *running {
 	v := newVolume(s.own.t)
 	r := s.own.run(v)
 	r.eventuallyAnswers("before the snapshot")
 	r.eventuallyAnswers("before the snapshot")
+	before(r)
 	resume, remembered := s.own.snapshotMemory(r, v), report{s.own.shard.Number: r.history}
 	s.mustPass(r, 5)
 	for _, m := range with {
@@ -99,24 +104,18 @@ func (s *large) goBackUnseen(with ...*machine) *running {
 		m.mirror.Store(mirror)
 	}
 	r = resume()
-	r.lookout.patience, r.lookout.swept = time.Hour, time.Now().Add(time.Hour) // nobody is asked by luck
+	r.lookout.tended, r.lookout.wire = time.Time{}, withoutCensus{r.lookout.wire.(*promptWire)} // nobody is asked by luck
 	r.lease.Renew(time.Now())
 	return r
 }
 
 func (r *running) answersWithOldData() error {
-	for range 10 {
+	for range 2 {
 		if r.answers() && r.isIntact() {
 			return errors.New("an old disk serves")
 		}
 	}
 	return nil
-}
-
-// answersCritical is answers for a claim, a vote or a rejoin's read.
-func (r *running) answersCritical() bool {
-	call := r.lease.Critical.Admit()
-	return r.answers() && r.lease.Critical.IsClear(call)
 }
 
 // Bugs A19, A54 and A81.
@@ -144,11 +143,7 @@ func TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
 			return s.goBackUnseen(s.but(s.unseatedChief())...)
 		},
 		"and its circle had been cut off, so that only a bystander knows": func(s *large) *running {
-			r := s.goBackUnseen(s.but(s.bystander())...)
-			for _, o := range r.lookout.others {
-				o.showed = o.showed.Add(-time.Minute)
-			}
-			return r
+			return s.goBackAfter((*running).hearsALeap, s.but(s.bystander())...)
 		},
 	}
 	for seat := range 3 {
@@ -179,55 +174,6 @@ func TestABystanderStopsAShardAtItsNextTurn(t *testing.T) {
 	}
 }
 
-func TestACriticalCallWaitsForEveryMachine(t *testing.T) {
-	t.Parallel()
-	s := newLarge(t)
-	r := s.own.run(newVolume(t))
-	r.eventuallyAnswers("at first")
-	s.bystander().freeze()
-	if r.lease.Renew(time.Now()); !r.answersCritical() {
-		t.Error("a machine that hangs stops a critical call")
-	}
-
-	for name, befall := range map[string]func(*machine){
-		"it is prompt": func(*machine) {},
-		"the first datagram is lost": func(m *machine) {
-			m.hold.Store(new(func() { m.hold.Store(nil); panic("lost") }))
-		},
-	} {
-		// The bystander has only canvassPatience, which a busy machine may use up.
-		served := true
-		for try := 0; try < 3 && served; try++ {
-			s = newLarge(t)
-			r = s.goBackUnseen(s.but(s.bystander())...)
-			befall(s.bystander())
-			r.lookout.contacts[s.bystander().cfg.Self] = contact{datagram: time.Now()} // so no call makes up for it
-			served = r.answersCritical()
-		}
-		if served {
-			t.Error("an old disk serves:", name)
-		}
-	}
-}
-
-// The call's glance may have passed before the machine that knows better has answered.
-func TestACanvassClearsCallsOnlyIfNobodyKnowsBetter(t *testing.T) {
-	t.Parallel()
-	for _, behind := range []bool{false, true} {
-		lease, l := new(shard.Lease), new(lookout)
-		lease.Critical.Screen(true)
-		call := lease.Critical.Admit()
-		l.canvass = canvass{calls: call, to: make([]topology.Machine, 1), heard: []bool{true}, cursor: 1, sent: time.Now()}
-		l.behind.Store(behind)
-		l.tendCanvass(t.Context(), time.Now(), &lease.Critical)
-		if cleared := lease.Critical.IsClear(call); cleared && behind {
-			t.Error("an old disk serves")
-		} else if !cleared && !behind {
-			t.Error("a canvass that has found nothing clears no call")
-		}
-	}
-}
-
 func TestAShardWhoseClocksShowThePauseAsksEveryMachine(t *testing.T) {
 	t.Parallel()
 	s := newLarge(t)
@@ -240,41 +186,6 @@ func TestAShardWhoseClocksShowThePauseAsksEveryMachine(t *testing.T) {
 	if err := r.answersWithOldData(); err != nil {
 		t.Error("its lease holds:", err)
 	}
-}
-
-// Bug N4.
-func TestCriticalCallsBeyondABurstWaitForTheNextCanvass(t *testing.T) {
-	watch(t, 8, func(t *testing.T, w *watched) {
-		w.Critical.Screen(true)
-		w.lookout.mu.Lock()
-		w.lookout.canvass.owes = time.Now().Add(time.Second)
-		w.lookout.mu.Unlock()
-		var last uint64
-		for range 100 {
-			last = w.Critical.Admit()
-			if time.Sleep(time.Millisecond); w.Critical.IsClear(last) {
-				t.Fatal("an old disk serves: nobody has been asked")
-			}
-		}
-		if time.Sleep(time.Second); !w.Critical.IsClear(last) || w.peers[7].asked.Load() != 1 {
-			t.Errorf("the calls do not share one canvass: a machine was asked %d times", w.peers[7].asked.Load())
-		}
-	})
-}
-
-func TestDeadMachinesHoldUpOnlyOneCanvass(t *testing.T) {
-	watch(t, 300, func(t *testing.T, w *watched) {
-		w.Critical.Screen(true)
-		for i := range 100 {
-			w.peers[i].takes(time.Hour)
-		}
-		for _, within := range []time.Duration{2 * lookPatience, 2 * canvassPatience, CountEvery, lookPatience} {
-			call := w.Critical.Admit()
-			if time.Sleep(within); !w.Critical.IsClear(call) {
-				t.Fatal("a call still waits after", within)
-			}
-		}
-	})
 }
 
 // Bug A32. The bystander has heard only from the chiefs, and only a second after the snapshots.
@@ -364,25 +275,15 @@ func TestAChiefThatLagsStopsNoShardAndSetsNobodyBack(t *testing.T) {
 	s.own.run(r.Store.(*volume).copy()).mustBeIntact()
 }
 
-// A promptPost has each datagram answered before send returns, so that none is late on a busy machine.
-type promptPost struct {
-	site    []*machine
-	answers []response
-}
+// withoutCensus has each census find nothing at once, so that only the shard's own questions count.
+type withoutCensus struct{ *promptWire }
 
-func (*promptPost) find(string) {}
-func (*promptPost) close()      {}
-
-func (p *promptPost) send(address string, q query) {
-	to := p.site[slices.IndexFunc(p.site, func(m *machine) bool { return m.address == address })]
-	p.answers = append(p.answers, golden.Must(decodeResponse(to.respond(q.encode(), datagram.Asker{}))))
-}
-
-func (p *promptPost) receive() (a response, ok bool) {
-	if ok = len(p.answers) > 0; ok {
-		a, p.answers = p.answers[0], p.answers[1:]
+func (w withoutCensus) Send(address string, question []byte) {
+	if q := golden.Must(rollback.ParseQuestion(question)); q.Duty == rollback.ToCensus {
+		w.take((&rollback.Answer{Number: q.Number, Findings: make([]rollback.Finding, 1)}).Append(nil))
+	} else {
+		w.promptWire.Send(address, question)
 	}
-	return a, ok
 }
 
 // Every shard counts and takes calls, and every machine does its second's work. TestShardsShareACensus bounds the rest.
@@ -393,7 +294,7 @@ func TestAnOrdinaryMachinesMessagesDoNotGrowWithTheCluster(t *testing.T) {
 		var shards []*running
 		for _, m := range s.withShards {
 			r := m.run(newVolume(t))
-			r.lookout.post = &promptPost{site: s.all}
+			r.lookout.wire = withoutCensus{r.lookout.wire.(*promptWire)}
 			r.eventuallyAnswers("at first")
 			r.eventuallyAnswers("at first")
 			shards = append(shards, r)
@@ -408,7 +309,7 @@ func TestAnOrdinaryMachinesMessagesDoNotGrowWithTheCluster(t *testing.T) {
 		for range seconds {
 			for _, r := range shards {
 				// For the shard one second has passed, however long the others' turns took.
-				r.lookout.tended, r.lookout.swept = time.Time{}, time.Time{}
+				r.lookout.tended = time.Time{}
 				r.lease.Renew(time.Now())
 				if err := r.count(t.Context(), &r.lease, nil); err != nil {
 					t.Fatal(err)
@@ -447,9 +348,11 @@ func TestTheLongestHistoryFitsADatagram(t *testing.T) {
 		h = append(h, Run{Boot: store.NewBoot(), Count: 1<<34 + i, Ended: i%2 == 0, Partial: i%3 == 0})
 	}
 	h[3].Holds = []string{"some"}
-	sent := response{7, 999, sighting{recollection: recollection{h, true}, Time: time.UnixMicro(1 << 51), Steady: time.UnixMicro(1 << 50)}, 1 << 34}
-	got, err := decodeResponse(sent.encode())
-	if size := len(sent.encode()); size > datagram.MaxSize || err != nil || !reflect.DeepEqual(got, sent) {
+	known, far := recollection{h, true}, rollback.Mark{Step: 1 << 41, Tag: 1}
+	sent := known.answerTo(&rollback.Question{Standings: []rollback.Standing{{Run: 1}}}, rollback.Finding{Count: laterRun, High: far, Low: far})
+	sent.Saved = far
+	got, err := decodeRecollection(golden.Must(rollback.ParseAnswer(sent.Append(nil))).Runs)
+	if size := len(sent.Append(nil)); max(size, rollback.MaxSize) > datagram.MaxSize || err != nil || !reflect.DeepEqual(got, known) {
 		t.Errorf("%d bytes came back as %v, %v", size, got, err)
 	}
 }

@@ -2,12 +2,26 @@ package witness
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
+
+// toldOnce drops every datagram to a machine but the first.
+type toldOnce struct {
+	wire
+	told map[string]bool
+}
+
+func (w toldOnce) Send(address string, question []byte) {
+	if !w.told[address] {
+		w.told[address] = true
+		w.wire.Send(address, question)
+	}
+}
 
 // Bug N3. The step is told once, as it is when an answer comes in time.
 func TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep(t *testing.T) {
@@ -16,26 +30,19 @@ func TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep(t *testing.T) {
 		t.Run(fmt.Sprint("m", kept), func(t *testing.T) {
 			site, disk := newSite(t, fiveAnd()...), newVolume(t)
 			s := site[0].run(disk).stepping()
-			old, k := disk.copy(), mark{Boot: s.history.last().Boot, Step: 9}
+			old := disk.copy()
 			golden.Must(0, site[kept].mirror.Load().remember(report{0: s.history}))
-			s.steps.seat(s.lookout.given.Load().Panel)
-			if !s.turns(20*time.Second, func() bool {
-				for _, a := range s.steps.seated {
-					a.owed = 0
-				}
-				s.steps.tell(k, time.Now(), false)
-				marks, _ := readMarks(site[kept].dir)
-				return len(marks) > 0
-			}) {
+			s.steps.wire = toldOnce{s.steps.wire, map[string]bool{}}
+			s.confirms()
+			if !s.turns(20*time.Second, func() bool { marks, _ := readMarks(site[kept].dir); return len(marks) > 0 }) {
 				t.Fatal("it is never told")
 			}
+			s.steps.close()
 			for _, m := range site {
-				m.deaf.Store(true)
-			}
-			for _, m := range site[1:] {
-				m.mirror.Load().awaitAttest(t.Context(), k) // so that no save is under way
+				m.tells(s.history.last().Boot, 2) // so that no save is under way
 				m.mirror.Store(NewMirror(m.cfg, report{0: s.history}))
 			}
+			golden.Must(0, os.Remove(site[0].stepsFile()))
 			cutPower(site[kept])
 			site[0].mustJudge(old).mustBeLost()
 		})
@@ -49,12 +56,12 @@ func TestALookFindsOutAShardThatLacksOnlyAStep(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			site := newSite(t, fiveAnd()...)
 			r := site[0].run(newVolume(t))
-			r.lookout.step = func() tally.Step { return 9 }
-			theyKnowOf := func(step tally.Step) {
+			r.lookout.asker.Committed(rollback.Mark{Step: 9})
+			theyKnowOf := func(step rollback.Step) {
 				for _, m := range site[1:] {
 					m.deaf.Store(deaf)
 					golden.Must(0, m.mirror.Load().remember(report{0: r.history}))
-					golden.Must(m.mirror.Load().awaitAttest(t.Context(), mark{Boot: r.history.last().Boot, Step: step}))
+					golden.Must(m.tells(r.history.last().Boot, step))
 				}
 			}
 			theyKnowOf(9)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -27,21 +27,19 @@ const (
 	marksPerPage = pageSize / markSize
 )
 
-// A mark says that a shard has stored a step, in the run with a boot.
+// A mark says that a shard has made a commit, in the run with a boot.
 type mark struct {
-	Shard int        `json:"shard"`
-	Boot  store.Boot `json:"boot"`
-	Step  tally.Step `json:"step"`
-	// To is the shard's number for the witness, which an answer repeats.
-	To uint32 `json:"to"`
+	Shard int
+	Boot  store.Boot
+	rollback.Mark
 }
 
 func (k mark) encode() []byte {
 	b := binary.BigEndian.AppendUint32(make([]byte, 0, markSize), uint32(k.Shard))
 	b = binary.BigEndian.AppendUint64(b, uint64(k.Boot))
 	b = binary.BigEndian.AppendUint64(b, uint64(k.Step))
-	b = binary.BigEndian.AppendUint32(b, k.To)
-	return codec.Seal(append(b, 0, 0, 0), version, []byte(datadir.StepsFile))
+	b = append(b, 0, 0, 0, 0, 0) // 0.3.0 had a number here, and zeros for the tag
+	return codec.Seal(binary.BigEndian.AppendUint16(b, uint16(k.Tag)), version, []byte(datadir.StepsFile))
 }
 
 func decodeMark(sealed []byte) (mark, error) {
@@ -53,7 +51,7 @@ func decodeMark(sealed []byte) (mark, error) {
 		return mark{}, err
 	}
 	be := binary.BigEndian
-	return mark{int(be.Uint32(b)), store.Boot(be.Uint64(b[4:])), tally.Step(be.Uint64(b[12:])), be.Uint32(b[20:])}, nil
+	return mark{int(be.Uint32(b)), store.Boot(be.Uint64(b[4:])), rollback.Mark{Step: rollback.Step(be.Uint64(b[12:])), Tag: rollback.Tag(be.Uint16(b[25:]))}}, nil
 }
 
 // slotsOf returns where the file has a shard's mark.
@@ -141,7 +139,7 @@ func (r report) takeMarks(marks ...mark) {
 			if h[i].Count == 0 {
 				h[i].Count = h[:i].Count() + 1
 			}
-			h[i].Step, r[k.Shard] = k.Step, h
+			h[i].Step, h[i].Tag, r[k.Shard] = k.Step, k.Tag, h
 		}
 	}
 }

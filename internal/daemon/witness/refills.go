@@ -48,7 +48,7 @@ func (d *disk) awaitListed(ctx context.Context, written []string) error {
 		if fresh = slices.DeleteFunc(fresh, isListed); len(fresh) == 0 {
 			return nil
 		}
-		if !clock.Sleep(ctx, stragglerPoll) {
+		if !clock.Sleep(ctx, 2*time.Millisecond) {
 			return errUnlisted
 		}
 	}

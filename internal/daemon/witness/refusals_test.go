@@ -202,7 +202,7 @@ func TestANewSeedInheritsUnasked(t *testing.T) {
 	mirror, stopped := site[0].mirror.Load(), make(chan struct{})
 	go func() { defer close(stopped); mirror.Run(t.Context()) }()
 	t.Cleanup(func() { <-stopped })
-	for began := time.Now(); recalled(site[0].dir)[4].Count() == 0; time.Sleep(lateAfter) {
+	for began := time.Now(); recalled(site[0].dir)[4].Count() == 0; time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("its folder knows nothing of the absent shard")
 		}

@@ -7,7 +7,7 @@
 // [shard.Lease]) unless its counts are noted by witnesses: the seeds, and the machines with a keeper
 // or a gateway. Only those are waited for, and have a vote.
 //
-// Between two counts it takes steps, and each answer waits until one has been saved: see package tally.
+// Between two counts each commit has a mark, and each answer waits until one has been saved: see package rollback.
 //
 // Before a shard serves, its disk is judged by what every machine that answers
 // knows. One that is behind has its records marked as lost,
@@ -25,7 +25,7 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/quorum"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -37,7 +37,8 @@ type Run struct {
 	Count uint64 `json:"count"`
 	// Step is the last that the run is known to have stored. A shard that is serving leaves it zero, since
 	// its steps overtake its counts. Its disk's is filled in when that is judged.
-	Step tally.Step `json:"step,omitempty"`
+	Step rollback.Step `json:"step,omitempty"`
+	Tag  rollback.Tag  `json:"tag,omitempty"` // of that step, if a machine has been told it
 	// Ended says that the same disk went on from exactly Count, under another boot.
 	Ended bool `json:"ended,omitempty"`
 	// Partial says that the disk was still refilling, and has had only the records in Holds.
@@ -50,6 +51,8 @@ type Run struct {
 	Life  uint32 `json:"life,omitempty"`
 	Trail uint64 `json:"trail,omitempty"`
 }
+
+func (r Run) mark() rollback.Mark { return rollback.Mark{Step: r.Step, Tag: r.Tag} }
 
 // A History lists a shard's runs, on whatever disks, with the latest last. An empty disk has none.
 type History []Run
@@ -116,10 +119,10 @@ func (h History) reaches(r Run) bool {
 }
 
 // at returns a disk's history with the step that the disk has.
-func (h History) at(step tally.Step) History {
+func (h History) at(step rollback.Step) History {
 	h = slices.Clone(h)
 	if h.last().Count > 0 {
-		h[len(h)-1].Step = step
+		h[len(h)-1].Step, h[len(h)-1].Tag = step, 0
 	}
 	return h
 }
@@ -214,6 +217,8 @@ type Verdict struct {
 	Restored bool `json:"restored,omitempty"`
 	// Ahead says that witnesses remember the shard, and none has heard of the disk's last run, counted or not.
 	Ahead bool `json:"ahead,omitempty"`
+	// Marks are those that the machines hold of the disk's last run. Only the disk can say whether it made them.
+	Marks []rollback.Mark `json:"marks,omitempty"`
 	// End, if not zero, is the count at which another disk took over from the disk's last run, which idled past that.
 	End uint64 `json:"end,omitempty"`
 }
@@ -341,7 +346,7 @@ func merge(a, b History) History {
 			merged = append(merged, r)
 		case merged[i].Step < r.Step: // a witness saves steps sooner than counts
 			merged[i].Ended = merged[i].Ended && !merged[i].Step.Lacks(r.Step)
-			merged[i].Step = r.Step
+			merged[i].Step, merged[i].Tag = r.Step, r.Tag
 		}
 	}
 	slices.Reverse(merged)

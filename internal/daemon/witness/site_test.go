@@ -21,6 +21,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/records"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
@@ -53,6 +54,7 @@ type machine struct {
 	mirror   atomic.Pointer[Mirror] // nil while it is off
 	cutOff   atomic.Bool            // nobody can call it, but for its own shard
 	joining  atomic.Bool
+	frozen   atomic.Bool
 	deaf     atomic.Bool            // its datagrams are dropped
 	messages atomic.Int64           // the calls and datagrams that have come
 	hold     atomic.Pointer[func()] // is called before each answer
@@ -69,6 +71,7 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 	for i, r := range roles {
 		m := &machine{t: t, dir: t.TempDir()}
 		m.cfg = Config{Self: fmt.Sprint("m", i), Control: client, Folder: golden.Must(datadir.Lock(m.dir)), Topology: func() topology.Topology { return all }}
+		m.cfg.wire = func() wire { return &promptWire{site: &site} }
 		m.cfg.IsReplaced = func(host, _ string) bool { h := m.successor.Load(); return h != nil && *h == host }
 		t.Cleanup(m.cfg.Folder.Unlock)
 		m.address = listen(t, m, m.respond)
@@ -85,13 +88,13 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 }
 
 // listen serves calls and datagrams at one port.
-func listen(t *testing.T, calls http.Handler, respond func([]byte, datagram.Asker) []byte) (address string) {
+func listen(t *testing.T, calls http.Handler, respond func([]byte, func([]byte)) []byte) (address string) {
 	for {
 		server := httptest.NewServer(calls)
 		t.Cleanup(server.Close)
 		address = server.Listener.Addr().String()
 		if datagrams, err := datagram.Listen(address, auth.Security{}); err == nil {
-			go datagrams.ServeAskers(t.Context(), respond)
+			go datagrams.ServeAskers(t.Context(), func(question []byte, from datagram.Asker) []byte { return respond(question, from.Answer) })
 			return address
 		} else if !errors.Is(err, syscall.EADDRINUSE) {
 			t.Fatal(err)
@@ -100,7 +103,7 @@ func listen(t *testing.T, calls http.Handler, respond func([]byte, datagram.Aske
 }
 
 // respond has a datagram meet what a call would.
-func (m *machine) respond(question []byte, from datagram.Asker) []byte {
+func (m *machine) respond(question []byte, later func([]byte)) []byte {
 	if m.deaf.Load() {
 		return nil
 	}
@@ -110,7 +113,7 @@ func (m *machine) respond(question []byte, from datagram.Asker) []byte {
 		(*hold)()
 	}
 	if mirror := m.mirror.Load(); mirror != nil && !m.cutOff.Load() && !m.joining.Load() {
-		return mirror.serveDatagram(question, from)
+		return mirror.serveDatagram(question, later)
 	}
 	return nil
 }
@@ -122,7 +125,7 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	mirror := m.mirror.Load()
 	switch {
-	case mirror == nil, m.cutOff.Load() && (slices.Contains([]string{recallPath, mirrorPath, directPath, stepPath, tablePath, objectPath, censusPath}, r.URL.Path) || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
+	case mirror == nil, m.cutOff.Load() && (slices.Contains([]string{recallPath, mirrorPath, directPath, askPath, tablePath, objectPath}, r.URL.Path) || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
 		panic(http.ErrAbortHandler)
 	case m.joining.Load():
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", "")
@@ -235,16 +238,26 @@ func (v *volume) Write(ctx context.Context, c store.Claim, b store.Batch) error 
 // A running is a shard whose disk has been let in.
 type running struct {
 	*disk
-	t     *testing.T
-	lease shard.Lease
+	t      *testing.T
+	lease  shard.Lease
+	demand rollback.Demand
+	grant  rollback.Grant
 }
 
 // judge starts the machine's shard on a store, as far as the gate.
 func (m *machine) judge(st store.Store) (*running, error) {
 	d := newDisk(st, m.shard, m.cfg.Control)
 	m.t.Cleanup(d.others.Close)
-	m.t.Cleanup(d.lookout.close)
-	return &running{disk: d, t: m.t}, d.admit(m.t.Context())
+	err := d.admit(m.t.Context())
+	if d.lookout != nil {
+		m.connect(d.lookout)
+	}
+	return &running{disk: d, t: m.t}, err
+}
+
+func (m *machine) connect(l *lookout) {
+	l.wire = m.cfg.wire()
+	m.t.Cleanup(l.close)
 }
 
 // run starts the machine's shard on a store, and has it count once.

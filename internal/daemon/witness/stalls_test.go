@@ -25,7 +25,14 @@ const callerPatience = store.Timeout + store.Grace
 
 // inFakeTime has a shard take steps by a clock that busy cores do not move. Its machine must be the only one.
 func (r *running) inFakeTime(story func(*testing.T, stepping)) {
-	synctest.Test(r.t, func(t *testing.T) { story(t, (&running{disk: r.disk, t: t}).stepping()) })
+	synctest.Test(r.t, func(t *testing.T) {
+		given := *r.lookout.given.Load()
+		r.lookout = newLookout(r.disk)
+		t.Cleanup(r.lookout.close)
+		r.lookout.announce(r.history)
+		r.lookout.follow(time.Now(), given)
+		story(t, (&running{disk: r.disk, t: t}).stepping())
+	})
 }
 
 // answersARead reports whether a read is answered while its caller waits.
@@ -117,7 +124,7 @@ func TestAShardThatRestartsWithNoRoomForACountAnswersReads(t *testing.T) {
 	}
 	r.inFakeTime(func(t *testing.T, s stepping) {
 		if !s.answersARead() {
-			t.Errorf("no read is answered in a run whose count is %d", s.lookout.own().Count)
+			t.Errorf("no read is answered in a run whose count is %d", s.history.last().Count)
 		}
 	})
 }
@@ -135,7 +142,7 @@ func TestASlowDatabaseCostsAWriteOnlyOneRoundTrip(t *testing.T) {
 			s.turns(trip, func() bool { return false })
 			step := s.steps.tally.End(true)
 			if !s.turns(store.Longest, func() bool { return s.steps.tally.IsClear(step) }) {
-				t.Fatalf("the write is never confirmed: %v", s.steps.trouble)
+				t.Fatalf("the write is never confirmed: %v", s.trouble())
 			}
 			if trips := int(time.Since(began) / trip); trips > 1 {
 				err = fmt.Errorf("the answer takes %d round trips", trips)
@@ -161,10 +168,10 @@ func TestAShardWithNoRoomForAStepAnswersReads(t *testing.T) {
 		disk.full.Store(true)
 		s.confirmsNothing()
 		if s.turns(2*stagePatience, func() bool { return false }); !s.answersARead() {
-			err = fmt.Errorf("no read is answered: %w", s.steps.trouble)
+			err = fmt.Errorf("no read is answered: %w", s.trouble())
 		}
 		if disk.full.Store(false); !s.answersARead() {
-			t.Fatalf("no read is answered once there is room: %v", s.steps.trouble)
+			t.Fatalf("no read is answered once there is room: %v", s.trouble())
 		}
 	})
 	knownissue.Expect(t, "S20", "no read is answered: its store does not take the step", err)

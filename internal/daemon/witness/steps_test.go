@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -17,20 +18,28 @@ import (
 // A stepping is a running shard that takes steps.
 type stepping struct {
 	*running
-	steps *stepper
+	steps *lookout
 }
 
 func (r *running) stepping() stepping {
-	s := stepping{r, newStepper(r.disk)}
-	r.t.Cleanup(s.steps.close)
-	return s
+	r.lookout.takeSteps(&r.lease)
+	return stepping{r, r.lookout}
+}
+
+// tells asks a machine to save a mark of the first shard's, which names the one that it holds.
+func (m *machine) tells(boot store.Boot, step rollback.Step) (saved rollback.Step, err error) {
+	mirror := m.mirror.Load()
+	held, _ := mirror.recall(0).History.find(boot)
+	s := rollback.Standing{Run: boot, Count: max(held.Count, 1), Mark: rollback.Mark{Step: step}, Follows: []rollback.Mark{held.mark()}}
+	a, err := mirror.answerCall(m.t.Context(), rollback.Question{Duty: rollback.ToSave, Standings: []rollback.Standing{s}})
+	return a.Saved.Step, err
 }
 
 // turns plays the shard's loop until something holds, or for a time.
 func (s stepping) turns(patience time.Duration, until func() bool) bool {
 	for began := time.Now(); !until() && time.Since(began) < patience; time.Sleep(time.Millisecond) {
 		s.lease.Renew(time.Now())
-		s.steps.tend(s.t.Context(), &s.lease)
+		s.turn()
 		select {
 		case refilled := <-s.refills:
 			for s.count(s.t.Context(), &s.lease, refilled) != nil && time.Since(began) < patience {
@@ -51,10 +60,16 @@ func (s stepping) confirmsIn(patience time.Duration) bool {
 	return s.turns(patience, func() bool { return s.steps.tally.IsClear(step) })
 }
 
+func (s stepping) trouble() error {
+	s.steps.mu.Lock()
+	defer s.steps.mu.Unlock()
+	return s.steps.trouble
+}
+
 func (s stepping) confirms() {
 	s.t.Helper()
 	if !s.confirmsIn(20 * time.Second) {
-		s.t.Fatalf("the write is not confirmed: %v", s.steps.trouble)
+		s.t.Fatalf("the write is not confirmed: %v", s.trouble())
 	}
 }
 
@@ -129,6 +144,7 @@ func TestAMachineThatLosesItsFoldersLastStepTooIsFoundOutByAnother(t *testing.T)
 			s := site[0].run(disk).stepping()
 			powerOff(site[1:4]...)
 			site[4].deaf.Store(deaf)
+			s.steps.post = newPost(auth.Security{}) // real datagrams
 			old := disk.copy()
 			s.confirms()
 			golden.Must(0, s.repeat(t.Context(), &s.lease)) // a count names no step
@@ -155,8 +171,7 @@ func TestAWitnessThatComesLateWithAStepHasTheDiskJudgedAgain(t *testing.T) {
 	site, disk := newSite(t, fiveAnd(withGateway)...), newVolume(t)
 	s := site[0].run(disk).stepping()
 	powerOff(site[1:5]...)
-	panel := s.lookout.given.Load().Panel
-	panel.Witnesses = panel.Witnesses[4:] // a message to the others might be read only once they are back
+	s.lookout.asker.SavedBy(rollback.Panel{Witnesses: []string{"m5"}, Need: 1}) // a message to the others might be read only once they are back
 	old := disk.copy()
 	s.confirms()
 	powerOff(site[5])
@@ -215,14 +230,14 @@ func TestAWitnessKeepsTheHighestStepOfThePresentRun(t *testing.T) {
 	site[0].run(disk)
 	next := disk.copy()
 	h, witness := site[0].run(next).history, site[1].mirror.Load()
-	for _, k := range []mark{{Boot: next.boot, Step: 9}, {Boot: next.boot, Step: 8}, {Boot: disk.boot, Step: 7}} {
-		witness.awaitAttest(t.Context(), k)
+	for _, k := range []Run{{Boot: next.boot, Step: 9}, {Boot: next.boot, Step: 8}, {Boot: disk.boot, Step: 7}} {
+		site[1].tells(k.Boot, k.Step)
 		if got := recalled(site[1].dir)[0].last().Step; got != 9 {
 			t.Fatalf("after %+v, the folder has step %d", k, got)
 		}
 	}
 	witness.hear(report{0: h.Renew(5).Advance(nil, true)})
-	if _, err := witness.awaitAttest(t.Context(), mark{Boot: 5, Step: 10}); err == nil {
+	if _, err := site[1].tells(5, 10); err == nil {
 		t.Error("a step is attested that a restart would forget")
 	}
 }
@@ -241,7 +256,7 @@ func TestAWitnessOutlastsDamageToOneCopyOfAStep(t *testing.T) {
 		switch got, err := Recall(m.dir); {
 		case len(damaged) == 2 && err == nil:
 			t.Error("a witness that has lost both copies goes on")
-		case len(damaged) == 1 && got[0].last().Step != tally.First+1:
+		case len(damaged) == 1 && got[0].last().Step != rollback.First+1:
 			t.Errorf("with one copy left, it recalls %+v: %v", got, err)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/vmclock"
 	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/records"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -25,7 +25,7 @@ import (
 // A keepsake is what one run of a shard leaves for the next.
 type keepsake struct {
 	Streak quorum.Streak `json:"streak"`
-	Step   tally.Step    `json:"step"`
+	Step   rollback.Step `json:"step"`
 	// Generation changes when the memory itself has gone back, if the hypervisor says so.
 	Generation uint64 `json:"generation"`
 }
@@ -39,7 +39,7 @@ type memory struct {
 
 // recallStreak returns the streak of a disk that last served under a boot, and has a step. Any boots
 // that the memory has after that one confirmed nothing, or else the disk would lack their steps.
-func recallStreak(file *os.File, last store.Boot, step tally.Step) quorum.Streak {
+func recallStreak(file *os.File, last store.Boot, step rollback.Step) quorum.Streak {
 	var k keepsake
 	err := json.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)).Decode(&k)
 	i := slices.Index(k.Streak, last)
@@ -53,7 +53,7 @@ func recallStreak(file *os.File, last store.Boot, step tally.Step) quorum.Streak
 }
 
 // begin has the memory hold the streak of a disk that has a step.
-func (m *memory) begin(file *os.File, streak quorum.Streak, step tally.Step) error {
+func (m *memory) begin(file *os.File, streak quorum.Streak, step rollback.Step) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.file, m.kept = file, keepsake{streak, step, vmclock.Generation()}
@@ -61,7 +61,7 @@ func (m *memory) begin(file *os.File, streak quorum.Streak, step tally.Step) err
 }
 
 // note must return nil before an answer that waits for a step leaves.
-func (m *memory) note(step tally.Step) error {
+func (m *memory) note(step rollback.Step) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.kept.Step = max(m.kept.Step, step)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -15,7 +16,7 @@ import (
 // stepsUnheard takes a step, and saves it in a folder that no machine reads.
 func (r *running) stepsUnheard() {
 	golden.Must(0, r.storeStep(r.t.Context(), r.firstStep+1))
-	golden.Must(0, r.saveAtHome(r.t.Context(), r.t.TempDir(), mark{Step: r.firstStep + 1}))
+	golden.Must(0, r.saveAtHome(r.t.Context(), r.t.TempDir(), standIn{Standing: rollback.Standing{Mark: rollback.Mark{Step: r.firstStep + 1}}}))
 }
 
 // No witness hears of the step, so only the memory can show that a disk lacks it.

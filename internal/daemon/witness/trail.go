@@ -72,11 +72,15 @@ func (m *Mirror) checkTrail(number int, h History) {
 	}
 }
 
-// noteBranch is told of a count that the shard has forgotten. Every machine gives a run's
-// lost branch the same boot, so the disk refills for it only once. The caller holds mu.
+// lostBranch returns the run that stands for what a shard has forgotten of one. Every machine gives it the same boot, so the disk refills only once.
+func (r Run) lostBranch() Run {
+	return Run{Boot: ^r.Boot, Count: r.Count, Partial: r.Partial, Holds: r.Holds, Format: r.Format}
+}
+
+// noteBranch is told of a count that the shard has forgotten. The caller holds mu.
 func (m *Mirror) noteBranch(number int, seen Run) {
 	if h := m.remembered[number]; h.index(^seen.Boot) < 0 {
-		h = append(slices.Clone(h), Run{Boot: ^seen.Boot, Count: seen.Count, Partial: seen.Partial, Holds: seen.Holds, Format: seen.Format})
+		h = append(slices.Clone(h), seen.lostBranch())
 		m.remembered[number], m.unsaved = h[max(0, len(h)-maxRuns):], true
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/internal/rollback"
 )
 
 // errBehind refuses the count of a running shard. It has woken from a pause in which it was
@@ -51,8 +52,8 @@ func (r recollection) knowsBetter(disk History) bool {
 
 // beyond returns nothing if the asker has named its run, and the machine has seen no more than that.
 // A history can be long, and a lookout asks often.
-func (r recollection) beyond(asker History) recollection {
-	if own, seen := asker.last(), r.History.last(); len(asker) > 0 && seen.Boot == own.Boot && r.History.Count() <= own.Count {
+func (r recollection) beyond(own Run) recollection {
+	if own.Boot != 0 && r.History.last().Boot == own.Boot && r.History.Count() <= own.Count {
 		return recollection{}
 	}
 	return r
@@ -72,6 +73,8 @@ type Config struct {
 	// Nonce tells this `up` from any other under its name, and IsReplaced reports whether another has been found under a name.
 	Nonce      string
 	IsReplaced func(host, nonce string) bool
+
+	wire func() wire // nil but in tests
 }
 
 // A Mirror is one machine's part as a witness. It also has its own shards judged.
@@ -115,12 +118,13 @@ type Mirror struct {
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
 	//guard:machine-that-has-only-restarted-is-not-outvoted cfg.Folder => nil
 	firstHand := heardHere(cfg.Folder, remembered)
-	return &Mirror{
+	m := &Mirror{
 		cfg: cfg, started: time.Now(), roll: newRoll(), remembered: remembered, firstHand: firstHand, own: report{}, ahead: map[int]bool{},
 		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{}, failedChiefs: map[string]time.Time{},
 		warrants: map[int]quorum.Warrant{}, saved: maps.Clone(remembered), trails: map[int]*[keptTrails]footprint{}, gaps: map[int]gap{},
-		bureau: newBureau(newPollster(cfg.Link, cfg.Control)),
 	}
+	m.bureau = newBureau(m)
+	return m
 }
 
 // Run saves what the mirror has been told, until ctx is done.
@@ -143,7 +147,7 @@ func (m *Mirror) Run(ctx context.Context) {
 			m.listen(ctx, turn)
 		}()
 		// A machine that hangs must not hold up the saving of what others have told this one.
-		for patience := mutePatience; heard != nil; patience = CountEvery {
+		for patience := rollback.Late; heard != nil; patience = CountEvery {
 			select {
 			case <-heard:
 				heard = nil
@@ -217,8 +221,8 @@ func (m *Mirror) take(number int, h History) {
 	}
 	m.remembered[number], m.firstHand[number], m.unsaved = h, true, true
 	run, _ := known.find(h.latest().Boot)
-	//guard:count-makes-no-witness-forget-step run.Step => 0
-	m.remembered.takeMarks(mark{Shard: number, Boot: run.Boot, Step: run.Step})
+	//guard:count-makes-no-witness-forget-step run.mark() => rollback.Mark{}
+	m.remembered.takeMarks(mark{number, run.Boot, run.mark()})
 }
 
 // A receipt says that a count has been noted.
@@ -237,7 +241,10 @@ type receipt struct {
 	// Folder is where the shard may note its counts while `up` hangs, and need do no more. Only a lone machine gives one.
 	Folder string `json:"folder,omitempty"`
 	Proxy  *proxy `json:"proxy,omitempty"` // any other gives this
-	Panel  *panel `json:"panel,omitempty"`
+	// Marks are saved in Home, the data folder, and by Panel. The cluster has so many Shards.
+	Home   string         `json:"home"`
+	Panel  rollback.Panel `json:"panel"`
+	Shards int            `json:"shards"`
 	// Steady is for how long `up` has run without a gap.
 	Steady time.Duration `json:"steady_ns,omitempty"`
 	// Warrant is for the shard to store.

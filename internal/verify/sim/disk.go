@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	witnesses "github.com/ferrybook/mayfly/internal/quorum"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -29,7 +29,7 @@ type version struct {
 	partition string
 	fence     store.Fence
 	batch     store.Batch
-	step      tally.Step // that was stored after it, if any
+	step      rollback.Step // that was stored after it, if any
 }
 
 func (d *disk) partition(name string) *partition {

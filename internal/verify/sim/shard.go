@@ -7,7 +7,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	witnesses "github.com/ferrybook/mayfly/internal/quorum"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -17,7 +17,7 @@ type shard struct {
 	host *host
 	boot store.Boot
 
-	witnessed tally.Step // the last that its witnesses have saved
+	witnessed rollback.Step // the last that its witnesses have saved
 
 	// Each of these troubles lasts until the time given.
 	down, hung, slow, full time.Duration

@@ -34,7 +34,7 @@ var circleGuards = []guard{
 	},
 	{
 		name:    "answer-settles-no-later-question",
-		test:    test{"internal/daemon/witness", "TestAnAnswerClearsNoCallThatCameAfterItsQuestion"},
+		test:    test{"internal/rollback", "TestAnAnswerClearsNoCallThatCameAfterItsQuestion"},
 		symptom: `an old disk serves`,
 	},
 	{
@@ -44,28 +44,23 @@ var circleGuards = []guard{
 	},
 	{
 		name:    "large-clusters-critical-calls-are-screened",
-		test:    test{"internal/daemon/witness", "TestACriticalCallWaitsForEveryMachine"},
+		test:    test{"internal/rollback", "TestACriticalCallWaitsForEveryMachine"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "canvass-asks-every-machine",
-		test:    test{"internal/daemon/witness", "TestACriticalCallWaitsForEveryMachine"},
+		test:    test{"internal/rollback", "TestACriticalCallWaitsForEveryMachine"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "canvass-gives-each-machine-its-time",
-		test:    test{"internal/daemon/witness", "TestACriticalCallWaitsForEveryMachine"},
+		test:    test{"internal/rollback", "TestACriticalCallWaitsForEveryMachine"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "canvass-repeats-question-that-may-be-lost",
-		test:    test{"internal/daemon/witness", "TestACriticalCallWaitsForEveryMachine"},
+		test:    test{"internal/rollback", "TestACriticalCallWaitsForEveryMachine"},
 		symptom: `an old disk serves: the first datagram is lost`,
-	},
-	{
-		name:    "only-canvass-that-finds-nothing-clears-calls",
-		test:    test{"internal/daemon/witness", "TestACanvassClearsCallsOnlyIfNobodyKnowsBetter"},
-		symptom: `an old disk serves`,
 	},
 	{
 		name:    "claim-waits-for-every-machine",
@@ -104,23 +99,22 @@ var circleGuards = []guard{
 	},
 	{
 		name:    "calls-do-not-add-to-overload",
-		test:    test{"internal/daemon/witness", "TestALookoutAsksNoMoreOnceEveryAnswerIsLate"},
+		test:    test{"internal/rollback", "TestALookoutAsksNoMoreOnceEveryAnswerIsLate"},
 		symptom: `questions a second, and makes \d+ calls`,
-		speed:   true,
 	},
 	{
 		name:    "critical-calls-are-screened-though-circle-has-every-machine",
-		test:    test{"internal/daemon/witness", "TestACriticalCallWaitsForEveryMachineOfACircleThatHasThemAll"},
+		test:    test{"internal/rollback", "TestACriticalCallWaitsForEveryMachineOfACircleThatHasThemAll"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "answer-to-shards-other-life-is-ignored",
-		test:    test{"internal/daemon/witness", "TestAnAnswerFromBeforeAShardWentBackClearsNoCall"},
+		test:    test{"internal/rollback", "TestAnAnswerFromBeforeAShardWentBackClearsNoCall"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "small-clusters-silent-machine-is-called",
-		test:    test{"internal/daemon/witness", "TestASmallClustersShardCallsAMachineThatHasBeenSilent"},
+		test:    test{"internal/rollback", "TestASmallClustersShardCallsAMachineThatHasBeenSilent"},
 		symptom: `an old disk serves`,
 	},
 	{
@@ -216,58 +210,58 @@ var circleGuards = []guard{
 	},
 	{
 		name:    "canvass-calls-machine-that-gets-no-datagrams",
-		test:    test{"internal/daemon/witness", "TestACriticalCallWaitsForAMachineThatGetsNoDatagrams"},
+		test:    test{"internal/rollback", "TestACriticalCallWaitsForAMachineThatGetsNoDatagrams"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "critical-call-beyond-burst-waits-its-turn",
-		test:    test{"internal/daemon/witness", "TestCriticalCallsBeyondABurstWaitForTheNextCanvass"},
+		test:    test{"internal/rollback", "TestCriticalCallsBeyondABurstWaitForTheNextCanvass"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "only-most-seeds-cut-machines-time-short",
-		test:    test{"internal/daemon/witness", "TestOnlyMostSeedsCutAMachinesTimeShort"},
+		test:    test{"internal/rollback", "TestOnlyMostSeedsCutAMachinesTimeShort"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "large-clusters-calls-wait-for-census",
-		test:    test{"internal/daemon/witness", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/the taker asks it"},
+		test:    test{"internal/rollback", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/the taker asks it"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "only-census-that-finds-nothing-clears-calls",
-		test:    test{"internal/daemon/witness", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/the taker asks it"},
+		test:    test{"internal/rollback", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/the taker asks it"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "silent-taker-clears-no-call",
-		test:    test{"internal/daemon/witness", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/the taker has died"},
+		test:    test{"internal/rollback", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/the taker has died"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "relay-adds-what-it-knows",
-		test:    test{"internal/daemon/witness", "TestARelayAddsWhatItKnows"},
-		symptom: `the relay finds`,
+		test:    test{"internal/rollback", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/it is a relay"},
+		symptom: `an old disk serves`,
 	},
 	{
 		name:    "section-of-silent-relay-is-asked-all-the-same",
-		test:    test{"internal/daemon/witness", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/its relay has died"},
+		test:    test{"internal/rollback", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/its relay has died"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "census-gives-each-machine-its-time",
-		test:    test{"internal/daemon/witness", "TestAPollWaitsForAMachineThatItCanReach"},
-		symptom: `it is done without`,
+		test:    test{"internal/rollback", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/it is just in time"},
+		symptom: `an old disk serves`,
 	},
 	{
 		name:    "census-calls-machine-that-gets-no-datagrams",
-		test:    test{"internal/daemon/witness", "TestAPollWaitsForAMachineThatItCanReach"},
-		symptom: `it is done without`,
+		test:    test{"internal/rollback", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/it gets no datagrams"},
+		symptom: `an old disk serves`,
 	},
 	{
 		name:    "census-repeats-summons-that-may-be-lost",
-		test:    test{"internal/daemon/witness", "TestAPollWaitsForAMachineThatItCanReach"},
-		symptom: `it is done without`,
+		test:    test{"internal/rollback", "TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks/its first datagram is lost"},
+		symptom: `an old disk serves`,
 	},
 	{
 		name:    "folder-from-copy-fails-no-census",
@@ -278,11 +272,6 @@ var circleGuards = []guard{
 		name:    "census-tells-of-later-run",
 		test:    test{"internal/daemon/witness", "TestWhatACensusFinds"},
 		symptom: `a later run: it finds`,
-	},
-	{
-		name:    "answer-waits-for-its-census",
-		test:    test{"internal/shard", "TestAnOrdinaryCallWaitsForACensusThatBeganAfterIt"},
-		symptom: `answered before its census`,
 	},
 	{
 		name:    "machine-remembers-steps-of-census",

@@ -104,8 +104,8 @@ var progressGuards = []guard{
 	},
 	{
 		name:    "shards-calls-are-screened-while-another-machine-answers",
-		test:    test{"internal/daemon/witness", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
-		symptom: `an old disk serves until its next count`,
+		test:    test{"internal/rollback", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
+		symptom: `it answers in time: an old disk serves`,
 	},
 	{
 		name:    "look-asks-every-machine",
@@ -114,34 +114,33 @@ var progressGuards = []guard{
 	},
 	{
 		name:    "only-look-that-finds-nothing-clears-calls",
-		test:    test{"internal/daemon/witness", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
+		test:    test{"internal/rollback", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
 		symptom: `it answers in time: an old disk serves`,
 	},
 	{
 		name:    "look-needs-answer",
-		test:    test{"internal/daemon/witness", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
-		symptom: `an old disk serves until its next count`,
+		test:    test{"internal/rollback", "TestACallThatNobodyHeardOfIsClearedOnceSomeoneAnswers"},
+		symptom: `no other machine has answered`,
 	},
 	{
 		name:    "machine-that-has-been-silent-is-still-waited-for",
-		test:    test{"internal/daemon/witness", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
+		test:    test{"internal/rollback", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
 		symptom: `it was silent at the snapshot: an old disk serves`,
 	},
 	{
 		name:    "another-clocks-leap-clears-no-call-until-count-is-noted-again",
-		test:    test{"internal/daemon/witness", "TestALookoutWaitsLongerWhenThereIsCauseForDoubt"},
+		test:    test{"internal/rollback", "TestALookoutWaitsLongerWhenThereIsCauseForDoubt"},
 		symptom: `an old disk serves:`,
 	},
 	{
 		name:    "look-waits-longer-for-first-of-many-machines-without-shards",
-		test:    test{"internal/daemon/witness", "TestALookoutWaitsLongerWhenThereIsCauseForDoubt"},
+		test:    test{"internal/rollback", "TestALookoutWaitsLongerWhenThereIsCauseForDoubt"},
 		symptom: `an old disk serves:`,
 	},
 	{
 		name:    "machines-delays-add-up",
-		test:    test{"internal/daemon/witness", "TestASlowMachineHoldsUpFewCalls"},
+		test:    test{"internal/rollback", "TestASlowMachineHoldsUpFewCalls"},
 		symptom: `call \d+ still waits`,
-		speed:   true,
 	},
 	{
 		name:    "broken-connection-hides-no-machine-from-look",

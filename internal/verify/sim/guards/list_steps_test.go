@@ -3,28 +3,78 @@ package guards
 // The guards of the steps that answers wait for.
 var stepGuards = []guard{
 	{
+		name:    "disk-is-judged-by-its-tags",
+		test:    test{"internal/daemon/witness", "TestADiskIsJudgedByItsTags"},
+		symptom: `found behind is false`,
+	},
+	{
+		name:    "proof-leaves-room-for-two-machines-that-forget",
+		test:    test{"internal/rollback", "TestHowManyMachinesSaveAMark"},
+		symptom: `prove a disk whole without`,
+	},
+	{
+		name:    "one-zone-of-three-stops-no-shard",
+		test:    test{"internal/rollback", "TestHowManyMachinesSaveAMark"},
+		symptom: `a zone with`,
+	},
+	{
+		name:    "minority-of-machines-stops-no-shard",
+		test:    test{"internal/rollback", "TestHowManyMachinesSaveAMark"},
+		symptom: `a minority of 7`,
+	},
+	{
+		name:    "old-panel-saves-marks-until-it-has-handed-over",
+		test:    test{"internal/rollback", "TestAnOldPanelSavesMarksUntilItIsDropped"},
+		symptom: `m0 has not saved it`,
+	},
+	{
+		name:    "absence-is-accounted-for-by-panel-that-snapshot-had",
+		test:    test{"internal/rollback", "TestANewPanelExcusesNoAbsence"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "call-shares-no-census-that-began-before-it",
+		test:    test{"internal/rollback", "TestACallSharesNoCensusThatBeganBeforeIt"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "shard-that-is-shown-anothers-mark-is-behind",
+		test:    test{"internal/rollback", "TestAStepThatTheShardHasNotTakenShowsThatItHasGoneBack"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "shard-knows-its-marks-by-their-tags",
+		test:    test{"internal/rollback", "TestAShardDoesNotStepPastAMachineThatKnowsLittleMore"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "machine-keeps-mark-that-question-does-not-name",
+		test:    test{"internal/rollback", "TestAShardDoesNotStepPastAMachineThatKnowsLittleMore"},
+		symptom: `an old disk serves`,
+	},
+	{
 		name:    "commit-stores-its-mark",
 		test:    test{"store/diskstore", "TestWhichCommitsAreMarked"},
 		symptom: `takes the step from`,
 	},
 	{
 		name:    "absence-is-accounted-for-by-every-witness",
-		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "absence-that-other-clocks-show-is-accounted-for",
-		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "only-up-that-ran-on-excuses-absence",
-		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "absence-that-own-clock-shows-is-accounted-for",
-		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `an old disk serves`,
 	},
 	{
@@ -34,32 +84,32 @@ var stepGuards = []guard{
 	},
 	{
 		name:    "write-waits-for-step-that-is-taken-after-it",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
 		symptom: `too few would see`,
 	},
 	{
 		name:    "read-waits-for-write-that-it-may-have-seen",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
 		symptom: `too few would see`,
 	},
 	{
 		name:    "first-read-waits-for-writes-of-last-run",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
 		symptom: `too few would see`,
 	},
 	{
 		name:    "step-is-stored-before-it-is-told",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
-		symptom: `a whole disk would be found behind|too few would see`,
+		test:    test{"internal/daemon/witness", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		symptom: `its step is not saved`,
 	},
 	{
 		name:    "step-is-saved-at-home-too",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestSeeds"},
 		symptom: `too few would see`,
 	},
 	{
 		name:    "step-is-saved-by-another-machine",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestSeeds"},
 		symptom: `too few would see`,
 	},
 	{
@@ -199,7 +249,7 @@ var stepGuards = []guard{
 	},
 	{
 		name:    "counter-waits-for-bid-that-it-may-have-seen",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
 		symptom: `whose loss too few would see`,
 	},
 	{

@@ -1,0 +1,90 @@
+package rollback
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// This file is a shard's part in a census: see [Relay]. No wait here runs out in a call's favour. If a chief is silent, the next is asked.
+
+// maxPetitions is how many a shard may have open.
+const maxPetitions = 3
+
+type petitioning struct {
+	open             []openPetition
+	covered, cleared uint64        // the last call that a census has been asked for, and that one has cleared
+	next             time.Duration // when another may be
+	took             time.Duration // the last petition did
+	failedAt         map[*peer]time.Duration
+	spread, lagging  Mark // the last that has gone round, and the first that some machine has kept
+}
+
+type openPetition struct {
+	*poll
+	calls uint64 // that it can clear
+}
+
+// standingForAll names the marks that most machines are likely to hold.
+func (a *Asker) standingForAll() []Standing {
+	c := &a.petitioning
+	follows := []Mark{c.spread, c.lagging}
+	for _, p := range c.open {
+		follows = append(follows, p.Standings[0].Mark)
+	}
+	return a.standing(follows...)
+}
+
+func (a *Asker) tendCensus(now time.Duration, calls uint64) (again time.Duration) {
+	c := &a.petitioning
+	c.open = slices.DeleteFunc(c.open, func(p openPetition) bool {
+		if a.pursue(now, p.poll) {
+			a.weighCensus(now, p)
+		}
+		return p.over
+	})
+	if calls <= c.cleared || a.fate != Serves {
+		return Longest
+	}
+	if calls > c.covered && len(c.open) < maxPetitions && now >= c.next {
+		// In an overload the shards must not scatter among chiefs, each of which would ask every machine.
+		pace := census
+		pace.patience = max(pace.patience, min(4*c.took, Longest))
+		p := a.begin(now, Question{Duty: ToCensus, Standings: a.standingForAll()}, []*peer{a.chief(now)}, pace)
+		c.open, c.covered = append(c.open, openPetition{p, calls}), calls
+		c.next = now + max(censusGap(len(a.members)+len(a.circle.Rest)), min(c.took, Late))/2
+	}
+	return 0
+}
+
+func (a *Asker) weighCensus(now time.Duration, p openPetition) {
+	c := &a.petitioning
+	switch c.took = now - p.began; {
+	//guard:silent-taker-clears-no-call false
+	case p.first == nil:
+		c.failedAt[p.to[0].peer], c.covered = now, 0
+	case p.Standings[0].Run != a.own.Run: // the later run may be the shard's own
+		c.covered = 0
+	default:
+		//guard:only-census-that-finds-nothing-clears-calls skip
+		a.weigh(p.found[0])
+		c.cleared, c.spread, c.lagging = max(c.cleared, p.calls), p.Standings[0].Mark, p.found[0].Low
+	}
+}
+
+// chief returns the first that is well, so that all shards share one census. Failing those, any member of the circle will do.
+func (a *Asker) chief(now time.Duration) *peer {
+	failedAt := func(o *peer) time.Duration { return cmp.Or(a.failedAt[o], never) }
+	all := slices.Concat(a.chiefs, a.members)
+	heard := slices.DeleteFunc(slices.Clone(all), func(o *peer) bool { return o.isMute(now) })
+	prompt := slices.DeleteFunc(slices.Clone(heard), func(o *peer) bool { return !slices.Contains(a.chiefs, o) || o.isFar() })
+	for _, o := range slices.Concat(prompt, heard) {
+		if now-failedAt(o) > Remembered {
+			return o
+		}
+	}
+	if len(heard) > 0 {
+		all = heard
+	}
+	return slices.MinFunc(all, func(x, y *peer) int { return cmp.Compare(failedAt(x), failedAt(y)) })
+}

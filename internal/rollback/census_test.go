@@ -1,0 +1,239 @@
+package rollback
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+)
+
+// twoSections is a cluster that a chief cannot ask without relays.
+const twoSections = SectionSize + 1
+
+// relayBy has the bystander's section asked through the bystander, or else through another, which it returns.
+func (w *world) relayBy(itself bool) *machine {
+	relay := w.bystander()
+	if !itself {
+		relay = w.machines[len(w.machines)-3]
+	}
+	w.chief().relay.through[(len(w.machines)-1)%2] = relay.Host
+	return relay
+}
+
+func (w *world) chiefs(befall func(*machine)) {
+	for _, chief := range w.circle.Chiefs {
+		befall(w.byHost[chief.Host])
+	}
+}
+
+func (w *world) deafen() {
+	for _, m := range w.machines {
+		m.deaf = true
+	}
+}
+
+// Bug N4. Nobody whom the shard asks itself has heard of what came after the snapshot.
+func TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks(t *testing.T) {
+	for name, befall := range map[string]func(*world){
+		"the taker asks it":          func(*world) {},
+		"a relay asks it":            func(w *world) { w.relayBy(false) },
+		"it is a relay":              func(w *world) { w.relayBy(true) },
+		"its relay has died":         func(w *world) { w.relayBy(false).down = true },
+		"its relay hangs":            func(w *world) { w.relayBy(false).delay = time.Hour },
+		"the taker has died":         func(w *world) { w.chief().down = true },
+		"every chief has died":       func(w *world) { w.chiefs(func(m *machine) { m.down = true }) },
+		"no machine gets datagrams":  func(w *world) { w.relayBy(false); w.deafen() },
+		"it gets no datagrams":       func(w *world) { w.bystander().deaf = true },
+		"it is just in time":         func(w *world) { w.bystander().delay = section.patience - 2*relayTick },
+		"its first datagram is lost": func(w *world) { w.keepsClearing(Late); w.bystander().loses = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newLargeWorld(t, twoSections)
+			befall(w)
+			if w.bystander().knowsBetter(); w.clears(10*time.Second) || w.asker.Fate() != Behind {
+				t.Error("an old disk serves")
+			}
+		})
+	}
+}
+
+func TestAShardThatHasNotGoneBackPassesEveryCensus(t *testing.T) {
+	w := newLargeWorld(t, twoSections)
+	w.savedBy(1)
+	for i, befall := range []func(){
+		func() {},
+		func() { w.bystander().delay = time.Hour },
+		func() { w.relayBy(false).delay = time.Hour },
+		func() { w.chief().delay = time.Hour },
+		func() { w.chiefs(func(m *machine) { m.down = true }) },
+		w.deafen,
+	} {
+		befall()
+		for range 2 {
+			if !w.within(5*time.Second, w.commit()) {
+				t.Fatal("the shard is stopped after fault", i)
+			}
+		}
+	}
+}
+
+// The bystander has answered one census truly, which still waits for another machine. Everything else then goes back.
+func TestACallSharesNoCensusThatBeganBeforeIt(t *testing.T) {
+	w := newLargeWorld(t, 30)
+	w.machines[20].delay = section.patience - 10*ms
+	w.clears(Prompt)
+	if w.bystander().knowsBetter(); w.clears(time.Second) {
+		t.Error("an old disk serves")
+	}
+}
+
+// The machines have heard of what the shard did while its census was under way.
+func TestACensusDoesNotStopAShardForItsOwnProgress(t *testing.T) {
+	for _, renews := range []bool{false, true} {
+		w := newLargeWorld(t, 30)
+		w.chief().pause = Late
+		w.pass(Late / 2)
+		isClear := w.admit()
+		w.pass(5 * ms)
+		w.asker.Counted(run, count+1)
+		if w.bystander().count = count + 1; renews {
+			w.asker.Counted(run+1, count+1)
+			w.bystander().count = math.MaxUint64
+			w.after(Late/2+5*ms, func() { w.bystander().count = count + 1 })
+		}
+		if !w.within(time.Second, isClear) {
+			t.Error("the shard is stopped, where that it has begun another run is", renews)
+		}
+	}
+}
+
+func TestShardsShareACensus(t *testing.T) {
+	const shards, times = 2 * maxStandings, 10
+	w := newLargeWorld(t, 30)
+	began, left := w.now, shards*times
+	var ask func(shard, times int)
+	ask = func(shard, times int) {
+		w.chief().answer(Question{Number: w.Uint64(), Duty: ToCensus, Standings: []Standing{{Shard: shard, Run: run, Count: count}}}, false, func(Answer) {
+			if left--; times > 1 {
+				w.after(ms, func() { ask(shard, times-1) })
+			}
+		})
+	}
+	for shard := range shards {
+		ask(shard, times)
+	}
+	for left > 0 && w.now < time.Minute {
+		w.pass(ms)
+	}
+	if asked, most := w.bystander().asked, 3*(1+int((w.now-began)/minCensusGap)); left > 0 || asked > most || asked > 3*(times+1) {
+		t.Errorf("there were %d censuses in %v", asked, w.now-began)
+	}
+}
+
+// The simulator refuses a message that is too large.
+func TestTheLargestCensusFitsADatagram(t *testing.T) {
+	w, far := newLargeWorld(t, twoSections), Mark{1 << 41, math.MaxUint16}
+	w.relayBy(false)
+	var answered int
+	for shard := range 200 {
+		s := Standing{9000 + shard, math.MaxUint64, 1 << 34, far, slices.Repeat([]Mark{{1, 1}}, shard%2*(2+maxPetitions))}
+		sent := Question{math.MaxUint64 - uint64(shard), ToCensus, 999, 1000, []Standing{s}}
+		if got, err := ParseQuestion(sent.Append(nil)); err != nil || len(s.Follows) > 0 && !reflect.DeepEqual(got, sent) {
+			t.Fatalf("%v came back as %v, %v", sent, got, err)
+		}
+		w.chief().answer(sent, false, func(Answer) { answered++ })
+	}
+	if w.pass(time.Second); answered != 200 {
+		t.Errorf("%d shards are answered", answered)
+	}
+	worst := Answer{Findings: slices.Repeat([]Finding{{math.MaxUint64, far, far}}, maxStandings)}
+	if size := len(worst.Append(nil)); size > MaxSize {
+		t.Errorf("its findings take %d bytes", size)
+	}
+}
+
+// A firewall begins to drop datagrams just after a census has been very slow.
+func TestAShardCallsItsTakerHoweverSlowTheLastWas(t *testing.T) {
+	w := newLargeWorld(t, 30)
+	w.deafen()
+	if w.asker.petitioning.took = Longest; !w.clears(5 * time.Second) {
+		t.Error("the shard is stopped")
+	}
+}
+
+// Bug TT1.
+func TestAChiefWithASlowLinkTakesNoCensus(t *testing.T) {
+	w := nineSeated(t)
+	for _, c := range []struct {
+		slow int
+		want string
+	}{{0, "m1"}, {1, "m2"}, {2, "m1"}} {
+		w.machines[c.slow].delay = Late
+		for range 50 {
+			w.clears(Late)
+		}
+		if got := w.asker.chief(w.now).Host; got != c.want {
+			t.Errorf("once m%d is slow too, the taker is %s", c.slow, got)
+		}
+	}
+}
+
+// Bug TT1.
+func TestAMachineWithASlowLinkSoonHoldsUpNoCensus(t *testing.T) {
+	w := newLargeWorld(t, 30)
+	w.bystander().delay = Late - 2*relayTick
+	for i := range maxLates + 1 {
+		if clears := w.clears(2 * Prompt); clears && i == 0 || !clears && i == maxLates {
+			t.Errorf("after %d slow answers, that it is hardly waited for is %v", i, clears)
+		}
+		w.pass(time.Second)
+	}
+	w.bystander().delay = 0
+	w.clears(time.Second)
+	w.bystander().delay = Late - 2*relayTick
+	if w.bystander().knowsBetter(); w.clears(time.Second) {
+		t.Error("it is prompt again, and hardly waited for")
+	}
+}
+
+// Bug TT5.
+func TestASummonsIsRepeatedOftenOnceAnotherMachineHasAnswered(t *testing.T) {
+	for _, c := range []struct {
+		others time.Duration
+		want   int
+	}{{time.Hour, 3}, {0, 5}} {
+		w := newLargeWorld(t, 30)
+		for _, m := range w.machines {
+			m.delay = c.others
+		}
+		w.bystander().delay = time.Hour
+		w.chief().answer(Question{Duty: ToCensus, Standings: []Standing{{Run: run, Count: count}}}, false, func(Answer) {})
+		w.pass(time.Second)
+		if repeats := w.bystander().asked - w.bystander().called - 1; repeats != c.want {
+			t.Errorf("beside answers of %v, it is repeated %d times", c.others, repeats)
+		}
+	}
+}
+
+func TestACensusGivesASilentBystanderItsTime(t *testing.T) {
+	w := newLargeWorld(t, 30)
+	if w.bystander().delay = time.Hour; w.clears(section.patience - ms) {
+		t.Error("an old disk serves, before the bystander has had its time")
+	}
+}
+
+// Bugs N3 and N4. Every other machine loses the shard's last moment, with no count in it.
+func TestABystanderKnowsOfTheMarksInACensus(t *testing.T) {
+	w := newLargeWorld(t, twoSections)
+	w.savedBy(1)
+	for range 1000 {
+		w.within(time.Duration(w.IntN(8000))*time.Microsecond, w.commit())
+	}
+	w.clears(time.Second)
+	for _, m := range w.machines[len(w.circle.Members):] {
+		if m.holds[0] != w.mark {
+			t.Fatalf("the shard is at %v, and %s at %v", w.mark, m.Host, m.holds[0])
+		}
+	}
+}

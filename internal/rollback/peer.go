@@ -1,0 +1,109 @@
+package rollback
+
+import "time"
+
+const (
+	// delayCost limits how much of the time one machine can hold up every shard: a twentieth.
+	delayCost = 20
+	// maxLates is after how many slow answers in a row a census treats a machine as a silent one.
+	maxLates = 3
+)
+
+// A peer is what has been learnt of another machine.
+type peer struct {
+	Machine
+	datagramAt time.Duration // when it last answered by one
+	calledAt   time.Duration
+	calls      int // that have got through since that datagram
+	served     int // those of them that were not refused
+
+	silent    bool // it has left a canvass or a census unanswered, or keeps being late for them
+	lates     int
+	unreached bool // it has left a canvass's call unanswered
+
+	// These are about a shard's looks.
+	newest               *poll // that has asked it
+	place                int   // in that
+	resent               bool
+	owing                time.Duration // since when it has owed an answer, or never
+	settled              time.Duration // when the last question was asked that has ended
+	failed               bool          // that question did
+	last                 time.Duration // and took so long
+	slowSince, slowUntil time.Duration // between which every answer has been slow
+	owes                 time.Duration // when its delays will have been made up for
+	lateAt               time.Duration
+	clock
+	witness
+}
+
+func newPeer(m Machine) *peer {
+	return &peer{
+		Machine: m, datagramAt: never, calledAt: never, owing: never, settled: never, owes: never, lateAt: never,
+		clock: clock{since: never, leaptAt: never},
+	}
+}
+
+// took is told of a look's question that has ended. A machine that always just meets its deadline
+// must count as slow, as must one that is prompt between its pauses. So delays add up.
+func (o *peer) took(now, asked time.Duration, failed bool) {
+	d := now - asked
+	if o.slowUntil = now; d < Prompt || o.last < Prompt {
+		o.slowSince = now
+	}
+	if d > Late {
+		o.lateAt = now
+	}
+	//guard:machines-delays-add-up delayCost*max(d-Prompt, 0)
+	debt := max(o.owes-now, 0) + delayCost*max(d-Prompt, 0)
+	o.last, o.owes, o.settled, o.failed = d, now+min(debt, Remembered), asked, failed
+	if o.newest == nil || o.newest.began == asked {
+		o.owing = never
+	} else if !failed {
+		o.owing = now
+	}
+}
+
+// giveUp has the machine count as slow before its questions have ended.
+func (o *peer) giveUp(now time.Duration) {
+	if !o.isSlow(now) {
+		o.owes = now + Remembered
+	}
+}
+
+func (o *peer) isSlow(now time.Duration) bool  { return o.owes-now > Remembered/2 }
+func (o *peer) wasLate(now time.Duration) bool { return now-o.lateAt < Remembered }
+
+// isFar reports whether the machine has been slow for longer than a stall would explain.
+func (o *peer) isFar() bool { return o.slowUntil-o.slowSince > 3*Longest/2 }
+
+// isMute reports whether the machine has left its last look unanswered.
+func (o *peer) isMute(now time.Duration) bool {
+	return o.failed && now-o.datagramAt > Late || o.owing != never && now-o.owing > looks.patience
+}
+
+// isUnheard reports whether datagrams may not be reaching it. Otherwise it is only late, and a call would add to its load.
+func (o *peer) isUnheard(now time.Duration) bool { return now-o.datagramAt > Longest }
+
+// A clock is another machine's, as a shard has read it.
+type clock struct {
+	since          time.Duration // it has kept pace with the shard's from then on
+	read           time.Duration // when it was last asked for,
+	showed, steady time.Duration // and what it showed
+	leaptAt        time.Duration
+	ranAhead       bool // by an absence or more, since a look last passed
+}
+
+// leaps reports whether the clock has leapt ahead of the shard's. It does not matter what time it shows.
+// One that keeps leaping is reported only now and then, or it would stop every shard.
+func (c *clock) leaps(now, asked time.Duration, a *Answer) (news bool) {
+	isFirst := c.since == never
+	leapt := !isFirst && a.Time-c.showed-(now-c.read) > MaxLeap
+	c.ranAhead = c.ranAhead || !isFirst && a.Steady-c.steady-(now-c.read) > MaxAbsence
+	if c.read, c.showed, c.steady = asked, a.Time, a.Steady; isFirst || leapt {
+		c.since = now
+	}
+	if news = leapt && now-c.leaptAt > Remembered; news {
+		c.leaptAt = now
+	}
+	return news
+}

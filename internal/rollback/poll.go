@@ -1,0 +1,182 @@
+package rollback
+
+import "time"
+
+// maxAsked bounds the machines of a poll. A question's number is its poll's, plus its machine's place.
+const maxAsked = 1 << 16
+
+// A poll is one question to some machines.
+type poll struct {
+	Question
+	pace
+	began time.Duration
+	to    []slot
+	left  int // that have neither answered nor been done without
+
+	found  []Finding
+	first  *peer // to have answered
+	over   bool  // so those two no longer change
+	isLook bool  // its questions show how prompt a machine is
+}
+
+type slot struct {
+	*peer
+	due           time.Duration // from the poll's beginning
+	ended, called bool
+	heard         bool
+}
+
+func (p *poll) end(s *slot) {
+	if !s.ended {
+		s.ended, p.left = true, p.left-1
+	}
+}
+
+// A poller keeps track of questions, until their answers can no longer be expected.
+type poller struct {
+	post Post
+	// draw gives a number that a snapshot of the machine's memory would not give again.
+	draw  func() uint64
+	peers map[[2]string]*peer // by host and address
+	polls map[uint64]*poll    // by number
+	order []*poll
+}
+
+func newPoller(post Post, draw func() uint64) poller {
+	return poller{post: post, draw: draw, peers: map[[2]string]*peer{}, polls: map[uint64]*poll{}}
+}
+
+func (r *poller) peer(m Machine) *peer {
+	key := [2]string{m.Host, m.Address}
+	if r.peers[key] == nil {
+		r.peers[key] = newPeer(m)
+	}
+	o := r.peers[key]
+	o.Machine = m
+	return o
+}
+
+func (r *poller) peersOf(machines []Machine) []*peer {
+	all := make([]*peer, len(machines))
+	for i, m := range machines {
+		all[i] = r.peer(m)
+	}
+	return all
+}
+
+// open returns a poll that has yet to ask anyone.
+func (r *poller) open(now time.Duration, q Question, to []*peer, pace pace) *poll {
+	//guard:answer-to-shards-other-life-is-ignored r.draw() => uint64(len(r.polls) + 1)
+	q.Number = r.draw() * maxAsked
+	p := &poll{Question: q, pace: pace, began: now, to: make([]slot, len(to)), left: len(to), found: make([]Finding, len(q.Standings))}
+	for i, o := range to {
+		p.to[i] = slot{peer: o, due: pace.patience}
+	}
+	r.polls[q.Number], r.order = p, append(r.order, p)
+	return p
+}
+
+func (r *poller) send(now time.Duration, p *poll, i int) {
+	p.Number += uint64(i)
+	r.post.Send(p.to[i].Machine, &p.Question, p.to[i].isUnheard(now))
+	p.Number -= uint64(i)
+}
+
+func (r *poller) call(now time.Duration, p *poll, i int) {
+	q, s := p.Question, &p.to[i]
+	q.Number, s.called, s.calledAt = q.Number+uint64(i), true, now
+	r.post.Call(s.Machine, q)
+}
+
+// find returns the slot of a question, or nil.
+func (r *poller) find(number uint64) (*poll, *slot) {
+	i := number % maxAsked
+	if p := r.polls[number-i]; p != nil && i < uint64(len(p.to)) {
+		return p, &p.to[i]
+	}
+	return nil, nil
+}
+
+// heardBy is told how a machine's answer, or its refusal of a call, has come.
+func (o *peer) heardBy(now, asked time.Duration, call bool) {
+	if o.unreached = false; !call {
+		o.datagramAt, o.calls, o.served = now, 0, 0
+	} else if o.datagramAt < asked {
+		o.calls++
+	}
+}
+
+// hear takes an answer to a census or a canvass.
+func (p *poll) hear(now time.Duration, s *slot, a *Answer) {
+	if now-p.began < p.ifSlow || p.ifSlow == 0 {
+		s.silent, s.lates = false, 0
+	} else if s.lates++; s.lates >= maxLates {
+		s.silent = true
+	}
+	if p.over || len(a.Findings) != len(p.found) {
+		return
+	}
+	if join(p.found, a.Findings); p.first == nil {
+		p.first = s.peer
+	}
+	s.heard = true
+	p.end(s)
+}
+
+// refuse is told that a call of a census or a canvass has failed.
+func (p *poll) refuse(s *slot) {
+	s.silent = s.silent || !s.ended
+	p.end(s)
+}
+
+// expire forgets the polls that are too old to be answered, and tells of each.
+func (r *poller) expire(now time.Duration, each func(*poll)) {
+	for ; len(r.order) > 0 && now-r.order[0].began >= Longest; r.order = r.order[1:] {
+		delete(r.polls, r.order[0].Number)
+		each(r.order[0])
+		r.order[0] = nil
+	}
+}
+
+// begin asks some machines for their part in a census.
+func (r *poller) begin(now time.Duration, q Question, to []*peer, pace pace) *poll {
+	p := r.open(now, q, to, pace)
+	for i, o := range to {
+		if o.silent && pace.ifSlow > 0 {
+			p.to[i].due = pace.ifSlow
+		}
+		r.send(now, p, i)
+	}
+	return p
+}
+
+// pursue follows up such a poll, and reports whether each machine has answered, failed or had its time.
+func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
+	waited := now - p.began
+	// It asks again soon if another machine has answered, so that a loss is likelier than an overload.
+	again := waited >= p.again && (p.first != nil || waited >= Prompt)
+	if again {
+		p.again = 2 * waited
+	}
+	for i := 0; i < len(p.to) && p.left > 0; i++ {
+		s := &p.to[i]
+		if s.ended {
+			continue
+		}
+		tries := waited >= Prompt && s.isUnheard(now) && now-s.calledAt > Longest
+		//guard:census-calls-machine-that-gets-no-datagrams !s.called => false
+		if !s.called && (s.served > 0 && s.isUnheard(now) || tries) {
+			r.call(now, p, i)
+		}
+		switch {
+		//guard:census-gives-each-machine-its-time true
+		case waited >= s.due:
+			p.refuse(s)
+		//guard:census-repeats-summons-that-may-be-lost again && false
+		case again:
+			r.send(now, p, i)
+		}
+	}
+	p.over = p.left == 0
+	return p.over
+}

@@ -1,0 +1,197 @@
+package rollback
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+)
+
+// SectionSize is how many machines a relay asks, on average.
+const SectionSize = 32
+
+// A Site is what a relay knows of its machine and its cluster.
+type Site interface {
+	// Meet has this machine meet some standings.
+	Meet([]Standing) []Finding
+	// Machines is how many the cluster has, and Sections deals out the others.
+	Machines() int
+	Sections(n int) [][]Machine
+}
+
+// A Relay is one machine's part in censuses. It is not safe for concurrent use.
+//
+// A census is one round that asks every machine of a large cluster about many shards at once. Shards ask one chief to take it.
+// That splits the cluster into sections, and has a relay in each ask the rest of it. No census depends on another,
+// so any machine can take one, and several may at once.
+type Relay struct {
+	poller
+	site Site
+
+	jobs    []job
+	busy    map[uint64]bool // the numbers of the questions that are being worked on
+	waiting []petition      // for the next census
+	taking  int             // censuses
+	next    time.Duration   // when more may begin
+	through map[int]string  // the relay of each section
+}
+
+type job struct {
+	*poll
+	done func(now time.Duration)
+}
+
+type petition struct {
+	Standing
+	reply func(Finding)
+}
+
+// NewRelay returns a relay that has been asked nothing.
+func NewRelay(site Site, post Post, draw func() uint64) *Relay {
+	return &Relay{poller: newPoller(post, draw), site: site, busy: map[uint64]bool{}, next: never, through: map[int]string{}}
+}
+
+// Obey takes a question whose duty is ToRelay or ToCensus. It ignores a datagram's copy while it works on the first.
+func (r *Relay) Obey(now time.Duration, q Question, byCall bool, reply func(Answer)) {
+	if !byCall {
+		if r.busy[q.Number] {
+			return
+		}
+		r.busy[q.Number] = true
+	}
+	answer := func(found ...Finding) {
+		delete(r.busy, q.Number)
+		reply(Answer{Number: q.Number, Findings: found})
+	}
+	if q.Duty == ToCensus {
+		r.waiting = append(r.waiting, petition{q.Standings[0], func(f Finding) { answer(f) }})
+		return
+	}
+	r.askAll(now, r.site.Sections(q.Sections)[q.Section], q.Standings, func(_ time.Duration, p *poll) {
+		//guard:relay-adds-what-it-knows join(p.found, r.site.Meet(q.Standings)) => p.found
+		answer(join(p.found, r.site.Meet(q.Standings))...)
+	})
+}
+
+// Hear takes an answer.
+func (r *Relay) Hear(now time.Duration, a *Answer, byCall bool) {
+	if p, s := r.find(a.Number); p != nil {
+		if s.heardBy(now, p.began, byCall); byCall {
+			s.served = s.calls
+		}
+		p.hear(now, s, a)
+	}
+}
+
+// Refused is told that a call has failed.
+func (r *Relay) Refused(number uint64) {
+	if p, s := r.find(number); p != nil {
+		s.served = 0
+		p.refuse(s)
+	}
+}
+
+// Tend does what is due, and reports whether there is more to do.
+func (r *Relay) Tend(now time.Duration) (busy bool) {
+	r.expire(now, func(*poll) {})
+	var over []job
+	r.jobs = slices.DeleteFunc(r.jobs, func(j job) bool {
+		if r.pursue(now, j.poll) {
+			over = append(over, j)
+		}
+		return j.over
+	})
+	for _, j := range over {
+		j.done(now)
+	}
+	// The next begins only once the last is over, so it feeds no overload.
+	//guard:call-shares-no-census-that-began-before-it insert if r.taking > 0 { for _, p := range r.waiting { p.reply(Finding{}) }; r.waiting = nil }
+	if r.taking == 0 && len(r.waiting) > 0 && now >= r.next {
+		r.takeAll(now)
+	}
+	return len(r.jobs)+len(r.waiting) > 0
+}
+
+// takeAll begins as many censuses as the standings that wait fill. A shard that has asked twice is in one, with its last.
+func (r *Relay) takeAll(now time.Duration) {
+	all := r.waiting
+	slices.SortStableFunc(all, func(a, b petition) int {
+		if a.Shard != b.Shard {
+			return a.Shard - b.Shard
+		}
+		return b.Mark.compare(a.Mark)
+	})
+	var standings []Standing
+	var replies [][]petition
+	var size codec.Writer
+	for _, p := range all {
+		if n := len(standings) - 1; n >= 0 && standings[n].Shard == p.Shard && standings[n].Run == p.Run {
+			replies[n] = append(replies[n], p)
+			continue
+		}
+		if p.write(&size); len(size) > MaxSize-headerSize || len(standings) == maxStandings {
+			r.take(now, standings, replies)
+			standings, replies, size = nil, nil, nil
+			p.write(&size)
+		}
+		standings, replies = append(standings, p.Standing), append(replies, []petition{p})
+	}
+	r.waiting = nil
+	r.take(now, standings, replies)
+}
+
+func (r *Relay) take(began time.Duration, standings []Standing, replies [][]petition) {
+	machines := r.site.Machines()
+	sections, found := r.site.Sections(machines/SectionSize+1), r.site.Meet(standings)
+	left := len(sections)
+	r.taking++
+	for i, s := range sections {
+		r.askSection(began, s, Question{Duty: ToRelay, Section: i, Sections: len(sections), Standings: standings}, func(now time.Duration, p *poll) {
+			if left == len(sections) { // if even the first section is slow, the machines are overloaded, and are asked less
+				r.next = max(r.next, began+max(censusGap(machines), min(2*(now-began), Late)))
+			}
+			join(found, p.found)
+			if left--; left > 0 {
+				return
+			}
+			r.taking--
+			for i, shared := range replies {
+				for _, p := range shared {
+					// The standing that went round may have been that of the shard's other life.
+					p.reply(found[i].join(Finding{Count: standings[i].Count, High: standings[i].Mark}))
+				}
+			}
+		})
+	}
+}
+
+// askSection asks through the section's relay. If that fails it asks them all itself, and the first to answer is the next relay.
+func (r *Relay) askSection(now time.Duration, machines []Machine, q Question, done func(time.Duration, *poll)) {
+	itself := func(now time.Duration) {
+		r.askAll(now, machines, q.Standings, func(now time.Duration, p *poll) {
+			if delete(r.through, q.Section); p.first != nil {
+				r.through[q.Section] = p.first.Host
+			}
+			done(now, p)
+		})
+	}
+	i := slices.IndexFunc(machines, func(m Machine) bool { return m.Host == r.through[q.Section] })
+	if i < 0 || q.Sections == 1 {
+		itself(now)
+		return
+	}
+	p := r.begin(now, q, r.peersOf(machines[i:i+1]), relays)
+	r.jobs = append(r.jobs, job{p, func(now time.Duration) {
+		//guard:section-of-silent-relay-is-asked-all-the-same true
+		if p.first != nil {
+			done(now, p)
+		} else {
+			itself(now)
+		}
+	}})
+}
+
+func (r *Relay) askAll(now time.Duration, machines []Machine, standings []Standing, done func(time.Duration, *poll)) {
+	p := r.begin(now, Question{Duty: ToMeet, Standings: standings}, r.peersOf(machines), section)
+	r.jobs = append(r.jobs, job{p, func(now time.Duration) { done(now, p) }})
+}

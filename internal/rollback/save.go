@@ -1,0 +1,189 @@
+package rollback
+
+import (
+	"slices"
+	"time"
+)
+
+// This file has marks saved. Its times say only when, and who is asked.
+
+const (
+	// toldAtOnce is the fewest prompt witnesses that are asked to save a mark. That is every other seed, for a seed's shard.
+	toldAtOnce = 4
+	// maxOwed is how many marks a witness may leave unanswered, and still count as prompt.
+	maxOwed = 4
+)
+
+// A witness is what a shard knows of the marks that a machine has.
+type witness struct {
+	holds, given Mark // the last that it is known to hold, and that it has been asked about
+	saved        Step
+	number       int  // among those that have ever been asked to save, from 1
+	told, called Step // the last that it has been asked to save, by any means and by a call
+	owed         int  // how often, since it last answered
+	calling      bool
+	rungAt       time.Duration // when it was last called to save
+}
+
+// learn is told what a machine has found against a mark.
+func (w *witness) learn(asked Mark, f Finding) {
+	if f.High.Step != 0 {
+		asked = f.High
+	}
+	w.holds = asked
+}
+
+type saving struct {
+	panels    []Panel
+	number    uint64  // of a question, less that of its witness
+	witnesses []*peer // by number
+
+	told, cleared Step
+	next          time.Duration // when another mark may be told
+	toldAt        time.Duration // when the witnesses began to owe an answer, or were last all told
+	since         time.Duration // when an answer began to wait for the oldest mark that is not clear
+	awaited       Step          // that mark's
+
+	atHome   Step
+	homeBusy bool
+}
+
+// SavedBy names the panels, each of which must save every mark from now on. A mark that is clear stays so.
+func (a *Asker) SavedBy(panels ...Panel) {
+	a.panels = panels
+	a.settle()
+}
+
+// SavedAtHome is told that the machine's own folder has saved a step, or else zero.
+func (a *Asker) SavedAtHome(s Step) {
+	a.atHome, a.homeBusy = max(a.atHome, s), false
+	a.settle()
+}
+
+// Saved returns the last step that every panel has saved.
+func (a *Asker) Saved() Step { return a.saving.cleared }
+
+func (a *Asker) tendSaves(now time.Duration, wanted Step) (again time.Duration) {
+	v := &a.saving
+	if v.awaited <= v.cleared {
+		v.awaited, v.since, v.toldAt = wanted, now, now
+	}
+	if wanted <= v.cleared || a.fate != Serves || v.panels == nil {
+		return Longest
+	}
+	if a.mark.Step <= v.cleared || a.own.Count == 0 {
+		v.toldAt = now // the witnesses are not late for the time that the store takes
+		return saves.again
+	}
+	// The pause grows while the tries lead to nothing.
+	late := now-v.toldAt >= max(saves.again, min((now-v.since)/8, Late))
+	if late || wanted > v.told && a.mark.Step > v.told && now >= v.next {
+		a.tell(now, late)
+	}
+	if !v.homeBusy && v.atHome < v.told {
+		v.homeBusy = true
+		a.shard.SaveAtHome(a.standing(a.past.last(4)...)[0])
+	}
+	return 0
+}
+
+// tell asks the first few witnesses of each panel to save the last mark, or all of them.
+func (a *Asker) tell(now time.Duration, all bool) {
+	v := &a.saving
+	var to []*peer
+	for _, p := range v.panels {
+		prompt := 0
+		for _, host := range p.Witnesses {
+			o := a.byHost[host]
+			if o == nil || !all && prompt >= max(p.Need, toldAtOnce) {
+				continue
+			}
+			if o.owed < maxOwed {
+				prompt++
+			}
+			if !slices.Contains(to, o) {
+				to = append(to, o)
+			}
+		}
+	}
+	if v.told = a.mark.Step; all {
+		v.toldAt = now
+	}
+	if len(to) > 0 {
+		v.next = now + saves.after(a.circle.Shards)
+	}
+	q := Question{Duty: ToSave, Standings: a.standingFor(to...)}
+	for _, o := range to {
+		if o.saved < v.told {
+			a.askToSave(now, o, q, all)
+		}
+	}
+}
+
+func (a *Asker) askToSave(now time.Duration, o *peer, q Question, late bool) {
+	if o.number == 0 {
+		a.witnesses = append(a.witnesses, o)
+		o.number, o.rungAt = len(a.witnesses), never
+	}
+	q.Number, o.told, o.owed = a.saving.number+uint64(o.number), q.Standings[0].Mark.Step, o.owed+1
+	a.post.Send(o.Machine, &q, o.isUnheard(now))
+	if o.isUnheard(now) && (o.served > 0 && !o.calling || late && now-o.rungAt >= looks.patience) {
+		o.calling, o.called, o.rungAt = true, o.told, now
+		a.post.Call(o.Machine, q)
+	}
+}
+
+// witnessOf returns the machine that was asked to save under a number, or nil.
+func (a *Asker) witnessOf(number uint64) *peer {
+	if i := number - a.saving.number - 1; i < uint64(len(a.witnesses)) {
+		return a.witnesses[i]
+	}
+	return nil
+}
+
+// hearSaved reports whether an answer is to such a question. It has been weighed.
+func (a *Asker) hearSaved(now time.Duration, got *Answer, byCall bool) bool {
+	o := a.witnessOf(got.Number)
+	if o == nil || got.Run != a.own.Run || len(got.Findings) != 1 || a.fate != Serves {
+		return o != nil
+	}
+	if o.heardBy(now, now-Longest, byCall); byCall {
+		o.calling, o.served = false, max(o.served, min(o.calls, 1))
+	}
+	held := o.holds
+	o.learn(got.Saved, got.Findings[0])
+	o.owed, o.saved = 0, max(o.saved, got.Saved.Step)
+	a.settle()
+	// It has kept a mark that the question did not name, or datagrams do not reach it and it has missed one.
+	if o.saved < o.told && (got.Saved.Step == 0 && o.holds != held || byCall && o.called < o.told) {
+		a.askToSave(now, o, Question{Duty: ToSave, Standings: a.standingFor(o)}, false)
+	}
+	return true
+}
+
+// settle clears the last step that home and every panel have saved.
+func (a *Asker) settle() {
+	if a.panels == nil {
+		return
+	}
+	//guard:step-is-saved-at-home-too a.atHome => a.mark.Step
+	clear := a.atHome
+	//guard:old-panel-saves-marks-until-it-has-handed-over a.panels => a.panels[len(a.panels)-1:]
+	for _, p := range a.panels {
+		saved := make([]Step, 0, 32)
+		for _, host := range p.Witnesses {
+			if o := a.byHost[host]; o != nil {
+				saved = append(saved, o.saved)
+			}
+		}
+		slices.Sort(saved)
+		//guard:step-is-saved-by-another-machine p.Need => p.Need - 1
+		switch need := p.Need; {
+		case need > len(saved):
+			return
+		case need > 0:
+			clear = min(clear, saved[len(saved)-need])
+		}
+	}
+	a.saving.cleared = max(a.saving.cleared, clear)
+}

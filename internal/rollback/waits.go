@@ -1,0 +1,54 @@
+package rollback
+
+import "time"
+
+const ms = time.Millisecond
+
+// A pace is how one kind of round goes. No wait runs out in favour of a save. Those of the looks, the canvass
+// and a section do end in a call's favour, since a dead machine must not stop the cluster.
+type pace struct {
+	gap, each, most time.Duration // rounds are gap apart, and each more for every machine or shard, up to most
+	again           time.Duration // a machine is then asked again, and may be called
+	patience        time.Duration // and then done without
+	ifSlow          time.Duration // or then, if it has lately been slow
+}
+
+var (
+	saves   = pace{each: ms / 8, most: 25 * ms, again: 25 * ms}
+	looks   = pace{gap: 4 * ms, each: ms / 4, most: time.Hour, again: 10 * ms, patience: 250 * ms, ifSlow: Prompt}
+	canvass = pace{each: ms / 4, most: time.Hour, again: 20 * ms, patience: 250 * ms, ifSlow: 50 * ms}
+	census  = pace{each: ms / 20, most: 50 * ms, again: 40 * ms, patience: 400 * ms} // a shard asks a chief,
+	relays  = pace{again: 20 * ms, patience: 150 * ms, ifSlow: 150 * ms}             // that asks the relays,
+	section = pace{again: 5 * ms, patience: 100 * ms, ifSlow: Prompt}                // and they ask the rest
+)
+
+const (
+	// Prompt is how soon a machine that is well answers, and Late is when one is surely not.
+	Prompt, Late = 20 * ms, 100 * ms
+	// Longest is the most that any question is waited for.
+	Longest = time.Second
+	// Remembered is for how long a machine is known to have been late, or its clock to have leapt.
+	Remembered = 10 * time.Second
+	// MaxLeap is how far another clock may move ahead of the shard's between two readings.
+	MaxLeap = 250 * ms
+	// MaxAbsence is the longest gap in a machine's life that is not taken for a restart.
+	MaxAbsence = time.Second
+	// maxPause is the longest between two turns of a large cluster's shard, before that counts as a leap.
+	maxPause = 2500 * ms
+	// minCensusGap is the least time between two censuses.
+	minCensusGap = 20 * ms
+	// circleEach is looks.each when a large cluster's whole circle is asked, which must cost no more than glances do.
+	circleEach = 1500 * time.Microsecond
+	// callEach is the time between two calls of a canvass.
+	callEach = ms
+	// stragglerPoll is how often answers are collected that no call waits for.
+	stragglerPoll = 2 * ms
+
+	// never is a time long before any other.
+	never = time.Duration(-1 << 61)
+)
+
+// after returns the time between two rounds among so many.
+func (p pace) after(many int) time.Duration { return min(p.gap+p.each*time.Duration(many), p.most) }
+
+func censusGap(machines int) time.Duration { return max(census.after(machines), minCensusGap) }
