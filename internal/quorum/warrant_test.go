@@ -43,10 +43,12 @@ func TestFormatOfWarrants(t *testing.T) {
 func TestFormatOfStreaks(t *testing.T) {
 	g, q := golden.Open(t, "streaks"), StreakQuery(3)
 	g.Pin("where shard 3 keeps its own", golden.Table{{q.Partition, string(q.From)}}.Bytes())
-	golden.Format[Streak]{
-		Encode: func(s Streak) []byte { return s.Item().Value },
-		Decode: func(sample []byte) (Streak, error) {
-			return StreakIn(store.Page{Items: []store.Item{{Value: sample}}}), nil
-		},
-	}.Pin(g, "a streak", Streak{1 << 63, 7})
+	for name, key := range map[string][]byte{"a streak": streakKey, "a sure one": sureKey} {
+		golden.Format[Streak]{
+			Encode: func(s Streak) []byte { return s.item(key).Value },
+			Decode: func(sample []byte) (Streak, error) {
+				return streakIn(store.Page{Items: []store.Item{{Key: key, Value: sample}}}, key), nil
+			},
+		}.Pin(g, name, Streak{1 << 63, 7})
+	}
 }

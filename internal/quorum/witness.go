@@ -16,6 +16,7 @@ type Record struct {
 	Lost    bool       // it is known to be empty, damaged or behind
 	Fresh   bool       // it has never rejoined
 	Whole   bool       // it was trusted under an earlier boot of its shard's Streak
+	Sure    bool       // and of its sure one: see Streaks
 	Warrant Warrant    // of its shard
 
 	// These are for a move's new record. Awaits is the old one, if it is missing because it has yet to inherit from that.
@@ -68,6 +69,9 @@ func speakFor(g group.Group, records []Record, quorum uint) bool {
 		if r.Whole {
 			//guard:whole-record-speaks-only-in-pairs InPairs => Alone
 			trust = max(trust, InPairs)
+		}
+		if r.Sure {
+			trust = Alone
 		}
 		sum += trust
 	}

@@ -83,7 +83,7 @@ type Asker struct {
 	circle          Circle
 	members, chiefs []*peer
 	seats           [][]*peer
-	byHost          map[string]*peer // of the members
+	byHost          map[string]*peer // the members, and those of the rest that have been looked for
 
 	looking
 	canvassing

@@ -46,7 +46,7 @@ func TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks(t *testing.T) {
 		"no machine gets datagrams":  func(w *world) { w.relayBy(false); w.deafen() },
 		"it gets no datagrams":       func(w *world) { w.bystander().deaf = true },
 		"it is just in time":         func(w *world) { w.bystander().delay = section.patience - 2*relayTick },
-		"its first datagram is lost": func(w *world) { w.keepsClearing(Late); w.bystander().loses = 1 },
+		"its first datagram is lost": func(w *world) { w.keepsClearing(Late); w.relayBy(false); w.clears(Late); w.bystander().loses = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newLargeWorld(t, twoSections)

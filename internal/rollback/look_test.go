@@ -52,7 +52,7 @@ func TestACallThatNobodyHeardOfIsClearedOnceSomeoneAnswers(t *testing.T) {
 	w := newWorld(t, 1)
 	w.machines[0].delay = time.Hour
 	isClear := w.admit()
-	if w.within(3*time.Second, isClear) {
+	if w.within(10*time.Second, isClear) {
 		t.Fatal("it is cleared, and no other machine has answered")
 	}
 	if w.machines[0].delay = 0; !w.within(2*time.Second, isClear) {

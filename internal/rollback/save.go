@@ -71,6 +71,7 @@ func (a *Asker) tendSaves(now time.Duration, wanted Step) (again time.Duration) 
 	if wanted <= v.cleared || a.fate != Serves || v.panels == nil {
 		return Longest
 	}
+	//guard:run-takes-no-step-before-its-first-count a.own.Count == 0 => false
 	if a.mark.Step <= v.cleared || a.own.Count == 0 {
 		v.toldAt = now // the witnesses are not late for the time that the store takes
 		return saves.again
@@ -94,7 +95,7 @@ func (a *Asker) tell(now time.Duration, all bool) {
 	for _, p := range v.panels {
 		prompt := 0
 		for _, host := range p.Witnesses {
-			o := a.byHost[host]
+			o := a.witnessAt(host)
 			if o == nil || !all && prompt >= max(p.Need, toldAtOnce) {
 				continue
 			}
@@ -131,6 +132,18 @@ func (a *Asker) askToSave(now time.Duration, o *peer, q Question, late bool) {
 		o.calling, o.called, o.rungAt = true, o.told, now
 		a.post.Call(o.Machine, q)
 	}
+}
+
+// witnessAt returns nil for a machine that is not called. One of an earlier panel may have left the circle.
+func (a *Asker) witnessAt(host string) *peer {
+	o, known := a.byHost[host]
+	if !known {
+		if i := slices.IndexFunc(a.circle.Rest, func(m Machine) bool { return m.Host == host }); i >= 0 {
+			o = a.peer(a.circle.Rest[i])
+		}
+		a.byHost[host] = o
+	}
+	return o
 }
 
 // witnessOf returns the machine that was asked to save under a number, or nil.
@@ -172,7 +185,7 @@ func (a *Asker) settle() {
 	for _, p := range a.panels {
 		saved := make([]Step, 0, 32)
 		for _, host := range p.Witnesses {
-			if o := a.byHost[host]; o != nil {
+			if o := a.witnessAt(host); o != nil {
 				saved = append(saved, o.saved)
 			}
 		}

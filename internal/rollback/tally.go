@@ -102,6 +102,13 @@ func (t *Tally) Failed(s Step) {
 	}
 }
 
+// Next returns a step that the store has yet to take, and has it taken.
+func (t *Tally) Next() Step {
+	t.IsDue()
+	t.wanted = max(t.wanted, t.taken+1)
+	return t.taken + 1
+}
+
 // Wanted returns the last step that an answer waits for.
 func (t *Tally) Wanted() Step { return t.wanted }
 

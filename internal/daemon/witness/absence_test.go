@@ -48,7 +48,7 @@ func TestAShardThatWasAbsentEndsItsBootAndKeepsItsStreak(t *testing.T) {
 	}
 	next := disk.copy()
 	m.run(next).mustBeIntact()
-	if streak := quorum.StreakIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(0)))); !slices.Contains(streak, disk.boot) {
+	if streak := quorum.StreaksIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(0)))).Whole; !slices.Contains(streak, disk.boot) {
 		t.Error("its streak has ended, so a pause of two machines beside a dead one would stop every route")
 	}
 }

@@ -56,6 +56,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		}
 		given.Warrant, given.Steady = m.warrantOf(body), uptime()-m.pulse.lastPause().back
 		given.Home, given.Panel, given.Shards = m.cfg.Folder.Path(), m.panel(), m.cfg.Topology().ShardsInUse()
+		given.Dead = deadHosts(m.cfg.Topology())
 		return given, err
 	})
 	handle(mux, recallPath, func(_ *http.Request, body report) (any, error) {

@@ -24,12 +24,13 @@ import (
 
 // While the `up` of every witness hangs, the first shard of each seed is that machine's deputy, and the shards witness each other.
 // A deputy knows what its data folder does. It only follows a run that the folder has as the shard's last, so it lets no disk in.
+// It saves marks as soon as its own `up` hangs. That vouches for nothing, and a shard may need more saves than there are `up`s that run.
 
 var errNoDeputy = errors.New("it is no deputy while an `up` notes its counts")
 
 // A deputy answers the calls of a witness at its shard's control port.
 type deputy struct {
-	folder func() string // is empty unless it is to act
+	folder func(toSave bool) string // is empty unless it is to act
 
 	mu     sync.Mutex // is held while it saves
 	copier datadir.Copier
@@ -43,8 +44,12 @@ type reading struct {
 }
 
 func (d *disk) deputy() http.Handler {
-	p := &deputy{folder: func() string {
-		if proxy := d.lookout.forsaken.Load(); proxy != nil && proxy.Deputy == d.cfg.Number {
+	p := &deputy{folder: func(toSave bool) string {
+		proxy := d.lookout.forsaken.Load()
+		if toSave && d.hangs.Load() {
+			proxy = d.lookout.given.Load().Proxy
+		}
+		if proxy != nil && proxy.Deputy == d.cfg.Number {
 			return proxy.Folder
 		}
 		return ""
@@ -71,7 +76,8 @@ func (p *deputy) answer(_ context.Context, q rollback.Question) (a rollback.Answ
 	if q.Duty != rollback.ToLook && q.Duty != rollback.ToSave {
 		return a, errors.New("a deputy takes no census")
 	}
-	if last, dir := p.known.Load(), p.folder(); dir == "" || last == nil || q.Duty == rollback.ToSave || !isWithin(rollback.Late, last.at) {
+	dir := p.folder(q.Duty == rollback.ToSave)
+	if last := p.known.Load(); dir == "" || last == nil || q.Duty == rollback.ToSave || !isWithin(rollback.Late, last.at) {
 		if _, err := p.read(dir); err != nil {
 			return a, err
 		}
@@ -79,9 +85,9 @@ func (p *deputy) answer(_ context.Context, q rollback.Question) (a rollback.Answ
 	s := &q.Standings[0]
 	known := recollection{History: p.known.Load().report[s.Shard]}
 	holds, f := known.meet(s)
-	if a = known.answerTo(&q, f); q.Duty == rollback.ToSave {
+	if a = known.answerTo(&q, f); q.Duty == rollback.ToSave && (holds.Step >= s.Mark.Step || f == rollback.Finding{}) {
 		var saved Run
-		saved, err = p.save(s.Shard, Run{Boot: s.Run, Step: holds.Step, Tag: holds.Tag}, func(History) error { return nil })
+		saved, err = p.save(dir, s.Shard, Run{Boot: s.Run, Step: holds.Step, Tag: holds.Tag}, func(History) error { return nil })
 		a.Saved = saved.mark()
 	}
 	return a, err
@@ -92,7 +98,7 @@ func (p *deputy) count(r report) error {
 	if err != nil {
 		return err
 	}
-	_, err = p.save(number, r[number].last(), func(known History) error {
+	_, err = p.save(p.folder(false), number, r[number].last(), func(known History) error {
 		//guard:deputy-that-knows-better-notes-no-count false
 		if follows, _ := r[number].follows(known.latest()); !follows || (recollection{History: known}).knowsBetter(r[number]) {
 			return errBehind
@@ -103,10 +109,9 @@ func (p *deputy) count(r report) error {
 }
 
 // save has the folder know that a run has come so far, unless vet objects to what it knows. It returns the run as the folder has it.
-func (p *deputy) save(number int, run Run, vet func(known History) error) (Run, error) {
+func (p *deputy) save(dir string, number int, run Run, vet func(known History) error) (Run, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	dir := p.folder()
 	check := func() (Run, error) {
 		known, err := p.read(dir)
 		if err == nil {
@@ -193,12 +198,16 @@ func deputies(t topology.Topology, self string) (others map[string]string, own i
 	return others, own
 }
 
-// orDeputy returns the address at which a machine is to be called.
-func (l *lookout) orDeputy(m rollback.Machine, duty rollback.Duty) string {
-	if proxy := l.forsaken.Load(); proxy != nil && duty != rollback.ToCensus {
-		return cmp.Or(proxy.Deputies[m.Host], m.Address)
+// addressesOf returns where a machine is to be called.
+func (l *lookout) addressesOf(m rollback.Machine, duty rollback.Duty) []string {
+	forsaken, proxy := l.forsaken.Load(), l.given.Load().Proxy
+	switch {
+	case forsaken != nil && duty != rollback.ToCensus:
+		return []string{cmp.Or(forsaken.Deputies[m.Host], m.Address)}
+	case duty == rollback.ToSave && proxy != nil && proxy.Deputies[m.Host] != "":
+		return []string{m.Address, proxy.Deputies[m.Host]}
 	}
-	return m.Address
+	return []string{m.Address}
 }
 
 // tellDeputies reports whether one has noted a count. It fails if any knows better.

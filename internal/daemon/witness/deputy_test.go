@@ -17,15 +17,15 @@ import (
 )
 
 // withDeputies returns five seeds whose shards run, and have control ports. Every folder has their first counts.
-func withDeputies(t *testing.T) (site []*machine, shards []*running) {
-	site = newSite(t, fiveAnd()...)
+func withDeputies(t *testing.T, more ...topology.Roles) (site []*machine, shards []*running) {
+	site = newSite(t, fiveAnd(more...)...)
 	var ports []*httptest.Server
-	for i, m := range site {
+	for i, m := range site[:5] {
 		ports = append(ports, httptest.NewUnstartedServer(nil))
 		t.Cleanup(ports[i].Close)
 		m.cfg.Topology().Servers[topology.Store][i].Control = ports[i].Listener.Addr().String()
 	}
-	for i, m := range site {
+	for i, m := range site[:5] {
 		shards = append(shards, m.run(newVolume(t)))
 		ports[i].Config.Handler = shards[i].deputy()
 		ports[i].Start()
@@ -150,7 +150,7 @@ func TestThereAreNoDeputiesWhileAMachineRefusesTheCounts(t *testing.T) {
 func TestADeputysFileOutlivesAFlippedBit(t *testing.T) {
 	t.Parallel()
 	site, shards := withDeputies(t)
-	p := &deputy{folder: func() string { return site[0].dir }}
+	p := &deputy{folder: func(bool) string { return site[0].dir }}
 	golden.Must(p.answer(t.Context(), shards[1].toSave(rollback.Mark{Step: 90})))
 	path := filepath.Join(site[0].dir, datadir.DeputyFile)
 	file := golden.Must(os.ReadFile(path))
@@ -170,4 +170,16 @@ func TestTheShardOfTheLastUpThatRunsServes(t *testing.T) {
 	site, shards := withDeputies(t)
 	hangAll(site[1:], shards[1:], nil)
 	knownissue.Expect(t, "TT6", "can be reached", shards[0].step())
+}
+
+// The shard's own `up` runs and so does one other, but six machines need four saves.
+func TestDeputiesSaveMarksWhileMostUpsHang(t *testing.T) {
+	t.Parallel()
+	site, shards := withDeputies(t, withGateway)
+	s := shards[0].stepping()
+	for i, m := range site[1:5] {
+		m.freeze()
+		shards[1+i].counts(1)
+	}
+	s.confirms()
 }

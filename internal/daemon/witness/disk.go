@@ -56,6 +56,8 @@ type entry struct {
 	// Cluster is the one that wrote it. After a restore it changes with the first count, when the witnesses know of the run.
 	Cluster string `json:"cluster,omitempty"`
 	Lineage string `json:"lineage,omitempty"` // see group.LineageOf
+	// Panels save the marks that follow: see handover.
+	Panels []rollback.Panel `json:"panels,omitempty"`
 	// Database is the identity of the one that it was written to.
 	Database string `json:"database,omitempty"`
 }
@@ -144,6 +146,7 @@ type disk struct {
 
 	telling          sync.Mutex  // is held for a round, so that none overtakes another
 	disowned         error       // why the shard may not speak for its `up` until that answers again
+	hangs            atomic.Bool // `up` has left the last count unanswered
 	rebuffed         atomic.Bool // since `up` last answered, a machine has refused a count of the shard's own telling
 	roll, deputyRoll *rollcall.Roll
 }
@@ -177,10 +180,11 @@ func (d *disk) admit(ctx context.Context) error {
 	//guard:disk-is-judged-by-its-step skip
 	found.History = found.History.at(d.firstStep)
 	d.lookout = newLookout(d)
-	v, err := d.awaitVerdict(ctx, found, page.Boot)
-	if err == nil {
-		err = d.checkTags(ctx, found.History, &v)
+	//guard:debt-to-old-panel-outlives-restart false
+	if found.Cluster == d.cfg.Cluster {
+		d.lookout.named = found.Panels
 	}
+	v, err := d.awaitVerdict(ctx, found, page.Boot)
 	if err != nil {
 		return err
 	}
@@ -487,7 +491,7 @@ func (d *disk) announce(ctx context.Context, h History) (given receipt, err erro
 	}
 	err = d.call(brief, countPath+"?"+digestParameter+"="+last.Digest, h, &given)
 	hangs := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
-	if !hangs {
+	if d.hangs.Store(hangs); !hangs {
 		d.lookout.forsaken.Store(nil)
 	}
 	switch {
@@ -547,7 +551,8 @@ func (d *disk) store(ctx context.Context) error {
 	if d.history.last().Count > 0 {
 		d.cluster = d.cfg.Cluster
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.serverBoot(), d.cluster, group.LineageOf(d.cfg.Instance), d.database}, d.claim.Partition)
+	panels := d.lookout.panels()
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.serverBoot(), d.cluster, group.LineageOf(d.cfg.Instance), panels, d.database}, d.claim.Partition)
 	batch := store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}
 	// A run takes no step before its first count, and so answers no read. Later counts leave a full disk's room to deletes.
 	//guard:runs-first-counts-ask-for-last-room skip
@@ -563,6 +568,7 @@ func (d *disk) store(ctx context.Context) error {
 	}
 	d.stored, d.storedAt, d.counted = d.history, time.Now(), d.history.Count()
 	d.reclaim, d.warrant = isDatabase, warrant
+	d.lookout.hasStored(panels)
 	return nil
 }
 

@@ -60,8 +60,9 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 		return Verdict{}, errSilent(v.Unheard, "those that answer do not know its last run")
 	}
 	//guard:disk-is-judged-by-every-machine-that-knows-better tips => tips[:0]
-	v.Missed = merge(v.Missed, tips)
-	for _, known := range append(replies, reply[recollection]{answer: own}) {
+	all := append(replies, reply[recollection]{host: m.cfg.Self, answer: own})
+	v.Missed, v.Agree = merge(v.Missed, tips), agreeing(r[number], all)
+	for _, known := range all {
 		if run, _ := known.answer.History.find(r[number].latest().Boot); run.Tag != 0 && !slices.Contains(v.Marks, run.mark()) {
 			v.Marks = append(v.Marks, run.mark())
 		}

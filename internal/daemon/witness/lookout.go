@@ -41,6 +41,7 @@ type lookout struct {
 	paused pause     // the last that the asker has been told of
 	tended time.Time // the last turn
 	stepper
+	handover
 }
 
 // newLookout returns that of a disk which has been judged. It has nobody to ask until it is given a receipt.
@@ -103,11 +104,11 @@ func (l *lookout) Call(to rollback.Machine, q rollback.Question) {
 	case !isAmong(given.Others, to.Host) && !isAmong(given.Takers, to.Host):
 		client = client.Once()
 	}
-	address := l.orDeputy(to, q.Duty)
+	addresses := l.addressesOf(to, q.Duty)
 	l.start(func(ctx context.Context) func() {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		a, err := call(ctx, client, address, q)
+		a, err := callAny(ctx, client, addresses, q)
 		isLate := ctx.Err() != nil
 		return func() {
 			switch {

@@ -57,6 +57,25 @@ func call(ctx context.Context, c *httpjson.Client, address string, q rollback.Qu
 	return rollback.ParseAnswer(answer)
 }
 
+// callAny returns the first answer from some addresses, or else the first one's error.
+func callAny(ctx context.Context, c *httpjson.Client, addresses []string, q rollback.Question) (_ rollback.Answer, err error) {
+	outcomes := make(chan reply[rollback.Answer], len(addresses))
+	for _, address := range addresses {
+		go func() {
+			a, err := call(ctx, c, address, q)
+			outcomes <- reply[rollback.Answer]{address, a, err}
+		}()
+	}
+	for range addresses {
+		if r := <-outcomes; r.succeeded() {
+			return r.answer, nil
+		} else if r.host == addresses[0] {
+			err = r.err
+		}
+	}
+	return rollback.Answer{}, err
+}
+
 // handleQuestions answers such calls.
 func handleQuestions(mux *http.ServeMux, answer func(context.Context, rollback.Question) (rollback.Answer, error)) {
 	handle(mux, askPath, func(r *http.Request, question []byte) (any, error) {

@@ -217,6 +217,8 @@ type Verdict struct {
 	Restored bool `json:"restored,omitempty"`
 	// Ahead says that witnesses remember the shard, and none has heard of the disk's last run, counted or not.
 	Ahead bool `json:"ahead,omitempty"`
+	// Agree has the machines that remember the shard, if none knows of anything that the disk lacks.
+	Agree []string `json:"agree,omitempty"`
 	// Marks are those that the machines hold of the disk's last run. Only the disk can say whether it made them.
 	Marks []rollback.Mark `json:"marks,omitempty"`
 	// End, if not zero, is the count at which another disk took over from the disk's last run, which idled past that.

@@ -2,10 +2,7 @@ package witness
 
 import (
 	"cmp"
-	"context"
-	"slices"
 
-	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -29,18 +26,4 @@ func (d *disk) serverRanOn(found entry) bool {
 	boot := d.serverBoot()
 	//guard:restarted-database-ends-streak boot == found.serverBoot() => found.Boot != 0
 	return boot != 0 && boot == found.serverBoot()
-}
-
-// serversStreak returns the streak of a database that has last served under an entry.
-func (d *disk) serversStreak(ctx context.Context, found entry) (quorum.Streak, error) {
-	if !d.serverRanOn(found) {
-		return nil, nil
-	}
-	page, err := d.Read(ctx, quorum.StreakQuery(d.cfg.Number))
-	streak := quorum.StreakIn(page)
-	last := slices.Index(streak, found.Boot) // any later one never counted, and so never served
-	if last < 0 {
-		return quorum.Streak{found.Boot, d.boot}, err
-	}
-	return streak[:last+1].With(d.boot), err
 }

@@ -24,7 +24,7 @@ func TestADatabaseKeepsItsStreakOnlyWhileItsServerRunsOn(t *testing.T) {
 	open := func(last opened, server store.Boot) (opened, quorum.Streak) {
 		next := opened{last.copy(), server}
 		golden.Must(m.judge(next))
-		return next, quorum.StreakIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(m.shard.Number))))
+		return next, quorum.StreaksIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(m.shard.Number)))).Whole
 	}
 	m.run(first)
 	second := opened{first.copy(), 1}

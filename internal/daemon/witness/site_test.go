@@ -48,6 +48,7 @@ type machine struct {
 	t       *testing.T
 	cfg     Config
 	dir     string
+	list    *atomic.Pointer[topology.Topology] // which the site shares
 	address string
 	shard   shard.Config // its first, if it has any
 
@@ -67,19 +68,19 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 	client := golden.Must(httpjson.NewClient(auth.Security{}))
 	t.Cleanup(client.Close)
 	var listed []topology.Machine
-	var all topology.Topology
+	all := new(atomic.Pointer[topology.Topology])
 	for i, r := range roles {
-		m := &machine{t: t, dir: t.TempDir()}
-		m.cfg = Config{Self: fmt.Sprint("m", i), Control: client, Folder: golden.Must(datadir.Lock(m.dir)), Topology: func() topology.Topology { return all }}
+		m := &machine{t: t, dir: t.TempDir(), list: all}
+		m.cfg = Config{Self: fmt.Sprint("m", i), Control: client, Folder: golden.Must(datadir.Lock(m.dir)), Topology: func() topology.Topology { return *all.Load() }}
 		m.cfg.wire = func() wire { return &promptWire{site: &site} }
 		m.cfg.IsReplaced = func(host, _ string) bool { h := m.successor.Load(); return h != nil && *h == host }
 		t.Cleanup(m.cfg.Folder.Unlock)
 		m.address = listen(t, m, m.respond)
 		listed, site = append(listed, topology.Machine{Host: m.cfg.Self, Roles: r, Control: m.address}), append(site, m)
 	}
-	all = topology.New(listed)
+	all.Store(new(topology.New(listed)))
 	for _, m := range site {
-		if own := all.ShardsOn(m.cfg.Self); len(own) > 0 {
+		if own := all.Load().ShardsOn(m.cfg.Self); len(own) > 0 {
 			m.shard = shard.Config{Number: own[0], Admin: m.address}
 		}
 	}

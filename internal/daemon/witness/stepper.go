@@ -69,7 +69,9 @@ func (l *lookout) tendSteps(now time.Duration, lease *shard.Lease) (again time.D
 		l.commit(now, l.commits.last())
 	}
 	l.tally.Failed(l.failed)
+	l.handOver()
 	// A run takes no step before its first count, which shows that the run has begun.
+	//guard:run-takes-no-step-before-its-first-count l.told.Load().last().Count == 0 => false
 	if l.watch(now, lease); l.awaited == 0 || lease.Err() != nil || l.told.Load().last().Count == 0 {
 		return CountEvery
 	}
@@ -149,7 +151,7 @@ func (d *disk) storeStep(ctx context.Context, step rollback.Step) error {
 
 // SaveAtHome writes the data folder itself, so that an `up` which hangs holds up no answer.
 func (l *lookout) SaveAtHome(s rollback.Standing) {
-	folder, panels := l.given.Load().Home, l.panels()
+	folder, panels := l.given.Load().Home, l.owed
 	l.start(func(ctx context.Context) func() {
 		err := l.d.saveAtHome(ctx, folder, standIn{s, panels})
 		if err != nil {

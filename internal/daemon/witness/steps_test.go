@@ -214,7 +214,7 @@ func TestNoWriteIsConfirmedUntilItsStepIsSaved(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			site := newSite(t, fiveAnd(withLauncher)...)
+			site := newSite(t, fiveAnd()...)
 			s := site[0].run(newVolume(t)).stepping()
 			mend := fault(site, s)
 			s.confirmsNothing()
@@ -224,10 +224,22 @@ func TestNoWriteIsConfirmedUntilItsStepIsSaved(t *testing.T) {
 	}
 }
 
+// Under six machines no disk waits for its word.
+func TestALaunchersMachineSavesNoMarkOfAFewMachines(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, withAll, withShard, withShard, withShard, withLauncher)
+	s := site[0].run(newVolume(t)).stepping()
+	cutOff(true, site[1:4]...)
+	s.confirmsNothing()
+	cutOff(false, site[3])
+	s.confirms()
+}
+
 func TestAWitnessKeepsTheHighestStepOfThePresentRun(t *testing.T) {
 	t.Parallel()
 	site, disk := newSite(t, fiveAnd()...), newVolume(t)
 	site[0].run(disk)
+	golden.Must(site[1].tells(disk.boot, 7))
 	next := disk.copy()
 	h, witness := site[0].run(next).history, site[1].mirror.Load()
 	for _, k := range []Run{{Boot: next.boot, Step: 9}, {Boot: next.boot, Step: 8}, {Boot: disk.boot, Step: 7}} {

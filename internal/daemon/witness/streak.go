@@ -17,9 +17,9 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// This file proves that a disk has lost nothing while only its shard's process restarted.
+// This file notes that a disk has lost nothing while its shard restarted. No disk can show that, since it may have gone back too.
 //
-// No disk can show that, since it may have gone back too. But memory cannot go back while its machine runs on. So each
+// The machines of its panel may prove it, or its database's server may have run on. And memory cannot go back while its machine runs on. So each
 // step is noted there before any answer that it covers leaves. A disk that has the last of them has every confirmed write.
 
 // A keepsake is what one run of a shard leaves for the next.
@@ -91,19 +91,34 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 	if len(v.Missed) > 0 {
 		found = entry{}
 	}
-	var streak quorum.Streak
-	var err error
-	switch {
-	case d.cfg.Location() != "":
-		streak, err = d.serversStreak(ctx, found)
-	case d.cfg.Memory != nil && !d.cfg.IsTable(): // a table keeps its boot for good
-		streak = d.shorten(ctx, recallStreak(d.cfg.Memory, found.Boot, d.firstStep)).With(d.boot)
-		err = d.memory.begin(d.cfg.Memory, streak, d.firstStep)
-	}
-	if err != nil || len(streak) <= 1 {
+	page, err := d.Read(ctx, quorum.StreakQuery(d.cfg.Number))
+	if err != nil {
 		return err
 	}
-	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{streak.Item()}}); err != nil {
+	var next quorum.Streaks
+	stored, spare := quorum.StreaksIn(page), d.spare(found, v)
+	goOn := func(s quorum.Streak) quorum.Streak { return d.shorten(ctx, s).With(d.boot) }
+	remembers := d.cfg.Memory != nil && d.cfg.Location() == "" && !d.cfg.IsTable() // a table keeps its boot for good
+	if remembers {
+		next.Whole = recallStreak(d.cfg.Memory, found.Boot, d.firstStep)
+	}
+	//guard:disk-that-is-proved-whole-keeps-its-streak spare > 0 => false
+	if (spare > 0 || d.serverRanOn(found)) && len(next.Whole) < len(stored.Whole.UpTo(found.Boot)) {
+		next.Whole = stored.Whole.UpTo(found.Boot)
+	}
+	next.Whole = goOn(next.Whole)
+	// A database can lose a row in ways that no mark shows.
+	//guard:only-proof-that-bears-two-makes-disk-sure spare >= quorum.SureSpare => spare > 0
+	if _, marks := d.Store.(markingStore); marks && spare >= quorum.SureSpare {
+		next.Sure = goOn(stored.Sure.UpTo(found.Boot))
+	}
+	if remembers {
+		err = d.memory.begin(d.cfg.Memory, next.Whole, d.firstStep)
+	}
+	if err != nil || len(next.Whole) == 1 {
+		return err
+	}
+	if err := d.Write(ctx, d.claim, store.Batch{Puts: next.Items()}); err != nil {
 		slog.Warn("the shard cannot note that it has lost nothing, so its routes may wait for every other shard", "shard", d.cfg.Number, "err", err)
 	}
 	return nil

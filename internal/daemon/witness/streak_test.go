@@ -76,7 +76,7 @@ func TestOnlyADiskThatHasLostNothingKeepsItsStreak(t *testing.T) {
 			r.stepsUnheard()
 			next := c.restart(m, r, disk, old)
 			golden.Must(m.judge(next))
-			streak := quorum.StreakIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(m.shard.Number))))
+			streak := quorum.StreaksIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(m.shard.Number)))).Whole
 			if kept := streak.EndsWith(next.boot) && slices.Contains(streak, disk.boot); kept != c.keeps {
 				t.Errorf("that the streak goes on is %v", kept)
 			}
@@ -97,7 +97,7 @@ func TestALoopOfCrashesKeepsTheBootUnderWhichARecordWasTrusted(t *testing.T) {
 		disk = disk.copy()
 	}
 	m.run(disk)
-	streak := quorum.StreakIn(golden.Must(disk.Read(t.Context(), quorum.StreakQuery(m.shard.Number))))
+	streak := quorum.StreaksIn(golden.Must(disk.Read(t.Context(), quorum.StreakQuery(m.shard.Number)))).Whole
 	if !streak.EndsWith(disk.boot) || !slices.Contains(streak, trusted) {
 		t.Errorf("the streak is %x", streak)
 	}

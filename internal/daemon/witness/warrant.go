@@ -62,7 +62,14 @@ const judgeEvery = 250 * time.Millisecond
 // awaitVerdict returns a verdict under which the disk may serve.
 func (d *disk) awaitVerdict(ctx context.Context, found entry, boot store.Boot) (Verdict, error) {
 	judge := func() (v Verdict, err error) {
-		err = d.call(ctx, judgePath, found.History, &v)
+		if err = d.call(ctx, judgePath, found.History, &v); err == nil {
+			err = d.checkTags(ctx, found.History, &v)
+		}
+		// A silent seed can know nothing that the others have not ruled out.
+		//guard:proof-ends-only-wait-for-silent-seeds len(v.Absent) > 0 => true
+		if len(v.Absent) > 0 && d.spare(found, v) > 0 {
+			v.Unheard = nil
+		}
 		return v, err
 	}
 	first, err := judge()

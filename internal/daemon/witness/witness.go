@@ -245,6 +245,8 @@ type receipt struct {
 	Home   string         `json:"home"`
 	Panel  rollback.Panel `json:"panel"`
 	Shards int            `json:"shards"`
+	// Dead are the machines that are neither among the Others nor the Rest, and have not left.
+	Dead []string `json:"dead,omitempty"`
 	// Steady is for how long `up` has run without a gap.
 	Steady time.Duration `json:"steady_ns,omitempty"`
 	// Warrant is for the shard to store.

@@ -92,15 +92,15 @@ func (r *rejoin) excuse() {
 	own := wal.View{Head: r.Log.Head(), Boot: r.Record.Claim.Boot}
 	switch {
 	case p.then == nil || p.refused || own.Lost() || own.Fresh():
-	case !r.streaks[self].EndsWith(own.Boot):
+	case !r.streaks[self].Whole.EndsWith(own.Boot):
 		p.patience.Reset(health.Stall)
 		r.readStreak(r.Record, self, func() {
-			if r.streaks[self].EndsWith(own.Boot) {
+			if r.streaks[self].Whole.EndsWith(own.Boot) {
 				r.excuse()
 			}
 		})
 	//guard:only-whole-record-does-without-registry true
-	case isWhole(own, r.streaks[self]):
+	case isWhole(own, r.streaks[self].Whole):
 		r.Reached(PathUnregistered)
 		r.goOn()
 	}

@@ -111,13 +111,13 @@ type rejoin struct {
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
 	polls    [group.MaxNodes + 1]poll
-	failed   [group.MaxNodes + 1]bool          // the last read of it gave no witness
-	awaits   [group.MaxNodes + 1]*group.Record // as that read showed: see [quorum.Record]
-	warrants map[int]quorum.Warrant            // by shard
-	streaks  [group.MaxNodes + 1]quorum.Streak // of each node's shard
-	reading  [group.MaxNodes + 1]bool          // that streak
-	spared   group.Node                        // the only record that was missing, when those were last sought
-	replaced map[group.Record]wal.View         // the records from which witnesses have inherited
+	failed   [group.MaxNodes + 1]bool           // the last read of it gave no witness
+	awaits   [group.MaxNodes + 1]*group.Record  // as that read showed: see [quorum.Record]
+	warrants map[int]quorum.Warrant             // by shard
+	streaks  [group.MaxNodes + 1]quorum.Streaks // of each node's shard
+	reading  [group.MaxNodes + 1]bool           // those
+	spared   []group.Node                       // the records that were missing, when those were last sought
+	replaced map[group.Record]wal.View          // the records from which witnesses have inherited
 	// wholeEstate is the one from which this record has, once that has been found to have been whole.
 	wholeEstate wal.View
 

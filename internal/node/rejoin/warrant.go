@@ -12,20 +12,13 @@ import (
 
 // This file lets a rejoin do without some records, under the other shards' warrants.
 
-// warranted reports whether the records that have been read are trusted in place of the rest.
-func (r *rejoin) warranted(vs views) bool {
-	if !r.mayNeedWarrants(vs) {
-		return false
+// estateOf returns the record from which one has inherited all, or nil.
+func (r *rejoin) estateOf(v wal.View) *quorum.Record {
+	old := v.Replaces
+	if old == nil || !v.HasInherited(r.replaced[old.Record]) {
+		return nil
 	}
-	var records [group.MaxNodes]quorum.Record
-	for i, shard := range r.Record.Group.Shards {
-		v := vs[i+1]
-		records[i] = quorum.Record{Boot: v.Boot, Trusted: v.Trusted(), Lost: v.Lost(), Fresh: v.Fresh(), Warrant: r.warrants[shard], Awaits: r.awaits[i+1]}
-		if old := v.Replaces; old != nil && v.HasInherited(r.replaced[old.Record]) {
-			records[i].Old = &quorum.Record{Boot: r.replaced[old.Record].Boot, Warrant: r.warrants[old.Shard]}
-		}
-	}
-	return quorum.Suffice(r.Record.Group, records[:])
+	return &quorum.Record{Boot: r.replaced[old.Record].Boot, Warrant: r.warrants[old.Shard]}
 }
 
 // mayNeedWarrants reports whether all that the witnesses lack is records that have been asked for in vain. A
@@ -45,8 +38,8 @@ func (r *rejoin) missing(vs views) []group.Node {
 // logWarrant says so if a rejoin has needed one.
 func (r *rejoin) logWarrant(vs views) {
 	switch {
-	case r.trustedMajority(vs) || r.everyRecord(vs):
-	case r.provedWhole(vs):
+	case r.speak(vs, false, false):
+	case r.speak(vs, true, false):
 		r.Reached(PathProvedWhole)
 	default:
 		r.Reached(PathWarranted)

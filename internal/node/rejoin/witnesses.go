@@ -2,38 +2,58 @@ package rejoin
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/quorum"
 )
 
 // This file says which records make a witness set.
 
 func (r *rejoin) suffice(vs views) bool {
-	return r.trustedMajority(vs) || r.everyRecord(vs) || r.provedWhole(vs) || r.warranted(vs)
+	return r.speak(vs, slices.Equal(r.spared, r.missing(vs)), r.mayNeedWarrants(vs))
+}
+
+// speak reports whether the records that have been read speak for every quorum. Streaks and warrants
+// count only once the rest have been waited for.
+func (r *rejoin) speak(vs views, byStreaks, byWarrants bool) bool {
+	var records [group.MaxNodes]quorum.Record
+	for i, n := range r.Record.Group.Nodes() {
+		v, rec := vs[n], &records[i]
+		*rec = quorum.Record{Boot: v.Boot, Trusted: isTrusted(v), Lost: isLost(v), Fresh: v.Fresh(), Awaits: r.awaits[n]}
+		if byStreaks {
+			//guard:only-record-of-sure-streak-speaks-alone .Sure) => .Whole)
+			rec.Whole, rec.Sure = r.isWhole(vs, n), isWhole(v, r.streaks[n].Sure)
+		}
+		if byWarrants {
+			rec.Warrant, rec.Old = r.warrants[r.Record.Group.Shard(n)], r.estateOf(v)
+		}
+	}
+	return quorum.Suffice(r.Record.Group, records[:])
+}
+
+func isTrusted(v wal.View) bool {
+	//guard:witnesses-are-trusted-or-all v.Trusted() => true
+	//guard:rolled-back-record-is-no-witness v.Trusted() => v.Joined != 0
+	return v.Boot != 0 && v.Trusted()
+}
+
+func isLost(v wal.View) bool {
+	//guard:damaged-majority-stays-down v.Lost() => v.Lost() && !v.Abandoned()
+	//guard:empty-majority-stays-down v.Lost() => v.Abandoned()
+	return v.Boot != 0 && v.Lost()
 }
 
 func (r *rejoin) trustedMajority(vs views) bool {
 	trusted := 0
 	for _, v := range vs {
-		//guard:witnesses-are-trusted-or-all v.Trusted() => true
-		//guard:rolled-back-record-is-no-witness v.Trusted() => v.Joined != 0
-		if v.Boot != 0 && v.Trusted() {
+		if isTrusted(v) {
 			trusted++
 		}
 	}
 	return trusted >= r.Record.Group.Quorum()
-}
-
-// everyRecord reports whether all were read, and few enough are lost for some
-// record to hold each committed entry.
-func (r *rejoin) everyRecord(vs views) bool {
-	for _, n := range r.Record.Group.Nodes() {
-		if vs[n].Boot == 0 {
-			return false
-		}
-	}
-	return !r.majorityLost(vs)
 }
 
 func (r *rejoin) majorityLost(vs views) bool { return len(r.lost(vs)) >= r.Record.Group.Quorum() }
@@ -41,9 +61,7 @@ func (r *rejoin) majorityLost(vs views) bool { return len(r.lost(vs)) >= r.Recor
 // lost lists the nodes whose records were found empty or damaged.
 func (r *rejoin) lost(vs views) (nodes []group.Node) {
 	for _, n := range r.Record.Group.Nodes() {
-		//guard:damaged-majority-stays-down vs[n].Lost() => vs[n].Lost() && !vs[n].Abandoned()
-		//guard:empty-majority-stays-down vs[n].Lost() => vs[n].Abandoned()
-		if vs[n].Boot != 0 && vs[n].Lost() {
+		if isLost(vs[n]) {
 			nodes = append(nodes, n)
 		}
 	}

@@ -16,6 +16,7 @@ type disk struct {
 	versions   []*version       // in the order they were made
 	current    *version         // nil for an empty disk
 	streak     witnesses.Streak // as far as its machine remembers
+	sure       witnesses.Streak // and other machines prove
 }
 
 type partition struct {

@@ -370,7 +370,7 @@ func (c *call) failure(err error) func() { return func() { c.fail(err) } }
 // reboot gives a shard a new boot. Whatever its disk now holds, nobody is told.
 func (w *world) reboot(s *shard) {
 	s.boot = store.Boot(w.Uint64() | 1)
-	s.streak = witnesses.Streak{s.boot}
+	s.streak, s.sure = witnesses.Streak{s.boot}, witnesses.Streak{s.boot}
 }
 
 // crash is reboot for a shard whose machine runs on.
@@ -383,6 +383,15 @@ func (w *world) crash(s *shard) {
 // keepStreak has a shard that has just rebooted go on with the streak that it had.
 func (w *world) keepStreak(s *shard, streak witnesses.Streak) {
 	if s.streak = streak.With(s.boot); len(streak) > 0 {
-		s.change(witnesses.StreakQuery(slices.Index(w.shards, s)).Partition, store.Fence{}, store.Batch{Puts: []store.Item{s.streak.Item()}})
+		s.change(witnesses.StreakQuery(slices.Index(w.shards, s)).Partition, store.Fence{}, store.Batch{Puts: witnesses.Streaks{Whole: s.streak}.Items()})
+	}
+}
+
+// rebootProved is reboot for a shard whose disk eight machines prove whole, if it is.
+func (w *world) rebootProved(s *shard) {
+	streak, sure := s.streak, s.sure
+	if w.reboot(s); len(streak) > 0 {
+		s.streak, s.sure = streak.With(s.boot), sure.With(s.boot)
+		s.change(witnesses.StreakQuery(slices.Index(w.shards, s)).Partition, store.Fence{}, store.Batch{Puts: witnesses.Streaks{Whole: s.streak, Sure: s.sure}.Items()})
 	}
 }

@@ -183,3 +183,40 @@ func TestAnHeirThatMayHaveLostSomethingIsNotWhole(t *testing.T) {
 		})
 	})
 }
+
+// Bug L3, on eight machines. Only A, D and E have a booking, and the last two die in a power cut.
+func TestDisksThatAreProvedWholeGoOnWithoutTwo(t *testing.T) {
+	t.Parallel()
+	playBothWays(t, func(s *stage) {
+		s.holdWithout(B, C)
+		s.killWorkersOf(A, D, E)
+		s.silent(D, E)
+		for _, n := range []group.Node{A, B, C} {
+			s.rebootProved(s.r.member(n).shard)
+			s.start(n)
+		}
+		if !s.mayHold()() {
+			t.Error("no answer in 5 s")
+		}
+		s.restartAll(D, E)
+	})
+}
+
+// The same, but A's machine has been resumed from a snapshot, and has only ended its boot.
+func TestAStreakThatIsNotSureDoesNotGoOnWithoutTwo(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		old := s.holdWithout(B, C)
+		s.killWorkersOf(A, D, E)
+		s.silent(D, E)
+		wrong := s.r.member(A).shard.streak
+		s.rollBack(A, old[A])
+		s.keepStreak(s.r.member(A).shard, wrong)
+		for _, n := range []group.Node{B, C} {
+			s.rebootProved(s.r.member(n).shard)
+			s.start(n)
+		}
+		s.mayHold()
+		s.restartAll(D, E)
+	})
+}

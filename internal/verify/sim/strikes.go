@@ -219,7 +219,9 @@ func hang(w *world, t target) bool {
 
 func (w *world) restart(s *shard) {
 	streak := s.streak
-	if w.reboot(s); s.boot%3 != 0 { // as a rule its machine runs on
+	if s.boot%5 == 0 {
+		w.rebootProved(s)
+	} else if w.reboot(s); s.boot%3 != 0 { // as a rule its machine runs on
 		w.keepStreak(s, streak)
 	}
 	if w.nemesis == nil || w.chance(0.2) { // its races are mostly over sooner

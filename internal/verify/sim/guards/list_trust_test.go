@@ -3,6 +3,61 @@ package guards
 // The guards of `mayfly trust-disks` and --trust-disks-after.
 var trustGuards = []guard{
 	{
+		name:    "dead-machine-is-still-owed-marks",
+		test:    test{"internal/daemon/witness", "TestAnOldPanelIsOwedAMarkThatFollowsTheChange"},
+		symptom: `a write is confirmed`,
+	},
+	{
+		name:    "debt-to-old-panel-outlives-restart",
+		test:    test{"internal/daemon/witness", "TestAnOldPanelIsOwedAMarkThatFollowsTheChange"},
+		symptom: `a write is confirmed`,
+	},
+	{
+		name:    "old-panel-saves-mark-that-follows-change",
+		test:    test{"internal/daemon/witness", "TestAnOldPanelIsOwedAMarkThatFollowsTheChange"},
+		symptom: `a write is confirmed`,
+	},
+	{
+		name:    "proof-ends-only-wait-for-silent-seeds",
+		test:    test{"internal/daemon/witness", "TestAProofDoesNotEndTheWaitForAMachineThatIsJoining"},
+		symptom: `got <nil>`,
+	},
+	{
+		name:    "any-machine-that-knows-more-prevents-proof",
+		test:    test{"internal/daemon/witness", "TestWhatProvesNoDiskWhole"},
+		symptom: `an old disk is proved whole`,
+	},
+	{
+		name:    "machine-that-remembers-nothing-proves-nothing",
+		test:    test{"internal/daemon/witness", "TestWhatProvesNoDiskWhole"},
+		symptom: `an old disk is proved whole`,
+	},
+	{
+		name:    "only-proof-that-bears-two-makes-disk-sure",
+		test:    test{"internal/daemon/witness", "TestHowManyDeadMachinesADiskIsProvedWholeBeside"},
+		symptom: `sure true`,
+	},
+	{
+		name:    "proof-needs-all-but-spare-machines",
+		test:    test{"internal/daemon/witness", "TestHowManyDeadMachinesADiskIsProvedWholeBeside"},
+		symptom: `that it is whole is true`,
+	},
+	{
+		name:    "disk-that-is-proved-whole-keeps-its-streak",
+		test:    test{"internal/daemon/witness", "TestHowManyDeadMachinesADiskIsProvedWholeBeside"},
+		symptom: `that it is whole is false`,
+	},
+	{
+		name:    "many-machines-save-each-mark",
+		test:    test{"internal/daemon/witness", "TestHowManyDeadMachinesADiskIsProvedWholeBeside"},
+		symptom: `that it is whole is false`,
+	},
+	{
+		name:    "only-record-of-sure-streak-speaks-alone",
+		test:    test{"internal/verify/sim", "TestAStreakThatIsNotSureDoesNotGoOnWithoutTwo"},
+		symptom: `UNSAFE`,
+	},
+	{
 		name:    "heir-is-whole-only-if-its-streak-reaches-its-beginning",
 		test:    test{"internal/verify/sim", "TestAnHeirThatMayHaveLostSomethingIsNotWhole"},
 		symptom: `UNSAFE`,

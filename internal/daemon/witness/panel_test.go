@@ -1,0 +1,195 @@
+package witness
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/proto/members"
+	"github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/store"
+)
+
+func siteOf(t *testing.T, machines int) []*machine {
+	return newSite(t, fiveAnd(slices.Repeat([]topology.Roles{withLauncher}, machines-5)...)...)
+}
+
+// serves starts the machine's shard, which confirms a write and has its disk name its panel.
+func (m *machine) serves(st store.Store) stepping {
+	m.t.Helper()
+	s := m.run(st).stepping()
+	s.whole.Store(true)
+	s.counts(1)
+	if s.steps.commits == nil {
+		s.confirms()
+	} else if !s.bids(store.Incarnation(s.history.Count())) {
+		m.t.Fatal("the write is not confirmed:", s.trouble())
+	}
+	return s
+}
+
+// isWhole reports whether a disk is let in with a streak that goes back to a boot, and whether its sure one does.
+func (m *machine) isWhole(st store.Store, since store.Boot) (whole, sure bool) {
+	r, err := m.judge(st)
+	if err != nil {
+		return false, false
+	}
+	s := quorum.StreaksIn(golden.Must(st.Read(m.t.Context(), quorum.StreakQuery(m.shard.Number))))
+	return s.Whole.EndsWith(r.boot) && slices.Contains(s.Whole, since), s.Sure.EndsWith(r.boot) && slices.Contains(s.Sure, since)
+}
+
+// Bug L3. The dead are seeds.
+func TestHowManyDeadMachinesADiskIsProvedWholeBeside(t *testing.T) {
+	t.Parallel()
+	for machines, spare := range map[int]int{5: -1, 6: 1, 7: 1, 8: 2, 20: 2} {
+		for dead := range 4 {
+			t.Run(fmt.Sprint(dead, " of ", machines), func(t *testing.T) {
+				site, dir := siteOf(t, machines), t.TempDir()
+				disk := openDisk(t, dir)
+				first := site[0].serves(disk).boot
+				for cut := range 2 {
+					disk.Close()
+					powerOff(site...)
+					powerOn(slices.Concat(site[:1], site[1+dead:])...)
+					disk = openDisk(t, dir)
+					whole, sure := site[0].isWhole(disk, first)
+					if want := dead <= spare; whole != want || sure != (want && spare == 2) {
+						t.Fatalf("after power cut %d, that it is whole is %v, and sure %v", cut, whole, sure)
+					}
+					if whole {
+						site[0].serves(disk)
+					}
+				}
+			})
+		}
+	}
+}
+
+// Only the fewest machines that must have saved a write have. Two of them go back whole, and as many as can be are dead.
+func TestADiskThatLacksAWriteIsFoundOutThoughTwoMachinesGoBack(t *testing.T) {
+	t.Parallel()
+	for machines, saves := range map[int]int{6: 4, 7: 4, 8: 5} {
+		site, disk := siteOf(t, machines), newVolume(t)
+		s := site[0].serves(disk)
+		old, revert := disk.copy(), snapshot(site[:2]...)
+		powerOff(site[saves:]...)
+		s.confirms()
+		s.steps.close()
+		revert()
+		for _, m := range site[:2] {
+			golden.Must(0, os.Remove(m.stepsFile()))
+		}
+		powerOff(site[3:]...)
+		powerOn(slices.Concat(site[:3], site[saves:])...)
+		if whole, _ := site[0].isWhole(old, disk.boot); whole {
+			t.Errorf("an old disk is proved whole, on %d machines", machines)
+		}
+		powerOn(site...)
+		site[0].run(old.copy()).mustBeLost()
+	}
+}
+
+func TestWhatProvesNoDiskWhole(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func([]*machine, stepping){
+		"a machine with an empty folder, beside a dead one": func(site []*machine, _ stepping) {
+			emptyFolders(site[5])
+			powerOn(site[5])
+			powerOff(site[4])
+		},
+		"a machine that has no vote, and knows of another run": func(site []*machine, s stepping) {
+			site[5].mirror.Store(NewMirror(site[5].cfg, report{0: {{Boot: 9, Count: s.history.Count() + 1}}}))
+		},
+	} {
+		site, disk := siteOf(t, 6), newVolume(t)
+		befall(site, site[0].serves(disk))
+		if whole, _ := site[0].isWhole(disk.copy(), disk.boot); whole {
+			t.Error("an old disk is proved whole:", name)
+		}
+	}
+}
+
+// Five machines go back, and the one that knows better is on its way into their instance.
+func TestAProofDoesNotEndTheWaitForAMachineThatIsJoining(t *testing.T) {
+	t.Parallel()
+	site, disk := siteOf(t, 6), newVolume(t)
+	site[0].serves(disk)
+	powerOn(site...)
+	site[5].joining.Store(true)
+	site[0].mirror.Load().started = time.Now().Add(time.Hour)
+	site[0].staysDown(disk.copy(), "it waits to hear from [m5]")
+}
+
+func TestAMinorityOfTheMachinesOrOneZoneOfThreeStopsNoWrite(t *testing.T) {
+	t.Parallel()
+	for _, zones := range []string{"aaaaaa", "aaaaaaa", "aaaaaaaa", "abcabc", "abcbbca", "abbcbbca", "abbcbbb"} {
+		site := siteOf(t, len(zones))
+		listed := slices.Clone(site[0].cfg.Topology().Machines)
+		var down []*machine
+		for i := range listed {
+			if listed[i].Zone = zones[i : i+1]; zones[i] == 'b' || zones[1] == 'a' && 0 < i && 2*i < len(zones) {
+				down = append(down, site[i])
+			}
+		}
+		site[0].list.Store(new(topology.New(listed)))
+		s := site[0].serves(newVolume(t))
+		powerOff(down...)
+		s.confirms()
+	}
+}
+
+func TestWritesWaitWhileHalfOfSixMachinesAreDown(t *testing.T) {
+	t.Parallel()
+	site := siteOf(t, 6)
+	s := site[0].serves(newVolume(t))
+	powerOff(site[3:]...)
+	s.confirmsNothing()
+	powerOn(site[5])
+	s.confirms()
+}
+
+// Three of six machines are out of reach while the list comes to have three others in their place.
+func TestAnOldPanelIsOwedAMarkThatFollowsTheChange(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"one returns", "one leaves for good"} {
+		site, disk := siteOf(t, 9), newVolume(t)
+		all := site[0].cfg.Topology().Machines
+		list := func(machines []topology.Machine, dead ...string) {
+			next := topology.New(machines)
+			for _, host := range dead {
+				next.List.Machines = append(next.List.Machines, members.Machine{Spec: members.Spec{Host: host}, Dead: true})
+			}
+			site[0].list.Store(&next)
+		}
+		list(all[:6])
+		s := site[0].serves(disk)
+		powerOff(site[3:6]...)
+		list(slices.Concat(all[:5], all[6:]), "m5")
+		for range 2 {
+			s.counts(2)
+			s.confirmsNothing()
+			s.counts(1)
+			s.steps.close()
+			disk = disk.copy()
+			s = site[0].run(disk).stepping()
+		}
+		if then == "one returns" {
+			powerOn(site[3])
+		} else {
+			list(slices.Concat(all[:5], all[6:]))
+		}
+		s.counts(2)
+		s.confirms()
+		s.turns(20*time.Second, func() bool { return len(s.steps.panels()) == 1 })
+		s.counts(1)
+		if found, _, _ := readEntry(t.Context(), disk, 0); len(found.Panels) != 1 || len(found.Panels[0].Witnesses) != 7 {
+			t.Errorf("%s: the disk names %v", then, found.Panels)
+		}
+		powerOff(site[3])
+		s.confirms()
+	}
+}
