@@ -60,8 +60,19 @@ func (a *Asker) SavedAtHome(s Step) {
 	a.settle()
 }
 
-// Saved returns the last step that every panel has saved.
-func (a *Asker) Saved() Step { return a.saving.cleared }
+// Lagging returns the witnesses that owe a save, of a panel that lacks some.
+func (a *Asker) Lagging() []string {
+	for _, p := range a.panels {
+		hosts := slices.DeleteFunc(slices.Clone(p.Witnesses), func(host string) bool {
+			o := a.witnessAt(host)
+			return o != nil && o.saved > a.saving.cleared
+		})
+		if len(p.Witnesses)-len(hosts) < p.Need {
+			return hosts
+		}
+	}
+	return nil
+}
 
 func (a *Asker) tendSaves(now time.Duration, wanted Step) (again time.Duration) {
 	v := &a.saving

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/members"
@@ -176,7 +177,8 @@ type evidence struct {
 	inventories []records.Inventory // of the groups that the removal touches
 	doubts      doubts
 	servers     serverStates
-	replicas    []int // with which the other machines would create a route
+	replicas    []int    // with which the other machines would create a route
+	silent      []string // the machines that have not said
 }
 
 func (rm *removal) look(ctx context.Context) (remainder, error) {
@@ -193,8 +195,10 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 			return remainder{}, err
 		}
 	}
-	sizes := make(chan []int, 1)
-	go func() { sizes <- rm.askReplicas(ctx) }()
+	var replicas []int
+	var silent []string
+	heard := make(chan struct{})
+	go func() { replicas, silent = rm.askReplicas(ctx); close(heard) }()
 	var asleep group.Numbers
 	e.routes, asleep, _ = rm.askKeepers(ctx, newRoll(), "")
 	groups := catalog.Groups(e.entries, catalog.Live)
@@ -209,7 +213,8 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 	if e.inventories, err = records.Inspect(ctx, rm.Shards, groups...); err != nil {
 		return remainder{}, err
 	}
-	e.replicas = <-sizes
+	<-heard
+	e.replicas, e.silent = replicas, silent
 	// These come last, so that they show a shard that has stopped or restarted since its records were read.
 	asked := make(chan doubts)
 	go func() { asked <- rm.askDoubts(ctx, newRoll()) }()
@@ -226,12 +231,12 @@ func (s *Server) ServeReplicas(w http.ResponseWriter, _ *http.Request) {
 	httpjson.Answer(w, s.Replicas)
 }
 
-func (s *Server) askReplicas(ctx context.Context) (sizes []int) {
-	replies, _ := askAll(ctx, newRoll(), s.machines(), call[int](s.Control, http.MethodGet, ReplicasPath, nil))
+func (s *Server) askReplicas(ctx context.Context) (sizes []int, silent []string) {
+	replies, silent := askAll(ctx, newRoll(), s.machines(), call[int](s.Control, http.MethodGet, ReplicasPath, nil))
 	for _, r := range replies {
 		sizes = append(sizes, r.value)
 	}
-	return sizes
+	return sizes, silent
 }
 
 // newestList returns the list of machines. This machine's own copy may not yet show a drain.
@@ -261,7 +266,7 @@ func (rm *removal) weigh(e evidence) (remainder, error) {
 			return left, err
 		}
 	}
-	return left, cmp.Or(rm.checkOwnShards(e.servers), rm.checkLaterMoves(e, unfit), rm.checkServers(e))
+	return left, cmp.Or(rm.checkOwnShards(e.servers), rm.checkLaterMoves(e, unfit), rm.checkServers(e), rm.checkPanels(e))
 }
 
 // checkOwnShards has a machine that has just restarted wait for its shards, however long they take. Only another may take them for dead.
@@ -397,6 +402,21 @@ func (rm *removal) checkServers(e evidence) error {
 		}
 		if needed := fewestWorkers(e.entries); taken && k == topology.Launcher && room < needed {
 			return fmt.Errorf("the routes need at least %d workers, and the other machines can run %d", needed, room)
+		}
+	}
+	return nil
+}
+
+// checkPanels demands that enough machines stay to save the other shards' marks.
+func (rm *removal) checkPanels(e evidence) error {
+	t := rm.Topology()
+	runs := func(host string) bool { return !rm.hosts[host] && !slices.Contains(e.silent, host) }
+	for _, m := range t.Machines {
+		if m.Shards == 0 || !runs(m.Host) || len(rm.hosts) == 0 {
+			continue
+		}
+		if p := witness.PanelOf(t, m.Host); p.Spare() > 0 && len(p.Witnesses)-p.Silent(runs) < p.Need {
+			return fmt.Errorf("the shards of %s confirm a write only once %d of %v have saved it too, and too few of those would run", m.Host, p.Need, p.Witnesses)
 		}
 	}
 	return nil

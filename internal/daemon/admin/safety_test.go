@@ -138,6 +138,20 @@ func TestNoServerOfADrainingMachineIsCountedOn(t *testing.T) {
 	}
 }
 
+func TestHalfOfEightMachinesAreNotSafeToStop(t *testing.T) {
+	t.Parallel()
+	five, servers := fiveWellMachines()
+	top := topology.New(append(five.Machines, topology.Machine{Host: "f"}, topology.Machine{Host: "g"}, topology.Machine{Host: "h"}))
+	rm, _ := New(Config{}, top).newRemoval(Question{Stop, []string{"a"}})
+	for _, silent := range [][]string{{"f", "g"}, {"f", "g", "h"}} {
+		e := wellRoute(servers)
+		e.silent = silent
+		if _, err := rm.weigh(e); (err != nil) != (len(silent) == 3) {
+			t.Errorf("beside %v, the objection is %v", silent, err)
+		}
+	}
+}
+
 // Bugs MV12 and OP13.
 func TestWhenARefillIsOver(t *testing.T) {
 	t.Parallel()

@@ -148,6 +148,8 @@ func TestWritesWaitWhileHalfOfSixMachinesAreDown(t *testing.T) {
 	s := site[0].serves(newVolume(t))
 	powerOff(site[3:]...)
 	s.confirmsNothing()
+	s.turns(20*time.Second, func() bool { return s.lease.Trouble() != nil })
+	says(t, s.lease.Trouble(), "Start one of [m3 m4 m5]")
 	powerOn(site[5])
 	s.confirms()
 }

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -185,16 +184,25 @@ func (d *disk) saveAtHome(ctx context.Context, folder string, s standIn) error {
 	return err
 }
 
-var errUnsaved = errors.New("its store, its machine's data folder or its witnesses are very slow, or cannot be reached")
+// errUnsaved's caller holds mu.
+func (l *lookout) errUnsaved() error {
+	if hosts := l.asker.Lagging(); len(hosts) > 0 && l.ready >= l.awaited {
+		return fmt.Errorf("too few other machines have saved it. Start one of %v, or an empty machine in its place, or drain one that is dead", hosts)
+	}
+	return errors.New("its store or its machine's data folder is very slow")
+}
 
 // watch tells the lease when a mark has stalled, as opposed to being slow.
 func (l *lookout) watch(now time.Duration, lease *shard.Lease) {
 	if l.tally.IsClear(l.awaited) {
 		l.awaited, l.since, l.stage, l.trouble = l.tally.Awaited(), now, now, nil
 	}
-	if now-l.stage > stagePatience {
-		lease.Stall(cmp.Or(l.trouble, errUnsaved))
-	} else {
+	switch {
+	case now-l.stage <= stagePatience:
 		lease.Stall(nil)
+	case l.trouble != nil:
+		lease.Stall(l.trouble)
+	default:
+		lease.Stall(l.errUnsaved())
 	}
 }

@@ -238,7 +238,7 @@ func TestALaunchersMachineSavesNoMarkOfAFewMachines(t *testing.T) {
 func TestAWitnessKeepsTheHighestStepOfThePresentRun(t *testing.T) {
 	t.Parallel()
 	site, disk := newSite(t, fiveAnd()...), newVolume(t)
-	site[0].run(disk)
+	golden.Must(0, site[0].run(disk).storeStep(t.Context(), 7))
 	golden.Must(site[1].tells(disk.boot, 7))
 	next := disk.copy()
 	h, witness := site[0].run(next).history, site[1].mirror.Load()
