@@ -42,6 +42,7 @@ func (b *absence) excuse(now, asked, steady time.Duration) {
 func (a *Asker) accountForAbsence(now time.Duration, k *look) bool {
 	// One machine's clock may be at fault. A machine that was away sees every other's run ahead.
 	//guard:absence-that-other-clocks-show-is-accounted-for false
+	//guard:look-needs-answer false
 	if !slices.ContainsFunc(k.to, func(s slot) bool { return s.heard && !s.ranAhead }) {
 		a.beAbsent(now, never)
 	}
