@@ -58,6 +58,7 @@ func (a *Asker) tendCanvass(now time.Duration, calls uint64) (again time.Duratio
 	//guard:canvass-gives-each-machine-its-time true
 	case p.left == 0 || a.callUnheard(now):
 		c.canvass, c.cleared, p.over = nil, c.calls, true
+		a.forgetSoon(now, p)
 	//guard:canvass-repeats-question-that-may-be-lost false
 	case !c.resent && now-c.sent >= canvass.again:
 		c.cursor, c.resent = 0, true

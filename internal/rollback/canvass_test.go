@@ -75,3 +75,15 @@ func TestDeadMachinesHoldUpOnlyOneCanvass(t *testing.T) {
 		}
 	}
 }
+
+// It takes over a second to call them all.
+func TestACanvassWaitsForTheLastOfAThousandMachinesThatGetNoDatagrams(t *testing.T) {
+	w := canvassed(t, 1200)
+	if w.deafen(); !w.within(2*time.Second, w.admitCritical()) {
+		t.Fatal("a call still waits")
+	}
+	w.bystander().delay = canvass.patience - 2*ms
+	if w.bystander().knowsBetter(); w.within(3*time.Second, w.admitCritical()) {
+		t.Error("an old disk serves")
+	}
+}

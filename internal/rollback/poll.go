@@ -9,9 +9,9 @@ const maxAsked = 1 << 16
 type poll struct {
 	Question
 	pace
-	began time.Duration
-	to    []slot
-	left  int // that have neither answered nor been done without
+	began, expires time.Duration
+	to             []slot
+	left           int // that have neither answered nor been done without
 
 	found  []Finding
 	first  *peer // to have answered
@@ -72,8 +72,14 @@ func (r *poller) open(now time.Duration, q Question, to []*peer, pace pace) *pol
 	for i, o := range to {
 		p.to[i] = slot{peer: o, due: pace.patience}
 	}
-	r.polls[q.Number], r.order = p, append(r.order, p)
+	if r.polls[q.Number] = p; pace != canvass { // whose calls may take longer
+		r.forgetSoon(now, p)
+	}
 	return p
+}
+
+func (r *poller) forgetSoon(now time.Duration, p *poll) {
+	p.expires, r.order = now+Longest, append(r.order, p)
 }
 
 func (r *poller) send(now time.Duration, p *poll, i int) {
@@ -131,7 +137,7 @@ func (p *poll) refuse(s *slot) {
 
 // expire forgets the polls that are too old to be answered, and tells of each.
 func (r *poller) expire(now time.Duration, each func(*poll)) {
-	for ; len(r.order) > 0 && now-r.order[0].began >= Longest; r.order = r.order[1:] {
+	for ; len(r.order) > 0 && now >= r.order[0].expires; r.order = r.order[1:] {
 		delete(r.polls, r.order[0].Number)
 		each(r.order[0])
 		r.order[0] = nil

@@ -1,6 +1,6 @@
 # L3. One dead or full shard, and a restart of others, stops routes until an operator acts
 
-**[Fixed](#shards-that-crash-on-machines-that-run-on) where only shards' processes restart beside one dead shard. Otherwise open by default.** An operator can now [trust the disks](../decisions/trust-disks.md), at the time or beforehand.
+**Fixed [on six machines or more](../decisions/marks.md), and [where only shards' processes restart](#shards-that-crash-on-machines-that-run-on) beside one dead shard. On five it is open by default.** An operator can now [trust the disks](../decisions/trust-disks.md), at the time or beforehand.
 
 **Showed.** After a power cut, four machines of five came back. No route answered in 30 s. It is the same if the fifth is up with no room at all, and if one shard restarts while two are dead.
 
@@ -8,7 +8,7 @@
 
 **Cause.** With fewer than three trusted records, a rejoin must read all five, and each must store a new term.
 
-**Fix.** None is possible for a power cut. Take two histories of a route on the machines A to E, which are the same up to some moment.
+**Fix.** None is possible for a power cut of five machines. Take two histories of a route on the machines A to E, which are the same up to some moment.
 
 1. All five lose power at that moment. A, B, C and D come back.
 2. C and D lose power at that moment. A, B and E sell a seat, as promise 5 says they must. Then they lose power too. C and D come back, and so do A and B, from snapshots of that moment, as promise 1 allows.

@@ -39,6 +39,7 @@ The older vmgenid device is not used. Linux tells of it only by an event, some t
 | Beyond a burst, critical calls asked no machine | They wait, and share the next canvass | Up to 250 ms on 1,000 machines, and eight times the datagrams in a storm |
 | A firewall drops UDP | A canvass calls the machines that send no datagram | 250 ms once for each machine that dies |
 | The shard counts past the one machine that knows | Counts have tags. One that differs is remembered as a run that the disk lacks | 8 bytes a shard in each fetch, and a call after a gap. A single count's tag is the same by chance once in 65,536 times |
+| It goes back by a few writes, and takes as many steps again | [Marks have tags](../decisions/marks.md), which the disk keeps too | 2 bytes a mark. One is the same by chance once in 65,535 times |
 | The shard goes back by less than a count, and is only read. A model tester found this by reading | The answer to a look has the last step that its machine knows of: `progress.TestALookFindsOutAShardThatLacksOnlyAStep` | A few bytes in each answer |
 | A minority of seeds goes back, and the rest answer late | Only most seeds' answers cut a machine's second short | One stall of a second when most seeds fall silent |
 

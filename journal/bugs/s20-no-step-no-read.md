@@ -42,3 +42,5 @@ Before each frame, the store made sure that its log file had 64 KB allocated bey
 
 To finish it, the store would have to give that room back at each rotation, have the next file's before it rotates, and clear a torn frame without truncating. That changes recovery and every commit.
 It would still do nothing on a file system that cannot hold room, nor for a single machine's folder. All that it wins is reads of the last records written, on one shard, while another program takes even the reserve that the store gives up. We judged the risk to be greater.
+
+**On a shard's own disk it is fixed.** [The step is in the write's own commit](../decisions/marks.md), so a write that has landed has it: `witness.TestAWriteThatHasLandedOnADiskHasItsStep`.

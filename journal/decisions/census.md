@@ -2,7 +2,7 @@
 
 **Problem.** Above twelve machines, an ordinary call waited for [only three peers](circle.md). If a shard went back with those, memory and clocks included, it served for about two seconds although another machine knew better. That was a case of [N4](../bugs/n4-memory-goes-back.md).
 
-**Choice.** Every call now also waits for [a census](../../internal/daemon/witness/census.go) that began after it came. All shards ask the same chief, which asks one relay in each section of about 32 machines, and those ask the rest. Censuses are 20 ms apart, rising to 50 at 1,000 machines.
+**Choice.** Every call now also waits for [a census](../../internal/rollback/relay.go) that began after it came. All shards ask the same chief, which asks one relay in each section of about 32 machines, and those ask the rest. Censuses are 20 ms apart, rising to 50 at 1,000 machines.
 
 | option | outcome |
 |---|---|

@@ -38,6 +38,8 @@ Only those in bold grant anything, and they are the price of serving beside a de
 | | each machine of a section | | **100 ms** | **20 ms** | 5 ms |
 | after a leap or an absence | every machine | | **1 s** | | 10 ms |
 
+[What is built of this, and what is left](witness-core.md).
+
 ## What the model showed
 
 The rule holds in 3.8 million states of thirteen clusters: three to eight machines, with power cuts, two machines that forget, resumptions, late answers, changes of the panel and departures. Each of 23 weaker rules fails.

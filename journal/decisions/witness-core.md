@@ -1,0 +1,43 @@
+# The witnesses' core: what is built, and what is left
+
+[The rule](marks.md) was built in stages, each of which is a commit that can be measured by itself.
+
+| stage | what it changes |
+|---|---|
+| An honest delay | A call takes effect when its injected delay ends. Counts and steps are delayed too. A shard's calls at its start, and its background scans, are not. |
+| Marks in commits | The step's own commit is gone from a shard's own disk, and so is its spacing of 4 to 100 ms. Other machines are still told 0.125 ms apart for each shard, since unspaced steps cost the prototype six cores on 160 machines. A lone machine has no spacing. |
+| The core | [`internal/rollback`](../../internal/rollback) replaces the looks, glances, canvasses, petitions, polls, the stepper's telling and the shard's turnstiles. They share one question and one answer, with tags. The loop hands it a demand once a turn, so a call costs it two comparisons. |
+| Panels | Six machines prove a disk whole. `quorum.Suffice` decides every witness set of a rejoin. `mayfly safe-to stop` counts the panel. |
+
+**It is no smaller.** The witnesses had 5,890 lines, and have about 6,600, of which 2,000 are the core. The design expected 1,500 in place of 3,425. Every wait and corner of the four rounds was kept, each has a test, and two deletions below are not done.
+
+## Choices
+
+- **A census returns the highest and the lowest mark that any machine has kept.** All of them would not fit a datagram. The highest shows a shard that has gone back, and the lowest is named in the next census, so the laggards drain. A lost mark between the two is found a round or more later.
+- **The disk's tags are keys.** Values would pin log files, and could rot unread.
+- **A tag must be on the disk.** The first plan kept tags only in memory. But calls take effect while an absence is being accounted for, so a resumed disk steps past its witnesses, restarts, and would be proved whole.
+- **Two streaks.** A proof that can spare one machine adds to the streak whose records speak in pairs, so six machines keep the margin that five have. Two dead shards leave a quorum with one record, which only a proof that can spare two may vouch for. A database never gets that, since it can lose rows that no mark shows.
+- **A proof ends only the wait for silent seeds.** A machine that is up and joining, or the last keeper's, is waited for as before.
+- **Deputies save marks while their own `up` hangs.** Otherwise three hung `up`s of six would stop writes that go on today.
+
+## Left
+
+| what | why it matters | how |
+|---|---|---|
+| The witness's own process | A38 and TT6 stay, and so do `deputy.go`, `notes.go` and `direct.go`. | Move the `Mirror`, but for its judge, to a child of `up` that owns the base port's UDP. Counts must first travel without `up`. It is one more process on each of 1,000 machines. |
+| Counts in marks | `relay.go` and `trail.go` stay, and each count is an HTTP call of the circle. | A standing already has the count. A machine would take it as it takes the mark, and ask for the history only when the run or its shape is new. The lease would rest on a saved answer. |
+| Censuses that overlap, 10 ms apart | They are still 20 to 50 ms apart. The prototype gained 4 ms at the median, for four cores. | `minCensusGap`, and the test of `taking` in `Relay.Tend`. Measure on 160 machines first. |
+| A proof after the start | A shard is proved only when it is let in. If no seed is dead, and more machines are slow to boot than the panel can spare, it starts unproved. Its routes then wait for a dead shard as on five. | Go on judging in the background. A witness that overrules its folder at a count must then save that it did. Rejoins must read a short streak again. |
+| A stand-in owes the real disk's panel nothing | It cannot know that panel. If the machines have changed meanwhile, fewer of them than W may have saved its run. They all hear of its counts. | Have the verdict carry the panel. |
+
+## Tests that were rewritten
+
+- Thirty-seven tests of `witness` are in `rollback` under the same names, with the same faults, in simulated time: all of `lookout_test.go`, `pace_test.go`, `silent_test.go` and `questions_test.go`, and those of `absence_test.go`, `census_test.go`, `corners_test.go` and `large_test.go` that depend on a wait. The three of `shard/tally` are there too.
+  `TestNoAnswerShowsAWriteThatCouldBeLostUnseen` lost its panel to `rollback.TestSeeds`, and gained a store that marks its commits.
+- `witness.TestACanvassClearsCallsOnlyIfNobodyKnowsBetter` is covered by `rollback.TestACriticalCallWaitsForEveryMachine`, since one check now withholds every grant. Its guard went with it.
+- `witness.TestAPollWaitsForAMachineThatItCanReach`, `witness.TestARelayAddsWhatItKnows` and `shard.TestAnOrdinaryCallWaitsForACensusThatBeganAfterIt` are cases of `rollback.TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks`.
+- `witness.TestNoWriteIsConfirmedUntilItsStepIsSaved` had six machines, which now wait for four saves. It has five, and `TestALaunchersMachineSavesNoMarkOfAFewMachines` has the launcher.
+- `witness.TestAMachineGoesBackWithItsMemoryAndItsClocks` and `TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks` try two calls, each for up to 3,000 turns, where they tried 100 and 10 for one look.
+- `witness.TestACensusHearsABystanderAtItsUsualPace`, `TestABystanderKnowsOfTheStepsInACensus`, `TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep`, `TestTheLongestHistoryFitsADatagram` and `TestAShardThatWasAbsentEndsItsBootAndKeepsItsStreak` are staged through the new messages.
+- `shard.TestAnAnswerWaitsUntilItsCallIsCleared` lost the case of nobody to ask to `rollback.TestAShardThatHasNobodyToAskAnswersAtOnce`.
+- `shard.TestDelaysKeepTheirPercentiles` and `TestSerialWritesWaitAndShareTheNextDelay` checked where in its delay a call took effect. `TestACallTakesEffectOnlyWhenItsDelayHasEnded` does now.
