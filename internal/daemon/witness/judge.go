@@ -59,8 +59,8 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	if err != nil && len(v.Unheard) > 0 {
 		return Verdict{}, errSilent(v.Unheard, "those that answer do not know its last run")
 	}
-	//guard:disk-is-judged-by-every-machine-that-knows-better tips => tips[:0]
 	all := append(replies, reply[recollection]{host: m.cfg.Self, answer: own})
+	//guard:disk-is-judged-by-every-machine-that-knows-better tips => tips[:0]
 	v.Missed, v.Agree = merge(v.Missed, tips), agreeing(r[number], all)
 	for _, known := range all {
 		if run, _ := known.answer.History.find(r[number].latest().Boot); run.Tag != 0 && !slices.Contains(v.Marks, run.mark()) {
