@@ -9,8 +9,7 @@ type Tally struct {
 	wanted   Step // the last that an answer waits for
 
 	taken, cleared Step
-	// committed returns the last step of a store that writes each in the commit that it numbers. It is nil for any other.
-	committed func() Step
+	numbered       func() Numbered // nil unless the store numbers its own commits
 }
 
 // NewTally returns the tally of a disk that is at a step, and may have later writes which no witness has heard of.
@@ -19,17 +18,29 @@ func NewTally(at Step) *Tally {
 	return &Tally{taken: at, covers: at + 1, fences: at + 1}
 }
 
-// Follow is told that the store numbers its own commits. It then needs no step to be taken, but for a run's first.
-func (t *Tally) Follow(committed func() Step) { t.committed = committed }
+// Numbered says how far a store has come that writes each step in the commit which it numbers.
+type Numbered struct {
+	Begun Step // no call can have seen a later commit
+	Ended Step // nor has any returned that made one
+	// Exact says that a commit has ended when its call has.
+	Exact bool
+}
 
-// Follows reports whether it has been.
-func (t *Tally) Follows() bool { return t.committed != nil }
+// Follow is told that the store does so. It then needs no step to be taken, but for a run's first.
+func (t *Tally) Follow(numbered func() Numbered) { t.numbered = numbered }
 
-// cover returns a step that follows all which the store has done.
-func (t *Tally) cover() Step {
-	if t.committed != nil {
-		t.taken = max(t.taken, t.committed())
-		return max(t.taken, t.covers)
+// IsExact reports whether each change that a call can see is under way, or has been told to End.
+func (t *Tally) IsExact() bool { return t.numbered != nil && t.numbered().Exact }
+
+// cover returns a step that follows every change which has ended, or else all that a call can have seen.
+func (t *Tally) cover(ended bool) Step {
+	if t.numbered != nil {
+		n := t.numbered()
+		if t.taken = max(t.taken, n.Begun); ended {
+			return max(n.Ended, t.covers)
+		}
+		//guard:read-waits-for-transaction-that-has-begun n.Begun => n.Ended
+		return max(n.Begun, t.covers)
 	}
 	// A step that is already on its way may have reached the disk first.
 	//guard:write-waits-for-step-that-is-taken-after-it t.taken + 1 => t.taken
@@ -42,9 +53,14 @@ func (t *Tally) Begin() { t.changing++ }
 // End is told that such a call has returned, and whether it can have changed anything. It returns the step for its answer.
 func (t *Tally) End(changed bool) Step {
 	if t.changing--; changed {
-		t.covers = t.cover()
+		t.covers = t.cover(true)
 	}
-	return t.Read()
+	if t.numbered == nil || t.bidding > 0 {
+		return t.Read()
+	}
+	// Its verdict shows no other change but a bid.
+	t.wanted = max(t.wanted, t.covers)
+	return t.covers
 }
 
 // Read is told that any other call has returned, and returns the step for its answer.
@@ -52,8 +68,8 @@ func (t *Tally) End(changed bool) Step {
 func (t *Tally) Read() Step {
 	s := t.covers
 	//guard:read-waits-for-write-that-it-may-have-seen false
-	if t.changing > 0 {
-		s = t.cover()
+	if t.changing > 0 || t.numbered != nil {
+		s = t.cover(false)
 	}
 	t.wanted = max(t.wanted, s)
 	return s
@@ -83,8 +99,8 @@ func (t *Tally) ReadCounter() Step {
 
 // IsDue reports whether an answer waits for a step that has not been taken.
 func (t *Tally) IsDue() bool {
-	if t.committed != nil {
-		t.taken = max(t.taken, t.committed())
+	if t.numbered != nil {
+		t.taken = max(t.taken, t.numbered().Begun)
 	}
 	return t.wanted > t.taken
 }

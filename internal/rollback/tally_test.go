@@ -19,6 +19,7 @@ type shuffle struct {
 	bid           int          // the last of those that was one
 	step          Step         // on the disk
 	had           map[Step]int // the writes that the disk had when it took each step
+	ended         Step         // the last whose call has returned
 	stored, saved Step         // the last that the shard knows the disk to have, and that the witnesses have
 	held          []held
 }
@@ -52,8 +53,11 @@ func (w *shuffle) call() {
 				w.mark()
 			}
 		}
-		shows := w.writes
-		w.later(func() { w.held = append(w.held, held{end(changed), shows}) })
+		shows, step := w.writes, w.step
+		if w.marks && !changed { // its verdict shows only a counter
+			shows = w.bid
+		}
+		w.later(func() { w.ended = max(w.ended, step); w.held = append(w.held, held{end(changed), shows}) })
 	})
 }
 
@@ -125,7 +129,7 @@ func TestNoAnswerShowsAWriteThatCouldBeLostUnseen(t *testing.T) {
 			writes: 1, bid: 1, step: 7, had: map[Step]int{},
 		}
 		if w.marks {
-			w.tally.Follow(func() Step { return w.step })
+			w.tally.Follow(func() Numbered { return Numbered{Begun: w.step, Ended: w.ended} })
 		}
 		for range 300 {
 			if w.IntN(12) == 0 {

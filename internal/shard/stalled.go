@@ -11,7 +11,7 @@ import (
 
 // knowsEveryChange reports whether it may. A write to an outside store can land after its call has failed,
 // and only a later step covers that. So such a shard does this only while its steps have stalled.
-func (l *Lease) knowsEveryChange() bool { return l.steps().Follows() || l.stall.Load() != nil }
+func (l *Lease) knowsEveryChange() bool { return l.steps().IsExact() || l.stall.Load() != nil }
 
 // changes are the writes to some partitions, which share a hash.
 type changes struct {

@@ -46,12 +46,18 @@ func codeOf(err error) string {
 type statement struct {
 	sql           string
 	args, results []any
+	changes       bool // a record, and so needs a mark
 }
 
 // query runs a statement, and waits for its commit. The statement
 // may outlive ctx, so after an error the caller must leave the results alone.
 func (s *Store) query(ctx context.Context, sql string, args []any, results ...any) error {
-	return s.transact(ctx, func() []statement { return []statement{{sql, args, results}} })
+	return s.change(ctx, false, sql, args, results...)
+}
+
+// change is query for a statement that may change a record.
+func (s *Store) change(ctx context.Context, changes bool, sql string, args []any, results ...any) error {
+	return s.transact(ctx, func() []statement { return []statement{{sql, args, results, changes}} })
 }
 
 // transact is query for the statements of one transaction, which it asks for once that may begin.
@@ -59,7 +65,7 @@ func (s *Store) transact(ctx context.Context, statements func() []statement) err
 	err := s.calls.Do(ctx, func(ctx context.Context) error {
 		defer s.sockets.begin()()
 		began := time.Now()
-		err := s.runAdmitted(ctx, statements())
+		err := s.runMarked(ctx, statements())
 		s.pace.observe(time.Since(began))
 		if errors.Is(err, syscall.ETIMEDOUT) {
 			s.pool.Reset() // each of the other connections would take as long to find the server dead

@@ -64,7 +64,7 @@ func (s *Store) writing(writes []store.Write, verdicts *[]string) statement {
 		deleteEnds = append(deleteEnds, len(deletes))
 	}
 	args := []any{names, boots, incarnations, putEnds, keys, values, deleteEnds, deletes}
-	return statement{"SELECT write_all($1, $2, $3, $4, $5, $6, $7, $8)", args, []any{verdicts}}
+	return statement{"SELECT write_all($1, $2, $3, $4, $5, $6, $7, $8)", args, []any{verdicts}, slices.ContainsFunc(writes, changesRecord)}
 }
 
 // MultiRead carries out all the reads in one statement.
@@ -119,7 +119,7 @@ func (s *Store) reading(queries []store.Query) (statement, func() []store.Result
 		keys, values [][]byte
 	)
 	args := []any{names, lows, highs, lastOnly, keysOnly, rooms}
-	st := statement{"SELECT * FROM read_all($1, $2, $3, $4, $5, $6)", args, []any{&boot, &incarnations, &more, &counts, &keys, &values}}
+	st := statement{"SELECT * FROM read_all($1, $2, $3, $4, $5, $6)", args, []any{&boot, &incarnations, &more, &counts, &keys, &values}, false}
 	return st, func() []store.Result {
 		results := make([]store.Result, len(counts))
 		for i, n := range counts {
@@ -147,5 +147,5 @@ func (s *Store) claiming(bids []store.Bid, boots *[]int64) statement {
 	const sql = `SELECT array_agg(boot ORDER BY place) FROM (SELECT place, claim(name, bid, bidder, bid_boot) AS boot FROM (
 		SELECT * FROM unnest($1::bytea[], $2::numeric[], $3::numeric[], $4::bigint[]) WITH ORDINALITY AS b(name, bid, bidder, bid_boot, place)
 		ORDER BY lock_of(name), place) AS sorted) AS claimed`
-	return statement{sql, []any{names, incarnations, tokens, bidBoots}, []any{boots}}
+	return statement{sql, []any{names, incarnations, tokens, bidBoots}, []any{boots}, slices.ContainsFunc(bids, func(b store.Bid) bool { return isRecord(b.Partition) })}
 }

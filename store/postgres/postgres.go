@@ -44,6 +44,7 @@ type Store struct {
 	stop      context.CancelFunc
 	refusal   atomic.Value // the text of the last; nil until the first review
 	damage    atomic.Pointer[error]
+	marker    atomic.Pointer[Marker]
 }
 
 // Describe returns the address of the server that a URL names first, and what the
@@ -170,7 +171,7 @@ func (s *Store) claim(ctx context.Context, b store.Bid) (int64, error) {
 		return o.boots[0], nil
 	}
 	var boot int64
-	if err := s.query(ctx, "SELECT claim($1, $2, $3, $4)", []any{[]byte(b.Partition), uint64(b.Incarnation), b.Token, s.bootOf(b)}, &boot); err != nil {
+	if err := s.change(ctx, isRecord(b.Partition), "SELECT claim($1, $2, $3, $4)", []any{[]byte(b.Partition), uint64(b.Incarnation), b.Token, s.bootOf(b)}, &boot); err != nil {
 		return 0, err
 	}
 	return boot, nil
@@ -200,7 +201,7 @@ func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) (err er
 	}
 	var verdict string
 	args := []any{[]byte(c.Partition), int64(s.boots.toServer(c.Boot)), uint64(c.Incarnation), keys, values, b.Deletes}
-	if err := s.query(ctx, "SELECT write($1, $2, $3, $4, $5, $6)", args, &verdict); err != nil {
+	if err := s.change(ctx, changesRecord(writes[0]), "SELECT write($1, $2, $3, $4, $5, $6)", args, &verdict); err != nil {
 		return err
 	}
 	return errorOf(verdict)

@@ -74,7 +74,7 @@ type snapshot struct {
 
 func (s snapshot) query(ctx context.Context, sql string, args []any, results ...any) error {
 	var batch pgx.Batch
-	statement{sql, args, results}.queue(&batch)
+	statement{sql: sql, args: args, results: results}.queue(&batch)
 	if err := s.conn.SendBatch(ctx, &batch).Close(); err != nil {
 		return classify(err)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
-// A markingStore writes each step in the very commit that it numbers. Any other needs a call for that.
+// A markingStore writes each step in the very commit that it numbers.
 type markingStore interface {
 	MarkCommits(diskstore.Marker)
 	Mark(context.Context) error
@@ -22,28 +22,47 @@ func draw() uint64 { return rand.Uint64() ^ uint64(time.Now().UnixNano()) }
 
 func drawTag() uint16 { return uint16(draw()%math.MaxUint16) + 1 }
 
-// commits has the last mark of a markingStore. It is safe for concurrent use.
-type commits struct {
+// commits are those of a store that marks them itself. They are safe for concurrent use.
+type commits interface {
+	progress() progress
+	// store has it store a mark that follows all which has ended.
+	store(context.Context) error
+}
+
+type progress struct {
+	last rollback.Mark // up to which every commit is durable
+	rollback.Numbered
+	isStuck  bool // last goes no further without a call of store
+	wentBack bool
+}
+
+// markCommits returns nil if the disk's store cannot.
+func (d *disk) markCommits() commits {
+	switch st := d.Store.(type) {
+	case markingDatabase:
+		return d.markTransactions(st)
+	case markingStore:
+		f := &frames{markingStore: st}
+		synced := func(step uint64, tag uint16) { f.packed.Store(step<<16 | uint64(tag)) }
+		synced(uint64(d.firstStep), 0)
+		st.MarkCommits(diskstore.Marker{Partition: stepsOf(d.cfg.Number), Tag: drawTag, Synced: synced})
+		return f
+	}
+	return nil
+}
+
+// frames are the commits of a shard's own disk.
+type frames struct {
 	markingStore
 	packed atomic.Uint64
 }
 
-// markCommits returns nil if the disk's store cannot.
-func (d *disk) markCommits() *commits {
-	st, can := d.Store.(markingStore)
-	if !can {
-		return nil
-	}
-	c := &commits{markingStore: st}
-	synced := func(step uint64, tag uint16) { c.packed.Store(step<<16 | uint64(tag)) }
-	synced(uint64(d.firstStep), 0)
-	st.MarkCommits(diskstore.Marker{Partition: stepsOf(d.cfg.Number), Tag: drawTag, Synced: synced})
-	return c
-}
+func (f *frames) store(ctx context.Context) error { return f.Mark(ctx) }
 
-func (c *commits) last() rollback.Mark {
-	packed := c.packed.Load()
-	return rollback.Mark{Step: rollback.Step(packed >> 16), Tag: rollback.Tag(packed)}
+func (f *frames) progress() progress {
+	packed := f.packed.Load()
+	m := rollback.Mark{Step: rollback.Step(packed >> 16), Tag: rollback.Tag(packed)}
+	return progress{last: m, Numbered: rollback.Numbered{Begun: m.Step, Ended: m.Step, Exact: true}}
 }
 
 // checkTags adds to a verdict the branch that a disk has lost, if a machine holds a mark of it. The disk

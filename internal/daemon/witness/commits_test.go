@@ -57,7 +57,7 @@ func TestAWriteThatHasLandedOnADiskHasItsStep(t *testing.T) {
 	if step := s.steps.tally.Read(); !s.steps.tally.IsClear(step) || disk.marks.Load() != first {
 		t.Error("no read is answered without a further commit")
 	}
-	if saved, stored := recalled(m.dir)[0].last().Step, s.steps.commits.last().Step; saved != stored {
+	if saved, stored := recalled(m.dir)[0].last().Step, s.steps.commits.progress().last.Step; saved != stored {
 		t.Errorf("the disk is at step %d, and its folder has %d", stored, saved)
 	}
 }
@@ -70,10 +70,10 @@ func TestADiskIsJudgedByItsTags(t *testing.T) {
 		disk := openDisk(t, dir)
 		s := site[0].run(disk).stepping()
 		s.bids(1)
-		seen := s.steps.commits.last()
+		seen := s.steps.commits.progress().last
 		if goesBack {
 			seen.Tag = seen.Tag%100 + 101
-			if seen == s.steps.commits.last() {
+			if seen == s.steps.commits.progress().last {
 				seen.Tag++
 			}
 		}

@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -139,6 +141,7 @@ type disk struct {
 	life    uint32                  // see Run
 
 	firstStep rollback.Step // that the store had when it was judged
+	firstRows rollback.Rows // likewise, in a database
 	memory    memory
 	home      markFile
 	lookout   *lookout
@@ -172,11 +175,9 @@ func (d *disk) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	steps, err := d.Read(ctx, store.Counter(stepsOf(d.cfg.Number)))
-	if err != nil {
+	if err := d.readSteps(ctx); err != nil {
 		return err
 	}
-	d.firstStep = max(rollback.Step(steps.Incarnation), rollback.First)
 	//guard:disk-is-judged-by-its-step skip
 	found.History = found.History.at(d.firstStep)
 	d.lookout = newLookout(d)
@@ -326,7 +327,8 @@ func (d *disk) partitions(ctx context.Context) ([]string, error) {
 	if d.lister == nil {
 		return nil, nil
 	}
-	return d.lister.Partitions(ctx)
+	all, err := d.lister.Partitions(ctx)
+	return slices.DeleteFunc(all, func(p string) bool { return strings.HasPrefix(p, store.CountPrefix) }), err
 }
 
 // keepCounting counts until ctx is done, or the store is no longer the one that was judged. It

@@ -31,7 +31,7 @@ func stepsOf(number int) string { return partitionOf(number) + "/steps" }
 // A stepper is the part of a lookout that does so.
 type stepper struct {
 	tally   *rollback.Tally // nil if the shard takes no steps
-	commits *commits        // nil unless the store marks its own
+	commits commits         // nil unless the store marks its own
 	ready   rollback.Step   // the last of which machines may be told
 
 	lists    bool     // the disk stands in for another, so a mark waits until the records that it covers are listed
@@ -53,7 +53,7 @@ func (l *lookout) takeSteps(lease *shard.Lease) {
 	defer l.mu.Unlock()
 	l.stepper = stepper{tally: rollback.NewTally(l.d.firstStep), commits: l.d.markCommits(), lists: l.d.history.standsIn(), taken: uptime() - CountEvery}
 	if l.commits != nil {
-		l.tally.Follow(func() rollback.Step { return l.commits.last().Step })
+		l.tally.Follow(func() rollback.Numbered { return l.commits.progress().Numbered })
 	}
 	l.seatPanel(*l.given.Load())
 	lease.Written.Follow(l.lists)
@@ -64,8 +64,18 @@ func (l *lookout) tendSteps(now time.Duration, lease *shard.Lease) (again time.D
 	if l.tally == nil {
 		return CountEvery
 	}
-	if l.commits != nil && !l.lists {
-		l.commit(now, l.commits.last())
+	var p progress
+	if l.commits != nil {
+		p = l.commits.progress()
+	}
+	//guard:shard-stops-once-its-database-lacks-a-mark false
+	if p.wentBack {
+		l.asker.FindBehind()
+		l.Recount()
+		return CountEvery
+	}
+	if !l.lists {
+		l.commit(now, p.last)
 	}
 	l.tally.Failed(l.failed)
 	l.handOver()
@@ -79,9 +89,9 @@ func (l *lookout) tendSteps(now time.Duration, lease *shard.Lease) (again time.D
 		gap = storeLate
 	}
 	gap = max(gap, min((now-l.since)/maxStoring, rollback.Late)) // which grows while the tries lead to nothing
-	isDue := l.tally.IsDue() || l.commits != nil && l.commits.last().Step > l.ready
-	if isDue && l.storing < maxStoring && !(l.lists && l.storing > 0) && now-l.taken >= gap {
-		l.take(now, lease)
+	isDue := l.tally.IsDue() || p.isStuck && l.storing == 0
+	if (isDue || p.last.Step > max(l.ready, l.d.firstStep)) && l.storing < maxStoring && !(l.lists && l.storing > 0) && now-l.taken >= gap {
+		l.take(now, lease, p.last, isDue)
 	}
 	return storeLate // an answer that waits keeps the loop turning
 }
@@ -98,12 +108,10 @@ func (l *lookout) commit(now time.Duration, m rollback.Mark) {
 }
 
 // take has a mark stored if the store has none that will do, and its records listed if they need to be.
-func (l *lookout) take(now time.Duration, lease *shard.Lease) {
-	m, isDue := rollback.Mark{Tag: rollback.Tag(drawTag())}, l.tally.IsDue()
+// A later mark than m may cover a record that is not listed.
+func (l *lookout) take(now time.Duration, lease *shard.Lease, m rollback.Mark, isDue bool) {
 	if l.commits == nil {
-		m.Step = l.tally.Take()
-	} else {
-		m = l.commits.last() // a later one may cover a record that is not listed
+		m = rollback.Mark{Step: l.tally.Take(), Tag: rollback.Tag(drawTag())}
 	}
 	var written []string
 	if l.lists {
@@ -138,7 +146,7 @@ func (l *lookout) take(now time.Duration, lease *shard.Lease) {
 
 func (l *lookout) store(ctx context.Context, step rollback.Step) error {
 	if l.commits != nil {
-		return l.commits.Mark(ctx)
+		return l.commits.store(ctx)
 	}
 	return l.d.storeStep(ctx, step)
 }

@@ -3,6 +3,46 @@ package guards
 // The guards of the steps that answers wait for.
 var stepGuards = []guard{
 	{
+		name:    "shard-stops-once-its-database-lacks-a-mark",
+		test:    test{"internal/daemon/witness", "TestAShardStopsAtTheFirstWriteToADatabaseThatHasGoneBack"},
+		symptom: `the shard goes on`,
+	},
+	{
+		name:    "transaction-changes-no-database-that-has-gone-back",
+		test:    test{"store/postgres", "TestATransactionThatChangesARecordHasItsMark"},
+		symptom: `gone back is written to`,
+	},
+	{
+		name:    "transaction-stores-its-mark",
+		test:    test{"store/postgres", "TestATransactionThatChangesARecordHasItsMark"},
+		symptom: `takes the step from`,
+	},
+	{
+		name:    "read-waits-for-transaction-that-has-begun",
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		symptom: `too few would see`,
+	},
+	{
+		name:    "step-that-has-failed-is-not-ready",
+		test:    test{"internal/rollback", "TestADatabaseThatLacksAConfirmedTransactionLacksItsStep"},
+		symptom: `would be found behind`,
+	},
+	{
+		name:    "base-covers-only-transactions-that-have-ended",
+		test:    test{"internal/rollback", "TestADatabaseThatLacksAConfirmedTransactionLacksItsStep"},
+		symptom: `passes for whole`,
+	},
+	{
+		name:    "ring-begins-no-step-whose-row-is-still-needed",
+		test:    test{"internal/rollback", "TestADatabaseThatLacksAConfirmedTransactionLacksItsStep"},
+		symptom: `passes for whole|found behind`,
+	},
+	{
+		name:    "database-is-at-first-step-that-it-lacks",
+		test:    test{"internal/rollback", "TestADatabaseThatLacksAConfirmedTransactionLacksItsStep"},
+		symptom: `passes for whole`,
+	},
+	{
 		name:    "disk-is-judged-by-its-tags",
 		test:    test{"internal/daemon/witness", "TestADiskIsJudgedByItsTags"},
 		symptom: `found behind is false`,

@@ -1,0 +1,90 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Mark is a bid that goes in the transaction of some writes, and so costs them no round trip and no commit.
+// That transaction changes nothing unless each counter in After is at least as high as its bid.
+type Mark struct {
+	store.Bid
+	After []store.Bid
+}
+
+// A Marker gives the mark for a transaction that changes a record. done is told nil once that is surely stored.
+type Marker func() (m Mark, done func(error), _ error)
+
+// ErrWentBack means that the database lacks a counter which a mark comes after.
+var ErrWentBack = fmt.Errorf("the database has gone back: %w", store.ErrRestarted)
+
+// MarkTransactions has the store ask a marker from now on.
+func (s *Store) MarkTransactions(m Marker) { s.marker.Store(&m) }
+
+// StoreMark stores a mark by itself.
+func (s *Store) StoreMark(ctx context.Context, m Mark) error {
+	st, outcome := s.marking(m)
+	return outcome(s.transact(ctx, func() []statement { return []statement{st} }))
+}
+
+// runMarked is runAdmitted, with a mark if a statement needs one.
+func (s *Store) runMarked(ctx context.Context, statements []statement) error {
+	marker, changes := s.marker.Load(), false
+	for _, st := range statements {
+		changes = changes || st.changes
+	}
+	//guard:transaction-stores-its-mark !changes => !changes || true
+	if marker == nil || !changes {
+		return s.runAdmitted(ctx, statements)
+	}
+	m, done, err := (*marker)()
+	if err != nil {
+		return err
+	}
+	st, outcome := s.marking(m)
+	err = s.runAdmitted(ctx, append(statements, st))
+	done(outcome(err))
+	if codeOf(err) == codeDivisionByZero {
+		return ErrWentBack
+	}
+	return err
+}
+
+const codeDivisionByZero = "22012"
+
+// marking returns a mark's statement, and what makes an outcome of its transaction's error. The
+// division ends the transaction. No other is holding the row's lock and waiting, so this may come last.
+func (s *Store) marking(m Mark) (_ statement, outcome func(error) error) {
+	var (
+		names [][]byte
+		least []uint64
+		boot  int64
+	)
+	//guard:transaction-changes-no-database-that-has-gone-back m.After[:0]
+	for _, b := range m.After {
+		names, least = append(names, []byte(b.Partition)), append(least, uint64(b.Incarnation))
+	}
+	const sql = `SELECT claim($1, $2, $3, $4) / (SELECT (count(*) = 0)::int FROM unnest($5::bytea[], $6::numeric[]) AS a(name, least_bid)
+		WHERE counter_of(name) < least_bid)`
+	args := []any{[]byte(m.Partition), uint64(m.Incarnation), m.Token, s.bootOf(m.Bid), names, least}
+	return statement{sql: sql, args: args, results: []any{&boot}}, func(err error) error {
+		switch {
+		case codeOf(err) == codeDivisionByZero:
+			return ErrWentBack
+		case err == nil && boot <= 0:
+			return errors.New("postgres: the mark's bid has lost")
+		}
+		return err
+	}
+}
+
+// isRecord reports whether a partition is any but a shard's own.
+func isRecord(partition string) bool { return !strings.HasPrefix(partition, store.CountPrefix) }
+
+func changesRecord(w store.Write) bool {
+	return len(w.Batch.Puts)+len(w.Batch.Deletes) > 0 && isRecord(w.Claim.Partition)
+}
