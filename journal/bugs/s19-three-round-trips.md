@@ -30,4 +30,6 @@ After a kill of every worker there, the first hold came after 19 s, against 21. 
 
 **Tests.** `remote.TestACallWaitsWhileItsShardHoldsTheAnswer`, `shard.TestACallerHearsInEachTimeoutThatItsAnswerIsHeld`, `progress.TestAWriteToASlowDatabaseIsAnsweredWhileItsCallerWaits`,
 `tally.TestAProbeWaitsForNoWrite` and `worker.TestAShardThatHoldsItsAnswersIsMeasuredByThose`.
-The three calls are still open: `progress.TestASlowDatabaseCostsAWriteOnlyOneRoundTrip` is expected to fail.
+
+**Fixed at the root.** [Each transaction now stores its own step](../decisions/witness-core.md#postgresql). With the server 50 ms away, the median hold went from 173, 170 and 169 ms to 60 in each of three runs.
+`witness.TestASlowDatabaseCostsAWriteOnlyOneRoundTrip` is an ordinary test, on a store that marks its transactions.

@@ -44,3 +44,4 @@ To finish it, the store would have to give that room back at each rotation, have
 It would still do nothing on a file system that cannot hold room, nor for a single machine's folder. All that it wins is reads of the last records written, on one shard, while another program takes even the reserve that the store gives up. We judged the risk to be greater.
 
 **On a shard's own disk it is fixed.** [The step is in the write's own commit](../decisions/marks.md), so a write that has landed has it: `witness.TestAWriteThatHasLandedOnADiskHasItsStep`.
+On PostgreSQL that holds too. But a write that fails there leaves a hole among the steps, and a read of its record waits until there is room to make up for that. The test now stages both.

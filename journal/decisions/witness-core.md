@@ -8,8 +8,9 @@
 | Marks in commits | The step's own commit is gone from a shard's own disk, and so is its spacing of 4 to 100 ms. Other machines are still told 0.125 ms apart for each shard, since unspaced steps cost the prototype six cores on 160 machines. A lone machine has no spacing. |
 | The core | [`internal/rollback`](../../internal/rollback) replaces the looks, glances, canvasses, petitions, polls, the stepper's telling and the shard's turnstiles. They share one question and one answer, with tags. The loop hands it a demand once a turn, so a call costs it two comparisons. |
 | Panels | Six machines prove a disk whole. `quorum.Suffice` decides every witness set of a rejoin. `mayfly safe-to stop` counts the panel. |
+| PostgreSQL's rows | Each transaction stores its own step. With the server 50 ms away, behind a proxy that delays, the median hold takes 60 ms in each of three runs. In 0.3.0 it took 173, 170 and 169. |
 
-**It is no smaller.** The witnesses had 5,890 lines, and have about 6,600, of which 2,000 are the core. The design expected 1,500 in place of 3,425. Every wait and corner of the four rounds was kept, each has a test, and two deletions below are not done.
+**It is no smaller.** The witnesses had 5,890 lines, and have about 7,000, of which 2,100 are the core. The design expected 1,500 in place of 3,425. Every wait and corner of the four rounds was kept, each has a test, and two deletions below are not done.
 
 ## Choices
 
@@ -20,6 +21,35 @@
 - **A proof ends only the wait for silent seeds.** A machine that is up and joining, or the last keeper's, is waited for as before.
 - **Deputies save marks while their own `up` hangs.** Otherwise three hung `up`s of six would stop writes that go on today.
 
+## PostgreSQL
+
+Transactions commit in any order, and a witness holds one mark for each shard.
+
+| option | verdict |
+|---|---|
+| One row, which every transaction raises | Its lock is held through the commit. `pgbench` had 21 ms in place of 2. |
+| A row for each connection, and a mark that has them all | Every message, slot and history would carry a vector. Their sum can hide a loss. |
+| A second transaction behind the write, numbered by the log's position | One round trip, but two syncs, and a read needs a position too. |
+| **The shard numbers each transaction, which stores that in one of 128 rows** | Chosen. The database is at the last step up to which it has them all, so a mark stays one number. |
+
+An answer also waits for the transactions that began before its own. One that fails leaves a hole, which a further row makes up for. A read waits for all that have begun.
+The step's read used to notice a database that had gone back under its boot. Now each transaction checks the rows of those that may have been the last, and changes nothing if one is missing.
+
+## Missed
+
+**After a power cut beside a dead seed, six machines write in 8 to 11 s, and the target was 5.** Those are four runs on four busy cores. With the dead machine not a seed it was 5.0 s, and with none dead 3.1.
+
+| wait for the dead seed | adds |
+|---|---|
+| Drawing the instance asks it in several rounds, of a second each | 3.5 s |
+| The first judgment asks it once more | 1.3 s |
+| The catalog's rejoin waits for a fourth worker, which starts late. It was probably launched on the dead machine first | 1.5 s |
+| Each rejoin waits 0.3 s before it reads the streaks, and a route's then waits for the catalog | about 1 s |
+
+The first is the time in which a machine that knows better can speak, so it was not cut without a model of its own.
+
+The peak and 160 machines have not been measured here.
+
 ## Left
 
 | what | why it matters | how |
@@ -27,6 +57,7 @@
 | The witness's own process | A38 and TT6 stay, and so do `deputy.go`, `notes.go` and `direct.go`. | Move the `Mirror`, but for its judge, to a child of `up` that owns the base port's UDP. Counts must first travel without `up`. It is one more process on each of 1,000 machines. |
 | Counts in marks | `relay.go` and `trail.go` stay, and each count is an HTTP call of the circle. | A standing already has the count. A machine would take it as it takes the mark, and ask for the history only when the run or its shape is new. The lease would rest on a saved answer. |
 | Censuses that overlap, 10 ms apart | They are still 20 to 50 ms apart. The prototype gained 4 ms at the median, for four cores. | `minCensusGap`, and the test of `taking` in `Relay.Tend`. Measure on 160 machines first. |
+| A store that marks nothing | Only tests have one. It keeps `Tally.Take` and a bid for each step alive. | Give the tests' volumes the marks of `rows_test.go`. |
 | A proof after the start | A shard is proved only when it is let in. If no seed is dead, and more machines are slow to boot than the panel can spare, it starts unproved. Its routes then wait for a dead shard as on five. | Go on judging in the background. A witness that overrules its folder at a count must then save that it did. Rejoins must read a short streak again. |
 | A stand-in owes the real disk's panel nothing | It cannot know that panel. If the machines have changed meanwhile, fewer of them than W may have saved its run. They all hear of its counts. | Have the verdict carry the panel. |
 
@@ -39,5 +70,6 @@
 - `witness.TestNoWriteIsConfirmedUntilItsStepIsSaved` had six machines, which now wait for four saves. It has five, and `TestALaunchersMachineSavesNoMarkOfAFewMachines` has the launcher.
 - `witness.TestAMachineGoesBackWithItsMemoryAndItsClocks` and `TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks` try two calls, each for up to 3,000 turns, where they tried 100 and 10 for one look.
 - `witness.TestACensusHearsABystanderAtItsUsualPace`, `TestABystanderKnowsOfTheStepsInACensus`, `TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep`, `TestTheLongestHistoryFitsADatagram` and `TestAShardThatWasAbsentEndsItsBootAndKeepsItsStreak` are staged through the new messages.
+- `witness.TestASlowDatabaseCostsAWriteOnlyOneRoundTrip` and `TestAShardWithNoRoomForAStepAnswersReads` run on a store that marks its transactions.
 - `shard.TestAnAnswerWaitsUntilItsCallIsCleared` lost the case of nobody to ask to `rollback.TestAShardThatHasNobodyToAskAnswersAtOnce`.
 - `shard.TestDelaysKeepTheirPercentiles` and `TestSerialWritesWaitAndShareTheNextDelay` checked where in its delay a call took effect. `TestACallTakesEffectOnlyWhenItsDelayHasEnded` does now.
