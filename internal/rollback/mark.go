@@ -25,8 +25,8 @@ type Tag uint16
 
 // A Mark names one commit.
 type Mark struct {
-	Step Step
-	Tag  Tag
+	Step Step `json:"step"`
+	Tag  Tag  `json:"tag"`
 }
 
 func (m Mark) compare(other Mark) int {

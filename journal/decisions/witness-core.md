@@ -19,6 +19,7 @@
 - **A tag must be on the disk.** The first plan kept tags only in memory. But calls take effect while an absence is being accounted for, so a resumed disk steps past its witnesses, restarts, and would be proved whole.
 - **Two streaks.** A proof that can spare one machine adds to the streak whose records speak in pairs, so six machines keep the margin that five have. Two dead shards leave a quorum with one record, which only a proof that can spare two may vouch for. A database never gets that, since it can lose rows that no mark shows.
 - **A proof ends only the wait for silent seeds.** A machine that is up and joining, or the last keeper's, is waited for as before.
+- **A proof may come after the start.** Machines boot minutes apart, and only seeds are waited for. To wait for a proof would stop routes that have nothing on the dead machine. A late machine may by then have taken the shard's history in place of its own, so it notes whether the two agreed. A second power cut before that proof ends the streak.
 - **Deputies save marks while their own `up` hangs.** Otherwise three hung `up`s of six would stop writes that go on today.
 
 ## PostgreSQL
@@ -58,7 +59,6 @@ The peak and 160 machines have not been measured here.
 | Counts in marks | `relay.go` and `trail.go` stay, and each count is an HTTP call of the circle. | A standing already has the count. A machine would take it as it takes the mark, and ask for the history only when the run or its shape is new. The lease would rest on a saved answer. |
 | Censuses that overlap, 10 ms apart | They are still 20 to 50 ms apart. The prototype gained 4 ms at the median, for four cores. | `minCensusGap`, and the test of `taking` in `Relay.Tend`. Measure on 160 machines first. |
 | A store that marks nothing | Only tests have one. It keeps `Tally.Take` and a bid for each step alive. | Give the tests' volumes the marks of `rows_test.go`. |
-| A proof after the start | A shard is proved only when it is let in. If no seed is dead, and more machines are slow to boot than the panel can spare, it starts unproved. Its routes then wait for a dead shard as on five. | Go on judging in the background. A witness that overrules its folder at a count must then save that it did. Rejoins must read a short streak again. |
 | A stand-in owes the real disk's panel nothing | It cannot know that panel. If the machines have changed meanwhile, fewer of them than W may have saved its run. They all hear of its counts. | Have the verdict carry the panel. |
 
 ## Tests that were rewritten

@@ -140,8 +140,10 @@ type disk struct {
 	noted   atomic.Pointer[History] // the last that the witnesses have
 	life    uint32                  // see Run
 
-	firstStep rollback.Step // that the store had when it was judged
-	firstRows rollback.Rows // likewise, in a database
+	firstStep rollback.Step                  // that the store had when it was judged
+	firstRows rollback.Rows                  // likewise, in a database
+	unproved  *lateProof                     // nil unless the machines that were silent then may yet prove it whole
+	proved    atomic.Pointer[quorum.Streaks] // for the next count to store, once they have
 	memory    memory
 	home      markFile
 	lookout   *lookout
@@ -343,6 +345,9 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	// A look at every record can take longer than the lease lasts, so no count waits for one.
 	first := d.history
 	looking.Go(func() { d.watchRefills(ctx, first, d.refills) })
+	if d.unproved != nil {
+		looking.Go(func() { d.seekProof(ctx, *d.unproved, first) })
+	}
 	// A table cannot go back, and any copy of one is refused.
 	//guard:shard-takes-steps false
 	if !d.cfg.IsTable() {
@@ -563,6 +568,10 @@ func (d *disk) store(ctx context.Context) error {
 	if isNew {
 		batch.Puts = append(batch.Puts, warrant.Item())
 	}
+	streaks := d.proved.Load()
+	if streaks != nil {
+		batch.Puts = append(batch.Puts, streaks.Items()...)
+	}
 	if err := d.Write(ctx, d.claim, batch); err != nil {
 		//guard:count-that-may-land-late-is-fenced skip
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)
@@ -571,6 +580,7 @@ func (d *disk) store(ctx context.Context) error {
 	d.stored, d.storedAt, d.counted = d.history, time.Now(), d.history.Count()
 	d.reclaim, d.warrant = isDatabase, warrant
 	d.lookout.hasStored(panels)
+	d.proved.CompareAndSwap(streaks, nil)
 	return nil
 }
 

@@ -61,5 +61,6 @@ func legacy(answers []Witness, asked int) (furthest History) {
 	for _, w := range answers {
 		all.takeMarks(mark{Boot: w.History.latest().Boot, Mark: w.History.latest().mark()})
 	}
-	return all[0]
+	//guard:seed-inherits-no-agreement all[0]
+	return all[0].withAgreement(nil)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/rollback"
 )
 
-// This file says which machines save a shard's marks, hands over from one such panel to the next, and proves a disk whole by them.
+// This file says which machines save a shard's marks, and hands over from one such panel to the next.
 
 // PanelOf returns that of a machine's shards. The seeds come first, because a shard that starts waits for them.
 func PanelOf(t topology.Topology, self string) rollback.Panel {
@@ -140,32 +140,4 @@ func (l *lookout) handOver() {
 		l.named, l.stored, l.settles = l.named[l.stored-1:], 0, 0
 		l.seatPanel(*l.given.Load())
 	}
-}
-
-// agreeing returns the machines that remember a shard and know of nothing which its disk lacks, or nil if any does.
-func agreeing(disk History, replies []reply[recollection]) (hosts []string) {
-	for _, r := range replies {
-		//guard:any-machine-that-knows-more-prevents-proof false
-		if len(disk.lacks(r.answer.History)) > 0 {
-			return nil
-		}
-		//guard:machine-that-remembers-nothing-proves-nothing r.answer.History.Count() > 0 => r.succeeded()
-		if r.answer.History.Count() > 0 {
-			hosts = append(hosts, r.host)
-		}
-	}
-	return hosts
-}
-
-// spare returns how many machines a disk's proof could have done without, or 0 if it is not proved to have all that it has confirmed.
-func (d *disk) spare(found entry, v Verdict) int {
-	if len(found.Panels) == 0 || found.Cluster != d.cfg.Cluster || len(v.Missed) > 0 {
-		return 0
-	}
-	p := found.Panels[len(found.Panels)-1]
-	//guard:proof-needs-all-but-spare-machines false
-	if p.Silent(func(host string) bool { return slices.Contains(v.Agree, host) }) > p.Spare() {
-		return 0
-	}
-	return p.Spare()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -193,5 +194,59 @@ func TestAnOldPanelIsOwedAMarkThatFollowsTheChange(t *testing.T) {
 		}
 		powerOff(site[3])
 		s.confirms()
+	}
+}
+
+// Bug L3. One machine of seven has died, and another is slow to boot. Neither is a seed, so no shard waits for them.
+func TestADiskIsProvedWholeOnceASlowMachineHasBooted(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		whole bool
+		boot  func(slow *machine)
+	}{
+		"it has its folder": {true, func(slow *machine) { powerOn(slow) }},
+		"it has restarted again, once it has heard of the new run": {true, func(slow *machine) { powerOn(slow) }},
+		"its folder is empty": {false, func(slow *machine) { emptyFolders(slow); powerOn(slow) }},
+		"it knew of another run, and takes the shard's word": {false, func(slow *machine) {
+			slow.mirror.Store(NewMirror(slow.cfg, report{0: {{Boot: 9, Count: 100}}}))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site, disk := siteOf(t, 7), newVolume(t)
+			site[0].serves(disk).steps.close()
+			powerOff(site...)
+			powerOn(site[:5]...)
+			next := disk.copy()
+			r := site[0].run(next)
+			isWhole := func() bool {
+				r.tryToProve(t.Context(), r.unproved, r.history)
+				r.counts(1)
+				s := quorum.StreaksIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(0)))).Whole
+				return s.EndsWith(next.boot) && slices.Contains(s, disk.boot)
+			}
+			if isWhole() {
+				t.Fatal("an old disk is proved whole beside two silent machines")
+			}
+			c.boot(site[5])
+			if r.counts(2); strings.Contains(name, "again") {
+				cutPower(site[5])
+			}
+			if whole := isWhole(); whole != c.whole {
+				t.Errorf("that it is whole is %v", whole)
+			}
+		})
+	}
+}
+
+func TestANewSeedInheritsNoAgreement(t *testing.T) {
+	t.Parallel()
+	site, disk := siteOf(t, 6), newVolume(t)
+	site[4].run(disk)
+	site[4].run(disk.copy())
+	emptyFolders(site[0])
+	powerOn(site[0])
+	site[0].mirror.Load().inherit(t.Context())
+	if had, got := site[1].mirror.Load().recall(4).History.last(), site[0].mirror.Load().recall(4).History.last(); had.Agreed == nil || got.Boot != had.Boot || got.Agreed != nil {
+		t.Errorf("from %+v it inherits %+v", had, got)
 	}
 }

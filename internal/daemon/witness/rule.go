@@ -39,6 +39,8 @@ type Run struct {
 	// its steps overtake its counts. Its disk's is filled in when that is judged.
 	Step rollback.Step `json:"step,omitempty"`
 	Tag  rollback.Tag  `json:"tag,omitempty"` // of that step, if a machine has been told it
+	// Agreed is a machine's own note, if the run began with all that the machine knew of. It has the last mark of that.
+	Agreed *rollback.Mark `json:"agreed,omitempty"`
 	// Ended says that the same disk went on from exactly Count, under another boot.
 	Ended bool `json:"ended,omitempty"`
 	// Partial says that the disk was still refilling, and has had only the records in Holds.

@@ -91,26 +91,17 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 	if len(v.Missed) > 0 {
 		found = entry{}
 	}
-	page, err := d.Read(ctx, quorum.StreakQuery(d.cfg.Number))
+	var recalled quorum.Streak
+	remembers := d.cfg.Memory != nil && d.cfg.Location() == "" && !d.cfg.IsTable() // a table keeps its boot for good
+	if remembers {
+		recalled = recallStreak(d.cfg.Memory, found.Boot, d.firstStep)
+	}
+	next, err := d.streaksAfter(ctx, found, recalled, d.spare(found, v))
 	if err != nil {
 		return err
 	}
-	var next quorum.Streaks
-	stored, spare := quorum.StreaksIn(page), d.spare(found, v)
-	goOn := func(s quorum.Streak) quorum.Streak { return d.shorten(ctx, s).With(d.boot) }
-	remembers := d.cfg.Memory != nil && d.cfg.Location() == "" && !d.cfg.IsTable() // a table keeps its boot for good
-	if remembers {
-		next.Whole = recallStreak(d.cfg.Memory, found.Boot, d.firstStep)
-	}
-	//guard:disk-that-is-proved-whole-keeps-its-streak spare > 0 => false
-	if (spare > 0 || d.serverRanOn(found)) && len(next.Whole) < len(stored.Whole.UpTo(found.Boot)) {
-		next.Whole = stored.Whole.UpTo(found.Boot)
-	}
-	next.Whole = goOn(next.Whole)
-	// A database can lose a row in ways that no mark shows.
-	//guard:only-proof-that-bears-two-makes-disk-sure spare >= quorum.SureSpare => spare > 0
-	if _, marks := d.Store.(markingStore); marks && spare >= quorum.SureSpare {
-		next.Sure = goOn(stored.Sure.UpTo(found.Boot))
+	if _, can := d.judges(found, v); can && d.spare(found, v) == 0 {
+		d.unproved = &lateProof{found, v}
 	}
 	if remembers {
 		err = d.memory.begin(d.cfg.Memory, next.Whole, d.firstStep)
@@ -122,6 +113,26 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 		slog.Warn("the shard cannot note that it has lost nothing, so its routes may wait for every other shard", "shard", d.cfg.Number, "err", err)
 	}
 	return nil
+}
+
+// streaksAfter returns those of a disk that last served under an entry, given the streak in memory and what its proof can spare.
+func (d *disk) streaksAfter(ctx context.Context, found entry, recalled quorum.Streak, spare int) (next quorum.Streaks, _ error) {
+	page, err := d.Read(ctx, quorum.StreakQuery(d.cfg.Number))
+	if err != nil {
+		return next, err
+	}
+	stored := quorum.StreaksIn(page)
+	//guard:disk-that-is-proved-whole-keeps-its-streak spare > 0 => false
+	if (spare > 0 || d.serverRanOn(found)) && len(recalled) < len(stored.Whole.UpTo(found.Boot)) {
+		recalled = stored.Whole.UpTo(found.Boot)
+	}
+	next.Whole = d.shorten(ctx, recalled).With(d.boot)
+	// A database can lose a row in ways that no mark shows.
+	//guard:only-proof-that-bears-two-makes-disk-sure spare >= quorum.SureSpare => spare > 0
+	if _, marks := d.Store.(markingStore); marks && spare >= quorum.SureSpare {
+		next.Sure = d.shorten(ctx, stored.Sure.UpTo(found.Boot)).With(d.boot)
+	}
+	return next, nil
 }
 
 // shorten makes room in a full streak, so that a loop of crashes does not push out the boots that records rely on. It keeps the last.

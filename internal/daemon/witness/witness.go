@@ -219,7 +219,7 @@ func (m *Mirror) take(number int, h History) {
 	if !m.firstHand[number] && !h.reaches(known.latest()) {
 		slog.Error("a shard serves without work that this machine remembers: either its disk is behind, or this data folder is from a copy", "shard", number, "count", known.Count())
 	}
-	m.remembered[number], m.firstHand[number], m.unsaved = h, true, true
+	m.remembered[number], m.firstHand[number], m.unsaved = h.withAgreement(known.agreement(h)), true, true
 	run, _ := known.find(h.latest().Boot)
 	//guard:count-makes-no-witness-forget-step run.mark() => rollback.Mark{}
 	m.remembered.takeMarks(mark{number, run.Boot, run.mark()})

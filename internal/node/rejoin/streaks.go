@@ -51,12 +51,12 @@ func (r *rejoin) seekEstate(job *record.Access, old group.Record, found func()) 
 }
 
 // seekStreaks reads the suspects' streaks whenever a job's witnesses lack a minority of the records, and calls found after each.
-// A shard stores its streak before it serves, so it is read once for each boot. A node whose own record
-// is not whole reads no more: those that are rejoin first, and are then trusted witnesses.
+// A shard may be proved whole only after it has begun to serve, so they are read again now and then. A node whose own
+// record is not whole reads no more: those that are rejoin first, and are then trusted witnesses.
 func (r *rejoin) seekStreaks(job *record.Access, vs *views, found func()) {
 	lacksStreak := func(n group.Node) bool {
 		v := &vs[n]
-		return v.Boot != 0 && !v.Trusted() && !v.Lost() && (!v.Fresh() || n == job.Self && isHeir(*v)) && !r.streaks[n].Whole.EndsWith(v.Boot)
+		return v.Boot != 0 && !v.Trusted() && !v.Lost() && (!v.Fresh() || n == job.Self && isHeir(*v)) && (!r.streaks[n].Whole.EndsWith(v.Boot) || job.Loop.Now() >= r.streakRead[n]+stoppedPoll)
 	}
 	job.Loop.After(health.Doubt, func() {
 		r.seekStreaks(job, vs, found)
@@ -91,7 +91,7 @@ func (r *rejoin) readStreak(job *record.Access, n group.Node, found func()) {
 	r.reading[n] = true
 	readStreak(job, job.Group.Shard(n), func(s quorum.Streaks) {
 		if r.reading[n] = false; s.Whole != nil {
-			r.streaks[n] = s
+			r.streaks[n], r.streakRead[n] = s, job.Loop.Now()
 			found()
 		}
 	})

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/quorum"
 )
 
 // crashAll restarts some nodes' shards on machines that run on, and replaces their workers.
@@ -218,5 +220,29 @@ func TestAStreakThatIsNotSureDoesNotGoOnWithoutTwo(t *testing.T) {
 		}
 		s.mayHold()
 		s.restartAll(D, E)
+	})
+}
+
+// Bug L3. Some machines are slow to boot, so the shards serve before their disks are proved whole.
+func TestDisksThatAreProvedWholeLateGoOn(t *testing.T) {
+	t.Parallel()
+	playBothWays(t, func(s *stage) {
+		s.holdWithout(C, D)
+		s.killWorkersOf(A, B, E)
+		s.silent(E)
+		before := map[group.Node]quorum.Streak{}
+		for _, n := range []group.Node{A, B, C, D} {
+			before[n] = s.r.member(n).shard.streak
+			s.reboot(s.r.member(n).shard)
+			s.start(n)
+		}
+		s.wait(10 * time.Second)
+		for _, n := range []group.Node{A, B, C, D} {
+			s.keepStreak(s.r.member(n).shard, before[n])
+		}
+		if !s.mayHold()() {
+			t.Error("no answer in 5 s")
+		}
+		s.restart(E)
 	})
 }

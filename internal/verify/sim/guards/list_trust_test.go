@@ -3,6 +3,16 @@ package guards
 // The guards of `mayfly trust-disks` and --trust-disks-after.
 var trustGuards = []guard{
 	{
+		name:    "seed-inherits-no-agreement",
+		test:    test{"internal/daemon/witness", "TestANewSeedInheritsNoAgreement"},
+		symptom: `it inherits`,
+	},
+	{
+		name:    "machine-that-was-overruled-proves-nothing-later",
+		test:    test{"internal/daemon/witness", "TestADiskIsProvedWholeOnceASlowMachineHasBooted"},
+		symptom: `that it is whole is true`,
+	},
+	{
 		name:    "dead-machine-is-still-owed-marks",
 		test:    test{"internal/daemon/witness", "TestAnOldPanelIsOwedAMarkThatFollowsTheChange"},
 		symptom: `a write is confirmed`,

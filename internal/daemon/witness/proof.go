@@ -1,0 +1,115 @@
+package witness
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/rollback"
+)
+
+// This file proves that a disk has all that it has confirmed: most of its panel have saved each mark, and too few are silent to hide one.
+//
+// Machines boot at their own pace after a power cut, so a shard that has started without a proof goes on asking. By
+// then a machine may have taken the shard's word in place of its own. So it notes whether the two agreed.
+
+// agreeing returns the machines that remember a shard and know of nothing which its disk lacks, or nil if any does.
+func agreeing(disk History, replies []reply[recollection]) (hosts []string) {
+	for _, r := range replies {
+		//guard:any-machine-that-knows-more-prevents-proof false
+		if len(disk.lacks(r.answer.History)) > 0 {
+			return nil
+		}
+		//guard:machine-that-remembers-nothing-proves-nothing r.answer.History.Count() > 0 => r.succeeded()
+		if r.answer.History.Count() > 0 {
+			hosts = append(hosts, r.host)
+		}
+	}
+	return hosts
+}
+
+// agreement returns what a machine that knew so much is to note of a history's last run: see Run.Agreed.
+func (known History) agreement(h History) *rollback.Mark {
+	if run, has := known.find(h.last().Boot); has {
+		return run.Agreed
+	}
+	//guard:machine-that-was-overruled-proves-nothing-later len(h) < 2
+	if len(h) < 2 || known.Count() == 0 || len(h.lacks(known)) > 0 {
+		return nil
+	}
+	before, _ := known.find(h[:len(h)-1].latest().Boot)
+	return new(before.mark())
+}
+
+// withAgreement changes no history in place.
+func (h History) withAgreement(agreed *rollback.Mark) History {
+	if len(h) == 0 || h.last().Agreed == agreed {
+		return h
+	}
+	h = slices.Clone(h)
+	h[len(h)-1].Agreed = agreed
+	return h
+}
+
+// judges returns the panel that can prove a disk whole, if any can.
+func (d *disk) judges(found entry, v Verdict) (p rollback.Panel, can bool) {
+	if len(found.Panels) == 0 || found.Cluster != d.cfg.Cluster || len(v.Missed) > 0 {
+		return p, false
+	}
+	p = found.Panels[len(found.Panels)-1]
+	return p, p.Spare() > 0
+}
+
+// spare returns how many machines a disk's proof could have done without, or 0 if it has none.
+func (d *disk) spare(found entry, v Verdict) int {
+	p, can := d.judges(found, v)
+	//guard:proof-needs-all-but-spare-machines !can
+	if !can || p.Silent(func(host string) bool { return slices.Contains(v.Agree, host) }) > p.Spare() {
+		return 0
+	}
+	return p.Spare()
+}
+
+// A lateProof is one that a disk has been let in without.
+type lateProof struct {
+	found entry
+	Verdict
+}
+
+// seekProof asks the machines that were silent, until the disk is proved whole, cannot be, or ctx is done.
+func (d *disk) seekProof(ctx context.Context, p lateProof, run History) {
+	for clock.Sleep(ctx, CountEvery/2) && !d.tryToProve(ctx, &p, run) {
+	}
+}
+
+// tryToProve is one try, for a disk that has begun the last run of a history. It reports whether that is the last.
+func (d *disk) tryToProve(ctx context.Context, p *lateProof, run History) (done bool) {
+	panel, _ := d.judges(p.found, p.Verdict)
+	given := d.lookout.given.Load()
+	silent := slices.DeleteFunc(slices.Concat(given.Others, given.Rest), func(m topology.Machine) bool {
+		return !slices.Contains(panel.Witnesses, m.Host) || slices.Contains(p.Agree, m.Host)
+	})
+	for _, r := range gather(ctx, d.roll, silent, func(ctx context.Context, to topology.Machine, known *recollection) error {
+		return d.others.Do(ctx, http.MethodPost, to.Control, recallPath, report{d.cfg.Number: nil}, known)
+	}) {
+		if own := r.answer.History.last(); own.Boot == run.last().Boot && own.Agreed != nil {
+			if p.Agree = append(p.Agree, r.host); own.Agreed.Tag != 0 {
+				p.Marks = append(p.Marks, *own.Agreed)
+			}
+		}
+	}
+	if d.checkTags(ctx, p.found.History, &p.Verdict) != nil {
+		return false
+	}
+	spare := d.spare(p.found, p.Verdict)
+	if spare == 0 {
+		return len(p.Missed) > 0
+	}
+	streaks, err := d.streaksAfter(ctx, p.found, nil, spare)
+	if err == nil {
+		d.proved.Store(&streaks)
+	}
+	return err == nil
+}
