@@ -141,7 +141,7 @@ func (a *Asker) standing(follows ...Mark) []Standing {
 		s.Mark = a.mark
 	}
 	for _, m := range follows {
-		if m.Step != 0 && m.Step < s.Mark.Step && !slices.Contains(s.Follows, m) {
+		if m.Step != 0 && m.Step < s.Mark.Step && len(s.Follows) < maxNamed && !slices.Contains(s.Follows, m) {
 			s.Follows = append(s.Follows, m)
 		}
 	}
@@ -149,13 +149,13 @@ func (a *Asker) standing(follows ...Mark) []Standing {
 	return []Standing{s}
 }
 
-// maxNamed bounds the marks that a question to some members names.
+// maxNamed bounds the marks that a question names. The machines that keep up share a few.
 const maxNamed = 24
 
 // standingFor names the marks that some members are likely to hold.
 func (a *Asker) standingFor(to ...*peer) []Standing {
 	follows := append(make([]Mark, 0, maxNamed), a.past.last(4)...)
-	for _, o := range to[:min(len(to), maxNamed/2-2)] {
+	for _, o := range to {
 		follows = append(follows, o.holds, o.given)
 	}
 	s := a.standing(follows...)

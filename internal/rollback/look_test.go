@@ -325,3 +325,17 @@ func TestAShardThatHasNobodyToAskAnswersAtOnce(t *testing.T) {
 		t.Error("a call still waits")
 	}
 }
+
+func TestAMachineThatHasMissedManyMarksCatchesUp(t *testing.T) {
+	w := newWorld(t, 11)
+	w.savedBy(1)
+	for _, down := range []bool{false, true, false} {
+		w.bystander().down = down
+		for range 20 {
+			w.within(Prompt, w.commit())
+		}
+	}
+	if w.clears(Prompt); w.bystander().holds[0] != w.mark {
+		t.Errorf("the shard is at %v, and the last machine at %v", w.mark, w.bystander().holds[0])
+	}
+}
