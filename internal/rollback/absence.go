@@ -38,6 +38,18 @@ func (b *absence) excuse(now, asked, steady time.Duration) {
 	}
 }
 
+// withWitnesses adds those that are to account for the absence. In a large cluster some are outside the circle.
+func (a *Asker) withWitnesses(asked []*peer) []*peer {
+	for _, p := range a.absence.panels {
+		for _, host := range p.Witnesses {
+			if o := a.witnessAt(host); o != nil && !slices.Contains(asked, o) {
+				asked = append(slices.Clip(asked), o)
+			}
+		}
+	}
+	return asked
+}
+
 // accountForAbsence is told of a look that has passed, and reports whether it may clear calls.
 func (a *Asker) accountForAbsence(now time.Duration, k *look) bool {
 	// One machine's clock may be at fault. A machine that was away sees every other's run ahead.
@@ -60,7 +72,7 @@ func (a *Asker) accountForAbsence(now time.Duration, k *look) bool {
 		return false
 	}
 	heard := func(host string) bool {
-		return slices.ContainsFunc(k.to, func(s slot) bool { return s.heard && s.Host == host })
+		return slices.ContainsFunc(k.to, func(s slot) bool { return s.answered && s.Host == host })
 	}
 	//guard:absence-is-accounted-for-by-panel-that-snapshot-had b.panels => a.panels[len(a.panels)-1:]
 	for _, p := range b.panels {

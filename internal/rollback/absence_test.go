@@ -61,11 +61,25 @@ func TestWhatIsNoAbsenceStopsNoShard(t *testing.T) {
 // The model found this. The machines of the new panel all answer, and were never told anything.
 func TestANewPanelExcusesNoAbsence(t *testing.T) {
 	w := newWorld(t, 4)
-	old, next := Panel{w.hosts(w.machines[:2]...), 1}, Panel{w.hosts(w.machines[2:]...), 1}
+	old, next := Panel{Witnesses: w.hosts(w.machines[:2]...), Need: 1}, Panel{Witnesses: w.hosts(w.machines[2:]...), Need: 1}
 	w.asker.SavedBy(old)
 	w.machines[0].delay = time.Hour
 	w.pauses()
 	if w.asker.SavedBy(old, next); w.clears(5 * time.Second) {
 		t.Error("an old disk serves")
+	}
+}
+
+func TestALargeClustersAbsenceIsAccountedForByItsWholePanel(t *testing.T) {
+	for silent, want := range map[int]Fate{2: Serves, 3: Absent} {
+		w := newLargeWorld(t, 30)
+		w.asker.SavedBy(Panel{Witnesses: w.hosts(w.machines...), Need: 4})
+		w.keepsClearing(Late)
+		for _, m := range w.machines[len(w.machines)-silent:] {
+			m.delay = time.Hour
+		}
+		if w.pauses(); w.clears(5*time.Second) != (want == Serves) || w.asker.Fate() != want {
+			t.Errorf("beside %d silent bystanders, its fate is %v", silent, w.asker.Fate())
+		}
 	}
 }

@@ -109,6 +109,9 @@ func (a *Asker) beginLook(now time.Duration, d Demand) {
 		//guard:glance-needs-every-seat seated => seated[:1]
 		asked = seated
 	}
+	if l.absence.open {
+		asked = a.withWitnesses(asked)
+	}
 	k, fronts := &look{poll: a.ask(now, asked), calls: d.Calls, isGlance: seated != nil, awaited: make([]bool, len(asked))}, 0
 	for i, o := range asked {
 		if o.isSlow(now) {
@@ -195,7 +198,7 @@ func (a *Asker) hearLook(now time.Duration, p *poll, s *slot, got *Answer) {
 	for _, k := range a.looking.open {
 		//guard:answer-settles-no-later-question k.began <= p.began => true
 		if i := slices.IndexFunc(k.to, func(s slot) bool { return s.peer == o }); i >= 0 && k.began <= p.began && !k.to[i].ended {
-			if k.to[i].heard = !o.failed; k.first == nil {
+			if k.to[i].heard, k.to[i].answered = !o.failed, true; k.first == nil {
 				k.first, a.roundTrip = o, now-k.began
 			}
 			k.end(&k.to[i])

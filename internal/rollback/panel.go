@@ -7,6 +7,9 @@ const (
 	Forgetful = 2
 	// ManyMachines is the fewest that can prove that beside a dead one, and still serve without any minority.
 	ManyMachines = 2 * (Forgetful + 1)
+	// MostMachines is the most that do. A minority of the machines can be any, so the panel must grow
+	// with the cluster, and so must each disk's entry and each proof.
+	MostMachines = 64
 	// mostSaves bears two dead machines, which is as many as a route does.
 	mostSaves = Forgetful + 3
 )
@@ -15,6 +18,8 @@ const (
 type Panel struct {
 	Witnesses []string `json:"witnesses,omitempty"` // in the order in which they are asked
 	Need      int      `json:"need,omitempty"`
+	// Ranked is how many of the first are machines that a disk may wait for when it starts. If not zero, one of those must save it too.
+	Ranked int `json:"ranked,omitempty"`
 }
 
 // Saves returns how many of so many machines save each mark, if some of them may fail together. That is most, as far as it helps.

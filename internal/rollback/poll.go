@@ -24,6 +24,7 @@ type slot struct {
 	due           time.Duration // from the poll's beginning
 	ended, called bool
 	heard         bool
+	answered      bool // a look, though it may not vouch for the shard's clock
 }
 
 func (p *poll) end(s *slot) {

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -70,6 +71,9 @@ func (a *Asker) Lagging() []string {
 		if len(p.Witnesses)-len(hosts) < p.Need {
 			return hosts
 		}
+		if p.Ranked > 0 && a.savedBy(p.Witnesses[:p.Ranked], 1) <= a.saving.cleared {
+			return p.Witnesses[:p.Ranked]
+		}
 	}
 	return nil
 }
@@ -106,8 +110,11 @@ func (a *Asker) tell(now time.Duration, all bool) {
 	for _, p := range v.panels {
 		prompt := 0
 		for _, host := range p.Witnesses {
+			if !all && prompt >= max(p.Need, toldAtOnce) {
+				break
+			}
 			o := a.witnessAt(host)
-			if o == nil || !all && prompt >= max(p.Need, toldAtOnce) {
+			if o == nil {
 				continue
 			}
 			if o.owed < maxOwed {
@@ -139,7 +146,7 @@ func (a *Asker) askToSave(now time.Duration, o *peer, q Question, late bool) {
 	}
 	q.Number, o.told, o.owed = a.saving.number+uint64(o.number), q.Standings[0].Mark.Step, o.owed+1
 	a.post.Send(o.Machine, &q, o.isUnheard(now))
-	if o.isUnheard(now) && (o.served > 0 && !o.calling || late && now-o.rungAt >= looks.patience) {
+	if o.isUnheard(now) && (o.served > 0 && !o.calling || late && o.owed > 1 && now-o.rungAt >= looks.patience) {
 		o.calling, o.called, o.rungAt = true, o.told, now
 		a.post.Call(o.Machine, q)
 	}
@@ -194,20 +201,30 @@ func (a *Asker) settle() {
 	clear := a.atHome
 	//guard:old-panel-saves-marks-until-it-has-handed-over a.panels => a.panels[len(a.panels)-1:]
 	for _, p := range a.panels {
-		saved := make([]Step, 0, 32)
-		for _, host := range p.Witnesses {
-			if o := a.witnessAt(host); o != nil {
-				saved = append(saved, o.saved)
-			}
-		}
-		slices.Sort(saved)
-		//guard:step-is-saved-by-another-machine p.Need => p.Need - 1
-		switch need := p.Need; {
-		case need > len(saved):
-			return
-		case need > 0:
-			clear = min(clear, saved[len(saved)-need])
-		}
+		clear = min(clear, a.savedBy(p.Witnesses, p.Need))
+	}
+	//guard:machine-that-disk-waits-for-saves-each-mark false
+	if p := a.panels[len(a.panels)-1]; p.Ranked > 0 {
+		clear = min(clear, a.savedBy(p.Witnesses[:p.Ranked], 1))
 	}
 	a.saving.cleared = max(a.saving.cleared, clear)
+}
+
+// savedBy returns the last step that so many of some machines have saved.
+func (a *Asker) savedBy(hosts []string, need int) Step {
+	saved := make([]Step, 0, MostMachines)
+	for _, host := range hosts {
+		if o := a.witnessAt(host); o != nil {
+			saved = append(saved, o.saved)
+		}
+	}
+	slices.Sort(saved)
+	//guard:step-is-saved-by-another-machine insert need--
+	switch {
+	case need > len(saved):
+		return 0
+	case need > 0:
+		return saved[len(saved)-need]
+	}
+	return math.MaxUint64
 }

@@ -101,7 +101,7 @@ func TestALargeClustersShardTellsFewMachinesOfFewMarks(t *testing.T) {
 
 func TestAnOldPanelSavesMarksUntilItIsDropped(t *testing.T) {
 	w := newWorld(t, 4)
-	old, next := Panel{w.hosts(w.machines[:2]...), 2}, Panel{w.hosts(w.machines[2:]...), 2}
+	old, next := Panel{Witnesses: w.hosts(w.machines[:2]...), Need: 2}, Panel{Witnesses: w.hosts(w.machines[2:]...), Need: 2}
 	w.asker.SavedBy(old, next)
 	for _, lacking := range []int{0, 3} {
 		w.machines[lacking].sync = time.Hour
@@ -237,5 +237,33 @@ func playSeed(t *testing.T, seed uint64) {
 	calm()
 	if fate := w.asker.Fate(); seed%2 == 1 && (fate != Serves || len(held) > 0) {
 		t.Errorf("once faults have stopped, its fate is %v and %d answers are held", fate, len(held))
+	}
+}
+
+// Bug YF1.
+func TestMachinesOutsideTheCircleSaveMarksWhileMostOfItIsDead(t *testing.T) {
+	w := newLargeWorld(t, 30)
+	w.asker.SavedBy(Panel{Witnesses: w.hosts(w.machines...), Need: 4, Ranked: 2})
+	for _, m := range w.machines[2:14] {
+		m.down = true
+	}
+	for i := range 30 {
+		if !w.within(2*time.Second, w.commit()) {
+			t.Fatalf("write %d still waits", i)
+		}
+	}
+}
+
+// Bug YF2. No disk waits for the word of a machine that has only a launcher.
+func TestOneMachineThatADiskWaitsForSavesEachMark(t *testing.T) {
+	w := newWorld(t, 7)
+	w.asker.SavedBy(Panel{Witnesses: w.hosts(w.machines...), Need: 4, Ranked: 2})
+	w.machines[0].sync, w.machines[1].sync = time.Hour, time.Hour
+	isClear := w.commit()
+	if w.within(time.Second, isClear) {
+		t.Error("a write is confirmed, and only launchers' machines have saved it")
+	}
+	if w.machines[1].sync = ms; !w.within(time.Second, isClear) {
+		t.Error("a write still waits")
 	}
 }

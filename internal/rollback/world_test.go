@@ -120,7 +120,7 @@ func (w *world) hosts(machines ...*machine) (hosts []string) {
 
 // savedBy has every member be a witness.
 func (w *world) savedBy(need int) Panel {
-	p := Panel{w.hosts(w.machines[:len(w.circle.Members)]...), need}
+	p := Panel{Witnesses: w.hosts(w.machines[:len(w.circle.Members)]...), Need: need}
 	w.do(func(a *Asker) { a.SavedBy(p) })
 	return p
 }

@@ -1,6 +1,6 @@
 # L3. One dead or full shard, and a restart of others, stops routes until an operator acts
 
-**Fixed [on six machines or more](../decisions/marks.md), and [where only shards' processes restart](#shards-that-crash-on-machines-that-run-on) beside one dead shard. On five it is open by default.** An operator can now [trust the disks](../decisions/trust-disks.md), at the time or beforehand.
+**Fixed [on 6 to 64 machines](../decisions/marks.md), and [where only shards' processes restart](#shards-that-crash-on-machines-that-run-on) beside one dead shard. On five it is open by default.** An operator can now [trust the disks](../decisions/trust-disks.md), at the time or beforehand.
 
 **Showed.** After a power cut, four machines of five came back. No route answered in 30 s. It is the same if the fifth is up with no room at all, and if one shard restarts while two are dead.
 

@@ -7,7 +7,7 @@ And after a power cut that one machine did not survive, every route still waited
 
 1. **Marks.** Every commit that changes a record stores a *mark* in its own frame: a step one higher, and a tag that is drawn with the clock. No machine hears of a mark before it is durable. A run begins with a mark of its own.
 2. **Holding.** A machine takes a mark only if the question also names the one that it holds. Otherwise it returns its own. A shard that is shown a mark which it did not make is *behind*.
-3. **Saving.** An answer leaves once the last mark that it can show is saved by W machines of the shard's *panel*. Its own machine is always one of them.
+3. **Saving.** An answer leaves once the last mark that it can show is saved by W machines of the shard's *panel*. Its own machine is always one of them, and another is a seed or has a keeper or a gateway.
 4. **Asking.** It also waits for a round that began after its call came. A round is over when some machine has answered, and each other has answered or had its time.
 5. **Proof.** A disk that starts is *whole* if no machine that answers holds anything that it lacks, and at most W − 3 of the panel that it names are silent. So two machines may have gone back whole, and one that saved each mark still answers.
 6. **Absence.** A machine that has not run for a second answers nothing until a round shows the same, with none silent if W is under 3. Otherwise its boot ends. The panel is the one from before the absence.
@@ -19,7 +19,8 @@ And after a power cut that one machine did not survive, every route still waited
 | 3 to 5 | 2 | all but one other | 0 |
 | 6 | 4 | 2 | 1 |
 | 7 | 4 | 3 | 1 |
-| 8 or more | 5 | 3 or more | 2 |
+| 8 to 64 | 5 | 3 or more | 2 |
+| more | 2 | all but one witness of the circle | 0 |
 
 W is a majority, up to five. It is less if that would let one zone of three stop a shard.
 
@@ -58,6 +59,7 @@ It has no clocks, relays, runs or bounded tags, and at most three commits.
 | W = 3 on five machines, so that an absence can do without one witness | Writes would stop while four `up`s hang, or beside two dead machines and a full folder. Ending the boot and [keeping the streak](../bugs/n4-memory-goes-back.md) costs no write anything. |
 | Go on without one of five, with a note of each step that made do with three saves | Two reverted snapshots from the wrong seconds lose a write. |
 | W = 5 on seven machines, to bear two dead | Three of seven are a minority, and must stop nothing. |
+| Above twelve machines, the circle for a panel | It was built so. A model tester found that five dead launchers of 40 then stopped a shard ([YF1](../bugs/yf1-a-minority-stopped-a-shard.md)). |
 | A panel of only seeds, keepers and gateways | The sixth machine, which heals the others, is none of those. A minority of the machines could also be half of such a panel. |
 
 **The price.** With half of six or more machines down, writes wait. And a disk that is proved whole no longer waits for a silent seed, which matters only if three machines or more have gone back.

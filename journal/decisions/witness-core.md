@@ -49,6 +49,8 @@ The step's read used to notice a database that had gone back under its boot. Now
 
 The first is the time in which a machine that knows better can speak, so it was not cut without a model of its own.
 
+**Above 64 machines a power cut still needs every shard.** A panel that any minority leaves whole has half of the cluster, and each entry and proof would name them all.
+
 The peak and 160 machines have not been measured here.
 
 ## Left
@@ -70,6 +72,7 @@ The peak and 160 machines have not been measured here.
 - `witness.TestNoWriteIsConfirmedUntilItsStepIsSaved` had six machines, which now wait for four saves. It has five, and `TestALaunchersMachineSavesNoMarkOfAFewMachines` has the launcher.
 - `witness.TestAMachineGoesBackWithItsMemoryAndItsClocks` and `TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks` try two calls, each for up to 3,000 turns, where they tried 100 and 10 for one look.
 - `witness.TestACensusHearsABystanderAtItsUsualPace`, `TestABystanderKnowsOfTheStepsInACensus`, `TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep`, `TestTheLongestHistoryFitsADatagram` and `TestAShardThatWasAbsentEndsItsBootAndKeepsItsStreak` are staged through the new messages.
+- `witness.TestWhatANewSeedInherits` also expects the note that a history is inherited.
 - `witness.TestASlowDatabaseCostsAWriteOnlyOneRoundTrip` and `TestAShardWithNoRoomForAStepAnswersReads` run on a store that marks its transactions.
 - `shard.TestAnAnswerWaitsUntilItsCallIsCleared` lost the case of nobody to ask to `rollback.TestAShardThatHasNobodyToAskAnswersAtOnce`.
 - `shard.TestDelaysKeepTheirPercentiles` and `TestSerialWritesWaitAndShareTheNextDelay` checked where in its delay a call took effect. `TestACallTakesEffectOnlyWhenItsDelayHasEnded` does now.

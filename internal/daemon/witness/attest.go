@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/rollback"
@@ -85,9 +86,15 @@ func (m *Mirror) standIn(ctx context.Context, s standIn) error {
 	if !isPresent {
 		return errUnknownRun
 	}
+	t := m.cfg.Topology()
+	among := func(machines []topology.Machine, is func(host string) bool) []topology.Machine {
+		return slices.DeleteFunc(slices.Clone(machines), func(w topology.Machine) bool { return w.Host == m.cfg.Self || !is(w.Host) })
+	}
 	for _, p := range s.Panels {
-		//guard:seed-that-stands-in-for-folder-is-one-more p.Need+1 => 1
-		if !m.areSavedBy(ctx, s.Standing, m.standInsOf(p), p.Need+1) {
+		// A disk waits for the seeds, and is proved whole by its panel.
+		seeds, panel := among(t.Seeds(), func(string) bool { return true }), among(t.Machines, func(host string) bool { return slices.Contains(p.Witnesses, host) })
+		//guard:seed-that-stands-in-for-folder-is-one-more min(p.Need, 1)+1 => 1
+		if !m.areSavedBy(ctx, s.Standing, seeds, min(p.Need, 1)+1) || p.Spare() > 0 && !m.areSavedBy(ctx, s.Standing, panel, p.Need+1) {
 			return m.Save()
 		}
 	}

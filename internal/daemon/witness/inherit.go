@@ -61,6 +61,8 @@ func legacy(answers []Witness, asked int) (furthest History) {
 	for _, w := range answers {
 		all.takeMarks(mark{Boot: w.History.latest().Boot, Mark: w.History.latest().mark()})
 	}
-	//guard:seed-inherits-no-agreement all[0]
-	return all[0].withAgreement(nil)
+	h := slices.Clone(all[0])
+	//guard:seed-inherits-no-agreement = nil, => = h[len(h)-1].Agreed,
+	h[len(h)-1].Agreed, h[len(h)-1].Inherited = nil, true
+	return h
 }

@@ -17,17 +17,21 @@ func PanelOf(t topology.Topology, self string) rollback.Panel {
 
 func panelOf(t topology.Topology, c *circle.Circle, self string) (p rollback.Panel) {
 	few := t.FewSeeds()
-	switch own, _ := t.Machine(self); {
+	switch {
 	//guard:many-machines-save-each-mark len(t.Machines) >= rollback.ManyMachines => false
-	case few == nil && len(t.Machines) >= rollback.ManyMachines:
-		p.Need = rollback.Saves(len(c.Members)+1, largestZone(append([]topology.Machine{own}, c.Members...))) - 1
+	case few == nil && len(t.Machines) >= rollback.ManyMachines && len(t.Machines) <= rollback.MostMachines:
+		p.Need = rollback.Saves(len(t.Machines), largestZone(t.Machines)) - 1
 	//guard:steps-need-witness-besides-own-folder false
 	case !slices.Contains(few, self):
 		p.Need = 1
 	}
 	var first, second, rest []string
 	seeds := t.Seeds()
-	for _, w := range c.Members {
+	machines := c.Members
+	if p.Spare() > 0 {
+		machines = slices.Concat(c.Members, c.Rest)
+	}
+	for _, w := range machines {
 		switch {
 		case isAmong(seeds, w.Host):
 			first = append(first, w.Host)
@@ -42,6 +46,9 @@ func panelOf(t topology.Topology, c *circle.Circle, self string) (p rollback.Pan
 		turn = own[0] / len(own) % len(first)
 	}
 	p.Witnesses = slices.Concat(first[turn:], first[:turn], second, rest)
+	if p.Spare() > 0 {
+		p.Ranked = len(first) + len(second)
+	}
 	return p
 }
 
@@ -68,15 +75,6 @@ func deadHosts(t topology.Topology) (dead []string) {
 		}
 	}
 	return dead
-}
-
-// standInsOf returns the machines that may save a mark in place of this one's folder: those that its disk is judged by after a restart.
-func (m *Mirror) standInsOf(p rollback.Panel) []topology.Machine {
-	t := m.cfg.Topology()
-	if p.Spare() > 0 {
-		return slices.DeleteFunc(slices.Clone(t.Machines), func(w topology.Machine) bool { return !slices.Contains(p.Witnesses, w.Host) })
-	}
-	return slices.DeleteFunc(slices.Clone(t.Seeds()), func(s topology.Machine) bool { return s.Host == m.cfg.Self })
 }
 
 // A handover is the part of a lookout that goes from one panel to the next.

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/daemon/circle"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -25,6 +27,11 @@ func (m *machine) serves(st store.Store) stepping {
 	s := m.run(st).stepping()
 	s.whole.Store(true)
 	s.counts(1)
+	for _, other := range *m.cfg.wire().(*promptWire).site { // above twelve machines, most fetch the counts
+		if mirror := other.mirror.Load(); mirror != nil && !circle.IsSmall(m.cfg.Topology()) {
+			mirror.listen(m.t.Context(), 0)
+		}
+	}
 	if s.steps.commits == nil {
 		s.confirms()
 	} else if !s.bids(store.Incarnation(s.history.Count())) {
@@ -46,7 +53,7 @@ func (m *machine) isWhole(st store.Store, since store.Boot) (whole, sure bool) {
 // Bug L3. The dead are seeds.
 func TestHowManyDeadMachinesADiskIsProvedWholeBeside(t *testing.T) {
 	t.Parallel()
-	for machines, spare := range map[int]int{5: -1, 6: 1, 7: 1, 8: 2, 20: 2} {
+	for machines, spare := range map[int]int{5: -1, 6: 1, 7: 1, 8: 2, 20: 2, rollback.MostMachines + 1: -1} {
 		for dead := range 4 {
 			t.Run(fmt.Sprint(dead, " of ", machines), func(t *testing.T) {
 				site, dir := siteOf(t, machines), t.TempDir()

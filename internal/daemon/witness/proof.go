@@ -22,13 +22,18 @@ func agreeing(disk History, replies []reply[recollection]) (hosts []string) {
 		if len(disk.lacks(r.answer.History)) > 0 {
 			return nil
 		}
-		//guard:machine-that-remembers-nothing-proves-nothing r.answer.History.Count() > 0 => r.succeeded()
-		if r.answer.History.Count() > 0 {
+		//guard:machine-that-remembers-nothing-proves-nothing r.answer.History.isOwn() => r.succeeded()
+		if r.answer.History.isOwn() {
 			hosts = append(hosts, r.host)
 		}
 	}
 	return hosts
 }
+
+// isOwn reports whether a machine that knows so much has been a witness of the shard, with the folder that it has now.
+//
+//guard:inherited-history-proves-nothing !known.last().Inherited => true
+func (known History) isOwn() bool { return known.Count() > 0 && !known.last().Inherited }
 
 // agreement returns what a machine that knew so much is to note of a history's last run: see Run.Agreed.
 func (known History) agreement(h History) *rollback.Mark {
@@ -36,7 +41,7 @@ func (known History) agreement(h History) *rollback.Mark {
 		return run.Agreed
 	}
 	//guard:machine-that-was-overruled-proves-nothing-later len(h) < 2
-	if len(h) < 2 || known.Count() == 0 || len(h.lacks(known)) > 0 {
+	if len(h) < 2 || !known.isOwn() || len(h.lacks(known)) > 0 {
 		return nil
 	}
 	before, _ := known.find(h[:len(h)-1].latest().Boot)

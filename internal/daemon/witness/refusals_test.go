@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -130,6 +131,10 @@ func TestWhatANewSeedInherits(t *testing.T) {
 			site[i+1].mirror.Store(NewMirror(site[i+1].cfg, report{4: h}))
 		}
 		site[0].mirror.Load().inherit(t.Context())
+		if n := len(c.want); n > 0 {
+			c.want = slices.Clone(c.want)
+			c.want[n-1].Inherited = true
+		}
 		if got := site[0].mirror.Load().recall(4); got.FirstHand || !reflect.DeepEqual(got.History, c.want) {
 			t.Errorf("%s: it inherits %+v", name, got)
 		}

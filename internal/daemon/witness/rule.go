@@ -41,6 +41,8 @@ type Run struct {
 	Tag  rollback.Tag  `json:"tag,omitempty"` // of that step, if a machine has been told it
 	// Agreed is a machine's own note, if the run began with all that the machine knew of. It has the last mark of that.
 	Agreed *rollback.Mark `json:"agreed,omitempty"`
+	// Inherited is a machine's note too: it has the history from the other seeds, and may have forgotten more.
+	Inherited bool `json:"inherited,omitempty"`
 	// Ended says that the same disk went on from exactly Count, under another boot.
 	Ended bool `json:"ended,omitempty"`
 	// Partial says that the disk was still refilling, and has had only the records in Holds.

@@ -3,6 +3,11 @@ package guards
 // The guards of the steps that answers wait for.
 var stepGuards = []guard{
 	{
+		name:    "machine-that-disk-waits-for-saves-each-mark",
+		test:    test{"internal/rollback", "TestOneMachineThatADiskWaitsForSavesEachMark"},
+		symptom: `a write is confirmed`,
+	},
+	{
 		name:    "shard-stops-once-its-database-lacks-a-mark",
 		test:    test{"internal/daemon/witness", "TestAShardStopsAtTheFirstWriteToADatabaseThatHasGoneBack"},
 		symptom: `the shard goes on`,

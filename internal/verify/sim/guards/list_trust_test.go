@@ -3,6 +3,11 @@ package guards
 // The guards of `mayfly trust-disks` and --trust-disks-after.
 var trustGuards = []guard{
 	{
+		name:    "inherited-history-proves-nothing",
+		test:    test{"internal/daemon/witness", "TestWhatANewSeedInheritsProvesNoDiskWhole"},
+		symptom: `proved whole by a seed that has inherited`,
+	},
+	{
 		name:    "seed-inherits-no-agreement",
 		test:    test{"internal/daemon/witness", "TestANewSeedInheritsNoAgreement"},
 		symptom: `it inherits`,
