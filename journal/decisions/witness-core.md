@@ -12,6 +12,17 @@
 
 **It is no smaller.** The witnesses had 5,890 lines, and have about 7,000, of which 2,100 are the core. The design expected 1,500 in place of 3,425. Every wait and corner of the four rounds was kept, each has a test, and two deletions below are not done.
 
+## Before it is merged
+
+It was not merged with the round that built it. A tester found four faults in its last half hour, and has not seen the fixes.
+
+| fault | state | how to go on |
+|---|---|---|
+| YF4 on PostgreSQL | **Open. It loses writes that 0.3.0 kept.** A resumed database overtakes its witnesses, and has no tags to show it. | Store tags with the rows, and have `checkTags` read them. They must outlast the ring's 128 steps. To stop at the finding is not enough, since the write that starts the look lands too. |
+| YF4 on a disk | The core's tags stop it. | So **never merge "marks in commits" without the core**. |
+| YF1, YF2, YF3 | Fixed, with the tester's tests. | Have them checked again. A panel is now every machine up to 64, whose cost in cores is not measured. |
+| A pause of over a second beside two dead machines of five stops routes | Open here and on `main`. It is the price of N4's rule. | The hub's branch `witness-shared-pause` excuses a pause that most seeds have shared. That looks just like one machine resumed beside two that were paused, so it was not taken. Model it first. |
+
 ## Choices
 
 - **A census returns the highest and the lowest mark that any machine has kept.** All of them would not fit a datagram. The highest shows a shard that has gone back, and the lowest is named in the next census, so the laggards drain. A lost mark between the two is found a round or more later.
