@@ -49,7 +49,7 @@ func legacy(answers []Witness, asked int) (furthest History) {
 		}
 	}
 	dissent := slices.DeleteFunc(slices.Clone(answers), func(w Witness) bool { return w.History.latest().Boot == furthest.latest().Boot })
-	//guard:seed-inherits-only-from-most-seeds false
+	//guard:seed-inherits-only-from-most-seeds len(furthest) == 0
 	if 2*(len(answers)-len(dissent)) <= asked {
 		return nil
 	}
