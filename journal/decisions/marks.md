@@ -64,9 +64,4 @@ It has no clocks, relays, runs or bounded tags, and at most three commits.
 
 **The price.** With half of six or more machines down, writes wait. And a disk that is proved whole no longer waits for a silent seed, which matters only if three machines or more have gone back.
 
-## Built, and not merged
-
-The rule has been built on the branch `witnesses`. A model tester found four faults in it. Three are mended, though that tester has not read the fixes. The fourth loses writes: a PostgreSQL that is resumed overtakes its witnesses, since it stores no tags.
-It also lets a route go on where three machines were reverted and only a dead seed knows better, which 0.3.0 catches. So the product still has the old rule.
-
-Commit `7ff74d01` has the work as patches in `journal/unmerged`: the branch, against `a6481d01`; that tester's tests and report; and an excuse for a pause that most seeds share, which lost because it reopens part of [N4](../bugs/n4-memory-goes-back.md).
+An excuse for a pause that most seeds share lost, because it reopens part of [N4](../bugs/n4-memory-goes-back.md). Commit `7ff74d01` has it as a patch.
