@@ -28,8 +28,10 @@ func (r *Rows) Step() Step {
 }
 
 // An Entry is what one transaction is to store. It must change nothing unless the database has the rows that it comes After.
+// It stores its step's Tag too, so the database has that of every mark which can have been told.
 type Entry struct {
 	Row
+	Tag   Tag
 	After []Row
 }
 
@@ -40,9 +42,11 @@ type Ring struct {
 	begun, ended Step // the last
 	settled      Step // every one up to it has ended,
 	hole         Step // and this is the last of those that has failed, or zero once that is made up for
-	ready        Step
+	ready        Mark
 	floor        Step // no database without the run's first step is taken to have more
 	outcomes     [RingSize]outcome
+	tags         [RingSize]Tag
+	draw         func() Tag
 	latest       []Row // that are stored, and are not known to have been committed before another that is
 }
 
@@ -55,33 +59,37 @@ const (
 )
 
 // NewRing returns that of a database which has some rows. It leaps past any step that an earlier process may yet store.
-func NewRing(rows *Rows) *Ring {
+func NewRing(rows *Rows, draw func() Tag) *Ring {
 	highest := slices.Max(rows[:])
 	first := max(highest, First) + RingSize + 1
 	latest := []Row{{slices.Index(rows[:], highest), highest}}
-	return &Ring{begun: first, ended: first, settled: first, hole: first, ready: rows.Step(), floor: first - 1, latest: latest}
+	r := &Ring{begun: first, ended: first, settled: first, hole: first, ready: Mark{Step: rows.Step()}, floor: first - 1, latest: latest, draw: draw}
+	r.tags[first%RingSize] = draw()
+	return r
 }
 
 // Begun, Ended and Ready return the last step that is so.
 func (r *Ring) Begun() Step { return r.begun }
 func (r *Ring) Ended() Step { return r.ended }
-func (r *Ring) Ready() Step { return r.ready }
+func (r *Ring) Ready() Mark { return r.ready }
 
 // Begin numbers a transaction, unless too many wait for an earlier one.
 func (r *Ring) Begin() (e Entry, ok bool) {
 	//guard:ring-begins-no-step-whose-row-is-still-needed false
-	if r.begun >= max(r.ready, r.floor)+RingSize {
+	if r.begun >= max(r.ready.Step, r.floor)+RingSize {
 		return e, false
 	}
 	r.begun++
-	r.outcomes[r.begun%RingSize] = underWay
-	return Entry{Row{int(r.begun % RingSize), r.begun}, r.latest}, true
+	i := r.begun % RingSize
+	r.outcomes[i], r.tags[i] = underWay, r.draw()
+	return Entry{Row{int(i), r.begun}, r.tags[i], r.latest}, true
 }
 
-// Fill returns what makes up for the steps that have failed, if any has.
+// Fill returns what makes up for the steps that have failed, if any has. It has the tag that its step
+// was begun with, since that step's own transaction may yet land.
 func (r *Ring) Fill() (e Entry, ok bool) {
-	//guard:base-covers-only-transactions-that-have-ended r.settled => r.begun
-	return Entry{Row{Base, r.settled}, r.latest}, r.hole != 0
+	//guard:base-covers-only-transactions-that-have-ended Row{Base, r.settled} => Row{Base, r.begun}
+	return Entry{Row{Base, r.settled}, r.tags[r.settled%RingSize], r.latest}, r.hole != 0
 }
 
 // End is told whether an entry is surely stored.
@@ -95,7 +103,10 @@ func (r *Ring) End(e Entry, isStored bool) {
 			r.outcomes[e.Index] = stored
 		}
 	case isStored:
-		if r.ready = max(r.ready, e.Step); r.hole <= e.Step {
+		if e.Step > r.ready.Step {
+			r.ready = Mark{e.Step, e.Tag}
+		}
+		if r.hole <= e.Step {
 			r.hole = 0
 		}
 	}
@@ -105,7 +116,7 @@ func (r *Ring) End(e Entry, isStored bool) {
 			r.hole = r.settled
 		}
 	}
-	if r.hole == 0 {
-		r.ready = r.settled
+	if r.hole == 0 && r.settled > r.ready.Step {
+		r.ready = Mark{r.settled, r.tags[r.settled%RingSize]}
 	}
 }

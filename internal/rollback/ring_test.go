@@ -11,11 +11,14 @@ func TestADatabaseThatLacksAConfirmedTransactionLacksItsStep(t *testing.T) {
 	for seed := range uint64(200) {
 		var (
 			dice      = rand.New(rand.NewPCG(seed, 0))
+			drawTag   = func() Tag { return Tag(dice.IntN(1<<16-1) + 1) }
+			tags      = map[Step]Tag{}
 			past      = []Rows{{}} // after each commit
-			ring      = NewRing(&past[0])
+			ring      = NewRing(&past[0], drawTag)
 			events    []func()
 			committed = map[Step]int{} // where in the past, for those that their callers were told had
 			told      Step
+			lost      bool // a filling has, and another step is to follow
 		)
 		run := func(e Entry) {
 			r, fails, slow := ring, dice.IntN(40) == 0, dice.IntN(150) == 0
@@ -28,11 +31,18 @@ func TestADatabaseThatLacksAConfirmedTransactionLacksItsStep(t *testing.T) {
 				rows := past[len(past)-1]
 				won := rows[e.Index] <= e.Step
 				rows[e.Index] = max(rows[e.Index], e.Step)
+				if tag, has := tags[e.Step]; has && tag != e.Tag { // an earlier process has landed that step, so the bid loses
+					won = false
+				} else if won {
+					tags[e.Step] = e.Tag
+				}
 				at := len(past)
 				if past = append(past, rows); !fails {
 					events = append(events, func() {
 						if r.End(e, won); r == ring && e.Index != Base {
 							committed[e.Step] = at
+						} else if r == ring && !won {
+							lost = true
 						}
 					})
 				}
@@ -45,17 +55,18 @@ func TestADatabaseThatLacksAConfirmedTransactionLacksItsStep(t *testing.T) {
 			}
 		}
 		const turns = 4000
-		for turn := 0; turn < turns || ring.Ready() < ring.Begun(); turn++ {
+		for turn := 0; turn < turns || ring.Ready().Step < ring.Begun(); turn++ {
 			if e, is := ring.Fill(); is && dice.IntN(10) == 0 {
 				run(e)
 			}
-			if turn < turns && dice.IntN(3) == 0 {
+			if lost || turn < turns && dice.IntN(3) == 0 {
 				if e, ok := ring.Begin(); ok {
+					lost = false
 					run(e)
 				}
 			}
 			if turn < turns && dice.IntN(2000) == 0 {
-				ring = NewRing(&past[len(past)-1])
+				ring = NewRing(&past[len(past)-1], drawTag)
 				clear(committed)
 			}
 			if len(events) > 0 {
@@ -64,8 +75,11 @@ func TestADatabaseThatLacksAConfirmedTransactionLacksItsStep(t *testing.T) {
 				events = slices.Delete(events, i, i+1)
 				event()
 			}
-			if told = max(told, ring.Ready()); past[len(past)-1].Step() < told {
+			if told = max(told, ring.Ready().Step); past[len(past)-1].Step() < told {
 				t.Fatalf("seed %d: a whole database would be found behind", seed)
+			}
+			if m := ring.Ready(); m.Tag != 0 && tags[m.Step] != m.Tag {
+				t.Fatalf("seed %d: a whole database lacks the tag of %v", seed, m)
 			}
 			for step, at := range committed {
 				if past[at-1].Step() >= step {
@@ -82,7 +96,7 @@ func TestADatabaseThatLacksAConfirmedTransactionLacksItsStep(t *testing.T) {
 
 // Either of two that overlap may be the later, and the database may go back to between them.
 func TestATransactionComesAfterEachThatMayBeTheLast(t *testing.T) {
-	r := NewRing(new(Rows))
+	r := NewRing(new(Rows), func() Tag { return 1 })
 	a, _ := r.Begin()
 	b, _ := r.Begin()
 	r.End(b, true)

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -13,6 +12,8 @@ import (
 // That transaction changes nothing unless each counter in After is at least as high as its bid.
 type Mark struct {
 	store.Bid
+	// Puts go in the bid's partition, if that wins.
+	Puts  []store.Item
 	After []store.Bid
 }
 
@@ -25,10 +26,17 @@ var ErrWentBack = fmt.Errorf("the database has gone back: %w", store.ErrRestarte
 // MarkTransactions has the store ask a marker from now on.
 func (s *Store) MarkTransactions(m Marker) { s.marker.Store(&m) }
 
-// StoreMark stores a mark by itself.
-func (s *Store) StoreMark(ctx context.Context, m Mark) error {
-	st, outcome := s.marking(m)
-	return outcome(s.transact(ctx, func() []statement { return []statement{st} }))
+// StoreMarks stores some marks in a transaction of their own.
+func (s *Store) StoreMarks(ctx context.Context, marks ...Mark) error {
+	statements, outcomes := make([]statement, len(marks)), make([]func(error) error, len(marks))
+	for i, m := range marks {
+		statements[i], outcomes[i] = s.marking(m)
+	}
+	err := s.transact(ctx, func() []statement { return statements })
+	for _, outcome := range outcomes {
+		err = outcome(err)
+	}
+	return err
 }
 
 // runMarked is runAdmitted, with a mark if a statement needs one.
@@ -60,23 +68,27 @@ const codeDivisionByZero = "22012"
 // division ends the transaction. No other is holding the row's lock and waiting, so this may come last.
 func (s *Store) marking(m Mark) (_ statement, outcome func(error) error) {
 	var (
-		names [][]byte
-		least []uint64
-		boot  int64
+		names, keys, values [][]byte
+		least               []uint64
+		verdict             string
 	)
+	//guard:transaction-stores-its-tag m.Puts[:0]
+	for _, it := range m.Puts {
+		keys, values = append(keys, it.Key), append(values, notNull(it.Value))
+	}
 	//guard:transaction-changes-no-database-that-has-gone-back m.After[:0]
 	for _, b := range m.After {
 		names, least = append(names, []byte(b.Partition)), append(least, uint64(b.Incarnation))
 	}
-	const sql = `SELECT claim($1, $2, $3, $4) / (SELECT (count(*) = 0)::int FROM unnest($5::bytea[], $6::numeric[]) AS a(name, least_bid)
-		WHERE counter_of(name) < least_bid)`
-	args := []any{[]byte(m.Partition), uint64(m.Incarnation), m.Token, s.bootOf(m.Bid), names, least}
-	return statement{sql: sql, args: args, results: []any{&boot}}, func(err error) error {
+	const sql = `SELECT CASE WHEN claim($1, $2, $3, $4) / (SELECT (count(*) = 0)::int FROM unnest($5::bytea[], $6::numeric[]) AS a(name, least_bid)
+		WHERE counter_of(name) < least_bid) > 0 THEN write_under($1, $2, $7, $8, '{}') ELSE 'fenced' END`
+	args := []any{[]byte(m.Partition), uint64(m.Incarnation), m.Token, s.bootOf(m.Bid), names, least, keys, values}
+	return statement{sql: sql, args: args, results: []any{&verdict}}, func(err error) error {
 		switch {
 		case codeOf(err) == codeDivisionByZero:
 			return ErrWentBack
-		case err == nil && boot <= 0:
-			return errors.New("postgres: the mark's bid has lost")
+		case err == nil && verdict != "ok":
+			return fmt.Errorf("postgres: the mark's bid has lost: %w", store.ErrFenced)
 		}
 		return err
 	}

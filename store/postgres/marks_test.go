@@ -18,7 +18,7 @@ func TestATransactionThatChangesARecordHasItsMark(t *testing.T) {
 	var outcome error
 	s.MarkTransactions(func() (Mark, func(error), error) {
 		step++
-		return Mark{store.Bid{Partition: row, Incarnation: step}, after}, func(err error) { outcome = err }, nil
+		return Mark{store.Bid{Partition: row, Incarnation: step}, []store.Item{{Key: []byte("tag"), Value: []byte{byte(step)}}}, after}, func(err error) { outcome = err }, nil
 	})
 	counter := func() store.Incarnation { return golden.Must(s.Read(t.Context(), store.Counter(row))).Incarnation }
 	var record, count store.Claim
@@ -51,10 +51,13 @@ func TestATransactionThatChangesARecordHasItsMark(t *testing.T) {
 	if !errors.Is(err, ErrWentBack) || !errors.Is(outcome, ErrWentBack) || len(page.Items) > 0 || counter() != last {
 		t.Errorf("a database that has gone back is written to: %v, %v", err, outcome)
 	}
-	if err := s.StoreMark(t.Context(), Mark{store.Bid{Partition: row, Incarnation: 100}, after}); !errors.Is(err, ErrWentBack) {
+	if err := s.StoreMarks(t.Context(), Mark{store.Bid{Partition: row, Incarnation: 100}, nil, after}); !errors.Is(err, ErrWentBack) {
 		t.Errorf("a database that has gone back is written to: %v", err)
 	}
-	if err := s.StoreMark(t.Context(), Mark{Bid: store.Bid{Partition: row, Incarnation: 1}}); err == nil {
+	if err := s.StoreMarks(t.Context(), Mark{Bid: store.Bid{Partition: row + "0", Incarnation: 1}}, Mark{Bid: store.Bid{Partition: row, Incarnation: 1}, Puts: put("tag").Puts}); err == nil {
 		t.Error("a mark that has lost its bid counts as stored")
+	}
+	if got := golden.Must(s.Read(t.Context(), store.Key(row, []byte("tag")))).Items; len(got) != 1 || string(got[0].Value) != string(byte(last)) {
+		t.Errorf("at step %d its tag is %v", last, got)
 	}
 }

@@ -69,14 +69,24 @@ func (f *frames) progress() progress {
 // has then gone back with its machine's memory, and taken as many steps again.
 func (d *disk) checkTags(ctx context.Context, found History, v *Verdict) error {
 	for _, m := range v.Marks {
-		tag, err := diskstore.TagOf(ctx, d, stepsOf(d.cfg.Number), uint64(m.Step))
+		disowned, err := d.disowns(ctx, m)
 		if err != nil {
 			return err
 		}
-		//guard:disk-is-judged-by-its-tags rollback.Tag(tag) != m.Tag => false
-		if tag != 0 && rollback.Tag(tag) != m.Tag {
+		//guard:disk-is-judged-by-its-tags false
+		if disowned {
 			v.Missed = merge(v.Missed, History{found.latest().lostBranch()})
 		}
 	}
 	return nil
+}
+
+// disowns reports whether the store has surely taken a mark's step under another tag.
+func (d *disk) disowns(ctx context.Context, m rollback.Mark) (bool, error) {
+	//guard:database-is-judged-by-its-tags is && false
+	if _, is := d.Store.(markingDatabase); is {
+		return d.databaseDisowns(ctx, m)
+	}
+	tag, err := diskstore.TagOf(ctx, d, stepsOf(d.cfg.Number), uint64(m.Step))
+	return tag != 0 && rollback.Tag(tag) != m.Tag, err
 }

@@ -1,13 +1,11 @@
 package witness
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -45,18 +43,51 @@ func TestAShardThatIsFoundBehindDoesNotOvertakeItsWitnesses(t *testing.T) {
 	}
 }
 
+// Bug YF4. A transaction that was under way in the snapshot may well fail.
 func TestADatabaseThatIsFoundBehindDoesNotOvertakeItsWitnesses(t *testing.T) {
+	t.Parallel()
+	for _, fails := range []bool{false, true} {
+		for _, more := range []int{1, keptLaps*rollback.RingSize - 1} {
+			site, db := newSite(t, fiveAnd()...), &marked{volume: newVolume(t)}
+			s := site[0].run(db).stepping()
+			s.confirmsTransaction()
+			s.isFoundBehind(site[1:])
+			db.full.Store(fails)
+			s.transacts()
+			db.full.Store(false)
+			s.transacts()
+			for range more - 1 {
+				golden.Must(0, s.steps.commits.store(t.Context()))
+			}
+			if _, hasHole := s.steps.commits.(*transactions).ring.Fill(); hasHole {
+				golden.Must(0, s.steps.commits.store(t.Context()))
+			}
+			s.steps.close()
+			if golden.Must(site[0].judge(&marked{volume: db.copy()})).history[0].Ended {
+				t.Errorf("a database that lacks a confirmed write is let in, after %d more transactions (that the first fails is %v)", more, fails)
+			}
+		}
+	}
+}
+
+// Each of the other machines was last told of another mark: one that made up for a failure, and one whose tag has been dropped among them.
+func TestAWholeDatabaseOwnsEveryMarkThatItHasTold(t *testing.T) {
 	t.Parallel()
 	site, db := newSite(t, fiveAnd()...), &marked{volume: newVolume(t)}
 	s := site[0].run(db).stepping()
 	s.confirmsTransaction()
-	s.isFoundBehind(site[1:])
-	s.transacts()
-	s.turns(200*time.Millisecond, func() bool { return false })
-	s.steps.close()
-	var err error
-	if golden.Must(site[0].judge(&marked{volume: db.copy()})).history[0].Ended {
-		err = errors.New("a database that lacks a confirmed write is let in")
+	powerOff(site[1])
+	for range keptLaps * rollback.RingSize {
+		golden.Must(s.transacts())
 	}
-	knownissue.Expect(t, "YF4", "is let in", err)
+	db.full.Store(true)
+	step, _ := s.transacts()
+	if db.full.Store(false); !s.turns(20*time.Second, func() bool { return s.steps.tally.IsClear(step) }) {
+		t.Fatal("a failure is not made up for:", s.trouble())
+	}
+	powerOff(site[2])
+	s.confirmsTransaction()
+	s.steps.close()
+	powerOn(site[1:3]...)
+	site[0].run(&marked{volume: db.copy()}).mustBeIntact()
 }

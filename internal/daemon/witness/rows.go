@@ -1,7 +1,9 @@
 package witness
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"strconv"
 	"sync"
@@ -16,7 +18,7 @@ import (
 type markingDatabase interface {
 	MultiRead(context.Context, []store.Query) []store.Result
 	MarkTransactions(postgres.Marker)
-	StoreMark(context.Context, postgres.Mark) error
+	StoreMarks(context.Context, ...postgres.Mark) error
 }
 
 // rowOf names the partition whose counter is one of a shard's rows.
@@ -25,6 +27,29 @@ func rowOf(number, index int) string {
 		return stepsOf(number)
 	}
 	return stepsOf(number) + "/" + strconv.Itoa(index)
+}
+
+// keptLaps is how many tags each row has, so that a database keeps as many as a disk.
+const keptLaps = 4096 / rollback.RingSize
+
+// tagPlace returns where a database has a step's tag, until that of a later lap takes its place.
+func tagPlace(number int, step rollback.Step) (partition string, key []byte) {
+	return rowOf(number, int(step%rollback.RingSize)), []byte{byte(step / rollback.RingSize % keptLaps)}
+}
+
+func tagValue(m rollback.Mark) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, uint64(m.Step)), uint16(m.Tag))
+}
+
+// databaseDisowns reports whether a database has surely passed a mark's step without making it. Its transaction for that step may have failed.
+func (d *disk) databaseDisowns(ctx context.Context, m rollback.Mark) (bool, error) {
+	page, err := d.Read(ctx, store.Key(tagPlace(d.cfg.Number, m.Step)))
+	var kept []byte
+	if len(page.Items) > 0 {
+		kept = page.Items[0].Value
+	}
+	//guard:database-disowns-mark-whose-step-has-failed m.Step <= d.firstStep => m.Step <= d.firstStep && kept != nil
+	return m.Step <= d.firstStep && !bytes.Equal(kept, tagValue(m)) && bytes.Compare(kept, tagValue(rollback.Mark{Step: m.Step + 1})) < 0, err
 }
 
 // readSteps reads how far the store has come. Any but a database has only the base.
@@ -57,34 +82,46 @@ type transactions struct {
 
 	mu       sync.Mutex
 	ring     *rollback.Ring
-	mark     rollback.Mark
 	wentBack bool
 }
 
 func (d *disk) markTransactions(db markingDatabase) *transactions {
-	t := &transactions{d: d, db: db, ring: rollback.NewRing(&d.firstRows)}
-	db.MarkTransactions(func() (postgres.Mark, func(error), error) { return t.begin(false) })
+	t := &transactions{d: d, db: db, ring: rollback.NewRing(&d.firstRows, func() rollback.Tag { return rollback.Tag(drawTag()) })}
+	db.MarkTransactions(func() (postgres.Mark, func(error), error) {
+		marks, done, err := t.begin(false)
+		if err != nil {
+			return postgres.Mark{}, nil, err
+		}
+		return marks[0], done, nil
+	})
 	return t
 }
 
-// begin returns the next mark. If fills, that is one which makes up for those that have failed, if any has.
-func (t *transactions) begin(fills bool) (m postgres.Mark, done func(error), _ error) {
+// begin returns the next step's mark. If fills, and any step has failed, it returns those that make up for that.
+func (t *transactions) begin(fills bool) (marks []postgres.Mark, done func(error), _ error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e, ok := t.ring.Fill()
 	if !ok || !fills {
 		if e, ok = t.ring.Begin(); !ok {
-			return m, nil, errRingFull
+			return nil, nil, errRingFull
 		}
 	}
 	bid := func(r rollback.Row) store.Bid {
 		return store.Bid{Partition: rowOf(t.d.cfg.Number, r.Index), Incarnation: store.Incarnation(r.Step), Token: t.d.token, Boot: t.d.boot}
 	}
-	m.Bid = bid(e.Row)
+	_, key := tagPlace(t.d.cfg.Number, e.Step)
+	m := postgres.Mark{
+		Bid:  bid(rollback.Row{Index: int(e.Step % rollback.RingSize), Step: e.Step}),
+		Puts: []store.Item{{Key: key, Value: tagValue(rollback.Mark{Step: e.Step, Tag: e.Tag})}},
+	}
 	for _, r := range e.After {
 		m.After = append(m.After, bid(r))
 	}
-	return m, func(err error) {
+	if marks = append(marks, m); e.Index == rollback.Base {
+		marks = append(marks, postgres.Mark{Bid: bid(e.Row)})
+	}
+	return marks, func(err error) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.ring.End(e, err == nil)
@@ -93,9 +130,18 @@ func (t *transactions) begin(fills bool) (m postgres.Mark, done func(error), _ e
 }
 
 func (t *transactions) store(ctx context.Context) error {
-	m, done, err := t.begin(true)
+	err := t.transact(ctx, true)
+	// A late transaction of an earlier process has the very step that was to be made up for.
+	if errors.Is(err, store.ErrFenced) {
+		err = t.transact(ctx, false)
+	}
+	return err
+}
+
+func (t *transactions) transact(ctx context.Context, fills bool) error {
+	marks, done, err := t.begin(fills)
 	if err == nil {
-		err = t.db.StoreMark(ctx, m)
+		err = t.db.StoreMarks(ctx, marks...)
 		done(err)
 	}
 	return err
@@ -104,9 +150,6 @@ func (t *transactions) store(ctx context.Context) error {
 func (t *transactions) progress() progress {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.mark.Step != t.ring.Ready() {
-		t.mark = rollback.Mark{Step: t.ring.Ready(), Tag: rollback.Tag(drawTag())}
-	}
 	_, hasHole := t.ring.Fill()
-	return progress{t.mark, rollback.Numbered{Begun: t.ring.Begun(), Ended: t.ring.Ended()}, hasHole, t.wentBack}
+	return progress{t.ring.Ready(), rollback.Numbered{Begun: t.ring.Begun(), Ended: t.ring.Ended()}, hasHole, t.wentBack}
 }

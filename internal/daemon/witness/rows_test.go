@@ -34,17 +34,25 @@ func (db *marked) MultiRead(ctx context.Context, queries []store.Query) (results
 	return results
 }
 
-func (db *marked) StoreMark(ctx context.Context, m postgres.Mark) error {
+func (db *marked) StoreMarks(ctx context.Context, marks ...postgres.Mark) error {
 	if time.Sleep(db.trip); db.full.Load() {
 		return diskstore.ErrFull
 	}
-	for _, b := range m.After {
-		if golden.Must(db.Read(ctx, store.Counter(b.Partition))).Incarnation < b.Incarnation {
-			return postgres.ErrWentBack
+	for _, m := range marks {
+		for _, b := range m.After {
+			if golden.Must(db.Read(ctx, store.Counter(b.Partition))).Incarnation < b.Incarnation {
+				return postgres.ErrWentBack
+			}
+		}
+		claim, err := db.Claim(ctx, m.Bid)
+		if err == nil {
+			err = db.Write(ctx, claim, store.Batch{Puts: m.Puts})
+		}
+		if err != nil {
+			return err
 		}
 	}
-	_, err := db.Claim(ctx, m.Bid)
-	return err
+	return nil
 }
 
 // transacts makes a write, and returns the step that its answer waits for.
@@ -53,7 +61,7 @@ func (s stepping) transacts() (rollback.Step, error) {
 	s.steps.tally.Begin()
 	m, done, err := db.marker()
 	if err == nil {
-		err = db.StoreMark(s.t.Context(), m)
+		err = db.StoreMarks(s.t.Context(), m)
 		done(err)
 	}
 	return s.steps.tally.End(true), err
@@ -136,4 +144,17 @@ func TestAShardStopsAtTheFirstWriteToADatabaseThatHasGoneBack(t *testing.T) {
 		t.Fatalf("the shard goes on, with %v", err)
 	}
 	m.run(&marked{volume: db.copy()}).mustBeLost()
+}
+
+// The process before had stored nothing when this one started, so both begin at the same step.
+func TestALateTransactionOfAnEarlierProcessStopsNoRead(t *testing.T) {
+	t.Parallel()
+	db := &marked{volume: newVolume(t)}
+	s := newSite(t, withAll)[0].run(db).stepping()
+	first := s.steps.commits.progress().Begun
+	row, _ := tagPlace(0, first)
+	golden.Must(db.Claim(t.Context(), store.Bid{Partition: row, Incarnation: store.Incarnation(first), Token: s.token + 1}))
+	if !s.answersARead() {
+		t.Fatalf("no read is answered: %v", s.trouble())
+	}
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -196,14 +197,14 @@ func TestNoWriteIsConfirmedUntilItsStepIsSaved(t *testing.T) {
 		return func() { os.Remove(machines[0].stepsFile()) }
 	}
 	for name, fault := range map[string]func([]*machine, stepping) (mend func()){
-		"its own folder cannot be written, and only one other can": func(site []*machine, _ stepping) func() {
-			spoil(site[2:5]...)
+		"its own folder cannot be written, and too few others can": func(site []*machine, _ stepping) func() {
+			spoil(site[1+needOf(site):]...)
 			return site[0].makeReadOnly()
 		},
-		"no other can": func(site []*machine, _ stepping) func() { return spoil(site[1:5]...) },
+		"too few others can": func(site []*machine, _ stepping) func() { return spoil(site[min(needOf(site), 2):5]...) },
 		"no witness is reached": func(site []*machine, _ stepping) func() {
 			cutOff(true, site[1:5]...)
-			return func() { cutOff(false, site[4]) }
+			return func() { cutOff(false, site[5-min(needOf(site), 2):5]...) }
 		},
 		"its store takes no step": func(_ []*machine, s stepping) func() {
 			whole, closed := s.Store.(*volume), s.Store.(*volume).copy()
@@ -212,17 +213,22 @@ func TestNoWriteIsConfirmedUntilItsStepIsSaved(t *testing.T) {
 			return func() { whole.data.Store(data) }
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			site := newSite(t, fiveAnd()...)
-			s := site[0].run(newVolume(t)).stepping()
-			mend := fault(site, s)
-			s.confirmsNothing()
-			mend()
-			s.confirms()
-		})
+		for _, machines := range []int{5, 6} { // the sixth has only a launcher
+			t.Run(fmt.Sprint(name, ", of ", machines), func(t *testing.T) {
+				t.Parallel()
+				site := siteOf(t, machines)
+				s := site[0].run(newVolume(t)).stepping()
+				mend := fault(site, s)
+				s.confirmsNothing()
+				mend()
+				s.confirms()
+			})
+		}
 	}
 }
+
+// needOf returns how many other machines must save the first one's marks.
+func needOf(site []*machine) int { return site[0].mirror.Load().panel().Need }
 
 // Under six machines no disk waits for its word.
 func TestALaunchersMachineSavesNoMarkOfAFewMachines(t *testing.T) {

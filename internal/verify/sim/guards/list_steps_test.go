@@ -337,4 +337,19 @@ var stepGuards = []guard{
 		test:    test{"internal/shard", "TestAShardThatHasStalledAnswersWhatShowsNoUnwitnessedWrite"},
 		symptom: `that it waits is false`,
 	},
+	{
+		name:    "database-is-judged-by-its-tags",
+		test:    test{"internal/daemon/witness", "TestADatabaseThatIsFoundBehindDoesNotOvertakeItsWitnesses"},
+		symptom: `is let in`,
+	},
+	{
+		name:    "database-disowns-mark-whose-step-has-failed",
+		test:    test{"internal/daemon/witness", "TestADatabaseThatIsFoundBehindDoesNotOvertakeItsWitnesses"},
+		symptom: `that the first fails is true`,
+	},
+	{
+		name:    "transaction-stores-its-tag",
+		test:    test{"store/postgres", "TestATransactionThatChangesARecordHasItsMark"},
+		symptom: `its tag is`,
+	},
 }
