@@ -2,7 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/rollback"
 )
 
 // manyMachines returns five machines with shards, and some more with launchers.
@@ -74,4 +78,20 @@ func TestSixMachinesSellNoSeatAgainThoughTwoGoBackAndOneDies(t *testing.T) {
 	c.says("the shard's disk is behind")
 	check(t, c.WaitReady(deadline(t)))
 	c.seatIsTaken("route-1")
+}
+
+// The price of bug N4's fix, which six machines do not pay. Each route needs the paused machine's record.
+func TestOneOfSixMachinesIsPausedBesideTwoThatAreDead(t *testing.T) {
+	t.Parallel()
+	_, machines := manyMachines(t, 6)
+	crowd := gather(t, machines[0].client(), "route-1")
+	crowd.progress()
+	killAll(machines[3:5])
+	for _, m := range machines[1:3] {
+		crowd.progress()
+		m.Signal(syscall.SIGSTOP)
+		time.Sleep(3 * rollback.MaxAbsence)
+		m.Signal(syscall.SIGCONT)
+	}
+	crowd.audit()
 }

@@ -64,6 +64,7 @@ func (a *Asker) accountForAbsence(now time.Duration, k *look) bool {
 	b := &a.absence
 	switch {
 	case !b.open:
+		k.steadies()
 		return true
 	case a.noted <= b.noticed: // its `up` may yet excuse it
 		a.shard.Recount()
@@ -71,16 +72,31 @@ func (a *Asker) accountForAbsence(now time.Duration, k *look) bool {
 	case k.isGlance || k.began <= b.noticed:
 		return false
 	}
-	heard := func(host string) bool {
-		return slices.ContainsFunc(k.to, func(s slot) bool { return s.answered && s.Host == host })
-	}
+	heard, ranOn := k.hasHeard(func(*peer) bool { return true }), k.hasHeard(func(o *peer) bool { return !o.wavered })
 	//guard:absence-is-accounted-for-by-panel-that-snapshot-had b.panels => a.panels[len(a.panels)-1:]
 	for _, p := range b.panels {
+		// One of those that saved each mark must answer. It has run on, or else there is room for one more machine that has gone back.
 		//guard:absence-is-accounted-for-by-every-witness false
-		if p.Need > 0 && p.Silent(heard) > max(p.Spare(), 0) && a.fate == Serves {
+		//guard:machines-that-ran-on-account-for-absence p.Silent(ranOn) >= p.Need => p.Silent(ranOn) >= 0
+		if p.Need > 0 && p.Silent(ranOn) >= p.Need && p.Silent(heard) > max(p.Spare(), 0) && a.fate == Serves {
 			a.fate = Absent
 		}
 	}
 	b.open = false
+	k.steadies()
 	return true
+}
+
+// hasHeard returns whether a machine of some kind has answered the look.
+func (k *look) hasHeard(is func(*peer) bool) func(host string) bool {
+	return func(host string) bool {
+		return slices.ContainsFunc(k.to, func(s slot) bool { return s.heard && s.Host == host && is(s.peer) })
+	}
+}
+
+// steadies is told that the look has passed. What befell its machines before that hides no later mark.
+func (k *look) steadies() {
+	for _, s := range k.to {
+		s.wavered = s.wavered && !s.heard
+	}
 }

@@ -19,9 +19,24 @@ func (w *world) pausesUnawares() {
 }
 
 // Bug N4. One machine is resumed, and reaches only those that were cut off while it ran on.
+// One of those may have gone back too, if it has not run all the time.
 func TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers(t *testing.T) {
-	for name, pause := range map[string]func(*world){"its clock shows it": (*world).pauses, "only the others' do": (*world).pausesUnawares} {
+	for name, c := range map[string]struct {
+		pause func(*world)
+		other func(*machine)
+	}{
+		"its clock shows it":  {(*world).pauses, nil},
+		"only the others' do": {(*world).pausesUnawares, nil},
+		"another was paused":  {(*world).pauses, func(m *machine) { m.woke = m.w.now + m.ranOn }},
+		"another has restarted, and only the others' clocks show it": {(*world).pausesUnawares, func(m *machine) { m.woke = m.w.now + m.ranOn }},
+		"another's clocks hide its pause": {(*world).pauses, func(m *machine) {
+			m.ahead, m.ranOn, m.woke = m.ahead-2*MaxAbsence, m.ranOn-2*MaxAbsence, never/2
+		}},
+	} {
 		for machines, spare := range map[int]int{5: 0, 6: 1, 8: 2} {
+			if c.other == nil && machines >= ManyMachines {
+				spare++
+			}
 			for silent := range spare + 3 {
 				w := newWorld(t, machines-1)
 				w.savedBy(Saves(machines, 1) - 1)
@@ -29,7 +44,9 @@ func TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers(t *testing.T) {
 				for _, m := range w.machines[:silent] {
 					m.delay = time.Hour
 				}
-				pause(w)
+				if c.pause(w); c.other != nil {
+					c.other(w.machines[machines-2])
+				}
 				switch clears := w.clears(5 * time.Second); {
 				case silent <= spare && (!clears || w.asker.Fate() != Serves):
 					t.Errorf("%s: the shard stops beside %d silent machines of %d", name, silent, machines)
@@ -38,6 +55,17 @@ func TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAMachineThatRestartedBeforeAnAbsenceAccountsForIt(t *testing.T) {
+	w := newWorld(t, 5)
+	w.savedBy(3)
+	w.keepsClearing(Prompt)
+	w.machines[0].delay, w.machines[1].delay, w.machines[2].woke = time.Hour, time.Hour, w.now
+	w.keepsClearing(2 * Longest)
+	if w.pauses(); !w.clears(5 * time.Second) {
+		t.Error("the shard stops")
 	}
 }
 

@@ -35,7 +35,9 @@ type Answer struct {
 	Run store.Boot
 	// Time is by the machine's clock, and Steady by one that is never set.
 	Time, Steady time.Duration
-	Saved        Mark
+	// Unbroken is for how long the process that answers has run without a gap.
+	Unbroken time.Duration
+	Saved    Mark
 	// Runs has what the machine remembers of the shard's runs, if that is not just the standing's.
 	Runs []byte
 }
@@ -134,6 +136,7 @@ func (a *Answer) Append(b []byte) []byte {
 		w.Fixed(uint64(a.Run))
 		w.Int(int64(a.Time))
 		w.Int(int64(a.Steady - a.Time))
+		w.Int(int64(a.Unbroken))
 		writeMark(&w, uint64(a.Saved.Step), a.Saved.Tag)
 		w.Bytes(a.Runs)
 	}
@@ -151,7 +154,8 @@ func ParseAnswer(b []byte) (Answer, error) {
 	}
 	if r.Bool() {
 		a.Run, a.Time = store.Boot(r.Fixed()), time.Duration(r.Int())
-		a.Steady, a.Saved, a.Runs = a.Time+time.Duration(r.Int()), readMark(&r), r.Bytes()
+		a.Steady, a.Unbroken = a.Time+time.Duration(r.Int()), time.Duration(r.Int())
+		a.Saved, a.Runs = readMark(&r), r.Bytes()
 	}
 	return a, r.Err()
 }

@@ -10,7 +10,7 @@ import (
 
 var (
 	aStanding = Standing{3, 7, 100, Mark{9000, 515}, []Mark{{8990, 1}, {First, 65535}}}
-	anAnswer  = Answer{1 << 16, []Finding{{101, Mark{9001, 2}, Mark{8000, 3}}}, 7, time.Hour, time.Minute, Mark{9000, 515}, []byte("runs")}
+	anAnswer  = Answer{1 << 16, []Finding{{101, Mark{9001, 2}, Mark{8000, 3}}}, 7, time.Hour, time.Minute, time.Second, Mark{9000, 515}, []byte("runs")}
 )
 
 func TestFormatOfQuestions(t *testing.T) {

@@ -91,6 +91,9 @@ type clock struct {
 	showed, steady time.Duration // and what it showed
 	leaptAt        time.Duration
 	ranAhead       bool // by an absence or more, since a look last passed
+	// wavered says that the machine has not run all the time since a look last passed, and so may have forgotten something.
+	wavered bool
+	lead    time.Duration // by which its steady clock has surely been ahead of the shard's
 }
 
 // leaps reports whether the clock has leapt ahead of the shard's. It does not matter what time it shows.
@@ -99,6 +102,12 @@ func (c *clock) leaps(now, asked time.Duration, a *Answer) (news bool) {
 	isFirst := c.since == never
 	leapt := !isFirst && a.Time-c.showed-(now-c.read) > MaxLeap
 	c.ranAhead = c.ranAhead || !isFirst && a.Steady-c.steady-(now-c.read) > MaxAbsence
+	//guard:machine-that-has-not-run-on-vouches-for-no-absence a.Unbroken < a.Steady-c.steady => false
+	//guard:machine-whose-clock-has-lost-time-vouches-for-no-absence a.Steady-asked < c.lead-MaxLeap => false
+	if isFirst || a.Unbroken < a.Steady-c.steady || a.Steady-asked < c.lead-MaxLeap {
+		c.wavered, c.lead = true, never
+	}
+	c.lead = max(c.lead, a.Steady-now)
 	if c.read, c.showed, c.steady = asked, a.Time, a.Steady; isFirst || leapt {
 		c.since = now
 	}

@@ -44,6 +44,7 @@ type machine struct {
 	loses        int           // so many of the next datagrams
 	pause        time.Duration // it runs only for a moment, at each multiple of this
 	ahead, ranOn time.Duration // its clock, and its steady one
+	woke         time.Duration // by that, when it last began to run
 	sync         time.Duration // that a save takes
 
 	count       uint64
@@ -214,7 +215,7 @@ func (w *world) carry(to Machine, q *Question, byCall bool, hear func(*Answer)) 
 			}
 			w.after(delay, func() {
 				if a.Run != 0 {
-					a.Time, a.Steady = w.now+m.ahead, w.now+m.ranOn
+					a.Time, a.Steady, a.Unbroken = w.now+m.ahead, w.now+m.ranOn, w.now+m.ranOn-m.woke
 				}
 				sent := a.Append(nil)
 				got, err := ParseAnswer(sent)

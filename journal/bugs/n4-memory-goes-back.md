@@ -18,7 +18,7 @@ So an absence of a second [counts as a restart](../../docs/internals/rollbacks.m
 | Take any one clock's leap for an absence | One stepped clock beside two dead machines would stop every route. All that answer must show it, by clocks that are never set. |
 | **End the boot unless every witness answers, and keep the streak** | Chosen. Whole records speak only in pairs, so one that is wrong does no harm, and no write waits for more than it did. |
 
-The price is that a machine which is paused beside two dead ones waits for them. Tests: `witness/absence_test.go`, with four guards.
+The price is that one of five machines which is paused beside two dead ones waits for them. [No rule avoids that](../decisions/two-prices.md), but a sixth machine does. Tests: `witness/absence_test.go`, with four guards.
 
 **For machines that go back together,** no fix is possible. If A reaches any machine that knows better, [it stops](a2-lease.md), so a machine with a keeper or a gateway on its side is as a rule enough.
 

@@ -10,7 +10,7 @@ And after a power cut that one machine did not survive, every route still waited
 3. **Saving.** An answer leaves once the last mark that it can show is saved by W machines of the shard's *panel*. Its own machine is always one of them, and another is a seed or has a keeper or a gateway.
 4. **Asking.** It also waits for a round that began after its call came. A round is over when some machine has answered, and each other has answered or had its time.
 5. **Proof.** A disk that starts is *whole* if no machine that answers holds anything that it lacks, and at most W − 3 of the panel that it names are silent. So two machines may have gone back whole, and one that saved each mark still answers.
-6. **Absence.** A machine that has not run for a second answers nothing until a round shows the same, with none silent if W is under 3. Otherwise its boot ends. The panel is the one from before the absence.
+6. **Absence.** A machine that has not run for a second answers nothing until a round shows the same, with none silent if W is under 3. One more may be silent if all that answer have run on. Otherwise its boot ends. The panel is the one from before the absence.
 7. **Changes.** The disk names a new panel in a commit. Answers then wait for the new one, and for the old one to have saved a mark that follows that commit. The debt outlives a restart. A machine that has left for good counts as having saved, and as silent in a proof.
 
 | machines | W | may be down while it serves | may be dead after a power cut |
@@ -62,6 +62,6 @@ It has no clocks, relays, runs or bounded tags, and at most three commits.
 | Above twelve machines, the circle for a panel | It was built so. A model tester found that five dead launchers of 40 then stopped a shard ([YF1](../bugs/yf1-a-minority-stopped-a-shard.md)). |
 | A panel of only seeds, keepers and gateways | The sixth machine, which heals the others, is none of those. A minority of the machines could also be half of such a panel. |
 
-**The price.** With half of six or more machines down, writes wait. And a disk that is proved whole no longer waits for a silent seed, which matters only if three machines or more have gone back.
+**The price.** With half of six or more machines down, writes wait. And a disk that is proved whole no longer waits for a silent seed, which matters only if three machines or more have gone back. [Neither can be avoided](two-prices.md).
 
 An excuse for a pause that most seeds share lost, because it reopens part of [N4](../bugs/n4-memory-goes-back.md). Commit `7ff74d01` has it as a patch.

@@ -12,16 +12,10 @@
 
 **It is no smaller.** The witnesses had 5,890 lines, and have about 7,000, of which 2,100 are the core. The design expected 1,500 in place of 3,425. Every wait and corner of the four rounds was kept, each has a test, and two deletions below are not done.
 
-## Before it is merged
+## What a tester found
 
-It was not merged with the round that built it. A tester found four faults in its last half hour, and has not seen the fixes.
-
-| fault | state | how to go on |
-|---|---|---|
-| YF4 on PostgreSQL | **Open. It loses writes that 0.3.0 kept.** A resumed database overtakes its witnesses, and has no tags to show it. | Store tags with the rows, and have `checkTags` read them. They must outlast the ring's 128 steps. To stop at the finding is not enough, since the write that starts the look lands too. |
-| YF4 on a disk | The core's tags stop it. | So **never merge "marks in commits" without the core**. |
-| YF1, YF2, YF3 | Fixed, with the tester's tests. | Have them checked again. A panel is now every machine up to 64, whose cost in cores is not measured. |
-| A pause of over a second beside two dead machines of five stops routes | Open here and on `main`. It is the price of N4's rule. | The hub's branch `witness-shared-pause` excuses a pause that most seeds have shared. That looks just like one machine resumed beside two that were paused, so it was not taken. Model it first. |
+It was merged a round after it was built. A model tester found four faults in twenty minutes: [YF1 to YF3](../bugs/yf1-a-minority-stopped-a-shard.md), and [YF4](../bugs/yf4-a-database-overtook-its-witnesses.md). All are fixed.
+Marks in commits are unsafe without the core's tags. [Two corners](two-prices.md) differ from 0.3.0, by proof.
 
 ## Choices
 
@@ -80,7 +74,8 @@ The peak and 160 machines have not been measured here.
   `TestNoAnswerShowsAWriteThatCouldBeLostUnseen` lost its panel to `rollback.TestSeeds`, and gained a store that marks its commits.
 - `witness.TestACanvassClearsCallsOnlyIfNobodyKnowsBetter` is covered by `rollback.TestACriticalCallWaitsForEveryMachine`, since one check now withholds every grant. Its guard went with it.
 - `witness.TestAPollWaitsForAMachineThatItCanReach`, `witness.TestARelayAddsWhatItKnows` and `shard.TestAnOrdinaryCallWaitsForACensusThatBeganAfterIt` are cases of `rollback.TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks`.
-- `witness.TestNoWriteIsConfirmedUntilItsStepIsSaved` had six machines, which now wait for four saves. It has five, and `TestALaunchersMachineSavesNoMarkOfAFewMachines` has the launcher.
+- `witness.TestNoWriteIsConfirmedUntilItsStepIsSaved` runs on five machines and on six, each with one save too few.
+- `rollback.TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers` keeps its limits where another machine has not run on, and bears one more silent machine otherwise.
 - `witness.TestAMachineGoesBackWithItsMemoryAndItsClocks` and `TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks` try two calls, each for up to 3,000 turns, where they tried 100 and 10 for one look.
 - `witness.TestACensusHearsABystanderAtItsUsualPace`, `TestABystanderKnowsOfTheStepsInACensus`, `TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep`, `TestTheLongestHistoryFitsADatagram` and `TestAShardThatWasAbsentEndsItsBootAndKeepsItsStreak` are staged through the new messages.
 - `witness.TestWhatANewSeedInherits` also expects the note that a history is inherited.

@@ -626,6 +626,28 @@ func TestADiskGoesBackWithEveryWitnessThatAnswers(t *testing.T) {
 		powerOn(site...)
 		knownissue.Expect(t, "N1", "an old disk serves", site[0].run(old).servesOldData())
 	})
+	// The price of bug L3's fix. With one machine fewer gone back, TestADiskThatLacksAWriteIsFoundOutThoughTwoMachinesGoBack holds.
+	t.Run("three of six go back to when two were off, and the seed that knows is dead", func(t *testing.T) {
+		site, disk := siteOf(t, 6), newVolume(t)
+		s := site[0].serves(disk)
+		powerOff(site[2:4]...)
+		reverted := []*machine{site[0], site[1], site[5]}
+		old, revert := disk.copy(), snapshot(reverted...)
+		s.confirms()
+		s.steps.close()
+		revert()
+		for _, m := range reverted {
+			golden.Must(0, os.Remove(m.stepsFile()))
+		}
+		powerOff(site...)
+		powerOn(slices.Concat(site[:4], site[5:])...)
+		r := site[0].run(old)
+		knownissue.Expect(t, "N1", "an old disk serves", r.servesOldData())
+		if powerOn(site[4]); !errors.Is(r.step(), store.ErrRestarted) {
+			t.Fatal("the shard goes on once the seed is back")
+		}
+		site[0].run(old.copy()).mustBeLost()
+	})
 	t.Run("the keeper's machine that knows is dead", func(t *testing.T) {
 		site := newSite(t, fiveAnd(withKeeper)...)
 		old, _ := goBack(site[0], site[:5]...)

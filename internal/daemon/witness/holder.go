@@ -95,12 +95,17 @@ func (m *Mirror) hold(q *rollback.Question, reply func(rollback.Answer, error)) 
 	defer m.mu.Unlock()
 	holds, f := m.meet(s)
 	a := recollection{m.remembered[s.Shard], m.firstHand[s.Shard]}.answerTo(q, f)
-	if q.Duty == rollback.ToLook || holds.Step < s.Mark.Step && f != (rollback.Finding{}) {
+	if a.Unbroken = m.unbroken(); q.Duty == rollback.ToLook || holds.Step < s.Mark.Step && f != (rollback.Finding{}) {
 		return a, false, nil
 	}
 	a.Saved = holds.Mark
 	err := m.attest(holds, func(err error) { reply(a, err) })
 	return rollback.Answer{}, err == nil, err
+}
+
+// unbroken returns for how long the mirror has run without a gap.
+func (m *Mirror) unbroken() time.Duration {
+	return min(uptime()-m.pulse.lastPause().back, time.Since(m.started))
 }
 
 // answerCall is answer for a caller that waits.

@@ -38,6 +38,7 @@ const (
 	FewAreSilent                          // a disk is not proved whole beside one silent machine too many
 	AbsenceIsRestart                      // unless few are silent
 	AbsenceKeepsItsPanel                  // it is accounted for by the one that the snapshot had
+	OnlyThoseThatRanOn                    // let an absence do without one machine more
 	OldPanelHandsOver                     // it saves the commit that names the new one
 	DebtOutlivesRestart                   // a shard that restarts in a change still owes the old panel that
 	NewPanelSaves                         // every mark from that commit on
@@ -64,7 +65,9 @@ type Panel struct {
 }
 
 // spare is how many may be silent when a disk is proved whole. If it is negative, no disk is.
-func (p Panel) spare() int { return p.Saves - Forgetful - 1 }
+func (m *Model) spare(p Panel) int { return p.Saves - m.forgetful() - 1 }
+
+func (m *Model) forgetful() int { return cmp.Or(m.Bears, Forgetful) }
 
 // A Model is a rule, a cluster, and how much befalls it.
 type Model struct {
@@ -74,6 +77,9 @@ type Model struct {
 	Next       Panel
 	Stay       int
 	Departures bool
+
+	// Bears, unless it is zero, takes the place of Forgetful.
+	Bears int
 
 	Commits, Calls int // in all
 	Overlap        bool
@@ -118,6 +124,7 @@ type machine struct {
 	holds, saved chain
 	in           uint8 // panels
 	gone         bool
+	wavered      bool // it has restarted, as it must to forget
 	prompt       bool // it was outside the snapshot, and answers in time
 
 	// These are what the shard has heard.
@@ -132,7 +139,7 @@ func (w machine) rank() uint64 {
 	for _, b := range [...]uint8{uint8(w.holds), uint8(w.saved), w.in, w.acked, w.fresh, uint8(w.lateHolds), uint8(w.lateSaved)} {
 		r = r<<8 | uint64(b)
 	}
-	for _, is := range [...]bool{w.gone, w.prompt} {
+	for _, is := range [...]bool{w.gone, w.prompt, w.wavered} {
 		if r <<= 1; is {
 			r++
 		}
@@ -213,7 +220,7 @@ func (m *Model) Search() (v Violation, story []Step, states int) {
 	return m.play(story), story, states
 }
 
-// ServesBeside reports whether a disk can be proved whole beside so many silent machines, and then answer.
+// ServesBeside reports whether a disk can be proved whole, or an absence accounted for, beside so many silent machines, and then answer.
 func (m *Model) ServesBeside(silent int) bool {
 	m.beside = silent + 1
 	story, _ := m.space(func(s *state) bool { return s.served }).Exhaust()

@@ -47,35 +47,69 @@ func TestHowManyMachinesAPowerCutMayLeaveDead(t *testing.T) {
 	}
 }
 
+// Five machines must serve with two down, so they can wait for three saves at most.
+func TestHowManyDeadMachinesAPausedOneGoesOnBeside(t *testing.T) {
+	for p, dead := range map[Panel]int{five: 0, {5, 3}: 1, six: 2, seven: 2, eight: 3} {
+		m := Model{Panel: p, Commits: 2, Calls: 2, Resumes: true, Coarse: true}
+		if v, story, _ := m.Search(); v != "" {
+			t.Errorf("%+v: %s: %v", p, v, story)
+		}
+		if !m.ServesBeside(dead) || m.ServesBeside(dead+1) {
+			t.Errorf("%+v does not go on beside exactly %d", p, dead)
+		}
+		m.Without = FewAreSilent
+		if v, _, _ := m.Search(); v != LostWrite {
+			t.Errorf("%+v could go on beside one more", p)
+		}
+	}
+}
+
+// The price of going on after a power cut. Six machines can bear a third that goes back, but only by
+// waiting for a dead one after the cut, or by waiting for five saves, which two dead machines prevent.
+func TestSixMachinesBearAThirdThatGoesBackOnlyByWaiting(t *testing.T) {
+	for _, c := range []struct {
+		saves   int
+		without Rule
+		goesOn  bool
+		want    Violation
+	}{{4, 0, false, ""}, {4, FewAreSilent, true, LostWrite}, {5, 0, true, ""}} {
+		m := Model{Panel: Panel{6, c.saves}, Without: c.without, Bears: 3, Commits: 1, Calls: 2, Restarts: 1, Forget: 3, Coarse: true}
+		if v, story, _ := m.Search(); v != c.want || m.ServesBeside(1) != c.goesOn {
+			t.Errorf("%+v ends with %q: %v", c, v, story)
+		}
+	}
+}
+
 func TestEachRuleIsNeeded(t *testing.T) {
 	for name, c := range map[string]struct {
 		Model
 		without Rule
 		want    Violation
 	}{
-		"a mark is told during its commit":       {syncs, ToldOnceDurable, Condemned},
-		"no save at home":                        {syncs, SavedAtHome, Unseen},
-		"no other witness":                       {syncs, SavedByEnough, Unseen},
-		"six wait for three saves":               {sixGoOn, SavedByEnough, LostWrite},
-		"eight wait for four":                    {eightGoOn, SavedByEnough, LostWrite},
-		"a witness does not sync":                {syncs, WitnessSyncs, Unseen},
-		"reads do not wait":                      {syncs, ReadsWait, Unseen},
-		"a new run takes its disk for witnessed": {syncs, StartWaits, Unseen},
-		"no tags":                                {memory, Tags, LostWrite},
-		"tags are hashes of the writes":          {memory, TagsAreDrawn, LostWrite},
-		"a higher mark replaces any other":       {memory, MarkIsKept, LostWrite},
-		"a round from before the call":           {memory, RoundFollowsCall, LostWrite},
-		"rounds are counted":                     {lateAnswers, RoundsAreDrawn, LostWrite},
-		"six go on without two":                  {sixGoOn, FewAreSilent, LostWrite},
-		"eight go on without three":              {eightGoOn, FewAreSilent, LostWrite},
-		"an absence is excused by all but one":   {fiveWait, FewAreSilent, LostWrite},
-		"an absence is no restart":               {sixResume, AbsenceIsRestart, LostWrite},
-		"a new panel excuses an absence":         {changeResume, AbsenceKeepsItsPanel, LostWrite},
-		"the old panel is dropped at once":       {sixChange, OldPanelHandsOver, LostWrite},
-		"a restart ends the debt to it":          {sixShrink, DebtOutlivesRestart, LostWrite},
-		"the new panel saves nothing":            {fiveGrow, NewPanelSaves, LostWrite},
-		"a reverted list names the panel":        {sixShrink, DiskNamesItsPanel, LostWrite},
-		"a departed machine counts as heard":     {sixChange, DepartedCountsSilent, LostWrite},
+		"a mark is told during its commit":        {syncs, ToldOnceDurable, Condemned},
+		"no save at home":                         {syncs, SavedAtHome, Unseen},
+		"no other witness":                        {syncs, SavedByEnough, Unseen},
+		"six wait for three saves":                {sixGoOn, SavedByEnough, LostWrite},
+		"eight wait for four":                     {eightGoOn, SavedByEnough, LostWrite},
+		"a witness does not sync":                 {syncs, WitnessSyncs, Unseen},
+		"reads do not wait":                       {syncs, ReadsWait, Unseen},
+		"a new run takes its disk for witnessed":  {syncs, StartWaits, Unseen},
+		"no tags":                                 {memory, Tags, LostWrite},
+		"tags are hashes of the writes":           {memory, TagsAreDrawn, LostWrite},
+		"a higher mark replaces any other":        {memory, MarkIsKept, LostWrite},
+		"a round from before the call":            {memory, RoundFollowsCall, LostWrite},
+		"rounds are counted":                      {lateAnswers, RoundsAreDrawn, LostWrite},
+		"six go on without two":                   {sixGoOn, FewAreSilent, LostWrite},
+		"eight go on without three":               {eightGoOn, FewAreSilent, LostWrite},
+		"an absence is excused by all but one":    {fiveWait, FewAreSilent, LostWrite},
+		"an absence is no restart":                {sixResume, AbsenceIsRestart, LostWrite},
+		"machines that have restarted excuse one": {sixResume, OnlyThoseThatRanOn, LostWrite},
+		"a new panel excuses an absence":          {changeResume, AbsenceKeepsItsPanel, LostWrite},
+		"the old panel is dropped at once":        {sixChange, OldPanelHandsOver, LostWrite},
+		"a restart ends the debt to it":           {sixShrink, DebtOutlivesRestart, LostWrite},
+		"the new panel saves nothing":             {fiveGrow, NewPanelSaves, LostWrite},
+		"a reverted list names the panel":         {sixShrink, DiskNamesItsPanel, LostWrite},
+		"a departed machine counts as heard":      {sixChange, DepartedCountsSilent, LostWrite},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -320,7 +320,7 @@ func (m *Model) takeWhileDown(s *state, st Step, w *machine) bool {
 	case st.event == homeForgets && mayForget && s.home != empty:
 		s.home, s.forgot, s.homeForgot = empty, s.forgot+1, true
 	case st.event == forgets && mayForget && w.holds != empty:
-		w.holds, w.saved, s.forgot = empty, empty, s.forgot+1
+		w.holds, w.saved, w.wavered, s.forgot = empty, empty, m.Resumes, s.forgot+1
 	case st.event == starts:
 		m.judge(s, int(st.at))
 	default:
@@ -353,14 +353,14 @@ func (m *Model) judge(s *state, silent int) {
 			silent++
 		}
 	}
-	spare := p.spare()
+	spare := m.spare(p)
 	if !m.has(FewAreSilent) {
 		spare++
 	}
 	switch s.down, s.homeForgot = false, s.homeForgot && !m.has(DiskNamesItsPanel); {
 	case behind:
 		m.findBehind(s)
-	case silent <= spare && s.forgot <= Forgetful:
+	case silent <= spare && int(s.forgot) <= m.forgetful():
 		s.proved = silent == m.beside-1
 	case silent == 0 && int(s.forgot) < p.Saves && !s.disk.has(s.confirmed):
 		s.broken = Unseen
@@ -413,17 +413,25 @@ func (m *Model) account(s *state) bool {
 	if s.absentFrom == 0 && m.has(AbsenceKeepsItsPanel) {
 		p, which = m.Panel, first
 	}
-	silent := 0
+	silent, wavered := 0, 0
 	for _, w := range s.others {
-		if w.in&which != 0 && w.fresh&sinceAbsence == 0 {
+		switch {
+		case w.in&which == 0:
+		case w.fresh&sinceAbsence == 0:
 			silent++
+		case w.wavered && m.has(OnlyThoseThatRanOn):
+			wavered++
 		}
 	}
-	spare := max(p.spare(), 0)
+	excused := silent
 	if !m.has(FewAreSilent) {
-		spare++
+		excused--
 	}
-	if s.absent = false; silent > spare || int(s.forgot) > min(Forgetful, p.Saves-1) { // beyond that, nothing is promised
+	ranOn := excused+wavered < p.Saves-1
+	hasRoom := excused <= max(m.spare(p), 0) && int(s.forgot) <= min(m.forgetful(), p.Saves-1) // beyond that, nothing is promised
+	if s.absent = false; ranOn || hasRoom {
+		s.proved = silent == m.beside-1
+	} else {
 		s.forgetAnswers()
 		s.rejoin()
 	}

@@ -40,7 +40,7 @@ var stepGuards = []guard{
 	{
 		name:    "ring-begins-no-step-whose-row-is-still-needed",
 		test:    test{"internal/rollback", "TestADatabaseThatLacksAConfirmedTransactionLacksItsStep"},
-		symptom: `passes for whole|found behind`,
+		symptom: `passes for whole|found behind|lacks the tag`,
 	},
 	{
 		name:    "database-is-at-first-step-that-it-lacks",
@@ -351,5 +351,20 @@ var stepGuards = []guard{
 		name:    "transaction-stores-its-tag",
 		test:    test{"store/postgres", "TestATransactionThatChangesARecordHasItsMark"},
 		symptom: `its tag is`,
+	},
+	{
+		name:    "machine-that-has-not-run-on-vouches-for-no-absence",
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `another was paused: an old disk serves`,
+	},
+	{
+		name:    "machine-whose-clock-has-lost-time-vouches-for-no-absence",
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `hide its pause: an old disk serves`,
+	},
+	{
+		name:    "machines-that-ran-on-account-for-absence",
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `the shard stops beside 2 silent machines of 6`,
 	},
 }
