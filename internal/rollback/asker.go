@@ -98,7 +98,7 @@ func NewAsker(shard Shard, number int, at Step, draw func() uint64) *Asker {
 		looking:     looking{noted: never, leapt: never, next: never, retry: never, wary: never, swept: never, absence: absence{noticed: never}},
 		canvassing:  canvassing{owes: never},
 		petitioning: petitioning{next: never, failedAt: map[*peer]time.Duration{}},
-		saving:      saving{number: draw() * maxAsked, next: never},
+		saving:      saving{number: draw() * maxAsked, next: never, spreadAt: never},
 	}
 }
 
@@ -240,7 +240,7 @@ func (a *Asker) Tend(now time.Duration, d Demand) (g Grant, again time.Duration)
 		again = min(again, a.tendCanvass(now, d.Critical))
 		g.Critical = a.canvassing.cleared
 	}
-	again, g.Step = min(again, a.tendSaves(now, d.Step)), a.saving.cleared
+	again, g.Step = min(again, a.tendSaves(now, d.Step), a.tendSpread(now)), a.saving.cleared
 	//guard:only-look-that-finds-nothing-clears-calls a.fate != Serves => false
 	if a.fate != Serves || a.absence.open {
 		g = Grant{}

@@ -43,18 +43,26 @@ func (a *Asker) tendCensus(now time.Duration, calls uint64) (again time.Duration
 		}
 		return p.over
 	})
-	if calls <= c.cleared || a.fate != Serves {
+	switch {
+	case a.fate != Serves, calls <= c.cleared && len(c.open) == 0:
 		return Longest
-	}
-	if calls > c.covered && len(c.open) < maxPetitions && now >= c.next {
-		// In an overload the shards must not scatter among chiefs, each of which would ask every machine.
-		pace := census
-		pace.patience = max(pace.patience, min(4*c.took, Longest))
-		p := a.begin(now, Question{Duty: ToCensus, Standings: a.standingForAll()}, []*peer{a.chief(now)}, pace)
-		c.open, c.covered = append(c.open, openPetition{p, calls}), calls
-		c.next = now + max(censusGap(len(a.members)+len(a.circle.Rest)), min(c.took, Late))/2
+	case calls <= c.cleared:
+		return stragglerPoll
+	case calls > c.covered && len(c.open) < maxPetitions && now >= c.next:
+		a.petition(now, calls)
+		c.covered, c.next = calls, now+max(censusGap(len(a.members)+len(a.circle.Rest)), min(c.took, Late))/2
 	}
 	return 0
+}
+
+// petition asks for a census, which can clear some calls.
+func (a *Asker) petition(now time.Duration, calls uint64) {
+	c := &a.petitioning
+	// In an overload the shards must not scatter among chiefs, each of which would ask every machine.
+	pace := census
+	pace.patience = max(pace.patience, min(4*c.took, Longest))
+	p := a.begin(now, Question{Duty: ToCensus, Standings: a.standingForAll()}, []*peer{a.chief(now)}, pace)
+	c.open = append(c.open, openPetition{p, calls})
 }
 
 func (a *Asker) weighCensus(now time.Duration, p openPetition) {

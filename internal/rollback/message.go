@@ -56,6 +56,7 @@ type Machine struct {
 	Host, Address string
 	Seed          bool
 	Front         bool // it has no shard
+	Gateway       bool // it has one
 }
 
 const (

@@ -42,6 +42,7 @@ type saving struct {
 	told, cleared Step
 	next          time.Duration // when another mark may be told
 	toldAt        time.Duration // when the witnesses began to owe an answer, or were last all told
+	spreadAt      time.Duration // when every machine is to hear of the last, or never once it has been
 	since         time.Duration // when an answer began to wait for the oldest mark that is not clear
 	awaited       Step          // that mark's
 
@@ -125,6 +126,16 @@ func (a *Asker) tell(now time.Duration, all bool) {
 			}
 		}
 	}
+	// No answer waits for these. But a gateway that passes one on then has a machine that knows of its mark.
+	for _, o := range a.members {
+		//guard:gateways-machine-is-told-of-each-mark false
+		if o.Gateway && len(a.seats) == 0 && !slices.Contains(to, o) {
+			to = append(to, o)
+		}
+	}
+	if a.mark.Step > v.told {
+		v.spreadAt = now + spreadAfter
+	}
 	if v.told = a.mark.Step; all {
 		v.toldAt = now
 	}
@@ -137,6 +148,28 @@ func (a *Asker) tell(now time.Duration, all bool) {
 			a.askToSave(now, o, q, all)
 		}
 	}
+}
+
+// tendSpread has the last mark go round, though no call follows it. Any machine may be the only one to keep it through a power cut.
+func (a *Asker) tendSpread(now time.Duration) (again time.Duration) {
+	v := &a.saving
+	switch {
+	//guard:last-mark-goes-round true
+	case v.spreadAt == never || a.fate != Serves:
+		return Longest
+	case now < v.spreadAt:
+		return v.spreadAt - now
+	case len(a.seats) > 0:
+		if a.petitioning.spread.Step < v.told {
+			a.petition(now, a.petitioning.cleared)
+		}
+	default:
+		if to := slices.DeleteFunc(slices.Clone(a.members), func(o *peer) bool { return o.given.Step >= v.told }); len(to) > 0 {
+			a.ask(now, to)
+		}
+	}
+	v.spreadAt = never
+	return 0
 }
 
 func (a *Asker) askToSave(now time.Duration, o *peer, q Question, late bool) {

@@ -267,3 +267,30 @@ func TestOneMachineThatADiskWaitsForSavesEachMark(t *testing.T) {
 		t.Error("a write still waits")
 	}
 }
+
+// Bug N3. No call follows the write, whose own round came before its commit.
+func TestEveryMachineSoonHearsOfTheLastMark(t *testing.T) {
+	for _, w := range []*world{newWorld(t, 11), newLargeWorld(t, 100)} {
+		w.savedBy(1)
+		w.keepsClearing(Late)
+		for range 3 {
+			w.clears(time.Second)
+			w.mark = Mark{w.mark.Step + 1, 1}
+			mark := w.mark
+			w.do(func(a *Asker) { a.Committed(mark) })
+			w.demand.Step = mark.Step
+			if w.wake(0); !w.within(time.Second, func() bool { return w.grant.Step == mark.Step }) {
+				t.Fatal("a write waits")
+			}
+			w.pass(spreadAfter + 2*census.most)
+			if i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.holds[0] != w.mark }); i >= 0 {
+				t.Fatalf("machine %d of %d has not heard of the last write", i, len(w.machines))
+			}
+		}
+		w.pass(2 * Longest)
+		asked := w.bystander().asked
+		if w.pass(time.Minute); w.bystander().asked != asked {
+			t.Error("an idle shard goes on asking")
+		}
+	}
+}

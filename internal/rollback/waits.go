@@ -41,6 +41,8 @@ const (
 	circleEach = 1500 * time.Microsecond
 	// callEach is the time between two calls of a canvass.
 	callEach = ms
+	// spreadAfter is how long a mark waits for a call's round to take it to the other machines.
+	spreadAfter = Late
 	// stragglerPoll is how often answers are collected that no call waits for.
 	stragglerPoll = 2 * ms
 

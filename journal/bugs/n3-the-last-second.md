@@ -20,7 +20,19 @@ If only those that saved it do, another could have known. Above twelve machines,
 So a step now goes to four witnesses in place of three, which on five machines is all of them: `progress.TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep`. That costs a third more datagrams and saves, which we have not measured. It has not been staged on real processes.
 An answer still waits for only one. To wait for every machine that is prompt, or to take one more census after each last step, would narrow it further at a cost to every write. We have tried neither.
 
-**Part of that can be fixed,** as [a review of the proof](../decisions/two-assumptions.md#the-review) found: a gateway that answered the write, and is well and within reach, is not asked before the route serves again.
+**A gateway that is well.** [A review of the proof](../decisions/two-assumptions.md#the-review) found that the gateway which answered the write has a trace, and is not asked before the route serves again.
+Its machine is asked, when each disk is judged. But it heard of a mark only in the next call's round, so after a quiet shard's last write it knew nothing for up to two seconds.
+
+| option | verdict |
+|---|---|
+| A leader that follows a rejoin asks the gateways | It knows none, and they may be silent. It would wait out a timer after every power cut, for a route that then only stops. |
+| Gateways remind a silent route often | Each would send thousands of reminders through every outage, and a reminder still races the first call. |
+| Marks travel with the answers, through workers to the gateway | 12 bytes for each of three records in every reply, and `up` must ask its gateways. |
+| **Tell the gateways' machines with the savers** | Chosen on up to twelve machines. It costs them a datagram and a shared sync, and no answer waits. The disk is then found behind before it serves. |
+| **One more round, 100 ms after a last mark** | Chosen at every size, for every machine. A busy shard never takes one. |
+
+So the review's case is closed on up to twelve machines, unless that one datagram is lost and the power fails before the next. Above twelve it is narrowed from two seconds to about 0.2: each shard would otherwise tell every gateway of each mark.
+Tests: `witness.TestAGatewaysMachineKnowsOfEachWriteThatItHasAnswered` and `rollback.TestEveryMachineSoonHearsOfTheLastMark`, each with a guard.
 
 **Cost.** Two more syncs in a row before each answer, and two more round trips to PostgreSQL: see [the numbers](../decisions/steps.md#cost).
 

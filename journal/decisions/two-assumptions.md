@@ -55,7 +55,7 @@ A model tester who had not written the proofs tried to break them, by reading th
 | filed under | what the proof misses | verdict |
 |---|---|---|
 | K115 | One machine's clock dated a restore, so one wrong clock of five was enough. | Fixed: [YA3](../bugs/ya3-one-clock-dated-a-restore.md). |
-| N3 | The gateway that answered W may be well and within reach. It has a trace, and is not asked: other gateways' calls are served until its next call or reminder. [The earlier argument](../bugs/a24-only-others-know.md) covers only one that is paused. | Can be fixed, by asking the gateways that answer before a route with no trusted majority serves. Not tried. |
+| N3 | The gateway that answered W may be well and within reach. It has a trace, and is not asked: other gateways' calls are served until its next call or reminder. [The earlier argument](../bugs/a24-only-others-know.md) covers only one that is paused. | [Its machine is now told](../bugs/n3-the-last-second.md) of each mark, on up to twelve machines. Above that it hears within 0.2 s. |
 | N3 | An answer waits for two machines to save its step. In N3's own test a bystander runs on, and has just not been told. | Can be narrowed, by waiting for more. On five machines the case stays in which two were cut off. |
 | N1, J1 | A machine that the old list lacks is well, but calls after the seeds have stopped listening. | The runs are alike until it calls, so no wait closes this. How long to wait is a choice. |
 | N1 | A machine that comes late with no landmark has a trace, and is overruled. | The harm is done by then. That it stays unseen takes [another pair of runs](../bugs/n1-all-who-knew-went-back.md), with a copy of the cluster. |

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"testing"
 	"time"
@@ -47,6 +48,22 @@ func TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep(t *testing.T) {
 			site[0].mustJudge(old).mustBeLost()
 		})
 	}
+}
+
+// Bug N3. The seeds lose power just as a gateway has its answer, and all their disks have lied. The gateway's machine runs on.
+func TestAGatewaysMachineKnowsOfEachWriteThatItHasAnswered(t *testing.T) {
+	t.Parallel()
+	site, disk := newSite(t, fiveAnd(withLauncher, withKeeper, withGateway)...), newVolume(t)
+	s := site[0].serves(disk)
+	old, known := disk.copy(), report{0: site[1].mirror.Load().recall(0).History}
+	s.steps.wire = toldOnce{s.steps.wire, map[string]bool{}}
+	s.confirms()
+	s.steps.close()
+	for _, m := range site[:7] {
+		m.mirror.Store(NewMirror(m.cfg, maps.Clone(known)))
+	}
+	golden.Must(0, os.Remove(site[0].stepsFile()))
+	site[0].mustJudge(old).mustBeLost()
 }
 
 // Bug N4. The shard has gone back by less than a count, and is only read.

@@ -91,7 +91,7 @@ func handleQuestions(mux *http.ServeMux, answer func(context.Context, rollback.Q
 func toAsk(machines []topology.Machine) []rollback.Machine {
 	all := make([]rollback.Machine, len(machines))
 	for i, m := range machines {
-		all[i] = rollback.Machine{Host: m.Host, Address: m.Control, Front: m.Shards == 0}
+		all[i] = rollback.Machine{Host: m.Host, Address: m.Control, Front: m.Shards == 0, Gateway: m.Gateways > 0}
 	}
 	return all
 }

@@ -367,4 +367,14 @@ var stepGuards = []guard{
 		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `the shard stops beside 2 silent machines of 6`,
 	},
+	{
+		name:    "gateways-machine-is-told-of-each-mark",
+		test:    test{"internal/daemon/witness", "TestAGatewaysMachineKnowsOfEachWriteThatItHasAnswered"},
+		symptom: `passes for intact`,
+	},
+	{
+		name:    "last-mark-goes-round",
+		test:    test{"internal/rollback", "TestEveryMachineSoonHearsOfTheLastMark"},
+		symptom: `has not heard of the last write`,
+	},
 }
