@@ -35,7 +35,7 @@ type progress struct {
 	landings []*landing // of its frames
 	answer   wire.Answer
 	held     int           // bytes of the budget
-	due      time.Duration // when to answer
+	due      time.Duration // when its delay ends, and then with the store's time added
 	arrived  time.Duration
 	started  time.Duration
 	reminded time.Duration
@@ -122,8 +122,11 @@ func (c *call) finish(a wire.Answer) {
 	c.answer.Number = c.request.Number
 	c.due, c.finished = c.due+took, true
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.finished = append(l.finished, c)
+	l.mu.Unlock()
+	if l.disk != nil { // any other store's calls end one by one
+		l.wake()
+	}
 }
 
 func (l *loop) release(c *call) {

@@ -37,6 +37,7 @@ type Lease struct {
 	Written Written
 	changes [4096]changes // see stalled.go
 
+	loop  atomic.Pointer[loop] // that serves under it
 	delay func() time.Duration // nil if none is injected
 
 	attachments func() uint64 // of the store's standbys; nil if it can have none
@@ -77,6 +78,13 @@ func (l *Lease) Renew(began time.Time) {
 	}
 	l.since.Store(&began)
 	l.missed.Store(nil)
+}
+
+// Wake has the shard's loop take a turn now, if answers wait for one.
+func (l *Lease) Wake() {
+	if loop := l.loop.Load(); loop != nil {
+		loop.wake()
+	}
 }
 
 // DeputyPath is where, on the control port, a shard witnesses others while no `up` does.

@@ -3,16 +3,13 @@ package shard
 import (
 	"container/heap"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
-
-// clearPoll is how often an answer that waits to be cleared under the lease is looked at.
-const clearPoll = 500 * time.Microsecond
 
 // restFor is how long a loop must have nothing to do, for it to give up its processor.
 const restFor = 20 * time.Millisecond
@@ -21,10 +18,15 @@ const restFor = 20 * time.Millisecond
 // calls. While there is traffic it runs once a tick and sleeps deaf in between,
 // so a call wakes nobody: waking threads costs several times more than the work
 // does (journal/decisions/store.md). Ticks make a delay a little longer, never shorter.
+//
+// The calls that start in one tick share a commit. The end of that, and then of the save of
+// its mark, each wake the loop, so their answers wait for no further tick.
 type loop struct {
 	*Server
 	now     func() time.Duration
-	tick    time.Duration // a tenth of the leisure, if that is more
+	tick    time.Duration
+	spacing time.Duration // the tick, or a tenth of the leisure if that is more
+	started time.Duration // when calls last did
 	leisure leisure
 
 	conns    map[int]*conn // by file descriptor
@@ -32,16 +34,19 @@ type loop struct {
 	unsent   []*conn // those with answers to write
 	agenda   agenda  // calls waiting out a delay
 	inStore  int     // calls started and not yet collected
+	held     []*call // collected and not yet answered
 	spare    []*call
 	buffers  [][]byte      // for answers
 	nextScan time.Duration // for stalled connections
 
 	mu       sync.Mutex
 	finished []*call // handed back by the store
+	news     bool    // since the turn began
+	bell     *bell   // while the loop naps
 }
 
 func newLoop(s *Server, now func() time.Duration) *loop {
-	tick := min(max(s.delays.latency.P50/20, 100*time.Microsecond), 500*time.Microsecond)
+	tick := min(max(s.delays.latency.P50/10, 100*time.Microsecond), time.Millisecond)
 	return &loop{Server: s, now: now, tick: tick, conns: map[int]*conn{}, sessions: sessions{map[uint64]*session{}, map[string]holder{}}}
 }
 
@@ -60,6 +65,9 @@ func (l *loop) run(ctx context.Context, door *door) error {
 			l.close(c)
 		}
 	}()
+	if l.lease != nil {
+		l.lease.loop.Store(l)
+	}
 	scratch := make([]byte, quantum)
 	for timeout := time.Duration(0); ctx.Err() == nil; {
 		wait := p.wait
@@ -78,16 +86,15 @@ func (l *loop) run(ctx context.Context, door *door) error {
 				l.welcome(door, p)
 			}
 		}
-		leisure := l.leisure.at(woke)
-		timeout = min(l.advance(leisure), time.Second)
+		timeout = min(l.advance(l.leisure.at(woke)), time.Second)
 
 		// The poller counts in whole milliseconds.
 		if len(l.agenda) > 0 {
 			timeout = min(timeout, l.agenda[0].at-l.now())
 		}
-		if len(ready) > 0 || l.inStore > 0 || len(l.unsent) > 0 || timeout < time.Millisecond {
+		if len(ready) > 0 || l.inStore+len(l.held) > 0 || len(l.unsent) > 0 || timeout < time.Millisecond {
 			timeout = 0
-			rawio.Nap(woke+max(l.tick, leisure/10)-l.now(), true)
+			l.nap(&door.bell, woke)
 		}
 	}
 	return nil
@@ -103,13 +110,50 @@ func (l *loop) welcome(door *door, p *poller) {
 	}
 }
 
+// nap sleeps until the next turn, unless there is news already.
+func (l *loop) nap(b *bell, woke time.Duration) {
+	until := woke + l.spacing
+	if len(l.agenda) > 0 {
+		until = min(until, max(l.agenda[0].at, l.started+l.spacing))
+	}
+	if d := until - l.now(); l.listen(b) && d > 0 {
+		b.await(d)
+	}
+	l.listen(nil)
+}
+
+// listen has news ring a bell, and reports whether there has been none in this turn.
+func (l *loop) listen(b *bell) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bell = b
+	return !l.news
+}
+
+// wake says that an answer can go a stage further. Any goroutine may call it.
+func (l *loop) wake() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.news && l.bell != nil {
+		l.bell.ring()
+	}
+	l.news = true
+}
+
 // advance does everything that is due, and returns how soon the witnesses need another turn.
 func (l *loop) advance(leisure time.Duration) (again time.Duration) {
+	l.mu.Lock()
+	l.news = false
+	l.mu.Unlock()
 	l.collect()
 	again = l.lease.tend(leisure)
 	now := l.now()
-	l.store.Together(func() { l.runAgenda(now) })
-	l.collect()
+	if l.spacing = max(l.tick, leisure/10); l.agenda.isDue(now) && now >= l.started+l.spacing {
+		l.started = now
+		l.store.Together(l.startDue)
+		l.collect()
+	}
+	l.held = slices.DeleteFunc(l.held, func(c *call) bool { return l.settle(c, now) })
 	l.flush()
 	if now >= l.nextScan {
 		l.nextScan = now + time.Second
@@ -118,44 +162,45 @@ func (l *loop) advance(leisure time.Duration) (again time.Duration) {
 	return again
 }
 
-// runAgenda starts the calls whose moment has come, and answers those whose delay is over.
-func (l *loop) runAgenda(now time.Duration) {
-	for len(l.agenda) > 0 && l.agenda[0].at <= now {
-		switch c := heap.Pop(&l.agenda).(*call); {
-		case !c.finished:
-			l.inStore++
-			c.start()
-		//guard:answer-waits-until-its-call-is-cleared l.lease.clears(c.ticket) => true
-		//guard:answers-wait-until-new-standby-is-covered l.lease.IsCovered() => true
-		//guard:answer-waits-until-its-step-is-saved c.isWitnessed() => true
-		case l.lease.clears(c.ticket) && l.lease.IsCovered() && c.isWitnessed():
-			l.answer(c.conn, &c.answer)
-			l.release(c)
-		case now-c.due > store.Longest && !c.isWitnessed():
-			l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errUnwitnessed})
-			l.release(c)
-		case l.lease.holds():
-			//guard:shard-says-that-it-holds-answer skip
-			c.remind(now)
-			l.agenda.add(now+clearPoll, c)
-		default: // it may have taken effect, as after any such error
-			l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errLapsed})
-			l.release(c)
-		}
+// startDue starts the calls whose delay is over.
+func (l *loop) startDue() {
+	for l.agenda.isDue(l.started) {
+		l.inStore++
+		heap.Pop(&l.agenda).(*call).start()
 	}
 }
 
-// collect puts the calls that the store has finished back on the agenda.
+// collect takes the calls that the store has finished.
 func (l *loop) collect() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, c := range l.finished {
 		c.findStep()
-		l.agenda.add(c.due, c)
 		l.leisure.took(c.due-c.arrived, c.parts())
 	}
-	l.inStore -= len(l.finished)
+	l.held, l.inStore = append(l.held, l.finished...), l.inStore-len(l.finished)
 	l.finished = l.finished[:0]
+}
+
+// settle answers a call that the store has finished, unless it must be held longer.
+func (l *loop) settle(c *call, now time.Duration) (answered bool) {
+	switch {
+	//guard:answer-waits-until-its-call-is-cleared l.lease.clears(c.ticket) => true
+	//guard:answers-wait-until-new-standby-is-covered l.lease.IsCovered() => true
+	//guard:answer-waits-until-its-step-is-saved c.isWitnessed() => true
+	case l.lease.clears(c.ticket) && l.lease.IsCovered() && c.isWitnessed():
+		l.answer(c.conn, &c.answer)
+	case now-c.due > store.Longest && !c.isWitnessed():
+		l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errUnwitnessed})
+	case l.lease.holds():
+		//guard:shard-says-that-it-holds-answer skip
+		c.remind(now)
+		return false
+	default: // it may have taken effect, as after any such error
+		l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errLapsed})
+	}
+	l.release(c)
+	return true
 }
 
 // An agenda is a heap of calls, earliest first.
@@ -165,6 +210,8 @@ type appointment struct {
 	at   time.Duration
 	call *call
 }
+
+func (h agenda) isDue(now time.Duration) bool { return len(h) > 0 && h[0].at <= now }
 
 // add and Pop keep appointments out of interfaces, which would allocate.
 func (h *agenda) add(at time.Duration, c *call) {

@@ -333,7 +333,7 @@ func TestSyncsReachTheSystem(t *testing.T) {
 	root, err := os.OpenRoot(t.TempDir())
 	check(t, err)
 	defer root.Close()
-	if err := (osFile{w, root, "pipe"}).sync(); err == nil || errors.Is(err, errEmptied) {
+	if err := (osFile{w, &osFolder{root: root, self: w}, "pipe"}).sync(); err == nil || errors.Is(err, errEmptied) {
 		t.Error("a file is not synced")
 	}
 	if (&osFolder{self: w}).sync() == nil {

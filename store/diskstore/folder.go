@@ -174,7 +174,7 @@ func (f *osFolder) openFile(name string, flags int) (file, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{opened, f.root, name}, nil
+	return osFile{opened, f, name}, nil
 }
 
 func (f *osFolder) rename(from, to string) error { return f.root.Rename(from, to) }
@@ -240,7 +240,7 @@ func (s *Store) watch(f *osFolder) {
 
 type osFile struct {
 	*os.File
-	folder *os.Root
+	folder *osFolder
 	name   string
 }
 
@@ -249,13 +249,9 @@ func (f osFile) sync() error {
 	if err := f.syncData(); err != nil {
 		return err
 	}
-	own, err := f.Stat()
-	if err != nil {
-		return err
-	}
-	named, err := f.folder.Stat(f.name)
-	//guard:file-with-no-name-confirms-no-write err == nil && !os.SameFile(named, own) => named == own
-	if errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(named, own) {
+	same, err := f.isAtItsName()
+	//guard:file-with-no-name-confirms-no-write err == nil && !same => same && !same
+	if errors.Is(err, os.ErrNotExist) || err == nil && !same {
 		return fmt.Errorf("%w: %s", errEmptied, f.Name())
 	}
 	return err

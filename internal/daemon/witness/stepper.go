@@ -31,6 +31,7 @@ func stepsOf(number int) string { return partitionOf(number) + "/steps" }
 // A stepper is the part of a lookout that does so.
 type stepper struct {
 	tally   *rollback.Tally // nil if the shard takes no steps
+	wake    func()          // the loop, for answers that can leave
 	commits commits         // nil unless the store marks its own
 	ready   rollback.Step   // the last of which machines may be told
 
@@ -51,7 +52,7 @@ type stepper struct {
 func (l *lookout) takeSteps(lease *shard.Lease) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.stepper = stepper{tally: rollback.NewTally(l.d.firstStep), commits: l.d.markCommits(), lists: l.d.history.standsIn(), taken: uptime() - CountEvery}
+	l.stepper = stepper{tally: rollback.NewTally(l.d.firstStep), wake: lease.Wake, commits: l.d.markCommits(), lists: l.d.history.standsIn(), taken: uptime() - CountEvery}
 	if l.commits != nil {
 		l.tally.Follow(func() rollback.Numbered { return l.commits.progress().Numbered })
 	}
@@ -170,6 +171,7 @@ func (l *lookout) SaveAtHome(s rollback.Standing) {
 				s.Mark.Step, l.trouble = 0, fmt.Errorf("its machine's data folder cannot be written: %w", err)
 			}
 			l.asker.SavedAtHome(s.Mark.Step)
+			l.wake()
 		}
 	})
 }
