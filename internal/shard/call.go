@@ -25,6 +25,9 @@ type call struct {
 	changing []*changes // until the store has finished
 	tests    [][2]int   // likewise: the frame and the place of each write that only tests a claim, in order
 
+	landings []*landing       // of its frames, until it is released
+	verdicts []store.Verdicts // likewise
+
 	progress
 }
 
@@ -32,7 +35,6 @@ type progress struct {
 	conn     *conn
 	session  *session
 	request  wire.Call
-	landings []*landing // of its frames
 	answer   wire.Answer
 	held     int           // bytes of the budget
 	due      time.Duration // when its delay ends, and then with the store's time added
@@ -43,6 +45,7 @@ type progress struct {
 	changes  bool          // the tally has been told that it may
 	step     rollback.Step // that its answer waits for
 	finished bool
+	unjudged int  // frames
 	isCopy   bool // one of its frames has another call's verdicts
 
 	partitions []string // that Written has been told of
@@ -102,11 +105,17 @@ func (c *call) start() {
 	}
 }
 
-// finish takes the store's answer, on any goroutine. The time that the store
-// really took, fsync included, is added to the delay and not hidden in it.
+// finish takes the store's answer, on any goroutine.
 func (c *call) finish(a wire.Answer) {
 	l := c.loop
-	took := l.now() - c.started
+	c.conclude(a, l.now())
+	l.handBack(func() { l.finished = append(l.finished, c) })
+}
+
+// conclude gives the call its answer. The time that the store really took, fsync
+// included, is added to the delay and not hidden in it.
+func (c *call) conclude(a wire.Answer, at time.Duration) {
+	l, took := c.loop, at-c.started
 	a.Page = l.auditor.tell(c.request.Query, c.request.Query.Cut(a.Page))
 	for i := range min(len(c.request.Queries), len(a.Parts)) {
 		a.Parts[i].Page = l.auditor.tell(c.request.Queries[i], c.request.Queries[i].Cut(a.Parts[i].Page))
@@ -121,12 +130,6 @@ func (c *call) finish(a wire.Answer) {
 	c.answer = a
 	c.answer.Number = c.request.Number
 	c.due, c.finished = c.due+took, true
-	l.mu.Lock()
-	l.finished = append(l.finished, c)
-	l.mu.Unlock()
-	if l.disk != nil { // any other store's calls end one by one
-		l.wake()
-	}
 }
 
 func (l *loop) release(c *call) {
@@ -135,6 +138,8 @@ func (l *loop) release(c *call) {
 	}
 	l.sessions.leave(c.session)
 	l.budget.give(c.held)
-	c.progress = progress{}
+	clear(c.landings)
+	clear(c.verdicts)
+	c.progress, c.landings, c.verdicts = progress{}, c.landings[:0], c.verdicts[:0]
 	l.spare = append(l.spare, c)
 }

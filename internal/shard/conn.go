@@ -20,6 +20,8 @@ const (
 	maxUnsent = 32 << 20
 	// The loop keeps maxBuffers write buffers for reuse, of up to maxKept bytes each.
 	maxBuffers, maxKept = 32, 256 << 10
+	// It keeps the memory of maxRooms frames too.
+	maxRooms = 64
 )
 
 // A socket never blocks: when it can move nothing, it returns 0 and no error.
@@ -152,8 +154,8 @@ func (l *loop) takeCall(c *conn, body []byte, lent bool) error {
 		l.tellTime(call)
 		return nil
 	}
-	l.arrive(call)
 	call.keepFrames(lent)
+	l.arrive(call)
 	return nil
 }
 

@@ -86,6 +86,9 @@ func (d *delays) length(call *wire.Call, now time.Duration) (length time.Duratio
 	return time.Duration(float64(length) * d.slowdown)
 }
 
+// goByPartition reports whether a draw looks into its call.
+func (d *delays) goByPartition() bool { return d.spells || d.serial }
+
 // spellOf gives the same delay for the same partition and spell. Partitions begin
 // their spells at different moments.
 func (d *delays) spellOf(partition string, now time.Duration) time.Duration {

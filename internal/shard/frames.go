@@ -1,10 +1,9 @@
 package shard
 
 import (
-	"bytes"
 	"context"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
@@ -16,106 +15,138 @@ import (
 
 // recentFrames are those that a connection has lately sent, by number. One that has been
 // pushed out is carried out again, which its sender allows for.
-type recentFrames [128]*landing
+type recentFrames [wire.RecentFrames]*landing
 
-// A landing is what has become of one frame.
+// A landing is what has become of one frame. It is the loop's alone.
 type landing struct {
-	number uint64
+	frame wire.WriteFrame // its first copy, with a body until it has ended
+	room  *wire.Room      // that the body lies in, if it is for reuse
 
-	mu       sync.Mutex
-	body     []byte // of its first copy, until it has ended
-	begun    bool
-	ended    bool
+	begun, ended bool
+	verdicts     store.Verdicts
+	waiting      []frameOf
+}
+
+type frameOf struct {
+	call  *call
+	place int
+}
+
+// A landed is the store's word on a frame, on its way to the loop.
+type landed struct {
+	*landing
 	verdicts store.Verdicts
-	waiting  []func(store.Verdicts)
-}
-
-func (c *conn) landingOf(number uint64) *landing {
-	if c.frames == nil {
-		c.frames = new(recentFrames)
-	}
-	l := &c.frames[number%uint64(len(c.frames))]
-	//guard:only-copy-of-frame-is-given-its-verdicts (*l).number != number => false
-	if *l == nil || (*l).number != number {
-		*l = &landing{number: number}
-	}
-	return *l
-}
-
-// await has done told the frame's verdicts, and reports whether the caller must carry it out.
-// If join is false, a copy does not wait for one that is under way.
-func (l *landing) await(done func(store.Verdicts), join bool) (first bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	//guard:copy-of-frame-waits-for-first l.begun
-	if l.ended {
-		done(l.verdicts)
-		return false
-	}
-	first, l.begun, l.waiting = !l.begun || !join, true, append(l.waiting, done)
-	return first
-}
-
-// end gives verdicts to every copy that waits.
-func (l *landing) end(verdicts store.Verdicts) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, done := range l.waiting {
-		done(verdicts)
-	}
-	l.ended, l.verdicts, l.waiting, l.body = true, verdicts, nil, nil
-}
-
-// share returns the bytes that all the frame's copies have, or nil if none needs them any more.
-func (l *landing) share(body []byte, lent bool) []byte {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case l.ended || l.body != nil:
-	case lent:
-		l.body = bytes.Clone(body)
-	default:
-		l.body = body
-	}
-	return l.body
+	at       time.Duration
 }
 
 // keepFrames finds the landings of a call that has just arrived. It leaves the call none of the bytes that were lent.
 func (c *call) keepFrames(lent bool) {
-	c.landings = make([]*landing, len(c.request.Frames))
 	for i := range c.request.Frames {
 		f := &c.request.Frames[i]
-		c.landings[i] = c.conn.landingOf(f.Number)
-		f.Body = c.landings[i].share(f.Body, lent)
+		landing := c.loop.landingOf(c.conn, *f, lent)
+		c.landings, f.Body = append(c.landings, landing), landing.frame.Body
 	}
+}
+
+func (l *loop) landingOf(c *conn, f wire.WriteFrame, lent bool) *landing {
+	if c.frames == nil {
+		c.frames = new(recentFrames)
+	}
+	known := &c.frames[f.Number%wire.RecentFrames]
+	//guard:only-copy-of-frame-is-given-its-verdicts (*known).frame.Number == f.Number => true
+	if *known != nil && (*known).frame.Number == f.Number && (*known).frame.Parts == f.Parts {
+		return *known
+	}
+	if len(f.Body) == 0 { // the call that had it was shed
+		return &landing{ended: true, verdicts: slices.Repeat(store.Verdicts{errBusy}, f.Parts)}
+	}
+	*known = &landing{frame: f}
+	if lent {
+		room := l.takeRoom()
+		(*known).room, (*known).frame.Body = room, room.Keep(f.Body)
+	}
+	return *known
+}
+
+func (l *loop) takeRoom() (room *wire.Room) {
+	last := len(l.rooms) - 1
+	if last < 0 {
+		return new(wire.Room)
+	}
+	room, l.rooms = l.rooms[last], l.rooms[:last]
+	return room
 }
 
 // startFrames hands a call's frames to the store, but for those that it has had.
 func (c *call) startFrames() {
-	l, frames := c.loop, c.request.Frames
-	all := newGather(len(frames), func(verdicts []store.Verdicts) { c.finish(wire.Answer{Verdicts: verdicts}) })
-	for i, f := range frames {
+	c.verdicts, c.unjudged = append(c.verdicts, make([]store.Verdicts, len(c.landings))...), 1
+	for i, landing := range c.landings {
 		// A disk's commits are in order. On any other store a copy may be the faster, which is what it is for.
-		landing := c.landings[i]
-		if !landing.await(func(v store.Verdicts) { all.end(i, v) }, l.disk != nil) {
-			c.isCopy = c.isCopy || f.Changes
-			continue
+		carries := !landing.ended && (!landing.begun || c.loop.disk == nil)
+		//guard:copy-of-frame-waits-for-first landing.begun
+		if landing.ended {
+			c.verdicts[i] = landing.verdicts
+		} else {
+			landing.waiting, c.unjudged = append(landing.waiting, frameOf{c, i}), c.unjudged+1
 		}
-		writes, err := f.Writes()
-		if err != nil {
-			landing.end(slices.Repeat(store.Verdicts{store.ErrInvalid}, f.Parts))
-			continue
+		if carries {
+			c.carryOut(i, landing)
+		} else {
+			c.isCopy = c.isCopy || c.request.Frames[i].Changes
 		}
-		l.meter.countParts(writes...)
-		frame := i
-		for i := range writes {
-			if b := &writes[i].Batch; len(b.Puts)+len(b.Deletes) == 0 {
-				c.tests = append(c.tests, [2]int{frame, i})
-			}
-			//guard:frame-waits-for-step &writes[i].Batch => &store.Batch{Critical: i < 0}
-			c.willWrite(writes[i].Claim.Partition, &writes[i].Batch)
+	}
+	c.judged(c.started)
+}
+
+func (c *call) carryOut(place int, landing *landing) {
+	l := c.loop
+	done := func(v store.Verdicts) {
+		l.handBack(func() { l.landed = append(l.landed, landed{landing, v, l.now()}) })
+	}
+	landing.begun = true
+	room := landing.room
+	if room == nil || l.disk == nil {
+		room = new(wire.Room)
+	}
+	writes, err := landing.frame.WritesIn(room)
+	if err != nil {
+		done(slices.Repeat(store.Verdicts{store.ErrInvalid}, landing.frame.Parts))
+		return
+	}
+	l.meter.countParts(writes...)
+	for i := range writes {
+		if b := &writes[i].Batch; len(b.Puts)+len(b.Deletes) == 0 {
+			c.tests = append(c.tests, [2]int{place, i})
 		}
-		l.startWrites(writes, landing.end)
+		//guard:frame-waits-for-step &writes[i].Batch => &store.Batch{Critical: i < 0}
+		c.willWrite(writes[i].Claim.Partition, &writes[i].Batch)
+	}
+	l.startWrites(writes, done)
+}
+
+// end gives a frame's verdicts to every copy that waits.
+func (l *loop) end(f landed) {
+	for _, w := range f.waiting {
+		w.call.verdicts[w.place] = f.verdicts
+		w.call.judged(f.at)
+	}
+	f.ended, f.landing.verdicts, f.waiting = true, f.verdicts, nil
+	if l.delays.goByPartition() && len(f.frame.Body) <= wire.MaxRecent {
+		return // a later copy's delay depends on what it holds
+	}
+	// Only a disk is done with a write's bytes once it has answered.
+	//guard:frames-bytes-are-reused-only-by-a-disk l.disk != nil => true
+	if l.disk != nil && f.room != nil && len(f.frame.Body) <= wire.MaxRecent && len(l.rooms) < maxRooms {
+		l.rooms = append(l.rooms, f.room)
+	}
+	f.room, f.frame.Body = nil, nil
+}
+
+// judged is told that the call has one thing fewer to wait for.
+func (c *call) judged(at time.Duration) {
+	if c.unjudged--; c.unjudged == 0 {
+		c.conclude(wire.Answer{Verdicts: c.verdicts}, at)
+		c.loop.hold(c)
 	}
 }
 

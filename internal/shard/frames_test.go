@@ -2,25 +2,98 @@ package shard
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
+// framesOf returns a call of one frame, which puts a value.
+func framesOf(number uint64, claim store.Claim, value string) wire.Call {
+	batch := store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: []byte(value)}}}
+	return wire.Call{Op: wire.WriteFrames, Frames: []wire.WriteFrame{wire.NewWriteFrame(number, []store.Write{{Claim: claim, Batch: batch}})}}
+}
+
+func withoutBody(call wire.Call) wire.Call {
+	call.Frames = slices.Clone(call.Frames)
+	call.Frames[0].Body = nil
+	return call
+}
+
+// onDisk returns a caller of a shard on disk, and its claim.
+func onDisk(t *testing.T) (*caller, store.Claim) {
+	disk, err := diskstore.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { disk.Close() })
+	claim, err := disk.Claim(t.Context(), bid(1).Bid)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := newRig(t, 0)
+	r.store, r.disk = disk, disk
+	return r.connect(), claim
+}
+
+// awaitDisk is await for an answer that takes real time.
+func (c *caller) awaitDisk() wire.Answer {
+	for c.pass(c.tick); c.inStore > 0; c.pass(c.tick) {
+		time.Sleep(ms)
+	}
+	return c.await()
+}
+
 func TestACopyOfAFrameWaitsForTheFirst(t *testing.T) {
-	var c conn
-	var told []store.Verdicts
-	tell := func(v store.Verdicts) { told = append(told, v) }
-	if !c.landingOf(7).await(tell, true) || c.landingOf(7).await(tell, true) || len(told) > 0 {
-		t.Fatalf("before the frame has landed, its copy is carried out or is told %v", told)
+	c, claim := onDisk(t)
+	claim.Incarnation++
+	frame := framesOf(7, claim, "refused")
+	c.disk.Together(func() { // which holds up the commit
+		c.send(frame)
+		c.send(frame)
+		c.send(withoutBody(frame))
+		if c.pass(10 * ms); c.heard.Len() > 0 || c.Counters().WriteParts != 1 {
+			t.Fatal("before the frame has landed, its copy is carried out or is answered")
+		}
+	})
+	c.send(frame)
+	for range 4 {
+		if a := c.awaitDisk(); !errors.Is(a.Verdicts[0].Of(0), store.ErrFenced) || c.Counters().WriteParts != 1 {
+			t.Fatalf("a copy is told %v", a.Verdicts)
+		}
 	}
-	c.landingOf(7).end(store.Verdicts{nil, store.ErrFenced})
-	if c.landingOf(7).await(tell, true) || len(told) != 3 || !errors.Is(told[2].Of(1), store.ErrFenced) {
-		t.Fatalf("the copies are told %v", told)
-	}
-	if !c.landingOf(7+uint64(len(c.frames))).await(tell, true) {
+	claim.Incarnation--
+	c.send(framesOf(7+wire.RecentFrames, claim, "taken"))
+	if c.awaitDisk().Verdicts[0].Of(0) != nil {
 		t.Fatal("another frame is taken for a copy")
+	}
+}
+
+func TestAFrameWithoutItsBodyIsRefusedIfTheShardLacksThat(t *testing.T) {
+	c := newRig(t, 0).connect()
+	frame := framesOf(7, write(c.do(bid(1)).Page.Boot, 0).Claim, "value")
+	if err := c.do(withoutBody(frame)).Verdicts[0].Of(0); err == nil || errors.Is(err, store.ErrInvalid) {
+		t.Errorf("its outcome must be unknown, and is %v", err)
+	}
+	if err := c.do(frame).Verdicts[0].Of(0); err != nil || len(c.do(read).Page.Items) != 1 {
+		t.Errorf("a whole copy then gets %v", err)
+	}
+}
+
+func TestAFrameWithoutItsBodyIsDelayedAsItsPartitionsAre(t *testing.T) {
+	r := newRig(t, 100*ms)
+	r.delays.spells = true
+	c := r.connect()
+	frame := framesOf(7, write(c.do(bid(1)).Page.Boot, 0).Claim, "value")
+	for _, call := range []wire.Call{frame, withoutBody(frame)} {
+		began := r.clock
+		if c.do(call); r.clock-began < 100*ms {
+			t.Errorf("it took %v", r.clock-began)
+		}
 	}
 }
 
@@ -29,8 +102,7 @@ func TestALateCopyOfAFrameWritesNothing(t *testing.T) {
 	c := newRig(t, 0).connect()
 	claim := write(c.do(bid(1)).Page.Boot, 0).Claim
 	put := func(frame uint64, value string) error {
-		batch := store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: []byte(value)}}}
-		a := c.do(wire.Call{Op: wire.WriteFrames, Frames: []wire.WriteFrame{wire.NewWriteFrame(frame, []store.Write{{Claim: claim, Batch: batch}})}})
+		a := c.do(framesOf(frame, claim, value))
 		if a.Err != nil {
 			t.Fatal(a.Err)
 		}
@@ -48,38 +120,53 @@ func TestALateCopyOfAFrameWritesNothing(t *testing.T) {
 	}
 }
 
+// A slowStore keeps its writes until a test ends them.
+type slowStore struct {
+	*rig
+	batches []store.Batch
+	ends    []func(error)
+}
+
+func (s *slowStore) StartWrite(_ store.Claim, b store.Batch, done func(error)) {
+	s.batches, s.ends = append(s.batches, b), append(s.ends, done)
+}
+
 func TestOnAnOutsideStoreACopyMayOvertakeTheFirst(t *testing.T) {
-	var l landing
-	told := 0
-	for range 2 {
-		if !l.await(func(store.Verdicts) { told++ }, false) {
-			t.Fatal("the copy is not carried out")
-		}
+	r := newRig(t, 0)
+	c, slow, claim := r.connect(), &slowStore{rig: r}, write(1, 0).Claim
+	r.store = slow
+	c.send(framesOf(7, claim, "first"))
+	c.send(withoutBody(framesOf(7, claim, "first")))
+	if r.pass(ms); len(slow.ends) != 2 {
+		t.Fatal("the copy is not carried out")
 	}
-	l.end(nil)
-	l.end(nil)
-	if told != 2 {
-		t.Errorf("two calls are answered %d times", told)
+	slow.ends[1](nil)
+	c.await()
+	c.await()
+	c.send(framesOf(8, claim, "other"))
+	if r.pass(ms); string(slow.batches[0].Puts[0].Value) != "first" {
+		t.Error("the write that is still under way has been changed")
+	}
+	slow.ends[0](nil)
+	if r.pass(ms); c.heard.Len() > 0 {
+		t.Error("a call is answered twice")
 	}
 }
 
-// The loop reads every connection into one buffer.
+// The loop reads every connection into one buffer, and a disk's frames take turns in its rooms.
 func TestACallKeepsNoneOfTheBytesThatWereLent(t *testing.T) {
-	var from conn
-	buffer := []byte("frame")
-	arrive := func() *call {
-		c := &call{progress: progress{conn: &from, request: wire.Call{Frames: []wire.WriteFrame{{Number: 7, Body: buffer}}}}}
-		c.keepFrames(true)
-		return c
+	c, claim := onDisk(t)
+	for number := range uint64(3) {
+		value := fmt.Sprint("frame ", number)
+		c.send(framesOf(number+1, claim, value))
+		c.receive(c.conns[c.number], c.scratch)
+		clear(c.scratch)
+		c.awaitDisk()
+		if page, err := c.disk.Read(t.Context(), read.Query); err != nil || len(page.Items) != 1 || string(page.Items[0].Value) != value {
+			t.Errorf("the store has %q, or fails with %v", page.Items, err)
+		}
 	}
-	first, second := arrive(), arrive()
-	clear(buffer)
-	a, b := first.request.Frames[0].Body, second.request.Frames[0].Body
-	if string(a) != "frame" || &a[0] != &b[0] {
-		t.Errorf("the copies have %q and %q, and must share the frame's bytes", a, b)
-	}
-	first.landings[0].end(nil)
-	if late := arrive().request.Frames[0].Body; late != nil {
-		t.Errorf("a copy of a frame that has landed keeps %q", late)
+	if len(c.rooms) != 1 {
+		t.Errorf("three frames in a row have taken %d rooms", len(c.rooms))
 	}
 }

@@ -37,12 +37,14 @@ type loop struct {
 	held     []*call // collected and not yet answered
 	spare    []*call
 	buffers  [][]byte      // for answers
+	rooms    []*wire.Room  // for frames
 	nextScan time.Duration // for stalled connections
 
 	mu       sync.Mutex
-	finished []*call // handed back by the store
-	news     bool    // since the turn began
-	bell     *bell   // while the loop naps
+	finished []*call  // handed back by the store
+	landed   []landed // likewise
+	news     bool     // since the turn began
+	bell     *bell    // while the loop naps
 }
 
 func newLoop(s *Server, now func() time.Duration) *loop {
@@ -140,6 +142,16 @@ func (l *loop) wake() {
 	l.news = true
 }
 
+// handBack runs add under mu, for the store's goroutines.
+func (l *loop) handBack(add func()) {
+	l.mu.Lock()
+	add()
+	l.mu.Unlock()
+	if l.disk != nil { // any other store's calls end one by one
+		l.wake()
+	}
+}
+
 // advance does everything that is due, and returns how soon the witnesses need another turn.
 func (l *loop) advance(leisure time.Duration) (again time.Duration) {
 	l.mu.Lock()
@@ -170,16 +182,25 @@ func (l *loop) startDue() {
 	}
 }
 
-// collect takes the calls that the store has finished.
+// collect takes the calls and frames that the store has finished.
 func (l *loop) collect() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, c := range l.finished {
-		c.findStep()
-		l.leisure.took(c.due-c.arrived, c.parts())
+	for _, f := range l.landed {
+		l.end(f)
 	}
-	l.held, l.inStore = append(l.held, l.finished...), l.inStore-len(l.finished)
-	l.finished = l.finished[:0]
+	for _, c := range l.finished {
+		l.hold(c)
+	}
+	clear(l.landed)
+	l.landed, l.finished = l.landed[:0], l.finished[:0]
+}
+
+// hold keeps a call that has its answer, until that may leave.
+func (l *loop) hold(c *call) {
+	c.findStep()
+	l.leisure.took(c.due-c.arrived, c.parts())
+	l.held, l.inStore = append(l.held, c), l.inStore-1
 }
 
 // settle answers a call that the store has finished, unless it must be held longer.

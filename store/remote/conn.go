@@ -52,6 +52,8 @@ type conn struct {
 	grace   time.Duration // for its calls: none after a quick answer, so that a link which dies is given up no later
 	timer   *time.Timer   // for the oldest pending call, or else for linger
 
+	carriers *[wire.RecentFrames]carrier // nil until it has sent a frame
+
 	session *session // nil until it or an earlier one has carried a bid
 	opening []byte   // if not nil, this alone is sent until the shard has said where the session is
 }
@@ -62,6 +64,9 @@ type pending struct {
 	done  callback
 	place int // in the session
 }
+
+// A carrier is the call that last had a frame's body.
+type carrier struct{ frame, call uint64 }
 
 // resumeNumber is that of the call which names the session.
 const resumeNumber = math.MaxUint64
@@ -132,6 +137,7 @@ func (c *conn) send(call *wire.Call, done callback) bool {
 	if call.Op == wire.Claim && c.session == nil {
 		c.enter(&session{id: chance.Source{}.Uint64()}, true)
 	}
+	c.leaveOutBodies(call)
 	p := pending{sent: now, done: done}
 	if c.unsent = call.Append(c.unsent); c.session != nil {
 		p.place = c.session.note(wire.MarkOf(c.unsent))
@@ -141,6 +147,23 @@ func (c *conn) send(call *wire.Call, done callback) bool {
 		c.ring()
 	}
 	return true
+}
+
+// leaveOutBodies spares both ends the bytes of the frames that the shard still has. The bandwidth
+// cap has charged for them all the same, since a cloud store would need them. The caller holds mu.
+func (c *conn) leaveOutBodies(call *wire.Call) {
+	for i := range call.Frames {
+		if c.carriers == nil {
+			c.carriers = new([wire.RecentFrames]carrier)
+		}
+		f := &call.Frames[i]
+		last := &c.carriers[f.Number%wire.RecentFrames]
+		if _, unanswered := c.pending[last.call]; unanswered && last.frame == f.Number && len(f.Body) <= wire.MaxRecent {
+			f.Body = nil
+		} else {
+			*last = carrier{f.Number, call.Number}
+		}
+	}
 }
 
 // run connects, and then writes whatever was queued during its last write.

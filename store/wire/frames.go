@@ -15,7 +15,28 @@ type WriteFrame struct {
 	Parts    int
 	Changes  bool // some write is not empty
 	Critical bool // some write is marked so; this does not travel
-	Body     []byte
+	// Body may be left out while an earlier call with it is unanswered, if that call is on the same connection,
+	// no later one has had another frame with the same number modulo RecentFrames, and it has at most MaxRecent bytes.
+	Body []byte
+}
+
+// These bound what a shard remembers of a connection's frames.
+const (
+	RecentFrames = 128
+	MaxRecent    = 64 << 10
+)
+
+// A Room is memory for one frame at a time.
+type Room struct {
+	body   []byte
+	writes []store.Write
+	items  []store.Item
+}
+
+// Keep returns a copy of a frame's body.
+func (r *Room) Keep(body []byte) []byte {
+	r.body = append(r.body[:0], body...)
+	return r.body
 }
 
 // NewWriteFrame encodes some writes.
@@ -40,12 +61,16 @@ func EncodeFrame(buffer []byte, number uint64, writes []store.Write) WriteFrame 
 }
 
 // Writes decodes the frame. All that it returns points into Body, the partitions' names too.
-func (f WriteFrame) Writes() ([]store.Write, error) {
-	r, writes := codec.NewReader(f.Body), make([]store.Write, f.Parts)
-	spare := make([]store.Item, f.Parts) // most writes put one item
+func (f WriteFrame) Writes() ([]store.Write, error) { return f.WritesIn(new(Room)) }
+
+// WritesIn is Writes in a room.
+func (f WriteFrame) WritesIn(room *Room) ([]store.Write, error) {
+	room.writes = slices.Grow(room.writes[:0], f.Parts)[:f.Parts]
+	room.items = slices.Grow(room.items[:0], 2*f.Parts) // few writes put more than two
+	r, writes, spare := codec.NewReader(f.Body), room.writes, room.items
 	for i := range writes {
 		name := r.Bytes()
-		writes[i] = readWrite(&r, unsafe.String(unsafe.SliceData(name), len(name)), spare[i:i:i+1])
+		writes[i] = readWrite(&r, unsafe.String(unsafe.SliceData(name), len(name)), spare[2*i:2*i:2*i+2])
 	}
 	if r.Len() > 0 {
 		r.Fail()
@@ -62,7 +87,7 @@ func writeFrame(w *codec.Writer, f WriteFrame) {
 
 func readFrame(r *codec.Reader) WriteFrame {
 	f := WriteFrame{Number: r.Uint(), Parts: count(r, store.MaxParts), Changes: r.Bool(), Body: r.Bytes()}
-	if f.Parts == 0 || f.Parts > len(f.Body) {
+	if f.Parts == 0 || f.Parts > len(f.Body) && len(f.Body) > 0 {
 		r.Fail()
 	}
 	return f

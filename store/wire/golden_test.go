@@ -47,6 +47,7 @@ func TestFormatOfFrames(t *testing.T) {
 		{Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9}, Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}}},
 		{Claim: store.Claim{Partition: "route-2/2", Boot: boot, Incarnation: 4}},
 	})}})
+	calls.Pin(g, "a frame without its body", Call{Number: 310, Op: WriteFrames, Frames: []WriteFrame{{Number: 77, Parts: 2, Changes: true}}})
 	calls.Pin(g, "a multi-read", Call{Number: 306, Op: MultiRead, Queries: []store.Query{{Partition: partition, Last: true}, {Partition: "route-2/2"}}})
 	calls.Pin(g, "a session", Call{Number: 307, Op: Resume, Session: 0xb1b2b3b4b5b6b7b8, Opens: true})
 	calls.Pin(g, "a question of the time", Call{Number: 309, Op: Time})

@@ -340,7 +340,9 @@ func (c *Call) Parse(body []byte) error {
 	case Read:
 		c.Query = readQuery(&r)
 	case WriteFrames:
-		c.Frames = readParts(&r, readFrame)
+		if c.Frames = readParts(&r, readFrame); len(c.Frames) > store.MaxFrames {
+			r.Fail()
+		}
 	case MultiRead:
 		c.Queries = readParts(&r, readQuery)
 	case Resume:

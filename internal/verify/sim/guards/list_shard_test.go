@@ -72,4 +72,9 @@ var shardGuards = []guard{
 		test:    test{"internal/shard", "TestACopyOfAFrameWaitsForTheFirst"},
 		symptom: `another frame is taken for a copy`,
 	},
+	{
+		name:    "frames-bytes-are-reused-only-by-a-disk",
+		test:    test{"internal/shard", "TestOnAnOutsideStoreACopyMayOvertakeTheFirst"},
+		symptom: `still under way has been changed`,
+	},
 }
