@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,4 +66,40 @@ func TestACustomersDetailsAreErasedAfterARetirement(t *testing.T) {
 
 	check(t, c.admin("DELETE", "/v1/routes/route-1", nil, nil))
 	eventually(t, "a deleted route's details leave the files", func() bool { return len(foundIn(t, c.Dir, kept)) == 0 })
+}
+
+// The other tests' blob files are removed whole, since their values are short and all share pages with freed ones.
+// Here two routes' tables fill pages of their own in one file, which outlives one of the routes.
+func TestADeletedRouteLeavesAFileThatAnotherStillNeeds(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "2", "--store-latency", "0,0")
+	details := map[string][]string{}
+	for _, route := range []string{"route-1", "route-2"} {
+		must(c.client().Route(route).Sailing("noon").Open(deadline(t), 600))
+	}
+	for range 600 { // more than a log holds before it becomes a table
+		for _, route := range []string{"route-1", "route-2"} {
+			text := rand.Text()
+			details[route] = append(details[route], text)
+			for len(text) < 900 {
+				text += rand.Text() // which does not compress
+			}
+			must(c.client().Route(route).Sailing("noon").Hold(deadline(t), client.Hold{Count: 1, Customer: "ada", Details: text}))
+		}
+	}
+	eventually(t, "a blob file has details of both routes", func() bool {
+		return slices.ContainsFunc(must(filepath.Glob(filepath.Join(c.Dir, "*", "*.blob"))), func(file string) bool {
+			return len(foundIn(t, file, details["route-1"]...)) > 0 && len(foundIn(t, file, details["route-2"]...)) > 0
+		})
+	})
+
+	succeeds(t, "", "delete", "route-2", "--yes", "--admin", c.Admin)
+	for limit := time.Now().Add(time.Minute + patience); len(foundIn(t, c.Dir, details["route-2"]...)) > 0; time.Sleep(time.Second) { // see docs/operate/erase.md
+		if time.Now().After(limit) {
+			t.Fatalf("the files still have %d of the deleted route's details", len(foundIn(t, c.Dir, details["route-2"]...)))
+		}
+	}
+	if found := foundIn(t, c.Dir, details["route-1"]...); len(found) != len(details["route-1"]) {
+		t.Errorf("only %d of the other route's %d details are left", len(found), len(details["route-1"]))
+	}
 }

@@ -40,5 +40,8 @@ The promise allows for a purge at 2 MB/s. No larger store was run, and the peak 
 - **We guessed that an idle shard frees nothing.** It replaces its count, and a term with each new worker. Such a value is drained into a blob file beside tables, dies there, and had the whole file copied, in every period.
   What is left of the idle cost is probably the same on a smaller scale, since values that were moved together lie end to end, and move together again.
 - **The first wipe moved values in the order of their offsets,** and a frame needs them in the order of their keys. The store then did not open. `TestRandomCrashesDuringPurges` found that on its third seed, and has since passed 100.
+- **Two end-to-end tests of erasure passed with the zeroing taken out.** No data stays in the product: `TestFreedValuesLeaveTheFilesWithinAMinute` fails in all five of its blob cases without it, and now has a guard.
+  Free pages matter only in a blob file that outlives its freed values. By reading, those tests leave none: their values are short or compress, so the wipe moves them all and the empty file is removed.
+  `e2e.TestADeletedRouteLeavesAFileThatAnotherStillNeeds` fills one file with two routes' tables of random text, and deletes one route. It passes, and fails without the zeroing.
 
 `diskstore.Compact` served only tests, and is gone. A store that is opened purges itself.

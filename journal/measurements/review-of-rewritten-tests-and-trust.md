@@ -16,7 +16,7 @@ A model tester who had written none of these did this. Its verdict on the two pr
 | the card's samples | an empty member is written | **passed,** since format 6 had only a full sample. It fails with the sparse ones that have been added since. |
 | the `wire` tests | a damaged number passes for an old protocol | fail |
 | `e2e.TestACustomersDetailsAreErasedAfterARetirement` | dead rows stay in tables; a shard never purges | each fails |
-| that, and `TestWhateverIsDeletedLeavesEveryFileAndNothingElseDoes` | a blob file's free pages are not zeroed | **both pass.** We did not trace why. The new search finds all that the old one did, so it is not the cause. |
+| that, and `TestWhateverIsDeletedLeavesEveryFileAndNothingElseDoes` | a blob file's free pages are not zeroed | **both pass.** The new search finds all that the old one did, so it is not the cause. [A later test](../decisions/freed-bytes.md#what-went-wrong) sees it. |
 
 **The search.** 600,000 markers were packed into S2 pieces, 2,000 to each. The old search missed 153,913, nearly all where each had the same neighbouring bytes. The new one missed none, and each left at least 4 of its 19 traces.
 That is a matter of chance, and no proof. A trace does not show that text is kept whole, so the test of a customer's details now reads those back too. The test of streams already compared every byte after a restore, and passed. No lost append was planted.

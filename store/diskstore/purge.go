@@ -172,6 +172,7 @@ func zeroFreePages(f file, holds []int32) error {
 		if size == 0 || isZero(f, offset, size) {
 			continue
 		}
+		//guard:disk-wipe-zeroes-free-pages insert if size > 0 { continue }
 		f.uncache(offset, int64(size)) // as in fillGap
 		if _, err := f.WriteAt(make([]byte, size), offset); err != nil {
 			return err

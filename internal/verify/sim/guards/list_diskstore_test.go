@@ -8,6 +8,11 @@ var diskstoreGuards = []guard{
 		symptom: `the backup has lost`,
 	},
 	{
+		name:    "disk-wipe-zeroes-free-pages",
+		test:    test{"store/diskstore", "TestFreedValuesLeaveTheFilesWithinAMinute"},
+		symptom: `the details are still in \[\d+\.blob`,
+	},
+	{
 		name:    "disk-wipe-spares-held-pages",
 		test:    test{"store/diskstore", "TestRandomCrashesDuringPurges"},
 		symptom: `does not hold what callers were told`,
