@@ -383,6 +383,31 @@ func TestAFeedThatHasCaughtUpWakesNoRoute(t *testing.T) {
 	k.expect()
 }
 
+// Bug ZB2. No call lasts until the gateway's wait at the log's end runs out.
+func TestAFeedOfShortCallsWakesNoRoute(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--idle-after", "1s", "--gateways", "2", "--nodes-per-worker", "auto")
+	gateways, k := c.processes(admin.KindGateway), newConsumer(t)
+	first, second := c.client(gateways[0].Address), c.client(gateways[1].Address)
+	must(first.Route("route-1").Sailing("noon").Open(deadline(t), 10))
+	sleepsThrough := func(api *client.Client, calls int) bool {
+		asleep := true
+		for range calls {
+			stop := k.follow(api, 1)
+			for until := time.Now().Add(time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+				asleep = get[admin.Routes](c, "/v1/routes").Routes[0].Asleep && asleep
+			}
+			stop()
+		}
+		return asleep
+	}
+	eventually(t, "the route sleeps under the feed", func() bool { return sleepsThrough(first, 4) })
+	k.expect("route-1 reset", "route-1/noon 10 false")
+	if !sleepsThrough(second, 4) {
+		t.Error("the route has woken when the feed called another gateway")
+	}
+}
+
 func TestOldBookingsAreFed(t *testing.T) {
 	t.Parallel()
 	eachOldFolder(t, "data", func(t *testing.T, old oldFolder) {

@@ -33,6 +33,9 @@ type waiter struct {
 	asked bool // the feed's request was sent after it began
 	atEnd bool // a leader has said that the history ends before from
 
+	end   mail.End       // see mail.Request
+	ended func(mail.End) // likewise
+
 	until time.Duration
 	timer *loop.Timer
 	take  func(state.Outcome) bool // see mail.Request
@@ -40,11 +43,32 @@ type waiter struct {
 }
 
 // expire leaves w in its list. Taking a crowd out one by one would hold up the loop for seconds.
-func (w *waiter) expire() {
+func (w *waiter) expire(d *destination) {
+	if w.ended != nil {
+		if w.from = w.reached(d); w.from >= d.endFrom {
+			w.ended(d.end)
+		}
+	}
 	if w.atEnd {
 		w.finish(state.Outcome{Status: state.Decided, Answer: state.Page{Next: w.from}.Encode()}, nil)
 	} else {
 		w.finish(state.Outcome{Status: state.Behind}, nil)
+	}
+}
+
+// reached returns w.from, or an index past the commands that have changed nothing since.
+func (w *waiter) reached(d *destination) uint64 {
+	if s := *d.stream(w.feed); s != nil && s.placed && w.from >= s.first {
+		return max(w.from, s.next)
+	}
+	return w.from
+}
+
+// hurry is told that w waits at a quiet log. If w would learn where that ends, its time is up at once:
+// its caller may not stay, and would wake the group with its next call.
+func (w *waiter) hurry(d *destination) {
+	if w.ended != nil && w.atEnd && d.end != w.end && d.end != (mail.End{}) && w.reached(d) >= d.endFrom {
+		w.timer.Within(0)
 	}
 }
 
@@ -60,19 +84,8 @@ func (w *waiter) expired() bool { return w.done == nil }
 // follow has a call wait for decisions from r.From on, for r.Wait.
 func (c *Core) follow(d *destination, r mail.Request, done func(state.Outcome, error)) {
 	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, feed: r.Feed, take: r.Take, done: done}
-	expire := w.expire
-	if ended := r.Ended; ended != nil {
-		expire = func() {
-			if s := *d.stream(w.feed); s != nil && s.placed && w.from >= s.first {
-				w.from = max(w.from, s.next) // past the commands that have changed nothing
-			}
-			if w.from >= d.endFrom {
-				ended(d.end)
-			}
-			w.expire()
-		}
-	}
-	w.timer = c.loop.After(max(r.Wait, 0), expire)
+	w.end, w.ended = r.End, r.Ended
+	w.timer = c.loop.After(max(r.Wait, 0), func() { w.expire(d) })
 	if r.Verb == mail.Tail {
 		c.tail(d, w)
 		return

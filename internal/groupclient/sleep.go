@@ -177,6 +177,7 @@ func (c *Core) park(d *destination, tag uint64) {
 		if s != nil && s.next >= d.endFrom {
 			for _, w := range s.waiters {
 				w.atEnd = true
+				w.hurry(d)
 			}
 		}
 	}

@@ -76,7 +76,9 @@ func (c *Core) tail(d *destination, w *waiter) {
 		return
 	}
 	w.atEnd = w.atEnd || s.placed && now-s.heard <= mail.Hold+lastRetry || c.asleep(d) && w.from >= d.endFrom
-	s.waiters = append(s.waiters, w)
+	if s.waiters = append(s.waiters, w); c.asleep(d) {
+		w.hurry(d)
+	}
 }
 
 // from returns what the stream has for a caller at an index, unless that caller must wait.
@@ -194,7 +196,9 @@ func (c *Core) takePage(s *stream, start uint64, encoded []byte) {
 			continue
 		}
 		w.atEnd = true
-		s.waiters = append(s.waiters, w)
+		if s.waiters = append(s.waiters, w); p.encoded == nil {
+			w.hurry(s.to)
+		}
 	}
 	clear(waiters)
 	s.spare = waiters[:0]
