@@ -57,18 +57,19 @@ func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (r R
 	if s.ClusterID != "" && s.ClusterID != b.Cluster {
 		return r, fmt.Errorf("--cluster-id: the backup is of cluster %s", b.Cluster)
 	}
-	s.Roles.Shards, s.cached = len(b.Shards), membership.Cache{}
-	for _, shard := range b.Shards {
-		s.restoredHosts, s.restoredZones = append(s.restoredHosts, shard.Host), append(s.restoredZones, shard.Zone)
-	}
-	m := &machine{Settings: s, origin: b.Origin()}
-	if _, err = m.survey(); err != nil {
+	m, hosts, err := surveyRestored(s, b)
+	if err != nil {
 		return r, err
 	}
-	target := backup.Target{Data: s.Data, Self: m.self, BasePort: s.BasePort, NoCopies: !o.OneInstant && !b.TakesAnyCopies()}
-	if len(m.topology.Machines) > 1 {
-		target.ShardHosts = m.topology.Hosts(topology.Store)
+	if gone := b.LeaveOutDead(hosts); len(gone) > 0 {
+		if m, hosts, err = surveyRestored(s, b); err == nil {
+			err = m.checkTablesDoWithout(ctx, gone)
+		}
+		if err != nil {
+			return r, err
+		}
 	}
+	target := backup.Target{Data: s.Data, Self: m.self, ShardHosts: hosts, BasePort: s.BasePort, NoCopies: !o.OneInstant && !b.TakesAnyCopies()}
 	var lost []string
 	if b.Outside() != "" || b.HasDatabases() {
 		empty, err := m.emptyDatabases(ctx, b)
@@ -93,6 +94,19 @@ func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (r R
 	}
 	err = backup.Restore(ctx, dir, b, target)
 	return r, cmp.Or(err, partial(lost))
+}
+
+// surveyRestored returns this machine as it is after a restore, and the machine of each shard, if there are several.
+func surveyRestored(s Settings, b backup.Manifest) (m *machine, shardHosts []string, err error) {
+	s.Roles.Shards, s.cached = len(b.Shards), membership.Cache{}
+	for _, shard := range b.Shards {
+		s.restoredHosts, s.restoredZones = append(s.restoredHosts, shard.Host), append(s.restoredZones, shard.Zone)
+	}
+	m = &machine{Settings: s, origin: b.Origin()}
+	if _, err = m.survey(); err == nil && len(m.topology.Machines) > 1 {
+		shardHosts = m.topology.Hosts(topology.Store)
+	}
+	return m, shardHosts, err
 }
 
 // RestoreInPlace restores this machine from its own stores, and returns the cluster that they were of, and the

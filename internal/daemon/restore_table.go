@@ -16,6 +16,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/records"
@@ -47,6 +48,31 @@ func (m *machine) checkNoTableIsBehind(ctx context.Context, stores []shard.Confi
 		return fmt.Errorf("%w. Copy the table as of a time after the cluster stopped. To give up what this copy lacks, give every machine an empty data folder, and add --cluster-id %s", err, m.origin.Cluster)
 	}
 	return err
+}
+
+// checkTablesDoWithout refuses a table in which a route still has a record on a shard that the restore leaves out.
+func (m *machine) checkTablesDoWithout(ctx context.Context, gone []int) error {
+	return eachStore(ctx, m.outsideStores(), func(ctx context.Context, cfg shard.Config) error {
+		if !cfg.IsTable() {
+			return nil
+		}
+		table, err := dynamo.Open(ctx, cfg.URL)
+		if err != nil {
+			return err
+		}
+		defer table.Close()
+		entries, err := catalog.ReadCopy(ctx, table)
+		if err != nil {
+			return err
+		}
+		needed := catalog.Needed(entries)
+		//guard:restore-leaves-out-no-shard-that-its-table-needs i >= 0 => i >= len(gone)
+		if i := slices.IndexFunc(gone, func(n int) bool { return needed[n] > 0 }); i >= 0 {
+			return fmt.Errorf("the table is from before the dead %s was healed: list a spare machine in place of each that was dead, or restore the table as of a later time",
+				topology.ID(topology.Store, gone[i]))
+		}
+		return nil
+	})
 }
 
 // errTaken means that another machine has mended a table, and its new cluster may be running.

@@ -7,6 +7,9 @@ To drop that condition was not enough: the database's own backup may be from bef
 
 **Fix.** On PostgreSQL the backup [now has dumps](tc5-a-move-between-two-dumps.md), which say whether the shard is needed.
 
-**Open on DynamoDB,** where the backup has none. A table is often recovered to a time before the last backup, so to leave the machine out could give up records that are whole.
+**On DynamoDB** the backup has none, and a table is often recovered to a time before the last backup. So the manifest only marks the shard as dead, and the restore decides.
+If the cluster file has no machine for it, each machine reads the list of routes in its table, before it changes anything. The shard counts as gone unless a route still has a record there, and otherwise the restore is refused with the two remedies.
+A backup of 0.3.0 has no such mark, and still needs the spare machine.
 
-**Tests.** `e2e.TestARestoreOnADatabaseNeedsNoHealedMachine`. The former test of that name in `backup` is now `backup.TestARestoreOnATableNeedsNoHealedMachine`, and is expected to fail.
+**Tests.** `e2e.TestARestoreOnADatabaseNeedsNoHealedMachine`, and `e2e.TestARestoreOnATableLeavesOutADeadMachineOnlyIfItIsHealed`, with a guard.
+`backup.TestARestoreOnATableNeedsNoHealedMachine` was expected to fail. It now also takes the restore's step, `LeaveOutDead`.

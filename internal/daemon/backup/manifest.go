@@ -75,6 +75,8 @@ type Shard struct {
 	Dump  *dump.Summary `json:"dump,omitempty"` // nil for a table, and before format 5 for a database
 	// Down says that it did not answer. It has no dump, and refills after a restore.
 	Down bool `json:"down,omitempty"`
+	// Dead says that it is on a table, and that its machine counted as dead. Only the table's copy shows whether it is needed.
+	Dead bool `json:"dead,omitempty"`
 	// In a series: the shard's boot, and the checksum of the dump's outline.
 	Boot    store.Boot `json:"boot,omitempty,string"`
 	Outline string     `json:"outline,omitempty"`

@@ -64,10 +64,28 @@ func (m *Manifest) retireHealed(listed []members.Shard, groups []group.Group, du
 	}
 	for n, s := range listed {
 		used := needed[n] > 0 || slices.ContainsFunc(groups, func(g group.Group) bool { return slices.Contains(g.Shards, n) })
-		if s.Dead && n < len(m.Shards) && m.Shards[n].Down && !used {
+		switch {
+		case !s.Dead || n >= len(m.Shards) || m.Shards[n].Host == "":
+		case m.Shards[n].Down && !used:
 			m.Shards[n].Host = ""
+		case !m.Shards[n].Down && m.Shards[n].Dump == nil:
+			m.Shards[n].Dead = true
 		}
 	}
+}
+
+// LeaveOutDead counts the shards that are Dead as gone, if the machines of a restore have no room for them, and returns
+// those. The caller must see that the table's copy needs none of them.
+func (m *Manifest) LeaveOutDead(hosts []string) (gone []int) {
+	if hosts == nil || m.checkHosts(hosts) == nil {
+		return nil
+	}
+	for n := range m.Shards {
+		if s := &m.Shards[n]; s.Dead {
+			s.Host, s.Down, gone = "", true, append(gone, n)
+		}
+	}
+	return gone
 }
 
 // liveGroups returns the catalog and the routes that it lists.

@@ -68,6 +68,11 @@ var outsideGuards = []guard{
 		symptom: `the fence is 1`,
 	},
 	{
+		name:    "restore-leaves-out-no-shard-that-its-table-needs",
+		test:    test{"e2e", "TestARestoreOnATableLeavesOutADeadMachineOnlyIfItIsHealed"},
+		symptom: `the earlier table is not refused`,
+	},
+	{
 		name:    "restored-table-gives-each-record-its-whole-prefix",
 		test:    test{"e2e", "TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore"},
 		symptom: `the restore has cut no record back`,
