@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestAHoldThatTheClockLeapsOverLastsForTheRestOfItsTime(t *testing.T) {
@@ -159,4 +161,32 @@ func TestManyHoldsThatEndBehindOneThatALeapPutOffStopNoWrite(t *testing.T) {
 	c.wantFree(many)
 	c.Pass(9900)
 	c.wantFree(many + 2)
+}
+
+// What is left of bug YD2. The two kinds of hold take turns in the order of their rows.
+func TestHoldsThatEndBetweenManyThatALeapPutOffStopNoWrite(t *testing.T) {
+	const many = ledger.MaxLeases / 4
+	c := newCabins(t)
+	c.do(t, ledger.Command{Op: ledger.Alter, Given: ledger.GivenPools, Pools: amounts("cabins", 2*many)})
+	var last string
+	for i := range int64(many) {
+		last = c.hold(1, 100_100+2*i)
+	}
+	c.Leap(100_000)
+	for i := range int64(many) {
+		c.hold(1, 101+2*i)
+	}
+	c.Pass(101 + 2*many)
+	c.wantFree(many)
+	knownissue.Expect(t, "YD2", "writes more than a node allows", func() (err error) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				err = fmt.Errorf("the sale fails: %v", cause)
+			}
+		}()
+		if a, _ := c.do(t, ledger.Command{Op: ledger.Sell, Booking: last}); a.Code != ledger.OK {
+			t.Errorf("the sale is answered %v", a.Code)
+		}
+		return nil
+	}())
 }

@@ -9,4 +9,4 @@
 **What is left.** The cost is by the runs. It takes some 9,000 holds that are put off, each with an ended one between it and the next, and no write to the sailing while those end, to reach the limit.
 A time in the header, up to which rows count as freed, would need no deletion. But a deadline falls back once its leap is forgotten, and a live row would then count as freed. That was only reasoned.
 
-**Test.** `ledger.TestManyHoldsThatEndBehindOneThatALeapPutOffStopNoWrite`.
+**Test.** `ledger.TestManyHoldsThatEndBehindOneThatALeapPutOffStopNoWrite`. For what is left, `ledger.TestHoldsThatEndBetweenManyThatALeapPutOffStopNoWrite` is expected to fail. The writes are refused, and no answer is wrong.

@@ -234,6 +234,10 @@ func (t *tx) Delete(key string) {
 func (t *tx) DeleteRange(from, to string) {
 	t.weigh(from, 0)
 	t.weigh(to, 0)
+	if to == from+"\x00" { // one key, for which no test should wait for a walk of all
+		delete(t.scope.values, from)
+		return
+	}
 	maps.DeleteFunc(t.scope.values, func(key string, _ []byte) bool { return from <= key && (to == "" || key < to) })
 }
 
