@@ -7,7 +7,7 @@
 **Fix.** The first entry that 0.4.0 adds to a log has `Inherits` set. The timeline then keeps the logged time and the last pending deadline. Up to that deadline, one with no note counts as a lease that began at that time.
 Old entries have no such mark, so they replay as before. Counting such a lease as older than every leap, as first planned, would have brought back one that 0.3.0 had shown as ended.
 
-**Cost.** A new lease has no note when it is set. So if it ends by that last deadline, each leap since the upgrade lengthens it. Later timers were put off too, until [YC1](yc1-a-leap-lengthens-later-leases.md).
+**Cost.** A new lease has no note when it is set. So if it ends by that last deadline, each leap since the upgrade lengthens it. That was so, and later timers were put off too, until [YC1](yc1-a-leap-lengthens-later-leases.md).
 With a lease of a month pending at the upgrade, a single machine that is then off for an hour makes short leases an hour longer for that month. That holds for logs that 0.3.0 began as well, since no snapshot says so. `DeadlineSince`, and so the ledger, is exact.
 
 | other options | why not |
@@ -15,6 +15,6 @@ With a lease of a month pending at the upgrade, a single machine that is then of
 | A deadline with no note counts as older than every leap | Built, and the test passed. But a new lease has no note either when it is set. After leaps of 27 s, one of 3 s lasted 30, and `rsm.TestALeapShortensNoLeaseWhoseStartIsNotGiven` failed. |
 | The same, in queries only | A command could take a lock that a query shows as held. |
 | Make the notes at the upgrade | The deadlines are inside the state machine's own values, and the log that set them may have been trimmed. |
-| Run the command again with another `Now`, and see whether the deadline moves | It would tell new leases from stored ones, but not if they are rounded, and it doubles the runs. Only reasoned. |
+| Run the command again with another `Now`, and see whether the deadline moves | It would tell new leases from stored ones, but not if they are rounded, and it doubles the runs. It is now YC1's fix. |
 
 **Tests.** `rsm.TestALeapShortensNoLeaseFromBeforeTheUpgrade`, which was expected to fail. Its second entry now has the mark, and it also checks a replay and a snapshot. `rsm.TestTheUpgradeBringsBackNoLeaseThatHasEnded`, `rsm.TestTimersBesideALeaseFromBeforeTheUpgrade` and `sim.TestOnlyALogsFirstAnchorInheritsItsDeadlines`.

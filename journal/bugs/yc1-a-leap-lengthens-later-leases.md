@@ -8,12 +8,16 @@ The changelog's remedy, `DeadlineSince`, did nothing for timers: after a weekend
 **Fix, for timers.** A leap puts off a later timer only if its time has a note, or if its command has given that time to `Deadline`, as one does that tests a lease.
 A command that sets a timer again for a lease of 0.2.0, and has not tested that lease, gets the time that it names, as it did under 0.3.0.
 
-**What stays: leases.** `Deadline(t)` cannot tell a stored `t` from a new one. In one run 0.2.0 stored it before the leap, and it must move. In the other it has just been worked out, and must not.
+**Fix, for leases.** `Deadline(t)` cannot tell a stored `t` from a new one, and we first took that for a proof. But the state machine is deterministic, so it can be asked.
+A command that names a deadline in doubt is run again with `Now` one millisecond later, and that run is thrown away. A deadline that moves by that millisecond, and is not also named where it was, has just been worked out. The command is then run a third time, with those as new.
+Only such commands pay, on a single machine after a leap, until the last inherited deadline. A replay does the same, and nothing new is stored. [ZB1](zb1-two-leases-end-in-one-millisecond.md) is what no design can tell.
 
 | option | why not |
 |---|---|
 | Inherit nothing in a log that 0.3.0 began | We compared the manifests, roots, catalog entries and cards of the two releases, and found nothing that says which began a group. |
 | Inherit nothing if the last pending deadline has a note | A shorter lease of 0.2.0 may be pending beside it, and would be cut short. Only reasoned. |
+| Take a deadline as new unless the command tests it with `Reached` | A command may compare it with `Now`, or store it again. Only reasoned. |
+| Move `Now` by a second, so that rounded deadlines move too | Those often equal an old one, which would make ZB1 common. |
 | Let the operator say that 0.2.0 never ran | An option, whose wrong use gives a lock out twice. |
 
-**Tests.** `rsm.TestALeapPutsOffNoLaterTimerButThatOfALease`, with a guard. `rsm.TestALeapLengthensNoLaterLeaseBesideOneFromBeforeTheUpgrade` is expected to fail.
+**Tests.** `rsm.TestALeapPutsOffNoLaterTimerButThatOfALease`, with a guard. `rsm.TestALeapLengthensNoLaterLeaseBesideOneFromBeforeTheUpgrade`, which was expected to fail, and `rsm.TestAnOldLeaseThatIsStoredAgainIsNotTakenForANewOne`, each with a guard.

@@ -12,8 +12,8 @@ import (
 // in the order of those deadlines. They are in no digest, and only an entry with Batch.NotesStarts makes any.
 // The streams make none, since every timer of theirs counts as a lease.
 //
-// 0.2.0 made none either, and its deadlines cannot be told from new ones. So up to the last that was
-// pending at the upgrade, one with no note counts as a lease from then: see state.Inherited.
+// 0.2.0 made none either. So up to the last deadline that was pending at the upgrade, one with no
+// note counts as a lease from then (see state.Inherited), unless the command has just worked it out: see ages.
 
 var starts = lsm.AppendFamily(nil, startFamily, "")
 
@@ -21,10 +21,34 @@ func startKey(deadline int64, scope string) []byte {
 	return appendDigest(binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), starts...), uint64(deadline)), scope)
 }
 
+// ages tells a new lease from an inherited one, where a leap would put off only the second. Such a command
+// is run once more with Now a little later, and that run is thrown away. A deadline that moves with Now was not stored.
+type ages struct {
+	unknown []int64        // the deadlines for which that must be found out
+	probe   int64          // is added to Now
+	asked   map[int64]bool // the deadlines that a probe has named
+	young   map[int64]bool // those that it has shown to be new
+}
+
+// moved returns those of the first run's deadlines that the probe has named only as later ones.
+func (a ages) moved(deadlines []int64) map[int64]bool {
+	young := map[int64]bool{}
+	for _, at := range deadlines {
+		//guard:inherited-lease-is-not-taken-for-its-neighbour !a.asked[at] => true
+		young[at] = a.asked[at+a.probe] && !a.asked[at]
+	}
+	return young
+}
+
 func (t *tx) Deadline(at int64) int64 {
 	ends, lease := t.ends(at)
 	if lease {
 		t.tested = append(t.tested, at)
+	}
+	if t.ages.probe != 0 {
+		t.ages.asked[at] = true
+	} else if lease && t.writable && at > t.now && ends != t.timeline.Deadline(at) && !t.noted(at) {
+		t.ages.unknown = append(t.ages.unknown, at)
 	}
 	if t.notesStarts && !t.txn.InBulk() && ends > t.now {
 		if key := startKey(ends, t.scope); t.txn.Peek(key) == nil {
@@ -41,7 +65,7 @@ func (t *tx) ends(at int64) (ends int64, lease bool) {
 	}
 	since, noted := t.start(at)
 	//guard:leap-puts-off-lease-from-before-upgrade false
-	if old := t.timeline.Inherited; !noted && at <= old.Until {
+	if old := t.timeline.Inherited; !noted && at <= old.Until && !t.ages.young[at] {
 		return t.timeline.DeadlineSince(old.At, at), true
 	}
 	//guard:leap-puts-off-lease-whose-start-is-not-given true

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
@@ -271,12 +272,81 @@ func TestALeapPutsOffNoLaterTimerButThatOfALease(t *testing.T) {
 	}
 }
 
-// What is left of bug YC1.
+// Bug YC1.
 func TestALeapLengthensNoLaterLeaseBesideOneFromBeforeTheUpgrade(t *testing.T) {
 	t.Parallel()
-	var err error
 	if got := afterAnUpgradeAndALeap(t, leases{}, "short 2000").query("s", []byte("short")).Answer; string(got) != "14000" {
-		err = fmt.Errorf("the lease ends at %s, not 14000", got)
+		t.Errorf("the lease ends at %s, not 14000", got)
 	}
-	knownissue.Expect(t, "YC1", "ends at 24000", err)
+}
+
+// restored is leases, but the command "again" stores the ends of a and b anew, and answers with their lengths from now.
+type restored struct{ leases }
+
+func (m restored) Apply(tx state.Tx, command []byte) (answer []byte) {
+	if string(command) != "again" {
+		return m.leases.Apply(tx, command)
+	}
+	for _, name := range []string{"a", "b"} {
+		stored, _ := tx.Get(name)
+		ends, _ := strconv.ParseInt(string(stored), 10, 64)
+		ends = tx.Deadline(tx.Now() + (ends - tx.Now()))
+		tx.Put(name, fmt.Append(nil, ends))
+		answer = fmt.Append(answer, ends-tx.Now(), " ")
+	}
+	return answer
+}
+
+// besideOldLeases has 0.2.0 give a, b and c, which end at 40, 40.001 and 100 s. After the upgrade the clock leaps from
+// second 1 to 11, and some commands come at 12. It returns their last answer, and then replays it all.
+func besideOldLeases(t *testing.T, commands ...string) (n *node, answer string) {
+	n = running(t, restored{})
+	var log []state.Batch
+	add := func(draft rsm.Draft, commands ...string) {
+		for _, command := range commands {
+			o, _ := draft.Add(state.Command{Scope: "s", ID: command, Body: []byte(command)})
+			answer = string(o.Answer)
+		}
+		log = append(log, draft.Close(1))
+		log[0].NotesStarts = false
+		n.restart()
+		n.lead()
+		for _, entry := range log {
+			if _, err := n.replay(entry); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	draft := n.state.Draft(epoch, 1)
+	draft.Anchor = state.Anchor{Boot: 1, Time: epoch}
+	add(draft, "a 40000", "b 40001", "c 100000")
+	draft = n.state.Draft(epoch+12_000, 1)
+	draft.Anchor, draft.Inherits = state.Anchor{Boot: 1, Time: draft.Stamp}, true
+	draft.ClockLeap = state.ClockLeap{From: epoch + 1000, To: epoch + 11_000, Until: n.state.Timeline().Awaited}
+	add(draft, commands...)
+	return n, answer
+}
+
+func TestAnOldLeaseThatIsStoredAgainIsNotTakenForANewOne(t *testing.T) {
+	t.Parallel()
+	n, answer := besideOldLeases(t, "new 2000", "a", "again")
+	for name, want := range map[string]string{"a": "50000", "b": "50001", "c": "110000", "new": "14000"} {
+		if got := n.query("s", []byte(name)).Answer; string(got) != want {
+			t.Errorf("the lease %q ends at %s, not %s", name, got, want)
+		}
+	}
+	if answer != "38000 38001 " {
+		t.Errorf("the answer is %q, which is not by the logged time", answer)
+	}
+}
+
+// Deadline is given the same time for both, and must answer alike.
+func TestANewLeaseShortensNoOldOneThatEndsInTheSameMillisecond(t *testing.T) {
+	t.Parallel()
+	var err error
+	n, _ := besideOldLeases(t, "new 28000")
+	if got := n.query("s", []byte("a")).Answer; string(got) != "50000" {
+		err = fmt.Errorf("the old lease ends at %s, not 50000", got)
+	}
+	knownissue.Expect(t, "ZB1", "ends at 40000", err)
 }

@@ -216,10 +216,22 @@ func (s *State) try(c state.Command, before lsm.Progress) (o state.Outcome, firs
 // decide runs c as the command after before.Index, without committing. first is
 // true if the machine was asked. Both results are void if the transaction has missed.
 func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o state.Outcome, first bool) {
+	o, first = s.decideWith(txn, c, before, ages{})
+	//guard:new-lease-is-told-from-inherited-ones false
+	if unknown := s.tx.ages.unknown; len(unknown) > 0 && !txn.Missed() {
+		txn.Discard()
+		s.decideWith(txn, c, before, ages{probe: 1, asked: map[int64]bool{}})
+		txn.Discard()
+		return s.decideWith(txn, c, before, ages{young: s.tx.ages.moved(unknown)})
+	}
+	return o, first
+}
+
+func (s *State) decideWith(txn *lsm.Txn, c state.Command, before lsm.Progress, a ages) (o state.Outcome, first bool) {
 	tx, at := &s.tx, before
 	at.Index++
 	tx.begin(txn, c.Scope, at, true)
-	tx.notesStarts = s.notesStarts
+	tx.notesStarts, tx.ages = s.notesStarts, a
 	if c.Due != 0 {
 		return tx.fire(c, s.cfg.Release.Apply)
 	}

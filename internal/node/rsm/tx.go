@@ -103,6 +103,7 @@ type tx struct {
 	tested      []int64  // the leases that it has asked Deadline about, and that a leap has put off
 	movedTimer  bool     // as only an entry with notesStarts does
 	begun       [][]byte // the keys of the notes that it is to make
+	ages        ages
 
 	buf        []byte                      // the scope's family, then the key last asked for
 	family     int                         // its length
@@ -215,7 +216,7 @@ func (t *tx) commit(c state.Command, lingerFrom uint64) {
 func (t *tx) Scope() string { return t.scope }
 func (t *tx) Index() uint64 { return t.index }
 func (t *tx) Version() int  { return int(t.version) }
-func (t *tx) Now() int64    { return t.now }
+func (t *tx) Now() int64    { return t.now + t.ages.probe }
 
 func (t *tx) Reached(at int64) bool {
 	if at > t.now && (t.until == 0 || at < t.until) {

@@ -294,6 +294,16 @@ var clockGuards = []guard{
 		symptom: `the lease "k" ends at 40000`,
 	},
 	{
+		name:    "new-lease-is-told-from-inherited-ones",
+		test:    test{"internal/node/rsm", "TestALeapLengthensNoLaterLeaseBesideOneFromBeforeTheUpgrade"},
+		symptom: `the lease ends at 24000`,
+	},
+	{
+		name:    "inherited-lease-is-not-taken-for-its-neighbour",
+		test:    test{"internal/node/rsm", "TestAnOldLeaseThatIsStoredAgainIsNotTakenForANewOne"},
+		symptom: `the lease "a" ends at 40000`,
+	},
+	{
 		name:    "timer-moves-with-old-lease-that-is-tested",
 		test:    test{"internal/node/rsm", "TestALeapPutsOffNoLaterTimerButThatOfALease"},
 		symptom: `for a lease, .* should have at second 30`,
