@@ -330,10 +330,10 @@ func TestSyncsReachTheSystem(t *testing.T) {
 	r, w, err := os.Pipe()
 	check(t, err)
 	defer r.Close()
-	root, err := os.OpenRoot(t.TempDir())
+	folder, err := lockFolder(t.TempDir())
 	check(t, err)
-	defer root.Close()
-	if err := (osFile{w, &osFolder{root: root, self: w}, "pipe"}).sync(); err == nil || errors.Is(err, errEmptied) {
+	defer folder.close()
+	if err := (osFile{w, folder, "pipe"}).sync(); err == nil || errors.Is(err, errEmptied) {
 		t.Error("a file is not synced")
 	}
 	if (&osFolder{self: w}).sync() == nil {
