@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,6 +54,7 @@ func TestEveryCopyOfAFrameIsAnswered(t *testing.T) {
 		t.Fatal(err)
 	}
 	frame := &store.Frame{Writes: []store.Write{{Claim: claim, Batch: store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: []byte("v")}}}}}}
+	frame.Writes = slices.Repeat(frame.Writes, 100) // more than a call without the body has bytes
 	outcomes := make(chan error, 3)
 	for range cap(outcomes) {
 		c.WriteFrames(0, []*store.Frame{frame}, func(v []store.Verdicts) { outcomes <- v[0].Of(0) })

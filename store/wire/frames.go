@@ -86,8 +86,8 @@ func writeFrame(w *codec.Writer, f WriteFrame) {
 }
 
 func readFrame(r *codec.Reader) WriteFrame {
-	f := WriteFrame{Number: r.Uint(), Parts: count(r, store.MaxParts), Changes: r.Bool(), Body: r.Bytes()}
-	if f.Parts == 0 || f.Parts > len(f.Body) && len(f.Body) > 0 {
+	f := WriteFrame{Number: r.Uint(), Parts: int(min(r.Uint(), store.MaxParts+1)), Changes: r.Bool(), Body: r.Bytes()}
+	if f.Parts == 0 || f.Parts > store.MaxParts || f.Parts > len(f.Body) && len(f.Body) > 0 {
 		r.Fail()
 	}
 	return f
