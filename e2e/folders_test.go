@@ -203,14 +203,13 @@ func restoreEach(t *testing.T, saved string) {
 	eachOldFolder(t, saved, func(t *testing.T, old oldFolder) {
 		dir, stores := filepath.Join(t.TempDir(), "data"), old.stores(t)
 		restore := []string{"restore", old.path(saved), "--data", dir}
-		if _, err := command(t, nil, restore...); err != nil {
-			chosen, release, _ := backup.Choose(t.Context(), old.path(saved))
-			defer release()
-			if must(backup.ReadManifest(chosen)).Began.Before(time.Now()) {
-				t.Fatal(err)
-			}
-			succeeds(t, "", append(restore, "--misdated")...) // it was recorded by a clock that is ahead of this one
+		chosen, release, err := backup.Choose(t.Context(), old.path(saved))
+		check(t, err)
+		defer release()
+		if must(backup.ReadManifest(chosen)).Began.After(time.Now()) { // it was recorded by a clock that is ahead of this one
+			restore = append(restore, "--misdated")
 		}
+		succeeds(t, "", restore...)
 		if must(datadir.ReadCard(dir)).NoCopies {
 			t.Error("copies of several stores would be refused, and its release made no others")
 		}

@@ -16,3 +16,7 @@ A model tester proposed a flag that a script cannot repeat, such as today's date
 
 **It stays open.** It was proposed as a limit of the design, since `init` is an order. A model tester's review disagreed: `init` is promised to fail on a cluster that exists, and here it succeeds, and a seat is sold twice.
 It is a case of [the first assumption](../decisions/two-assumptions.md).
+
+**The proof in full.** Run A is the first day: five new machines, with empty folders and no landmarks, and `mayfly init`. In run B a cluster has sold a seat. Its machines are replaced by new ones from the same image, whose volumes are not mounted, and the same command is given.
+No process that remembers the sale runs or can be read, so every byte is the same. The manual makes A found a cluster that sells, and so B does. Any flag or question that A's operator can answer, B's can answer alike.
+To refuse a folder that is not a mount point would stop B only by stopping A on a laptop, or on any machine with one disk.

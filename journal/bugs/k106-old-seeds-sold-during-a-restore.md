@@ -15,8 +15,19 @@ A refused connection counts as an answer: to demand the word there too would hav
 A machine with one of the new cluster's shards is not asked, since nothing is served until it has been restored. At first it was, and one that a second restore had left out then held up the founding for ever.
 The answer has no instance, so it lets nobody in. No cluster stops another, and so a slip in a trial cannot stop the original.
 
-**What is left.** An old cluster that is started after the founding sees just what it would after a power cut, and must serve. The new one could go on calling it, but may never reach it.
-A restore onto a single machine is the manual's trial, and a single machine listens only on loopback, so neither is asked about. A backup of 0.3.0 has no base port, and the new cluster's is assumed.
+**What is left has no fix.** Each case is one of a pair of runs that look alike to the process which would have to refuse.
+
+| case | run A, which must serve | run B |
+|---|---|---|
+| The old cluster starts after the founding | Its power is cut, and comes back. Nobody has restored it. | Meanwhile a backup was restored elsewhere, on the operator's word that it was off. It was off, so its disks are the same. No packet of the new cluster has reached it yet. |
+| A firewall refuses `init`'s call | The old machines are up with no `up`, and their kernels refuse it. | They sell, and a firewall sends the same refusal. |
+| The old cluster is a single machine | It is gone. | It sells, and listens only on its own loopback. |
+| The restore is on a single machine | It is the manual's trial, beside the original. | The same command, but clients are then sent to it. |
+
+In the first, the new cluster could go on calling the old hosts. That shortens B where there is a path, and closes nothing: A must serve within five seconds, and a call can take longer. It would also let a trial that lacked `--trial` stop the real cluster. We did not build it.
+The second and third could be refused by asking for the operator's word at every restore. That word is the same in both runs, and B's operator, who believes that the old cluster is off, gives it.
+Only something that both clusters must ask before each sale would tell the runs apart, and a cluster whose machines are all well must serve without any other.
+A backup of 0.3.0 has no base port, and the new cluster's is assumed.
 
 **Tests.** `e2e.TestOldSeedsSellNothingOnceARestoreHasBegun`, `e2e.TestARestoreOnOtherMachinesWaitsUntilTheOldClusterHasStopped`, `instance.TestAClusterStopsWhileASeedIsRestoredInItsPlace`, `instance.TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster` and `instance.TestATrialIsFoundedBesideTheOldCluster`.
 They replace `instance.TestARestoreOnOtherMachinesStopsTheOldCluster`. For what is left, `instance.TestAnOldClusterThatIsStartedAgainSellsNothingBesideItsRestore` is expected to fail.

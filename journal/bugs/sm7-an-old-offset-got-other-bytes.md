@@ -20,7 +20,12 @@ One of the two runs must lose. At first we kept the promise, since this bug take
 
 **Second fix.** A fork that version 3 makes takes no offset without a life. It can still be made at one. The digests of paths are no longer written. The price is [TG5](tg5-a-fork-at-an-old-path-refuses-old-offsets.md).
 
-**What stays: forks that earlier versions made.** Those of version 1 give out such strings themselves, so no fix exists. For those of version 2 we tried the same refusal, and left it out: their clients hold the offset at which they made the fork, which has worked ever since, and the upgrade would break it. The two runs above show that it cannot be refused for one client and taken from the other.
+**What stays has no fix: forks that earlier versions made.** The upgrade finds the same state in both of the runs above, with the fork already made, and then gets the same request.
+
+- A fork of version 1 has itself given out that string. In the second run the caller is its own reader, and must be served.
+- A fork of version 2 has taken that string ever since it was made, and its clients hold it as the offset at which they forked. We tried the same refusal there, and left it out: the second run is then a program that follows 0.3.0's manual, and the upgrade would break it.
+
+Nothing that is stored from now on can help, since what tells the runs apart was deleted before the upgrade, and is not in the request. No new case can arise: it takes a stream that 0.2.0 deleted.
 
 **Tests,** in `streamapi`. `TestAForkTakesNoOffsetOfAnEarlierStreamAtItsPath`, `TestAForkTakesNoOffsetOfAnEarlierStreamOfVersion1`, `TestAForkTakesNoOffsetOfAStreamThatEndedBeforeTheUpgrade`.
 `TestAnOldForkTakesNoOffsetOfAStreamThatVersion1Ended` is what stays, and is expected to fail.

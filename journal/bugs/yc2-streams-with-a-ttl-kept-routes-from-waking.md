@@ -16,3 +16,5 @@ Our first fix did only that, and the test then waited in vain for the second gro
 | Let such a group sleep until the deadline, and only then count a whole TTL | Every stream would last twice its TTL, and the places would be taken all the same, only later. |
 
 **Test.** `e2e.TestStreamsWithATTLKeepNoRouteFromWaking`.
+
+A model tester later [read both fixes](../measurements/review-of-four-tests-and-two-fixes.md).
