@@ -262,7 +262,7 @@ func (x *streamed) request() (*http.Request, error) {
 }
 
 func (c *conn) tlsState() *tls.ConnectionState {
-	if secure, ok := c.accepted.(*tls.Conn); ok {
+	if secure, ok := c.Conn.(*tls.Conn); ok {
 		return new(secure.ConnectionState())
 	}
 	return nil

@@ -242,16 +242,22 @@ func TestBusyConnectionOutlastsIdleOnes(t *testing.T) {
 	}
 }
 
-func TestTLSOffersHTTP2(t *testing.T) {
-	lender := httptest.NewUnstartedServer(nil) // of a certificate, and a client that trusts it
+// borrowTLS returns a certificate, and a server whose client trusts it.
+func borrowTLS(t *testing.T) (auth.Security, *httptest.Server) {
+	lender := httptest.NewUnstartedServer(nil)
 	lender.EnableHTTP2 = true
 	lender.StartTLS()
-	defer lender.Close()
+	t.Cleanup(lender.Close)
 	key, _ := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
-	addr := serve(t, New(Bookings, backendOf(ledgertest.New("r")), auth.Security{
+	return auth.Security{
 		Cert: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw})),
 		Key:  string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})),
-	}, Limits{}))
+	}, lender
+}
+
+func TestTLSOffersHTTP2(t *testing.T) {
+	security, lender := borrowTLS(t)
+	addr := serve(t, New(Bookings, backendOf(ledgertest.New("r")), security, Limits{}))
 	resp, err := lender.Client().Get("https://" + addr + "/readyz")
 	if err != nil {
 		t.Fatal(err)

@@ -16,7 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/listener"
-	"github.com/ferrybook/mayfly/internal/base/rawio"
+	"github.com/ferrybook/mayfly/internal/base/poller"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -120,52 +120,93 @@ func printable(s string) bool {
 // A plainConn is an HTTP/1.1 connection on which every request so far has been plain,
 // and has borne the token. Serving those needs little of what net/http does for each
 // request, or keeps for each connection (journal/decisions/gateway.md).
+//
+// It has one owner at a time. Its goroutine serves a request that must be waited for, and hands over to whoever will answer it.
+// That one hands over to the poller, which serves the next by itself if it comes whole. So the goroutine is seldom woken.
 type plainConn struct {
 	*conn
-	exchange
 	renewed time.Time // the deadlines
 	spent   bool      // an answer was the last, or could not be sent
 
-	// The connection's goroutine does not wait for a write or read, but goes on to the next request. So it is woken once for each.
-	owed   sync.WaitGroup             // an answer, until which all of the above is the answerer's
-	socket rawio.TryWriter            // nil with TLS
-	decide func(state.Outcome, error) // the method, bound once
+	// The methods, bound once.
+	decide func(state.Outcome, error)
+	read   func()
+
+	exchange
+	buffer []byte
+	back   chan func() // gives it to its goroutine: for a step that waits, or with nil for the next request
 }
 
 // servePlain answers requests for as long as they are plain, beginning with what the
 // connection has read ahead. It reports whether there is another kind for net/http to go
 // on with, which is then all still to be read from c.
 func (g *Gateway) servePlain(c *conn) (more bool) {
-	p := &plainConn{conn: c}
-	p.socket, _ = c.Conn.(rawio.TryWriter)
-	p.decide = p.decided
-	for buffer := c.ahead[:cap(c.ahead)]; p.awaitRequest(buffer); {
+	p := &plainConn{conn: c, buffer: c.ahead[:cap(c.ahead)], back: make(chan func(), 1)}
+	p.decide, p.read = p.decided, p.readable
+	for p.awaitRequest() {
 		head, plain := parsePlain(c.ahead)
 		if !plain || !p.locate(head) {
 			c.SetWriteDeadline(time.Time{}) // the last answer's may have passed
 			return true
 		}
 		c.ahead = c.ahead[head.size:]
-		p.serve(head)
+		p.serve(p.readBody(head.bodySize))
+		for step := <-p.back; step != nil; step = <-p.back {
+			step()
+		}
+		c.setHasty(false)
 	}
 	return false
 }
 
-// awaitRequest waits until the last request has its answer, and reports whether another has begun to come.
-func (p *plainConn) awaitRequest(buffer []byte) bool {
-	for skipped := 0; ; skipped++ {
+// awaitRequest reports whether another request has begun to come.
+func (p *plainConn) awaitRequest() bool {
+	for skipped := 0; !p.spent; skipped++ {
 		if len(p.ahead) == 0 {
-			n, _ := p.Conn.Read(buffer)
-			p.ahead = buffer[:n]
+			n, _ := p.Conn.Read(p.buffer)
+			p.ahead = p.buffer[:n]
 		}
 		// Some clients end a POST's body with an empty line, which net/http skips too.
 		if len(p.ahead) == 0 || p.ahead[0] != '\r' && p.ahead[0] != '\n' || p.method != http.MethodPost || skipped == len("\r\n\r\n") {
-			break
+			return len(p.ahead) > 0
 		}
 		p.ahead = p.ahead[1:]
 	}
-	p.owed.Wait()
-	return len(p.ahead) > 0 && !p.spent
+	return false
+}
+
+// warmBuffers are what the poller reads into, where a connection's own would be cold.
+var warmBuffers = sync.Pool{New: func() any { return new([plainBuffer]byte) }}
+
+// readable runs on the poller. It serves one whole plain request, and leaves anything else to the goroutine.
+func (p *plainConn) readable() {
+	handed := false
+	defer func() {
+		if !handed {
+			p.back <- nil
+		}
+	}()
+	defer p.survive()
+	buffer := warmBuffers.Get().(*[plainBuffer]byte)
+	defer warmBuffers.Put(buffer)
+	n, _ := p.Conn.Read(buffer[:])
+	if h, plain := parsePlain(buffer[:n]); plain && h.size+h.bodySize == n && p.locate(h) {
+		p.serve(buffer[h.size:n], nil)
+		handed = true
+	} else {
+		p.ahead = append(p.buffer[:0], buffer[:n]...)
+	}
+}
+
+// idles hands the connection to the poller, unless some of the next request is here.
+func (p *plainConn) idles() bool {
+	if p.socket == nil || len(p.ahead) > 0 {
+		return false
+	}
+	p.socket.SetHasty(true)
+	n, err := p.Conn.Read(p.buffer) // TLS may have read ahead
+	p.ahead = p.buffer[:n]
+	return n == 0 && err == poller.ErrEmpty && p.socket.OnReadable(p.read)
 }
 
 // locate finds a request's endpoint, and reports whether it can do without net/http.
@@ -180,15 +221,12 @@ func (p *plainConn) locate(h plainHead) bool {
 	return x.grant != nil && (x.endpoint == nil || x.endpoint.Serve == nil)
 }
 
-// serve sees to it that one request is answered.
-func (p *plainConn) serve(h plainHead) {
+// serve sees to it that a request is answered, and waits only for the intake. It keeps none of body.
+func (p *plainConn) serve(body []byte, unread error) {
 	g, x := p.gateway, &p.exchange
-	body, unread := p.readBody(h.bodySize)
 	refusal := g.understand(x, body, unread)
 	p.spent = unread != nil
-	p.owed.Add(1)
 	if refusal == nil && x.direct() {
-		p.renewDeadlines(x.start)
 		if refusal = g.dispatch(&x.call, p.decide); refusal == nil {
 			return
 		}
@@ -196,11 +234,9 @@ func (p *plainConn) serve(h plainHead) {
 	p.respond(refusal)
 }
 
-// respond waits for the answer, unless the call is refused already, and sends it.
+// respond has the goroutine wait for the answer, unless the call is refused already, and send it.
 func (p *plainConn) respond(refusal error) {
-	out := spareReplies.Get().(*Reply)
-	p.gateway.respond(&p.call, refusal, nil, out)
-	p.send(out)
+	p.back <- func() { p.reply(func(out *Reply) { p.gateway.respond(&p.call, refusal, nil, out) }) }
 }
 
 // decided runs on the group client's loop. It answers there, unless there are other cores to do that.
@@ -209,7 +245,7 @@ func (p *plainConn) decided(o state.Outcome, err error) {
 	switch {
 	case err != nil:
 		p.gateway.leave(&p.call, err)
-		go p.respond(err)
+		p.respond(err)
 	case runtime.GOMAXPROCS(0) == 1:
 		p.answer(o, err)
 	default:
@@ -218,6 +254,11 @@ func (p *plainConn) decided(o state.Outcome, err error) {
 }
 
 func (p *plainConn) answer(o state.Outcome, err error) {
+	p.reply(func(out *Reply) { p.gateway.conclude(&p.call, p.gateway.tell(&p.call, o, err, out), out) })
+}
+
+// reply sends what render writes. If that panics, it ends the connection.
+func (p *plainConn) reply(render func(*Reply)) {
 	out, rendered := spareReplies.Get().(*Reply), false
 	defer func() {
 		if !rendered {
@@ -225,7 +266,7 @@ func (p *plainConn) answer(o state.Outcome, err error) {
 		}
 	}()
 	defer p.survive()
-	p.gateway.conclude(&p.call, p.gateway.tell(&p.call, o, err, out), out)
+	render(out)
 	rendered = true
 	p.send(out)
 }
@@ -249,7 +290,7 @@ func (p *plainConn) renewDeadlines(now time.Time) {
 	}
 }
 
-// send never waits. What the socket has no room for is left to a goroutine.
+// send never waits. What the socket has no room for is left to the goroutine.
 func (p *plainConn) send(r *Reply) {
 	now, body := time.Now(), r.json
 	p.call = call{}
@@ -258,20 +299,24 @@ func (p *plainConn) send(r *Reply) {
 	if len(body) <= smallBody {
 		r.wire, body = append(r.wire, body...), nil
 	}
-	rest := r.wire
-	if p.socket != nil {
-		rest = rest[p.socket.TryWrite(rest):]
-	}
-	if len(rest)+len(body) > 0 {
-		go p.sendRest(r, rest, body)
+	if rest := body; p.socket == nil || rest != nil {
+		p.back <- func() { p.sendRest(r, r.wire, rest) }
 		return
 	}
-	p.sent(r, nil)
+	p.socket.SetHasty(true)
+	if _, err := p.Write(r.wire); err != nil || p.socket.Unsent() == 0 {
+		p.sent(r, err)
+	} else {
+		p.back <- func() { p.sendRest(r, nil, nil) }
+	}
 }
 
 func (p *plainConn) sendRest(r *Reply, head, body []byte) {
 	release := p.holdAnswer(len(body))
-	_, err := p.writeInParts(head)
+	err := p.flush()
+	if err == nil {
+		_, err = p.writeInParts(head)
+	}
 	if err == nil {
 		_, err = p.writeInParts(body)
 	}
@@ -282,10 +327,9 @@ func (p *plainConn) sendRest(r *Reply, head, body []byte) {
 // sent lets the next request be served, or else ends the connection.
 func (p *plainConn) sent(r *Reply, err error) {
 	r.release()
-	if p.spent = p.spent || err != nil; p.spent {
-		p.SetReadDeadline(time.Now())
+	if p.spent = p.spent || err != nil; p.spent || !p.idles() {
+		p.back <- nil
 	}
-	p.owed.Done()
 }
 
 // appendHead appends the answer's head, in HTTP/1.1.

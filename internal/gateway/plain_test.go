@@ -148,20 +148,3 @@ func TestPipelinedRequestsAreAllAnsweredInOrder(t *testing.T) {
 		}
 	}
 }
-
-// A narrow socket takes only a few bytes without waiting.
-type narrow struct{ *tape }
-
-func (n narrow) TryWrite(b []byte) int {
-	written, _ := n.Write(b[:7])
-	return written
-}
-
-func TestAnAnswerThatTheSocketHasNoRoomForIsSentWhole(t *testing.T) {
-	sent := get + put + five + get + "GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n" + get
-	g, socket := New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{}), narrow{&tape{in: strings.NewReader(sent)}}
-	g.serveConn(t.Context(), g.newConn(socket, g.connections.Admit(socket)))
-	if got, want := transcript(&socket.out), transcript(playPieces(auth.Security{}, sent)); got != want || !strings.Contains(got, "\n201 ") {
-		t.Errorf("got  %.900s\nwant %.900s", got, want)
-	}
-}

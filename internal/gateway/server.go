@@ -16,7 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/listener"
-	"github.com/ferrybook/mayfly/internal/base/rawio"
+	"github.com/ferrybook/mayfly/internal/base/poller"
 )
 
 const (
@@ -36,8 +36,15 @@ const (
 // HTTP/2 and plain HTTP/1.1 requests have fast paths, which take much less CPU time than
 // net/http does (journal/decisions/gateway.md). Everything else is net/http's.
 func (g *Gateway) Serve(ctx context.Context, listeners ...net.Listener) {
+	var sockets poller.Poller
+	defer sockets.Close()
 	var accepting sync.WaitGroup
 	for _, l := range listeners {
+		if secure, ok := l.(auth.TLSListener); ok {
+			l = tls.NewListener(sockets.Listener(secure.Listener), secure.Config)
+		} else {
+			l = sockets.Listener(l)
+		}
 		accepting.Go(func() { g.accept(ctx, l) })
 	}
 	accepting.Wait()
@@ -91,16 +98,21 @@ func (g *Gateway) drain() {
 // A conn is a client's connection, with its standing in the port's limits.
 type conn struct {
 	net.Conn
-	accepted net.Conn // Conn, before it was wrapped
-	gateway  *Gateway
-	ticket   *listener.Ticket
-	closed   sync.Once
-	ahead    []byte // read already, and not yet by the HTTP server
+	socket  *poller.Socket // that Conn is, or has beneath its TLS; nil if it has none
+	gateway *Gateway
+	ticket  *listener.Ticket
+	closed  sync.Once
+	ahead   []byte // read already, and not yet by the HTTP server
 }
 
 func (g *Gateway) newConn(accepted net.Conn, ticket *listener.Ticket) *conn {
 	g.metrics.connections.Inc()
-	return &conn{Conn: rawio.Conn(accepted), accepted: accepted, gateway: g, ticket: ticket}
+	c := &conn{Conn: accepted, gateway: g, ticket: ticket}
+	if secure, ok := accepted.(*tls.Conn); ok {
+		accepted = secure.NetConn()
+	}
+	c.socket, _ = accepted.(*poller.Socket)
+	return c
 }
 
 // greet needs no deadline, because an unauthenticated connection's ticket has one.
@@ -127,6 +139,20 @@ func (c *conn) Read(p []byte) (int, error) {
 	n := copy(p, c.ahead)
 	c.ahead = c.ahead[n:]
 	return n, nil
+}
+
+func (c *conn) setHasty(hasty bool) {
+	if c.socket != nil {
+		c.socket.SetHasty(hasty)
+	}
+}
+
+// flush waits until what hasty writes have left is sent. Later writes wait too.
+func (c *conn) flush() (err error) {
+	if c.setHasty(false); c.socket != nil {
+		_, err = c.socket.Write(nil)
+	}
+	return err
 }
 
 // writeInParts writes under the deadline that has been set, and moves that on for as long as the client keeps taking.

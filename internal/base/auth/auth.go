@@ -162,7 +162,17 @@ func (s Security) listen(how net.ListenConfig, addr string, protocols []string) 
 		return l, err
 	}
 	cfg.NextProtos = protocols
-	return tls.NewListener(l, cfg), nil
+	return TLSListener{l, cfg}, nil
+}
+
+// A TLSListener is what Listen returns with TLS. Unlike the library's, it lets a server put a listener of its own beneath.
+type TLSListener struct {
+	net.Listener
+	Config *tls.Config
+}
+
+func (l TLSListener) Accept() (net.Conn, error) {
+	return tls.NewListener(l.Listener, l.Config).Accept()
 }
 
 // Patience returns how long a client should give a server that has accepted its connection to answer for the

@@ -1,0 +1,122 @@
+package poller
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/net/nettest"
+)
+
+// pair returns both ends of a connection. The server's is a Socket.
+func pair(t *testing.T) (server *Socket, client *net.TCPConn) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	var p Poller
+	defer p.Close() // it goes on for as long as its socket does
+	dialled, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := p.Listener(l).Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { accepted.Close(); dialled.Close() })
+	return accepted.(*Socket), dialled.(*net.TCPConn)
+}
+
+func TestASocketIsAConn(t *testing.T) {
+	nettest.TestConn(t, func() (_, _ net.Conn, stop func(), _ error) {
+		server, client := pair(t)
+		return server, client, func() { server.Close(); client.Close() }, nil
+	})
+}
+
+// await returns once a read would not wait.
+func await(s *Socket) {
+	readable := make(chan struct{})
+	if s.OnReadable(func() { close(readable) }) {
+		<-readable
+	}
+}
+
+func TestAnEndThatCameWithTheLastBytesIsRead(t *testing.T) {
+	server, client := pair(t)
+	client.Write([]byte("last"))
+	client.CloseWrite()
+	for ended := false; !ended; time.Sleep(time.Millisecond) {
+		server.mu.Lock()
+		ended = server.ended
+		server.mu.Unlock()
+	}
+	server.SetReadDeadline(time.Now().Add(10 * time.Second))
+	if got, err := io.ReadAll(server); string(got) != "last" || err != nil {
+		t.Errorf("read %q, %v", got, err)
+	}
+}
+
+func TestTheCallbackComesWheneverAReadWouldNotWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		cause func(*Socket, net.Conn)
+		want  error
+	}{
+		"bytes":       {func(_ *Socket, c net.Conn) { c.Write([]byte("x")) }, nil},
+		"a hang-up":   {func(_ *Socket, c net.Conn) { c.Close() }, io.EOF},
+		"its closing": {func(s *Socket, _ net.Conn) { s.Close() }, net.ErrClosed},
+		"a deadline that has been put off": {func(s *Socket, _ net.Conn) {
+			s.SetWriteDeadline(time.Now().Add(time.Millisecond))
+			s.SetReadDeadline(time.Now().Add(20 * time.Millisecond))
+		}, os.ErrDeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server, client := pair(t)
+			server.SetHasty(true)
+			if _, err := server.Read(make([]byte, 8)); err != ErrEmpty {
+				t.Fatalf("a hasty read of nothing: %v", err)
+			}
+			called := make(chan struct{})
+			if !server.OnReadable(func() { close(called) }) {
+				t.Fatal("it is readable at once")
+			}
+			c.cause(server, client)
+			<-called
+			await(server)
+			if _, err := server.Read(make([]byte, 8)); !errors.Is(err, c.want) {
+				t.Errorf("the read got %v, want %v", err, c.want)
+			}
+		})
+	}
+}
+
+func TestWhatHastyWritesLeaveIsSentInOrder(t *testing.T) {
+	server, client := pair(t)
+	server.SetHasty(true)
+	var sent []byte
+	for more := 3; more > 0; {
+		part := make([]byte, 50_000)
+		rand.Read(part)
+		if n, err := server.Write(part); n != len(part) || err != nil {
+			t.Fatal(n, err)
+		}
+		if sent = append(sent, part...); server.Unsent() > 0 {
+			more--
+		}
+	}
+	server.SetHasty(false)
+	go func() {
+		server.Write(nil)
+		server.CloseWrite()
+	}()
+	if got, err := io.ReadAll(client); !bytes.Equal(got, sent) || err != nil {
+		t.Errorf("got %d bytes of %d, %v", len(got), len(sent), err)
+	}
+}

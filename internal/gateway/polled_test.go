@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+)
+
+// onRealSockets runs a test in the clear and with TLS. Its connections are to one gateway, and have had a request each.
+func onRealSockets(t *testing.T, test func(t *testing.T, g *Gateway, dial func() (net.Conn, *bufio.Reader))) {
+	secure, _ := borrowTLS(t)
+	for name, security := range map[string]auth.Security{"plain": {}, "TLS": secure} {
+		t.Run(name, func(t *testing.T) {
+			g := New(Bookings, backendOf(ledgertest.New("r")), security, Limits{})
+			direct(g, "PUT", "r/sailings/big", "k", `{"seats":2000}`)
+			addr := serve(t, g)
+			test(t, g, func() (net.Conn, *bufio.Reader) {
+				c, err := net.Dial("tcp", addr)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if name == "TLS" {
+					c = tls.Client(c, &tls.Config{InsecureSkipVerify: true})
+				}
+				t.Cleanup(func() { c.Close() })
+				c.SetDeadline(time.Now().Add(time.Minute))
+				answers := bufio.NewReader(c)
+				io.WriteString(c, readBig(0))
+				expectBig(t, answers, 0)
+				return c, answers
+			})
+		})
+	}
+}
+
+func readBig(id int) string {
+	return fmt.Sprintf("GET /v1/routes/r/sailings/big HTTP/1.1\r\nHost: localhost\r\nX-Request-Id: %d\r\n\r\n", id)
+}
+
+func expectBig(t *testing.T, answers *bufio.Reader, id int) {
+	t.Helper()
+	resp, err := http.ReadResponse(answers, nil)
+	if err != nil {
+		t.Fatalf("answer %d: %v", id, err)
+	}
+	body, err := io.ReadAll(resp.Body)
+	if err != nil || resp.Header.Get("X-Request-Id") != fmt.Sprint(id) || !strings.Contains(string(body), strings.Repeat(".", 2000)) {
+		t.Fatalf("answer %d: %v %v %.200s", id, err, resp.Header, body)
+	}
+}
+
+func TestAnAnswerThatTheSocketHasNoRoomForIsSentWhole(t *testing.T) {
+	onRealSockets(t, func(t *testing.T, g *Gateway, dial func() (net.Conn, *bufio.Reader)) {
+		const calls = 5000 // whose answers are more than a socket holds
+		c, answers := dial()
+		go func() {
+			for id := range calls {
+				io.WriteString(c, readBig(id))
+			}
+		}()
+		var before, answered dto.Metric
+		for ; answered.Counter == nil || answered.Counter.GetValue() != before.Counter.GetValue(); time.Sleep(200 * time.Millisecond) { // until it is stuck
+			before.Counter = answered.Counter
+			g.metrics.counter(answerKind{g.endpoints[0], http.StatusOK}).Write(&answered)
+		}
+		for id := range calls {
+			expectBig(t, answers, id)
+		}
+	})
+}
+
+func TestARequestOnAnIdleConnectionMayComeInAnyPieces(t *testing.T) {
+	onRealSockets(t, func(t *testing.T, _ *Gateway, dial func() (net.Conn, *bufio.Reader)) {
+		hold := "POST /v1/routes/r/sailings/none/bookings HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: h\r\nContent-Length: 26\r\n\r\n" + `{"count":1,"customer":"c"}`
+		sent := hold + "\r\n" + readBig(1)
+		for cut := 1; cut <= len(sent); cut++ {
+			c, answers := dial()
+			io.WriteString(c, sent[:cut])
+			time.Sleep(time.Millisecond)
+			io.WriteString(c, sent[cut:])
+			resp, err := http.ReadResponse(answers, nil)
+			if err != nil {
+				t.Fatalf("cut at %d: %v", cut, err)
+			}
+			if body, _ := io.ReadAll(resp.Body); !strings.Contains(string(body), "no_such_sailing") {
+				t.Fatalf("cut at %d: %s", cut, body)
+			}
+			expectBig(t, answers, 1)
+			c.Close()
+		}
+	})
+}
+
+func TestAClientThatEndsWithItsRequestIsAnsweredAndLetGo(t *testing.T) {
+	onRealSockets(t, func(t *testing.T, _ *Gateway, dial func() (net.Conn, *bufio.Reader)) {
+		for range 50 {
+			c, answers := dial()
+			io.WriteString(c, readBig(1))
+			c.(interface{ CloseWrite() error }).CloseWrite()
+			expectBig(t, answers, 1)
+			if _, err := answers.ReadByte(); err != io.EOF {
+				t.Fatal(err)
+			}
+		}
+	})
+}
