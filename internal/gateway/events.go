@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/sse"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -84,7 +85,8 @@ func (g *Gateway) watchRoute(ctx context.Context, c *call, r *Route, due time.Ti
 		defer watcher.leave()
 		return sendEvents(ctx, w, r, due, watcher.next)
 	}
-	return sendEvents(ctx, w, r, due, (&logWatcher{Route: r, endpoint: c.endpoint, from: c.from, to: w}).next)
+	http2, _ := w.to.(http2Sink)
+	return sendEvents(ctx, w, r, due, (&logWatcher{Route: r, endpoint: c.endpoint, from: c.from, stream: http2.Stream}).next)
 }
 
 // sendEvents sends what next returns, until that fails or the client leaves. next waits for so long at most, and its
@@ -160,15 +162,15 @@ type logWatcher struct {
 	*Route
 	endpoint *Endpoint
 	from     uint64
-	to       *response
+	stream   *h2.Stream // nil with HTTP/1.1
 }
 
 func (l *logWatcher) next(ctx context.Context, wait time.Duration) ([]byte, error) {
-	var take func(state.Outcome) bool
-	if _, http2 := l.to.to.(http2Sink); http2 && wait > 0 { // so the answer has begun
-		take = l.take
+	var taking *logWatcher
+	if l.stream != nil && wait > 0 { // so the answer has begun
+		taking = l
 	}
-	o, err := l.tail(ctx, l.from, wait, take)
+	o, err := l.tail(ctx, l.from, wait, taking)
 	if err != nil || o.Status != state.Decided {
 		_, err = pageOf(l.route, o, err)
 		return nil, err
@@ -189,7 +191,7 @@ func (l *logWatcher) take(o state.Outcome) (sent bool) {
 	}
 	out := spareReplies.Get().(*Reply)
 	defer out.release()
-	if events, err := l.events(o, out); err != nil || !l.to.to.tryWrite(events) {
+	if events, err := l.events(o, out); err != nil || !l.stream.TryWrite(events) {
 		return false
 	}
 	l.from = state.NextOfPage(o.Answer)

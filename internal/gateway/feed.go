@@ -264,7 +264,7 @@ func (f *feed) list(ctx context.Context) {
 		if follows && was.id == g.ID {
 			continue
 		}
-		r := &route{Group: g, lineage: lineageOf(f.gateway.backend.Cluster, g)}
+		r := &route{Group: g, busy: busy{lineage: lineageOf(f.gateway.backend.Cluster, g)}}
 		p, resumes := f.after[g.Name]
 		//guard:feed-resumes-only-in-its-lineage false
 		if p.lineage != r.lineage {

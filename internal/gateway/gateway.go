@@ -27,6 +27,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -113,19 +114,23 @@ type Gateway struct {
 
 // A route is a group, and what this gateway has outstanding with it.
 type route struct {
-	// Every call touches these, so they share cache lines.
-	edition atomic.Uint64 // of the catalog, when that last listed it
-	unused  atomic.Bool   // see forgetIdle
-	owing   atomic.Int64  // since when it has answered no call, as Gateway.age has it; 0 if it has
-	calls   share
-	usage   usage
+	busy
 	group.Group
-	lineage string // see lineageOf
 
-	large, pages, waits, watchers share
-	rendered                      renderedPage
-	views                         views
-	pulses                        pulses
+	large, pages, waits share
+	rendered            renderedPage
+	views               views
+	pulses              pulses
+}
+
+// busy is the part of a route that every call touches.
+type busy struct {
+	edition         atomic.Uint64 // of the catalog, when that last listed it
+	unused          atomic.Bool   // see forgetIdle
+	owing           atomic.Int64  // since when it has answered no call, as Gateway.age has it; 0 if it has
+	calls, watchers share
+	usage           usage
+	lineage         string // see lineageOf
 }
 
 // New returns a gateway that admits the bearers of security's token.
@@ -218,7 +223,7 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 	}
 	g.forgetIdle()
 	found.Machine = unique.Make(found.Machine).Value() // every call reads it
-	fresh := &route{Group: found, lineage: lineageOf(g.backend.Cluster, found)}
+	fresh := &route{Group: found, busy: busy{lineage: lineageOf(g.backend.Cluster, found)}}
 	if r := g.routes.add(fresh); r.ID == found.ID {
 		return r, nil
 	}
@@ -291,11 +296,13 @@ func (g *Gateway) ask(ctx context.Context, c *call, out *Reply) error {
 }
 
 // dispatch is the first half of ask, by callback.
-func (g *Gateway) dispatch(c *call, done func(state.Outcome, error)) error {
+func (g *Gateway) dispatch(c *call, caller memory.Chain, done func(state.Outcome, error)) error {
 	if err := g.enter(c); err != nil {
 		return err
 	}
-	g.backend.Dispatch(c.to.Group, c.mailed(), done)
+	r := c.mailed()
+	r.Caller = caller
+	g.backend.Dispatch(c.to.Group, r, done)
 	return nil
 }
 

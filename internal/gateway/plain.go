@@ -227,7 +227,7 @@ func (p *plainConn) serve(body []byte, unread error) {
 	refusal := g.understand(x, body, unread)
 	p.spent = unread != nil
 	if refusal == nil && x.direct() {
-		if refusal = g.dispatch(&x.call, p.decide); refusal == nil {
+		if refusal = g.dispatch(&x.call, p, p.decide); refusal == nil {
 			return
 		}
 	}

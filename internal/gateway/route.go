@@ -59,10 +59,10 @@ func (r *Route) Tail(ctx context.Context, from uint64, wait time.Duration) (stat
 	return pageOf(r.route, o, err)
 }
 
-// tail is Tail. While it waits, the group client's loop offers each page to take, if that is set. It returns what follows those that were taken.
-func (r *Route) tail(ctx context.Context, from uint64, wait time.Duration, take func(state.Outcome) bool) (state.Outcome, error) {
+// tail is Tail. While it waits, the group client's loop offers each page to the watcher, if that is set. It returns what follows those that were taken.
+func (r *Route) tail(ctx context.Context, from uint64, wait time.Duration, watcher *logWatcher) (state.Outcome, error) {
 	for until := time.Now().Add(wait); ; wait = time.Until(until) {
-		o, start, err := r.pushed(ctx, from, wait, take)
+		o, start, err := r.pushed(ctx, from, wait, watcher)
 		if from = start; err == nil && o.Status == state.Decided && !state.IsEmptyPage(o.Answer) {
 			return o, nil
 		}
@@ -84,29 +84,35 @@ func (r *Route) tail(ctx context.Context, from uint64, wait time.Duration, take 
 	}
 }
 
-// pushed waits for a page of the group client's stream that take does not want. It returns where that starts too.
-func (r *Route) pushed(ctx context.Context, from uint64, wait time.Duration, take func(state.Outcome) bool) (_ state.Outcome, start uint64, _ error) {
-	var (
-		request = mail.Request{Verb: mail.Tail, From: from, Limit: defaultLogLimit, Wait: wait}
-		mu      sync.Mutex
-		left    bool // the group client waits on for a caller that has
-	)
-	if take != nil {
-		request.Take = func(o state.Outcome) bool {
-			mu.Lock()
-			defer mu.Unlock()
-			if left || !take(o) {
-				return false
-			}
-			from = state.NextOfPage(o.Answer)
-			return true
-		}
+// pushed waits for a page of the group client's stream that the watcher does not take. It returns where that starts too.
+func (r *Route) pushed(ctx context.Context, from uint64, wait time.Duration, watcher *logWatcher) (_ state.Outcome, start uint64, _ error) {
+	request, t := mail.Request{Verb: mail.Tail, From: from, Limit: defaultLogLimit, Wait: wait}, &taker{watcher: watcher, from: from}
+	if watcher != nil {
+		request.Take, request.Caller = t.take, t
 	}
 	o, err := r.gateway.awaitPage(r.route, request, ctx.Done())
-	mu.Lock()
-	defer mu.Unlock()
-	left = true
-	return o, from, err
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.left = true
+	return o, t.from, err
+}
+
+// A taker offers pages to a watcher for as long as that waits. The group client waits on for one that has left.
+type taker struct {
+	watcher *logWatcher
+	mu      sync.Mutex
+	from    uint64
+	left    bool
+}
+
+func (t *taker) take(o state.Outcome) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.left || !t.watcher.take(o) {
+		return false
+	}
+	t.from = state.NextOfPage(o.Answer)
+	return true
 }
 
 // stillListed fails once the route is deleted, or has passed to another group or crew.

@@ -97,7 +97,13 @@ func (c *Client) takeAll() {
 	c.opened, c.letters = c.letters, c.opened[:0]
 	c.taken, c.dispatched = c.dispatched, c.taken[:0]
 	c.mu.Unlock()
+	if len(c.taken)+len(c.opened) == 0 {
+		return
+	}
 	for i := range c.taken {
+		if i%preloaded == 0 {
+			c.groupClient.preloadCalls(c.taken[i:min(i+preloaded, len(c.taken))])
+		}
 		d := &c.taken[i]
 		if l := c.runner.Loop; d.request.Wait > 0 {
 			d.request.Wait += l.Worked() - l.Now() // it counts from the turn's start, and the call may have come since
@@ -108,9 +114,7 @@ func (c *Client) takeAll() {
 		c.runner.Loop.RunDeferred()
 		runtime.Gosched() // to those who write the letters
 	}
-	for _, letter := range c.opened {
-		c.groupClient.Deliver(letter)
-	}
+	c.groupClient.deliver(c.opened...)
 	clear(c.taken)
 	clear(c.opened)
 }

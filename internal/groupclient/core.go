@@ -54,6 +54,7 @@ type Core struct {
 	loop   *loop.Loop
 	out    *mail.Outbox
 	reader mail.Reader
+	batch  [preloaded]mail.Reply
 	serial uint64
 	calls  map[uint64]*call
 	groups map[group.ID]*destination
@@ -156,7 +157,6 @@ func New(l *loop.Loop, s mailbox.Sender) *Core {
 		name:   "c" + strconv.FormatUint(l.Rand().Uint64(), 36),
 		loop:   l,
 		out:    mail.NewOutbox(l, s),
-		reader: mail.Reader{Reply: new(mail.Reply)},
 		calls:  map[uint64]*call{},
 		groups: map[group.ID]*destination{},
 		crews:  map[group.Crew]int{},
@@ -198,7 +198,7 @@ func (c *Core) do(g group.Group, r mail.Request, done func(state.Outcome, error)
 	}
 	switch r.Verb {
 	case mail.Read:
-		t = c.read(c.destination(g), r.Command, done)
+		t = c.read(c.destination(g), r.Command, r.Caller, done)
 	case mail.Write:
 		t.serial = c.start(g, r, done).Serial
 		c.sendReads(c.destination(g)) // the write's entry will confirm them for nothing
@@ -446,17 +446,37 @@ func (c *Core) whoLeads(d *destination, serial uint64) *mail.Request {
 }
 
 // Deliver hands the group client a letter from its mailbox.
-func (c *Core) Deliver(letter []byte) {
-	c.reader.Read(letter, func(m mail.Message) { // a damaged letter is a lost letter
-		switch m := m.(type) {
-		case *mail.Reply:
-			c.receive(m)
-		case *mail.Pulse:
-			c.echo.Receive(m)
-		case *mail.Seat:
-			c.seated(m)
+func (c *Core) Deliver(letter []byte) { c.deliver(letter) }
+
+func (c *Core) deliver(letters ...[]byte) {
+	n := 0
+	receive := func() {
+		c.preloadReplies(c.batch[:n])
+		for i := range n {
+			c.receive(&c.batch[i])
 		}
-	})
+		clear(c.batch[:n]) // or they would keep their letters alive
+		n = 0
+	}
+	c.reader.Reply = &c.batch[0]
+	for _, letter := range letters {
+		c.reader.Read(letter, func(m mail.Message) { // a damaged letter is a lost letter
+			switch m := m.(type) {
+			case *mail.Reply:
+				if n++; n == preloaded {
+					receive()
+				}
+			case *mail.Pulse:
+				receive()
+				c.echo.Receive(m)
+			case *mail.Seat:
+				receive()
+				c.seated(m)
+			}
+			c.reader.Reply = &c.batch[n]
+		})
+	}
+	receive()
 }
 
 func (c *Core) receive(r *mail.Reply) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -36,10 +37,11 @@ type waiter struct {
 	end   mail.End       // see mail.Request
 	ended func(mail.End) // likewise
 
-	until time.Duration
-	timer *loop.Timer
-	take  func(state.Outcome) bool // see mail.Request
-	done  func(state.Outcome, error)
+	until  time.Duration
+	timer  *loop.Timer
+	take   func(state.Outcome) bool // see mail.Request
+	caller memory.Chain             // likewise
+	done   func(state.Outcome, error)
 }
 
 // expire leaves w in its list. Taking a crowd out one by one would hold up the loop for seconds.
@@ -83,7 +85,7 @@ func (w *waiter) expired() bool { return w.done == nil }
 
 // follow has a call wait for decisions from r.From on, for r.Wait.
 func (c *Core) follow(d *destination, r mail.Request, done func(state.Outcome, error)) {
-	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, feed: r.Feed, take: r.Take, done: done}
+	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, feed: r.Feed, take: r.Take, caller: r.Caller, done: done}
 	w.end, w.ended = r.End, r.Ended
 	w.timer = c.loop.After(max(r.Wait, 0), func() { w.expire(d) })
 	if r.Verb == mail.Tail {

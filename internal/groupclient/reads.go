@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -34,6 +35,7 @@ type sharedRead struct {
 	query   state.Command
 	callers []func(state.Outcome, error)
 	room    [1]func(state.Outcome, error) // for the first of those
+	first   memory.Chain                  // see mail.Request.Caller
 	gone    int                           // how many of them have given up
 	serial  uint64                        // of its call, once it is sent
 	use     uint64                        // how many other queries it has been
@@ -62,7 +64,7 @@ func (s *sharedRead) wanted() bool { return s.gone < len(s.callers) }
 // So that there is something to join, reads wait while earlier ones to their group are
 // under way, until those are as old as Linger. They then share a letter and a confirmation,
 // even if they differ. One that repeats the latest waits for repeatLinger at least.
-func (c *Core) read(d *destination, query state.Command, done func(state.Outcome, error)) ticket {
+func (c *Core) read(d *destination, query state.Command, caller memory.Chain, done func(state.Outcome, error)) ticket {
 	//guard:read-joins-only-request-that-has-not-been-sent insert $1
 	for _, s := range d.reads.unsent {
 		if alike(s.query, query) {
@@ -71,7 +73,7 @@ func (c *Core) read(d *destination, query state.Command, done func(state.Outcome
 		}
 	}
 	s := c.newRead()
-	s.query, s.callers = query, append(s.room[:0], done)
+	s.query, s.first, s.callers = query, caller, append(s.room[:0], done)
 	d.reads.unsent = append(d.reads.unsent, s)
 	t, linger := s.ticket(), c.Linger
 	if d.reads.underWay > 0 && alike(query, d.reads.latest) {
@@ -101,7 +103,7 @@ func (c *Core) sendReads(d *destination) {
 		}
 		d.reads.underWay++
 		d.reads.sentAt, d.reads.latest = c.loop.Now(), s.query
-		s.serial = c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query}, s.finish).Serial
+		s.serial = c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query, Caller: s}, s.finish).Serial
 	}
 	clear(d.reads.unsent)
 	d.reads.unsent = d.reads.unsent[:0]

@@ -132,10 +132,11 @@ type Stream struct {
 	window   int    // how much more may be sent
 	unsent   []byte // of this end's body
 
-	server *serverConn
-	served bool // the handler has it
-	gone   func()
-	answer func(status int, body []byte, err error)
+	server   *serverConn
+	served   bool // the handler has it
+	headOnly bool // its method is HEAD
+	gone     func()
+	answer   func(status int, body []byte, err error)
 
 	// Of an answer in pieces.
 	more    bool          // this end's body goes on after what is unsent

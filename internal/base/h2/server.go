@@ -112,7 +112,7 @@ func (c *serverConn) open(id uint32) (*Stream, error) {
 var requestPseudo = []string{":method", ":scheme", ":path", ":authority"}
 
 func (c *serverConn) head(s *Stream) bool {
-	if s.Err != nil {
+	if s.headOnly = s.Get(":method") == http.MethodHead; s.Err != nil {
 		return true // the handler refuses it
 	}
 	const required = 0b111
@@ -161,7 +161,7 @@ func (c *serverConn) respond(s *Stream, status int, header []Field, body []byte)
 	if status != http.StatusNoContent && status != http.StatusNotModified {
 		c.literal("content-length", string(strconv.AppendInt(make([]byte, 0, 20), int64(len(body)), 10)))
 	}
-	if s.Get(":method") == http.MethodHead {
+	if s.headOnly {
 		body = nil
 	}
 	c.account(s, body)

@@ -1,7 +1,6 @@
 package h2
 
 import (
-	"net/http"
 	"slices"
 )
 
@@ -19,7 +18,7 @@ func (s *Stream) Shelve() Shelved {
 	defer c.mu.Unlock()
 	c.credit.earned = true // as an answer would, or the connection would be read in crumbs
 	switch {
-	case s.Get(":method") == http.MethodHead: // which its answer must know
+	case s.headOnly: // which its answer must know
 	case s.open && !s.cut && s.window == c.streamWindow:
 		i, _ := c.onShelf(id)
 		c.shelf = slices.Insert(c.shelf, i, id)

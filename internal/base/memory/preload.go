@@ -9,6 +9,9 @@ func Preload[T any](p *T) {
 	}
 }
 
+// PreloadFunc is Preload for the start of a closure. F must be a type of function.
+func PreloadFunc[F any](f F) { Preload(*(**byte)(unsafe.Pointer(&f))) }
+
 // PreloadList is Preload for a list's elements, or the first kilobyte of them.
 func PreloadList[T any](list []T) {
 	if len(list) > 0 {
