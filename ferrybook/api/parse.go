@@ -9,7 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/gateway"
 )
 
-// parse returns the valid command that a request makes for an op.
+// parse returns the valid command that a request makes for an op. It may point into the request.
 func parse(op ledger.Op, r *gateway.Request) (scope string, c ledger.Command, _ error) {
 	c, scope = ledger.Command{Op: op, Booking: r.PathValue("booking")}, ledger.Directory
 	if op == ledger.ListSailings || op == ledger.ListBookings {
@@ -108,17 +108,45 @@ func (b *timetableBody) give(c *ledger.Command) {
 	c.Pools = ledger.AmountsOf(sizes)
 }
 
-func parseHold(c *ledger.Command, body []byte) error {
-	var b struct {
-		Seats    []int            `json:"seats"`
-		Count    *int             `json:"count"`
-		Customer string           `json:"customer"`
-		TTL      *int64           `json:"ttl_ms"`
-		Details  string           `json:"details"`
-		Take     map[string]int64 `json:"take"`
+type holdBody struct {
+	Seats    []int            `json:"seats"`
+	Count    *int             `json:"count"`
+	Customer string           `json:"customer"`
+	TTL      *int64           `json:"ttl_ms"`
+	Details  string           `json:"details"`
+	Take     map[string]int64 `json:"take"`
+}
+
+// readPlain reads the commonest body, to which its texts then point. It reports whether it could.
+func (b *holdBody) readPlain(body []byte) bool {
+	p := strict.NewPlain(body)
+	for name, more := p.Next(); more; name, more = p.Next() {
+		switch name {
+		case "seats":
+			b.Seats = p.Numbers()
+		case "count":
+			b.Count = new(p.Number())
+		case "customer":
+			b.Customer = p.Text()
+		case "ttl_ms":
+			b.TTL = new(int64(p.Number()))
+		case "details":
+			b.Details = p.Text()
+		default:
+			return false
+		}
 	}
-	if err := strict.Unmarshal(body, &b); err != nil {
-		return err
+	return p.Whole()
+}
+
+func parseHold(c *ledger.Command, body []byte) error {
+	var b holdBody
+	if !b.readPlain(body) {
+		general := new(holdBody)
+		if err := strict.Unmarshal(body, general); err != nil {
+			return err
+		}
+		b = *general
 	}
 	switch takes := len(b.Take) > 0; {
 	case b.Seats != nil && b.Count != nil, b.Seats == nil && b.Count == nil && !takes:

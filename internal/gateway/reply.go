@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ferrybook/mayfly/internal/base/h2"
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -164,7 +165,11 @@ func (r *Reply) PlainText(name string, appendTo func([]byte) []byte) {
 // Text appends a member that is a string.
 func (r *Reply) Text(name, s string) {
 	r.next(name)
-	r.json, _ = jsontext.AppendQuote(r.json, s) // bad UTF-8 is replaced
+	if text.NeedsNoEscape(s) {
+		r.json = append(append(append(r.json, '"'), s...), '"')
+	} else {
+		r.json, _ = jsontext.AppendQuote(r.json, s) // bad UTF-8 is replaced
+	}
 }
 
 // Place appends an answer's index and logged time.
