@@ -138,6 +138,7 @@ func (c *conn) takeSettings(f *http2.SettingsFrame) error {
 		switch s.ID {
 		case http2.SettingHeaderTableSize:
 			c.encoder.SetMaxDynamicTableSize(s.Val)
+			c.indexed = nil
 		case http2.SettingInitialWindowSize:
 			c.streamWindow = int(s.Val)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/net/http2"
@@ -15,6 +16,8 @@ const (
 	// that a large one holds up the small ones behind it for one write at most.
 	maxFramed = 256 << 10
 	maxQueued = 4 * maxFramed
+
+	mostIndexed = 16
 
 	// AnswerPart is how much of a long body a peer must take in each Timeout.
 	AnswerPart = 64 << 10
@@ -30,10 +33,17 @@ type sender struct {
 
 	encoder *hpack.Encoder
 	encoded buffer
+	indexed []indexed // since the encoder's table last changed
 
 	window       int       // how much more the peer takes, on all streams together
 	streamWindow int       // and on a new one
 	blocked      []*Stream // with more of a body to send, oldest first
+}
+
+// An indexed header is one that the encoder has written as one byte. To find that again takes it two maps.
+type indexed struct {
+	name, value string
+	code        byte
 }
 
 type buffer []byte
@@ -114,16 +124,33 @@ func (c *conn) nextBatch() (batch buffer, last bool) {
 }
 
 // field adds a header to those that sendHeaders will send.
-func (c *conn) field(name, value string) { c.encoder.WriteField(Field{Name: name, Value: value}) }
+func (c *conn) field(name, value string) {
+	for i := range c.indexed {
+		if known := &c.indexed[i]; known.value == value && known.name == name {
+			c.encoded = append(c.encoded, known.code)
+			return
+		}
+	}
+	start := len(c.encoded)
+	c.encoder.WriteField(Field{Name: name, Value: value})
+	if len(c.encoded) > start+1 || len(c.indexed) == mostIndexed {
+		c.indexed = c.indexed[:0]
+	} else {
+		c.indexed = append(c.indexed, indexed{strings.Clone(name), strings.Clone(value), c.encoded[start]})
+	}
+}
 
 // fields adds several. A short one that is Sensitive goes as it is. The encoder would search both of its
 // tables and compress it, which takes a tenth of a small exchange's time at the two ends, to save a few bytes.
 func (c *conn) fields(header ...Field) {
 	const short = 127 // such a length takes one byte
 	for _, f := range header {
-		if !f.Sensitive || len(f.Name) >= short || len(f.Value) >= short || len(c.encoded) == 0 { // the encoder may have a table's size to say first
+		switch {
+		case !f.Sensitive:
+			c.field(f.Name, f.Value)
+		case len(f.Name) >= short || len(f.Value) >= short || len(c.encoded) == 0: // the encoder may have a table's size to say first
 			c.encoder.WriteField(f)
-		} else {
+		default:
 			c.literal(f.Name, f.Value)
 		}
 	}
