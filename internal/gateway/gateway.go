@@ -75,6 +75,8 @@ type Backend struct {
 	Waiting func() int
 	// Post, if set, has a function run in the group client's next turn.
 	Post func(func())
+	// Defer, if set, is for the done of a Dispatch. It has a function run at the end of that turn.
+	Defer func(func())
 }
 
 // A Gateway answers a list of endpoints. It is safe for concurrent use.
@@ -109,6 +111,7 @@ type Gateway struct {
 	savedTails [64]savedTail
 
 	connections *listener.Pool
+	rendered    outgoing // the group client's loop has it
 	http1       *http.Server
 }
 
@@ -164,7 +167,7 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 		large:       newLimiter(maxLargeCalls),
 		connections: listener.NewPool(limits.ofPort()),
 	}
-	g.metrics = newMetrics(g)
+	g.metrics, g.rendered.flush = newMetrics(g), g.rendered.send
 	g.http1 = g.newHTTP1()
 	return g
 }

@@ -126,11 +126,11 @@ func printable(s string) bool {
 type plainConn struct {
 	*conn
 	renewed time.Time // the deadlines
+	out     *Reply    // that is on its way
 	spent   bool      // an answer was the last, or could not be sent
 
-	// The methods, bound once.
-	decide func(state.Outcome, error)
-	read   func()
+	decide func(state.Outcome, error) // the method, bound once
+	warm   *[plainBuffer]byte         // that ahead is in, between Fetch and Serve
 
 	exchange
 	buffer []byte
@@ -142,7 +142,7 @@ type plainConn struct {
 // on with, which is then all still to be read from c.
 func (g *Gateway) servePlain(c *conn) (more bool) {
 	p := &plainConn{conn: c, buffer: c.ahead[:cap(c.ahead)], back: make(chan func(), 1)}
-	p.decide, p.read = p.decided, p.readable
+	p.decide = p.decided
 	for p.awaitRequest() {
 		head, plain := parsePlain(c.ahead)
 		if !plain || !p.locate(head) {
@@ -178,23 +178,29 @@ func (p *plainConn) awaitRequest() bool {
 // warmBuffers are what the poller reads into, where a connection's own would be cold.
 var warmBuffers = sync.Pool{New: func() any { return new([plainBuffer]byte) }}
 
-// readable runs on the poller. It serves one whole plain request, and leaves anything else to the goroutine.
-func (p *plainConn) readable() {
-	handed := false
+// Fetch is the first step of a [poller.Reader].
+func (p *plainConn) Fetch() {
+	p.warm = warmBuffers.Get().(*[plainBuffer]byte)
+	n, _ := p.Conn.Read(p.warm[:])
+	p.ahead = p.warm[:n]
+}
+
+// Serve is the second. It serves one whole plain request, and leaves anything else to the goroutine.
+func (p *plainConn) Serve() {
+	defer warmBuffers.Put(p.warm)
+	data, handed := p.ahead, false
+	p.ahead, p.warm = nil, nil
 	defer func() {
 		if !handed {
 			p.back <- nil
 		}
 	}()
 	defer p.survive()
-	buffer := warmBuffers.Get().(*[plainBuffer]byte)
-	defer warmBuffers.Put(buffer)
-	n, _ := p.Conn.Read(buffer[:])
-	if h, plain := parsePlain(buffer[:n]); plain && h.size+h.bodySize == n && p.locate(h) {
-		p.serve(buffer[h.size:n], nil)
+	if h, plain := parsePlain(data); plain && h.size+h.bodySize == len(data) && p.locate(h) {
+		p.serve(data[h.size:], nil)
 		handed = true
 	} else {
-		p.ahead = append(p.buffer[:0], buffer[:n]...)
+		p.ahead = append(p.buffer[:0], data...)
 	}
 }
 
@@ -206,7 +212,7 @@ func (p *plainConn) idles() bool {
 	p.socket.SetHasty(true)
 	n, err := p.Conn.Read(p.buffer) // TLS may have read ahead
 	p.ahead = p.buffer[:n]
-	return n == 0 && err == poller.ErrEmpty && p.socket.OnReadable(p.read)
+	return n == 0 && err == poller.ErrEmpty && p.socket.OnReadable(p)
 }
 
 // locate finds a request's endpoint, and reports whether it can do without net/http.
@@ -236,39 +242,79 @@ func (p *plainConn) serve(body []byte, unread error) {
 
 // respond has the goroutine wait for the answer, unless the call is refused already, and send it.
 func (p *plainConn) respond(refusal error) {
-	p.back <- func() { p.reply(func(out *Reply) { p.gateway.respond(&p.call, refusal, nil, out) }) }
+	p.back <- func() {
+		if p.render(func(out *Reply) { p.gateway.respond(&p.call, refusal, nil, out) }) {
+			p.send()
+		}
+	}
 }
 
 // decided runs on the group client's loop. It answers there, unless there are other cores to do that.
 func (p *plainConn) decided(o state.Outcome, err error) {
-	p.timing = p.gateway.backend.Timing()
+	g := p.gateway
+	p.timing = g.backend.Timing()
 	switch {
 	case err != nil:
-		p.gateway.leave(&p.call, err)
+		g.leave(&p.call, err)
 		p.respond(err)
-	case runtime.GOMAXPROCS(0) == 1:
-		p.answer(o, err)
-	default:
-		go p.answer(o, err)
+	case runtime.GOMAXPROCS(0) > 1 || g.backend.Defer == nil:
+		go p.answer(o)
+	case p.renderOutcome(o):
+		g.rendered.add(p, g.backend.Defer)
 	}
 }
 
-func (p *plainConn) answer(o state.Outcome, err error) {
-	p.reply(func(out *Reply) { p.gateway.conclude(&p.call, p.gateway.tell(&p.call, o, err, out), out) })
+func (p *plainConn) answer(o state.Outcome) {
+	if p.renderOutcome(o) {
+		p.send()
+	}
 }
 
-// reply sends what render writes. If that panics, it ends the connection.
-func (p *plainConn) reply(render func(*Reply)) {
-	out, rendered := spareReplies.Get().(*Reply), false
+func (p *plainConn) renderOutcome(o state.Outcome) bool {
+	return p.render(func(out *Reply) { p.gateway.conclude(&p.call, p.gateway.tell(&p.call, o, nil, out), out) })
+}
+
+// render has write make out the answer, which is then to be sent. If that panics, it ends the connection instead.
+func (p *plainConn) render(write func(*Reply)) (rendered bool) {
+	p.out = spareReplies.Get().(*Reply)
 	defer func() {
 		if !rendered {
-			p.sent(out, errInternal)
+			p.sent(errInternal)
 		}
 	}()
 	defer p.survive()
-	render(out)
-	rendered = true
-	p.send(out)
+	write(p.out)
+	now := time.Now()
+	p.call = call{}
+	p.renewDeadlines(now)
+	p.out.wire = p.out.appendHead(p.out.wire[:0], now, p.spent)
+	return true
+}
+
+// An outgoing list has the answers that the group client's loop has rendered, and has yet to send. Rendering and the kernel's
+// TCP each push the other's code out of the processor's cache, so they are cheaper in runs than by turns.
+type outgoing struct {
+	conns []*plainConn
+	flush func() // send, bound once
+}
+
+const longestRun = 32
+
+func (o *outgoing) add(p *plainConn, atEndOfTurn func(func())) {
+	switch o.conns = append(o.conns, p); len(o.conns) {
+	case 1:
+		atEndOfTurn(o.flush)
+	case longestRun:
+		o.send()
+	}
+}
+
+func (o *outgoing) send() {
+	for _, p := range o.conns {
+		p.send()
+	}
+	clear(o.conns)
+	o.conns = o.conns[:0]
 }
 
 func (p *plainConn) readBody(size int) ([]byte, error) {
@@ -291,27 +337,24 @@ func (p *plainConn) renewDeadlines(now time.Time) {
 }
 
 // send never waits. What the socket has no room for is left to the goroutine.
-func (p *plainConn) send(r *Reply) {
-	now, body := time.Now(), r.json
-	p.call = call{}
-	p.renewDeadlines(now)
-	r.wire = r.appendHead(r.wire[:0], now, p.spent)
+func (p *plainConn) send() {
+	r, body := p.out, p.out.json
 	if len(body) <= smallBody {
 		r.wire, body = append(r.wire, body...), nil
 	}
 	if rest := body; p.socket == nil || rest != nil {
-		p.back <- func() { p.sendRest(r, r.wire, rest) }
+		p.back <- func() { p.sendRest(r.wire, rest) }
 		return
 	}
 	p.socket.SetHasty(true)
 	if _, err := p.Write(r.wire); err != nil || p.socket.Unsent() == 0 {
-		p.sent(r, err)
+		p.sent(err)
 	} else {
-		p.back <- func() { p.sendRest(r, nil, nil) }
+		p.back <- func() { p.sendRest(nil, nil) }
 	}
 }
 
-func (p *plainConn) sendRest(r *Reply, head, body []byte) {
+func (p *plainConn) sendRest(head, body []byte) {
 	release := p.holdAnswer(len(body))
 	err := p.flush()
 	if err == nil {
@@ -321,12 +364,13 @@ func (p *plainConn) sendRest(r *Reply, head, body []byte) {
 		_, err = p.writeInParts(body)
 	}
 	release()
-	p.sent(r, err)
+	p.sent(err)
 }
 
 // sent lets the next request be served, or else ends the connection.
-func (p *plainConn) sent(r *Reply, err error) {
-	r.release()
+func (p *plainConn) sent(err error) {
+	p.out.release()
+	p.out = nil
 	if p.spent = p.spent || err != nil; p.spent || !p.idles() {
 		p.back <- nil
 	}

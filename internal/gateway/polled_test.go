@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // onRealSockets runs a test in the clear and with TLS. Its connections are to one gateway, and have had a request each.
@@ -114,4 +118,45 @@ func TestAClientThatEndsWithItsRequestIsAnsweredAndLetGo(t *testing.T) {
 			}
 		}
 	})
+}
+
+// On one core the loop renders a turn's answers first, and then sends them.
+func TestATurnsAnswersEachReachTheirOwnCaller(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const callers = 2*longestRun + 3
+	b, calls := backendOf(ledgertest.New("r")), make(chan func(), callers)
+	var deferred []func()
+	b.Defer = func(f func()) { deferred = append(deferred, f) }
+	b.Dispatch = func(g group.Group, r mail.Request, done func(state.Outcome, error)) {
+		calls <- func() { done(b.GroupClient.Do(t.Context(), g, r)) }
+	}
+	g := New(Bookings, b, auth.Security{}, Limits{})
+	direct(g, "PUT", "r/sailings/big", "k", `{"seats":2000}`)
+	addr := serve(t, g)
+	var conns []*bufio.ReadWriter
+	for range callers {
+		c, err := net.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		c.SetDeadline(time.Now().Add(time.Minute))
+		conns = append(conns, bufio.NewReadWriter(bufio.NewReader(c), bufio.NewWriter(c)))
+	}
+	for turn := range 3 {
+		for i, c := range conns {
+			c.WriteString(readBig(turn*callers + i))
+			c.Flush()
+		}
+		for range callers {
+			(<-calls)()
+		}
+		for _, f := range deferred {
+			f()
+		}
+		deferred = nil
+		for i, c := range conns {
+			expectBig(t, c.Reader, turn*callers+i)
+		}
+	}
 }

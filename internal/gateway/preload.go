@@ -2,8 +2,8 @@ package gateway
 
 import "github.com/ferrybook/mayfly/internal/base/memory"
 
-// These are each a [memory.Chain], of what an answer will need. The group client follows them while it has the call,
-// and they read only what stays the same for so long.
+// These are each a [memory.Chain], of what a request or its answer will need. The poller or the group client follows them
+// while it has the connection or the call, and they read only what stays the same for so long.
 
 func (p *plainConn) Preload(depth int) (more bool) {
 	switch depth {
@@ -13,7 +13,11 @@ func (p *plainConn) Preload(depth int) (more bool) {
 		p.call.preload()
 		memory.Preload(p.conn)
 	case 2:
-		memory.Preload(p.socket)
+		if p.to == nil { // a request has come
+			memory.Preload(p.ticket)
+		} else {
+			memory.Preload(p.socket)
+		}
 	}
 	return depth < 2
 }
@@ -29,7 +33,11 @@ func (x *streamed) Preload(depth int) (more bool) {
 	return depth < 1
 }
 
-func (c *call) preload() { memory.Preload(&c.to.busy) }
+func (c *call) preload() {
+	if c.to != nil {
+		memory.Preload(&c.to.busy)
+	}
+}
 
 func (t *taker) Preload(depth int) (more bool) {
 	switch depth {

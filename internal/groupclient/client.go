@@ -66,6 +66,9 @@ func (c *Client) Waiting() int { return c.groupClient.Waiting() }
 // Post runs f in a coming turn. It does not wait.
 func (c *Client) Post(f func()) { c.runner.Post(f) }
 
+// Defer runs f at the end of this turn. It is for the done of a Dispatch.
+func (c *Client) Defer(f func()) { c.runner.Loop.Defer(f) }
+
 // Timing is Core.Timing, for the done of a Dispatch.
 func (c *Client) Timing() Timing { return c.groupClient.Timing() }
 

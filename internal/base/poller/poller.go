@@ -10,10 +10,14 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+
+	"github.com/ferrybook/mayfly/internal/base/memory"
 )
 
-// batch is how many sockets are served before the other goroutines have a turn.
-const batch = 128
+const (
+	batch = 128 // sockets that are served before the other goroutines have a turn
+	run   = 16  // see Reader
+)
 
 // A Poller is one goroutine, and the sockets that it watches.
 type Poller struct {
@@ -114,14 +118,44 @@ func (p *Poller) deliver(events []event) {
 	p.mu.Lock()
 	for i, e := range events {
 		sockets[i] = p.sockets[e.fd]
+		memory.Preload(sockets[i])
 	}
 	p.mu.Unlock()
+	readers := make([]Reader, 0, run)
 	for i, e := range events {
 		if s := sockets[i]; s != nil {
-			s.take(e)
+			if r := s.take(e); r != nil {
+				readers = append(readers, r)
+			}
+		}
+		if len(readers) == run || i == len(events)-1 {
+			serve(readers)
+			readers = readers[:0]
 		}
 	}
 	if len(events) == batch {
 		runtime.Gosched()
+	}
+}
+
+// A Reader takes what a socket has. Each step is taken for a run of readers, and so finds its code in the processor's cache.
+type Reader interface {
+	memory.Chain
+	Fetch() // reads the socket
+	Serve() // deals with what was read
+}
+
+func serve(readers []Reader) {
+	for depth, more := 0, true; more; depth++ {
+		more = false
+		for _, r := range readers {
+			more = r.Preload(depth) || more
+		}
+	}
+	for _, r := range readers {
+		r.Fetch()
+	}
+	for _, r := range readers {
+		r.Serve()
 	}
 }

@@ -41,13 +41,12 @@ func TestASocketIsAConn(t *testing.T) {
 	})
 }
 
-// await returns once a read would not wait.
-func await(s *Socket) {
-	readable := make(chan struct{})
-	if s.OnReadable(func() { close(readable) }) {
-		<-readable
-	}
-}
+// A signal is a Reader that is closed when it is served.
+type signal chan struct{}
+
+func (signal) Preload(int) bool { return false }
+func (signal) Fetch()           {}
+func (s signal) Serve()         { close(s) }
 
 func TestAnEndThatCameWithTheLastBytesIsRead(t *testing.T) {
 	server, client := pair(t)
@@ -83,13 +82,15 @@ func TestTheCallbackComesWheneverAReadWouldNotWait(t *testing.T) {
 			if _, err := server.Read(make([]byte, 8)); err != ErrEmpty {
 				t.Fatalf("a hasty read of nothing: %v", err)
 			}
-			called := make(chan struct{})
-			if !server.OnReadable(func() { close(called) }) {
+			called := make(signal)
+			if !server.OnReadable(called) {
 				t.Fatal("it is readable at once")
 			}
 			c.cause(server, client)
 			<-called
-			await(server)
+			if server.OnReadable(called) {
+				t.Error("it is no longer readable")
+			}
 			if _, err := server.Read(make([]byte, 8)); !errors.Is(err, c.want) {
 				t.Errorf("the read got %v, want %v", err, c.want)
 			}

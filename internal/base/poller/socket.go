@@ -16,15 +16,15 @@ var ErrEmpty error = syscall.EAGAIN
 
 // A Socket is a TCP connection that a Poller watches.
 type Socket struct {
-	mu       sync.Mutex
-	fd       int // or -1
-	hasty    bool
-	ended    bool // a short read no longer shows that there is nothing more: an end or an urgent byte may have cut it short
-	writing  bool // a Write waits
-	readable func()
-	unsent   []byte // of hasty writes
-	in, out  side
-	changed  sync.Cond
+	mu      sync.Mutex
+	fd      int // or -1
+	hasty   bool
+	ended   bool   // a short read no longer shows that there is nothing more: an end or an urgent byte may have cut it short
+	writing bool   // a Write waits
+	reader  Reader // that waits
+	unsent  []byte // of hasty writes
+	in, out side
+	changed sync.Cond
 
 	// A deadline that is put off costs nothing. The alarm rings for the old one, and is set again.
 	alarm *time.Timer
@@ -41,28 +41,25 @@ type side struct {
 	deadline time.Time
 }
 
-func (s *Socket) take(e event) {
+func (s *Socket) take(e event) Reader {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.in.ready, s.out.ready, s.ended = s.in.ready || e.in, s.out.ready || e.out, s.ended || e.ended
-	f := s.wake()
-	s.mu.Unlock()
-	if f != nil {
-		f()
-	}
+	return s.wake()
 }
 
-// wake wakes those who wait, and returns the callback if that is due.
-func (s *Socket) wake() (f func()) {
+// wake wakes the goroutines that wait, and returns the reader if that is due.
+func (s *Socket) wake() (r Reader) {
 	if s.changed.Broadcast(); s.in.ready || s.fault(&s.in) != nil {
-		f, s.readable = s.readable, nil
+		r, s.reader = s.reader, nil
 	}
-	return f
+	return r
 }
 
 // interrupt is wake for a caller who may have locks of its own.
 func (s *Socket) interrupt() {
-	if f := s.wake(); f != nil {
-		go f()
+	if r := s.wake(); r != nil {
+		go serve([]Reader{r})
 	}
 }
 
@@ -91,13 +88,13 @@ func (s *Socket) Unsent() int {
 	return len(s.unsent)
 }
 
-// OnReadable has f called once a read would not wait, unless it reports that this is so already.
-// As a rule f runs on the poller, whose other sockets wait for it.
-func (s *Socket) OnReadable(f func()) (waits bool) {
+// OnReadable has r take its steps, once, when a read would not wait, unless it reports that this is so already.
+// As a rule they run on the poller, whose other sockets wait for them.
+func (s *Socket) OnReadable(r Reader) (waits bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if waits = !s.in.ready && s.fault(&s.in) == nil; waits {
-		s.readable = f
+		s.reader = r
 	}
 	return waits
 }
