@@ -63,12 +63,12 @@ func (l *Load) flowOfCustomers(lane int, calls float64) {
 	if l.floods {
 		rate = func(time.Duration) float64 { return calls }
 	}
-	l.flowOn(lane, rng, 0, rate, func(due time.Duration) {
+	l.flowOn(lane, rng, 0, rate, func(due time.Duration) arrival {
 		stream := series.Reads
 		if rng.Float64()*(1+l.ReadsPerWrite) < 1 {
 			stream = series.Writes
 		}
-		l.arrive(arrival{due, l.popularity.pick(rng), stream, lane})
+		return arrival{due, l.popularity.pick(rng), stream, lane}
 	})
 }
 
@@ -92,39 +92,59 @@ func (l *Load) flowOfOldCalls() {
 // gets round to it, and the flow stops only when it is not late. So a generator that
 // falls behind still counts every call that it should have sent.
 func (l *Load) flow(rng *rand.Rand, from time.Duration, rate func(at time.Duration) float64, arrive func(due time.Duration)) {
-	l.flowOn(noLane, rng, from, rate, arrive)
+	l.flows.Go(func() { l.poisson(rng, from, rate, arrive, func(time.Duration) {}) })
 }
 
-const (
-	noLane       = -1
-	mostGathered = 32
-)
+const mostGathered = 32
 
-// flowOn is flow for calls that all take one lane. Those that are due together share their writes.
-func (l *Load) flowOn(lane int, rng *rand.Rand, from time.Duration, rate func(at time.Duration) float64, arrive func(due time.Duration)) {
+// flowOn is flow for calls that all take one lane. Those that are due together are made together, and share their writes.
+func (l *Load) flowOn(lane int, rng *rand.Rand, from time.Duration, rate func(at time.Duration) float64, draw func(due time.Duration) arrival) {
+	var (
+		due       []arrival
+		gathering httpclient.Gathering
+		gathered  int // since the last flush
+	)
+	start := func() {
+		l.arriveAll(due)
+		due = due[:0]
+	}
+	flush := func() {
+		gathering.Flush()
+		gathered = 0
+	}
+	arrive := func(at time.Duration) {
+		if gathered++; gathered == 1 {
+			gathering.Begin(l.pool, lane)
+		}
+		if due = append(due, draw(at)); gathered == mostGathered {
+			start()
+			flush()
+		}
+	}
+	caughtUp := func(next time.Duration) {
+		if start(); next > l.Elapsed() {
+			flush()
+		}
+	}
+	l.flows.Go(func() { l.poisson(rng, from, rate, arrive, caughtUp) })
+}
+
+// poisson is the body of a flow. Whenever the next call is not yet due, it calls caughtUp, and then waits if that is still so.
+func (l *Load) poisson(rng *rand.Rand, due time.Duration, rate func(at time.Duration) float64, arrive, caughtUp func(due time.Duration)) {
 	const glance = 20 * time.Millisecond // the longest that a change of rate goes unnoticed
-	l.flows.Go(func() {
-		var gathering httpclient.Gathering
-		for due, gathered := from, 0; ; {
-			// Arrivals have no memory, so a long gap can be cut short and drawn again.
-			gap := min(rng.ExpFloat64()/(rate(due)*l.pace.at(due)), glance.Seconds())
-			due += time.Duration(gap * float64(time.Second))
-			early := due - l.Elapsed()
-			if early > 0 || gathered == mostGathered {
-				gathering.Flush()
-				gathered = 0
-			}
-			if early > 0 && l.await(early) != nil {
+	for {
+		// Arrivals have no memory, so a long gap can be cut short and drawn again.
+		gap := min(rng.ExpFloat64()/(rate(due)*l.pace.at(due)), glance.Seconds())
+		if due += time.Duration(gap * float64(time.Second)); due > l.Elapsed() {
+			caughtUp(due)
+			if early := due - l.Elapsed(); early > 0 && l.await(early) != nil {
 				return
 			}
-			if gap < glance.Seconds() {
-				if gathered++; gathered == 1 && lane != noLane {
-					gathering.Begin(l.pool, lane)
-				}
-				arrive(due)
-			}
 		}
-	})
+		if gap < glance.Seconds() {
+			arrive(due)
+		}
+	}
 }
 
 // flowNap is the least that a busy flow sleeps. The calls that fall due meanwhile are charged for it.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/bench/series"
 	"github.com/ferrybook/mayfly/internal/verify/bench/workload"
@@ -30,15 +31,43 @@ const (
 
 // arrive starts a timed call.
 func (l *Load) arrive(a arrival) {
+	if c := l.draft(a); c != nil {
+		c.try()
+	}
+}
+
+// arriveAll is arrive for calls that have fallen due together. Each step is taken for all of them, so that
+// their memory travels together, and the kernel's code does not push ours out of the processor's cache.
+func (l *Load) arriveAll(arrivals []arrival) {
+	for _, a := range arrivals {
+		memory.Preload(a.route)
+	}
+	for _, a := range arrivals {
+		a.route.shop.Preload()
+	}
+	calls := make([]*call, 0, mostGathered)
+	for _, a := range arrivals {
+		if c := l.draft(a); c != nil {
+			calls = append(calls, c)
+		}
+	}
+	for _, c := range calls {
+		c.try()
+	}
+}
+
+// draft returns a timed call, which is to be tried at once, or nil if it is dropped.
+func (l *Load) draft(a arrival) *call {
 	l.series.Due(a.stream, a.due)
 	now := l.clock.Now()
 	if l.waiting.Load() >= maxWaiting || now.Sub(l.start)-a.due > hopeless {
 		l.series.Dropped(a.stream, a.due)
-		return
+		return nil
 	}
 	r := a.route
+	c := spareCall()
 	o := r.next(a.stream, now)
-	c := l.newCall(l.calling, r, o)
+	c.init(l, l.calling, r, o)
 	c.shares = a.stream == series.SaleReads
 	if o.Op.Write() && rand.Float64() < l.Echoes {
 		c.shares = true
@@ -50,7 +79,7 @@ func (l *Load) arrive(a arrival) {
 	l.waiting.Add(1)
 	c.watch(a.due)
 	l.calls.Add(1)
-	c.try()
+	return c
 }
 
 func (r *route) next(stream series.Stream, now history.Time) *workload.Order {
@@ -102,13 +131,23 @@ type call struct {
 // spareCalls keeps collections rare, each of which takes every idle core from the cluster.
 var spareCalls = sync.Pool{New: func() any { return new(call) }}
 
-func (l *Load) newCall(ctx context.Context, r *route, o *workload.Order) *call {
+func spareCall() *call {
 	c := spareCalls.Get().(*call)
+	memory.Preload(c)
+	return c
+}
+
+func (l *Load) newCall(ctx context.Context, r *route, o *workload.Order) *call {
+	c := spareCall()
+	c.init(l, ctx, r, o)
+	return c
+}
+
+func (c *call) init(l *Load, ctx context.Context, r *route, o *workload.Order) {
 	if c.onSend == nil {
 		c.onSend, c.onAnswer = c.request, c.answered
 	}
 	*c = call{load: l, ctx: ctx, route: r, order: o, http: o.HTTP(r.name), onSend: c.onSend, onAnswer: c.onAnswer}
-	return c
 }
 
 // launch starts an untimed call, and returns a channel that is closed at its end.
@@ -143,6 +182,9 @@ func (c *call) request() httpclient.Request {
 
 // answered takes the end of one try, and makes another or ends the call.
 func (c *call) answered(status int, body []byte, err error) {
+	memory.Preload(c)
+	memory.Preload(c.order)
+	memory.Preload(c.route)
 	c.record(status, body, err)
 	if !c.Answer.Undecided() || c.GaveUp || c.copy || c.ctx.Err() != nil {
 		c.end()
@@ -187,7 +229,12 @@ var parsers = sync.Pool{New: func() any { return new(history.Parser) }}
 func (c *call) record(status int, body []byte, err error) {
 	l := c.load
 	c.tries++
-	c.Try = history.Try{Request: c.order.Request, Start: c.Start, End: l.clock.Now()}
+	c.Try = history.Try{Start: c.Start, End: l.clock.Now()}
+	memory.Preload(c.route.recorder)
+	if c.Request = c.order.Request; c.order.Op.Write() { // these travel while the answer is parsed
+		memory.Preload(c.route.follower)
+		c.route.shop.Preload()
+	}
 	switch {
 	case err != nil:
 	case status == 429:

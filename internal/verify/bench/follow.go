@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/base/sse"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/check"
@@ -85,11 +86,15 @@ func (f *follower) resting() bool {
 
 // take reads a piece of the stream, and reports whether it wants more.
 func (f *follower) take(piece []byte) bool {
+	memory.Preload(f)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.stopped {
 		return false
 	}
+	memory.Preload(f.route.recorder) // these travel while the events are parsed
+	memory.PreloadList(f.entries)
+	memory.PreloadList(f.unseen)
 	if len(f.partial) > 0 {
 		piece = append(f.partial, piece...)
 	}

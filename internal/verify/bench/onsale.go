@@ -53,12 +53,12 @@ func (l *Load) prepareOnSale(ctx context.Context, cfg Config) (start func(contex
 			rng := l.dice(diceOfOnSale + lane)
 			// The crowd takes a second to come.
 			rate := func(at time.Duration) float64 { return calls / float64(lanes) * min((at-began).Seconds()+0.01, 1) }
-			l.flowOn(lane, rng, began, rate, func(due time.Duration) {
+			l.flowOn(lane, rng, began, rate, func(due time.Duration) arrival {
 				stream := series.SaleReads
 				if rng.Float64()*calls < cfg.SaleRate {
 					stream = series.Sale
 				}
-				l.arrive(arrival{due, hot[rng.IntN(len(hot))], stream, lane})
+				return arrival{due, hot[rng.IntN(len(hot))], stream, lane}
 			})
 		}
 		return nil

@@ -21,7 +21,7 @@ const (
 	// so more would only wait for each other, and be late.
 	maxDials = 64
 	minDials = 8
-	readSize = 64 << 10
+	readSize = 64<<10 + 1<<10 // no power of two, so that the buffers of a run have different places in the cache
 )
 
 var errUnasked = errors.New("the server has sent more than an answer")

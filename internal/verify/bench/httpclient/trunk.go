@@ -35,14 +35,14 @@ type trunk struct {
 var _ h2.Watched = (*trunk)(nil)
 
 // trunkOf takes over a connection, if it is a plain one.
-func (p *Pool) trunkOf(c net.Conn) (_ net.Conn, err error) {
+func (p *Pool) trunkOf(c net.Conn) (net.Conn, error) {
 	tcp, plain := c.(*net.TCPConn)
 	if !plain {
 		return c, nil
 	}
 	t := &trunk{Conn: c}
-	t.socket, err = p.watchers.adopt(tcp, &p.watchers.trunks, func([]byte) { t.wake() })
-	return t, err
+	t.socket = &socket{trunk: t}
+	return t, p.watchers.adopt(tcp, &p.watchers.trunks, t.socket)
 }
 
 func (t *trunk) Drive(read func()) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
 )
 
@@ -53,7 +55,8 @@ type watcher struct {
 // A socket is a descriptor that is never used once it is closed, since its number is then another's.
 type socket struct {
 	watcher *watcher
-	read    func(buffer []byte) // on the watcher, whose buffer it may use
+	line    *line // that it carries, or else
+	trunk   *trunk
 	mu      sync.RWMutex
 	fd      int // or -1
 }
@@ -68,8 +71,8 @@ func (p *Pool) watch(c net.Conn, l *line) (_ io.WriteCloser, begin func(), err e
 	if !plain {
 		return c, func() { go readLine(c, l) }, nil
 	}
-	var s *socket
-	s, err = p.watchers.adopt(tcp, &p.watchers.lines, func(buffer []byte) { s.readLine(l, buffer) })
+	s := &socket{line: l}
+	err = p.watchers.adopt(tcp, &p.watchers.lines, s)
 	return s, func() {
 		if err := s.join(); err != nil {
 			l.end(err)
@@ -77,16 +80,16 @@ func (p *Pool) watch(c net.Conn, l *line) (_ io.WriteCloser, begin func(), err e
 	}, err
 }
 
-// adopt takes a connection away from the runtime. Once the socket has joined its watcher, read is told when it has something.
-func (ws *watchers) adopt(c *net.TCPConn, dealt *atomic.Uint64, read func(buffer []byte)) (_ *socket, err error) {
+// adopt takes a connection away from the runtime, for a socket that has yet to join its watcher.
+func (ws *watchers) adopt(c *net.TCPConn, dealt *atomic.Uint64, s *socket) (err error) {
 	defer c.Close()
 	if ws.once.Do(ws.start); ws.err != nil {
-		return nil, ws.err
+		return ws.err
 	}
-	s := &socket{watcher: ws.all[dealt.Add(1)%uint64(len(ws.all))], read: read}
+	s.watcher = ws.all[dealt.Add(1)%uint64(len(ws.all))]
 	raw, _ := c.SyscallConn()
 	raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return s, err
+	return err
 }
 
 func (ws *watchers) start() {
@@ -111,7 +114,7 @@ func (ws *watchers) close() {
 }
 
 func (w *watcher) run() {
-	events, ready, buffer := make([]unix.EpollEvent, 256), []*socket(nil), make([]byte, readSize)
+	events, ready, buffer := make([]unix.EpollEvent, 256), []*socket(nil), make([]byte, longestRun*readSize)
 	for idle := 0; ; {
 		n := w.look(events)
 		if n <= 0 && idle > idleLooks {
@@ -132,14 +135,42 @@ func (w *watcher) run() {
 		for _, e := range events[:max(n, 0)] {
 			if s := w.sockets[e.Fd]; s != nil {
 				ready = append(ready, s)
+				memory.Preload(s)
 			}
 		}
 		w.mu.Unlock()
-		for _, s := range ready {
-			s.read(buffer)
+		for run := range slices.Chunk(ready, longestRun) {
+			readRun(run, buffer)
 		}
 		if idle <= idleLooks {
 			Nap(watchNap - time.Since(began))
+		}
+	}
+}
+
+// longestRun is how many lines are read before their answers are taken.
+const longestRun = 16
+
+// readRun reads lines first and takes their answers afterwards, or the kernel's code and ours would push each other out of the processor's cache.
+func readRun(sockets []*socket, buffer []byte) {
+	var reads [longestRun]struct {
+		n   int
+		err error
+	}
+	for i, s := range sockets {
+		if memory.Preload(s.line); s.line != nil {
+			reads[i].n, reads[i].err = s.transfer(rawio.Read, buffer[i*readSize:][:readSize])
+		}
+	}
+	for i, s := range sockets {
+		switch n, err := reads[i].n, reads[i].err; {
+		case s.line == nil:
+			s.trunk.wake()
+		case mustWait(err):
+		case n == 0 && err == nil:
+			s.line.take(nil, io.EOF)
+		default:
+			s.line.take(buffer[i*readSize:][:n], os.NewSyscallError("read", err))
 		}
 	}
 }
@@ -179,17 +210,6 @@ func (s *socket) await(event int16) {
 	fd := s.fd
 	s.mu.RUnlock()
 	unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, millis)
-}
-
-func (s *socket) readLine(l *line, buffer []byte) {
-	n, err := s.transfer(rawio.Read, buffer)
-	switch {
-	case mustWait(err):
-	case n == 0 && err == nil:
-		l.take(nil, io.EOF)
-	default:
-		l.take(buffer[:n], os.NewSyscallError("read", err))
-	}
 }
 
 // Write never waits. A request always fits in the socket, which has nothing else to send.

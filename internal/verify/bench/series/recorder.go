@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 )
 
@@ -147,6 +148,7 @@ func (r *Recorder) leave(n note) {
 		t = &r.trays[rand.IntN(len(r.trays))]
 	}
 	t.notes = append(t.notes, n)
+	memory.PreloadEnd(t.notes, 3) // another core has read them last
 	t.mu.Unlock()
 	r.nearby.Put(t)
 }

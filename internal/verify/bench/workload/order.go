@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/check/history"
 )
@@ -32,6 +33,8 @@ func (o *Order) Free() { spareOrders.Put(o) }
 // or a run that was repeated would meet its own keys on the old sailings.
 func newOrder(op history.Op, s *sailing, booking string) *Order {
 	o := spareOrders.Get().(*Order)
+	memory.Preload(o)
+	memory.PreloadList(o.body)
 	*o = Order{Old: s.old, sailing: s, booking: booking, body: o.body[:0]}
 	o.Request = history.Request{Op: op, Sailing: s.name, Booking: history.DigestOf([]byte(booking))}
 	if op.Write() {

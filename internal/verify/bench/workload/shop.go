@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/verify/check/history"
 )
 
@@ -42,6 +43,15 @@ type Config struct {
 
 // A Shop is safe for concurrent use.
 type Shop struct {
+	counter
+	recent [64]booking // the latest, for reads
+}
+
+// Preload asks for the memory that any order needs. It is only a hint.
+func (s *Shop) Preload() { memory.Preload(&s.counter) }
+
+// A counter is most of a shop.
+type counter struct {
 	cfg Config
 
 	mu      sync.Mutex
@@ -65,8 +75,6 @@ type Shop struct {
 	old       []*sailing // inherited or grown
 	inherited map[string]*sailing
 	past      past
-
-	recent [64]booking // the latest, for reads
 }
 
 type sailing struct {
@@ -95,7 +103,7 @@ type errand struct {
 
 // New returns a shop with nothing on sale.
 func New(cfg Config) *Shop {
-	s := &Shop{cfg: cfg, source: *rand.NewPCG(cfg.Seed, 0), thisSecond: int(cfg.Rate)}
+	s := &Shop{counter: counter{cfg: cfg, source: *rand.NewPCG(cfg.Seed, 0), thisSecond: int(cfg.Rate)}}
 	s.dice, s.rng = *rand.New(&s.source), &s.dice
 	return s
 }

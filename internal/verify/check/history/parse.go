@@ -19,8 +19,8 @@ type Verbatim struct{ Booking, Map []byte }
 func (p *Parser) Answer(status int, body []byte) (Answer, Verbatim) {
 	a, verbatim := Answer{}, Verbatim{}
 	if v, err := p.json.ParseBytes(body); err == nil {
-		a = answer(v)
-		verbatim = Verbatim{v.GetStringBytes("booking"), v.GetStringBytes("map")}
+		m := membersOf(v)
+		a, verbatim = m.answer(), Verbatim{m.booking.GetStringBytes(), m.seatMap.GetStringBytes()}
 	}
 	a.Status = uint16(status)
 	return a, verbatim
@@ -66,39 +66,96 @@ func (p *Parser) Bookings(body []byte) (made []Booked, err error) {
 	return made, err
 }
 
-func answer(v *fastjson.Value) Answer {
-	a := Answer{
-		Index:   v.GetUint64("index"),
-		At:      v.GetInt64("at"),
-		Expires: v.GetInt64("expires_at"),
-		Booking: DigestOf(v.GetStringBytes("booking")),
-		Party:   party(v),
-		Map:     DigestOf(v.GetStringBytes("map")),
-		Seats:   seats(v),
-		Size:    uint16(v.GetUint("seats")),
-		Free:    uint16(v.GetUint("free")),
-		Code:    lookUp(codes, v.GetStringBytes("code"), OtherCode),
-		State:   lookUp(states, v.GetStringBytes("state"), NoState),
+// members are those of an object that any answer or entry has. To look for each by itself would take longer than the parsing.
+type members struct {
+	index, at, expires, booking, customer, details, seatMap, seats, free, code, state *fastjson.Value
+	status, op, sailing, key, body, count, ttl                                        *fastjson.Value
+}
+
+func membersOf(v *fastjson.Value) (m members) {
+	v.GetObject().Visit(func(name []byte, v *fastjson.Value) {
+		if member := m.named(name); member != nil && *member == nil {
+			*member = v
+		}
+	})
+	return m
+}
+
+func (m *members) named(name []byte) **fastjson.Value {
+	switch string(name) {
+	case "index":
+		return &m.index
+	case "at":
+		return &m.at
+	case "expires_at":
+		return &m.expires
+	case "booking":
+		return &m.booking
+	case "customer":
+		return &m.customer
+	case "details":
+		return &m.details
+	case "map":
+		return &m.seatMap
+	case "seats":
+		return &m.seats
+	case "free":
+		return &m.free
+	case "code":
+		return &m.code
+	case "state":
+		return &m.state
+	case "status":
+		return &m.status
+	case "op":
+		return &m.op
+	case "sailing":
+		return &m.sailing
+	case "key":
+		return &m.key
+	case "body":
+		return &m.body
+	case "count":
+		return &m.count
+	case "ttl_ms":
+		return &m.ttl
 	}
-	return a
+	return nil
+}
+
+func (m *members) answer() Answer {
+	return Answer{
+		Index:   m.index.GetUint64(),
+		At:      m.at.GetInt64(),
+		Expires: m.expires.GetInt64(),
+		Booking: DigestOf(m.booking.GetStringBytes()),
+		Party:   m.party(),
+		Map:     DigestOf(m.seatMap.GetStringBytes()),
+		Seats:   m.seatSet(),
+		Size:    uint16(m.seats.GetUint()),
+		Free:    uint16(m.free.GetUint()),
+		Code:    lookUp(codes, m.code.GetStringBytes(), OtherCode),
+		State:   lookUp(states, m.state.GetStringBytes(), NoState),
+	}
 }
 
 const defaultTTL = 600_000
 
 func entry(v *fastjson.Value) Entry {
-	a := answer(v)
-	a.Status = uint16(v.GetUint("status"))
+	m := membersOf(v)
+	a := m.answer()
+	a.Status = uint16(m.status.GetUint())
 	r := Request{
-		Op:      lookUp(ops[:ReadSailing], v.GetStringBytes("op"), UnknownOp),
-		Sailing: string(v.GetStringBytes("sailing")),
-		Key:     DigestOf(v.GetStringBytes("key")),
+		Op:      lookUp(ops[:ReadSailing], m.op.GetStringBytes(), UnknownOp),
+		Sailing: string(m.sailing.GetStringBytes()),
+		Key:     DigestOf(m.key.GetStringBytes()),
 	}
-	switch body := v.Get("body"); r.Op {
+	switch body := membersOf(m.body); r.Op {
 	case Open:
-		r.Count = uint16(body.GetUint("seats"))
+		r.Count = uint16(body.seats.GetUint())
 	case Hold:
-		r.Seats, r.Count, r.Party = seats(body), uint16(body.GetUint("count")), party(body)
-		if r.TTL = uint32(body.GetUint("ttl_ms")); r.TTL == 0 {
+		r.Seats, r.Count, r.Party = body.seatSet(), uint16(body.count.GetUint()), body.party()
+		if r.TTL = uint32(body.ttl.GetUint()); r.TTL == 0 {
 			r.TTL = defaultTTL
 		}
 	default:
@@ -107,13 +164,13 @@ func entry(v *fastjson.Value) Entry {
 	return Entry{r, a}
 }
 
-func party(v *fastjson.Value) Digest {
-	return PartyOf(v.GetStringBytes("customer"), v.GetStringBytes("details"))
+func (m *members) party() Digest {
+	return PartyOf(m.customer.GetStringBytes(), m.details.GetStringBytes())
 }
 
-func seats(v *fastjson.Value) Seats {
+func (m *members) seatSet() Seats {
 	numbers := make([]int, 0, 8)
-	for _, n := range v.GetArray("seats") {
+	for _, n := range m.seats.GetArray() {
 		numbers = append(numbers, n.GetInt())
 	}
 	return SeatsOf(numbers...)
