@@ -109,7 +109,9 @@ func (c *call) start() {
 func (c *call) finish(a wire.Answer) {
 	l := c.loop
 	c.conclude(a, l.now())
-	l.handBack(func() { l.finished = append(l.finished, c) })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.finished = append(l.finished, c)
 }
 
 // conclude gives the call its answer. The time that the store really took, fsync

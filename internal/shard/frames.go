@@ -101,7 +101,9 @@ func (c *call) startFrames() {
 func (c *call) carryOut(place int, landing *landing) {
 	l := c.loop
 	done := func(v store.Verdicts) {
-		l.handBack(func() { l.landed = append(l.landed, landed{landing, v, l.now()}) })
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.landed = append(l.landed, landed{landing, v, l.now()})
 	}
 	landing.begun = true
 	room := landing.room

@@ -43,6 +43,9 @@ func onDisk(t *testing.T) (*caller, store.Claim) {
 // awaitDisk is await for an answer that takes real time.
 func (c *caller) awaitDisk() wire.Answer {
 	for c.pass(c.tick); c.inStore > 0; c.pass(c.tick) {
+		if commit := c.chores.take(); commit != nil {
+			commit()
+		}
 		time.Sleep(ms)
 	}
 	return c.await()
@@ -52,14 +55,12 @@ func TestACopyOfAFrameWaitsForTheFirst(t *testing.T) {
 	c, claim := onDisk(t)
 	claim.Incarnation++
 	frame := framesOf(7, claim, "refused")
-	c.disk.Together(func() { // which holds up the commit
-		c.send(frame)
-		c.send(frame)
-		c.send(withoutBody(frame))
-		if c.pass(10 * ms); c.heard.Len() > 0 || c.Counters().WriteParts != 1 {
-			t.Fatal("before the frame has landed, its copy is carried out or is answered")
-		}
-	})
+	c.send(frame)
+	c.send(frame)
+	c.send(withoutBody(frame))
+	if c.pass(10 * ms); c.heard.Len() > 0 || c.Counters().WriteParts != 1 {
+		t.Fatal("before the frame has landed, its copy is carried out or is answered")
+	}
 	c.send(frame)
 	for range 4 {
 		if a := c.awaitDisk(); !errors.Is(a.Verdicts[0].Of(0), store.ErrFenced) || c.Counters().WriteParts != 1 {

@@ -37,8 +37,8 @@ type Lease struct {
 	Written Written
 	changes [4096]changes // see stalled.go
 
-	loop  atomic.Pointer[loop] // that serves under it
-	delay func() time.Duration // nil if none is injected
+	chores *chores              // of the loop that serves under it
+	delay  func() time.Duration // nil if none is injected
 
 	attachments func() uint64 // of the store's standbys; nil if it can have none
 	covered     atomic.Uint64
@@ -80,10 +80,12 @@ func (l *Lease) Renew(began time.Time) {
 	l.missed.Store(nil)
 }
 
-// Wake has the shard's loop take a turn now, if answers wait for one.
-func (l *Lease) Wake() {
-	if loop := l.loop.Load(); loop != nil {
-		loop.wake()
+// Soon runs a job that may block, once the turn is over. Only the witnesses may call it, in their turn.
+func (l *Lease) Soon(job func()) {
+	if l.chores != nil && l.chores.first == nil {
+		l.chores.first = job
+	} else {
+		go job()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
@@ -19,8 +20,7 @@ const restFor = 20 * time.Millisecond
 // so a call wakes nobody: waking threads costs several times more than the work
 // does (journal/decisions/store.md). Ticks make a delay a little longer, never shorter.
 //
-// The calls that start in one tick share a commit. The end of that, and then of the save of
-// its mark, each wake the loop, so their answers wait for no further tick.
+// For the same reason it does its own waiting for the disk: see chores.go.
 type loop struct {
 	*Server
 	now     func() time.Duration
@@ -28,6 +28,7 @@ type loop struct {
 	spacing time.Duration // the tick, or a tenth of the leisure if that is more
 	started time.Duration // when calls last did
 	leisure leisure
+	chores  chores
 
 	conns    map[int]*conn // by file descriptor
 	sessions sessions
@@ -43,8 +44,6 @@ type loop struct {
 	mu       sync.Mutex
 	finished []*call  // handed back by the store
 	landed   []landed // likewise
-	news     bool     // since the turn began
-	bell     *bell    // while the loop naps
 }
 
 func newLoop(s *Server, now func() time.Duration) *loop {
@@ -62,44 +61,55 @@ func (l *loop) run(ctx context.Context, door *door) error {
 	if err := p.watch(door.fd()); err != nil {
 		return err
 	}
-	defer func() {
-		for _, c := range l.conns {
-			l.close(c)
-		}
-	}()
 	if l.lease != nil {
-		l.lease.loop.Store(l)
+		l.lease.chores = &l.chores
 	}
-	scratch := make([]byte, quantum)
-	for timeout := time.Duration(0); ctx.Err() == nil; {
-		wait := p.wait
-		if timeout >= restFor {
-			wait = p.rest
+	scratch, timeout := make([]byte, quantum), time.Duration(0)
+	l.chores.run(func() (goOn bool) {
+		if ctx.Err() == nil {
+			timeout, err = l.turn(door, p, scratch, timeout)
 		}
-		ready, err := wait(timeout)
-		if err != nil {
-			return err
-		}
-		woke := l.now()
-		for _, fd := range ready {
-			if c := l.conns[fd]; c != nil {
-				l.receive(c, scratch)
-			} else if fd == door.fd() {
-				l.welcome(door, p)
-			}
-		}
-		timeout = min(l.advance(l.leisure.at(woke)), time.Second)
+		return ctx.Err() == nil && err == nil
+	})
+	for _, c := range l.conns {
+		l.close(c)
+	}
+	return err
+}
 
-		// The poller counts in whole milliseconds.
-		if len(l.agenda) > 0 {
-			timeout = min(timeout, l.agenda[0].at-l.now())
-		}
-		if len(ready) > 0 || l.inStore+len(l.held) > 0 || len(l.unsent) > 0 || timeout < time.Millisecond {
-			timeout = 0
-			l.nap(&door.bell, woke)
+// turn waits for up to a timeout, does what there is to do, and returns the next timeout.
+func (l *loop) turn(door *door, p *poller, scratch []byte, timeout time.Duration) (time.Duration, error) {
+	wait := p.wait
+	if timeout >= restFor {
+		wait = p.rest
+	}
+	ready, err := wait(timeout)
+	if err != nil {
+		return 0, err
+	}
+	woke := l.now()
+	for _, fd := range ready {
+		if c := l.conns[fd]; c != nil {
+			l.receive(c, scratch)
+		} else if fd == door.fd() {
+			l.welcome(door, p)
 		}
 	}
-	return nil
+	timeout = min(l.advance(l.leisure.at(woke)), time.Second)
+	if !l.chores.isEmpty() {
+		return 0, nil
+	}
+	until := woke + l.spacing
+	if len(l.agenda) > 0 {
+		until = min(until, max(l.agenda[0].at, l.started+l.spacing))
+		timeout = min(timeout, l.agenda[0].at-l.now())
+	}
+	// The poller counts in whole milliseconds.
+	if len(ready) > 0 || l.inStore+len(l.held) > 0 || len(l.unsent) > 0 || timeout < time.Millisecond {
+		timeout = 0
+		rawio.Nap(until-l.now(), true)
+	}
+	return timeout, nil
 }
 
 func (l *loop) welcome(door *door, p *poller) {
@@ -112,57 +122,16 @@ func (l *loop) welcome(door *door, p *poller) {
 	}
 }
 
-// nap sleeps until the next turn, unless there is news already.
-func (l *loop) nap(b *bell, woke time.Duration) {
-	until := woke + l.spacing
-	if len(l.agenda) > 0 {
-		until = min(until, max(l.agenda[0].at, l.started+l.spacing))
-	}
-	if d := until - l.now(); l.listen(b) && d > 0 {
-		b.await(d)
-	}
-	l.listen(nil)
-}
-
-// listen has news ring a bell, and reports whether there has been none in this turn.
-func (l *loop) listen(b *bell) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.bell = b
-	return !l.news
-}
-
-// wake says that an answer can go a stage further. Any goroutine may call it.
-func (l *loop) wake() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.news && l.bell != nil {
-		l.bell.ring()
-	}
-	l.news = true
-}
-
-// handBack runs add under mu, for the store's goroutines.
-func (l *loop) handBack(add func()) {
-	l.mu.Lock()
-	add()
-	l.mu.Unlock()
-	if l.disk != nil { // any other store's calls end one by one
-		l.wake()
-	}
-}
-
 // advance does everything that is due, and returns how soon the witnesses need another turn.
 func (l *loop) advance(leisure time.Duration) (again time.Duration) {
-	l.mu.Lock()
-	l.news = false
-	l.mu.Unlock()
 	l.collect()
 	again = l.lease.tend(leisure)
 	now := l.now()
 	if l.spacing = max(l.tick, leisure/10); l.agenda.isDue(now) && now >= l.started+l.spacing {
-		l.started = now
-		l.store.Together(l.startDue)
+		if l.chores.first == nil { // or else those that are due after it can still share the commit
+			l.started = now
+		}
+		l.startDue(now)
 		l.collect()
 	}
 	l.held = slices.DeleteFunc(l.held, func(c *call) bool { return l.settle(c, now) })
@@ -175,10 +144,17 @@ func (l *loop) advance(leisure time.Duration) (again time.Duration) {
 }
 
 // startDue starts the calls whose delay is over.
-func (l *loop) startDue() {
-	for l.agenda.isDue(l.started) {
-		l.inStore++
-		heap.Pop(&l.agenda).(*call).start()
+func (l *loop) startDue(now time.Duration) {
+	start := func() {
+		for l.agenda.isDue(now) {
+			l.inStore++
+			heap.Pop(&l.agenda).(*call).start()
+		}
+	}
+	if l.disk == nil || l.chores.commit != nil {
+		l.store.Together(start)
+	} else {
+		l.chores.commit = l.disk.Gather(start)
 	}
 }
 

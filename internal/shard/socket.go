@@ -89,6 +89,6 @@ func (d descriptor) close() {
 type bell [2]int
 
 func (b bell) fd() int { return b[0] }
-func (b bell) ring()   { rawio.Write(b[1], []byte{0}) }
-func (b bell) hush()   { rawio.Read(b[0], make([]byte, 256)) }
+func (b bell) ring()   { unix.Write(b[1], []byte{0}) }
+func (b bell) hush()   { unix.Read(b[0], make([]byte, 256)) }
 func (b bell) close()  { unix.Close(b[0]); unix.Close(b[1]) }

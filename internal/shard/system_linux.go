@@ -17,12 +17,6 @@ import (
 // signal that preempts a goroutine also ends these calls, so they do not hold up
 // the garbage collector.
 
-// await sleeps until the bell has rung, or for so long.
-func (b bell) await(d time.Duration) {
-	fd, span := unix.PollFd{Fd: int32(b.fd()), Events: unix.POLLIN}, unix.NsecToTimespec(int64(d))
-	unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fd)), 1, uintptr(unsafe.Pointer(&span)), 0, 0, 0)
-}
-
 // A poller tells which of its descriptors can be read.
 type poller struct {
 	epoll  int

@@ -9,11 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// await sleeps until the bell has rung, or for so long, in whole milliseconds.
-func (b bell) await(d time.Duration) {
-	unix.Poll([]unix.PollFd{{Fd: int32(b.fd()), Events: unix.POLLIN}}, int((d + time.Millisecond - 1).Milliseconds()))
-}
-
 // A poller tells which of its descriptors can be read. This one looks at them
 // all each time, which is enough for a laptop.
 type poller struct{ fds []unix.PollFd }

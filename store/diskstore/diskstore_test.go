@@ -343,3 +343,26 @@ func TestSyncsReachTheSystem(t *testing.T) {
 		t.Error("the folders around it are not synced")
 	}
 }
+
+func TestGatheredWritesAreCommittedByTheirCaller(t *testing.T) {
+	s, err := Open(t.TempDir())
+	check(t, err)
+	defer s.Close()
+	claim, err := s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1})
+	check(t, err)
+	if s.Gather(func() { s.StartWrite(claim, store.Batch{}, func(error) {}) }) != nil {
+		t.Fatal("a test of a claim calls for a commit")
+	}
+	ended := make(chan error, 1)
+	put := store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: []byte("v")}}}
+	commit := s.Gather(func() { s.StartWrite(claim, put, func(err error) { ended <- err }) })
+	commit()
+	check(t, <-ended)
+	check(t, s.Write(t.Context(), claim, put))
+
+	commit = s.Gather(func() { s.StartWrite(claim, put, func(err error) { ended <- err }) })
+	check(t, s.Close())
+	if commit(); <-ended == nil {
+		t.Error("a write is confirmed after the store has been closed")
+	}
+}

@@ -1,6 +1,7 @@
 package diskstore
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -72,6 +73,9 @@ func (j *joint) end(part int, err error) {
 type queue struct {
 	wake chan struct{}
 
+	serving sync.Mutex // is held from taking changes until they have been handled
+	taken   []change
+
 	mu      sync.Mutex
 	changes []change
 	pauses  int   // while there are any, nobody wakes the goroutine
@@ -102,6 +106,12 @@ func (q *queue) pause(change int) {
 	q.ring()
 }
 
+func (q *queue) isEmpty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.changes) == 0
+}
+
 func (q *queue) ring() {
 	if q.pauses > 0 || len(q.changes) == 0 {
 		return
@@ -114,17 +124,23 @@ func (q *queue) ring() {
 
 // serve gives every change to handle, until the store has stopped.
 func (q *queue) serve(stopped *latch, handle func([]change)) {
-	var changes []change
 	for err := error(nil); err == nil; {
 		select {
 		case <-q.wake:
 		case <-stopped.done:
 			err = stopped.get()
 		}
-		q.mu.Lock()
-		changes, q.changes, q.err = q.changes, changes[:0], err
-		q.mu.Unlock()
-		handle(changes)
-		clear(changes)
+		q.serving.Lock()
+		q.handOver(err, handle)
+		q.serving.Unlock()
 	}
+}
+
+// handOver gives handle the changes that wait. With an error, they are the last. The caller holds serving.
+func (q *queue) handOver(err error, handle func([]change)) {
+	q.mu.Lock()
+	q.taken, q.changes, q.err = q.changes, q.taken[:0], cmp.Or(q.err, err)
+	q.mu.Unlock()
+	handle(q.taken)
+	clear(q.taken)
 }

@@ -84,11 +84,17 @@ func (l *lookout) noticePause(now time.Duration, wall time.Time) {
 
 // start runs a job in the background, and then what that returns under mu. The caller holds mu.
 func (l *lookout) start(job func(context.Context) (then func())) {
+	l.startBy(func(run func()) { go run() }, job)
+}
+
+func (l *lookout) startBy(begin func(run func()), job func(context.Context) (then func())) {
 	ctx := l.ctx
 	if l.closed {
 		return
 	}
-	l.jobs.Go(func() {
+	l.jobs.Add(1)
+	begin(func() {
+		defer l.jobs.Done()
 		then := job(ctx)
 		l.mu.Lock()
 		defer l.mu.Unlock()

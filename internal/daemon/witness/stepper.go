@@ -30,10 +30,10 @@ func stepsOf(number int) string { return partitionOf(number) + "/steps" }
 
 // A stepper is the part of a lookout that does so.
 type stepper struct {
-	tally   *rollback.Tally // nil if the shard takes no steps
-	wake    func()          // the loop, for answers that can leave
-	commits commits         // nil unless the store marks its own
-	ready   rollback.Step   // the last of which machines may be told
+	tally   *rollback.Tally  // nil if the shard takes no steps
+	soon    func(job func()) // see [shard.Lease.Soon]
+	commits commits          // nil unless the store marks its own
+	ready   rollback.Step    // the last of which machines may be told
 
 	lists    bool     // the disk stands in for another, so a mark waits until the records that it covers are listed
 	unlisted []string // those of one that has failed
@@ -52,7 +52,7 @@ type stepper struct {
 func (l *lookout) takeSteps(lease *shard.Lease) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.stepper = stepper{tally: rollback.NewTally(l.d.firstStep), wake: lease.Wake, commits: l.d.markCommits(), lists: l.d.history.standsIn(), taken: uptime() - CountEvery}
+	l.stepper = stepper{tally: rollback.NewTally(l.d.firstStep), soon: lease.Soon, commits: l.d.markCommits(), lists: l.d.history.standsIn(), taken: uptime() - CountEvery}
 	if l.commits != nil {
 		l.tally.Follow(func() rollback.Numbered { return l.commits.progress().Numbered })
 	}
@@ -160,7 +160,7 @@ func (d *disk) storeStep(ctx context.Context, step rollback.Step) error {
 // SaveAtHome writes the data folder itself, so that an `up` which hangs holds up no answer.
 func (l *lookout) SaveAtHome(s rollback.Standing) {
 	folder, panels := l.given.Load().Home, l.owed
-	l.start(func(ctx context.Context) func() {
+	l.startBy(l.soon, func(ctx context.Context) func() {
 		err := l.d.saveAtHome(ctx, folder, standIn{s, panels})
 		if err != nil {
 			clock.Sleep(ctx, storeLate) // before the next try
@@ -171,7 +171,6 @@ func (l *lookout) SaveAtHome(s rollback.Standing) {
 				s.Mark.Step, l.trouble = 0, fmt.Errorf("its machine's data folder cannot be written: %w", err)
 			}
 			l.asker.SavedAtHome(s.Mark.Step)
-			l.wake()
 		}
 	})
 }

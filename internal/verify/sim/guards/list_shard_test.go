@@ -77,4 +77,9 @@ var shardGuards = []guard{
 		test:    test{"internal/shard", "TestOnAnOutsideStoreACopyMayOvertakeTheFirst"},
 		symptom: `still under way has been changed`,
 	},
+	{
+		name:    "slow-chore-does-not-make-shard-deaf",
+		test:    test{"internal/shard", "TestTurnsGoOnWhileAChoreHangs"},
+		symptom: `the shard is deaf for`,
+	},
 }
