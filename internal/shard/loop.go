@@ -24,9 +24,8 @@ const restFor = 20 * time.Millisecond
 type loop struct {
 	*Server
 	now     func() time.Duration
-	tick    time.Duration
-	spacing time.Duration // the tick, or a tenth of the leisure if that is more
-	started time.Duration // when calls last did
+	tick    time.Duration // a tenth of the leisure, if that is more
+	started time.Duration // when calls last did; the next wait two ticks, to share a commit
 	leisure leisure
 	chores  chores
 
@@ -95,13 +94,14 @@ func (l *loop) turn(door *door, p *poller, scratch []byte, timeout time.Duration
 			l.welcome(door, p)
 		}
 	}
-	timeout = min(l.advance(l.leisure.at(woke)), time.Second)
+	leisure := l.leisure.at(woke)
+	timeout = min(l.advance(leisure), time.Second)
 	if !l.chores.isEmpty() {
 		return 0, nil
 	}
-	until := woke + l.spacing
+	until := woke + max(l.tick, leisure/10)
 	if len(l.agenda) > 0 {
-		until = min(until, max(l.agenda[0].at, l.started+l.spacing))
+		until = min(until, max(l.agenda[0].at, l.started+2*l.tick))
 		timeout = min(timeout, l.agenda[0].at-l.now())
 	}
 	// The poller counts in whole milliseconds.
@@ -127,7 +127,7 @@ func (l *loop) advance(leisure time.Duration) (again time.Duration) {
 	l.collect()
 	again = l.lease.tend(leisure)
 	now := l.now()
-	if l.spacing = max(l.tick, leisure/10); l.agenda.isDue(now) && now >= l.started+l.spacing {
+	if l.agenda.isDue(now) && now >= l.started+2*l.tick {
 		if l.chores.first == nil { // or else those that are due after it can still share the commit
 			l.started = now
 		}
