@@ -42,7 +42,7 @@ func onDisk(t *testing.T) (*caller, store.Claim) {
 
 // awaitDisk is await for an answer that takes real time.
 func (c *caller) awaitDisk() wire.Answer {
-	for c.pass(c.tick); c.inStore > 0; c.pass(c.tick) {
+	for deadline := time.Now().Add(time.Minute); c.heard.Len() == 0 && time.Now().Before(deadline); c.pass(c.tick) {
 		if commit := c.chores.take(); commit != nil {
 			commit()
 		}
