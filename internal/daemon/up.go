@@ -241,7 +241,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	}
 	mirror := witness.NewMirror(witness.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Link: m.links.control, Folder: m.folder,
-		Trusted: m.ClusterID != "", Restored: m.origin.Cluster != "", Nonce: r.member.Nonce(), IsReplaced: r.member.IsReplaced,
+		Trusted: m.ClusterID != "", Restored: m.origin.Cluster != "", Nonce: r.member.Nonce(), IsReplaced: r.member.IsReplaced, Roll: r.member.Roll(),
 	}, remembered)
 	defer mirror.Save() // once the shards have stopped
 	m.lastInstance = m.instance

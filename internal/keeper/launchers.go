@@ -3,6 +3,8 @@ package keeper
 import (
 	"maps"
 	"slices"
+
+	"github.com/ferrybook/mayfly/internal/health"
 )
 
 // SetLaunchers has the keeper use these launchers and no others. It hears the workers of one that has left for as long as they last.
@@ -34,3 +36,12 @@ func (k *Keeper) SetShardZones(zones []string) { k.opt.ShardZones = zones }
 
 // draining reports whether the worker's machine is about to leave. It then retires early.
 func (w *worker) draining() bool { return w.launcher != nil && w.launcher.Draining }
+
+// Survey has a keeper that has just started ask some launchers for their workers, so that a dead one is overdue by its first
+// launch. After a power cut it would otherwise find that one only by a launch, which a route then waits for.
+func (k *Keeper) Survey() {
+	if len(k.fleet.hosts) > 1 {
+		k.fleet.tried = k.loop.Now() - health.Tick
+		k.loop.After(health.Doubt, k.tryLaunchers)
+	}
+}

@@ -3,7 +3,9 @@ package rollcall
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -14,6 +16,22 @@ type Roll struct {
 	Grace   time.Duration // for the mute, once all the others have replied and one has succeeded
 
 	mute sync.Map // by name
+}
+
+// IsMute reports whether a peer is.
+func (r *Roll) IsMute(name string) bool {
+	_, is := r.mute.Load(name)
+	return is
+}
+
+// Note is told how a call has ended, that was given its whole time.
+func (r *Roll) Note(name string, deadline time.Time, err error) {
+	switch {
+	case err != nil && !time.Now().Before(deadline):
+		r.mute.Store(name, true)
+	case !errors.Is(err, syscall.EHOSTUNREACH): // which a dead neighbour's calls get now and then
+		r.mute.Delete(name)
+	}
 }
 
 // A Reply is the outcome of one call.
@@ -34,7 +52,7 @@ func Ask[T any](ctx context.Context, r *Roll, names []string, call func(ctx cont
 	arrivals, replies, awaited := make(chan arrival, len(names)), make([]Reply[T], len(names)), 0
 	for i, name := range names {
 		replies[i].Err = context.DeadlineExceeded
-		_, mute := r.mute.Load(name)
+		mute := r.IsMute(name)
 		if !mute {
 			awaited++
 		}
@@ -43,11 +61,7 @@ func Ask[T any](ctx context.Context, r *Roll, names []string, call func(ctx cont
 			defer cancel()
 			deadline, _ := ctx.Deadline()
 			value, err := call(ctx, i)
-			if err != nil && !time.Now().Before(deadline) {
-				r.mute.Store(name, true)
-			} else {
-				r.mute.Delete(name)
-			}
+			r.Note(name, deadline, err)
 			arrivals <- arrival{Reply[T]{value, err}, i, !mute}
 		}()
 	}

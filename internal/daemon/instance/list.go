@@ -220,7 +220,7 @@ func (m *Member) discover(ctx context.Context, p poll) (State, error) {
 	}
 	if from.edition.Digest != held.edition.Digest {
 		v := viewOf(m.cfg.Draw(l))
-		seed, cause = m.pollAs(ctx, v.Seeds(), v).cluster()
+		seed, cause = m.pollAs(ctx, v.Seeds(), v, false).cluster()
 	}
 	if cause == nil && seed.Cluster != from.state.Cluster {
 		cause = fmt.Errorf("%s and its seeds belong to different clusters", from.Host)

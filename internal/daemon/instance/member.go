@@ -17,6 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/daemon/circle"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -30,6 +31,8 @@ const (
 	// bystanderEvery is watchEvery for a large cluster's machines that have only launchers, and so no data to harm.
 	bystanderEvery = 5 * watchEvery
 	askTimeout     = time.Second
+	// mutePatience is what a machine that starts gives another, whose last question has timed out, once most have answered.
+	mutePatience = 100 * time.Millisecond
 	// drawAfter is how long a seed leaves the drawing to one of lower rank.
 	drawAfter = 2 * time.Second
 )
@@ -78,6 +81,8 @@ type Member struct {
 	started  time.Time
 	nonce    string // tells this process from any other that has the same name
 
+	roll rollcall.Roll
+
 	naming      sync.Mutex // is held while the cluster's ID is learned or drawn, and taken before mu
 	sawFounding atomic.Bool
 
@@ -105,6 +110,7 @@ func New(cfg Config) *Member {
 		cfg: cfg, patience: askTimeout, started: time.Now(), nonce: rand.Text(), state: cfg.State, kept: cfg.List, changed: make(chan struct{}, 1),
 		found: map[string]string{}, disputed: map[string]string{}, callers: make(chan topology.Machine, 1),
 	}
+	m.roll.Timeout, m.roll.Grace = askTimeout, mutePatience
 	m.isNew.Store(cfg.Apply != nil)
 	m.setTopology(cfg.Draw(cfg.List))
 	return m
@@ -125,6 +131,9 @@ func (m *Member) update(change func(*State)) {
 // Join waits until the machine is in an instance. Until then it tells waiting,
 // after each try, what is in the way. It fails only if ctx or Remember does, or with ErrRefused.
 func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, error) {
+	if _, t := m.snapshot(); m.cfg.Last != "" && circle.IsSmall(t.Topology) {
+		go m.hurry(ctx, t.Machines) // so that all who are dead use up their time together, and before any disk is judged
+	}
 	quorateSince := time.Now() // since when a majority of the seeds has answered
 	for wait, began := joinEvery, time.Now(); ctx.Err() == nil; {
 		m.hearOutsiders(ctx, m.poll(ctx, m.takeCaller()))
@@ -133,7 +142,7 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 			m.isNew.Store(false)
 			return own, nil
 		}
-		p := m.poll(ctx, t.Seeds())
+		p := m.hurry(ctx, t.Seeds())
 		if p.answered() < p.majority() {
 			quorateSince = time.Now()
 		}
@@ -356,7 +365,7 @@ func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	if draws {
 		// Another seed may have drawn since the poll. The later of the two sees that now, before it starts anything.
 		_, t := m.snapshot()
-		return m.settle(ctx, m.poll(ctx, t.Seeds()))
+		return m.settle(ctx, m.hurry(ctx, t.Seeds()))
 	}
 	return cause
 }
@@ -371,7 +380,7 @@ func (m *Member) survivor(ctx context.Context) (State, error) {
 	if m.cfg.Last == "" && (own.Founding || m.SawFounding()) {
 		return State{}, nil
 	}
-	all := m.poll(ctx, t.Machines)
+	all := m.hurry(ctx, t.Machines)
 	//guard:seeds-ask-every-machine-before-they-start-the-cluster m.catchUp(ctx, all) => error(nil)
 	if err := m.catchUp(ctx, all); err != nil {
 		return State{}, err
@@ -387,33 +396,64 @@ func (m *Member) survivor(ctx context.Context) (State, error) {
 
 func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {
 	_, v := m.snapshot()
-	return m.pollAs(ctx, seeds, v)
+	return m.pollAs(ctx, seeds, v, false)
 }
+
+// hurry is poll, and hardly waits for those that have just had their whole time. Each step of a start would otherwise give a dead seed another second.
+func (m *Member) hurry(ctx context.Context, seeds []topology.Machine) poll {
+	_, v := m.snapshot()
+	return m.pollAs(ctx, seeds, v, true)
+}
+
+// Roll has the machines that are mute, by host. Whoever else calls their control ports may share it.
+func (m *Member) Roll() *rollcall.Roll { return &m.roll }
 
 // pollAs asks all the seeds at once, as a machine with some view. One that is starting
 // stops at a majority with an offer, so that a seed that hangs does not hold it up. A seed
 // needs that majority besides itself, or must hear the rest out.
-func (m *Member) pollAs(ctx context.Context, seeds []topology.Machine, v view) poll {
+func (m *Member) pollAs(ctx context.Context, seeds []topology.Machine, v view, hurries bool) poll {
 	own, _ := m.snapshot()
 	type reply struct {
 		rank int
 		answer
-		err error
+		err     error
+		awaited bool
 	}
-	replies := make(chan reply, len(seeds))
+	replies, awaited := make(chan reply, len(seeds)), 0
 	p := poll{own: own, hasShards: len(v.ShardsOn(m.cfg.Self)) > 0, answers: make([]*State, len(seeds))}
 	for rank, seed := range seeds {
 		p.seeds = append(p.seeds, seed.Host)
+		//guard:machine-that-is-not-mute-has-its-whole-time m.roll.IsMute(seed.Host) => true
+		isMute := hurries && m.roll.IsMute(seed.Host)
+		if !isMute {
+			awaited++
+		}
 		go func() {
+			deadline := time.Now().Add(m.patience)
 			state, err := m.ask(ctx, seed, v)
-			replies <- reply{rank, state, err}
+			if hurries && ctx.Err() == nil {
+				m.roll.Note(seed.Host, deadline, err)
+			}
+			replies <- reply{rank, state, err, !isMute}
 		}()
 	}
 	p.rank = slices.Index(p.seeds, m.cfg.Self)
 
 	var offered bool
+	var graceOver <-chan time.Time
 	for range seeds {
-		r := <-replies
+		if awaited == 0 && p.answered() >= p.majority() && graceOver == nil {
+			graceOver = time.After(m.roll.Grace)
+		}
+		var r reply
+		select {
+		case <-graceOver:
+			return p
+		case r = <-replies:
+		}
+		if r.awaited {
+			awaited--
+		}
 		problem, refused := errors.AsType[*httpjson.Problem](r.err)
 		_, differs := errors.AsType[*protocol.MismatchError](r.err)
 		if r.err == nil && seeds[r.rank].Host != m.cfg.Self {

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -80,6 +81,19 @@ func gather[T any](ctx context.Context, roll *rollcall.Roll, machines []topology
 		return answer, err
 	}) {
 		replies[i] = reply[T]{names[i], got.Value, got.Err}
+	}
+	return replies
+}
+
+// gatherWords is gather, and takes a refusal for a sign that this machine is not cut off. So the mute are hardly waited for.
+func gatherWords[T any](ctx context.Context, roll *rollcall.Roll, machines []topology.Machine, call func(context.Context, topology.Machine, *T) error) (replies []reply[T]) {
+	for _, r := range gather(ctx, roll, machines, func(ctx context.Context, to topology.Machine, word *reply[T]) error {
+		if word.err = call(ctx, to, &word.answer); word.isUp() {
+			return nil
+		}
+		return word.err
+	}) {
+		replies = append(replies, reply[T]{r.host, r.answer.answer, cmp.Or(r.err, r.answer.err)})
 	}
 	return replies
 }

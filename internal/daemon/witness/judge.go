@@ -96,7 +96,7 @@ func (m *Mirror) inquire(ctx context.Context, number int) (replies, objections [
 		last = inquiry{began: time.Now()}
 	}
 	once := m.cfg.Control.Once()
-	sightings := gather(ctx, m.roll, slices.Concat(c.Members, c.Rest), func(ctx context.Context, to topology.Machine, s *sighting) error {
+	sightings := gatherWords(ctx, m.roll, slices.Concat(c.Members, c.Rest), func(ctx context.Context, to topology.Machine, s *sighting) error {
 		if isAmong(c.Members, to.Host) {
 			return m.cfg.Control.Do(ctx, http.MethodPost, to.Control, recallPath, report{number: nil}, s)
 		}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,6 +75,9 @@ type Config struct {
 	Nonce      string
 	IsReplaced func(host, nonce string) bool
 
+	// Roll, unless it is nil, has the machines that this one has found mute while it joined. They need not cost each disk another second.
+	Roll *rollcall.Roll
+
 	wire func() wire // nil but in tests
 }
 
@@ -119,7 +123,7 @@ func NewMirror(cfg Config, remembered map[int]History) *Mirror {
 	//guard:machine-that-has-only-restarted-is-not-outvoted cfg.Folder => nil
 	firstHand := heardHere(cfg.Folder, remembered)
 	m := &Mirror{
-		cfg: cfg, started: time.Now(), roll: newRoll(), remembered: remembered, firstHand: firstHand, own: report{}, ahead: map[int]bool{},
+		cfg: cfg, started: time.Now(), roll: cmp.Or(cfg.Roll, newRoll()), remembered: remembered, firstHand: firstHand, own: report{}, ahead: map[int]bool{},
 		heard: map[int]relayed{}, objections: map[int]recollection{}, inquiries: map[int]inquiry{}, failedChiefs: map[string]time.Time{},
 		warrants: map[int]quorum.Warrant{}, saved: maps.Clone(remembered), trails: map[int]*[keptTrails]footprint{}, gaps: map[int]gap{},
 	}

@@ -135,6 +135,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		})
 		p.keeper.Place(group.CatalogOf(cfg.Store.Cluster).In(cfg.catalog))
 		p.keeper.AddLaunchers(cfg.Launchers...)
+		p.keeper.Survey()
 		p.steward = disks.Start(disks.Options{
 			Tasks: jobs, Keeper: p.keeper, Shards: shards, GroupClient: carrier, Logger: logger, Restored: cfg.Restored,
 			Catalog:   catalog.NewClient(carrier, listing),

@@ -353,7 +353,7 @@ func (r *rejoin) gather(done func(views)) {
 		read(n)
 	}
 	r.seekWarrants(job, &vs, check)
-	r.seekStreaks(job, &vs, check)
+	r.seekStreaks(job, &vs, health.Retry, check)
 }
 
 // usable reports whether a read can be a witness, and asks for the cure if not. It empties

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/record"
@@ -53,13 +54,13 @@ func (r *rejoin) seekEstate(job *record.Access, old group.Record, found func()) 
 // seekStreaks reads the suspects' streaks whenever a job's witnesses lack a minority of the records, and calls found after each.
 // A shard may be proved whole only after it has begun to serve, so they are read again now and then. A node whose own
 // record is not whole reads no more: those that are rejoin first, and are then trusted witnesses.
-func (r *rejoin) seekStreaks(job *record.Access, vs *views, found func()) {
+func (r *rejoin) seekStreaks(job *record.Access, vs *views, wait time.Duration, found func()) {
 	lacksStreak := func(n group.Node) bool {
 		v := &vs[n]
 		return v.Boot != 0 && !v.Trusted() && !v.Lost() && (!v.Fresh() || n == job.Self && isHeir(*v)) && (!r.streaks[n].Whole.EndsWith(v.Boot) || job.Loop.Now() >= r.streakRead[n]+stoppedPoll)
 	}
-	job.Loop.After(health.Doubt, func() {
-		r.seekStreaks(job, vs, found)
+	job.Loop.After(wait, func() {
+		r.seekStreaks(job, vs, health.Doubt, found)
 		missing := r.missing(*vs)
 		if len(missing) == 0 || len(missing) >= job.Group.Quorum() {
 			return

@@ -377,4 +377,9 @@ var stepGuards = []guard{
 		test:    test{"internal/rollback", "TestEveryMachineSoonHearsOfTheLastMark"},
 		symptom: `has not heard of the last write`,
 	},
+	{
+		name:    "machine-that-is-not-mute-has-its-whole-time",
+		test:    test{"internal/daemon/instance", "TestAStartWaitsOnceForASeedThatIsSilent"},
+		symptom: `only slow is not heard`,
+	},
 }
