@@ -45,3 +45,6 @@ It would still do nothing on a file system that cannot hold room, nor for a sing
 
 **On a shard's own disk it is fixed.** [The step is in the write's own commit](../decisions/marks.md), so a write that has landed has it: `witness.TestAWriteThatHasLandedOnADiskHasItsStep`.
 On PostgreSQL that holds too. But a write that fails there leaves a hole among the steps, and a read of its record waits until there is room to make up for that. The test now stages both.
+
+We weighed letting reads pass a step whose transaction has surely been rolled back. But a server that has no room to make up for a step has none for the shard's next count either, since both update rows that exist. The lease then lapses within five seconds, and the shard answers nothing.
+So that would win a few seconds of reads, and it was not built.

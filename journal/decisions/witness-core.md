@@ -41,18 +41,21 @@ Transactions commit in any order, and a witness holds one mark for each shard.
 An answer also waits for the transactions that began before its own. One that fails leaves a hole, which a further row makes up for. A read waits for all that have begun.
 The step's read used to notice a database that had gone back under its boot. Now each transaction checks the rows of those that may have been the last, and changes nothing if one is missing.
 
-## Missed
+## After a power cut
 
-**After a power cut beside a dead seed, six machines write in 8 to 11 s, and the target was 5.** Those are four runs on four busy cores. With the dead machine not a seed it was 5.0 s, and with none dead 3.1.
+Six machines in namespaces on four cores lose power, and five return. The target is a write on every route within 5 s. Each row adds to the one before, and each figure is one run.
 
-| wait for the dead seed | adds |
-|---|---|
-| Drawing the instance asks it in several rounds, of a second each | 3.5 s |
-| The first judgment asks it once more | 1.3 s |
-| The catalog's rejoin waits for a fourth worker, which starts late. It was probably launched on the dead machine first | 1.5 s |
-| Each rejoin waits 0.3 s before it reads the streaks, and a route's then waits for the catalog | about 1 s |
+| change | seconds | why |
+|---|---|---|
+| As merged | 8.2, 8.4 | |
+| A start waits once for a silent machine | 6.5 | Three polls for the instance gave a dead seed a second each, and each disk's judgment one more. Those after the first now give it 100 ms. |
+| A refusal starts that grace too, and a new keeper asks its launchers after 1 s | 5.1, 4.7, 5.1 | The first disk to be judged met only machines that were joining, and waited its whole second. The routes' keeper launched a worker on the dead machine, which cost 1.5 s. |
+| A small cluster's machines all ask each other at once | 4.3 to 5.2, six runs | A dead machine that is no seed had been found only by the seed that draws. |
+| A rejoin first reads the streaks after 0.1 s, not 0.3 | 4.4, 4.9, 4.8 | It counts twice, for the catalog and then the route. |
+| The keeper asks after 0.3 s | **4.2 to 4.8**, with each machine dead once | At 1 s and at 0.6 the catalog's own launch still went to the dead one at times. |
 
-The first is the time in which a machine that knows better can speak, so it was not cut without a model of its own.
+A silent machine used to have about four seconds in which to speak, and now has 1.3. No promise rested on the rest: a disk that is not proved whole still waits for every seed.
+What is left is a second for the silent machine, a second in which a new keeper listens for workers, and two cold starts, rejoins and elections in a row.
 
 **Above 64 machines a power cut still needs every shard.** A panel that any minority leaves whole has half of the cluster, and each entry and proof would name them all.
 

@@ -188,7 +188,9 @@ func (f *Folder) Path() string { return f.dir.Name() }
 
 // WriteCard replaces the card.
 func (f *Folder) WriteCard(card Card) error {
-	f.disownLandmark(card.Cluster) // first, since the card ends the folder's being new
+	// These come first, since the card ends the folder's being new, or an older release's.
+	f.disownLandmark(card.Cluster)
+	f.retireLandmark()
 	card.Format = Format
 	data, err := json.MarshalIndent(card, "", "  ")
 	if err != nil {

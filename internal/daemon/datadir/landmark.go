@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
@@ -33,6 +34,8 @@ type Landmark struct {
 	Cluster string `json:"cluster"`
 	Birth   string `json:"birth"`  // of the folder: see BirthOf
 	Volume  string `json:"volume"` // the mount point above it, and its birth
+	// Restored is as in the folder's card.
+	Restored int64 `json:"restored,omitempty"`
 }
 
 // landmarksOf returns where the landmark of an absolute path is kept.
@@ -72,7 +75,8 @@ func (f *Folder) LeaveLandmark(cluster string) error {
 	if err := os.MkdirAll(filepath.Join(place, cluster), 0o700); err != nil {
 		return err
 	}
-	l := Landmark{f.Path(), cluster, BirthOf(f.Path()), volumeOf(f.Path())}
+	card, _ := ReadCard(f.Path())
+	l := Landmark{f.Path(), cluster, BirthOf(f.Path()), volumeOf(f.Path()), card.Restored}
 	if err := os.WriteFile(filepath.Join(place, cluster, birthFile(l.Birth)), nil, 0o600); err != nil {
 		return err
 	}
@@ -107,6 +111,27 @@ func (f *Folder) disownLandmark(cluster string) {
 	}
 	if err := os.Remove(filepath.Join(place, cluster, HeardFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the landmark of an earlier data folder cannot be changed: delete it if that ran in a copy of the cluster", "err", err)
+	}
+}
+
+// retireLandmark has it forget the runs that an operator has given up, by restoring the folder with the oldest release since. That keeps the
+// cluster's ID, and knows no landmark. A volume that has only been reverted shows no restore that is later than the landmark.
+func (f *Folder) retireLandmark() {
+	last, err := ReadCard(f.Path())
+	if err != nil || last.Format != oldestFormat {
+		return
+	}
+	l, copies := ReadLandmark(f.Path()), Copies(f.Path())
+	//guard:only-later-restore-retires-landmark last.Restored <= max(l.Restored, l.RanUntil()) => false
+	if copies == "" || l.Cluster != last.Cluster || last.Restored <= max(l.Restored, l.RanUntil()) {
+		return
+	}
+	slog.Warn("the data folder has been restored by an older release since this one ran here, so its landmark starts again", "landmark", copies)
+	files, _ := os.ReadDir(copies)
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), ProgressFile) {
+			os.Remove(filepath.Join(copies, file.Name())) // or else the shards are refused, and say why
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -149,12 +150,27 @@ func witnessIn(dir string, r report) error {
 }
 
 // Bug UB1. The older release goes on from a backup under the same ID, and leaves the landmark as it is.
+// Its volume may also have been reverted by mistake, which is still found out.
 func TestAnUpgradeIsRepeatedAfterTheWayBack(t *testing.T) {
-	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	synctest.Test(t, func(t *testing.T) {
-		dir, unseen, backup := t.TempDir(), t.TempDir(), restart(nil, 1)
-		back := restart(restart(backup, 3), 4)
-		golden.Must(0, errors.Join(witnessIn(dir, report{0: restart(backup, 2)}), witnessIn(unseen, report{0: back}), os.RemoveAll(dir), os.Rename(unseen, dir)))
-		knownissue.Expect(t, "UB1", "seen to come further", witnessIn(dir, report{0: restart(back, 5)}))
-	})
+	now := time.Now()
+	for name, c := range map[string]struct {
+		restored time.Time
+		refused  bool
+	}{
+		"it has been restored since":         {now.Add(time.Hour), false},
+		"it was restored before the upgrade": {now.Add(-time.Hour), true},
+		"it has never been restored":         {time.UnixMilli(0), true},
+	} {
+		t.Setenv("XDG_STATE_HOME", t.TempDir())
+		synctest.Test(t, func(t *testing.T) {
+			dir, unseen, backup := t.TempDir(), t.TempDir(), restart(nil, 1)
+			back := restart(restart(backup, 3), 4)
+			golden.Must(0, errors.Join(witnessIn(dir, report{0: restart(backup, 2)}), witnessIn(unseen, report{0: back}), os.RemoveAll(dir), os.Rename(unseen, dir)))
+			card := fmt.Appendf(nil, `{"format": 3, "cluster": "ours", "restored": %d}`, c.restored.UnixMilli())
+			golden.Must(0, os.WriteFile(filepath.Join(dir, datadir.CardFile), card, 0o600))
+			if err := witnessIn(dir, report{0: restart(back, 5)}); isBehind(err) != c.refused {
+				t.Errorf("%s: the second upgrade ends with %v", name, err)
+			}
+		})
+	}
 }

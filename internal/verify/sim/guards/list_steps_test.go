@@ -382,4 +382,9 @@ var stepGuards = []guard{
 		test:    test{"internal/daemon/instance", "TestAStartWaitsOnceForASeedThatIsSilent"},
 		symptom: `only slow is not heard`,
 	},
+	{
+		name:    "only-later-restore-retires-landmark",
+		test:    test{"internal/daemon/witness", "TestAnUpgradeIsRepeatedAfterTheWayBack"},
+		symptom: `ends with <nil>`,
+	},
 }
