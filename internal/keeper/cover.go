@@ -73,7 +73,7 @@ func (k *Keeper) checkGroupNeeds(g *crewGroup) {
 		ailing = true
 		c.asking, c.shards[shard] = true, max(c.shards[shard], now+aliveEvery)
 		if g.ailingSince != 0 && now-g.ailingSince >= health.Stall {
-			k.probeShard(shard)
+			k.shards.Shard(shard).Probe()
 		}
 	}
 	switch {
@@ -98,8 +98,8 @@ func (k *Keeper) alive() *mail.Alive {
 		a.Clock = k.loop.Wall()
 	}
 	for _, shard := range slices.Sorted(maps.Keys(c.shards)) {
-		if p := k.shards[shard]; now < c.shards[shard] && p != nil && p.timer.Active() && p.Owed(now) >= health.Retry {
-			a.Shards = append(a.Shards, mail.Link{Shard: shard, Silent: p.Owed(now)})
+		if owed := k.shards.Shard(shard).Owed(); now < c.shards[shard] && owed >= health.Retry {
+			a.Shards = append(a.Shards, mail.Link{Shard: shard, Silent: owed})
 		}
 	}
 	if now < c.launchers {
@@ -138,19 +138,19 @@ func (k *Keeper) heardNeeds(a *mail.Alive) {
 		k.giveUp(k.spareSlots(), a.Places) // the others may have none, and places that are left over are filled again
 	}
 	for _, l := range a.Shards {
-		if l.Shard < 0 || l.Shard >= k.isolation.shards {
+		if l.Shard < 0 || l.Shard >= k.shards.Len() {
 			continue
 		}
 		if a.Asking {
 			c.shards[l.Shard] = now + aliveFor
-			k.probeShard(l.Shard)
+			k.shards.Shard(l.Shard).Probe()
 		}
 		// A shard that has only just come back will soon answer the other keeper too.
-		p := k.shards[l.Shard]
-		reaches = reaches || p.wellFor(now) >= health.Doubt && l.Silent >= health.StallAfter(p.Typical())
+		p := k.shards.Shard(l.Shard)
+		reaches = reaches || p.WellFor() >= health.Doubt && l.Silent >= p.Stall()
 	}
 	if a.Asking && len(a.Launchers) > 0 {
-		k.probeShards() // this one may soon have to move its workers, as for a keeper that is deaf
+		k.shards.ProbeAll() // this one may soon have to move its workers, as for a keeper that is deaf
 	}
 	for _, name := range a.Launchers {
 		s := k.fleet.byName[name]

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -29,11 +28,10 @@ const (
 // most launchers are out of reach is only a hint, as they may really have died.
 // If most shards are out of reach too, no worker of its own could be of use.
 type isolation struct {
-	shards int           // how many the groups use
-	since  time.Duration // the first of an unbroken run of ticks that found it isolated, or 0
-	back   time.Duration // when it may judge again
-	heard  time.Duration // see heardAnother
-	rival  time.Duration // until when it leaves the deciding to a keeper that it does not hear
+	since time.Duration // the first of an unbroken run of ticks that found it isolated, or 0
+	back  time.Duration // when it may judge again
+	heard time.Duration // see heardAnother
+	rival time.Duration // until when it leaves the deciding to a keeper that it does not hear
 }
 
 // maxProbes is how many launches a keeper that is alone may be waiting for.
@@ -83,22 +81,8 @@ func (k *Keeper) heardOf(invocation string) {
 	}
 }
 
-// addShards notes the shards that a group uses.
-func (b *isolation) addShards(g group.Group) { b.shards = max(b.shards, slices.Max(g.Shards)+1) }
-
-// isolated reports whether most launchers and most shards are out of reach.
-func (k *Keeper) isolated() bool {
-	if !k.fleet.mostlyFailing() {
-		return false
-	}
-	near := 0
-	for shard := range k.isolation.shards {
-		if k.shards[shard].well(k.loop.Now()) {
-			near++
-		}
-	}
-	return 2*near <= k.isolation.shards
-}
+// isolated reports whether most launchers, and most of the shards in use, are out of reach.
+func (k *Keeper) isolated() bool { return k.fleet.mostlyFailing() && !k.shards.MostAreWell() }
 
 // standingBack reports whether the keeper has left its buckets to the others.
 func (k *Keeper) standingBack() bool { return k.loop.Now() < k.isolation.back }
@@ -107,7 +91,7 @@ func (k *Keeper) standingBack() bool { return k.loop.Now() < k.isolation.back }
 func (k *Keeper) checkIsolation() {
 	b, now := &k.isolation, k.loop.Now()
 	if k.fleet.mostlyFailing() {
-		k.probeShards()
+		k.shards.ProbeAll()
 	}
 	switch {
 	case !k.isolated():

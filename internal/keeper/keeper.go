@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper/reach"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -114,8 +115,8 @@ type Keeper struct {
 	fleet      fleet
 	shortage   shortage
 	registry   registry
-	shards     map[int]*prober // those that have been in doubt
-	rollOrigin uint64          // of its roll calls' numbers, so that no other keeper's pass for them
+	shards     *reach.Table
+	rollOrigin uint64 // of its roll calls' numbers, so that no other keeper's pass for them
 	congestion health.Congestion
 	relayed    int // requests, since the last tick
 	totals     Totals
@@ -132,15 +133,18 @@ func Start(opt Options) *Keeper {
 		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}, tried: -time.Hour},
 		cover:      cover{keepers: map[string]time.Duration{}, shards: map[int]time.Duration{}},
 		hearing:    hearing{sought: map[group.Slot]time.Duration{}},
-		shards:     map[int]*prober{},
 		rollOrigin: opt.Loop.Rand().Uint64(),
 	}
-	k.isolation.addShards(catalog)
+	k.shards = reach.New(opt.Loop, opt.Shards, k.kick) // it may have thought itself isolated
+	k.shards.Replace(nil, catalog.Shards)
 	k.isolation.heard = k.loop.Now()
 	k.queue.timer = k.loop.NewTimer(k.kick)
 	k.startMembership()
 	return k
 }
+
+// Reach returns the table of the shards that answer, which the steward shares.
+func (k *Keeper) Reach() *reach.Table { return k.shards }
 
 // SetGroups is UpdateGroups, given all the groups that may run.
 func (k *Keeper) SetGroups(groups []group.Group) {
@@ -171,6 +175,7 @@ func (k *Keeper) UpdateGroups(changed []group.Group, gone []group.ID) {
 	}
 	for _, id := range gone {
 		leave(id)
+		k.shards.Replace(k.byID[id].Shards, nil)
 		if delete(k.byID, id); k.idleGroups != nil {
 			k.endIdleGroup(id, 0)
 			delete(k.idleGroups.rounds.unknowns, id)
@@ -182,8 +187,8 @@ func (k *Keeper) UpdateGroups(changed []group.Group, gone []group.ID) {
 		if !listed || known.Moves != g.Moves && !k.sleeps {
 			leave(g.ID)
 			fresh = append(fresh, g)
-			k.isolation.addShards(g)
 		}
+		k.shards.Replace(known.Shards, g.Shards)
 		k.byID[g.ID] = g
 	}
 	k.listed = true

@@ -157,7 +157,7 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 		k.sleeplessUntil = max(k.sleeplessUntil, k.loop.Now()+min(a.Sleepless, agreeAfter))
 		if a.Deaf {
 			if _, known := m.keepers[name]; known {
-				k.probeShards() // its crews are about to be this one's, and a link is blamed only if its shard has long been well
+				k.shards.ProbeAll() // its crews are about to be this one's, and a link is blamed only if its shard has long been well
 			}
 			return
 		}

@@ -26,7 +26,7 @@ func (k *Keeper) place(id group.ID, p *group.Placement) *crew {
 	}
 	g := was.In(p)
 	k.byID[id] = g
-	k.isolation.addShards(g)
+	k.shards.Replace(was.Shards, g.Shards)
 	if staffed := k.staffed(id); staffed != nil {
 		g.Crew, g.Moves = staffed.Crew, staffed.Moves
 	} else {

@@ -21,7 +21,10 @@ func (k *Keeper) checkLinks(w *worker) {
 	known := len(w.cutOff) > 0
 	w.cutOff = nil
 	for _, l := range w.Links {
-		k.probeShard(l.Shard)
+		if l.Shard < 0 || l.Shard >= k.shards.Len() {
+			continue // no group that the keeper knows of is there
+		}
+		k.shards.Shard(l.Shard).Probe()
 		switch wait := k.untilLinkIsBlamed(w, l); {
 		case wait <= 0:
 			w.cutOff = append(w.cutOff, l.Shard)
@@ -126,9 +129,9 @@ func (w *worker) leads() bool {
 func (k *Keeper) untilLinkIsBlamed(w *worker, l mail.Link) time.Duration {
 	// reconnectTime is how long a worker may take to find that a shard is back.
 	const reconnectTime = 2 * store.Timeout
-	p := k.shards[l.Shard]
+	p := k.shards.Shard(l.Shard)
 	// Until a call has timed out, the worker's connection may only be recovering from a blink.
-	untilDead := max(store.Timeout, health.StallAfter(p.Typical())) + k.allowance() - l.Silent
+	untilDead := max(store.Timeout, p.Stall()) + k.allowance() - l.Silent
 	// The keeper hears of a silence, and begins to probe, a little after it starts.
 	needed := min(l.Silent-health.Stall-health.Doubt, reconnectTime)
 	// While the keeper was cut off from the worker, so was any shard on the keeper's side.
@@ -136,7 +139,7 @@ func (k *Keeper) untilLinkIsBlamed(w *worker, l mail.Link) time.Duration {
 	if slices.ContainsFunc(w.beforeGap, func(was mail.Link) bool { return was.Shard == l.Shard && was.Silent >= health.Stall }) {
 		healed = 0 // it had stalled while mail still came
 	}
-	switch watched := min(p.wellFor(now), now-healed, now-k.membership.since); {
+	switch watched := min(p.WellFor(), now-healed, now-k.membership.since); {
 	case l.Silent < store.Timeout || !k.active():
 		return never
 	case watched >= needed:

@@ -165,7 +165,7 @@ func (k *Keeper) dismiss(c *crew, unread []*crewGroup, covered map[group.ID]bool
 
 // answering returns the nodes whose shards are not dead.
 func (k *Keeper) answering(g *crewGroup) []group.Node {
-	return slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return k.shards[g.Shard(n)].dead(k.loop.Now()) })
+	return slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return k.shards.Shard(g.Shard(n)).Dead() })
 }
 
 // mayBeCovered reports whether dismiss could find a group so.

@@ -45,10 +45,11 @@ type rounds struct {
 	asked  time.Duration // when those last were
 }
 
+// A shardWatch is what the rounds have made of a shard's row in the keeper's table.
 type shardWatch struct {
-	boot     store.Boot // the last that it has shown
-	failures int        // reads in a row that it has not answered
-	missed   bool       // some check has done without it
+	boot   store.Boot // under which its sleepers are checked
+	missed bool       // some check has done without it
+	shown  bool       // its silence has been: see showOutage
 }
 
 // unchecked returns how many sleepers wait for a check, or for the visit that it has called for.
@@ -125,41 +126,47 @@ func (k *Keeper) listedIf(which func(group.Group) bool) (ids []group.ID) {
 func (k *Keeper) watchBoots() {
 	d, now := k.idleGroups, k.loop.Now()
 	r := &d.rounds
-	if len(r.shards) == k.isolation.shards && now < r.asked+bootsEvery {
+	if len(r.shards) == k.shards.Len() && now < r.asked+bootsEvery {
 		return
 	}
-	r.asked, r.shards = now, append(r.shards, make([]shardWatch, k.isolation.shards-len(r.shards))...)
+	r.asked, r.shards = now, append(r.shards, make([]shardWatch, k.shards.Len()-len(r.shards))...)
 	for shard := range r.shards {
-		k.opt.Shards.Read(shard, store.Counter(group.Catalog.Partition(1)), func(p store.Page, err error) {
-			s := &r.shards[shard]
-			if d.loop.Closed() {
-				return
+		k.shards.Shard(shard).Ask(func() {
+			if !d.loop.Closed() {
+				k.noteBoot(shard)
 			}
-			if err != nil {
-				if s.failures++; s.failures == 2 {
-					k.showOutage()
-				}
-				return
-			}
-			//guard:sleepers-are-checked-when-their-shard-restarts false
-			if s.missed || s.boot != 0 && s.boot != p.Boot {
-				k.doubtAll(func(g group.Group) bool { return slices.Contains(g.Shards, shard) })
-			}
-			if s.boot != p.Boot && (s.boot != 0 || s.missed) {
-				k.distrustShard(shard)
-			}
-			*s = shardWatch{boot: p.Boot}
 		})
 	}
 }
+
+func (k *Keeper) noteBoot(shard int) {
+	s, row := &k.idleGroups.rounds.shards[shard], k.shards.Shard(shard)
+	if !row.Answers() {
+		if row.Failures > 1 && !s.shown {
+			s.shown = true
+			k.showOutage()
+		}
+		return
+	}
+	//guard:sleepers-are-checked-when-their-shard-restarts false
+	if s.missed || s.boot != 0 && s.boot != row.Boot {
+		k.doubtAll(func(g group.Group) bool { return slices.Contains(g.Shards, shard) })
+	}
+	if s.boot != row.Boot && (s.boot != 0 || s.missed) {
+		k.distrustShard(shard)
+	}
+	*s = shardWatch{boot: row.Boot}
+}
+
+func (k *Keeper) isSilent(shard int) bool { return k.shards.Shard(shard).Failures > 0 }
 
 // showOutage has a few of the sleepers checked that have lost most of their shards. They are woken in vain, and so
 // operators see routes that are down.
 func (k *Keeper) showOutage() {
 	const few = 20
-	shards := k.idleGroups.rounds.shards
-	silent := func(n int) bool { return n < len(shards) && shards[n].failures > 0 }
-	down := k.listedIf(func(g group.Group) bool { return len(slices.DeleteFunc(slices.Clone(g.Shards), silent)) < g.Quorum() })
+	down := k.listedIf(func(g group.Group) bool {
+		return len(slices.DeleteFunc(slices.Clone(g.Shards), k.isSilent)) < g.Quorum()
+	})
 	for _, id := range down[:min(len(down), few)] {
 		k.doubtSoon(id, 0)
 	}
@@ -234,8 +241,8 @@ func (k *Keeper) check(g group.Group) {
 	r, before, asked := &d.rounds, d.byID[g.ID], d.rounds.unknowns[g.ID]
 	nodes := slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool {
 		s := &r.shards[g.Shard(n)]
-		s.missed = s.failures > 0
-		return s.missed
+		s.missed = s.missed || k.isSilent(g.Shard(n))
+		return k.isSilent(g.Shard(n))
 	})
 	r.checking++
 	k.reader().CheckSleeper(g, nodes, func(end mail.End, due int64) {

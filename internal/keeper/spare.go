@@ -42,7 +42,7 @@ func (k *Keeper) checkShards(g *crewGroup) {
 	left := g.Size()
 	for i, shard := range g.Shards {
 		n := &g.nodes[i]
-		if n.shardless = !n.reachesShard() && k.shards[shard].dead(k.loop.Now()); n.shardless {
+		if n.shardless = !n.reachesShard() && k.shards.Shard(shard).Dead(); n.shardless {
 			left--
 		}
 	}
@@ -97,7 +97,7 @@ func (n *node) hasClaimed() bool { return n.report != nil && n.report.Incarnatio
 
 // missesShard reports whether a node's worker has had a record that it no longer reaches.
 func (k *Keeper) missesShard(n *node, shard int) bool {
-	return n.hasClaimed() && (n.report.ShardSilent || k.shards[shard].dead(k.loop.Now()))
+	return n.hasClaimed() && (n.report.ShardSilent || k.shards.Shard(shard).Dead())
 }
 
 // spareSlots returns the slots whose workers can all be sent away at once, those of no use first.
@@ -163,7 +163,7 @@ func (k *Keeper) servesWith(g *crewGroup, some [group.MaxNodes]bool) bool {
 	sound := 0
 	for i, shard := range g.Shards {
 		n := &g.nodes[i]
-		if !some[i] || !n.canVote() || n.worker.doubts(shard) || k.shards[shard].dead(now) {
+		if !some[i] || !n.canVote() || n.worker.doubts(shard) || k.shards.Shard(shard).Dead() {
 			continue
 		}
 		if r := n.report; r.Term == term && r.Role != mail.Candidate && r.Trouble == "" {

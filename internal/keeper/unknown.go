@@ -42,12 +42,12 @@ func (k *Keeper) untried(g group.Group) bool {
 	}
 	u := k.idleGroups.rounds.unknowns[g.ID]
 	//guard:untried-sleeper-does-not-count-as-serving u != nil => u != nil && false
-	return u != nil && !u.served && g.Size()-bits.OnesCount8(u.records|k.idleGroups.rounds.silentRecords(g)) < g.Quorum()
+	return u != nil && !u.served && g.Size()-bits.OnesCount8(u.records|k.silentRecords(g)) < g.Quorum()
 }
 
-func (r *rounds) silentRecords(g group.Group) (records uint8) {
+func (k *Keeper) silentRecords(g group.Group) (records uint8) {
 	for i, shard := range g.Shards {
-		if shard < len(r.shards) && r.shards[shard].failures > 0 {
+		if k.isSilent(shard) {
 			records |= 1 << i
 		}
 	}

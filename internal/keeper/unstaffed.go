@@ -61,7 +61,7 @@ func (k *Keeper) unstaffed(c *crew, g *crewGroup) (nodes []group.Node) {
 	staffed, suspect := 0, false
 	for i, id := range g.Nodes() {
 		switch n, s := &g.nodes[i], &c.slots[i]; {
-		case k.shards[g.Shard(id)].dead(k.loop.Now()):
+		case k.shards.Shard(g.Shard(id)).Dead():
 		case n.reachesShard():
 			staffed, suspect = staffed+1, suspect || n.report.Suspect
 		case s.keptOut(k.loop.Now(), health.Stall):

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/placement"
+	"github.com/ferrybook/mayfly/internal/keeper/reach"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -122,7 +123,7 @@ func TestAPlanCountsAllIdleGroupsAndLooksAtFew(t *testing.T) {
 	if _, err := c.Members(t.Context()); err != nil || c.Refresh(t.Context()) != nil {
 		t.Fatal(err)
 	}
-	s := &Steward{Options: Options{Catalog: c, Tasks: task.NewPool(t.Context(), loop.New(1), nil)}}
+	s := &Steward{Options: Options{Reach: reach.New(loop.New(1), nil, nil), Catalog: c, Tasks: task.NewPool(t.Context(), loop.New(1), nil)}}
 	cluster, counted := s.withGroups(t.Context(), s.cluster(nil)), 0
 	for _, g := range cluster.Groups {
 		counted += 1 + g.Alike

@@ -150,12 +150,13 @@ func (s *Steward) cluster(free map[int]int64) placement.Cluster {
 		if n < len(s.vigils) {
 			v = s.vigils[n]
 		}
-		shard := placement.Shard{Shard: listed, Answers: v.boot != 0, Shunned: now < s.shunned[n]}
+		row := s.Reach.Shard(n)
+		shard := placement.Shard{Shard: listed, Answers: row.Answers() && !listed.Gone, Shunned: now < s.shunned[n]}
 		shard.Silent = listed.Silent && v.listed >= secondOpinion && s.MoveAfter > 0
 		if bytes, known := free[n]; known {
 			shard.Free = &bytes
 		}
-		c.Even = c.Even && (shard.Silent || shard.Draining || shard.Answers && now-v.since >= min(calmFor, s.MoveAfter))
+		c.Even = c.Even && (shard.Silent || shard.Draining || shard.Answers && now-row.Since >= min(calmFor, s.MoveAfter))
 		c.Shards = append(c.Shards, shard)
 	}
 	return c

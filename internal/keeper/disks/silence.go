@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/store"
@@ -19,10 +20,8 @@ import (
 // secondOpinion is how long the other keepers get to object. It is a part of MoveAfter.
 const secondOpinion = 3 * time.Second
 
-// A vigil is what a keeper's own reads have shown of a shard.
+// A vigil times a shard's silence. It stands still while the keeper is held up or cut off.
 type vigil struct {
-	boot   store.Boot    // of the last read, or 0 if that failed
-	since  time.Duration // when it first answered under that boot
 	silent time.Duration // how long it has been asked in vain
 	listed time.Duration // the part of that for which the catalog has called it silent
 }
@@ -66,8 +65,11 @@ func (s *Steward) watch(ctx context.Context) error {
 		return nil
 	}
 	own := s.Catalog.Group()
-	boots := seeShards(ctx, s.Shards, distinct(slices.Concat(own.Shards, asked))).boots
-	reached := slices.DeleteFunc(slices.Clone(own.Shards), func(n int) bool { return boots[n] == 0 })
+	task.Each(ctx, 0, distinct(slices.Concat(own.Shards, asked)), func(ctx context.Context, _, n int) error {
+		_, err := task.Await(ctx, func(done func(struct{}, error)) { s.Reach.Shard(n).Ask(func() { done(struct{}{}, nil) }) })
+		return err
+	})
+	reached := slices.DeleteFunc(slices.Clone(own.Shards), func(n int) bool { return !s.Reach.Shard(n).Answers() })
 	//guard:keeper-that-is-cut-off-moves-nothing len(reached) < own.Quorum() => len(reached) < 0
 	if len(reached) < own.Quorum() {
 		s.sawAll = 0
@@ -77,7 +79,7 @@ func (s *Steward) watch(ctx context.Context) error {
 		s.sawAll = began
 	}
 	for _, n := range asked {
-		if silent := s.vigils[n].note(boots[n], shards[n].Silent, began, passed, s.MoveAfter); silent != shards[n].Silent {
+		if silent := s.vigils[n].note(s.Reach.Shard(n).Answers(), shards[n].Silent, passed, s.MoveAfter); silent != shards[n].Silent {
 			err = cmp.Or(err, s.setSilent(ctx, n, silent))
 		}
 	}
@@ -85,12 +87,12 @@ func (s *Steward) watch(ctx context.Context) error {
 }
 
 // note takes in one read, and returns whether the shard should be listed as silent.
-func (v *vigil) note(boot store.Boot, listed bool, now, passed, moveAfter time.Duration) bool {
+func (v *vigil) note(answers, listed bool, passed, moveAfter time.Duration) bool {
 	overruled := v.listed > 0 && !listed
-	if boot != v.boot || overruled || boot == 0 && v.silent == 0 {
-		*v, passed = vigil{boot: boot, since: now}, time.Nanosecond
+	if answers || overruled || v.silent == 0 {
+		*v, passed = vigil{}, time.Nanosecond
 	}
-	if boot != 0 {
+	if answers {
 		//guard:shard-that-any-keeper-reaches-is-not-silent listed
 		return false
 	}

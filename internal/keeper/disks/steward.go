@@ -17,6 +17,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/keeper/reach"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -36,6 +37,7 @@ type Keeper interface {
 type Options struct {
 	Tasks       *task.Pool
 	Keeper      Keeper
+	Reach       *reach.Table // the keeper's
 	Shards      catalog.Shards
 	GroupClient catalog.GroupClient // it waits as a task does
 	Catalog     *catalog.Client     // over those two, and used by nobody else

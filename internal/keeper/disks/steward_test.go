@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper/reach"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/loop/task"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -27,6 +28,7 @@ func run(ctx context.Context, opt Options) {
 	opt.Tasks, opt.Logger = task.NewPool(ctx, runner.Loop, runner.Post), slog.New(slog.DiscardHandler)
 	defer opt.Tasks.Stop()
 	opt.Catalog = catalog.NewClient(opt.GroupClient, catalog.Config{Shards: opt.Shards})
+	opt.Reach = reach.New(runner.Loop, runner.Shards(opt.Shards), func() {})
 	Start(opt)
 	runner.Run(ctx)
 }

@@ -137,7 +137,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.keeper.AddLaunchers(cfg.Launchers...)
 		p.keeper.Survey()
 		p.steward = disks.Start(disks.Options{
-			Tasks: jobs, Keeper: p.keeper, Shards: shards, GroupClient: carrier, Logger: logger, Restored: cfg.Restored,
+			Tasks: jobs, Keeper: p.keeper, Reach: p.keeper.Reach(), Shards: shards, GroupClient: carrier, Logger: logger, Restored: cfg.Restored,
 			Catalog:   catalog.NewClient(carrier, listing),
 			MoveAfter: cfg.MoveAfter, Databases: cfg.Databases, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom, Awake: p.keeper.Awake,
 		})

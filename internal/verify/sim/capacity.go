@@ -111,11 +111,7 @@ var jolts = []jolt{
 			}
 		}
 	}},
-	{"when busy: every shard restarts", func(w *world) {
-		for _, s := range w.shards {
-			w.reboot(s)
-		}
-	}},
+	{"when busy: every shard restarts", (*world).rebootShards},
 }
 
 func (w *world) stall(c *counter) {

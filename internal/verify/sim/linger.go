@@ -136,7 +136,9 @@ func (w *world) cutFromLaunchers(h *host) {
 // addKeepers brings their number up to three, and lets them share the buckets.
 func (w *world) addKeepers() {
 	for i := len(w.keepers); i < 3; i++ {
-		w.keepers = append(w.keepers, nil)
+		if w.keepers = append(w.keepers, nil); w.catalog != nil {
+			w.catalog.staffed = append(w.catalog.staffed, nil)
+		}
 		w.startKeeper(i, w.newHost("keeper%d", i+1))
 	}
 	w.runFor(time.Second+w.upto(2*time.Second), nil)
@@ -168,9 +170,12 @@ func inflict[T any](w *world, ill *illness, faults []lastingFault[T], victim T, 
 // linger leaves faults in place, and demands progress all the same. Then it heals
 // them, and checks all that the acts before it did.
 func (w *world) linger() {
-	if w.catalog != nil || !w.chance(lingerShare) {
-		return
+	if w.catalog == nil && w.chance(lingerShare) { // see strain.go for the rest
+		w.sickSpell()
 	}
+}
+
+func (w *world) sickSpell() {
 	ill, usual := new(illness), w.plan.storeDelay
 	r := pick(w.dice, w.routes...)
 	w.runFor(recovery, r.led)
@@ -291,7 +296,7 @@ func (w *world) upset(r *route) {
 //
 // It must if a majority of its records are trusted, on healthy shards, and run from
 // healthy machines or from just one that is broken. Without a majority of trusted
-// records, a rejoin needs every one of them, but no mail from a minority.
+// records, a rejoin needs every one of them, but no mail from a minority. It needs the catalog too.
 func (w *world) owed(r *route, ill *illness) bool {
 	healthy, trusted := 0, 0
 	for _, m := range r.members {
@@ -307,6 +312,9 @@ func (w *world) owed(r *route, ill *illness) bool {
 	spare := trusted - r.Quorum() - deaf
 	if spare < 0 && healthy == r.Size() {
 		spare = min(r.Size()-r.Quorum()-deaf, 0)
+	}
+	if trusted-deaf < r.Quorum() && w.catalog != nil && !r.IsCatalog() && !w.owed(w.catalog.route, ill) {
+		return false
 	}
 	return !r.ruined && spare >= 0 && w.nodesOn(r, ill.broken) <= spare+1
 }

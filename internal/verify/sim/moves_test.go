@@ -47,10 +47,7 @@ func TestStoriesOfMoves(t *testing.T) {
 }
 
 func (w *world) addShard() int {
-	s := &shard{host: w.newHost("shard%d", len(w.shards))}
-	s.restore(nil)
-	w.reboot(s)
-	w.shards = append(w.shards, s)
+	w.newShard()
 	w.plan.spareShards++
 	return len(w.shards) - 1
 }

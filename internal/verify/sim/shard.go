@@ -21,6 +21,7 @@ type shard struct {
 
 	// Each of these troubles lasts until the time given.
 	down, hung, slow, full time.Duration
+	gone                   bool // it has left the cluster
 
 	calls  int              // that have been sent to it
 	pool   []time.Duration  // when each of its connections to a database is free, if it has those
@@ -256,6 +257,10 @@ func (w *world) write(c *call) error {
 func (w *world) dial(c *call) {
 	if w.director != nil {
 		w.director.dial(c)
+		return
+	}
+	if c.shard.gone {
+		c.answer(c.failure(store.ErrGone), ms)
 		return
 	}
 	delay := w.plan.storeDelay.Draw(w.Rand)

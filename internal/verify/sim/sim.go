@@ -76,6 +76,8 @@ type Options struct {
 	Sleep bool
 	// Stalls has mailboxes keep large entries for several terms: see stalls.go.
 	Stalls bool
+	// Strain has full launchers, departed shards and lasting faults beside a real catalog: see strain.go.
+	Strain bool
 }
 
 // A world is one run.
@@ -147,7 +149,7 @@ type director interface {
 func Run(seed uint64, opt Options) Result {
 	d := newDice(seed)
 	p := newPlan(d)
-	for opt.Healing && !p.catalog || opt.Stalls && (p.catalog || len(p.hindrances) > 0 || p.sizes[0] == 1) {
+	for (opt.Healing || opt.Strain) && !p.catalog || opt.Stalls && (p.catalog || len(p.hindrances) > 0 || p.sizes[0] == 1) {
 		p = newPlan(d)
 	}
 	p.healing = opt.Healing
@@ -181,6 +183,9 @@ func Run(seed uint64, opt Options) Result {
 	if opt.Stalls {
 		p.withStalls(d)
 	}
+	if opt.Strain {
+		p.withStrain(d)
+	}
 	w := newWorld(d, p, opt)
 	w.leaps, w.successions, w.zones = opt.Leaps, opt.Successions, opt.Zones
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
@@ -199,6 +204,9 @@ func Run(seed uint64, opt Options) Result {
 	}
 	if p.healing {
 		acts = []func(){w.weather, w.recover, w.audit, w.outlive}
+	}
+	if opt.Strain {
+		acts = []func(){w.weather, w.recover, w.audit, w.strain}
 	}
 	if opt.Sleep {
 		acts = slices.Insert(acts, 3, w.night)
@@ -225,11 +233,8 @@ func newWorld(d dice, p plan, opt Options) *world {
 	for n := range w.nodeClocks {
 		w.nodeClocks[n].setRight()
 	}
-	for i := range group.MaxNodes + p.spareShards {
-		s := &shard{host: w.newHost("shard%d", i)}
-		s.restore(nil)
-		w.reboot(s)
-		w.shards = append(w.shards, s)
+	for range group.MaxNodes + p.spareShards {
+		w.newShard()
 	}
 	for i := range 2 * group.MaxNodes {
 		h := w.newHost("host%d", i)
@@ -258,6 +263,13 @@ func newWorld(d dice, p plan, opt Options) *world {
 		w.addRoute(size)
 	}
 	return w
+}
+
+func (w *world) newShard() {
+	s := &shard{host: w.newHost("shard%d", len(w.shards))}
+	s.restore(nil)
+	w.reboot(s)
+	w.shards = append(w.shards, s)
 }
 
 func (w *world) weather() {

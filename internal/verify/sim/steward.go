@@ -33,7 +33,7 @@ func (w *world) startSteward(i int, k *keeper.Keeper, setGroups func([]group.Gro
 	s.client = catalog.NewClient(s, catalog.Config{Shards: s, Random: p.loop.Rand().Uint64})
 	tasks := task.NewPool(context.Background(), p.loop, p.post)
 	w.pools = append(w.pools, tasks)
-	return disks.Start(disks.Options{Tasks: tasks, Keeper: s, Shards: s, GroupClient: s, Catalog: s.client, Logger: p.log, MoveAfter: moveAfter})
+	return disks.Start(disks.Options{Tasks: tasks, Keeper: s, Reach: k.Reach(), Shards: s, GroupClient: s, Catalog: s.client, Logger: p.log, MoveAfter: moveAfter})
 }
 
 func (s *stewardship) UpdateGroups(changed []group.Group, gone []group.ID) {

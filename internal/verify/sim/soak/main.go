@@ -41,6 +41,7 @@ var (
 	// -ignore lets a run go past a known failure, to see what follows; there is no gain to measure. It is off
 	// because it hides broken promises. Use it only to trace one. See journal/decisions/simulator.md.
 	ignore   = flag.String("ignore", "", "`checks`, separated by commas, that do not end a run")
+	strain   = flag.Bool("strain", false, "run the seeds that try the keepers: full launchers, departed shards, and lasting faults beside a real catalog")
 	breaches = flag.Int("breaches", 0, "stop once so many seeds have broken a check of safety (default: never)")
 )
 
@@ -83,7 +84,7 @@ func run() (err error) {
 func trace(seed uint64) error {
 	out := bufio.NewWriter(os.Stdout)
 	defer out.Flush()
-	if f := sim.Run(seed, sim.Options{Trace: out, Ignore: sim.ParseChecks(*ignore)}).Failure; f != nil {
+	if f := sim.Run(seed, sim.Options{Trace: out, Strain: *strain, Ignore: sim.ParseChecks(*ignore)}).Failure; f != nil {
 		return f
 	}
 	return nil
@@ -122,11 +123,15 @@ func sweep() *sim.Tally {
 	debug.SetMemoryLimit(int64(*cores+2) * 128 << 20)
 	runtime.GOMAXPROCS(*cores)
 
+	also := ""
+	if *strain {
+		also = " -strain"
+	}
 	began, told, done, unsafe := time.Now(), time.Now(), 0, 0
-	return sim.Sweep(ctx, r, *cores, sim.Options{Ignore: sim.ParseChecks(*ignore)}, func(seed uint64, r sim.Result) {
+	return sim.Sweep(ctx, r, *cores, sim.Options{Strain: *strain, Ignore: sim.ParseChecks(*ignore)}, func(seed uint64, r sim.Result) {
 		done++
 		if r.Failure != nil {
-			fmt.Fprintln(os.Stderr, sim.Explain(seed, r.Failure))
+			fmt.Fprintln(os.Stderr, sim.Explain(seed, r.Failure)+also)
 		}
 		if r.Failure != nil && r.Failure.Check.Safety() {
 			unsafe++
