@@ -17,7 +17,7 @@ var (
 	// The simulator replays the cores from a seed, so they may not reach the world.
 	cores = strings.Fields(`
 		./internal/node/... ./internal/worker ./internal/worker/crew ./internal/groupclient ./internal/keeper
-		./internal/records ./internal/keeper/disks ./internal/keeper/placement ./internal/keeper/reach ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
+		./internal/records ./internal/keeper/disks ./internal/keeper/placement ./internal/keeper/plan ./internal/keeper/reach ./internal/health ./internal/loop ./internal/proto/state ./internal/proto/mail
 		./internal/rollback ./ferrybook/ledger`)
 	// These files connect a core to the world, and the simulator takes their place.
 	edges = strings.Fields(`

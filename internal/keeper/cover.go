@@ -93,7 +93,7 @@ func (w *worker) doubts(shard int) bool {
 // probed that for a while before they can move a worker.
 func (k *Keeper) alive() *mail.Alive {
 	c, now := &k.cover, k.loop.Now()
-	a := &mail.Alive{Keeper: k.opt.Name, Deaf: k.deaf(), Short: k.short(), Places: k.shortage.wanted, Sleepless: k.sleeplessFor()}
+	a := &mail.Alive{Keeper: k.opt.Name, Deaf: k.deaf(), Wants: k.shortage.wants[k.opt.Name], Sleepless: k.sleeplessFor()}
 	if k.sleeps {
 		a.Clock = k.loop.Wall()
 	}
@@ -131,12 +131,6 @@ func (k *Keeper) unreached(s *launcherState) bool {
 // heardNeeds tries what another keeper does not reach, and covers for it if this one does.
 func (k *Keeper) heardNeeds(a *mail.Alive) {
 	c, now, reaches := &k.cover, k.loop.Now(), a.Abstains
-	if a.Short {
-		k.shortage.othersUntil = now + aliveFor
-	}
-	if a.Places > 0 {
-		k.giveUp(k.spareSlots(), a.Places) // the others may have none, and places that are left over are filled again
-	}
 	for _, l := range a.Shards {
 		if l.Shard < 0 || l.Shard >= k.shards.Len() {
 			continue

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper/plan"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
@@ -17,7 +18,6 @@ type launchReason uint8
 const (
 	nothing    launchReason = iota
 	quorum                  // it has no worker, and its groups cannot do without
-	reserve                 // likewise, but its crew is set aside; see shortage
 	vacancy                 // it has no worker
 	repair                  // its worker lacks a node
 	relocation              // its worker cannot reach a shard that others can, or is slower than its crew
@@ -26,11 +26,13 @@ const (
 )
 
 func (w launchReason) String() string {
-	return [launchReasons]string{"nothing", "quorum", "reserve", "vacancy", "mending", "relocation", "retirement"}[w]
+	return [launchReasons]string{"nothing", "quorum", "vacancy", "mending", "relocation", "retirement"}[w]
 }
 
-// pressing reports whether the crew cannot serve without the new worker.
-func (w launchReason) pressing() bool { return w == quorum || w == reserve }
+// rank returns the place of a crew's launch in the order.
+func (w launchReason) rank(c *crew) plan.Rank {
+	return [launchReasons]plan.Rank{quorum: c.rank, vacancy: plan.Vacancy, repair: plan.Repair, relocation: plan.Move, retirement: plan.Retire}[w]
+}
 
 // relieves reports whether the new worker will find an old one to take over from.
 func (w launchReason) relieves() bool { return w >= repair }
@@ -55,10 +57,9 @@ type crew struct {
 
 	lastShard      int // the highest that its workers must know
 	lastShardSince time.Duration
-	// See shortage.
-	chosen, aside bool
-	viableAt      time.Duration
-	enoughAt      time.Duration // when it last served, or lacked even a majority
+	rank           plan.Rank     // of the launches for its quorum
+	shortSince     time.Duration // when each of its groups was last viable
+	standingIn     bool          // see checkUnstaffed
 	// Crews that start together, at first or after a storm, must not retire in
 	// step. So the life of a worker that fills a vacancy is cut by this share of the time between two
 	// retirements. Multiples of the golden ratio spread the crews evenly.
@@ -67,7 +68,7 @@ type crew struct {
 
 func newCrew(id group.Crew, b *crewBucket) *crew {
 	_, turn := math.Modf(float64(id) * math.Phi)
-	c := &crew{id: id, bucket: b, phase: 0.75 * turn, byID: map[group.ID]*crewGroup{}}
+	c := &crew{id: id, bucket: b, shortSince: b.loop.Now(), phase: 0.75 * turn, byID: map[group.ID]*crewGroup{}}
 	for i := range c.slots {
 		c.slots[i] = slot{Slot: group.Slot{Crew: id, Node: group.Node(i + 1)}, crew: c, launched: -time.Hour}
 	}
@@ -100,14 +101,13 @@ func (k *Keeper) reconcile(c *crew) {
 	for _, g := range c.groups {
 		k.checkShards(g)
 	}
-	needed, down := k.neededForQuorum(c), c.down()
-	k.checkViable(c, down)
+	needed, down := k.checkNeed(c), c.down()
 	for i := range c.slots {
-		k.checkStaff(&c.slots[i], needed[i] || down)
+		k.checkStaff(&c.slots[i], needed.Has(i) || down)
 	}
 
 	var reasons [group.MaxNodes]launchReason
-	retires := k.plan(c)
+	retires := k.retirements(c)
 	k.fill(c, needed, &reasons)
 	k.renew(c, retires, &reasons)
 	for i := range c.slots {
@@ -162,29 +162,20 @@ func (c *crew) down() bool { return slices.ContainsFunc(c.groups, (*crewGroup).d
 // empty reports whether a slot has nodes, and no worker that the keeper knows of or awaits.
 func (s *slot) empty() bool { return s.size > 0 && s.staff == 0 && !s.launching() }
 
-// neededForQuorum returns as many empty slots as it takes to bring every group back to a quorum.
-// Those that are of use to the most groups come first.
-func (k *Keeper) neededForQuorum(c *crew) (needed [group.MaxNodes]bool) {
-	var order, shardless [group.MaxNodes]int
-	for i := range c.slots {
-		order[i], shardless[i] = i, max(c.slots[i].shardlessNodes(), c.slots[i].unread)
+// checkNeed ranks a crew, and returns the empty slots that it cannot serve without.
+func (k *Keeper) checkNeed(c *crew) plan.Set {
+	var need plan.Need
+	if c.count((*slot).unplaced) > 0 {
+		described := k.describe(c)
+		need = described.Need()
 	}
-	slices.SortStableFunc(order[:], func(a, b int) int { return cmp.Compare(shardless[a], shardless[b]) })
-	for _, g := range c.groups {
-		short := g.Quorum()
-		for i := range g.Size() {
-			if !g.nodes[i].shardless && (!c.slots[i].empty() || needed[i]) {
-				short--
-			}
-		}
-		for _, i := range order {
-			if s := &c.slots[i]; short > 0 && i < g.Size() && !g.nodes[i].shardless && s.empty() && !needed[i] && k.mayFill(s) {
-				needed[i] = true
-				short--
-			}
+	if c.rank = need.Rank; need.Serving == len(c.groups) || c.count((*slot).unplaced) == 0 {
+		c.shortSince = k.loop.Now()
+		for _, g := range c.groups {
+			g.suspected, g.stoodIn = false, 0
 		}
 	}
-	return needed
+	return need.Slots
 }
 
 // checkStaff notes when a slot began to lack nodes, and when its handover is over. If it
@@ -232,19 +223,14 @@ func (k *Keeper) listening(s *slot) time.Duration {
 }
 
 // fill finds the slots that have no worker.
-func (k *Keeper) fill(c *crew, needed [group.MaxNodes]bool, reasons *[group.MaxNodes]launchReason) {
+func (k *Keeper) fill(c *crew, needed plan.Set, reasons *[group.MaxNodes]launchReason) {
 	for i := range c.slots {
 		s := &c.slots[i]
 		if !s.empty() || !s.knownVacant || !k.mayFill(s) {
 			continue
 		}
-		switch {
-		case needed[i] && c.aside:
-			reasons[i] = reserve
-		case needed[i], c.chosen && c.suspect() && !s.shardless():
+		if reasons[i] = vacancy; needed.Has(i) {
 			reasons[i] = quorum
-		case !k.yields(c):
-			reasons[i] = vacancy
 		}
 	}
 }
@@ -308,11 +294,11 @@ func (k *Keeper) lead(s *slot) time.Duration {
 	return 3*k.opt.ColdStart + health.Handover(latency) + time.Duration(s.size)*handoverNode + health.Calls(3, latency)
 }
 
-// plan returns when each slot's holder should retire: as late as is safe, except
+// retirements returns when each slot's holder should retire: as late as is safe, except
 // that older ones go early until the crew's retirements are evenly spaced. A
 // successor is born when its predecessor retires, so once spaced they stay so at
 // no cost, and there is always a young follower for a leader to hand over to.
-func (k *Keeper) plan(c *crew) (retires [group.MaxNodes]time.Duration) {
+func (k *Keeper) retirements(c *crew) (retires [group.MaxNodes]time.Duration) {
 	slots := 0
 	for slots < len(c.slots) && c.slots[slots].size > 0 {
 		slots++
@@ -327,7 +313,7 @@ func (k *Keeper) plan(c *crew) (retires [group.MaxNodes]time.Duration) {
 		lead := min(k.lead(w.slot), lifetime*2/5)
 		share := (lifetime - lead) / time.Duration(slots)
 		held, step, retires[i] = append(held, i), min(step, share), w.deadline-lead
-		if w.launchedFor == quorum || w.launchedFor == vacancy || w.launchedFor == reserve {
+		if w.launchedFor == quorum || w.launchedFor == vacancy {
 			retires[i] -= time.Duration(c.phase * float64(share))
 		}
 	}

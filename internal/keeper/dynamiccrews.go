@@ -116,7 +116,6 @@ func (k *Keeper) openDynamicCrew() *crew {
 		id++
 	}
 	c := k.crew(id)
-	c.viableAt = k.loop.Now()
 	for i := range c.slots {
 		c.slots[i].knownVacant, c.slots[i].heard = true, k.loop.Now()
 	}

@@ -15,7 +15,7 @@
 //
 // [Keeper] is a pure core, and package server connects one to the world. Every event
 // ends in reconcile, which looks at one crew and decides what its slots want; see
-// crew.go. Those that want a worker queue for the platform in order of need; see queue.go. A running
+// crew.go. Those that want a worker queue for the platform in the order of package plan; see queue.go. A running
 // worker is offered the nodes of groups that join its crew; see offer.go.
 package keeper
 
@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper/plan"
 	"github.com/ferrybook/mayfly/internal/keeper/reach"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/platform"
@@ -118,7 +119,8 @@ type Keeper struct {
 	shards     *reach.Table
 	rollOrigin uint64 // of its roll calls' numbers, so that no other keeper's pass for them
 	congestion health.Congestion
-	relayed    int // requests, since the last tick
+	relayed    int          // requests, since the last tick
+	described  []plan.Group // kept for its memory; see describe
 	totals     Totals
 }
 
@@ -132,6 +134,7 @@ func Start(opt Options) *Keeper {
 		byID:       map[group.ID]group.Group{catalog.ID: catalog},
 		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}, tried: -time.Hour},
 		cover:      cover{keepers: map[string]time.Duration{}, shards: map[int]time.Duration{}},
+		shortage:   shortage{wants: map[string][]mail.Want{}},
 		hearing:    hearing{sought: map[group.Slot]time.Duration{}},
 		rollOrigin: opt.Loop.Rand().Uint64(),
 	}

@@ -181,6 +181,7 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 			k.doubtSleepers()
 		}
 		if active {
+			k.noteWants(name, a.Wants)
 			k.heardNeeds(a)
 			k.seek(a)
 			k.heardFound(a)

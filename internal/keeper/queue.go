@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper/plan"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -38,6 +39,7 @@ const (
 // A launch is a slot's next worker.
 type launch struct {
 	reason launchReason
+	rank   plan.Rank
 	wanted time.Duration // since when
 
 	counters *counterRead  // from reading on
@@ -57,13 +59,13 @@ func (s *slot) awaits(invocation string) bool {
 	return s.launching() && s.launch.invocation == invocation
 }
 
-// The queue holds the slots that want a worker. Both lines are served in order of launchReason.
+// The queue holds the slots that want a worker. Both lines are served in order of rank.
 type queue struct {
-	unread, ready [launchReasons]list.List // of *slot
-	reading       int                      // partitions in running counterReads
-	pressing      int                      // launches for a quorum that are not yet accepted
-	launching     int                      // launches that have not been heard from
-	awaited       int                      // those of them that are for a quorum
+	unread, ready [plan.Ranks]list.List // of *slot
+	reading       int                   // partitions in running counterReads
+	pressing      int                   // launches for a quorum that are not yet accepted
+	launching     int                   // launches that have not been heard from
+	awaited       int                   // those of them that are for a quorum
 	window        window
 	lastStart     time.Duration // how long the launch that was heard from last had taken
 	lastDeath     time.Duration
@@ -91,7 +93,7 @@ func (k *Keeper) transition(s *slot, state slotState, reason launchReason) {
 		s.launch.counters.loop.Close()
 	}
 
-	s.state, s.launch.reason = state, reason
+	s.state, s.launch.reason, s.launch.rank = state, reason, reason.rank(s.crew)
 	if state == content {
 		s.launch = launch{}
 	}
@@ -107,9 +109,9 @@ func (k *Keeper) transition(s *slot, state slotState, reason launchReason) {
 func (q *queue) line(s *slot) *list.List {
 	switch s.state {
 	case unread:
-		return &q.unread[s.launch.reason]
+		return &q.unread[s.launch.rank]
 	case ready:
-		return &q.ready[s.launch.reason]
+		return &q.ready[s.launch.rank]
 	}
 	return nil
 }
@@ -119,13 +121,13 @@ func (q *queue) count(s *slot, sign int) {
 	if s.state == reading {
 		q.reading += sign * s.launch.counters.size
 	}
-	if s.launch.reason.pressing() && s.state != starting {
+	if s.launch.reason == quorum && s.state != starting {
 		q.pressing += sign
 	}
 	if s.launching() {
 		q.launching += sign
 		s.launch.launcher.starting += sign
-		if s.launch.reason.pressing() {
+		if s.launch.reason == quorum {
 			q.awaited += sign
 		}
 	}
@@ -141,7 +143,7 @@ func (k *Keeper) setLaunchReason(s *slot, reason launchReason) {
 	case s.state == content:
 		s.launch.wanted = k.loop.Now()
 		k.transition(s, unread, reason)
-	case reason != s.launch.reason:
+	case reason.rank(s.crew) != s.launch.rank:
 		k.transition(s, s.state, reason)
 	}
 }
@@ -162,14 +164,18 @@ func (k *Keeper) dispatch() {
 		return
 	}
 	q := &k.queue
-	for reason := quorum; reason < launchReasons; reason++ {
-		for q.unread[reason].Len() > 0 && q.reading < counterReadWindow {
-			k.beginCounterRead(q.unread[reason].Front().Value.(*slot))
+	for rank := range plan.Ranks {
+		for q.unread[rank].Len() > 0 && q.reading < counterReadWindow {
+			k.beginCounterRead(q.unread[rank].Front().Value.(*slot))
 		}
 	}
-	for reason := quorum; reason < launchReasons; reason++ {
-		for q.ready[reason].Len() > 0 && (q.launching < maxProbes || !k.alone()) {
-			s := q.ready[reason].Front().Value.(*slot)
+	for rank := range plan.Ranks {
+		for q.ready[rank].Len() > 0 && (q.launching < maxProbes || !k.alone()) {
+			if k.shortage.yields(rank) {
+				k.shortage.refused(k.loop.Now())
+				break
+			}
+			s := q.ready[rank].Front().Value.(*slot)
 			wait := k.heldUntil(s) - k.loop.Now()
 			if wait > 0 {
 				q.timer.Reset(wait)
@@ -192,7 +198,7 @@ func (k *Keeper) dispatch() {
 // storm, every crew gets its last worker at the very end, and the others campaign in vain until then.
 func (q *queue) bringForward(c *crew) {
 	for i := range c.slots {
-		if s := &c.slots[i]; s.state == ready && s.launch.reason.pressing() {
+		if s := &c.slots[i]; s.state == ready && s.launch.reason == quorum {
 			q.line(s).MoveToFront(s.launch.place)
 		}
 	}
@@ -202,14 +208,13 @@ func (q *queue) bringForward(c *crew) {
 // and the news of a storm takes a moment to arrive. So a launch that no quorum needs waits
 // a little for the deaths to stop, and for those that are needed to be accepted.
 //
-// Slow starts share too few cores. Then a worker that may only be paused is given until the quorums have started,
-// unless its group is down with a suspect record, and so may need every node.
+// While starts share the cores, a worker that may only be paused is given until the quorums have started.
 func (k *Keeper) heldUntil(s *slot) time.Duration {
 	latest := s.launch.wanted + 2*health.Doubt
 	switch {
-	case s.launch.reason.pressing():
+	case s.launch.reason == quorum:
 		return 0
-	case k.queue.awaited > 0 && k.queue.lastStart > k.opt.ColdStart+health.Doubt && !k.opt.Elastic && k.mayWake(s) && !(s.crew.down() && s.crew.suspect()):
+	case k.queue.awaited > 0 && k.mayWake(s) && k.slowsOthers(s):
 		return s.launch.wanted + health.Absence + k.allowance()
 	case k.queue.pressing > 0:
 		return latest
@@ -347,9 +352,6 @@ func (k *Keeper) answered(s *slot, err error) {
 	if err == nil {
 		k.transition(s, starting, s.launch.reason)
 		return
-	}
-	if errors.Is(err, platform.ErrFull) {
-		k.shortage.keepsOut(s.launch, k.loop.Now())
 	}
 	k.transition(s, ready, s.launch.reason)
 	k.queue.line(s).MoveToFront(s.launch.place)

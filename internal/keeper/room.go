@@ -1,35 +1,23 @@
 package keeper
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/keeper/plan"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
-	"github.com/ferrybook/mayfly/internal/records"
-	"github.com/ferrybook/mayfly/store"
 )
 
-// shortageAfter is how long a crew waits at full launchers before the keeper concludes that they have no
-// room for all. Duplicates and predecessors fill them too, but have left by then.
-const shortageAfter = 5 * health.Tick
+// mostWants is how many of its crews a keeper announces. The rest come up as those are served.
+const mostWants = 64
 
-// A shortage is a spell in which launchers say that they are full.
-//
-// Their places may all be held by crews that are short of workers, and serve nothing. A record that
-// is new or suspect needs every worker of its crew. So the keeper completes as many such crews as it can
-// with the places that can be spared (see spare.go), and then with those of the other such crews.
-// Those are set aside: they get only the places that no other crew needs to serve.
+// A shortage is a spell in which launchers say that they are full. Package plan then says who makes room.
+// Each keeper announces what its crews wait for, so that all go by the same order.
 type shortage struct {
-	since, latest time.Duration  // its first refusal and its last
-	settled       time.Duration  // when the keeper last shared out the places
-	spared        time.Duration  // when it last looked for spare ones
-	shortUntil    time.Duration  // until when this keeper counts as short
-	wanted        int            // places that the other keepers are asked for, in the next Alive only
-	othersUntil   time.Duration  // until when another keeper counts as short
-	standingIn    map[*crew]bool // see checkUnstaffed
+	since, latest time.Duration          // its first refusal and its last
+	wants         map[string][]mail.Want // by keeper, this one included; none is empty
 }
 
 func (s *shortage) refused(now time.Duration) {
@@ -39,179 +27,173 @@ func (s *shortage) refused(now time.Duration) {
 	s.latest = now
 }
 
-// keepsOut is told of a launch that a full launcher has refused. Another may have room, so it counts
-// only if it has waited for longer than it takes to read its counters and ask the next.
-func (s *shortage) keepsOut(l launch, now time.Duration) {
-	if l.reason.pressing() && now >= l.wanted+health.Doubt+health.Retry {
-		s.shortUntil = now + health.Tick
-	}
-}
-
 func (s *shortage) lasts(now time.Duration) bool { return s.latest != 0 && now < s.latest+health.Tick }
 
-// short reports whether a launch for a quorum waits at full launchers. Each keeper has a queue of its
-// own, so the others must be told, or they would give the places to crews that serve without them.
-func (k *Keeper) short() bool { return k.loop.Now() < k.shortage.shortUntil && k.queue.pressing > 0 }
-
-// yields reports whether a crew is to leave the places beyond its majority to crews that are short, whoever their keeper.
-// It does not if a majority has proved to be too few.
-func (k *Keeper) yields(c *crew) bool {
-	now := k.loop.Now()
-	return (k.short() || now < k.shortage.othersUntil) && now < c.enoughAt+health.Absence && !c.suspect()
+// yields reports whether a launch must leave the free places to a better rank that is kept out, whoever its keeper.
+// One that relieves a worker gives its place back.
+func (s *shortage) yields(rank plan.Rank) bool {
+	for _, wants := range s.wants {
+		if wants[0].Rank < rank && rank <= plan.Vacancy {
+			return true
+		}
+	}
+	return false
 }
 
-// checkViable is called whenever a crew is reconciled.
-func (k *Keeper) checkViable(c *crew, down bool) {
-	viable := c.viable()
-	if viable {
-		c.chosen, c.aside, c.viableAt = false, false, k.loop.Now()
+// noteWants takes in what a keeper's crews wait for.
+func (k *Keeper) noteWants(keeper string, wants []mail.Want) {
+	if len(k.shortage.wants) > 0 {
+		k.kick()
 	}
-	if !viable || !down {
-		c.enoughAt = k.loop.Now()
+	if k.shortage.wants[keeper] = wants[:min(len(wants), mostWants)]; len(wants) == 0 {
+		delete(k.shortage.wants, keeper)
 	}
 }
 
 // checkRoom is called at each tick.
 func (k *Keeper) checkRoom() {
 	s, now := &k.shortage, k.loop.Now()
-	s.wanted = 0
 	if k.windowFull() {
 		s.since = now // some launcher has room, and the crews wait only for their turn
 	}
-	k.checkSpares()
 	k.checkUnstaffed()
-	if !s.lasts(now) || now < s.since+shortageAfter || now < s.settled+health.Absence {
-		return
-	}
-	s.settled = now
-	stuck, spares := k.stuckCrews(), k.spareSlots()
-
-	// The first few can be completed with the spare places, and with those of the rest.
-	wanted, held, fit := 0, len(spares), 0
-	for _, c := range stuck {
-		held += k.places(c)
-	}
-	for _, c := range stuck {
-		if held -= k.places(c); wanted+c.lacks() > held {
-			break
-		}
-		wanted += c.lacks()
-		fit++
-	}
-	wanted -= k.giveUp(spares, wanted)
-	for i, c := range slices.Backward(stuck) {
-		c.chosen = i < fit || c.id == group.Catalog.Crew
-		c.aside = !c.chosen
-		if c.aside {
-			s.wanted += c.lacks()
-		}
-		if c.aside && wanted > 0 && k.places(c) > 0 {
-			wanted -= k.places(c)
-			k.dismiss(c, c.groups, map[group.ID]bool{})
-		}
-		k.reconcile(c)
-	}
-}
-
-// stuckCrews returns the crews that have long been unable to serve, and waited for a place. The catalog's comes
-// first, since every call needs it, and then those that have the most workers.
-func (k *Keeper) stuckCrews() (stuck []*crew) {
-	for _, c := range k.crews {
-		if now := k.loop.Now(); now >= c.viableAt+shortageAfter && c.count(func(s *slot) bool { return s.keptOut(now, shortageAfter) }) > 0 {
-			stuck = append(stuck, c)
+	var v plan.View
+	for _, name := range slices.Sorted(maps.Keys(s.wants)) {
+		if _, alive := k.membership.keepers[name]; !alive {
+			k.noteWants(name, nil)
+		} else if name != k.opt.Name {
+			v.Others = append(v.Others, s.wants[name]...)
 		}
 	}
-	slices.SortFunc(stuck, func(a, b *crew) int {
-		return cmp.Or(cmp.Compare(min(a.id, 1), min(b.id, 1)), cmp.Compare(b.staffed(), a.staffed()), cmp.Compare(a.id, b.id))
-	})
-	return stuck
-}
-
-// dismiss reads a crew's records, and then sends away the workers whose writes are all on a majority of them.
-// A disk that has gone back unseen may have left one of the others as the last to know (bug A120).
-//
-// A worker that has never been a member goes anyway. It has only read a disk, as every worker has after a power cut.
-// covered gathers the groups for which nobody need stay: see records.Provisioner.FindScarce.
-func (k *Keeper) dismiss(c *crew, unread []*crewGroup, covered map[group.ID]bool) {
-	const atOnce = 32
-	unread = slices.DeleteFunc(slices.Clone(unread), func(g *crewGroup) bool { return !slices.ContainsFunc(g.nodes[:], node.wasMember) })
-	if len(unread) == 0 {
-		k.sendCrewAway(c, covered)
-		return
+	if k.judges() && (len(v.Others) > 0 || s.lasts(now) && k.queue.pressing > 0) {
+		for _, c := range k.crews {
+			v.Crews = append(v.Crews, k.describeWorkers(c))
+		}
 	}
-	batch, reader := unread[:min(len(unread), atOnce)], records.Provisioner{Loop: c.bucket.loop, Shards: k.opt.Shards}
-	waiting := len(batch)
-	for _, g := range batch {
-		reader.FindScarce(g.Group, k.answering(g), func(knowing []group.Node, isCovered bool) {
-			if covered[g.ID] = isCovered; !isCovered && k.mayBeCovered(g) {
-				for i, shard := range g.Shards {
-					if k.missesShard(&g.nodes[i], shard) {
-						g.nodes[i].knowsUntil = k.loop.Now() + knowsFor
-					}
-				}
-			}
-			for _, id := range knowing {
-				//guard:worker-keeps-its-place-until-a-majority-holds-its-writes n.wasMember() => false
-				if n := &g.nodes[id-1]; n.wasMember() {
-					n.knowsUntil = k.loop.Now() + knowsFor
-				}
-			}
-			if waiting--; waiting == 0 && c.aside && k.judges() {
-				k.dismiss(c, unread[len(batch):], covered)
-			}
-		})
-	}
+	dismissals, wants := plan.Next(v)
+	k.noteWants(k.opt.Name, wants)
+	k.dismiss(dismissals)
 }
 
-// answering returns the nodes whose shards are not dead.
-func (k *Keeper) answering(g *crewGroup) []group.Node {
-	return slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return k.shards.Shard(g.Shard(n)).Dead() })
-}
-
-// mayBeCovered reports whether dismiss could find a group so.
-func (k *Keeper) mayBeCovered(g *crewGroup) bool {
-	return records.MayCover(g.Group, len(k.answering(g))) && slices.ContainsFunc(g.nodes[:], node.wasMember)
-}
-
-// knowsFor is how long such a finding stands. Other crews are asked meanwhile.
-const knowsFor = 30 * health.Tick
-
-func (n node) wasMember() bool { return n.report != nil && n.report.BytesToVote != 0 }
-
-func (k *Keeper) sendCrewAway(c *crew, covered map[group.ID]bool) {
-	k.opt.Logger.Warn("the launchers have no room for all routes: a crew that cannot serve gives up its workers", "crew", c.id)
+// describe returns what a crew's needs follow from. It is good until the next call.
+func (k *Keeper) describe(c *crew) plan.Crew {
+	p, now := plan.Crew{ID: c.id, Groups: k.described[:0]}, k.loop.Now()
+	var leaving plan.Set
 	for i := range c.slots {
-		if s := &c.slots[i]; s.staff > 0 && !k.remembersBut(s, func(g *crewGroup) bool { return covered[g.ID] }) {
-			k.sendShardlessAway(s, covered)
-			//guard:worker-that-is-needed-asks-its-shard-before-it-makes-room true => false
-			k.sendAway(s, true)
+		s := &c.slots[i]
+		p.Slots[i] = plan.Slot{State: k.stateOf(s), Unread: s.unread}
+		leaving.Put(i, p.Slots[i].State == plan.Leaving)
+	}
+	for _, g := range c.groups {
+		d := g.describe()
+		// Or a crew would rise in the order as its last worker left, and take the place back.
+		g.suspected = (g.suspected || d.Suspect) && !d.Viable()
+		d.Suspect = d.Suspect || g.suspected
+		if d.Trusted &^= leaving; now >= c.shortSince+standInFor {
+			d.StoodIn = 0
 		}
+		p.Groups = append(p.Groups, d)
+	}
+	k.described = p.Groups
+	return p
+}
+
+func (g *crewGroup) describe() plan.Group {
+	d := plan.Group{Size: g.Size(), StoodIn: g.stoodIn}
+	for i := range d.Size {
+		n := &g.nodes[i]
+		d.Dead.Put(i, n.shardless)
+		d.Trusted.Put(i, n.report != nil && !n.report.Suspect)
+		d.Suspect = d.Suspect || n.report != nil && n.report.Suspect
+	}
+	return d
+}
+
+func (k *Keeper) stateOf(s *slot) plan.State {
+	switch {
+	case k.loop.Now() < s.leaving && s.state != starting:
+		return plan.Leaving
+	case s.holder != nil && s.staff == 1 && !s.holder.rollCall.open:
+		return plan.Steady
+	case s.staff > 0:
+		return plan.Unsteady
+	case s.state == starting:
+		return plan.Starting
+	case s.state == asking:
+		return plan.Asking
+	case !k.mayFill(s):
+		return plan.Barred
+	}
+	return plan.Empty
+}
+
+// describeWorkers adds how long the crew has waited, and what it would lose with each worker.
+func (k *Keeper) describeWorkers(c *crew) plan.Crew {
+	p, now := k.describe(c), k.loop.Now()
+	p.Groups = slices.Clone(p.Groups)
+	for i, g := range c.groups {
+		p.Groups[i].Voting = k.voting(g)
+	}
+	for i := range c.slots {
+		s, d := &c.slots[i], &p.Slots[i]
+		if s.launch.reason == quorum && s.keptOut(now, 0) && k.shortage.lasts(now) {
+			p.Waited = max(p.Waited, now-max(s.launch.wanted, c.shortSince, k.shortage.since))
+		}
+		d.Pinned = s.staff > 0 && k.remembers(s, k.mayBeCovered)
+		if w := s.holder; w != nil {
+			d.Commits, d.Life = w.commits(), w.deadline-now
+			d.Pinned = d.Pinned || w.draining() || w.launcherDown
+		}
+	}
+	return p
+}
+
+// voting returns the nodes that vote in the term of a leader that serves. A node whose
+// shard the keeper finds dead does not count: if it is idle, it has yet to notice.
+func (k *Keeper) voting(g *crewGroup) (nodes plan.Set) {
+	term, _, serving := g.lead(k.loop.Now())
+	for i, shard := range g.Shards {
+		if n := &g.nodes[i]; serving && n.canVote() && !n.worker.doubts(shard) && !k.shards.Shard(shard).Dead() {
+			nodes.Put(i, n.report.Term == term && n.report.Role != mail.Candidate && n.report.Trouble == "")
+		}
+	}
+	return nodes
+}
+
+// commits returns how many entries the worker's nodes have committed in all.
+func (w *worker) commits() (sum uint64) {
+	for i := range w.Nodes {
+		sum += w.Nodes[i].Commit
+	}
+	return sum
+}
+
+// checkShards finds the nodes whose shards answer neither the keeper nor their workers. If that leaves no
+// majority then it marks none, since nothing says which of those the group will come back with.
+func (k *Keeper) checkShards(g *crewGroup) {
+	left := g.Size()
+	for i, shard := range g.Shards {
+		n := &g.nodes[i]
+		if n.shardless = !n.reachesShard() && k.shards.Shard(shard).Dead(); n.shardless {
+			left--
+		}
+	}
+	for i := 0; left < g.Quorum() && i < g.Size(); i++ {
+		g.nodes[i].shardless = false
 	}
 }
 
-// sendShardlessAway lets those of a slot's nodes go that have lost their shards, and whose groups are covered. They would otherwise wait for a write.
-func (k *Keeper) sendShardlessAway(s *slot, covered map[group.ID]bool) {
-	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{}}
-	for _, g := range s.crew.groups {
-		if n := s.node(g.ID); n != nil && covered[g.ID] && k.missesShard(n, g.Shard(s.Node)) {
-			leave.Upto[g.ID] = n.reported + 1
-		}
-	}
-	if len(leave.Upto) > 0 {
-		k.out.Send(s.Address(), leave)
-	}
-}
+// reachesShard reports whether the node has claimed its record, and has no complaint.
+func (n *node) reachesShard() bool { return n.hasClaimed() && !n.report.ShardSilent }
 
-// sendAway asks a slot's workers to leave, as a successor would. See mail.HandoverRequest for needed.
-func (k *Keeper) sendAway(s *slot, needed bool) {
-	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{}, Needed: needed}
-	for _, g := range s.crew.groups {
-		if n := s.node(g.ID); n != nil {
-			leave.Upto[g.ID] = n.reported + 1
-		}
-	}
-	k.out.Send(s.Address(), leave)
-	s.leaving = k.loop.Now() + health.Absence
+func (n *node) hasClaimed() bool { return n.report != nil && n.report.Incarnation != 0 }
+
+// shardless reports whether all of the slot's nodes are.
+func (s *slot) shardless() bool {
+	return s.size > 0 && !slices.ContainsFunc(s.crew.groups, func(g *crewGroup) bool {
+		n := s.node(g.ID)
+		return n != nil && (!n.shardless || n.reachesShard()) // its shard may be back since the last tick
+	})
 }
 
 // unplaced reports whether a slot has nodes, and no place at a launcher.
@@ -222,40 +204,19 @@ func (s *slot) keptOut(now, wait time.Duration) bool {
 	return s.unplaced() && s.state != content && now >= s.launch.wanted+wait
 }
 
-// viable reports whether some group has the workers that it needs. If that is down, more would not help.
+// viable reports whether some group has the workers that it needs.
 func (c *crew) viable() bool {
-	return slices.ContainsFunc(c.groups, func(g *crewGroup) bool {
-		sound := 0
-		for _, n := range g.nodes {
-			if n.report != nil && !n.report.Suspect && !n.shardless {
-				sound++
-			}
-		}
-		return sound >= g.Quorum()
-	})
+	return slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return g.describe().Viable() })
+}
+
+// suspect reports whether a worker has said that some record of the crew is.
+func (c *crew) suspect() bool {
+	return slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return g.describe().Suspect })
 }
 
 // staffed returns how many of the crew's slots have a worker that is of use.
 func (c *crew) staffed() int {
 	return c.count(func(s *slot) bool { return s.staff > 0 && !s.shardless() })
-}
-
-// places returns how many of those would be free if the crew were dismissed.
-func (k *Keeper) places(c *crew) int {
-	return c.count(func(s *slot) bool { return s.staff > 0 && !s.shardless() && !k.remembersBut(s, k.mayBeCovered) })
-}
-
-// lacks returns how many must get a place before the crew can serve. A majority will do, unless a record is suspect.
-func (c *crew) lacks() int {
-	suspect := c.suspect()
-	return c.count(func(s *slot) bool { return s.unplaced() && (s.launch.reason.pressing() || suspect && !s.shardless()) })
-}
-
-// suspect reports whether a worker has said that some record of the crew is.
-func (c *crew) suspect() bool {
-	return slices.ContainsFunc(c.groups, func(g *crewGroup) bool {
-		return slices.ContainsFunc(g.nodes[:], func(n node) bool { return n.report != nil && n.report.Suspect })
-	})
 }
 
 func (c *crew) count(is func(*slot) bool) (n int) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper/plan"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -228,7 +229,7 @@ func (k *Keeper) inTheWay(g *crewGroup) bool {
 // keepsCallsWaiting reports whether a group that is called is down, while full launchers keep its dynamic crew's workers out.
 func (k *Keeper) keepsCallsWaiting(c *crew) bool {
 	now := k.loop.Now()
-	return k.shortage.lasts(now) && c.count(func(s *slot) bool { return s.keptOut(now, health.Doubt+health.Retry) }) > 0 &&
+	return k.shortage.lasts(now) && c.count(func(s *slot) bool { return s.keptOut(now, plan.Refused) }) > 0 &&
 		slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return g.called != 0 && g.down() })
 }
 

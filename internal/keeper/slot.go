@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper/plan"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -16,6 +17,8 @@ type crewGroup struct {
 	group.Group
 	nodes       [group.MaxNodes]node
 	ailingSince time.Duration // 0 unless it is down, or has a node that is of no use
+	suspected   bool          // a record was when it last had workers, and it has not been viable since
+	stoodIn     plan.Set      // see checkUnstaffed
 	stay                      // in a dynamic crew
 }
 
@@ -32,7 +35,7 @@ type node struct {
 	offer      store.Incarnation // the bid of the latest offer
 	newcomer   *newcomer         // nil unless it is one
 	closedAt   time.Duration     // since when its record has been read as closed, or 0
-	knowsUntil time.Duration     // see dismiss
+	knowsUntil time.Duration     // see readRecords
 	proven     bool              // it has been seen past recovering
 	shardless  bool              // no worker would be of use to it; see checkShards
 	worker     *worker           // who runs it, or else is about to claim it

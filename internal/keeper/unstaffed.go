@@ -13,19 +13,17 @@ import (
 // After its shards restart, a group needs a new term in every record. At full launchers it may have workers only for
 // a majority. The keeper then stores the term in the other records, which is all that their workers were needed for.
 
+// standInFor is how long a crew makes do with that. If it still does not serve, it needs those workers after all.
+const standInFor = 5 * health.Tick
+
 // checkUnstaffed is called at each tick.
 func (k *Keeper) checkUnstaffed() {
-	s := &k.shortage
-	if !s.lasts(k.loop.Now()) || !k.judges() {
+	if !k.shortage.lasts(k.loop.Now()) || !k.judges() {
 		return
 	}
-	if s.standingIn == nil {
-		s.standingIn = map[*crew]bool{}
-	}
-	maps.DeleteFunc(s.standingIn, func(c *crew, _ bool) bool { return k.crews[c.id] != c })
 	for _, id := range slices.Sorted(maps.Keys(k.crews)) {
-		if c := k.crews[id]; !s.standingIn[c] && c.suspect() {
-			s.standingIn[c] = true
+		if c := k.crews[id]; !c.standingIn && c.suspect() {
+			c.standingIn = true
 			k.standIn(c, slices.Clone(c.groups))
 		}
 	}
@@ -36,7 +34,7 @@ func (k *Keeper) standIn(c *crew, groups []*crewGroup) {
 	const atOnce = 16
 	groups = slices.DeleteFunc(groups, func(g *crewGroup) bool { return len(k.unstaffed(c, g)) == 0 })
 	if len(groups) == 0 || !k.judges() {
-		delete(k.shortage.standingIn, c)
+		c.standingIn = false
 		return
 	}
 	batch, p := groups[:min(len(groups), atOnce)], records.Provisioner{Loop: c.bucket.loop, Shards: k.opt.Shards}
@@ -48,7 +46,11 @@ func (k *Keeper) standIn(c *crew, groups []*crewGroup) {
 				g.nodes[n-1].counter = max(g.nodes[n-1].counter, counter)
 			}
 		}
-		p.RaiseTerms(at, k.unstaffed(c, g), claimed, func() {
+		p.RaiseTerms(at, k.unstaffed(c, g), claimed, func(done []group.Node) {
+			g.stoodIn = 0
+			for _, n := range done {
+				g.stoodIn.Put(int(n-1), true)
+			}
 			if waiting--; waiting == 0 {
 				k.standIn(c, groups[len(batch):])
 			}

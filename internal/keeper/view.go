@@ -103,7 +103,7 @@ type MoveTotals struct {
 func (t *Totals) launched(why launchReason) {
 	counts := [launchReasons]*uint64{
 		quorum: &t.ForQuorum, vacancy: &t.ForVacancy, repair: &t.ForRepair,
-		relocation: &t.ForRelocation, retirement: &t.ForRetirement, reserve: &t.ForVacancy,
+		relocation: &t.ForRelocation, retirement: &t.ForRetirement,
 	}
 	*counts[why]++
 }

@@ -56,6 +56,12 @@ func (k *Keeper) windowFull() bool {
 	return !k.opt.Elastic && k.queue.launching >= int(stretch*float64(least))+w.widened
 }
 
+// slowsOthers reports whether a slot's start would take cores from those under way. A long cold start is mostly a wait, and a
+// keeper that has heard no worker of the slot may be restarting everything. Then it goes by whether starts have grown longer.
+func (k *Keeper) slowsOthers(s *slot) bool {
+	return !k.opt.Elastic && (k.opt.ColdStart <= usualStart && len(s.workers) > 0 || k.queue.lastStart > k.opt.ColdStart+health.Doubt)
+}
+
 // noteStart is told how long a launch took to be heard from. It goes by the quickest,
 // so that a program which is always slow to start does not keep the window shut.
 func (k *Keeper) noteStart(took time.Duration) {

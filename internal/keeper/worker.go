@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/keeper/plan"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
@@ -311,6 +312,8 @@ func (k *Keeper) markGone(w *worker, state workerState) {
 	} else {
 		w.leaveLauncher()
 	}
+	// The other keepers go on asking for the place until they have said that it is taken.
+	w.slot.leaving = min(w.slot.leaving, now+plan.Refused)
 	w.slot.settle()
 }
 

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"slices"
+
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -9,18 +11,21 @@ import (
 
 // RaiseTerms gives the records of some nodes the highest term of their group's, as the rejoins of the others
 // ask. It is no more than a worker that claims a record, stores a term and dies. claimed is told of each claim.
-func (p Provisioner) RaiseTerms(g group.Group, nodes []group.Node, claimed func(group.Node, store.Incarnation), done func()) {
+// done is given the nodes for whose records that can be done. The others need a worker.
+func (p Provisioner) RaiseTerms(g group.Group, nodes []group.Node, claimed func(group.Node, store.Incarnation), done func(fit []group.Node)) {
 	p.Inspect(g, func(inv Inventory) {
 		var term uint64
 		for _, r := range inv.Records {
 			term = max(term, r.Term)
 		}
-		lacksTerm := func(v wal.View) bool {
-			return !v.Lost() && !v.Closed() && v.Generation() == g.Generation() && v.Term < term
-		}
-		sideBySide(p.Loop, nodes, func(n group.Node, done func(error)) {
+		isFit := func(v wal.View) bool { return !v.Lost() && !v.Closed() && v.Generation() == g.Generation() }
+		lacksTerm := func(v wal.View) bool { return isFit(v) && v.Term < term }
+		fit := slices.DeleteFunc(slices.Clone(nodes), func(n group.Node) bool {
+			return inv.Records[n-1].Condition != Intact || !isFit(inv.Records[n-1].View)
+		})
+		sideBySide(p.Loop, fit, func(n group.Node, done func(error)) {
 			seen := inv.Records[n-1]
-			if seen.Condition != Intact || !lacksTerm(seen.View) {
+			if !lacksTerm(seen.View) {
 				done(nil)
 				return
 			}
@@ -35,6 +40,6 @@ func (p Provisioner) RaiseTerms(g group.Group, nodes []group.Node, claimed func(
 					a.Loop.After(store.Timeout, func() { end(errTimeout) })
 				})
 			})
-		}, func(error) { done() })
+		}, func(error) { done(fit) })
 	})
 }

@@ -11,7 +11,7 @@ The worker was sent away before it had stored its [memo](a24-only-others-know.md
 
 **Cause.** A worker kept its place only while it missed its shard. It still had to claim its record, read it and write to it.
 
-**Fix.** It [keeps its place](../../internal/keeper/spare.go) for 2.2 s longer, and for as long again after it last said that it was reading its record. A write that is late starts the wait anew.
+**Fix.** It [keeps its place](../../internal/keeper/dismiss.go) for 2.2 s longer, and for as long again after it last said that it was reading its record. A write that is late starts the wait anew.
 
 **Cost.** Another route may wait that much longer for the place.
 

@@ -9,7 +9,7 @@ Before [O11](o11-no-room-for-all.md)'s fix it was much the same.
 
 **Cause.** The keeper counted a worker towards a majority even if its shard was dead. By the time that it knew better, the places had gone, some to the fourth and fifth workers of routes that served. It never sent those away.
 
-**Fix.** A node whose shard answers neither its worker nor the keeper counts towards no majority. When a launch for a quorum has waited 2.2 s at full launchers, the keeper [sends away](../../internal/keeper/spare.go) as many workers as there are
+**Fix.** A node whose shard answers neither its worker nor the keeper counts towards no majority. When a launch for a quorum has waited 2.2 s at full launchers, the keeper [sends away](../../internal/keeper/plan/next.go) as many workers as there are
 such launches: first those with no shard, and then those without which each of their groups, which must be serving, has a majority that votes in its leader's term. It asks the other keepers for what is left. Meanwhile no crew gets more than its majority.
 The catalog's crew, and one with a suspect record, give up no worker that has a shard. Nor does a worker go that [may be the last to know of a write](l60-the-last-to-know-made-room.md).
 

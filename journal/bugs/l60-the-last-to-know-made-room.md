@@ -7,7 +7,7 @@
 
 **Cause.** [L31](l31-places-of-no-use.md)'s fix took a worker with no shard to be of no use. At `552bef5` the same test failed in its third seed, where [O11](o11-no-room-for-all.md)'s rule sent the whole crew away.
 
-**Fix.** A worker that has had a record, and no longer reaches it, [keeps its place](../../internal/keeper/spare.go) under both rules, until its group serves without it.
+**Fix.** A worker that has had a record, and no longer reaches it, [keeps its place](../../internal/keeper/dismiss.go) under both rules, until its group serves without it.
 It also does for a while after its shard is back: see [A120](a120-sent-away-before-the-memo.md).
 
 **Cost.** A route that is down holds a place for each such worker, so it may need room for more than its majority. That is listed under L31. The worker still ends with its life, as in [N3](n3-the-last-second.md).

@@ -2,7 +2,7 @@
 
 **Found by** a model tester, on real processes. One machine lost its packets of over 1,280 or 1,400 bytes, under holds with 1 KB of details. All routes stopped together for up to 7.1 s, in four runs of seven. When it lost all its packets, the longest gap was 1.8 s.
 
-**Cause.** [The keeper's probe](../../internal/keeper/probe.go) of a shard is short, and gets through. So it [blames the sound machines](../../internal/keeper/relocate.go) whose workers' calls to that shard hang, and moves those workers. The bad machine is then given several of a crew, which claim their records and cannot read them.
+**Cause.** [The keeper's probe](../../internal/keeper/reach/reach.go) of a shard is short, and gets through. So it [blames the sound machines](../../internal/keeper/relocate.go) whose workers' calls to that shard hang, and moves those workers. The bad machine is then given several of a crew, which claim their records and cannot read them.
 
 **Fix.** In [the hosts' scores](../../internal/keeper/host.go):
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -127,7 +128,7 @@ func TestNoWorkerMakesRoomBeforeItsSavedTailIsStored(t *testing.T) {
 // Bug A120. In that story the shard of the worker that remembers stays up. The keeper sends the worker away
 // if it has only read its record. The story is then played again, and the shard comes back empty from a restart just before that moment.
 func TestNoWorkerMakesRoomJustAfterItsShardHasRestarted(t *testing.T) {
-	if err := loseShardAsWorkerLeaves(t, 20*ms, 0, false); err != nil {
+	if err := loseShardAsWorkerLeaves(t, 0, false); err != nil {
 		t.Error(err)
 	}
 }
@@ -135,7 +136,7 @@ func TestNoWorkerMakesRoomJustAfterItsShardHasRestarted(t *testing.T) {
 // The same, but the shard dies then, and is back only after the worker's last call has failed.
 func TestNoWorkerMakesRoomJustAfterItsShardHasDied(t *testing.T) {
 	t.Parallel()
-	if err := loseShardAsWorkerLeaves(t, 20*ms, recovery, false); err != nil {
+	if err := loseShardAsWorkerLeaves(t, recovery, false); err != nil {
 		t.Error(err)
 	}
 }
@@ -143,7 +144,7 @@ func TestNoWorkerMakesRoomJustAfterItsShardHasDied(t *testing.T) {
 // Bug A120. The shard is lost once it has confirmed the worker's last write. Only the old disk's step shows the loss then.
 func TestAShardIsLostJustAfterItsWorkerHasMadeRoom(t *testing.T) {
 	t.Parallel()
-	if err := loseShardAsWorkerLeaves(t, -ms, 0, true); err != nil {
+	if err := loseShardAsWorkerLeaves(t, 0, true); err != nil {
 		t.Error(err)
 	}
 }
@@ -160,19 +161,25 @@ func TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites(t *testing.T) {
 	})
 }
 
-// loseShardAsWorkerLeaves loses the shard so long before its worker would have ended, and keeps it down for a while.
-func loseShardAsWorkerLeaves(t *testing.T, before, down time.Duration, judged bool) error {
-	var sentAway time.Duration
+// loseShardAsWorkerLeaves loses the shard, and keeps it down for a while. That is just after its worker has ended if the old disk
+// is judged. Otherwise it is just before the last write lands with which the worker leaves, or without one just before it is told to.
+func loseShardAsWorkerLeaves(t *testing.T, down time.Duration, judged bool) error {
+	var moment time.Duration
 	story := func(s *service) {
 		besideARouteThatLacksAPlace(s, true, judged, func(remembers *instance, loseShard func(time.Duration)) {
-			if sentAway == 0 {
-				if !s.runFor(4*recovery, func() bool { return remembers.dead }) {
-					t.Fatal("the worker keeps its place")
-				}
-				sentAway = s.now
-			} else {
-				s.runFor(sentAway-s.now-before, nil)
+			if moment != 0 {
+				s.runFor(moment-s.now, nil)
 				loseShard(down)
+				return
+			}
+			trace := s.traceOf(func() { s.runFor(4*recovery, func() bool { return remembers.dead }) })
+			if !remembers.dead {
+				t.Fatal("the worker keeps its place")
+			}
+			if moment = s.now + ms; !judged {
+				steps := regexp.MustCompile(`(?m)^ *(\S+) `+remembers.name+` +(writes |.*HandoverRequest)`).FindAllStringSubmatch(trace, -1)
+				last, _ := time.ParseDuration(steps[len(steps)-1][1] + "s")
+				moment = last - 2*time.Microsecond
 			}
 		})
 	}

@@ -5,11 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// There is room for a majority of each route and two workers more. All shards restart, one of them empty.
+// Bug TZ2. There is room for a majority of each route and two workers more. All shards restart, one of them empty.
 func TestShardsRestartInTimeAtFullLaunchersWithAnEmptyDisk(t *testing.T) {
 	t.Parallel()
 	play := func(spare int) (err error) {
@@ -37,5 +35,7 @@ func TestShardsRestartInTimeAtFullLaunchersWithAnEmptyDisk(t *testing.T) {
 	if err := play(100); err != nil {
 		t.Errorf("with room for all: %v", err)
 	}
-	knownissue.Expect(t, "TZ2", "no answer after 5s", play(2))
+	if err := play(2); err != nil {
+		t.Error(err)
+	}
 }

@@ -6,10 +6,9 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// Every record is suspect, the launchers are full, and the catalog lacks a worker. No route can rejoin before it.
+// Bug TZ4. Every record is suspect, the launchers are full, and the catalog lacks a worker. No route can rejoin before it.
 func TestRoutesThatWaitForTheCatalogMakeRoomForIt(t *testing.T) {
 	play := func(routesLackOne bool) error {
 		w := newWorld(t, 4, 1, 1)
@@ -24,13 +23,15 @@ func TestRoutesThatWaitForTheCatalogMakeRoomForIt(t *testing.T) {
 				w.worker(g.Crew, 4).exit(false)
 			}
 		}
-		if w.run(time.Minute); w.dismissed == 0 {
-			return errors.New("no worker makes room in a minute")
+		if w.run(2 * time.Second); w.dismissed == 0 {
+			return errors.New("no worker makes room in two seconds")
 		}
 		return nil
 	}
 	if err := play(true); err != nil {
 		t.Errorf("where the routes lack a worker too: %v", err)
 	}
-	knownissue.Expect(t, "TZ4", "no worker makes room", play(false))
+	if err := play(false); err != nil {
+		t.Error(err)
+	}
 }
