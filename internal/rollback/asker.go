@@ -78,6 +78,8 @@ type Asker struct {
 	mark  Mark     // the last that is durable
 	past  past
 	fate  Fate
+	// forked says that a machine holds a mark which the shard did not make.
+	forked bool
 
 	seated          bool
 	circle          Circle
@@ -129,6 +131,9 @@ func (a *Asker) Seat(c Circle) {
 // Fate says whether the shard may go on.
 func (a *Asker) Fate() Fate { return a.fate }
 
+// HasForked reports whether the shard has been shown a mark which it did not make.
+func (a *Asker) HasForked() bool { return a.forked }
+
 // FindBehind is told that a machine knows better.
 func (a *Asker) FindBehind() { a.fate = Behind }
 
@@ -168,7 +173,8 @@ func (a *Asker) standingFor(to ...*peer) []Standing {
 // weigh stops the shard for good if a finding shows that it has gone back. It may have gone on since it asked.
 func (a *Asker) weigh(f Finding) {
 	//guard:shard-that-is-shown-anothers-mark-is-behind a.past.disowns(f.High) || a.past.disowns(f.Low) => false
-	if f.Count > a.own.Count || a.past.disowns(f.High) || a.past.disowns(f.Low) {
+	a.forked = a.forked || a.past.disowns(f.High) || a.past.disowns(f.Low)
+	if f.Count > a.own.Count || a.forked {
 		a.fate = Behind
 	}
 }

@@ -4,7 +4,7 @@
 
 **Cause.** Nothing in that copy shows what came later. The true standby has the same bytes if the primary died just after the copy was made, and then it must serve. So no check of the database alone can help, and we deleted a test that asked for one.
 
-**Fix.** The knowledge lies outside the database: [each answer waits until witnesses have saved its step](../../docs/internals/rollbacks.md#an-answer-waits-until-its-step-is-saved). The shards find the copy behind before they answer anything from it, if it lacks even one write.
+**Fix.** The knowledge lies outside the database: [each answer waits until witnesses have saved its step](../../docs/internals/witnesses.md). The shards find the copy behind before they answer anything from it, if it lacks even one write.
 Routes wait, and go on with every booking once the true standby is promoted. The same check meets two servers that fail over together under `failover=minority`, which we have not staged. What is left needs the data folders to go back too, and is N3.
 
 **Cost.** None beyond that of those steps.

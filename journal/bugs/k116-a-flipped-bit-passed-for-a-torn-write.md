@@ -15,7 +15,7 @@
 That is right even if it was never confirmed, since a write with an unknown outcome may land.
 
 **Wider damage** to that one frame, or a last log file that is cut short, leaves the same bytes as a torn write or an older disk. No store can tell those apart by itself, so we deleted a test that asked it to.
-The shard can, since [each answer waits until witnesses have saved its step](../../docs/internals/rollbacks.md#an-answer-waits-until-its-step-is-saved). It finds its disk behind, and the records count as lost.
+The shard can, since [each answer waits until witnesses have saved its step](../../docs/internals/witnesses.md). It finds its disk behind, and the records count as lost.
 `e2e.TestLogsThatLoseTheirLastCommitSellNothing` blanks every log from the middle of a confirmed hold. At `6a125c19` that went unseen in six runs of six.
 
 **Cost.** Eight bytes and one pass of XXH64 for each commit, in folder format 5. Older frames are read as before.

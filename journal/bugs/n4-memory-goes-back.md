@@ -9,7 +9,7 @@ so those three are a majority that lacks the writes.
 and must serve.
 
 **Fix, for one machine.** That argument assumes that a paused machine must serve beside two silent ones. The promises do not ask that, and a restarted one already waits there.
-So an absence of a second [counts as a restart](../../docs/internals/rollbacks.md#an-absence-counts-as-a-restart), unless every witness answers.
+So an absence of a second [counts as a restart](../../docs/internals/witnesses.md#an-absence-counts-as-a-restart), unless every witness answers.
 
 | option | verdict |
 |---|---|

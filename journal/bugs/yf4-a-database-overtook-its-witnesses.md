@@ -20,7 +20,10 @@ A transaction that makes up for a failed step stores that step's tag too. So a d
 
 The ring's seeds then found that two processes in a row can begin at the same step, if the first has stored nothing yet. Its late transaction would have fenced the second's filling for good. A filling that loses is now followed by a new step.
 
-**What is left** is in N4: a machine that knows must answer within 4,096 commits. And a step that was begun before the snapshot has one tag in both branches, though its transaction may end differently.
+A running shard knows the last 65,536 marks that it has told, and its store only 4,096 commits, which is a second or two at the peak. So a shard could be shown another's mark, restart for that, and be judged whole, on a disk too.
+It now stores the finding in its entry before it restarts: `witness.TestAShardThatIsShownAnothersMarkLateIsJudgedBehind`.
+
+**What is left** is in N4: a machine that knows must answer within those bounds. And a step that was begun before the snapshot has one tag in both branches, though its transaction may end differently.
 That hides a loss only if the lost branch told no later mark. 0.3.0 caught neither.
 
 **Tests.** `witness.TestADatabaseThatIsFoundBehindDoesNotOvertakeItsWitnesses`, `TestAWholeDatabaseOwnsEveryMarkThatItHasTold` and `postgres.TestATransactionThatChangesARecordHasItsMark`, with three guards.

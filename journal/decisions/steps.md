@@ -1,7 +1,7 @@
 # Steps: a write is answered only once it is witnessed
 
 [N3](../bugs/n3-the-last-second.md), [A24](../bugs/a24-only-others-know.md) and [A120](../bugs/a120-sent-away-before-the-memo.md) each need a disk that loses its last moments unseen. Afterwards nothing can tell that from a power cut. So the evidence must be on another disk before the answer leaves.
-[The manual](../../docs/internals/rollbacks.md#an-answer-waits-until-its-step-is-saved) has the rule.
+[The manual](../../docs/internals/witnesses.md) has the rule.
 
 ## Options
 

@@ -67,16 +67,19 @@ func (f *frames) progress() progress {
 
 // checkTags adds to a verdict the branch that a disk has lost, if a machine holds a mark of it. The disk
 // has then gone back with its machine's memory, and taken as many steps again.
-func (d *disk) checkTags(ctx context.Context, found History, v *Verdict) error {
+func (d *disk) checkTags(ctx context.Context, found entry, v *Verdict) error {
+	//guard:shard-notes-that-it-has-forked found.Forked => false
+	forked := found.Forked
 	for _, m := range v.Marks {
 		disowned, err := d.disowns(ctx, m)
 		if err != nil {
 			return err
 		}
-		//guard:disk-is-judged-by-its-tags false
-		if disowned {
-			v.Missed = merge(v.Missed, History{found.latest().lostBranch()})
-		}
+		//guard:disk-is-judged-by-its-tags forked || disowned && false
+		forked = forked || disowned
+	}
+	if forked {
+		v.Missed = merge(v.Missed, History{found.History.latest().lostBranch()})
 	}
 	return nil
 }

@@ -62,6 +62,8 @@ type entry struct {
 	Panels []rollback.Panel `json:"panels,omitempty"`
 	// Database is the identity of the one that it was written to.
 	Database string `json:"database,omitempty"`
+	// Forked says that its last run ended on being shown a mark which it did not make. The store may keep no tag so old.
+	Forked bool `json:"forked,omitempty"`
 }
 
 // nextRun returns the boot under which the store is to count. A table keeps its boot when
@@ -376,6 +378,9 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 			return err
 		case errors.Is(err, store.ErrRestarted):
 			d.memory.forget()
+			if d.lookout.hasForked() {
+				d.store(ctx) // the last count may have come just before that
+			}
 			return err
 		default:
 			lease.Miss(err)
@@ -559,7 +564,7 @@ func (d *disk) store(ctx context.Context) error {
 		d.cluster = d.cfg.Cluster
 	}
 	panels := d.lookout.panels()
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.serverBoot(), d.cluster, group.LineageOf(d.cfg.Instance), panels, d.database}, d.claim.Partition)
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.serverBoot(), d.cluster, group.LineageOf(d.cfg.Instance), panels, d.database, d.lookout.hasForked()}, d.claim.Partition)
 	batch := store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}
 	// A run takes no step before its first count, and so answers no read. Later counts leave a full disk's room to deletes.
 	//guard:runs-first-counts-ask-for-last-room skip

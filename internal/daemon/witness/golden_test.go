@@ -41,6 +41,7 @@ func TestFormatOfHistories(t *testing.T) {
 	g.Pin("where shard 130's steps are", golden.Table{{stepsOf(130), datadir.StepsFile, fmt.Sprint(slotsOf(130))}}.Bytes())
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with its panels", entry{History: h, Boot: 7, Panels: []rollback.Panel{{Witnesses: []string{"db2", "db3"}, Need: 1}}})
 	g.Pin("where a database has them too", golden.Table{{rowOf(130, 0), rowOf(130, rollback.RingSize-1), rowOf(130, rollback.Base)}}.Bytes())
+	sealed[entry](partitionOf(3)).Pin(g, "its own, after a fork", entry{Boot: 7, Forked: true})
 	row, key := tagPlace(130, 9000)
 	g.Pin("a database's tag", golden.Table{{row, fmt.Sprint(key), fmt.Sprint(tagValue(rollback.Mark{Step: 9000, Tag: 515}))}}.Bytes())
 	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's, with an agreement", report{3: {{Boot: 7, Count: 100, Agreed: &rollback.Mark{Step: 9000, Tag: 515}}}})

@@ -171,6 +171,12 @@ func (l *lookout) announce(h History) (inDoubt bool, _ error) {
 	return l.asker.InDoubt(), nil
 }
 
+func (l *lookout) hasForked() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.asker.HasForked()
+}
+
 func (l *lookout) findBehind() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

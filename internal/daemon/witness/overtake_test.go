@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -90,4 +91,29 @@ func TestAWholeDatabaseOwnsEveryMarkThatItHasTold(t *testing.T) {
 	s.steps.close()
 	powerOn(site[1:3]...)
 	site[0].run(&marked{volume: db.copy()}).mustBeIntact()
+}
+
+// Bug N4. The one machine that knows is heard only once the store has dropped that step's tag.
+func TestAShardThatIsShownAnothersMarkLateIsJudgedBehind(t *testing.T) {
+	t.Parallel()
+	site, db := newSite(t, fiveAnd()...), &marked{volume: newVolume(t)}
+	s := site[0].run(db).stepping()
+	s.confirmsTransaction()
+	golden.Must(site[4].tells(s.history.last().Boot, s.steps.commits.progress().last.Step+1))
+	cutOff(true, site[4])
+	for range keptLaps*rollback.RingSize + 1 {
+		golden.Must(s.transacts())
+	}
+	s.confirmsTransaction()
+	if cutOff(false, site[4]); s.answers() {
+		t.Fatal("an old store answers")
+	}
+	if err := s.keepCounting(t.Context(), &s.lease); !errors.Is(err, store.ErrRestarted) {
+		t.Fatalf("the shard goes on, with %v", err)
+	}
+	next := db.copy()
+	site[0].run(&marked{volume: next}).mustBeLost()
+	if found, _, _ := readEntry(t.Context(), next, 0); found.Forked {
+		t.Error("its next run would be found behind too")
+	}
 }

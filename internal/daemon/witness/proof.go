@@ -105,7 +105,7 @@ func (d *disk) tryToProve(ctx context.Context, p *lateProof, run History) (done 
 			}
 		}
 	}
-	if d.checkTags(ctx, p.found.History, &p.Verdict) != nil {
+	if d.checkTags(ctx, p.found, &p.Verdict) != nil {
 		return false
 	}
 	spare := d.spare(p.found, p.Verdict)

@@ -63,7 +63,7 @@ const judgeEvery = 250 * time.Millisecond
 func (d *disk) awaitVerdict(ctx context.Context, found entry, boot store.Boot) (Verdict, error) {
 	judge := func() (v Verdict, err error) {
 		if err = d.call(ctx, judgePath, found.History, &v); err == nil {
-			err = d.checkTags(ctx, found.History, &v)
+			err = d.checkTags(ctx, found, &v)
 		}
 		// A silent seed can know nothing that the others have not ruled out.
 		//guard:proof-ends-only-wait-for-silent-seeds len(v.Absent) > 0 => true

@@ -387,4 +387,9 @@ var stepGuards = []guard{
 		test:    test{"internal/daemon/witness", "TestAnUpgradeIsRepeatedAfterTheWayBack"},
 		symptom: `ends with <nil>`,
 	},
+	{
+		name:    "shard-notes-that-it-has-forked",
+		test:    test{"internal/daemon/witness", "TestAShardThatIsShownAnothersMarkLateIsJudgedBehind"},
+		symptom: `passes for intact`,
+	},
 }
