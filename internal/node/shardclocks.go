@@ -14,8 +14,8 @@ import (
 // then asks those the time too, for each call and at each tick. Any other leader asks them nothing.
 //
 // Each machine counts once, whether it has a node, a shard or both. If most of them, and a quorum, agree on the time,
-// that is the group's. If all do, it is not in doubt. Otherwise the nodes' clocks have to do, as if no shard had answered.
-// So a shard that is silent or wrong stops no call.
+// that is the group's. If all do, it is not in doubt. Otherwise the nodes' clocks have to do, once a quorum of shards show
+// that those are not behind. So a minority of shards that are silent or wrong stops no call.
 
 // shardClocks is what the shards have told the leaders of one worker.
 type shardClocks struct {
@@ -50,12 +50,15 @@ func (b *clockWait) awaitsShards(g group.Group, moment time.Duration) (waits boo
 		return false
 	}
 	moment = max(moment, c.shards.since)
+	tooFew := now-moment < maxRoundTrip && c.countShards(func(s *shardClock) bool { return s.asked >= moment }) < c.group.Quorum()
 	for _, n := range g.Nodes() {
-		if s := &c.shards.of[n]; s.asked < moment && !s.isSilent(now) {
-			if waits = true; s.sent < moment || s.failed {
+		if s := &c.shards.of[n]; s.asked < moment && (tooFew || !s.isSilent(now)) {
+			if waits = true; s.sent < moment || s.failed || tooFew && now-s.sent >= health.Call {
 				b.askShard(g, n)
 			}
-			b.timer.Within(min(s.owed+health.Doubt-now, health.Call))
+			if b.timer.Within(health.Call); !s.isSilent(now) {
+				b.timer.Within(s.owed + health.Doubt - now)
+			}
 		}
 	}
 	return waits
@@ -143,4 +146,22 @@ func (c *clock) withShards(moment time.Duration) (t int64, unanimous, ok bool) {
 func (c *clock) shardsTellTime() bool {
 	_, _, ok := c.withShards(0)
 	return ok
+}
+
+// shardsBearOut reports whether a quorum of the shards, which any write needs, show that t is not behind.
+// Otherwise the machines that tell t may be a frozen minority, unless every shard has had its say.
+func (c *clock) shardsBearOut(t int64) bool {
+	now := c.loop.Now()
+	told := func(s *shardClock) bool { return s.fresh(now) && s.asked >= c.shards.since }
+	return c.countShards(told) == c.group.Size() ||
+		c.countShards(func(s *shardClock) bool { return told(s) && s.least(now)-t <= maxDoubt }) >= c.group.Quorum()
+}
+
+func (c *clock) countShards(counts func(*shardClock) bool) (n int) {
+	for i := range c.group.Size() {
+		if counts(&c.shards.of[i+1]) {
+			n++
+		}
+	}
+	return n
 }

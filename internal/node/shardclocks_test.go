@@ -36,7 +36,7 @@ func heardOnTwoMachines() (*clockWait, *questions) {
 }
 
 func TestWhatTheShardsClocksDoToTheTime(t *testing.T) {
-	const far = 30_000
+	const far, unknown = 30_000, -noon
 	type told struct {
 		machine int
 		ahead   int64
@@ -46,12 +46,15 @@ func TestWhatTheShardsClocksDoToTheTime(t *testing.T) {
 		ahead   int64
 		doubted bool
 	}{
-		"none answers":              {nil, 0, true},
+		"none answers":              {nil, unknown, true},
 		"they are on those two":     {[]told{{1, 0}, {2, 0}, {1, 0}, {2, 0}, {1, 0}}, 0, true},
 		"a third machine agrees":    {[]told{{3, 0}}, 0, false},
-		"a third does not":          {[]told{{3, far}}, 0, true},
-		"it has three shards":       {[]told{{3, far}, {3, far}, {3, far}}, 0, true},
-		"two do not":                {[]told{{3, far}, {4, far}}, 0, true},
+		"a third does not":          {[]told{{1, 0}, {2, 0}, {3, far}}, unknown, true},
+		"a third is behind":         {[]told{{1, 0}, {2, 0}, {3, -far}}, 0, true},
+		"the two have most shards":  {[]told{{1, 0}, {2, 0}, {3, far}, {1, 0}}, 0, true},
+		"it has three shards":       {[]told{{3, far}, {3, far}, {3, far}, {1, 0}, {2, 0}}, 0, true},
+		"two do not":                {[]told{{1, 0}, {2, 0}, {3, far}, {4, far}}, unknown, true},
+		"two do not, of four":       {[]told{{1, 0}, {2, 0}, {3, far}, {4, far}, {1, 0}}, 0, true},
 		"three of five are later":   {[]told{{1, 0}, {2, 0}, {3, far}, {4, far}, {5, far}}, far, true},
 		"three of five are earlier": {[]told{{3, -far}, {4, -far}, {5, -far}}, -far, true},
 		"three of seven are later":  {[]told{{3, far}, {4, far}, {5, far}, {6, 0}, {7, 0}}, 0, true},
@@ -62,7 +65,7 @@ func TestWhatTheShardsClocksDoToTheTime(t *testing.T) {
 		for i, s := range c.shards {
 			(*asked)[i](store.Time{Wall: noon + s.ahead, Machine: machine(s.machine)}, nil)
 		}
-		if got, ok := b.clock.now(0); !ok || got != noon+c.ahead {
+		if got, ok := b.clock.now(0); ok != (c.ahead != unknown) || got != noon+c.ahead {
 			t.Errorf("%s: the time is %d ms ahead (known: %v), and should be %d", name, got-noon, ok, c.ahead)
 		}
 		if doubted := !b.clock.toldByQuorum(0); doubted != c.doubted {

@@ -79,3 +79,23 @@ That left two frozen machines of five with a stalled launcher, though three righ
 
 **Tests.** `sim.TestTheShardsOutvoteTwoFrozenMachines`, and `e2e.TestTheShardsOutvoteTheFrozenMachinesOfAllWorkers` on real processes.
 `sim.TestAHoldThatFrozenMachinesStampedLastsItsTime` and `sim.TestAHoldFromTwoMachinesEndsOnTime` now put the shards on their two machines too, since they are about a stamp that is in doubt. Their checks are as they were.
+
+## A frozen minority stamps nothing
+
+[The review of the proofs](../decisions/two-assumptions.md#the-review) found a case that they miss: two frozen machines, one that is right, and two that are silent. The shards tied, and the workers' clocks had to do. So it was if the third only answered late.
+
+**Fix.** Such a leader stamps only once a majority of the route's shards have shown, since the call came, that its time is not behind, or every shard has answered. It counts shards and not machines, so a cluster of three goes on with one down or wrong. A write needs that many shards anyway.
+
+| option | |
+|---|---|
+| Refuse only when a shard that answers is ahead | Built first. A right shard that was half a second late still let the stamp be 30 s early. |
+| Refuse on any tie | One shard whose clock is behind would stop the route, though that is no sign of a freeze. |
+| **A majority of shards must bear the time out** | Chosen. |
+
+**Cost.** It widens [U7](u7-tie-of-clocks.md): with two machines of five down and a third's clock ahead, writes went on by the other two, and now wait. No process can tell that run from the freeze.
+A read on such a route also waits for a majority of shards.
+
+**What is left** takes frozen machines with a majority of the route's shards, which [the second proof](../decisions/two-assumptions.md#2-most-clocks-are-right) covers. Or every shard answers, and fewer than three machines are right. One machine's stamp then rests on its launcher's verdict, and two tie with the others or outnumber them.
+
+**Tests.** `sim.TestTwoFrozenMachinesStampNothingLateBesideTwoThatAreSilent`, with a guard. In `node.TestWhatTheShardsClocksDoToTheTime`, three cases that demanded a stamp now demand none, the fourth has every shard answer, and three are new.
+The simulator lost each question to a shard that stuttered, for good, where it only holds a call up. Seed 194 with stalled mailboxes then never heard the time, and asking again every 80 ms did not help. Such a question is now answered late, as a real shard's is.

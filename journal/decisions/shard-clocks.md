@@ -20,7 +20,7 @@ Only the last was built.
 - Only a leader in a cluster that hears fewer machines than a quorum asks. The leaders of one worker share the questions.
 - The shards move the time only with a quorum of machines that is also most of those that answer. There may be seven, and three wrong ones of seven must not expire holds.
 - The doubt ends only if every machine that answers agrees. So three frozen machines of five still cut no hold short, if one of the other two answers.
-- A call waits 300 ms for a shard that has been answering. After that it goes on as it did before there were such questions.
+- A call waits 300 ms for a shard that has been answering. After that it goes on by the workers' clocks, but [only once a majority of shards bear those out](../bugs/u40-only-frozen-machines-are-heard.md#a-frozen-minority-stamps-nothing).
 
 ## Cost
 

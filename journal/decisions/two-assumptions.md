@@ -61,7 +61,7 @@ A model tester who had not written the proofs tried to break them, by reading th
 | N1 | A machine that comes late with no landmark has a trace, and is overruled. | The harm is done by then. That it stays unseen takes [another pair of runs](../bugs/n1-all-who-knew-went-back.md), with a copy of the cluster. |
 | J1 | Its test has three old seeds, which need not serve, and do not. It shows only that they start their servers. | The sale takes all five, which is N6's test, or trust. |
 | K108 | Only the order makes A serve. With six witnesses and four saves, the setting could keep that order and bear two disks that go back. | Holds on five machines, and for the command. |
-| U40 | Two frozen machines, one that is right and two that are silent. The runs differ from a quiet one, and the run in which one clock leaps beside two dead machines need not serve. | Can be fixed by refusing, which widens U7. So can any case in which a minority of all the route's machines is frozen. |
+| U40 | Two frozen machines, one that is right and two that are silent. The runs differ from a quiet one, and the run in which one clock leaps beside two dead machines need not serve. | [Fixed by refusing](../bugs/u40-only-frozen-machines-are-heard.md#a-frozen-minority-stamps-nothing), which widens U7. |
 
 The first text was also wrong in these ways, which are mended above:
 

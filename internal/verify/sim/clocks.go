@@ -80,16 +80,16 @@ func (w *world) shareClocks(machines int) {
 	}
 }
 
-// Time makes a process a store.Clocks. A question is lost wherever a call would be held up.
+// Time makes a process a store.Clocks. A question is lost on a cut link or a hung shard. A stutter holds it up, as it does a call.
 func (p *process) Time(number int, done func(store.Time, error)) {
 	w, s := p.w, p.w.shards[number]
 	answer := func(delay time.Duration, t store.Time, err error) {
 		w.after(delay, func() { p.post(func() { done(t, err) }) })
 	}
 	w.reach(pathAsksShard)
-	w.after(w.plan.mailDelay, func() {
+	w.after(w.plan.mailDelay+s.host.slowness.stoppedFor(w.now+w.plan.mailDelay), func() {
 		switch {
-		case !w.reaches(p.host, s.host), !w.reaches(s.host, p.host), s.hung > w.now, s.host.slowness.stoppedFor(w.now) > 0:
+		case !w.reaches(p.host, s.host), !w.reaches(s.host, p.host), s.hung > w.now:
 			answer(store.Timeout, store.Time{}, errTimeout)
 		case s.down > w.now:
 			answer(w.plan.mailDelay, store.Time{}, errRefused)
