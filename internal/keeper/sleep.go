@@ -194,10 +194,11 @@ func (k *Keeper) checkIdle(c *crew) {
 			stuck = append(stuck, g)
 		} else if k.onlyKeepsTime(g) {
 			g.round = false // its visit would never end, and would hold up the rest
-			wanted := now < d.crowded || len(d.rounds.visits) > 0 && len(d.awake) >= k.mostAwake()
-			if wanted && now > d.yielded && c.mayShrink(len(idle)+len(stuck)+1) {
+			if k.wantsPlace() && now > d.yielded && c.mayShrink(len(idle)+len(stuck)+1) {
 				stuck, d.yielded = append(stuck, g), now
 			}
+		} else if g.round && k.isWatchful(g) {
+			g.round = false // likewise
 		}
 	}
 	if !c.mayShrink(len(idle) + len(stuck)) {
@@ -216,6 +217,18 @@ func (k *Keeper) checkIdle(c *crew) {
 	for _, n := range idle[0].Nodes() {
 		k.out.Send(idle[0].Slot(n).Address(), order)
 	}
+}
+
+// wantsPlace reports whether a call or a visit waits for a place.
+func (k *Keeper) wantsPlace() bool {
+	d := k.idleGroups
+	return k.loop.Now() < d.crowded || len(d.rounds.visits) > 0 && len(d.awake) >= k.mostAwake()
+}
+
+// isWatchful reports whether a group stays awake for its deadlines, unless its place is wanted: see mail.Stint.
+func (k *Keeper) isWatchful(g *crewGroup) bool {
+	leader := k.leaderOfSound(g)
+	return leader != nil && leader.report.Watchful
 }
 
 // inTheWay reports whether a group that nobody calls has long been awake in vain, while others wait for its place.
@@ -307,6 +320,10 @@ func (k *Keeper) leaderOfSound(g *crewGroup) *node {
 func (k *Keeper) atRest(g *crewGroup) bool {
 	leader := k.leaderOfSound(g)
 	if leader == nil || leader.report.Due != 0 && leader.report.Due < shortestSleep {
+		return false
+	}
+	//guard:route-in-doubt-stays-awake-for-its-deadlines false
+	if leader.report.Watchful && !k.wantsPlace() {
 		return false
 	}
 	return !slices.ContainsFunc(g.nodes[:g.Size()], func(n node) bool {

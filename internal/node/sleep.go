@@ -55,7 +55,7 @@ func (n *Node) Stint() mail.Stint {
 		if s.Due = m.leader.due(); !known {
 			s.Due = atOnce
 		} else if s.Due > atOnce {
-			s.Clock = clock
+			s.Clock, s.Watchful = clock, m.leader.doubtIsLogged() && m.leader.applier.state.Timeline().Awaited > clock
 		}
 	}
 	return s

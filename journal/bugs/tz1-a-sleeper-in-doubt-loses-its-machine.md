@@ -6,13 +6,15 @@
 
 **Fixed wherever a majority of machines has the route's workers or its shards.** [The shards tell the time too](../decisions/shard-clocks.md), so such a stamp is not in doubt.
 
-**Still open where the shards are on too few machines as well,** as in a cluster of three with one down. Nothing there shows that the two did not hide a freeze. One fix for that was built, and taken back.
+**Where the shards are on too few machines as well,** as in a cluster of three with one down, nothing shows that the two did not hide a freeze. Such a route now stays awake while a deadline is pending, and so logs its clock every 5 s, unless its place is wanted.
+
+**Still open for a route that has had to make room.** With more such routes than places, some must sleep, or others could not wake: that is how the first option failed. The time for which the machine is off is a leap in any design, since a freeze of that length, which the reboot set right, looks the same.
 
 | option | why not |
 |---|---|
 | A route in doubt stays awake while a deadline is pending | Built, as one condition in `leader.due`, and the test passed. But on two machines, a route with a hold of ten minutes then slept after 603 s, for 2.4. A hold may last a day, and counts even once it is confirmed. By reading, the keeper takes no place from such a route. So with one machine of three down, idle routes would fill the workers, and others could not wake. |
-| The same, but the keeper may take the place when it is short of room | It is left to try. It needs a new field in the node's report, and a change to the keeper's choice of sleepers. |
+| **The same, but the keeper may take the place when it is short of room** | Chosen. It takes one flag in the node's report. The cost is that such routes keep their workers while there is room. |
 | The rebooted machine tells every leader its noted uptime | It needs new mail, and a worker of the route on that machine. The time since the reboot would still be a leap. Not built. |
 | Believe the wall clocks once a majority agrees | That is U40 again: a hold that frozen machines stamped would end too soon. |
 
-**Tests.** `sim.TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot`, which was expected to fail, passes with shards on three machines and on five. `sim.TestASleepersHoldFromAClusterOfTwoMachinesEndsOnTimeAfterAReboot` is the same story with shards on two, and is expected to fail.
+**Tests.** `sim.TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot`, which was expected to fail, passes with shards on three machines and on five. `sim.TestASleepersHoldFromAClusterOfTwoMachinesEndsOnTimeAfterAReboot` is the same story with shards on two. It was expected to fail, and now passes, with a guard. `sim.TestAHoldInDoubtEndsOnTimeAfterItsRouteHasMadeRoom` is expected to fail.

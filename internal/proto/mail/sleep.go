@@ -56,6 +56,7 @@ type Sleeper struct {
 type Stint struct {
 	Moves    uint32        // of its assignment, and never 0
 	Leaving  bool          // it has been told to sleep, or has been given up
+	Watchful bool          // a deadline is pending while its time is in doubt, so sleep might put that off
 	Calls    uint64        // that it has had as leader, but for those of followers
 	Covered  uint64        // the log index of its snapshot
 	Snapshot uint32        // tells its snapshot from others at that log index
@@ -97,9 +98,18 @@ func decodeSeat(r *codec.Reader) *Seat {
 	return &Seat{Group: decodeGroup(r), Crew: group.Crew(r.Uint()), End: End{r.Uint(), r.Uint()}, Proved: r.Uint(), IdleAfter: milliseconds(r)}
 }
 
+const isLeaving, isWatchful = 1, 2
+
 func (s Stint) encode(w *codec.Writer) {
 	if w.Uint(uint64(s.Moves)); s.Moves != 0 {
-		w.Bool(s.Leaving)
+		var flags byte
+		if s.Leaving {
+			flags |= isLeaving
+		}
+		if s.Watchful {
+			flags |= isWatchful
+		}
+		w.Byte(flags)
 		w.Uint(s.Calls)
 		w.Uint(s.Covered)
 		w.Uint(uint64(s.Snapshot))
@@ -113,5 +123,6 @@ func decodeStint(r *codec.Reader) Stint {
 	if moves == 0 {
 		return Stint{}
 	}
-	return Stint{Moves: moves, Leaving: r.Bool(), Calls: r.Uint(), Covered: r.Uint(), Snapshot: uint32(r.Uint()), Due: time.Duration(r.Int()), Clock: r.Int()}
+	flags := r.Byte()
+	return Stint{Moves: moves, Leaving: flags&isLeaving != 0, Watchful: flags&isWatchful != 0, Calls: r.Uint(), Covered: r.Uint(), Snapshot: uint32(r.Uint()), Due: time.Duration(r.Int()), Clock: r.Int()}
 }

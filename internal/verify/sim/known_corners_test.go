@@ -130,11 +130,21 @@ func TestReadsGoOnAfterOneOfThreeFullShardsDies(t *testing.T) {
 	}
 }
 
-// What is left of bug TZ1. The shards are on those two machines as well.
+// Bug TZ1. The shards are on those two machines as well.
 func TestASleepersHoldFromAClusterOfTwoMachinesEndsOnTimeAfterAReboot(t *testing.T) {
 	t.Parallel()
-	if err := sleepOnAHoldFromTwoMachines(t, 2, false); err != nil {
+	for _, reboots := range []bool{false, true} {
+		if err := sleepOnAHoldFromTwoMachines(t, 2, reboots); err != nil {
+			t.Errorf("with a reboot (%v): %v", reboots, err)
+		}
+	}
+}
+
+// What is left of bug TZ1. With no reboot, this shows that the route keeps no other from waking.
+func TestAHoldInDoubtEndsOnTimeAfterItsRouteHasMadeRoom(t *testing.T) {
+	t.Parallel()
+	if err := sleepOnAHoldBeside(t, 1, 2, false); err != nil {
 		t.Fatal("with no reboot: ", err)
 	}
-	knownissue.Expect(t, "TZ1", "outlasted its end", sleepOnAHoldFromTwoMachines(t, 2, true))
+	knownissue.Expect(t, "TZ1", "outlasted its end", sleepOnAHoldBeside(t, 1, 2, true))
 }

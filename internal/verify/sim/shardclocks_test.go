@@ -12,9 +12,14 @@ import (
 
 // sleepOnAHoldFromTwoMachines has every clock right, and the shards on so many machines. Only two machines
 // run workers when the hold is made, and the rest return while the route sleeps.
-func sleepOnAHoldFromTwoMachines(t *testing.T, withShards int, reboots bool) (err error) {
+func sleepOnAHoldFromTwoMachines(t *testing.T, withShards int, reboots bool) error {
+	return sleepOnAHoldBeside(t, 0, withShards, reboots)
+}
+
+// sleepOnAHoldBeside is that with other routes, which are called in turn. There is then room for only one at a time.
+func sleepOnAHoldBeside(t *testing.T, others, withShards int, reboots bool) (err error) {
 	const ttl = time.Minute
-	withSleepers(t, 1, func(p *plan) { p.machines = 5 }, func(d idleGroups) {
+	withSleepers(t, 1+others, func(p *plan) { p.machines, p.mostAwake = 5, min(others, 1) }, func(d idleGroups) {
 		var own []*clock
 		for i, l := range d.launchers {
 			own = append(own, l.host.clock)
@@ -22,7 +27,11 @@ func sleepOnAHoldFromTwoMachines(t *testing.T, withShards int, reboots bool) (er
 		}
 		d.putShardsOn(own[:withShards]...)
 		began, b := d.now, d.holdFor(ttl)
-		d.runFor(ttl/2, nil)
+		for _, r := range d.routes[1:] {
+			d.runFor(recovery, nil)
+			d.askNow(r.operation("s1", readOfSeats), 0)
+		}
+		d.runFor(began+ttl/2-d.now, nil)
 		for i, l := range d.launchers {
 			l.host.clock = own[i]
 		}
@@ -119,6 +128,33 @@ func TestAHoldLastsItsTimeIfOneShardsClockDissents(t *testing.T) {
 		s.killWorkers()
 		s.staff()
 	})
+}
+
+// Bug U40. Two machines of five hide a freeze, and two are silent for a while. The fifth is right, and may be slow.
+func TestTwoFrozenMachinesStampNothingLateBesideTwoThatAreSilent(t *testing.T) {
+	t.Parallel()
+	const freeze, ttl, silence = 30 * time.Second, 20 * time.Second, 900 * ms
+	for name, late := range map[string]time.Duration{"the fifth answers": 0, "the fifth is late": 500 * ms} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.strictTime = true
+				v, clocks, stall := s.onTwoOfFiveMachines()
+				stall()
+				s.hideFreeze(freeze, clocks)
+				s.shards[2].hung, s.shards[3].down, s.shards[4].down = s.now+late, s.now+silence, s.now+silence
+				made, b := s.now, v.holdFor(ttl)
+				if early := time.Duration(genesis-b.ExpiresAt)*ms + made + ttl; early > clockSlack {
+					t.Errorf("the hold is stamped %v early", early)
+				}
+				for _, c := range clocks {
+					c.setRight()
+					c.verdict = nil
+				}
+				s.killWorkers()
+				s.staff()
+			})
+		})
+	}
 }
 
 func TestShardsThatAreWrongOrSilentStopNoCall(t *testing.T) {

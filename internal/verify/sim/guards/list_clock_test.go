@@ -319,6 +319,16 @@ var clockGuards = []guard{
 		symptom: `the hold is stamped \S+ early`,
 	},
 	{
+		name:    "quorum-of-shards-bears-out-few-machines",
+		test:    test{"internal/verify/sim", "TestTwoFrozenMachinesStampNothingLateBesideTwoThatAreSilent"},
+		symptom: `the hold is stamped \S+ early`,
+	},
+	{
+		name:    "route-in-doubt-stays-awake-for-its-deadlines",
+		test:    test{"internal/verify/sim", "TestASleepersHoldFromAClusterOfTwoMachinesEndsOnTimeAfterAReboot"},
+		symptom: `the hold has outlasted its end`,
+	},
+	{
 		name:    "shards-end-doubt",
 		test:    test{"internal/verify/sim", "TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot"},
 		symptom: `outlasted its end`,
