@@ -99,3 +99,4 @@ A read on such a route also waits for a majority of shards.
 
 **Tests.** `sim.TestTwoFrozenMachinesStampNothingLateBesideTwoThatAreSilent`, with a guard. In `node.TestWhatTheShardsClocksDoToTheTime`, three cases that demanded a stamp now demand none, the fourth has every shard answer, and three are new.
 The simulator lost each question to a shard that stuttered, for good, where it only holds a call up. Seed 194 with stalled mailboxes then never heard the time, and asking again every 80 ms did not help. Such a question is now answered late, as a real shard's is.
+Two guards name other tests now. A call that did not ask the shards would wait for the next tick's answers, and be late instead of wrong. And a route whose shards ended no doubt would stay awake, which hides that from TZ1's story.

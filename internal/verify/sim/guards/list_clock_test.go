@@ -310,8 +310,8 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "on-too-few-machines-request-waits-for-shards-clocks",
-		test:    test{"internal/verify/sim", "TestTheShardsOutvoteTwoFrozenMachines"},
-		symptom: `the hold is stamped \S+ early`,
+		test:    test{"internal/verify/sim", "TestShardsThatAreWrongOrSilentStopNoCall"},
+		symptom: `has no answer after`,
 	},
 	{
 		name:    "shards-outvote-nodes-on-few-machines",
@@ -330,8 +330,8 @@ var clockGuards = []guard{
 	},
 	{
 		name:    "shards-end-doubt",
-		test:    test{"internal/verify/sim", "TestASleepersHoldFromTwoMachinesEndsOnTimeAfterAReboot"},
-		symptom: `outlasted its end`,
+		test:    test{"internal/verify/sim", "TestAnIdleRoutesDoubtEndsOnceAThirdMachineHasAShard"},
+		symptom: `the time is still in doubt`,
 	},
 	{
 		name:    "clock-that-dissents-leaves-doubt",
