@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/named"
 )
 
 // A folder is all that the store asks of a file system. Tests give it one that loses power.
@@ -249,7 +251,7 @@ func (f osFile) sync() error {
 	if err := f.syncData(); err != nil {
 		return err
 	}
-	same, err := f.isAtItsName()
+	same, err := named.In(f.folder.self, f.name, f.File)
 	//guard:file-with-no-name-confirms-no-write err == nil && !same => same && !same
 	if errors.Is(err, os.ErrNotExist) || err == nil && !same {
 		return fmt.Errorf("%w: %s", errEmptied, f.Name())

@@ -19,17 +19,6 @@ func (f osFile) syncData() error {
 	}
 }
 
-// isAtItsName does not ask for the file's times. Once anyone has, Linux gives the next write
-// a time of its own, and a sync may then have to write the inode too.
-func (f osFile) isAtItsName() (bool, error) {
-	var own, named unix.Statx_t
-	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO, &own)
-	if err == nil {
-		err = unix.Statx(int(f.folder.self.Fd()), f.name, 0, unix.STATX_INO, &named)
-	}
-	return own.Ino == named.Ino && own.Dev_major == named.Dev_major && own.Dev_minor == named.Dev_minor, os.NewSyscallError("statx", err)
-}
-
 func (f osFile) readCached(p []byte, offset int64) (int, error) {
 	if n, _ := unix.Preadv2(int(f.Fd()), [][]byte{p}, offset, unix.RWF_NOWAIT); n < len(p) {
 		return 0, errUncached

@@ -188,9 +188,7 @@ func (c *conn) run() {
 		if len(out) == 0 {
 			continue
 		}
-		// What has not left by then has timed out, and would only make later calls late too.
-		socket.SetWriteDeadline(time.Now().Add(store.Timeout))
-		if _, err := socket.Write(out); err != nil {
+		if err := write(socket, out); err != nil {
 			c.fail(err)
 		}
 		if len(out) > maxKept && cap(out) <= store.MaxBatch {
@@ -199,6 +197,19 @@ func (c *conn) run() {
 			out = nil
 		}
 	}
+}
+
+// write sets a deadline only if it must wait. What has not left by then has timed out, and would only make later calls late too.
+func write(socket net.Conn, b []byte) error {
+	if quick, ok := socket.(rawio.TryWriter); ok {
+		if b = b[quick.TryWrite(b):]; len(b) == 0 {
+			return nil
+		}
+		defer socket.SetWriteDeadline(time.Time{})
+	}
+	socket.SetWriteDeadline(time.Now().Add(store.Timeout))
+	_, err := socket.Write(b)
+	return err
 }
 
 func (c *conn) dial() (net.Conn, error) {

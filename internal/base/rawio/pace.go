@@ -1,9 +1,7 @@
 package rawio
 
 import (
-	"os"
 	"runtime"
-	"syscall"
 	"time"
 )
 
@@ -57,45 +55,5 @@ func (p *Pacer) Settle() {
 	}
 }
 
-// Close frees the pacer's descriptors.
-func (p *Pacer) Close() {
-	if p.bell != nil {
-		p.bell.in.Close()
-		p.bell.out.Close()
-	}
-}
-
-// A bell is a pipe to oneself. The runtime looks at the network only when it has nothing to run. Whoever
-// waits for the pipe makes it do so, and is woken together with all whose sockets were ready before.
-type bell struct {
-	in, out *os.File
-	wait    syscall.RawConn
-	step    func(fd uintptr) bool
-	sent    bool
-}
-
-func newBell() *bell {
-	out, in, err := os.Pipe()
-	if err != nil {
-		return nil
-	}
-	b := &bell{in: in, out: out}
-	b.wait, _ = out.SyscallConn()
-	to, buffer := int(in.Fd()), make([]byte, 1)
-	b.step = func(from uintptr) (done bool) {
-		if b.sent = !b.sent; b.sent {
-			_, err := writePipe(to, buffer)
-			b.sent = err == nil
-		} else {
-			readPipe(int(from), buffer)
-		}
-		return !b.sent
-	}
-	return b
-}
-
-func (b *bell) ring() {
-	if b != nil {
-		b.wait.Read(b.step)
-	}
-}
+// Close frees the pacer's descriptor.
+func (p *Pacer) Close() { p.bell.close() }

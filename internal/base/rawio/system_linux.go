@@ -17,9 +17,6 @@ func Read(fd int, b []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd
 // Write is like Read.
 func Write(fd int, b []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, b, unix.MSG_NOSIGNAL) }
 
-func readPipe(fd int, b []byte) (int, error)  { return transfer(unix.SYS_READ, fd, b, 0) }
-func writePipe(fd int, b []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, b, 0) }
-
 func transfer(trap uintptr, fd int, b []byte, flags uintptr) (int, error) {
 	vmclock.Check() // every store call, letter and answer passes here
 	n, _, errno := syscall.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags, 0, 0)

@@ -19,6 +19,11 @@ func Write(fd int, b []byte) (int, error) {
 	return max(n, 0), err
 }
 
-var readPipe, writePipe = Read, Write
+// A nap here is an ordinary sleep, during which the runtime looks at the network.
+type bell struct{}
+
+func newBell() *bell { return nil }
+func (*bell) ring()  {}
+func (*bell) close() {}
 
 func Nap(d time.Duration, _ bool) { time.Sleep(d) }

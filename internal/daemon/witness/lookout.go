@@ -227,6 +227,7 @@ func (l *lookout) close() {
 	l.Close()
 	l.mu.Unlock()
 	l.jobs.Wait()
+	l.d.home.close()
 }
 
 // askTheRest fails if any machine outside the circle knows better than a history. Each has a second.

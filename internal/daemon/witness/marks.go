@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/base/named"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
@@ -72,29 +73,50 @@ func (k mark) writeTo(file *os.File) error {
 
 // A markFile is one writer's way to the file. It is not safe for concurrent use.
 type markFile struct {
+	file   *os.File // nil until the first save
 	listed bool
 	copier datadir.Copier
 }
 
 // save returns nil once some marks are on the disk of a data folder.
 func (f *markFile) save(dir string, marks ...mark) error {
-	path := filepath.Join(dir, datadir.StepsFile)
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		f.listed = false
-		file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	}
-	if err != nil {
+	if err := f.open(filepath.Join(dir, datadir.StepsFile)); err != nil {
 		return err
 	}
-	defer file.Close()
+	err := f.write(dir, marks)
+	if err != nil {
+		f.close()
+	}
+	return err
+}
+
+// open keeps the file that it has, if the path still leads there.
+func (f *markFile) open(path string) (err error) {
+	if f.file != nil && f.file.Name() == path {
+		still, _ := named.Still(f.file)
+		//guard:mark-is-saved-in-file-that-has-its-name still || !still
+		if still {
+			return nil
+		}
+	}
+	f.close()
+	f.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	return err
+}
+
+func (f *markFile) close() {
+	f.file.Close()
+	f.file, f.listed = nil, false
+}
+
+func (f *markFile) write(dir string, marks []mark) error {
 	for _, k := range marks {
 		f.copyMark(dir, k)
-		if err := k.writeTo(file); err != nil {
+		if err := k.writeTo(f.file); err != nil {
 			return err
 		}
 	}
-	if err := syncData(file); err != nil || f.listed {
+	if err := syncData(f.file); err != nil || f.listed {
 		return err
 	}
 	folder, err := os.Open(dir)

@@ -113,6 +113,11 @@ var trustGuards = []guard{
 		symptom: `that the streak goes on is true`,
 	},
 	{
+		name:    "mark-is-saved-in-file-that-has-its-name",
+		test:    test{"internal/daemon/witness", "TestAMarkIsSavedInTheFileThatHasTheNameNow"},
+		symptom: `the folder has`,
+	},
+	{
 		name:    "step-is-noted-in-memory",
 		test:    test{"internal/daemon/witness", "TestOnlyADiskThatHasLostNothingKeepsItsStreak"},
 		symptom: `that the streak goes on is true`,
