@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -54,6 +53,11 @@ func newCrewOn(tb testing.TB, groups int, piggybacks bool) *crew {
 
 // newCrewWith gives the workers the Cache, the Clock and the Bandwidth of a configuration.
 func newCrewWith(tb testing.TB, groups int, piggybacks bool, cfg worker.Config) *crew {
+	return newCrewBy(tb, groups, piggybacks, cfg, func(_ *crew, cfg worker.Config) func([]byte) { return worker.Start(cfg).Deliver })
+}
+
+// newCrewBy leaves it to start how each worker is run.
+func newCrewBy(tb testing.TB, groups int, piggybacks bool, cfg worker.Config, start func(*crew, worker.Config) (deliver func([]byte))) *crew {
 	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
 	c.leader = map[group.ID]group.Node{}
 	program, err := state.NewProgram(ledger.Ledger{})
@@ -73,11 +77,11 @@ func newCrewWith(tb testing.TB, groups int, piggybacks bool, cfg worker.Config) 
 		for _, g := range c.groups {
 			assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: 10})
 		}
-		w := worker.Start(worker.Config{
+		deliver := start(c, worker.Config{
 			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour, Piggybacks: piggybacks, Bandwidth: cfg.Bandwidth}, Life: 1000 * time.Hour,
 			Loop: life, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program, Cache: cfg.Cache, Clock: cfg.Clock,
 		})
-		c.listeners[slot.Address().Name], c.lives[n] = w.Deliver, life
+		c.listeners[slot.Address().Name], c.lives[n] = deliver, life
 	}
 	c.groupClient = groupclient.New(c.loop, c)
 	c.listeners[c.groupClient.Address().Name] = c.groupClient.Deliver
@@ -264,21 +268,6 @@ func (c *crew) countLeaders(letter []byte) {
 			c.leader[n.Group] = report.Slot.Node
 		}
 	}
-}
-
-// BenchmarkCrew is the work of a booking and a read, on all five nodes, without the sockets.
-func BenchmarkCrew(b *testing.B) {
-	c := newCrew(b, 667)
-	b.ReportAllocs()
-	b.ResetTimer()
-	c.trade(b, b.N)
-	b.StopTimer()
-	c.disk = nil
-	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.HeapAlloc)/5e6, "live-MB/worker")
-	runtime.KeepAlive(c)
 }
 
 // The catalog has forgotten the group, and given its number to another.
