@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 	"unsafe"
 )
 
@@ -40,22 +41,23 @@ func (w *Writer) Bool(v bool) {
 // A Reader takes values off a byte slice. After the first failure every value
 // is zero, so a decoder checks Err once, at the end.
 type Reader struct {
-	rest   []byte
+	input  []byte
+	at     int
 	failed bool
 	views  bool
 }
 
 // NewReader returns a reader of b.
-func NewReader(b []byte) Reader { return Reader{rest: b} }
+func NewReader(b []byte) Reader { return Reader{input: b} }
 
 // NewViewer returns a reader of b whose String is View.
-func NewViewer(b []byte) Reader { return Reader{rest: b, views: true} }
+func NewViewer(b []byte) Reader { return Reader{input: b, views: true} }
 
 // Fail marks the input as damaged.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { r.at, r.failed = len(r.input), true }
 
 // Len returns how many bytes are left.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.input) - r.at }
 
 // Err returns ErrDamaged if a read has failed.
 func (r *Reader) Err() error {
@@ -66,33 +68,43 @@ func (r *Reader) Err() error {
 }
 
 func (r *Reader) take(n uint64) []byte {
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return nil
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	from := r.at
+	r.at += int(n)
+	return r.input[from:r.at:r.at]
 }
 
 func (r *Reader) Byte() byte {
-	if b := r.take(1); b != nil {
-		return b[0]
+	if uint(r.at) >= uint(len(r.input)) {
+		r.failed = true
+		return 0
 	}
-	return 0
+	r.at++
+	return r.input[r.at-1]
 }
 
+// Uint takes up to eight bytes in one step. A loop's end would be mispredicted for most numbers.
 func (r *Reader) Uint() uint64 {
-	if b := r.rest; len(b) > 1 && b[0] < 0x80 {
-		r.rest = r.rest[1:]
-		return uint64(b[0])
+	rest := r.input[r.at:]
+	if len(rest) >= 8 {
+		v := binary.LittleEndian.Uint64(rest)
+		if ends := ^v & 0x8080808080808080; ends != 0 {
+			r.at += bits.TrailingZeros64(ends)/8 + 1
+			v &= ends ^ (ends - 1)
+			v = v&0x007f007f007f007f | v>>1&0x3f803f803f803f80
+			v = v&0x00003fff00003fff | v>>2&0x0fffc0000fffc000
+			return v&0x0fffffff | v>>4&0x00fffffff0000000
+		}
 	}
-	v, n := binary.Uvarint(r.rest)
+	v, n := binary.Uvarint(rest)
 	if n <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[n:]
+	r.at += n
 	return v
 }
 
@@ -102,10 +114,12 @@ func (r *Reader) Int() int64 {
 }
 
 func (r *Reader) Fixed() uint64 {
-	if b := r.take(8); b != nil {
-		return binary.BigEndian.Uint64(b)
+	if r.Len() < 8 {
+		r.Fail()
+		return 0
 	}
-	return 0
+	r.at += 8
+	return binary.BigEndian.Uint64(r.input[r.at-8:])
 }
 
 func (r *Reader) Bool() bool    { return r.Byte() != 0 }
@@ -130,7 +144,7 @@ func (r *Reader) View() string {
 // and fails if the input is too short to hold them.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}
@@ -141,7 +155,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum returns the CRC-32C of name and b, for a format that has no room for a seal.
 func Checksum(name, b []byte) uint32 {
-	return crc32.Update(crc32.Checksum(name, castagnoli), castagnoli, b)
+	var sum uint32
+	if len(name) > 0 {
+		sum = crc32.Checksum(name, castagnoli)
+	}
+	return crc32.Update(sum, castagnoli, b)
 }
 
 // ChecksumOfWords is Checksum with a name that is in parts, and allocates nothing.
