@@ -77,11 +77,12 @@ type execution struct {
 func (m *member) openApplier() *applier {
 	if m.applier == nil {
 		m.copier.stop()
-		a := &applier{member: m, bytesRead: m.report.BytesRead}
+		a := &applier{member: m, bytesRead: m.meter.BytesRead}
 		a.replaying = *m.job.Loop.NewChore(a.resume)
 		a.state = rsm.Open(rsm.Config{
 			Shelf: m.tables, Release: m.eligibility.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
 			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.eligibility.panicked, MayReplay: a.replaying.MayStep,
+			Shared: &m.cfg.Shared.state,
 		}, m.log.Head().Root)
 		m.applier = a
 	}
@@ -226,6 +227,7 @@ func (a *applier) releaseCommitted() {
 		if a.leader != nil {
 			a.leader.acknowledge(e)
 		}
+		a.cfg.Shared.recycle(e)
 	}
 	//guard:snapshot-holds-only-what-is-committed a.roots[0].LogIndex <= commit => true
 	for len(a.roots) > 0 && a.roots[0].LogIndex <= commit {

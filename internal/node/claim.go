@@ -80,12 +80,12 @@ func (n *Node) claimed(c store.Claim) {
 	c.Partition, n.access = memory.String(n.tenure.partition[:], c.Partition), &n.tenure.access
 	*n.access = record.Access{
 		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
-		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter, Memory: n,
+		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.meter, Memory: record.Memory{Test: forProof{n}, Value: forVerdict{n}},
 		//guard:reads-of-tables-are-rationed Scheduler: n.cfg.Scheduler, =>
 		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency, Queue: n.cfg.Queue, Items: &n.cfg.Shared.items,
 	}
 	n.phase = loading
-	n.report.Incarnation = c.Incarnation
+	n.incarnation = c.Incarnation
 	n.cfg.Changed()
 	n.load(false)
 }
@@ -249,7 +249,7 @@ func (n *Node) resume() {
 
 func (n *Node) join() {
 	if n.report.BytesToVote == 0 {
-		n.report.BytesToVote = n.report.BytesRead
+		n.report.BytesToVote = n.meter.BytesRead
 	}
 	n.had = n.had.WithoutLog()
 	_, stored := n.log.Stored()
@@ -277,9 +277,14 @@ func (n logOwner) Stored() {
 			n.tables.Stored(head.Root)
 		}
 		m.replica.Stored()
-		m.sendProofs()
 	case n.phase == abandoning && version == n.log.Version():
 		n.reclaim() // to start from a clean slate, tables and all
+	}
+}
+
+func (n logOwner) Tested() {
+	if n.phase == joined {
+		n.member.sendProofs()
 	}
 }
 

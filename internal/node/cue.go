@@ -51,7 +51,7 @@ type telling struct {
 // Cue tells a leader the time, as a group client asks.
 func (n *Node) Cue(m *mail.Cue) {
 	if n.phase > unstarted && !n.waking() && n.cfg.Group.Has(m.Leader) && m.Leader != n.cfg.Self {
-		n.cfg.Outbox.SendCuedTime(n.peers[m.Leader].address, &mail.CuedTime{
+		n.cfg.Outbox.SendCuedTime(n.address(m.Leader), &mail.CuedTime{
 			Group: m.Group, Nonce: m.Nonce, From: n.cfg.Self, Host: n.cfg.Host, Wall: n.cfg.Loop.Wall(),
 		})
 	}

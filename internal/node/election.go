@@ -32,28 +32,28 @@ const (
 // a keeper's word, a successor's greeting, or a probe that the leader does not answer.
 // Silence is only a reason to probe. Nothing here bears on safety.
 type election struct {
+	// Each of the leader's messages changes these.
 	m          *member
 	heard      time.Duration // from the leader
+	tries      int           // campaigns since the last leader was known
+	early      *mail.Peer    // a pre-vote that came while this node still had its leader. The keeper's word may be a moment behind it
+	campaign   loop.Timer
+	leaderGone bool
+
 	probed     time.Duration // when it was last asked for a sign of life
 	termsRead  time.Duration // see readTerms
-	leaderGone bool
-	former     group.Node // the last leader known
-	tries      int        // campaigns since then
-	voted      group.Node // who last had this node's vote since then
-	standsLast bool       // this node was that leader, and another may do better
+	former     group.Node    // the last leader known
+	voted      group.Node    // who last had this node's vote since then
+	standsLast bool          // this node was that leader, and another may do better
 
 	backed  backing
 	stood   time.Duration            // when this node last asked for pre-votes
 	gaveWay bool                     // to a better rival, since then
 	granted [group.MaxNodes + 1]bool // who has had its pre-vote, since anything changed
 
-	// A pre-vote that came while this node still had its leader. The keeper's word may be a moment behind it.
-	early *mail.Peer
-
 	reading [group.MaxNodes + 1]bool // whose records readTerms waits for
 
-	probing  loop.Timer
-	campaign loop.Timer
+	probing loop.Timer
 }
 
 // A backing is the time that a candidate is left, once it has this node's pre-vote or vote. That

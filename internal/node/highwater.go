@@ -37,11 +37,10 @@ func (l *leader) committed() mail.Place {
 	if w.LogIndex == 0 {
 		return mail.Place{}
 	}
-	p := mail.Place{Term: w.Term, LogIndex: w.LogIndex, Index: w.Index, At: w.At, Decided: w.Decided}
-	if w.Decided {
-		p.Scope, p.ID = w.Scope, w.ID
+	if !w.Decided {
+		w.Scope, w.ID = "", ""
 	}
-	return p
+	return mail.Place(w)
 }
 
 // written returns that write. ok is false while it is being fetched from the history.
@@ -185,7 +184,7 @@ func (n *Node) testify() {
 	n.reached("a replaced worker says what it knew")
 	g := n.cfg.Group
 	for _, to := range g.Nodes() {
-		n.cfg.Outbox.Send(n.peers[to].address, &mail.Request{Group: g.ID, GroupClient: testifier, Verb: mail.Remind, Committed: knew})
+		n.cfg.Outbox.Send(n.address(to), &mail.Request{Group: g.ID, GroupClient: testifier, Verb: mail.Remind, Committed: knew})
 	}
 }
 

@@ -45,7 +45,6 @@ type leader struct {
 	replica *replica.Replica
 	log     *wal.Log
 	applier *applier
-	jobRoom record.Job
 
 	term      uint64
 	termStart uint64 // the log index of the term's first entry
@@ -72,6 +71,8 @@ type leader struct {
 	moved  time.Duration // when commit last rose, or entries began to wait
 	resend loop.Timer
 	beat   time.Duration // when heartbeats last went
+
+	jobRoom record.Job
 }
 
 // A proposer is a leader's writes, on their way into the log and out of it.
@@ -218,7 +219,7 @@ func (l *leader) upgrade(request *mail.Request) {
 		return
 	}
 	l.version = version
-	l.applier.state.Cover(l.log.Head().Last + 1)
+	l.applier.state.Cover(l.log.Last() + 1)
 	l.readIndex.addAfterTick(request)
 }
 
@@ -304,8 +305,9 @@ func (l *leader) propose() {
 		draft.Stamp = 0
 	}
 	l.anchor(&draft.Batch, timestamp)
-	e := &execution{before: l.applier.state.Index()}
-	draft.Commands = e.fewCommands[:0]
+	shared := l.node.cfg.Shared
+	e := shared.newExecution()
+	e.before, draft.Commands = l.applier.state.Index(), e.fewCommands[:0]
 	if floor := l.floor(); floor != 0 && stamped {
 		l.node.reached("the index leaps")
 		draft.Leap(floor)
@@ -315,7 +317,7 @@ func (l *leader) propose() {
 	e.written, e.proposed = l.applier.state.Written(), l.now()
 	batch := draft.Close(l.term)
 	l.highWater.since = cmp.Or(l.highWater.since, max(timestamp, l.applier.state.At()))
-	e.logIndex, e.commands, e.reads = l.log.Head().Last+1, batch.Commands, l.readIndex.cover()
+	e.logIndex, e.commands, e.reads = l.log.Last()+1, batch.Commands, l.readIndex.cover()
 	if e.logIndex != l.applier.state.LogIndex() {
 		panic(fmt.Sprintf("the state is at position %d, and its entry would be logged at %d", l.applier.state.LogIndex(), e.logIndex))
 	}
@@ -337,7 +339,6 @@ func (l *leader) propose() {
 	if l.hurry = !l.node.crowded() && l.shortHanded(); l.hurry { // a crowded worker's frames have piggybacks enough
 		l.node.cfg.Queue.Hurry()
 	}
-	shared := l.node.cfg.Shared
 	shared.entry = batch.AppendTo(shared.entry[:0])
 	l.replica.Propose(shared.entry)
 	l.readIndex.evaluateWaiting()
@@ -412,7 +413,7 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 	}
 	if !l.applier.answered {
 		l.applier.answered = true
-		l.node.report.BytesToAnswer = l.node.report.BytesRead - l.applier.bytesRead
+		l.node.report.BytesToAnswer = l.node.meter.BytesRead - l.applier.bytesRead
 	}
 	l.member.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o, Stay: stayed, Committed: l.committed(), Tellers: l.tellers()})
 }
@@ -451,7 +452,7 @@ func (l *leader) complete(w heldWrite) {
 func (l *leader) progress() {
 	if l.commit != l.replica.Commit {
 		l.commit, l.moved = l.replica.Commit, l.now()
-		if l.commit == l.log.Head().Last {
+		if l.commit == l.log.Last() {
 			l.resend.Stop()
 		}
 	}

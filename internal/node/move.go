@@ -50,7 +50,7 @@ func (n *Node) depart() {
 	n.phase, n.life, n.destination = unstarted, n.cfg.Loop.Child(), nil
 	n.had, n.restarted, n.rejoinAt = n.had.Elsewhere(), 0, 0
 	n.cfg.Incarnation, n.cfg.Shard, n.cfg.Queue = to.Incarnation, to.Shard, to.Queue
-	n.report.Born, n.report.Incarnation, n.report.Trouble = to.Group.Record(n.cfg.Self).Born, 0, ""
+	n.report.Born, n.incarnation, n.report.Trouble = to.Group.Record(n.cfg.Self).Born, 0, ""
 	n.setGroup(to.Group.In(n.placement))
 	if n.started {
 		n.Start()

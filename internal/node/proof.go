@@ -39,11 +39,11 @@ func (ri *readIndex) askProofs() {
 	l := ri.leader
 	read := l.job.Loop.Rand().Uint64()
 	ri.questions = slices.DeleteFunc(ri.questions, func(q question) bool { return q.upto <= ri.confirmed })
-	ri.questions = append(ri.questions, question{read, ri.cover()})
-	spared := l.spared()
+	memory.Append(&ri.questions, ri.fewQuestions[:], question{read, ri.cover()})
+	spared, ask := l.spared(), mail.Peer{Signal: mail.SignalProve, Term: l.term, Read: read}
 	for _, n := range l.node.cfg.Group.Nodes() {
 		if n != l.node.cfg.Self && n != spared {
-			l.node.send(n, mail.Peer{Signal: mail.SignalProve, Term: l.term, Read: read})
+			l.node.post(n, &ask)
 		}
 	}
 	l.member.prove(l.node.cfg.Self, l.term, read)
@@ -99,7 +99,7 @@ func (m *member) sendProofs() {
 		if p.to == m.cfg.Self {
 			m.proved(p.to, p.term, p.read, p.reach)
 		} else {
-			m.send(p.to, mail.Peer{Signal: mail.SignalProved, Term: p.term, Read: p.read, Reach: p.reach})
+			m.post(p.to, &mail.Peer{Signal: mail.SignalProved, Term: p.term, Read: p.read, Reach: p.reach})
 		}
 	}
 }

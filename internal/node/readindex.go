@@ -63,8 +63,9 @@ type readIndex struct {
 	timed   uint64 // the last that has left the clock wait
 	checker loop.Timer
 
-	questions []question                 // see proof.go
-	proved    [group.MaxNodes + 1]uint64 // by node
+	questions    []question // see proof.go
+	fewQuestions [2]question
+	proved       [group.MaxNodes + 1]uint64 // by node
 
 	reach  uint64  // the last entry of this term that a witness has had
 	proofs []proof // that wait for a commit, oldest first

@@ -16,7 +16,7 @@ func (m *member) asksRelay(r *mail.Request) bool { return r.Via == m.cfg.Self &&
 func (m *member) relayRequest(r *mail.Request) {
 	//guard:relayed-reply-names-its-own-group-client m.reached("request relayed") => m.relayFor = r.GroupClient
 	m.reached("request relayed")
-	m.cfg.Outbox.Send(m.peers[m.replica.Leader].address, r)
+	m.cfg.Outbox.Send(m.address(m.replica.Leader), r)
 }
 
 // RelayReply passes a reply on to its group client.
@@ -37,7 +37,7 @@ func (m *member) reply(request *mail.Request, r mail.Reply) {
 	case request.Via == mail.ViaKeeper:
 		to, r.GroupClient = m.cfg.Group.Crew.Keeper(), request.GroupClient
 	case request.Via != m.cfg.Self && m.cfg.Group.Has(request.Via):
-		to, r.GroupClient = m.peers[request.Via].address, request.GroupClient
+		to, r.GroupClient = m.address(request.Via), request.GroupClient
 	}
 	m.cfg.Outbox.SendReply(to, &r)
 }

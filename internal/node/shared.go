@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/ferrybook/mayfly/internal/base/memory"
+	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
@@ -13,6 +14,9 @@ type Shared struct {
 	items    memory.Slab[store.Item]
 	entry    []byte    // the data of the entry that is being proposed, which its log copies
 	outgoing mail.Raft // the message that is being sent
+	state    rsm.Shared
+	spare    []*execution // whose entries have been committed
+	crews    map[group.Crew]*recipients
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
 	lobbies [group.MaxNodes + 1]*clockWait
 }
@@ -30,4 +34,41 @@ func (s *Shared) clockWait(cfg *Config) *clockWait {
 		(*b).timer = cfg.Loop.NewTimer((*b).serve)
 	}
 	return *b
+}
+
+// recipients are the workers of a crew, by node.
+type recipients [group.MaxNodes + 1]mail.Recipient
+
+func (s *Shared) recipients(crew group.Crew) *recipients {
+	if s.crews == nil {
+		s.crews = map[group.Crew]*recipients{}
+	}
+	if s.crews[crew] == nil {
+		s.crews[crew] = new(recipients)
+		for n := range group.Node(group.MaxNodes) {
+			s.crews[crew][n+1].Address = group.Slot{Crew: crew, Node: n + 1}.Address()
+		}
+	}
+	return s.crews[crew]
+}
+
+// maxSpare bounds the executions that are kept for use again.
+const maxSpare = 256
+
+// newExecution returns a zero execution, which is as a rule still in the processor's cache.
+func (s *Shared) newExecution() (e *execution) {
+	last := len(s.spare) - 1
+	if last < 0 {
+		return new(execution)
+	}
+	e, s.spare = s.spare[last], s.spare[:last]
+	return e
+}
+
+// recycle takes an execution that nothing refers to.
+func (s *Shared) recycle(e *execution) {
+	if len(s.spare) < maxSpare {
+		*e = execution{}
+		s.spare = append(s.spare, e)
+	}
 }

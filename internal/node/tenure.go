@@ -11,8 +11,8 @@ import (
 // further one would be a wait for cold memory: see package memory. Each part is set up once at most.
 type tenure struct {
 	life      loop.Loop
-	access    record.Access
 	partition [48]byte // the claim's name
+	access    record.Access
 	log       wal.Log
 	job       record.Job // the member's
 	replica   replica.Replica

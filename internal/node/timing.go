@@ -25,10 +25,16 @@ func (n *Node) storeOwed() time.Duration {
 }
 
 // storeDelay returns how long the node's shard takes, counting a call that is still under way.
-func (n *Node) storeDelay() time.Duration { return max(n.cfg.Shard.Typical(), n.storeOwed()) }
+func (n *Node) storeDelay() time.Duration { return n.delayOwing(n.storeOwed()) }
+
+func (n *Node) delayOwing(owed time.Duration) time.Duration { return max(n.cfg.Shard.Typical(), owed) }
 
 // stalled reports whether the node's shard is hung or out of reach, as opposed to slow.
-func (n *Node) stalled() bool { return n.storeOwed() >= health.StallAfter(n.cfg.Shard.Typical()) }
+func (n *Node) stalled() bool { return n.stalledOwing(n.storeOwed()) }
+
+func (n *Node) stalledOwing(owed time.Duration) bool {
+	return owed >= health.StallAfter(n.cfg.Shard.Typical())
+}
 
 // quorumLatency returns the latency of the fastest majority, among this node and the
 // peers heard since a given time. If those are too few, it returns the slowest of them.

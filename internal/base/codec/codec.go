@@ -77,6 +77,9 @@ func (r *Reader) take(n uint64) []byte {
 	return r.input[from:r.at:r.at]
 }
 
+// Skip passes over so many bytes.
+func (r *Reader) Skip(n int) { r.take(uint64(n)) }
+
 func (r *Reader) Byte() byte {
 	if uint(r.at) >= uint(len(r.input)) {
 		r.failed = true

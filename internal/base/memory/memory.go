@@ -25,6 +25,9 @@ func String(room []byte, s string) string {
 	return unsafe.String(unsafe.SliceData(room), copy(room, s))
 }
 
+// View returns b as a string, with no copy. b must not change while that is in use.
+func View(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
 // A Slab hands out lists of one that lie end to end, for what is soon garbage. A nil Slab allocates each.
 type Slab[T any] struct{ free []T }
 

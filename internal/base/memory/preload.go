@@ -12,6 +12,14 @@ func Preload[T any](p *T) {
 // PreloadFunc is Preload for the start of a closure. F must be a type of function.
 func PreloadFunc[F any](f F) { Preload(*(**byte)(unsafe.Pointer(&f))) }
 
+// PreloadStart is Preload for so many bytes. Whoever takes the address of a field should first test its struct
+// for nil. The compiler's own test would wait for the very memory that is being asked for.
+func PreloadStart[T any](p *T, size uintptr) {
+	if p != nil {
+		prefetch(unsafe.Pointer(p), size)
+	}
+}
+
 // PreloadList is Preload for a list's elements, or the first kilobyte of them.
 func PreloadList[T any](list []T) {
 	if len(list) > 0 {

@@ -256,12 +256,15 @@ func (q *Queue) take(feed *Feed, room Room) {
 	if !ok {
 		return
 	}
-	kind, size := logs, w.Size()
+	kind, size, needs := logs, w.Size(), a.Memory.Value
+	if size == 0 {
+		needs = a.Memory.Test
+	}
 	if size > MaxPart {
 		kind = large
 	}
 	a.charge(size)
-	f := q.add(kind, store.Write{Claim: a.Claim, Batch: w.Batch}, size, part{feed: feed, ticket: w.Ticket, memory: a.Memory})
+	f := q.add(kind, store.Write{Claim: a.Claim, Batch: w.Batch}, size, part{feed: feed, ticket: w.Ticket, memory: needs})
 	f.urgent = f.urgent || w.Urgent
 }
 
@@ -286,10 +289,10 @@ func (q *Queue) addCopies(now time.Duration) {
 	mayCall, rides := true, q.cfg.Scheduler.rides()
 	for i, f := range slices.Backward(q.unanswered) {
 		overdue, mayRide := now >= f.due, q.cfg.Piggybacks && f.kind == logs && f.copies <= rides
-		if !overdue && !mayRide && !f.answered && len(f.parts) > 1 {
-			continue // some log probably waits for it, and to ask would touch cold memory
+		needed, room := true, true // probably, if it is young and shared. To ask its logs would touch cold memory
+		if overdue || f.answered || len(f.parts) <= 1 {
+			needed, room = f.needed()
 		}
-		needed, room := f.needed()
 		if !needed {
 			q.unanswered[i] = nil
 			continue

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"time"
+	"unsafe"
 
 	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/health"
@@ -18,30 +19,35 @@ import (
 // Patience is how long a call may take before it is worth making another.
 const Patience = 15 * time.Millisecond
 
-// MemoryDepth is how far Access.Memory is followed.
-const MemoryDepth = 3
+// Memory is what a log's verdicts will need: those on an empty write, and those on any other. Either may be nil.
+type Memory struct{ Test, Value memory.Chain }
+
+// MemoryDepth is how far those are followed.
+const MemoryDepth = 2
 
 // An Access is one incarnation's access to its group's records. No callback
 // runs once Loop is closed.
 type Access struct {
-	Loop   *loop.Loop
+	// Each write of a log needs these.
+	Loop      *loop.Loop
+	Scheduler *Scheduler      // of the worker
+	Latency   *health.Latency // of its own shard; may be nil
+	Claim     store.Claim
+	Meter     *mail.Meter
+	Items     *memory.Slab[store.Item] // the worker's, for its logs' writes; may be nil
+	Memory    Memory
+
 	Shards store.Shards
 	Logger *slog.Logger
 	Group  group.Group
 	Self   group.Node
-	Claim  store.Claim
 	// Fenced is told when a write meets store.ErrFenced or store.ErrRestarted,
 	// in place of that write's own callback. It closes Loop.
-	Fenced    func(error)
-	Meter     *mail.Meter
-	Scheduler *Scheduler               // of the worker
-	Latency   *health.Latency          // of its own shard; may be nil
-	Queue     *Queue                   // the worker's, to that shard; if nil, a log gets one to itself
-	Items     *memory.Slab[store.Item] // the worker's, for its logs' writes; may be nil
-	Memory    memory.Chain             // what its log's verdicts will need; may be nil
-	Critical  bool                     // its reads are; see store.Query
-	Needed    bool                     // its group has no quorum until its background work is done
-	Refused   func()                   // if set, is told each time a WriteYielding fails at once
+	Fenced   func(error)
+	Queue    *Queue // the worker's, to that shard; if nil, a log gets one to itself
+	Critical bool   // its reads are; see store.Query
+	Needed   bool   // its group has no quorum until its background work is done
+	Refused  func() // if set, is told each time a WriteYielding fails at once
 
 	refused bool // an invalid write has been logged
 }
@@ -54,6 +60,11 @@ func (a *Access) Job() *Access { return a.JobIn(new(Job)) }
 type Job struct {
 	loop   loop.Loop
 	access Access
+}
+
+// Preload asks for the memory that most uses of the job need.
+func (j *Job) Preload() {
+	memory.PreloadStart(j, unsafe.Offsetof(j.access)+unsafe.Offsetof(j.access.Claim))
 }
 
 // JobIn is Job in memory that has not been used before.

@@ -16,7 +16,9 @@ package replica
 
 import (
 	"math"
+	"unsafe"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -71,12 +73,13 @@ type Replica struct {
 	log        *wal.Log
 	owner      Owner
 	early      []arrival
-	held       []held
-	fewHeld    [2]held
 
 	// A leader's.
 	termStart uint64 // the log index of its first entry
 	peers     [group.MaxNodes + 1]progress
+
+	held    []held
+	fewHeld [2]held
 
 	// A candidate's.
 	polled poll
@@ -96,6 +99,9 @@ func (r *Replica) Init(cfg Config) *Replica {
 	r.notified = r.Status
 	return r
 }
+
+// Preload asks for the memory that appends and their answers need.
+func (r *Replica) Preload() { memory.PreloadStart(r, unsafe.Offsetof(r.fewHeld)+unsafe.Sizeof(held{})) }
 
 // restart is a crash that loses nothing of the log: it leaves a follower with no message in hand.
 func (r *Replica) restart() {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -93,8 +92,8 @@ func TestASnapshotsLastDecisionIsNamedUnlessItDiverged(t *testing.T) {
 	command, _ := first.propose(oneCommand())
 	tick, _ := first.propose(state.Batch{Stamp: epoch + 5})
 	for answer, want := range map[string]rsm.Written{
-		"same":  {Progress: lsm.Progress{Index: 1, At: epoch}, Decided: true, Scope: "s", ID: "order-7"},
-		"other": {Progress: lsm.Progress{Index: 2, At: epoch + 5}},
+		"same":  {Index: 1, At: epoch, Decided: true, Scope: "s", ID: "order-7"},
+		"other": {Index: 2, At: epoch + 5},
 	} {
 		n := answering(answer)
 		n.state.AcceptDivergence(2)
@@ -112,7 +111,7 @@ func TestASnapshotsLastDecisionIsNamedUnlessItDiverged(t *testing.T) {
 			got, ok = n.state.Name(n.state.Written())
 			return ok
 		})
-		want.LogIndex, want.Term, want.Version = 2, got.Term, got.Version
+		want.LogIndex, want.Term = 2, got.Term
 		if !reflect.DeepEqual(got, want) {
 			t.Errorf("with the %s answer, %+v is named, not %+v", answer, got, want)
 		}

@@ -168,7 +168,7 @@ func (f *feeder) items(from state.Name, take func(*state.Change, state.Item) boo
 }
 
 func (f *feeder) run(scope string, at lsm.Progress, take func(*state.Change, state.Item) bool, items func(state.Tx) iter.Seq[state.Item]) {
-	tx := &f.tx
+	tx := f.tx
 	tx.begin(f.txn, scope, at, false)
 	//guard:feed-reads-no-scope-whose-rows-are-going false
 	if tx.retired() && tx.lingers() == 0 {

@@ -1,6 +1,7 @@
 package rsm
 
 import (
+	"encoding/binary"
 	"strconv"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -34,7 +35,7 @@ func (s *State) history(txn *lsm.Txn, from uint64, limit, size int) state.Outcom
 		txn.Anticipate(l.next, l.next+uint64(limit-l.count)-1, size-len(l.body))
 		return state.Outcome{}
 	}
-	return state.Outcome{Status: state.Decided, Index: s.applied.Index, At: s.applied.At, Answer: l.page()}
+	return state.Outcome{Status: state.Decided, Index: s.applied.Index, At: s.applied.At, Answer: l.page(s.tx)}
 }
 
 // Tail is History up to the index last, for a caller that is near it. It never waits: if the
@@ -48,7 +49,7 @@ func (s *State) Tail(from, last uint64, limit int) state.Outcome {
 	if txn.Missed() || len(l.body) >= maxTail {
 		return state.Outcome{Status: state.Behind}
 	}
-	return state.Outcome{Status: state.Decided, Index: last, Answer: l.page()}
+	return state.Outcome{Status: state.Decided, Index: last, Answer: l.page(s.tx)}
 }
 
 // lookBack is how far before an index Contradicts looks, if that has no decision: a tick or a repeat leaves none.
@@ -170,7 +171,7 @@ func list(txn *lsm.Txn, from, last uint64, limit, size int) listing {
 		if index > last {
 			break
 		}
-		decodeNote(index, note).decision().Encode(&l.body)
+		decodeNote(index, note).appendDecision(&l.body)
 		l.count, l.next = l.count+1, index+1
 		if l.count == limit || len(l.body) >= size && l.count > 1 { // a reader may begin each page with the last entry that it has
 			return l
@@ -183,8 +184,8 @@ func list(txn *lsm.Txn, from, last uint64, limit, size int) listing {
 }
 
 // page returns the listing as an encoded state.Page.
-func (l listing) page() []byte {
-	page := make(codec.Writer, 0, len(l.body)+10)
+func (l listing) page(t *tx) []byte {
+	page := codec.Writer(t.room(len(l.body) + binary.MaxVarintLen64))
 	page.Uint(l.next)
 	return append(page, l.body...)
 }

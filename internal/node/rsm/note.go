@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -114,10 +115,18 @@ func (n note) bodyDigest() []byte {
 	return appendDigest(nil, n.body)
 }
 
-func (n note) decision() state.Decision {
-	o := n.outcome
-	c := state.Command{Scope: string(n.scope), ID: n.id.String(), Body: n.body, Expires: n.expires, Due: n.due}
+func (n note) decision() state.Decision { return n.decisionOf(string(n.scope), n.id.String()) }
+
+func (n *note) decisionOf(scope, id string) state.Decision {
+	o := &n.outcome
+	c := state.Command{Scope: scope, ID: id, Body: n.body, Expires: n.expires, Due: n.due}
 	return state.Decision{Index: o.Index, At: o.At, Command: c, Status: o.Status, Answer: o.Answer, Quote: o.Quote}
+}
+
+// appendDecision encodes the note's decision, and allocates nothing.
+func (n note) appendDecision(w *codec.Writer) {
+	var room [uuidRoom]byte
+	n.decisionOf(memory.View(n.scope), memory.View(n.id.text(room[:0]))).Encode(w)
 }
 
 // A storedID is a request ID. Most are UUIDs, which take 16 bytes in place of 36.
@@ -129,17 +138,25 @@ type storedID struct {
 // uuidGroups is how many bytes lie between a UUID's hyphens.
 var uuidGroups = [...]int{4, 2, 2, 2, 6}
 
+// uuidRoom is the length of a UUID's text, and one more hyphen.
+const uuidRoom = 37
+
 func (id storedID) String() string {
+	var room [uuidRoom]byte
+	return string(id.text(room[:0]))
+}
+
+// text returns the ID, in room if it has to be spelled out.
+func (id storedID) text(room []byte) []byte {
 	if !id.uuid || len(id.bytes) != 16 {
-		return string(id.bytes)
+		return id.bytes
 	}
-	var room [37]byte
-	text, left := room[:0], id.bytes
+	left := id.bytes
 	for _, size := range uuidGroups {
-		text = append(hex.AppendEncode(text, left[:size]), '-')
+		room = append(hex.AppendEncode(room, left[:size]), '-')
 		left = left[size:]
 	}
-	return string(text[:36])
+	return room[:uuidRoom-1]
 }
 
 // parseUUID accepts only what String gives back exactly: hyphens, and lower case.

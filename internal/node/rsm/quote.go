@@ -2,7 +2,6 @@ package rsm
 
 import (
 	"bytes"
-	"slices"
 	"strconv"
 
 	"github.com/ferrybook/mayfly/internal/node/lsm"
@@ -53,7 +52,7 @@ func (s *State) quoted(txn *lsm.Txn, scope string, o state.Outcome) state.Outcom
 		// client must ask again, as if its answer had been lost.
 		return state.Outcome{Status: state.Overloaded}
 	}
-	o.Answer, o.Quote = slices.Concat(o.Answer, quotation), 0
+	o.Answer, o.Quote = append(append(s.tx.room(len(o.Answer)+len(quotation)), o.Answer...), quotation...), 0
 	return o
 }
 

@@ -114,7 +114,7 @@ func (t *tx) note(index uint64) note {
 // salvage writes what a living scope still needs of a note. A retired one needs nothing once it has ceased
 // to linger, and must be given no row, since no merge would know to drop it.
 func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
-	n, tx := decodeNote(index, data), &s.tx
+	n, tx := decodeNote(index, data), s.tx
 	tx.begin(txn, string(n.scope), s.applied, false)
 	//guard:trim-leaves-name-of-last-decision false
 	if index == s.tree.LastStored() {

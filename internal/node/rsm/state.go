@@ -7,7 +7,6 @@
 package rsm
 
 import (
-	"bytes"
 	"cmp"
 	"strconv"
 	"time"
@@ -31,17 +30,20 @@ type Config struct {
 	Panicked func(*state.Panic)
 	// MayReplay, if set, is asked before each command that Replay runs. A no counts as a miss, but for the Wake.
 	MayReplay func() bool
+	Shared    *Shared // may be nil
 }
+
+// Shared is memory that the states on one loop use in turn, so that it stays in the processor's cache. The zero value is ready for use.
+type Shared struct{ tx tx }
 
 // A State is a snapshot and the entries applied since. Methods that return
 // ok == false have missed: they changed nothing, and have started the fetches.
 type State struct {
-	cfg     Config
 	tree    *lsm.Tree
 	applied lsm.Progress // all but LogIndex and Term may be partway into the next entry
 	next    int          // the first command of that entry that is not applied
 	digest  digest       // of the commands before that one
-	tx      tx
+	tx      *tx
 	decided uint64      // the index of the last decision among those before it, or 0
 	decider commandName // and its command
 	written Written
@@ -67,6 +69,8 @@ type State struct {
 	quoting map[uint64]*lsm.Hold      // of outcomes that wait for their quotations, by index
 	waiting map[string]waiter         // reads that missed, by what they ask
 	now     int64                     // as of the last Maintain
+
+	cfg Config
 }
 
 type commandName struct {
@@ -93,6 +97,7 @@ const entryOverhead = 64
 func Open(cfg Config, root state.Root) *State {
 	s := &State{
 		cfg:     cfg,
+		tx:      &cmp.Or(cfg.Shared, new(Shared)).tx,
 		applied: lsm.Progress{LogIndex: root.LogIndex, Term: root.Term, Version: cmp.Or(root.Version, cfg.Version)},
 		saved:   root.LogIndex,
 		holds:   map[commandName]*lsm.Hold{},
@@ -130,7 +135,7 @@ func (s *State) opened(p lsm.Progress) {
 	s.applied.Index, s.applied.At, s.applied.Timeline = p.Index, p.At, p.Timeline
 	//guard:timers-outlive-snapshot p.Timer => 0
 	s.applied.Timer, s.applied.Expiring, s.ended = p.Timer, p.Expiring, p.At
-	s.written = Written{Progress: p}
+	s.written = Written{LogIndex: p.LogIndex, Term: p.Term, Index: p.Index, At: p.At}
 	s.lastOpened, s.named = s.tree.LastStored(), s.written
 }
 
@@ -172,11 +177,13 @@ func (s *State) Timeline() *state.Timeline { return &s.applied.Timeline }
 // Ages reports whether the state has anything that it gives up in time, or a timer.
 func (s *State) Ages() bool { return s.tree.Ages() || s.applied.Timer != 0 }
 
-// Written is the progress as of the last decision, or of the snapshot that was opened if there is none since.
+// Written names the last decision and its entry, or the end of the snapshot that was opened if there is none since.
 type Written struct {
-	lsm.Progress
-	Decided   bool   // so the history has a decision at that index
-	Scope, ID string // of its command, if that has a receipt for good
+	Term, LogIndex uint64
+	Index          uint64
+	At             int64
+	Decided        bool   // so the history has a decision at that index
+	Scope, ID      string // of its command, if that has a receipt for good
 }
 
 // Written returns the last write.
@@ -228,7 +235,7 @@ func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o st
 }
 
 func (s *State) decideWith(txn *lsm.Txn, c state.Command, before lsm.Progress, a ages) (o state.Outcome, first bool) {
-	tx, at := &s.tx, before
+	tx, at := s.tx, before
 	at.Index++
 	tx.begin(txn, c.Scope, at, true)
 	tx.notesStarts, tx.ages = s.notesStarts, a
@@ -319,8 +326,7 @@ func (s *State) finish(term uint64, b state.Batch) {
 	s.applied.LogIndex, s.applied.Term = s.applied.LogIndex+1, term
 	if s.decided != 0 {
 		// After a divergence, the next program may decide otherwise again.
-		s.written = Written{s.applied, uint64(s.digest) == b.Digest, s.decider.scope, s.decider.id}
-		s.written.Index = s.decided
+		s.written = Written{term, s.applied.LogIndex, s.decided, s.applied.At, uint64(s.digest) == b.Digest, s.decider.scope, s.decider.id}
 	}
 	s.next, s.digest, s.decided, s.ended = 0, 0, 0, s.applied.At
 	s.purge()
@@ -360,7 +366,7 @@ func (s *State) query(txn *lsm.Txn, scope string, query []byte) state.Outcome {
 		return s.tx.outcome(state.Retired, nil)
 	}
 	o := s.tx.run(s.cfg.Release.Query, query)
-	o.Answer = bytes.Clone(o.Answer) // it is kept for a while, and the machine may reuse its buffer
+	o.Answer = s.tx.clone(o.Answer) // it is kept for a while, and the machine may reuse its buffer
 	return o
 }
 

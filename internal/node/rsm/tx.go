@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -75,7 +76,7 @@ func divergedKey(index uint64) []byte {
 // lastTrimmedKey holds the index and the name of a decision that was the history's last when it was given up.
 var lastTrimmedKey = append(wholeDirectory, dataKey+2)
 
-// tx is the Tx of the call in progress. A State reuses one.
+// tx is the Tx of the call in progress. One is used again and again: see Shared.
 //
 // All bytes are copied on their way to and from the machine, so that it shares no memory
 // with the log or the state. It may change what it is given, and reuse what it has put.
@@ -109,6 +110,7 @@ type tx struct {
 	family     int                         // its length
 	archiveBuf []byte                      // the key last asked for in its archive
 	receipt    [binary.MaxVarintLen64]byte // room for the command's
+	chunks     memory.Chunks               // for what is soon garbage
 }
 
 // begin starts a call that sees the index, time and version in p.
@@ -116,8 +118,19 @@ func (t *tx) begin(txn *lsm.Txn, scope string, p lsm.Progress, writable bool) {
 	buf := lsm.AppendFamily(t.buf[:0], scopeFamily, scope)
 	*t = tx{
 		txn: txn, scope: scope, index: p.Index, now: p.At, version: p.Version, timeline: p.Timeline,
-		writable: writable, buf: buf, family: len(buf), archiveBuf: t.archiveBuf,
+		writable: writable, buf: buf, family: len(buf), archiveBuf: t.archiveBuf, chunks: t.chunks,
 	}
+}
+
+// room returns an empty slice for so many bytes, which are soon garbage.
+func (t *tx) room(size int) []byte { return t.chunks.Take(size, 32<<10) }
+
+// clone is bytes.Clone for such bytes.
+func (t *tx) clone(b []byte) []byte {
+	if len(b) == 0 {
+		return bytes.Clone(b)
+	}
+	return append(t.room(len(b)), b...)
 }
 
 func (t *tx) key(key string) []byte {
@@ -188,8 +201,8 @@ func (t *tx) call(method func(state.Tx, []byte) []byte, input []byte) []byte {
 			t.panicked = &state.Panic{Scope: t.scope, ID: t.id, Index: t.index, Cause: fmt.Sprintf("%.200v", cause), Stack: debug.Stack()}
 		}
 	}()
-	//guard:machine-gets-copy-of-its-input bytes.Clone(input) => input
-	return method(t, bytes.Clone(input))
+	//guard:machine-gets-copy-of-its-input t.clone(input) => input
+	return method(t, t.clone(input))
 }
 
 // breach ends the machine's run. The flag counts even if the machine recovers.
@@ -227,8 +240,8 @@ func (t *tx) Reached(at int64) bool {
 
 func (t *tx) Get(key string) ([]byte, bool) {
 	value := t.txn.Get(t.key(key))
-	//guard:machine-gets-copy-of-value bytes.Clone(value) => value
-	return bytes.Clone(value), value != nil
+	//guard:machine-gets-copy-of-value t.clone(value) => value
+	return t.clone(value), value != nil
 }
 
 func (t *tx) mustWrite() {

@@ -44,9 +44,8 @@ type Log struct {
 	sameTerm uint64
 	sums     [8]uint32 // of the last of those, by log index. Each append and acknowledgment names one, whose data is cold by then.
 
-	missing state.TableID // see Record.Missing
-
 	writer
+	missing state.TableID // see Record.Missing
 }
 
 // Open takes over a record that was loaded after a's claim was won. It calls
@@ -55,12 +54,16 @@ func Open(a *record.Access, r Record, stored func()) *Log {
 	return new(Log).Init(a, r, ownerFunc(stored))
 }
 
-// An Owner is told what Open's stored is.
-type Owner interface{ Stored() }
+// An Owner is told when more of its log is confirmed, and then if its claim has passed a test.
+type Owner interface {
+	Stored()
+	Tested()
+}
 
 type ownerFunc func()
 
 func (f ownerFunc) Stored() { f() }
+func (f ownerFunc) Tested() { f() }
 
 // Init is Open in the place of a zero Log.
 func (l *Log) Init(a *record.Access, r Record, owner Owner) *Log {
@@ -74,6 +77,10 @@ func (l *Log) Init(a *record.Access, r Record, owner Owner) *Log {
 
 // Head returns the head as it is in memory.
 func (l *Log) Head() Head { return l.head }
+
+// Root and Last are parts of Head.
+func (l *Log) Root() state.Root { return l.head.Root }
+func (l *Log) Last() uint64     { return l.head.Last }
 
 // End returns the head's Last and LastTerm.
 func (l *Log) End() (logIndex, term uint64) { return l.head.Last, l.head.LastTerm }
@@ -138,9 +145,6 @@ func (l *Log) Append(logIndex uint64, e Entry) {
 	if logIndex <= l.head.Root.LogIndex || logIndex > l.head.Last+1 {
 		panic(fmt.Sprintf("wal: append at %d to a log of (%d, %d]", logIndex, l.head.Root.LogIndex, l.head.Last))
 	}
-	l.chunks.Preload(len(e.Data))
-	memory.PreloadEnd(l.entries, 1)
-	memory.PreloadEnd(l.values, 1)
 	if logIndex <= l.head.Last || e.Term != l.head.LastTerm {
 		l.sameTerm = 0
 	}

@@ -54,34 +54,37 @@ type writer struct {
 	feed   record.Feed
 	owner  Owner
 
-	version    Version // of the log
-	confirmed  issue
-	issued     []issue // after confirmed, oldest first
-	fewIssued  [2]issue
-	values     []kept // not yet deleted, oldest first
-	oldestEnds uint64 // the last of the first of those, as the last trim found it
-	sequence   uint64
-	room       int          // for entries in one value: MaxTail, but in tests
-	savedTail  *store.Batch // goes with each value, until one is confirmed
-	strays     [][]byte     // are deleted with each, likewise
+	version  Version // of the log
+	issued   []issue // after confirmed, oldest first
+	sequence uint64
 
 	// Changes that no value carries yet.
-	dirty   bool
-	urgent  bool // an election waits for them
 	touched uint64
 	since   time.Duration
+	dirty   bool
+	urgent  bool // an election waits for them
 
-	newest       store.Batch   // the last of issued
-	parts        []store.Batch // that have yet to land before it is sent
-	unsent       bool          // the first of those, or else newest, is not under way
-	calls, bytes int           // under way
-	resting      loop.Timer    // runs after a failure
-	sentAt       time.Duration // when a value last went
-	refused      bool          // see Refused
+	unsent       bool       // the first of parts, or else newest, is not under way
+	refused      bool       // see Refused
+	calls, bytes int        // under way
+	resting      loop.Timer // runs after a failure
 
 	// Tests of the claim are numbered as they are asked for. Any write that is begun later will do for one.
 	testAsked, testSent, testPassed uint64
 	tests                           int // empty writes under way
+
+	// Those need nothing from here on: see preload.go.
+	confirmed  issue
+	values     []kept       // not yet deleted, oldest first
+	oldestEnds uint64       // the last of the first of those, as the last trim found it
+	room       int          // for entries in one value: MaxTail, but in tests
+	savedTail  *store.Batch // goes with each value, until one is confirmed
+	strays     [][]byte     // are deleted with each, likewise
+
+	newest    store.Batch   // the last of issued
+	parts     []store.Batch // that have yet to land before it is sent
+	sentAt    time.Duration // when a value last went
+	fewIssued [2]issue
 }
 
 func (w *writer) open(l *Log, a *record.Access, r Record, owner Owner) {
@@ -263,7 +266,7 @@ func (w source) Needs(t record.Ticket) bool {
 }
 
 func (w source) isNewest(t record.Ticket) bool {
-	return t.Sequence == w.sequence && int(t.Parts) == len(w.parts) && len(w.issued) > 0
+	return t.Sequence == w.sequence && len(w.issued) > 0 && int(t.Parts) == len(w.parts)
 }
 
 func (w source) Ended(t record.Ticket, err error) {
@@ -283,19 +286,22 @@ func (w source) Ended(t record.Ticket, err error) {
 		w.resting.Reset(health.Retry)
 		return
 	}
-	news := t.Test > w.testPassed
+	tested, stored := t.Test > w.testPassed, false
 	//guard:test-of-claim-is-passed-only-by-later-write max(w.testPassed, t.Test) => w.testAsked
 	w.testPassed = max(w.testPassed, t.Test)
 	if t.Parts > 0 {
 		w.partLanded(t.Sequence)
-	} else if w.confirm(t.Sequence) {
-		news = true
+	} else if t.Sequence != 0 {
+		stored = w.confirm(t.Sequence)
 	}
 	if w.dirty || w.unsent || w.testSent < w.testAsked {
 		w.feed.Ready()
 	}
-	if news {
+	if stored {
 		w.owner.Stored()
+	}
+	if tested {
+		w.owner.Tested()
 	}
 }
 

@@ -98,7 +98,7 @@ type sender struct {
 
 // addPeer begins a frame, unless the letter ends with one that has the same sender.
 func (d *draft) addPeer(m *Peer) {
-	d.index(m.Group)
+	d.index(m.Group, m.purpose())
 	w := &d.body
 	if from := (sender{m.From, m.Host, m.Wall, m.Sent, m.Life, m.Load, m.Boot, m.Uptime}); !d.framed || from != d.from {
 		d.framed, d.from = true, from
@@ -120,8 +120,10 @@ func (s sender) encode(w *codec.Writer) {
 	w.Int(s.uptime)
 }
 
-func decodeSender(r *codec.Reader) sender {
-	return sender{group.Node(r.Byte()), uint32(r.Uint()), r.Int(), time.Duration(r.Int()), milliseconds(r), int(r.Int()), r.Fixed(), r.Int()}
+// decodeSender reads what a frame's messages have in common. Each is then decoded over the last.
+func (m *Peer) decodeSender(r *codec.Reader) {
+	m.From, m.Host, m.Wall, m.Sent = group.Node(r.Byte()), uint32(r.Uint()), r.Int(), time.Duration(r.Int())
+	m.Life, m.Load, m.Boot, m.Uptime = milliseconds(r), int(r.Int()), r.Fixed(), r.Int()
 }
 
 func milliseconds(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
@@ -144,7 +146,7 @@ func (m *Peer) flags() (flags byte) {
 	if m.Hurry {
 		flags |= flagHurry
 	}
-	if m.Root != (state.Root{}) {
+	if m.Root.LogIndex != 0 {
 		flags |= flagRoot
 	}
 	if m.Generation != 0 {
@@ -184,8 +186,9 @@ func (m *Peer) encode(w *codec.Writer) {
 	m.Committed.encode(w)
 }
 
-func (m *Peer) decode(r *codec.Reader, from sender, room *Raft) {
-	*m = Peer{From: from.node, Host: from.host, Wall: from.wall, Sent: from.sent, Life: from.life, Load: from.load, Boot: from.boot, Uptime: from.uptime}
+func (m *Peer) decode(r *codec.Reader, room *Raft) {
+	m.Raft, m.Sum, m.Read, m.Reach, m.Root, m.Table = nil, 0, 0, 0, state.Root{}, state.TableID{}
+	m.Generation, m.Placement = 0, nil
 	m.Group, m.Incarnation, m.Signal = decodeGroup(r), store.Incarnation(r.Uint()), Signal(r.Byte())
 	m.Term, m.Epoch, m.Echo, m.Latency = r.Uint(), r.Uint(), time.Duration(r.Fixed()), milliseconds(r)
 	flags := r.Byte()
@@ -207,5 +210,5 @@ func (m *Peer) decode(r *codec.Reader, from sender, room *Raft) {
 	case SignalProve, SignalProved:
 		m.Read, m.Reach = r.Fixed(), r.Uint()
 	}
-	m.Committed = viewPlace(r)
+	m.Committed.view(r)
 }

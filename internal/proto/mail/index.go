@@ -3,57 +3,66 @@ package mail
 import (
 	"encoding/binary"
 	"iter"
-	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// A letter for nodes ends with an index of their groups, and then its length again. A worker can
-// so ask for the memory of all the nodes in a turn's mail before it has decoded any.
+// A letter for nodes ends with an index: the group and the purpose of each Peer message and request, and then their
+// number again. A worker can so ask for the memory that a turn's mail will need before it has decoded any.
 
-const maxIndexed = 64
+// A Purpose says which parts of its node a message is likely to need.
+type Purpose uint8
 
-func (d *draft) index(id group.ID) {
-	if len(d.groups) < maxIndexed && !slices.Contains(d.groups, id) {
-		d.groups = append(d.groups, id)
+const (
+	ForLeader Purpose = iota
+	ForFollower
+	ForProof
+	ForCall
+)
+
+const (
+	maxIndexed = 255
+	hintSize   = 9
+)
+
+func (m *Peer) purpose() Purpose {
+	switch {
+	case m.Signal == SignalProve:
+		return ForProof
+	case m.Signal == SignalRaft && m.Raft.FromLeader():
+		return ForFollower
+	}
+	return ForLeader
+}
+
+func (d *draft) index(id group.ID, p Purpose) {
+	if len(d.hints) < maxIndexed*hintSize {
+		d.hints = append(binary.BigEndian.AppendUint64(d.hints, uint64(id)), byte(p))
 	}
 }
 
 func (d *draft) addIndex() {
-	if len(d.groups) == 0 {
-		return
+	if count := byte(len(d.hints) / hintSize); count > 0 {
+		d.body = append(append(append(d.body, byte(kindIndex), count), d.hints...), count)
+		d.hints = d.hints[:0]
 	}
-	d.body = append(d.body, byte(kindIndex), byte(len(d.groups)))
-	for _, id := range d.groups {
-		d.body.Fixed(uint64(id))
-	}
-	d.body.Byte(byte(len(d.groups)))
-	d.groups = d.groups[:0]
 }
 
-func skipIndex(r *codec.Reader) {
-	for range r.Byte() {
-		r.Fixed()
-	}
-	r.Byte()
-}
+func skipIndex(r *codec.Reader) { r.Skip(int(r.Byte())*hintSize + 1) }
 
-// Groups yields some that a letter is probably for. It checks nothing, so they are only a hint.
-func Groups(letter []byte) iter.Seq[group.ID] {
-	return func(yield func(group.ID) bool) {
+// Index yields what a letter's first messages are probably for. It checks nothing, so that is only a hint.
+func Index(letter []byte) iter.Seq2[group.ID, Purpose] {
+	return func(yield func(group.ID, Purpose) bool) {
 		end := len(letter) - codec.SealSize - 1
 		if end < 0 {
 			return
 		}
-		at := end - 8*int(letter[end])
+		at := end - hintSize*int(letter[end])
 		if at < 2 || kind(letter[at-2]) != kindIndex {
 			return
 		}
-		for ; at < end && yield(group.ID(binary.BigEndian.Uint64(letter[at:]))); at += 8 {
+		for ; at < end && yield(group.ID(binary.BigEndian.Uint64(letter[at:])), Purpose(letter[at+8])); at += hintSize {
 		}
 	}
 }
-
-// BeginsWithRequest is a hint too: that the letter is a group client's.
-func BeginsWithRequest(letter []byte) bool { return len(letter) > 0 && kind(letter[0]) == kindRequest }

@@ -28,35 +28,45 @@ func posted(messages ...Message) []byte {
 	return letter
 }
 
+type hint struct {
+	group   group.ID
+	purpose Purpose
+}
+
+func hints(letter []byte) (all []hint) {
+	for id, p := range Index(letter) {
+		all = append(all, hint{id, p})
+	}
+	return all
+}
+
 func TestALetterListsTheGroupsThatItIsFor(t *testing.T) {
 	var many []Message
-	var first []group.ID
+	var first []hint
 	for id := range group.ID(300) {
 		if many = append(many, &Request{Group: id + 1}); id < maxIndexed {
-			first = append(first, id+1)
+			first = append(first, hint{id + 1, ForCall})
 		}
 	}
 	for _, c := range []struct {
 		messages []Message
-		want     []group.ID
+		want     []hint
 	}{
-		{[]Message{&Peer{Group: 7, Signal: SignalPing}, &Request{Group: 9}, &Peer{Group: 7, Signal: SignalPong}, &Pulse{}}, []group.ID{7, 9}},
+		{[]Message{&Peer{Group: 7, Signal: SignalProve}, &Request{Group: 9}, &Pulse{}}, []hint{{7, ForProof}, {9, ForCall}}},
+		{[]Message{&Peer{Group: 7, Raft: &Raft{Type: MsgApp}}, &Peer{Group: 7, Raft: &Raft{Type: MsgAppResp}}}, []hint{{7, ForFollower}, {7, ForLeader}}},
 		{[]Message{&Reply{Group: 7}}, nil},
 		{many, first},
 	} {
 		letter := posted(c.messages...)
-		if got := slices.Collect(Groups(letter)); !slices.Equal(got, c.want) {
+		if got := hints(letter); !slices.Equal(got, c.want) {
 			t.Errorf("the letter lists %v, not %v", got, c.want)
-		}
-		if _, want := c.messages[0].(*Request); BeginsWithRequest(letter) != want {
-			t.Errorf("a letter that begins with a %T is taken for another", c.messages[0])
 		}
 		if got, err := Decode(letter); err != nil || len(got) != len(c.messages) {
 			t.Errorf("%d messages of %d were read: %v", len(got), len(c.messages), err)
 		}
 		for cut := range letter {
 			for _, damaged := range [][]byte{letter[:cut], letter[cut:]} {
-				if got := slices.Collect(Groups(damaged)); 8*len(got) > len(damaged) {
+				if got := hints(damaged); hintSize*len(got) > len(damaged) {
 					t.Fatalf("%d bytes list %d groups", len(damaged), len(got))
 				}
 			}

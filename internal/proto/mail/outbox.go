@@ -3,7 +3,6 @@ package mail
 import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
@@ -20,14 +19,15 @@ type Outbox struct {
 	drafts   []draft // in order of first use, so that runs replay
 	index    map[mailbox.Address]int
 	turnEnds func() // flush, bound once
+	turns    uint64 // that have sent anything
 }
 
 type draft struct {
 	to     mailbox.Address
 	body   codec.Writer
-	framed bool       // it has a frame
-	from   sender     // of the last
-	groups []group.ID // for its index
+	framed bool   // it has a frame
+	from   sender // of the last
+	hints  []byte // its index
 }
 
 func (d *draft) add(m Message) {
@@ -36,7 +36,7 @@ func (d *draft) add(m Message) {
 		d.addPeer(m)
 		return
 	case *Request:
-		d.index(m.Group)
+		d.index(m.Group, ForCall)
 	}
 	encode(&d.body, m)
 }
@@ -55,9 +55,19 @@ func (o *Outbox) Send(to mailbox.Address, m Message) {
 	o.added(d)
 }
 
+// A Recipient is an address that one outbox writes to often. It remembers where its letter is.
+type Recipient struct {
+	mailbox.Address
+	draft int
+	turn  uint64 // in which that was so, from 1
+}
+
 // SendPeer is Send for the commonest message. It lets m stay on the caller's stack.
-func (o *Outbox) SendPeer(to mailbox.Address, m *Peer) {
-	d := o.draftFor(to)
+func (o *Outbox) SendPeer(to *Recipient, m *Peer) {
+	if to.turn != o.turns+1 {
+		to.draft, to.turn = o.place(to.Address), o.turns+1
+	}
+	d := &o.drafts[to.draft]
 	d.addPeer(m)
 	o.added(d)
 }
@@ -79,6 +89,12 @@ func (o *Outbox) SendCuedTime(to mailbox.Address, m *CuedTime) {
 }
 
 func (o *Outbox) draftFor(to mailbox.Address) *draft {
+	i := o.place(to)
+	return &o.drafts[i]
+}
+
+// place returns where the draft for an address is.
+func (o *Outbox) place(to mailbox.Address) int {
 	i, ok := o.index[to]
 	if !ok {
 		if i = len(o.drafts); i == 0 {
@@ -91,7 +107,7 @@ func (o *Outbox) draftFor(to mailbox.Address) *draft {
 		}
 		o.index[to], o.drafts[i].to = i, to
 	}
-	return &o.drafts[i]
+	return i
 }
 
 func (o *Outbox) added(d *draft) {
@@ -110,6 +126,7 @@ func (o *Outbox) flush() {
 	}
 	o.drafts = o.drafts[:0]
 	clear(o.index)
+	o.turns++
 }
 
 func (o *Outbox) post(d *draft) {

@@ -24,8 +24,8 @@ func (p Place) Before(other Place) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.LogIndex < other.LogIndex
 }
 
-func (p Place) encode(w *codec.Writer) {
-	named := p != Place{}
+func (p *Place) encode(w *codec.Writer) {
+	named := p.LogIndex != 0
 	w.Bool(named)
 	if !named {
 		return
@@ -86,11 +86,16 @@ func (k *KeptPlace) Take() Place {
 }
 
 // viewPlace returns a place that points into r's bytes.
-func viewPlace(r *codec.Reader) Place {
+func viewPlace(r *codec.Reader) (p Place) {
+	p.view(r)
+	return p
+}
+
+func (p *Place) view(r *codec.Reader) {
 	if !r.Bool() {
-		return Place{}
+		*p = Place{}
+		return
 	}
-	return Place{
-		Term: r.Uint(), LogIndex: r.Uint(), Index: r.Uint(), At: r.Int(), Decided: r.Bool(), Scope: r.View(), ID: r.View(),
-	}
+	p.Term, p.LogIndex, p.Index, p.At, p.Decided = r.Uint(), r.Uint(), r.Uint(), r.Int(), r.Bool()
+	p.Scope, p.ID = r.View(), r.View()
 }

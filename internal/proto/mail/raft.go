@@ -92,10 +92,9 @@ func (m *Raft) encode(w *codec.Writer) {
 // decode writes over m, and over its entries.
 func (m *Raft) decode(r *codec.Reader, from group.Node) {
 	clear(m.Entries) // so that they keep no letter alive
-	*m = Raft{
-		Type: RaftType(r.Byte()), From: from, To: group.Node(r.Byte()),
-		Term: r.Uint(), LogTerm: r.Uint(), Index: r.Uint(), Commit: r.Uint(), RejectHint: r.Uint(), Reject: r.Bool(), Entries: m.Entries[:0],
-	}
+	m.Type, m.From, m.To = RaftType(r.Byte()), from, group.Node(r.Byte())
+	m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint, m.Reject = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
+	m.Entries = m.Entries[:0]
 	for range r.Count() {
 		m.Entries = append(m.Entries, Entry{r.Uint(), r.Bytes()})
 	}
