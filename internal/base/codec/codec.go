@@ -91,6 +91,10 @@ func (r *Reader) Byte() byte {
 
 // Uint takes up to eight bytes in one step. A loop's end would be mispredicted for most numbers.
 func (r *Reader) Uint() uint64 {
+	if at := r.at; uint(at) < uint(len(r.input)) && r.input[at] < 0x80 {
+		r.at++
+		return uint64(r.input[at])
+	}
 	rest := r.input[r.at:]
 	if len(rest) >= 8 {
 		v := binary.LittleEndian.Uint64(rest)
