@@ -25,7 +25,7 @@ func (w *Worker) requestHandover() {
 	}
 	ask := &mail.HandoverRequest{Invocation: w.cfg.Invocation, Upto: map[group.ID]store.Incarnation{}}
 	for _, a := range w.cfg.Assignments {
-		if n := w.byID[a.Group.ID]; n != nil && !n.started {
+		if n := w.byID.get(a.Group.ID); n != nil && !n.started {
 			ask.Upto[n.id] = max(a.Incarnation, 1) // a node with no bid relieves its like
 		}
 	}
@@ -39,7 +39,7 @@ func (w *Worker) requestHandover() {
 func (w *Worker) handoverRequested(ask *mail.HandoverRequest) {
 	twin := ask.Invocation == w.cfg.Invocation
 	for _, id := range slices.Sorted(maps.Keys(ask.Upto)) {
-		switch n := w.byID[id]; {
+		switch n := w.byID.get(id); {
 		case n == nil:
 			w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: id})
 		case twin || !n.started || n.leaving || n.Report().Incarnation >= ask.Upto[id]:

@@ -72,16 +72,16 @@ func TestALateDuplicateDoesNotWaitForANodeThatItsTwinLost(t *testing.T) {
 	}
 	first := s.start(o)
 	s.run(health.Handover(0) + 2*health.Doubt)
-	if first.byID[lost.ID] != nil {
+	if first.byID.get(lost.ID) != nil {
 		t.Fatal("the first worker has not lost its bid")
 	}
 
 	late := s.start(o)
 	s.run(health.Retry)
-	if late.byID[lost.ID] != nil {
+	if late.byID.get(lost.ID) != nil {
 		t.Error("the duplicate still lists a node that nobody runs")
 	}
-	if n := first.byID[kept.ID]; n == nil || n.leaving {
+	if n := first.byID.get(kept.ID); n == nil || n.leaving {
 		t.Error("the first worker gave up a node to its own duplicate")
 	}
 }

@@ -9,7 +9,7 @@ import (
 func (w *Worker) sleep(order *mail.Sleep) {
 	for _, s := range order.Groups {
 		w.moves = max(w.moves, s.Moves)
-		if n := w.byID[s.Group]; n != nil && w.had[s.Group] < s.Moves {
+		if n := w.byID.get(s.Group); n != nil && w.had[s.Group] < s.Moves {
 			n.FallAsleep(wal.Bedtime{End: s.End, Due: s.Due})
 		}
 	}

@@ -26,7 +26,7 @@ func (w *Worker) takeOn(offer *mail.TakeOn) {
 		return
 	}
 	for _, a := range offer.Assignments {
-		if n := w.byID[a.Group.ID]; n != nil && a.Check(w.cfg.Slot) == nil && w.reaches(a.Group) {
+		if n := w.byID.get(a.Group.ID); n != nil && a.Check(w.cfg.Slot) == nil && w.reaches(a.Group) {
 			shard := a.Group.Shard(w.cfg.Slot.Node)
 			w.renew(n, a)
 			n.Move(node.Destination{Group: a.Group, Incarnation: a.Incarnation, Shard: &w.links.to(shard).writes, Queue: w.queue(shard)})
@@ -52,7 +52,7 @@ func (w *Worker) objection(a invocation.Assignment) string {
 		return "it does not fit the slot"
 	// The node may have left for a successor, or for a better machine.
 	//guard:worker-takes-on-node-once false
-	case had && moves >= g.Moves || w.byID[g.ID] != nil:
+	case had && moves >= g.Moves || w.byID.get(g.ID) != nil:
 		return "it has had that node"
 	// A node that starts after a leap cannot see it. A launcher starts none until the clock has been checked.
 	//guard:no-node-is-taken-on-after-leap-of-clock false
@@ -96,7 +96,7 @@ func (w *Worker) wallOffset() time.Duration {
 func (w *Worker) giveUp(left *mail.GiveUp) {
 	for _, id := range slices.Sorted(maps.Keys(left.Moves)) {
 		//guard:only-node-from-before-move-is-given-up w.had[id] < left.Moves[id] => true
-		if n := w.byID[id]; n != nil && w.had[id] < left.Moves[id] {
+		if n := w.byID.get(id); n != nil && w.had[id] < left.Moves[id] {
 			//guard:node-that-is-given-up-first-asks-its-shard n.MakeRoom() => n.HandOver()
 			n.MakeRoom()
 		}

@@ -19,13 +19,17 @@ func beatOf(earlier int) int { return earlier / nodesPerBeat % beats }
 
 // tickNodes ticks the nodes of one beat, and sees to it that the next follows.
 func (w *Worker) tickNodes(beat int) {
-	next := beats
-	for _, n := range w.nodes {
-		if n.beat == beat {
-			n.Tick()
-		} else if n.beat > beat {
-			next = min(next, n.beat)
-		}
+	for _, n := range w.beats[beat] {
+		w.expected.Add(n.ExpectTick())
+	}
+	for _, n := range w.beats[beat] {
+		w.expected.Step()
+		n.Tick()
+	}
+	w.expected.Reset()
+	next := beat + 1
+	for next < beats && len(w.beats[next]) == 0 {
+		next++
 	}
 	if next < beats {
 		w.loop.After(w.ticked+health.Tick*time.Duration(next)/beats-w.loop.Now(), func() {
