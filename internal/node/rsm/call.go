@@ -60,11 +60,11 @@ func (s *State) read(name func() string, run func(*lsm.Txn) state.Outcome) (o st
 	}
 	hold, refusal := s.attempt(earlier.hold, func(txn *lsm.Txn) { o = run(txn) })
 	if hold != nil {
-		s.waiting[name()] = waiter{hold: hold, tried: s.now}
+		s.waiting.put(name(), waiter{hold: hold, tried: s.now})
 		return state.Outcome{}, false
 	}
 	if earlier.hold != nil {
-		delete(s.waiting, name())
+		s.waiting.remove(name())
 	}
 	if refusal != nil {
 		return refused(refusal), true

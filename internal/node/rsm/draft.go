@@ -46,7 +46,7 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 		s.prefetchQuotation(o)
 	})
 	if hold != nil {
-		s.holds[name] = hold
+		s.holds.put(name, hold)
 		return state.Outcome{}, false
 	}
 	s.forget(c)
@@ -87,5 +87,5 @@ func (d *Draft) Close(term uint64) state.Batch {
 // forget lets go of what has been fetched for a command that missed.
 func (s *State) forget(c state.Command) {
 	s.holds[nameOf(c)].Release()
-	delete(s.holds, nameOf(c))
+	s.holds.remove(nameOf(c))
 }

@@ -87,11 +87,11 @@ func (s *State) Complete(scope string, o state.Outcome) (complete state.Outcome,
 	complete = s.quoted(txn, scope, o)
 	switch {
 	case txn.Missed() && hold == nil:
-		s.quoting[o.Index] = new(lsm.Hold)
+		s.quoting.put(o.Index, new(lsm.Hold))
 		return s.Complete(scope, o)
 	case txn.Missed():
 		return state.Outcome{}, false
 	}
-	delete(s.quoting, o.Index)
+	s.quoting.remove(o.Index)
 	return complete, true
 }

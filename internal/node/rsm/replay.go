@@ -60,7 +60,7 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 		for _, hold := range s.holds { // a new term may have overwritten what was anticipated
 			hold.Release()
 		}
-		clear(s.holds)
+		s.holds = nil
 	}
 	s.finish(term, b)
 	s.noteVigil(term, b)

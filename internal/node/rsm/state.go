@@ -65,12 +65,28 @@ type State struct {
 	obsolete   uint64 // see Cover
 	mayDiverge uint64 // see Waive
 
-	holds   map[commandName]*lsm.Hold // of commands that have missed, until they are applied
-	quoting map[uint64]*lsm.Hold      // of outcomes that wait for their quotations, by index
-	waiting map[string]waiter         // reads that missed, by what they ask
-	now     int64                     // as of the last Maintain
+	holds   rare[commandName, *lsm.Hold] // of commands that have missed, until they are applied
+	quoting rare[uint64, *lsm.Hold]      // of outcomes that wait for their quotations, by index
+	waiting rare[string, waiter]         // reads that missed, by what they ask
+	now     int64                        // as of the last Maintain
 
 	cfg Config
+}
+
+// A rare map is nil whenever it is empty, as it is for most calls. An empty one would be cold memory.
+type rare[K comparable, V any] map[K]V
+
+func (m *rare[K, V]) put(key K, value V) {
+	if *m == nil {
+		*m = rare[K, V]{}
+	}
+	(*m)[key] = value
+}
+
+func (m *rare[K, V]) remove(key K) {
+	if delete(*m, key); len(*m) == 0 {
+		*m = nil
+	}
 }
 
 type commandName struct {
@@ -100,9 +116,6 @@ func Open(cfg Config, root state.Root) *State {
 		tx:      &cmp.Or(cfg.Shared, new(Shared)).tx,
 		applied: lsm.Progress{LogIndex: root.LogIndex, Term: root.Term, Version: cmp.Or(root.Version, cfg.Version)},
 		saved:   root.LogIndex,
-		holds:   map[commandName]*lsm.Hold{},
-		quoting: map[uint64]*lsm.Hold{},
-		waiting: map[string]waiter{},
 	}
 	s.tree = lsm.Open(lsm.TreeConfig{
 		Shelf:        cfg.Shelf,
@@ -214,7 +227,7 @@ func (s *State) try(c state.Command, before lsm.Progress) (o state.Outcome, firs
 	hold := s.holds[key]
 	o, first = s.decide(s.tree.Begin(hold), c, before)
 	if s.tx.txn.Missed() && hold == nil {
-		s.holds[key] = new(lsm.Hold)
+		s.holds.put(key, new(lsm.Hold))
 		return s.decide(s.tree.Begin(s.holds[key]), c, before)
 	}
 	return o, first
@@ -380,11 +393,11 @@ func (s *State) Maintain(now int64) {
 		for key, w := range s.waiting {
 			if now-w.tried > abandoned || w.idle && w.hold.Crowds() {
 				w.hold.Release()
-				delete(s.waiting, key)
+				s.waiting.remove(key)
 				continue
 			}
 			w.idle = !w.hold.Waiting()
-			s.waiting[key] = w
+			s.waiting.put(key, w)
 		}
 	}
 	s.now = now
