@@ -26,7 +26,7 @@ type Frame struct {
 	// Sent is for the MultiShards, which may keep there what it needs to send the frame again.
 	Sent any
 	// Encoded is memory in which the MultiShards may encode it. One that does so keeps neither that
-	// nor Writes once all the frame's calls have ended, and the caller may then give both to another frame.
+	// nor Writes, with their bytes, once all the frame's calls have ended. The caller may then give them to another frame.
 	Encoded []byte
 }
 

@@ -82,7 +82,7 @@ func (n *Node) claimed(c store.Claim) {
 		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.meter, Memory: record.Memory{Test: forProof{n}, Value: forVerdict{n}},
 		//guard:reads-of-tables-are-rationed Scheduler: n.cfg.Scheduler, =>
-		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency, Queue: n.cfg.Queue, Items: &n.cfg.Shared.items,
+		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency, Queue: n.cfg.Queue,
 	}
 	n.phase = loading
 	n.incarnation = c.Incarnation

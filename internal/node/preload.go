@@ -158,3 +158,21 @@ func (m *member) preloadLeader() {
 		memory.Preload(m.applier)
 	}
 }
+
+// ExpectTick is Expect for a tick.
+func (n *Node) ExpectTick() (c memory.Chain, depth int) { return forTick{n}, 3 }
+
+type forTick struct{ *Node }
+
+func (n forTick) Preload(depth int) (more bool) {
+	switch {
+	case depth == 0:
+		memory.Preload(n.Node)
+	case depth == 1:
+		memory.Preload(n.tenure)
+		memory.Preload(n.tables)
+	case n.leads():
+		n.member.preloadLeader()
+	}
+	return depth < 2
+}

@@ -1,17 +1,14 @@
 package node
 
 import (
-	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
-	"github.com/ferrybook/mayfly/store"
 )
 
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
 type Shared struct {
 	reloads  reloads
-	items    memory.Slab[store.Item]
 	entry    []byte    // the data of the entry that is being proposed, which its log copies
 	outgoing mail.Raft // the message that is being sent
 	state    rsm.Shared

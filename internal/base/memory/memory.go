@@ -28,20 +28,16 @@ func String(room []byte, s string) string {
 // View returns b as a string, with no copy. b must not change while that is in use.
 func View(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
-// A Slab hands out lists of one that lie end to end, for what is soon garbage. A nil Slab allocates each.
+// A Slab hands out values that lie end to end, for what is soon garbage. Any one keeps a few others alive.
 type Slab[T any] struct{ free []T }
 
-// Of returns a list of just v.
-func (s *Slab[T]) Of(v T) []T {
-	if s == nil {
-		return []T{v}
-	}
+// New returns a zero value.
+func (s *Slab[T]) New() (v *T) {
 	if len(s.free) == 0 {
-		s.free = make([]T, 32)
+		s.free = make([]T, 16)
 	}
-	list := s.free[:1:1]
-	list[0], s.free = v, s.free[1:]
-	return list
+	v, s.free = &s.free[0], s.free[1:]
+	return v
 }
 
 // Chunks hands out short runs of bytes that lie end to end. The collector frees a chunk when none of its runs is in use.
@@ -59,3 +55,6 @@ func (c *Chunks) Take(size, limit int) []byte {
 	c.last = c.last[:start+size]
 	return c.last[start : start : start+size]
 }
+
+// Reset hands out the last chunk again. None of its runs may be in use.
+func (c *Chunks) Reset() { c.last = c.last[:0] }

@@ -56,5 +56,23 @@ func (f *Feed) Ready() {
 	}
 }
 
-// Chunks returns memory for the source's writes. They are soon garbage, and so are those that lie beside them.
-func (f *Feed) Chunks() *memory.Chunks { return &f.queue.chunks }
+// Scratch returns memory for the write that Next is about to return. It is used again once that write has Ended.
+func (f *Feed) Scratch() *Scratch { return &f.queue.scratch }
+
+// A Scratch is the memory of one turn's writes.
+type Scratch struct {
+	memory.Chunks
+	items []store.Item
+}
+
+// Puts returns a list of one item.
+func (s *Scratch) Puts(item store.Item) []store.Item {
+	s.items = append(s.items, item)
+	return s.items[len(s.items)-1 : len(s.items) : len(s.items)]
+}
+
+func (s *Scratch) reset() {
+	s.Reset()
+	clear(s.items)
+	s.items = s.items[:0]
+}

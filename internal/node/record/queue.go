@@ -58,7 +58,7 @@ type Queue struct {
 	flush   func() // at the very end of the turn
 	armed   bool   // that has been deferred
 	hurried bool
-	chunks  memory.Chunks // see Feed.Chunks
+	scratch Scratch // see Feed.Scratch
 	ahead   memory.Pipeline
 
 	budget     budget
@@ -77,9 +77,10 @@ type Queue struct {
 // A frame is some writes that travel together.
 type frame struct {
 	store.Frame
-	parts []part // one for each write
-	size  int
-	kind  frameKind
+	parts   []part // one for each write
+	size    int
+	kind    frameKind
+	scratch Scratch // which only this frame's writes use
 
 	urgent, answered bool
 	copies, out      int // that have been sent, and that are under way
@@ -173,8 +174,9 @@ func (q *Queue) recycle(f *frame) {
 	}
 	clear(f.Writes)
 	clear(f.parts)
-	q.spare = append(q.spare, &frame{Frame: store.Frame{Writes: f.Writes[:0], Encoded: f.Encoded}, parts: f.parts[:0]})
-	f.Frame, f.parts = store.Frame{}, nil
+	f.scratch.reset()
+	q.spare = append(q.spare, &frame{Frame: store.Frame{Writes: f.Writes[:0], Encoded: f.Encoded}, parts: f.parts[:0], scratch: f.scratch})
+	f.Frame, f.parts, f.scratch = store.Frame{}, nil, Scratch{}
 }
 
 // gap returns the least time between two turns that make calls.
@@ -229,7 +231,7 @@ func (q *Queue) send() {
 // collect takes a write from each log that has one, as far as there is room. The rest take turns.
 func (q *Queue) collect() {
 	q.shared = min(len(q.ready), store.MaxParts)
-	served := 0
+	served, earlier := 0, len(q.fresh) // those are of other writes
 	for ; served < len(q.held) && q.budget.room() != Full; served++ {
 		q.held[served].held = false
 		q.take(q.held[served], Scarce)
@@ -244,6 +246,13 @@ func (q *Queue) collect() {
 	}
 	clear(q.ready)
 	q.ready = q.ready[:0]
+	switch taken := q.fresh[earlier:]; {
+	//guard:memory-that-frames-share-is-not-used-again len(taken) == 1 => len(taken) > 0
+	case len(taken) == 1:
+		taken[0].scratch, q.scratch = q.scratch, taken[0].scratch
+	case len(taken) > 1:
+		q.scratch = Scratch{}
+	}
 }
 
 // take puts a log's next write in a frame.

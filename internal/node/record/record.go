@@ -34,7 +34,6 @@ type Access struct {
 	Latency   *health.Latency // of its own shard; may be nil
 	Claim     store.Claim
 	Meter     *mail.Meter
-	Items     *memory.Slab[store.Item] // the worker's, for its logs' writes; may be nil
 	Memory    Memory
 
 	Shards store.Shards

@@ -21,5 +21,4 @@ func (l *Log) PreloadEnds() {
 	const usualEntry = 256
 	l.chunks.Preload(usualEntry)
 	memory.PreloadEnd(l.entries, 1)
-	memory.PreloadEnd(l.values, 1)
 }

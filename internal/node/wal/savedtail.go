@@ -50,7 +50,7 @@ func (l *Log) Remember(m Mark, stored []SavedTail) {
 	savedTail.HardState, savedTail.Root = HardState{Era: had.head.Era}, state.Root{LogIndex: start, Term: had.Term(start), Sum: had.Sum(start)}
 	at := id{l.access.Claim.Incarnation, savedTailSequence}
 	l.savedTail = &store.Batch{Puts: []store.Item{savedTail.item(l.access.Claim.Partition, at)}}
-	l.values = append(l.values, kept{id: at})
+	l.values.add(kept{id: at})
 	l.changed(untouched)
 }
 

@@ -107,7 +107,7 @@ func TestASavedTailStaysUntilItsRecordHasRejoined(t *testing.T) {
 func TestASavedTailIsNotCrowdedOutByARewrite(t *testing.T) {
 	entries := []Entry{{Term: 1, Data: make([]byte, MaxTail-100)}}
 	for name, rewrite := range map[string]func(*rig){
-		"it has too many values": func(r *rig) { r.values = slices.Insert(r.values, 0, make([]kept, maxValues)...) },
+		"it has too many values": func(r *rig) { r.values.older = slices.Insert(r.values.list(), 0, make([]kept, maxValues)...) },
 		"a peer has misread it":  func(r *rig) { r.Rewrite() },
 	} {
 		r := filled(t, 0)

@@ -4,15 +4,11 @@ import (
 	"runtime"
 	"testing"
 	"weak"
-
-	"github.com/ferrybook/mayfly/internal/base/memory"
-	"github.com/ferrybook/mayfly/store"
 )
 
 // Bug YE2.
 func TestALongValueIsLetGoOnceItIsStored(t *testing.T) {
 	r := newRig(t, &disk{items: map[string][]byte{}}, 1)
-	r.access.Items = new(memory.Slab[store.Item])
 	var values []weak.Pointer[byte]
 	for range 20 {
 		r.turn(func() { r.Append(r.Head().Last+1, Entry{Data: make([]byte, 128<<10)}) })

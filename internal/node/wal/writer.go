@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/memory"
@@ -25,17 +26,8 @@ const (
 	// nearer. A recovery reads them all, so at this many the record is written afresh.
 	maxValues = 8192
 
-	// A slab keeps all its values alive for as long as any one is, so it takes only short ones.
-	maxInSlab = 4 << 10
-
 	untouched = math.MaxUint64
 )
-
-// A kept value is, or may come to be, in the store.
-type kept struct {
-	id
-	last uint64 // recovery can need it only while the root is below this
-}
 
 // An issue is a value that is not yet confirmed.
 type issue struct {
@@ -75,7 +67,7 @@ type writer struct {
 
 	// Those need nothing from here on: see preload.go.
 	confirmed  issue
-	values     []kept       // not yet deleted, oldest first
+	values     keptValues
 	oldestEnds uint64       // the last of the first of those, as the last trim found it
 	room       int          // for entries in one value: MaxTail, but in tests
 	savedTail  *store.Batch // goes with each value, until one is confirmed
@@ -88,7 +80,7 @@ type writer struct {
 }
 
 func (w *writer) open(l *Log, a *record.Access, r Record, owner Owner) {
-	*w = writer{log: l, access: a, owner: owner, values: r.values, strays: r.strays, room: MaxTail, touched: untouched}
+	*w = writer{log: l, access: a, owner: owner, values: keptValues{older: r.values}, strays: r.strays, room: MaxTail, touched: untouched}
 	w.confirmed.head = r.Head
 	if n := len(r.values); n > 0 {
 		w.confirmed.id = r.values[n-1].id
@@ -179,7 +171,7 @@ func (w *writer) Tested() uint64 { return w.testPassed }
 // issue makes a value that carries every change since the confirmed one, unless that has to wait.
 func (w *writer) issue() {
 	//guard:rewrite-of-many-values-does-not-crowd-out-saved-tail w.savedTail == nil => true
-	if len(w.values) >= maxValues && w.savedTail == nil { // see Log.Rewrite
+	if w.values.len() >= maxValues && w.savedTail == nil { // see Log.Rewrite
 		w.touched = 0
 	}
 	if w.mustWait() {
@@ -191,11 +183,8 @@ func (w *writer) issue() {
 	w.parts = w.split(&v)
 	at := w.next(l.head.Last)
 	memory.Append(&w.issued, w.fewIssued[:], issue{at, first, l.head, w.version, w.touched, w.since})
-	item, slab := v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at), w.access.Items
-	if len(item.Value) > maxInSlab {
-		slab = nil
-	}
-	w.newest = store.Batch{Puts: slab.Of(item)}
+	scratch := w.feed.Scratch()
+	w.newest = store.Batch{Puts: scratch.Puts(v.itemIn(&scratch.Chunks, w.access.Claim.Partition, at))}
 	if w.savedTail != nil && w.newest.Size()+w.savedTail.Size() <= store.MaxBatch {
 		w.newest.Puts = append(w.newest.Puts, w.savedTail.Puts...)
 	}
@@ -207,7 +196,16 @@ func (w *writer) issue() {
 
 	//guard:vote-is-critical false
 	w.newest.Critical = l.head.Term != w.confirmed.head.Term || l.head.Vote != w.confirmed.head.Vote
-	w.dirty, w.unsent, w.touched = false, true, untouched
+	if w.dirty, w.unsent, w.touched = false, true, untouched; len(w.parts) > 0 {
+		w.keepNewest()
+	}
+}
+
+// keepNewest takes the newest value out of its queue's memory, since it is to be sent in a later turn.
+func (w *writer) keepNewest() {
+	w.newest.Puts = slices.Clone(w.newest.Puts)
+	value := &w.newest.Puts[0]
+	value.Key, value.Value = bytes.Clone(value.Key), bytes.Clone(value.Value)
 }
 
 // unconfirmed returns the entries from the first that has changed since the confirmed value.
@@ -225,7 +223,7 @@ func (w *writer) unconfirmed() []Entry {
 func (w *writer) next(last uint64) id {
 	w.sequence++
 	at := id{w.access.Claim.Incarnation, w.sequence}
-	w.values = append(w.values, kept{at, last})
+	w.values.add(kept{at, last})
 	return at
 }
 
@@ -279,7 +277,11 @@ func (w source) Ended(t record.Ticket, err error) {
 		w.refused = err != nil && w.access.Loop.Now()-w.sentAt < health.Stall
 	}
 	if err != nil {
-		w.unsent = w.unsent || w.isNewest(t)
+		if w.isNewest(t) {
+			w.unsent = true
+			//guard:value-that-is-sent-again-keeps-its-bytes skip
+			w.keepNewest()
+		}
 		if t.Test == w.testSent {
 			w.testSent = w.testPassed
 		}
@@ -337,8 +339,8 @@ func (w *writer) trim(whole bool) {
 	if head.Abandoned() || !whole && w.oldestEnds > head.Root.LogIndex {
 		return
 	}
-	gone := 0
-	for v := w.values[0]; v.id != w.confirmed.id; v = w.values[gone] {
+	values, gone := w.values.list(), 0
+	for v := values[0]; v.id != w.confirmed.id; v = values[gone] {
 		//guard:values-parts-are-not-trimmed skip
 		whole = whole && v.id != w.confirmed.first
 		//guard:saved-tail-stays-while-its-record-is-lost v.sequence == savedTailSequence && head.Lost() => false
@@ -348,11 +350,10 @@ func (w *writer) trim(whole bool) {
 		gone++
 	}
 	keys, room := make([][]byte, gone), make([]byte, gone*keyLen)
-	for i, v := range w.values[:gone] {
+	for i, v := range values[:gone] {
 		keys[i] = v.appendKey(room[i*keyLen : i*keyLen : (i+1)*keyLen])
 	}
-	w.values = w.values[gone:]
-	w.oldestEnds = w.values[0].last
+	w.values.older, w.oldestEnds = values[gone:], values[gone].last
 	for len(keys) > 0 {
 		n := min(len(keys), store.MaxOps)
 		w.access.Write(store.Batch{Deletes: keys[:n]}, func() {})

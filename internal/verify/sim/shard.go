@@ -70,6 +70,15 @@ func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
 	p.send(p.newRead(shard, q, done))
 }
 
+// encoded returns a batch whose puts share no memory with its frame, since it may land after the frame's last call has failed.
+func encoded(b store.Batch) store.Batch {
+	b.Puts = slices.Clone(b.Puts)
+	for i, it := range b.Puts {
+		b.Puts[i] = store.Item{Key: slices.Clone(it.Key), Value: slices.Clone(it.Value)}
+	}
+	return b
+}
+
 // WriteFrames and MultiRead make it a store.MultiShards. A copy of a frame is carried out again,
 // or is given the verdicts of one that has been, however long ago that was.
 func (p *process) WriteFrames(shard int, frames []*store.Frame, done func([]store.Verdicts)) {
@@ -83,7 +92,7 @@ func (p *process) WriteFrames(shard int, frames []*store.Frame, done func([]stor
 		all[i] = make(store.Verdicts, len(f.Writes))
 		landed := f.Sent.([]*error)
 		for n, w := range f.Writes {
-			c := p.newWrite(shard, w.Claim, w.Batch, func(err error) { all[i][n] = err })
+			c := p.newWrite(shard, w.Claim, encoded(w.Batch), func(err error) { all[i][n] = err })
 			c.land = func() func() {
 				if landed[n] == nil || p.w.chance(0.5) {
 					landed[n] = new(p.w.write(c))

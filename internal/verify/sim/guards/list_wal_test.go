@@ -5,6 +5,16 @@ import "github.com/ferrybook/mayfly/internal/verify/sim"
 // The guards of a node's log.
 var walGuards = []guard{
 	{
+		name:    "value-that-is-sent-again-keeps-its-bytes",
+		test:    test{"internal/node/wal", "TestAValueKeepsItsBytesWhileItsQueueUsesMemoryAgain"},
+		symptom: `a value has been written over`,
+	},
+	{
+		name:    "memory-that-frames-share-is-not-used-again",
+		test:    test{"internal/node/wal", "TestAValueKeepsItsBytesWhileItsQueueUsesMemoryAgain"},
+		symptom: `a value has been written over`,
+	},
+	{
 		name:    "record-that-is-behind-counts-as-lost",
 		test:    test{"internal/records", "TestARecordThatIsMarkedLostKeepsItsLog"},
 		symptom: `the records are iii, and not bbb`,
