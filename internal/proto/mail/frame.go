@@ -109,21 +109,23 @@ func (d *draft) addPeer(m *Peer) {
 	m.encode(w)
 }
 
-func (s sender) encode(w *codec.Writer) {
+// Numbers that are long as a rule have a fixed size, which is quicker to write and to read.
+
+func (s *sender) encode(w *codec.Writer) {
 	w.Byte(byte(s.node))
+	w.Fixed(uint64(s.wall))
+	w.Fixed(uint64(s.sent))
+	w.Fixed(s.boot)
 	w.Uint(uint64(s.host))
-	w.Int(s.wall)
-	w.Int(int64(s.sent))
 	w.Int(s.life.Milliseconds())
 	w.Int(int64(s.load))
-	w.Fixed(s.boot)
 	w.Int(s.uptime)
 }
 
 // decodeSender reads what a frame's messages have in common. Each is then decoded over the last.
 func (m *Peer) decodeSender(r *codec.Reader) {
-	m.From, m.Host, m.Wall, m.Sent = group.Node(r.Byte()), uint32(r.Uint()), r.Int(), time.Duration(r.Int())
-	m.Life, m.Load, m.Boot, m.Uptime = milliseconds(r), int(r.Int()), r.Fixed(), r.Int()
+	m.From, m.Wall, m.Sent, m.Boot = group.Node(r.Byte()), int64(r.Fixed()), time.Duration(r.Fixed()), r.Fixed()
+	m.Host, m.Life, m.Load, m.Uptime = uint32(r.Uint()), milliseconds(r), int(r.Int()), r.Int()
 }
 
 func milliseconds(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
@@ -134,6 +136,8 @@ const (
 	flagRoot
 	flagMoved
 	flagFull
+	flagTerm
+	flagEpoch
 )
 
 func (m *Peer) flags() (flags byte) {
@@ -152,21 +156,34 @@ func (m *Peer) flags() (flags byte) {
 	if m.Generation != 0 {
 		flags |= flagMoved
 	}
+	if m.Term != 0 {
+		flags |= flagTerm
+	}
+	if m.Epoch != 0 {
+		flags |= flagEpoch
+	}
 	return flags
 }
 
 func (m *Peer) encode(w *codec.Writer) {
-	encodeGroup(w, m.Group)
-	w.Uint(uint64(m.Incarnation))
-	w.Byte(byte(m.Signal))
-	w.Uint(m.Term)
-	w.Uint(m.Epoch)
-	w.Fixed(uint64(m.Echo))
-	w.Int(m.Latency.Milliseconds())
 	flags := m.flags()
-	w.Byte(flags)
-	if flags&flagRoot != 0 {
-		m.Root.Encode(w)
+	encodeGroup(w, m.Group)
+	w.Fixed(uint64(m.Echo))
+	*w = append(*w, byte(m.Signal), flags)
+	w.Uint(uint64(m.Incarnation))
+	w.Int(m.Latency.Milliseconds())
+	if flags&flagTerm != 0 {
+		w.Uint(m.Term)
+	}
+	if flags&flagEpoch != 0 {
+		w.Fixed(m.Epoch)
+	}
+	if root := &m.Root; flags&flagRoot != 0 {
+		w.Uint(root.LogIndex)
+		w.Uint(root.Term)
+		w.Fixed(root.Manifest.Maker)
+		w.Fixed(uint64(root.Manifest.Serial)<<16 | uint64(root.Manifest.Pieces))
+		w.Fixed(uint64(root.Sum)<<32 | uint64(root.Version))
 	}
 	if flags&flagMoved != 0 {
 		if w.Uint(uint64(m.Generation)); m.Signal.carriesPlacement() {
@@ -188,13 +205,21 @@ func (m *Peer) encode(w *codec.Writer) {
 
 func (m *Peer) decode(r *codec.Reader, room *Raft) {
 	m.Raft, m.Sum, m.Read, m.Reach, m.Root, m.Table = nil, 0, 0, 0, state.Root{}, state.TableID{}
-	m.Generation, m.Placement = 0, nil
-	m.Group, m.Incarnation, m.Signal = decodeGroup(r), store.Incarnation(r.Uint()), Signal(r.Byte())
-	m.Term, m.Epoch, m.Echo, m.Latency = r.Uint(), r.Uint(), time.Duration(r.Fixed()), milliseconds(r)
+	m.Term, m.Epoch, m.Generation, m.Placement = 0, 0, 0, nil
+	m.Group, m.Echo, m.Signal = decodeGroup(r), time.Duration(r.Fixed()), Signal(r.Byte())
 	flags := r.Byte()
 	m.Stalled, m.Hurry, m.Full = flags&flagStalled != 0, flags&flagHurry != 0, flags&flagFull != 0
-	if flags&flagRoot != 0 {
-		m.Root = state.DecodeRoot(r)
+	m.Incarnation, m.Latency = store.Incarnation(r.Uint()), milliseconds(r)
+	if flags&flagTerm != 0 {
+		m.Term = r.Uint()
+	}
+	if flags&flagEpoch != 0 {
+		m.Epoch = r.Fixed()
+	}
+	if root := &m.Root; flags&flagRoot != 0 {
+		root.LogIndex, root.Term, root.Manifest.Maker = r.Uint(), r.Uint(), r.Fixed()
+		table, ends := r.Fixed(), r.Fixed()
+		root.Manifest.Serial, root.Manifest.Pieces, root.Sum, root.Version = uint32(table>>16), uint16(table), uint32(ends>>32), uint32(ends)
 	}
 	if flags&flagMoved != 0 {
 		if m.Generation = group.Generation(r.Uint()); m.Signal.carriesPlacement() {
