@@ -26,6 +26,9 @@ type timed struct {
 func (w *timed) post(f func()) { w.events = append(w.events, f) }
 
 func (w *timed) WriteFrames(shard int, frames []*store.Frame, done func([]store.Verdicts)) {
+	for _, f := range frames {
+		f.Encoded = []byte{} // so that its memory is used again, as with a real client
+	}
 	w.MultiShards.WriteFrames(shard, frames, func(v []store.Verdicts) { w.post(func() { done(v) }) })
 }
 

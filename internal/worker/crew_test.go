@@ -140,6 +140,10 @@ func (c *crew) WriteFrames(_ int, frames []*store.Frame, done func([]store.Verdi
 		for i, f := range frames {
 			if f.Sent == nil {
 				for _, w := range f.Writes {
+					w.Batch.Puts = slices.Clone(w.Batch.Puts) // the store keeps them
+					for n, it := range w.Batch.Puts {
+						w.Batch.Puts[n] = store.Item{Key: bytes.Clone(it.Key), Value: bytes.Clone(it.Value)}
+					}
 					all[i] = append(all[i], c.disk.Write(context.Background(), w.Claim, w.Batch))
 				}
 				f.Sent = all[i]
