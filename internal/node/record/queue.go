@@ -298,10 +298,10 @@ func (q *Queue) addCopies(now time.Duration) {
 	mayCall, rides := true, q.cfg.Scheduler.rides()
 	for i, f := range slices.Backward(q.unanswered) {
 		overdue, mayRide := now >= f.due, q.cfg.Piggybacks && f.kind == logs && f.copies <= rides
-		needed, room := true, true // probably, if it is young and shared. To ask its logs would touch cold memory
-		if overdue || f.answered || len(f.parts) <= 1 {
-			needed, room = f.needed()
+		if !overdue && !mayRide && !f.answered && len(f.parts) > 1 {
+			continue // some log probably waits for it, and to ask would touch cold memory
 		}
+		needed, room := f.needed()
 		if !needed {
 			q.unanswered[i] = nil
 			continue
