@@ -24,7 +24,9 @@ func renderChange(r *gateway.Reply, c *state.Change) error {
 		r.Place(c.Index, c.At)
 		renderTimetable(r, &t)
 	default:
-		b, err := ledger.DecodeBooking(c.Key, c.Value)
+		v := viewers.Get().(*ledger.Viewer)
+		defer viewers.Put(v)
+		b, err := v.Booking(c.Key, c.Value)
 		if err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ import (
 type Feed struct {
 	// After has the Position of each route's last [Update] that the consumer has stored.
 	After map[string]string `json:"after,omitempty"`
-	// Parts consumers, numbered from 0, share the routes between them.
+	// Parts consumers, numbered from 0, share the routes between them. Each begins at its own gateway, as far as there are enough.
 	Part  int `json:"part,omitzero"`
 	Parts int `json:"parts,omitzero"`
 }
@@ -70,6 +70,9 @@ func (c *Client) Follow(ctx context.Context, from Feed) iter.Seq2[Update, error]
 		var gateway, failures int
 		for served, pause := time.Now(), firstPause; ; pause = min(2*pause, lastPause) {
 			gateway = c.choose(failures, gateway)
+			if own := max(f.Part, 0) % len(c.busy); failures == 0 && f.Parts > 1 && !c.balancer.Avoids(own) {
+				gateway = own // or two parts of four would share one of eight more often than not
+			}
 			began := false
 			err := c.followAt(ctx, gateway, f, &began, yield)
 			if began {

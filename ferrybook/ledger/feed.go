@@ -92,9 +92,6 @@ func DecodeTimetable(value []byte) (Timetable, error) {
 }
 
 // DecodeBooking reads a booking's item.
-func DecodeBooking(key string, value []byte) (b Booking, _ error) {
-	r := codec.NewReader(value)
-	b.read(&r, nil, key)
-	b.readHold(&r, nil)
-	return b, finish(&r)
+func DecodeBooking(key string, value []byte) (Booking, error) {
+	return (*Viewer)(nil).Booking(key, value)
 }

@@ -23,15 +23,28 @@ func (v *Viewer) reader(data []byte) codec.Reader {
 
 // Command is DecodeCommand.
 func (v *Viewer) Command(data []byte) (Command, error) {
-	if v != nil {
-		v.used, v.name = 0, v.name[:0]
-	}
+	v.reset()
 	r := v.reader(data)
 	c := readCommand(&r, v)
 	if err := finish(&r); err != nil {
 		return Command{}, err
 	}
 	return c, c.Validate()
+}
+
+// Booking is DecodeBooking. Like Command, it ends what the Viewer has returned before.
+func (v *Viewer) Booking(key string, value []byte) (b Booking, _ error) {
+	v.reset()
+	r := v.reader(value)
+	b.read(&r, v, key)
+	b.readHold(&r, v)
+	return b, finish(&r)
+}
+
+func (v *Viewer) reset() {
+	if v != nil {
+		v.used, v.name = 0, v.name[:0]
+	}
 }
 
 func (v *Viewer) makeSeats(n int) []int {

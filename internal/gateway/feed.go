@@ -31,7 +31,7 @@ const (
 
 	feedBacklog = 1 << 20  // bytes of lines for which the consumer has had no room, beyond which no route is asked for more
 	feedWrite   = 32 << 10 // bytes that a consumer must take in the time that a write is allowed
-	feedPace    = 2 * time.Millisecond
+	feedPace    = 10 * time.Millisecond
 	feedReaders = 16 // routes of one feed that read old pages at once
 
 	listEvery  = 100 * time.Millisecond
@@ -173,6 +173,12 @@ func (f *feed) send(ctx context.Context, lines []byte) {
 	case f.ready <- struct{}{}:
 	default:
 	}
+}
+
+func (f *feed) hasRoom() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.lines) < feedBacklog
 }
 
 // awaitRoom waits while the consumer is behind with the lines that there are.

@@ -146,7 +146,7 @@ func newLender(t *testing.T, seed uint64, routes ...string) *lender {
 		out.Text("value", map[state.ChangeKind]string{state.ItemGone: "gone", state.ScopeRetired: "retired"}[c.Kind]+string(c.Value))
 		return nil
 	}}
-	l.gateway = New([]Endpoint{feed}, Backend{GroupClient: l, Known: l.known}, auth.Security{}, Limits{})
+	l.gateway = New([]Endpoint{feed}, Backend{GroupClient: l, Known: l.known, Dispatch: l.dispatch}, auth.Security{}, Limits{})
 	for _, name := range routes {
 		l.create(name)
 	}
@@ -207,6 +207,20 @@ func (l *lender) Do(ctx context.Context, to group.Group, r mail.Request) (o stat
 			return o, err
 		}
 	}
+}
+
+// dispatch offers a Tail's pages, as the group client does.
+func (l *lender) dispatch(to group.Group, r mail.Request, done func(state.Outcome, error)) {
+	go func() {
+		for until := time.Now().Add(r.Wait); ; r.Wait = time.Until(until) {
+			o, err := l.Do(context.Background(), to, r)
+			if err != nil || o.Status != state.Decided || state.IsEmptyPage(o.Answer) || r.Wait <= 0 || !r.Take(o) {
+				done(o, err)
+				return
+			}
+			r.From = state.NextOfPage(o.Answer)
+		}
+	}()
 }
 
 // write runs a command, and notes what a consumer is to be told.

@@ -26,6 +26,8 @@ var errUndone = errors.New("the position has been trimmed or undone")
 type follower struct {
 	feed  *feed
 	route *route
+	busy  sync.Mutex // its goroutine has all the rest, but while it waits at the log's end: see feedTaker
+	hasty bool       // the group client's loop has it
 	position
 	lapses
 
@@ -33,6 +35,9 @@ type follower struct {
 	behind  bool
 	tailing bool
 	tailed  chan tailed
+
+	timer   *time.Timer // rings when a look may be due
+	ringsAt time.Time
 
 	out     Reply
 	told    []byte // the last position that was sent
@@ -47,7 +52,7 @@ type tailed struct {
 }
 
 func newFollower(f *feed, r *route, p position) *follower {
-	w := &follower{feed: f, route: r}
+	w := &follower{feed: f, route: r, timer: time.NewTimer(time.Hour)}
 	w.begin(p)
 	return w
 }
@@ -61,6 +66,7 @@ func (f *follower) begin(p position) {
 }
 
 func (f *follower) run(ctx context.Context) {
+	f.busy.Lock() // and it stays locked once the follower has ended
 	err := f.probe(ctx, f.next > 0)
 	for ctx.Err() == nil {
 		if err == errUndone {
@@ -159,6 +165,9 @@ func (f *follower) complain(ctx context.Context, trouble string) {
 // unreadable follows an answer that makes no sense to this gateway. The lines since the last position cannot
 // be taken back, so nothing more is sent of the route. The consumer may have better luck with another gateway.
 func (f *follower) unreadable(ctx context.Context, err error) error {
+	if f.hasty {
+		return err
+	}
 	broken(f.route, err)
 	f.complain(ctx, "the route's answer could not be read")
 	<-ctx.Done()
@@ -172,14 +181,23 @@ func (f *follower) await(ctx context.Context) error {
 		var end mail.End
 		r := mail.Request{Verb: mail.Tail, Feed: true, From: f.next, Wait: heartbeatEvery, End: f.end, Ended: func(e mail.End) { end = e }}
 		to := f.tailed
+		taker := &feedTaker{f, ctx, to}
+		r.Take, r.Caller = taker.offer, taker
 		f.feed.gateway.backend.Dispatch(f.route.Group, r, func(o state.Outcome, err error) { to <- tailed{o, err, end} })
 	}
+	f.setAlarm()
+	f.busy.Unlock()
 	select {
 	case <-ctx.Done():
+		f.busy.Lock()
 		return ctx.Err()
-	case <-f.alarm():
-	case f.looked = <-f.looking:
+	case <-f.timer.C:
+		f.busy.Lock()
+	case looked := <-f.looking:
+		f.busy.Lock()
+		f.looked = looked
 	case t := <-f.tailed:
+		f.busy.Lock()
 		if f.tailing = false; t.err != nil || t.Status != state.Decided {
 			if t.err != nil {
 				pause(ctx, leastPause)
@@ -211,6 +229,10 @@ func (f *follower) take(ctx context.Context, page []byte, last uint64) error {
 	if err != nil {
 		return f.unreadable(ctx, err)
 	}
+	return f.takeChanges(ctx, changes, last)
+}
+
+func (f *follower) takeChanges(ctx context.Context, changes state.Changes, last uint64) error {
 	f.feed.heard.Store(true)
 	for i := range changes.List {
 		//guard:feed-sends-no-change-twice f.next <= c.Index && c.Index <= last => c.Index <= last

@@ -27,11 +27,9 @@ type lapses struct {
 	// lateChanged says that the position's list of late items is out of date.
 	lateChanged bool
 
-	at      int64     // the latest logged time that the route has shown
-	heard   time.Time // and when
-	notYet  time.Time // before which there is no other look
-	timer   *time.Timer
-	ringsAt time.Time
+	at     int64     // the latest logged time that the route has shown
+	heard  time.Time // and when
+	notYet time.Time // before which there is no other look
 
 	looking chan *look // while one is under way, which holds up no change
 	looked  *look      // its result, until the changes up to its index have been sent
@@ -77,7 +75,8 @@ func (f *follower) track(c *state.Change) {
 
 func (f *follower) owe(n state.Name, at int64) {
 	f.settle(n)
-	if f.earliest == 0 {
+	both := string(append(append(make([]byte, 0, 128), n.Scope...), n.Key...)) // they point into a page
+	if n.Scope, n.Key = both[:len(n.Scope)], both[len(n.Scope):]; f.earliest == 0 {
 		f.earliest, f.least = at, n.Key
 	}
 	f.dues[n], f.earliest, f.least = due{at: at}, min(f.earliest, at), min(f.least, n.Key)
@@ -119,20 +118,14 @@ func (f *follower) untilLook() (_ time.Duration, comes bool) {
 	return max(wait, time.Until(f.notYet)), true
 }
 
-// alarm returns a channel that is told when a look may be due.
-func (f *follower) alarm() <-chan time.Time {
-	wait, comes := f.untilLook()
-	if !comes {
-		return nil
+// setAlarm sees to it that the timer rings by the time that a look is due.
+func (f *follower) setAlarm() {
+	if wait, comes := f.untilLook(); comes {
+		if now := time.Now(); !f.ringsAt.After(now) || now.Add(wait+leastPause).Before(f.ringsAt) {
+			f.timer.Reset(wait)
+			f.ringsAt = now.Add(wait)
+		}
 	}
-	switch now, at := time.Now(), time.Now().Add(wait); {
-	case f.timer == nil:
-		f.timer, f.ringsAt = time.NewTimer(wait), at
-	case !f.ringsAt.After(now) || at.Add(leastPause).Before(f.ringsAt):
-		f.timer.Reset(wait)
-		f.ringsAt = at
-	}
-	return f.timer.C
 }
 
 // tendLapses begins a look or ends one, if it is time for that.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"sync"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 )
@@ -76,14 +77,19 @@ type Changes struct {
 	Next uint64
 }
 
-// DecodeChanges returns a page's changes, whose values share its bytes.
+var sparePages = sync.Pool{New: func() any { return new(Page) }}
+
+// DecodeChanges returns a page's changes, whose values share its bytes. Their names and values point into data.
 func DecodeChanges(data []byte) (Changes, error) {
-	p, err := DecodePage(data)
+	p := sparePages.Get().(*Page)
+	defer sparePages.Put(p)
+	err := p.View(data)
+	defer clear(p.Decisions) // or they would keep its bytes alive
 	cs := Changes{List: make([]Change, len(p.Decisions)), Next: p.Next}
 	for i := 0; i < len(p.Decisions) && err == nil; i++ {
 		d := &p.Decisions[i]
 		r := codec.NewReader(d.Answer)
-		c := Change{Index: d.Index, At: d.At, Kind: ChangeKind(r.Byte()), Name: Name{d.Scope, r.String()}, Due: r.Int()}
+		c := Change{Index: d.Index, At: d.At, Kind: ChangeKind(r.Byte()), Name: Name{d.Scope, r.View()}, Due: r.Int()}
 		if c.Value = d.Answer[len(d.Answer)-r.Len():]; c.Kind < ItemSet || c.Kind > ManyItems {
 			r.Fail()
 		}
