@@ -33,6 +33,8 @@ A candidate twice gave way to a rival just before its own pre-votes arrived, sin
 None is enough, since even the best seed takes 3.9 s, at 0.2 s for each store call and each round of mail in a row. The third happens to pass the test's five seeds, but brings back the reads that [O6](o6-surveys-and-searches.md) took out.
 The others change every election or replacement, and would leave the bug open. So none was kept.
 
+[One deadline for each crew](../decisions/one-deadline.md) did not help either: 93 of 100 were late, against 96 just before it.
+
 **Cost.** None.
 
 **Test.** `sim.TestARejoinBesideAnUnheardWorkerIsQuickOnASlowNetwork` is expected to fail.

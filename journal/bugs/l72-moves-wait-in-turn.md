@@ -32,6 +32,9 @@ Since the keeper [relays calls](a130-only-the-keeper-hears-the-workers.md), the 
 
 [Later changes](../decisions/echoes.md#waits-that-came-in-turn) left 3 of 1,000 seeds late in the second row, and 42 in the last.
 
+After the fix of [U40](u40-only-frozen-machines-are-heard.md), none of 300 seeds of the last row was late. That is only a matter of the moment: with the restart anywhere from 0.5 to 3.5 s, 87 of 500 are.
+[One deadline for each crew](../decisions/one-deadline.md) did not help.
+
 **Cost.** A successor that is told so asks no more. If its first request was lost, the old worker keeps its place until it learns of the claim or its life ends, as it did when all were lost.
 
-**Test.** `sim.TestACrewIsMovedInTimeFromAMachineThatHearsNoSuccessor` and `sim.TestACrewIsMovedInTimeFromThatMachineOnASlowNetwork`. For what is left, `sim.TestACrewIsMovedInTimeAcrossARestartOfAShard`, which is expected to fail.
+**Test.** `sim.TestACrewIsMovedInTimeFromAMachineThatHearsNoSuccessor` and `sim.TestACrewIsMovedInTimeFromThatMachineOnASlowNetwork`. `sim.TestACrewIsMovedInTimeAcrossARestartOfAShard`, which was expected to fail, now passes. For what is left, `sim.TestACrewIsMovedInTimeWheneverAShardRestarts`, which is expected to fail.

@@ -206,23 +206,34 @@ func (s *service) strandCrew() {
 	}
 }
 
-// The successors are heard, but the network is slow, and the leader's shard restarts during the moves.
-// Only a few seeds are late.
+// The successors are heard, but the network is slow, and the leader's shard restarts as the moves end.
 func TestACrewIsMovedInTimeAcrossARestartOfAShard(t *testing.T) {
 	t.Parallel()
+	if err := moveAcrossARestart(t, func(*service) time.Duration { return 3 * time.Second }); err != nil {
+		t.Error(err)
+	}
+}
+
+// It restarts at any moment of them. One seed in six is late.
+func TestACrewIsMovedInTimeWheneverAShardRestarts(t *testing.T) {
+	t.Parallel()
+	err := moveAcrossARestart(t, func(s *service) time.Duration { return s.span(500*ms, 3500*ms) })
+	knownissue.Expect(t, "L72", "has no answer after 5s", err)
+}
+
+func moveAcrossARestart(t *testing.T, after func(*service) time.Duration) error {
 	many := oneRoute
 	many.seeds = 200
-	err := many.play(t, func(s *service) {
+	return many.play(t, func(s *service) {
 		sick := s.launchers[0]
 		s.gatherOn(sick)
 		leader, followers := s.roles()
 		s.unlink(leader, followers[:3]...)
 		s.severMail(sick.host, s.gateways[0].host)
 		s.slowDown(lagging, s.hosts...)
-		s.after(3*time.Second, func() { s.reboot(leader.shard) })
+		s.after(after(s), func() { s.reboot(leader.shard) })
 		s.call(hold, recovery)
 	})
-	knownissue.Expect(t, "L72", "has no answer after 5s", err)
 }
 
 // The leader's machine is cut off in a burst of calls. Its successor replays them from tiny tables, in whole pages.
