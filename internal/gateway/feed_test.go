@@ -437,6 +437,23 @@ func TestAFeedTellsEachChangeOnceWhereverItIsCut(t *testing.T) {
 	}
 }
 
+// Bug ZB3. One look at them takes some hundred requests, and a tenth of all requests are refused.
+func TestManyLapsesAreToldThoughSomeRequestsAreRefused(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "r")
+		b := l.borrower()
+		b.follow(time.Second)
+		for i := range 2000 {
+			l.write("r", "s", fmt.Sprint("lend k", i, " 1000"))
+		}
+		l.change(func() { l.flaky = true })
+		b.follow(2 * time.Minute)
+		b.expect("r reset")
+		b.compare(nil)
+	}))
+}
+
 func TestALapseIsToldInFiveSecondsThoughAnotherRouteIsDown(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, settled(func(t *testing.T) {

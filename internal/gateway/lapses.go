@@ -223,6 +223,9 @@ func (f *follower) lookAt(ctx context.Context, v state.View, upto int64, from ui
 			r.From = from
 		}
 		o, err := f.try(ctx, r, false, end)
+		for wait := leastPause; err == groupclient.ErrBusy && pause(ctx, wait) == nil; wait = min(2*wait, mostPause) {
+			o, err = f.try(ctx, r, false, end) // or a long look would never end while any share of requests is refused
+		}
 		if err == nil && o.Status == state.Trimmed {
 			err = errUndone
 		} else if err == nil && o.Status != state.Decided {
