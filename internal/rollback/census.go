@@ -15,6 +15,7 @@ type petitioning struct {
 	open             []openPetition
 	covered, cleared uint64        // the last call that a census has been asked for, and that one has cleared
 	next             time.Duration // when another may be
+	lastCall         time.Duration // when one is due all the same, to be in time for the next census; or never
 	took             time.Duration // the last petition did
 	failedAt         map[*peer]time.Duration
 	spread, lagging  Mark // the last that has gone round, and the first that some machine has kept
@@ -48,7 +49,10 @@ func (a *Asker) tendCensus(now time.Duration, calls uint64) (again time.Duration
 		return Longest
 	case calls <= c.cleared:
 		return stragglerPoll
-	case calls > c.covered && len(c.open) < maxPetitions && now >= c.next:
+	case calls > c.covered && len(c.open) < maxPetitions && (now >= c.next || c.lastCall != never && now >= c.lastCall):
+		if now >= c.lastCall {
+			c.lastCall = never
+		}
 		a.petition(now, calls)
 		c.covered, c.next = calls, now+max(censusGap(len(a.members)+len(a.circle.Rest)), min(c.took, Late))/2
 	}

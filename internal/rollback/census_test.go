@@ -237,3 +237,25 @@ func TestABystanderKnowsOfTheMarksInACensus(t *testing.T) {
 		}
 	}
 }
+
+// Another shard sets the chief's pace, so this one's petitions could come at any moment between two censuses.
+func TestACallWaitsForNoCensusButTheNext(t *testing.T) {
+	for phase := time.Duration(0); phase < minCensusGap; phase += 3 * ms {
+		w := newLargeWorld(t, 160)
+		var other func()
+		other = func() {
+			w.chief().answer(Question{Number: w.Uint64(), Duty: ToCensus, Standings: []Standing{{Shard: 1, Run: run, Count: count}}}, false, func(Answer) {})
+			w.after(ms, other)
+		}
+		other()
+		w.pass(Longest + phase)
+		var waiting []func() bool
+		for range 500 {
+			waiting = append(waiting, w.admit())
+			w.pass(ms)
+			if late := len(waiting) - int((minCensusGap+censusLead)/ms) - 6; late > 100 && !waiting[late]() {
+				t.Fatalf("from phase %v, call %d has missed a census", phase, late)
+			}
+		}
+	}
+}

@@ -31,6 +31,9 @@ type Answer struct {
 	Number   uint64
 	Findings []Finding
 
+	// Next is only for a census. It says how soon the chief may begin another.
+	Next time.Duration
+
 	// These are only for a look or a save. Run is that of the standing.
 	Run store.Boot
 	// Time is by the machine's clock, and Steady by one that is never set.
@@ -140,6 +143,8 @@ func (a *Answer) Append(b []byte) []byte {
 		w.Int(int64(a.Unbroken))
 		writeMark(&w, uint64(a.Saved.Step), a.Saved.Tag)
 		w.Bytes(a.Runs)
+	} else {
+		w.Int(int64(a.Next))
 	}
 	return w
 }
@@ -157,6 +162,8 @@ func ParseAnswer(b []byte) (Answer, error) {
 		a.Run, a.Time = store.Boot(r.Fixed()), time.Duration(r.Int())
 		a.Steady, a.Unbroken = a.Time+time.Duration(r.Int()), time.Duration(r.Int())
 		a.Saved, a.Runs = readMark(&r), r.Bytes()
+	} else {
+		a.Next = time.Duration(r.Int())
 	}
 	return a, r.Err()
 }

@@ -43,7 +43,7 @@ type job struct {
 
 type petition struct {
 	Standing
-	reply func(Finding)
+	reply func(_ Finding, next time.Duration)
 }
 
 // NewRelay returns a relay that has been asked nothing.
@@ -59,17 +59,17 @@ func (r *Relay) Obey(now time.Duration, q Question, byCall bool, reply func(Answ
 		}
 		r.busy[q.Number] = true
 	}
-	answer := func(found ...Finding) {
+	answer := func(next time.Duration, found ...Finding) {
 		delete(r.busy, q.Number)
-		reply(Answer{Number: q.Number, Findings: found})
+		reply(Answer{Number: q.Number, Findings: found, Next: next})
 	}
 	if q.Duty == ToCensus {
-		r.waiting = append(r.waiting, petition{q.Standings[0], func(f Finding) { answer(f) }})
+		r.waiting = append(r.waiting, petition{q.Standings[0], func(f Finding, next time.Duration) { answer(next, f) }})
 		return
 	}
 	r.askAll(now, r.site.Sections(q.Sections)[q.Section], q.Standings, func(_ time.Duration, p *poll) {
 		//guard:relay-adds-what-it-knows join(p.found, r.site.Meet(q.Standings)) => p.found
-		answer(join(p.found, r.site.Meet(q.Standings))...)
+		answer(0, join(p.found, r.site.Meet(q.Standings))...)
 	})
 }
 
@@ -105,7 +105,7 @@ func (r *Relay) Tend(now time.Duration) (busy bool) {
 		j.done(now)
 	}
 	// The next begins only once the last is over, so it feeds no overload.
-	//guard:call-shares-no-census-that-began-before-it insert if r.taking > 0 { for _, p := range r.waiting { p.reply(Finding{}) }; r.waiting = nil }
+	//guard:call-shares-no-census-that-began-before-it insert if r.taking > 0 { for _, p := range r.waiting { p.reply(Finding{}, 0) }; r.waiting = nil }
 	if r.taking == 0 && len(r.waiting) > 0 && now >= r.next {
 		r.takeAll(now)
 	}
@@ -158,7 +158,7 @@ func (r *Relay) take(began time.Duration, standings []Standing, replies [][]peti
 			for i, shared := range replies {
 				for _, p := range shared {
 					// The standing that went round may have been that of the shard's other life.
-					p.reply(found[i].join(Finding{Count: standings[i].Count, High: standings[i].Mark}))
+					p.reply(found[i].join(Finding{Count: standings[i].Count, High: standings[i].Mark}), r.next-now)
 				}
 			}
 		})

@@ -37,6 +37,8 @@ const (
 	maxPause = 2500 * ms
 	// minCensusGap is the least time between two censuses.
 	minCensusGap = 20 * ms
+	// censusLead is how long before a census a shard asks for it, on behalf of all the calls that have come by then.
+	censusLead = 2 * ms
 	// circleEach is looks.each when a large cluster's whole circle is asked, which must cost no more than glances do.
 	circleEach = 1500 * time.Microsecond
 	// callEach is the time between two calls of a canvass.
