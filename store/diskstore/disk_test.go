@@ -276,3 +276,4 @@ func (handle) readCached([]byte, int64) (int, error) { return 0, errUncached }
 func (handle) Close() error        { return nil }
 func (handle) uncache(_, _ int64)  {}
 func (handle) prefetch(_, _ int64) {}
+func (handle) earmark(int64)       {}

@@ -46,6 +46,8 @@ type file interface {
 	// uncache and prefetch are hints to the system's cache. A size of 0 means to the end.
 	uncache(offset, size int64)
 	prefetch(offset, size int64)
+	// earmark is a hint that an empty file will grow to a size. It takes the room, and leaves the size.
+	earmark(size int64)
 }
 
 // A fileID names a log file if it is even, and a blob file if it is odd. Each kind is

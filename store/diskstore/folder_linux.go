@@ -35,3 +35,5 @@ func (f osFile) uncache(offset, size int64) {
 func (f osFile) prefetch(offset, size int64) {
 	unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_WILLNEED)
 }
+
+func (f osFile) earmark(size int64) { unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size) }

@@ -5,6 +5,7 @@ package diskstore
 func (f osFile) syncData() error   { return f.Sync() }
 func (osFile) uncache(_, _ int64)  {}
 func (osFile) prefetch(_, _ int64) {}
+func (osFile) earmark(int64)       {}
 
 func (osFile) readCached([]byte, int64) (int, error) { return 0, errUncached }
 
