@@ -206,7 +206,7 @@ func (a *Asker) Hear(now time.Duration, got *Answer, byCall bool) {
 		a.hearLook(now, p, s, got)
 	default:
 		p.hear(now, s, got)
-		if a.quiet = now; got.Next > censusLead {
+		if a.quiet = now; got.Next > 0 {
 			a.petitioning.lastCall = now + got.Next - censusLead
 		}
 	}
@@ -232,15 +232,17 @@ func (a *Asker) Tend(now time.Duration, d Demand) (g Grant, again time.Duration)
 	}
 	a.expire(now, func(p *poll) { a.expireLook(now, p) })
 	g, again = Grant{d.Calls, d.Critical, a.saving.cleared}, Longest
-	//guard:shards-calls-are-screened-while-another-machine-answers false
-	if len(a.members) > 0 {
-		again = a.tendLooks(now, d)
-		g.Calls = a.looking.cleared
-	}
+	looked := d
 	//guard:large-clusters-calls-wait-for-census false
 	if len(a.seats) > 0 {
-		again = min(again, a.tendCensus(now, d.Calls))
-		g.Calls = min(g.Calls, a.petitioning.cleared)
+		again = a.tendCensus(now, d.Calls)
+		// A glance is much the quicker, so it need cover no call before a census does.
+		g.Calls, looked.Calls = a.petitioning.cleared, min(d.Calls, max(a.petitioning.covered, a.petitioning.cleared))
+	}
+	//guard:shards-calls-are-screened-while-another-machine-answers false
+	if len(a.members) > 0 {
+		again = min(again, a.tendLooks(now, looked))
+		g.Calls = min(g.Calls, a.looking.cleared)
 	}
 	//guard:large-clusters-critical-calls-are-screened false
 	//guard:critical-calls-are-screened-though-circle-has-every-machine len(a.circle.Rest) > 0

@@ -259,3 +259,17 @@ func TestACallWaitsForNoCensusButTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardGlancesNoMoreOftenThanItAsksForACensus(t *testing.T) {
+	w := newLargeWorld(t, 160)
+	w.keepsClearing(Late)
+	seat, other := w.machines[0], w.bystander()
+	seat.asked, other.asked = 0, 0
+	for range 1000 {
+		w.admit()
+		w.pass(ms)
+	}
+	if glances := seat.asked - other.asked; glances > 5*other.asked/2 || glances < other.asked {
+		t.Errorf("%d glances beside %d censuses", glances, other.asked)
+	}
+}
