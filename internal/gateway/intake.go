@@ -40,13 +40,15 @@ func newIntake(post func(func())) *intake {
 	return &intake{post: post, places: make(chan struct{}, intakeCalls)}
 }
 
+func (in *intake) full() bool { return len(in.places) == intakeCalls }
+
 // enter waits for a place, unless it reports that the call is to be refused. One that is needed never is.
 func (in *intake) enter(needed bool) bool {
 	cost := int64(1)
 	if needed {
 		cost = refusalsPerCall
 	}
-	if len(in.places) == intakeCalls && in.toRefuse.Add(-cost) >= 0 {
+	if in.full() && in.toRefuse.Add(-cost) >= 0 {
 		return needed // without a place, or those behind it would wait too
 	}
 	in.places <- struct{}{}

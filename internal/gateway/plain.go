@@ -185,7 +185,7 @@ func (p *plainConn) Fetch() {
 	p.ahead = p.warm[:n]
 }
 
-// Serve is the second. It serves one whole plain request, and leaves anything else to the goroutine.
+// Serve is the second. It serves one whole write or read, if that need not wait for the intake, and leaves anything else to the goroutine.
 func (p *plainConn) Serve() {
 	defer warmBuffers.Put(p.warm)
 	data, handed := p.ahead, false
@@ -196,7 +196,8 @@ func (p *plainConn) Serve() {
 		}
 	}()
 	defer p.survive()
-	if h, plain := parsePlain(data); plain && h.size+h.bodySize == len(data) && p.locate(h) {
+	h, plain := parsePlain(data)
+	if plain && h.size+h.bodySize == len(data) && p.locate(h) && p.endpoint != nil && p.endpoint.Parse != nil && !p.gateway.intake.full() {
 		p.serve(data[h.size:], nil)
 		handed = true
 	} else {

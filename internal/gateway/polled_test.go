@@ -160,3 +160,30 @@ func TestATurnsAnswersEachReachTheirOwnCaller(t *testing.T) {
 		}
 	}
 }
+
+// The intakes are not emptied here, so whoever waits for one waits until the test is over.
+func TestACallThatWaitsForAnIntakeHoldsUpNoOtherConnection(t *testing.T) {
+	for name, waits := range map[string]string{"others": "GET /v1/routes/r/log HTTP/1.1\r\nHost: localhost\r\n\r\n", "calls": readBig(1)} {
+		t.Run(name, func(t *testing.T) {
+			onRealSockets(t, func(t *testing.T, g *Gateway, dial func() (net.Conn, *bufio.Reader)) {
+				waiter, _ := dial()
+				other, answers := dial()
+				in := map[string]*intake{"others": g.others, "calls": g.intake}[name]
+				for len(in.places) < intakeCalls {
+					in.places <- struct{}{}
+				}
+				defer in.empty()
+				io.WriteString(waiter, waits)
+				other.SetDeadline(time.Now().Add(10 * time.Second))
+				for range 20 {
+					io.WriteString(other, "GET /v1/ HTTP/1.1\r\nHost: localhost\r\n\r\n")
+					resp, err := http.ReadResponse(answers, nil)
+					if err != nil {
+						t.Fatal(err)
+					}
+					io.Copy(io.Discard, resp.Body)
+				}
+			})
+		})
+	}
+}
