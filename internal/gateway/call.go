@@ -59,11 +59,10 @@ func (c *call) large() bool { return len(c.command.Body) > smallCall }
 func (c *call) find(endpoints []*Endpoint, method, path string) error {
 	c.escaped = path
 	segments := c.segments[:0]
-	for s := range strings.SplitSeq(path, "/") {
-		if len(segments) == cap(segments) {
-			break
+	for start, i := 0, 0; i <= len(path) && len(segments) < cap(segments); i++ {
+		if i == len(path) || path[i] == '/' {
+			segments, start = append(segments, path[start:i]), i+1
 		}
-		segments = append(segments, s)
 	}
 	for _, e := range endpoints {
 		if (e.Method == method || method == http.MethodHead && e.public()) && e.fits(segments) {

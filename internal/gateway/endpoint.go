@@ -109,7 +109,7 @@ func (e *Endpoint) fits(segments []string) bool {
 		return false
 	}
 	for i, want := range e.segments {
-		if want != segments[i] && (!strings.HasPrefix(want, "{") || segments[i] == "") {
+		if wild := want != "" && want[0] == '{'; wild && segments[i] == "" || !wild && want != segments[i] {
 			return false
 		}
 	}

@@ -5,7 +5,7 @@
 // out from the route's outcome and the request alone, so a retry gets the same
 // bytes from any gateway, and any number of them can run or die.
 //
-// A request passes through server.go (its connection), plain.go, http1.go or http2.go,
+// A request passes through server.go (its connection), plain.go and plainconn.go, http1.go or http2.go,
 // exchange.go (its token), call.go and its [Endpoint] (what it asks for), limiter.go and intake.go (whether
 // there is room and time), gateway.go or log.go (the route's outcome) or else refusals.go, and reply.go.
 // One that takes several steps or stays open goes to handler.go, and from there to route.go and events.go.

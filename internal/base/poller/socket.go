@@ -73,6 +73,14 @@ func (s *Socket) fault(side *side) error {
 	return nil
 }
 
+// failure gives an error the form by which net/http and crypto/tls know it for the network's.
+func (s *Socket) failure(op string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &net.OpError{Op: op, Net: "tcp", Source: s.local, Addr: s.remote, Err: err}
+}
+
 // SetHasty says whether reads and writes are not to wait. A read then fails with [ErrEmpty]. A write
 // keeps what the kernel has no room for, which goes before the next that does wait, even if that is empty.
 func (s *Socket) SetHasty(hasty bool) {
@@ -105,7 +113,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 	for {
 		switch err := s.fault(&s.in); {
 		case err != nil || len(p) == 0:
-			return 0, err
+			return 0, s.failure("read", err)
 		case !s.in.ready && s.hasty:
 			return 0, ErrEmpty
 		case !s.in.ready:
@@ -116,7 +124,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 		case err == syscall.EAGAIN:
 			s.in.ready = false
 		case err != nil:
-			return 0, os.NewSyscallError("read", err)
+			return 0, s.failure("read", err)
 		case n == 0:
 			return 0, io.EOF
 		default:
@@ -155,7 +163,7 @@ func (s *Socket) send(p []byte) (sent int, _ error) {
 	for {
 		switch err := s.fault(&s.out); {
 		case err != nil || sent == len(p) || !s.out.ready && s.hasty:
-			return sent, err
+			return sent, s.failure("write", err)
 		case !s.out.ready:
 			s.writing = true
 			s.changed.Wait()
@@ -167,7 +175,7 @@ func (s *Socket) send(p []byte) (sent int, _ error) {
 		if sent += n; err == syscall.EAGAIN {
 			s.out.ready = false
 		} else if err != nil {
-			return sent, os.NewSyscallError("write", err)
+			return sent, s.failure("write", err)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A Plain reads a body that can be read in only one way: a flat object of whole numbers, lists of them, and
-// ASCII texts without escapes. That takes a sixth of the time that [Unmarshal] does. It refuses nothing:
+// ASCII texts without escapes. That takes far less time than [Unmarshal]. It refuses nothing:
 // unless Whole reports true at the end, all that it has returned is void, and the body is for Unmarshal.
 type Plain struct {
 	rest   []byte
