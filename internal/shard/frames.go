@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
@@ -25,6 +26,7 @@ type landing struct {
 	begun, ended bool
 	verdicts     store.Verdicts
 	waiting      []frameOf
+	few          [4]frameOf // room for those
 }
 
 type frameOf struct {
@@ -87,7 +89,8 @@ func (c *call) startFrames() {
 		if landing.ended {
 			c.verdicts[i] = landing.verdicts
 		} else {
-			landing.waiting, c.unjudged = append(landing.waiting, frameOf{c, i}), c.unjudged+1
+			memory.Append(&landing.waiting, landing.few[:], frameOf{c, i})
+			c.unjudged++
 		}
 		if carries {
 			c.carryOut(i, landing)

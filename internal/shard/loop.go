@@ -12,6 +12,9 @@ import (
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
+// commitTicks is the least time between two of a disk's commits. Each costs as much as hundreds of writes.
+const commitTicks = 4
+
 // restFor is how long a loop must have nothing to do, for it to give up its processor.
 const restFor = 20 * time.Millisecond
 
@@ -23,11 +26,11 @@ const restFor = 20 * time.Millisecond
 // For the same reason it does its own waiting for the disk: see chores.go.
 type loop struct {
 	*Server
-	now     func() time.Duration
-	tick    time.Duration // a tenth of the leisure, if that is more
-	started time.Duration // when calls last did; the next wait two ticks, to share a commit
-	leisure leisure
-	chores  chores
+	now       func() time.Duration
+	tick      time.Duration
+	nextStart time.Duration // of calls
+	leisure   leisure
+	chores    chores
 
 	conns    map[int]*conn // by file descriptor
 	sessions sessions
@@ -46,9 +49,12 @@ type loop struct {
 }
 
 func newLoop(s *Server, now func() time.Duration) *loop {
-	tick := min(max(s.delays.latency.P50/10, 100*time.Microsecond), time.Millisecond)
+	tick := min(max(s.delays.latency.P50/20, 100*time.Microsecond), 500*time.Microsecond)
 	return &loop{Server: s, now: now, tick: tick, conns: map[int]*conn{}, sessions: sessions{map[uint64]*session{}, map[string]holder{}}}
 }
+
+// spacing returns the time between two turns that have no chore between them.
+func (l *loop) spacing(leisure time.Duration) time.Duration { return max(l.tick, leisure/10) }
 
 // run serves the connections that come through the door until ctx is done.
 func (l *loop) run(ctx context.Context, door *door) error {
@@ -99,9 +105,9 @@ func (l *loop) turn(door *door, p *poller, scratch []byte, timeout time.Duration
 	if !l.chores.isEmpty() {
 		return 0, nil
 	}
-	until := woke + max(l.tick, leisure/10)
+	until := woke + l.spacing(leisure)
 	if len(l.agenda) > 0 {
-		until = min(until, max(l.agenda[0].at, l.started+2*l.tick))
+		until = min(until, max(l.agenda[0].at, l.nextStart))
 		timeout = min(timeout, l.agenda[0].at-l.now())
 	}
 	// The poller counts in whole milliseconds.
@@ -127,11 +133,14 @@ func (l *loop) advance(leisure time.Duration) (again time.Duration) {
 	l.collect()
 	again = l.lease.tend(leisure)
 	now := l.now()
-	if l.agenda.isDue(now) && now >= l.started+2*l.tick {
-		if l.chores.first == nil { // or else those that are due after it can still share the commit
-			l.started = now
-		}
+	if l.agenda.isDue(now) && now >= l.nextStart {
 		l.startDue(now)
+		switch {
+		case l.chores.commit == nil:
+			l.nextStart = now + l.spacing(leisure)
+		case l.chores.first == nil: // or else those that are due after that chore can still join
+			l.nextStart = now + max(commitTicks*l.tick, l.spacing(leisure))
+		}
 		l.collect()
 	}
 	l.held = slices.DeleteFunc(l.held, func(c *call) bool { return l.settle(c, now) })
