@@ -66,6 +66,21 @@ Each stage's mean, median and p99, in a run with mail rounds of 0.2 ms:
 **So one thread trades about 0.8 ms of a frame for its cores,** since a commit no longer overlaps the save before it. With 0.8 cores stolen, those three stages took 7.9.
 These runs are too short for log files to be used again, which spares each sync a request.
 
+## Rounds and periods
+
+Runs differ by more than these settings do. So they took turns within one small run, each for 300 ms, at 12,000 writes a second by HTTP/2. These are medians of a dozen turns, and a call is timed at its gateway.
+
+| mail rounds, workers' turns, gateways' | call p50, p99 | mailbox servers' cores | all cores |
+|---|--:|--:|--:|
+| 0.4, 0.5, 0.5, as it was | 16.0, 23.8 | 0.45 | 5.58 |
+| **0.2, 0.5, 0.5** | 14.6, 22.1 | 0.48 | 5.41 |
+| 0.06, 0.5, 0.5 | 14.1, 23.1 | 0.58 | 5.63 |
+| 0.2, 0.7, 0.7 | 14.9, 21.8 | 0.50 | 5.28 |
+| 0.06, 0.9, 0.9 | 15.6, 21.7 | 0.57 | 5.33 |
+
+In a like run at 10,000 a second, rounds of 0.7, 0.4 and 0.2 had 15.2, 14.3 and 13.2, on 0.37, 0.44 and 0.49 cores.
+A round's reading and its nap's overrun add 0.3 to its period, so to halve that adds only two fifths more rounds. A write passes four.
+
 ## What lost
 
 | tried | why it lost |
@@ -74,6 +89,7 @@ These runs are too short for log files to be used again, which spares each sync 
 | A worker naps until its mail comes, so that a crew keeps step with its server's rounds | A letter took 0.97 ms for 1.05, but write p50 was 17.9 for 17.2. The server must then wake its listeners. |
 | Zeros written ahead of a growing log | Twice the bytes, for the same mean. |
 | `O_DIRECT` for the log (not built) | A new worker reads hundreds of values for each node, and would find none in the cache. |
+| A NATS client of our own (not built) | It might save 0.3 cores, by profile, and would take on the protocol, TLS and credentials. |
 | Another congestion control than BBR (not built) | It is 0.4% of a mailbox server, and paces nothing. |
 
 **The mail has no waste that we could find.** A server spends 44% in the kernel's TCP and naps, and 35% in NATS, at 4.5 µs a letter. Nearly all of both is cache misses on a core that has just woken. Only fewer letters would help.

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// roundEvery is how long a busy server lets letters gather. A booking waits for half of it four times. See journal/decisions/front-again.md.
-	roundEvery = 400 * time.Microsecond
+	// roundEvery is how long a busy server lets letters gather. A booking waits for half of it four times. Reading them comes on top. See journal/decisions/the-wire.md.
+	roundEvery = 200 * time.Microsecond
 	// A server is busy from so many writes in that time. With fewer, hardly two are for one listener.
-	busyWrites = 5
+	busyWrites = 3
 	// maxGathered bounds what waits for a round on one connection. Any more is written at once.
 	maxGathered = 64 << 10
 )
