@@ -105,6 +105,7 @@ func (n forLeader) Preload(depth int) (more bool) {
 		t.job.Preload()
 		t.replica.Preload()
 		memory.PreloadStart(&t.member, unsafe.Offsetof(t.member.owed))
+		memory.Preload(&t.member.election.m)
 		return true
 	case !n.leads():
 		return false
@@ -159,8 +160,8 @@ func (m *member) preloadLeader() {
 	}
 }
 
-// ExpectTick is Expect for a tick.
-func (n *Node) ExpectTick() (c memory.Chain, depth int) { return forTick{n}, 3 }
+// ExpectTick is Expect for a tick or a report.
+func (n *Node) ExpectTick() (c memory.Chain, depth int) { return forTick{n}, 4 }
 
 type forTick struct{ *Node }
 
@@ -171,8 +172,15 @@ func (n forTick) Preload(depth int) (more bool) {
 	case depth == 1:
 		memory.Preload(n.tenure)
 		memory.Preload(n.tables)
-	case n.leads():
+	case n.member == nil:
+		return false
+	case depth == 2:
+		n.log.PreloadTail(false)
 		n.member.preloadLeader()
+	default:
+		if n.log.PreloadTail(true); n.leads() {
+			memory.Preload(n.member.applier.state)
+		}
 	}
-	return depth < 2
+	return depth < 3
 }

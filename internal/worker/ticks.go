@@ -3,6 +3,7 @@ package worker
 import (
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -19,14 +20,7 @@ func beatOf(earlier int) int { return earlier / nodesPerBeat % beats }
 
 // tickNodes ticks the nodes of one beat, and sees to it that the next follows.
 func (w *Worker) tickNodes(beat int) {
-	for _, n := range w.beats[beat] {
-		w.expected.Add(n.ExpectTick())
-	}
-	for _, n := range w.beats[beat] {
-		w.expected.Step()
-		n.Tick()
-	}
-	w.expected.Reset()
+	w.visit(w.beats[beat], (*hostedNode).Tick)
 	next := beat + 1
 	for next < beats && len(w.beats[next]) == 0 {
 		next++
@@ -36,6 +30,18 @@ func (w *Worker) tickNodes(beat int) {
 			w.checkPause()
 			w.tickNodes(next)
 		})
+	}
+}
+
+// visit ticks or describes nodes in a row, and asks for their memory in time.
+func (w *Worker) visit(nodes []*hostedNode, f func(*hostedNode)) {
+	var ahead memory.Pipeline
+	for _, n := range nodes {
+		ahead.Add(n.ExpectTick())
+	}
+	for _, n := range nodes {
+		ahead.Step()
+		f(n)
 	}
 }
 

@@ -1,12 +1,16 @@
 package lsm
 
-import "github.com/ferrybook/mayfly/internal/base/memory"
+import (
+	"unsafe"
+
+	"github.com/ferrybook/mayfly/internal/base/memory"
+)
 
 // Preload implements [memory.Chain], for what any transaction needs.
 func (t *Tree) Preload(depth int) (more bool) {
 	switch depth {
 	case 0:
-		memory.Preload(t)
+		t.preloadOwn()
 	case 1:
 		memory.Preload(t.manifest)
 		memory.Preload(t.active)
@@ -24,4 +28,11 @@ func (t *Tree) Preload(depth int) (more bool) {
 		memory.PreloadEnd(a.history[:max(len(a.history)-2, 0)], 3)
 	}
 	return depth < 2
+}
+
+func (t *Tree) preloadOwn() {
+	if t != nil {
+		memory.PreloadStart(t, unsafe.Offsetof(t.jobRoom))
+		t.jobRoom.Preload()
+	}
 }

@@ -61,6 +61,7 @@ type Tree struct {
 
 	warming
 	upkeep
+	jobRoom record.Job
 }
 
 // changes is what a stretch of the log did.
@@ -108,10 +109,10 @@ func (f *fetch) await(h *Hold) {
 func Open(cfg TreeConfig, root state.Root) *Tree {
 	s := cfg.Shelf
 	t := &Tree{
-		cfg: cfg, shelf: s, cache: s.cfg.Cache, job: s.access.Job(), limits: s.limits,
+		cfg: cfg, shelf: s, cache: s.cfg.Cache, limits: s.limits,
 		active: &changes{}, frozen: &changes{}, fetches: map[pieceID]*fetch{},
 	}
-	if root.LogIndex == 0 {
+	if t.job = s.access.JobIn(&t.jobRoom); root.LogIndex == 0 {
 		t.manifest = &manifest{}
 		return t
 	}

@@ -22,3 +22,18 @@ func (l *Log) PreloadEnds() {
 	l.chunks.Preload(usualEntry)
 	memory.PreloadEnd(l.entries, 1)
 }
+
+// PreloadTail is for the first entry after the root and for the last: at first where they are, and then how their data begins.
+func (l *Log) PreloadTail(data bool) {
+	tail := l.From(l.head.Root.LogIndex + 1)
+	if len(tail) == 0 {
+		return
+	}
+	for _, e := range [...]*Entry{&tail[0], &tail[len(tail)-1]} {
+		if data {
+			memory.Preload(unsafe.SliceData(e.Data))
+		} else {
+			memory.Preload(e)
+		}
+	}
+}
