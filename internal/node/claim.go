@@ -251,7 +251,7 @@ func (n *Node) join() {
 	if n.report.BytesToVote == 0 {
 		n.report.BytesToVote = n.meter.BytesRead
 	}
-	n.had = n.had.WithoutLog()
+	n.had, n.peerArrived = n.had.WithoutLog(), nil
 	_, stored := n.log.Stored()
 	//guard:node-is-not-shown-as-well-before-its-loss-is-stored stored.Lost()
 	n.refilling = stored.Joined != n.log.Head().Joined
