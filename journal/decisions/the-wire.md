@@ -43,6 +43,8 @@ The last row bounds the commits of a shard that has time for more. It gains noth
 At a quarter of that load, where turns are most of the cost, four trims together took the cluster from 4.89 cores to 4.58, and write p50 from 15.6 to 15.0.
 The pacer's bell is an eventfd, a runner's alarm starts no goroutine, a store call sets no deadline unless it must wait, and the file of marks stays open.
 
+A table's write used to get a commit and a save to itself once its values were staged. On a busy shard it now waits for the loop's next. By HTTP/2, that took shards from 1.68 cores to 1.61, and such commits from 173 a second to 56.
+
 Two changes are only reasoned, since a short run does not reach them or is too noisy. A busy log's next file is earmarked, as in the first table. And each store cleans at moments of its own, since five shards that start together wrote their checkpoints together.
 
 **A copy without its body is no cheaper to the worker's link.** The bandwidth cap charges for all of it, and it draws its own delay, from its partitions if delays go by those.
@@ -64,7 +66,7 @@ Each stage's mean, median and p99, in a run with mail rounds of 0.2 ms:
 | a nap's overrun | 0.15 | 0.11 | 1.0 |
 
 **So one thread trades about 0.8 ms of a frame for its cores,** since a commit no longer overlaps the save before it. With 0.8 cores stolen, those three stages took 7.9.
-These runs are too short for log files to be used again, which spares each sync a request.
+These runs are too short for log files to be used again. That helps less than the first table says: without a journal, ext4 also writes the inode whenever its time has changed, which at this pace is seven syncs in ten.
 
 ## Rounds and periods
 

@@ -360,6 +360,13 @@ func TestGatheredWritesAreCommittedByTheirCaller(t *testing.T) {
 	check(t, <-ended)
 	check(t, s.Write(t.Context(), claim, put))
 
+	// A bulky write would share the next such commit, but none comes.
+	bulky := store.Batch{Puts: []store.Item{{Key: []byte("a"), Value: make([]byte, 8<<10)}, {Key: []byte("b")}}}
+	s.toCommit.mu.Lock()
+	s.toCommit.gathered = time.Now().Add(time.Hour)
+	s.toCommit.mu.Unlock()
+	check(t, s.Write(t.Context(), claim, bulky))
+
 	commit = s.Gather(func() { s.StartWrite(claim, put, func(err error) { ended <- err }) })
 	check(t, s.Close())
 	if commit(); <-ended == nil {

@@ -15,6 +15,9 @@ import (
 // would repeat them, and a flood of tables would keep the disk busy for nobody.
 const maxWait = store.Timeout / 3
 
+// nextWithin is how soon a busy caller of Gather commits again.
+const nextWithin = 5 * time.Millisecond
+
 var errBehind = errors.New("diskstore: too many calls are waiting for the disk")
 
 // A change is a bid, a write or a bare mark, on its way to the log.
@@ -76,20 +79,34 @@ type queue struct {
 	serving sync.Mutex // is held from taking changes until they have been handled
 	taken   []change
 
-	mu      sync.Mutex
-	changes []change
-	pauses  int   // while there are any, nobody wakes the goroutine
-	err     error // once the goroutine has taken its last changes
+	mu       sync.Mutex
+	changes  []change
+	gathered time.Time // when a caller last found some
+	pauses   int       // while there are any, nobody wakes the goroutine
+	err      error     // once the goroutine has taken its last changes
 }
 
 func newQueue() queue { return queue{wake: make(chan struct{}, 1)} }
 
-func (q *queue) add(changes ...change) {
+func (q *queue) add(changes ...change) { q.addThen(q.ring, changes...) }
+
+// addToNext is add for changes that can wait a little for the next commit of a caller who gathers, and so need none of their own.
+func (q *queue) addToNext(changes ...change) {
+	q.addThen(func() {
+		if time.Since(q.gathered) < nextWithin {
+			time.AfterFunc(nextWithin, func() { q.pause(0) })
+		} else {
+			q.ring()
+		}
+	}, changes...)
+}
+
+func (q *queue) addThen(ring func(), changes ...change) {
 	q.mu.Lock()
 	err := q.err
 	if err == nil {
 		q.changes = append(q.changes, changes...)
-		q.ring()
+		ring()
 	}
 	q.mu.Unlock()
 	if err != nil {
@@ -106,10 +123,14 @@ func (q *queue) pause(change int) {
 	q.ring()
 }
 
-func (q *queue) isEmpty() bool {
+// gather reports whether any changes wait for its caller.
+func (q *queue) gather() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.changes) == 0
+	if len(q.changes) > 0 {
+		q.gathered = time.Now()
+	}
+	return len(q.changes) > 0
 }
 
 func (q *queue) ring() {
