@@ -140,6 +140,25 @@ type Tx = interface {
 	// StopTimer removes the scope's timer with a name, if there is one.
 	StopTimer(name string)
 
+	// Send has a command applied to a scope of any group that runs this machine, once, however many workers
+	// fail. It leaves when this command has been saved. The scope's messages with one name, of 1 to 128 bytes, go
+	// in order, each after the last one's reply: see [Correspondent]. A command may send 64, and each one's answer
+	// has at most 4 KiB and no quotation. A client's write is answered with its messages' replies.
+	//
+	// With within 0 the receiver remembers the message for as long as its scope lasts. Otherwise
+	// it does so for that long, up to 31 days, and a later try gets [ErrExpired].
+	Send(name string, to Address, command []byte, within time.Duration)
+	// Sender returns who has sent the command, if it is a message.
+	Sender() (from Address, isMessage bool)
+	// Era returns a number that changes after each restore, accepted loss or revert of any group, before
+	// Recheck runs. A group follows it once it has sent or received a message.
+	Era() uint64
+	// Wait has a client's command change nothing, and run again after the scope's next reply.
+	Wait()
+	// Note gives the history, and a [Feeding] machine's Changes, an answer for this run of Replied
+	// or Recheck. Its command there is empty. A run that notes nothing is in neither.
+	Note(answer []byte)
+
 	// Keep keeps the command for as long as the scope, so that answers can quote it.
 	// The history holds it anyway, so this costs far less than a Put of its bytes.
 	Keep()
@@ -159,6 +178,7 @@ type Tx = interface {
 	// not call it if that scope is retired. Only a query may visit, and read must not quote.
 	Visit(scope string, read func())
 	// Retire drops the scope's keys, timers, IDs and listing when the command
-	// ends. Every later call on the scope is refused.
+	// ends. Every later call on the scope is refused. While earlier messages of the scope's are unanswered, a client's
+	// command waits, as by Wait. Otherwise a scope with such messages goes on, and is retired with its last reply.
 	Retire()
 }

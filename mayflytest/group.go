@@ -3,27 +3,23 @@ package mayflytest
 import (
 	"bytes"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/proto/result"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/rehearsal"
 	"github.com/ferrybook/mayfly/internal/verify/solo"
 )
 
 // A Group is one group of a machine, with no replication. Its clock starts at the
 // real time, and then moves only by [Group.Advance]. It is safe for concurrent use.
 type Group struct {
-	t       testing.TB
-	mu      sync.Mutex
-	group   *solo.Group
-	unnamed int // writes that came with no ID
+	*shared
+	name string
 }
 
-// NewGroup returns an empty group, at its machine's newest version.
+// NewGroup returns an empty group, at its machine's newest version. It is named "test", and alone in its [Network].
 func NewGroup(t testing.TB, newMachine func() mayfly.Machine) *Group {
 	t.Helper()
 	return NewGroupAt(t, 0, newMachine)
@@ -32,34 +28,32 @@ func NewGroup(t testing.TB, newMachine func() mayfly.Machine) *Group {
 // NewGroupAt is NewGroup at one of the machine's versions, to test [Group.Upgrade] from. 0 is the newest.
 func NewGroupAt(t testing.TB, version int, newMachine func() mayfly.Machine) *Group {
 	t.Helper()
-	program, err := (&rehearsal.Judge{TB: t}).Program(newMachine)
-	if err != nil {
-		t.Fatal("mayflytest:", err)
-	}
-	cfg := solo.Config{Release: program[0], Version: uint32(version), Now: time.Now().UnixMilli()}
-	if version == 0 {
-		cfg.Version = cfg.Release.Newest
-	}
-	if err := cfg.Release.Supports(cfg.Version); err != nil {
-		t.Fatal("mayflytest:", err)
-	}
-	cfg.Panicked = func(p *state.Panic) { t.Logf("%v\n%s", p, p.Stack) }
-	cfg.Stuck = func(why error) { t.Errorf("mayflytest: %v", why) }
-	return &Group{t: t, group: solo.New(cfg)}
+	return NewNetworkAt(t, version, newMachine).Create("test")
 }
 
-// Write is [mayfly.Client.Write], and has its errors. A panic's stack goes to the test's log.
+// lock returns the group, and what unlocks it. It fails the test if the group has been deleted.
+func (g *Group) lock() (*solo.Group, func()) {
+	g.mu.Lock()
+	group := g.network.Group(g.name)
+	if group == nil {
+		g.mu.Unlock()
+		g.t.Fatalf("mayflytest: the group %q has been deleted", g.name)
+	}
+	return group, g.mu.Unlock
+}
+
+// Write is [mayfly.Client.Write], and has its errors, or else [ErrUnanswered]. A panic's stack goes to the test's log.
 func (g *Group) Write(scope, id string, command []byte) (mayfly.Result, error) {
 	if err := result.Check(scope, id, command); err != nil {
 		return mayfly.Result{}, err
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	group, unlock := g.lock()
+	defer unlock()
 	if id == "" {
 		g.unnamed++
-		id = fmt.Sprintf("until-%d-%d", g.group.Now+time.Minute.Milliseconds(), g.unnamed)
+		id = fmt.Sprintf("until-%d-%d", group.Now+time.Minute.Milliseconds(), g.unnamed)
 	}
-	return resultOf(g.group.Write(state.NewCommand(scope, id, bytes.Clone(command))))
+	return resultOf(g.network.Write(g.name, state.NewCommand(scope, id, bytes.Clone(command))))
 }
 
 // Read is [mayfly.Client.Read], and has its errors.
@@ -67,38 +61,36 @@ func (g *Group) Read(scope string, query []byte) (mayfly.Result, error) {
 	if err := result.Check(scope, "", query); err != nil {
 		return mayfly.Result{}, err
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return resultOf(g.group.Read(scope, query))
+	group, unlock := g.lock()
+	defer unlock()
+	return resultOf(group.Read(scope, query))
 }
 
 // Now returns the group's time.
 func (g *Group) Now() time.Time {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return time.UnixMilli(g.group.Now)
+	return time.UnixMilli(g.network.Now)
 }
 
-// Advance moves the clock on by whole milliseconds, and runs each timer that falls due, at its own time.
-// A timer whose command panics fails the test.
+// Advance is [Network.Advance].
 func (g *Group) Advance(d time.Duration) {
 	g.t.Helper()
-	if d < 0 {
-		g.t.Fatal("mayflytest: a group's time never runs backwards")
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.group.Advance(d)
+	(&Network{g.shared}).Advance(d)
 }
 
 // Upgrade raises the group to its machine's newest version, as `mayfly upgrade` does.
 func (g *Group) Upgrade() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.group.Raise(g.group.Release.Newest)
+	group, unlock := g.lock()
+	defer unlock()
+	group.Raise(group.Release.Newest)
+	g.network.Run()
 }
 
 func resultOf(o state.Outcome) (mayfly.Result, error) {
+	if o.Status == state.Waiting {
+		return mayfly.Result{}, ErrUnanswered
+	}
 	r, err := result.Of(o)
 	return mayfly.Result(r), err
 }

@@ -19,6 +19,16 @@ type Progress struct {
 	Timeline       state.Timeline
 	Timer          int64 // no timer is due before this time; 0 if there is none
 	Expiring       Expiring
+	Outbox         Outbox
+}
+
+// Outbox sums up a group's messages. It is zero until the group has sent or been sent one.
+type Outbox struct {
+	Peers bool   // some scope has sent or applied a message
+	Era   uint64 // that the group is in
+	Own   uint64 // the era that its own last setback began, as far as its log knows
+	Rows  uint64
+	First uint64 // no row is from before this index
 }
 
 // Expiring sums up the receipts that expire, since there were last none.
@@ -194,6 +204,9 @@ const hasOrphaned = 1 << 35
 // And this one if the bounds of its cuts are numbered: see numberBounds.
 const numbered = 1 << 36
 
+// And this one if its outbox follows the index orphaned.
+const hasOutbox = 1 << 37
+
 // fewMarks is how many are not worth that.
 const fewMarks = 16
 
@@ -225,6 +238,9 @@ func (m *manifest) encode() []byte {
 	if m.orphaned != 0 {
 		head |= hasOrphaned
 	}
+	if m.Outbox != (Outbox{}) {
+		head |= hasOutbox
+	}
 	bound := w.String
 	if m.marks() > fewMarks {
 		head, bound = head|numbered, numberBounds(&w)
@@ -244,6 +260,12 @@ func (m *manifest) encode() []byte {
 	}
 	if head&hasOrphaned != 0 {
 		w.Uint(m.orphaned)
+	}
+	if head&hasOutbox != 0 {
+		w.Bool(m.Outbox.Peers)
+		for _, n := range [...]uint64{m.Outbox.Era, m.Outbox.Own, m.Outbox.Rows, m.Outbox.First} {
+			w.Uint(n)
+		}
 	}
 	w.Uint(m.trimmed)
 	var id state.TableID
@@ -296,6 +318,9 @@ func decodeManifest(plain []byte) (*manifest, error) {
 	}
 	if head&hasOrphaned != 0 {
 		m.orphaned = r.Uint()
+	}
+	if head&hasOutbox != 0 {
+		m.Outbox = Outbox{r.Bool(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
 	}
 	m.trimmed = r.Uint()
 	bound := r.String

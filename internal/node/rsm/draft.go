@@ -29,7 +29,7 @@ func (s *State) Draft(stamp int64, version uint32) Draft {
 const OutgrownReason = "the group holds as much as one can, and takes only commands that retire a scope or delete a range"
 
 // Add runs c and adds it to the entry. A command that misses, or whose outcome is
-// Failed or Overloaded, changes nothing and stays out, so the log holds only commands
+// Failed, Overloaded or Waiting, changes nothing and stays out, so the log holds only commands
 // that a machine has been seen to get through. The outcome has yet to be made Complete.
 func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	s, name := d.state, nameOf(c)
@@ -38,6 +38,9 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	}
 	if o, refused := farOff(c, max(s.applied.At, d.Stamp)); refused {
 		return o, true
+	}
+	if c.Is(state.Message) && !s.admits(c.Envelope, d.Version) {
+		return state.Outcome{Status: state.Overloaded}, true
 	}
 	first := false
 	s.notesStarts = true
@@ -56,7 +59,11 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	case o.Status == state.Failed:
 		s.failed()
 		return o, true
-	case first && s.Outgrown() && !s.tx.retiring && !s.tx.cutting:
+	case o.Status == state.Waiting:
+		return o, true
+	case first && o.Sent > 0 && s.backlogged():
+		return state.Outcome{Status: state.Overloaded}, true
+	case first && s.Outgrown() && !s.tx.retiring && !s.tx.cutting && !s.tx.settling():
 		return state.Outcome{Status: state.Failed, Answer: []byte(OutgrownReason)}, true
 	case first && s.tx.cutting && s.tree.Overcut():
 		return state.Outcome{Status: state.Overloaded}, true

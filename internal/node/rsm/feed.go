@@ -3,6 +3,7 @@ package rsm
 import (
 	"bytes"
 	"iter"
+	"slices"
 	"strconv"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -143,6 +144,9 @@ func (f *feeder) command(n note, from string, take func(*state.Change, state.Ite
 	then := f.applied
 	then.Index, then.At = n.outcome.Index, n.outcome.At
 	f.run(string(n.scope), then, take, func(tx state.Tx) iter.Seq[state.Item] {
+		if f.tx.envelope = n.envelope; f.tx.settling() && len(n.outcome.Answer) == 0 { // so it is in the history only for having retired the scope
+			return slices.Values([]state.Item{{Retired: true}})
+		}
 		return f.cfg.Release.Feed.Changes(tx, bytes.Clone(n.body), bytes.Clone(n.outcome.Answer), from)
 	})
 }

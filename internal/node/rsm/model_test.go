@@ -74,6 +74,7 @@ func (script) Apply(tx state.Tx, command []byte) []byte {
 
 // A model is a State made of plain maps. It is its own Tx.
 type model struct {
+	state.Tx // nil: scripts send no message
 	data     map[string]map[string][]byte
 	listed   map[string][]byte
 	retired  map[string]bool

@@ -18,6 +18,7 @@ type note struct {
 	outcome state.Outcome
 
 	expires, due int64 // of the command
+	envelope     *state.Envelope
 }
 
 // A note's first byte is its status and these flags.
@@ -29,6 +30,8 @@ const (
 	timerFlag
 
 	statusMask = timerFlag - 1
+	// corresponds stands in the place of the status, which then follows with the number of messages sent, and any envelope.
+	corresponds = statusMask
 	// No timer expires, so the two together mark a command that expires, and of whose body only the digest is left.
 	abridgedFlags = expiresFlag | timerFlag
 )
@@ -54,7 +57,14 @@ func appendNote(w codec.Writer, c state.Command, o state.Outcome, kept bool) []b
 	} else if c.Expires != 0 {
 		head |= expiresFlag
 	}
-	w.Byte(head)
+	if c.Envelope == nil && o.Sent == 0 {
+		w.Byte(head)
+	} else {
+		w = append(w, head|corresponds, byte(o.Status), o.Sent)
+		if w.Bool(c.Envelope != nil); c.Envelope != nil {
+			c.Envelope.Encode(&w)
+		}
+	}
 	w.String(c.Scope)
 	w.Int(o.At)
 	if isUUID {
@@ -76,8 +86,13 @@ func appendNote(w codec.Writer, c state.Command, o state.Outcome, kept bool) []b
 func decodeNote(index uint64, data []byte) note {
 	r := codec.NewReader(data)
 	head := r.Byte()
-	n := note{kept: head&keptFlag != 0, scope: r.Bytes()}
-	n.outcome = state.Outcome{Status: state.Status(head & statusMask), Index: index, At: r.Int()}
+	n := note{kept: head&keptFlag != 0, outcome: state.Outcome{Status: state.Status(head & statusMask), Index: index}}
+	if head&statusMask == corresponds {
+		if n.outcome.Status, n.outcome.Sent = state.Status(r.Byte()), r.Byte(); r.Bool() {
+			n.envelope = state.DecodeEnvelope(&r)
+		}
+	}
+	n.scope, n.outcome.At = r.Bytes(), r.Int()
 	n.id, n.body = storedID{r.Bytes(), head&uuidFlag != 0}, r.Bytes()
 	if head&quoteFlag != 0 {
 		n.outcome.Quote = index - r.Uint()
@@ -114,9 +129,11 @@ func (n note) bodyDigest() []byte {
 	return appendDigest(nil, n.body)
 }
 
+func (n note) hasReceipt() bool { return state.Command{Due: n.due, Envelope: n.envelope}.HasReceipt() }
+
 func (n note) decision() state.Decision {
 	o := n.outcome
-	c := state.Command{Scope: string(n.scope), ID: n.id.String(), Body: n.body, Expires: n.expires, Due: n.due}
+	c := state.Command{Scope: string(n.scope), ID: n.id.String(), Body: n.body, Expires: n.expires, Due: n.due, Envelope: n.envelope}
 	return state.Decision{Index: o.Index, At: o.At, Command: c, Status: o.Status, Answer: o.Answer, Quote: o.Quote}
 }
 

@@ -16,7 +16,9 @@ import (
 // logged. The fetch overlaps its replication, and a replay does without it.
 
 func (t *tx) Keep() {
-	t.mustWrite()
+	if t.mustWrite(); t.settling() {
+		panic("state: Replied and Recheck have no command to keep")
+	}
 	t.keeping = true
 }
 

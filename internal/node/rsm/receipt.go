@@ -36,6 +36,9 @@ func appendShortReceipt(b []byte, index uint64) []byte { return binary.AppendUva
 // hasScope begins the full receipt of an ID that expires, whose key does not name its scope. No index is 0.
 const hasScope = 0
 
+// hasSent is set in the status of a full receipt if the number of its command's messages follows.
+const hasSent = 0x80
+
 // cutScope splits a receipt that names its scope. Those that earlier releases wrote do not.
 func cutScope(receipt []byte) (scope string, after []byte, found bool) {
 	if len(receipt) == 0 || receipt[0] != hasScope {
@@ -54,7 +57,11 @@ func (n note) fullReceipt() []byte {
 		w.Bytes(n.scope)
 	}
 	w.Uint(o.Index)
-	w.Byte(byte(o.Status))
+	if o.Sent == 0 {
+		w.Byte(byte(o.Status))
+	} else {
+		w = append(w, byte(o.Status)|hasSent, o.Sent)
+	}
 	w.Int(o.At)
 	w.Uint(o.Quote)
 	w.Bytes(n.bodyDigest())
@@ -70,7 +77,10 @@ func decodeReceipt(b []byte) (digest []byte, o state.Outcome) {
 	if r.Len() == 0 {
 		return nil, o
 	}
-	o.Status, o.At, o.Quote = state.Status(r.Byte()), r.Int(), r.Uint()
+	if o.Status = state.Status(r.Byte()); o.Status&hasSent != 0 {
+		o.Status, o.Sent = o.Status&^hasSent, r.Byte()
+	}
+	o.At, o.Quote = r.Int(), r.Uint()
 	digest = r.Bytes()
 	o.Answer = rest(b, &r)
 	return digest, o
@@ -119,7 +129,7 @@ func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	//guard:trim-leaves-name-of-last-decision false
 	if index == s.tree.LastStored() {
 		var name state.Command
-		if !tx.retired() && n.expires == 0 && n.due == 0 {
+		if !tx.retired() && n.expires == 0 && n.hasReceipt() {
 			name.Scope, name.ID = string(n.scope), n.id.String()
 		}
 		txn.Put(lastTrimmedKey, append(binary.BigEndian.AppendUint64(nil, index), encodeNote(name, state.Outcome{At: n.outcome.At}, false)...))
@@ -135,7 +145,7 @@ func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 		return
 	}
 	//guard:receipt-that-expires-outlives-history n.expires > s.ended => false
-	if n.due == 0 && (n.expires == 0 || n.expires > s.ended) {
+	if n.hasReceipt() && (n.expires == 0 || n.expires > s.ended) {
 		key := tx.receiptKey(n.id.String(), n.expires)
 		//guard:receipts-outlive-history n.fullReceipt() => nil
 		txn.Put(key, n.fullReceipt())

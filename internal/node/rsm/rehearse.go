@@ -20,7 +20,9 @@ type Effects struct {
 func EffectsOf(of state.Tx) (e Effects, ok bool) {
 	t := of.(*tx)
 	var d digest
-	d.add(t.quote)
+	if d.add(t.quote); t.waiting {
+		d.add(1)
+	}
 	d.addWrites(t.txn, t.retiring, t.keeping)
 	e = Effects{Digest: uint64(d), Writes: map[string][]byte{}}
 	own := string(t.key(""))
@@ -31,6 +33,9 @@ func EffectsOf(of state.Tx) (e Effects, ok bool) {
 	}
 	return e, !t.txn.Missed()
 }
+
+// Noted returns what the run so far has given to Note.
+func Noted(of state.Tx) []byte { return of.(*tx).notedAnswer }
 
 // Mark returns a function that takes a Tx that a State has made back to how it is now. The machine must not have run yet.
 func Mark(of state.Tx) (undo func()) {

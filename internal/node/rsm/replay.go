@@ -41,6 +41,9 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 			return false, nil
 		}
 		s.forget(c)
+		if o.Status == state.Waiting {
+			o.Status, o.Answer = state.Failed, []byte("a command that was carried out now waits")
+		}
 		if o.Status == state.Failed {
 			s.failed()
 			if !mayDiverge {

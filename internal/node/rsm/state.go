@@ -31,6 +31,10 @@ type Config struct {
 	Panicked func(*state.Panic)
 	// MayReplay, if set, is asked before each command that Replay runs. A no counts as a miss, but for the Wake.
 	MayReplay func() bool
+	// Era is the one that the group's own last setback began, or 0.
+	Era uint64
+	// Backlogged, if set, reports whether a client's command that sends to a group is to be refused.
+	Backlogged func(group string) bool
 }
 
 // A State is a snapshot and the entries applied since. Methods that return
@@ -48,6 +52,7 @@ type State struct {
 	ended   int64 // the logged time at the end of the last whole entry
 	purged  int64 // and at the last purge
 	timers
+	called bool // a message has come: see OwesEra
 
 	// See deadline.go.
 	notesStarts  bool  // in the entry whose commands are being run
@@ -72,14 +77,17 @@ type State struct {
 type commandName struct {
 	scope, id    string
 	expires, due int64
+	receipt      bool
 }
 
-func nameOf(c state.Command) commandName { return commandName{c.Scope, c.ID, c.Expires, c.Due} }
+func nameOf(c state.Command) commandName {
+	return commandName{c.Scope, c.ID, c.Expires, c.Due, c.HasReceipt()}
+}
 
 // lasting returns the name if its receipt lasts as long as its scope, and otherwise none.
 func (n commandName) lasting() commandName {
 	//guard:receipt-that-has-expired-is-no-loss false
-	if n.expires != 0 || n.due != 0 {
+	if n.expires != 0 || !n.receipt {
 		return commandName{}
 	}
 	return n
@@ -104,7 +112,7 @@ func Open(cfg Config, root state.Root) *State {
 		Retention:    time.Duration(earlier(int64(cfg.Retention), int64(cfg.Release.Retention))),
 		Salvage:      s.salvage,
 		Rare:         archived,
-		Shared:       [][]byte{wholeDirectory, expiring, queue},
+		Shared:       [][]byte{wholeDirectory, expiring, outboxRows, peerRows, queue},
 		Names:        wholeDirectory,
 		Owner:        owner,
 		Bulk:         bulkOf(cfg),
@@ -130,6 +138,8 @@ func (s *State) opened(p lsm.Progress) {
 	s.applied.Index, s.applied.At, s.applied.Timeline = p.Index, p.At, p.Timeline
 	//guard:timers-outlive-snapshot p.Timer => 0
 	s.applied.Timer, s.applied.Expiring, s.ended = p.Timer, p.Expiring, p.At
+	//guard:outbox-outlives-snapshot p.Outbox => lsm.Outbox{}
+	s.applied.Outbox = p.Outbox
 	s.written = Written{Progress: p}
 	s.lastOpened, s.named = s.tree.LastStored(), s.written
 }
@@ -223,6 +233,9 @@ func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o st
 	if c.Due != 0 {
 		return tx.fire(c, s.cfg.Release.Apply)
 	}
+	if tx.envelope, tx.client, tx.expires = c.Envelope, c.Envelope == nil, c.Expires; !c.HasReceipt() {
+		return tx.settle(c, s.cfg.Release.Correspondent)
+	}
 	if tx.retired() {
 		return tx.outcome(state.Retired, nil), false
 	}
@@ -233,7 +246,9 @@ func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o st
 	if before, found := tx.recall(c); found {
 		return before, false
 	}
-	tx.id = c.ID
+	if tx.id = c.ID; c.Envelope != nil {
+		return tx.receive(c, s.cfg.Release.Apply), true
+	}
 	return tx.run(s.cfg.Release.Apply, c.Body), true
 }
 
@@ -258,11 +273,11 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 		if s.tx.commit(c, s.lingerFrom(o.Index)); c.Due != 0 {
 			c.Body = s.tx.fired
 		}
-		txn := s.tx.txn
-		txn.Scratch = appendNote(txn.Scratch[:0], c, o, s.tx.keeping)
-		note := s.tree.Note(o.Index, o.At-s.tx.timeline.Skipped, txn.Scratch)
-		s.decided, s.decider = o.Index, nameOf(c).lasting()
-		o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
+		if s.applied.Outbox = s.tx.outbox; !s.tx.settling() {
+			o = s.record(c, o)
+		} else if len(o.Answer) > 0 || s.tx.retiring {
+			o = s.record(state.Command{Scope: c.Scope, ID: s.tx.id, Envelope: c.Envelope}, o)
+		}
 	} else {
 		if c.Due != 0 {
 			s.digest.addWrites(s.tx.txn, false, false)
@@ -276,6 +291,16 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 	}
 	s.applied.Timeline.Awaited = s.tx.timeline.Awaited
 	s.next++
+	return o
+}
+
+// record adds the command that was last decided to the history.
+func (s *State) record(c state.Command, o state.Outcome) state.Outcome {
+	txn := s.tx.txn
+	txn.Scratch = appendNote(txn.Scratch[:0], c, o, s.tx.keeping)
+	note := s.tree.Note(o.Index, o.At-s.tx.timeline.Skipped, txn.Scratch)
+	s.decided, s.decider = o.Index, nameOf(c).lasting()
+	o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
 	return o
 }
 

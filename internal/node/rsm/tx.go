@@ -16,7 +16,7 @@ import (
 // The key space. A scope is two families, which are retired together: its data, and its
 // archive. Nearly every look into an archive is for a new ID, and ends at a filter. Kept
 // apart, the data fills a third as many blocks, and only those need be in memory. The
-// directory is one more family, and so are the queue of timers, the receipts that expire and the starts of leases.
+// directory is one more family, and so are the queue of timers, the receipts that expire, the starts of leases, the outbox and the peers.
 const (
 	scopeFamily     = 's'
 	archiveFamily   = 'a'
@@ -24,11 +24,15 @@ const (
 	queueFamily     = 't'
 	expiringFamily  = 'e'
 	startFamily     = 'l'
+	outboxFamily    = 'o'
+	peerFamily      = 'p'
 
 	dataKey    = 'k' // then the machine's key, or in the directory a scope
 	receiptKey = 'r' // in an archive, and then the digest of a request ID
 	keptKey    = 'c' // in an archive, and then the index of a command that the history has given up
 	timerKey   = 't' // in an archive, and then a timer's name
+	replyKey   = 'y' // in an archive, and then a LetterID
+	owedKey    = 'o' // beside a scope's data
 )
 
 // archived reports whether a key is in some scope's archive, or is a receipt that expires.
@@ -37,7 +41,7 @@ func archived(key []byte) bool {
 	return kind == archiveFamily || kind == expiringFamily
 }
 
-// owner returns the family of the scope that has a timer in the queue, a full receipt that expires, or text in the directory.
+// owner returns the family of the scope that has a timer in the queue, a full receipt that expires, a letter, a peer, or text in the directory.
 func owner(key, value []byte) []byte {
 	var scope string
 	var named bool
@@ -46,7 +50,12 @@ func owner(key, value []byte) []byte {
 		scope, named = queued(key).Scope, true
 	case kind == expiringFamily:
 		scope, _, named = cutScope(value)
+	case kind == peerFamily:
+		scope, named = scopeOfPeer(key), true
 	case len(value) == 0: // a deletion must stay, to hide the older rows
+	case kind == outboxFamily:
+		scope = decodeLetter(key, value).Scope
+		named = scope != ""
 	case bytes.Equal(key, lastTrimmedKey):
 		n := decodeNote(0, value[8:])
 		scope, named = string(n.scope), n.id.String() != ""
@@ -99,6 +108,8 @@ type tx struct {
 	breached state.Limit  // the first that the machine broke
 	panicked *state.Panic // if the machine did
 
+	correspondence
+
 	notesStarts bool     // see deadline.go
 	tested      []int64  // the leases that it has asked Deadline about, and that a leap has put off
 	movedTimer  bool     // as only an entry with notesStarts does
@@ -116,6 +127,7 @@ func (t *tx) begin(txn *lsm.Txn, scope string, p lsm.Progress, writable bool) {
 	*t = tx{
 		txn: txn, scope: scope, index: p.Index, now: p.At, version: p.Version, timeline: p.Timeline,
 		writable: writable, buf: buf, family: len(buf), archiveBuf: t.archiveBuf,
+		correspondence: correspondence{outbox: p.Outbox},
 	}
 }
 
@@ -157,22 +169,32 @@ func (t *tx) outcome(status state.Status, answer []byte) state.Outcome {
 	return state.Outcome{Status: status, Index: t.index, At: t.now, Answer: answer}
 }
 
-// run calls the machine, and returns a Decided, OverLimit or Failed outcome. Only
+// run calls the machine, and returns a Decided, OverLimit, Waiting or Failed outcome. Only
 // with the first are the machine's writes left in the transaction.
 func (t *tx) run(method func(state.Tx, []byte) []byte, input []byte) state.Outcome {
+	outbox := t.outbox
 	answer := t.call(method, input)
 	if len(answer) > state.MaxAnswer && t.breached == 0 {
 		t.breached = state.AnswerLimit
 	}
-	if t.breached == 0 && t.panicked == nil {
+	if t.envelope != nil || t.retiring && t.outbox.Rows > 0 {
+		t.conclude(answer)
+	}
+	if t.breached == 0 && t.panicked == nil && !t.waiting {
 		o := t.outcome(state.Decided, answer)
-		o.Quote = t.quote
+		if o.Quote = t.quote; t.client {
+			o.Sent = uint8(len(t.posted))
+		}
 		return o
 	}
 	t.txn.Discard()
+	t.outbox, t.posted = outbox, nil
 	t.retiring, t.keeping, t.cutting, t.earliest, t.begun, t.tested = false, false, false, 0, nil, nil
 	if t.breached != 0 {
 		return t.outcome(state.OverLimit, []byte{byte(t.breached)})
+	}
+	if t.panicked == nil {
+		return t.outcome(state.Waiting, nil)
 	}
 	return t.outcome(state.Failed, []byte(t.panicked.Error()))
 }
@@ -205,7 +227,7 @@ func (t *tx) commit(c state.Command, lingerFrom uint64) {
 	if t.retiring {
 		t.retire(lingerFrom)
 		t.txn.Put(listingKey(t.scope), nil)
-	} else if c.Due == 0 {
+	} else if c.HasReceipt() {
 		//guard:refusals-are-remembered insert if !t.wrote { t.txn.Commit(); return }
 		t.txn.Put(t.receiptKey(c.ID, c.Expires), appendShortReceipt(t.receipt[:0], t.index))
 	}

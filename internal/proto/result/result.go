@@ -18,6 +18,7 @@ var (
 	ErrRetired   = errors.New("mayfly: the scope is retired")
 	ErrExpired   = errors.New("mayfly: the ID has expired")
 	ErrPanicked  = errors.New("mayfly: the call failed")
+	ErrGone      = errors.New("mayfly: no group has the message's name, ID and state machine")
 )
 
 // Check returns ErrInvalid unless a write or a read is within the limits on a call.
@@ -30,9 +31,34 @@ func Check(scope, id string, body []byte) error {
 
 // A Result converts to a mayfly.Result.
 type Result struct {
-	Index  uint64
-	At     time.Time
-	Answer []byte
+	Index   uint64
+	At      time.Time
+	Answer  []byte
+	Replies []state.Reply
+}
+
+// ReplyOf returns what a machine or a caller is told of a message. It shares no memory.
+func ReplyOf(p state.Response) state.Reply {
+	r := state.Reply{From: p.From}
+	switch p.Status {
+	case state.Gone:
+		r.Err = ErrGone
+	case state.Expired:
+		r.Err = ErrExpired
+	default:
+		var answered Result
+		answered, r.Err = Of(state.Outcome{Status: p.Status, Answer: p.Answer})
+		r.Answer = answered.Answer
+	}
+	return r
+}
+
+// Replies is ReplyOf for each of an outcome's.
+func Replies(o state.Outcome) (replies []state.Reply) {
+	for _, p := range o.Replies {
+		replies = append(replies, ReplyOf(p))
+	}
+	return replies
 }
 
 // Of returns what a caller is told of an outcome.
@@ -41,7 +67,7 @@ func Of(o state.Outcome) (Result, error) {
 	case state.Decided:
 		// Reads that are alike share one outcome, and each caller may change its answer.
 		//guard:caller-gets-copy-of-answer bytes.Clone(o.Answer) => o.Answer
-		return Result{o.Index, time.UnixMilli(o.At), bytes.Clone(o.Answer)}, nil
+		return Result{o.Index, time.UnixMilli(o.At), bytes.Clone(o.Answer), Replies(o)}, nil
 	case state.Reused:
 		return Result{}, ErrIDReused
 	case state.Retired:

@@ -11,6 +11,7 @@ import (
 
 // Limits on what a client may ask.
 const (
+	MaxGroup   = 64 // in a name
 	MaxScope   = 128
 	MaxID      = 128
 	MaxBody    = 128 << 10
@@ -27,12 +28,15 @@ type Command struct {
 	// Due, unless it is 0, makes this the firing of the timer that is named ID, and set for that time.
 	// Only a leader makes such a command.
 	Due int64
+	// Envelope is nil for a client's command, and for a timer's.
+	Envelope *Envelope
 }
 
-// A command with a time begins with one of these, and that time. No scope is so long.
+// A command with a time begins with one of the first two, and that time. Any envelope comes before that. No scope is so long.
 const (
 	markExpires = MaxScope + 1 + iota
 	markDue
+	markEnvelope
 )
 
 // A Batch is the content of one log entry.
@@ -86,11 +90,16 @@ const (
 	// Expired means that logged time has reached the command's Expires. It may have taken
 	// effect before, and never will from now on.
 	Expired
+	// Waiting means that the command is to be run again after its scope's next reply. It decides nothing, and never leaves the leader.
+	Waiting
+	// Gone is only in a Response: no group has the message's name, ID and state machine.
+	Gone
 )
 
 // An Outcome is what a client learns.
 type Outcome struct {
 	Status Status
+	Sent   uint8  // how many messages a client's command has sent
 	Index  uint64 // a command's own place in the order; for a read, the last it reflects
 	At     int64  // the logged time at Index
 	Answer []byte
@@ -99,6 +108,8 @@ type Outcome struct {
 	// Quote, unless it is 0, is the index of a command whose body the answer still lacks.
 	// Such an outcome never leaves the leader: see State.Complete.
 	Quote uint64
+	// Replies has one for each of those messages, by the time that the outcome leaves the leader.
+	Replies []Response
 }
 
 // A Decision is one command in the history, with its first outcome.
@@ -123,11 +134,18 @@ func (c Command) Size() int {
 	if c.Expires != 0 || c.Due != 0 {
 		size += 8
 	}
+	if c.Envelope != nil {
+		size += c.Envelope.size()
+	}
 	return size
 }
 
 // Encode appends the command to w.
 func (c Command) Encode(w *codec.Writer) {
+	if c.Envelope != nil {
+		w.Uint(markEnvelope)
+		c.Envelope.Encode(w)
+	}
 	if c.Due != 0 {
 		w.Uint(markDue)
 		w.Int(c.Due)
@@ -143,7 +161,15 @@ func (c Command) Encode(w *codec.Writer) {
 // DecodeCommand undoes Command.Encode.
 func DecodeCommand(r *codec.Reader) Command {
 	var c Command
-	switch ahead := *r; ahead.Uint() {
+	ahead := *r
+	mark := ahead.Uint()
+	if mark == markEnvelope {
+		*r = ahead
+		c.Envelope = DecodeEnvelope(r)
+		ahead = *r
+		mark = ahead.Uint()
+	}
+	switch mark {
 	case markExpires:
 		*r = ahead
 		c.Expires = readTime(r)

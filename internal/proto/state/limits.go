@@ -10,6 +10,8 @@ const (
 	MaxAnswer  = 256 << 10
 	MaxWritten = 2 << 20 // of keys and values, each key with its scope and 35 bytes more
 	MaxTimer   = 1 << 10 // in a timer's command
+	MaxReply   = 4 << 10 // in the answer to a message
+	MaxSent    = 64      // messages
 )
 
 // A Limit names one of them. It is the one byte of an OverLimit outcome's answer.
@@ -21,6 +23,9 @@ const (
 	AnswerLimit
 	WrittenLimit
 	TimerLimit
+	MessageLimit
+	SentLimit
+	ReplyLimit
 )
 
 // Breached returns the limit that an OverLimit outcome's answer names.
@@ -43,6 +48,12 @@ func (l Limit) String() string {
 		return "the writes are over 2 MiB together"
 	case TimerLimit:
 		return "a timer's name is not 1 to 128 bytes, or its command is over 1 KiB"
+	case MessageLimit:
+		return "a message's name or scope is not 1 to 128 bytes, its group's name not 1 to 64, its command is over 128 KiB, or its time is not 0 to 31 days"
+	case SentLimit:
+		return "it sends over 64 messages"
+	case ReplyLimit:
+		return "the answer to a message is over 4 KiB"
 	}
 	return fmt.Sprintf("limit %d is broken", uint8(l))
 }

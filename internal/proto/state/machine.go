@@ -1,6 +1,9 @@
 package state
 
-import "iter"
+import (
+	"iter"
+	"time"
+)
 
 // Machine and Tx are the root package's, and are documented there. Both places
 // spell out the same unnamed interfaces, which makes them the same types without
@@ -28,6 +31,12 @@ type (
 
 		SetTimer(name string, at int64, command []byte)
 		StopTimer(name string)
+
+		Send(name string, to Address, command []byte, within time.Duration)
+		Sender() (from Address, isMessage bool)
+		Era() uint64
+		Wait()
+		Note(answer []byte)
 
 		Keep()
 		Quote(index uint64)

@@ -28,6 +28,8 @@ type Release struct {
 	Retention time.Duration
 	Bulk      bool    // see [Bulk]
 	Feed      Feeding // the machine, if it is one
+	// Correspondent is likewise. Any other machine's replies go only to its clients.
+	Correspondent Correspondent
 }
 
 // Bulk is embedded in a machine that stores its commands' payloads as rows. Its history then keeps the
@@ -72,6 +74,7 @@ func Describe(m Machine) (Release, error) {
 	}
 	_, r.Bulk = m.(interface{ bulk() })
 	r.Feed, _ = m.(Feeding)
+	r.Correspondent, _ = m.(Correspondent)
 	return r, nil
 }
 

@@ -41,7 +41,10 @@ func (j *Judge) Program(makers ...func() state.Machine) (state.Program, error) {
 	}
 	program, err := state.NewProgram(machines...)
 	for i, r := range program {
-		program[i].Machine = machine{j, r.Name, r.Machine, makers[i]}
+		m := machine{j, r.Name, r.Machine, makers[i]}
+		if program[i].Machine = m; r.Correspondent != nil {
+			program[i].Correspondent = m
+		}
 	}
 	return program, err
 }
@@ -59,6 +62,24 @@ func (m machine) Apply(tx state.Tx, command []byte) []byte {
 
 func (m machine) Query(tx state.Tx, query []byte) []byte {
 	return m.call("query", state.Machine.Query, tx, query)
+}
+
+func (m machine) Replied(tx state.Tx, name string, command []byte, r state.Reply) {
+	m.note("reply to", tx, command, func(by state.Correspondent, command []byte) {
+		by.Replied(tx, name, command, state.Reply{From: r.From, Answer: bytes.Clone(r.Answer), Err: r.Err})
+	})
+}
+
+func (m machine) Recheck(tx state.Tx, group string) {
+	m.note("recheck of", tx, []byte(group), func(by state.Correspondent, _ []byte) { by.Recheck(tx, group) })
+}
+
+// note is call for a method whose answer is what it notes.
+func (m machine) note(kind string, tx state.Tx, input []byte, method func(state.Correspondent, []byte)) {
+	m.call(kind, func(by state.Machine, tx state.Tx, input []byte) []byte {
+		method(by.(state.Correspondent), input)
+		return rsm.Noted(tx)
+	}, tx, input)
 }
 
 // A run is what one run of a call came to.
@@ -120,7 +141,7 @@ func difference(a, b run) string {
 			return fmt.Sprintf("it set the key %.60q to %s", key, contrast(first, second))
 		}
 	}
-	return "two runs differed in a timer, a range's deletion, a listing, a quotation or a retirement"
+	return "two runs differed in a timer, a message, a wait, a range's deletion, a listing, a quotation or a retirement"
 }
 
 // contrast quotes two texts from shortly before where they part.

@@ -109,7 +109,7 @@ func (m *model) fork(name string) (*model, *scope) {
 func (m *model) decide(s *scope, c state.Command) state.Outcome {
 	m.decided++
 	d := &decision{Decision: state.Decision{Index: m.index, At: m.at, Command: c}, leaps: m.leaps, before: s.last}
-	d.Answer = m.machine.Apply(&tx{m, c.Scope, s, d}, c.Body)
+	d.Answer = m.machine.Apply(&tx{m: m, name: c.Scope, s: s, d: d}, c.Body)
 	s.last = d
 	return outcomeOf(&d.Decision)
 }
@@ -142,7 +142,7 @@ func (m *model) query(c state.Command) state.Outcome {
 		return state.Outcome{Status: state.Retired}
 	}
 	d := &decision{Decision: state.Decision{Index: m.index, At: m.at}}
-	d.Answer = m.machine.Query(&tx{m, c.Scope, s, d}, c.Body)
+	d.Answer = m.machine.Query(&tx{m: m, name: c.Scope, s: s, d: d}, c.Body)
 	return s.complete(outcomeOf(&d.Decision))
 }
 
@@ -154,10 +154,11 @@ func same(a, b state.Outcome) bool {
 
 // tx is the model's state.Tx.
 type tx struct {
-	m    *model
-	name string
-	s    *scope
-	d    *decision // that the call is making
+	state.Tx // nil: the simulated machines send no message
+	m        *model
+	name     string
+	s        *scope
+	d        *decision // that the call is making
 }
 
 func (t *tx) Scope() string                { return t.name }

@@ -1,5 +1,5 @@
-// Package solo runs one group's state as its leader would, with no log, no peers and no
-// goroutine. Its store is in memory, and its time passes only when it is told.
+// Package solo runs a group's state as its leader would, with no log, no peers and no
+// goroutine. Its store is in memory, and its time passes only when it is told. A Network carries messages between such groups.
 package solo
 
 import (
@@ -40,6 +40,7 @@ type Config struct {
 	Panicked func(*state.Panic)
 	// Stuck is told of timers that a cluster would run for ever, with no caller to hear of it. No more are run.
 	Stuck func(error)
+	Era   uint64 // see rsm.Config
 }
 
 // A Group is not safe for concurrent use. It panics if its own parts fail.
@@ -51,7 +52,7 @@ type Group struct {
 	shelf         *lsm.Shelf
 	state         *rsm.State
 	root          state.Root
-	entries       int
+	log           []state.Batch
 	firing, stuck bool
 }
 
@@ -78,7 +79,7 @@ func (g *Group) open() {
 	}
 	g.shelf = lsm.NewShelf(lsm.Config{Record: g.access, Cache: lsm.NewCache(cacheBytes), Lost: must, Reclaim: func() {}}, g.root)
 	g.state = rsm.Open(rsm.Config{
-		Shelf: g.shelf, Release: g.Release, Version: g.Version, Wake: func() {}, Panicked: g.panicked,
+		Shelf: g.shelf, Release: g.Release, Version: g.Version, Era: g.Era, Wake: func() {}, Panicked: g.panicked,
 		Checkpointed: func(root state.Root) { g.root = root; g.shelf.Stored(root) },
 	}, g.root)
 	g.await(func() bool { _, ok := g.state.History(math.MaxUint64, 1); return ok })
@@ -110,10 +111,11 @@ func (g *Group) await(done func() bool) {
 }
 
 // end closes an entry, and lets the state finish what that begins.
-func (g *Group) end(draft *rsm.Draft) {
-	draft.Close(1)
-	g.entries++
-	cold := g.entries%coldEvery == 0
+func (g *Group) end(draft *rsm.Draft) { g.logged(draft.Close(1)) }
+
+func (g *Group) logged(b state.Batch) {
+	g.log = append(g.log, b)
+	cold := len(g.log)%coldEvery == 0
 	g.state.Maintain(g.Now)
 	g.await(func() bool {
 		if cold && g.root.LogIndex < g.state.LogIndex() {
@@ -139,6 +141,12 @@ func (g *Group) Write(c state.Command) (o state.Outcome) {
 		g.await(func() (ok bool) { o, ok = g.state.Complete(c.Scope, quoting); return ok })
 	}
 	g.fireTimers()
+	return o
+}
+
+// History returns a page of the decisions from an index on.
+func (g *Group) History(from uint64, limit int) (o state.Outcome) {
+	g.await(func() (ok bool) { o, ok = g.state.History(from, limit); return ok })
 	return o
 }
 

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/ferrybook/mayfly"
+	"github.com/ferrybook/mayfly/mayflytest"
+)
+
+func TestNoMoneyIsMadeOrLost(t *testing.T) {
+	for seed := range uint64(10) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		n := mayflytest.NewNetwork(t, func() mayfly.Machine { return bank{} })
+		groups := []*mayflytest.Group{n.Create("g0"), n.Create("g1"), n.Create("g2")}
+		var backups []mayflytest.Backup
+		for _, g := range groups {
+			g.Write("ada", "", []byte("deposit 100"))
+		}
+		n.Pause()
+		for range 60 {
+			switch g, steps := groups[dice.IntN(3)], n.Steps(); {
+			case dice.IntN(10) == 0:
+				backups = append(backups, g.Backup())
+			case dice.IntN(15) == 0 && len(backups) > 0:
+				n.Restore(backups[dice.IntN(len(backups))])
+			case dice.IntN(3) == 0 || len(steps) == 0:
+				g.Write("ada", "", fmt.Appendf(nil, "pay %d g%d ada", dice.IntN(50), dice.IntN(4))) // there is no g3
+			case dice.IntN(3) == 0:
+				steps[dice.IntN(len(steps))].LoseReply()
+			default:
+				steps[dice.IntN(len(steps))].Take()
+			}
+		}
+		n.Resume()
+		total := 0
+		for _, g := range groups {
+			r, _ := g.Read("ada", nil)
+			balance, _ := strconv.Atoi(string(r.Answer))
+			total += balance
+		}
+		if total != 300 {
+			t.Errorf("seed %d: the accounts have %d together, want 300", seed, total)
+		}
+	}
+}
