@@ -3,7 +3,7 @@ package shard
 import (
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
@@ -40,8 +40,8 @@ type progress struct {
 	started  time.Duration
 	reminded time.Duration
 	ticket   ticket
-	changes  bool       // the tally has been told that it may
-	step     tally.Step // that its answer waits for
+	changes  bool          // the tally has been told that it may
+	step     rollback.Step // that its answer waits for
 	finished bool
 	isCopy   bool // one of its frames has another call's verdicts
 
@@ -71,10 +71,9 @@ func (l *loop) admit(from *conn, n int) (c *call) {
 // arrive draws the delay of a call that has been read in full.
 func (l *loop) arrive(c *call) {
 	c.ticket = l.lease.admit(&c.request, &c.conn.clock) // so that it is cleared while it waits for the store
-	var effect time.Duration
 	c.arrived = l.now()
-	effect, c.due = l.delays.draw(&c.request, c.arrived)
-	l.agenda.add(effect, c)
+	c.due = l.delays.draw(&c.request, c.arrived)
+	l.agenda.add(c.due, c)
 }
 
 // start hands the call to the store.

@@ -18,7 +18,7 @@ So an absence of a second [counts as a restart](../../docs/internals/rollbacks.m
 | Take any one clock's leap for an absence | One stepped clock beside two dead machines would stop every route. All that answer must show it, by clocks that are never set. |
 | **End the boot unless every witness answers, and keep the streak** | Chosen. Whole records speak only in pairs, so one that is wrong does no harm, and no write waits for more than it did. |
 
-The price is that a machine which is paused beside two dead ones waits for them. Tests: `witness/absence_test.go`, with four guards.
+The price is that one of five machines which is paused beside two dead ones waits for them. [No rule avoids that](../decisions/two-prices.md), but a sixth machine does. Tests: `witness/absence_test.go`, with four guards.
 
 **For machines that go back together,** no fix is possible. If A reaches any machine that knows better, [it stops](a2-lease.md), so a machine with a keeper or a gateway on its side is as a rule enough.
 
@@ -39,6 +39,7 @@ The older vmgenid device is not used. Linux tells of it only by an event, some t
 | Beyond a burst, critical calls asked no machine | They wait, and share the next canvass | Up to 250 ms on 1,000 machines, and eight times the datagrams in a storm |
 | A firewall drops UDP | A canvass calls the machines that send no datagram | 250 ms once for each machine that dies |
 | The shard counts past the one machine that knows | Counts have tags. One that differs is remembered as a run that the disk lacks | 8 bytes a shard in each fetch, and a call after a gap. A single count's tag is the same by chance once in 65,536 times |
+| It goes back by a few writes, and takes as many steps again | [Marks have tags](../decisions/marks.md), which the disk keeps too | 2 bytes a mark. One is the same by chance once in 65,535 times |
 | The shard goes back by less than a count, and is only read. A model tester found this by reading | The answer to a look has the last step that its machine knows of: `progress.TestALookFindsOutAShardThatLacksOnlyAStep` | A few bytes in each answer |
 | A minority of seeds goes back, and the rest answer late | Only most seeds' answers cut a machine's second short | One stall of a second when most seeds fall silent |
 

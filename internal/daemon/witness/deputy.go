@@ -18,17 +18,19 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // While the `up` of every witness hangs, the first shard of each seed is that machine's deputy, and the shards witness each other.
 // A deputy knows what its data folder does. It only follows a run that the folder has as the shard's last, so it lets no disk in.
+// It saves marks as soon as its own `up` hangs. That vouches for nothing, and a shard may need more saves than there are `up`s that run.
 
 var errNoDeputy = errors.New("it is no deputy while an `up` notes its counts")
 
 // A deputy answers the calls of a witness at its shard's control port.
 type deputy struct {
-	folder func() string // is empty unless it is to act
+	folder func(toSave bool) string // is empty unless it is to act
 
 	mu     sync.Mutex // is held while it saves
 	copier datadir.Copier
@@ -42,16 +44,19 @@ type reading struct {
 }
 
 func (d *disk) deputy() http.Handler {
-	p := &deputy{folder: func() string {
-		if proxy := d.lookout.forsaken.Load(); proxy != nil && proxy.Deputy == d.cfg.Number {
+	p := &deputy{folder: func(toSave bool) string {
+		proxy := d.lookout.forsaken.Load()
+		if toSave && d.hangs.Load() {
+			proxy = d.lookout.given.Load().Proxy
+		}
+		if proxy != nil && proxy.Deputy == d.cfg.Number {
 			return proxy.Folder
 		}
 		return ""
 	}}
 	mux := http.NewServeMux()
-	handle(mux, recallPath, func(_ *http.Request, body report) (any, error) { return p.recall(body) })
 	handle(mux, mirrorPath, func(_ *http.Request, body report) (any, error) { return struct{}{}, p.count(body) })
-	handle(mux, stepPath, func(_ *http.Request, k mark) (any, error) { return p.step(k) })
+	handleQuestions(mux, p.answer)
 	return mux
 }
 
@@ -67,15 +72,25 @@ func (p *deputy) read(dir string) (report, error) {
 	return known, err
 }
 
-func (p *deputy) recall(asker report) (sighting, error) {
-	number, err := asker.onlyShard()
-	if last, dir := p.known.Load(), p.folder(); err == nil && (dir == "" || last == nil || !isWithin(mutePatience, last.at)) {
-		_, err = p.read(dir)
+func (p *deputy) answer(_ context.Context, q rollback.Question) (a rollback.Answer, err error) {
+	if q.Duty != rollback.ToLook && q.Duty != rollback.ToSave {
+		return a, errors.New("a deputy takes no census")
 	}
-	if err != nil {
-		return sighting{}, err
+	dir := p.folder(q.Duty == rollback.ToSave)
+	if last := p.known.Load(); dir == "" || last == nil || q.Duty == rollback.ToSave || !isWithin(rollback.Late, last.at) {
+		if _, err := p.read(dir); err != nil {
+			return a, err
+		}
 	}
-	return recollection{History: p.known.Load().report[number]}.sightingFor(asker[number]), nil
+	s := &q.Standings[0]
+	known := recollection{History: p.known.Load().report[s.Shard]}
+	holds, f := known.meet(s)
+	if a = known.answerTo(&q, f); q.Duty == rollback.ToSave && (holds.Step >= s.Mark.Step || f == rollback.Finding{}) {
+		var saved Run
+		saved, err = p.save(dir, s.Shard, Run{Boot: s.Run, Step: holds.Step, Tag: holds.Tag}, func(History) error { return nil })
+		a.Saved = saved.mark()
+	}
+	return a, err
 }
 
 func (p *deputy) count(r report) error {
@@ -83,7 +98,7 @@ func (p *deputy) count(r report) error {
 	if err != nil {
 		return err
 	}
-	_, err = p.save(number, r[number].last(), func(known History) error {
+	_, err = p.save(p.folder(false), number, r[number].last(), func(known History) error {
 		//guard:deputy-that-knows-better-notes-no-count false
 		if follows, _ := r[number].follows(known.latest()); !follows || (recollection{History: known}).knowsBetter(r[number]) {
 			return errBehind
@@ -93,17 +108,10 @@ func (p *deputy) count(r report) error {
 	return err
 }
 
-func (p *deputy) step(k mark) (mark, error) {
-	saved, err := p.save(k.Shard, Run{Boot: k.Boot, Step: k.Step}, func(History) error { return nil })
-	k.Step = saved.Step
-	return k, err
-}
-
 // save has the folder know that a run has come so far, unless vet objects to what it knows. It returns the run as the folder has it.
-func (p *deputy) save(number int, run Run, vet func(known History) error) (Run, error) {
+func (p *deputy) save(dir string, number int, run Run, vet func(known History) error) (Run, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	dir := p.folder()
 	check := func() (Run, error) {
 		known, err := p.read(dir)
 		if err == nil {
@@ -156,11 +164,12 @@ func (r report) takeRuns(runs report) {
 	for number, h := range runs {
 		run := h.last()
 		if i := r[number].index(run.Boot); i >= 0 && r[number][i].Count < run.Count {
-			run.Step = max(run.Step, r[number][i].Step)
+			counted := run
+			counted.Step, counted.Tag = r[number][i].Step, r[number][i].Tag
 			r[number] = slices.Clone(r[number])
-			r[number][i] = run
+			r[number][i] = counted
 		}
-		r.takeMarks(mark{Shard: number, Boot: run.Boot, Step: run.Step})
+		r.takeMarks(mark{number, run.Boot, run.mark()})
 	}
 }
 
@@ -189,12 +198,16 @@ func deputies(t topology.Topology, self string) (others map[string]string, own i
 	return others, own
 }
 
-// orDeputy returns a machine with the address at which it is to be called.
-func (l *lookout) orDeputy(m topology.Machine) topology.Machine {
-	if proxy := l.forsaken.Load(); proxy != nil && proxy.Deputies[m.Host] != "" {
-		m.Control = proxy.Deputies[m.Host]
+// addressesOf returns where a machine is to be called.
+func (l *lookout) addressesOf(m rollback.Machine, duty rollback.Duty) []string {
+	forsaken, proxy := l.forsaken.Load(), l.given.Load().Proxy
+	switch {
+	case forsaken != nil && duty != rollback.ToCensus:
+		return []string{cmp.Or(forsaken.Deputies[m.Host], m.Address)}
+	case duty == rollback.ToSave && proxy != nil && proxy.Deputies[m.Host] != "":
+		return []string{m.Address, proxy.Deputies[m.Host]}
 	}
-	return m
+	return []string{m.Address}
 }
 
 // tellDeputies reports whether one has noted a count. It fails if any knows better.

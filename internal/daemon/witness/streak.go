@@ -13,19 +13,19 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/vmclock"
 	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/records"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// This file proves that a disk has lost nothing while only its shard's process restarted.
+// This file notes that a disk has lost nothing while its shard restarted. No disk can show that, since it may have gone back too.
 //
-// No disk can show that, since it may have gone back too. But memory cannot go back while its machine runs on. So each
+// The machines of its panel may prove it, or its database's server may have run on. And memory cannot go back while its machine runs on. So each
 // step is noted there before any answer that it covers leaves. A disk that has the last of them has every confirmed write.
 
 // A keepsake is what one run of a shard leaves for the next.
 type keepsake struct {
 	Streak quorum.Streak `json:"streak"`
-	Step   tally.Step    `json:"step"`
+	Step   rollback.Step `json:"step"`
 	// Generation changes when the memory itself has gone back, if the hypervisor says so.
 	Generation uint64 `json:"generation"`
 }
@@ -39,7 +39,7 @@ type memory struct {
 
 // recallStreak returns the streak of a disk that last served under a boot, and has a step. Any boots
 // that the memory has after that one confirmed nothing, or else the disk would lack their steps.
-func recallStreak(file *os.File, last store.Boot, step tally.Step) quorum.Streak {
+func recallStreak(file *os.File, last store.Boot, step rollback.Step) quorum.Streak {
 	var k keepsake
 	err := json.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)).Decode(&k)
 	i := slices.Index(k.Streak, last)
@@ -53,15 +53,15 @@ func recallStreak(file *os.File, last store.Boot, step tally.Step) quorum.Streak
 }
 
 // begin has the memory hold the streak of a disk that has a step.
-func (m *memory) begin(file *os.File, streak quorum.Streak, step tally.Step) error {
+func (m *memory) begin(file *os.File, streak quorum.Streak, step rollback.Step) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.file, m.kept = file, keepsake{streak, step, vmclock.Generation()}
 	return m.write()
 }
 
-// note must return nil before a step is told.
-func (m *memory) note(step tally.Step) error {
+// note must return nil before an answer that waits for a step leaves.
+func (m *memory) note(step rollback.Step) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.kept.Step = max(m.kept.Step, step)
@@ -91,22 +91,48 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 	if len(v.Missed) > 0 {
 		found = entry{}
 	}
-	var streak quorum.Streak
-	var err error
-	switch {
-	case d.cfg.Location() != "":
-		streak, err = d.serversStreak(ctx, found)
-	case d.cfg.Memory != nil && !d.cfg.IsTable(): // a table keeps its boot for good
-		streak = d.shorten(ctx, recallStreak(d.cfg.Memory, found.Boot, d.firstStep)).With(d.boot)
-		err = d.memory.begin(d.cfg.Memory, streak, d.firstStep)
+	var recalled quorum.Streak
+	remembers := d.cfg.Memory != nil && d.cfg.Location() == "" && !d.cfg.IsTable() // a table keeps its boot for good
+	if remembers {
+		recalled = recallStreak(d.cfg.Memory, found.Boot, d.firstStep)
 	}
-	if err != nil || len(streak) <= 1 {
+	next, err := d.streaksAfter(ctx, found, recalled, d.spare(found, v))
+	if err != nil {
 		return err
 	}
-	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{streak.Item()}}); err != nil {
+	if _, can := d.judges(found, v); can && d.spare(found, v) == 0 {
+		d.unproved = &lateProof{found, v}
+	}
+	if remembers {
+		err = d.memory.begin(d.cfg.Memory, next.Whole, d.firstStep)
+	}
+	if err != nil || len(next.Whole) == 1 {
+		return err
+	}
+	if err := d.Write(ctx, d.claim, store.Batch{Puts: next.Items()}); err != nil {
 		slog.Warn("the shard cannot note that it has lost nothing, so its routes may wait for every other shard", "shard", d.cfg.Number, "err", err)
 	}
 	return nil
+}
+
+// streaksAfter returns those of a disk that last served under an entry, given the streak in memory and what its proof can spare.
+func (d *disk) streaksAfter(ctx context.Context, found entry, recalled quorum.Streak, spare int) (next quorum.Streaks, _ error) {
+	page, err := d.Read(ctx, quorum.StreakQuery(d.cfg.Number))
+	if err != nil {
+		return next, err
+	}
+	stored := quorum.StreaksIn(page)
+	//guard:disk-that-is-proved-whole-keeps-its-streak spare > 0 => false
+	if (spare > 0 || d.serverRanOn(found)) && len(recalled) < len(stored.Whole.UpTo(found.Boot)) {
+		recalled = stored.Whole.UpTo(found.Boot)
+	}
+	next.Whole = d.shorten(ctx, recalled).With(d.boot)
+	// A database can lose a row in ways that no mark shows.
+	//guard:only-proof-that-bears-two-makes-disk-sure spare >= quorum.SureSpare => spare > 0
+	if _, marks := d.Store.(markingStore); marks && spare >= quorum.SureSpare {
+		next.Sure = d.shorten(ctx, stored.Sure.UpTo(found.Boot)).With(d.boot)
+	}
+	return next, nil
 }
 
 // shorten makes room in a full streak, so that a loop of crashes does not push out the boots that records rely on. It keeps the last.

@@ -8,9 +8,16 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
 )
+
+// stepsUnheard takes a step, and saves it in a folder that no machine reads.
+func (r *running) stepsUnheard() {
+	golden.Must(0, r.storeStep(r.t.Context(), r.firstStep+1))
+	golden.Must(0, r.saveAtHome(r.t.Context(), r.t.TempDir(), standIn{Standing: rollback.Standing{Mark: rollback.Mark{Step: r.firstStep + 1}}}))
+}
 
 // No witness hears of the step, so only the memory can show that a disk lacks it.
 func TestOnlyADiskThatHasLostNothingKeepsItsStreak(t *testing.T) {
@@ -39,7 +46,7 @@ func TestOnlyADiskThatHasLostNothingKeepsItsStreak(t *testing.T) {
 		}},
 		"another has taken a step meanwhile": {false, func(m *machine, _ *running, disk, _ *volume) *volume {
 			another := golden.Must(m.judge(disk.copy()))
-			golden.Must(0, another.storeStep(m.t.Context(), another.firstStep+1, nil))
+			another.stepsUnheard()
 			return disk.copy()
 		}},
 		"it has run under another `up` meanwhile": {false, func(m *machine, _ *running, disk, _ *volume) *volume {
@@ -66,12 +73,10 @@ func TestOnlyADiskThatHasLostNothingKeepsItsStreak(t *testing.T) {
 			defer m.shard.Memory.Close()
 			r := m.run(disk)
 			old := disk.copy()
-			if err := r.storeStep(t.Context(), r.firstStep+1, nil); err != nil {
-				t.Fatal(err)
-			}
+			r.stepsUnheard()
 			next := c.restart(m, r, disk, old)
 			golden.Must(m.judge(next))
-			streak := quorum.StreakIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(m.shard.Number))))
+			streak := quorum.StreaksIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(m.shard.Number)))).Whole
 			if kept := streak.EndsWith(next.boot) && slices.Contains(streak, disk.boot); kept != c.keeps {
 				t.Errorf("that the streak goes on is %v", kept)
 			}
@@ -92,7 +97,7 @@ func TestALoopOfCrashesKeepsTheBootUnderWhichARecordWasTrusted(t *testing.T) {
 		disk = disk.copy()
 	}
 	m.run(disk)
-	streak := quorum.StreakIn(golden.Must(disk.Read(t.Context(), quorum.StreakQuery(m.shard.Number))))
+	streak := quorum.StreaksIn(golden.Must(disk.Read(t.Context(), quorum.StreakQuery(m.shard.Number)))).Whole
 	if !streak.EndsWith(disk.boot) || !slices.Contains(streak, trusted) {
 		t.Errorf("the streak is %x", streak)
 	}
