@@ -233,11 +233,13 @@ func (c *Client) delete(ctx context.Context, g group.Group, begun func()) error 
 // Advance takes groups on to a stage, unless they are past it. A group's Floor, unless 0, is an index that its
 // name may have reached. The catalog keeps that, and gives a group that goes live a floor above it.
 func (c *Client) Advance(ctx context.Context, to Stage, groups ...group.Group) error {
-	entries := make([]Entry, len(groups))
+	entries, op := make([]Entry, len(groups)), opAdvance
 	for i, g := range groups {
-		entries[i] = Entry{Group: g, Stage: to}
+		if entries[i] = (Entry{Group: g, Stage: to}); g.First != 0 {
+			op = opAdvanceSuccessors
+		}
 	}
-	return c.writeEntries(ctx, opAdvance, entries)
+	return c.writeEntries(ctx, op, entries)
 }
 
 // writeEntries sends as many commands as it takes to hold the entries.

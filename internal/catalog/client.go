@@ -131,6 +131,14 @@ func (c *Client) Entry(name string) (Entry, bool) {
 	return Entry{}, false
 }
 
+// ConfirmedEntry is Entry with nothing from the copies. It is as of the last [Client.Confirmed], or later.
+func (c *Client) ConfirmedEntry(name string) (Entry, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	e := c.confirmed.named(name)
+	return e, e.holdsName()
+}
+
 func (c *Client) named(name string) Entry {
 	c.mu.RLock()
 	defer c.mu.RUnlock()

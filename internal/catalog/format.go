@@ -60,12 +60,13 @@ const (
 	// These are opSucceed and opChooseAgain, which only stored logs have, but keep a successor that they replace.
 	opSucceedKeeping
 	opChooseAgainKeeping
-	opDelete        // a step, whose ID is the route's
-	opUnlistNoting  // is opUnlist, which only stored logs have, and sets Entry.Former
-	opEnterApart    // is opEnter, which only stored logs have, with the number of databases
-	opChooseRaising // is opChoose, which only stored logs have, and gives the successor its machine's present version
-	opEnterWithin   // a bound, and a command that creates
-	opOnce          // a key, and perhaps a command
+	opDelete            // a step, whose ID is the route's
+	opUnlistNoting      // is opUnlist, which only stored logs have, and sets Entry.Former
+	opEnterApart        // is opEnter, which only stored logs have, with the number of databases
+	opChooseRaising     // is opChoose, which only stored logs have, and gives the successor its machine's present version
+	opEnterWithin       // a bound, and a command that creates
+	opOnce              // a key, and perhaps a command
+	opAdvanceSuccessors // is opAdvance, and a successor that goes live begins an era
 )
 
 // The steps of a move. A group's number and ID follow, and a record.
@@ -245,6 +246,7 @@ func decodeHead(stored []byte) (head, error) {
 
 // These bits of an entry's stage byte say what comes after its version.
 const (
+	setBack  = 0x08
 	pruned   = 0x10
 	moved    = 0x20
 	crewed   = 0x40
@@ -264,6 +266,9 @@ func (e Entry) write(w *codec.Writer) {
 	}
 	if len(e.Former) > 0 {
 		stage |= pruned
+	}
+	if e.Era != 0 {
+		stage |= setBack
 	}
 	w.Uint(uint64(e.Revision))
 	w.Byte(stage)
@@ -289,6 +294,9 @@ func (e Entry) write(w *codec.Writer) {
 			w.Fixed(uint64(id))
 		}
 	}
+	if stage&setBack != 0 {
+		w.Uint(e.Era)
+	}
 }
 
 func (e Entry) writeSuccessions(w *codec.Writer) {
@@ -312,7 +320,7 @@ func (e Entry) writeSuccessions(w *codec.Writer) {
 
 func readEntry(r *codec.Reader) Entry {
 	revision, stage := Revision(r.Uint()), r.Byte()
-	e := Entry{Revision: revision, Stage: Stage(stage &^ (pruned | moved | crewed | extended))}
+	e := Entry{Revision: revision, Stage: Stage(stage &^ (setBack | pruned | moved | crewed | extended))}
 	e.Group = group.Group{
 		ID: readID(r), Name: r.String(), Number: group.Number(r.Uint()),
 		Shards: readShards(r), Machine: r.String(), Version: uint32(r.Uint()),
@@ -333,6 +341,9 @@ func readEntry(r *codec.Reader) Entry {
 		for range r.Count() {
 			e.Former = append(e.Former, readID(r))
 		}
+	}
+	if stage&setBack != 0 {
+		e.Era = r.Uint()
 	}
 	return e
 }

@@ -152,6 +152,8 @@ func (c *Client) Found(ctx context.Context, o Origin, floor uint64) error {
 	for i := range entries {
 		//guard:founding-raises-every-floor entries[i].Floor
 		entries[i].Floor = max(entries[i].Floor, floor)
+		//guard:restore-begins-era skip
+		entries[i].Era = floor
 	}
 	if born := c.group.Generation(); born > 0 { // some of the origin's first five shards are gone
 		entries = append(entries, Entry{Group: c.group, Stage: Live, Planned: born})

@@ -31,6 +31,7 @@ const (
 	keyHead        = "head"
 	keyMachines    = "machines" // the Deployments
 	keyFounded     = "founded"  // the founding's floor
+	keyEra         = "era"      // the last that a succession has begun
 	keyPacking     = "packing"
 	prefixCrew     = "crew/"     // the rosters
 	prefixDeleted  = "deleted/"  // has the name been deleted? Only for opCreateNew, whose sender checks the older deletions
@@ -110,7 +111,7 @@ func apply(tx state.Tx, command []byte) error {
 	case !founds && !founded:
 		return errors.New(unfounded)
 	}
-	c := change{tx, &h, floor}
+	c := change{tx, &h, floor, kind == opAdvanceSuccessors}
 	switch kind {
 	case opCreate, opCreateNew, opEnter, opEnterApart:
 		err = c.create(command)
@@ -126,7 +127,7 @@ func apply(tx state.Tx, command []byte) error {
 		err = c.takeStep(command)
 	case opBeginMove, opCancelMove, opSwitchMove, opFinishMove, opForget, opSwitchFrom:
 		err = c.takeMoves(command)
-	case opAdvance:
+	case opAdvance, opAdvanceSuccessors:
 		err = c.eachEntry(command, c.advance)
 	case opReinstate:
 		err = c.eachEntry(command, c.reinstate)
@@ -148,6 +149,7 @@ type change struct {
 	tx    state.Tx
 	head  *head
 	floor uint64 // the founding's
+	eras  bool   // it numbers them, as stored logs did not
 }
 
 // create enters those of a creation's names that are free, as pending groups under the
@@ -223,6 +225,10 @@ func (c change) advance(listed, given Entry) error {
 	case e.Stage == Live && (e.Floor != 0 || e.From != 0 || c.floor != 0):
 		//guard:successor-has-higher-floor e.Floor
 		e.Floor = state.Floor(state.Date(c.tx.Now(), state.TimeAbove(max(e.Floor, c.floor))))
+		//guard:accepted-loss-begins-era false
+		if e.From != 0 && c.eras {
+			e.Era = c.beginEra(e.Floor)
+		}
 	case e.Stage == Erased:
 		e.From, e.Least, e.Source, e.Predecessors = 0, LogEnd{}, nil, nil
 	}
@@ -231,6 +237,16 @@ func (c change) advance(listed, given Entry) error {
 	}
 	c.replace(listed, e)
 	return nil
+}
+
+// beginEra returns a number above every earlier era's, given a floor that is above the founding's.
+func (c change) beginEra(floor uint64) uint64 {
+	stored, _ := c.tx.Get(keyEra)
+	last, _ := binary.Uvarint(stored)
+	//guard:each-era-is-above-the-last max(floor, last+1) => max(floor, last-last)
+	era := max(floor, last+1)
+	c.tx.Put(keyEra, binary.AppendUvarint(nil, era))
+	return era
 }
 
 // adopt enters an entry of the cluster from which this one is being founded.

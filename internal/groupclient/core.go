@@ -48,6 +48,8 @@ type Core struct {
 	Wakes bool
 	// Echoes has it time the mail by letters to itself. Only tests whose mail carries none leave it off.
 	Echoes bool
+	// Quiet has it send no reminders. It is for the workers, which are too many, and whose groups have gateways to remind them.
+	Quiet bool
 
 	name   string
 	host   uint32 // see SetHost
@@ -502,7 +504,7 @@ func (c *Core) receive(r *mail.Reply) {
 			}
 			return
 		}
-		if !k.Verb.Waits() {
+		if k.queue != &d.held {
 			c.latency.Observe(min(c.loop.Now()-k.sent, lastRetry))
 			c.congestion.Observe(c.loop.Now()-max(k.sent, k.timed), c.loop.Now())
 		}
@@ -526,6 +528,10 @@ func (c *Core) receive(r *mail.Reply) {
 			for k := d.owed.first; k != nil; k = k.next {
 				c.ask(k)
 			}
+		}
+	case mail.Held:
+		if d.answered = c.loop.Now(); k != nil && k.queue == &d.owed && k.Verb == mail.Write && r.Term >= d.term {
+			c.hold(k, r.Lag)
 		}
 	case mail.Later:
 		if d.answered = c.loop.Now(); k != nil && !k.inLine() && !k.isAside() && r.Term >= d.term {

@@ -37,7 +37,20 @@ type gate struct {
 func (g *gate) open() bool { return float64(g.inFlight) < g.size+float64(len(g.turns))/rounds }
 
 // gated reports whether a call waits for a window. The others are few, or are paced by their callers.
-func (k *call) gated() bool { return k.Verb == mail.Write || k.Verb == mail.Read }
+func (k *call) gated() bool {
+	return k.Verb == mail.Write && k.queue != &k.to.held || k.Verb == mail.Read
+}
+
+// hold takes a write that waits for other groups out of its window and its line. How long it takes says nothing of its leader.
+func (c *Core) hold(k *call, lag time.Duration) {
+	k.passed.heardOf(k, lag, c.loop.Now())
+	k.to.acquit(k)
+	c.unqueue(k)
+	c.endTrial(k)
+	k.queue, k.passed, k.wait = &k.to.held, nil, lastRetry
+	k.queue.push(k)
+	k.timer.Reset(min(k.wait, k.began+Deadline-c.loop.Now()))
+}
 
 // A line is one group's reads, or its writes of about one length, that wait at a gate. Reads can go on while no write does.
 type line struct {

@@ -44,7 +44,7 @@ func (c *Core) Forget(g group.ID) {
 
 // noteCommitted keeps the latest place that a group's replies have named.
 func (c *Core) noteCommitted(d *destination, p mail.Place) {
-	if known := d.committed.View(); known.LogIndex == 0 && known.Before(p) {
+	if known := d.committed.View(); known.LogIndex == 0 && known.Before(p) && !c.Quiet {
 		if len(c.witnessed) == 0 {
 			c.loop.After(remindEvery, c.remind)
 		}

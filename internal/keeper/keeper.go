@@ -114,6 +114,7 @@ type Keeper struct {
 	fleet      fleet
 	shortage   shortage
 	registry   registry
+	directory  Directory
 	shards     map[int]*prober // those that have been in doubt
 	rollOrigin uint64          // of its roll calls' numbers, so that no other keeper's pass for them
 	congestion health.Congestion
@@ -251,7 +252,10 @@ func (k *Keeper) Receive(messages []mail.Message) {
 			k.heardWake(m)
 		case *mail.RegistryQuery:
 			k.heardQuery(m)
+		case *mail.Lookup:
+			k.heardLookup(m)
 		case *mail.Report:
+			k.tellEra(m)
 			k.noteHeard(m.Slot)
 			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {

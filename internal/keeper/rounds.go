@@ -36,6 +36,7 @@ type rounds struct {
 	queued   map[group.ID]urgency
 	lines    [soon + 1][]group.ID // one that is no longer queued for that line is skipped
 	doubted  bool                 // see doubtSleepers
+	era      uint64               // for which all have been doubted
 	checking int
 	visits   []group.ID // sleepers that are to be woken
 	hurried  []group.ID // in order; see Hurry
@@ -187,8 +188,8 @@ func (k *Keeper) mostVisiting() int { return min(max(k.mostAwake()/visitShare, 1
 func (k *Keeper) makeRounds() {
 	d := k.idleGroups
 	r, room := &d.rounds, k.mostVisiting()
-	if r.doubted {
-		r.doubted = false
+	if era := k.eras().Era; r.doubted || era != r.era {
+		r.doubted, r.era = false, era
 		k.doubtAll(func(group.Group) bool { return true })
 	}
 	perTick := max(room/visitTicks, 20)
@@ -225,7 +226,7 @@ func (k *Keeper) isAsleep(id group.ID) bool {
 }
 
 func (k *Keeper) reader() records.Provisioner {
-	return records.Provisioner{Loop: k.idleGroups.loop, Shards: k.opt.Shards}
+	return records.Provisioner{Loop: k.idleGroups.loop, Shards: k.opt.Shards, Era: k.eras().Era}
 }
 
 // check does without the shards that are silent. Their sleepers are checked again when they answer.

@@ -322,7 +322,7 @@ func lags(n, leader *mail.NodeReport) bool {
 // putToSleep returns what the workers of a group that is at rest must be told.
 func (k *Keeper) putToSleep(g *crewGroup) mail.Sleeper {
 	leader := k.leaderOfSound(g)
-	s := mail.Sleeper{Group: g.ID, Moves: g.Moves + 1, End: mail.End{Term: leader.report.Term, LogIndex: leader.report.Commit}}
+	s := mail.Sleeper{Group: g.ID, Moves: g.Moves + 1, End: mail.End{Term: leader.report.Term, LogIndex: leader.report.Commit}, Era: eraToWakeFor(leader.report)}
 	if due := leader.report.Due; due != 0 {
 		s.Due = leader.report.Clock + due.Milliseconds()
 		k.toldTime(leader.report.Clock, leader.worker.heard)

@@ -82,6 +82,7 @@ func (m *member) openApplier() *applier {
 		a.state = rsm.Open(rsm.Config{
 			Shelf: m.tables, Release: m.eligibility.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
 			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.eligibility.panicked, MayReplay: a.replaying.MayStep,
+			Era: m.cfg.Group.Era, Backlogged: a.backlogged,
 		}, m.log.Head().Root)
 		m.applier = a
 	}

@@ -62,6 +62,7 @@ type leader struct {
 	handover    *handover  // while it looks for a transferee, or waits for one to win
 
 	highWater highWater
+	outbox    *outbox // nil unless the group has peers
 
 	ahead bool    // logged time is far ahead of the clocks; see loggedTime
 	lead  reading // from which it runs on
@@ -170,6 +171,7 @@ func (l *leader) serve(request *mail.Request) {
 	case request.Verb.Waits():
 		l.tail.add(request)
 	case repeated:
+		l.outbox.repeated(request)
 	case l.requests.len() >= maxRequests:
 		l.node.reached("busy")
 		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
@@ -243,6 +245,7 @@ func (l *leader) admit(request *mail.Request) {
 
 // retryFetched gives the writes that missed another try, after a fetch.
 func (l *leader) retryFetched() {
+	l.outbox.fetched()
 	saved := l.awaitingQuote
 	l.awaitingQuote = nil
 	for _, w := range saved {
@@ -283,7 +286,7 @@ func (l *leader) stateReady() bool {
 
 // propose runs the writes that wait, and logs those that got through as one entry.
 func (l *leader) propose() {
-	stamped := len(l.next) > 0 || l.tickDue
+	stamped := len(l.next) > 0 || l.tickDue || l.outbox.wantsEntry()
 	if !stamped && !l.anchorDue || l.transferred() {
 		return
 	}
@@ -309,7 +312,7 @@ func (l *leader) propose() {
 	if floor := l.floor(); floor != 0 && stamped {
 		l.node.reached("the index leaps")
 		draft.Leap(floor)
-	} else if l.execute(&draft, e); len(e.writes) == 0 && !l.tickDue && stamped {
+	} else if l.execute(&draft, e); len(e.writes)+len(draft.Commands) == 0 && !l.tickDue && stamped {
 		return
 	}
 	e.written, e.proposed = l.applier.state.Written(), l.now()
@@ -329,6 +332,8 @@ func (l *leader) propose() {
 	l.watchTimersAfter(timestamp)
 	if len(l.next) > 0 && !l.executing.Waiting() {
 		l.pacer.Reset(0)
+	} else if l.outbox.wantsEntry() && !l.executing.Waiting() {
+		l.schedule()
 	}
 	if !l.resend.Active() {
 		l.moved = l.now()
@@ -351,6 +356,8 @@ func (l *leader) propose() {
 // successor may have acknowledged the same write.
 func (l *leader) execute(draft *rsm.Draft, e *execution) {
 	e.writes = slices.Grow(e.fewWrites[:0], len(l.next))
+	l.logEra(draft, e)
+	l.outbox.settle(draft, e)
 	taken, room := 0, min(replica.MaxAppend, l.windowRoom())
 	for taken < len(l.next) && e.bytes < room && !draft.Full() && l.executing.MayStep() {
 		request := l.next[taken]
@@ -361,6 +368,8 @@ func (l *leader) execute(draft *rsm.Draft, e *execution) {
 			l.node.reached("write waits for a fetch")
 			l.awaitingFetch = append(l.awaitingFetch, request)
 			l.missed(request)
+		case o.Status == state.Waiting:
+			l.awaitReply(request)
 		//guard:failure-is-answered-only-after-commit o.Status == state.Overloaded, o.Status == state.Failed
 		case o.Status == state.Overloaded:
 			l.answer(request, o)
@@ -370,6 +379,7 @@ func (l *leader) execute(draft *rsm.Draft, e *execution) {
 		default:
 			e.writes = append(e.writes, heldWrite{request, o})
 			l.noteOutcome(e, o)
+			l.posted()
 			e.bytes += request.Size()
 		}
 	}
@@ -444,6 +454,10 @@ func (l *leader) complete(w heldWrite) {
 		l.awaitingQuote = append(l.awaitingQuote, w)
 		return
 	}
+	if o.Sent > 0 {
+		l.awaitReplies(heldWrite{w.request, o})
+		return
+	}
 	l.answer(w.request, o)
 }
 
@@ -469,6 +483,7 @@ func (l *leader) progress() {
 	l.readIndex.answer()
 	l.readIndex.evaluateWaiting()
 	l.tail.advance()
+	l.correspond()
 	l.maintain()
 }
 
@@ -564,6 +579,8 @@ func (l *leader) tick() {
 	l.node.clockWait.pollShards(l.node.cfg.Group)
 	l.maintain()
 	l.highWater.retry()
+	l.correspond()
+	l.outbox.survey()
 	//guard:idle-group-logs-time-that-runs-on skip
 	l.keepTimeLogged()
 	l.keepAnchored()

@@ -68,6 +68,10 @@ func (l *leader) due() time.Duration {
 	if !known || !l.replayed || s.Busy() || l.requests.len() > 0 || len(l.applier.uncommitted) > 0 {
 		return atOnce
 	}
+	//guard:sender-stays-awake false
+	if s.Outbox().Rows > 0 || s.OwesEra() {
+		return atOnce
+	}
 	//guard:group-stays-awake-where-sleep-would-stop-its-time false
 	if l.ahead && l.mustCountTime() {
 		return atOnce

@@ -72,5 +72,6 @@ func (l *leader) fireTimers(draft *rsm.Draft, e *execution) {
 		l.node.reached("a timer fires")
 		l.work++
 		l.noteOutcome(e, o)
+		l.posted()
 	})
 }

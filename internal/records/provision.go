@@ -32,6 +32,7 @@ type Provisioner struct {
 	Loop   *loop.Loop
 	Shards store.Shards      // answers on Loop
 	Pace   *record.Scheduler // shares a bandwidth among the calls of Prepare, for their reads and writes together; may be nil
+	Era    uint64            // the catalog's, for CheckSleeper
 
 	gate       gate
 	takesTurns func(shard int) bool // where even the newest values are read through the gate; may be nil

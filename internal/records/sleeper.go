@@ -41,6 +41,10 @@ func (p Provisioner) CheckSleeper(g group.Group, nodes []group.Node, done func(e
 			if note.End != end {
 				note = wal.Bedtime{}
 			}
+			//guard:era-wakes-sleeper-that-has-peers false
+			if note.Era != 0 && note.Era <= p.Era {
+				note = wal.Bedtime{}
+			}
 			finish(note)
 		})
 	})

@@ -55,7 +55,7 @@ func Found(ctx context.Context, shards catalog.Shards, groupClient catalog.Group
 	}
 	earlier := []uint64{f.After, origin.Time()}
 	for _, e := range origin.Entries {
-		earlier = append(earlier, state.TimeAbove(e.Floor))
+		earlier = append(earlier, state.TimeAbove(max(e.Floor, e.Era)))
 		if e.Stage == catalog.Erased && e.Floor == 0 && slices.Max(e.Shards) < shards.Count() { // as in withFloors
 			groups = append(groups, e.Group)
 		}

@@ -66,6 +66,7 @@ type Steward struct {
 
 	followed              *catalog.List // what the keeper was last told of, or nil
 	numbers               numbers       // for the registry
+	eras                  state.Eras    // as of followed
 	saved                 saved
 	pending               int
 	provisioning, erasing backlog
@@ -209,6 +210,7 @@ func (s *Steward) tellKeeper(list *catalog.List) {
 		moved   catalog.Revision
 	)
 	for was, e := range list.Changes(cmp.Or(s.followed, new(catalog.List))) {
+		s.noteSetback(e)
 		old, g := s.runnable(was), s.runnable(e)
 		if isSame(old, g) {
 			continue

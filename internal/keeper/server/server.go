@@ -140,6 +140,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 			Catalog:   catalog.NewClient(carrier, listing),
 			MoveAfter: cfg.MoveAfter, Databases: cfg.Databases, Bandwidth: cfg.Bandwidth, Room: cfg.askRoom, Awake: p.keeper.Awake,
 		})
+		p.keeper.SetDirectory(p.steward)
 	})
 	tasks.Go(func() error { p.runner.Run(ctx); jobs.Stop(); return nil })
 	if cfg.IdleAfter > 0 {

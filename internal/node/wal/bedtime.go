@@ -12,7 +12,8 @@ import (
 // the group to ask when it has work. It is only a hint, holds only while the log ends at End, and may be lost.
 type Bedtime struct {
 	End mail.End
-	Due int64 // see mail.Sleeper
+	Due int64  // see mail.Sleeper
+	Era uint64 // likewise
 }
 
 const bedtimeVersion = 1
@@ -25,7 +26,9 @@ func (b Bedtime) Item(partition string) store.Item {
 	var w codec.Writer
 	w.Uint(b.End.Term)
 	w.Uint(b.End.LogIndex)
-	w.Int(b.Due)
+	if w.Int(b.Due); b.Era != 0 {
+		w.Uint(b.Era)
+	}
 	return store.Item{Key: BedtimeKey, Value: codec.Seal(w, bedtimeVersion, sealName(partition, BedtimeKey))}
 }
 
@@ -41,7 +44,7 @@ func DecodeBedtime(partition string, value []byte) Bedtime {
 		return Bedtime{}
 	}
 	r := codec.NewReader(body)
-	return Bedtime{End: mail.End{Term: r.Uint(), LogIndex: r.Uint()}, Due: r.Int()}
+	return Bedtime{End: mail.End{Term: r.Uint(), LogIndex: r.Uint()}, Due: r.Int(), Era: r.Uint()}
 }
 
 // ReadBedtime reads the note beside n's record, once. A missing one is the zero Bedtime.

@@ -45,6 +45,8 @@ type Group struct {
 	// Floor, unless 0, is the index that the group leaps to before it takes a command. It is above
 	// all that were given out under its name by another group, or in another cluster.
 	Floor uint64 `json:"floor,omitempty"`
+	// Era, unless 0, is the one that its route's last setback began: see state.Eras.
+	Era uint64 `json:"era,omitempty"`
 	// First is the ID of the route's first group, if this is a successor.
 	First ID `json:"first,string,omitzero"`
 }

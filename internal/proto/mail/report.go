@@ -46,10 +46,18 @@ func (n *NodeReport) encode(w *codec.Writer) {
 	}
 	w.Uint(uint64(n.Born))
 	n.Stint.encode(w)
-	if w.Bool(n.Placement != nil); n.Placement != nil {
+	flags := len(*w)
+	if w.Byte(0); n.Placement != nil {
+		(*w)[flags] |= hasPlacement
 		encodeJSON(w, n.Placement)
 	}
+	if n.Messages != nil {
+		(*w)[flags] |= hasMessages
+		n.Messages.encode(w)
+	}
 }
+
+const hasPlacement, hasMessages = 1, 2
 
 func decodeNodeReport(r *codec.Reader) NodeReport {
 	n := NodeReport{
@@ -59,9 +67,13 @@ func decodeNodeReport(r *codec.Reader) NodeReport {
 		Meter: Meter{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}, BytesToVote: r.Uint(), BytesToAnswer: r.Uint(),
 		Born: group.Generation(r.Uint()), Stint: decodeStint(r),
 	}
-	if r.Bool() {
+	flags := r.Byte()
+	if flags&hasPlacement != 0 {
 		n.Placement = new(group.Placement)
 		decodeJSON(r, n.Placement)
+	}
+	if flags&hasMessages != 0 {
+		n.Messages = decodeCorrespondence(r)
 	}
 	return n
 }

@@ -50,6 +50,7 @@ type Sleeper struct {
 	Moves uint32   `json:"moves"` // as in a GiveUp
 	End   End      `json:"end"`
 	Due   int64    `json:"due,omitempty"` // when it must be woken, in Unix milliseconds by its nodes' clocks, or 0
+	Era   uint64   `json:"era,omitempty"` // the first for which it must be woken, or 0 if it has no peers
 }
 
 // A Stint is what a node in a dynamic crew adds to its report.
