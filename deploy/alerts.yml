@@ -66,6 +66,14 @@ groups:
           summary: "The state machine has panicked, and those calls have failed"
           description: "The routes carry on. The launchers' logs have each call's route, scope and ID, and the stack."
 
+      - alert: MayflyMessagesOverdue
+        expr: max(mayfly_messages_overdue) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} messages between routes have had no reply"
+          description: "`mayfly status` names each sender, and the route that it has waited for longest."
+
       - alert: MayflyWritesSlow
         expr: |
           histogram_quantile(0.99, sum by (le) (rate(mayfly_gateway_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.05

@@ -3,8 +3,8 @@
 //	go build -o bin/bank ./examples/bank
 //	bin/mayfly init --data data
 //	bin/mayfly up --worker bin/bank --routes 2
-//	curl http://127.0.0.1:8080/v1/routes/r1/scopes/ada/commands -H 'Idempotency-Key: 1' -d 'deposit 100'
-//	curl http://127.0.0.1:8080/v1/routes/r1/scopes/ada/commands -H 'Idempotency-Key: 2' -d 'pay 30 r2 bob'
+//	curl http://127.0.0.1:8080/v1/routes/route-1/scopes/ada/commands -H 'Idempotency-Key: 1' -d 'deposit 100'
+//	curl http://127.0.0.1:8080/v1/routes/route-1/scopes/ada/commands -H 'Idempotency-Key: 2' -d 'pay 30 route-2 bob'
 //
 // Each account is a scope, and any query asks for its balance. A group's name must not be used twice.
 package main

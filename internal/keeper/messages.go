@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -42,6 +43,14 @@ func (k *Keeper) tellEra(r *mail.Report) {
 	if len(news.Groups) > 0 {
 		k.out.Send(r.Slot.Address(), new(news))
 	}
+}
+
+// messages returns what a group's leader has last said of those, or nil.
+func (g *crewGroup) messages(leader group.Node) *mail.Correspondence {
+	if leader == 0 {
+		return nil
+	}
+	return g.nodes[leader-1].report.Messages
 }
 
 // eraToWakeFor returns the Era of a mail.Sleeper, given its leader's report.

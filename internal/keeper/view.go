@@ -45,6 +45,10 @@ type Summary struct {
 
 	Panicking int `json:"panicking"` // nodes in which a command has lately made the state machine panic
 
+	// Of the groups' leaders, as in mail.Correspondence.
+	MessagesOwed    uint64 `json:"messages_owed,omitempty"`
+	MessagesOverdue uint64 `json:"messages_overdue,omitempty"`
+
 	Nodes            map[mail.Role]int `json:"nodes"`
 	Workers          int               `json:"workers"`
 	Starting         int               `json:"starting"` // launched, and not yet heard from
@@ -125,6 +129,8 @@ type GroupView struct {
 	Cause   Cause      `json:"cause,omitempty"` // the chief reason why it does not
 	Voters  int        `json:"voters"`          // nodes that can store a vote or an entry
 	Nodes   []NodeView `json:"nodes"`
+
+	Messages *mail.Correspondence `json:"messages,omitempty"`
 }
 
 // A NodeView describes one node. Its counters start again with each worker.
@@ -195,7 +201,7 @@ func (k *Keeper) Summary() Summary {
 			if k.passesForAsleep(g) {
 				continue
 			}
-			_, _, serving := g.lead(k.loop.Now())
+			_, leader, serving := g.lead(k.loop.Now())
 			s.Ready = s.Ready && serving
 			if g.IsCatalog() {
 				for i := range g.Size() {
@@ -206,6 +212,9 @@ func (k *Keeper) Summary() Summary {
 				continue
 			}
 			s.Groups++
+			if m := g.messages(leader); m != nil {
+				s.MessagesOwed, s.MessagesOverdue = s.MessagesOwed+m.Owed, s.MessagesOverdue+m.Overdue
+			}
 			if serving {
 				s.Serving++
 			} else {
@@ -298,7 +307,7 @@ func (k *Keeper) View(name string) View {
 func (k *Keeper) groupView(g *crewGroup, c *crew, now time.Duration) GroupView {
 	view := GroupView{Group: g.Group, Voters: g.voters(), Nodes: make([]NodeView, g.Size())}
 	view.Term, view.Leader, view.Serving = g.lead(now)
-	if !view.Serving {
+	if view.Messages = g.messages(view.Leader); !view.Serving {
 		view.Cause = k.groupCause(g, c)
 	}
 	for i := range view.Nodes {

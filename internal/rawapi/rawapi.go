@@ -91,9 +91,16 @@ func renderDecision(out *gateway.Reply, d *state.Decision) error {
 	out.Raw("", "{")
 	out.Place(d.Index, d.At)
 	renderBytes(out, "scope", []byte(d.Scope))
-	if d.Due != 0 {
+	switch {
+	case d.Due != 0:
 		renderBytes(out, "timer", []byte(d.Name()))
-	} else {
+	case d.Is(state.Settlement):
+		renderBytes(out, "noted", []byte(d.Name()))
+	case d.Is(state.Message):
+		out.Text("from_route", d.Envelope.From.Group)
+		renderBytes(out, "from_scope", []byte(d.Envelope.From.Scope))
+		fallthrough
+	default:
 		renderBytes(out, "key", []byte(d.Name()))
 	}
 	renderBytes(out, "command", d.Body)

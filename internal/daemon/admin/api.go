@@ -43,7 +43,7 @@ type Counts struct {
 	Serving   int `json:"serving"`
 	Asleep    int `json:"asleep"`              // they count as serving
 	Unchecked int `json:"unchecked,omitempty"` // sleepers whose records a keeper has yet to read, or to wake them for
-	Troubled  int `json:"troubled"`            // they are awake and serve, but a node has a trouble
+	Troubled  int `json:"troubled"`            // they are awake and serve, but a node has a trouble or a message is overdue
 }
 
 // A Route is one group, as its keeper last heard of it. It answers GET and PUT
@@ -59,6 +59,8 @@ type Route struct {
 	Asleep  bool   `json:"asleep,omitempty"`  // it has no worker until its next call. It counts as serving, and its term is not known
 	Trouble string `json:"trouble,omitempty"` // why the route is not serving
 	Nodes   []Node `json:"nodes"`
+	// Messages is left out until the route has sent or been sent one.
+	Messages *Messages `json:"messages,omitempty"`
 
 	number group.Number
 	others int // for which it stands in

@@ -119,6 +119,7 @@ func (s *Server) askKeepers(ctx context.Context, roll *rollcall.Roll, name strin
 
 func describe(g keeper.GroupView, hosts map[string]string) Route {
 	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g), number: g.Number, cause: g.Cause, shards: g.Shards, waits: waitsForEveryShard(g)}
+	r.Messages = describeMessages(g.Messages)
 	for _, n := range g.Nodes {
 		var trouble string
 		if !g.Serving || n.Cause.Abnormal() {

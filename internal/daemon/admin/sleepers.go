@@ -136,7 +136,7 @@ func (r Route) urgency() int {
 	switch {
 	case !r.Serving:
 		return down
-	case slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Trouble != "" }):
+	case slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Trouble != "" }), r.Messages.troubles() != nil:
 		return troubled
 	}
 	return well

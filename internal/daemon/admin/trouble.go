@@ -137,7 +137,7 @@ func (r Route) troubleLine() string {
 	for i, n := range r.Nodes {
 		troubles[i] = n.Trouble
 	}
-	clauses := byNode(troubles)
+	clauses := append(byNode(troubles), r.Messages.troubles()...)
 	if clauses == nil {
 		return ""
 	}
