@@ -51,6 +51,9 @@ func TestFormatOfEntries(t *testing.T) {
 	pruned.Former = []group.ID{5, 6}
 	entries.Pin(g, "an entry that has given up predecessors", []Entry{pruned})
 
+	pruned.Era = 1 << 50
+	entries.Pin(g, "an entry that was set back", []Entry{pruned})
+
 	moved := pinnedEntry
 	moved.Crew, moved.Moves = 200, 2
 	entries.Pin(g, "an entry with its crew", []Entry{moved})
@@ -218,6 +221,17 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		take(step{op: opSucceedKeeping, number: 1, id: first.ID, from: first.ID, successor: 5}),
 		take(step{op: opChooseRaising, number: 1, id: 5, source: *pinnedSuccessor.Source}),
 	})
+	succession := func(from, to group.ID) []pinnedCommand {
+		successor := first
+		successor.ID = to
+		return []pinnedCommand{
+			take(step{op: opSucceedKeeping, number: 1, id: from, from: from, successor: to}),
+			take(step{op: opChooseRaising, number: 1, id: to, source: *pinnedSuccessor.Source}),
+			{opAdvanceSuccessors, encodeEntries(Entry{Group: successor, Stage: Live})},
+		}
+	}
+	pinRun(g, "successors begin eras", "", slices.Concat(
+		[]pinnedCommand{enter(1, plain, "a"), {opAdvance, encodeEntries(Entry{Group: first, Stage: Live})}}, succession(first.ID, 5), succession(5, 6)))
 	pinRun(g, "crews", "", []pinnedCommand{
 		{opCreate, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"a", "b", "c"}}.encode()[1:]},
 		{opRepack, repacking{Packing{Most: 2}, [][]mover{{{2, 0}, {1, 0}}, {{1, 0}}, {{3, 0}}}}.encode()[1:]},

@@ -78,6 +78,9 @@ func TestFormatOfPlainBytes(t *testing.T) {
 	extended.Timeline.Inherited = state.Inherited{At: 900, Until: 10_000}
 	manifests.Pin(g, "a manifest with inherited deadlines", extended)
 	manifests.Pin(g, "a manifest with cuts, a timer and receipts that expire", markedManifest())
+	corresponding := pinnedManifest()
+	corresponding.Outbox = Outbox{Peers: true, Era: 1 << 50, Own: 1 << 49, Rows: 3, First: 2900}
+	manifests.Pin(g, "a manifest with an outbox", corresponding)
 	erasing := markedManifest()
 	erasing.deleted, erasing.erasing = 1_799_999_990_000, true
 	manifests.Pin(g, "a manifest with rows to erase", erasing)

@@ -24,7 +24,7 @@ type noted struct {
 
 func TestFormatOfReceipts(t *testing.T) {
 	g := golden.Open(t, "entries")
-	g.Unwritten("state.Outcome.Lasts")
+	g.Unwritten("state.Outcome.Lasts", "state.Outcome.Replies")
 	const at = 1_800_000_000_000
 	first := state.Command{Scope: "morning", ID: "order-7", Body: []byte("hold")}
 	outcome := state.Outcome{Status: state.Decided, Index: 300, At: at, Answer: []byte("held"), Quote: 200}
@@ -90,6 +90,32 @@ func TestFormatOfReceipts(t *testing.T) {
 	g.Pin("the keys of timers, and of IDs that expire", timed.Bytes())
 	golden.Format[timer]{Encode: timer.encode, Decode: func(sample []byte) (timer, error) { return decodeTimer(sample), nil }}.
 		Pin(g, "a timer that was set after a leap", timer{due: at, since: at - 2000, command: []byte("expire")})
+
+	from := state.Address{Group: "route-2", ID: 0xb1b2b3b4b5b6b7b8, Scope: "noon"}
+	message, noteOfReply := first, state.Command{Scope: "morning", ID: "leg 1", Body: []byte("-"), Envelope: settlement}
+	message.Envelope = &state.Envelope{Kind: state.Message, From: from, Era: 1 << 50, Version: 6}
+	notes.Pin(g, "a row of history for a message", noted{state.Decision{Index: 300, At: at, Command: message, Status: state.Decided, Answer: []byte("held")}, false})
+	notes.Pin(g, "a row of history for a reply", noted{state.Decision{Index: 300, At: at, Command: noteOfReply, Status: state.Decided, Answer: []byte("held")}, false})
+	outcome.Sent = 2
+	if n := decodeNote(300, g.Pin("a row of history that has sent messages", encodeNote(first, outcome, false))); !reflect.DeepEqual(n.outcome, outcome) {
+		t.Errorf("it is read as %+v", n)
+	}
+	receipts.Pin(g, "the full receipt of a command that has sent messages", remembered{[]byte("hold"), outcome})
+	id := LetterID{300, 1}
+	row := letter{Letter{ID: id, Scope: "morning", Name: "leg 1", To: from, At: at, kind: messageLetter}, at + 9000, true, at + 60_000, []byte("set")}
+	golden.Format[letter]{Encode: func(l letter) []byte { return l.encode() }, Decode: func(sample []byte) (letter, error) { return decodeLetter(id.key(), sample), nil }}.
+		Pin(g, "a letter", row)
+	var posted golden.Table
+	posted.Add("a letter", id.key())
+	posted.Add("the other kinds", uint8(recheckLetter), uint8(sweepLetter))
+	posted.Add("a scope's debt", call.owedKey())
+	posted.Add("a reply", call.replyKey(id, 0))
+	posted.Add("a reply that expires", call.replyKey(id, at))
+	posted.Add("a peer", peerKey("route-2", "morning"))
+	posted.Add("a settlement", row.Settlement(state.Response{}).ID)
+	posted.Add("an era", eraCommand(9, 4, []string{"route-2", ""}).Body)
+	g.Cover(recheckLetter, sweepLetter, state.NewEra)
+	g.Pin("the keys of messages", posted.Bytes())
 }
 
 func FuzzNoteAndTimer(f *testing.F) {

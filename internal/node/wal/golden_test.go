@@ -59,7 +59,7 @@ func TestFormatOfValues(t *testing.T) {
 	placed.Joined, placed.Replaces = hardState.Joined, nil
 	items.Pin(g, "a record of a group that has had a move", keyed{id{2, 1}, value{Head: Head{HardState: placed}, from: 1}})
 
-	golden.Format[Bedtime]{
+	notes := golden.Format[Bedtime]{
 		Encode: func(b Bedtime) []byte {
 			it := b.Item("route-1/2")
 			return golden.Table{{string(it.Key), string(it.Value)}}.Bytes()
@@ -67,7 +67,9 @@ func TestFormatOfValues(t *testing.T) {
 		Decode: func(sample []byte) (Bedtime, error) {
 			return DecodeBedtime("route-1/2", []byte(golden.ParseTable(sample)[0][1])), nil
 		},
-	}.Pin(g, "a sleeper's note", Bedtime{End: mail.End{Term: 300, LogIndex: 1012}, Due: 1_800_000_000_000})
+	}
+	notes.Pin(g, "a sleeper's note", Bedtime{End: mail.End{Term: 300, LogIndex: 1012}, Due: 1_800_000_000_000})
+	notes.Pin(g, "the note of a sleeper with peers", Bedtime{End: mail.End{Term: 300, LogIndex: 1012}, Era: 1 << 50})
 
 	var epoch golden.Table
 	epoch.Add("under the boot 0xf00f", hardState.Epoch(0xf00f))

@@ -14,6 +14,7 @@ func TestFormatOfNames(t *testing.T) {
 	g.Cover(DynamicCrews)
 	golden.JSON[Group]().Pin(g, "a group", Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Number: 300, Shards: []int{7, 0, 4}, Crew: 30, Machine: "ferrybook", Version: 6})
 	golden.JSON[Group]().Pin(g, "a successor", Group{ID: 1, First: 2, Floor: 1 << 50})
+	golden.JSON[Group]().Pin(g, "a group that was set back", Group{ID: 1, Era: 1 << 50})
 	golden.JSON[Group]().Pin(g, "a group that has moved", Group{ID: 1, Crew: 30, Moves: 2})
 	placed := Group{ID: 1, Name: "route-1", Shards: []int{7, 0, 4}}.With(Record{2, 9, 71})
 	golden.JSON[Group]().Pin(g, "a group whose record has moved", placed)

@@ -42,6 +42,12 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
 	})
+	setBack := route
+	setBack.Era = 1 << 50
+	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a group that was set back", Payload{
+		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
+		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: setBack, Incarnation: 9}}},
+	})
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload with a revision", Payload{
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Revision: 4,
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},

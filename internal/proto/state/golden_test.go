@@ -76,4 +76,28 @@ func TestFormatOfEntries(t *testing.T) {
 	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry that inherits the pending deadlines", Batch{
 		Stamp: at, Version: 6, Anchor: Anchor{Boot: 9, Uptime: 70_000, Time: at}, Inherits: true,
 	})
+
+	from := Address{Group: "route-2", ID: 0xb1b2b3b4b5b6b7b8, Scope: "noon"}
+	first.Envelope, second.Due, second.Envelope = &Envelope{Kind: Message, From: from, Era: 1 << 50, Version: 6}, 0, &Envelope{Kind: Settlement}
+	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry with a message, a settlement and an era", Batch{
+		Stamp: at, Version: 6, Digest: 1, Commands: []Command{first, second, {ID: "era", Envelope: &Envelope{Kind: NewEra}}},
+	})
+	golden.Format[Response]{
+		Encode: func(p Response) []byte {
+			var w codec.Writer
+			p.Encode(&w)
+			return w
+		},
+		Decode: func(sample []byte) (Response, error) {
+			r := codec.NewReader(sample)
+			return DecodeResponse(&r), r.Err()
+		},
+	}.Pin(g, "a response", Response{From: from, Status: Gone, Answer: []byte("no")})
+	var posted golden.Table
+	posted.Add("waiting", uint8(Waiting))
+	posted.Add("message limit", uint8(MessageLimit), MaxGroup)
+	posted.Add("sent limit", uint8(SentLimit), MaxSent)
+	posted.Add("reply limit", uint8(ReplyLimit), MaxReply)
+	g.Cover(Waiting, MessageLimit, SentLimit, ReplyLimit)
+	g.Pin("the numbers of messages", posted.Bytes())
 }
