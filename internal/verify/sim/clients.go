@@ -182,6 +182,9 @@ func (m *market) learn(op *operation) {
 }
 
 func (w *world) invent(r *route) *operation {
+	if w.plan.messages && w.chance(0.5) {
+		return w.inventPost(r)
+	}
 	if w.plan.errands && w.chance(0.5) {
 		return w.inventErrand(r)
 	}

@@ -53,6 +53,8 @@ func (w *world) ledger() state.Machine {
 	switch {
 	case w.plan.deployments:
 		return newerLedger
+	case w.plan.messages:
+		return postLedger{}
 	case w.plan.errands:
 		return errandLedger{}
 	case w.plan.raised:

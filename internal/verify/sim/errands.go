@@ -99,7 +99,7 @@ type timer struct {
 	failing int64 // since when it has been put off, or 0
 }
 
-// A firing is a timer's command in the log, and the model's index and leaps there.
+// A firing is a command in the log that is no client's, and the model's index and leaps there.
 type firing struct {
 	state.Command
 	index  uint64
@@ -139,7 +139,7 @@ func (m *model) fire(c state.Command) (*model, state.Outcome) {
 	return next, next.decide(s, c)
 }
 
-// withTimers returns the model after the timers that the log has fired since its index, up to another.
+// withTimers returns the model after the log's timers, messages and replies since its index, up to another.
 func (m *model) withTimers(logged []*model, index uint64) *model {
 	var due []*firing
 	for f := modelAt(logged, index).fired; f != nil && f.index > m.index; f = f.before {
@@ -149,7 +149,7 @@ func (m *model) withTimers(logged []*model, index uint64) *model {
 		set := modelAt(logged, f.index)
 		m = m.tick(f.index, set.at)
 		m.machine, m.version, m.leaps = set.machine, set.version, f.leaps
-		m, _ = m.fire(f.Command)
+		m, _ = m.apply(f.Command)
 	}
 	return m
 }

@@ -20,21 +20,24 @@ type model struct {
 	version uint32
 	decided int // how many commands the machine has answered
 	scopes  map[string]*scope
-	fired   *firing // the last
+	fired   *firing // the last command that is no client's
+	correspondence
 }
 
 type scope struct {
-	keys    map[string][]byte
-	timers  map[string]timer
-	last    *decision
-	label   []byte
-	listed  bool
-	retired bool
+	keys     map[string][]byte
+	timers   map[string]timer
+	last     *decision
+	label    []byte
+	listed   bool
+	retired  bool
+	retiring bool // with its last letter
 }
 
 type decision struct {
 	state.Decision
 	kept   bool
+	waits  bool
 	leaps  []state.ClockLeap // that stood when it was made
 	before *decision
 }
@@ -42,7 +45,7 @@ type decision struct {
 // recall returns the first decision under a command's ID, or nil.
 func (m *model) recall(c state.Command) *state.Decision {
 	for d := m.scope(c.Scope).last; d != nil; d = d.before {
-		if d.ID == c.ID && d.Expires == c.Expires && d.Due == 0 {
+		if d.ID == c.ID && d.Expires == c.Expires && d.HasReceipt() {
 			return &d.Decision
 		}
 	}
@@ -80,6 +83,9 @@ func (m *model) apply(c state.Command) (*model, state.Outcome) {
 	if c.Due != 0 {
 		return m.fire(c)
 	}
+	if !c.HasReceipt() {
+		return m.settle(c)
+	}
 	if m.scope(c.Scope).retired {
 		return m, state.Outcome{Status: state.Retired}
 	}
@@ -93,6 +99,10 @@ func (m *model) apply(c state.Command) (*model, state.Outcome) {
 		return m, outcomeOf(d)
 	}
 	next, s := m.fork(c.Scope)
+	if c.Envelope != nil {
+		next.fired, next.era = &firing{c, m.index, m.leaps, m.fired}, c.Envelope.Era
+		next.notePeer(c.Envelope.From.Group, c.Scope)
+	}
 	return next, next.decide(s, c)
 }
 
@@ -109,8 +119,13 @@ func (m *model) fork(name string) (*model, *scope) {
 func (m *model) decide(s *scope, c state.Command) state.Outcome {
 	m.decided++
 	d := &decision{Decision: state.Decision{Index: m.index, At: m.at, Command: c}, leaps: m.leaps, before: s.last}
-	d.Answer = m.machine.Apply(&tx{m: m, name: c.Scope, s: s, d: d}, c.Body)
-	s.last = d
+	d.Answer = m.machine.Apply(&tx{m, c.Scope, s, d}, c.Body)
+	if m.concludeRetirement(s, d); d.waits {
+		return state.Outcome{Status: state.Waiting}
+	}
+	if s.last = d; c.Envelope != nil {
+		d.Quote = 0
+	}
 	return outcomeOf(&d.Decision)
 }
 
@@ -142,7 +157,7 @@ func (m *model) query(c state.Command) state.Outcome {
 		return state.Outcome{Status: state.Retired}
 	}
 	d := &decision{Decision: state.Decision{Index: m.index, At: m.at}}
-	d.Answer = m.machine.Query(&tx{m: m, name: c.Scope, s: s, d: d}, c.Body)
+	d.Answer = m.machine.Query(&tx{m, c.Scope, s, d}, c.Body)
 	return s.complete(outcomeOf(&d.Decision))
 }
 
@@ -154,11 +169,10 @@ func same(a, b state.Outcome) bool {
 
 // tx is the model's state.Tx.
 type tx struct {
-	state.Tx // nil: the simulated machines send no message
-	m        *model
-	name     string
-	s        *scope
-	d        *decision // that the call is making
+	m    *model
+	name string
+	s    *scope
+	d    *decision // that the call is making
 }
 
 func (t *tx) Scope() string                { return t.name }

@@ -142,6 +142,7 @@ func (w *world) commit(r *route, e wal.Entry) {
 	var outcomes []state.Outcome
 	for _, c := range b.Commands {
 		next, o := m.tick(m.index+1, at).apply(c)
+		w.checkMessages(r, m, next, c, o)
 		if next.decided > m.decided {
 			r.decisions = append(r.decisions, next.scope(c.Scope).last.Decision)
 			if w.plan.line && r.Number != group.Catalog.Number {
@@ -226,6 +227,9 @@ func (w *world) checkAnswer(op *operation) {
 	if !same(got, want) {
 		w.fail(Answer, "%v is answered %+v; the model says %+v", op, got, want)
 		return
+	}
+	if got.Status == state.Decided && op.Verb == mail.Write {
+		w.checkReplies(op)
 	}
 	if got.Status != state.Decided || op.repeat || !w.timely(r) {
 		return

@@ -24,6 +24,7 @@ type plan struct {
 	raised           bool // routes run the ledger as it is released, and so never at version 1
 	stalls           bool // see stalls.go
 	errands          bool // see errands.go
+	messages         bool // see messages.go
 	line             bool // see line.go
 	deployments      bool // workers may be started with other programs
 	scale            int  // see snapshot.Config

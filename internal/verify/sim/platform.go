@@ -50,6 +50,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 		k.deliver = worker.Start(worker.Config{
 			Orders: o, Name: name, Host: k.host.name, Clock: k.clock().name, Verdict: k.clock().verdict, Life: w.plan.lifetime,
 			Loop: k.loop, Shards: k.process, Multi: k.process, Clocks: k.process, Mail: k.process, Logger: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
+			Listen:  k.listenApart,
 			Program: program, Rash: !w.plan.wary, Boot: k.boot(), Invoked: w.invoked(),
 			ShardCount: func() int { return len(w.shards) * min(w.plan.spareShards, 1) },
 			Done:       func() { k.loop.Defer(k.exit) },
@@ -134,10 +135,14 @@ func (w *world) startKeeper(i int, h *host) {
 			k.SetGroups(groups)
 		}
 		if w.catalog != nil {
-			registry = w.startSteward(i, k, setGroups).ReadRegistry
+			steward := w.startSteward(i, k, setGroups)
+			registry = steward.ReadRegistry
+			k.SetDirectory(steward)
 			return
 		}
-		p.relist = func() { setGroups(w.liveGroups()) }
+		list := &listing{w: w, registry: registry}
+		k.SetDirectory(list)
+		p.relist = func() { list.refresh(); setGroups(w.liveGroups()) }
 		p.relist()
 	})
 }

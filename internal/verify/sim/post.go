@@ -77,8 +77,18 @@ func (p *process) receive(l letter) {
 		if p.w.trace != nil && l.to.Name != "keepers" {
 			p.w.say(p.name, "from %s: %s", l.from, describe(l.bytes))
 		}
+		if deliver := p.apart[l.to.Name]; deliver != nil {
+			deliver(bytes.Clone(l.bytes))
+			return
+		}
 		p.deliver(bytes.Clone(l.bytes))
 	})
+}
+
+// listenApart is the Listen of worker.Config, which a worker calls at most once.
+func (p *process) listenApart(at mailbox.Address, deliver func([]byte)) {
+	p.apart = map[string]func([]byte){at.Name: deliver}
+	p.listen(at)
 }
 
 // listen subscribes p to an address. Letters that were held there for a later

@@ -49,6 +49,7 @@ type process struct {
 
 	addresses []mailbox.Address
 	deliver   func(letter []byte)
+	apart     map[string]func([]byte) // what takes its place at some addresses, by name
 	ended     func()
 	relist    func()                // tells a keeper which routes are live, in a run with no catalog
 	summary   func() keeper.Summary // of a keeper

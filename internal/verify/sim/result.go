@@ -29,6 +29,7 @@ const (
 	OnePlacement    Check = "one placement"      // none can elect once a later one's new record has rejoined
 	WholeRecord     Check = "whole record"       // a record can always be recovered, snapshot included
 	LoggedTime      Check = "logged time"        // it follows real time while most clocks do
+	Messages        Check = "messages"           // each is applied once, in order and in its era, and its reply is true
 	NeverOversold   Check = "never oversold"     // a sailing's bookings share no seat, and have no more of a pool than there is
 )
 

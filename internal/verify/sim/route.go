@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -50,6 +51,9 @@ type route struct {
 	log       []entry           // committed, by log index; log[0] is the empty state
 	models    []*model          // in order of index
 	decisions []state.Decision  // in order
+
+	sent      map[rsm.LetterID]*dispatch
+	inherited uint64 // the last term of its predecessor, in a run with messages
 }
 
 // An entry is one committed place in the log, and what the model made of it.

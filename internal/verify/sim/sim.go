@@ -70,6 +70,8 @@ type Options struct {
 	Errands bool
 	// Line has half the calls take from pools, amend, alter, cancel, list and search: see line.go.
 	Line bool
+	// Messages has half the calls send messages between routes: see messages.go.
+	Messages bool
 	// Moves has records move in every seed: see moves.go.
 	Moves bool
 	// Sleep has idle routes sleep: see sleep.go.
@@ -123,8 +125,9 @@ type world struct {
 
 	capacity
 
-	floors      []uint64 // that groups have been given
-	pastGivenUp bool     // by an operator: see aftermath.go
+	floors      []uint64   // that groups have been given
+	eras        state.Eras // in a run with messages
+	pastGivenUp bool       // by an operator: see aftermath.go
 
 	routes         []*route
 	catalog        *directory         // nil if the keepers are handed the routes
@@ -175,6 +178,9 @@ func Run(seed uint64, opt Options) Result {
 	if opt.Crowd > 0 {
 		p.sizes, p.nodesPerWorker, p.catalog = slices.Repeat(p.sizes, opt.Crowd)[:opt.Crowd], opt.Crowd, false
 	}
+	if opt.Messages {
+		p.withMessages(d)
+	}
 	if opt.Sleep {
 		p.withSleep(d)
 	}
@@ -199,6 +205,9 @@ func Run(seed uint64, opt Options) Result {
 	}
 	if p.healing {
 		acts = []func(){w.weather, w.recover, w.audit, w.outlive}
+	}
+	if opt.Messages {
+		acts = []func(){w.weather, w.recover, w.audit}
 	}
 	if opt.Sleep {
 		acts = slices.Insert(acts, 3, w.night)
@@ -353,6 +362,9 @@ func (w *world) audit() {
 	if w.plan.errands {
 		w.awaitTimers()
 	}
+	if w.plan.messages {
+		w.awaitMessages()
+	}
 	w.readBack()
 }
 
@@ -387,7 +399,7 @@ func (w *world) readBack() {
 		if r.ruined {
 			continue
 		}
-		w.await(patience, r.operations)
+		w.await(patience, w.owedAnswers(r))
 		commit := uint64(len(r.log) - 1)
 		for _, m := range r.members {
 			if !w.runFor(patience, func() bool { m = m.current(); return m.trusted() && m.head.Last >= commit }) {

@@ -99,7 +99,9 @@ func (s *succession) finish() {
 			m.route, m.lost = owner, m.head.Lost()
 		}
 	}
-	s.finished = true
+	if s.finished = true; w.plan.messages {
+		w.beginEra(r, s.source.Term)
+	}
 	if r.latest().index < state.Floor(uint64(genesis+w.now.Milliseconds())) { // or else a story has given it a term that is far ahead of the time
 		r.acceptedAt = w.now
 	}
