@@ -26,6 +26,7 @@ var guards = slices.Concat(
 	storeGuards, outsideGuards,
 	streamGuards,
 	timedGuards,
+	messageGuards,
 	tokenGuards,
 	ledgerGuards,
 	trustGuards,

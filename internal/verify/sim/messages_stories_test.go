@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/groupclient"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// withCorrespondents runs a test on three routes with workers of their own. The first has sent the second a message.
+func withCorrespondents(t *testing.T, test func(d idleGroups, from, to *route)) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		opt := options()
+		if *traced {
+			opt.Trace = os.Stdout
+		}
+		w := newWorld(newDice(seed), plan{
+			sizes: []int{3, 3, 3}, nodesPerWorker: 1, keepers: 1, scale: 1, messages: true, wary: true,
+			retention: time.Hour, lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 5 * ms, P99: 10 * ms}, mailDelay: ms,
+		}, opt)
+		w.startKeeper(0, w.newHost("keeper"))
+		d, from, to := idleGroups{&service{w, t, w.routes[0]}}, w.routes[0], w.routes[1]
+		d.runFor(recovery, nil)
+		d.askNow(from.post(sendTo(to, "a")), 0)
+		d.runFor(time.Second, nil)
+		test(d, from, to)
+		w.awaitMessages()
+		w.readBack()
+		if f := w.finish().Failure; f != nil {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
+	}
+}
+
+func sendTo(r *route, name string) string {
+	return fmt.Sprintln("send", name, r.Name, 0, postScope, 0, 0)
+}
+
+func (r *route) post(command string) *operation {
+	op := &operation{route: r}
+	op.Verb, op.Scope, op.ID, op.Body = mail.Write, postScope, r.nextKey(), []byte(command)
+	return op
+}
+
+func (d idleGroups) start(op *operation) *operation {
+	d.begin(op, d.gateways[0], func() {})
+	return op
+}
+
+// silence has all mail to a route's workers lost, until the function that it returns is called.
+func (d idleGroups) silence(r *route) (end func()) {
+	for _, n := range r.Nodes() {
+		d.stalled[r.slot(n).Address().Name] = nil
+	}
+	return func() { clear(d.stalled) }
+}
+
+// refuses reports whether a route refuses a write at once, for overload.
+func (d idleGroups) refuses(op *operation) (refused bool) {
+	g, logged := d.gateways[1], len(op.route.decisions)
+	g.post(func() {
+		g.groupClient.Do(op.route.Group, op.Request, func(_ state.Outcome, err error) { refused = err == groupclient.ErrBusy })
+	})
+	d.runFor(50*ms, nil)
+	return refused && len(op.route.decisions) == logged
+}
+
+func TestWritesThatWaitForASilentRouteHoldUpNoOthers(t *testing.T) {
+	withCorrespondents(t, func(d idleGroups, from, to *route) {
+		term, end := from.term, d.silence(to)
+		for i := range 200 {
+			d.start(from.post([]string{sendTo(to, fmt.Sprint(i)), "await"}[i%2]))
+		}
+		for range 12 { // longer than a call lasts
+			d.runFor(time.Second, nil)
+			booking, elsewhere := d.start(from.operation("s1", open)), d.start(from.post(sendTo(d.routes[2], "b")))
+			d.demand("other writes are answered", 200*ms, func() bool { return booking.answered && elsewhere.answered })
+		}
+		if !d.refuses(from.post(sendTo(to, "a"))) {
+			t.Error("a write that sends to a silent route is taken")
+		}
+		if from.term != term {
+			t.Error("the leader has resigned")
+		}
+		if s := d.keepers[0].summary(); s.MessagesOwed != 100 || s.MessagesOverdue != 100 {
+			t.Errorf("the keeper knows of %d messages, of which %d are overdue", s.MessagesOwed, s.MessagesOverdue)
+		}
+		end()
+	})
+}
+
+func TestARouteIsOwedOnlySoManyReplies(t *testing.T) {
+	withCorrespondents(t, func(d idleGroups, from, to *route) {
+		end, batch := d.silence(to), ""
+		for i := range 64 {
+			batch += sendTo(to, fmt.Sprint(i))
+		}
+		for range 16 {
+			d.start(from.post(batch))
+		}
+		d.demand("they are logged", time.Second, func() bool { return len(from.latest().outbox) == 1024 })
+		if !d.refuses(from.post(sendTo(to, "a"))) {
+			t.Error("a client adds a message to 1,024")
+		}
+		d.askNow(from.post("later"+sendTo(to, "a")[len("send"):]), 1)
+		d.demand("a timer adds one", time.Second, func() bool { return len(from.latest().outbox) == 1025 })
+		end()
+	})
+}
+
+// A touchy machine panics at a message with 9 hops, and at the reply to one named "sore", for as long as it is unwell.
+type touchy struct {
+	postLedger
+	well *bool
+}
+
+func (m touchy) Apply(tx state.Tx, command []byte) []byte {
+	if string(command) == "9" && !*m.well {
+		panic("a message")
+	}
+	return m.postLedger.Apply(tx, command)
+}
+
+func (m touchy) Replied(tx state.Tx, name string, command []byte, r state.Reply) {
+	if name == "sore" && !*m.well {
+		panic("a reply")
+	}
+	m.postLedger.Replied(tx, name, command, r)
+}
+
+func TestAPanicHoldsUpOnlyItsOwnName(t *testing.T) {
+	withCorrespondents(t, func(d idleGroups, from, to *route) {
+		well := false
+		d.program = programOf(touchy{well: &well})
+		d.killWorkers()
+		d.start(from.post(fmt.Sprintln("send a", to.Name, 0, postScope, 9, 0) + sendTo(to, "a") + sendTo(to, "sore") + sendTo(to, "sore")))
+		d.runFor(10*time.Second, nil)
+		if d.askNow(from.post(sendTo(to, "b")), 0); d.runFor(time.Second, nil) || len(from.latest().outbox) != 4 {
+			t.Errorf("%d messages wait, and should be 4", len(from.latest().outbox))
+		}
+		if panics := d.result.Paths["the machine panicked"]; panics < 4 || panics > 12 {
+			t.Errorf("the machine has panicked %d times in 10 s", panics)
+		}
+		well = true
+	})
+}
+
+// Some other route is set back while a reply is on its way. It comes after the sender has heard of that, or in the same turn.
+func TestAReplyDoesNotCrossIntoANewEra(t *testing.T) {
+	for name, pause := range map[string]time.Duration{"late": 50 * ms, "unlogged": 0} {
+		t.Run(name, func(t *testing.T) {
+			withCorrespondents(t, func(d idleGroups, from, to *route) {
+				leader, applied := from.leader, len(to.decisions)
+				var messenger string
+				for messenger = range leader.apart {
+					d.stalled[messenger] = nil
+				}
+				d.start(from.post(sendTo(to, "a")))
+				d.demand("the message is applied", time.Second, func() bool { return len(to.decisions) > applied })
+				d.runFor(10*ms, nil)
+				d.eras = state.Eras{Era: 1, Setbacks: []state.Setback{{Group: "elsewhere", Era: 1}}}
+				d.relist()
+				replies, news := d.stalled[messenger], letter{d.keepers[0], leader.Slot.Address(), mail.Encode(&mail.NewEra{Groups: []group.ID{from.ID}, Eras: d.eras})}
+				clear(d.stalled)
+				if pause > 0 {
+					leader.receive(news)
+					d.runFor(pause, nil)
+				}
+				for _, l := range replies {
+					leader.receive(l)
+				}
+				leader.post(leader.loop.RunDeferred)
+				leader.receive(news)
+			})
+		})
+	}
+}
+
+// The sender's log has a message that its receiver has yet to see, and knows nothing of the setback.
+func TestASuccessorSendsNothingInItsPredecessorsEra(t *testing.T) {
+	withCorrespondents(t, func(d idleGroups, from, to *route) {
+		end := d.silence(to)
+		d.start(from.post(sendTo(to, "a")))
+		d.runFor(100*ms, nil)
+		d.world.end(from, from.Group).finishAtOnce()
+		d.killWorkers()
+		end()
+		d.awaitMessages()
+		for _, sent := range from.sent {
+			if sent.id.Index > from.decisions[0].Index && sent.triedIn[0] {
+				t.Error("a successor has sent a message in its predecessor's era")
+			}
+		}
+	})
+}
+
+func TestAnEraWakesOnlyTheSleepersThatHavePeers(t *testing.T) {
+	withSleepers(t, 3, func(p *plan) { p.messages = true }, func(d idleGroups) {
+		from, to, loner := d.routes[0], d.routes[1], d.routes[2]
+		d.askNow(from.post(sendTo(to, "a")), 0)
+		d.fallAsleep()
+		d.runFor(10*time.Second, nil)
+		term := loner.term
+		d.world.end(to, to.Group).finishAtOnce()
+		d.awaitMessages()
+		if d.fallAsleep(); loner.term != term {
+			t.Error("a route with no peers was woken")
+		}
+		d.stayAsleep("an era that has been logged", 30*time.Second)
+	})
+}
+
+func TestASenderStaysAwakeUntilItsReply(t *testing.T) {
+	withSleepers(t, 2, func(p *plan) { p.messages = true }, func(d idleGroups) {
+		from, to := d.routes[0], d.routes[1]
+		succession := d.world.end(to, to.Group)
+		d.askNow(from.post("later"+sendTo(to, "a")[len("send"):]), 0)
+		if d.runFor(patience, d.allAsleep) {
+			t.Error("a route sleeps with a message in its outbox")
+		}
+		succession.finishAtOnce()
+		d.awaitMessages()
+	})
+}
