@@ -84,9 +84,11 @@ func (c *call) find(endpoints []*Endpoint, method, path string) error {
 	return &Problem{Status: http.StatusMethodNotAllowed, Code: "method_not_allowed", Detail: "this path takes " + allow, allow: allow}
 }
 
+var errRouteName = badRequest(errors.New("a route's name must match [A-Za-z0-9_-]{1,64}"))
+
 func (c *call) readRoute() error {
 	if c.route = c.PathValue("route"); !c.endpoint.public() && c.endpoint.Serve == nil && !catalog.ValidName(c.route) {
-		return badRequest(errors.New("a route's name must match [A-Za-z0-9_-]{1,64}"))
+		return errRouteName
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 const maxSegments = 10
 
 // An Endpoint is one method on one shape of path. An application is a list of them.
-// Each has one of Parse, Entry, Change, Serve and Document.
+// Each has one of Parse, Entry, Change, Steps, Serve and Document.
 type Endpoint struct {
 	Name   string // in metrics
 	Method string // any but GET is a write, and needs an Idempotency-Key
@@ -39,12 +39,15 @@ type Endpoint struct {
 	// Watched lets a read be watched, as server-sent events. Only writes to its scope, and time, may change its answer.
 	Watched bool
 
-	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision, and must keep no part of it.
+	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision, or nothing to leave that out, and must keep no part of it.
 	Entry func(*Reply, *state.Decision) error
 
 	// Change makes the endpoint a feed of all the groups that run its Machine, or else the path's {machine}.
 	// It appends a line's members, which follow the route's name. It is never given state.ManyItems.
 	Change func(*Reply, *state.Change) error
+
+	// Steps answers a write or read that may take several requests to its route. It runs on a goroutine.
+	Steps func(*Steps, *Reply) error
 
 	// Serve answers the request by itself, on a goroutine, for what takes more than one call or is no JSON. Only the token, its right and
 	// the body's size have been checked. Its Path may end in {name...}, and needs no {route}. The request's context ends when the
@@ -76,6 +79,9 @@ func compile(endpoints []Endpoint) (table []*Endpoint) {
 	for _, e := range slices.Concat(endpoints, []Endpoint{readyz}) {
 		if e.Change != nil {
 			e.Serve, e.Reads, e.Lists, e.MaxBody = e.serveFeed, true, true, maxFeedBody
+		}
+		if e.Steps != nil {
+			e.Serve = e.serveSteps
 		}
 		e.segments = strings.Split(e.Path, "/")
 		e.rest, e.handlers, e.MaxBody = strings.HasSuffix(e.Path, "...}"), new(share), max(e.MaxBody, maxBody)

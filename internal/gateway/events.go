@@ -143,11 +143,16 @@ func firstEvents(ctx context.Context, due time.Time, next func(context.Context, 
 	}
 }
 
-// appendEvent appends an event, whose data is a JSON value that render appends.
+// appendEvent appends an event, whose data is a JSON value that render appends. If that is nothing, there is no event.
 func (r *Reply) appendEvent(id uint64, render func() error) error {
+	before := len(r.json)
 	r.json = append(strconv.AppendUint(append(r.json, "id: "...), id, 10), "\ndata: "...)
 	start := len(r.json)
 	err := render()
+	if len(r.json) == start {
+		r.json = r.json[:before]
+		return err
+	}
 	if data := r.json[start:]; bytes.IndexByte(data, '\n') >= 0 || bytes.IndexByte(data, '\r') >= 0 { // in JSON they are only white space
 		r.json = append(r.json[:start], strings.NewReplacer("\r", " ", "\n", " ").Replace(string(data))...)
 	}
@@ -189,7 +194,7 @@ func (l *logWatcher) take(o state.Outcome) (sent bool) {
 	}
 	out := spareReplies.Get().(*Reply)
 	defer out.release()
-	if events, err := l.events(o, out); err != nil || !l.to.to.tryWrite(events) {
+	if events, err := l.events(o, out); err != nil || len(events) > 0 && !l.to.to.tryWrite(events) {
 		return false
 	}
 	l.from = state.NextOfPage(o.Answer)

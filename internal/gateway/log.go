@@ -87,8 +87,8 @@ func (c *call) waiting(verb mail.Verb, from uint64) mail.Request {
 // fill lists what the log holds now.
 func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
 	r := c.to
-	for {
-		o, err := g.readHistory(ctx, r, mail.Request{Verb: mail.History, From: l.next, Limit: l.room}, c.wait == 0)
+	for least := 1; ; least = min(2*least, defaultLogLimit) { // some decisions may be left out
+		o, err := g.readHistory(ctx, r, mail.Request{Verb: mail.History, From: l.next, Limit: max(l.room, least)}, c.wait == 0)
 		page, err := pageOf(r, o, err)
 		if err != nil && l.room == c.limit {
 			return err
@@ -102,7 +102,7 @@ func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
 			return err
 		}
 		if len(page.Decisions) == 0 || l.next > o.Index || l.room == 0 ||
-			len(l.out.json) > fillBytes || time.Since(c.start) > fillTime || g.pages.inside.Load() >= fillCalls {
+			l.room < c.limit && (len(l.out.json) > fillBytes || time.Since(c.start) > fillTime || g.pages.inside.Load() >= fillCalls) {
 			return nil
 		}
 	}
@@ -136,13 +136,17 @@ func (l *listing) end() {
 	l.out.End()
 }
 
-// take lists what the group client has brought.
+// take lists what the group client has brought. If all of that is left out, the log may have more, and it returns errBehind.
 func (l *listing) take(o state.Outcome, err error) error {
 	page, err := pageOf(l.route, o, err)
 	if err != nil {
 		return err
 	}
-	return l.add(page)
+	room := l.room
+	if err := l.add(page); err != nil || l.room < room || len(page.Decisions) == 0 {
+		return err
+	}
+	return errBehind
 }
 
 // add lists a page that starts at l.next, as far as there is room.
@@ -152,10 +156,13 @@ func (l *listing) add(page state.Page) error {
 		if l.room == 0 {
 			return nil
 		}
+		listed := len(l.out.json)
 		if err := l.entry(l.out, d); err != nil {
 			return broken(l.route, err)
 		}
-		l.next, l.room = d.Index+1, l.room-1
+		if l.next = d.Index + 1; len(l.out.json) > listed {
+			l.room--
+		}
 	}
 	l.next = max(l.next, page.Next)
 	return nil

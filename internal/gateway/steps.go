@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/strict"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/groupclient"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// Steps is a call that may take several requests to its route, within the time that any call has. Its errors suit [Refuse].
+type Steps struct {
+	*Request
+	Route string
+	Grant *auth.Grant
+
+	ctx     context.Context
+	gateway *Gateway
+	call    *call
+	pause   time.Duration
+}
+
+// A step that waits for something to be logged asks again after about half a commit, and then ever more seldom.
+const firstStepPause, lastStepPause = 5 * time.Millisecond, 200 * time.Millisecond
+
+func (e *Endpoint) serveSteps(g *Gateway, w http.ResponseWriter, r *http.Request) {
+	x := w.(*response).exchange
+	ctx, cancel := context.WithDeadline(r.Context(), x.start.Add(patience))
+	defer cancel()
+	out := spareReplies.Get().(*Reply)
+	defer out.release()
+	err := x.readForSteps(r.Body)
+	if out.receipt = (receipt{}); err == nil {
+		err = e.Steps(&Steps{Request: &x.Request, Route: x.route, Grant: x.grant, ctx: ctx, gateway: g, call: &x.call, pause: firstStepPause}, out)
+	}
+	if x.Body = nil; err != nil {
+		Refuse(w, err)
+		return
+	}
+	out.writeTo(w)
+}
+
+// readForSteps checks what understand does of any other call.
+func (x *exchange) readForSteps(body io.Reader) error {
+	switch {
+	case !catalog.ValidName(x.route):
+		return errRouteName
+	case x.conditional:
+		return errConditional
+	case x.endpoint.writes():
+		if err := x.readKey(x.keys); err != nil {
+			return err
+		}
+	}
+	x.Body, _ = io.ReadAll(body) // which is in memory
+	x.Query = strict.ParseQuery(x.query)
+	x.Query.Only(x.endpoint.Parameters...)
+	return badRequest(x.Query.Err)
+}
+
+// Write has the route decide a command, under the call's key. Its outcome is Decided or Retired.
+func (s *Steps) Write(scope string, command []byte) (state.Outcome, error) {
+	return s.do(mail.Request{Verb: mail.Write, Command: state.Command{Scope: scope, ID: s.Key, Body: command}})
+}
+
+// Read has it answer a query, likewise.
+func (s *Steps) Read(scope string, query []byte) (state.Outcome, error) {
+	return s.do(mail.Request{Verb: mail.Read, Command: state.Command{Scope: scope, Body: query}})
+}
+
+// Pause waits before a read is repeated. It fails when the call's time is up.
+func (s *Steps) Pause() error {
+	clock.Sleep(s.ctx, s.pause)
+	s.pause = min(s.pause*3/2, lastStepPause)
+	return s.ctx.Err()
+}
+
+// Unreadable reports an outcome that makes no sense, and returns the refusal.
+func (s *Steps) Unreadable(err error) error { return broken(s.call.to, err) }
+
+func (s *Steps) do(request mail.Request) (state.Outcome, error) {
+	g, c := s.gateway, s.call
+	if c.to == nil {
+		r, err := g.Route(s.ctx, s.Route, c.endpoint.Machine)
+		if err != nil {
+			return state.Outcome{}, err
+		}
+		c.to = r.route
+	}
+	type result struct {
+		state.Outcome
+		timing groupclient.Timing
+		err    error
+	}
+	// The group client goes on when the time is up or the client has left, and so does the step's claim to room.
+	step, done := &call{start: time.Now(), to: c.to, command: request.Command}, make(chan result, 1)
+	if err := g.enter(step); err != nil {
+		return state.Outcome{}, err
+	}
+	g.backend.Dispatch(c.to.Group, request, func(o state.Outcome, err error) {
+		g.leave(step, err)
+		done <- result{o, g.backend.Timing(), err}
+	})
+	var r result
+	select {
+	case r = <-done:
+	case <-s.ctx.Done():
+		return state.Outcome{}, s.ctx.Err()
+	}
+	if request.Verb == mail.Write || !c.endpoint.writes() {
+		c.timing = r.timing
+	}
+	switch {
+	case r.err != nil, r.Status == state.Decided, r.Status == state.Retired:
+		return r.Outcome, r.err
+	case r.Status == state.Reused:
+		return state.Outcome{}, errKeyReused
+	case r.Status == state.Failed: // the worker has logged why
+		return state.Outcome{}, errFailed
+	}
+	return state.Outcome{}, s.Unreadable(errUnexpectedStatus)
+}
