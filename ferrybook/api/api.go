@@ -19,7 +19,9 @@ func Served() []gateway.Endpoint {
 }
 
 // Endpoints lists the calls, the commonest first.
-var Endpoints = []gateway.Endpoint{
+var Endpoints = slices.Concat(bookingEndpoints, journeyEndpoints)
+
+var bookingEndpoints = []gateway.Endpoint{
 	endpoint(ledger.ReadSeats, auth.Seats, "GET", "/{sailing}"),
 	endpoint(ledger.Hold, auth.Sell, "POST", "/{sailing}/bookings"),
 	endpoint(ledger.ReadBooking, auth.Sell, "GET", "/{sailing}/bookings/{booking}"),

@@ -11,6 +11,9 @@ import (
 
 // renderEntry appends one write to the log's list.
 func renderEntry(r *gateway.Reply, d *state.Decision) error {
+	if len(d.Answer) == 0 || ledger.IsReport(d.Answer) {
+		return renderReportedEntry(r, d)
+	}
 	v := viewers.Get().(*ledger.Viewer)
 	defer viewers.Put(v)
 	c, unreadable := v.Command(d.Body)
@@ -55,28 +58,36 @@ func renderArguments(r *gateway.Reply, c *ledger.Command) {
 	case ledger.Alter, ledger.Amend:
 		r.Raw("body", "{")
 		renderGiven(r, c)
-	case ledger.Hold:
-		r.Raw("body", "{")
-		if c.Count > 0 {
-			r.Number("count", int64(c.Count))
-		} else if len(c.Seats) > 0 {
-			renderSeats(r, c.Seats)
-		}
-		if len(c.Take) > 0 {
-			renderAmounts(r, "take", c.Take)
+	case ledger.Hold, ledger.HoldJourney, ledger.Change:
+		if r.Raw("body", "{"); c.Op == ledger.Hold {
+			renderAsked(r, c.Seats, c.Count, c.Take)
+		} else {
+			renderWishes(r, c.Trip.Legs)
 		}
 		r.Text("customer", c.Customer)
 		r.Number("ttl_ms", c.TTL)
 		if c.Details != "" {
 			r.Text("details", c.Details)
 		}
-	case ledger.Extend:
+	case ledger.Extend, ledger.ExtendJourney:
 		r.Raw("body", "{")
 		r.Number("ttl_ms", c.TTL)
 	default:
 		return
 	}
 	r.Close('}')
+}
+
+// renderAsked appends what a hold, or a leg, has asked for.
+func renderAsked(r *gateway.Reply, seats []int, count int, take ledger.Amounts) {
+	if count > 0 {
+		r.Number("count", int64(count))
+	} else if len(seats) > 0 {
+		renderSeats(r, seats)
+	}
+	if len(take) > 0 {
+		renderAmounts(r, "take", take)
+	}
 }
 
 // renderGiven appends the members that an Alter or an Amend was given.

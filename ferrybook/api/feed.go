@@ -23,6 +23,14 @@ func renderChange(r *gateway.Reply, c *state.Change) error {
 		r.Raw("timetable", "{")
 		r.Place(c.Index, c.At)
 		renderTimetable(r, &t)
+	case ledger.IsJourneyKey(c.Key):
+		j, err := ledger.DecodeJourney(c.Value)
+		if err != nil {
+			return err
+		}
+		r.Raw("journey", "{")
+		r.Place(c.Index, c.At)
+		renderJourney(r, &j)
 	default:
 		b, err := ledger.DecodeBooking(c.Key, c.Value)
 		if err != nil {

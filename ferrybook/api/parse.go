@@ -12,7 +12,7 @@ import (
 // parse returns the valid command that a request makes for an op.
 func parse(op ledger.Op, r *gateway.Request) (scope string, c ledger.Command, _ error) {
 	c, scope = ledger.Command{Op: op, Booking: r.PathValue("booking")}, ledger.Directory
-	if op == ledger.ListSailings || op == ledger.ListBookings {
+	if op == ledger.ListSailings || op == ledger.ListBookings || op == ledger.ListJourneys {
 		if err := parseList(&c, &r.Query); err != nil {
 			return "", c, err
 		}
@@ -30,7 +30,7 @@ func parse(op ledger.Op, r *gateway.Request) (scope string, c ledger.Command, _ 
 }
 
 func parseList(c *ledger.Command, q *strict.Query) error {
-	c.From, c.Customer = q.Text("from"), q.Text("customer")
+	c.From, c.Customer, c.OnlyBroken = q.Text("from"), q.Text("customer"), q.Text("broken") == "true"
 	c.Count = int(min(cmp.Or(q.Number("limit"), ledger.MaxListed), ledger.MaxListed))
 	for s := ledger.Held; s <= ledger.Expired; s++ {
 		if q.Text("state") == s.String() {
@@ -42,6 +42,8 @@ func parseList(c *ledger.Command, q *strict.Query) error {
 		return errors.New("state must be held, sold, released, refunded or expired")
 	case q.Has("customer") && c.Customer == "": // it would list everybody's
 		return errors.New("customer is empty")
+	case q.Has("broken") && !c.OnlyBroken:
+		return errors.New("broken must be true, or left out")
 	}
 	return nil
 }
@@ -69,7 +71,7 @@ func parseBody(c *ledger.Command, body []byte) error {
 		return parseHold(c, body)
 	case ledger.Amend:
 		return parseAmend(c, body)
-	case ledger.Extend:
+	case ledger.Extend, ledger.ExtendJourney:
 		var b struct {
 			TTL *int64 `json:"ttl_ms"`
 		}
@@ -108,30 +110,41 @@ func (b *timetableBody) give(c *ledger.Command) {
 	c.Pools = ledger.AmountsOf(sizes)
 }
 
-func parseHold(c *ledger.Command, body []byte) error {
+// A stockBody is what a hold, or one leg of a journey, asks for.
+type stockBody struct {
+	Seats []int            `json:"seats"`
+	Count *int             `json:"count"`
+	Take  map[string]int64 `json:"take"`
+}
+
+// count returns how many of the lowest seats are asked for, or what is wrong with the whole.
+func (b *stockBody) count() (int, error) {
+	switch takes := len(b.Take) > 0; {
+	case b.Seats != nil && b.Count != nil, b.Seats == nil && b.Count == nil && !takes:
+		return 0, errors.New("give either seats or count")
+	case b.Count != nil && *b.Count == 0 && takes:
+		return 0, errors.New("count is 0: leave it out for a hold with no seats")
+	case b.Count != nil:
+		return *b.Count, nil
+	case len(b.Seats) == 0 && !takes:
+		return 0, errors.New("seats is empty")
+	}
+	return 0, nil
+}
+
+func parseHold(c *ledger.Command, body []byte) (err error) {
 	var b struct {
-		Seats    []int            `json:"seats"`
-		Count    *int             `json:"count"`
-		Customer string           `json:"customer"`
-		TTL      *int64           `json:"ttl_ms"`
-		Details  string           `json:"details"`
-		Take     map[string]int64 `json:"take"`
+		stockBody
+		Customer string `json:"customer"`
+		TTL      *int64 `json:"ttl_ms"`
+		Details  string `json:"details"`
 	}
 	if err := strict.Unmarshal(body, &b); err != nil {
 		return err
 	}
-	switch takes := len(b.Take) > 0; {
-	case b.Seats != nil && b.Count != nil, b.Seats == nil && b.Count == nil && !takes:
-		return errors.New("give either seats or count")
-	case b.Count != nil:
-		if c.Count = *b.Count; c.Count == 0 && takes {
-			return errors.New("count is 0: leave it out for a hold with no seats")
-		}
-	case len(b.Seats) == 0 && !takes:
-		return errors.New("seats is empty")
-	}
 	c.Seats, c.Take, c.Customer, c.TTL, c.Details = b.Seats, ledger.AmountsOf(b.Take), b.Customer, ttlOrDefault(b.TTL), b.Details
-	return nil
+	c.Count, err = b.count()
+	return err
 }
 
 func parseAmend(c *ledger.Command, body []byte) error {

@@ -37,6 +37,11 @@ var refusals = [...]gateway.Problem{
 	ledger.Changed:          {Status: 409, Detail: "the booking's revision is not if_revision"},
 	ledger.NothingLeft:      {Status: 409, Detail: "the booking would have no seat and no amount; release or refund it instead"},
 	ledger.TooManyHolds:     {Status: 409, Detail: "the sailing has 100,000 live holds that take from a pool or were amended"},
+
+	ledger.NoSuchJourney: {Status: 404, Detail: "the sailing is the home of no such journey"},
+	ledger.LegRefused:    {Status: 409, Detail: "one of the legs cannot be had, so none is held"},
+	ledger.JourneyBroken: {Status: 409, Detail: "the call has taken effect, but a leg could not follow; read the journey"},
+	ledger.InJourney:     {Status: 409, Detail: "the booking is a leg of a journey, and changes only with that"},
 }
 
 // statusOf returns the HTTP status of a decided answer.
@@ -44,7 +49,7 @@ func statusOf(op ledger.Op, code ledger.Code) int {
 	switch {
 	case code != ledger.OK:
 		return refusals[code].Status
-	case op == ledger.Open || op == ledger.Hold:
+	case op == ledger.Open || op == ledger.Hold || op == ledger.HoldJourney || op == ledger.Change:
 		return http.StatusCreated
 	}
 	return http.StatusOK
@@ -69,6 +74,10 @@ func renderAnswer(r *gateway.Reply, asked state.Command, o state.Outcome) error 
 	}
 	if a.Code == ledger.Invalid && c.Version() > 1 {
 		return errNotRaised
+	}
+	if a.Report != nil {
+		renderReport(r, c.Op, &placed{*a.Report, o})
+		return nil
 	}
 	r.Begin(statusOf(c.Op, a.Code))
 	r.Place(o.Index, o.At)
@@ -99,18 +108,24 @@ func renderAnswer(r *gateway.Reply, asked state.Command, o state.Outcome) error 
 func renderBooking(r *gateway.Reply, b *ledger.Booking) {
 	r.Text("booking", b.Name)
 	r.Text("state", b.State.String())
-	renderSeats(r, b.Seats)
-	if len(b.Take) > 0 {
-		renderAmounts(r, "take", b.Take)
-	}
+	renderHeld(r, b.Seats, b.Take)
 	r.Text("customer", b.Customer)
-	r.Text("details", b.Details)
-	r.Number("expires_at", b.ExpiresAt)
+	if r.Text("details", b.Details); b.InJourney() {
+		renderTie(r, b.Tie)
+	} else {
+		r.Number("expires_at", b.ExpiresAt)
+	}
 	if b.Revision > 0 {
 		r.Number("revision", b.Revision)
 	}
 	if b.Cancelled {
 		r.Raw("cancelled", "true")
+	}
+}
+
+func renderHeld(r *gateway.Reply, seats []int, take ledger.Amounts) {
+	if renderSeats(r, seats); len(take) > 0 {
+		renderAmounts(r, "take", take)
 	}
 }
 

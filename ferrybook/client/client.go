@@ -9,6 +9,7 @@
 //     Repeat it with [WithKey] to find out;
 //   - any other error: it did not take effect, and never will. A refusal is a
 //     [*Problem], and matches one of this package's Err values under [errors.Is].
+//     Only [ErrJourneyBroken] has taken effect, on all but a lost leg.
 //
 // An UndecidedError wraps what went wrong last, which may be a Problem too, so
 // look for it first.

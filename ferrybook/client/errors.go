@@ -41,6 +41,11 @@ const (
 	ErrNotDeparted      Code = "not_departed"
 	ErrChanged          Code = "changed"
 	ErrNothingLeft      Code = "nothing_left"
+
+	ErrNoSuchJourney Code = "no_such_journey"
+	ErrLegRefused    Code = "leg_refused"    // see Problem.Leg and Problem.Reason
+	ErrJourneyBroken Code = "journey_broken" // the call has taken effect, but a leg could not follow
+	ErrInJourney     Code = "in_journey"
 )
 
 // ErrRewound means that a route's log no longer has the last entry that [Route.Log] or [Route.Follow]
@@ -54,10 +59,12 @@ type Problem struct {
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`
 	// Index and At are set if the route decided the refusal.
-	Index uint64 `json:"index,omitempty"`
-	At    Time   `json:"at,omitempty"`
-	State State  `json:"state,omitempty"` // with ErrWrongState: the booking's
-	First uint64 `json:"first,omitempty"` // with ErrLogTrimmed: where the log now starts
+	Index  uint64 `json:"index,omitempty"`
+	At     Time   `json:"at,omitempty"`
+	State  State  `json:"state,omitempty"`  // with ErrWrongState: the booking's or the journey's
+	Leg    int    `json:"leg,omitempty"`    // with ErrLegRefused: the first that was, from 1
+	Reason Code   `json:"reason,omitempty"` // and why
+	First  uint64 `json:"first,omitempty"`  // with ErrLogTrimmed: where the log now starts
 
 	retryAfter time.Duration
 }

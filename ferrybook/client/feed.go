@@ -38,10 +38,11 @@ type Update struct {
 	Position string
 }
 
-// A Change has one of Booking, Timetable and Retired. The first two are whole states.
+// A Change has one of Booking, Journey, Timetable and Retired. The first three are whole states.
 type Change struct {
 	Sailing   string         `json:"sailing"`
 	Booking   *Booking       `json:"booking,omitempty"`
+	Journey   *Journey       `json:"journey,omitempty"` // whose home the sailing is
 	Timetable *FeedTimetable `json:"timetable,omitempty"`
 	Retired   bool           `json:"retired,omitzero"` // forget the sailing
 }
@@ -135,7 +136,7 @@ func (c *Client) followAt(ctx context.Context, gateway int, f Feed, began *bool,
 			open[line.Route] = u
 		}
 		switch {
-		case line.Booking != nil, line.Timetable != nil, line.Retired:
+		case line.Booking != nil, line.Journey != nil, line.Timetable != nil, line.Retired:
 			u.Changes = append(u.Changes, line.Change)
 		case line.Position != "", line.Deleted:
 			if u.Position, f.After[u.Route] = line.Position, line.Position; u.Deleted {

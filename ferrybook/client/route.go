@@ -54,7 +54,8 @@ func (r Route) Sailings(ctx context.Context, from string) iter.Seq2[Listing, err
 	}
 }
 
-// An Entry is one decided write.
+// An Entry is one decided write. A call on a journey that waits for its legs has the Status 202. An entry
+// with the Op "journey" and the same Key then has its final one. The Op "leg" is a change to a leg.
 type Entry struct {
 	Place
 	Op      string          `json:"op"`
@@ -65,6 +66,23 @@ type Entry struct {
 	Code    Code            `json:"code,omitempty"`    // of a refusal
 	Booking string          `json:"booking,omitempty"` // the one named or created
 	Seats   []int           `json:"seats,omitempty"`   // that booking's
+
+	Journey  string  `json:"journey,omitempty"` // the one named or created, or a leg's
+	State    State   `json:"state,omitempty"`   // that journey's, or the leg's
+	Take     Amounts `json:"take,omitempty"`    // a leg's
+	Leg      int     `json:"leg,omitempty"`     // with ErrLegRefused
+	Reason   Code    `json:"reason,omitempty"`
+	Replaces string  `json:"replaces,omitempty"` // of a change
+	// Replaced is the home's own booking, as the sale of a change leaves it.
+	Replaced *ReplacedBooking `json:"replaced,omitempty"`
+}
+
+// A ReplacedBooking has been refunded by the sale of its change, or made a leg of that.
+type ReplacedBooking struct {
+	Name  string  `json:"booking"`
+	State State   `json:"state"`
+	Seats []int   `json:"seats"`
+	Take  Amounts `json:"take,omitempty"`
 }
 
 // Log yields the route's decided writes, refusals too, in order from an index to

@@ -49,11 +49,15 @@ type Booking struct {
 	Seats     []int  `json:"seats"`
 	Customer  string `json:"customer"`
 	Details   string `json:"details"`
-	ExpiresAt Time   `json:"expires_at"`
+	ExpiresAt Time   `json:"expires_at,omitzero"` // 0 for a leg
 
 	Take      Amounts `json:"take,omitempty"`
 	Revision  int64   `json:"revision,omitempty"`  // the number of its amendments
 	Cancelled bool    `json:"cancelled,omitempty"` // its sailing's cancellation has ended it
+
+	// A journey's leg has these, and changes only with its journey.
+	Home    *Home  `json:"home,omitempty"`
+	Journey string `json:"journey,omitempty"`
 }
 
 // A SeatMap is a sailing as it stands: which seats are taken, and what else it was given.

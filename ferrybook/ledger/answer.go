@@ -32,13 +32,25 @@ const (
 	Changed
 	NothingLeft
 	TooManyHolds // see MaxLeases
+	NoSuchJourney
+	LegRefused
+	JourneyBroken
+	InJourney
+
+	// These are only reasons why a leg is refused.
+	NoSuchRoute
+	SailingRetired
+	NoSuchLeg
+	LegLost
+	NotInLeg
 )
 
 var codeNames = [...]string{
 	"ok", "sailing_exists", "no_such_sailing", "no_such_booking", "seat_taken", "no_such_seat",
 	"sold_out", "wrong_state", "holds_live", "invalid_command", "damaged_state",
 	"no_such_pool", "pool_short", "not_selling", "sailing_cancelled", "in_use", "too_many_pools", "not_departed",
-	"changed", "nothing_left", "too_many_holds",
+	"changed", "nothing_left", "too_many_holds", "no_such_journey", "leg_refused", "journey_broken", "in_journey",
+	"no_such_route", "sailing_retired", "no_such_leg", "leg_lost", "not_in_leg",
 }
 
 // String returns the code's name in the booking API.
@@ -62,6 +74,7 @@ type Answer struct {
 	Bookings  []Booking // of ListBookings
 	Next      string    // of either list: the From that continues it, if there is more
 	Found     *Found    // of Search
+	Report    *Report   // of any op of journeys, unless it is Invalid
 }
 
 // Encode returns the bytes of the answer to c. A write's answer is kept for as
@@ -71,6 +84,9 @@ type Answer struct {
 func (a Answer) Encode(c Command) []byte { return a.encode(&c) }
 
 func (a *Answer) encode(c *Command) []byte {
+	if a.Report != nil {
+		return a.Report.Encode()
+	}
 	w := append(make(codec.Writer, 0, 1+a.Booking.size()+a.Map.size()), byte(a.Code))
 	if a.Code != OK {
 		if a.Code.showsBooking(c.Op) {
@@ -115,7 +131,7 @@ func (a *Answer) encode(c *Command) []byte {
 
 // showsBooking reports whether a refusal has the booking's State and Seats.
 func (c Code) showsBooking(op Op) bool {
-	return c == WrongState || op == Amend && c != NoSuchSailing && c != NoSuchBooking && c != Invalid && c != Damaged
+	return c == WrongState || c == InJourney || op == Amend && c != NoSuchSailing && c != NoSuchBooking && c != Invalid && c != Damaged
 }
 
 // DecodeAnswer undoes Answer.Encode, given the command that was answered and
@@ -127,6 +143,10 @@ func DecodeAnswer(c Command, index uint64, at int64, data []byte) (Answer, error
 
 // Answer is DecodeAnswer.
 func (v *Viewer) Answer(c *Command, index uint64, at int64, data []byte) (a Answer, _ error) {
+	if IsReport(data) {
+		report, err := DecodeReport(data)
+		return Answer{Code: report.Code, Report: &report}, err
+	}
 	r := v.reader(data)
 	switch a.Code = Code(r.Byte()); {
 	case int(a.Code) >= len(codeNames):

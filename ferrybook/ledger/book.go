@@ -14,17 +14,10 @@ func hold(tx mayfly.Tx, c *Command, answer *Booking) Code {
 	//guard:cancelled-sailing-takes-no-hold false
 	case s.cancelled():
 		return SailingCancelled
-	case !s.selling():
-		return NotSelling
 	}
 	var none row
-	wanted := c.Seats
-	if c.Count > 0 && s.hasPools(c.Take) {
-		if wanted = s.lowest(c.Count); wanted == nil {
-			return SoldOut
-		}
-	}
-	if code := s.admits(&none.Booking, wanted, c.Take); code != OK {
+	wanted, code := s.grant(c, &none.Booking)
+	if code != OK {
 		return code
 	}
 	b := row{Booking: newBooking(c, wanted, BookingName(tx.Index()), tx.Now())}
@@ -42,6 +35,23 @@ func hold(tx mayfly.Tx, c *Command, answer *Booking) Code {
 	return OK
 }
 
+// grant returns the seats that a Hold or a SetLeg gets in place of what a booking has, or why it cannot have all that it asks for.
+func (s *sailing) grant(c *Command, old *Booking) ([]int, Code) {
+	if !s.selling() && c.State != Sold { // a leg that has been sold only takes back what a setback has undone
+		return nil, NotSelling
+	}
+	if !old.State.Occupies() {
+		old = &Booking{}
+	}
+	wanted := c.Seats
+	if c.Count > 0 && s.hasPools(c.Take) {
+		if wanted = s.lowest(c.Count); wanted == nil {
+			return nil, SoldOut
+		}
+	}
+	return wanted, s.admits(old, wanted, c.Take)
+}
+
 // hasRoom reports whether a change to a booking keeps the sailing within MaxLeases.
 func (s *sailing) hasRoom(before, after *row) bool {
 	return !after.leasedByRow() || before.leasedByRow() || s.header == nil || s.rows < MaxLeases
@@ -54,23 +64,34 @@ func (b *row) lastUntil(tx mayfly.Tx, expiresAt int64) {
 	}
 }
 
-// change moves a booking on in its life.
-func change(tx mayfly.Tx, c *Command, answer *Booking) Code {
+// loadBoth returns the sailing and one of its bookings, as they stand at logged time.
+func loadBoth(tx mayfly.Tx, name string) (s sailing, b row, code Code) {
 	// Ask for both values before judging either, so that a run which finds
 	// neither in memory has them fetched together.
-	var before row
-	s, code := loadPresent(tx)
-	if bookingCode := before.load(tx, c.Booking); code == OK {
+	s, code = loadPresent(tx)
+	if bookingCode := b.load(tx, name); code == OK {
 		code = bookingCode
 	}
 	if code != OK {
-		return code
+		return s, b, code
 	}
-	if s.settle(tx, &before); !s.fits(&before) {
-		return Damaged
+	if s.settle(tx, &b); !s.fits(&b) {
+		return s, b, Damaged
+	}
+	return s, b, OK
+}
+
+// change moves a booking on in its life.
+func change(tx mayfly.Tx, c *Command, answer *Booking) Code {
+	s, before, code := loadBoth(tx, c.Booking)
+	if code != OK {
+		return code
 	}
 	after := before
 	switch {
+	//guard:leg-is-changed-only-through-its-journey false
+	case before.InJourney():
+		code = InJourney
 	case c.Op == Sell && before.State == Held:
 		after.State = Sold
 	case c.Op == Release && before.State == Held:

@@ -20,9 +20,10 @@ const (
 	Released
 	Refunded
 	Expired
+	Pending // only a journey's, until every leg has voted
 )
 
-var stateNames = [...]string{Held: "held", Sold: "sold", Released: "released", Refunded: "refunded", Expired: "expired"}
+var stateNames = [...]string{Held: "held", Sold: "sold", Released: "released", Refunded: "refunded", Expired: "expired", Pending: "pending"}
 
 // String returns the state's name in the booking API.
 func (s State) String() string { return nameOf(stateNames[:], int(s)) }
@@ -45,6 +46,7 @@ type Booking struct {
 	// Ends is when a held or expired booking does or did expire, which a leap of the clock may have put off.
 	// Once it has expired, that may be forgotten, so that Ends falls back as far as ExpiresAt. Only a list has it.
 	Ends int64
+	Tie  *Tie // nil unless it is, or has been, a journey's leg
 }
 
 func newBooking(hold *Command, seats []int, name string, at int64) Booking {
@@ -56,6 +58,12 @@ func newBooking(hold *Command, seats []int, name string, at int64) Booking {
 
 // plain reports whether the booking has never had a take or an amendment.
 func (b *Booking) plain() bool { return len(b.Take) == 0 && b.Revision == 0 }
+
+// leasedBySeats reports whether the booking, while it is held, has a lease for each seat. A leg has no lease at all.
+func (b *Booking) leasedBySeats() bool { return b.plain() && b.Tie == nil }
+
+// lapses reports whether the booking does or did expire by time alone.
+func (b *Booking) lapses() bool { return (b.State == Held || b.State == Expired) && b.Tie == nil }
 
 // AfterCancel returns what its sailing's cancellation makes of a booking.
 func (b Booking) AfterCancel() Booking {
@@ -104,11 +112,12 @@ const (
 	amendedOrTakes = 0x80 >> iota
 	hasOwnDetails
 	wasCancelled
+	hasTie
 )
 
 // write appends the part of the booking that its hold's command does not settle.
 func (b *Booking) write(w *codec.Writer) {
-	w.Byte(byte(b.State) | flag(!b.plain(), amendedOrTakes) | flag(b.OwnDetails, hasOwnDetails) | flag(b.Cancelled, wasCancelled))
+	w.Byte(byte(b.State) | flag(!b.plain(), amendedOrTakes) | flag(b.OwnDetails, hasOwnDetails) | flag(b.Cancelled, wasCancelled) | flag(b.Tie != nil, hasTie))
 	writeSeats(w, b.Seats)
 	w.Int(b.ExpiresAt)
 	if !b.plain() {
@@ -117,6 +126,9 @@ func (b *Booking) write(w *codec.Writer) {
 	}
 	if b.OwnDetails {
 		w.String(b.Details)
+	}
+	if b.Tie != nil {
+		b.Tie.write(w)
 	}
 }
 
@@ -131,13 +143,16 @@ func (b *Booking) size() int { return 10 + 2*len(b.Seats) }
 
 func (b *Booking) read(r *codec.Reader, v *Viewer, name string) {
 	head := r.Byte()
-	b.Name, b.State = name, checkState(r, head&^(amendedOrTakes|hasOwnDetails|wasCancelled))
+	b.Name, b.State = name, checkState(r, head&^(amendedOrTakes|hasOwnDetails|wasCancelled|hasTie))
 	b.Seats, b.ExpiresAt, b.Cancelled = readSeats(r, v), r.Int(), head&wasCancelled != 0
 	if head&amendedOrTakes != 0 {
 		b.Take, b.Revision = readAmounts(r), int64(r.Uint())
 	}
 	if b.OwnDetails = head&hasOwnDetails != 0; b.OwnDetails {
 		b.Details = r.String()
+	}
+	if head&hasTie != 0 {
+		b.Tie = readTie(r)
 	}
 }
 
@@ -159,7 +174,7 @@ func (b *Booking) readHold(r *codec.Reader, v *Viewer) {
 
 // complete is readHold for a query that answers with more bookings than it can quote.
 func (b *Booking) complete(tx mayfly.Tx) (ok bool) {
-	r := codec.NewReader(tx.Kept(HoldIndex(b.Name)))
+	r := codec.NewReader(tx.Kept(b.holdIndex()))
 	b.readHold(&r, nil)
 	return finish(&r) == nil
 }
@@ -190,7 +205,7 @@ type row struct {
 	due   int64 // the time in its leaseKey
 }
 
-func (b *row) leasedByRow() bool { return b.State == Held && !b.plain() }
+func (b *row) leasedByRow() bool { return b.State == Held && !b.plain() && b.Tie == nil }
 
 func (b *row) put(tx mayfly.Tx) {
 	w := make(codec.Writer, 0, b.size())

@@ -42,6 +42,22 @@ const (
 	Alter  // what is Given of Capacity, Pools, DepartsAt, Details and Selling
 	Cancel
 	Amend // Booking; what is Given of Seats, Take, Details and Revision
+
+	// Each of these has a Trip.
+	HoldJourney // Customer, TTL, Details
+	SellJourney
+	ReleaseJourney
+	RefundJourney
+	ExtendJourney // TTL
+	Change        // as HoldJourney; Booking, unless it is of a journey
+	Detach        // Booking
+
+	// Messages and timers. Each has an Order.
+	SetLeg  // from a home: Booking, State; if that occupies seats, Seats or Count, Take, Customer and Details
+	AskHome // from a leg: Booking
+	ExpireJourney
+	RemindHome // Booking
+	Sweep      // From
 )
 
 // Reads.
@@ -51,6 +67,8 @@ const (
 	ListSailings    // From, Count; its scope is Directory
 	ListBookings    // From, Count; the filters State, Customer, OnlyCancelled and EndsAfter
 	Search          // Wanted; its scope is Directory
+	ReadJourney     // Trip
+	ListJourneys    // From, Count, OnlyBroken
 )
 
 // Directory is the scope in which to ask ListSailings and Search. No sailing has its name.
@@ -59,6 +77,10 @@ const Directory = "$sailings"
 var opNames = [...]string{
 	Open: "open", Hold: "hold", Sell: "sell", Release: "release", Refund: "refund", Retire: "retire", Extend: "extend",
 	Alter: "alter", Cancel: "cancel", Amend: "amend",
+	HoldJourney: "hold_journey", SellJourney: "sell_journey", ReleaseJourney: "release_journey", RefundJourney: "refund_journey",
+	ExtendJourney: "extend_journey", Change: "change", Detach: "detach",
+	SetLeg: "set_leg", AskHome: "ask_home", ExpireJourney: "expire_journey", RemindHome: "remind_home", Sweep: "sweep",
+	ReadJourney: "read_journey", ListJourneys: "list_journeys",
 	ReadSeats: "read_seats", ReadBooking: "read_booking", ListSailings: "list_sailings", ListBookings: "list_bookings", Search: "search",
 }
 
@@ -104,6 +126,7 @@ type Command struct {
 	Selling       bool
 	State         State
 	OnlyCancelled bool // list only the bookings that the sailing's cancellation has ended
+	OnlyBroken    bool // list only the journeys that are
 
 	Capacity  int
 	Seats     []int // numbered from 1
@@ -119,6 +142,8 @@ type Command struct {
 	Revision  int64           // that the booking must have
 	EndsAfter Optional[int64] // list only the held and expired bookings whose Ends is later
 	Wanted    *Wanted
+	Trip      *Trip
+	Order     *Order
 }
 
 // Version returns the first version of the ledger that knows the command.
@@ -132,6 +157,10 @@ func (c *Command) Version() int {
 		}
 	case Hold:
 		if len(c.Take) > 0 {
+			return 3
+		}
+	default:
+		if c.Op.ofJourneys() {
 			return 3
 		}
 	}
@@ -187,6 +216,9 @@ func (c Command) Validate() error {
 			within("the bytes in customer", len(c.Customer), 0, MaxCustomer))
 	case Search:
 		return c.Wanted.validate()
+	}
+	if c.Op.ofJourneys() {
+		return c.validateJourneys()
 	}
 	return fmt.Errorf("unknown op %v", c.Op)
 }
@@ -316,6 +348,10 @@ func (c Command) Encode() []byte {
 		writeTime(&w, c.EndsAfter)
 	case Search:
 		c.Wanted.write(&w)
+	default:
+		if c.Op.ofJourneys() {
+			c.writeJourneys(&w)
+		}
 	}
 	return w
 }
@@ -360,6 +396,10 @@ func readCommand(r *codec.Reader, v *Viewer) Command {
 		c.State, c.Customer, c.OnlyCancelled, c.EndsAfter = State(r.Byte()), r.String(), r.Bool(), readTime(r)
 	case Search:
 		c.Wanted = readWanted(r)
+	default:
+		if c.Op.ofJourneys() {
+			return readJourneys(r, c.Op)
+		}
 	}
 	return c
 }

@@ -2,25 +2,32 @@ package ledger
 
 import (
 	"iter"
+	"slices"
+	"strings"
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 )
 
-// A sailing's items are its timetable, and then each booking under its name.
+// A sailing's items are its timetable, its journeys, and then each booking under its name.
 
 var _ mayfly.Feeding = Ledger{}
 
 // TimetableKey is the key of a timetable's item.
 const TimetableKey = seatsKey
 
-// Items yields a sailing's timetable and bookings.
+// Items yields a sailing's timetable, journeys and bookings. A journey's expiry is a command's doing, and so is a leg's.
 func (Ledger) Items(tx mayfly.Tx, from string) iter.Seq[mayfly.Item] {
 	return func(yield func(mayfly.Item) bool) {
 		s, code := loadSailing(tx)
 		mustRead(code != Damaged)
 		if code == OK && from <= TimetableKey && !yield(timetableItem(s.timetable(tx))) {
 			return
+		}
+		for _, j := range journeyRows(tx, from) {
+			if j.State != Pending && !yield(journeyItem(&j.Journey)) {
+				return
+			}
 		}
 		for b, ok := range s.bookings(tx, from) {
 			if mustRead(ok); !yield(bookingItem(&b)) {
@@ -33,6 +40,10 @@ func (Ledger) Items(tx mayfly.Tx, from string) iter.Seq[mayfly.Item] {
 // Changes yields what a write has changed. All but a cancellation's bookings are in its answer, and those never change again.
 func (Ledger) Changes(tx mayfly.Tx, command, answer []byte, from string) iter.Seq[mayfly.Item] {
 	return func(yield func(mayfly.Item) bool) {
+		if IsReport(answer) {
+			reportedChanges(answer, from, yield)
+			return
+		}
 		if len(answer) == 0 || Code(answer[0]) != OK {
 			return
 		}
@@ -61,7 +72,27 @@ func (Ledger) Changes(tx mayfly.Tx, command, answer []byte, from string) iter.Se
 	}
 }
 
-// mustRead stops a feed at what is damaged, which it would otherwise leave out.
+func reportedChanges(answer []byte, from string, yield func(mayfly.Item) bool) {
+	r, err := DecodeReport(answer)
+	mustRead(err == nil)
+	var items []mayfly.Item
+	for i := range r.Journeys {
+		if j := &r.Journeys[i]; j.State != Pending {
+			items = append(items, journeyItem(j))
+		}
+	}
+	if r.Changed {
+		items = append(items, bookingItem(r.Booking))
+	}
+	slices.SortFunc(items, func(a, b mayfly.Item) int { return strings.Compare(a.Key, b.Key) })
+	for _, item := range items {
+		if item.Key >= from && !yield(item) {
+			return
+		}
+	}
+}
+
+// mustRead stops a feed at what is damaged, which it would otherwise leave out. It stops a journey's command too, which is then tried again.
 func mustRead(ok bool) {
 	if !ok {
 		panic("what is stored for the sailing cannot be read")
@@ -77,11 +108,28 @@ func timetableItem(t Timetable) mayfly.Item {
 func bookingItem(b *Booking) mayfly.Item {
 	w := make(codec.Writer, 0, b.size())
 	b.write(&w)
-	item := mayfly.Item{Key: b.Name, Value: w, Quote: HoldIndex(b.Name), Lapsed: b.State == Expired}
-	if b.State == Held || b.State == Expired {
-		item.Due = b.ExpiresAt
+	item := mayfly.Item{Key: b.Name, Value: w, Quote: b.holdIndex()}
+	if b.lapses() {
+		item.Due, item.Lapsed = b.ExpiresAt, b.State == Expired
 	}
 	return item
+}
+
+func journeyItem(j *Journey) mayfly.Item {
+	w := make(codec.Writer, 0, 192)
+	j.write(&w)
+	return mayfly.Item{Key: journeyKey(j.Name), Value: w, Quote: JourneyIndex(j.Name)}
+}
+
+// IsJourneyKey reports whether an item is a journey.
+func IsJourneyKey(key string) bool { return strings.HasPrefix(key, journeyPrefix) }
+
+// DecodeJourney reads the value of a journey's item.
+func DecodeJourney(value []byte) (Journey, error) {
+	r := codec.NewReader(value)
+	j := readJourney(&r)
+	j.readHold(&r)
+	return j, finish(&r)
 }
 
 // DecodeTimetable reads the value of a timetable's item.

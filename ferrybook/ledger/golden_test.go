@@ -90,7 +90,11 @@ func TestFormatOfTheLedger(t *testing.T) {
 	g.Pin("when a hold after a leap began", marked.Values("r", "s")["$77"])
 
 	pinVersion3(t, g)
-	for code := ledger.NoSuchPool; code <= ledger.TooManyHolds; code++ {
+	pinJourneys(t, g)
+	for code := ledger.NoSuchPool; code <= ledger.NotInLeg; code++ {
+		if code == ledger.InJourney {
+			continue // which has a booking too
+		}
 		answers(ledger.Command{Op: ledger.Hold}).Pin(g, code.String(), ledger.Answer{Code: code})
 	}
 	next := ledger.Optional[ledger.Departure]{Value: ledger.Departure{At: 7, Sailing: "b"}, Given: true}

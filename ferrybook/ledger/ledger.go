@@ -13,6 +13,8 @@
 // over the expiry with nothing to confirm it, Tx.Deadline says when it is instead.
 // Nor does a cancellation write any booking: whoever loads one looks at its sailing.
 //
+// Journeys span sailings and routes: see journey.go.
+//
 // A sailing or booking that uses nothing of version 3 is called plain. Its commands,
 // answers and values are those of version 2, byte for byte.
 package ledger
@@ -24,6 +26,10 @@ const (
 	seatsKey    = "$" // and with a seat's number, a startKey
 	detailsKey  = "$details"
 	leasePrefix = "$t" // see leaseKey
+
+	tallyKey      = "$h"
+	journeyPrefix = "$j" // see journeyKey
+	textPrefix    = "$c" // and a journey's name
 )
 
 // Ledger is the [mayfly.Machine]. Its commands and queries are encoded
@@ -58,6 +64,9 @@ func answer(tx mayfly.Tx, data []byte, write bool) []byte {
 	if err != nil || c.Op.Writes() != write || write && c.Version() > 1 && c.Version() > tx.Version() {
 		return []byte{byte(Invalid)}
 	}
+	if c.Op.ofJourneys() {
+		return answerJourneys(tx, c)
+	}
 	var a Answer
 	switch c.Op {
 	case Open:
@@ -82,7 +91,7 @@ func answer(tx mayfly.Tx, data []byte, write bool) []byte {
 		a.Found, a.Code = search(tx, c.Wanted)
 	}
 	if a.Code == OK && c.Booking != "" {
-		tx.Quote(HoldIndex(c.Booking))
+		tx.Quote(a.Booking.holdIndex())
 	}
 	return a.encode(&c)
 }

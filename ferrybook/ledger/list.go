@@ -35,7 +35,7 @@ func (s *sailing) bookings(tx mayfly.Tx, from string) iter.Seq2[Booking, bool] {
 			var b row
 			ok := b.decode(name, value) == OK
 			if ok {
-				if s.settle(tx, &b); b.State == Held || b.State == Expired {
+				if s.settle(tx, &b); b.lapses() {
 					b.Ends = b.ends(tx)
 				}
 			}
@@ -76,12 +76,19 @@ func listBookings(tx mayfly.Tx, c Command) (a Answer) {
 // mayList applies the filters that need nothing of a booking's hold.
 func (c *Command) mayList(b *Booking) bool {
 	return (c.State == 0 || b.State == c.State) && (b.Cancelled || !c.OnlyCancelled) &&
-		(!c.EndsAfter.Given || (b.State == Held || b.State == Expired) && b.Ends > c.EndsAfter.Value)
+		(!c.EndsAfter.Given || b.lapses() && b.Ends > c.EndsAfter.Value)
 }
 
 // mostBytes is no less than what writeWhole appends.
 func (b *Booking) mostBytes() int {
-	return 40 + len(b.Name) + 2*len(b.Seats) + b.Take.mostBytes() + len(b.Customer) + len(b.Details)
+	return 40 + b.Tie.mostBytes() + len(b.Name) + 2*len(b.Seats) + b.Take.mostBytes() + len(b.Customer) + len(b.Details)
+}
+
+func (t *Tie) mostBytes() int {
+	if t == nil {
+		return 0
+	}
+	return 40 + len(t.Home.Route) + len(t.Home.Sailing) + len(t.Journey) + len(t.first) + len(t.by)
 }
 
 func (as Amounts) mostBytes() (size int) {

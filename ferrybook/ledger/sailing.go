@@ -132,10 +132,11 @@ func (s *sailing) fits(b *row) bool {
 func (s *sailing) settle(tx mayfly.Tx, b *row) {
 	switch {
 	case !s.cancelled():
-		if b.State == Held && tx.Reached(b.ends(tx)) {
+		//guard:leg-never-expires-by-itself b.Tie == nil => true
+		if b.State == Held && b.Tie == nil && tx.Reached(b.ends(tx)) {
 			b.State = Expired
 		}
-	case b.State == Held && !s.leased(tx, b):
+	case b.State == Held && b.Tie == nil && !s.leased(tx, b):
 		b.State = Expired
 	default:
 		b.Booking = b.AfterCancel()

@@ -209,7 +209,7 @@ func (s *seats) vacate(seat int, b *Booking) {
 		s.sold.unset(seat)
 	case Held:
 		s.held.unset(seat)
-		if i := s.leases.offset(newLease(b.ExpiresAt, seat)); b.plain() && i < len(s.leases) {
+		if i := s.leases.offset(newLease(b.ExpiresAt, seat)); b.leasedBySeats() && i < len(s.leases) {
 			s.leases = slices.Delete(s.leases, i, i+leaseSize)
 		}
 	}
@@ -220,7 +220,7 @@ func (s *seats) occupy(seat int, b *Booking) {
 	case Sold:
 		s.sold.set(seat)
 	case Held:
-		if s.held.set(seat); !b.plain() {
+		if s.held.set(seat); !b.leasedBySeats() {
 			return
 		}
 		l := newLease(b.ExpiresAt, seat)

@@ -82,6 +82,7 @@ func alter(tx mayfly.Tx, c *Command, answer *Timetable) Code {
 	}
 	if s.extend(); c.Op == Cancel {
 		s.isCancelled = true
+		tellHomes(tx)
 	} else if code := s.alter(tx, c); code != OK {
 		return code
 	}
@@ -173,7 +174,11 @@ func ownLabel(tx mayfly.Tx) (l label, ok bool) {
 }
 
 func retire(tx mayfly.Tx) Code {
-	switch s, code := loadPresent(tx); {
+	s, code := loadPresent(tx)
+	if code == OK {
+		code = s.mayRetire(tx)
+	}
+	switch {
 	case code != OK:
 		return code
 	case s.cancelled():

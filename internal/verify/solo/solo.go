@@ -150,6 +150,16 @@ func (g *Group) History(from uint64, limit int) (o state.Outcome) {
 	return o
 }
 
+// WriteTogether applies some commands in one entry, so that no timer comes between them.
+func (g *Group) WriteTogether(commands ...state.Command) {
+	draft := g.state.Draft(g.Now, g.Version)
+	for _, c := range commands {
+		g.await(func() bool { _, ok := draft.Add(c); return ok })
+	}
+	g.end(&draft)
+	g.fireTimers()
+}
+
 // Read answers a query.
 func (g *Group) Read(scope string, query []byte) (o state.Outcome) {
 	g.await(func() (ok bool) { o, _, ok = g.state.Query(scope, query); return ok })

@@ -28,6 +28,7 @@ var guards = slices.Concat(
 	timedGuards,
 	tokenGuards,
 	ledgerGuards,
+	journeyGuards,
 	trustGuards,
 	walGuards,
 )
