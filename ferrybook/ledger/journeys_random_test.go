@@ -31,7 +31,10 @@ func TestJourneysKeepTheirPromises(t *testing.T) {
 			t.Log(seen)
 			wanted := []string{"hold_journey ok", "hold_journey leg_refused", "sell_journey ok", "change ok", "refund_journey ok", "a leg is kept"}
 			if w != (weather{}) {
-				wanted = append(wanted, "a journey is broken", "a leg is detached")
+				wanted = append(wanted, "a journey is broken")
+			}
+			if w.setbacks {
+				wanted = append(wanted, "a leg is detached")
 			}
 			for _, what := range wanted {
 				if seen[what] == 0 && played >= usualSeeds {

@@ -187,6 +187,28 @@ func TestALegOfAForgottenChangeShowsThatItsJourneyWasSold(t *testing.T) {
 	}
 }
 
+// A count can get other seats in a history that a revert then brings back.
+func TestAHeldLegThatCannotBeSoldAsItsHomeWantsIsReleased(t *testing.T) {
+	f, home, away := newReturn(t)
+	f.Paused = true
+	hold := f.keyed(holdJourney(time.Minute, wish(home, 1), ledger.Wish{Place: away, Count: 1}))
+	f.try(home, hold)
+	unasked := f.Backup("away")
+	f.expect(away, ledger.Command{Op: ledger.Hold, Seats: []int{1}, Customer: "rival", TTL: ledger.MaxTTL}, ledger.OK)
+	f.take("home", "away", true)
+	seat2 := f.Backup("away")
+	f.Restore(unasked)
+	f.resume()
+	a, _ := f.try(home, hold)
+	j := f.expect(home, onJourney(ledger.SellJourney, a.Report.Journeys[0].Name), ledger.OK).Report.Journeys[0]
+	change := f.expect(home, changeOf(home, j.Name, ledger.Wish{Keep: 2}, wish(home, 2)), ledger.OK).Report.Journeys[0]
+	f.expect(home, onJourney(ledger.SellJourney, change.Name), ledger.OK)
+	f.Restore(seat2)
+	if f.Advance(time.Hour); f.leg(j.Legs[1]).State != ledger.Released || !new(f.journey(home, change.Name)).Broken() {
+		t.Errorf("a seat is held for ever, or its journey reads as whole: %+v", f.leg(j.Legs[1]))
+	}
+}
+
 func TestALegThatHasSailedCanBeKept(t *testing.T) {
 	f, home, away := newReturn(t)
 	j := f.sold(wish(home, 1), wish(away, 1))

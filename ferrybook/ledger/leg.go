@@ -62,6 +62,11 @@ func (s *sailing) follow(tx mayfly.Tx, c *Command, from mayfly.Address, before, 
 		return WrongState, changed
 	case c.State.Occupies() && (other || !before.State.Occupies()):
 		seats, code := s.grant(c, &before.Booking)
+		//guard:held-leg-that-cannot-be-sold-is-released false
+		if code != OK && before.State == Held { // it has been held again since a setback, with other seats than a change has kept
+			after.State = Released
+			return code, true
+		}
 		if code != OK {
 			return code, false
 		}

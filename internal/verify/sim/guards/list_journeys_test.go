@@ -50,6 +50,11 @@ var journeyGuards = []guard{
 		symptom: `held for ever`,
 	},
 	{
+		name:    "held-leg-that-cannot-be-sold-is-released",
+		test:    test{"ferrybook/ledger", "TestAHeldLegThatCannotBeSoldAsItsHomeWantsIsReleased"},
+		symptom: `held for ever`,
+	},
+	{
 		name:    "sold-orphan-keeps-its-seats",
 		test:    test{"ferrybook/ledger", "TestALegOutlastsItsTimeWhileItsHomeIsDownAndIsFreedOnceThatIsDeleted"},
 		symptom: `freed unasked`,
