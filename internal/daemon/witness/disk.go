@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +26,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/records"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/shard"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/postgres"
@@ -56,6 +58,8 @@ type entry struct {
 	// Cluster is the one that wrote it. After a restore it changes with the first count, when the witnesses know of the run.
 	Cluster string `json:"cluster,omitempty"`
 	Lineage string `json:"lineage,omitempty"` // see group.LineageOf
+	// Panels save the marks that follow: see handover.
+	Panels []rollback.Panel `json:"panels,omitempty"`
 	// Database is the identity of the one that it was written to.
 	Database string `json:"database,omitempty"`
 }
@@ -136,13 +140,18 @@ type disk struct {
 	noted   atomic.Pointer[History] // the last that the witnesses have
 	life    uint32                  // see Run
 
-	firstStep tally.Step // that the store had when it was judged
+	firstStep rollback.Step                  // that the store had when it was judged
+	firstRows rollback.Rows                  // likewise, in a database
+	unproved  *lateProof                     // nil unless the machines that were silent then may yet prove it whole
+	proved    atomic.Pointer[quorum.Streaks] // for the next count to store, once they have
 	memory    memory
+	home      markFile
 	lookout   *lookout
 	askedAll  time.Time // when every machine last was
 
 	telling          sync.Mutex  // is held for a round, so that none overtakes another
 	disowned         error       // why the shard may not speak for its `up` until that answers again
+	hangs            atomic.Bool // `up` has left the last count unanswered
 	rebuffed         atomic.Bool // since `up` last answered, a machine has refused a count of the shard's own telling
 	roll, deputyRoll *rollcall.Roll
 }
@@ -151,7 +160,6 @@ func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
 	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64(), roll: newRoll(), deputyRoll: newRoll()}
 	d.refills, d.life = make(chan []string), rand.Uint32()|1
 	d.lister, _ = st.(store.Lister)
-	d.lookout = newLookout(newQuestioner(cfg, d.others))
 	return d
 }
 
@@ -169,13 +177,16 @@ func (d *disk) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	steps, err := d.Read(ctx, store.Counter(stepsOf(d.cfg.Number)))
-	if err != nil {
+	if err := d.readSteps(ctx); err != nil {
 		return err
 	}
-	d.firstStep = max(tally.Step(steps.Incarnation), tally.First)
 	//guard:disk-is-judged-by-its-step skip
 	found.History = found.History.at(d.firstStep)
+	d.lookout = newLookout(d)
+	//guard:debt-to-old-panel-outlives-restart false
+	if found.Cluster == d.cfg.Cluster {
+		d.lookout.named = found.Panels
+	}
 	v, err := d.awaitVerdict(ctx, found, page.Boot)
 	if err != nil {
 		return err
@@ -318,7 +329,8 @@ func (d *disk) partitions(ctx context.Context) ([]string, error) {
 	if d.lister == nil {
 		return nil, nil
 	}
-	return d.lister.Partitions(ctx)
+	all, err := d.lister.Partitions(ctx)
+	return slices.DeleteFunc(all, func(p string) bool { return strings.HasPrefix(p, store.CountPrefix) }), err
 }
 
 // keepCounting counts until ctx is done, or the store is no longer the one that was judged. It
@@ -333,19 +345,20 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	// A look at every record can take longer than the lease lasts, so no count waits for one.
 	first := d.history
 	looking.Go(func() { d.watchRefills(ctx, first, d.refills) })
-	d.lookout.tended = d.askedAll
-	steps := newStepper(d)
-	looking.Go(func() { <-ctx.Done(); steps.close() })
+	if d.unproved != nil {
+		looking.Go(func() { d.seekProof(ctx, *d.unproved, first) })
+	}
 	// A table cannot go back, and any copy of one is refused.
 	//guard:shard-takes-steps false
 	if !d.cfg.IsTable() {
-		lease.Written.Follow(steps.lists)
-		lease.SetTally(steps.tally)
-		looking.Go(func() { d.lookout.absence.pulse.run(ctx) })
+		d.lookout.takeSteps(lease)
+		looking.Go(func() { d.lookout.pulse.run(ctx) })
 	}
-	d.lookout.step = steps.tally.ToTell
+	d.lookout.tended = d.askedAll
 	lease.SetDeputy(d.deputy())
-	lease.SetLookout(func() time.Duration { return min(d.lookout.tend(ctx, lease), steps.tend(ctx, lease)) })
+	lease.SetWitnesses(func(wanted rollback.Demand) (rollback.Grant, time.Duration) {
+		return d.lookout.tend(ctx, lease, wanted)
+	})
 	looking.Go(func() { d.lookout.settleDoubts(ctx, func() error { return d.repeat(ctx, lease) }) })
 
 	var refilled []string
@@ -410,7 +423,7 @@ func (d *disk) count(ctx context.Context, lease *shard.Lease, refilled []string)
 			return err
 		}
 	}
-	d.history = d.history.Advance(refilled, d.whole.Load()).tagged(d.life, newTag())
+	d.history = d.history.Advance(refilled, d.whole.Load()).tagged(d.life, drawTag())
 	err := d.publish(ctx, lease)
 	d.unnoted = err != nil
 	return err
@@ -451,37 +464,27 @@ func (d *disk) repeat(ctx context.Context, lease *shard.Lease) error {
 
 // round has a history noted, and the lookout told of that. The caller holds telling.
 func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
-	if d.lookout.behind.Load() {
-		return errRestart
+	inDoubt, err := d.lookout.announce(h)
+	if err != nil {
+		return err
 	}
-	if d.lookout.absent.Load() {
-		return errAbsent
-	}
-	d.lookout.told.Store(&h)
 	began := time.Now()
 	// A shard that has been paused may have gone back, and any machine may know.
 	//guard:lapsed-lease-has-every-machine-asked lease.Err() != nil => false
-	//guard:leap-has-every-machine-asked d.lookout.isInDoubt() => false
-	wary := lease.Err() != nil && !isWithin(askAllEvery, d.askedAll) || d.lookout.isInDoubt()
+	//guard:leap-has-every-machine-asked || inDoubt => || inDoubt && false
+	wary := lease.Err() != nil && !isWithin(askAllEvery, d.askedAll) || inDoubt
 	given, err := d.announce(ctx, h)
 	if err == nil && wary {
 		d.askedAll, err = began, d.askTheRest(ctx, h, given.Rest)
 	}
 	if errors.Is(err, errBehind) {
-		d.lookout.behind.Store(true)
+		d.lookout.findBehind()
 	}
 	if err != nil {
 		return err
 	}
 	d.noted.Store(&h)
 	d.lookout.follow(began, given)
-	//guard:shards-calls-are-screened-while-another-machine-answers skip
-	lease.Screen(len(given.Others) > 0)
-	//guard:large-clusters-critical-calls-are-screened skip
-	//guard:critical-calls-are-screened-though-circle-has-every-machine given.Seats => given.Rest
-	lease.Critical.Screen(len(given.Seats) > 0)
-	//guard:large-clusters-calls-wait-for-census skip
-	lease.Census.Screen(len(given.Seats) > 0)
 	return nil
 }
 
@@ -495,7 +498,7 @@ func (d *disk) announce(ctx context.Context, h History) (given receipt, err erro
 	}
 	err = d.call(brief, countPath+"?"+digestParameter+"="+last.Digest, h, &given)
 	hangs := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
-	if !hangs {
+	if d.hangs.Store(hangs); !hangs {
 		d.lookout.forsaken.Store(nil)
 	}
 	switch {
@@ -526,6 +529,7 @@ func (d *disk) storeUnderLease(ctx context.Context, lease *shard.Lease) error {
 			d.tell(waiting, lease, last) // a refusal is repeated to the count that follows
 		}
 	})
+	lease.Delay(ctx)
 	return d.store(ctx)
 }
 
@@ -554,7 +558,8 @@ func (d *disk) store(ctx context.Context) error {
 	if d.history.last().Count > 0 {
 		d.cluster = d.cfg.Cluster
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.serverBoot(), d.cluster, group.LineageOf(d.cfg.Instance), d.database}, d.claim.Partition)
+	panels := d.lookout.panels()
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.serverBoot(), d.cluster, group.LineageOf(d.cfg.Instance), panels, d.database}, d.claim.Partition)
 	batch := store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}
 	// A run takes no step before its first count, and so answers no read. Later counts leave a full disk's room to deletes.
 	//guard:runs-first-counts-ask-for-last-room skip
@@ -563,6 +568,10 @@ func (d *disk) store(ctx context.Context) error {
 	if isNew {
 		batch.Puts = append(batch.Puts, warrant.Item())
 	}
+	streaks := d.proved.Load()
+	if streaks != nil {
+		batch.Puts = append(batch.Puts, streaks.Items()...)
+	}
 	if err := d.Write(ctx, d.claim, batch); err != nil {
 		//guard:count-that-may-land-late-is-fenced skip
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)
@@ -570,6 +579,8 @@ func (d *disk) store(ctx context.Context) error {
 	}
 	d.stored, d.storedAt, d.counted = d.history, time.Now(), d.history.Count()
 	d.reclaim, d.warrant = isDatabase, warrant
+	d.lookout.hasStored(panels)
+	d.proved.CompareAndSwap(streaks, nil)
 	return nil
 }
 
@@ -597,6 +608,9 @@ func (d *disk) renewClaim(ctx context.Context) error {
 var errAnotherTable = errors.New("its --store is not the table that it last served, but a copy, which may lack bookings. Give the right one, or restore the data folders too: see \"A shard stays down\" in the runbook")
 
 var errOtherLineage = errors.New("its --store was last used by another copy of this cluster, on the other side of a restore. Give the right one, or an empty one")
+
+// errAbsent has the shard start again, and keep its streak. Whole records speak only in pairs, so one machine that has been resumed does no harm.
+var errAbsent = fmt.Errorf("its machine has been paused or resumed, and too few witnesses answer: %w", store.ErrRestarted)
 
 // errRestart has the shard start again, and be judged.
 var errRestart = fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)

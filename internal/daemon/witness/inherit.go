@@ -49,7 +49,7 @@ func legacy(answers []Witness, asked int) (furthest History) {
 		}
 	}
 	dissent := slices.DeleteFunc(slices.Clone(answers), func(w Witness) bool { return w.History.latest().Boot == furthest.latest().Boot })
-	//guard:seed-inherits-only-from-most-seeds false
+	//guard:seed-inherits-only-from-most-seeds len(furthest) == 0
 	if 2*(len(answers)-len(dissent)) <= asked {
 		return nil
 	}
@@ -59,7 +59,10 @@ func legacy(answers []Witness, asked int) (furthest History) {
 	}
 	all := report{0: furthest}
 	for _, w := range answers {
-		all.takeMarks(mark{Boot: w.History.latest().Boot, Step: w.History.latest().Step})
+		all.takeMarks(mark{Boot: w.History.latest().Boot, Mark: w.History.latest().mark()})
 	}
-	return all[0]
+	h := slices.Clone(all[0])
+	//guard:seed-inherits-no-agreement = nil, => = h[len(h)-1].Agreed,
+	h[len(h)-1].Agreed, h[len(h)-1].Inherited = nil, true
+	return h
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	witnesses "github.com/ferrybook/mayfly/internal/quorum"
-	"github.com/ferrybook/mayfly/internal/shard/tally"
+	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -16,6 +16,7 @@ type disk struct {
 	versions   []*version       // in the order they were made
 	current    *version         // nil for an empty disk
 	streak     witnesses.Streak // as far as its machine remembers
+	sure       witnesses.Streak // and other machines prove
 }
 
 type partition struct {
@@ -29,7 +30,7 @@ type version struct {
 	partition string
 	fence     store.Fence
 	batch     store.Batch
-	step      tally.Step // that was stored after it, if any
+	step      rollback.Step // that was stored after it, if any
 }
 
 func (d *disk) partition(name string) *partition {

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/quorum"
 )
 
 // crashAll restarts some nodes' shards on machines that run on, and replaces their workers.
@@ -181,5 +183,66 @@ func TestAnHeirThatMayHaveLostSomethingIsNotWhole(t *testing.T) {
 			s.rollBack(A, ofA)
 			loseTheRest(s, ofB)
 		})
+	})
+}
+
+// Bug L3, on eight machines. Only A, D and E have a booking, and the last two die in a power cut.
+func TestDisksThatAreProvedWholeGoOnWithoutTwo(t *testing.T) {
+	t.Parallel()
+	playBothWays(t, func(s *stage) {
+		s.holdWithout(B, C)
+		s.killWorkersOf(A, D, E)
+		s.silent(D, E)
+		for _, n := range []group.Node{A, B, C} {
+			s.rebootProved(s.r.member(n).shard)
+			s.start(n)
+		}
+		if !s.mayHold()() {
+			t.Error("no answer in 5 s")
+		}
+		s.restartAll(D, E)
+	})
+}
+
+// The same, but A's machine has been resumed from a snapshot, and has only ended its boot.
+func TestAStreakThatIsNotSureDoesNotGoOnWithoutTwo(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		old := s.holdWithout(B, C)
+		s.killWorkersOf(A, D, E)
+		s.silent(D, E)
+		wrong := s.r.member(A).shard.streak
+		s.rollBack(A, old[A])
+		s.keepStreak(s.r.member(A).shard, wrong)
+		for _, n := range []group.Node{B, C} {
+			s.rebootProved(s.r.member(n).shard)
+			s.start(n)
+		}
+		s.mayHold()
+		s.restartAll(D, E)
+	})
+}
+
+// Bug L3. Some machines are slow to boot, so the shards serve before their disks are proved whole.
+func TestDisksThatAreProvedWholeLateGoOn(t *testing.T) {
+	t.Parallel()
+	playBothWays(t, func(s *stage) {
+		s.holdWithout(C, D)
+		s.killWorkersOf(A, B, E)
+		s.silent(E)
+		before := map[group.Node]quorum.Streak{}
+		for _, n := range []group.Node{A, B, C, D} {
+			before[n] = s.r.member(n).shard.streak
+			s.reboot(s.r.member(n).shard)
+			s.start(n)
+		}
+		s.wait(10 * time.Second)
+		for _, n := range []group.Node{A, B, C, D} {
+			s.keepStreak(s.r.member(n).shard, before[n])
+		}
+		if !s.mayHold()() {
+			t.Error("no answer in 5 s")
+		}
+		s.restart(E)
 	})
 }

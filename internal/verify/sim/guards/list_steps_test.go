@@ -3,23 +3,123 @@ package guards
 // The guards of the steps that answers wait for.
 var stepGuards = []guard{
 	{
+		name:    "machine-that-disk-waits-for-saves-each-mark",
+		test:    test{"internal/rollback", "TestOneMachineThatADiskWaitsForSavesEachMark"},
+		symptom: `a write is confirmed`,
+	},
+	{
+		name:    "shard-stops-once-its-database-lacks-a-mark",
+		test:    test{"internal/daemon/witness", "TestAShardStopsAtTheFirstWriteToADatabaseThatHasGoneBack"},
+		symptom: `the shard goes on`,
+	},
+	{
+		name:    "transaction-changes-no-database-that-has-gone-back",
+		test:    test{"store/postgres", "TestATransactionThatChangesARecordHasItsMark"},
+		symptom: `gone back is written to`,
+	},
+	{
+		name:    "transaction-stores-its-mark",
+		test:    test{"store/postgres", "TestATransactionThatChangesARecordHasItsMark"},
+		symptom: `takes the step from`,
+	},
+	{
+		name:    "read-waits-for-transaction-that-has-begun",
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		symptom: `too few would see`,
+	},
+	{
+		name:    "step-that-has-failed-is-not-ready",
+		test:    test{"internal/rollback", "TestADatabaseThatLacksAConfirmedTransactionLacksItsStep"},
+		symptom: `would be found behind`,
+	},
+	{
+		name:    "base-covers-only-transactions-that-have-ended",
+		test:    test{"internal/rollback", "TestADatabaseThatLacksAConfirmedTransactionLacksItsStep"},
+		symptom: `passes for whole`,
+	},
+	{
+		name:    "ring-begins-no-step-whose-row-is-still-needed",
+		test:    test{"internal/rollback", "TestADatabaseThatLacksAConfirmedTransactionLacksItsStep"},
+		symptom: `passes for whole|found behind|lacks the tag`,
+	},
+	{
+		name:    "database-is-at-first-step-that-it-lacks",
+		test:    test{"internal/rollback", "TestADatabaseThatLacksAConfirmedTransactionLacksItsStep"},
+		symptom: `passes for whole`,
+	},
+	{
+		name:    "disk-is-judged-by-its-tags",
+		test:    test{"internal/daemon/witness", "TestADiskIsJudgedByItsTags"},
+		symptom: `found behind is false`,
+	},
+	{
+		name:    "proof-leaves-room-for-two-machines-that-forget",
+		test:    test{"internal/rollback", "TestHowManyMachinesSaveAMark"},
+		symptom: `prove a disk whole without`,
+	},
+	{
+		name:    "one-zone-of-three-stops-no-shard",
+		test:    test{"internal/rollback", "TestHowManyMachinesSaveAMark"},
+		symptom: `a zone with`,
+	},
+	{
+		name:    "minority-of-machines-stops-no-shard",
+		test:    test{"internal/rollback", "TestHowManyMachinesSaveAMark"},
+		symptom: `a minority of 7`,
+	},
+	{
+		name:    "old-panel-saves-marks-until-it-has-handed-over",
+		test:    test{"internal/rollback", "TestAnOldPanelSavesMarksUntilItIsDropped"},
+		symptom: `m0 has not saved it`,
+	},
+	{
+		name:    "absence-is-accounted-for-by-panel-that-snapshot-had",
+		test:    test{"internal/rollback", "TestANewPanelExcusesNoAbsence"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "call-shares-no-census-that-began-before-it",
+		test:    test{"internal/rollback", "TestACallSharesNoCensusThatBeganBeforeIt"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "shard-that-is-shown-anothers-mark-is-behind",
+		test:    test{"internal/rollback", "TestAStepThatTheShardHasNotTakenShowsThatItHasGoneBack"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "shard-knows-its-marks-by-their-tags",
+		test:    test{"internal/rollback", "TestAShardDoesNotStepPastAMachineThatKnowsLittleMore"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "machine-keeps-mark-that-question-does-not-name",
+		test:    test{"internal/rollback", "TestAShardDoesNotStepPastAMachineThatKnowsLittleMore"},
+		symptom: `an old disk serves`,
+	},
+	{
+		name:    "commit-stores-its-mark",
+		test:    test{"store/diskstore", "TestWhichCommitsAreMarked"},
+		symptom: `takes the step from`,
+	},
+	{
 		name:    "absence-is-accounted-for-by-every-witness",
-		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "absence-that-other-clocks-show-is-accounted-for",
-		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "only-up-that-ran-on-excuses-absence",
-		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `an old disk serves`,
 	},
 	{
 		name:    "absence-that-own-clock-shows-is-accounted-for",
-		test:    test{"internal/daemon/witness", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
 		symptom: `an old disk serves`,
 	},
 	{
@@ -29,32 +129,32 @@ var stepGuards = []guard{
 	},
 	{
 		name:    "write-waits-for-step-that-is-taken-after-it",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
 		symptom: `too few would see`,
 	},
 	{
 		name:    "read-waits-for-write-that-it-may-have-seen",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
 		symptom: `too few would see`,
 	},
 	{
 		name:    "first-read-waits-for-writes-of-last-run",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
 		symptom: `too few would see`,
 	},
 	{
 		name:    "step-is-stored-before-it-is-told",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
-		symptom: `a whole disk would be found behind|too few would see`,
+		test:    test{"internal/daemon/witness", "TestNoWriteIsConfirmedUntilItsStepIsSaved"},
+		symptom: `its step is not saved`,
 	},
 	{
 		name:    "step-is-saved-at-home-too",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestSeeds"},
 		symptom: `too few would see`,
 	},
 	{
 		name:    "step-is-saved-by-another-machine",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestSeeds"},
 		symptom: `too few would see`,
 	},
 	{
@@ -194,7 +294,7 @@ var stepGuards = []guard{
 	},
 	{
 		name:    "counter-waits-for-bid-that-it-may-have-seen",
-		test:    test{"internal/shard/tally", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
+		test:    test{"internal/rollback", "TestNoAnswerShowsAWriteThatCouldBeLostUnseen"},
 		symptom: `whose loss too few would see`,
 	},
 	{
@@ -236,5 +336,45 @@ var stepGuards = []guard{
 		name:    "stalled-shard-confirms-no-copy-of-frame",
 		test:    test{"internal/shard", "TestAShardThatHasStalledAnswersWhatShowsNoUnwitnessedWrite"},
 		symptom: `that it waits is false`,
+	},
+	{
+		name:    "database-is-judged-by-its-tags",
+		test:    test{"internal/daemon/witness", "TestADatabaseThatIsFoundBehindDoesNotOvertakeItsWitnesses"},
+		symptom: `is let in`,
+	},
+	{
+		name:    "database-disowns-mark-whose-step-has-failed",
+		test:    test{"internal/daemon/witness", "TestADatabaseThatIsFoundBehindDoesNotOvertakeItsWitnesses"},
+		symptom: `that the first fails is true`,
+	},
+	{
+		name:    "transaction-stores-its-tag",
+		test:    test{"store/postgres", "TestATransactionThatChangesARecordHasItsMark"},
+		symptom: `its tag is`,
+	},
+	{
+		name:    "machine-that-has-not-run-on-vouches-for-no-absence",
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `another was paused: an old disk serves`,
+	},
+	{
+		name:    "machine-whose-clock-has-lost-time-vouches-for-no-absence",
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `hide its pause: an old disk serves`,
+	},
+	{
+		name:    "machines-that-ran-on-account-for-absence",
+		test:    test{"internal/rollback", "TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers"},
+		symptom: `the shard stops beside 2 silent machines of 6`,
+	},
+	{
+		name:    "gateways-machine-is-told-of-each-mark",
+		test:    test{"internal/daemon/witness", "TestAGatewaysMachineKnowsOfEachWriteThatItHasAnswered"},
+		symptom: `passes for intact`,
+	},
+	{
+		name:    "last-mark-goes-round",
+		test:    test{"internal/rollback", "TestEveryMachineSoonHearsOfTheLastMark"},
+		symptom: `has not heard of the last write`,
 	},
 }

@@ -1,0 +1,93 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/rollback"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// isFoundBehind has the other machines hold a later step than the shard's, as if it had been resumed from just before that.
+func (s stepping) isFoundBehind(others []*machine) {
+	s.t.Helper()
+	last := s.steps.commits.progress().last
+	later := rollback.Standing{Run: s.history.last().Boot, Count: s.history.last().Count, Mark: rollback.Mark{Step: last.Step + 1, Tag: 7}, Follows: []rollback.Mark{last}}
+	for _, m := range others {
+		if a := golden.Must(m.mirror.Load().answerCall(s.t.Context(), rollback.Question{Duty: rollback.ToSave, Standings: []rollback.Standing{later}})); a.Saved != later.Mark {
+			s.t.Fatalf("a machine holds %v", a.Saved)
+		}
+	}
+	if s.answers() || s.lookout.asker.Fate() != rollback.Behind {
+		s.t.Fatal("an old store answers")
+	}
+}
+
+// Bug YF4. Calls still land until the shard restarts, and each raises its step.
+func TestAShardThatIsFoundBehindDoesNotOvertakeItsWitnesses(t *testing.T) {
+	t.Parallel()
+	site, dir := newSite(t, fiveAnd()...), t.TempDir()
+	disk := openDisk(t, dir)
+	s := site[0].run(disk).stepping()
+	if !s.bids(1) {
+		t.Fatal("the first write is not confirmed")
+	}
+	s.isFoundBehind(site[1:])
+	golden.Must(s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 2}))
+	s.turns(200*time.Millisecond, func() bool { return false })
+	s.steps.close()
+	disk.Close()
+	if golden.Must(site[0].judge(openDisk(t, dir))).history[0].Ended {
+		t.Error("a disk that lacks a confirmed write is let in as one that has missed nothing")
+	}
+}
+
+// Bug YF4. A transaction that was under way in the snapshot may well fail.
+func TestADatabaseThatIsFoundBehindDoesNotOvertakeItsWitnesses(t *testing.T) {
+	t.Parallel()
+	for _, fails := range []bool{false, true} {
+		for _, more := range []int{1, keptLaps*rollback.RingSize - 1} {
+			site, db := newSite(t, fiveAnd()...), &marked{volume: newVolume(t)}
+			s := site[0].run(db).stepping()
+			s.confirmsTransaction()
+			s.isFoundBehind(site[1:])
+			db.full.Store(fails)
+			s.transacts()
+			db.full.Store(false)
+			s.transacts()
+			for range more - 1 {
+				golden.Must(0, s.steps.commits.store(t.Context()))
+			}
+			if _, hasHole := s.steps.commits.(*transactions).ring.Fill(); hasHole {
+				golden.Must(0, s.steps.commits.store(t.Context()))
+			}
+			s.steps.close()
+			if golden.Must(site[0].judge(&marked{volume: db.copy()})).history[0].Ended {
+				t.Errorf("a database that lacks a confirmed write is let in, after %d more transactions (that the first fails is %v)", more, fails)
+			}
+		}
+	}
+}
+
+// Each of the other machines was last told of another mark: one that made up for a failure, and one whose tag has been dropped among them.
+func TestAWholeDatabaseOwnsEveryMarkThatItHasTold(t *testing.T) {
+	t.Parallel()
+	site, db := newSite(t, fiveAnd()...), &marked{volume: newVolume(t)}
+	s := site[0].run(db).stepping()
+	s.confirmsTransaction()
+	powerOff(site[1])
+	for range keptLaps * rollback.RingSize {
+		golden.Must(s.transacts())
+	}
+	db.full.Store(true)
+	step, _ := s.transacts()
+	if db.full.Store(false); !s.turns(20*time.Second, func() bool { return s.steps.tally.IsClear(step) }) {
+		t.Fatal("a failure is not made up for:", s.trouble())
+	}
+	powerOff(site[2])
+	s.confirmsTransaction()
+	s.steps.close()
+	powerOn(site[1:3]...)
+	site[0].run(&marked{volume: db.copy()}).mustBeIntact()
+}
