@@ -29,6 +29,7 @@ var guards = slices.Concat(
 	messageGuards,
 	tokenGuards,
 	ledgerGuards,
+	journeyGuards,
 	trustGuards,
 	walGuards,
 )
