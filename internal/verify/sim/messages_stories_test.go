@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -189,14 +191,22 @@ func TestASuccessorSendsNothingInItsPredecessorsEra(t *testing.T) {
 		end := d.silence(to)
 		d.start(from.post(sendTo(to, "a")))
 		d.runFor(100*ms, nil)
-		d.world.end(from, from.Group).finishAtOnce()
 		d.killWorkers()
-		end()
-		d.awaitMessages()
-		for _, sent := range from.sent {
-			if sent.id.Index > from.decisions[0].Index && sent.triedIn[0] {
-				t.Error("a successor has sent a message in its predecessor's era")
+		d.world.end(from, from.Group).finishAtOnce()
+		d.runFor(100*ms, nil)
+		d.silence(to) // which forgets the predecessor's letters
+		d.runFor(recovery, nil)
+		eras := map[uint64]bool{}
+		for _, l := range slices.Concat(slices.Collect(maps.Values(d.stalled))...) {
+			messages, _ := mail.Decode(l.bytes)
+			for _, m := range messages {
+				if r, ok := m.(*mail.Request); ok && r.Envelope != nil {
+					eras[r.Envelope.Era] = true
+				}
 			}
+		}
+		if end(); eras[0] || !eras[1] {
+			t.Errorf("a successor has sent messages in the eras %v", eras)
 		}
 	})
 }

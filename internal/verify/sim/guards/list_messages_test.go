@@ -35,7 +35,7 @@ var messageGuards = []guard{
 	{name: "receiver-is-rechecked", test: setback, symptom: `told has "b/lost says -;"`},
 	{name: "message-stays-in-its-era", test: test{"mayflytest", "TestMessageStaysInItsEra"}, symptom: `applied after it`},
 	{name: "group-that-is-set-back-takes-no-message-before-its-era", test: test{"mayflytest", "TestMessageStaysInItsEra"}, symptom: `applied after it`},
-	{name: "group-that-is-set-back-sends-nothing-before-its-era", test: test{simulator, "TestASuccessorSendsNothingInItsPredecessorsEra"}, symptom: `in its predecessor's era`},
+	{name: "group-that-is-set-back-sends-nothing-before-its-era", test: test{simulator, "TestASuccessorSendsNothingInItsPredecessorsEra"}, symptom: `in the eras map\[0:true`},
 	{name: "reply-from-earlier-era-is-dropped", test: test{simulator, "TestAReplyDoesNotCrossIntoANewEra/late"}, symptom: `which it was given in another`},
 	{name: "unlogged-reply-is-dropped-in-new-era", test: test{simulator, "TestAReplyDoesNotCrossIntoANewEra/unlogged"}, symptom: `which it was given in another`},
 }
