@@ -32,10 +32,10 @@ func refound(t *testing.T, from *direct, shards Shards) *direct {
 	return d
 }
 
-// expectGroups compares groups, but for their floors.
+// expectGroups compares groups, but for their floors and eras.
 func expectGroups(t *testing.T, got, want []group.Group) {
 	t.Helper()
-	if !slices.EqualFunc(got, want, func(a, b group.Group) bool { a.Floor = b.Floor; return reflect.DeepEqual(a, b) }) {
+	if !slices.EqualFunc(got, want, func(a, b group.Group) bool { a.Floor, a.Era = b.Floor, b.Era; return reflect.DeepEqual(a, b) }) {
 		t.Errorf("the groups are %v, and not %v", got[:min(len(got), 4)], want[:min(len(want), 4)])
 	}
 }

@@ -65,9 +65,9 @@ func (c *Correspondence) encode(w *codec.Writer) {
 	w.Uint(c.Owed)
 	w.Uint(c.Overdue)
 	w.String(c.To)
-	w.Int(c.Age.Milliseconds())
+	w.Int(int64(c.Age))
 }
 
 func decodeCorrespondence(r *codec.Reader) *Correspondence {
-	return &Correspondence{r.Uint(), r.Uint(), r.Uint(), r.String(), milliseconds(r)}
+	return &Correspondence{r.Uint(), r.Uint(), r.Uint(), r.String(), time.Duration(r.Int())}
 }
