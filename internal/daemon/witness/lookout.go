@@ -171,6 +171,12 @@ func (l *lookout) announce(h History) (inDoubt bool, _ error) {
 	return l.asker.InDoubt(), nil
 }
 
+func (l *lookout) hasForked() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.asker.HasForked()
+}
+
 func (l *lookout) findBehind() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -221,6 +227,7 @@ func (l *lookout) close() {
 	l.Close()
 	l.mu.Unlock()
 	l.jobs.Wait()
+	l.d.home.close()
 }
 
 // askTheRest fails if any machine outside the circle knows better than a history. Each has a second.

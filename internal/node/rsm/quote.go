@@ -2,7 +2,6 @@ package rsm
 
 import (
 	"bytes"
-	"slices"
 	"strconv"
 
 	"github.com/ferrybook/mayfly/internal/node/lsm"
@@ -55,7 +54,7 @@ func (s *State) quoted(txn *lsm.Txn, scope string, o state.Outcome) state.Outcom
 		// client must ask again, as if its answer had been lost.
 		return state.Outcome{Status: state.Overloaded}
 	}
-	o.Answer, o.Quote = slices.Concat(o.Answer, quotation), 0
+	o.Answer, o.Quote = append(append(s.tx.room(len(o.Answer)+len(quotation)), o.Answer...), quotation...), 0
 	return o
 }
 
@@ -90,11 +89,11 @@ func (s *State) Complete(scope string, o state.Outcome) (complete state.Outcome,
 	complete = s.quoted(txn, scope, o)
 	switch {
 	case txn.Missed() && hold == nil:
-		s.quoting[o.Index] = new(lsm.Hold)
+		s.quoting.put(o.Index, new(lsm.Hold))
 		return s.Complete(scope, o)
 	case txn.Missed():
 		return state.Outcome{}, false
 	}
-	delete(s.quoting, o.Index)
+	s.quoting.remove(o.Index)
 	return complete, true
 }

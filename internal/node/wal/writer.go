@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/memory"
@@ -25,17 +26,8 @@ const (
 	// nearer. A recovery reads them all, so at this many the record is written afresh.
 	maxValues = 8192
 
-	// A slab keeps all its values alive for as long as any one is, so it takes only short ones.
-	maxInSlab = 4 << 10
-
 	untouched = math.MaxUint64
 )
-
-// A kept value is, or may come to be, in the store.
-type kept struct {
-	id
-	last uint64 // recovery can need it only while the root is below this
-}
 
 // An issue is a value that is not yet confirmed.
 type issue struct {
@@ -54,38 +46,41 @@ type writer struct {
 	feed   record.Feed
 	owner  Owner
 
-	version    Version // of the log
-	confirmed  issue
-	issued     []issue // after confirmed, oldest first
-	fewIssued  [2]issue
-	values     []kept // not yet deleted, oldest first
-	oldestEnds uint64 // the last of the first of those, as the last trim found it
-	sequence   uint64
-	room       int          // for entries in one value: MaxTail, but in tests
-	savedTail  *store.Batch // goes with each value, until one is confirmed
-	strays     [][]byte     // are deleted with each, likewise
+	version  Version // of the log
+	issued   []issue // after confirmed, oldest first
+	sequence uint64
 
 	// Changes that no value carries yet.
-	dirty   bool
-	urgent  bool // an election waits for them
 	touched uint64
 	since   time.Duration
+	dirty   bool
+	urgent  bool // an election waits for them
 
-	newest       store.Batch   // the last of issued
-	parts        []store.Batch // that have yet to land before it is sent
-	unsent       bool          // the first of those, or else newest, is not under way
-	calls, bytes int           // under way
-	resting      loop.Timer    // runs after a failure
-	sentAt       time.Duration // when a value last went
-	refused      bool          // see Refused
+	unsent       bool       // the first of parts, or else newest, is not under way
+	refused      bool       // see Refused
+	calls, bytes int        // under way
+	resting      loop.Timer // runs after a failure
 
 	// Tests of the claim are numbered as they are asked for. Any write that is begun later will do for one.
 	testAsked, testSent, testPassed uint64
 	tests                           int // empty writes under way
+
+	// Those need nothing from here on: see preload.go.
+	confirmed  issue
+	values     keptValues
+	oldestEnds uint64       // the last of the first of those, as the last trim found it
+	room       int          // for entries in one value: MaxTail, but in tests
+	savedTail  *store.Batch // goes with each value, until one is confirmed
+	strays     [][]byte     // are deleted with each, likewise
+
+	newest    store.Batch   // the last of issued
+	parts     []store.Batch // that have yet to land before it is sent
+	sentAt    time.Duration // when a value last went
+	fewIssued [2]issue
 }
 
 func (w *writer) open(l *Log, a *record.Access, r Record, owner Owner) {
-	*w = writer{log: l, access: a, owner: owner, values: r.values, strays: r.strays, room: MaxTail, touched: untouched}
+	*w = writer{log: l, access: a, owner: owner, values: keptValues{older: r.values}, strays: r.strays, room: MaxTail, touched: untouched}
 	w.confirmed.head = r.Head
 	if n := len(r.values); n > 0 {
 		w.confirmed.id = r.values[n-1].id
@@ -176,7 +171,7 @@ func (w *writer) Tested() uint64 { return w.testPassed }
 // issue makes a value that carries every change since the confirmed one, unless that has to wait.
 func (w *writer) issue() {
 	//guard:rewrite-of-many-values-does-not-crowd-out-saved-tail w.savedTail == nil => true
-	if len(w.values) >= maxValues && w.savedTail == nil { // see Log.Rewrite
+	if w.values.len() >= maxValues && w.savedTail == nil { // see Log.Rewrite
 		w.touched = 0
 	}
 	if w.mustWait() {
@@ -188,11 +183,8 @@ func (w *writer) issue() {
 	w.parts = w.split(&v)
 	at := w.next(l.head.Last)
 	memory.Append(&w.issued, w.fewIssued[:], issue{at, first, l.head, w.version, w.touched, w.since})
-	item, slab := v.itemIn(w.feed.Chunks(), w.access.Claim.Partition, at), w.access.Items
-	if len(item.Value) > maxInSlab {
-		slab = nil
-	}
-	w.newest = store.Batch{Puts: slab.Of(item)}
+	scratch := w.feed.Scratch()
+	w.newest = store.Batch{Puts: scratch.Puts(v.itemIn(&scratch.Chunks, w.access.Claim.Partition, at))}
 	if w.savedTail != nil && w.newest.Size()+w.savedTail.Size() <= store.MaxBatch {
 		w.newest.Puts = append(w.newest.Puts, w.savedTail.Puts...)
 	}
@@ -204,7 +196,16 @@ func (w *writer) issue() {
 
 	//guard:vote-is-critical false
 	w.newest.Critical = l.head.Term != w.confirmed.head.Term || l.head.Vote != w.confirmed.head.Vote
-	w.dirty, w.unsent, w.touched = false, true, untouched
+	if w.dirty, w.unsent, w.touched = false, true, untouched; len(w.parts) > 0 {
+		w.keepNewest()
+	}
+}
+
+// keepNewest takes the newest value out of its queue's memory, since it is to be sent in a later turn.
+func (w *writer) keepNewest() {
+	w.newest.Puts = slices.Clone(w.newest.Puts)
+	value := &w.newest.Puts[0]
+	value.Key, value.Value = bytes.Clone(value.Key), bytes.Clone(value.Value)
 }
 
 // unconfirmed returns the entries from the first that has changed since the confirmed value.
@@ -222,7 +223,7 @@ func (w *writer) unconfirmed() []Entry {
 func (w *writer) next(last uint64) id {
 	w.sequence++
 	at := id{w.access.Claim.Incarnation, w.sequence}
-	w.values = append(w.values, kept{at, last})
+	w.values.add(kept{at, last})
 	return at
 }
 
@@ -263,7 +264,7 @@ func (w source) Needs(t record.Ticket) bool {
 }
 
 func (w source) isNewest(t record.Ticket) bool {
-	return t.Sequence == w.sequence && int(t.Parts) == len(w.parts) && len(w.issued) > 0
+	return t.Sequence == w.sequence && len(w.issued) > 0 && int(t.Parts) == len(w.parts)
 }
 
 func (w source) Ended(t record.Ticket, err error) {
@@ -276,26 +277,33 @@ func (w source) Ended(t record.Ticket, err error) {
 		w.refused = err != nil && w.access.Loop.Now()-w.sentAt < health.Stall
 	}
 	if err != nil {
-		w.unsent = w.unsent || w.isNewest(t)
+		if w.isNewest(t) {
+			w.unsent = true
+			//guard:value-that-is-sent-again-keeps-its-bytes skip
+			w.keepNewest()
+		}
 		if t.Test == w.testSent {
 			w.testSent = w.testPassed
 		}
 		w.resting.Reset(health.Retry)
 		return
 	}
-	news := t.Test > w.testPassed
+	tested, stored := t.Test > w.testPassed, false
 	//guard:test-of-claim-is-passed-only-by-later-write max(w.testPassed, t.Test) => w.testAsked
 	w.testPassed = max(w.testPassed, t.Test)
 	if t.Parts > 0 {
 		w.partLanded(t.Sequence)
-	} else if w.confirm(t.Sequence) {
-		news = true
+	} else if t.Sequence != 0 {
+		stored = w.confirm(t.Sequence)
 	}
 	if w.dirty || w.unsent || w.testSent < w.testAsked {
 		w.feed.Ready()
 	}
-	if news {
+	if stored {
 		w.owner.Stored()
+	}
+	if tested {
+		w.owner.Tested()
 	}
 }
 
@@ -331,8 +339,8 @@ func (w *writer) trim(whole bool) {
 	if head.Abandoned() || !whole && w.oldestEnds > head.Root.LogIndex {
 		return
 	}
-	gone := 0
-	for v := w.values[0]; v.id != w.confirmed.id; v = w.values[gone] {
+	values, gone := w.values.list(), 0
+	for v := values[0]; v.id != w.confirmed.id; v = values[gone] {
 		//guard:values-parts-are-not-trimmed skip
 		whole = whole && v.id != w.confirmed.first
 		//guard:saved-tail-stays-while-its-record-is-lost v.sequence == savedTailSequence && head.Lost() => false
@@ -342,11 +350,10 @@ func (w *writer) trim(whole bool) {
 		gone++
 	}
 	keys, room := make([][]byte, gone), make([]byte, gone*keyLen)
-	for i, v := range w.values[:gone] {
+	for i, v := range values[:gone] {
 		keys[i] = v.appendKey(room[i*keyLen : i*keyLen : (i+1)*keyLen])
 	}
-	w.values = w.values[gone:]
-	w.oldestEnds = w.values[0].last
+	w.values.older, w.oldestEnds = values[gone:], values[gone].last
 	for len(keys) > 0 {
 		n := min(len(keys), store.MaxOps)
 		w.access.Write(store.Batch{Deletes: keys[:n]}, func() {})
