@@ -48,6 +48,7 @@ type idleGroups struct {
 	ticked  time.Duration
 	crowded time.Duration // until when calls are waiting for a seat
 	yielded time.Duration // when a group last gave its seat up by onlyKeepsTime, which one does at each tick
+	senders senderTurns
 	proving int
 	crowd   crowd
 	rounds  rounds
@@ -196,6 +197,11 @@ func (k *Keeper) checkIdle(c *crew) {
 			g.round = false // its visit would never end, and would hold up the rest
 			if k.wantsPlace() && now > d.yielded && c.mayShrink(len(idle)+len(stuck)+1) {
 				stuck, d.yielded = append(stuck, g), now
+			}
+		} else if k.onlyAwaitsReplies(g) {
+			g.round = false // likewise
+			if k.wantsPlace() && c.mayShrink(len(idle)+len(stuck)+1) && d.senders.yields(now) {
+				stuck = append(stuck, g)
 			}
 		} else if g.round && k.isWatchful(g) {
 			g.round = false // likewise

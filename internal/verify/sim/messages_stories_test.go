@@ -239,3 +239,15 @@ func TestASenderStaysAwakeUntilItsReply(t *testing.T) {
 		d.awaitMessages()
 	})
 }
+
+// Bug ZF1. There is room for two routes to be awake.
+func TestSendersLeaveTheirReceiversAPlace(t *testing.T) {
+	withSleepers(t, 4, func(p *plan) { p.messages, p.mostAwake = true, 2 }, func(d idleGroups) {
+		for i, from := range d.routes[:2] {
+			d.start(from.post("later" + sendTo(d.routes[2+i], "a")[len("send"):]))
+		}
+		owed := func() int { return len(d.routes[0].latest().outbox) + len(d.routes[1].latest().outbox) }
+		d.demand("both have sent", recovery, func() bool { return owed() == 2 })
+		d.demand("the messages are answered", 4*patience, func() bool { return owed() == 0 })
+	})
+}
