@@ -159,6 +159,11 @@ type Tx = interface {
 	// or Recheck. Its command there is empty. A run that notes nothing is in neither.
 	Note(answer []byte)
 
+	// Alarm sets how many things in the scope need an operator, until it is called again or the scope is retired.
+	// `mayfly status` and the metrics show the group's sum, and it does not sleep while that is above 0.
+	// what is a plural of at most 64 bytes, such as "broken journeys". A group has one, the last that was given.
+	Alarm(what string, n int)
+
 	// Keep keeps the command for as long as the scope, so that answers can quote it.
 	// The history holds it anyway, so this costs far less than a Put of its bytes.
 	Keep()

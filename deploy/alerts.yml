@@ -74,6 +74,14 @@ groups:
           summary: "{{ $value }} messages between routes have had no reply"
           description: "`mayfly status` names each sender, and the route that it has waited for longest."
 
+      - alert: MayflyAlarms
+        expr: max(mayfly_alarms) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} journeys are broken, or other things need an operator"
+          description: "`mayfly status` names the routes. `mayfly journeys ROUTE --broken` lists a route's: change or refund each."
+
       - alert: MayflyWritesSlow
         expr: |
           histogram_quantile(0.99, sum by (le) (rate(mayfly_gateway_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.05

@@ -193,7 +193,9 @@ func (by tally) add(tx mayfly.Tx) {
 	w.Int(t.broken + by.broken)
 	w.Int(t.held + by.held)
 	w.Int(t.legs + by.legs)
-	tx.Put(tallyKey, w)
+	if tx.Put(tallyKey, w); by.broken != 0 {
+		tx.Alarm("broken journeys", int(t.broken+by.broken))
+	}
 }
 
 // rise returns by how much a count changes when one thing does.

@@ -96,6 +96,12 @@ func (s *story) judge(before snapshot, steady bool) {
 			}
 		}
 	}
+	for _, route := range routes {
+		broken := slices.DeleteFunc(slices.Clone(s.now.journeyList), func(j *homed) bool { return j.home.Route != route || !j.Broken() })
+		if g := s.Group(route); g != nil && g.Alarms() != uint64(len(broken)) {
+			s.failf("%s has %d broken journeys, and %d alarms", route, len(broken), g.Alarms())
+		}
+	}
 	for _, j := range s.now.journeyList {
 		for _, l := range j.Legs {
 			b := s.now.bookings[id(l.Place, l.Booking)]

@@ -48,6 +48,7 @@ type Summary struct {
 	// Of the groups' leaders, as in mail.Correspondence.
 	MessagesOwed    uint64 `json:"messages_owed,omitempty"`
 	MessagesOverdue uint64 `json:"messages_overdue,omitempty"`
+	Alarms          uint64 `json:"alarms,omitempty"`
 
 	Nodes            map[mail.Role]int `json:"nodes"`
 	Workers          int               `json:"workers"`
@@ -214,6 +215,7 @@ func (k *Keeper) Summary() Summary {
 			s.Groups++
 			if m := g.messages(leader); m != nil {
 				s.MessagesOwed, s.MessagesOverdue = s.MessagesOwed+m.Owed, s.MessagesOverdue+m.Overdue
+				s.Alarms += m.Alarms
 			}
 			if serving {
 				s.Serving++

@@ -104,7 +104,7 @@ func (l *leader) openOutbox() *outbox {
 
 // correspond goes on with the group's messages, if it has ever had any.
 func (l *leader) correspond() {
-	if s := l.applier.state; l.replayed && (l.outbox != nil || s.Outbox().Peers || s.OwesEra()) {
+	if s := l.applier.state; l.replayed && (l.outbox != nil || s.Outbox().Peers || s.Outbox().Alarms > 0 || s.OwesEra()) {
 		l.openOutbox().advance()
 	}
 }
@@ -420,10 +420,11 @@ func (b *outbox) survey() {
 // correspondence returns nil unless the leader has replayed, and its group has peers.
 func (l *leader) correspondence() *mail.Correspondence {
 	box := l.applier.state.Outbox()
-	if l.outbox == nil || !l.replayed || !box.Peers {
+	if l.outbox == nil || !l.replayed || !box.Peers && box.Alarms == 0 {
 		return nil
 	}
 	c := l.outbox.summary
 	c.Era, c.Owed, c.Overdue = box.Era, box.Rows, min(c.Overdue, box.Rows)
+	c.Alarms, c.Alarm = box.Alarms, box.Alarm
 	return &c
 }

@@ -69,7 +69,7 @@ func (l *leader) due() time.Duration {
 		return atOnce
 	}
 	//guard:sender-stays-awake false
-	if s.Outbox().Rows > 0 || s.OwesEra() {
+	if box := s.Outbox(); box.Rows > 0 || box.Alarms > 0 || s.OwesEra() {
 		return atOnce
 	}
 	//guard:group-stays-awake-where-sleep-would-stop-its-time false

@@ -221,6 +221,15 @@ func (t *tx) List(label []byte)       { t.route.listed[t.name] = label }
 
 func (t *tx) DeadlineSince(since, at int64) int64 { return t.route.timeline.DeadlineSince(since, at) }
 
+// No message is delivered here, and no timer fires, so a journey stays pending. solo.Network has both.
+
+func (t *tx) Send(string, state.Address, []byte, time.Duration) {}
+func (t *tx) Sender() (state.Address, bool)                     { return state.Address{}, false }
+func (t *tx) Era() uint64                                       { return 0 }
+func (t *tx) Wait()                                             {}
+func (t *tx) SetTimer(string, int64, []byte)                    {}
+func (t *tx) StopTimer(string)                                  {}
+
 func (t *tx) Put(key string, value []byte) {
 	t.weigh(key, len(value))
 	t.scope.values[key] = value

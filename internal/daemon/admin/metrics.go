@@ -136,6 +136,7 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted
 		sum.Groups, sum.CatalogWell = sum.Groups+k.Groups, max(sum.CatalogWell, k.CatalogWell)
 		sum.Asleep, sum.Unchecked = max(sum.Asleep, k.Asleep), max(sum.Unchecked, k.Unchecked)
 		sum.MessagesOwed, sum.MessagesOverdue = sum.MessagesOwed+k.MessagesOwed, sum.MessagesOverdue+k.MessagesOverdue
+		sum.Alarms += k.Alarms
 		for role, n := range k.Nodes {
 			nodes[role] += n
 		}
@@ -165,6 +166,7 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted
 	ch.add("routes_unchecked", "Sleeping routes whose records have yet to be checked, or to catch up.", float64(sum.Unchecked))
 	ch.add("messages_owed", "Messages between routes that have no reply yet, and rechecks that have yet to run.", float64(sum.MessagesOwed))
 	ch.add("messages_overdue", "Those of them that are over 10 s old.", float64(sum.MessagesOverdue))
+	ch.add("alarms", "Things that state machines say need an operator. For Ferrybook they are broken journeys.", float64(sum.Alarms))
 	ch.add("workers_starting", "Workers launched and not yet heard from.", float64(sum.Starting))
 	ch.add("workers_queued", "Workers wanted and not yet launched.", float64(sum.Queued))
 	for role, n := range nodes {

@@ -79,7 +79,7 @@ func TestFormatOfPlainBytes(t *testing.T) {
 	manifests.Pin(g, "a manifest with inherited deadlines", extended)
 	manifests.Pin(g, "a manifest with cuts, a timer and receipts that expire", markedManifest())
 	corresponding := pinnedManifest()
-	corresponding.Outbox = Outbox{Peers: true, Era: 1 << 50, Own: 1 << 49, Rows: 3, First: 2900}
+	corresponding.Outbox = Outbox{Peers: true, Era: 1 << 50, Own: 1 << 49, Rows: 3, First: 2900, Alarms: 2, Alarm: "broken journeys"}
 	manifests.Pin(g, "a manifest with an outbox", corresponding)
 	erasing := markedManifest()
 	erasing.deleted, erasing.erasing = 1_799_999_990_000, true

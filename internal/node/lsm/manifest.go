@@ -22,13 +22,16 @@ type Progress struct {
 	Outbox         Outbox
 }
 
-// Outbox sums up a group's messages. It is zero until the group has sent or been sent one.
+// Outbox sums up a group's messages and alarms. It is zero until the group has had either.
 type Outbox struct {
 	Peers bool   // some scope has sent or applied a message
 	Era   uint64 // that the group is in
 	Own   uint64 // the era that its own last setback began, as far as its log knows
 	Rows  uint64
 	First uint64 // no row is from before this index
+
+	Alarms uint64
+	Alarm  string // what they are
 }
 
 // Expiring sums up the receipts that expire, since there were last none.
@@ -263,9 +266,10 @@ func (m *manifest) encode() []byte {
 	}
 	if head&hasOutbox != 0 {
 		w.Bool(m.Outbox.Peers)
-		for _, n := range [...]uint64{m.Outbox.Era, m.Outbox.Own, m.Outbox.Rows, m.Outbox.First} {
+		for _, n := range [...]uint64{m.Outbox.Era, m.Outbox.Own, m.Outbox.Rows, m.Outbox.First, m.Outbox.Alarms} {
 			w.Uint(n)
 		}
+		w.String(m.Outbox.Alarm)
 	}
 	w.Uint(m.trimmed)
 	var id state.TableID
@@ -320,7 +324,7 @@ func decodeManifest(plain []byte) (*manifest, error) {
 		m.orphaned = r.Uint()
 	}
 	if head&hasOutbox != 0 {
-		m.Outbox = Outbox{r.Bool(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
+		m.Outbox = Outbox{r.Bool(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.String()}
 	}
 	m.trimmed = r.Uint()
 	bound := r.String

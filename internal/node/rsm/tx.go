@@ -33,6 +33,7 @@ const (
 	timerKey   = 't' // in an archive, and then a timer's name
 	replyKey   = 'y' // in an archive, and then a LetterID
 	owedKey    = 'o' // beside a scope's data
+	alarmKey   = 'a' // likewise
 )
 
 // archived reports whether a key is in some scope's archive, or is a receipt that expires.
@@ -180,6 +181,9 @@ func (t *tx) run(method func(state.Tx, []byte) []byte, input []byte) state.Outco
 	}
 	if t.envelope != nil || t.retiring && t.outbox.Rows > 0 {
 		t.conclude(answer)
+	}
+	if t.retiring && t.outbox.Alarms > 0 {
+		t.Alarm("", 0)
 	}
 	if t.breached == 0 && t.panicked == nil && !t.waiting {
 		o := t.outcome(state.Decided, answer)

@@ -50,7 +50,7 @@ func (*NewEra) kind() kind  { return kindNewEra }
 // Overdue is the age from which a message that has no reply counts as overdue.
 const Overdue = 10 * time.Second
 
-// Correspondence is what the leader of a group with peers adds to its report.
+// Correspondence is what the leader of a group with peers or alarms adds to its report.
 type Correspondence struct {
 	Era     uint64 `json:"era"`
 	Owed    uint64 `json:"owed"`    // messages without a reply, and rechecks that have yet to run
@@ -58,6 +58,9 @@ type Correspondence struct {
 	// These are of the oldest that is overdue. A recheck has no To.
 	To  string        `json:"to,omitempty"`
 	Age time.Duration `json:"age_ns,omitempty"`
+
+	Alarms uint64 `json:"alarms,omitempty"`
+	Alarm  string `json:"alarm,omitempty"` // what they are
 }
 
 func (c *Correspondence) encode(w *codec.Writer) {
@@ -66,8 +69,10 @@ func (c *Correspondence) encode(w *codec.Writer) {
 	w.Uint(c.Overdue)
 	w.String(c.To)
 	w.Int(c.Age.Milliseconds())
+	w.Uint(c.Alarms)
+	w.String(c.Alarm)
 }
 
 func decodeCorrespondence(r *codec.Reader) *Correspondence {
-	return &Correspondence{r.Uint(), r.Uint(), r.Uint(), r.String(), milliseconds(r)}
+	return &Correspondence{r.Uint(), r.Uint(), r.Uint(), r.String(), milliseconds(r), r.Uint(), r.String()}
 }

@@ -8,10 +8,12 @@ const (
 	MaxKey     = 1 << 10
 	MaxValue   = 512 << 10
 	MaxAnswer  = 256 << 10
-	MaxWritten = 2 << 20 // of keys and values, each key with its scope and 35 bytes more
-	MaxTimer   = 1 << 10 // in a timer's command
-	MaxReply   = 4 << 10 // in the answer to a message
-	MaxSent    = 64      // messages
+	MaxWritten = 2 << 20   // of keys and values, each key with its scope and 35 bytes more
+	MaxTimer   = 1 << 10   // in a timer's command
+	MaxReply   = 4 << 10   // in the answer to a message
+	MaxSent    = 64        // messages
+	MaxAlarm   = 64        // in what alarms are called; more is cut off
+	MaxAlarms  = 1<<31 - 1 // of a scope
 )
 
 // A Limit names one of them. It is the one byte of an OverLimit outcome's answer.

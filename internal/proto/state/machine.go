@@ -38,6 +38,8 @@ type (
 		Wait()
 		Note(answer []byte)
 
+		Alarm(what string, n int)
+
 		Keep()
 		Quote(index uint64)
 		Kept(index uint64) (command []byte)

@@ -178,6 +178,9 @@ func (g *Group) Raise(version uint32) {
 	g.tick()
 }
 
+// Alarms returns the sum of its scopes'.
+func (g *Group) Alarms() uint64 { return g.state.Outbox().Alarms }
+
 // Due returns when the group next has work of its own, or 0 if never.
 func (g *Group) Due() int64 { return g.state.Due() }
 
