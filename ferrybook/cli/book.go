@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
 )
 
 // Commands returns the booking commands.
@@ -18,17 +19,22 @@ func Commands() []*cobra.Command {
 		alterCommand(),
 		searchCommand(),
 		holdCommand(),
+		holdJourneyCommand(),
 		extendCommand(),
-		changeCommand("sell", "Sell a held booking", client.Sailing.Sell),
-		changeCommand("release", "Give up a held booking", client.Sailing.Release),
-		changeCommand("refund", "Refund a sold booking", client.Sailing.Refund),
+		changeCommand("sell", "Sell a held booking or journey", client.Sailing.Sell, client.Sailing.SellJourney),
+		changeCommand("release", "Give up a held booking or journey", client.Sailing.Release, client.Sailing.ReleaseJourney),
+		changeCommand("refund", "Refund a sold booking or journey", client.Sailing.Refund, client.Sailing.RefundJourney),
 		amendCommand(),
+		changeJourneyCommand(),
+		detachCommand(),
 		cancelCommand(),
 		retireCommand(),
 		sailingsCommand(),
 		seatsCommand(),
 		bookingCommand(),
 		bookingsCommand(),
+		journeyCommand(),
+		journeysCommand(),
 		logCommand(),
 		feedCommand(),
 	}
@@ -70,7 +76,7 @@ func holdCommand() *cobra.Command {
 func extendCommand() *cobra.Command {
 	var c counter
 	cmd := &cobra.Command{
-		Use:     "extend ROUTE SAILING BOOKING",
+		Use:     "extend ROUTE SAILING BOOKING|JOURNEY",
 		Short:   "Make a hold last longer",
 		Example: "  mayfly extend route-1 morning b42-79qo1gfm --ttl 15m",
 	}
@@ -78,6 +84,9 @@ func extendCommand() *cobra.Command {
 	return c.write(cmd, func(ctx context.Context, _ []string, key ...client.Option) error {
 		if *ttl == 0 {
 			return errNoTTL
+		}
+		if ledger.IsJourney(c.booking) {
+			return c.showJourney(c.sailing.ExtendJourney(ctx, c.booking, *ttl, key...))
 		}
 		return c.show(c.sailing.Extend(ctx, c.booking, *ttl, key...))
 	})
@@ -117,13 +126,19 @@ func amendCommand() *cobra.Command {
 	})
 }
 
-func changeCommand(name, short string, change func(client.Sailing, context.Context, string, ...client.Option) (client.Booking, error)) *cobra.Command {
+// A step moves a booking or a journey on in its life.
+type step[T any] func(client.Sailing, context.Context, string, ...client.Option) (T, error)
+
+func changeCommand(name, short string, change step[client.Booking], ofJourney step[client.Journey]) *cobra.Command {
 	var c counter
 	return c.write(&cobra.Command{
-		Use:     name + " ROUTE SAILING BOOKING",
+		Use:     name + " ROUTE SAILING BOOKING|JOURNEY",
 		Short:   short,
 		Example: "  mayfly " + name + " route-1 morning b42-79qo1gfm",
 	}, func(ctx context.Context, _ []string, key ...client.Option) error {
+		if ledger.IsJourney(c.booking) {
+			return c.showJourney(ofJourney(c.sailing, ctx, c.booking, key...))
+		}
 		return c.show(change(c.sailing, ctx, c.booking, key...))
 	})
 }

@@ -32,7 +32,7 @@ type counter struct {
 }
 
 // command completes cmd, whose Use names its arguments: ROUTE, and perhaps
-// SAILING and BOOKING.
+// SAILING and a booking or a journey. One in brackets may be left out.
 func (c *counter) command(cmd *cobra.Command, run func(ctx context.Context, args []string) error) *cobra.Command {
 	wanted := strings.Fields(cmd.Use)[1:]
 	gateways := strings.Split(cmp.Or(os.Getenv("MAYFLY_GATEWAY"), "127.0.0.1:8080"), ",")
@@ -42,7 +42,7 @@ func (c *counter) command(cmd *cobra.Command, run func(ctx context.Context, args
 	// journal entry.
 	cmd.Flags().BoolVar(&c.JSON, "json", false, "print answers and refusals as JSON, one a line")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if len(args) != len(wanted) {
+		if len(args) > len(wanted) || len(args) < len(wanted)-strings.Count(cmd.Use, "[") {
 			return fmt.Errorf("%s takes %s. For example:\n%s", cmd.Name(), strings.Join(wanted, " "), cmd.Example)
 		}
 		return nil

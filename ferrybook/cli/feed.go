@@ -71,6 +71,8 @@ func (p Printer) Update(u client.Update) (err error) {
 
 func describeChange(c client.Change) string {
 	switch b, t := c.Booking, c.Timetable; {
+	case c.Journey != nil:
+		return headline(*c.Journey)
 	case b != nil && len(b.Seats) == 0:
 		return fmt.Sprintf("%s %s for %q (log index %d)", b.Name, b.State, b.Customer, b.Index)
 	case b != nil:

@@ -42,7 +42,9 @@ func (p Printer) Done(what string, place client.Place) error {
 // Booking prints a booking. Its name comes first, for scripts to cut out.
 func (p Printer) Booking(b client.Booking) error {
 	text := fmt.Sprintf("%s %s: %s for %q", b.Name, b.State, holdings(b), b.Customer)
-	if b.State == client.Held {
+	if b.Home != nil {
+		text += fmt.Sprintf(", a leg of %s %s %s", b.Home.Route, b.Home.Sailing, b.Journey)
+	} else if b.State == client.Held {
 		text += ", until " + clock(b.ExpiresAt)
 	}
 	if b.Revision > 0 {
@@ -112,6 +114,12 @@ func (p Printer) Entry(e client.Entry) error {
 	if len(e.Seats) > 0 {
 		what = append(what, seats(e.Seats))
 	}
+	if e.Journey != "" {
+		what = append(what, e.Journey)
+	}
+	if e.State != "" {
+		what = append(what, string(e.State))
+	}
 	if e.Code != "" {
 		what = append(what, "refused: "+string(e.Code))
 	}
@@ -158,6 +166,14 @@ func adviceOn(p *client.Problem, route, sailing string) string {
 		return "A booking's name is the first word that 'mayfly hold' prints. Find it with: mayfly bookings " + route + " " + sailing
 	case client.ErrSeatTaken, client.ErrNoSuchSeat, client.ErrSoldOut, client.ErrSailingExists, client.ErrNoSuchPool, client.ErrPoolShort, client.ErrInUse:
 		return fmt.Sprintf("See what is free with: mayfly seats %s %s", route, sailing)
+	case client.ErrNoSuchJourney:
+		return "Give the route and the sailing of its home. Find it with: mayfly journeys " + route
+	case client.ErrLegRefused:
+		return fmt.Sprintf("Leg %d was refused: %s", p.Leg, p.Reason)
+	case client.ErrJourneyBroken:
+		return fmt.Sprintf("See which leg is lost with: mayfly journey %s %s JOURNEY\nThen change or refund the journey.", route, sailing)
+	case client.ErrInJourney:
+		return fmt.Sprintf("See its journey with: mayfly booking %s %s BOOKING", route, sailing)
 	case client.ErrWrongState:
 		return fmt.Sprintf("The booking is %s. Only a held one can be sold, released or extended, only a sold one refunded, and only those two amended.", p.State)
 	case client.ErrNotSelling:

@@ -135,6 +135,24 @@ func (c *counter) checkEmpty(ctx context.Context, args []string) error {
 		return &client.Problem{Status: http.StatusConflict, Code: client.ErrHoldsLive, Detail: "the sailing has holds that have not expired", Index: m.Index, At: m.At}
 	case taken(m) != "":
 		return unconfirmed(args, taken(m), "Retiring it drops those bookings for good.")
+	default:
+		return c.checkNoJourneys(ctx, args)
+	}
+	return nil
+}
+
+// checkNoJourneys fails if an empty sailing is the home of a sold journey, as after a cancellation or a change.
+// A token that may not list them is not asked: their legs stay sold in any case.
+func (c *counter) checkNoJourneys(ctx context.Context, args []string) error {
+	for j, err := range c.sailing.Journeys(ctx, client.JourneyFilter{}) {
+		switch {
+		case errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrSailingRetired):
+		case err != nil:
+			return err
+		case j.State == client.Sold:
+			return advice.With(fmt.Errorf("%s on %s is the home of sold journeys, so nothing was done", args[1], args[0]),
+				fmt.Sprintf("Once it is retired, they cannot be changed or refunded as a whole. See them with: mayfly journeys %s %s\nTo go ahead, add --yes", args[0], args[1]))
+		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -100,6 +101,7 @@ func (s *Steps) do(request mail.Request) (state.Outcome, error) {
 		err    error
 	}
 	// The group client goes on when the time is up or the client has left, and so does the step's claim to room.
+	request.Scope, request.ID = strings.Clone(request.Scope), strings.Clone(request.ID) // it may outlive the exchange
 	step, done := &call{start: time.Now(), to: c.to, command: request.Command}, make(chan result, 1)
 	if err := g.enter(step); err != nil {
 		return state.Outcome{}, err

@@ -107,7 +107,31 @@ async function sell(name: string) {
   assert.deepEqual(await following, log);
 }
 
+async function travel() {
+  const [out, back] = routes.map((name) => client.route(name).sailing("eve"));
+  const legs = routes.map((route) => ({ route, sailing: "eve", seats: [1, 2] }));
+  await Promise.all([out.open({ seats: 4 }), back.open({ seats: 4 })]);
+  const held = await back.holdJourney({ legs, customer: "ada", ttl_ms });
+  await assert.rejects(back.holdJourney({ legs, customer: "bo" }), { name: "Problem", code: "leg_refused", leg: 1, reason: "seat_taken" });
+  await back.extendJourney(held.journey, { ttl_ms });
+  await back.sellJourney(held.journey);
+  await assert.rejects(out.detach(held.legs[0].booking), { name: "Problem", code: "in_journey" });
+  const fewer = await back.changeJourney(held.journey, { legs: [{ keep: 1, seats: [2] }, { keep: 2 }], customer: "ada", ttl_ms });
+  await back.sellJourney(fewer.journey);
+  assert.equal((await back.journey(held.journey)).replaced_by, fewer.journey);
+  assert.deepEqual((await out.booking(held.legs[0].booking)).seats, [2]);
+  await back.refundJourney(fewer.journey);
+  const single = await back.sell((await back.hold({ count: 1, customer: "cy", ttl_ms })).booking);
+  await back.releaseJourney((await back.changeBooking(single.booking, { legs: [{ keep: 1 }, legs[0]], customer: "cy", ttl_ms })).journey);
+  assert.deepEqual((await all(back.journeys({ limit: 1 }))).map((j) => j.state), ["released", "refunded", "released", "refunded"]);
+  assert.deepEqual(await all(back.journeys({ broken: true })), []);
+  for await (const update of client.follow()) {
+    if (!update.deleted && update.changes.some((c) => c.kind === "journey" && c.journey.journey === fewer.journey)) break;
+  }
+}
+
 await Promise.all([consume(), ...routes.map(sell)]);
+await travel();
 assert.deepEqual(fed, answered);
 assert.ok(retries > 0, "no fault was felt");
 console.error(`${answered.size} bookings, ${retries} retries`);

@@ -1,6 +1,6 @@
-import type { Code, Schemas, State } from "./types.js";
+import type { Code, Reason, Schemas, State } from "./types.js";
 
-/** A refusal. A write that throws one did not take effect, and never will. */
+/** A refusal. A write that throws one did not take effect, and never will, unless its code is `journey_broken`. */
 export class Problem extends Error {
   override name = "Problem";
   /** Absent if the answer was not a gateway's. */
@@ -8,8 +8,11 @@ export class Problem extends Error {
   /** `index` and `at` are there if the route decided the refusal. */
   readonly index?: number;
   readonly at?: number;
-  /** With `wrong_state`: the booking's. */
+  /** With `wrong_state`: the booking's or the journey's. */
   readonly state?: State;
+  /** With `leg_refused`: the first that was, from 1, and why. */
+  readonly leg?: number;
+  readonly reason?: Reason;
   /** With `log_trimmed`: where the log now starts. */
   readonly first?: number;
 
@@ -19,7 +22,7 @@ export class Problem extends Error {
     readonly retryAfterMs = 0,
   ) {
     super(`${document.detail ?? "the answer is not a gateway's"} (${status} ${document.code ?? "with no code"})`);
-    ({ code: this.code, index: this.index, at: this.at, state: this.state, first: this.first } = document);
+    ({ code: this.code, index: this.index, at: this.at, state: this.state, leg: this.leg, reason: this.reason, first: this.first } = document);
   }
 }
 

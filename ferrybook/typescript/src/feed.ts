@@ -1,13 +1,14 @@
 import { json } from "./encode.js";
 import type { Gateways, Options } from "./gateways.js";
-import type { Booking, Schemas, Timetable } from "./types.js";
+import type { Booking, Journey, Schemas, Timetable } from "./types.js";
 
 /** `after` has each route's last stored position. `parts` consumers, numbered from 0, share the routes. */
 export type Feed = Schemas["Feed"];
 
-/** `booking` and `timetable` are whole states. */
+/** `booking`, `journey` and `timetable` are whole states. */
 export type Change =
   | { kind: "booking"; sailing: string; booking: Booking }
+  | { kind: "journey"; sailing: string; journey: Journey }
   | { kind: "timetable"; sailing: string; timetable: Timetable }
   | { kind: "retired"; sailing: string };
 
@@ -63,8 +64,9 @@ export function follow(gateways: Gateways, from: Feed, options: Options): AsyncG
   });
 }
 
-function changeIn({ sailing, booking, timetable, retired }: Schemas["FeedLine"]): Change | undefined {
+function changeIn({ sailing, booking, journey, timetable, retired }: Schemas["FeedLine"]): Change | undefined {
   if (sailing && booking) return { kind: "booking", sailing, booking };
+  if (sailing && journey) return { kind: "journey", sailing, journey };
   if (sailing && timetable) return { kind: "timetable", sailing, timetable };
   if (sailing && retired) return { kind: "retired", sailing };
 }

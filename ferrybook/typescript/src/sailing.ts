@@ -1,7 +1,7 @@
 import { invalid, name, query } from "./encode.js";
 import { Problem, RewoundError, UndecidedError } from "./errors.js";
 import type { Gateways, Options, WriteOptions } from "./gateways.js";
-import type { Alter, Amend, Booking, Extend, Hold, Open, Place, Schemas, SeatMap, State } from "./types.js";
+import type { Alter, Amend, Booking, Extend, Hold, Journey, Open, Place, Schemas, SeatMap, State, Trip } from "./types.js";
 
 /** A handle on one sailing, which need not exist yet. */
 export class Sailing {
@@ -64,6 +64,58 @@ export class Sailing {
     return this.#change(booking, "refund", undefined, options);
   }
 
+  /** Takes all of 2 to 8 legs or nothing. The sailing becomes the journey's home, and must be a leg's: choose the one that sails last. */
+  holdJourney(trip: Trip, options?: WriteOptions): Promise<Journey> {
+    return this.#gateways.write("POST", `${this.#path}/journeys`, trip, options);
+  }
+
+  /** If the journey is a change, this refunds what it replaces, but for the legs that it keeps. */
+  sellJourney(journey: string, options?: WriteOptions): Promise<Journey> {
+    return this.#move(journey, "sell", undefined, options);
+  }
+
+  releaseJourney(journey: string, options?: WriteOptions): Promise<Journey> {
+    return this.#move(journey, "release", undefined, options);
+  }
+
+  refundJourney(journey: string, options?: WriteOptions): Promise<Journey> {
+    return this.#move(journey, "refund", undefined, options);
+  }
+
+  extendJourney(journey: string, extension: Extend = {}, options?: WriteOptions): Promise<Journey> {
+    return this.#move(journey, "extend", extension, options);
+  }
+
+  /** Holds a new journey that is to replace a sold one, which is untouched until the new one is sold. A leg may be `{ keep: 1 }`. */
+  changeJourney(journey: string, trip: Trip, options?: WriteOptions): Promise<Journey> {
+    return this.#move(journey, "change", trip, options);
+  }
+
+  /** Is `changeJourney` for one of the sailing's sold bookings, which is leg 1. */
+  async changeBooking(booking: string, trip: Trip, options?: WriteOptions): Promise<Journey> {
+    return this.#gateways.write("POST", `${this.#booking(booking)}/change`, trip, options);
+  }
+
+  /** Makes a leg an ordinary booking, once its home has been retired or deleted, or has forgotten it. */
+  detach(booking: string, options?: WriteOptions): Promise<Booking> {
+    return this.#change(booking, "detach", undefined, options);
+  }
+
+  async journey(journey: string, options?: Options): Promise<Journey> {
+    return this.#gateways.read(this.#journey(journey), options);
+  }
+
+  /** Yields the journeys whose home the sailing is, newest first. */
+  async *journeys(filter: { broken?: boolean; limit?: number } = {}, options?: Options): AsyncGenerator<Journey, void> {
+    const broken = filter.broken ? "true" : undefined;
+    let from: string | undefined;
+    do {
+      const page = await this.#gateways.read<Schemas["Journeys"]>(`${this.#path}/journeys${query({ ...filter, broken, from })}`, options);
+      yield* page.journeys;
+      from = page.next;
+    } while (from);
+  }
+
   seats(options?: Options): Promise<SeatMap> {
     return this.#gateways.read(this.#path, options);
   }
@@ -108,6 +160,14 @@ export class Sailing {
 
   async #change(booking: string, op: string, body: object | undefined, options?: WriteOptions): Promise<Booking> {
     return this.#gateways.write("POST", `${this.#booking(booking)}/${op}`, body, options);
+  }
+
+  async #move(journey: string, op: string, body: object | undefined, options?: WriteOptions): Promise<Journey> {
+    return this.#gateways.write("POST", `${this.#journey(journey)}/${op}`, body, options);
+  }
+
+  #journey(journey: string): string {
+    return `${this.#path}/journeys/${name(journey)}`;
   }
 
   #booking(booking: string): string {
