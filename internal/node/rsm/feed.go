@@ -144,7 +144,7 @@ func (f *feeder) command(n note, from string, take func(*state.Change, state.Ite
 	then := f.applied
 	then.Index, then.At = n.outcome.Index, n.outcome.At
 	f.run(string(n.scope), then, take, func(tx state.Tx) iter.Seq[state.Item] {
-		if f.tx.envelope = n.envelope; f.tx.settling() && len(n.outcome.Answer) == 0 { // so it is in the history only for having retired the scope
+		if f.tx.envelope = n.envelope; f.tx.settling() && f.tx.lingers() == n.outcome.Index { // the machine may not know that
 			return slices.Values([]state.Item{{Retired: true}})
 		}
 		return f.cfg.Release.Feed.Changes(tx, bytes.Clone(n.body), bytes.Clone(n.outcome.Answer), from)

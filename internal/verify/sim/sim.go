@@ -70,12 +70,16 @@ type Options struct {
 	Errands bool
 	// Line has half the calls take from pools, amend, alter, cancel, list and search: see line.go.
 	Line bool
+	// Messages has half the calls send messages between routes: see messages.go.
+	Messages bool
 	// Moves has records move in every seed: see moves.go.
 	Moves bool
 	// Sleep has idle routes sleep: see sleep.go.
 	Sleep bool
 	// Stalls has mailboxes keep large entries for several terms: see stalls.go.
 	Stalls bool
+	// Strain has full launchers, departed shards and lasting faults beside a real catalog: see strain.go.
+	Strain bool
 }
 
 // A world is one run.
@@ -123,8 +127,9 @@ type world struct {
 
 	capacity
 
-	floors      []uint64 // that groups have been given
-	pastGivenUp bool     // by an operator: see aftermath.go
+	floors      []uint64   // that groups have been given
+	eras        state.Eras // in a run with messages
+	pastGivenUp bool       // by an operator: see aftermath.go
 
 	routes         []*route
 	catalog        *directory         // nil if the keepers are handed the routes
@@ -147,7 +152,7 @@ type director interface {
 func Run(seed uint64, opt Options) Result {
 	d := newDice(seed)
 	p := newPlan(d)
-	for opt.Healing && !p.catalog || opt.Stalls && (p.catalog || len(p.hindrances) > 0 || p.sizes[0] == 1) {
+	for (opt.Healing || opt.Strain) && !p.catalog || opt.Stalls && (p.catalog || len(p.hindrances) > 0 || p.sizes[0] == 1) {
 		p = newPlan(d)
 	}
 	p.healing = opt.Healing
@@ -175,11 +180,17 @@ func Run(seed uint64, opt Options) Result {
 	if opt.Crowd > 0 {
 		p.sizes, p.nodesPerWorker, p.catalog = slices.Repeat(p.sizes, opt.Crowd)[:opt.Crowd], opt.Crowd, false
 	}
+	if opt.Messages {
+		p.withMessages(d)
+	}
 	if opt.Sleep {
 		p.withSleep(d)
 	}
 	if opt.Stalls {
 		p.withStalls(d)
+	}
+	if opt.Strain {
+		p.withStrain(d)
 	}
 	w := newWorld(d, p, opt)
 	w.leaps, w.successions, w.zones = opt.Leaps, opt.Successions, opt.Zones
@@ -199,6 +210,12 @@ func Run(seed uint64, opt Options) Result {
 	}
 	if p.healing {
 		acts = []func(){w.weather, w.recover, w.audit, w.outlive}
+	}
+	if opt.Messages {
+		acts = []func(){w.weather, w.recover, w.audit}
+	}
+	if opt.Strain {
+		acts = []func(){w.weather, w.recover, w.audit, w.strain}
 	}
 	if opt.Sleep {
 		acts = slices.Insert(acts, 3, w.night)
@@ -225,11 +242,8 @@ func newWorld(d dice, p plan, opt Options) *world {
 	for n := range w.nodeClocks {
 		w.nodeClocks[n].setRight()
 	}
-	for i := range group.MaxNodes + p.spareShards {
-		s := &shard{host: w.newHost("shard%d", i)}
-		s.restore(nil)
-		w.reboot(s)
-		w.shards = append(w.shards, s)
+	for range group.MaxNodes + p.spareShards {
+		w.newShard()
 	}
 	for i := range 2 * group.MaxNodes {
 		h := w.newHost("host%d", i)
@@ -258,6 +272,13 @@ func newWorld(d dice, p plan, opt Options) *world {
 		w.addRoute(size)
 	}
 	return w
+}
+
+func (w *world) newShard() {
+	s := &shard{host: w.newHost("shard%d", len(w.shards))}
+	s.restore(nil)
+	w.reboot(s)
+	w.shards = append(w.shards, s)
 }
 
 func (w *world) weather() {
@@ -353,6 +374,9 @@ func (w *world) audit() {
 	if w.plan.errands {
 		w.awaitTimers()
 	}
+	if w.plan.messages {
+		w.awaitMessages()
+	}
 	w.readBack()
 }
 
@@ -387,7 +411,7 @@ func (w *world) readBack() {
 		if r.ruined {
 			continue
 		}
-		w.await(patience, r.operations)
+		w.await(patience, w.owedAnswers(r))
 		commit := uint64(len(r.log) - 1)
 		for _, m := range r.members {
 			if !w.runFor(patience, func() bool { m = m.current(); return m.trusted() && m.head.Last >= commit }) {
