@@ -377,7 +377,7 @@ func TestTheCommandsSellAndChangeAReturnTrip(t *testing.T) {
 	run(j+" held", home("extend", j, "--ttl", "1h")...)
 	run(j+" sold", home("sell", j)...)
 	run("a leg of route-2 sunday "+j, "bookings", "route-1", "friday")
-	run(","+j+",sold,3+4,", "bookings", "route-1", "friday", "--csv")
+	run(",sold,3+4,lane_cm=450,ada,,0,false,"+j+"\n", "bookings", "route-1", "friday", "--csv")
 	dropped := run("in place of "+j, home("change", j, "--customer", "ada", "--leg", "keep=2", "--leg", "route-1/friday")...)
 	run(dropped+" released", home("release", dropped)...)
 	next := run(": seat 3\n", home("change", j, "--customer", "ada", "--leg", "keep=1 seats=3 take=", "--leg", "keep=2 seats=1")...)

@@ -64,7 +64,7 @@ func TestADayOnALine(t *testing.T) {
 		{"seats", "seats r noon", "5 of 5 cabins free, 100 of 1000 lane_cm free\ndeparts 2030-06-0"},
 		{"seats", "seats r noon", "details: \"Ada\"\nnot selling"},
 		{"sell", "hold r noon --customer ben", "--selling=true"},
-		{"log", "bookings r noon --state sold --csv", ",sold,1+2,lane_cm=400,'=ada,'007,2,false\n"},
+		{"log", "bookings r noon --state sold --csv", ",sold,1+2,lane_cm=400,'=ada,'007,2,false,\n"},
 		{"log", "bookings r noon --customer freight --json", `"take":{"lane_cm":500}`},
 		{"log", "bookings r noon --customer=", "leave it out"},
 		{"sell", "bookings r noon", "forbidden"},

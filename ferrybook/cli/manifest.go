@@ -45,15 +45,15 @@ func bookingsCommand() *cobra.Command {
 
 func printManifest(out io.Writer, bookings iter.Seq2[client.Booking, error]) error {
 	w := csv.NewWriter(out)
-	w.Write([]string{"booking", "journey", "state", "seats", "take", "customer", "details", "revision", "cancelled"})
+	w.Write([]string{"booking", "state", "seats", "take", "customer", "details", "revision", "cancelled", "journey"})
 	err := printEach(bookings, func(b client.Booking) error {
 		seats := make([]string, len(b.Seats))
 		for i, seat := range b.Seats {
 			seats[i] = strconv.Itoa(seat)
 		}
 		return w.Write([]string{
-			b.Name, b.Journey, string(b.State), strings.Join(seats, "+"), asText(amounts(b.Take).String()), // 12,13 and 1 200 are numbers somewhere
-			asText(b.Customer), asText(b.Details), strconv.FormatInt(b.Revision, 10), strconv.FormatBool(b.Cancelled),
+			b.Name, string(b.State), strings.Join(seats, "+"), asText(amounts(b.Take).String()), // 12,13 and 1 200 are numbers somewhere
+			asText(b.Customer), asText(b.Details), strconv.FormatInt(b.Revision, 10), strconv.FormatBool(b.Cancelled), b.Journey,
 		})
 	})
 	if err != nil {
