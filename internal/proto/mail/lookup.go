@@ -68,11 +68,11 @@ func (c *Correspondence) encode(w *codec.Writer) {
 	w.Uint(c.Owed)
 	w.Uint(c.Overdue)
 	w.String(c.To)
-	w.Int(c.Age.Milliseconds())
+	w.Int(int64(c.Age))
 	w.Uint(c.Alarms)
 	w.String(c.Alarm)
 }
 
 func decodeCorrespondence(r *codec.Reader) *Correspondence {
-	return &Correspondence{r.Uint(), r.Uint(), r.Uint(), r.String(), milliseconds(r), r.Uint(), r.String()}
+	return &Correspondence{r.Uint(), r.Uint(), r.Uint(), r.String(), time.Duration(r.Int()), r.Uint(), r.String()}
 }
