@@ -138,3 +138,6 @@ func (m *model) settle(c state.Command) (*model, state.Outcome) {
 	}
 	return next, outcomeOf(&d.Decision)
 }
+
+// Alarm changes no answer, so the model keeps no count.
+func (t *tx) Alarm(string, int) {}
