@@ -1,6 +1,7 @@
 package mayflytest_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -274,5 +275,26 @@ func TestMessageStaysInItsEra(t *testing.T) {
 		if r, _ := b.Read("y", nil); strings.Count(string(r.Answer), "says one") != 1 {
 			t.Errorf("the receiver has %q", r.Answer)
 		}
+	}
+}
+
+func TestAClusterDeliversMessagesWhileItKillsWorkers(t *testing.T) {
+	c := mayflytest.NewCluster(t, newPost)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := c.Client.Create(ctx, "a", "b"); err != nil {
+		t.Fatal(err)
+	}
+	for i := range 6 {
+		r, err := c.Client.Write(ctx, "a", "x", "", []byte("send n b y answer_yes\nsend m nowhere y -"))
+		if err != nil || !slices.Equal(replies(r), []string{"b/y yes", "nowhere/y gone"}) {
+			t.Fatalf("the replies are %q, %v", replies(r), err)
+		}
+		if i%2 == 0 {
+			c.KillWorkers()
+		}
+	}
+	if r, err := c.Client.Read(ctx, "b", "y", nil); string(r.Answer) != strings.Repeat("a/x says answer yes;", 6) {
+		t.Errorf("the receiver has %q, %v", r.Answer, err)
 	}
 }
