@@ -189,8 +189,8 @@ func TestAReplyDoesNotCrossIntoANewEra(t *testing.T) {
 func TestASuccessorSendsNothingInItsPredecessorsEra(t *testing.T) {
 	withCorrespondents(t, func(d idleGroups, from, to *route) {
 		end := d.silence(to)
-		d.start(from.post(sendTo(to, "a")))
-		d.runFor(100*ms, nil)
+		d.askNow(from.post("later"+sendTo(to, "a")[len("send"):]), 0) // so no client's retry has the era logged early
+		d.runFor(time.Second, nil)
 		d.killWorkers()
 		d.world.end(from, from.Group).finishAtOnce()
 		d.runFor(100*ms, nil)
