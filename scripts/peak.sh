@@ -5,6 +5,7 @@ set -u
 cd "$(dirname "$0")/.." || exit
 peak="--routes 2000 --rate 40000"
 many="--routes 100000 --idle-after 10s --awake 2000 --rate 10000 --past 10KB --echoes 0 --duration 10s"
+real="--routes 2000 --rate 0 --orders 2000 --past 0 --follow=false"
 case ${1:-} in
 peak) flags="$peak --duration 10m" ;;
 headroom) flags="$peak --rate 60000 --duration 2m" ;;
@@ -28,9 +29,11 @@ neighbours) flags="$peak --rate 20000 --duration 30s --scenario neighbours" ;;
 views | asleep | restart-machine) flags="$many --scenario $1" ;;
 wake | wake-all | many-routes) flags="$many --sleepers 10000 --sleeper-past 5MB --scenario $1" ;;
 day) flags="--routes 5000 --rate 10000 --past 0 --echoes 0 --follow=false --duration 8s --scenario day" ;; # and again with --idle-after
+real-day) flags="$real --duration 2m" ;;
+real-storm) flags="$real --duration 15s --scenario storm --repeat 3" ;;
 reads) flags="--routes 200 --rate 4000 --duration 1m --reads-per-write 20 --gateways 4" ;;
 *)
-	echo "usage: $0 peak|headroom|most|feed|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|{dead,hung,slow}-{leader,seed,front}|retries|flood|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|views|asleep|restart-machine|wake|wake-all|many-routes|day|reads [bench flags]" >&2
+	echo "usage: $0 peak|headroom|most|feed|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|{dead,hung,slow}-{leader,seed,front}|retries|flood|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|views|asleep|restart-machine|wake|wake-all|many-routes|day|real-day|real-storm|reads [bench flags]" >&2
 	exit 2
 	;;
 esac

@@ -34,6 +34,7 @@ It starts a cluster of its own, and takes any flag of 'mayfly up' for that; or,
 with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN.`,
 		Example: `  mayfly bench
   mayfly bench --routes 200 --rate 4000 --lifetime 2m --duration 4m
+  mayfly bench --routes 200 --rate 0 --orders 500
   mayfly bench --scenario overload --rate 10000 --multiple 4
   mayfly bench --scenario kill-leader --routes 1 --past 200MB --details 1000 --old-rate 1300
   mayfly bench --scenario streams --streams 10000 --append-rate 75000 --gateways 8

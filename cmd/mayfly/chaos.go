@@ -76,6 +76,7 @@ The faults, and the sets that they are in besides "all":
 		return nil
 	})
 	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)
+	f.workload.Orders, f.workload.Rough = 20, true
 	f.register(cmd, 300, 0.05, time.Second)
 	return cmd
 }

@@ -60,6 +60,9 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.SortFlags = false
 	flags.StringVar((*string)(&w.Profile), "profile", string(bench.Heavy), "the kind of `day`: heavy or light")
 	flags.Float64Var(&w.Rate, "rate", rate, "writes a second")
+	flags.Float64Var(&w.Orders, "orders", w.Orders, "so many more `customers` a second, who search, book returns with cars, and change them; --rate 0 leaves only those")
+	// --rough tests more promises, and gains no speed. It is off in bench because it is no real day. See journal/decisions/real-day.md.
+	flags.BoolVar(&w.Rough, "rough", w.Rough, "those customers fight over seats, change and abandon far more, and have sailings cancelled")
 	flags.Float64Var(&w.ReadsPerWrite, "reads-per-write", 1, "reads for each write")
 	flags.IntVar(&f.target.Routes, "routes", 0, "load route-1 to route-`N` (default: 20, or all that a running cluster has)")
 	flags.Uint64Var(&w.Seed, "seed", 0, "seed of the workload (default: a fresh one)")

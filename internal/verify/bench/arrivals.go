@@ -26,6 +26,9 @@ const callsPerLane = 30_000
 func (l *Load) Begin(at time.Time) {
 	l.start = l.clock.Now().Add(time.Until(at))
 	l.series = series.NewRecorder()
+	if l.begun.Store(true); l.orders != nil {
+		l.orders.begin()
+	}
 	if l.Feed > 0 {
 		l.followFeed()
 	} else if l.Follow {
@@ -50,7 +53,9 @@ const (
 	diceOfOldCalls
 	diceOfPopularity
 	diceOfFaults
-	diceOfOnSale // and the next, one for each lane
+	diceOfOnSale   // and the next, one for each lane
+	diceOfOrders   = iota + 2*httpclient.Lanes
+	diceOfSearches // likewise
 )
 
 func (l *Load) dice(number int) *rand.Rand {

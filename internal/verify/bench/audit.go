@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -111,7 +112,7 @@ func (l *Load) readLog(ctx context.Context, r *route, from, to uint64, recall fu
 			recall(bookings[:countBelow(entries, to)])
 		}
 		page.Next, page.Last = next, len(entries) == 0
-		r.recorder.Page(page, entries)
+		r.recorder.Page(page, slices.DeleteFunc(entries, isOrders))
 		if page.Last {
 			return nil
 		}

@@ -1,10 +1,14 @@
 package bench
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"net/http"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/verify/check/history"
 )
 
 // followFeed has the parts of one feed stand in for the routes' followers. A write is seen once its line and the next position are.
@@ -16,7 +20,11 @@ func (l *Load) followFeed() {
 	}
 	for part := range l.Feed {
 		go func() {
-			err := l.followPart(part, followers)
+			err := l.followPart(l.calling, client.Feed{Part: part, Parts: l.Feed}, func(u client.Update) {
+				if f := followers[u.Route]; f != nil {
+					f.fed(u.Changes)
+				}
+			})
 			for _, f := range followers {
 				f.mu.Lock()
 				if !f.stopped {
@@ -28,32 +36,39 @@ func (l *Load) followFeed() {
 	}
 }
 
-func (l *Load) followPart(part int, followers map[string]*follower) error {
+// followPart follows a feed until ctx is done, or it is refused. A restart may give the gateways other addresses.
+func (l *Load) followPart(ctx context.Context, feed client.Feed, take func(client.Update)) error {
 	secure, err := l.target.BookingSecurity.ClientTLS()
 	if err != nil {
 		return err
 	}
-	cfg := client.Config{Token: l.target.BookingSecurity.Token, Patience: time.Hour, HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: secure}}}
-	for _, g := range l.target.Gateways {
-		if secure != nil {
-			g = "https://" + g
+	for feed.After = map[string]string{}; ; {
+		cfg := client.Config{Token: l.target.BookingSecurity.Token, Patience: time.Second, HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: secure}}}
+		for _, g := range *cmp.Or(l.rediscovered.Load(), &l.target.Gateways) {
+			if secure != nil {
+				g = "https://" + g
+			}
+			cfg.Gateways = append(cfg.Gateways, g)
 		}
-		cfg.Gateways = append(cfg.Gateways, g)
-	}
-	api, err := client.New(cfg)
-	if err != nil {
-		return err
-	}
-	defer api.Close()
-	for u, err := range api.Follow(l.calling, client.Feed{Part: part, Parts: l.Feed}) {
-		if err != nil && l.calling.Err() == nil {
+		api, err := client.New(cfg)
+		if err != nil {
 			return err
 		}
-		if f := followers[u.Route]; f != nil {
-			f.fed(u.Changes)
+		for u, ended := range api.Follow(ctx, feed) {
+			if err = ended; err == nil {
+				feed.After[u.Route] = u.Position
+				if take(u); u.Deleted {
+					delete(feed.After, u.Route)
+				}
+			}
+		}
+		if api.Close(); Sleep(ctx, firstBackoff) != nil {
+			return nil
+		}
+		if p, ok := errors.AsType[*client.Problem](err); ok && !(history.Answer{Status: uint16(p.Status)}).Undecided() {
+			return err
 		}
 	}
-	return nil
 }
 
 func (f *follower) fed(changes []client.Change) {

@@ -124,7 +124,9 @@ func (f *follower) read(piece []byte) (rest []byte, _ error) {
 		if id, _ := strconv.ParseUint(string(event.ID), 10, 64); err != nil || id != e.Answer.Index {
 			return nil, fmt.Errorf("the event %.200q", whole)
 		}
-		f.entries = append(f.entries, e)
+		if !isOrders(e) {
+			f.entries = append(f.entries, e)
+		}
 	}
 }
 

@@ -27,18 +27,20 @@ import (
 // A Load is a generator at work.
 type Load struct {
 	Workload
-	target  *Target
-	pool    *httpclient.Pool
-	clock   history.Clock
-	history *history.Writer
-	path    string // of the history
-	series  *series.Recorder
+	target       *Target
+	pool         *httpclient.Pool
+	clock        history.Clock
+	history      *history.Writer
+	path         string                   // of the history
+	rediscovered atomic.Pointer[[]string] // the gateways, if they have been since the start
+	series       *series.Recorder
 
 	meter *meter
 
 	routes     []*route
 	popularity *popularity
 	past       Past
+	orders     *orders // nil if there are none
 
 	sleepers      []*route // they join the routes for the audit
 	sleeping      Sleeping
@@ -46,7 +48,8 @@ type Load struct {
 	most          float64 // see climb
 
 	start history.Time
-	pace  schedule // multiples of the workload's rates
+	begun atomic.Bool // start is set
+	pace  schedule    // multiples of the workload's rates
 
 	arriving, calling context.Context
 	stopArriving      context.CancelFunc
@@ -133,6 +136,9 @@ func newLoad(ctx context.Context, t *Target, w Workload, path string, watchers i
 		err = l.prepare(ctx)
 		l.routes, l.sleepers = l.routes[:len(mine)], l.routes[len(mine):]
 	}
+	if err == nil && w.Orders > 0 {
+		err = l.prepareOrders(ctx)
+	}
 	if err != nil {
 		return nil, errors.Join(err, l.abandon())
 	}
@@ -143,6 +149,7 @@ func newLoad(ctx context.Context, t *Target, w Workload, path string, watchers i
 func (l *Load) abandon() error {
 	l.stopCalling()
 	l.calls.Wait()
+	l.orders.stop()
 	l.pool.Close()
 	return l.history.Close()
 }

@@ -26,6 +26,11 @@ type Phase struct {
 	Batch     Figures `json:"batch,omitzero"`
 	Beside    Figures `json:"beside_batch,omitzero"`
 
+	JourneyHolds Figures `json:"journey_holds,omitzero"`
+	JourneySales Figures `json:"journey_sales,omitzero"`
+	Orders       Figures `json:"order_writes,omitzero"`
+	Searches     Figures `json:"searches,omitzero"`
+
 	Followers Delays `json:"followers,omitzero"`
 	Watchers  Delays `json:"watchers,omitzero"`
 	Exported  int    `json:"exported_entries,omitempty"`
@@ -131,6 +136,8 @@ func (p *Phase) summarize(seconds []series.Period, maxLag time.Duration) {
 	p.OldWrites, p.OldReads = figures(series.OldWrites), figures(series.OldReads)
 	p.Followers = Delays{sum.Followed.Count(), sum.Followed.Quantile(0.5), sum.Followed.Quantile(0.99), sum.Followed.Quantile(1)}
 	p.SaleReads, p.Batch, p.Beside = figures(series.SaleReads), figures(series.Batch), figures(series.Beside)
+	p.JourneyHolds, p.JourneySales = figures(series.JourneyHolds), figures(series.JourneySales)
+	p.Orders, p.Searches = figures(series.Orders), figures(series.Searches)
 	p.Watchers, p.Exported = Delays{sum.Watched.Count(), sum.Watched.Quantile(0.5), sum.Watched.Quantile(0.99), sum.Watched.Quantile(1)}, sum.Exported
 	p.Gap, p.HoldGap = sum.Gap, sum.HoldGap
 	p.Tries, p.HTTP1, p.Spilled = sum.Tries, ratio(sum.HTTP1, sum.Tries), ratio(sum.Spilled, sum.Tries)
@@ -167,8 +174,8 @@ func (p *Phase) fault(all series.Tally, maxLag series.Millis) string {
 // divideCost compares rates, since a busy cluster may be read a little after the phase's edges.
 func (p *Phase) divideCost() {
 	c := &p.Cost
-	writes := c.Seconds * (p.Writes.Goodput + p.Sale.Goodput + p.OldWrites.Goodput + p.Batch.Goodput + p.Beside.Goodput)
-	reads := c.Seconds * (p.Reads.Goodput + p.OldReads.Goodput + p.SaleReads.Goodput)
+	writes := c.Seconds * (p.Writes.Goodput + p.Sale.Goodput + p.OldWrites.Goodput + p.Batch.Goodput + p.Beside.Goodput + p.JourneyHolds.Goodput + p.JourneySales.Goodput + p.Orders.Goodput)
+	reads := c.Seconds * (p.Reads.Goodput + p.OldReads.Goodput + p.SaleReads.Goodput + p.Searches.Goodput)
 	per := func(calls float64, counter string) float64 { return ratio(float64(c.Counters[counter]), calls) }
 	p.Overall = PerWrite{
 		StoreWrites:   per(writes, admin.StoreWrites),
@@ -189,7 +196,7 @@ func (p *Phase) divideCost() {
 
 // undecided counts the calls of all streams that were refused for good, and that were never answered.
 func (p *Phase) undecided() (refused, unanswered int) {
-	for _, f := range []Figures{p.Writes, p.Reads, p.Sale, p.OldWrites, p.OldReads, p.SaleReads, p.Batch, p.Beside} {
+	for _, f := range []Figures{p.Writes, p.Reads, p.Sale, p.OldWrites, p.OldReads, p.SaleReads, p.Batch, p.Beside, p.JourneyHolds, p.JourneySales, p.Orders, p.Searches} {
 		refused += f.Refused
 		unanswered += f.Unanswered
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
+	"github.com/ferrybook/mayfly/internal/verify/bench/travel"
 	"github.com/ferrybook/mayfly/internal/verify/bench/workload"
 	"github.com/ferrybook/mayfly/internal/verify/check/history"
 )
@@ -116,7 +117,7 @@ func (l *Load) inherit(ctx context.Context, r *route) error {
 			return err
 		}
 		for _, s := range page.Sailings {
-			if l.Revisit || !strings.HasPrefix(s.Sailing, workload.Prefix) {
+			if l.Revisit && !strings.HasPrefix(s.Sailing, travel.Prefix) || !strings.HasPrefix(s.Sailing, workload.Prefix) {
 				sailings = append(sailings, s.Sailing)
 			}
 		}

@@ -107,6 +107,10 @@ func (p *Phase) print(w io.Writer) {
 	row("beside it", p.Beside)
 	row("old writes", p.OldWrites)
 	row("old reads", p.OldReads)
+	row("journey holds", p.JourneyHolds)
+	row("journey sales", p.JourneySales)
+	row("order writes", p.Orders)
+	row("searches", p.Searches)
 	table.Flush()
 	if p.Refusals > 0 {
 		fmt.Fprintf(w, "  %d tries got 429, 99%% of them within %v; once admitted, writes took p50 %v and p99 %v\n",
@@ -197,11 +201,13 @@ func (r *Result) printSummary(w io.Writer) {
 		if p == nil || q.HoldGap.Length > p.HoldGap.Length {
 			p = q
 		}
-		if q.Recovery != nil {
+		if q.Recovery != nil && r.Orders != nil && r.Workload.Rate == 0 {
+			fmt.Fprintf(w, "%s %d: every journey settled within %v; journey hold p99 %v; %v\n", q.Name, i, r.settling(q), q.JourneyHolds.P99, q.Elections)
+		} else if q.Recovery != nil {
 			fmt.Fprintf(w, "%s %d: gap for new holds %v; %v; write p99 %v; %s\n", q.Name, i, q.HoldGap, q.Elections, q.Writes.P99, r.backToNormal(*q.Recovery))
 		}
 	}
-	if p == nil {
+	if r.printOrders(w, p); p == nil {
 		return
 	}
 	r.printScenario(w, p)
@@ -224,6 +230,8 @@ func (r *Result) printSummary(w io.Writer) {
 	waits("old write", p.OldWrites)
 	waits("read", p.Reads)
 	waits("write", p.Writes)
+	waits("journey sale", p.JourneySales)
+	waits("journey hold", p.JourneyHolds)
 }
 
 func (r *Result) verdict() string {

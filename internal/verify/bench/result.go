@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/bench/series"
+	"github.com/ferrybook/mayfly/internal/verify/bench/travel"
 	"github.com/ferrybook/mayfly/internal/verify/check"
 )
 
@@ -41,8 +42,9 @@ type Result struct {
 	Marks    []Mark           `json:"marks,omitempty"`
 	Sweeps   []Sweep          `json:"sweeps,omitempty"`
 
-	Sleeping      *Sleeping `json:"sleeping,omitempty"`
-	WorkerSeconds float64   `json:"worker_seconds,omitempty"` // of a Day
+	Orders        *travel.Summary `json:"orders,omitempty"`
+	Sleeping      *Sleeping       `json:"sleeping,omitempty"`
+	WorkerSeconds float64         `json:"worker_seconds,omitempty"` // of a Day
 
 	Points  []Point         `json:"series"`            // for plots
 	Seconds []series.Period `json:"seconds,omitempty"` // what all the figures are computed from
@@ -134,6 +136,9 @@ func (r *Result) judgeSilences() {
 		}
 		if killed && p.HoldGap.Length > series.In(Promised) {
 			r.Check.FailLate("%s at second %d: no new hold was decided for %v", p.Name, p.From, p.HoldGap)
+		}
+		if killed && r.Orders != nil && r.settling(&p) > series.In(Promised) {
+			r.Check.FailLate("%s at second %d: a journey took %v to settle", p.Name, p.From, r.settling(&p))
 		}
 	}
 	whole := series.Sum(r.Seconds, 0, len(r.Seconds))

@@ -101,7 +101,8 @@ func (c Config) mostTries() float64 {
 	if c.Follow {
 		tries += c.Rate / float64(max(c.Part.Of, 1)) / 4 // an event costs about a quarter as much
 	}
-	return tries + c.OldRate
+	// A search's answer is ten times as long as a booking's, and an order has five lines of a feed.
+	return tries + c.OldRate + c.Orders*float64(2*c.mix().Searches+8)
 }
 
 // EnoughCores returns how many threads the generator needs, of which most nap half of the time. Given more, Go's
@@ -377,8 +378,11 @@ func (l *Load) showProgress(w io.Writer) {
 		p := l.Between(to-every, to)
 		rate := func(a, b series.Stream) int { return (p.Streams[a].Done + p.Streams[b].Done) / int(every.Seconds()) }
 		writes, reads := &p.Streams[series.Writes], &p.Streams[series.Reads]
+		if l.Rate == 0 && l.Orders > 0 {
+			writes, reads = &p.Streams[series.JourneyHolds], &p.Streams[series.Searches]
+		}
 		fmt.Fprintf(w, "%5.0fs  %6d writes/s  p50 %8v  p99 %9v   %6d reads/s  p99 %9v   %5d old/s   hold gap %9v  lag %8v  waiting %d  refusals %d\n",
-			to.Seconds(), rate(series.Writes, series.Sale), writes.Quantile(0.5), writes.Quantile(0.99),
+			to.Seconds(), rate(series.Writes, series.Sale)+rate(series.JourneyHolds, series.JourneySales)+p.Streams[series.Orders].Done/int(every.Seconds()), writes.Quantile(0.5), writes.Quantile(0.99),
 			reads.Done/int(every.Seconds()), reads.Quantile(0.99), rate(series.OldWrites, series.OldReads),
 			p.HoldGap.Length, p.Lag.Quantile(0.99), l.waiting.Load(), p.Refusals.Count())
 	}
@@ -398,6 +402,11 @@ func (l *Load) Finish(ctx context.Context, opts check.Options, progress io.Write
 	result := &Result{Workload: l.Workload, Routes: l.target.Routes, Parts: 1, Past: l.past,
 		Start: int64(l.start) / 1000, Marks: l.marks, Seconds: l.series.Close(), Gateways: l.pool.Uses()}
 	fmt.Fprintln(progress, "reading back the sailings and the logs")
+	if l.orders != nil {
+		var verdict check.Report
+		result.Orders, verdict = l.orders.finish(ctx)
+		followed.Merge(&verdict)
+	}
 	l.routes = slices.Concat(l.routes, l.sleepers)
 	auditErr := l.audit(ctx)
 	if err := l.history.Close(); err != nil {

@@ -192,6 +192,7 @@ func (l *Load) Rediscover(ctx context.Context) error {
 	addresses, err := l.target.findGateways(ctx)
 	if err == nil {
 		l.pool.Point(addresses)
+		l.rediscovered.Store(&addresses)
 	}
 	return err
 }

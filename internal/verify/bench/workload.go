@@ -41,6 +41,10 @@ type Workload struct {
 	// Echoes is the share of writes that are sent again although nothing went
 	// wrong, to test at-most-once. The copies are checked but not timed.
 	Echoes float64 `json:"echoes"`
+	// Orders is how many customers a second make the orders of a real day, beside the writes of Rate: see package
+	// travel. With Rough they change, abandon and fight over far more, and sailings are cancelled.
+	Orders float64 `json:"orders,omitempty"`
+	Rough  bool    `json:"rough,omitempty"`
 	// Follow gives every route a consumer of its log.
 	Follow bool `json:"follow"`
 	// Feed, unless it is 0, has a feed in so many parts take their place.
@@ -93,8 +97,10 @@ func (w Workload) Check() error {
 	switch {
 	case w.Profile != "" && w.Profile != Heavy && w.Profile != Light:
 		return fmt.Errorf("the profile must be %s or %s", Heavy, Light)
-	case !(w.Rate >= 0 && w.OldRate >= 0 && w.Rate+w.OldRate > 0):
-		return errors.New("the rate or the rate of old calls must be positive, and neither negative")
+	case !(w.Rate >= 0 && w.OldRate >= 0 && w.Orders >= 0 && w.Rate+w.OldRate+w.Orders > 0):
+		return errors.New("the rate, the rate of old calls or that of orders must be positive, and none negative")
+	case w.Orders > 0 && w.Part.Of > 1:
+		return errors.New("orders span routes, and so need one generator")
 	case !(w.ReadsPerWrite >= 0 && w.Zipf >= 0) || min(w.GiveUp, w.Past, w.PastRoutes, w.Awake, w.Sleepers, w.Feed) < 0 || min(w.MaxLag, w.RetryEvery, w.RetryFor) < 0:
 		return errors.New("no count or exponent may be negative")
 	case !isShare(w.OldShare) || !isShare(w.OldWrites) || !isShare(w.Echoes):

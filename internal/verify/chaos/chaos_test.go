@@ -92,7 +92,7 @@ func TestPromisesHoldOnManyMachines(t *testing.T) {
 
 func keepsPromises(t *testing.T, target *bench.Target, own *spawn.Cluster, output func() string, faults string, crash func(context.Context) error) {
 	result, err := Run(t.Context(), target, own, Config{
-		Workload: bench.Workload{Seed: uint64(time.Now().UnixNano()), Rate: 40, ReadsPerWrite: 1, Zipf: 1, Echoes: 0.2, Follow: true, Connections: 1000},
+		Workload: bench.Workload{Seed: uint64(time.Now().UnixNano()), Rate: 40, ReadsPerWrite: 1, Zipf: 1, Echoes: 0.2, Follow: true, Connections: 1000, Orders: 10, Rough: true},
 		Faults:   strings.Fields(faults), Pause: 6 * time.Second, Outage: 2 * time.Second, Watch: time.Second,
 		CrashDatabase: crash, History: filepath.Join(t.TempDir(), "history"), Progress: t.Output(),
 	})

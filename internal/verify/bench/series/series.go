@@ -20,9 +20,13 @@ const (
 	Sale      // writes at the sailing that is on sale
 	OldWrites // on past bookings, at a rate of their own
 	OldReads
-	SaleReads // of the seat maps that are on sale
-	Batch     // the writes of a batch job
-	Beside    // those of other customers on its route
+	SaleReads    // of the seat maps that are on sale
+	Batch        // the writes of a batch job
+	Beside       // those of other customers on its route
+	JourneyHolds // and changes
+	JourneySales
+	Orders // the other writes of those customers
+	Searches
 	streams
 )
 
