@@ -234,7 +234,7 @@ func (r *Result) printOrders(w io.Writer, p *Phase) {
 	fmt.Fprintf(w, "%d orders, %d journeys (%d broken), %d cancelled sailings and %d searches judged; %d answers excused, %d feeds reset\n",
 		o.Orders, o.Journeys, o.Broken, o.Cancelled, o.Searches, o.Excused, o.Resets)
 	if p != nil {
-		fmt.Fprintf(w, "orders: %.0f writes/s; search %.0f/s, p50 %v, p99 %v; other order write p99 %v; every journey settled within %v of its call\n",
-			p.JourneyHolds.Goodput+p.JourneySales.Goodput+p.Orders.Goodput, p.Searches.Goodput, p.Searches.P50, p.Searches.P99, p.Orders.P99, r.settling(p))
+		fmt.Fprintf(w, "search p50 %v, p99 %v; other order write p99 %v; every journey settled within %v of its call\n",
+			p.Searches.P50, p.Searches.P99, p.Orders.P99, r.settling(p))
 	}
 }

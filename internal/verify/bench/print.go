@@ -218,7 +218,8 @@ func (r *Result) printSummary(w io.Writer) {
 	fmt.Fprintln(w, r.verdict())
 	refused, unanswered := p.undecided()
 	fmt.Fprintf(w, "%.0f writes/s, %.0f reads/s, %d unanswered, %d refused, longest gap %v\n",
-		p.Writes.Goodput+p.OldWrites.Goodput, p.Reads.Goodput+p.OldReads.Goodput, unanswered, refused, p.Gap.Length)
+		p.Writes.Goodput+p.OldWrites.Goodput+p.JourneyHolds.Goodput+p.JourneySales.Goodput+p.Orders.Goodput,
+		p.Reads.Goodput+p.OldReads.Goodput+p.Searches.Goodput, unanswered, refused, p.Gap.Length)
 	p.summarizeCost(w)
 	fmt.Fprintf(w, "%v%s\n", p.Followers, flag)
 	waits := func(name string, f Figures) {
