@@ -116,6 +116,7 @@ type Keeper struct {
 	fleet      fleet
 	shortage   shortage
 	registry   registry
+	directory  Directory
 	shards     *reach.Table
 	rollOrigin uint64 // of its roll calls' numbers, so that no other keeper's pass for them
 	congestion health.Congestion
@@ -259,7 +260,10 @@ func (k *Keeper) Receive(messages []mail.Message) {
 			k.heardWake(m)
 		case *mail.RegistryQuery:
 			k.heardQuery(m)
+		case *mail.Lookup:
+			k.heardLookup(m)
 		case *mail.Report:
+			k.tellEra(m)
 			k.noteHeard(m.Slot)
 			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {

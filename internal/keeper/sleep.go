@@ -48,6 +48,7 @@ type idleGroups struct {
 	ticked  time.Duration
 	crowded time.Duration // until when calls are waiting for a seat
 	yielded time.Duration // when a group last gave its seat up by onlyKeepsTime, which one does at each tick
+	senders senderTurns
 	proving int
 	crowd   crowd
 	rounds  rounds
@@ -197,6 +198,11 @@ func (k *Keeper) checkIdle(c *crew) {
 			if k.wantsPlace() && now > d.yielded && c.mayShrink(len(idle)+len(stuck)+1) {
 				stuck, d.yielded = append(stuck, g), now
 			}
+		} else if k.onlyAwaitsReplies(g) {
+			g.round = false // likewise
+			if k.wantsPlace() && c.mayShrink(len(idle)+len(stuck)+1) && d.senders.yields(now) {
+				stuck = append(stuck, g)
+			}
 		} else if g.round && k.isWatchful(g) {
 			g.round = false // likewise
 		}
@@ -340,7 +346,7 @@ func lags(n, leader *mail.NodeReport) bool {
 // putToSleep returns what the workers of a group that is at rest must be told.
 func (k *Keeper) putToSleep(g *crewGroup) mail.Sleeper {
 	leader := k.leaderOfSound(g)
-	s := mail.Sleeper{Group: g.ID, Moves: g.Moves + 1, End: mail.End{Term: leader.report.Term, LogIndex: leader.report.Commit}}
+	s := mail.Sleeper{Group: g.ID, Moves: g.Moves + 1, End: mail.End{Term: leader.report.Term, LogIndex: leader.report.Commit}, Era: eraToWakeFor(leader.report)}
 	if due := leader.report.Due; due != 0 {
 		s.Due = leader.report.Clock + due.Milliseconds()
 		k.toldTime(leader.report.Clock, leader.worker.heard)

@@ -26,8 +26,10 @@ var guards = slices.Concat(
 	storeGuards, outsideGuards,
 	streamGuards,
 	timedGuards,
+	messageGuards,
 	tokenGuards,
 	ledgerGuards,
+	journeyGuards,
 	trustGuards,
 	walGuards,
 )
