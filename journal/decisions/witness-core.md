@@ -25,6 +25,7 @@ Marks in commits are unsafe without the core's tags. [Two corners](two-prices.md
 - **Two streaks.** A proof that can spare one machine adds to the streak whose records speak in pairs, so six machines keep the margin that five have. Two dead shards leave a quorum with one record, which only a proof that can spare two may vouch for. A database never gets that, since it can lose rows that no mark shows.
 - **A proof ends only the wait for silent seeds.** A machine that is up and joining, or the last keeper's, is waited for as before.
 - **A proof may come after the start.** Machines boot minutes apart, and only seeds are waited for. To wait for a proof would stop routes that have nothing on the dead machine. A late machine may by then have taken the shard's history in place of its own, so it notes whether the two agreed. A second power cut before that proof ends the streak.
+- **A shard that still seeks a proof says so,** by storing a streak of one boot. Rejoins read only a stored streak again. At first they read every shard's each second, which broke the limit of `sim.TestNodesThatWaitForAWorkerReadSeldom`. If the disk has no room for that streak, a late proof helps only the next worker.
 - **Deputies save marks while their own `up` hangs.** Otherwise three hung `up`s of six would stop writes that go on today.
 
 ## PostgreSQL
@@ -81,6 +82,8 @@ The peak and 160 machines have not been measured here.
 - `rollback.TestAnAbsenceCountsAsARestartUnlessEveryWitnessAnswers` keeps its limits where another machine has not run on, and bears one more silent machine otherwise.
 - `witness.TestAMachineGoesBackWithItsMemoryAndItsClocks` and `TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks` try two calls, each for up to 3,000 turns, where they tried 100 and 10 for one look.
 - `witness.TestACensusHearsABystanderAtItsUsualPace`, `TestABystanderKnowsOfTheStepsInACensus`, `TestAnySeedThatKeepsItsFolderKnowsOfTheLastStep`, `TestTheLongestHistoryFitsADatagram` and `TestAShardThatWasAbsentEndsItsBootAndKeepsItsStreak` are staged through the new messages.
+- `sim.TestDisksThatAreProvedWholeLateGoOn` has its shards store that streak of one boot.
+- `witness.TestAnUpgradeIsRepeatedAfterTheWayBack` gives the folder the card that the old restore writes, and has two cases that must still be refused.
 - `witness.TestWhatANewSeedInherits` also expects the note that a history is inherited.
 - `witness.TestASlowDatabaseCostsAWriteOnlyOneRoundTrip` and `TestAShardWithNoRoomForAStepAnswersReads` run on a store that marks its transactions.
 - `shard.TestAnAnswerWaitsUntilItsCallIsCleared` lost the case of nobody to ask to `rollback.TestAShardThatHasNobodyToAskAnswersAtOnce`.

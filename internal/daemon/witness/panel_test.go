@@ -234,6 +234,9 @@ func TestADiskIsProvedWholeOnceASlowMachineHasBooted(t *testing.T) {
 			if isWhole() {
 				t.Fatal("an old disk is proved whole beside two silent machines")
 			}
+			if !quorum.StreaksIn(golden.Must(next.Read(t.Context(), quorum.StreakQuery(0)))).Whole.EndsWith(next.boot) {
+				t.Error("no rejoin would read its streak again")
+			}
 			c.boot(site[5])
 			if r.counts(2); strings.Contains(name, "again") {
 				cutPower(site[5])

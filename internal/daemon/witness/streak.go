@@ -106,7 +106,8 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 	if remembers {
 		err = d.memory.begin(d.cfg.Memory, next.Whole, d.firstStep)
 	}
-	if err != nil || len(next.Whole) == 1 {
+	// A streak of one boot says nothing, but has the rejoins read it again.
+	if err != nil || len(next.Whole) == 1 && d.unproved == nil {
 		return err
 	}
 	if err := d.Write(ctx, d.claim, store.Batch{Puts: next.Items()}); err != nil {

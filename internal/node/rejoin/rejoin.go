@@ -109,16 +109,16 @@ type rejoin struct {
 	gathering time.Duration // since when it has been looking for witnesses
 	restarted bool          // the last read of its own record showed another boot than the claim's
 	// askAgain is when each node may be asked for it again.
-	askAgain   [group.MaxNodes + 1]time.Duration
-	polls      [group.MaxNodes + 1]poll
-	failed     [group.MaxNodes + 1]bool           // the last read of it gave no witness
-	awaits     [group.MaxNodes + 1]*group.Record  // as that read showed: see [quorum.Record]
-	warrants   map[int]quorum.Warrant             // by shard
-	streaks    [group.MaxNodes + 1]quorum.Streaks // of each node's shard
-	streakRead [group.MaxNodes + 1]time.Duration  // when those were
-	reading    [group.MaxNodes + 1]bool           // those
-	spared     []group.Node                       // the records that were missing, when those were last sought
-	replaced   map[group.Record]wal.View          // the records from which witnesses have inherited
+	askAgain  [group.MaxNodes + 1]time.Duration
+	polls     [group.MaxNodes + 1]poll
+	failed    [group.MaxNodes + 1]bool           // the last read of it gave no witness
+	awaits    [group.MaxNodes + 1]*group.Record  // as that read showed: see [quorum.Record]
+	warrants  map[int]quorum.Warrant             // by shard
+	streaks   [group.MaxNodes + 1]quorum.Streaks // of each node's shard
+	streakDue [group.MaxNodes + 1]time.Duration  // when those are to be read again, unless it is zero
+	reading   [group.MaxNodes + 1]bool           // those are being
+	spared    []group.Node                       // the records that were missing, when those were last sought
+	replaced  map[group.Record]wal.View          // the records from which witnesses have inherited
 	// wholeEstate is the one from which this record has, once that has been found to have been whole.
 	wholeEstate wal.View
 

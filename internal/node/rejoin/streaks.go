@@ -41,7 +41,7 @@ func isHeir(v wal.View) bool { return v.Fresh() && v.Replaces != nil && !v.Close
 // seekEstate calls found if the record that an heir replaces is closed, and was whole until then.
 func (r *rejoin) seekEstate(job *record.Access, old group.Record, found func()) {
 	peekOld(job, old, func(v wal.View) {
-		readStreak(job, old.Shard, func(s quorum.Streaks) {
+		readStreak(job, old.Shard, func(s quorum.Streaks, _ bool) {
 			//guard:heir-is-whole-only-if-old-record-was wasTrusted(v, s.Whole) => s.Whole != nil
 			if v.Closed() && wasTrusted(v, s.Whole) {
 				r.wholeEstate = v
@@ -52,12 +52,12 @@ func (r *rejoin) seekEstate(job *record.Access, old group.Record, found func()) 
 }
 
 // seekStreaks reads the suspects' streaks whenever a job's witnesses lack a minority of the records, and calls found after each.
-// A shard may be proved whole only after it has begun to serve, so they are read again now and then. A node whose own
+// A shard may be proved whole only after it has begun to serve, so those that it has stored are read again now and then. A node whose own
 // record is not whole reads no more: those that are rejoin first, and are then trusted witnesses.
 func (r *rejoin) seekStreaks(job *record.Access, vs *views, wait time.Duration, found func()) {
 	lacksStreak := func(n group.Node) bool {
 		v := &vs[n]
-		return v.Boot != 0 && !v.Trusted() && !v.Lost() && (!v.Fresh() || n == job.Self && isHeir(*v)) && (!r.streaks[n].Whole.EndsWith(v.Boot) || job.Loop.Now() >= r.streakRead[n]+stoppedPoll)
+		return v.Boot != 0 && !v.Trusted() && !v.Lost() && (!v.Fresh() || n == job.Self && isHeir(*v)) && (!r.streaks[n].Whole.EndsWith(v.Boot) || r.streakDue[n] != 0 && job.Loop.Now() >= r.streakDue[n])
 	}
 	job.Loop.After(wait, func() {
 		r.seekStreaks(job, vs, health.Doubt, found)
@@ -90,25 +90,27 @@ func (r *rejoin) readStreak(job *record.Access, n group.Node, found func()) {
 		return
 	}
 	r.reading[n] = true
-	readStreak(job, job.Group.Shard(n), func(s quorum.Streaks) {
+	readStreak(job, job.Group.Shard(n), func(s quorum.Streaks, isStored bool) {
 		if r.reading[n] = false; s.Whole != nil {
-			r.streaks[n], r.streakRead[n] = s, job.Loop.Now()
+			if r.streaks[n], r.streakDue[n] = s, 0; isStored {
+				r.streakDue[n] = job.Loop.Now() + stoppedPoll
+			}
 			found()
 		}
 	})
 }
 
 // readStreak tells done of the streaks that a shard has now, or of none if the read fails or its job has ended.
-func readStreak(job *record.Access, shard int, done func(quorum.Streaks)) {
+func readStreak(job *record.Access, shard int, done func(_ quorum.Streaks, isStored bool)) {
 	job.Meter.Reads++
 	job.Shards.Read(shard, quorum.StreakQuery(shard), func(p store.Page, err error) {
 		switch s := quorum.StreaksIn(p); {
 		case err != nil || job.Loop.Closed():
-			done(quorum.Streaks{})
+			done(quorum.Streaks{}, false)
 		case s.Whole.EndsWith(p.Boot):
-			done(s)
+			done(s, true)
 		default:
-			done(quorum.Streaks{Whole: quorum.Streak{p.Boot}})
+			done(quorum.Streaks{Whole: quorum.Streak{p.Boot}}, false)
 		}
 	})
 }

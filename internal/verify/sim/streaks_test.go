@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/quorum"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // crashAll restarts some nodes' shards on machines that run on, and replaces their workers.
@@ -223,6 +225,11 @@ func TestAStreakThatIsNotSureDoesNotGoOnWithoutTwo(t *testing.T) {
 	})
 }
 
+// seekProof has a shard store a streak of one boot, as one does that starts before its disk is proved whole.
+func (w *world) seekProof(s *shard) {
+	s.change(quorum.StreakQuery(slices.Index(w.shards, s)).Partition, store.Fence{}, store.Batch{Puts: quorum.Streaks{Whole: quorum.Streak{s.boot}}.Items()})
+}
+
 // Bug L3. Some machines are slow to boot, so the shards serve before their disks are proved whole.
 func TestDisksThatAreProvedWholeLateGoOn(t *testing.T) {
 	t.Parallel()
@@ -234,6 +241,7 @@ func TestDisksThatAreProvedWholeLateGoOn(t *testing.T) {
 		for _, n := range []group.Node{A, B, C, D} {
 			before[n] = s.r.member(n).shard.streak
 			s.reboot(s.r.member(n).shard)
+			s.seekProof(s.r.member(n).shard)
 			s.start(n)
 		}
 		s.wait(10 * time.Second)
