@@ -35,3 +35,16 @@ func TestRoutesThatWaitForTheCatalogMakeRoomForIt(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// This world's workers never leave when they are asked to, like one that does not hear its keeper.
+func TestAWorkerThatDoesNotLeaveKeepsNoOtherFromBeingAsked(t *testing.T) {
+	w := newWorld(t, 4, 1, 1)
+	w.steady()
+	w.full = map[string]bool{w.launchers[0].Name: true}
+	for n := range group.Node(3) {
+		w.worker(group.Catalog.Crew, n+2).exit(false)
+	}
+	w.until("a worker is asked", time.Second, func() bool { return w.dismissed > 0 })
+	first := w.lastDismissed
+	w.until("another is", 3*time.Second, func() bool { return w.lastDismissed != first })
+}

@@ -25,7 +25,9 @@ func (k *Keeper) dismiss(dismissals []plan.Dismissal) {
 	needed := map[*crew][]*slot{}
 	for _, d := range dismissals {
 		s := k.slot(d.Slot)
-		s.leaving = k.loop.Now() + health.Absence
+		if s.leaving = k.loop.Now() + health.Absence; s.holder != nil {
+			s.holder.dismissed = true
+		}
 		if !d.Needed && !k.remembers(s, func(*crewGroup) bool { return false }) {
 			k.sendAway(s, false, s.crew.groups)
 		} else if needed[s.crew] = append(needed[s.crew], s); len(needed[s.crew]) == 1 {

@@ -142,7 +142,8 @@ func (k *Keeper) describeWorkers(c *crew) plan.Crew {
 		d.Pinned = s.staff > 0 && k.remembers(s, k.mayBeCovered)
 		if w := s.holder; w != nil {
 			d.Commits, d.Life = w.commits(), w.deadline-now
-			d.Pinned = d.Pinned || w.draining() || w.launcherDown
+			stayed := w.dismissed && now < s.leaving+health.Absence // so it is another's turn
+			d.Pinned = d.Pinned || stayed || w.draining() || w.launcherDown
 		}
 	}
 	return p

@@ -32,6 +32,7 @@ type worker struct {
 	rollCall     rollCall      // open while its life is in doubt
 	launcherDown bool          // its launcher does not answer
 	missed       bool          // it has been silent, and may be a zombie
+	dismissed    bool          // it has been asked to make room
 	cutOff       []int         // the shards that answer the keeper, and not it
 	quickAt      time.Duration // when it last was not slow, or had leaders to make it so
 	lagging      bool          // it has been slow for long since
@@ -89,6 +90,9 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	w.Report, w.heard, w.deadline = *r, now, min(w.deadline, now+r.Life)
 	k.checkLife(w)
 	s.settle()
+	if w.has < had && now < s.leaving {
+		s.leaving = now + health.Absence // a large worker leaves node by node
+	}
 	if w.has > 0 && !w.straggler() { // or a stream of those would keep the slot empty
 		s.knownVacant, s.rollCall, s.spoke = false, rollCall{}, 0
 	}

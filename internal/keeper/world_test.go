@@ -59,14 +59,15 @@ type world struct {
 	slowStart             time.Duration // the median wait before a start, if that is not coldStart
 
 	// What happened.
-	launches  []launchRecord
-	gone      map[group.Slot]int // by receiver
-	released  int                // Gones and HandoverDones to the slot itself
-	dismissed int                // requests to hand over
-	offers    int
-	timeouts  int
-	censuses  int
-	busy      time.Duration // real time spent in keepers
+	launches      []launchRecord
+	gone          map[group.Slot]int // by receiver
+	released      int                // Gones and HandoverDones to the slot itself
+	dismissed     int                // requests to hand over
+	lastDismissed group.Slot
+	offers        int
+	timeouts      int
+	censuses      int
+	busy          time.Duration // real time spent in keepers
 }
 
 type launchRecord struct {
@@ -266,6 +267,7 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 		switch m := m.(type) {
 		case *mail.HandoverRequest:
 			w.dismissed++
+			w.lastDismissed = s
 		case *mail.HandoverDone:
 			w.released++
 		case *mail.Gone:

@@ -47,15 +47,19 @@ func Next(v View) (dismiss []Dismissal, wants []mail.Want) {
 	var (
 		all, own []*entry
 		free     int
+		known    = map[group.Crew]bool{}
 	)
 	for i := range v.Crews {
 		e := enter(&v.Crews[i])
+		known[e.Crew] = true
 		own, free = append(own, e), free+e.crew.slots(func(s State) bool { return s == Leaving }).Len()
 	}
 	slices.SortFunc(own, byRank)
 	spares := sparesOf(own)
 	for _, w := range v.Others {
-		all = append(all, &entry{Want: w})
+		if !known[w.Crew] { // two keepers may staff one crew
+			all, known[w.Crew] = append(all, &entry{Want: w}), true
+		}
 	}
 	all = append(all, own...)
 	slices.SortStableFunc(all, byRank)
@@ -167,6 +171,9 @@ func (r *raid) takeFor(e *entry) (dismiss []Dismissal) {
 	}
 	short := e.Places
 	for _, v := range r.victims {
+		if short == 0 {
+			break
+		}
 		// A crew that lacks nothing may be about to serve, and so makes room only for the catalog, which it may be waiting for.
 		mayTake := byRank(e, v) < 0 && (v.lacks || e.Rank == Catalog) && (v.Serving == 0 || e.Waited >= e.patience().serving)
 		for ; mayTake && short > 0 && len(v.workers) > 0; short, v.workers = short-1, v.workers[1:] {
