@@ -29,9 +29,12 @@ func (w launchReason) String() string {
 	return [launchReasons]string{"nothing", "quorum", "vacancy", "mending", "relocation", "retirement"}[w]
 }
 
-// rank returns the place of a crew's launch in the order.
-func (w launchReason) rank(c *crew) plan.Rank {
-	return [launchReasons]plan.Rank{quorum: c.rank, vacancy: plan.Vacancy, repair: plan.Repair, relocation: plan.Move, retirement: plan.Retire}[w]
+// rank returns the place in the order of a launch for the slot.
+func (s *slot) rank(why launchReason) plan.Rank {
+	if why == quorum || why == repair && s.crew.need.Slots.Has(int(s.Node-1)) {
+		return s.crew.need.Rank
+	}
+	return [launchReasons]plan.Rank{nothing: plan.Ranks, vacancy: plan.Vacancy, repair: plan.Repair, relocation: plan.Move, retirement: plan.Retire}[why]
 }
 
 // relieves reports whether the new worker will find an old one to take over from.
@@ -57,7 +60,7 @@ type crew struct {
 
 	lastShard      int // the highest that its workers must know
 	lastShardSince time.Duration
-	rank           plan.Rank     // of the launches for its quorum
+	need           plan.Need     // as of the last reconciliation
 	shortSince     time.Duration // when each of its groups was last viable
 	standingIn     bool          // see checkUnstaffed
 	// Crews that start together, at first or after a storm, must not retire in
@@ -162,20 +165,20 @@ func (c *crew) down() bool { return slices.ContainsFunc(c.groups, (*crewGroup).d
 // empty reports whether a slot has nodes, and no worker that the keeper knows of or awaits.
 func (s *slot) empty() bool { return s.size > 0 && s.staff == 0 && !s.launching() }
 
-// checkNeed ranks a crew, and returns the empty slots that it cannot serve without.
+// checkNeed ranks a crew, and returns the slots that it cannot serve without.
 func (k *Keeper) checkNeed(c *crew) plan.Set {
-	var need plan.Need
-	if c.count((*slot).unplaced) > 0 {
+	c.need = plan.Need{Serving: len(c.groups)}
+	if c.count(func(s *slot) bool { return s.unplaced() || s.stranded() }) > 0 {
 		described := k.describe(c)
-		need = described.Need()
+		c.need = described.Need()
 	}
-	if c.rank = need.Rank; need.Serving == len(c.groups) || c.count((*slot).unplaced) == 0 {
+	if c.need.Serving == len(c.groups) {
 		c.shortSince = k.loop.Now()
 		for _, g := range c.groups {
 			g.suspected, g.stoodIn = false, 0
 		}
 	}
-	return need.Slots
+	return c.need.Slots
 }
 
 // checkStaff notes when a slot began to lack nodes, and when its handover is over. If it

@@ -51,6 +51,9 @@ type launch struct {
 	launcher   *launcherState
 }
 
+// pressing reports whether the crew cannot serve without it.
+func (l *launch) pressing() bool { return l.reason != nothing && l.rank < plan.Vacancy }
+
 // launching reports whether a worker has been asked for, and not yet heard from.
 func (s *slot) launching() bool { return s.state >= asking }
 
@@ -93,7 +96,9 @@ func (k *Keeper) transition(s *slot, state slotState, reason launchReason) {
 		s.launch.counters.loop.Close()
 	}
 
-	s.state, s.launch.reason, s.launch.rank = state, reason, reason.rank(s.crew)
+	if s.state, s.launch.reason = state, reason; !s.launching() {
+		s.launch.rank = s.rank(reason)
+	}
 	if state == content {
 		s.launch = launch{}
 	}
@@ -121,13 +126,13 @@ func (q *queue) count(s *slot, sign int) {
 	if s.state == reading {
 		q.reading += sign * s.launch.counters.size
 	}
-	if s.launch.reason == quorum && s.state != starting {
+	if s.launch.pressing() && s.state != starting {
 		q.pressing += sign
 	}
 	if s.launching() {
 		q.launching += sign
 		s.launch.launcher.starting += sign
-		if s.launch.reason == quorum {
+		if s.launch.pressing() {
 			q.awaited += sign
 		}
 	}
@@ -143,7 +148,7 @@ func (k *Keeper) setLaunchReason(s *slot, reason launchReason) {
 	case s.state == content:
 		s.launch.wanted = k.loop.Now()
 		k.transition(s, unread, reason)
-	case reason.rank(s.crew) != s.launch.rank:
+	case reason != s.launch.reason || s.rank(reason) != s.launch.rank:
 		k.transition(s, s.state, reason)
 	}
 }
@@ -198,7 +203,7 @@ func (k *Keeper) dispatch() {
 // storm, every crew gets its last worker at the very end, and the others campaign in vain until then.
 func (q *queue) bringForward(c *crew) {
 	for i := range c.slots {
-		if s := &c.slots[i]; s.state == ready && s.launch.reason == quorum {
+		if s := &c.slots[i]; s.state == ready && s.launch.pressing() {
 			q.line(s).MoveToFront(s.launch.place)
 		}
 	}
@@ -212,7 +217,7 @@ func (q *queue) bringForward(c *crew) {
 func (k *Keeper) heldUntil(s *slot) time.Duration {
 	latest := s.launch.wanted + 2*health.Doubt
 	switch {
-	case s.launch.reason == quorum:
+	case s.launch.pressing():
 		return 0
 	case k.queue.awaited > 0 && k.mayWake(s) && k.slowsOthers(s):
 		return s.launch.wanted + health.Absence + k.allowance()

@@ -115,6 +115,8 @@ func (k *Keeper) stateOf(s *slot) plan.State {
 		return plan.Leaving
 	case s.holder != nil && s.staff == 1 && !s.holder.rollCall.open:
 		return plan.Steady
+	case s.state != starting && s.stranded():
+		return plan.Stranded
 	case s.staff > 0:
 		return plan.Unsteady
 	case s.state == starting:
@@ -136,7 +138,7 @@ func (k *Keeper) describeWorkers(c *crew) plan.Crew {
 	}
 	for i := range c.slots {
 		s, d := &c.slots[i], &p.Slots[i]
-		if s.launch.reason == quorum && s.keptOut(now, 0) && k.shortage.lasts(now) {
+		if s.launch.pressing() && s.state != starting && k.shortage.lasts(now) {
 			p.Waited = max(p.Waited, now-max(s.launch.wanted, c.shortSince, k.shortage.since))
 		}
 		d.Pinned = s.staff > 0 && k.remembers(s, k.mayBeCovered)

@@ -61,7 +61,7 @@ func printWants(out *strings.Builder, wants []mail.Want) {
 }
 
 // states has the letters of a script. P is a worker that is pinned.
-var states = map[rune]State{'.': Empty, '?': Asking, 'x': Barred, 'L': Leaving, 'S': Starting, 'U': Unsteady, 'W': Steady, 'P': Steady}
+var states = map[rune]State{'s': Stranded, '.': Empty, '?': Asking, 'x': Barred, 'L': Leaving, 'S': Starting, 'U': Unsteady, 'W': Steady, 'P': Steady}
 
 func parseCrew(t *testing.T, words []string) (c Crew) {
 	id, _ := strconv.Atoi(strings.TrimPrefix(words[0], "crew-"))

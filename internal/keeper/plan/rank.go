@@ -81,12 +81,13 @@ type State uint8
 
 // The states.
 const (
-	Empty    State = iota
-	Asking         // it is empty, and a launcher has been asked
-	Barred         // it is empty, and may not be filled just now
-	Leaving        // its worker has been sent away, and the place is about to be free
-	Starting       // a launcher has accepted
-	Unsteady       // it has several workers, or one that lacks a node or is in doubt
+	Stranded State = iota // its worker lacks the node of a group that is down, so a successor needs a place beside it
+	Empty
+	Asking   // it is empty, and a launcher has been asked
+	Barred   // it is empty, and may not be filled just now
+	Leaving  // its worker has been sent away, and the place is about to be free
+	Starting // a launcher has accepted
+	Unsteady // it has several workers, or one that lacks a node or is in doubt
 	Steady
 )
 
@@ -105,8 +106,11 @@ func (g Group) Viable() bool { return (g.Trusted & g.usable()).Len() >= g.quorum
 
 // rejoiners returns the slots that a group needs because it cannot serve before a rejoin.
 func (g Group) rejoiners() Set {
-	if !g.Suspect || g.Viable() {
+	switch {
+	case !g.Suspect || g.Viable():
 		return 0
+	case g.Dead != 0:
+		return g.usable() // terms in the records are enough only if that is all of them
 	}
 	return g.usable() &^ g.StoodIn
 }
@@ -148,13 +152,15 @@ func (c *Crew) Need() (n Need) {
 		n.Slots |= g.rejoiners() & empty
 	}
 	for _, g := range c.Groups {
+		if g.Viable() {
+			n.Serving++
+			continue
+		}
 		has := func(slots Set) bool { return (slots&g.usable()).Len() >= g.quorum() && g.rejoiners()&^slots == 0 }
 		for _, i := range order {
 			n.Slots.Put(i, (empty&g.usable()).Has(i) && ((placed|n.Slots)&g.usable()).Len() < g.quorum())
 		}
-		if g.Viable() {
-			n.Serving++
-		} else if !has(placed) && has(placed|n.Slots) {
+		if !has(placed) && has(placed|n.Slots) {
 			n.Gain++
 		}
 	}

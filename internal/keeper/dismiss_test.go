@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // Bug TZ4. Every record is suspect, the launchers are full, and the catalog lacks a worker. No route can rejoin before it.
@@ -47,4 +48,17 @@ func TestAWorkerThatDoesNotLeaveKeepsNoOtherFromBeingAsked(t *testing.T) {
 	w.until("a worker is asked", time.Second, func() bool { return w.dismissed > 0 })
 	first := w.lastDismissed
 	w.until("another is", 3*time.Second, func() bool { return w.lastDismissed != first })
+}
+
+// A crew has every worker, but one has lost its bid for a route that must rejoin, and so needs all five.
+func TestRoomIsMadeForTheSuccessorOfAWorkerThatLacksANode(t *testing.T) {
+	w := newWorld(t, 4, 2, 1)
+	w.steady()
+	w.full = map[string]bool{w.launchers[0].Name: true}
+	for _, n := range w.groups[0].Nodes() {
+		r := &w.worker(1, n).nodes[0]
+		r.Suspect, r.Serving, r.Role = true, false, mail.Recovering
+	}
+	w.worker(1, 3).lose(w.groups[0].ID)
+	w.until("a worker makes room", 4*time.Second, func() bool { return w.dismissed > 0 })
 }
