@@ -3,7 +3,7 @@
 At [the peak](the-cliff.md), with the honest delay and the witnesses, shards took 3.9 cores and mailbox servers 1.6. A frame took 13.7 ms to its shard and back, of which about 5.5 is the injected delay.
 **Neither depended on the load:** at a quarter of it they took 3.6 and 1.4. So the cost was by the commit and by the turn.
 
-The goals were 2.2 cores and 1. **Shards now take 2.5, and the mail is no cheaper.**
+The goals were 2.2 cores and 1. **Shards now take 2.5, and the mail takes 1.9,** since it was worth more to make it faster.
 
 Waits are in ms. *Peak* runs had a 32-core AMD EPYC VM to themselves, whose host took up to a core. *Small* runs had nine cores of a crowded one, and shared its disk, so trust their cores and medians only. Each figure is one run, and no answer was wrong.
 
@@ -83,6 +83,21 @@ Runs differ by more than these settings do. So they took turns within one small 
 In a like run at 10,000 a second, rounds of 0.7, 0.4 and 0.2 had 15.2, 14.3 and 13.2, on 0.37, 0.44 and 0.49 cores.
 A round's reading and its nap's overrun add 0.3 to its period, so to halve that adds only two fifths more rounds. A write passes four.
 
+At the peak, with 1.5 cores stolen, eight settings took turns in the same way, 17 or 18 times each:
+
+| | call p50, p99 | a frame's p50 | mailbox servers', shards' cores | all cores |
+|---|--:|--:|--:|--:|
+| rounds of 0.4, and turns of 0.5 | 20.4, 30.3 | 13.9 | 1.75, 2.93 | 16.7 |
+| **rounds of 0.2** | 19.0, 29.1 | 13.4 | 1.94, 2.89 | 17.1 |
+| rounds of 0.7 | 21.8, 30.8 | 14.6 | 1.52, 2.93 | 16.4 |
+| workers' turns of 0.9 | 21.8, 31.1 | 14.4 | 1.64, 2.84 | 16.0 |
+| gateways' turns of 0.9 | 21.0, 31.1 | 13.9 | 1.71, 2.94 | 16.3 |
+| both, and rounds of 0.2 | 21.0, 30.5 | 14.1 | 1.84, 2.82 | 15.6 |
+| no collections of garbage | 20.7, 29.5 | 13.9 | 1.74, 2.86 | 16.4 |
+| a second thread commits while the loop saves the last mark | 20.3, 31.8 | 13.4 | 1.74, 3.38 | 17.1 |
+
+So a core buys 3.5 ms in the rounds, and 1.3 in the turns. We took the first, which moves the mail further from its goal, and left the turns alone. A second thread buys almost nothing.
+
 ## What lost
 
 | tried | why it lost |
@@ -101,6 +116,10 @@ A round's reading and its nap's overrun add 0.3 to its period, so to halve that 
 - *Ticks were the cost, so ring a bell.* The bell's two wake-ups cost what the rest saved.
 - *A Go timer that is only ever put off costs nothing.* The runtime wakes for each old deadline. At 2 ms that was 0.13 cores.
 - *A count in a message is never more than the bytes that follow.* That is how the reader bounds one, so a frame of many parts and no body was refused, and no cluster started. Every test had one part.
+
+## Checks
+
+`mayfly chaos --routes 60 --nodes-per-worker 60 --rate 600`, with a hung shard, hung and dead stores, a full disk and rollbacks, broke no promise. No run of ten minutes was made here, and no real disk was made to hang.
 
 ## Tests that were rewritten
 
