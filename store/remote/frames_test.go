@@ -40,7 +40,7 @@ func TestAFramesBodyIsSentAgainOnlyIfTheShardMayLackIt(t *testing.T) {
 	if !hasBody(1+wire.RecentFrames, 10) || !hasBody(1, 10) {
 		t.Error("it is left out though another has pushed it out")
 	}
-	if !hasBody(2, wire.MaxRecent+1) || !hasBody(2, wire.MaxRecent+1) {
+	if hasBody(2, wire.MaxRecent+1); !hasBody(2, wire.MaxRecent+1) {
 		t.Error("a large one is left out")
 	}
 }
