@@ -137,6 +137,9 @@ func (a *Asker) HasForked() bool { return a.forked }
 // FindBehind is told that a machine knows better.
 func (a *Asker) FindBehind() { a.fate = Behind }
 
+// FindForked is told that a machine has held a mark which the shard's disk did not make.
+func (a *Asker) FindForked() { a.fate, a.forked = Behind, true }
+
 // standing returns the shard's, with the marks that it is to name.
 func (a *Asker) standing(follows ...Mark) []Standing {
 	s := a.own

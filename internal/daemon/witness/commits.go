@@ -70,6 +70,11 @@ func (f *frames) progress() progress {
 func (d *disk) checkTags(ctx context.Context, found entry, v *Verdict) error {
 	//guard:shard-notes-that-it-has-forked found.Forked => false
 	forked := found.Forked
+	// A disk that has not counted since it was found behind knows of a run whose marks are not its own.
+	//guard:disk-is-not-judged-by-another-disks-tags false
+	if found.History.last().Count == 0 && !found.History.latest().Ended {
+		v.Marks = nil
+	}
 	for _, m := range v.Marks {
 		disowned, err := d.disowns(ctx, m)
 		if err != nil {

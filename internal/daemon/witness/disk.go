@@ -144,7 +144,7 @@ type disk struct {
 
 	firstStep rollback.Step                  // that the store had when it was judged
 	firstRows rollback.Rows                  // likewise, in a database
-	unproved  *lateProof                     // nil unless the machines that were silent then may yet prove it whole
+	unproved  *lateProof                     // nil unless the machines that were silent then may yet prove it whole, or behind
 	proved    atomic.Pointer[quorum.Streaks] // for the next count to store, once they have
 	memory    memory
 	home      markFile

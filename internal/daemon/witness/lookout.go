@@ -183,6 +183,13 @@ func (l *lookout) findBehind() {
 	l.asker.FindBehind()
 }
 
+func (l *lookout) findForked() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.asker.FindForked()
+	l.Recount()
+}
+
 // follow is told that a count was noted, and when its round began.
 func (l *lookout) follow(began time.Time, given receipt) {
 	last := l.given.Swap(&given)

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -115,5 +116,63 @@ func TestAShardThatIsShownAnothersMarkLateIsJudgedBehind(t *testing.T) {
 	site[0].run(&marked{volume: next}).mustBeLost()
 	if found, _, _ := readEntry(t.Context(), next, 0); found.Forked {
 		t.Error("its next run would be found behind too")
+	}
+}
+
+// Bug ZI1. The shard goes back with its memory, takes that step again, and is let in before the one machine that knows is heard.
+func TestAShardIsJudgedByTheTagsOfAMachineThatComesLate(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ machines, silent int }{"with no panel": {5, 1}, "with a proof": {6, 1}, "before its proof": {7, 2}} {
+		for _, goesBack := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", goesBack), func(t *testing.T) {
+				t.Parallel()
+				site, db := siteOf(t, c.machines), &marked{volume: newVolume(t)}
+				late := site[c.machines-1]
+				s := site[0].run(db).stepping()
+				s.whole.Store(true)
+				s.counts(1)
+				s.confirmsTransaction()
+				seen := s.steps.commits.progress().last
+				if goesBack {
+					seen.Tag = seen.Tag%100 + 1
+				}
+				known := s.history.at(seen.Step)
+				known[len(known)-1].Tag = seen.Tag
+				s.steps.close()
+				powerOff(site[c.machines-c.silent:]...)
+
+				next := &marked{volume: db.copy()}
+				r := site[0].run(next)
+				late.mirror.Store(NewMirror(late.cfg, report{0: known}))
+				r.counts(1)
+				r.tryToProve(t.Context(), r.unproved, r.history)
+				if err := r.step(); errors.Is(err, store.ErrRestarted) != goesBack {
+					t.Fatalf("its next count gets %v", err)
+				}
+				if intact := site[0].run(&marked{volume: next.copy()}).isIntact(); intact == goesBack {
+					t.Errorf("that its record is intact is %v", intact)
+				}
+			})
+		}
+	}
+}
+
+// Bug ZI3. It restarts before its first count, so the last run that it knows of is the real disk's. Its own steps have the same numbers.
+func TestAStandInIsNotJudgedByTheRealDisksTags(t *testing.T) {
+	t.Parallel()
+	site, dir := newSite(t, fiveAnd()...), t.TempDir()
+	s := site[0].serves(openDisk(t, t.TempDir()))
+	s.steps.close()
+
+	standIn := openDisk(t, dir)
+	r := golden.Must(site[0].judge(standIn))
+	golden.Must(0, r.publish(t.Context(), &r.lease))
+	r.lookout.takeSteps(&r.lease)
+	for range s.steps.commits.progress().last.Step {
+		golden.Must(0, standIn.Mark(t.Context()))
+	}
+	standIn.Close()
+	if h := site[0].run(openDisk(t, dir)).history; h.index(s.history.last().lostBranch().Boot) >= 0 {
+		t.Error("the real disk would lose every record, to a branch that never was")
 	}
 }

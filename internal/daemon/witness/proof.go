@@ -77,13 +77,15 @@ func (d *disk) spare(found entry, v Verdict) int {
 	return p.Spare()
 }
 
-// A lateProof is one that a disk has been let in without.
+// A lateProof has the verdict under which a disk has been let in, and what the machines that were silent have said since.
 type lateProof struct {
 	found entry
 	Verdict
+	heard  []string
+	proves bool // they may yet prove the disk whole
 }
 
-// seekProof asks the machines that were silent, until the disk is proved whole, cannot be, or ctx is done.
+// seekProof asks those machines, until none is left that could matter, or ctx is done. One may also hold a mark that the disk has overtaken.
 func (d *disk) seekProof(ctx context.Context, p lateProof, run History) {
 	for clock.Sleep(ctx, CountEvery/2) && !d.tryToProve(ctx, &p, run) {
 	}
@@ -94,12 +96,17 @@ func (d *disk) tryToProve(ctx context.Context, p *lateProof, run History) (done 
 	panel, _ := d.judges(p.found, p.Verdict)
 	given := d.lookout.given.Load()
 	silent := slices.DeleteFunc(slices.Concat(given.Others, given.Rest), func(m topology.Machine) bool {
-		return !slices.Contains(panel.Witnesses, m.Host) || slices.Contains(p.Agree, m.Host)
+		matters := isAmong(given.Others, m.Host) || slices.Contains(panel.Witnesses, m.Host)
+		return !matters || slices.Contains(p.Agree, m.Host) || slices.Contains(p.heard, m.Host)
 	})
 	for _, r := range gather(ctx, d.roll, silent, func(ctx context.Context, to topology.Machine, known *recollection) error {
 		return d.others.Do(ctx, http.MethodPost, to.Control, recallPath, report{d.cfg.Number: nil}, known)
 	}) {
-		if own := r.answer.History.last(); own.Boot == run.last().Boot && own.Agreed != nil {
+		own, has := r.answer.History.find(run.last().Boot)
+		if has {
+			p.heard = append(p.heard, r.host)
+		}
+		if own.Agreed != nil && r.answer.History.last().Boot == own.Boot {
 			if p.Agree = append(p.Agree, r.host); own.Agreed.Tag != 0 {
 				p.Marks = append(p.Marks, *own.Agreed)
 			}
@@ -108,13 +115,18 @@ func (d *disk) tryToProve(ctx context.Context, p *lateProof, run History) (done 
 	if d.checkTags(ctx, p.found, &p.Verdict) != nil {
 		return false
 	}
-	spare := d.spare(p.found, p.Verdict)
-	if spare == 0 {
-		return len(p.Missed) > 0
+	if p.Marks = nil; len(p.Missed) > 0 {
+		//guard:late-machines-mark-has-disk-judged-again skip
+		d.lookout.findForked()
+		return true
 	}
-	streaks, err := d.streaksAfter(ctx, p.found, nil, spare)
-	if err == nil {
+	if spare := d.spare(p.found, p.Verdict); spare > 0 && p.proves {
+		streaks, err := d.streaksAfter(ctx, p.found, nil, spare)
+		if err != nil {
+			return false
+		}
 		d.proved.Store(&streaks)
+		p.proves = false
 	}
-	return err == nil
+	return len(silent) == 0 && len(given.Others) > 0 && !p.proves
 }

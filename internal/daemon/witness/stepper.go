@@ -196,7 +196,7 @@ func (d *disk) saveAtHome(ctx context.Context, folder string, s standIn) error {
 // errUnsaved's caller holds mu.
 func (l *lookout) errUnsaved() error {
 	if hosts := l.asker.Lagging(); len(hosts) > 0 && l.ready >= l.awaited {
-		return fmt.Errorf("too few other machines have saved it. Start one of %v, or an empty machine in its place, or drain one that is dead", hosts)
+		return fmt.Errorf("too few other machines have saved it. Start one of %v, or an empty machine under its name. While the catalog serves, you can also drain one that is dead", hosts)
 	}
 	return errors.New("its store or its machine's data folder is very slow")
 }

@@ -100,8 +100,8 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 	if err != nil {
 		return err
 	}
-	if _, can := d.judges(found, v); can && d.spare(found, v) == 0 {
-		d.unproved = &lateProof{found, v}
+	if _, can := d.judges(found, v); found.History.Count() > 0 && !d.cfg.IsTable() {
+		d.unproved = &lateProof{found: found, Verdict: v, proves: can && d.spare(found, v) == 0}
 	}
 	if remembers {
 		err = d.memory.begin(d.cfg.Memory, next.Whole, d.firstStep)

@@ -388,6 +388,16 @@ var stepGuards = []guard{
 		symptom: `ends with <nil>`,
 	},
 	{
+		name:    "late-machines-mark-has-disk-judged-again",
+		test:    test{"internal/daemon/witness", "TestAShardIsJudgedByTheTagsOfAMachineThatComesLate"},
+		symptom: `its next count gets <nil>`,
+	},
+	{
+		name:    "disk-is-not-judged-by-another-disks-tags",
+		test:    test{"internal/daemon/witness", "TestAStandInIsNotJudgedByTheRealDisksTags"},
+		symptom: `a branch that never was`,
+	},
+	{
 		name:    "shard-notes-that-it-has-forked",
 		test:    test{"internal/daemon/witness", "TestAShardThatIsShownAnothersMarkLateIsJudgedBehind"},
 		symptom: `passes for intact`,
