@@ -92,6 +92,21 @@ func TestAgainstACluster(t *testing.T) {
 		}
 	})
 
+	t.Run("a real day, and a rough one", func(t *testing.T) {
+		for _, rough := range []bool{false, true} {
+			cfg := config(Steady)
+			cfg.Rate, cfg.Orders, cfg.Rough, cfg.Duration, cfg.Follow = 0, 30, rough, 3*time.Second, true
+			r, err := Run(t.Context(), target, cfg)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if p := r.Phases[0]; r.Err() != nil || r.Orders.Journeys == 0 || r.Orders.Searches == 0 || p.JourneySales.Calls == 0 || r.settling(&p) == 0 {
+				r.Print(t.Output())
+				t.Fail()
+			}
+		}
+	})
+
 	t.Run("honesty", func(t *testing.T) { testHonesty(t, target) })
 
 	t.Run("followers", func(t *testing.T) { testFollowers(t, target) })

@@ -155,6 +155,8 @@ type market struct {
 	bookings   []booking
 	writes     []*operation // that were answered
 	mixedKeys  bool
+	journeys   []booking // at their homes
+	cancels    bool      // a client has asked to cancel a sailing, with Options.Journeys
 
 	rules map[string]*ledgertest.Model // of each sailing, with Options.Line
 	leapt bool                         // the route's clock has, and so those no longer hold
@@ -182,6 +184,9 @@ func (m *market) learn(op *operation) {
 }
 
 func (w *world) invent(r *route) *operation {
+	if w.plan.journeys && len(r.sailings) > 0 && w.chance(0.7) {
+		return w.inventJourney(r)
+	}
 	if w.plan.messages && w.chance(0.5) {
 		return w.inventPost(r)
 	}

@@ -272,7 +272,7 @@ func (w *world) owedAnswers(r *route) []*operation {
 	if !w.plan.messages || !w.messagesMayStall() {
 		return r.operations
 	}
-	return slices.DeleteFunc(slices.Clone(r.operations), func(op *operation) bool { return op.Verb == mail.Write && isPost(op.Scope) })
+	return slices.DeleteFunc(slices.Clone(r.operations), func(op *operation) bool { return op.Verb == mail.Write && (isPost(op.Scope) || w.plan.journeys) })
 }
 
 // awaitMessages demands that every message is answered and every era is logged, though nobody calls.

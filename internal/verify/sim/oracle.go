@@ -145,6 +145,9 @@ func (w *world) commit(r *route, e wal.Entry) {
 		w.checkMessages(r, m, next, c, o)
 		if next.decided > m.decided {
 			r.decisions = append(r.decisions, next.scope(c.Scope).last.Decision)
+			if w.plan.journeys {
+				w.checkJourneys(next, &next.scope(c.Scope).last.Decision)
+			}
 			if w.plan.line && r.Number != group.Catalog.Number {
 				w.checkLine(r, next, &next.scope(c.Scope).last.Decision)
 			}
@@ -230,6 +233,7 @@ func (w *world) checkAnswer(op *operation) {
 	}
 	if got.Status == state.Decided && op.Verb == mail.Write {
 		w.checkReplies(op)
+		w.checkTrip(op)
 	}
 	if got.Status != state.Decided || op.repeat || !w.timely(r) {
 		return

@@ -25,6 +25,7 @@ type plan struct {
 	stalls           bool // see stalls.go
 	errands          bool // see errands.go
 	messages         bool // see messages.go
+	journeys         bool // see journeys.go
 	line             bool // see line.go
 	deployments      bool // workers may be started with other programs
 	scale            int  // see snapshot.Config

@@ -30,6 +30,7 @@ const (
 	WholeRecord     Check = "whole record"       // a record can always be recovered, snapshot included
 	LoggedTime      Check = "logged time"        // it follows real time while most clocks do
 	Messages        Check = "messages"           // each is applied once, in order and in its era, and its reply is true
+	Journeys        Check = "journeys"           // each is all or nothing, no leg is stale after a success, and none is held for ever
 	NeverOversold   Check = "never oversold"     // a sailing's bookings share no seat, and have no more of a pool than there is
 )
 

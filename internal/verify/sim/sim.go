@@ -72,6 +72,8 @@ type Options struct {
 	Line bool
 	// Messages has half the calls send messages between routes: see messages.go.
 	Messages bool
+	// Journeys, beside that, has most calls sell journeys: see journeys.go.
+	Journeys bool
 	// Moves has records move in every seed: see moves.go.
 	Moves bool
 	// Sleep has idle routes sleep: see sleep.go.
@@ -182,6 +184,7 @@ func Run(seed uint64, opt Options) Result {
 	}
 	if opt.Messages {
 		p.withMessages(d)
+		p.journeys, p.raised = opt.Journeys, p.raised || opt.Journeys
 	}
 	if opt.Sleep {
 		p.withSleep(d)
@@ -376,6 +379,9 @@ func (w *world) audit() {
 	}
 	if w.plan.messages {
 		w.awaitMessages()
+	}
+	if w.plan.journeys {
+		w.awaitJourneys()
 	}
 	w.readBack()
 }

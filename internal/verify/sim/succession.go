@@ -189,7 +189,7 @@ func (w *world) acceptByMistake() {
 // awaitSuccessions demands that those under way come to an end, once there are no faults.
 func (w *world) awaitSuccessions() {
 	unfinished := func(r *route) bool { return r.ended }
-	if !w.runFor(patience, func() bool { return !slices.ContainsFunc(w.routes, unfinished) }) {
-		w.fail(Liveness, "a succession is unfinished after %v without faults", patience)
+	if limit := patience + w.slowCopy(); !w.runFor(limit, func() bool { return !slices.ContainsFunc(w.routes, unfinished) }) {
+		w.fail(Liveness, "a succession is unfinished after %v without faults", limit)
 	}
 }

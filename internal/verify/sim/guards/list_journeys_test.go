@@ -16,7 +16,7 @@ var journeyGuards = []guard{
 	},
 	{
 		name:    "journey-is-held-only-with-every-vote",
-		test:    journeyStories,
+		test:    test{simulator, "TestSeedsWithJourneys"},
 		symptom: `all or nothing`,
 	},
 	{
