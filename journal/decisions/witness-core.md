@@ -66,10 +66,10 @@ The peak and 160 machines have not been measured here.
 
 | what | why it matters | how |
 |---|---|---|
-| The witness's own process | A38 and TT6 stay, and so do `deputy.go`, `notes.go` and `direct.go`. | Move the `Mirror`, but for its judge, to a child of `up` that owns the base port's UDP. Counts must first travel without `up`. It is one more process on each of 1,000 machines. |
-| Counts in marks | `relay.go` and `trail.go` stay, and each count is an HTTP call of the circle. | A standing already has the count. A machine would take it as it takes the mark, and ask for the history only when the run or its shape is new. The lease would rest on a saved answer. |
+| The witness's own process | A38 and TT6 stay, and so do `deputy.go`, `notes.go` and `direct.go`. | Move the `Mirror`, but for its judge, to a child of `up` that owns the base port's UDP. Counts must first travel without `up`. It is one more process on each of 1,000 machines, and one more port in every firewall. `direct.go`'s refusals would stay, since only `up` knows that a machine has been replaced (TT3). Not begun: it needs a round with a tester of its own. |
+| Counts in marks | `relay.go` and `trail.go` stay, and each count is an HTTP call of the circle. | A standing already has the count. A machine would take it as it takes the mark, and ask for the history only when the run or its shape is new. The lease would rest on a saved answer. But tags do not replace `trail.go`: a busy shard knows a minute or two of them, and a trail an hour. |
 | Censuses that overlap, 10 ms apart | They are still 20 to 50 ms apart. The prototype gained 4 ms at the median, for four cores. | `minCensusGap`, and the test of `taking` in `Relay.Tend`. Measure on 160 machines first. |
-| A store that marks nothing | Only tests have one. It keeps `Tally.Take` and a bid for each step alive. | Give the tests' volumes the marks of `rows_test.go`. |
+| A store that marks nothing | Only tests have one. It keeps `Tally.Take` and a bid for each step alive. | Give the tests' volumes the marks of `rows_test.go`. That saves some 30 lines, and changes the staging of most tests here. |
 | A stand-in owes the real disk's panel nothing | It cannot know that panel. If the machines have changed meanwhile, fewer of them than W may have saved its run. They all hear of its counts. | Have the verdict carry the panel. |
 
 ## Tests that were rewritten
