@@ -54,7 +54,7 @@ func (a *Asker) tendCensus(now time.Duration, calls uint64) (again time.Duration
 			c.lastCall = never
 		}
 		a.petition(now, calls)
-		c.covered, c.next = calls, now+max(censusGap(len(a.members)+len(a.circle.Rest)), min(c.took, Late))/2
+		c.covered, c.next = calls, now+max(minCensusGap, censusGap(len(a.members)+len(a.circle.Rest))/2, min(c.took, Late)/2)
 	}
 	return 0
 }

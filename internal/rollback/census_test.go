@@ -269,7 +269,7 @@ func TestAShardGlancesNoMoreOftenThanItAsksForACensus(t *testing.T) {
 		w.admit()
 		w.pass(ms)
 	}
-	if glances := seat.asked - other.asked; glances > 5*other.asked/2 || glances < other.asked {
+	if glances := seat.asked - other.asked; glances > 5*other.asked/4 || glances < other.asked/2 {
 		t.Errorf("%d glances beside %d censuses", glances, other.asked)
 	}
 }

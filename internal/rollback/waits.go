@@ -35,8 +35,8 @@ const (
 	MaxAbsence = time.Second
 	// maxPause is the longest between two turns of a large cluster's shard, before that counts as a leap.
 	maxPause = 2500 * ms
-	// minCensusGap is the least time between two censuses.
-	minCensusGap = 20 * ms
+	// minCensusGap is the least time between two censuses. journal/decisions/witness-core.md has what others cost.
+	minCensusGap = 12 * ms
 	// censusLead is how long before a census a shard asks for it, on behalf of all the calls that have come by then.
 	censusLead = 2 * ms
 	// circleEach is looks.each when a large cluster's whole circle is asked, which must cost no more than glances do.

@@ -34,7 +34,7 @@ Only those in bold grant anything, and they are the price of serving beside a de
 | look | every machine, or above twelve the circle | 4 ms, and 0.25 a machine | **250 ms**, or **1 s** until most seeds have answered | **20 ms** | 10 ms |
 | glance | the three seats | the same | 20 ms, and then a look is needed | | 10 ms |
 | canvass | every machine, for claims and votes | 0.25 ms a machine, after four | **50 ms**, or **250 ms** if it must be called | | 20 ms |
-| census | one chief, which asks the relays | 20 to 50 ms | 400 ms, and then the next chief is asked | | 40 ms |
+| census | one chief, which asks the relays | 12 to 50 ms | 400 ms, and then the next chief is asked | | 40 ms |
 | | a relay, which asks its section | | 150 ms, and then the chief asks the section | | 20 ms |
 | | each machine of a section | | **100 ms** | **20 ms** | 5 ms |
 | after a leap or an absence | every machine | | **1 s** | | 10 ms |
