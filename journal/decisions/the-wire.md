@@ -43,7 +43,7 @@ The last row bounds the commits of a shard that has time for more. It gains noth
 At a quarter of that load, where turns are most of the cost, four trims together took the cluster from 4.89 cores to 4.58, and write p50 from 15.6 to 15.0.
 The pacer's bell is an eventfd, a runner's alarm starts no goroutine, a store call sets no deadline unless it must wait, and the file of marks stays open.
 
-A table's write used to get a commit and a save to itself once its values were staged. On a busy shard it now waits for the loop's next. By HTTP/2, that took shards from 1.68 cores to 1.61, and such commits from 173 a second to 56.
+A table's write used to get a commit and a save to itself once its values were staged. On a busy shard it now waits for the loop's next. By HTTP/2, that took shards from 1.68 cores to 1.57, and such commits from 173 a second to 23.
 
 Two changes are only reasoned, since a short run does not reach them or is too noisy. A busy log's next file is earmarked, as in the first table. And each store cleans at moments of its own, since five shards that start together wrote their checkpoints together.
 

@@ -81,6 +81,7 @@ type queue struct {
 
 	mu       sync.Mutex
 	changes  []change
+	isDue    bool      // some of them do not wait for a caller who gathers
 	gathered time.Time // when a caller last found some
 	pauses   int       // while there are any, nobody wakes the goroutine
 	err      error     // once the goroutine has taken its last changes
@@ -88,25 +89,22 @@ type queue struct {
 
 func newQueue() queue { return queue{wake: make(chan struct{}, 1)} }
 
-func (q *queue) add(changes ...change) { q.addThen(q.ring, changes...) }
+func (q *queue) add(changes ...change) { q.put(changes, false) }
 
 // addToNext is add for changes that can wait a little for the next commit of a caller who gathers, and so need none of their own.
-func (q *queue) addToNext(changes ...change) {
-	q.addThen(func() {
-		if time.Since(q.gathered) < nextWithin {
-			time.AfterFunc(nextWithin, func() { q.pause(0) })
-		} else {
-			q.ring()
-		}
-	}, changes...)
-}
+func (q *queue) addToNext(changes ...change) { q.put(changes, true) }
 
-func (q *queue) addThen(ring func(), changes ...change) {
+func (q *queue) put(changes []change, canWait bool) {
 	q.mu.Lock()
 	err := q.err
 	if err == nil {
 		q.changes = append(q.changes, changes...)
-		ring()
+		if canWait && time.Since(q.gathered) < nextWithin {
+			time.AfterFunc(nextWithin, func() { q.add() })
+		} else {
+			q.isDue = len(q.changes) > 0
+		}
+		q.ring()
 	}
 	q.mu.Unlock()
 	if err != nil {
@@ -134,7 +132,7 @@ func (q *queue) gather() bool {
 }
 
 func (q *queue) ring() {
-	if q.pauses > 0 || len(q.changes) == 0 {
+	if q.pauses > 0 || !q.isDue {
 		return
 	}
 	select {
@@ -160,7 +158,7 @@ func (q *queue) serve(stopped *latch, handle func([]change)) {
 // handOver gives handle the changes that wait. With an error, they are the last. The caller holds serving.
 func (q *queue) handOver(err error, handle func([]change)) {
 	q.mu.Lock()
-	q.taken, q.changes, q.err = q.changes, q.taken[:0], cmp.Or(q.err, err)
+	q.taken, q.changes, q.isDue, q.err = q.changes, q.taken[:0], false, cmp.Or(q.err, err)
 	q.mu.Unlock()
 	handle(q.taken)
 	clear(q.taken)
