@@ -83,22 +83,22 @@ func (k *Keeper) blameLinks(w *worker) {
 		return
 	}
 	for _, shard := range w.cutOff {
-		if !k.lostElsewhere(shard, h) || h.lost.shard != shard && now < h.lost.until {
+		if k.hostsThatLost(shard, h) == 0 || h.lost.shard != shard && now < h.lost.until {
 			h.blame(linkDead, now)
 		}
 		h.lost = deadLink{w.slot.Slot, shard, now + rememberLinkFor}
 	}
 }
 
-// lostElsewhere reports whether another host than h has lately lost a shard.
-func (k *Keeper) lostElsewhere(shard int, h *hostState) bool {
+// hostsThatLost returns how many hosts other than h have lately lost a shard.
+func (k *Keeper) hostsThatLost(shard int, h *hostState) (count int) {
 	for _, other := range k.fleet.hosts {
 		//guard:shard-that-several-hosts-lose-is-not-their-fault other != h => false
 		if other != h && other.lost.shard == shard && k.loop.Now() < other.lost.until {
-			return true
+			count++
 		}
 	}
-	return false
+	return count
 }
 
 // troubleFor is trouble, with a peer there whose report is overdue, and a dead link that the slot's next worker

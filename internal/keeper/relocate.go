@@ -185,6 +185,7 @@ func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	for _, w := range s.workers {
 		switch {
 		case w.has == 0, len(w.cutOff) == 0 && !w.lagging && !w.apart, k.beingRelieved(w):
+		case !w.lagging && !w.apart && k.movesInVain(w):
 		case slices.ContainsFunc(w.cutOff, s.storesOn):
 			return &s.moves
 		case w.lagging || w.apart || slices.ContainsFunc(s.crew.groups, w.needsCutOffShard):
@@ -192,6 +193,14 @@ func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 		}
 	}
 	return b
+}
+
+// movesInVain reports whether most hosts have lost the shards that a worker has, and its groups can do without them.
+// Its successor would do no better, but on those shards' own machine, which is the likeliest to be at fault.
+func (k *Keeper) movesInVain(w *worker) bool {
+	lostByFew := func(shard int) bool { return k.hostsThatLost(shard, nil) <= max(len(k.fleet.hosts)/2, 1) }
+	hasNoVoteToSpare := func(g *crewGroup) bool { return g.down() && g.voters() <= g.Quorum() }
+	return !slices.ContainsFunc(w.cutOff, lostByFew) && !slices.ContainsFunc(w.slot.crew.groups, hasNoVoteToSpare)
 }
 
 // needsCutOffShard reports whether the worker is of less use to a group for want of its peers'
