@@ -55,10 +55,10 @@ const (
 	mostShards      = 8
 )
 
-// A gateway costs least while it fits on one core, which a burst on 250 routes about fills.
+// A gateway costs least while it fits on one core, which a burst on 333 routes nearly fills.
 // Fewer routes may each be busier, so a second comes early.
 const (
-	routesPerGateway     = 250
+	routesPerGateway     = 333
 	routesForTwoGateways = 100
 	mostGateways         = 8
 )
