@@ -29,7 +29,7 @@ Each row is one run, and has the changes above it.
 | A path is split, and a target checked, in one pass each | likewise | `BenchmarkRefuse` fell from 4.1 and 3.9 to 3.5 and 3.1 |
 | **all** | **118.5, 102.9; and with sides changed 110.9, 99.9** | |
 
-[We had turned a reader of holds down](gateway-garbage.md#what-lost) as a second path. This one refuses nothing, as the plain reader of HTTP/1.1 does not: whatever it is unsure of goes to the library, and a test compares the two over a million altered bodies.
+[We had turned a reader of holds down](gateway-garbage.md#what-lost) as a second path. This one refuses nothing, as the plain reader of HTTP/1.1 does not: whatever it is unsure of goes to the library, and a test compares the two over some 400,000 altered bodies.
 
 With TLS and tokens, one gateway at 5,000 writes a second took 139 before and 127 after, in two runs in turn. Without TLS it took 121. An answer had taken a new goroutine there.
 At a seventh of the on-sale, with half of the calls by HTTP/1.1, a gateway took 0.77 cores before and 0.71 after. Two fifths of that is the kernel's. The whole on-sale was not run.
