@@ -62,7 +62,16 @@ The kernel takes 28 µs for the sockets and naps alone, so 50 is out of reach. T
 A change cost a gateway about 18 µs, against 6 for an event of the log. [Short pages are now sent from the loop](../../internal/gateway/feedtaker.go), and decoded without copies, which leaves about 11. That is one run of two builds, whose shares of the changes we estimated from their profiles.
 Lines share a write for 10 ms, for 2. Four parts used to go to any of eight gateways, so two shared one in 59% of runs (calculated). The Go client now starts each at its own.
 
-**The peak with a feed was not timed again.** Nor was a new consumer: a busy gateway still gives it 8 MB a second, so 100,000 bookings a second take two parts (calculated).
+**The peak with a feed was not timed again.**
+
+**A new consumer's goal is missed:** 100,000 bookings a second, with customers' p99 within 1.25 times. One gateway took 4,000 writes a second on 100 routes, and a consumer began for 4 or 5 s. Each figure is one run, on a crowded machine.
+
+| a busy gateway's old pages | bookings a second | write p99 before, and meanwhile |
+|---|--:|---|
+| **as it is:** 8 MB a second, in pages of 128 kB | 48,000; 49,000 | 18, 42; 19, 24 |
+| 17 MB, in pages of 32 kB | 92,000; 102,000 | 20, 122; 20, 34 |
+
+A listed booking costs the gateway 2.5 µs, so it could go faster. But customers wait longer, and in the one run that we probed they waited for the mail and the workers. So the pace stays.
 
 ## The flood
 
@@ -84,6 +93,7 @@ Our own HPACK decoder would save about 1 µs, and was not built. Nor was pacing 
 - *Two thirds of our own time are cache misses that preloading can hide.* So many samples fell on a few loads. Preloading those gained 3 µs. A hold's JSON takes 1.9 µs in a benchmark, and took 6 in a gateway whose data was warm, so it is the code that is cold.
 - *The goroutine for each connection costs 9 µs.* It cost under 3. The poller gains more by letting requests be taken in runs, and with TLS.
 - *The poller may wait for the intake, as any reader does.* That was [ZD1](../bugs/zd1-the-poller-waited-for-an-intake.md).
+- *It is fair for the poller to yield after each batch.* That was [ZD2](../bugs/zd2-the-poller-yielded-after-each-batch.md).
 
 ## Tests that changed
 

@@ -7,7 +7,6 @@ package poller
 
 import (
 	"net"
-	"runtime"
 	"sync"
 	"syscall"
 
@@ -15,7 +14,7 @@ import (
 )
 
 const (
-	batch = 128 // sockets that are served before the other goroutines have a turn
+	batch = 128 // events that are asked for at once
 	run   = 16  // see Reader
 )
 
@@ -57,7 +56,7 @@ func (p *Poller) Adopt(c *net.TCPConn) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{poller: p, fd: fd, local: c.LocalAddr(), remote: c.RemoteAddr(), out: side{ready: true}}
+	s := &Socket{poller: p, fd: fd, local: c.LocalAddr(), remote: c.RemoteAddr(), in: side{ready: true}, out: side{ready: true}}
 	s.changed.L = &s.mu
 	if err := p.add(s); err != nil {
 		syscall.Close(fd)
@@ -132,9 +131,6 @@ func (p *Poller) deliver(events []event) {
 			serve(readers)
 			readers = readers[:0]
 		}
-	}
-	if len(events) == batch {
-		runtime.Gosched()
 	}
 }
 

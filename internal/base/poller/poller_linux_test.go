@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -119,5 +121,60 @@ func TestWhatHastyWritesLeaveIsSentInOrder(t *testing.T) {
 	}()
 	if got, err := io.ReadAll(client); !bytes.Equal(got, sent) || err != nil {
 		t.Errorf("got %d bytes of %d, %v", len(got), len(sent), err)
+	}
+}
+
+// A step is a Reader that is called when it is served.
+type step func()
+
+func (step) Preload(int) bool { return false }
+func (step) Fetch()           {}
+func (s step) Serve()         { s() }
+
+// Bug ZD2. In an overload another goroutine's turn is long, so a backlog must not wait for many of those.
+func TestABacklogIsServedWithoutYielding(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const batches = 16
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	var (
+		p             Poller
+		clients       []net.Conn
+		turns, served atomic.Int64
+	)
+	defer p.Close()
+	written := make(chan struct{})
+	for range batches * batch {
+		client, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		server, err := p.Listener(l).Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer server.Close()
+		s := server.(*Socket)
+		s.SetHasty(true)
+		s.Read(make([]byte, 1))
+		s.OnReadable(step(func() { <-written; served.Add(1) }))
+		clients = append(clients, client)
+	}
+	for _, c := range clients {
+		c.Write([]byte("x"))
+	}
+	close(written)
+	for last := int64(0); last < batches*batch; runtime.Gosched() {
+		if now := served.Load(); now > last {
+			last = now
+			turns.Add(1)
+		}
+	}
+	if turns.Load() > batches/2 { // the runtime may stop the poller now and then
+		t.Errorf("the backlog took %d turns", turns.Load())
 	}
 }
