@@ -126,7 +126,7 @@ func TestShardsShareACensus(t *testing.T) {
 	for left > 0 && w.now < time.Minute {
 		w.pass(ms)
 	}
-	if asked, most := w.bystander().asked, 3*(1+int((w.now-began)/minCensusGap)); left > 0 || asked > most || asked > 3*(times+1) {
+	if asked, most := w.bystander().asked, 2*(1+int((w.now-began)/minCensusGap)); left > 0 || asked > most || asked > 2*(times+1) {
 		t.Errorf("there were %d censuses in %v", asked, w.now-began)
 	}
 }
@@ -181,6 +181,14 @@ func TestAChiefWithASlowLinkTakesNoCensus(t *testing.T) {
 
 // Bug TT1.
 func TestAMachineWithASlowLinkSoonHoldsUpNoCensus(t *testing.T) {
+	o := newPeer(Machine{})
+	for i := range 3 {
+		if (&poll{pace: section}).hear(99*ms, &slot{peer: o}, &Answer{}); o.silent != (i == 2) {
+			t.Errorf("after %d slow answers, that it is hardly waited for is %v", i+1, o.silent)
+		}
+	}
+
+	// Here each repeat of a question has its own slow answer.
 	w := newLargeWorld(t, 30)
 	w.bystander().delay = Late - 2*relayTick
 	for i := range maxLates + 1 {
