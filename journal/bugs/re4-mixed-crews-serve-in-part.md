@@ -10,4 +10,4 @@ With three it serves one or two of its routes, and a crew that served any route 
 The tester's fix was to have a worker store its saved tail on the other records, and then go. It was not built: since A430 those workers go anyway, and it needs a partition that is not the node's own.
 Workers still stay beside two dead shards, or a restarted one.
 
-**Tests.** `plan.TestScripts/routes`. The tester's script gave 17 of 24 routes with the fix.
+**Tests.** `plan.TestScripts/routes`. The tester's script gave 17 and 18 of 24 routes in two runs with the fix.
