@@ -35,7 +35,7 @@ type Summary struct {
 func (l *Line) Rest(ctx context.Context) {
 	for _, o := range l.done {
 		for _, w := range o.waits {
-			for ctx.Err() == nil && !o.rests(w) {
+			for ctx.Err() == nil && !o.gaveUp && !o.rests(w) {
 				time.Sleep(20 * time.Millisecond)
 			}
 		}
@@ -123,14 +123,20 @@ type level struct {
 type judge struct {
 	*Line
 	Summary
-	levels map[*sailing][]level
-	states map[string][]*client.Booking // of each booking, by its route and name
+	levels  map[*sailing][]level
+	states  map[string][]*client.Booking // of each booking, by its route and name
+	unended map[string]bool              // the customers of orders that were given up, whose holds may rightly be left
 }
 
 // Judge gives the verdict. The feed must have been stopped, after an Audit.
 func (l *Line) Judge() (Summary, check.Report) {
 	j := &judge{Line: l, levels: map[*sailing][]level{}, states: map[string][]*client.Booking{}}
-	j.Orders, j.Resets = len(l.done), len(l.resets)
+	j.Orders, j.Resets, j.unended = len(l.done), len(l.resets), map[string]bool{}
+	for _, o := range l.done {
+		if o.gaveUp {
+			j.unended[o.name], j.unended[o.name+changed] = true, true
+		}
+	}
 	for _, r := range l.routes {
 		j.Summary.Searches += len(r.searches)
 		// Each search is given the least index of those that began no earlier.
@@ -148,6 +154,9 @@ func (l *Line) Judge() (Summary, check.Report) {
 		j.order(o)
 	}
 	var report check.Report
+	if len(j.unended) > 0 {
+		report.Doubt(check.NeverWrong, "%d orders had a write that was never answered, so how they ended is not judged", len(j.unended)/2)
+	}
 	for _, s := range l.suspicions {
 		if s.order != nil && s.order.excused() {
 			j.Excused++
@@ -246,7 +255,7 @@ func (j *judge) end(s *sailing) {
 	}
 	sold := map[int]bool{}
 	for _, b := range s.bookings {
-		if b.State == client.Held {
+		if b.State == client.Held && !j.unended[b.Customer] {
 			j.fail(check.NeverWrong, "a seat is held for ever: %+v of %s", *b, j.path(s))
 		}
 		if b.State != client.Sold {
@@ -270,7 +279,7 @@ func (j *judge) end(s *sailing) {
 // order holds what a customer was told against the feed and the searches.
 func (j *judge) order(o *order) {
 	for i, t := range o.told {
-		final := !slices.ContainsFunc(o.told[i+1:], func(u told) bool { return u.booking == t.booking })
+		final := !o.gaveUp && !slices.ContainsFunc(o.told[i+1:], func(u told) bool { return u.booking == t.booking })
 		if b := cmp.Or(t.bookings[t.booking], new(client.Booking)); final && t.state != client.Held && !t.matches(b) {
 			j.suspect(o, check.Saved, "%s of %s was answered as %s, and is left as %+v", t.booking, j.path(t.sailing), t.state, *b)
 		}
@@ -294,9 +303,9 @@ func (j *judge) order(o *order) {
 	}
 	for _, w := range o.waits {
 		f, told := w.home.journeys[w.customer], o.journeys[w.customer]
-		if told != "" && (f == nil || f.State != told) {
+		if told != "" && (f == nil || f.State != told && (!o.gaveUp || rank(f.State) < rank(told))) {
 			j.suspect(o, check.Saved, "the journey of %s should be %s, and is %+v", w.customer, told, f)
-		} else if told == "" && f != nil && (f.State == client.Held || f.State == client.Sold) {
+		} else if told == "" && !o.gaveUp && f != nil && (f.State == client.Held || f.State == client.Sold) {
 			j.suspect(o, check.NeverWrong, "the hold of %s was not granted, and has left %+v", w.customer, f.Journey)
 		}
 		if f == nil || rank(f.State) < rank(w.state) { // it was refused at its home

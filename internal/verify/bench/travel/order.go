@@ -19,6 +19,9 @@ import (
 // A hold lasts longer than any fault, unless it is to be abandoned. Only journeys are, whose legs' expiries have indexes.
 const longTTL, shortTTL = 3_600_000, 1000
 
+// changed ends the customer of a change, which tells that journey from the first.
+const changed = "b"
+
 // An order is one customer's calls. Nobody else touches its bookings.
 type order struct {
 	*Line
@@ -29,6 +32,7 @@ type order struct {
 	began, ended time.Duration
 	due          time.Duration // its next call
 	keys         int
+	gaveUp       bool // a write was never answered, so its end is unknown
 
 	sailings  []*sailing
 	told      []told
@@ -132,7 +136,7 @@ func (o *order) post(stream series.Stream, s *sailing, path string, body, answer
 			o.suspect(o, check.AtMostOnce, "%s with the key %s got %.400s, and then %.400s", r.Path, r.Key, first, second)
 		}
 	}
-	o.due = o.caller.Elapsed()
+	o.due, o.gaveUp = o.caller.Elapsed(), o.gaveUp || status == 0
 	p := new(client.Problem)
 	switch {
 	case status == 0, answer == nil && (status == 200 || status == 409):
@@ -254,7 +258,7 @@ func (o *order) change(home *sailing, old string, legs []client.Leg) {
 		o.seats, kept.Seats = o.seats-1, legs[0].Seats[1:]
 	}
 	o.think()
-	j, ok := o.holdJourney(home, old+"/change", o.name+"b", longTTL, kept, o.wish(o.back()))
+	j, ok := o.holdJourney(home, old+"/change", o.name+changed, longTTL, kept, o.wish(o.back()))
 	if ok && o.moveJourney(series.JourneySales, home, &j, "sell", client.Sold) {
 		for _, l := range legs[1:] {
 			o.hear(told{sailing: o.find(l.Route, l.Sailing), booking: l.Booking, state: client.Refunded})

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/bench/series"
+	"github.com/ferrybook/mayfly/internal/verify/check"
 )
 
 // A scene is one sold return trip, as a right cluster would show it.
@@ -69,6 +70,19 @@ func (s *scene) verdict() error {
 		}
 	}
 	return nil
+}
+
+// A starved cluster leaves calls unanswered. That fails the run, but is no wrong answer.
+func TestAnOrderThatWasGivenUpMayBeLeftHeld(t *testing.T) {
+	s := newScene()
+	s.done = append(s.done, &order{Line: s.Line, name: "c2", gaveUp: true})
+	s.book(s.out, client.Booking{Place: client.Place{Index: 120}, Name: "b2", State: client.Held, Seats: []int{3}, Customer: "c2"})
+	if err := s.verdict(); err != nil {
+		t.Error(err)
+	}
+	if _, report := s.Judge(); len(report.Verdicts[check.NeverWrong].Doubts) == 0 {
+		t.Error("the run passes")
+	}
 }
 
 func TestTheJudgeFindsEachPlantedFault(t *testing.T) {
