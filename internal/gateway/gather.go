@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -22,35 +24,88 @@ type Read struct {
 // So a route that is down costs the others nothing but that wait. It fails, at once, only
 // if a route does not exist or does not run the state machine, and its error suits [Refuse].
 func (g *Gateway) Gather(ctx context.Context, machine string, reads []Read) error {
-	type result struct {
-		read    *Read
-		outcome state.Outcome
-		err     error
-	}
-	results := make(chan result, len(reads)) // the late ones are left there
+	all := &gathering{gateway: g, parts: make([]gathered, len(reads)), ended: make(chan struct{}), owed: len(reads)}
 	for i, read := range reads {
+		p := &all.parts[i]
+		p.all, p.route, p.query = all, read.Route, read.Query
+		if r := g.known(read.Route, machine); r != nil {
+			p.ask(r)
+			continue
+		}
 		go func() {
-			r, err := g.Route(ctx, read.Route, machine)
-			var o state.Outcome
-			if err == nil {
-				o, err = r.Do(ctx, mail.Request{Verb: mail.Read, Command: read.Query})
+			if r, err := g.Route(ctx, p.route, machine); err != nil {
+				p.end(state.Outcome{}, err)
+			} else {
+				p.ask(r.route)
 			}
-			results <- result{&reads[i], o, err}
 		}()
 	}
-	for range reads {
+	if len(reads) > 0 {
 		select {
-		case r := <-results:
-			if p, ok := errors.AsType[*Problem](r.err); ok && p.Status == http.StatusNotFound {
-				return &Problem{Status: p.Status, Code: p.Code, Detail: r.read.Route + ": " + p.Detail}
-			} else if r.err == nil {
-				r.read.Outcome = r.outcome
-			}
+		case <-all.ended:
 		case <-ctx.Done():
-			return nil
 		}
 	}
-	return nil
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for i := range reads {
+		reads[i].Outcome = all.parts[i].outcome
+	}
+	return all.missing
+}
+
+// A gathering goes on by callbacks, and so wakes its caller only once. It outlives a caller who has stopped waiting.
+type gathering struct {
+	gateway *Gateway
+	parts   []gathered
+	ended   chan struct{} // closed once all have, or a route is missing
+
+	mu      sync.Mutex // guards the parts' outcomes too
+	owed    int
+	missing error
+}
+
+type gathered struct {
+	all     *gathering
+	route   string
+	query   state.Command
+	to      *route
+	outcome state.Outcome
+}
+
+// call returns as much of one as the gateway's limits look at.
+func (p *gathered) call() call { return call{to: p.to, command: p.query} }
+
+func (p *gathered) ask(r *route) {
+	p.to = r
+	g, c := p.all.gateway, p.call()
+	c.start = time.Now()
+	if err := g.enter(&c); err != nil {
+		p.end(state.Outcome{}, err)
+		return
+	}
+	g.backend.Dispatch(r.Group, mail.Request{Verb: mail.Read, Command: p.query}, func(o state.Outcome, err error) {
+		c := p.call()
+		g.leave(&c, err)
+		p.end(o, err)
+	})
+}
+
+func (p *gathered) end(o state.Outcome, err error) {
+	all := p.all
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.missing != nil {
+		return
+	}
+	if problem, ok := errors.AsType[*Problem](err); ok && problem.Status == http.StatusNotFound {
+		all.missing = &Problem{Status: problem.Status, Code: problem.Code, Detail: p.route + ": " + problem.Detail}
+	} else if err == nil {
+		p.outcome = o
+	}
+	if all.owed--; all.owed == 0 || all.missing != nil {
+		close(all.ended)
+	}
 }
 
 // Answer has an [Endpoint.Serve] answer with the JSON object whose members render appends.
