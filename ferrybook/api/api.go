@@ -30,7 +30,7 @@ var bookingEndpoints = []gateway.Endpoint{
 	endpoint(ledger.Refund, auth.Sell, "POST", "/{sailing}/bookings/{booking}/refund"),
 	endpoint(ledger.Extend, auth.Sell, "POST", "/{sailing}/bookings/{booking}/extend"),
 	endpoint(ledger.Amend, auth.Sell, "POST", "/{sailing}/bookings/{booking}/amend"),
-	{Name: ledger.Search.String(), Method: "GET", Path: "/v1/availability", Machine: ledger.Name, Needs: auth.Seats, Lists: true, Serve: serveSearch},
+	{Name: ledger.Search.String(), Method: "GET", Path: "/v1/availability", Machine: ledger.Name, Needs: auth.Seats, Lists: true, Gathers: readSearch},
 	endpoint(ledger.Open, auth.Schedule, "PUT", "/{sailing}"),
 	endpoint(ledger.Alter, auth.Schedule, "PATCH", "/{sailing}"),
 	endpoint(ledger.Cancel, auth.Schedule, "POST", "/{sailing}/cancel"),

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -73,30 +72,34 @@ type search struct {
 	unavailable []string
 }
 
-func serveSearch(g *gateway.Gateway, w http.ResponseWriter, r *http.Request) {
+func readSearch(r *gateway.Request, grant *auth.Grant) (gateway.Gatherer, error) {
 	s, err := parseSearch(r)
 	if err != nil {
-		gateway.Refuse(w, gateway.BadRequest(err))
-		return
+		return nil, gateway.BadRequest(err)
 	}
 	for _, p := range s.ahead {
 		//guard:search-needs-its-right-over-each-route false
-		if grant := gateway.GrantOf(w); !grant.Allows(auth.Seats, p.route) {
-			gateway.Refuse(w, gateway.Forbidden(grant, auth.Seats, p.route))
-			return
+		if !grant.Allows(auth.Seats, p.route) {
+			return nil, gateway.Forbidden(grant, auth.Seats, p.route)
 		}
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), searchPatience)
-	defer cancel()
-	if err := s.run(ctx, g); err != nil {
-		gateway.Refuse(w, err)
-		return
-	}
-	gateway.Answer(w, s.render)
+	return s.answer, nil
 }
 
-func parseSearch(r *http.Request) (*search, error) {
-	q := strict.ParseQuery(r.URL.RawQuery)
+func (s *search) answer(g *gateway.Gateway, r *gateway.Reply) error {
+	ctx, cancel := context.WithTimeout(context.Background(), searchPatience)
+	defer cancel()
+	if err := s.run(ctx, g); err != nil {
+		return err
+	}
+	r.Begin(http.StatusOK)
+	s.render(r)
+	r.End()
+	return nil
+}
+
+func parseSearch(r *gateway.Request) (*search, error) {
+	q := &r.Query
 	take, err := parseTake(q.Values["take"])
 	q.Del("take") // it may be repeated
 	q.Only("routes", "from", "to", "count", "cursor")
@@ -121,11 +124,7 @@ func parseSearch(r *http.Request) (*search, error) {
 		err = cmp.Or(err, ledger.CheckName("route", route))
 		s.ahead = append(s.ahead, place{start.on(route), route})
 	}
-	if r.Header["If-Match"] != nil || r.Header["If-Unmodified-Since"] != nil {
-		err = errors.New("this call takes no If-Match or If-Unmodified-Since")
-	}
-	body, unread := io.ReadAll(r.Body)
-	return s, cmp.Or(q.Err, err, unread, strict.NoBody(body), ledger.Command{Op: ledger.Search, Wanted: &s.wanted}.Validate())
+	return s, cmp.Or(q.Err, err, strict.NoBody(r.Body), ledger.Command{Op: ledger.Search, Wanted: &s.wanted}.Validate())
 }
 
 func parseTake(values []string) (ledger.Amounts, error) {

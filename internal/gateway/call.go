@@ -32,6 +32,7 @@ type call struct {
 	route   string
 	command state.Command
 	render  Renderer
+	gather  Gatherer // in the place of those
 
 	to *route // nil until it has been looked up
 
@@ -86,7 +87,7 @@ func (c *call) find(endpoints []*Endpoint, method, path string) error {
 var errRouteName = badRequest(errors.New("a route's name must match [A-Za-z0-9_-]{1,64}"))
 
 func (c *call) readRoute() error {
-	if c.route = c.PathValue("route"); !c.endpoint.public() && c.endpoint.Serve == nil && !catalog.ValidName(c.route) {
+	if c.route = c.PathValue("route"); !c.endpoint.public() && c.endpoint.Serve == nil && c.endpoint.Gathers == nil && !catalog.ValidName(c.route) {
 		return errRouteName
 	}
 	return nil

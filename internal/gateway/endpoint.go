@@ -16,7 +16,7 @@ import (
 const maxSegments = 10
 
 // An Endpoint is one method on one shape of path. An application is a list of them.
-// Each has one of Parse, Entry, Change, Steps, Serve and Document.
+// Each has one of Parse, Entry, Change, Steps, Gathers, Serve and Document.
 type Endpoint struct {
 	Name   string // in metrics
 	Method string // any but GET is a write, and needs an Idempotency-Key
@@ -48,6 +48,10 @@ type Endpoint struct {
 
 	// Steps answers a write or read that may take several requests to its route. It runs on a goroutine.
 	Steps func(*Steps, *Reply) error
+
+	// Gathers reads a request that asks several routes, and whose path names none. It must not wait, and its error suits [Refuse].
+	// It sees to it that the caller has the right over each.
+	Gathers func(*Request, *auth.Grant) (Gatherer, error)
 
 	// Serve answers the request by itself, on a goroutine, for what takes more than one call or is no JSON. Only the token, its right and
 	// the body's size have been checked. Its Path may end in {name...}, and needs no {route}. The request's context ends when the
@@ -108,7 +112,9 @@ func (g *Gateway) checkMachine(runs, wanted string) error {
 }
 
 // public reports whether the endpoint calls no group, and so needs no token.
-func (e *Endpoint) public() bool { return e.Parse == nil && e.Entry == nil && e.Serve == nil }
+func (e *Endpoint) public() bool {
+	return e.Parse == nil && e.Entry == nil && e.Gathers == nil && e.Serve == nil
+}
 
 func (e *Endpoint) fits(segments []string) bool {
 	if len(segments) != len(e.segments) && (!e.rest || len(segments) < len(e.segments)) {

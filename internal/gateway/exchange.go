@@ -84,6 +84,9 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 		return nil
 	case x.conditional:
 		return errConditional
+	case x.endpoint.Gathers != nil:
+		g.others.pace()
+		return x.readGathering(body)
 	case x.endpoint.writes():
 		if err := x.readKey(x.keys); err != nil {
 			return err

@@ -181,6 +181,8 @@ func (g *Gateway) answer(c *call, gone <-chan struct{}, out *Reply) error {
 		return nil
 	case c.endpoint.public():
 		return g.ready(out)
+	case c.gather != nil:
+		return g.runGatherer(c, out)
 	}
 	// Waiting on a route must not end when the client leaves: the group client goes
 	// on trying, and a client that hung up on every call would otherwise have

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -108,15 +109,23 @@ func (p *gathered) end(o state.Outcome, err error) {
 	}
 }
 
-// Answer has an [Endpoint.Serve] answer with the JSON object whose members render appends.
-func Answer(w http.ResponseWriter, render func(*Reply)) {
-	out := spareReplies.Get().(*Reply)
-	defer out.release()
-	out.Begin(http.StatusOK)
-	out.receipt = receipt{}
-	render(out)
-	out.End()
-	out.writeTo(w)
+// A Gatherer answers a call of [Endpoint.Gathers], or else returns its refusal. It runs on a goroutine, and bounds its own wait.
+type Gatherer func(*Gateway, *Reply) error
+
+// readGathering completes such a call. It keeps none of body.
+func (x *exchange) readGathering(body []byte) (err error) {
+	x.Query, x.Body = strict.ParseQuery(x.query), body
+	x.gather, err = x.endpoint.Gathers(&x.Request, x.grant)
+	x.Body = nil
+	return err
+}
+
+func (g *Gateway) runGatherer(c *call, out *Reply) error {
+	if !g.handlers.enter(c.endpoint.handlers) {
+		return errOverloaded
+	}
+	defer g.handlers.leave(c.endpoint.handlers)
+	return c.gather(g, out)
 }
 
 // BadRequest returns the refusal of a request that is malformed, for [Refuse].
