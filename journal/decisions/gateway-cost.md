@@ -73,6 +73,18 @@ Lines share a write for 10 ms, for 2. Four parts used to go to any of eight gate
 
 A listed booking costs the gateway 2.5 µs, so it could go faster. But customers wait longer, and in the one run that we probed they waited for the mail and the workers. So the pace stays.
 
+## A search
+
+At 3,000 searches a second for each of two gateways, with the real day's orders beside them, all of a gateway's time came to 227 µs a search on a crowded machine, and 186 on a calmer one.
+
+| change | without, with |
+|---|--:|
+| Its reads are [gathered by callback](../../internal/gateway/gather.go), with no goroutine for each | 227, 214 |
+| That, and it is answered like any other call, without a handler of net/http's kind | 186, 174 |
+
+Each row is one run, so what the second change gains by itself does not show. A journey's call still moves its HTTP/1.1 connection to net/http for good, and soon all of them are there.
+That costs about 30 µs a search. To serve `Steps` as a search is served would end it, but they would need another bound on their bodies, and another way to see their client leave. It was not built.
+
 ## The flood
 
 [The goal](flood.md) is still missed. On the quiet VM, with all but the last row's change, `scripts/peak.sh flood` decided 65% of its most of 14,910 writes a second, and admitted calls took 8.7 s at p99.
