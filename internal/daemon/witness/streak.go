@@ -100,14 +100,16 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 	if err != nil {
 		return err
 	}
-	if _, can := d.judges(found, v); found.History.Count() > 0 && !d.cfg.IsTable() {
-		d.unproved = &lateProof{found: found, Verdict: v, proves: can && d.spare(found, v) == 0}
+	_, can := d.judges(found, v)
+	proves := can && d.spare(found, v) == 0
+	if found.History.Count() > 0 && !d.cfg.IsTable() {
+		d.unproved = &lateProof{found: found, Verdict: v, proves: proves}
 	}
 	if remembers {
 		err = d.memory.begin(d.cfg.Memory, next.Whole, d.firstStep)
 	}
 	// A streak of one boot says nothing, but has the rejoins read it again.
-	if err != nil || len(next.Whole) == 1 && d.unproved == nil {
+	if err != nil || len(next.Whole) == 1 && !proves {
 		return err
 	}
 	if err := d.Write(ctx, d.claim, store.Batch{Puts: next.Items()}); err != nil {
