@@ -28,7 +28,7 @@ A plain booking's time in the ledger is unchanged. In three alternate runs of `B
 - **Only the last reply counts.** A reply of "sold" can arrive after word of the cancellation, and the next message may find the sailing retired, which looks like a leg that has sailed.
 - **A cancelled leg is never written,** since the feed reads a cancellation's bookings later.
 
-With `-large`, 15 plans have 23 million states and take six minutes on one core. No promise breaks, and all 28 planted faults are found. Without it, the six smallest plans run.
+With `-large`, 15 plans have 25 million states and take six minutes on one core. No promise breaks, and all 28 planted faults are found. Without it, the six smallest plans run.
 One planted fault, that of the turn, was at first not found in 6.6 million states: no promise spoke of it, since the change is sold again in the end. One now does.
 
 ## What the model missed

@@ -36,7 +36,7 @@ Its first judge passed with the rule "every leg must vote" turned off, since it 
 One run of `real-storm` on 32 cores, of which the host took 3.1, was overloaded before its first storm: a search's p50 went from 128 to 550 ms. The cluster took 20.6 cores, 7.8 of them in gateways and 9.4 in workers, so a search costs about 190 µs in each.
 No answer was wrong. Every journey had settled 2.7, 9.4 and 9.2 s after its call, so two storms of three missed the 5 s. At 100 orders a second on three cores, a journey's hold had a p50 of 35 ms and a p99 of 87 ms.
 
-A run of `real-day` whose host took 17.5 cores reported 35,686 wrong answers, beside 528,184 calls that were never answered. The judge had required an end of every order, also of those that it had given up. Those now make the run "not checked".
+A run of `real-day` whose host took 17.5 cores reported 35,686 wrong answers, beside 528,184 calls that were never answered. The judge had required an end of every order, also of those that it had given up. Those now make the run "not checked". A run that was then starved on one core had 2,490 such orders, and no wrong answer.
 
 **Recovery is slower with orders.** With three clusters on three cores, 4 of the 17 runs of `chaos`'s tests took 5.2 to 5.6 s to write again. Three of those took at most 2.2 s without orders, and 3.6 s when they were repeated with them.
 After a storm, calls waited 330 ms for state, against 12 to 44 ms. The guess, which is not tested: a new leader looks ahead in its log on the older state, where a reply finds no message and a sale no journey, so what they need is fetched one by one.
