@@ -55,12 +55,27 @@ Six machines in namespaces on four cores lose power, and five return. The target
 | A rejoin first reads the streaks after 0.1 s, not 0.3 | 4.4, 4.9, 4.8 | It counts twice, for the catalog and then the route. |
 | The keeper asks after 0.3 s | **4.2 to 4.8**, with each machine dead once | At 1 s and at 0.6 the catalog's own launch still went to the dead one at times. |
 
+**There is no margin.** Nine later runs, after the keeper had changed too, took 4.0, 4.0, 4.2, 4.2, 4.5, 4.6, 4.9, 5.0 and 5.2 s. One of 4.9 had no single stall, but launches that came 0.3 s apart.
+
 A silent machine used to have about four seconds in which to speak, and now has 1.3. No promise rested on the rest: a disk that is not proved whole still waits for every seed.
 What is left is a second for the silent machine, a second in which a new keeper listens for workers, and two cold starts, rejoins and elections in a row.
 
 **Above 64 machines a power cut still needs every shard.** A panel that any minority leaves whole has half of the cluster, and each entry and proof would name them all.
 
-The peak and 160 machines have not been measured here.
+## 160 machines
+
+The target is a write p99 of 30 ms on 17 cores, at 2,000 writes a second. 0.3.0 had 40 ms on 17.3, with a delay that hid the witnesses. These are single valid runs on 32 cores, and the later ones have other savings of the same hour.
+
+| change | p50 | p99 | cores | of which `up` |
+|---|--:|--:|--:|--:|
+| As merged | 27.0 | 41.5 | 18.3 | 6.25 |
+| A shard asks just before each census, and glances only when it asks | 22.9 | 36.6 | 17.6 | 5.95 |
+| The same, with censuses 14 ms apart in place of 20 | 20.1 | 30.5 | 18.9 | 6.58 |
+| 10 ms apart | 18.8 | 28.9 | 19.8 | 7.13 |
+| 10 ms apart, and saves 8 ms apart in place of 4 | 20.0 | 31.1 | 19.3 | 6.66 |
+
+**No setting met both.** We chose the tail: censuses are 12 ms apart, with one petition and one glance for each, where the runs above had up to two. That very build has not been timed.
+In a profile of 30 machines, about half of `up`'s time was the scheduler and its monitor, waking for single datagrams. A thread that blocks in the socket would save some of that on the seeds, and was not tried.
 
 ## Left
 
@@ -68,7 +83,6 @@ The peak and 160 machines have not been measured here.
 |---|---|---|
 | The witness's own process | A38 and TT6 stay, and so do `deputy.go`, `notes.go` and `direct.go`. | Move the `Mirror`, but for its judge, to a child of `up` that owns the base port's UDP. Counts must first travel without `up`. It is one more process on each of 1,000 machines, and one more port in every firewall. `direct.go`'s refusals would stay, since only `up` knows that a machine has been replaced (TT3). Not begun: it needs a round with a tester of its own. |
 | Counts in marks | `relay.go` and `trail.go` stay, and each count is an HTTP call of the circle. | A standing already has the count. A machine would take it as it takes the mark, and ask for the history only when the run or its shape is new. The lease would rest on a saved answer. But tags do not replace `trail.go`: a busy shard knows a minute or two of them, and a trail an hour. |
-| Censuses that overlap, 10 ms apart | They are still 20 to 50 ms apart. The prototype gained 4 ms at the median, for four cores. | `minCensusGap`, and the test of `taking` in `Relay.Tend`. Measure on 160 machines first. |
 | A store that marks nothing | Only tests have one. It keeps `Tally.Take` and a bid for each step alive. | Give the tests' volumes the marks of `rows_test.go`. That saves some 30 lines, and changes the staging of most tests here. |
 | A stand-in owes the real disk's panel nothing | It cannot know that panel. If the machines have changed meanwhile, fewer of them than W may have saved its run. They all hear of its counts. | Have the verdict carry the panel. |
 
