@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/quorum"
 	"github.com/ferrybook/mayfly/internal/rollback"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -259,4 +261,25 @@ func TestANewSeedInheritsNoAgreement(t *testing.T) {
 	if had, got := site[1].mirror.Load().recall(4).History.last(), site[0].mirror.Load().recall(4).History.last(); had.Agreed == nil || got.Boot != had.Boot || got.Agreed != nil {
 		t.Errorf("from %+v it inherits %+v", had, got)
 	}
+}
+
+// The sixth machine is listed as dead. Healing has yet to move its records, which the list does not show.
+func TestADiskIsProvedWholeWhileADeadMachinesRecordsAreRebuilt(t *testing.T) {
+	t.Parallel()
+	site, disk := newSite(t, fiveAnd(withShard)...), newVolume(t)
+	s := site[0].serves(disk)
+	powerOff(site[5])
+	next := topology.New(site[0].cfg.Topology().Machines[:5])
+	next.List.Machines = append(next.List.Machines, members.Machine{Spec: members.Spec{Host: "m5", Roles: withShard}, Dead: true})
+	site[0].list.Store(&next)
+	s.counts(2)
+	s.steps.close()
+
+	powerOff(site...)
+	powerOn(site[:5]...)
+	var err error
+	if whole, _ := site[0].isWhole(disk.copy(), disk.boot); !whole {
+		err = errors.New("the routes with a record on the dead machine wait for an operator")
+	}
+	knownissue.Expect(t, "ZI4", "wait for an operator", err)
 }
