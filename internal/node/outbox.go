@@ -52,6 +52,7 @@ type outbox struct {
 	eras    state.Eras // the latest that a keeper has told of
 	summary mail.Correspondence
 	heldWrites
+	notices
 }
 
 // A thread is a scope's messages of one name.
@@ -66,6 +67,8 @@ type letter struct {
 	response state.Response
 	failing  time.Duration // since when, or 0
 	waiting  []*hold       // for its reply
+
+	inherited bool // see inherit.go
 }
 
 type letterPhase uint8
@@ -117,13 +120,13 @@ func (l *leader) posted() {
 	}
 	b := l.openOutbox()
 	if b.loaded = b.loaded || len(b.letters) == 0 && s.Outbox().Rows == uint64(len(s.Posted())); b.loaded {
-		b.add(s.Posted())
+		b.add(s.Posted(), false)
 	}
 }
 
-func (b *outbox) add(letters []rsm.Letter) {
+func (b *outbox) add(letters []rsm.Letter, inherited bool) {
 	for _, row := range letters {
-		m := &letter{Letter: row}
+		m := &letter{Letter: row, inherited: inherited}
 		if b.letters[m.ID] = m; !m.IsMessage() {
 			b.awaitCommit(m)
 			continue
@@ -167,9 +170,10 @@ func (b *outbox) advance() {
 		case m.IsMessage():
 			b.ready(m)
 		default:
-			m.phase, b.settling = letterHeard, append(b.settling, m)
+			b.await(m)
 		}
 	}
+	b.closeNotice(committed)
 	b.sending = slices.DeleteFunc(b.sending, func(to *correspondent) bool {
 		to.listed = !b.send(to)
 		return !to.listed
@@ -190,7 +194,7 @@ func (b *outbox) load() {
 		return
 	}
 	b.node.reached("a leader inherits messages")
-	b.add(page)
+	b.add(page, true)
 	if b.unread, b.loaded = next, next == (rsm.LetterID{}); !b.loaded {
 		b.retry.Within(0)
 	}
@@ -260,7 +264,8 @@ func (b *outbox) hear(m *letter, p state.Response, era uint64) {
 	case p.Status == state.Failed:
 		b.putOff(m)
 	default:
-		m.phase, m.response, b.settling = letterHeard, p, append(b.settling, m)
+		m.response = p
+		b.await(m)
 		b.tell(m)
 	}
 }
@@ -268,8 +273,13 @@ func (b *outbox) hear(m *letter, p state.Response, era uint64) {
 // putOff has a letter tried again later, from the start. It holds up only those of its name.
 func (b *outbox) putOff(m *letter) {
 	b.node.reached("a letter is put off")
-	m.phase, m.failing = letterUnanswered, cmp.Or(m.failing, b.now())
-	b.job.Loop.After(min(max(b.now()-m.failing, leastPutOff), mostPutOff), func() {
+	m.failing = cmp.Or(m.failing, b.now())
+	b.startAgain(m, min(max(b.now()-m.failing, leastPutOff), mostPutOff))
+}
+
+func (b *outbox) startAgain(m *letter, after time.Duration) {
+	m.phase = letterUnanswered
+	b.job.Loop.After(after, func() {
 		b.awaitCommit(m)
 		b.advance()
 	})
@@ -291,7 +301,7 @@ func (b *outbox) wantsEntry() bool {
 		return false
 	}
 	_, newEra := b.state.NextEra(b.eras)
-	return (newEra || b.state.OwesEra() || len(b.settling) > 0) && b.maySettle()
+	return (newEra || b.state.OwesEra() || len(b.settling) > 0 || b.wantsNotice()) && b.maySettle()
 }
 
 // maySettle is false while the log takes nothing more. The next commit or tick looks again.
@@ -317,7 +327,7 @@ func (l *leader) logEra(draft *rsm.Draft, e *execution) {
 	l.posted()
 	l.node.cfg.Changed()
 	b.fetched()
-	b.settling = slices.DeleteFunc(b.settling, func(m *letter) bool {
+	dropReply := func(m *letter) bool {
 		//guard:unlogged-reply-is-dropped-in-new-era false
 		if m.IsMessage() {
 			m.phase = letterUnanswered
@@ -325,7 +335,10 @@ func (l *leader) logEra(draft *rsm.Draft, e *execution) {
 			return true
 		}
 		return false
-	})
+	}
+	for _, heard := range []*[]*letter{&b.settling, &b.noticed, &b.unnoticed} {
+		*heard = slices.DeleteFunc(*heard, dropReply)
+	}
 }
 
 // settle adds the replies that have been heard to an entry, and the rechecks that are due. It is safe on nil.
@@ -351,7 +364,9 @@ func (b *outbox) settle(draft *rsm.Draft, e *execution) {
 			b.posted()
 		}
 	}
-	b.settling = slices.Delete(b.settling, 0, taken)
+	if b.settling = slices.Delete(b.settling, 0, taken); !slices.ContainsFunc(b.settling, func(m *letter) bool { return m.inherited }) {
+		b.giveNotice(draft, e)
+	}
 }
 
 // settled follows a letter's settlement. The next of its name waits until that is committed, so that no later leader sends this one after it.

@@ -183,6 +183,9 @@ func (t *tx) settle(c state.Command, m state.Correspondent) (o state.Outcome, fi
 		t.beginEra(c.Body)
 		return t.outcome(state.Decided, nil), true
 	}
+	if IsNotice(c) {
+		return t.outcome(state.Expired, nil), false
+	}
 	key := letterIDAt([]byte(c.ID)).key()
 	l := decodeLetter(key, bytes.Clone(t.txn.Peek(key)))
 	if l.kind == 0 || l.Scope != t.scope {

@@ -52,6 +52,7 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 			first = false // it takes its index, and leaves nothing
 		}
 		decided(s.take(b, c, o, first))
+		s.noteAttempts(c)
 	}
 	//guard:replay-must-match-digest false
 	if len(b.Commands) > 0 && uint64(s.digest) != b.Digest && !mayDiverge {

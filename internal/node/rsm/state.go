@@ -54,7 +54,8 @@ type State struct {
 	ended   int64 // the logged time at the end of the last whole entry
 	purged  int64 // and at the last purge
 	timers
-	called bool // a message has come: see OwesEra
+	called   bool                    // a message has come: see OwesEra
+	attempts rare[LetterID, Attempt] // see attempt.go
 
 	// See deadline.go.
 	notesStarts  bool  // in the entry whose commands are being run

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,4 +99,64 @@ func TestManyDifferentCallsThatHangStopNoOther(t *testing.T) {
 			s.after(time.Duration(i)*200*ms, func() { s.sendErrand(fmt.Sprint(i, " fatal")) })
 		}
 	}))
+}
+
+// A deadlyPost hangs or exits at the reply to a message named "fatal", and at any recheck.
+type deadlyPost struct {
+	postLedger
+	end func()
+}
+
+func (m deadlyPost) Replied(tx state.Tx, name string, command []byte, r state.Reply) {
+	if name == "fatal" {
+		m.end()
+	}
+	m.postLedger.Replied(tx, name, command, r)
+}
+
+func (m deadlyPost) Recheck(tx state.Tx, group string) {
+	m.end()
+	m.postLedger.Recheck(tx, group)
+}
+
+// Bug ZJ1. Two harmless replies come with the fatal one.
+func TestAReplyOrRecheckThatHangsOrEndsItsWorkerStopsNoCall(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"reply exits", "reply hangs", "recheck exits", "recheck hangs"} {
+		t.Run(name, func(t *testing.T) {
+			withCorrespondents(t, func(d idleGroups, from, to *route) {
+				ends, cured := 0, false
+				d.program = programOf(deadlyPost{end: func() {
+					if leader := from.leader; !cured && !leader.paused {
+						ends++
+						if leader.pause(false); strings.HasSuffix(name, "exits") { // nothing of this turn leaves
+							d.after(0, leader.kill)
+						}
+					}
+				}})
+				d.killWorkers()
+				d.call(hold, recovery)
+				if strings.HasPrefix(name, "reply") {
+					d.start(from.post(sendTo(to, "a") + sendTo(to, "fatal") + sendTo(to, "b")))
+				} else {
+					d.eras = state.Eras{Era: 1, Setbacks: []state.Setback{{Group: to.Name, Era: 1}}}
+					d.relist()
+				}
+				for range 300 {
+					other := d.start(from.operation("s1", hold))
+					d.after(recovery, func() {
+						if !other.answered {
+							d.fail(Liveness, "another write has no answer in 5 s, and %d workers have ended", ends)
+						}
+					})
+					d.runFor(100*ms, nil)
+				}
+				if waiting := len(from.latest().outbox); ends < 3 || ends > 12 || waiting != 1 {
+					d.fail(Liveness, "%d workers have ended, and %d letters wait", ends, waiting)
+				}
+				cured = true
+				d.runFor(time.Minute, nil) // every wait ends
+			})
+		})
+	}
 }

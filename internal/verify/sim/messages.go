@@ -166,6 +166,8 @@ func (w *world) checkMessages(r *route, before, after *model, c state.Command, o
 	switch {
 	case c.Is(state.Message):
 		w.checkDelivery(r, before, after, c, o)
+	case rsm.IsNotice(c):
+		w.reach("a notice is logged")
 	case c.Is(state.Settlement):
 		w.checkSettlement(r, before, c)
 	case c.Is(state.NewEra):
