@@ -98,13 +98,13 @@ func listJourneys(tx mayfly.Tx, c *Command) *Report {
 	if c.From != "" {
 		from = journeyKey(c.From)
 	}
-	rows, size, whole := 0, 0, true
+	rows, read, size, whole := 0, 0, 0, true
 	for _, j := range journeyRows(tx, from) {
-		if len(r.Journeys) == c.Count || rows == pageRows || size >= pageBytes {
+		if len(r.Journeys) == c.Count || rows == pageRows || read >= pageRead || size >= pageBytes {
 			r.Next = j.Name
 			break
 		}
-		if rows++; j.State == Pending || c.OnlyBroken && !j.broken {
+		if rows, read = rows+1, read+len(j.stored); j.State == Pending || c.OnlyBroken && !j.broken {
 			continue
 		}
 		shown, ok := j.read(tx), false

@@ -72,9 +72,11 @@ func (h *home) awaitExpiry(j *journeyRow) {
 	h.tx.SetTimer(j.Name, j.ends(h.tx), Command{Op: ExpireJourney, Order: &Order{Journey: j.Name}}.Encode())
 }
 
-// onTimer carries out an ExpireJourney.
+// onTimer carries out an ExpireJourney, which may instead be for a leg's cancellation: see onAsk.
 func (h *home) onTimer(c *Command) {
-	if j := h.load(c.Order.Journey); j != nil {
+	if c.Order.Cancelled {
+		h.lose(c.Order.Journey, c.Booking)
+	} else if j := h.load(c.Order.Journey); j != nil {
 		if h.expire(j); j.State.open() { // a leap of the clock has put it off
 			h.awaitExpiry(j)
 		}
@@ -243,6 +245,10 @@ func (h *home) count(o *Order, r *Report, gone bool) {
 		if c.Code == OK && c.late && j.State == Expired {
 			c.Verdict = Verdict{Code: WrongState, State: Expired}
 		}
+		//guard:refused-hold-stays-refused false
+		if c.Code != OK && j.State.open() { // the leg has been asked again in a new era, and may yet agree
+			j.State = Released
+		}
 		j.hold = Optional[Verdict]{c.Verdict, true}
 	}
 	h.report.Verdict, h.report.Move = c.Verdict, &Move{j.Name, j.State, c.op, c.key}
@@ -260,12 +266,21 @@ func (h *home) onAsk(c *Command, from mayfly.Address) {
 		h.report.Code = NoSuchJourney
 		return
 	}
-	h.expire(j)
-	h.report.Until = j.ExpiresAt
-	if !c.Order.Cancelled {
+	// A feed has what a command changes from its answer, and a journey may not fit in a message's. So timers make the changes.
+	if h.report.Until = j.ExpiresAt; c.Order.Cancelled {
+		h.tx.SetTimer("$lost "+c.Booking, h.tx.Now(), Command{Op: ExpireJourney, Booking: c.Booking, Order: &Order{Journey: j.Name, Cancelled: true}}.Encode())
+	} else if j.present(h.tx) == j.State {
 		h.set(j, leg)
+	}
+}
+
+// lose takes word that a leg's sailing is cancelled.
+func (h *home) lose(journey, booking string) {
+	j, leg := h.owner(journey, booking)
+	if j == nil {
 		return
 	}
+	h.expire(j)
 	// Any reply that is on its way may be from before, and a later one may find the sailing retired.
 	j.lines[leg].number++
 	h.confirm(j, leg, &Report{Verdict: Verdict{Code: SailingCancelled}}, false)

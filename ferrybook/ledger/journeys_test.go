@@ -247,3 +247,23 @@ func TestNoClientCanSendWhatAHomeDoes(t *testing.T) {
 		t.Error("a sold seat was freed unasked")
 	}
 }
+
+// Bug ZJ3. In a new era a leg is asked again, and its seat has been freed since it refused.
+func TestARefusedHoldKeepsNoSeatThoughItsLegIsAskedAgain(t *testing.T) {
+	f, home, away := newReturn(t)
+	rival := f.expect(away, ledger.Command{Op: ledger.Hold, Seats: []int{1}, Customer: "ben", TTL: 60_000}, ledger.OK).Booking
+	f.Paused = true
+	hold := f.keyed(holdJourney(time.Hour, wish(home, 1), wish(away, 1)))
+	f.try(home, hold)
+	f.take("home", "away", true)
+	f.expect(away, ledger.Command{Op: ledger.Release, Booking: rival.Name}, ledger.OK)
+	f.Restore(f.Backup("away"))
+	for range 3 { // the era, its sweep, and the recheck
+		f.take("home", "", false)
+	}
+	f.resume()
+	a, _ := f.try(home, hold)
+	if j := f.journey(home, a.Report.Journeys[0].Name); a.Code != ledger.LegRefused || j.State != ledger.Released || f.leg(j.Legs[0]).State.Occupies() || f.leg(j.Legs[1]).State.Occupies() {
+		t.Errorf("the hold is answered %v, and leaves %+v", a.Code, j)
+	}
+}

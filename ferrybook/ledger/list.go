@@ -10,6 +10,7 @@ import (
 const (
 	pageBytes = 240 << 10
 	pageRows  = 5 * MaxListed // that it looks at
+	pageRead  = 1536 << 10    // the bytes of journeys among those
 )
 
 func listSailings(tx mayfly.Tx, from string, limit int) (a Answer) {

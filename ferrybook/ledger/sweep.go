@@ -36,11 +36,13 @@ func sweepLater(tx mayfly.Tx, why Order, from string) {
 func sweep(tx mayfly.Tx, why Order, from string) {
 	concerns := func(p Place) bool { return p.Route == cmp.Or(why.Route, p.Route) }
 	h, rows, sends, next := &home{tx: tx}, 0, 0, ""
+	read := 0
 	for key, j := range journeyRows(tx, from) {
-		if rows++; rows > pageRows || sends > sweepSends-MaxLegs {
+		if rows++; rows > pageRows || read >= pageRead || sends > sweepSends-MaxLegs {
 			next = key
 			break
 		}
+		read += len(j.stored)
 		before := sends
 		for i := range j.lines {
 			//guard:home-rechecks-its-legs false

@@ -47,7 +47,7 @@ type Order struct {
 	ExpiresAt int64
 	Part      Part
 
-	Cancelled bool   // of AskHome: its sailing is. Of Sweep: that is the reason
+	Cancelled bool   // of AskHome and ExpireJourney: its sailing is. Of Sweep: that is the reason
 	Route     string // of Sweep: the one that has been set back, or "" for any
 }
 

@@ -64,6 +64,4 @@ The simulator ran 2,500 seeds with 161,000 messages: 1,500 plain, 600 with accep
 
 Its losses lose nothing, so it shows that eras are logged and rechecks run, and not what they mend. `mayflytest` and the bank's test do that, and `e2e` does for one loss on real processes. [ZF1](../bugs/zf1-senders-took-their-receivers-places.md) was found by reading.
 
-## What is left
-
-A `Replied` or a `Recheck` that hangs, or ends its process, takes each new leader in turn. Timers are protected from that by counting the leaders that they have cost. Replies are not.
+A `Replied` or a `Recheck` that hung, or ended its process, at first took each new leader in turn: see [ZJ1](../bugs/zj1-a-reply-that-hung-stopped-its-route.md).

@@ -95,6 +95,11 @@ var journeyGuards = []guard{
 		symptom: `setback of home`,
 	},
 	{
+		name:    "refused-hold-stays-refused",
+		test:    test{"ferrybook/ledger", "TestARefusedHoldKeepsNoSeatThoughItsLegIsAskedAgain"},
+		symptom: `the hold is answered leg_refused, and leaves`,
+	},
+	{
 		name:    "cancellation-tells-homes",
 		test:    test{"ferrybook/ledger", "TestACancelledSailingIsRetiredOnlyOnceItsHomesAreTold"},
 		symptom: `has not followed`,
