@@ -64,29 +64,42 @@ func (c *Census) IsGone(root state.Root, done func(gone bool)) {
 	})
 }
 
+// censusWidth is the most tables that are looked for at a time. Together they are no more than a batch, unless there is only one.
+const censusWidth = 16
+
 // findEach looks for the tables that are wanted, in bundles too. It calls end if it fails to find one, and otherwise found.
 func (c *Census) findEach(job *record.Access, tables []table, wanted func(table) bool, end func(gone bool), found func()) {
-	for len(tables) > 0 && (c.found[tables[0].id] || !wanted(tables[0])) {
-		tables = tables[1:]
+	var next func()
+	sought, size := 0, 0
+	seek := func(t table) {
+		sought, size = sought+1, size+int(t.size)
+		find(job, t.whole(), func(pieces []store.Item) {
+			if sought, size = sought-1, size-int(t.size); !isBundle(t.id) {
+				c.found[t.id] = true
+			} else if b, err := openBundle(pieces[0], t.id); err == nil {
+				tables = append(b.tables(), tables...)
+			} else {
+				end(lacks(err))
+				return
+			}
+			next()
+		}, end)
 	}
-	if len(tables) == 0 {
-		found()
-		return
+	next = func() {
+		for len(tables) > 0 && sought < censusWidth {
+			t := tables[0]
+			if sought > 0 && size+int(t.size) > store.MaxBatch {
+				return
+			}
+			if tables = tables[1:]; !c.found[t.id] && wanted(t) {
+				seek(t)
+			}
+		}
+		if sought == 0 {
+			found()
+		}
 	}
-	find(job, tables[0].whole(), func(pieces []store.Item) {
-		id := tables[0].id
-		if !isBundle(id) {
-			c.found[id] = true
-			c.findEach(job, tables[1:], wanted, end, found)
-			return
-		}
-		b, err := openBundle(pieces[0], id)
-		if err != nil {
-			end(lacks(err))
-			return
-		}
-		c.findEach(job, append(b.tables(), tables[1:]...), wanted, end, found)
-	}, end)
+	next()
 }
 
 // listSuspects lists the tables that a node has blamed, or of which a store says that it has lost a piece.

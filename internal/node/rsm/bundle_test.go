@@ -171,6 +171,19 @@ func TestABundledVolumeIsRepairedAndMissedByACensus(t *testing.T) {
 	}
 }
 
+// Bug ZJ5. A route whose loss is accepted waits for this.
+func TestACensusLooksForSeveralTablesAtATime(t *testing.T) {
+	t.Parallel()
+	w, n := bundled(t)
+	w.steady, w.reads = true, map[string]int{}
+	began, over := w.loop.Now(), false
+	lsm.NewCensus(n.access, time.Hour, nil).IsGone(n.stored, func(gone bool) { over = !gone })
+	w.await("a census", func() bool { return over })
+	if trips := int((w.loop.Now() - began) / (2 * w.delay())); len(w.reads) < 100 || trips > len(w.reads)/2 {
+		t.Errorf("%d tables took %d round trips", len(w.reads), trips)
+	}
+}
+
 // Bug Z2. The test plays the disk: each second it names some of the pieces that are still lost.
 func TestManyLostTablesAreRepairedAtOnce(t *testing.T) {
 	t.Parallel()
