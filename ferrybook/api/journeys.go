@@ -56,8 +56,8 @@ type placed struct {
 }
 
 func (t trip) answer() (placed, error) {
-	if a, err := t.authorize(); err != nil || a.Code != ledger.OK {
-		return a, err
+	if err := t.authorize(); err != nil {
+		return placed{}, err
 	}
 	if t.Op == ledger.ReadJourney {
 		// Its hold may have been answered already, since that waits only until the votes are heard.
@@ -151,10 +151,11 @@ func (t trip) awaitDetached(was *ledger.Tie) error {
 }
 
 // authorize checks the token's right over each route that the call touches. Those of a journey never
-// change, so a token that is limited to some costs one read. If that is refused, so is the call.
-func (t trip) authorize() (refused placed, _ error) {
+// change, so a token that is limited to some costs one read. A call on a journey that is not there
+// goes on, to be refused in the log. It cannot find one: its steps go to one group, and nobody can foresee a name's mark.
+func (t trip) authorize() error {
 	if t.Grant.AllowsUnder(auth.Sell, "") {
-		return refused, nil
+		return nil
 	}
 	var routes []string
 	for _, w := range t.Trip.Legs {
@@ -163,18 +164,18 @@ func (t trip) authorize() (refused placed, _ error) {
 	if t.Op == ledger.Detach {
 		b, err := t.booking()
 		if err != nil {
-			return refused, err
+			return err
 		}
 		if b.InJourney() {
 			routes = append(routes, b.Tie.Home.Route)
 		}
 	} else if t.Trip.Journey != "" {
 		a, err := t.await(t.Trip.Journey, func(*ledger.Report) bool { return true })
-		if err != nil || a.Code != ledger.OK {
-			return a, err
+		if err != nil {
+			return err
 		}
 		if t.Op != ledger.SellJourney { // which alone touches what a change replaces
-			a.Journeys = a.Journeys[:1]
+			a.Journeys = a.Journeys[:min(len(a.Journeys), 1)]
 		}
 		for _, j := range a.Journeys {
 			for _, l := range j.Legs {
@@ -184,7 +185,7 @@ func (t trip) authorize() (refused placed, _ error) {
 	}
 	//guard:journey-needs-its-right-over-each-route i >= 0 => false
 	if i := slices.IndexFunc(routes, func(route string) bool { return !t.Grant.Allows(auth.Sell, route) }); i >= 0 {
-		return refused, gateway.Forbidden(t.Grant, auth.Sell, routes[i])
+		return gateway.Forbidden(t.Grant, auth.Sell, routes[i])
 	}
-	return refused, nil
+	return nil
 }

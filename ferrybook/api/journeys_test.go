@@ -281,3 +281,18 @@ func TestTheLogSkipsWhatItLeavesOut(t *testing.T) {
 		}
 	}
 }
+
+// Bug ZJ6.
+func TestALimitedTokensWriteToNoJourneyIsRemembered(t *testing.T) {
+	_, c := newNetwork(t, auth.Security{Token: "all", Tokens: "name=a allow=all token=all\nname=b allow=sell:r token=home"}, false, "r", "back")
+	c.Authorization = "Bearer all"
+	openBoth(c)
+	c.Authorization = "Bearer home"
+	const sale = "POST sailings/s/journeys/j1/sell k"
+	status, _, first := c.Call(sale)
+	c.Expect(`POST sailings/s/bookings k {"count":1,"customer":"c"}`, 422, "key_reused")
+	made(t, c, `POST sailings/s/bookings other {"count":1,"customer":"c"}`)
+	if _, _, again := c.Call(sale); status != 404 || string(again) != string(first) {
+		t.Errorf("%d %s became %s", status, first, again)
+	}
+}
