@@ -18,6 +18,8 @@ No run lost a write. A power cut is `SIGKILL`, so no unsynced byte was dropped.
 | A power cut of eight, with two dead | 6 | 4.5 to 5.2 s |
 | A power cut with one dead, in a drain, or just after a join, a restore or the upgrade | 7 | 4.3 to 5.4 s |
 
+An independent checker of the promises also passed, on nine machines with healing, sleep and streams: four minutes, 12 faults.
+
 When several clusters shared the cores, such cuts took up to 16 s. No run resumed PostgreSQL's memory, hid a pause from the clocks, or reverted a cluster of over nine machines.
 
 ## The proofs
