@@ -21,8 +21,8 @@ var journeyGuards = []guard{
 	},
 	{
 		name:    "lost-leg-ends-held-journey",
-		test:    journeyStories,
-		symptom: `all or nothing`,
+		test:    test{"ferrybook/ledger", "TestACancellationReachesEveryJourneyOfAFullSailing"},
+		symptom: `the held one is held`,
 	},
 	{
 		name:    "change-is-sold-only-while-old-journey-is",
