@@ -66,12 +66,18 @@ func (t *searchTrip) pause() time.Duration {
 // hearing that, and all of them tell this group client when a new one is elected.
 func (c *Core) findLeader(d *destination) {
 	now := c.loop.Now()
-	if d.queued || now-d.answered < findLeaderEvery || now-d.searched < max(d.trip.pause(), c.mailAllowance(d)) {
+	if d.queued || now-d.answered < c.usualGap(d) || now-d.searched < max(d.trip.pause(), c.mailAllowance(d)) {
 		return
 	}
 	d.queued = true
 	c.searches.waiting = append(c.searches.waiting, search{d, now})
 	c.runSearches()
+}
+
+// usualGap returns how long after one of a group's answers the next is not yet missed. Where both
+// searches and answers are slow, a leader commits once in a slow round trip, and is silent in between.
+func (c *Core) usualGap(d *destination) time.Duration {
+	return max(min(d.trip.pause(), c.congestion.Allowance(c.loop.Now())), findLeaderEvery)
 }
 
 // runSearches begins the searches whose turn has come.

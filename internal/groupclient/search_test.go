@@ -140,3 +140,59 @@ func TestASilentGroupIsSearchedLessAndLess(t *testing.T) {
 		t.Errorf("%d searches in two seconds", searches)
 	}
 }
+
+// A slowMail is one group whose letters take a while. It answers a search at once, and calls together at each commit.
+type slowMail struct {
+	*Core
+	searches int
+	dead     bool
+}
+
+const slowTrip, slowCommit = 200 * time.Millisecond, 350 * time.Millisecond
+
+func (m *slowMail) Send(to mailbox.Address, letter []byte) {
+	messages, _ := mail.Decode(letter)
+	for _, message := range messages {
+		r := message.(*mail.Request)
+		reply, wait := mail.Reply{Group: r.Group, Serial: r.Serial, Tag: r.Tag, Verdict: mail.Answered, Leader: 1, Term: 1, From: 1}, slowTrip
+		switch {
+		case to != three.Slot(1).Address():
+			continue
+		case r.Verb == mail.FindLeader:
+			m.searches++
+			reply.Verdict = mail.NotLeader
+		default:
+			wait += 2*slowCommit - m.loop.Now()%slowCommit
+		}
+		m.loop.After(wait, func() {
+			if !m.dead {
+				m.Deliver(mail.Encode(&reply))
+			}
+		})
+	}
+}
+
+// Bug ZH3. Each silence between two commits began a search, and those kept the mail late.
+func TestAGroupThatAnswersSlowlyIsSearchedOnlyOnceItStops(t *testing.T) {
+	m := new(slowMail)
+	m.Core = New(loop.New(1), m)
+	for i := range 48 {
+		m.loop.After(time.Duration(i)*250*time.Millisecond, func() {
+			m.Do(three, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {})
+		})
+	}
+	searchesUntil := func(end time.Duration) int {
+		m.searches = 0
+		for at, _ := m.loop.Next(); at <= end; at, _ = m.loop.Next() {
+			m.loop.Turn(at, 0)
+		}
+		return m.searches
+	}
+	searchesUntil(3 * time.Second)
+	if n := searchesUntil(10 * time.Second); n > 0 {
+		t.Errorf("%d searches in seven seconds of answers", n)
+	}
+	if m.dead = true; searchesUntil(11500*time.Millisecond) == 0 {
+		t.Error("no search once the answers have stopped")
+	}
+}
