@@ -123,9 +123,10 @@ func (k *Keeper) alive() *mail.Alive {
 }
 
 // unreached reports whether a launcher does not answer. One that cannot list its workers is
-// known only by its launches.
+// known only by its launches, and one that answers only listings is of no use.
 func (k *Keeper) unreached(s *launcherState) bool {
-	return s.failing || k.overdue(s) || s.unlisted && k.loop.Now() < s.failedAt+health.Absence
+	losesLaunches := s.asking > 0 && s.launches.Owed(k.loop.Now()) >= health.Stall && k.loop.Now() < s.failedAt+health.Stall
+	return s.failing || k.overdue(s) || losesLaunches || s.unlisted && k.loop.Now() < s.failedAt+health.Absence
 }
 
 // heardNeeds tries what another keeper does not reach, and covers for it if this one does.

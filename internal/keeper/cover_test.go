@@ -239,3 +239,21 @@ func TestAKeeperThatLosesLargePacketsLeavesEveryRouteAMajority(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Bug ZL3. One keeper's launches to one of two launchers are lost, though its listings are answered. The other launcher is full.
+func TestAKeeperWhoseLaunchesAreLostIsCoveredFor(t *testing.T) {
+	t.Parallel()
+	for narrow := range 3 {
+		w := newWorld(t, 30, 1, 2)
+		keepers := []*fakeKeeper{w.start("a"), w.start("b"), w.start("c")}
+		w.until("all staffed", 30*time.Second, w.staffed)
+		w.run(5 * time.Second)
+		keepers[narrow].narrow, w.full = true, map[string]bool{w.launchers[0].Name: true}
+		w.each(func(f *fakeWorker) {
+			if f.Slot.Node > 2 && f.Slot.Crew%4 != 3 {
+				f.exit(false)
+			}
+		})
+		w.until("every group has a majority", 5*time.Second, w.quorate)
+	}
+}
