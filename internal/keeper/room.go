@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/keeper/plan"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
@@ -205,6 +206,12 @@ func (s *slot) unplaced() bool { return s.size > 0 && s.staff == 0 && s.state !=
 // keptOut reports whether a slot has waited so long for a place.
 func (s *slot) keptOut(now, wait time.Duration) bool {
 	return s.unplaced() && s.state != content && now >= s.launch.wanted+wait
+}
+
+// KeepsOut reports whether full launchers leave one of this keeper's slots without a worker.
+func (k *Keeper) KeepsOut(id group.Slot) bool {
+	c, now := k.crews[id.Crew], k.loop.Now()
+	return c != nil && k.shortage.lasts(now) && c.slots[id.Node-1].keptOut(now, health.Stall)
 }
 
 // viable reports whether some group has the workers that it needs.

@@ -50,3 +50,16 @@ func TestCrewsWhoseWorkersHangAndThatWaitForTheWindowKeepTheSuccessors(t *testin
 		t.Errorf("%d workers were sent away", w.dismissed)
 	}
 }
+
+// Bug ZL4.
+func TestAKeeperKnowsWhichSlotsAreKeptOut(t *testing.T) {
+	w := newWorld(t, 2, 1, 1)
+	k := w.start("a")
+	w.until("all staffed", 30*time.Second, w.staffed)
+	w.full = map[string]bool{w.launchers[0].Name: true}
+	w.worker(1, 2).exit(false)
+	w.run(3 * time.Second)
+	if g := w.groups[0]; !k.KeepsOut(g.Slot(2)) || k.KeepsOut(g.Slot(3)) {
+		t.Errorf("the empty slot: %v; one with a worker: %v", k.KeepsOut(g.Slot(2)), k.KeepsOut(g.Slot(3)))
+	}
+}

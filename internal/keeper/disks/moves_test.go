@@ -3,6 +3,7 @@ package disks
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -69,11 +70,13 @@ type post struct {
 	idleKeeper
 	catalog.Shards
 	busy       bool // it has every bucket
+	full       bool // the launchers are
 	cut        []int
 	holdSwitch atomic.Bool
 }
 
 func (p *post) Staffs(group.Crew) bool        { return p.busy }
+func (p *post) KeepsOut(group.Slot) bool      { return p.full }
 func (p *post) Reaches(group.Group, int) bool { return !p.holdSwitch.Load() }
 
 func (p *post) Read(shard int, q store.Query, done func(store.Page, error)) {
@@ -154,6 +157,32 @@ func TestAnOldRecordIsNeededUntilTheNewOneHasRejoined(t *testing.T) {
 		}
 		if w.needed(old) != 2 {
 			w.Errorf("the shard is said to have %d records, and two moves need it", w.needed(old))
+		}
+	})
+}
+
+// Bug ZL4.
+func TestADrainSaysThatItWaitsForAPlace(t *testing.T) {
+	inWard(t, func(w *ward) {
+		w.drain(w.first.Shard(1), true)
+		waits := func(full bool) error {
+			ctx, stop := context.WithCancel(w.ctx)
+			defer stop()
+			p, why := &post{Shards: w.disks, busy: true, full: full}, make(chan error, 1)
+			go run(ctx, Options{Keeper: p, Shards: p, GroupClient: w.listing, MoveAfter: moveAfter}, func(s *Steward) {
+				s.Tasks.Loop.After(time.Minute, func() { why <- s.Waiting() })
+			})
+			return <-why
+		}
+		if err := waits(false); err != nil {
+			w.Errorf("where the launchers have room: %v", err)
+		}
+		if err := waits(true); err == nil || !strings.Contains(err.Error(), "the launchers are full") {
+			w.Errorf("at full launchers: %v", err)
+		}
+		w.rejoin()
+		if err := waits(true); err != nil {
+			w.Errorf("once the records have rejoined: %v", err)
 		}
 	})
 }

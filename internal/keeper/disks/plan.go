@@ -3,6 +3,7 @@ package disks
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -28,8 +29,15 @@ const (
 	shunnedFor = time.Minute
 )
 
-// Waiting says why a record that must move cannot, if this keeper plans and knows of one.
-func (s *Steward) Waiting() error { return s.stuck }
+// Waiting says why a record that must move cannot, if this keeper knows of one.
+func (s *Steward) Waiting() error {
+	for _, e := range s.moving(s.unsettled()) {
+		if s.stuck == nil && e.Joining != 0 && s.Keeper.KeepsOut(e.Slot(e.Joining)) {
+			return fmt.Errorf("the new record of %s needs a worker, and the launchers are full: add a launcher, or bring one back", e.Name)
+		}
+	}
+	return s.stuck
+}
 
 func (s *Steward) plan(ctx context.Context) error {
 	s.hurry()

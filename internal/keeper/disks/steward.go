@@ -31,6 +31,7 @@ type Keeper interface {
 	Place(group.Group)
 	Reaches(g group.Group, shard int) bool
 	Hurry([]group.ID)
+	KeepsOut(group.Slot) bool
 }
 
 // Options are what a Steward needs.

@@ -18,18 +18,22 @@ type idleKeeper struct{}
 
 func (idleKeeper) Place(group.Group)                      {}
 func (idleKeeper) Hurry([]group.ID)                       {}
+func (idleKeeper) KeepsOut(group.Slot) bool               { return false }
 func (idleKeeper) Reaches(group.Group, int) bool          { return true }
 func (idleKeeper) UpdateGroups([]group.Group, []group.ID) {}
 func (idleKeeper) Staffs(group.Crew) bool                 { return false }
 
 // run runs a steward until ctx is done.
-func run(ctx context.Context, opt Options) {
+func run(ctx context.Context, opt Options, started ...func(*Steward)) {
 	runner := loop.NewRunner(time.Millisecond)
 	opt.Tasks, opt.Logger = task.NewPool(ctx, runner.Loop, runner.Post), slog.New(slog.DiscardHandler)
 	defer opt.Tasks.Stop()
 	opt.Catalog = catalog.NewClient(opt.GroupClient, catalog.Config{Shards: opt.Shards})
 	opt.Reach = reach.New(runner.Loop, runner.Shards(opt.Shards), func() {})
-	Start(opt)
+	s := Start(opt)
+	for _, f := range started {
+		f(s)
+	}
 	runner.Run(ctx)
 }
 

@@ -63,6 +63,8 @@ func (s *stewardship) Reaches(g group.Group, shard int) bool { return s.keeper.R
 
 func (s *stewardship) Hurry(ids []group.ID) { s.keeper.Hurry(ids) }
 
+func (s *stewardship) KeepsOut(slot group.Slot) bool { return s.keeper.KeepsOut(slot) }
+
 func (s *stewardship) Count() int { return len(s.w.shards) }
 
 // Claim first has the world learn of any route that the steward is the first to hear of.
