@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug TZ4. Every record is suspect, the launchers are full, and the catalog lacks a worker. No route can rejoin before it.
@@ -61,4 +63,37 @@ func TestRoomIsMadeForTheSuccessorOfAWorkerThatLacksANode(t *testing.T) {
 	}
 	w.worker(1, 3).lose(w.groups[0].ID)
 	w.until("a worker makes room", 4*time.Second, func() bool { return w.dismissed > 0 })
+}
+
+// Bug ZL2. Two workers each have one of a slot's two nodes, and their crew has a bare majority. One could do the work
+// of both, and the other's place is all that a second crew lacks. But their successor would need a place too.
+func TestTwoWorkersThatShareASlotMakeRoom(t *testing.T) {
+	play := func(shared bool) error {
+		w := newWorld(t, 4, 2, 1)
+		w.steady()
+		w.full = map[string]bool{w.launchers[0].Name: true}
+		lost := map[group.Crew]int{group.Catalog.Crew: 2, 1: 1, 2: 3}
+		if shared {
+			orders := w.worker(1, 2).Orders
+			second := orders.Assignments[1]
+			second.Incarnation++
+			orders.Assignments = []invocation.Assignment{second}
+			w.spawn(w.launchers[0].Name, orders)
+			lost[1]++
+		}
+		w.each(func(f *fakeWorker) {
+			if int(f.Slot.Node) > group.MaxNodes-lost[f.Slot.Crew] {
+				f.exit(false)
+			}
+		})
+		w.run(15 * time.Second)
+		if w.dismissed == 0 && w.offers == 0 {
+			return errors.New("no worker makes room in fifteen seconds")
+		}
+		return nil
+	}
+	if err := play(false); err != nil {
+		t.Errorf("where the fourth worker has a slot of its own: %v", err)
+	}
+	knownissue.Expect(t, "ZL2", "no worker makes room", play(true))
 }

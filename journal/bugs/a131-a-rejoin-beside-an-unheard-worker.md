@@ -37,4 +37,6 @@ The others change every election or replacement, and would leave the bug open. S
 
 **Cost.** None.
 
-**Test.** `sim.TestARejoinBesideAnUnheardWorkerIsQuickOnASlowNetwork` is expected to fail.
+**Beside a real catalog** no worker need be cut off. A route rejoins only once the catalog has, which took 3.4 s in seed 2114 of `soak -strain`. As a story, the first seed is late at 60 ms, and none of twenty at 30 ms.
+
+**Tests.** `sim.TestARejoinBesideAnUnheardWorkerIsQuickOnASlowNetwork` and `sim.TestARouteRejoinsAfterTheCatalogInTimeOnASlowNetwork` are expected to fail.

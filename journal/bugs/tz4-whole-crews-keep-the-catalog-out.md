@@ -11,6 +11,6 @@ By reading, the drain matters because the fix of [MV8](mv8-shards-restart-at-ful
 
 Two other options were not run. Whole crews could have counted as stuck while the catalog is, which helps only if its own keeper has one. Or the keeper could have brought a record into the new placement, which changes what rejoins rely on.
 
-**What is left.** A worker that may be the last to know of a write stays, even for the catalog. The drain that stalled was not traced, and the story was not repeated on real processes.
+**What is left.** A worker that may be the last to know of a write stays, even for the catalog ([ZL1](zl1-every-worker-remembers-and-the-catalog-waits.md)). The drain that stalled is [ZL4](zl4-a-drain-waited-and-gave-no-reason.md). On real processes, every route now wrote within 2.6 s of the shards' restart.
 
 **Tests.** `keeper.TestRoutesThatWaitForTheCatalogMakeRoomForIt`, which was expected to fail and now allows 2 s instead of a minute; `plan.TestScripts/catalog`; and `sim.TestSeedsThatStrainTheKeepers`.

@@ -10,4 +10,4 @@
 
 **What is left.** One seed of the 256 still waits 8 s. There the workers are moved for getting no votes, and that was not traced. All four seeds are of those without a catalog, whose failing launches give every host a score.
 
-**Test.** The same, whose seed 6 failed.
+**Test.** The same, whose seed 6 failed. For what is left, `sim.TestNoWriteIsEverLateBesideAMachineThatLosesLongPackets`, which is expected to fail, and today does so in seed 102.

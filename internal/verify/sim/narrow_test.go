@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -71,59 +72,78 @@ func (n narrowLink) dial(c *call) {
 // Five machines have a shard and a launcher each. Six routes take three long holds a second each.
 func TestOneMachineThatLosesLongPacketsStopsNoRoute(t *testing.T) {
 	t.Parallel()
-	story := func(seed uint64, catalog bool, fault func(w *world, bad *host)) error {
-		w := newWorld(newDice(seed), plan{
-			sizes: slices.Repeat([]int{5}, 6), nodesPerWorker: 6, keepers: 1, scale: 1, retention: time.Hour, wary: true, catalog: catalog,
-			lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
-		}, options())
-		w.launchers = w.launchers[:len(w.shards)]
-		for i, l := range w.launchers {
-			w.shards[i].host = l.host
-		}
-		w.startKeeper(0, w.newHost("keeper1"))
-		if catalog { // without one its launches fail, and every host has a score
-			w.useCatalog()
-			w.recoverCatalog()
-		}
-		var longest time.Duration
-		var all []*operation
-		callAll := func(c ledger.Command) {
-			for _, r := range w.routes {
-				op := r.operation("s1", c)
-				all = append(all, op)
-				w.begin(op, w.gateways[0], func() { longest = max(longest, w.now-op.beganAt) })
-			}
-		}
-		callAll(open)
-		w.runFor(recovery, nil)
-		bad := w.shards[0].host
-		sound := slices.DeleteFunc(slices.Clone(w.workers), func(k *instance) bool { return k.host == bad })
-		fault(w, bad)
-		for range 120 {
-			callAll(w.longHold())
-			w.runFor(time.Second/3, nil)
-		}
-		replaced := len(slices.DeleteFunc(sound, func(k *instance) bool { return !k.dead }))
-		w.director, w.cuts = nil, nil
-		w.await(patience, all)
-		if f := w.finish().Failure; f != nil {
-			t.Fatal(verdict(f))
-		}
-		if longest > recovery || slices.ContainsFunc(all, func(op *operation) bool { return !op.answered }) {
-			return fmt.Errorf("a write waited %v, and %d workers on sound machines were replaced", longest, replaced)
-		}
-		return nil
-	}
 	losesAll := func(w *world, bad *host) { w.cuts = []*cut{{bad.place, ^bad.place}, {^bad.place, bad.place}} }
-	losesLong := func(w *world, bad *host) { w.director = narrowLink{w, bad, map[socket]time.Duration{}} }
 	for _, seed := range []uint64{0, 1, 2, 12} {
-		if err := story(seed, seed >= 12, losesAll); err != nil {
+		if err := besideABadMachine(t, seed, seed >= 12, losesAll); err != nil {
 			t.Errorf("seed %d, if the machine loses all its packets: %v", seed, err)
 		}
 	}
 	for seed := range uint64(16) { // it turns on where the workers land
-		if err := story(seed, seed >= 12, losesLong); err != nil {
+		if err := besideABadMachine(t, seed, seed >= 12, losesLong); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// Bug ZH2. About one seed in 256 is late, and any change shifts them. So the search begins at the last that was, and goes on until one is.
+func TestNoWriteIsEverLateBesideAMachineThatLosesLongPackets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it may take hundreds of seeds")
+	}
+	t.Parallel()
+	const first, most = 102, 2000
+	var err error
+	for seed := uint64(first); err == nil && seed < first+most; seed++ {
+		if err = besideABadMachine(t, seed, false, losesLong); err != nil {
+			err = fmt.Errorf("seed %d: %w", seed, err)
+		}
+	}
+	knownissue.Expect(t, "ZH2", "a write waited", err)
+}
+
+func losesLong(w *world, bad *host) { w.director = narrowLink{w, bad, map[socket]time.Duration{}} }
+
+// besideABadMachine has six routes take writes for forty seconds after a fault of one machine, and reports one that was late.
+func besideABadMachine(t *testing.T, seed uint64, catalog bool, fault func(w *world, bad *host)) error {
+	w := newWorld(newDice(seed), plan{
+		sizes: slices.Repeat([]int{5}, 6), nodesPerWorker: 6, keepers: 1, scale: 1, retention: time.Hour, wary: true, catalog: catalog,
+		lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+	}, options())
+	w.launchers = w.launchers[:len(w.shards)]
+	for i, l := range w.launchers {
+		w.shards[i].host = l.host
+	}
+	w.startKeeper(0, w.newHost("keeper1"))
+	if catalog { // without one its launches fail, and every host has a score
+		w.useCatalog()
+		w.recoverCatalog()
+	}
+	var longest time.Duration
+	var all []*operation
+	callAll := func(c ledger.Command) {
+		for _, r := range w.routes {
+			op := r.operation("s1", c)
+			all = append(all, op)
+			w.begin(op, w.gateways[0], func() { longest = max(longest, w.now-op.beganAt) })
+		}
+	}
+	callAll(open)
+	w.runFor(recovery, nil)
+	bad := w.shards[0].host
+	sound := slices.DeleteFunc(slices.Clone(w.workers), func(k *instance) bool { return k.host == bad })
+	fault(w, bad)
+	for range 120 {
+		callAll(w.longHold())
+		w.runFor(time.Second/3, nil)
+	}
+	replaced := len(slices.DeleteFunc(sound, func(k *instance) bool { return !k.dead }))
+	w.director, w.cuts = nil, nil
+	w.await(patience, all)
+	if f := w.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
+	}
+	if longest > recovery || slices.ContainsFunc(all, func(op *operation) bool { return !op.answered }) {
+		return fmt.Errorf("a write waited %v, and %d workers on sound machines were replaced", longest, replaced)
+	}
+	return nil
 }

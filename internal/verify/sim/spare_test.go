@@ -149,6 +149,34 @@ func TestAShardIsLostJustAfterItsWorkerHasMadeRoom(t *testing.T) {
 	}
 }
 
+// Bug A120. The answer to that write may be long on its way. No moment around it is left out.
+func TestAShardIsLostAtAnyMomentWhileItsWorkerMakesRoom(t *testing.T) {
+	t.Parallel()
+	f := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}
+	var end time.Duration
+	f.serve(t, func(s *service) {
+		besideARouteThatLacksAPlace(s, true, true, func(remembers *instance, _ func(time.Duration)) {
+			if !s.runFor(4*recovery, func() bool { return remembers.dead }) {
+				t.Fatal("the worker keeps its place")
+			}
+			end = s.now
+		})
+	})
+	for _, down := range []time.Duration{0, recovery} {
+		for before := time.Duration(0); before <= 120*ms; before += 10 * ms {
+			err := f.play(t, func(s *service) {
+				besideARouteThatLacksAPlace(s, true, true, func(_ *instance, loseShard func(time.Duration)) {
+					s.runFor(end-before-s.now, nil)
+					loseShard(down)
+				})
+			})
+			if err != nil {
+				t.Errorf("%v before the end, and down for %v: %v", before, down, err)
+			}
+		}
+	}
+}
+
 // Bug A120. The worker that remembers has had a part in the booking. Its shard is lost as soon as it has left, or after a long wait for that.
 func TestNoMemberMakesRoomWhileTooFewRecordsHoldItsWrites(t *testing.T) {
 	t.Parallel()
