@@ -56,6 +56,9 @@ func newFleet(t *testing.T, routes ...string) *fleet {
 func (f *fleet) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	switch g.Name {
 	case "silent":
+		if r.Wait <= 0 || r.Wait > searchPatience { // bug ZM1
+			f.Errorf("a search's read has a wait of %v, and so outlasts the search", r.Wait)
+		}
 		<-f.Context().Done()
 		return state.Outcome{}, groupclient.ErrTimeout
 	case "busy":

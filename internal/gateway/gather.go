@@ -22,10 +22,12 @@ type Read struct {
 }
 
 // Gather asks each read of its route, all at once, and sets the outcomes that come before ctx ends.
-// So a route that is down costs the others nothing but that wait. It fails, at once, only
+// So a route that is down costs the others nothing but that wait. The reads end at ctx's deadline too, or they would
+// take the route's room, and when it came back it would work on them for nobody. It fails, at once, only
 // if a route does not exist or does not run the state machine, and its error suits [Refuse].
 func (g *Gateway) Gather(ctx context.Context, machine string, reads []Read) error {
 	all := &gathering{gateway: g, parts: make([]gathered, len(reads)), ended: make(chan struct{}), owed: len(reads)}
+	all.deadline, _ = ctx.Deadline()
 	for i, read := range reads {
 		p := &all.parts[i]
 		p.all, p.route, p.query = all, read.Route, read.Query
@@ -57,9 +59,10 @@ func (g *Gateway) Gather(ctx context.Context, machine string, reads []Read) erro
 
 // A gathering goes on by callbacks, and so wakes its caller only once. It outlives a caller who has stopped waiting.
 type gathering struct {
-	gateway *Gateway
-	parts   []gathered
-	ended   chan struct{} // closed once all have, or a route is missing
+	gateway  *Gateway
+	deadline time.Time // or zero
+	parts    []gathered
+	ended    chan struct{} // closed once all have, or a route is missing
 
 	mu      sync.Mutex // guards the parts' outcomes too
 	owed    int
@@ -85,7 +88,11 @@ func (p *gathered) ask(r *route) {
 		p.end(state.Outcome{}, err)
 		return
 	}
-	g.backend.Dispatch(r.Group, mail.Request{Verb: mail.Read, Command: p.query}, func(o state.Outcome, err error) {
+	request := mail.Request{Verb: mail.Read, Command: p.query}
+	if !p.all.deadline.IsZero() {
+		request.Wait = max(p.all.deadline.Sub(c.start), 1)
+	}
+	g.backend.Dispatch(r.Group, request, func(o state.Outcome, err error) {
 		c := p.call()
 		g.leave(&c, err)
 		p.end(o, err)

@@ -136,6 +136,7 @@ type call struct {
 	askedRival bool
 	wait       time.Duration
 	began      time.Duration
+	ends       time.Duration // unless it is answered by then
 	timer      loop.Timer
 	done       func(state.Outcome, error)
 
@@ -200,7 +201,7 @@ func (c *Core) do(g group.Group, r mail.Request, done func(state.Outcome, error)
 	}
 	switch r.Verb {
 	case mail.Read:
-		t = c.read(c.destination(g), r.Command, r.Caller, done)
+		t = c.read(c.destination(g), r.Command, r.Wait, r.Caller, done)
 	case mail.Write:
 		t.serial = c.start(g, r, done).Serial
 		c.sendReads(c.destination(g)) // the write's entry will confirm them for nothing
@@ -246,6 +247,9 @@ func (c *Core) start(g group.Group, r mail.Request, done func(state.Outcome, err
 	k := c.newCall()
 	k.Request, k.to, k.queue, k.done = r, d, &d.owed, done
 	k.wait, k.began, k.sent = c.patience(), c.loop.Now(), c.loop.Now()
+	if k.ends = k.began + Deadline; r.Verb == mail.Read && r.Wait > 0 {
+		k.ends = k.began + min(r.Wait, Deadline)
+	}
 	silence := k.wait
 	if r.Verb.Waits() {
 		k.queue, silence = &d.held, mail.Hold+k.wait
@@ -331,15 +335,19 @@ func (c *Core) post(to mailbox.Address, k *call) {
 // alone would keep that queue full. The oldest call is repeated regardless, since
 // it costs little and most groups have no other.
 func (c *Core) retry(k *call) {
-	if k.isAside() && c.loop.Now() < k.began+Deadline {
+	if k.isAside() && c.loop.Now() < k.ends {
 		c.review(k)
 		return
 	}
 	c.relocate(k.to)
 	c.overdue(k)
-	left := k.began + Deadline - c.loop.Now()
-	if left <= 0 {
+	left := k.ends - c.loop.Now()
+	switch {
+	case c.loop.Now() >= k.began+Deadline:
 		c.finish(k, state.Outcome{}, ErrTimeout)
+		return
+	case left <= 0:
+		c.giveUp(ticket{serial: k.Serial})
 		return
 	}
 	if c.parked(k, left) {

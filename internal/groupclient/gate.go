@@ -49,7 +49,7 @@ func (c *Core) hold(k *call, lag time.Duration) {
 	c.endTrial(k)
 	k.queue, k.passed, k.wait = &k.to.held, nil, lastRetry
 	k.queue.push(k)
-	k.timer.Reset(min(k.wait, k.began+Deadline-c.loop.Now()))
+	k.timer.Reset(min(k.wait, k.ends-c.loop.Now()))
 }
 
 // A line is one group's reads, or its writes of about one length, that wait at a gate. Reads can go on while no write does.
@@ -119,7 +119,7 @@ func (c *Core) offer(k *call) {
 	k.queue = &l.queue
 	k.queue.push(k)
 	c.waiting.Add(1)
-	k.timer.Reset(k.began + Deadline - c.loop.Now())
+	k.timer.Reset(k.ends - c.loop.Now())
 	c.awaitTurn(l, g)
 }
 
@@ -150,7 +150,7 @@ func (c *Core) pass(k *call) {
 	k.queue.push(k)
 	g.send()
 	k.line().bytes += k.Size()
-	k.timer.Reset(min(k.wait, k.began+Deadline-k.sent))
+	k.timer.Reset(min(k.wait, k.ends-k.sent))
 	c.cue(k)
 	c.ask(k)
 	k.Nonce = 0

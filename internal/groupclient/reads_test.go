@@ -2,7 +2,9 @@ package groupclient
 
 import (
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -103,5 +105,44 @@ func TestOnlyARepeatWaitsOnCrowdedWorkers(t *testing.T) {
 	}
 	if r.loop.Turn(repeatLinger, 0); len(r.sent) != 5 {
 		t.Errorf("it has sent %d in the end", len(r.sent))
+	}
+}
+
+// Bug ZM1.
+func TestAReadLastsAsLongAsItsMostPatientCaller(t *testing.T) {
+	const short, long = time.Second, 3 * time.Second
+	for _, c := range []struct {
+		waits []time.Duration
+		want  time.Duration
+	}{
+		{[]time.Duration{short}, short},
+		{[]time.Duration{long, short}, long},
+		{[]time.Duration{short, 0}, Deadline},
+		{[]time.Duration{time.Hour}, Deadline},
+	} {
+		const queries = 3 * maxUnsent // so that most wait in line
+		r, ended := newReaders(), 0
+		r.loop.Turn(0, 0, func() {
+			for i := range queries {
+				r.sendReads(r.destination(three)) // a full queue would go between a query's callers
+				for _, wait := range c.waits {
+					r.Do(three, mail.Request{Verb: mail.Read, Command: state.Command{Scope: strconv.Itoa(i)}, Wait: wait}, func(_ state.Outcome, err error) {
+						if ended++; err != ErrTimeout || r.loop.Now() < c.want || r.loop.Now() > c.want+defaultLinger {
+							t.Fatalf("with waits of %v, a read ends after %v with %v", c.waits, r.loop.Now(), err)
+						}
+					})
+				}
+			}
+		})
+		for at, ok := r.loop.Next(); ok && at <= c.want+defaultLinger; at, ok = r.loop.Next() {
+			r.loop.Turn(at, 0)
+		}
+		before := len(r.sent)
+		r.loop.Turn(r.loop.Now(), 0, func() {
+			r.Deliver(mail.Encode(&mail.Reply{Group: three.ID, Verdict: mail.NotLeader, Leader: 2, Term: 5}))
+		})
+		if left := queries*len(c.waits) - ended; left > 0 || len(r.sent) > before {
+			t.Errorf("with waits of %v, %d reads go on after %v, and %d go to a new leader", c.waits, left, c.want, len(r.sent)-before)
+		}
 	}
 }

@@ -41,7 +41,7 @@ func (c *Core) putOff(k *call) {
 	k.queue = &l.queue
 	l.pushFront(k)
 	c.waiting.Add(1)
-	k.timer.Reset(k.began + Deadline - now)
+	k.timer.Reset(k.ends - now)
 	if l.bytes == 0 && !l.room.paused {
 		l.room.paused = true
 		c.loop.After(c.loop.Jitter(health.Retry/2), func() {

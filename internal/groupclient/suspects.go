@@ -126,7 +126,7 @@ func (c *Core) setAside(k *call) bool {
 
 // review runs once a call has been set aside, and again when its bar ends.
 func (c *Core) review(k *call) {
-	next := k.began + Deadline
+	next := k.ends
 	if ends := k.suspicion.barEnds; ends > c.loop.Now() {
 		next = min(next, ends)
 	} else if ends != 0 {
