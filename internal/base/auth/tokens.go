@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/ferrybook/mayfly/internal/base/text"
 )
@@ -182,7 +183,7 @@ var (
 	// meantAsGrant is loose, because a line that is taken for a bare token has every right.
 	meantAsGrant = regexp.MustCompile(`(?i)(^|[\s\pZ,;"'{])(name|allow|token)(["']?[\s\pZ]*=|["']:|:[\s\pZ])`)
 	field        = regexp.MustCompile(`^(?i)(name|allow|token)[\s\pZ]*=[\s\pZ]*(?:"([^"]*)"|'([^']*)'|((?:,[\s\pZ]*|[^\s\pZ"'“‘])+))(?:[\s\pZ]+(?:#.*)?|$)`)
-	tokenName    = regexp.MustCompile(`^[\pL\pM\pN_.@-]{1,64}$`)
+	tokenName    = regexp.MustCompile(`^[\pL\pM\pN_.@-]+$`) // with its length, it would take every process 3 ms to compile
 	routeName    = regexp.MustCompile(`^[A-Za-z0-9_-]*$`)
 
 	errForm = errors.New("a token with rights is written on one line, as name=NAME allow=RIGHT,RIGHT token=SECRET, with each of the three once")
@@ -211,7 +212,7 @@ func parseLine(line string) (token string, g *Grant, err error) {
 	if fields["name"] == "" || fields["allow"] == "" || fields["token"] == "" {
 		return "", nil, errForm
 	}
-	if !tokenName.MatchString(fields["name"]) || fields["name"] == fields["token"] {
+	if !tokenName.MatchString(fields["name"]) || utf8.RuneCountInString(fields["name"]) > 64 || fields["name"] == fields["token"] {
 		return "", nil, errors.New("a name has up to 64 letters, digits and _.@- in UTF-8, and is logged, so it must not be the token")
 	}
 	g = &Grant{Name: fields["name"]}
