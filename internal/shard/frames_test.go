@@ -53,23 +53,26 @@ func (c *caller) awaitDisk() wire.Answer {
 
 func TestACopyOfAFrameWaitsForTheFirst(t *testing.T) {
 	c, claim := onDisk(t)
-	claim.Incarnation++
-	frame := framesOf(7, claim, "refused")
+	zombie, put := claim, store.Batch{Puts: []store.Item{{Key: []byte("k")}}}
+	zombie.Incarnation++
+	writes := []store.Write{{Claim: claim, Batch: put}, {Claim: zombie, Batch: put}}
+	frame := wire.Call{Op: wire.WriteFrames, Frames: []wire.WriteFrame{wire.NewWriteFrame(7, writes)}}
 	c.send(frame)
 	c.send(frame)
 	c.send(withoutBody(frame))
-	if c.pass(10 * ms); c.heard.Len() > 0 || c.Counters().WriteParts != 1 {
+	if c.pass(10 * ms); c.heard.Len() > 0 || c.Counters().WriteParts != 2 {
 		t.Fatal("before the frame has landed, its copy is carried out or is answered")
 	}
 	c.send(frame)
 	for range 4 {
-		if a := c.awaitDisk(); !errors.Is(a.Verdicts[0].Of(0), store.ErrFenced) || c.Counters().WriteParts != 1 {
-			t.Fatalf("a copy is told %v", a.Verdicts)
+		if v := c.awaitDisk().Verdicts[0]; v.Of(0) != nil || !errors.Is(v.Of(1), store.ErrFenced) || c.Counters().WriteParts != 2 {
+			t.Fatalf("a copy is told %v", v)
 		}
 	}
-	claim.Incarnation--
-	c.send(framesOf(7+wire.RecentFrames, claim, "taken"))
-	if c.awaitDisk().Verdicts[0].Of(0) != nil {
+	writes[1].Claim = claim
+	frame.Frames[0] = wire.NewWriteFrame(7+wire.RecentFrames, writes)
+	c.send(frame)
+	if c.awaitDisk().Verdicts[0].Of(1) != nil {
 		t.Fatal("another frame is taken for a copy")
 	}
 }
@@ -159,9 +162,21 @@ func TestACallKeepsNoneOfTheBytesThatWereLent(t *testing.T) {
 	c, claim := onDisk(t)
 	for number := range uint64(3) {
 		value := fmt.Sprint("frame ", number)
-		c.send(framesOf(number+1, claim, value))
+		frame := framesOf(number+1, claim, value)
+		c.send(frame)
+		c.send(frame)
 		c.receive(c.conns[c.number], c.scratch)
 		clear(c.scratch)
+		if a, b := c.agenda[0].call.request.Frames[0].Body, c.agenda[1].call.request.Frames[0].Body; &a[0] != &b[0] {
+			t.Error("two copies do not share the frame's bytes")
+		}
+		c.awaitDisk()
+		c.awaitDisk()
+		c.send(frame)
+		c.receive(c.conns[c.number], c.scratch)
+		if late := c.agenda[0].call.request.Frames[0].Body; late != nil {
+			t.Errorf("a copy of a frame that has landed keeps %q", late)
+		}
 		c.awaitDisk()
 		if page, err := c.disk.Read(t.Context(), read.Query); err != nil || len(page.Items) != 1 || string(page.Items[0].Value) != value {
 			t.Errorf("the store has %q, or fails with %v", page.Items, err)
