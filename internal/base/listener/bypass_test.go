@@ -25,6 +25,7 @@ var mayListen = map[string]string{
 	"internal/base/datagram/datagram.go":     "takes no connections, and keeps nothing of a stranger's datagram",
 	"internal/verify/inprocess/inprocess.go": "gives its socket to a gateway, which has a Pool",
 	"internal/base/port/port.go":             "only tries a port, and accepts nothing",
+	"internal/base/poller/poller.go":         "wraps the gateway's listener, from which only its Pool accepts",
 }
 
 func TestNoServerBypassesTheLimits(t *testing.T) {
