@@ -89,6 +89,7 @@ func (h *home) set(j *journeyRow, leg int) (sent bool) {
 	if l.sent == want && l.era == h.tx.Era() {
 		return false
 	}
+	l.wasHeld = l.sent == Held && l.confirmed && !to.Lost && l.era == h.tx.Era()
 	l.confirmed = l.confirmed && l.sent == want
 	l.sent, l.era = want, h.tx.Era()
 	l.number++
@@ -214,6 +215,8 @@ func (h *home) confirm(j *journeyRow, leg int, r *Report, gone bool) {
 	switch b := r.Booking; {
 	case !l.sent.Occupies():
 	case gone && l.wasSold: // it has sailed
+	case r.Code == SailingRetired && l.wasHeld && l.era == h.tx.Era(): // likewise: no sailing is retired with a held leg, and a cancelled one tells its homes first
+		l.wasSold = true
 	case r.Code != OK && l.sent == Sold && b != nil && b.Tie != nil && b.State == Sold && b.Tie.turn > l.turn:
 		l.turn, l.sent = b.Tie.turn+1, 0 // it has passed to a change that this home has never heard of, and is called back
 		return

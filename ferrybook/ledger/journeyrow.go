@@ -34,6 +34,7 @@ type line struct {
 	passed  bool // a change has kept it, and decides for it now
 	foreign bool // it was to be kept, but was no longer the old journey's. Only a setback does that
 	wasSold bool
+	wasHeld bool // it had confirmed its hold in the era of its last message
 
 	sent      State  // in its last message
 	era       uint64 // in which that was sent
@@ -97,6 +98,7 @@ const (
 	isForeign
 	wasSold
 	isConfirmed
+	wasHeld
 )
 
 // encode returns the row, and how much of it a read shows.
@@ -105,7 +107,7 @@ func (j *journeyRow) encode() (row []byte, shown int) {
 	j.Journey.write(&w)
 	shown = len(w)
 	for _, l := range j.lines {
-		w.Byte(flag(l.fixed, isFixed) | flag(l.passed, isPassed) | flag(l.foreign, isForeign) | flag(l.wasSold, wasSold) | flag(l.confirmed, isConfirmed))
+		w.Byte(flag(l.fixed, isFixed) | flag(l.passed, isPassed) | flag(l.foreign, isForeign) | flag(l.wasSold, wasSold) | flag(l.confirmed, isConfirmed) | flag(l.wasHeld, wasHeld))
 		w.Uint(uint64(l.keep))
 		w.Uint(uint64(l.count))
 		writeUnlessSame(&w, l.first, j.Name)
@@ -138,7 +140,7 @@ func decodeJourneyRow(value []byte) *journeyRow {
 		is := r.Byte()
 		j.lines[i] = line{
 			fixed: is&isFixed != 0, passed: is&isPassed != 0, foreign: is&isForeign != 0, wasSold: is&wasSold != 0, confirmed: is&isConfirmed != 0,
-			keep: readAtMost(&r, MaxLegs), count: readAtMost(&r, MaxHeld), first: readUnlessSame(&r, j.Name), turn: r.Uint(),
+			wasHeld: is&wasHeld != 0, keep: readAtMost(&r, MaxLegs), count: readAtMost(&r, MaxHeld), first: readUnlessSame(&r, j.Name), turn: r.Uint(),
 			routeID: r.Uint(), sent: readAnyState(&r), era: r.Uint(), number: r.Uint(),
 		}
 	}

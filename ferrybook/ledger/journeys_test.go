@@ -267,3 +267,21 @@ func TestARefusedHoldKeepsNoSeatThoughItsLegIsAskedAgain(t *testing.T) {
 		t.Errorf("the hold is answered %v, and leaves %+v", a.Code, j)
 	}
 }
+
+// Bug ZJ7. The home is down from the sale until its leg has sailed. Only a setback could have taken the leg's hold away.
+func TestALegThatSailsBeforeItsHomeHasHeardOfItsSaleIsNotLost(t *testing.T) {
+	for _, setBack := range []bool{false, true} {
+		f, home, away := newReturn(t)
+		empty := f.Backup("away")
+		j := f.expect(home, holdJourney(time.Minute, wish(home, 1), wish(away, 1)), ledger.OK).Report.Journeys[0]
+		f.Paused = true
+		f.try(home, f.keyed(onJourney(ledger.SellJourney, j.Name)))
+		if f.take("home", "away", true); setBack {
+			f.Restore(empty)
+		}
+		f.expect(away, ledger.Command{Op: ledger.Retire}, ledger.OK)
+		if f.resume(); new(f.journey(home, j.Name)).Broken() != setBack {
+			t.Errorf("if the leg was set back is %t, the journey is %+v", setBack, f.journey(home, j.Name))
+		}
+	}
+}
