@@ -21,14 +21,14 @@ After a setback only the checks on the final lists and the feed apply, and that 
 
 | faults | runs | writes | wrong |
 |---|--:|--:|--:|
-| Workers, gateways, keepers, shards and mailboxes killed or paused; lost and repeated mail; a drain; a cancelled and a retired sailing | 3 | 30,440 | 0 |
+| Workers, gateways, keepers, shards and mailboxes killed or paused; lost and repeated mail; a drain; a cancelled and a retired sailing | 4 | 45,587 | 0 |
 | Five machines: deaths, pauses and cuts of one or two, and all killed at once | 2 | 8,436 | 0 |
-| Two losses accepted from a stale record, a revert, a route deleted and made again, a restart, a new route | 2 | 25,550 | 0 |
+| Two losses accepted from a stale record, a revert, a route deleted and made again, a restart, a new route | 3 | 36,974 | 0 |
 | Two restores of backups taken under load | 1 | 13,664 | 0 |
-| Three restores, each spliced by shard from three backups | 2 | 20,993 | 0 |
+| Three restores, each spliced by shard from three backups | 3 | 31,801 | 0 |
 | A folder of 0.3.0 with sleeping routes, whose booking then became a leg | 1 | 1,345 | 0 |
 
-The first run of the first row reported 23 retries as different. The checker had changed its own copy of an answer at `extend`, and was mended. The spliced restores left 18 and 20 journeys broken, none of them sold before the first backup began.
+The first, third and fifth rows each have a run from after the last fix. The first run of the first row reported 23 retries as different. The checker had changed its own copy of an answer at `extend`, and was mended. The spliced restores left 18, 20 and 9 journeys broken, none of them sold before the first backup began.
 
 These held too: 60 races of a sale, a release and then two changes and a refund; about 50 bad requests; tokens limited to routes, but for ZJ6; a journey held and sold while the catalog was down and every worker new; and sleepers woken for a restore's era.
 A cancellation broke 5,000 journeys within 1.6 s. Once their three sailings were retired, a backup fell from 70 MB to 0.2 MB in 27 s.
