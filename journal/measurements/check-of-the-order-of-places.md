@@ -5,7 +5,7 @@ One client for each route wrote throughout. At the end, each acknowledged hold w
 
 ## On real processes
 
-Every cluster had three keepers and five launchers. No run lost a write, or logged one twice.
+Every cluster had three keepers and five launchers. Where the catalog was timed, the routes were called once it had answered. No run lost a write, or logged one twice.
 
 | story | the catalog answered after | routes | holds checked |
 |---|--:|---|--:|
