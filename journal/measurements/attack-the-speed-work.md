@@ -28,13 +28,14 @@ As a control, a build with no `fdatasync` of its store had such a cut. It had no
 
 ## The record check
 
-The independent check of the promises ran on five machines, at 200 calls a second with one stream.
+The independent check of the promises ran twice, with a stream beside the bookings. The first run had five machines and 200 calls a second. The second had seven shards, sleep and 50 a second.
 
 | tree | faults | tries | |
 |---|--:|--:|---|
 | before the last fixes | 27 | 159,170 | all 65 promises that it compared were kept |
+| `41e413802` | 20 | 47,437 | all 69 were kept |
 
-It does not reach journeys, searches, feeds or wrong clocks.
+It does not reach journeys, searches, feeds or wrong clocks, and neither run drew a drain or a join.
 
 ## By reading, and in tests
 
