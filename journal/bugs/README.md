@@ -19,9 +19,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
 - [TM2](tm2-a-rehearsed-move-is-refused.md) After a rehearsal, a single machine's real move is refused
-- [UB1](ub1-a-second-upgrade-is-refused.md) After the way back, a second upgrade serves nothing
-- [UB3](ub3-a-restore-wants-a-healed-machine.md) On an outside store, a restore wants a machine that was dead and healed
-- [TZ4](tz4-whole-crews-keep-the-catalog-out.md) At full launchers, routes that wait for the catalog keep it from its last worker
 - [TS5](ts5-a-trials-landmark-during-the-stop.md) A wiped trial machine joins an original that has not run since it was copied, and every disk is condemned
 - [K121](k121-a-call-that-ends-its-worker.md) One call that hung or ended its worker kept its whole group down (partly open)
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
@@ -39,7 +36,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [TZ3](tz3-one-of-three-full-shards-dies.md) Reads stopped when one of three full shards died
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
-- [TZ2](tz2-an-empty-disk-at-full-launchers.md) At full launchers, a restart of the shards is late if one disk comes back empty
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
 - [A441](a441-a-restart-reads-the-whole-list.md) With very many routes, a restart waits for the whole list
@@ -48,7 +44,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
-- [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
 - [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again (partly open)
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
@@ -65,7 +60,11 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K132](k132-floods-that-are-not-paced.md) Floods of long polls and of calls to streams are not paced (partly open)
 - [K137](k137-silent-watches.md) On real machines, open watches were sometimes silent (partly open)
 - [K138](k138-a-watchers-refusal-was-late.md) A watcher's refusal took 13 s (partly open)
-- [YC1](yc1-a-leap-lengthens-later-leases.md) After the upgrade, a leap lengthens later leases and timers
+- [ZB1](zb1-two-leases-end-in-one-millisecond.md) A new lease ends in the same millisecond as one from 0.2.0
+- [ZH2](zh2-moves-towards-the-bad-machine.md) Workers that had lost a shard which nearly all had lost were moved to its machine (fixed in part)
+- [ZI4](zi4-a-power-cut-during-healing.md) A power cut during healing needs an operator on six machines
+- [ZL1](zl1-every-worker-remembers-and-the-catalog-waits.md) At full launchers, the catalog waits while every worker may be the last to know of a write (open)
+- [ZL2](zl2-two-workers-share-a-slot.md) At full launchers, two workers that share a slot hold a place that another crew needs (open)
 
 ## Fixed: lost data and wrong answers
 
@@ -725,3 +724,33 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [YG2](yg2-a-needed-worker-was-held-back.md) A worker that a rejoin needed was held back as a spare
 - [YG3](yg3-a-snapshots-pause-was-a-restart.md) A test's snapshot paused its machines for long enough to count as a restart
 - [YC2](yc2-streams-with-a-ttl-kept-routes-from-waking.md) Streams with a TTL kept every route from waking
+- [UB1](ub1-a-second-upgrade-is-refused.md) After the way back, a second upgrade serves nothing
+- [UB3](ub3-a-restore-wants-a-healed-machine.md) On an outside store, a restore wants a machine that was dead and healed
+- [TZ4](tz4-whole-crews-keep-the-catalog-out.md) At full launchers, routes that wait for the catalog keep it from its last worker
+- [TZ2](tz2-an-empty-disk-at-full-launchers.md) At full launchers, a restart of the shards is late if one disk comes back empty
+- [S19](s19-three-round-trips.md) A PostgreSQL that took 0.6 s for a round trip stopped its shard
+- [YC1](yc1-a-leap-lengthens-later-leases.md) After the upgrade, a leap lengthens later leases and timers
+- [RE4](re4-mixed-crews-serve-in-part.md) At full launchers beside a dead shard, mixed crews each served a part of their routes
+- [VK1](vk1-departed-shards-count-against-a-keeper.md) Shards that had left made a keeper think itself cut off
+- [VP6](vp6-an-open-snapshot.md) An open PostgreSQL snapshot slowed every write, more and more
+- [YF1](yf1-a-minority-stopped-a-shard.md) A minority stopped a shard, and two kinds of machine counted that should not
+- [YF4](yf4-a-database-overtook-its-witnesses.md) A resumed database overtook its witnesses
+- [ZB2](zb2-short-feed-calls-woke-sleepers.md) A feed of short calls woke sleeping routes
+- [ZB3](zb3-a-refusal-threw-a-look-away.md) A feed told no expiries while some of its requests were refused
+- [ZD1](zd1-the-poller-waited-for-an-intake.md) One call that waited for an intake held up all of a gateway's connections
+- [ZD2](zd2-the-poller-yielded-after-each-batch.md) In an overload a gateway read its sockets too slowly, and was taken for dead
+- [ZE1](ze1-a-frame-with-no-body.md) ZE1: a shard hung up on a frame without its body
+- [ZF1](zf1-senders-took-their-receivers-places.md) Senders took the places that their receivers needed
+- [ZH1](zh1-a-successor-that-is-needed-gets-no-place.md) At full launchers, a route stayed down while one of its workers lacked its node
+- [ZH3](zh3-a-backlog-of-mail-drains-too-slowly.md) In one seed, a backlog of mail drained too slowly
+- [ZI1](zi1-a-late-machines-tag-was-ignored.md) A late machine's tag was ignored, and a stand-in was judged by another disk's
+- [ZJ1](zj1-a-reply-that-hung-stopped-its-route.md) A `Replied` or `Recheck` that hung, or ended its process, stopped its route
+- [ZJ2](zj2-a-large-journey-missed-its-cancellation.md) A large journey never heard that a leg's sailing was cancelled
+- [ZJ3](zj3-a-refused-hold-became-held.md) A hold was answered `leg_refused`, and its journey became held
+- [ZJ4](zj4-a-recheck-read-more-than-a-call-may.md) A recheck read more than a call may, and never ran
+- [ZJ5](zj5-an-accepted-loss-read-its-tables-one-by-one.md) An accepted loss read its route's tables one by one
+- [ZJ6](zj6-a-limited-tokens-404-was-not-remembered.md) A limited token's write to an unknown journey was not remembered
+- [ZJ7](zj7-a-leg-that-had-sailed-was-lost.md) A leg that had sailed was counted as lost
+- [ZL3](zl3-nobody-covered-for-lost-launches.md) Nobody covered for a keeper whose launches were lost, if its listings were answered
+- [ZL4](zl4-a-drain-waited-and-gave-no-reason.md) At full launchers, a drain waited and gave no reason
+- [ZM1](zm1-a-searchs-reads-outlasted-it.md) A search's reads outlasted it

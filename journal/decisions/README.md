@@ -145,3 +145,14 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [the-cliff.md](the-cliff.md) | the cliff at the peak |
 | [two-steps-the-checks-did-not-know.md](two-steps-the-checks-did-not-know.md) | two legal steps that the simulator's checks did not know |
 | [typescript-and-postgresql.md](typescript-and-postgresql.md) | a TypeScript client, and the feed in PostgreSQL |
+| [a-cheaper-worker.md](a-cheaper-worker.md) | a cheaper worker |
+| [gateway-cost.md](gateway-cost.md) | what a booking costs a gateway |
+| [journeys.md](journeys.md) | journeys: one home decides, and the legs follow |
+| [messages.md](messages.md) | messages between groups |
+| [one-deadline.md](one-deadline.md) | one deadline for each crew: tried, and not taken |
+| [one-order-of-places.md](one-order-of-places.md) | one order of places |
+| [real-day.md](real-day.md) | a real day, and who judges journeys |
+| [the-wire.md](the-wire.md) | the way between the processes |
+| [turns-cost-half.md](turns-cost-half.md) | half of the peak's cores go on turns |
+| [two-prices.md](two-prices.md) | two things that 0.3.0 did, and what they cost |
+| [witness-core.md](witness-core.md) | the witnesses' core: what is built, and what is left |

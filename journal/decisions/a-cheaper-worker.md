@@ -87,7 +87,7 @@ When we killed a busy worker, its heirs spent 100 to 280 ms of processor in all 
 
 | tried | result |
 |---|---|
-| Replays take slices of 2 ms, in a line of their own that calls do not wait for | Two kills each, at 8,000 writes a second. The longest turn was 14 and 16 ms, for 26 and 27. But the inherited routes came back later, and those windows' p99 was 148 and 123 ms, for 101 and 79. A third kill of each was lost to a busy host. |
+| Replays take [slices of 2 ms](../measurements/replay-in-slices.patch), in a line of their own that calls do not wait for | Two kills each, at 8,000 writes a second. The longest turn was 14 and 16 ms, for 26 and 27. But the inherited routes came back later, and those windows' p99 was 148 and 123 ms, for 101 and 79. A third kill of each was lost to a busy host. |
 | A candidate opens its state while its election runs | In simulated time, two kills delayed 61 and 172 writes by over 80 ms, for 96 and 155. |
 
 Looking ahead runs again the commands that have not missed, every 5 ms. To spare it that was not tried.

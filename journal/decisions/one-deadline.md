@@ -15,7 +15,7 @@ The hope was 300 fewer lines, and an end to [L72](../bugs/l72-moves-wait-in-turn
 
 ## What came
 
-The branch `keeper-deadline` has it in two commits. The first puts the table in place of `checkVotes`, and the second in place of `cover`'s diagnosis and `isolated` too.
+[A patch](../measurements/one-deadline.patch) has it. It was built in two steps: the first put the table in place of `checkVotes`, and the second in place of `cover`'s diagnosis and `isolated` too.
 `hearing` stayed, since "stand back if the next keeper hears workers that this one does not" is the same mechanism. So did the back-off of moves.
 
 | | before | first commit | both |

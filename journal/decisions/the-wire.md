@@ -102,7 +102,7 @@ So a core buys 3.5 ms in the rounds, and 1.3 in the turns. We took the first, wh
 
 | tried | why it lost |
 |---|---|
-| The committer and the saver wait on a futex of their own, so that one thread is woken and not two | 1.97 cores for 1.98. |
+| The committer and the saver [wait on a futex](../measurements/futex-waits.patch) of their own, so that one thread is woken and not two | 1.97 cores for 1.98. |
 | A worker naps until its mail comes, so that a crew keeps step with its server's rounds | A letter took 0.97 ms for 1.05, but write p50 was 17.9 for 17.2. The server must then wake its listeners. |
 | Zeros written ahead of a growing log | Twice the bytes, for the same mean. |
 | `O_DIRECT` for the log (not built) | A new worker reads hundreds of values for each node, and would find none in the cache. |

@@ -29,3 +29,10 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [review-of-own-raft.md](review-of-own-raft.md) | a review of our own Raft |
 | [review-of-rewritten-tests-and-trust.md](review-of-rewritten-tests-and-trust.md) | a review of some rewritten tests, and of VS2's fix |
 | [check-of-clocks-streams-and-pauses.md](check-of-clocks-streams-and-pauses.md) | a check of the fixes to clocks, streams, deletions and pauses |
+| [attack-the-speed-work.md](attack-the-speed-work.md) | an attack on the speed work |
+| [attack-the-witness-core.md](attack-the-witness-core.md) | a model tester's attack on the witnesses' core |
+| [check-of-the-order-of-places.md](check-of-the-order-of-places.md) | an independent check of the order of places |
+| [journeys-independent-check.md](journeys-independent-check.md) | an independent check of journeys and messages |
+| [review-of-four-tests-and-two-fixes.md](review-of-four-tests-and-two-fixes.md) | a review of four rewritten tests, and of two fixes |
+| [where-a-recovery-goes.md](where-a-recovery-goes.md) | where a recovery's time goes |
+| [witnesses-independent-check.md](witnesses-independent-check.md) | an independent check of the witnesses' rule |

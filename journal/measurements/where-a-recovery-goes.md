@@ -55,7 +55,7 @@ The simulated column is of 150 routes and 1,500 writes a second. There, work and
 
 ### What was built
 
-Both are on the branch `recovery-kills`, with the trace as a patch, and are not released. The simulator's stories and 400 seeds pass with them.
+Both are in [a patch](after-a-kill.patch), with the trace, and are not released. The simulator's stories and 400 seeds pass with them.
 
 | | simulated: writes over 80 ms in four kills, of 18,000 | real: the longest gap, in ms (leaders lost) |
 |---|--:|---|
@@ -71,7 +71,7 @@ On real processes it has a cost. In the large kills an election took 125 to 160 
 
 ### What we would change next
 
-1. Time the branch's two changes apart, at the peak, on a quiet machine.
+1. Time the two changes apart, at the peak, on a quiet machine.
 2. Have a candidate fetch, but run no command until it has won.
 3. Look ahead only at commands that have missed or are new, and leave warming until the worker's replays are over.
 4. Hear of a death before the memory is freed. A robust futex is released sooner, though only our own launcher could watch one.
