@@ -39,4 +39,12 @@ No answer was wrong. Every journey had settled 2.7, 9.4 and 9.2 s after its call
 A run of `real-day` whose host took 17.5 cores reported 35,686 wrong answers, beside 528,184 calls that were never answered. The judge had required an end of every order, also of those that it had given up. Those now make the run "not checked". A run that was then starved on one core had 2,490 such orders, and no wrong answer.
 
 **Recovery is slower with orders.** With three clusters on three cores, 4 of the 17 runs of `chaos`'s tests took 5.2 to 5.6 s to write again. Three of those took at most 2.2 s without orders, and 3.6 s when they were repeated with them.
-After a storm, calls waited 330 ms for state, against 12 to 44 ms. The guess, which is not tested: a new leader looks ahead in its log on the older state, where a reply finds no message and a sale no journey, so what they need is fetched one by one.
+After a storm, calls waited 330 ms for state, against 12 to 44 ms. Our guess, which [a trace refuted](../measurements/where-a-recovery-goes.md): a new leader looks ahead in its log on the older state, where a reply finds no message and a sale no journey, so what they need is fetched one by one.
+
+Later, a valid run of `real-day` had 133 ms at p99 for a journey's hold and 122 for its sale, on 18.5 cores, of which workers took 9.7. The target is 60.
+
+## The tests of `chaos` had no core to spare
+
+With orders, fifteen clusters and their generators shared the 16 cores that CI gives them. Two runs of the fifteen were invalid, since their generators were over 1,000 ms late, and a recovery took 4.0 s.
+The test now runs one cluster for every two cores at a time. No cluster's load, faults or limits have changed. The latest generator was then 101 ms late, and the slowest recovery took 2.0 s.
+That does not make a starved cluster recover sooner: on one shared core it takes 4.0 to 7.8 s with orders.

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,9 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// A cluster and its generator take about a core, and more while they recover. With no core to spare, the
+	// generators fall behind, and the runs are invalid. See journal/decisions/real-day.md.
+	room := make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	for _, c := range []struct{ name, flags, faults string }{
 		{"workers", "", "kill-leaders pause-leaders storm kill-majorities kill-everything"},
 		{"stale reads", "", "stale-leaders"},
@@ -41,6 +45,8 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
+			room <- struct{}{}
+			defer func() { <-room }()
 			flags := strings.Fields("--routes=4 --shards=5 --nodes-per-worker=1 " + c.flags)
 			var crash func(context.Context) error
 			if c.name == "postgres" {
