@@ -66,10 +66,14 @@ func expectBig(t *testing.T, answers *bufio.Reader, id int) {
 
 func TestAnAnswerThatTheSocketHasNoRoomForIsSentWhole(t *testing.T) {
 	onRealSockets(t, func(t *testing.T, g *Gateway, dial func() (net.Conn, *bufio.Reader)) {
-		const calls = 5000 // whose answers are more than a socket holds
+		const calls = 5000           // whose answers are more than a socket holds
+		const handover = calls - 100 // net/http gets the connection before this one
 		c, answers := dial()
 		go func() {
 			for id := range calls {
+				if id == handover {
+					io.WriteString(c, "GET /nothing HTTP/1.1\r\nHost: localhost\r\n\r\n")
+				}
 				io.WriteString(c, readBig(id))
 			}
 		}()
@@ -78,7 +82,17 @@ func TestAnAnswerThatTheSocketHasNoRoomForIsSentWhole(t *testing.T) {
 			before.Counter = answered.Counter
 			g.metrics.counter(answerKind{g.endpoints[0], http.StatusOK}).Write(&answered)
 		}
+		if n := answered.Counter.GetValue(); n >= handover {
+			t.Fatalf("the socket had room for %v answers", n)
+		}
 		for id := range calls {
+			if id == handover {
+				resp, err := http.ReadResponse(answers, nil)
+				if err != nil || resp.StatusCode != http.StatusNotFound {
+					t.Fatal(resp, err)
+				}
+				io.Copy(io.Discard, resp.Body)
+			}
 			expectBig(t, answers, id)
 		}
 	})

@@ -65,6 +65,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [ZI4](zi4-a-power-cut-during-healing.md) A power cut during healing needs an operator on six machines
 - [ZL1](zl1-every-worker-remembers-and-the-catalog-waits.md) At full launchers, the catalog waits while every worker may be the last to know of a write (open)
 - [ZL2](zl2-two-workers-share-a-slot.md) At full launchers, two workers that share a slot hold a place that another crew needs (open)
+- [ZM2](zm2-a-starved-cluster-recovers-late.md) A cluster that is short of processor time recovers late
 
 ## Fixed: lost data and wrong answers
 

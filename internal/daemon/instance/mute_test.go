@@ -1,9 +1,11 @@
 package instance
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,9 +34,9 @@ func TestAStartWaitsOnceForASeedThatIsSilent(t *testing.T) {
 	t.Cleanup(slow.Close)
 	control := golden.Must(httpjson.NewClient(auth.Security{}))
 	defer control.Close()
-	file := append(boxes[:4:4], &box{host: boxes[4].host, address: slow.Listener.Addr().String()})
+	file := slices.Concat(boxes[:4], []*box{{host: boxes[4].host, address: slow.Listener.Addr().String()}}, boxes[5:])
 	start := func(patience time.Duration) (*Member, func() poll) {
-		m := boxes[0].boot(append(file, boxes[5:]...), control)
+		m := boxes[0].boot(file, control)
 		m.patience = patience
 		boxes[0].member.Store(m)
 		_, v := m.snapshot()
@@ -54,7 +56,8 @@ func TestAStartWaitsOnceForASeedThatIsSilent(t *testing.T) {
 		t.Fatal("it has not found the seed mute")
 	}
 	polled := make(chan struct{})
-	m.patience = time.Hour
+	m, poll = start(time.Hour)
+	m.Roll().Note(boxes[4].host, time.Now(), context.DeadlineExceeded) // as that poll did
 	go func() { poll(); close(polled) }()
 	select {
 	case <-polled:

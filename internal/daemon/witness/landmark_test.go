@@ -168,7 +168,7 @@ func TestAnUpgradeIsRepeatedAfterTheWayBack(t *testing.T) {
 			golden.Must(0, errors.Join(witnessIn(dir, report{0: restart(backup, 2)}), witnessIn(unseen, report{0: back}), os.RemoveAll(dir), os.Rename(unseen, dir)))
 			card := fmt.Appendf(nil, `{"format": 3, "cluster": "ours", "restored": %d}`, c.restored.UnixMilli())
 			golden.Must(0, os.WriteFile(filepath.Join(dir, datadir.CardFile), card, 0o600))
-			if err := witnessIn(dir, report{0: restart(back, 5)}); isBehind(err) != c.refused {
+			if err := witnessIn(dir, report{0: restart(back, 5)}); isBehind(err) != c.refused || err != nil && !c.refused {
 				t.Errorf("%s: the second upgrade ends with %v", name, err)
 			}
 		})
