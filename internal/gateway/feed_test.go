@@ -476,6 +476,27 @@ func TestALapseIsToldInFiveSecondsThoughAnotherRouteIsDown(t *testing.T) {
 	}))
 }
 
+// The consumer is cut off while the route is listed, so it has only its position to say which lapses it was told.
+func TestLoansThatLapseWhileTheyAreListedLapseOnce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		synctest.Test(t, settled(func(t *testing.T) {
+			l, dice, old := newLender(t, seed, "r"), rand.New(rand.NewPCG(seed, 1)), map[string]bool{}
+			for i := range 600 {
+				l.write("r", "s", fmt.Sprint("lend k", i, " ", 1+dice.IntN(6000)))
+				old[fmt.Sprint("r/s/k", i)] = true
+			}
+			b := l.borrower()
+			for range 40 {
+				b.follow(300 * time.Millisecond)
+			}
+			b.follow(time.Minute)
+			b.expect("r reset")
+			b.compare(old)
+		}))
+	}
+}
+
 func TestALapseWaitsForTheChangesBeforeIt(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, settled(func(t *testing.T) {

@@ -61,6 +61,7 @@ The VMs' kernel packs threads onto few cores, and about ten threads are waiting 
 ## What is left
 
 - **Kills make the long run's tail.** Over 135 s with the usual past and five gateways, p99 was 36 and p99.9 115, on 16.5 cores. Most stretches of 5 s had 27 to 32, and two had 114 and 133. [A kill is traced](../measurements/where-a-recovery-goes.md), and a patch awaits timing.
-- **No ten minutes have been valid.** In one run† of `f69857d3` the host took 3.1 cores on average, and p99 was 1,810. Many stretches of 5 s in its first three minutes had over a second. It came back each time, and answered every call. Its last four minutes had 25 to 227, mostly under 55.
+- **Ten minutes have a p99 of 39 and a p99.9 of 94, on 18.0 cores.** That is one valid run of `269f98da`, with 0.1 stolen. Most stretches of 5 s had 27 to 35, and 13 of 121 had 53 to 192.
+- **A busy host still ruins a run.** In one† of `f69857d3` the host took 3.1 cores on average, and p99 was 1,810. Many stretches of 5 s in its first three minutes had over a second. It came back each time, and answered every call. Its last four minutes had 25 to 227, mostly under 55.
 - **A burst at 60,000 a second fills the machine.** With the generator it has 24 cores busy on average.
 - **A frame takes 13 ms,** of which the injected delay is 5.4 and the shard 5.2. Each of a write's four letters takes 1.1 to 1.4.

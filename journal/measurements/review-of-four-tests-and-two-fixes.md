@@ -26,3 +26,5 @@ Another model tester read the tests that were edited with the speed work, the wi
 | `witness.TestAnUpgradeIsRepeatedAfterTheWayBack` | A restored folder passed with any other error. |
 
 `instance.TestAStartWaitsOnceForASeedThatIsSilent` failed now and then under the race detector. It wrote to a list and a timeout that its running machine read.
+
+The guard `feed-lists-no-lapse-that-it-will-tell` was caught only by chance, since its test seldom had a lapse within a listing. It now has `gateway.TestLoansThatLapseWhileTheyAreListedLapseOnce`. The older test is unchanged.

@@ -7,7 +7,7 @@ var feedGuards = []guard{
 	{name: "feed-sends-no-change-twice", test: feedCut, symptom: `the consumer has`},
 	{name: "feed-takes-no-page-of-a-tail-from-before-its-reset", test: test{"internal/gateway", "TestTheLoopLeavesAFeedsPageWholeUnlessItCanSendAllOfIt"}, symptom: `in spite of a reset`},
 	{name: "feed-tells-no-change-of-item-that-it-has-yet-to-list", test: feedCut, symptom: `the consumer has`},
-	{name: "feed-lists-no-lapse-that-it-will-tell", test: feedCut, symptom: `the consumer has`},
+	{name: "feed-lists-no-lapse-that-it-will-tell", test: test{"internal/gateway", "TestLoansThatLapseWhileTheyAreListedLapseOnce"}, symptom: `the consumer has`},
 	{name: "feed-tells-lapses-before-retirement", test: feedCut, symptom: `the consumer has`},
 	{name: "position-lists-lapses-that-are-put-off", test: feedCut, symptom: `the consumer has`},
 	{
