@@ -1,6 +1,6 @@
 // Package awstest stands in for AWS in tests, with emulators that `make
-// emulators` builds: kumo for DynamoDB and S3, and AWS's runtime interface
-// emulator for Lambda. It adds the ways in which they are kinder than AWS.
+// emulators` builds: kumo for DynamoDB and S3, versitygw for S3 alone, and AWS's
+// runtime interface emulator for Lambda. It adds the ways in which they are kinder than AWS.
 package awstest
 
 import (
@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -40,13 +41,21 @@ func emulator(t testing.TB, name string) string {
 	return path
 }
 
-// Credentials gives the test, and the processes that it starts, credentials that
-// are no good for anything but an emulator.
+const key, region = "test", "us-east-1"
+
+// Environment returns the variables that give a process credentials which are no good
+// for anything but an emulator, and keep it from looking for others.
+func Environment() []string {
+	return []string{
+		"AWS_ACCESS_KEY_ID=" + key, "AWS_SECRET_ACCESS_KEY=" + key, "AWS_SESSION_TOKEN=", "AWS_PROFILE=", "AWS_REGION=" + region,
+		"AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull, "AWS_EC2_METADATA_DISABLED=true",
+	}
+}
+
+// Credentials gives that environment to the test, and to the processes that it starts.
 func Credentials(t testing.TB) {
-	for name, value := range map[string]string{
-		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_SESSION_TOKEN": "", "AWS_PROFILE": "",
-		"AWS_REGION": "us-east-1", "AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
-	} {
+	for _, variable := range Environment() {
+		name, value, _ := strings.Cut(variable, "=")
 		t.Setenv(name, value)
 	}
 }

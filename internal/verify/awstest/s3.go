@@ -1,0 +1,72 @@
+package awstest
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+)
+
+// Bucket is the name of an [S3]'s bucket.
+const Bucket = "mayfly"
+
+// S3 is versitygw: a real S3 server, which checks signatures and conditions, and keeps each object as a file.
+type S3 struct {
+	Endpoint string // on loopback, behind a proxy at which [S3.Meddle] acts
+	Direct   string // without that proxy
+	Dir      string // has the bucket's files
+
+	meddler atomic.Pointer[Meddler]
+}
+
+// A Meddler answers a request itself, or passes it on to the server.
+type Meddler func(w http.ResponseWriter, r *http.Request, server http.Handler)
+
+// StartS3 starts a server with one empty bucket, which lasts as long as the test. It changes no
+// environment, so the test may be parallel. Its clients need [Credentials] or [Environment].
+func StartS3(t testing.TB) *S3 {
+	t.Helper()
+	program, root := emulator(t, "versitygw"), t.TempDir()
+	s := &S3{Dir: filepath.Join(root, Bucket)}
+	if err := os.Mkdir(s.Dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	gateway, err := serve(func(addr string) *exec.Cmd {
+		return exec.Command(program, "--port", addr, "--access", key, "--secret", key, "--region", region, "--quiet", "--keep-alive", "posix", root)
+	})
+	if err != nil {
+		t.Fatal("versitygw:", err)
+	}
+	transport := &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
+	server := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway.addr})
+	server.Transport = transport
+	server.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if meddle := s.meddler.Load(); meddle != nil && *meddle != nil {
+			(*meddle)(w, r, server)
+		} else {
+			server.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(func() {
+		front.CloseClientConnections()
+		front.Close()
+		transport.CloseIdleConnections()
+		gateway.stop()
+	})
+	s.Endpoint, s.Direct = front.URL, "http://"+gateway.addr
+	return s
+}
+
+// URL returns the s3:// URL of a prefix in the bucket.
+func (s *S3) URL(prefix string) string {
+	return "s3://" + Bucket + "/" + prefix + "?endpoint=" + s.Endpoint
+}
+
+// Meddle gives every later request to a function, or with nil to the server again.
+func (s *S3) Meddle(m Meddler) { s.meddler.Store(&m) }
