@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/memory"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/bench/series"
@@ -76,6 +77,9 @@ func (l *Load) draft(a arrival) *call {
 	c.timed, c.lane = true, a.lane
 	c.times = series.Call{Stream: a.stream, Due: a.due, Admitted: a.due}
 	c.tryDue = a.due
+	if a.stream == series.Writes {
+		c.http.Heard = c.onHeard
+	}
 	l.waiting.Add(1)
 	c.watch(a.due)
 	l.calls.Add(1)
@@ -126,6 +130,7 @@ type call struct {
 	// Its methods, bound once.
 	onSend   func() httpclient.Request
 	onAnswer httpclient.Answer
+	onHeard  func(*h2.Stream)
 }
 
 // spareCalls keeps collections rare, each of which takes every idle core from the cluster.
@@ -145,9 +150,9 @@ func (l *Load) newCall(ctx context.Context, r *route, o *workload.Order) *call {
 
 func (c *call) init(l *Load, ctx context.Context, r *route, o *workload.Order) {
 	if c.onSend == nil {
-		c.onSend, c.onAnswer = c.request, c.answered
+		c.onSend, c.onAnswer, c.onHeard = c.request, c.answered, c.heard
 	}
-	*c = call{load: l, ctx: ctx, route: r, order: o, http: o.HTTP(r.name), onSend: c.onSend, onAnswer: c.onAnswer}
+	*c = call{load: l, ctx: ctx, route: r, order: o, http: o.HTTP(r.name), onSend: c.onSend, onAnswer: c.onAnswer, onHeard: c.onHeard}
 }
 
 // launch starts an untimed call, and returns a channel that is closed at its end.
@@ -173,12 +178,14 @@ func (c *call) try() {
 
 func (c *call) request() httpclient.Request {
 	l := c.load
-	c.Start = l.clock.Now()
+	c.Start, c.times.Stages = l.clock.Now(), series.Stages{}
 	if c.timed {
 		l.series.Sent(c.tryDue, c.Start.Sub(l.start))
 	}
 	return c.http
 }
+
+func (c *call) heard(s *h2.Stream) { c.times.Stages = series.ParseStages(s.Get("server-timing")) }
 
 // answered takes the end of one try, and makes another or ends the call.
 func (c *call) answered(status int, body []byte, err error) {

@@ -31,6 +31,8 @@ type Phase struct {
 	Orders       Figures `json:"order_writes,omitzero"`
 	Searches     Figures `json:"searches,omitzero"`
 
+	WriteStages WriteStages `json:"write_stages,omitzero"`
+
 	Followers Delays `json:"followers,omitzero"`
 	Watchers  Delays `json:"watchers,omitzero"`
 	Exported  int    `json:"exported_entries,omitempty"`
@@ -85,6 +87,13 @@ func FiguresOf(t *series.Tally, seconds int) Figures {
 	}
 }
 
+// WriteStages says where writes spent their time, in the order of [series.StageNames].
+type WriteStages struct {
+	Typical series.Stages `json:"typical"` // the middle tenth
+	Slow    series.Stages `json:"slowest_hundredth"`
+	Slowest series.Stages `json:"slowest_thousandth"`
+}
+
 // Delays run from a write's acknowledgment until its route's follower has seen it.
 type Delays struct {
 	Writes int           `json:"writes"`
@@ -133,6 +142,7 @@ func (p *Phase) summarize(seconds []series.Period, maxLag time.Duration) {
 	sum := series.Sum(seconds, p.From, p.To)
 	figures := func(s series.Stream) Figures { return FiguresOf(&sum.Streams[s], p.To-p.From) }
 	p.Writes, p.Reads, p.Sale = figures(series.Writes), figures(series.Reads), figures(series.Sale)
+	p.WriteStages = WriteStages{sum.WriteStages.Between(0.45, 0.55), sum.WriteStages.Between(0.99, 1), sum.WriteStages.Between(0.999, 1)}
 	p.OldWrites, p.OldReads = figures(series.OldWrites), figures(series.OldReads)
 	p.Followers = Delays{sum.Followed.Count(), sum.Followed.Quantile(0.5), sum.Followed.Quantile(0.99), sum.Followed.Quantile(1)}
 	p.SaleReads, p.Batch, p.Beside = figures(series.SaleReads), figures(series.Batch), figures(series.Beside)

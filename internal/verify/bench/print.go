@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
+	"github.com/ferrybook/mayfly/internal/verify/bench/series"
 )
 
 // Print writes the result as text. Its last lines are a summary.
@@ -33,8 +34,8 @@ func (r *Result) Print(w io.Writer) {
 		r.Phases[i].print(w)
 	}
 	for _, s := range r.Sweeps {
-		fmt.Fprintf(w, "\nsweep of %d routes at second %g: half had written after %v, 99%% after %v, the last after %v; %d never did\n",
-			s.Routes, s.At, s.quantile(0.5), s.quantile(0.99), s.quantile(1), s.Silent)
+		fmt.Fprintf(w, "\nsweep of %d routes at second %g: half had written after %v, 90%% after %v, 99%% after %v, the last after %v; %d never did\n",
+			s.Routes, s.At, s.quantile(0.5), s.quantile(0.9), s.quantile(0.99), s.quantile(1), s.Silent)
 	}
 	printGateways(w, r.Gateways)
 	fmt.Fprintln(w)
@@ -112,6 +113,7 @@ func (p *Phase) print(w io.Writer) {
 	row("order writes", p.Orders)
 	row("searches", p.Searches)
 	table.Flush()
+	p.WriteStages.print(w)
 	if p.Refusals > 0 {
 		fmt.Fprintf(w, "  %d tries got 429, 99%% of them within %v; once admitted, writes took p50 %v and p99 %v\n",
 			p.Refusals, p.RefusalP99, p.Writes.AdmittedP50, p.Writes.AdmittedP99)
@@ -122,6 +124,25 @@ func (p *Phase) print(w io.Writer) {
 	if p.Cost.Generator.Processes > 0 {
 		p.printCost(w)
 	}
+}
+
+func (s WriteStages) print(w io.Writer) {
+	if s == (WriteStages{}) {
+		return
+	}
+	table := newTable(w)
+	fmt.Fprintf(table, "a write's ms\tall\t%s\t\n", strings.Join(series.StageNames[:], "\t"))
+	row := func(name string, stages series.Stages) {
+		fmt.Fprintf(table, "%s\t%.1f\t", name, float64(stages.Total()))
+		for _, ms := range stages {
+			fmt.Fprintf(table, "%.1f\t", ms)
+		}
+		fmt.Fprintln(table)
+	}
+	row("typical", s.Typical)
+	row("slowest 1%", s.Slow)
+	row("slowest 0.1%", s.Slowest)
+	table.Flush()
 }
 
 func (e *Elections) String() string {
@@ -221,6 +242,7 @@ func (r *Result) printSummary(w io.Writer) {
 		p.Writes.Goodput+p.OldWrites.Goodput+p.JourneyHolds.Goodput+p.JourneySales.Goodput+p.Orders.Goodput,
 		p.Reads.Goodput+p.OldReads.Goodput+p.Searches.Goodput, unanswered, refused, p.Gap.Length)
 	p.summarizeCost(w)
+	p.WriteStages.print(w)
 	fmt.Fprintf(w, "%v%s\n", p.Followers, flag)
 	waits := func(name string, f Figures) {
 		if f.Calls > 0 {

@@ -39,6 +39,7 @@ type Call struct {
 	Stream   Stream
 	OK       bool
 	Retried  bool
+	Stages   Stages // as its last answer gave them, if they were read
 }
 
 type note struct {
@@ -189,6 +190,9 @@ func (r *Recorder) count(n *note) {
 	case decided:
 		r.seconds[last].Streams[n.Stream].Done++
 		t.decided(n.Call, n.now)
+		if n.Stages != (Stages{}) {
+			p.WriteStages.record(wait, n.Stages)
+		}
 	case refused:
 		t.Refused++
 	case followed:

@@ -72,6 +72,8 @@ func (t *Tally) add(o *Tally) {
 // A Period is what happened in one second, or in several.
 type Period struct {
 	Streams [streams]Tally `json:"streams"`
+	// WriteStages is of the Writes that were decided over HTTP/2.
+	WriteStages Breakdown `json:"write_stages,omitempty"`
 	// Gap is the longest silence that overlaps the period, at its full length.
 	Gap Gap `json:"gap"`
 	// HoldGap is the same for new holds alone.
@@ -127,6 +129,7 @@ func (p *Period) Add(o *Period) {
 	for s := range p.Streams {
 		p.Streams[s].add(&o.Streams[s])
 	}
+	p.WriteStages.add(o.WriteStages)
 	p.Gap = p.Gap.Longer(o.Gap)
 	p.HoldGap = p.HoldGap.Longer(o.HoldGap)
 	p.Followed.Add(o.Followed)
