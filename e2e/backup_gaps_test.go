@@ -121,7 +121,7 @@ func TestABackupOutlastsOnlyAMinorityThatDiesAmidItsDumps(t *testing.T) {
 	dies(0)
 	dies(1)
 	check(t, <-backUpBy(t, card, series))
-	if down := must(must(backup.List(series))[0].Manifest()).Down(); len(down) != 2 {
+	if down := must(must(backup.List(t.Context(), series))[0].Manifest()).Down(); len(down) != 2 {
 		t.Errorf("the backup does without %v", down)
 	}
 	dies(2)

@@ -36,7 +36,7 @@ func nextBackup(t *testing.T, series string, without ...string) (m backup.Manife
 	t.Helper()
 	now := time.Now()
 	eventually(t, "there is a new backup", func() bool {
-		if all, _ := backup.List(series); len(all) > 0 {
+		if all, _ := backup.List(t.Context(), series); len(all) > 0 {
 			m, _ = all[len(all)-1].Manifest()
 		}
 		return m.Began.After(now) && slices.Equal(m.Down(), without)
@@ -102,7 +102,7 @@ func TestContinuousBackupsFollowAClusterThatChanges(t *testing.T) {
 	check(t, stop(syscall.SIGTERM))
 	crowd.audit()
 	c.Kill()
-	for _, b := range must(backup.List(series)) {
+	for _, b := range must(backup.List(t.Context(), series)) {
 		_, err := backup.Check(t.Context(), filepath.Join(series, b.Name))
 		check(t, err)
 	}

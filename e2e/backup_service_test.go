@@ -47,11 +47,11 @@ func TestBackupsNeedNobodyToWatchOverThem(t *testing.T) {
 	t.Run("the next is not due when damage is found", func(t *testing.T) {
 		series, out := filepath.Join(t.TempDir(), "series"), must(os.Create(filepath.Join(t.TempDir(), "out")))
 		succeeds(t, "Backed up", "backup", "--data", c.Dir, series, "--incremental")
-		path := filepath.Join(series, must(backup.List(series))[0].Name, "store-1.dump.zst")
+		path := filepath.Join(series, must(backup.List(t.Context(), series))[0].Name, "store-1.dump.zst")
 		check(t, os.Truncate(path, must(os.Stat(path)).Size()-9))
 		backUpEvery(t, "1h", c.Dir, series, out)
 		eventually(t, "the damage is named, and the latest backup is whole", func() bool {
-			all := must(backup.List(series))
+			all := must(backup.List(t.Context(), series))
 			_, err := backup.Check(t.Context(), filepath.Join(series, all[len(all)-1].Name))
 			return err == nil && bytes.Contains(must(os.ReadFile(out.Name())), []byte(path))
 		})

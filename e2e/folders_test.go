@@ -206,7 +206,7 @@ func restoreEach(t *testing.T, saved string) {
 		chosen, release, err := backup.Choose(t.Context(), old.path(saved))
 		check(t, err)
 		defer release()
-		if must(backup.ReadManifest(chosen)).Began.After(time.Now()) { // it was recorded by a clock that is ahead of this one
+		if must(backup.ReadManifest(t.Context(), chosen)).Began.After(time.Now()) { // it was recorded by a clock that is ahead of this one
 			restore = append(restore, "--misdated")
 		}
 		succeeds(t, "", restore...)

@@ -40,7 +40,7 @@ func TestSettingsThatOneMachineChangesAreTheClusters(t *testing.T) {
 	c.allSettled("route-1")
 	into := filepath.Join(t.TempDir(), "backup")
 	succeeds(t, "", "backup", "--data", c.Dir, into)
-	if n := must(backup.ReadManifest(into)).NodesPerWorker; n != 7 {
+	if n := must(backup.ReadManifest(t.Context(), into)).NodesPerWorker; n != 7 {
 		t.Errorf("the backup has --nodes-per-worker %d", n)
 	}
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/internal/base/logs"
+	"github.com/ferrybook/mayfly/internal/base/s3url"
 	"github.com/ferrybook/mayfly/internal/daemon/backup"
 	"github.com/ferrybook/mayfly/internal/daemon/supervisor"
 )
@@ -33,18 +35,20 @@ func backupCommand() *cobra.Command {
 	var data string
 	var flags backupFlags
 	cmd := &cobra.Command{
-		Use:   "backup FOLDER",
-		Short: "Copy a running cluster's data and shape into a folder",
+		Use:   "backup {FOLDER | URL}",
+		Short: "Copy a running cluster's data and shape into a folder or a bucket",
 		Long: `Copy every shard of a running cluster into an empty folder, and read the copy
 back. Bookings go on meanwhile. The backup has every write that was saved before
-it began.
+it began. In place of a folder, give a URL:
+
+  ` + s3url.Form + `
 
 Run it once, on any one of the cluster's machines. Every route must have a
 majority of its records on shards that are up.
 
 With --incremental the folder becomes a series, and each later backup into it
 copies only what has changed. With --every that goes on until it is stopped.`,
-		Example: "  mayfly backup --data data backups/monday\n  mayfly backup --data data backups/series --every 30s",
+		Example: "  mayfly backup --data data backups/monday\n  mayfly backup --data data s3://backups/series --every 30s",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			out, prunes := cmd.OutOrStdout(), cmd.Flags().Changed("keep")
@@ -64,8 +68,10 @@ copies only what has changed. With --every that goes on until it is stopped.`,
 				out = logs.NonBlocking(out)
 				cmd.SetErr(logs.NonBlocking(cmd.ErrOrStderr()))
 				return backup.Repeat(cmd.Context(), data, args[0], flags.Options, taken, func(err error) { cmd.PrintErrf("mayfly: %v; it will try again\n", err) })
-			case prunes && !flags.Incremental && !backup.IsSeries(args[0]):
-				return errors.New("--keep is for a series: give --incremental or --every")
+			case prunes && !flags.Incremental:
+				if is, err := backup.IsSeries(cmd.Context(), args[0]); !is {
+					return cmp.Or(err, errors.New("--keep is for a series: give --incremental or --every"))
+				}
 			}
 			m, err := backup.Take(cmd.Context(), data, args[0], flags.Options)
 			if err != nil {

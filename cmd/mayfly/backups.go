@@ -16,13 +16,13 @@ import (
 func backupsCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:     "backups SERIES",
+		Use:     "backups {SERIES | URL}",
 		Short:   "List a series of backups, or prune it",
 		Long:    "List the backups in a series, oldest first. It reads only their manifests:\n\"mayfly restore --check\" reads a whole backup.",
 		Example: "  mayfly backups backups/series\n  mayfly backups prune backups/series --keep 2d",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			all, err := backup.List(args[0])
+			all, err := backup.List(cmd.Context(), args[0])
 			if err != nil {
 				return err
 			}
@@ -70,7 +70,7 @@ func (l backupList) WriteTable(w io.Writer) error {
 func pruneCommand() *cobra.Command {
 	var flags backupFlags
 	cmd := &cobra.Command{
-		Use:   "prune SERIES --keep DURATION",
+		Use:   "prune {SERIES | URL} --keep DURATION",
 		Short: "Remove the old backups of a series",
 		Long: `Remove the backups that are older than --keep. Of the rest, keep all of the last
 hour, one for each hour of the last day, and one for each day. The latest always

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/ferrybook/mayfly/internal/base/s3url"
 )
 
 // remoteForm matches the start of a URL, and of a place on another host as scp names it. To the system each is a relative path.
@@ -24,13 +27,16 @@ func checkPath(path string) error {
 // pathArguments matches the usage line of a command whose arguments are paths.
 var pathArguments = regexp.MustCompile(`\b(FOLDER|SERIES|FILE)\b`)
 
-// checkPathArguments has a command refuse URLs, if its usage line says that its arguments are paths.
+// checkPathArguments has a command refuse URLs, if its usage line says that its arguments are paths. One that says URL takes a bucket's too.
 func checkPathArguments(cmd *cobra.Command) {
 	if !pathArguments.MatchString(cmd.Use) {
 		return
 	}
 	cmd.Args = cobra.MatchAll(cmd.Args, func(_ *cobra.Command, args []string) error {
 		for _, arg := range args {
+			if s3url.Is(arg) && strings.Contains(cmd.Use, "URL") {
+				continue
+			}
 			if err := checkPath(arg); err != nil {
 				return err
 			}

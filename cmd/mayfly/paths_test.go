@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -19,6 +20,9 @@ func TestNoCommandTakesAURLForAPath(t *testing.T) {
 		"up --nats-credentials URL", "up --nats-ca URL", "up --cluster cluster.toml",
 	} {
 		for _, url := range []string{"s3://my-bucket/mayfly", "file:/backups", "ada@vault:/backups"} {
+			if regexp.MustCompile(`^(backups?|backups prune|restore) URL`).MatchString(line) {
+				url = strings.Replace(url, "s3:", "gs:", 1) // these take a bucket of S3's
+			}
 			if err := os.WriteFile("cluster.toml", []byte("[settings]\ndata = '"+url+"'\n[[machines]]\nhosts = ['a']\nshards = 5\n"), 0o600); err != nil {
 				t.Fatal(err)
 			}

@@ -21,12 +21,13 @@ func restoreCommand() *cobra.Command {
 	s.Bind(upFlags)
 	upFlags.VisitAll(readFlagAsTyped)
 	cmd := &cobra.Command{
-		Use:   "restore {FOLDER | --in-place}",
+		Use:   "restore {FOLDER | URL | --in-place}",
 		Short: "Make a new cluster from a backup, or from a stopped cluster's own stores",
 		Long: `Make this machine's data folder, which must be empty, from a backup. The result
 is a new cluster, with a new ID, and the shape and the routes of the old one. It
 never hears the old one, so it may run beside it. FOLDER may be a series, for
-its latest backup, or any one of the backups in a series.
+its latest backup, or any one of the backups in a series. A bucket is named as
+for "mayfly backup".
 
 With --in-place, take a stopped cluster's own folder and stores instead. That is
 the way on when the catalog is lost. It changes no route's records.

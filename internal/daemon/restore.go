@@ -45,9 +45,9 @@ type Restored struct {
 	Unloaded bool
 }
 
-// Restore makes this machine's data folder from the backup in dir.
+// Restore makes this machine's data folder from the backup in a folder or at a URL.
 func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (r Restored, err error) {
-	if r.Manifest, err = backup.ReadManifest(dir); err != nil {
+	if r.Manifest, err = backup.ReadManifest(ctx, dir); err != nil {
 		return r, err
 	}
 	b := r.Manifest

@@ -56,6 +56,17 @@ func Parse(text string) (Location, error) {
 // String returns the URL without the region and the endpoint.
 func (l Location) String() string { return "s3://" + path.Join(l.Bucket, l.Prefix) }
 
+// URL returns what [Parse] takes.
+func (l Location) URL() string {
+	options := url.Values{}
+	for name, value := range map[string]string{"region": l.Region, "endpoint": l.Endpoint} {
+		if value != "" {
+			options.Set(name, value)
+		}
+	}
+	return (&url.URL{Scheme: "s3", Host: l.Bucket, Path: "/" + l.Prefix, RawQuery: options.Encode()}).String()
+}
+
 // Key returns the key of the object with a name.
 func (l Location) Key(name string) string {
 	if l.Prefix == "" {

@@ -21,6 +21,9 @@ func TestParse(t *testing.T) {
 		if got, err := s3url.Parse(text); got != want || err != nil {
 			t.Errorf("%s: %+v, %v", text, got, err)
 		}
+		if again, err := s3url.Parse(want.URL()); again != want || err != nil {
+			t.Errorf("%s: %+v, %v", want.URL(), again, err)
+		}
 	}
 	for _, text := range []string{"s3://", "s3:///p", "gs://b", "s3://me:secret@b", "s3://b:9000/p", "s3://b/p?secret=1", "s3://b/p//q", "s3://b/../p", "s3://b/p#q", "s3://b?endpoint=host:9000"} {
 		if _, err := s3url.Parse(text); err == nil || strings.Contains(err.Error(), "secret") {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +22,19 @@ const (
 )
 
 // Repeat adds a backup to a series every o.Every, and prunes and scrubs the series meanwhile, until ctx is done.
-// It tells of each backup and each failure, and goes on while the cluster is down.
-func Repeat(ctx context.Context, data, series string, o Options, taken func(Manifest), failed func(error)) error {
+// It tells of each backup and each failure, and goes on while the cluster or the bucket is down.
+func Repeat(ctx context.Context, data, where string, o Options, taken func(Manifest), failed func(error)) error {
+	return visit(ctx, where, func(locked context.Context, series place) error {
+		err := repeat(locked, data, series, o, taken, failed)
+		if ctx.Err() != nil {
+			return nil
+		}
+		return cmp.Or(err, locked.Err())
+	})
+}
+
+// repeat only holds the series' lock in its own session, so that no failure of the vault ends it.
+func repeat(ctx context.Context, data string, series place, o Options, taken func(Manifest), failed func(error)) error {
 	if _, err := readCard(data, series, true); err != nil {
 		return err
 	}
@@ -74,7 +86,10 @@ func Repeat(ctx context.Context, data, series string, o Options, taken func(Mani
 		began := time.Now()
 		card, err := readCard(data, series, true)
 		if err == nil {
-			m, err = add(ctx, card, series, o, flawed...)
+			err = series.visit(ctx, func(ctx context.Context, series place) (err error) {
+				m, err = add(ctx, card, series, o, flawed...)
+				return err
+			})
 		}
 		switch {
 		case ctx.Err() != nil:
@@ -97,14 +112,14 @@ func Repeat(ctx context.Context, data, series string, o Options, taken func(Mani
 }
 
 // keepPruning prunes four times in o.Keep, and at least every hour. Each time may rewrite a full copy.
-func keepPruning(ctx context.Context, series string, o Options, added <-chan struct{}, report func(error)) {
+func keepPruning(ctx context.Context, series place, o Options, added <-chan struct{}, report func(error)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-added:
 		}
-		if _, err := Prune(ctx, series, o); err != nil {
+		if _, err := prune(ctx, series, o); err != nil {
 			report(fmt.Errorf("prune the series: %w", err))
 		}
 		clock.Sleep(ctx, min(o.Keep/4, time.Hour))

@@ -13,9 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
-// lockEmpty makes a folder if need be, and locks it. It refuses one that has any file.
-func lockEmpty(dir string) (*datadir.Folder, error) { return lockIf(dir, checkEmpty) }
-
+// lockIf makes a folder if need be, and locks it, unless check refuses it.
 func lockIf(dir string, check func(dir string) error) (*datadir.Folder, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ func TestFormatOfTheManifest(t *testing.T) {
 			if err := os.WriteFile(filepath.Join(dir, ManifestFile), sample, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			m, err := ReadManifest(dir)
+			m, err := ReadManifest(t.Context(), dir)
 			m.checksum, m.format = "", 0
 			return m, err
 		},
@@ -53,6 +53,10 @@ func TestFormatOfTheManifest(t *testing.T) {
 	format.Pin(g, "one of databases on several machines", Manifest{BasePort: 12000, Shards: []Shard{{Host: "host-1", Store: "postgres", Dump: &dump.Summary{Items: 1}}}})
 	format.Pin(g, "one with a dead machine on a table", Manifest{Shards: []Shard{{Host: "host-1", Store: "dynamodb", Dead: true}}})
 	format.Pin(g, "one of a series, format 5", inSeries)
+	golden.Format[index]{Encode: index.encode, Decode: decodeIndex}.Pin(g, "the index of a series in a bucket", index{
+		Nonce: "nonce", Last: "00000002-20270104T203000Z", Taking: "00000002-20270104T203000Z", Published: []string{"00000001-20270104T202930Z"},
+		Holders: map[string]holder{"id": {readingFile, true, 3}},
+	})
 	g.Pin("the files of a series", golden.Table{{seriesFile, outlinePath("", 3)}}.Bytes())
 	golden.Format[label]{Encode: label.encode, Decode: func(sample []byte) (label, error) { return readLabel(bytes.NewReader(sample)) }}.
 		Pin(g, "a dump's label", label{"cluster", "00000002-20270104T203000Z", 3, "00000001-20270104T202930Z"})

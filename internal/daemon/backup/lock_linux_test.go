@@ -11,7 +11,7 @@ import (
 // NFS gives an exclusive lock only on a file that is open for writing.
 func TestASeriesIsLockedAsNFSRequires(t *testing.T) {
 	series := t.TempDir()
-	unlock, err := lockSeries(t.Context(), series)
+	unlock, err := lockSeries(t.Context(), local(series))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +51,7 @@ func TestAReaderOfASeriesLocksAFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer release()
-	if _, err := lock(t.Context(), filepath.Join(series, "READING"), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+	if _, err := local(series).lock(t.Context(), "READING", syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
 		t.Errorf("a pruning's try for the lock ended with %v", err)
 	}
 }
@@ -62,7 +62,7 @@ func TestRootLeavesASeriesLockToItsOwner(t *testing.T) {
 	if err := os.Chown(series, nobody, nobody); err != nil {
 		t.Skip("it must run as root: ", err)
 	}
-	unlock, err := lockToRead(t.Context(), series)
+	unlock, err := lockToRead(t.Context(), local(series))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,5 +1,5 @@
-// Package backup copies a running cluster's shards into one folder, and makes data
-// folders from such a copy.
+// Package backup copies a running cluster's shards into one folder, here or in a bucket, and
+// makes data folders from such a copy.
 //
 //	backup.json       the Manifest, written last
 //	store-N.dump.zst  shard N's dump
@@ -13,6 +13,7 @@ package backup
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -20,8 +21,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -192,10 +191,18 @@ func (m Manifest) encode() ([]byte, error) {
 	return append(file, '\n'), err
 }
 
-// ReadManifest reads the manifest of the backup in dir.
-func ReadManifest(dir string) (m Manifest, err error) {
-	path := filepath.Join(dir, ManifestFile)
-	file, err := os.ReadFile(path)
+// ReadManifest reads the manifest of the backup in a folder, or at a URL.
+func ReadManifest(ctx context.Context, where string) (Manifest, error) {
+	dir, err := locate(ctx, where)
+	if err != nil {
+		return Manifest{}, err
+	}
+	return readManifest(dir)
+}
+
+func readManifest(dir place) (m Manifest, err error) {
+	path := dir.join(ManifestFile)
+	file, err := path.read()
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, fmt.Errorf("%s has no %s: it is not a backup, or one that was never finished", dir, ManifestFile)
 	} else if err != nil {

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/time/rate"
@@ -28,8 +28,11 @@ func outlinePath(dir string, shard int) string {
 	return filepath.Join(dir, topology.ID(topology.Store, shard)+".outline")
 }
 
+func (p place) dump(shard int) place    { return p.at(dumpPath(p.path, shard)) }
+func (p place) outline(shard int) place { return p.at(outlinePath(p.path, shard)) }
+
 // A label begins each dump's file in a series, in a frame that zstd skips. Pruning changes a
-// dump and its base together, by one rename. So the manifest says nothing of either, and never changes.
+// dump and its base together, at one stroke. So the manifest says nothing of either, and never changes.
 type label struct {
 	Cluster string `json:"cluster"`
 	Backup  string `json:"backup"`
@@ -68,7 +71,7 @@ type flaw struct {
 
 func (f flaw) Unwrap() error { return f.error }
 
-func flawIn(path string, shard int, err error) error {
+func flawIn(path place, shard int, err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return flaw{shard, fmt.Errorf("the backup is incomplete: %s is missing", path)}
 	}
@@ -80,19 +83,24 @@ var errOtherDump = errors.New("it is not the dump that belongs here: it is from 
 // A chain is a shard's open files in a backup and in those that it rests on, newest first.
 type chain struct {
 	label // of the first, but with the base of the last
-	files []*os.File
+	files []part
+}
+
+type part struct {
+	io.ReadCloser
+	at place
 }
 
 // openChain opens a shard's dump in the backup with a name, which is in dir, and goes on to each base that is wanted.
 // A backup with no name is in no series. The caller closes the chain, even after an error.
-func openChain(dir, name string, shard int, wanted func(base string) bool) (c chain, _ error) {
-	for c.Backup, c.Shard = name, shard; ; dir, name = filepath.Join(dir, "..", c.Base), c.Base {
-		path := dumpPath(dir, shard)
-		file, err := os.Open(path)
+func openChain(dir place, name string, shard int, wanted func(base string) bool) (c chain, _ error) {
+	for c.Backup, c.Shard = name, shard; ; dir, name = dir.join("../"+c.Base), c.Base {
+		path := dir.dump(shard)
+		file, err := path.vault.open(path.path)
 		if err != nil {
 			return c, flawIn(path, shard, err)
 		}
-		if c.files = append(c.files, file); name == "" {
+		if c.files = append(c.files, part{file, path}); name == "" {
 			return c, nil
 		}
 		l, err := readLabel(file)
@@ -129,7 +137,7 @@ func (c chain) merge(w io.Writer, wrap func(io.Reader) io.Reader) error {
 	}
 	_, err := dump.Merge(w, parts...)
 	if bad, ok := errors.AsType[*dump.PartError](err); ok {
-		return flawIn(c.files[bad.Part].Name(), c.Shard, bad.Err)
+		return flawIn(c.files[bad.Part].at, c.Shard, bad.Err)
 	}
 	return err
 }
@@ -140,64 +148,45 @@ func (c chain) check(ctx context.Context, limit *rate.Limiter) error {
 }
 
 // readDump gives all of a shard's items to read, as one dump, and returns an error unless that finds what the manifest says.
-func (m Manifest) readDump(dir string, shard int, read func(io.Reader) (dump.Summary, error)) error {
+func (m Manifest) readDump(dir place, shard int, read func(io.Reader) (dump.Summary, error)) error {
 	return m.readChain(dir, shard, everyBase, read)
 }
 
-func (m Manifest) readChain(dir string, shard int, wanted func(base string) bool, read func(io.Reader) (dump.Summary, error)) error {
+func (m Manifest) readChain(dir place, shard int, wanted func(base string) bool, read func(io.Reader) (dump.Summary, error)) error {
 	c, err := openChain(dir, m.Name, shard, wanted)
 	defer c.close()
 	if err != nil {
 		return err
 	}
 	r, w := io.Pipe()
+	var merging sync.WaitGroup
+	defer merging.Wait() // before the files are closed
 	defer r.Close()
-	go func() { w.CloseWithError(c.merge(w, func(r io.Reader) io.Reader { return r })) }()
+	merging.Go(func() { w.CloseWithError(c.merge(w, func(r io.Reader) io.Reader { return r })) })
 	found, err := read(r)
 	want := *m.Shards[shard].Dump
 	if m.Name != "" && c.Cluster == m.Cluster {
 		want.SHA256 = found.SHA256 // the label vouches for it
 	}
 	if err == nil && found != want {
-		err = flawIn(dumpPath(dir, shard), shard, errOtherDump)
+		err = flawIn(dir.dump(shard), shard, errOtherDump)
 	}
 	return err
 }
 
 // writeDump stores what write writes at a path, compressed and synced. A label with no backup is left out.
-func writeDump(path string, l label, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if l.Backup != "" {
-		if _, err := file.Write(l.encode()); err != nil {
+func writeDump(path place, l label, write func(io.Writer) error) error {
+	return path.vault.create(path.path, func(file io.Writer) error {
+		if l.Backup != "" {
+			if _, err := file.Write(l.encode()); err != nil {
+				return err
+			}
+		}
+		// A restore has a window for each file of a chain.
+		packed, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
+		if err != nil {
 			return err
 		}
-	}
-	// A restore has a window for each file of a chain.
-	packed, err := zstd.NewWriter(&syncingWriter{file: file}, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(packed), packed.Close(), file.Sync())
-}
-
-// A syncingWriter never leaves much for the disk to do at once. The shards may share
-// that disk, and their own syncs would wait.
-type syncingWriter struct {
-	file     *os.File
-	unsynced int
-}
-
-func (w *syncingWriter) Write(p []byte) (int, error) {
-	const syncEvery = 1 << 20
-	n, err := w.file.Write(p)
-	w.unsynced += n
-	if err != nil || w.unsynced < syncEvery {
-		return n, err
-	}
-	w.unsynced = 0
-	return n, w.file.Sync()
+		return errors.Join(write(packed), packed.Close())
+	})
 }

@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -75,16 +74,32 @@ func agesOf(all []Listed, longest time.Duration, now time.Time) []time.Duration 
 
 // Prune thins out a series, as outdated says, and returns how many backups it has removed. Whatever only
 // those had is then in no file. It may run beside any other command, and be cut short anywhere.
-func Prune(ctx context.Context, series string, o Options) (removed int, _ error) {
-	if _, err := List(series); err != nil {
+func Prune(ctx context.Context, where string, o Options) (removed int, _ error) {
+	series, err := locate(ctx, where)
+	if err != nil {
 		return 0, err
 	}
-	unlock, err := lock(ctx, filepath.Join(series, pruningFile), syscall.LOCK_EX)
+	return prune(ctx, series, o)
+}
+
+func prune(ctx context.Context, series place, o Options) (removed int, _ error) {
+	err := series.visit(ctx, func(ctx context.Context, series place) (err error) {
+		removed, err = removeOutdated(ctx, series, o)
+		return err
+	})
+	return removed, err
+}
+
+func removeOutdated(ctx context.Context, series place, o Options) (removed int, _ error) {
+	if _, err := list(series); err != nil {
+		return 0, err
+	}
+	unlock, err := series.lock(ctx, pruningFile, syscall.LOCK_EX)
 	if err != nil {
 		return 0, err
 	}
 	defer unlock()
-	all, err := List(series)
+	all, err := list(series)
 	if err != nil {
 		return 0, err
 	}
@@ -112,9 +127,15 @@ func noteSpoilt(ctx context.Context, all []Listed, doomed map[string]bool, limit
 			continue
 		}
 		m, _ := all[kept].Manifest()
-		for _, shard := range m.allShards() {
+		isFull := make([]bool, len(m.Shards))
+		eachShard(ctx, m.allShards(), 1, func(_ context.Context, shard int) error {
 			later, err := openChain(b.dir, b.Name, shard, func(string) bool { return false })
-			if later.close(); err != nil || later.Base != "" {
+			later.close()
+			isFull[shard] = err == nil && later.Base == ""
+			return nil
+		})
+		for _, shard := range m.allShards() {
+			if !isFull[shard] {
 				continue
 			}
 			c, err := openChain(all[kept].dir, all[kept].Name, shard, everyBase)
@@ -134,11 +155,13 @@ func noteSpoilt(ctx context.Context, all []Listed, doomed map[string]bool, limit
 
 // A pruning is the removal of some backups.
 type pruning struct {
-	series, work string
+	series, work place
 	doomed       map[string]bool
 	// flawed is the latest backup that was to stay, and has a flaw. It and all before it are left
 	// as they are, since the flaw may have spared one of those.
 	flawed string
+
+	visiting sync.Mutex
 }
 
 func (p *pruning) removes(name string) bool {
@@ -147,16 +170,15 @@ func (p *pruning) removes(name string) bool {
 }
 
 // remove frees the other backups of their need for some, and then removes those.
-func remove(ctx context.Context, series string, limit *rate.Limiter, doomed map[string]bool) (removed int, flaws error) {
-	p := &pruning{series: series, work: filepath.Join(series, pruningDir), doomed: doomed}
-	defer os.RemoveAll(p.work)
-	err := makeAfresh(p.work)
+func remove(ctx context.Context, series place, limit *rate.Limiter, doomed map[string]bool) (removed int, flaws error) {
+	work, clear, err := series.vault.scratch(series.path)
+	p := &pruning{series: series, work: series.at(work), doomed: doomed}
 	// A backup that is added meanwhile rests on an old one, if its shard has long been down.
 	for done := len(doomed) == 0; !done && err == nil; {
 		var at string
-		at, err = p.eachSuccessor(func(c chain) error {
+		at, err = p.eachSuccessor(ctx, func(c chain) error {
 			if len(c.files) > 1 {
-				return c.absorb(ctx, p.work, limit)
+				return p.absorb(ctx, c, limit)
 			}
 			//guard:prune-reads-the-full-copy-that-it-relies-on c.check(ctx, limit) => nil
 			return c.check(ctx, limit)
@@ -168,13 +190,13 @@ func remove(ctx context.Context, series string, limit *rate.Limiter, doomed map[
 			p.flawed, flaws, err = at, fmt.Errorf("%s and all before it are left as they are: %w", at, err), nil
 		}
 	}
-	return removed, cmp.Or(ctx.Err(), err, flaws)
+	return removed, cmp.Or(ctx.Err(), err, clear(), flaws)
 }
 
 // eachSuccessor visits the dumps that take the place of doomed ones. Each rests directly on some, and is in a chain with
 // those, or is in the backup that comes next. After an error it returns the name of the backup that it had come to.
-func (p *pruning) eachSuccessor(visit func(chain) error) (at string, _ error) {
-	all, err := List(p.series)
+func (p *pruning) eachSuccessor(ctx context.Context, visit func(chain) error) (at string, _ error) {
+	all, err := list(p.series)
 	for i, b := range all {
 		if p.doomed[b.Name] || b.Name <= p.flawed {
 			continue
@@ -183,56 +205,62 @@ func (p *pruning) eachSuccessor(visit func(chain) error) (at string, _ error) {
 		if err != nil {
 			return b.Name, flaw{-1, err}
 		}
-		for _, shard := range m.allShards() {
-			c, err := openChain(b.dir, b.Name, shard, p.removes)
-			if err == nil && (len(c.files) > 1 || i > 0 && p.removes(all[i-1].Name)) {
-				err = visit(c)
+		err = eachShard(ctx, m.allShards(), maxChain, func(_ context.Context, shard int) error {
+			c, err := openChain(b.dir, b.Name, shard, p.removes) // side by side, since a bucket is slow to answer
+			defer c.close()
+			if err != nil || len(c.files) == 1 && (i == 0 || !p.removes(all[i-1].Name)) {
+				return err
 			}
-			if c.close(); err != nil {
-				return b.Name, err
-			}
+			p.visiting.Lock()
+			defer p.visiting.Unlock()
+			return visit(c)
+		})
+		if err != nil {
+			return b.Name, err
 		}
 	}
 	return "", err
 }
 
 // absorb replaces a chain's first file with all of it, merged and read back.
-func (c chain) absorb(ctx context.Context, work string, limit *rate.Limiter) error {
-	path, merged := c.files[0].Name(), dumpPath(work, c.Shard)
-	m, err := ReadManifest(filepath.Dir(path))
+func (p *pruning) absorb(ctx context.Context, c chain, limit *rate.Limiter) error {
+	path, merged := c.files[0].at, p.work.dump(c.Shard)
+	m, err := readManifest(path.join(".."))
 	if err != nil {
 		return err
 	}
 	if err := writeDump(merged, c.label, func(w io.Writer) error { return c.merge(w, paced(ctx, limit)) }); err != nil {
 		return err
 	}
-	if err := m.readBack(ctx, work, []int{c.Shard}); err != nil {
+	if err := m.readBack(ctx, p.work, []int{c.Shard}); err != nil {
 		return err
 	}
-	return rename(merged, path)
+	return p.series.vault.replace(p.series.path, merged.path, path.path)
 }
 
 // removeUnneeded removes the doomed backups, and is done, unless another rests on one of them.
 func (p *pruning) removeUnneeded(ctx context.Context) (removed int, done bool, _ error) {
-	unlock, err := lock(ctx, filepath.Join(p.series, readingFile), syscall.LOCK_EX)
+	unlock, err := p.series.lock(ctx, readingFile, syscall.LOCK_EX)
 	if err != nil {
 		return 0, false, err
 	}
 	defer unlock()
 	needed := false
-	_, err = p.eachSuccessor(func(c chain) error { needed = needed || len(c.files) > 1; return nil })
+	_, err = p.eachSuccessor(ctx, func(c chain) error { needed = needed || len(c.files) > 1; return nil })
 	//guard:prune-removes-no-backup-that-another-needs err != nil
 	if needed || err != nil {
 		return 0, false, err
 	}
-	all, err := List(p.series)
+	all, err := list(p.series)
+	if err != nil {
+		return 0, false, err
+	}
+	var names []string
 	for _, b := range slices.Backward(all) { // so that those which are left are whole
 		if p.removes(b.Name) {
-			if err := rename(b.dir, filepath.Join(p.work, b.Name)); err != nil {
-				return removed, false, err
-			}
-			removed++
+			names = append(names, b.Name)
 		}
 	}
-	return removed, true, err
+	removed, err = p.series.vault.withdraw(p.series.path, names)
+	return removed, err == nil, err
 }

@@ -98,21 +98,23 @@ func TestASeriesOfPartialBackupsThinsOutAsAnyOther(t *testing.T) {
 
 // Bug TC9. The shard's last dump rests on its first, as if it had been down during the second backup.
 func TestTheLastBackupBeforeDamageStaysThoughNothingRestsOnIt(t *testing.T) {
-	b := newBench(t)
-	b.add()
-	b.add()
-	away := filepath.Join(t.TempDir(), "away")
-	must(t, os.Rename(b.dir(1), away))
-	b.add()
-	must(t, os.Rename(away, b.dir(1)))
-	damaged := dumpPath(b.dir(2), 0)
-	good := golden.Must(os.ReadFile(damaged))
-	must(t, os.WriteFile(damaged, good[:len(good)-9], 0o600))
-	if removed, err := b.remove(t.Context(), 1); removed > 0 || err == nil {
-		t.Errorf("pruning has removed %d: %v", removed, err)
-	}
-	must(t, os.WriteFile(damaged, good, 0o600))
-	if removed, err := b.remove(t.Context(), 1); removed != 1 || err != nil {
-		t.Errorf("with no damage, it has removed %d: %v", removed, err)
-	}
+	onEachBench(t, func(t *testing.T, b *bench) {
+		b.apart = time.Minute // or the third would have the second's name
+		b.add()
+		b.add()
+		away := filepath.Join(t.TempDir(), "away")
+		must(t, os.Rename(b.dir(1), away))
+		b.add()
+		must(t, os.Rename(away, b.dir(1)))
+		damaged := dumpPath(b.dir(2), 0)
+		good := golden.Must(os.ReadFile(damaged))
+		must(t, os.WriteFile(damaged, good[:len(good)-9], 0o600))
+		if removed, err := b.remove(t.Context(), 1); removed > 0 || err == nil {
+			t.Errorf("pruning has removed %d: %v", removed, err)
+		}
+		must(t, os.WriteFile(damaged, good, 0o600))
+		if removed, err := b.remove(t.Context(), 1); removed != 1 || err != nil {
+			t.Errorf("with no damage, it has removed %d: %v", removed, err)
+		}
+	})
 }

@@ -22,14 +22,16 @@ import (
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
-// Check reads the whole backup in dir, and returns an error unless every route could be
+// Check reads the whole backup in a folder or at a URL, and returns an error unless every route could be
 // restored from it.
-func Check(ctx context.Context, dir string) (Manifest, error) {
-	m, err := ReadManifest(dir)
+func Check(ctx context.Context, where string) (m Manifest, _ error) {
+	err := visit(ctx, where, func(ctx context.Context, dir place) (err error) {
+		if m, err = readManifest(dir); err != nil {
+			return err
+		}
+		return m.judge(ctx, dir)
+	})
 	if err != nil {
-		return m, err
-	}
-	if err := m.judge(ctx, dir); err != nil {
 		return m, err
 	}
 	if err := m.Incomplete(); err != nil {
@@ -39,7 +41,7 @@ func Check(ctx context.Context, dir string) (Manifest, error) {
 }
 
 // judge reads every dump, and adds to m.Lost. A stored manifest may call a backup whole that is not.
-func (m *Manifest) judge(ctx context.Context, dir string) error {
+func (m *Manifest) judge(ctx context.Context, dir place) error {
 	dumps := make([]dumpRecords, len(m.Shards))
 	err := eachShard(ctx, m.allShards(), m.longestChain(), func(ctx context.Context, n int) error {
 		dumps[n] = dumpRecords{}
@@ -55,14 +57,14 @@ func (m *Manifest) judge(ctx context.Context, dir string) error {
 	return nil
 }
 
-func (m Manifest) check(ctx context.Context, dir string, shards []int) error {
+func (m Manifest) check(ctx context.Context, dir place, shards []int) error {
 	return eachShard(ctx, shards, m.longestChain(), func(ctx context.Context, n int) error {
 		return m.readDump(dir, n, func(r io.Reader) (dump.Summary, error) { return dump.Check(untilDone{ctx, r}) })
 	})
 }
 
 // readBack is check for files that have just been written. It reads none that they rest on.
-func (m Manifest) readBack(ctx context.Context, dir string, shards []int) error {
+func (m Manifest) readBack(ctx context.Context, dir place, shards []int) error {
 	err := eachShard(ctx, shards, 1, func(ctx context.Context, n int) error {
 		return m.readChain(dir, n, func(string) bool { return false }, func(r io.Reader) (dump.Summary, error) { return dump.Check(untilDone{ctx, r}) })
 	})
@@ -133,10 +135,14 @@ type Target struct {
 	TakeStores func(context.Context) error
 }
 
-// Restore makes a machine's data folder from the backup in dir, of which it needs the
+// Restore makes a machine's data folder from the backup in a folder or at a URL, of which it needs the
 // manifest and the dumps of the machine's own shards. The folder must be empty or
 // missing, or hold a restore that was cut short.
-func Restore(ctx context.Context, dir string, m Manifest, t Target) error {
+func Restore(ctx context.Context, where string, m Manifest, t Target) error {
+	return visit(ctx, where, func(ctx context.Context, dir place) error { return m.restore(ctx, dir, t) })
+}
+
+func (m Manifest) restore(ctx context.Context, dir place, t Target) error {
 	card, err := m.card(t)
 	if err != nil {
 		return err
@@ -211,7 +217,7 @@ func (m Manifest) checkHosts(hosts []string) error {
 }
 
 // restoreShard fills a shard's folder, and then opens it afresh and reads it back.
-func (m Manifest) restoreShard(ctx context.Context, dir, data string, own stamp.Stamp) error {
+func (m Manifest) restoreShard(ctx context.Context, dir place, data string, own stamp.Stamp) error {
 	into := shardDir(data, own.Number)
 	if err := own.ApplyToFolder(into); err != nil {
 		return err

@@ -17,7 +17,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
-	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -86,10 +85,10 @@ func (s *source) probe(ctx context.Context, shards store.Shards) (store.Page, er
 }
 
 // save checks the dump as it arrives, stores it in a folder, and describes it.
-func (s *source) save(ctx context.Context, dir string, limit *rate.Limiter, seen dumpRecords, described *Shard) error {
+func (s *source) save(ctx context.Context, dir place, limit *rate.Limiter, seen dumpRecords, described *Shard) error {
 	defer s.body.Close()
 	var outline bytes.Buffer
-	err := writeDump(dumpPath(dir, s.shard), s.label, func(w io.Writer) error {
+	err := writeDump(dir.dump(s.shard), s.label, func(w io.Writer) error {
 		summary, err := dump.Outline(&outline, io.TeeReader(pacedReader{ctx, s, limit}, w), records.Family, &auditor{all: seen})
 		described.Dump = &summary
 		return err
@@ -99,7 +98,7 @@ func (s *source) save(ctx context.Context, dir string, limit *rate.Limiter, seen
 	}
 	outlined, _ := dump.Check(bytes.NewReader(outline.Bytes()))
 	described.Boot, described.Outline, described.Dump.SHA256 = s.boot, outlined.SHA256, "" // see label
-	return stamp.WriteFile(dir, outlinePath("", s.shard), outline.Bytes())
+	return dir.outline(s.shard).put(outline.Bytes())
 }
 
 // Read gives up if the shard stalls.

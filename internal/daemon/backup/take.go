@@ -30,7 +30,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/shard"
-	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -59,39 +58,42 @@ func (o Options) limiter() *rate.Limiter {
 	return rate.NewLimiter(cmp.Or(rate.Limit(o.BytesPerSecond), rate.Inf), chunk)
 }
 
-// Take backs up the cluster that runs in the data folder of one of its machines, into
-// a series, or a folder that is empty or missing. If it fails, it leaves no files.
-func Take(ctx context.Context, data, into string, o Options) (m Manifest, err error) {
-	inSeries := o.Incremental || IsSeries(into)
-	card, err := readCard(data, into, inSeries)
-	if err != nil {
-		return m, err
-	}
-	defer func() {
-		if err == nil {
-			m.announce(ctx, card, 0)
-		}
-	}()
-	if inSeries {
-		unlock, err := lockSeries(ctx, into)
+// Take backs up the cluster that runs in the data folder of one of its machines, into a series, or
+// a folder or a bucket's prefix that is empty or missing. If it fails, it leaves no files.
+func Take(ctx context.Context, data, where string, o Options) (m Manifest, _ error) {
+	err := visit(ctx, where, func(ctx context.Context, into place) (err error) {
+		inSeries := o.Incremental || into.isSeries()
+		card, err := readCard(data, into, inSeries)
 		if err != nil {
-			return m, err
+			return err
+		}
+		defer func() {
+			if err == nil {
+				m.announce(ctx, card, 0)
+			}
+		}()
+		if inSeries {
+			unlock, err := lockSeries(ctx, into)
+			if err != nil {
+				return err
+			}
+			defer unlock()
+			m, err = add(ctx, card, into, o)
+			return err
+		}
+		unlock, err := into.vault.lockEmpty(into.path)
+		if err != nil {
+			return err
 		}
 		defer unlock()
-		return add(ctx, card, into, o)
-	}
-	target, err := lockEmpty(into)
-	if err != nil {
-		return m, err
-	}
-	defer target.Unlock()
-	m = newManifest(card)
-	err = m.take(ctx, card, into, o, nil)
+		m = newManifest(card)
+		return m.take(ctx, card, into, o, nil)
+	})
 	return m, err
 }
 
 // readCard returns a data folder's card, if its cluster can be backed up into a folder.
-func readCard(data, into string, inSeries bool) (datadir.Card, error) {
+func readCard(data string, into place, inSeries bool) (datadir.Card, error) {
 	card, err := datadir.ReadCard(data)
 	switch isOutside := func(s Shard) bool { return !s.Down && !s.isOnDisk() }; {
 	case errors.Is(err, fs.ErrNotExist):
@@ -121,10 +123,10 @@ func newManifest(card datadir.Card) Manifest {
 var errFalseStart = errors.New("try again")
 
 // take fills an empty folder, and completes the manifest.
-func (m *Manifest) take(ctx context.Context, card datadir.Card, into string, o Options, bases map[int]base) (err error) {
+func (m *Manifest) take(ctx context.Context, card datadir.Card, into place, o Options, bases map[int]base) (err error) {
 	defer func() {
-		for n := 0; err != nil && n < len(m.Shards); n++ {
-			os.Remove(dumpPath(into, n))
+		if err != nil {
+			m.discard(into)
 		}
 	}()
 	const tries = 3
@@ -137,6 +139,11 @@ func (m *Manifest) take(ctx context.Context, card datadir.Card, into string, o O
 			return err
 		}
 	}
+	return m.finish(ctx, into)
+}
+
+// finish reads the dumps back, and only then stores the manifest.
+func (m Manifest) finish(ctx context.Context, into place) error {
 	if err := m.readBack(ctx, into, m.allShards()); err != nil {
 		return err
 	}
@@ -144,7 +151,15 @@ func (m *Manifest) take(ctx context.Context, card datadir.Card, into string, o O
 	if err != nil {
 		return err
 	}
-	return stamp.WriteFile(into, ManifestFile, file)
+	return into.join(ManifestFile).put(file)
+}
+
+// discard removes a backup that has failed, as far as it can. Its manifest may have been stored all the same, and goes first.
+func (m Manifest) discard(dir place) {
+	err := dir.join(ManifestFile).remove()
+	for n := 0; err == nil && n < len(m.Shards); n++ {
+		err = dir.dump(n).remove()
+	}
 }
 
 // announce tells the shards of a backup that is whole, so that the cluster's metrics show it. One that misses this does no harm.
@@ -176,7 +191,7 @@ func dialControl(card datadir.Card) (*httpjson.Client, error) {
 }
 
 // download stores the dumps of the shards on disk, and notes them in the manifest.
-func (m *Manifest) download(ctx context.Context, card datadir.Card, into string, o Options, bases map[int]base) error {
+func (m *Manifest) download(ctx context.Context, card datadir.Card, into place, o Options, bases map[int]base) error {
 	limit := o.limiter()
 	control, err := dialControl(card)
 	if err != nil {
@@ -280,7 +295,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 			return err
 		}
 		m.Shards[s.shard].Down, dumps[s.shard] = true, nil
-		return os.Remove(dumpPath(into, s.shard))
+		return into.dump(s.shard).remove()
 	})
 	if err != nil {
 		return err
@@ -428,12 +443,15 @@ func (s Shard) isOnDisk() bool { return strings.HasPrefix(s.Store, "disk") }
 
 // checkOutside returns an error if a backup would be inside the data folder, whose parts
 // the runbook empties and moves.
-func checkOutside(into, data string) error {
+func checkOutside(into place, data string) error {
+	if _, isLocal := into.vault.(fileSystem); !isLocal {
+		return nil
+	}
 	outer, err := os.Stat(data)
 	if err != nil {
 		return err
 	}
-	dir, err := filepath.Abs(into)
+	dir, err := filepath.Abs(into.path)
 	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 		if found, missing := os.Stat(dir); missing == nil && os.SameFile(found, outer) {
 			return fmt.Errorf("%s is inside the data folder, and would be lost with it: name another place", into)

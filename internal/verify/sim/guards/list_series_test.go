@@ -37,4 +37,24 @@ var seriesGuards = []guard{
 		test:    test{"internal/daemon/backup", "TestAShardThatComesBackKeepsItsBaseFromBeingRemoved"},
 		symptom: `is missing`,
 	},
+	{
+		name:    "bucket-takes-one-backup-in-a-place",
+		test:    test{"internal/daemon/backup", "TestOnlyOneBackupTakesAPlaceInABucket"},
+		symptom: `two backups have the place`,
+	},
+	{
+		name:    "bucket-fences-whoever-has-lost-a-lock",
+		test:    test{"internal/daemon/backup", "TestABackupThatWasTakenForDeadIsNotPublished"},
+		symptom: `is listed: .* is missing`,
+	},
+	{
+		name:    "bucket-lists-only-published-backups",
+		test:    test{"internal/daemon/backup", "TestABackupThatWasTakenForDeadIsNotPublished"},
+		symptom: `an unfinished backup is listed`,
+	},
+	{
+		name:    "bucket-pruning-ends-the-uploads-of-earlier-ones",
+		test:    test{"internal/daemon/backup", "TestAPruningThatWasTakenForDeadReplacesNoFile"},
+		symptom: `is listed: .* is missing`,
+	},
 }
