@@ -17,7 +17,9 @@ import (
 	"math/big"
 	"net"
 	"os"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -30,20 +32,26 @@ const minSecret = 32
 // NewSecret returns a random secret, as a line of text.
 func NewSecret() []byte { return []byte(rand.Text() + rand.Text() + "\n") }
 
-// ReadSecret reads a secret from a file that only its owner can read.
+// ReadSecret reads a secret from a file that is open only to its owner, and perhaps to one of the process's
+// own groups. That is how an orchestrator gives a container its volumes and secrets, anew at each mount.
 func ReadSecret(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return nil, fmt.Errorf("others may read the secret in %s: chmod 600 it", path)
+	if mode := info.Mode().Perm(); mode&0o007 != 0 || mode&0o070 != 0 && !isOwnGroup(int(info.Sys().(*syscall.Stat_t).Gid)) {
+		return nil, fmt.Errorf("others may read the secret in %s: chmod 600 it, or give it mode 440 and one of this process's groups", path)
 	}
 	secret, err := text.ReadFile(path)
 	if err == nil && len(strings.TrimSpace(string(secret))) < minSecret {
 		err = fmt.Errorf("the secret in %s is shorter than %d characters", path, minSecret)
 	}
 	return secret, err
+}
+
+func isOwnGroup(gid int) bool {
+	further, _ := os.Getgroups()
+	return gid == os.Getegid() || slices.Contains(further, gid)
 }
 
 // A Keyring makes credentials. The same secret always makes the same bytes.

@@ -73,3 +73,20 @@ func TestReadSecretRefusesWeakFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestASecretMayBeOpenOnlyToAGroupOfTheProcess(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secret")
+	os.WriteFile(path, NewSecret(), 0o600)
+	for _, mode := range []os.FileMode{0o660, 0o440} { // a volume's, and a mounted secret's
+		os.Chmod(path, mode)
+		if _, err := ReadSecret(path); err != nil {
+			t.Errorf("mode %v: %v", mode, err)
+		}
+	}
+	if os.Chown(path, -1, 54321) != nil {
+		t.Skip("only root can give a file to another group")
+	}
+	if _, err := ReadSecret(path); err == nil {
+		t.Error("a secret that another group may read is taken")
+	}
+}
