@@ -1,4 +1,4 @@
-// Package resolve finds hosts by name while some name servers are silent or slow.
+// Package resolve finds hosts by name while some name servers are silent or slow, and asks them little.
 //
 // The system's resolver gives each server five seconds, in turn and for every lookup.
 // No connection of ours waits that long, so the second server would never be asked.
@@ -28,48 +28,100 @@ const (
 	// staleAfter is how long a lookup is waited for if the host's last addresses are known.
 	staleAfter  = nameServers * nextAfter
 	giveUpAfter = 10 * time.Second
+	// These bound the time for which one lookup serves: see share.
+	shortestUse = 100 * time.Millisecond
+	longestUse  = 2 * time.Second
 )
 
 // A resolver remembers the addresses that it has found.
 type resolver struct {
 	// ask looks a host up, without the first so many name servers.
 	ask        func(ctx context.Context, host string, skip int) ([]string, error)
-	last       sync.Map // of []string, by host
 	complaints rate.Sometimes
+
+	mu    sync.Mutex
+	names map[string]*name
+}
+
+// A name is what is known of one host.
+type name struct {
+	latest *lookup
+	last   []string  // the addresses that were last found
+	absent bool      // the last lookup to end has found none
+	since  time.Time // when those two last changed
+}
+
+// A lookup serves all who ask for its name for a time. Every link to a dead machine is dialled again several times
+// a second, and under a search list each lookup is eight questions to a server that other programs need too.
+type lookup struct {
+	began time.Time
+	done  chan struct{}
+	found []string
+	err   error
 }
 
 var system = resolver{ask: ask, complaints: rate.Sometimes{Interval: time.Minute}}
 
-// Host returns a host's addresses. If no name server answers soon, they are the last that
-// the process has found. Every server checks who calls it, so a stale one only costs time.
+// Host returns a host's addresses, as they were at most two seconds ago. If no name server answers soon, they are
+// the last that the process has found. Every link checks whom it has reached, so a stale one only costs time.
 func Host(ctx context.Context, host string) ([]string, error) { return system.host(ctx, host) }
 
 func (r *resolver) host(ctx context.Context, host string) ([]string, error) {
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
 		return []string{host}, nil
 	}
-	var found []string
-	var err error
-	done := make(chan struct{})
-	go func() { // it outlives ctx, so that a slow answer serves the next try
-		defer close(done)
-		found, err = r.lookUp(host)
-	}()
+	l, last := r.share(host)
 	var stale <-chan time.Time
-	last, known := r.last.Load(host)
-	if known {
+	if last != nil {
 		stale = time.After(staleAfter)
 	}
 	select {
 	case <-ctx.Done():
 		return nil, &net.DNSError{UnwrapErr: ctx.Err(), Err: "no name server has answered", Name: host, IsTimeout: true}
-	case <-done:
-		if dns, _ := errors.AsType[*net.DNSError](err); !known || dns == nil || dns.IsNotFound {
-			return slices.Clone(found), err
+	case <-l.done:
+		if dns, _ := errors.AsType[*net.DNSError](l.err); last == nil || dns == nil || dns.IsNotFound {
+			return slices.Clone(l.found), l.err
 		}
 	case <-stale:
 	}
-	return slices.Clone(last.([]string)), nil
+	return slices.Clone(last), nil
+}
+
+// share returns a recent lookup of a host, or else a new one, and the addresses that were last found.
+// The longer the answer has been the same, the older a lookup may be. So a machine that restarts is soon found.
+func (r *resolver) share(host string) (_ *lookup, last []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, n := time.Now(), r.names[host]
+	if n == nil {
+		if n = (&name{since: now}); r.names == nil {
+			r.names = map[string]*name{}
+		}
+		r.names[host] = n
+	} else if now.Sub(n.latest.began) < min(max(now.Sub(n.since)/8, shortestUse), longestUse) {
+		return n.latest, n.last
+	}
+	l := &lookup{began: now, done: make(chan struct{})}
+	n.latest = l
+	go func() { // it outlives its callers, so that a slow answer serves the next try
+		defer close(l.done)
+		l.found, l.err = r.lookUp(host)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		n.note(l.found)
+	}()
+	return l, n.last
+}
+
+func (n *name) note(found []string) {
+	absent := len(found) == 0
+	isNew := func(address string) bool { return !slices.Contains(n.last, address) }
+	if absent != n.absent || slices.ContainsFunc(found, isNew) {
+		n.since = time.Now()
+	}
+	if n.absent = absent; !absent {
+		n.last = found
+	}
 }
 
 func (r *resolver) lookUp(host string) ([]string, error) {
@@ -82,9 +134,6 @@ func (r *resolver) lookUp(host string) ([]string, error) {
 		first.CompareAndSwap(false, skip == 0 && ctx.Err() == nil)
 		return found, err
 	}, nil)
-	if err == nil {
-		r.last.Store(host, found)
-	}
 	if took := time.Since(began); !first.Load() || took > time.Second {
 		r.complaints.Do(func() {
 			slog.Warn("a slow lookup: see that every name server in /etc/resolv.conf answers", "host", host, "took", took, "err", err)

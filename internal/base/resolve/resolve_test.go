@@ -71,3 +71,44 @@ func TestAServerThatIsSkippedStaysSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissingNameIsSeldomAskedForAndSoonFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int64
+		var exists atomic.Bool
+		r := &resolver{ask: func(_ context.Context, _ string, skip int) ([]string, error) {
+			if skip == 0 {
+				asked.Add(1)
+			}
+			if time.Sleep(time.Millisecond); exists.Load() {
+				return address, nil
+			}
+			return nil, &net.DNSError{IsNotFound: true}
+		}}
+		redial := func(d time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+				for range 3 {
+					go finds(r)
+				}
+			}
+		}
+		redial(time.Minute)
+		if n := asked.Load(); n > 70 {
+			t.Errorf("%d lookups in a minute", n)
+		}
+		exists.Store(true)
+		if redial(longestUse); !finds(r) {
+			t.Error("the name is back, and is not found")
+		}
+
+		// A machine restarts.
+		exists.Store(false)
+		if redial(time.Second); finds(r) {
+			t.Error("the name has gone, and is still found")
+		}
+		exists.Store(true)
+		if redial(2 * shortestUse); !finds(r) {
+			t.Error("a short absence is long remembered")
+		}
+	})
+}
