@@ -71,6 +71,8 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 		return errForeign
 	case wrong != nil || unread != nil:
 		return cmp.Or(wrong, unread)
+	case g.stopping.Load():
+		return errStopping
 	case public:
 		return badRequest(strict.NoBody(body))
 	//guard:call-needs-its-right false

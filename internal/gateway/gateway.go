@@ -71,6 +71,8 @@ type Backend struct {
 	// Timing describes the call whose done is running. It is set with Dispatch.
 	Timing func() groupclient.Timing
 
+	// Abandon, if set, has the group client end all of its calls, undecided.
+	Abandon func()
 	// Waiting, if set, returns how many calls the group client is holding back.
 	Waiting func() int
 	// Post, if set, has a function run in the group client's next turn.
@@ -89,6 +91,7 @@ type Gateway struct {
 	readiness readiness
 	began     time.Time
 	slow      slowLog
+	stopping  atomic.Bool // see drain
 
 	routes     routeTable
 	forgetting forgetting
@@ -105,6 +108,7 @@ type Gateway struct {
 
 	watchers, handlers *limiter // event streams, and calls of [Endpoint.Serve]
 	handlerBytes       atomic.Int64
+	changes            atomic.Int64 // those calls that may write
 	followers          atomic.Int64 // the routes of all feeds
 
 	history    historyLane

@@ -36,6 +36,9 @@ func (g *Gateway) runHandler(x *exchange, body []byte, w *response, r *http.Requ
 		if ctx != r.Context() {
 			r = r.WithContext(ctx)
 		}
+	} else {
+		g.changes.Add(1)
+		defer g.changes.Add(-1)
 	}
 	if x.watches {
 		refusal = g.watch(r.Context(), &x.call, w)
@@ -150,7 +153,10 @@ type http1Sink struct {
 	conn *conn
 }
 
-func (s http1Sink) begin(status int, _ http.Header) { s.WriteHeader(status) }
+func (s http1Sink) begin(status int, h http.Header) {
+	s.conn.gateway.dismiss(h)
+	s.WriteHeader(status)
+}
 
 func (s http1Sink) Write(p []byte) (int, error) {
 	defer s.conn.holdAnswer(len(p))()

@@ -184,6 +184,7 @@ func (p *plainConn) render(write func(*Reply)) (rendered bool) {
 	now := time.Now()
 	p.call = call{}
 	p.renewDeadlines(now)
+	p.spent = p.spent || p.gateway.stopping.Load()
 	p.out.wire = p.out.appendHead(p.out.wire[:0], now, p.spent)
 	return true
 }

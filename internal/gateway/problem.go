@@ -40,6 +40,7 @@ var (
 	errInternal     = &Problem{Status: 500, Code: "internal", Detail: "the route's answer could not be read" + retryAdvice}
 	errFailed       = &Problem{Status: 500, Code: "internal", Detail: "the route's state machine failed on this call" + retryAdvice}
 	errUnavailable  = &Problem{Status: 503, Code: "unavailable", Detail: "the route cannot be reached" + retryAdvice}
+	errStopping     = &Problem{Status: 503, Code: "unavailable", Detail: "this gateway is stopping" + retryAdvice}
 	errTimeout      = &Problem{Status: 504, Code: "timeout", Detail: "the route did not answer in time" + retryAdvice}
 	// The gateway may be the one that was slow, so this is no verdict on the request.
 	errLate = &Problem{Status: 503, Code: "unavailable", Detail: "the request did not arrive in time" + retryAdvice}

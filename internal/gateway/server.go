@@ -20,8 +20,10 @@ import (
 )
 
 const (
-	drainTimeout = time.Second
-	drainPause   = 20 * time.Millisecond
+	// When the gateway stops, its calls have drainTimeout to be decided, and the rest abandonTimeout to be told that they are not.
+	drainTimeout   = 3 * time.Second
+	abandonTimeout = 500 * time.Millisecond
+	drainPause     = 20 * time.Millisecond
 
 	// http2Greeting is how HTTP/2 begins, with TLS or without.
 	http2Greeting = "PRI "
@@ -85,13 +87,22 @@ func (g *Gateway) serveConn(ctx context.Context, c *conn) {
 	}
 }
 
-// drain gives the calls in flight a moment to end, and hangs up on everyone.
-// Whoever was still waiting will retry.
+// drain answers the calls that have been taken, and hangs up on everyone. Meanwhile each answer
+// asks its client to leave, and a new call is refused. Watchers resume elsewhere.
 func (g *Gateway) drain() {
-	for until := time.Now().Add(drainTimeout); g.calls.inside.Load() > 0 && time.Now().Before(until); {
+	g.stopping.Store(true)
+	owed := func() int64 {
+		return g.calls.inside.Load() + g.pages.inside.Load() + g.changes.Load() + int64(g.refusals.count())
+	}
+	time.Sleep(drainPause) // for the calls that are just being read
+	for until := time.Now().Add(drainTimeout); owed() > 0 && time.Now().Before(until); {
 		time.Sleep(drainPause)
 	}
-	time.Sleep(drainPause) // for the last answers to be written
+	for until := time.Now().Add(abandonTimeout); owed()+g.waits.inside.Load() > 0 && g.backend.Abandon != nil && time.Now().Before(until); {
+		g.backend.Abandon()
+		time.Sleep(drainPause)
+	}
+	time.Sleep(2 * drainPause) // for the last answers to be written
 	g.connections.Close()
 }
 

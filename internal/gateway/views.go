@@ -252,6 +252,8 @@ func (r *Route) markAll() {
 func (r *Route) refresh(ctx context.Context, v *view) {
 	vs := &r.views
 	expiry, beat := time.NewTimer(viewLasts), time.NewTicker(heartbeatEvery)
+	defer expiry.Stop()
+	defer beat.Stop() // or the runtime keeps one that has just been reset
 	show := func(s sight) {
 		vs.mu.Lock()
 		defer vs.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -370,5 +371,55 @@ func TestAViewIsNotReadOnceItsWatchersHaveLeft(t *testing.T) {
 				t.Errorf("it was read %d times", n)
 			}
 		})
+	}
+}
+
+// Bug VP10. Each watcher leaves just after an event.
+func TestAWatchThatHasEndedKeepsNoMemory(t *testing.T) {
+	g := tappedGateway(ledgertest.New("r"), func(r mail.Request, _ *state.Outcome) {
+		if r.Verb == mail.Tail {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	r, err := g.Route(t.Context(), "r", g.endpoints[0].Machine)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// kept counts the tickers that views have made and the runtime still has.
+	kept := func() (n int64) {
+		runtime.GC()
+		runtime.GC()
+		records := make([]runtime.MemProfileRecord, 1<<15)
+		count, _ := runtime.MemProfile(records, false)
+		for _, record := range records[:count] {
+			var ticks, views bool
+			for frames, more := runtime.CallersFrames(record.Stack()), true; more; {
+				var f runtime.Frame
+				f, more = frames.Next()
+				ticks, views = ticks || f.Function == "time.NewTicker", views || strings.HasSuffix(f.Function, ".refresh")
+			}
+			if ticks && views {
+				n += record.InUseObjects()
+			}
+		}
+		return n
+	}
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	runtime.MemProfileRate = 1
+	const watches = 300
+	for n := range watches {
+		w := r.join(&call{Request: Request{endpoint: g.endpoints[0]}, command: state.Command{Scope: fmt.Sprint("s", n)}, render: func(out *Reply, _ state.Command, _ state.Outcome) error {
+			out.Bytes(200, "text/plain", []byte("seats"))
+			return nil
+		}})
+		if _, err := w.next(t.Context(), 0); err != nil {
+			t.Fatal(err)
+		}
+		w.leave()
+	}
+	for began := time.Now(); kept() > watches/10; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatalf("%d ended watches have left %d objects", watches, kept())
+		}
 	}
 }

@@ -82,6 +82,9 @@ func WithTiming(ctx context.Context, t *Timing) context.Context {
 // Forget is Core.Forget. It does not wait.
 func (c *Client) Forget(g group.ID) { c.runner.Post(func() { c.groupClient.Forget(g) }) }
 
+// Abandon is Core.Abandon. It does not wait.
+func (c *Client) Abandon() { c.runner.Post(c.groupClient.Abandon) }
+
 // Move is Core.Move. It does not wait.
 func (c *Client) Move(g group.Group) { c.runner.Post(func() { c.groupClient.Move(g) }) }
 

@@ -8,7 +8,9 @@ package groupclient
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -233,6 +235,18 @@ func (c *Core) giveUp(t ticket) {
 	if d := k.to; !d.standIn {
 		d.standIn = true
 		c.start(d.Group, harmless, func(state.Outcome, error) { d.standIn = false })
+	}
+}
+
+// ErrAbandoned ends the calls of a group client that is about to stop. A write may yet take effect.
+var ErrAbandoned = errors.New("groupclient: the call was abandoned")
+
+// Abandon ends every call that has been sent. Those that waited for one may be sent in its place.
+func (c *Core) Abandon() {
+	for _, serial := range slices.Sorted(maps.Keys(c.calls)) {
+		if k := c.calls[serial]; k != nil {
+			c.finish(k, state.Outcome{}, ErrAbandoned)
+		}
 	}
 }
 
