@@ -42,3 +42,14 @@ type Post interface {
 	// Close makes a brief effort to send what is queued.
 	Close() error
 }
+
+// ServerPrefix begins the name of each of a cluster's own servers that is on one of several machines.
+const ServerPrefix = "mayfly@"
+
+// ServerName returns the name by which a machine's servers greet their clients, or "" if it has no host name.
+func ServerName(host string) string {
+	if host == "" {
+		return ""
+	}
+	return ServerPrefix + host
+}

@@ -236,7 +236,7 @@ func get(patience time.Duration, s auth.Security, address, path string, answer a
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	return client.Wary().Get(ctx, address, path, answer)
+	return client.Whoever().Wary().Get(ctx, address, path, answer)
 }
 
 func explainContact(err error, ifUnauthorized string) error {

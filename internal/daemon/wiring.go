@@ -78,6 +78,9 @@ func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
 			User:     os.Getenv(envNATSUser), Password: os.Getenv(envNATSPassword), Credentials: read(m.NATSCredentials),
 		},
 	}
+	if !m.IsLone() {
+		l.control.Machine, l.mail.Machine = m.self, m.self
+	}
 	if err == nil {
 		_, err = l.admin.ServerTLS()
 	}

@@ -733,6 +733,13 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [YC1](yc1-a-leap-lengthens-later-leases.md) After the upgrade, a leap lengthens later leases and timers
 - [RE4](re4-mixed-crews-serve-in-part.md) At full launchers beside a dead shard, mixed crews each served a part of their routes
 - [VK1](vk1-departed-shards-count-against-a-keeper.md) Shards that had left made a keeper think itself cut off
+- [QE1](qe1-one-machine-answered-for-two.md) A machine that had taken another's address answered for it as a witness
+- [VP1](vp1-pods-trade-addresses.md) Pods that traded addresses never rejoined
+- [VP2](vp2-a-proxy-acknowledges-for-the-dead.md) Behind a sidecar proxy, a replaced machine stayed shut out
+- [VP3](vp3-one-missing-name-floods-dns.md) One missing name flooded the name servers
+- [VP5](vp5-a-volumes-group.md) A volume's group locked Mayfly out of its secret
+- [VP7](vp7-a-stop-cut-kept-connections.md) A clean stop cut calls on kept connections
+- [VP10](vp10-watches-leak-tickers.md) Watches leaked tickers
 - [VP6](vp6-an-open-snapshot.md) An open PostgreSQL snapshot slowed every write, more and more
 - [YF1](yf1-a-minority-stopped-a-shard.md) A minority stopped a shard, and two kinds of machine counted that should not
 - [YF4](yf4-a-database-overtook-its-witnesses.md) A resumed database overtook its witnesses

@@ -107,7 +107,8 @@ func startWithin(cfg Config, limits listener.Limits) (_ *Server, err error) {
 	p := &port{Listener: l, security: cfg.Security, pool: listener.NewPool(limits), rounds: rounds}
 	bound := l.Addr().(*net.TCPAddr)
 	s, err := nats.NewServer(&nats.Options{
-		Host: bound.IP.String(), Port: bound.Port, NoSigs: true, NoSystemAccount: true,
+		ServerName: mailbox.ServerName(cfg.Security.Machine),
+		Host:       bound.IP.String(), Port: bound.Port, NoSigs: true, NoSystemAccount: true,
 		CustomClientAuthentication: p, TLSConfig: tls,
 		TLSTimeout: listener.AuthTimeout.Seconds(), AuthTimeout: listener.AuthTimeout.Seconds(), // the port bounds their sum
 		MaxConn: limits.Trusted + limits.Strangers, MaxControlLine: listener.MaxHeader,

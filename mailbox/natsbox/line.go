@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -27,6 +28,10 @@ const (
 	doubtLetters  = 3
 	doubtAfter    = health.Retry
 	doubtAnyAfter = health.Stall
+
+	// A line on which the post only listens is probed if it has been quiet from one roll call to the
+	// next. The kernel's keep-alives may be answered by a proxy. These too are begun only by sending.
+	rollCallEvery = 2 * time.Second
 
 	// A server that takes longer than patience over a probe, or over the first
 	// handshake, is passed over. After giveUpAfter it is dialled again.
@@ -56,6 +61,7 @@ const (
 type line struct {
 	post   *Post
 	url    string
+	name   string // that its server should have, or "" if any will do
 	prefix string // of its subjects
 	life   context.Context
 	end    context.CancelFunc
@@ -68,6 +74,9 @@ type line struct {
 	socket    *socket    // under conn
 	listeners map[*listener]*nats.Subscription
 
+	// The socket's count of reads, at the last letter and the last roll call.
+	readsAtLetter, readsAtRollCall uint32
+
 	unanswered int // letters sent since the server last said anything
 	debt       health.Debt
 	probing    bool
@@ -76,7 +85,7 @@ type line struct {
 
 func open(p *Post, s *server, spare int) *line {
 	l := &line{
-		post: p, url: s.url, prefix: p.cfg.prefix() + "." + s.tag + ".", spare: spare,
+		post: p, url: s.url, name: s.name, prefix: p.cfg.prefix() + "." + s.tag + ".", spare: spare,
 		listeners: map[*listener]*nats.Subscription{},
 	}
 	l.life, l.end = context.WithCancel(p.life)
@@ -146,6 +155,10 @@ func (l *line) serve(connected func()) error {
 		return err
 	}
 	defer conn.Close()
+	// Any of the cluster's servers would carry these subjects, but the others who use them are at the right one.
+	if name := conn.ConnectedServerName(); l.name != "" && strings.HasPrefix(name, mailbox.ServerPrefix) && name != l.name {
+		return fmt.Errorf("%s leads to another machine's server, %.80s", l.url, name)
+	}
 	lan.GiveUpAfter(d.tcp, 0)
 	if p.cfg.User != "" || p.cfg.Credentials != "" { // an account's own limit is announced just after the login
 		if err := conn.FlushTimeout(giveUpAfter); err != nil {
@@ -161,6 +174,7 @@ func (l *line) serve(connected func()) error {
 
 	p.mu.Lock()
 	l.conn, l.socket, l.unanswered = conn, d.socket, 0
+	l.readsAtLetter, l.readsAtRollCall = 0, 0
 	l.debt.Pay()
 	// Subscriptions go first, so that they are in place for any answer.
 	for who := range l.listeners {
@@ -211,7 +225,7 @@ func (l *line) unsubscribe(who *listener) {
 }
 
 func (l *line) publish(c parcel, ln *lane, m mark, now time.Duration) {
-	if l.socket.heard() {
+	if l.socket.heard(&l.readsAtLetter) {
 		l.unanswered = 0
 		l.debt.Pay()
 	}
@@ -232,6 +246,16 @@ func (l *line) publish(c parcel, ln *lane, m mark, now time.Duration) {
 	case l.probing && l.state == up && !c.copied:
 		c.copied = true
 		l.unsure.keep(c, now)
+	}
+}
+
+// callRoll has each line probed that has been quiet since the last time.
+func (p *Post) callRoll(now time.Duration) {
+	p.rollCalled = now
+	for _, s := range p.servers {
+		if l := s.line; s.isUp() && !l.socket.heard(&l.readsAtRollCall) {
+			l.doubt()
+		}
 	}
 }
 

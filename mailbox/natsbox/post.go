@@ -49,6 +49,7 @@ type Post struct {
 	everywhere []*listener
 	rota       rota
 	usual      usualDelay
+	rollCalled time.Duration
 
 	waiting tray
 	emptied chan struct{} // set by Close; closed once waiting is empty
@@ -102,6 +103,9 @@ func (p *Post) send(to mailbox.Address, letter []byte) {
 	p.forward(parcel{to: to, letter: letter, sent: now}, now)
 	if p.hub {
 		p.planRound(now)
+	}
+	if now-p.rollCalled > rollCallEvery {
+		p.callRoll(now)
 	}
 }
 

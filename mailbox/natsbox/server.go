@@ -35,6 +35,7 @@ const (
 // A server is what a post knows of one.
 type server struct {
 	url, address string
+	name         string // see [mailbox.ServerName]
 	hash         uint64 // of its address
 	tag          string // its name in subjects and marks
 	nearness     int    // to the post; see place
@@ -52,7 +53,7 @@ type server struct {
 
 func newServer(s Server) *server {
 	hash := xxhash.Sum64String(s.address())
-	return &server{url: s.URL, address: s.address(), hash: hash, tag: fmt.Sprintf("%08x", uint32(hash))}
+	return &server{url: s.URL, address: s.address(), name: mailbox.ServerName(s.Host), hash: hash, tag: fmt.Sprintf("%08x", uint32(hash))}
 }
 
 func (s *server) state() state {

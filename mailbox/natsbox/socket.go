@@ -26,7 +26,7 @@ type dialer struct {
 }
 
 func (d *dialer) Dial(network, addr string) (net.Conn, error) {
-	// A line that only listens never probes. If its server's machine vanishes
+	// A post that sends nothing never probes. If a server's machine vanishes
 	// the kernel finds out, without waking the process.
 	conn, err := resolve.Dialer(&net.Dialer{
 		Timeout:         time.Second,
@@ -51,16 +51,20 @@ func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 // would stop the sender too.
 type socket struct {
 	net.Conn
-	raw  syscall.RawConn
-	read atomic.Bool
+	raw   syscall.RawConn
+	reads atomic.Uint32
 
 	mu      sync.Mutex
 	backlog []byte
 	owed    atomic.Int64 // bytes in backlog, or being drained from it
 }
 
-// heard reports whether anything has arrived since it was last called.
-func (s *socket) heard() bool { return s.read.Swap(false) }
+// heard reports whether anything has arrived since it was last called with this count.
+func (s *socket) heard(reads *uint32) bool {
+	before := *reads
+	*reads = s.reads.Load()
+	return *reads != before
+}
 
 // full reports whether letters should be dropped. Write cannot do that, since
 // it does not know where one ends.
@@ -69,7 +73,7 @@ func (s *socket) full() bool { return s.owed.Load() >= maxBacklog }
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
 	if n > 0 {
-		s.read.Store(true)
+		s.reads.Add(1)
 	}
 	return n, err
 }

@@ -47,11 +47,14 @@ type Security struct {
 	// Instance is the running cluster that this end belongs to. A copy of a cluster
 	// has its token too, so an HTTP server turns away a client that names another.
 	Instance string `json:"instance,omitempty"`
+	// Machine is the host name of a server that is on one of several machines. Addresses pass from one to
+	// another, so a server turns away what is meant for another name.
+	Machine string `json:"machine,omitempty"`
 }
 
-// Client returns the part that a client needs: everything but the server's key.
+// Client returns the part that a client needs: everything but the server's key and name.
 func (s Security) Client() Security {
-	s.Cert, s.Key = "", ""
+	s.Cert, s.Key, s.Machine = "", "", ""
 	return s
 }
 

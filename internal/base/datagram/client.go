@@ -16,7 +16,7 @@ import (
 )
 
 // lookUpEvery is the least time between two lookups of one name.
-const lookUpEvery = 10 * time.Second
+const lookUpEvery = time.Second
 
 // A Client asks any server on one link. It is not safe for concurrent use.
 //
@@ -51,6 +51,7 @@ const (
 )
 
 type server struct {
+	name     []byte
 	at       atomic.Pointer[netip.AddrPort] // nil until it has been found
 	lookedUp time.Time
 	lookUps  int
@@ -68,7 +69,8 @@ func NewClient(link auth.Security) *Client {
 func (c *Client) Find(addr string) {
 	s := c.servers[addr]
 	if s == nil {
-		s = new(server)
+		host, _, _ := net.SplitHostPort(addr)
+		s = &server{name: []byte(host)}
 		c.servers[addr] = s
 	} else if time.Since(s.lookedUp) < lookUpEvery {
 		return
@@ -100,7 +102,7 @@ func (c *Client) Send(addr string, question []byte) {
 	}
 	if at := s.at.Load(); at != nil && (c.six || at.Addr().Is4()) {
 		to := addressOf(*at, c.six)
-		sealed := c.questions.seal(&c.out, question)
+		sealed := c.questions.seal(&c.out, question, s.name)
 		//guard:dead-machines-do-not-clog-datagrams len(c.clogged) < maxClogged => false
 		if c.sendTo(c.fd, sealed, &to) == unix.EAGAIN && len(c.clogged) < maxClogged {
 			c.clogged, c.fd = append(c.clogged, cloggedSocket{c.fd, time.Now()}), -1
@@ -149,7 +151,7 @@ func (c *Client) receive(fd int) []byte {
 		if err != nil {
 			break
 		}
-		if answer, ok := c.answers.open(c.in[:n]); ok {
+		if answer, ok := c.answers.open(c.in[:n], nil); ok {
 			return answer
 		}
 	}

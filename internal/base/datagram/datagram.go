@@ -5,10 +5,12 @@
 // an answer must have another way to ask.
 //
 // Each datagram is encrypted and signed with a key that only one link's programs have, in one instance and
-// protocol. Any other gets no answer, and holds no memory.
+// protocol. Any other gets no answer, and holds no memory. A question is sealed for one machine's name too,
+// so a machine that has taken another's address cannot answer in its place.
 package datagram
 
 import (
+	"cmp"
 	"context"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -45,17 +47,20 @@ func keys(s auth.Security) (ofQuestions, ofAnswers key) {
 	return derive("question"), derive("answer")
 }
 
-func (k key) seal(buffer *packet, message []byte) []byte {
+// seal takes the name of the machine that is to open a question, and nil for an answer.
+func (k key) seal(buffer *packet, message, to []byte) []byte {
 	nonce := buffer[:nonceSize]
 	rand.Read(nonce)
-	return k.aead.Seal(nonce, nonce, message, nil)
+	//guard:datagram-is-for-one-machine message, to) => message, nil)
+	return k.aead.Seal(nonce, nonce, message, to)
 }
 
-func (k key) open(sealed []byte) (message []byte, ok bool) {
+func (k key) open(sealed, to []byte) (message []byte, ok bool) {
 	if len(sealed) < overhead {
 		return nil, false
 	}
-	message, err := k.aead.Open(sealed[nonceSize:nonceSize], sealed[:nonceSize], sealed[nonceSize:], nil)
+	//guard:datagram-is-for-one-machine :], to) => :], nil)
+	message, err := k.aead.Open(sealed[nonceSize:nonceSize], sealed[:nonceSize], sealed[nonceSize:], to)
 	return message, err == nil
 }
 
@@ -65,12 +70,14 @@ type packet [MaxSize + overhead]byte
 type Server struct {
 	conn net.PacketConn
 	link auth.Security
+	name []byte
 }
 
-// Listen returns a server at addr (host:port).
+// Listen returns a server at addr (host:port). It is asked by the link's Machine, or else by that host.
 func Listen(addr string, link auth.Security) (*Server, error) {
 	conn, err := net.ListenPacket("udp", addr)
-	return &Server{conn, link}, err
+	host, _, _ := net.SplitHostPort(addr)
+	return &Server{conn, link, []byte(cmp.Or(link.Machine, host))}, err
 }
 
 // Serve answers questions, one at a time, until ctx is done. It then closes the port. answer may return nil for none.
@@ -87,7 +94,7 @@ type Asker struct {
 
 // Answer sends an answer that was not ready at once. Any goroutine may call it.
 func (a Asker) Answer(reply []byte) {
-	a.socket.Control(func(fd uintptr) { sendTo(int(fd), a.answers.seal(new(packet), reply), &a.at) })
+	a.socket.Control(func(fd uintptr) { sendTo(int(fd), a.answers.seal(new(packet), reply, nil), &a.at) })
 }
 
 // ServeAskers is Serve for one who gives some answers later.
@@ -108,9 +115,9 @@ func (s *Server) ServeAskers(ctx context.Context, answer func(question []byte, f
 				return false
 			}
 			//guard:datagram-needs-links-key ; ok => ; ok || err == nil
-			if question, ok := questions.open(in[:n]); ok {
+			if question, ok := questions.open(in[:n], s.name); ok {
 				if reply := answer(question, Asker{socket, answers, from}); reply != nil {
-					sendTo(int(fd), answers.seal(&out, reply), &from)
+					sendTo(int(fd), answers.seal(&out, reply, nil), &from)
 				}
 			}
 		}

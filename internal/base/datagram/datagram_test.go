@@ -16,7 +16,13 @@ var link = auth.Security{Token: "token", Instance: "instance"}
 
 // echo returns the port of a server that gives back each question, and how many it has had.
 func echo(t *testing.T, addr string) (port string, asked *atomic.Int32) {
-	s, err := Listen(addr, link)
+	return echoAs(t, "", addr)
+}
+
+func echoAs(t *testing.T, machine, addr string) (port string, asked *atomic.Int32) {
+	named := link
+	named.Machine = machine
+	s, err := Listen(addr, named)
 	if err != nil {
 		t.Skip(err)
 	}
@@ -43,7 +49,7 @@ func mustEcho(t *testing.T, addr string, question []byte, repeat bool) {
 func TestAQuestionIsAnswered(t *testing.T) {
 	for host, bind := range map[string]string{"127.0.0.1": "127.0.0.1:0", "::1": "[::1]:0", "localhost": ":0"} {
 		t.Run(host, func(t *testing.T) {
-			port, _ := echo(t, bind)
+			port, _ := echoAs(t, host, bind)
 			mustEcho(t, net.JoinHostPort(host, port), bytes.Repeat([]byte("x"), MaxSize), true)
 		})
 	}
@@ -64,11 +70,23 @@ func TestAStrangerGetsNoAnswer(t *testing.T) {
 	}
 	defer raw.Close()
 	_, ofAnswers := keys(link)
-	for _, junk := range [][]byte{nil, {1}, make([]byte, 9000), ofAnswers.seal(new(packet), []byte("an answer, sent back"))} {
+	for _, junk := range [][]byte{nil, {1}, make([]byte, 9000), ofAnswers.seal(new(packet), []byte("an answer, sent back"), []byte("127.0.0.1"))} {
 		raw.Write(junk)
 	}
 	if mustEcho(t, addr, []byte("question"), false); asked.Load() != 1 {
 		t.Errorf("%d questions were taken, and one had the key", asked.Load())
+	}
+}
+
+// Bug QE1. Its answer would count for the machine that had the address before, and so one machine for two.
+func TestAMachineAnswersNoQuestionForAnother(t *testing.T) {
+	port, asked := echoAs(t, "localhost", ":0")
+	c := NewClient(link)
+	defer c.Close()
+	c.Find("127.0.0.1:" + port)
+	c.Send("127.0.0.1:"+port, []byte("for another name"))
+	if mustEcho(t, "localhost:"+port, []byte("question"), true); c.Receive() != nil {
+		t.Errorf("it has answered for another machine, in %d questions", asked.Load())
 	}
 }
 

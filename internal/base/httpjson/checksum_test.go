@@ -39,7 +39,7 @@ func across(t *testing.T, h http.Handler, server, caller *flipper) *Client {
 	p, s := pipes{arrivals: make(chan net.Conn)}, auth.Security{Token: "t", Instance: "i"}
 	go serve(t.Context(), p, listener.Limits{Strangers: 5, Trusted: 100, Bytes: 1 << 20}, s, Guard(s, h))
 	c, _ := NewFleetClient(s)
-	c.http.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
+	c.pools.model.DialContext = func(context.Context, string, string) (net.Conn, error) {
 		server.Conn, caller.Conn = net.Pipe()
 		p.arrivals <- server
 		return caller, nil

@@ -118,10 +118,13 @@ func RefuseToken(w http.ResponseWriter) {
 	Refuse(w, http.StatusUnauthorized, "unauthorized", "the bearer token is missing or wrong")
 }
 
-const instanceHeader = "Mayfly-Instance"
+const (
+	instanceHeader = "Mayfly-Instance"
+	machineHeader  = "Mayfly-Machine" // that a call is meant for, or that has refused it as another's
+)
 
 // Guard lets through only the requests that bear the link's token, and name no
-// other protocol or instance.
+// other protocol, instance or machine.
 func Guard(s auth.Security, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		grant := s.Gate().Admit(Bearer(r))
@@ -141,17 +144,25 @@ func Guard(s auth.Security, next http.Handler) http.Handler {
 			Refuse(w, http.StatusMisdirectedRequest, "other_instance", "this server belongs to another instance of the cluster")
 			return
 		}
+		//guard:control-call-reaches-only-its-machine false
+		if meant := r.Header.Get(machineHeader); meant != "" && s.Machine != "" && meant != s.Machine {
+			w.Header().Set(machineHeader, s.Machine)
+			Refuse(w, http.StatusMisdirectedRequest, "another_machine", "this is "+s.Machine)
+			return
+		}
 		serveBound(grant, next, w, r)
 	})
 }
 
 // A Client calls any server on one link. It is safe for concurrent use.
 type Client struct {
-	http     *http.Client
+	pools    *pools
+	http     *http.Client // which goes by those
 	scheme   string
 	token    string
 	instance string
 	repeats  bool  // see Polling
+	whoever  bool  // see Whoever
 	fleet    bool  // see NewFleetClient
 	ward     *ward // nil unless the client is one of those
 }
@@ -168,41 +179,52 @@ func NewClient(s auth.Security) (*Client, error) {
 	}
 	transport := &http.Transport{DialContext: resolve.Dialer(new(net.Dialer)), TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
 	transport.DisableCompression = true // or it would unpack a body before that is checked
-	return &Client{http: &http.Client{Transport: transport}, scheme: scheme, token: s.Token, instance: s.Instance}, nil
+	return Client{scheme: scheme, token: s.Token, instance: s.Instance}.over(transport), nil
+}
+
+// over returns the client with connections of its own, which are made like model's.
+func (c Client) over(model *http.Transport) *Client {
+	c.pools = &pools{model: model}
+	c.http = &http.Client{Transport: c.pools}
+	return &c
 }
 
 // Polling returns a client on the same link, with connections of its own, for calls that are frequent and
 // may be repeated. It repeats one whose idle connection turns out to be broken. And it gives up
 // connecting after a time, where net/http would go on for minutes after the call has ended.
 func (c *Client) Polling(patience time.Duration) *Client {
-	transport := c.http.Transport.(*http.Transport).Clone()
+	transport := c.pools.model.Clone()
 	transport.DialContext = resolve.Dialer(&net.Dialer{Timeout: patience})
 	transport.TLSHandshakeTimeout = patience
-	polling := *c
-	polling.http, polling.repeats = &http.Client{Transport: transport}, true
-	polling.ward = newWard()
-	return &polling
+	polling := c.over(transport)
+	polling.repeats, polling.ward = true, newWard()
+	return polling
 }
 
 // Once returns a client on the same link that keeps no connection, for rare calls of very many servers.
 func (c *Client) Once() *Client {
-	transport := c.http.Transport.(*http.Transport).Clone()
+	transport := c.pools.model.Clone()
 	transport.DisableKeepAlives = true
-	once := *c
-	once.http = &http.Client{Transport: transport}
-	return &once
+	return c.over(transport)
+}
+
+// Whoever returns a client on the same link, for calls that any machine at an address may answer.
+func (c *Client) Whoever() *Client {
+	whoever := c.Once()
+	whoever.whoever = true
+	return whoever
 }
 
 // Wary returns a client on the same link for a command, whose user may have left out TLS. See [wary.Transport].
 func (c *Client) Wary() *Client {
 	careful := *c
-	careful.http = &http.Client{Transport: &wary.Transport{Base: c.http.Transport}}
+	careful.http = &http.Client{Transport: &wary.Transport{Base: c.pools}}
 	return &careful
 }
 
 // Close drops the client's idle connections.
 func (c *Client) Close() {
-	if c.http.CloseIdleConnections(); c.ward != nil {
+	if c.pools.CloseIdleConnections(); c.ward != nil {
 		c.ward.close()
 	}
 }
@@ -255,6 +277,9 @@ func (c *Client) Open(ctx context.Context, method, addr, path string, body []byt
 	if c.instance != "" {
 		req.Header.Set(instanceHeader, c.instance)
 	}
+	if !c.whoever {
+		req.Header.Set(machineHeader, req.URL.Hostname())
+	}
 	//guard:broken-connection-hides-no-machine-from-look false
 	if c.repeats {
 		req.Header["Idempotency-Key"] = nil // which tells net/http so, and is not sent
@@ -276,8 +301,14 @@ func (c *Client) Open(ctx context.Context, method, addr, path string, body []byt
 
 // check returns an error unless an answer's head can be believed.
 func (c *Client) check(addr string, resp *http.Response) error {
-	if err := checkHead(addr, resp.Header, statusLine(resp.StatusCode)); err != nil || !c.fleet {
+	if err := checkHead(addr, resp.Header, statusLine(resp.StatusCode)); err != nil {
 		return err
+	}
+	if other := resp.Header.Get(machineHeader); other != "" { // which says no more of the one that was meant than silence does
+		return &net.OpError{Op: "dial", Net: "tcp", Err: fmt.Errorf("%s leads to another machine, %.80s", addr, other)}
+	}
+	if !c.fleet {
+		return nil
 	}
 	if resp.Header.Get(protocolHeader) == "" && slices.Contains(unreadable, resp.StatusCode) {
 		return fmt.Errorf("%s %w (%s)", addr, ErrUnreadable, resp.Status)

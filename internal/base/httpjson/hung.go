@@ -2,8 +2,10 @@ package httpjson
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -16,14 +18,16 @@ const (
 	suspectAfter = 500 * time.Millisecond
 	// sentinelPatience is how long the server's kernel has to take a sentinel, and each byte on it.
 	sentinelPatience = time.Second
-	sentinelLife     = 10 * time.Minute
+	// sentinelLife is how long a kernel's word counts. It may be a proxy's, which acknowledges for the dead.
+	sentinelLife = 2 * time.Second
 )
 
 // A ward keeps calls away from servers that hang.
 //
 // The kernel of a paused server still accepts connections. Each call that times out would leave one in its
-// queue, and the next would make another. So once a server is late, the ward connects just once, and sends
+// queue, and the next would make another. So once a server is late, the ward connects by itself, and sends
 // what is no request. The server hangs up on that sentinel as soon as it runs. Until then calls wait here.
+// While any do, the sentinel is renewed, with a new lookup: the machine may be back at another address.
 //
 // Each call that waits sends one more byte. That ends a sentinel whose server has died, been cut off, or
 // hung up unheard, as it has if the caller's machine is resumed from a snapshot. The call then goes as usual.
@@ -38,7 +42,8 @@ func newWard() *ward { return &ward{debtors: map[string]*debtor{}} }
 type debtor struct {
 	since    time.Time
 	tried    bool
-	sentinel net.Conn // nil unless it is connected
+	wanted   bool     // a call has come since the sentinel was made
+	sentinel net.Conn // nil until one is connected
 	ended    chan struct{}
 }
 
@@ -54,6 +59,7 @@ func (w *ward) await(ctx context.Context, addr string) error {
 		d.tried, d.ended = true, make(chan struct{})
 		go w.watch(addr, d)
 	}
+	d.wanted = true
 	sentinel, ended := d.sentinel, d.ended
 	w.mu.Unlock()
 	if sentinel == nil {
@@ -70,27 +76,38 @@ func (w *ward) await(ctx context.Context, addr string) error {
 	}
 }
 
-// watch holds a sentinel until it ends.
+// watch holds sentinels until one ends, or no call has come during one's life.
 func (w *ward) watch(addr string, d *debtor) {
 	defer close(d.ended)
-	conn, err := resolve.Dialer(&net.Dialer{Timeout: sentinelPatience})(context.Background(), "tcp", addr)
-	if err == nil {
-		defer conn.Close()
-		lan.GiveUpAfter(conn, sentinelPatience)
-		conn.SetDeadline(time.Now().Add(sentinelLife))
-		io.WriteString(conn, "awake?\r\n\r\n") // which is neither HTTP nor TLS
+	for w.post(addr, d) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err == nil && w.debtors[addr] == d {
-		d.sentinel = conn
-		w.mu.Unlock()
-		conn.Read(make([]byte, 1))
-		w.mu.Lock()
-	}
 	if w.debtors[addr] == d {
 		delete(w.debtors, addr)
 	}
+}
+
+// post holds one sentinel, and reports whether another is to follow.
+func (w *ward) post(addr string, d *debtor) bool {
+	conn, err := resolve.Dialer(&net.Dialer{Timeout: sentinelPatience})(context.Background(), "tcp", addr)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	lan.GiveUpAfter(conn, sentinelPatience)
+	conn.SetDeadline(time.Now().Add(sentinelLife))
+	io.WriteString(conn, "awake?\r\n\r\n") // which is neither HTTP nor TLS
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.debtors[addr] != d {
+		return false
+	}
+	d.sentinel, d.wanted = conn, false
+	w.mu.Unlock()
+	_, err = conn.Read(make([]byte, 1))
+	w.mu.Lock()
+	return d.wanted && errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // acquit is told that a server has answered or refused a call.

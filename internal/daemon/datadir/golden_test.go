@@ -17,7 +17,7 @@ import (
 // The members "mail" and "store" are also those of a worker's payload.
 func TestFormatOfTheCard(t *testing.T) {
 	g := golden.Open(t, "card")
-	g.Unwritten("auth.Security.CertFile", "auth.Security.KeyFile", "auth.Security.Tokens", "auth.Security.TokenFile") // only servers have these
+	g.Unwritten("auth.Security.CertFile", "auth.Security.KeyFile", "auth.Security.Tokens", "auth.Security.TokenFile", "auth.Security.Machine") // only servers have these
 	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, ProgressFile, RestoringFile}}.Bytes())
 	g.Pin("the file of a dry run", []byte(LossesShownFile))
 

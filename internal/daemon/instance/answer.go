@@ -162,7 +162,7 @@ func (m *Member) CallBack(ctx context.Context, host, theirs string) (bool, error
 
 	ctx, cancel := context.WithTimeout(ctx, m.patience)
 	defer cancel()
-	if err := m.cfg.Control.Get(ctx, address, noncePath, &nonce); err != nil {
+	if err := m.cfg.Control.Whoever().Get(ctx, address, noncePath, &nonce); err != nil {
 		return false, err
 	}
 	m.mu.Lock()

@@ -81,7 +81,7 @@ func (m *Member) checkOriginStopped(ctx context.Context, origin string, o Order)
 	said, errs := make([]service, len(addresses)), make([]error, len(addresses))
 	var calls sync.WaitGroup
 	for i, address := range addresses {
-		calls.Go(func() { errs[i] = m.cfg.Control.Get(ctx, address, servicePath, &said[i]) })
+		calls.Go(func() { errs[i] = m.cfg.Control.Whoever().Get(ctx, address, servicePath, &said[i]) })
 	}
 	calls.Wait()
 

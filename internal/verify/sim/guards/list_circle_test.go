@@ -163,6 +163,16 @@ var circleGuards = []guard{
 		symptom: `a bystander has heard of`,
 	},
 	{
+		name:    "datagram-is-for-one-machine",
+		test:    test{"internal/base/datagram", "TestAMachineAnswersNoQuestionForAnother"},
+		symptom: `answered for another machine`,
+	},
+	{
+		name:    "control-call-reaches-only-its-machine",
+		test:    test{"internal/base/httpjson", "TestAMachineTakesNoCallForAnother"},
+		symptom: `has carried out`,
+	},
+	{
 		name:    "datagram-needs-links-key",
 		test:    test{"internal/base/datagram", "TestAStrangerGetsNoAnswer"},
 		symptom: `questions were taken`,
