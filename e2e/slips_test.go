@@ -280,8 +280,9 @@ func TestARealClusterInjectsOnlyWhatItIsAskedTo(t *testing.T) {
 	file := newSite(t, "[settings]\nrandom-kills = 0.5\n[[machines]]\nhosts = ['NET1']\nshards = 5\nmailboxes = 1\nlaunchers = 1\nkeepers = 1\n")
 	for want, flags := range map[string][]string{
 		"--store-latency 10ms,80ms --worker-bandwidth 75 --random-kills 0.1 --cold-start 200ms": nil,
-		"--cold-start 200ms":                    {"--store", db.URL},
-		"--random-kills 0.5 --cold-start 200ms": {"--cluster", file.file(), "--machine", file.host(0)},
+		"--cold-start 200ms":   {"--store", db.URL, "--cold-start", "200ms"},
+		"--worker-bandwidth 9": {"--store", pgtest.New(t).URL, "--worker-bandwidth", "9"},
+		"--random-kills 0.5":   {"--cluster", file.file(), "--machine", file.host(0)},
 	} {
 		dir := t.TempDir()
 		succeeds(t, "founds a new cluster", "init", "--data", dir)

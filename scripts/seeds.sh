@@ -25,6 +25,7 @@ routes = ${ROUTES:-100}
 move-after = "5s"
 store-latency = "10ms,80ms"
 worker-bandwidth = 75
+cold-start = "200ms"
 [[machines]]
 hosts = ["$net.[1-5]"]
 shards = 1

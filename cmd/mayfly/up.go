@@ -72,7 +72,7 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 	s.Bind(cmd.Flags())
 	// --demo gives a first try something to look at; there is no gain to measure, and no journal entry. It is off
 	// because it books real seats. `make run` turns it on.
-	cmd.Flags().BoolVar(&s.Demo, "demo", false, "once ready, open a sailing and book a first seat on it, and let the live page book more")
+	cmd.Flags().BoolVar(&s.Demo, "demo", false, "once ready, open a sailing and book a first seat on it, and let the live page book more and kill workers")
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagFilename("cluster", "toml")
 	return cmd

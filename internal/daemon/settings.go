@@ -101,7 +101,8 @@ type Settings struct {
 	NATS                    []string
 	NATSCredentials, NATSCA string
 
-	Lifetime, ColdStart        time.Duration
+	Lifetime                   time.Duration
+	ColdStart, StartDelay      time.Duration // what keepers allow for, and what launchers inject
 	RandomKills, Duplicates    float64
 	StoreLatency               delay.Latency
 	StoreSpells                bool
@@ -175,7 +176,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	const unlessReal = "; off unless given, with --cluster or an outside store"
 	s.StoreLatency = delay.Latency{P50: 10 * time.Millisecond, P99: 80 * time.Millisecond}
 	f.DurationVar(&s.Lifetime, "lifetime", 10*time.Minute, "a worker is killed at this age, whatever it is doing")
-	f.DurationVar(&s.ColdStart, "cold-start", 200*time.Millisecond, "median wait before a requested worker starts")
+	f.DurationVar(&s.ColdStart, "cold-start", 200*time.Millisecond, "median wait before a requested worker starts, which keepers allow for and launchers inject; not injected unless given, with --cluster or an outside store")
 	f.Float64Var(&s.RandomKills, "random-kills", 0.1, "`share` of workers killed without warning at a random age"+unlessReal)
 	// Duplicates test the fence, as a platform that retries a launch would. Their effect on speed was not measured.
 	// They are off because they are a fault. Turn them on to test a change to claims or to the keeper. See
@@ -306,12 +307,16 @@ func (s *Settings) hasOutsideStore() bool {
 
 // dropImitation turns off what only imitates a cloud, unless it was asked for, in a
 // cluster that has a real store or real machines.
-// There they would only add to real delays and deaths. Ask for --store-latency, --worker-bandwidth or
-// --random-kills in a benchmark that is to match the main job (journal/decisions/main-job.md). They gain no speed, and
+// There they would only add to real delays and deaths. Ask for --store-latency, --worker-bandwidth,
+// --random-kills or --cold-start in a benchmark that is to match the main job (journal/decisions/main-job.md). They gain no speed, and
 // what turning them off gains was not measured by itself.
 func (s *Settings) dropImitation(f *pflag.FlagSet) {
+	s.StartDelay = s.ColdStart
 	if s.IsLone() && !s.hasOutsideStore() {
 		return
+	}
+	if !f.Changed("cold-start") {
+		s.StartDelay = 0
 	}
 	if !f.Changed("store-latency") {
 		s.StoreLatency = delay.Latency{}
@@ -335,7 +340,7 @@ func (s *Settings) injected() (flags []string) {
 	add(s.StoreLatency != delay.Latency{}, "--store-latency %v", &s.StoreLatency)
 	add(s.Bandwidth > 0, "--worker-bandwidth %v", s.Bandwidth)
 	add(launches && s.RandomKills > 0, "--random-kills %v", s.RandomKills)
-	add(launches && s.ColdStart > 0, "--cold-start %v", s.ColdStart)
+	add(launches && s.StartDelay > 0, "--cold-start %v", s.StartDelay)
 	add(launches && s.Duplicates > 0, "--duplicate-launches %v", s.Duplicates)
 	add(mail.Latency != delay.Latency{}, "--mailbox-latency %v", &mail.Latency)
 	add(mail.Loss+mail.Duplication+mail.HoldBack > 0, "--mail-faults loss=%v,duplication=%v,hold-back=%v", mail.Loss, mail.Duplication, mail.HoldBack)

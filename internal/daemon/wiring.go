@@ -151,7 +151,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		return child, launcher.Config{
 			Listen: listen, Security: l.control, Host: s.Host, Zone: s.Zone, Up: m.control(), UpSecurity: l.control.Client(),
 			Alone:  len(m.topology.List.Machines) == 1,
-			Worker: m.Worker, Hidden: m.secretPaths(), Lifetime: m.Lifetime, ColdStart: m.ColdStart, Capacity: m.launcherCapacity(),
+			Worker: m.Worker, Hidden: m.secretPaths(), Lifetime: m.Lifetime, ColdStart: m.StartDelay, Capacity: m.launcherCapacity(),
 			Weather: platform.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
 		}
 

@@ -27,9 +27,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 )
 
-// imitation asks for a cloud's delay, bandwidth and kills. With an outside store or a cluster
+// imitation asks for a cloud's delay, bandwidth, kills and cold start. With an outside store or a cluster
 // file `up` has none by itself, and a test must not get easier for that. Options.Flags win.
-var imitation = []string{"--store-latency=10ms,80ms", "--worker-bandwidth=75", "--random-kills=0.1"}
+var imitation = []string{"--store-latency=10ms,80ms", "--worker-bandwidth=75", "--random-kills=0.1", "--cold-start=200ms"}
 
 // Options say how to start a cluster.
 type Options struct {

@@ -161,6 +161,9 @@ func TestANewcomersFirstMinute(t *testing.T) {
 	b.play("#kill", "A new worker claimed")
 	linger(12 * time.Second)
 	b.do(chromedp.Click("#storm"))
+	// Bug QF2. A line of trouble comes or goes, and moves the button from under the pointer.
+	b.await(`($("#mischief").style.marginTop = "60px", !$("#storm").matches(":hover"))`)
+	b.awaitText("#storm", "Click again")
 	b.play("#storm", "Every node has a worker again")
 	linger(12 * time.Second)
 	b.play("#zombie", "fence rejected")

@@ -1,5 +1,5 @@
 // Package live is the page that the admin port serves: every route at a glance,
-// one route's nodes and seats, and buttons that do them harm.
+// one route's nodes and seats, and in a demonstration buttons that do them harm.
 //
 // The page is plain files, and a client of the admin API like any other. The
 // files hold no data, so they need no token. The page asks its user for one and
@@ -23,7 +23,7 @@ import (
 type Pulse struct {
 	At      int64 `json:"at"`       // Unix milliseconds
 	StandIn bool  `json:"stand_in"` // workers can be signalled
-	Demo    bool  `json:"demo"`     // the page may book seats
+	Demo    bool  `json:"demo"`     // the page may book seats, and offers to do harm
 	Sleepy  bool  `json:"sleepy"`   // routes with no calls sleep
 	// Routes has at most MostRoutes of those that are awake, and the worst off first of all. The counts are of all.
 	Routes      []Route           `json:"routes"`

@@ -29,7 +29,7 @@ async function drawPulse() {
   $("started").textContent = count(pulse.counters?.workers_started);
   $("elections").textContent = count(pulse.counters?.elections);
   $("rejected").textContent = count(pulse.counters?.store_rejected_writes);
-  $("mischief").hidden = readOnly || !pulse.stand_in;
+  $("mischief").hidden = readOnly || !pulse.demo || !pulse.stand_in;
   allowSeats(pulse);
 }
 

@@ -108,12 +108,14 @@ async function storm() {
 $("kill").onclick = () => play(kill);
 $("zombie").onclick = () => play(zombie);
 
-// A storm hits every route, so it takes two clicks.
+// A storm hits every route, so it takes two clicks, with the focus on the button in between. The pointer
+// is no guide: the button moves from under it whenever a line of trouble comes or goes.
 function arm(armed) {
+  if (armed) $("storm").focus(); // Safari's clicks do not
   $("storm").classList.toggle("armed", armed);
   $("storm").textContent = armed ? "Kill 30%? Click again" : "Start a storm";
 }
-$("storm").onblur = $("storm").onmouseleave = () => arm(false);
+$("storm").onblur = () => arm(false);
 $("storm").onclick = () => {
   const sure = $("storm").classList.contains("armed");
   arm(!sure);
