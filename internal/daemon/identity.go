@@ -312,19 +312,14 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	}
 
 	var cause atomic.Pointer[error]
-	var answering sync.Mutex // so that `mayfly init` has its answer before this server makes way
+	cause.Store(new(errors.New("it is asking the seeds")))
 	explain := http.NewServeMux()
-	explain.Handle("POST "+admin.InitPath, admin.Guard(m.links.admin, admin.Init(func(w http.ResponseWriter, r *http.Request) {
-		answering.Lock()
-		defer answering.Unlock()
-		member.ServeFound(w, r)
-		http.NewResponseController(w).Flush()
-	}, instance.ReplaceParameter, instance.TrialParameter)))
+	explain.Handle("POST "+admin.InitPath, admin.Guard(m.links.admin, admin.Init(member.ServeFound, instance.ReplaceParameter, instance.TrialParameter)))
 	if m.awaitsFoundingInPlace() {
 		explain.Handle("GET "+admin.JoinPath, admin.Guard(m.links.admin, admin.UnfoundedDoor(m.doorForOthers())))
 	}
 	explain.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		detail := "this machine has not joined its cluster"
+		detail := errNotJoined.Error()
 		if httpjson.Authorized(m.links.admin, r) {
 			why := *cause.Load()
 			if errors.Is(why, instance.ErrGone) {
@@ -335,17 +330,18 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 		}
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", detail)
 	})
-	var serving sync.WaitGroup
-	defer serving.Wait()
+	defer m.adminPort.enter(explain, func(context.Context) error {
+		if member.IsEarly() {
+			return nil
+		}
+		return errNotJoined
+	})()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer answering.Lock()
 
 	complain := time.Now().Add(complainAfter)
 	state, err := member.Join(ctx, func(why error) {
-		if earlier := cause.Swap(&why); earlier == nil {
-			serving.Go(func() { httpjson.ServeUnguarded(ctx, m.admin.bind, m.links.admin, explain) })
-		}
+		cause.Store(&why)
 		if time.Now().After(complain) {
 			slog.Warn("this machine has not joined its cluster, and runs nothing", "cause", why)
 			complain = time.Now().Add(complainEvery)

@@ -78,6 +78,7 @@ type machine struct {
 	folder         *datadir.Folder
 	ports          ports
 	booking, admin door
+	adminPort      *adminPort
 	links          links
 	databases      map[string]database // by URL
 
@@ -148,7 +149,11 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	tasks, life := errgroup.WithContext(ctx)
 	own, security := m.ports.bind(m.control()), m.links.control
 	tasks.Go(func() error { return httpjson.ServeFleet(life, own, security, mux) })
-	tasks.Go(m.watchdog(life, control))
+	m.adminPort = &adminPort{live: m.pulse(control)}
+	outside, public := m.admin.bind, m.links.admin
+	port := m.adminPort
+	tasks.Go(func() error { return httpjson.ServeUnguarded(life, outside, public, port.handler()) })
+	tasks.Go(func() error { return supervisor.FeedWatchdog(life, port.live) })
 	if folder, known := m.folder, m.uptimes; m.IdleAfter > 0 && len(m.topology.List.Machines) == 1 {
 		tasks.Go(func() error { noteUptime(life, folder, known); return nil })
 	}
@@ -184,7 +189,7 @@ func (s *switchable) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		(*h).ServeHTTP(w, r)
 		return
 	}
-	httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", "this machine has not joined its cluster")
+	httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", errNotJoined.Error())
 }
 
 // running is a machine in an instance of its cluster.
@@ -288,8 +293,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		}
 		return nil
 	})
-	links, door := m.links, m.admin
-	tasks.Go(func() error { return httpjson.ServeUnguarded(ctx, door.bind, links.admin, r.api.Handler(links.admin)) })
+	leave := m.adminPort.enter(until(ctx, r.api.Handler(m.links.admin)), r.api.MachineReady)
+	tasks.Go(func() error { <-ctx.Done(); leave(); return nil })
 	tasks.Go(func() error { r.agent.Sample(ctx); return nil })
 	tasks.Go(func() error { r.tend(ctx, m); return nil })
 	if !m.IsLone() {

@@ -496,6 +496,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [PR7](pr7-a-damaged-key-spoilt-a-record-for-good.md) A bit that flipped in a key spoilt a record for good
 - [QF1](qf1-harmful-buttons-on-a-real-cluster.md) The live page offered to kill the workers of a real cluster
 - [QF2](qf2-the-storm-button-moved.md) The storm button forgot its first click when the page moved
+- [QF3](qf3-no-probe-meant-this-machine.md) No check could serve as a probe of one machine
 - [RC1](rc1-an-early-append-outlived-its-term.md) An early append outlived its term, and a seat was sold twice
 - [RC2](rc2-a-nearly-full-disk-stores-no-term.md) A nearly full disk stored no term, so a minority's restart stopped the route
 - [RC3](rc3-a-leader-without-snapshots-stays.md) A leader that could take no snapshot stayed, and refused every write

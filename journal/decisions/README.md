@@ -152,6 +152,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [moving-machines.md](moving-machines.md) | machines that move: whom each link has reached, and whose word it takes |
 | [one-deadline.md](one-deadline.md) | one deadline for each crew: tried, and not taken |
 | [one-order-of-places.md](one-order-of-places.md) | one order of places |
+| [kubernetes.md](kubernetes.md) | probes, and the chart for Kubernetes |
 | [real-day.md](real-day.md) | a real day, and who judges journeys |
 | [the-wire.md](the-wire.md) | the way between the processes |
 | [turns-cost-half.md](turns-cost-half.md) | half of the peak's cores go on turns |

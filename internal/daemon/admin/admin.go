@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/rollcall"
@@ -69,6 +71,10 @@ type Server struct {
 	pulse     view[live.Pulse]
 	ready     view[error]
 	healthy   view[error]
+	gateways  view[error] // this machine's
+
+	looks singleflight.Group // see MachineReady
+	back  atomic.Bool        // likewise
 
 	sleepy         atomic.Bool // see SetSleepy
 	lacksLaunchers atomic.Bool // see room
@@ -97,6 +103,7 @@ func New(cfg Config, t topology.Topology) *Server {
 	s.summaries.gather, s.ready.gather, s.healthy.gather = s.gatherSummaries, s.checkReady, s.checkHealth
 	s.pulse.gather, s.means.gather = s.gatherPulse, s.gatherMeans
 	s.traffic.gather, s.unspoken.gather = s.gatherTraffic, s.gatherUnspoken
+	s.gateways.gather = s.checkOwnGateways
 	s.SetTopology(t)
 	return s
 }

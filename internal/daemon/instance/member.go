@@ -87,6 +87,7 @@ type Member struct {
 	sawFounding atomic.Bool
 
 	isNew      atomic.Bool // it has never been in an instance
+	early      atomic.Bool // see IsEarly
 	supplanted atomic.Bool // the last poll has shown errSupplanted, so the next hears every seed out
 
 	listing sync.Mutex   // is held while the list is replaced, and taken before mu
@@ -134,6 +135,7 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 	if _, t := m.snapshot(); m.cfg.Last != "" && circle.IsSmall(t.Topology) {
 		go m.hurry(ctx, t.Machines) // so that all who are dead use up their time together, and before any disk is judged
 	}
+	defer m.early.Store(false)
 	quorateSince := time.Now() // since when a majority of the seeds has answered
 	for wait, began := joinEvery, time.Now(); ctx.Err() == nil; {
 		m.hearOutsiders(ctx, m.poll(ctx, m.takeCaller()))
@@ -143,6 +145,7 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 			return own, nil
 		}
 		p := m.hurry(ctx, t.Seeds())
+		m.early.Store(p.isEarly())
 		if p.answered() < p.majority() {
 			quorateSince = time.Now()
 		}
@@ -465,6 +468,8 @@ func (m *Member) pollAs(ctx context.Context, seeds []topology.Machine, v view, h
 		case r.err == nil:
 			p.answers[r.rank] = &r.State
 			offered = offered || r.Instance != "" && r.Cluster == own.Cluster
+		case isAbsence(r.err):
+			p.absent++
 		case differs:
 			p.mismatch = fmt.Errorf("%s: %w", p.seeds[r.rank], r.err)
 		case refused && problem.Code == codeStranger:

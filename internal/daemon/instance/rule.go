@@ -85,6 +85,8 @@ type poll struct {
 	rank    int      // this machine's place among the seeds, or -1
 	seeds   []string // their hosts
 	answers []*State // by rank; nil where there is none
+	// absent counts the seeds that are known not to run.
+	absent int
 	// disowned counts the seeds whose lists do not lead to this machine.
 	disowned int
 	// supplanter is one of them that supplants this machine's cluster.

@@ -23,7 +23,7 @@ func TestThePageShowsAUsersOwnMachine(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster, err := spawn.Start(t.Context(), spawn.Options{
-		Program: program, Dir: t.TempDir(), Flags: []string{"--routes=2", "--random-kills=0", "--worker", filepath.Join(dir, "kv")},
+		Program: program, Dir: t.TempDir(), Flags: []string{"--routes=2", "--random-kills=0", "--demo", "--worker", filepath.Join(dir, "kv")},
 	})
 	if err != nil {
 		t.Fatal(err)
