@@ -99,7 +99,7 @@ func NewAsker(shard Shard, number int, at Step, draw func() uint64) *Asker {
 		poller: newPoller(shard, draw), shard: shard, own: Standing{Shard: number}, past: past{forgotten: at},
 		looking:     looking{noted: never, leapt: never, next: never, retry: never, wary: never, swept: never, absence: absence{noticed: never}},
 		canvassing:  canvassing{owes: never},
-		petitioning: petitioning{next: never, lastCall: never, failedAt: map[*peer]time.Duration{}},
+		petitioning: petitioning{last: never, next: never, failedAt: map[*peer]time.Duration{}},
 		saving:      saving{number: draw() * maxAsked, next: never, spreadAt: never},
 	}
 }
@@ -210,7 +210,7 @@ func (a *Asker) Hear(now time.Duration, got *Answer, byCall bool) {
 	default:
 		p.hear(now, s, got)
 		if a.quiet = now; got.Next > 0 {
-			a.petitioning.lastCall = now + got.Next - censusLead
+			a.keepStep(now, got.Next)
 		}
 	}
 }

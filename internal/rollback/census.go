@@ -9,13 +9,12 @@ import (
 // This file is a shard's part in a census: see [Relay]. No wait here runs out in a call's favour. If a chief is silent, the next is asked.
 
 // maxPetitions is how many a shard may have open.
-const maxPetitions = 3
+const maxPetitions = maxRounds + 1
 
 type petitioning struct {
 	open             []openPetition
 	covered, cleared uint64        // the last call that a census has been asked for, and that one has cleared
-	next             time.Duration // when another may be
-	lastCall         time.Duration // when one is due all the same, to be in time for the next census; or never
+	last, next       time.Duration // when one was last asked for, and when another may be
 	took             time.Duration // the last petition did
 	failedAt         map[*peer]time.Duration
 	spread, lagging  Mark // the last that has gone round, and the first that some machine has kept
@@ -49,14 +48,23 @@ func (a *Asker) tendCensus(now time.Duration, calls uint64) (again time.Duration
 		return Longest
 	case calls <= c.cleared:
 		return stragglerPoll
-	case calls > c.covered && len(c.open) < maxPetitions && (now >= c.next || c.lastCall != never && now >= c.lastCall):
-		if now >= c.lastCall {
-			c.lastCall = never
-		}
+	case calls > c.covered && len(c.open) < maxPetitions && now >= c.next:
 		a.petition(now, calls)
-		c.covered, c.next = calls, now+max(minCensusGap, censusGap(len(a.members)+len(a.circle.Rest))/2, min(c.took, Late)/2)
+		c.covered, c.last, c.next = calls, now, now+a.censusGap()
 	}
 	return 0
+}
+
+func (a *Asker) censusGap() time.Duration {
+	return census.after(len(a.members) + len(a.circle.Rest) + 1)
+}
+
+// keepStep is told how soon the chief may begin a census. The next petition is timed for that one, unless the last was.
+func (a *Asker) keepStep(now, next time.Duration) {
+	c, gap := &a.petitioning, a.censusGap()
+	if c.next = now + next - min(a.roundTrip, gap/2) - censusLead; c.next < c.last+gap/2 {
+		c.next += gap
+	}
 }
 
 // petition asks for a census, which can clear some calls.
@@ -80,7 +88,9 @@ func (a *Asker) weighCensus(now time.Duration, p openPetition) {
 	default:
 		//guard:only-census-that-finds-nothing-clears-calls skip
 		a.weigh(p.found[0])
-		c.cleared, c.spread, c.lagging = max(c.cleared, p.calls), p.Standings[0].Mark, p.found[0].Low
+		if c.cleared = max(c.cleared, p.calls); p.Standings[0].Mark.Step >= c.spread.Step { // censuses overtake each other
+			c.spread, c.lagging = p.Standings[0].Mark, p.found[0].Low
+		}
 	}
 }
 

@@ -8,16 +8,16 @@ import (
 	"time"
 )
 
-// twoSections is a cluster that a chief cannot ask without relays.
-const twoSections = SectionSize + 1
+// relayed is a cluster that a chief cannot ask without relays.
+const relayed = 2 * SectionSize
 
 // relayBy has the bystander's section asked through the bystander, or else through another, which it returns.
 func (w *world) relayBy(itself bool) *machine {
-	relay := w.bystander()
+	relay, sections := w.bystander(), sectionsOf(w.chief().Machines())
 	if !itself {
-		relay = w.machines[len(w.machines)-3]
+		relay = w.machines[len(w.machines)-1-sections]
 	}
-	w.chief().relay.through[(len(w.machines)-1)%2] = relay.Host
+	w.chief().relay.through[(len(w.machines)-1)%sections] = relay.Host
 	return relay
 }
 
@@ -49,7 +49,7 @@ func TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks(t *testing.T) {
 		"its first datagram is lost": func(w *world) { w.keepsClearing(Late); w.relayBy(false); w.clears(Late); w.bystander().loses = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newLargeWorld(t, twoSections)
+			w := newLargeWorld(t, relayed)
 			befall(w)
 			if w.bystander().knowsBetter(); w.clears(10*time.Second) || w.asker.Fate() != Behind {
 				t.Error("an old disk serves")
@@ -59,7 +59,7 @@ func TestAllButABystanderGoBackWithTheirMemoryAndTheirClocks(t *testing.T) {
 }
 
 func TestAShardThatHasNotGoneBackPassesEveryCensus(t *testing.T) {
-	w := newLargeWorld(t, twoSections)
+	w := newLargeWorld(t, relayed)
 	w.savedBy(1)
 	for i, befall := range []func(){
 		func() {},
@@ -99,8 +99,7 @@ func TestACensusDoesNotStopAShardForItsOwnProgress(t *testing.T) {
 		w.asker.Counted(run, count+1)
 		if w.bystander().count = count + 1; renews {
 			w.asker.Counted(run+1, count+1)
-			w.bystander().count = math.MaxUint64
-			w.after(Late/2+5*ms, func() { w.bystander().count = count + 1 })
+			w.bystander().run = run + 1
 		}
 		if !w.within(time.Second, isClear) {
 			t.Error("the shard is stopped, where that it has begun another run is", renews)
@@ -126,14 +125,14 @@ func TestShardsShareACensus(t *testing.T) {
 	for left > 0 && w.now < time.Minute {
 		w.pass(ms)
 	}
-	if asked, most := w.bystander().asked, 2*(1+int((w.now-began)/minCensusGap)); left > 0 || asked > most || asked > 2*(times+1) {
+	if asked, most := w.bystander().asked, 2*(1+int((w.now-began)/w.asker.censusGap())); left > 0 || asked > most || asked > 2*(times+1) {
 		t.Errorf("there were %d censuses in %v", asked, w.now-began)
 	}
 }
 
 // The simulator refuses a message that is too large.
 func TestTheLargestCensusFitsADatagram(t *testing.T) {
-	w, far := newLargeWorld(t, twoSections), Mark{1 << 41, math.MaxUint16}
+	w, far := newLargeWorld(t, relayed), Mark{1 << 41, math.MaxUint16}
 	w.relayBy(false)
 	var answered int
 	for shard := range 200 {
@@ -233,7 +232,7 @@ func TestACensusGivesASilentBystanderItsTime(t *testing.T) {
 
 // Bugs N3 and N4. Every other machine loses the shard's last moment, with no count in it.
 func TestABystanderKnowsOfTheMarksInACensus(t *testing.T) {
-	w := newLargeWorld(t, twoSections)
+	w := newLargeWorld(t, relayed)
 	w.savedBy(1)
 	for range 1000 {
 		w.within(time.Duration(w.IntN(8000))*time.Microsecond, w.commit())
@@ -248,7 +247,7 @@ func TestABystanderKnowsOfTheMarksInACensus(t *testing.T) {
 
 // Another shard sets the chief's pace, so this one's petitions could come at any moment between two censuses.
 func TestACallWaitsForNoCensusButTheNext(t *testing.T) {
-	for phase := time.Duration(0); phase < minCensusGap; phase += 3 * ms {
+	for phase := time.Duration(0); phase < census.after(160); phase += 3 * ms {
 		w := newLargeWorld(t, 160)
 		var other func()
 		other = func() {
@@ -261,7 +260,7 @@ func TestACallWaitsForNoCensusButTheNext(t *testing.T) {
 		for range 500 {
 			waiting = append(waiting, w.admit())
 			w.pass(ms)
-			if late := len(waiting) - int((minCensusGap+censusLead)/ms) - 6; late > 100 && !waiting[late]() {
+			if late := len(waiting) - int((census.after(160)+censusLead)/ms) - 6; late > 100 && !waiting[late]() {
 				t.Fatalf("from phase %v, call %d has missed a census", phase, late)
 			}
 		}
@@ -279,5 +278,40 @@ func TestAShardGlancesNoMoreOftenThanItAsksForACensus(t *testing.T) {
 	}
 	if glances := seat.asked - other.asked; glances > 5*other.asked/4 || glances < other.asked/2 {
 		t.Errorf("%d glances beside %d censuses", glances, other.asked)
+	}
+}
+
+// On a real network, some machine of many is always slow.
+func TestACallWaitsForOneSlowAnswerAndNotForTwo(t *testing.T) {
+	for _, machines := range []int{30, 160} {
+		w, slow := newLargeWorld(t, machines), Prompt-2*relayTick
+		w.bystander().delay = slow
+		var waiting []func() bool
+		for range 500 {
+			waiting = append(waiting, w.admit())
+			w.pass(ms)
+			if late := len(waiting) - int((slow+census.after(machines)+censusLead)/ms) - 6; late > 100 && !waiting[late]() {
+				t.Fatalf("among %d machines, call %d has waited for an earlier census", machines, late)
+			}
+		}
+	}
+}
+
+func TestMachinesThatAreAllSlowAreAskedLess(t *testing.T) {
+	for _, machines := range []int{30, 160} {
+		w := newLargeWorld(t, machines)
+		for _, m := range w.machines[len(w.circle.Members):] {
+			m.delay = Prompt - 2*relayTick
+		}
+		w.keepsClearing(Longest)
+		censuses := 0
+		for next := w.chief().relay.next; w.now < 6*time.Second; w.pass(ms) {
+			if w.admit(); next != w.chief().relay.next {
+				next, censuses = w.chief().relay.next, censuses+1
+			}
+		}
+		if most := int(1500 * ms / (2 * Prompt)); censuses == 0 || censuses > most {
+			t.Errorf("%d machines had %d censuses, want at most %d", machines, censuses, most)
+		}
 	}
 }

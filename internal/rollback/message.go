@@ -31,7 +31,7 @@ type Answer struct {
 	Number   uint64
 	Findings []Finding
 
-	// Next is only for a census. It says how soon the chief may begin another.
+	// Next is only for a census. A chief says how soon it may begin another, and a relay how soon half its section answered.
 	Next time.Duration
 
 	// These are only for a look or a save. Run is that of the standing.

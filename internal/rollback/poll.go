@@ -13,6 +13,9 @@ type poll struct {
 	to             []slot
 	left           int // that have neither answered nor been done without
 
+	// usual is how long half of the machines took to answer or be done without, or half of those that a relay asked.
+	usual time.Duration
+
 	found  []Finding
 	first  *peer // to have answered
 	over   bool  // so those two no longer change
@@ -126,7 +129,9 @@ func (p *poll) hear(now time.Duration, s *slot, a *Answer) {
 	if join(p.found, a.Findings); p.first == nil {
 		p.first = s.peer
 	}
-	s.heard = true
+	if s.heard = true; p.Duty == ToRelay {
+		p.usual = a.Next
+	}
 	p.end(s)
 }
 
@@ -183,6 +188,9 @@ func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
 		case again:
 			r.send(now, p, i)
 		}
+	}
+	if p.usual == 0 && p.left <= len(p.to)/2 {
+		p.usual = waited
 	}
 	p.over = p.left == 0
 	return p.over

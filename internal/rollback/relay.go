@@ -7,8 +7,20 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 )
 
-// SectionSize is how many machines a relay asks, on average.
-const SectionSize = 32
+const (
+	// SectionSize is how many machines a relay asks, on average.
+	SectionSize = 32
+	// maxRounds is how many rounds of censuses a chief may have under way.
+	maxRounds = 4
+)
+
+// sectionsOf returns how many sections a cluster has. Relays cost a round trip, so a chief asks two sections' worth itself.
+func sectionsOf(machines int) int {
+	if machines <= 2*SectionSize {
+		return 1
+	}
+	return machines/SectionSize + 1
+}
 
 // A Site is what a relay knows of its machine and its cluster.
 type Site interface {
@@ -31,8 +43,9 @@ type Relay struct {
 	jobs    []job
 	busy    map[uint64]bool // the numbers of the questions that are being worked on
 	waiting []petition      // for the next census
-	taking  int             // censuses
-	next    time.Duration   // when more may begin
+	rounds  int             // under way
+	next    time.Duration   // when another may begin
+	usual   time.Duration   // that a machine took to answer, in the last census
 	through map[int]string  // the relay of each section
 }
 
@@ -69,7 +82,7 @@ func (r *Relay) Obey(now time.Duration, q Question, byCall bool, reply func(Answ
 	}
 	r.askAll(now, r.site.Sections(q.Sections)[q.Section], q.Standings, func(_ time.Duration, p *poll) {
 		//guard:relay-adds-what-it-knows join(p.found, r.site.Meet(q.Standings)) => p.found
-		answer(0, join(p.found, r.site.Meet(q.Standings))...)
+		answer(p.usual, join(p.found, r.site.Meet(q.Standings))...)
 	})
 }
 
@@ -104,9 +117,9 @@ func (r *Relay) Tend(now time.Duration) (busy bool) {
 	for _, j := range over {
 		j.done(now)
 	}
-	// The next begins only once the last is over, so it feeds no overload.
-	//guard:call-shares-no-census-that-began-before-it insert if r.taking > 0 { for _, p := range r.waiting { p.reply(Finding{}, 0) }; r.waiting = nil }
-	if r.taking == 0 && len(r.waiting) > 0 && now >= r.next {
+	// Some machine is nearly always slow, so a round does not wait for the last to be over.
+	//guard:call-shares-no-census-that-began-before-it insert if r.rounds > 0 { for _, p := range r.waiting { p.reply(Finding{}, 0) }; r.waiting = nil }
+	if r.rounds < maxRounds && len(r.waiting) > 0 && now >= r.next {
 		r.takeAll(now)
 	}
 	return len(r.jobs)+len(r.waiting) > 0
@@ -114,6 +127,19 @@ func (r *Relay) Tend(now time.Duration) (busy bool) {
 
 // takeAll begins as many censuses as the standings that wait fill. A shard that has asked twice is in one, with its last.
 func (r *Relay) takeAll(now time.Duration) {
+	// If most machines are slow, they are overloaded, and are asked less.
+	r.next = now + max(census.after(r.site.Machines()), min(3*r.usual, Late))
+	left := 0
+	take := func(standings []Standing, replies [][]petition) {
+		if left++; left == 1 {
+			r.rounds++
+		}
+		r.take(now, standings, replies, func() {
+			if left--; left == 0 {
+				r.rounds--
+			}
+		})
+	}
 	all := r.waiting
 	slices.SortStableFunc(all, func(a, b petition) int {
 		if a.Shard != b.Shard {
@@ -130,31 +156,28 @@ func (r *Relay) takeAll(now time.Duration) {
 			continue
 		}
 		if p.write(&size); len(size) > MaxSize-headerSize || len(standings) == maxStandings {
-			r.take(now, standings, replies)
+			take(standings, replies)
 			standings, replies, size = nil, nil, nil
 			p.write(&size)
 		}
 		standings, replies = append(standings, p.Standing), append(replies, []petition{p})
 	}
 	r.waiting = nil
-	r.take(now, standings, replies)
+	take(standings, replies)
 }
 
-func (r *Relay) take(began time.Duration, standings []Standing, replies [][]petition) {
-	machines := r.site.Machines()
-	sections, found := r.site.Sections(machines/SectionSize+1), r.site.Meet(standings)
-	left := len(sections)
-	r.taking++
+func (r *Relay) take(began time.Duration, standings []Standing, replies [][]petition, done func()) {
+	sections, found := r.site.Sections(sectionsOf(r.site.Machines())), r.site.Meet(standings)
+	var usual []time.Duration // of the sections that are over
 	for i, s := range sections {
 		r.askSection(began, s, Question{Duty: ToRelay, Section: i, Sections: len(sections), Standings: standings}, func(now time.Duration, p *poll) {
-			if left == len(sections) { // if even the first section is slow, the machines are overloaded, and are asked less
-				r.next = max(r.next, began+max(censusGap(machines), min(2*(now-began), Late)))
-			}
 			join(found, p.found)
-			if left--; left > 0 {
+			if usual = append(usual, p.usual); len(usual) < len(sections) {
 				return
 			}
-			r.taking--
+			slices.Sort(usual)
+			r.usual = usual[(len(usual)-1)/2]
+			done()
 			for i, shared := range replies {
 				for _, p := range shared {
 					// The standing that went round may have been that of the shard's other life.

@@ -131,7 +131,7 @@ func TestAShardDoesNotStepPastAMachineThatKnowsLittleMore(t *testing.T) {
 			for _, goesBack := range []bool{true, false} {
 				w := newWorld(t, 5)
 				if isLarge {
-					w = newLargeWorld(t, twoSections)
+					w = newLargeWorld(t, relayed)
 				}
 				w.savedBy(1)
 				write := func(times int) {
@@ -178,9 +178,9 @@ func TestSeeds(t *testing.T) {
 }
 
 func playSeed(t *testing.T, seed uint64) {
-	machines := []int{3, 5, 6, 7, 8, 12, twoSections}[seed%7]
+	machines := []int{3, 5, 6, 7, 8, 12, relayed}[seed%7]
 	w := newWorldOf(t, machines-1, seed)
-	if machines == twoSections {
+	if machines == relayed {
 		w.enlarge()
 	}
 	panel := w.savedBy(Saves(len(w.circle.Members)+1, 1) - 1)

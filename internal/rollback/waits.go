@@ -17,9 +17,9 @@ var (
 	saves   = pace{each: ms / 8, most: 25 * ms, again: 25 * ms}
 	looks   = pace{gap: 4 * ms, each: ms / 4, most: time.Hour, again: 10 * ms, patience: 250 * ms, ifSlow: Prompt}
 	canvass = pace{each: ms / 4, most: time.Hour, again: 20 * ms, patience: 250 * ms, ifSlow: 50 * ms}
-	census  = pace{each: ms / 20, most: 50 * ms, again: 40 * ms, patience: 400 * ms} // a shard asks a chief,
-	relays  = pace{again: 20 * ms, patience: 150 * ms, ifSlow: 150 * ms}             // that asks the relays,
-	section = pace{again: 5 * ms, patience: 100 * ms, ifSlow: Prompt}                // and they ask the rest
+	census  = pace{gap: 4 * ms, each: ms / 20, most: 20 * ms, again: 40 * ms, patience: 400 * ms} // a shard asks a chief,
+	relays  = pace{again: 20 * ms, patience: 150 * ms, ifSlow: 150 * ms}                          // that asks the relays,
+	section = pace{again: 5 * ms, patience: 100 * ms, ifSlow: Prompt}                             // and they ask the rest
 )
 
 const (
@@ -35,9 +35,7 @@ const (
 	MaxAbsence = time.Second
 	// maxPause is the longest between two turns of a large cluster's shard, before that counts as a leap.
 	maxPause = 2500 * ms
-	// minCensusGap is the least time between two censuses. journal/decisions/witness-core.md has what others cost.
-	minCensusGap = 12 * ms
-	// censusLead is how long before a census a shard asks for it, on behalf of all the calls that have come by then.
+	// censusLead is how long before a census a shard's petition is to arrive, on behalf of all the calls that have come by then.
 	censusLead = 2 * ms
 	// circleEach is looks.each when a large cluster's whole circle is asked, which must cost no more than glances do.
 	circleEach = 1500 * time.Microsecond
@@ -54,5 +52,3 @@ const (
 
 // after returns the time between two rounds among so many.
 func (p pace) after(many int) time.Duration { return min(p.gap+p.each*time.Duration(many), p.most) }
-
-func censusGap(machines int) time.Duration { return max(census.after(machines), minCensusGap) }

@@ -3,10 +3,13 @@ package rollback
 import (
 	"container/heap"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/store"
 )
 
 // This file simulates a shard and the other machines of its cluster, with the real waits and the real messages.
@@ -47,6 +50,7 @@ type machine struct {
 	woke         time.Duration // by that, when it last began to run
 	sync         time.Duration // that a save takes
 
+	run         store.Boot // the last that it knows, if not the first
 	count       uint64
 	holds       map[int]Mark // by shard
 	saved       Mark
@@ -267,6 +271,9 @@ func (m *machine) Meet(standings []Standing) []Finding {
 	for i, s := range standings {
 		if m.holds[s.Shard], found[i] = s.Meet(m.holds[s.Shard]); m.count > s.Count {
 			found[i].Count = m.count
+		}
+		if m.run > s.Run {
+			found[i].Count = math.MaxUint64
 		}
 	}
 	return found
