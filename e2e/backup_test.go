@@ -20,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -241,7 +242,7 @@ func (s site) data(i int) string { return filepath.Join(s.dir, s.host(i)) }
 
 func (s site) begin(i int) cluster {
 	host := s.host(i)
-	return beginIn(s.t, s.data(i), spawn.Options{StateHome: s.state, Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", s.file(), "--machine", host, "--random-kills", "0"}})
+	return beginIn(s.t, s.data(i), spawn.Options{Env: awstest.Environment(), StateHome: s.state, Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", s.file(), "--machine", host, "--random-kills", "0"}})
 }
 
 func (s site) beginAll() (machines []cluster) {

@@ -59,15 +59,19 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "", "the data `folder` of a lone machine, which is not running")
-	cmd.Flags().StringSliceVar(&order.Replaces, "replace", nil, "give up the cluster with this `ID`, which has run in the same folders, or was backed up on machines that are now off")
-	// --trial lets a backup be tried on several machines beside its cluster. It is off because the two would sell the
-	// same seats. See journal/bugs/k106-old-seeds-sold-during-a-restore.md.
-	cmd.Flags().BoolVar(&order.Trial, "trial", false, "after a restore: the new cluster is not for customers, so the old one may run on")
+	addFoundingFlags(cmd, &order)
 	cmd.MarkFlagsMutuallyExclusive("data", "trial")
 	port.addFlags(cmd)
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagsMutuallyExclusive("data", "admin")
 	return cmd
+}
+
+func addFoundingFlags(cmd *cobra.Command, order *instance.Order) {
+	cmd.Flags().StringSliceVar(&order.Replaces, "replace", nil, "give up the cluster with this `ID`, which has run in the same folders, or was backed up on machines that are now off")
+	// --trial lets a backup be tried on several machines beside its cluster. It is off because the two would sell the
+	// same seats. See journal/bugs/k106-old-seeds-sold-during-a-restore.md.
+	cmd.Flags().BoolVar(&order.Trial, "trial", false, "after a restore: the new cluster is not for customers, so the old one may run on")
 }
 
 func announceFounding(w io.Writer, id string, from stamp.Origin) {

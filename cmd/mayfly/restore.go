@@ -10,12 +10,14 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon"
 	"github.com/ferrybook/mayfly/internal/daemon/backup"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/instance"
 )
 
 func restoreCommand() *cobra.Command {
 	var s daemon.Settings
 	var options daemon.RestoreOptions
-	var checkOnly, inPlace bool
+	var checkOnly, inPlace, all bool
+	var founding instance.Order
 	// A cluster file may hold any flag of `up`, and only a few of them matter here.
 	upFlags := pflag.NewFlagSet("up", pflag.ContinueOnError)
 	s.Bind(upFlags)
@@ -32,9 +34,11 @@ for "mayfly backup".
 With --in-place, take a stopped cluster's own folder and stores instead. That is
 the way on when the catalog is lost. It changes no route's records.
 
-On a lone machine, the next "mayfly up" founds the new cluster. With --cluster,
-run this on every machine, start them, and run "mayfly init" once. Each needs the
-backup's backup.json and the files of its own shards.
+On a lone machine, the next "mayfly up" founds the new cluster. For several,
+start "mayfly up" on each with an empty folder, and run this once with --cluster
+and --all. Each machine then reads its own shards from the bucket, or from a
+folder that all have, and the cluster is founded. Without --all, run this on
+every machine, start them, and run "mayfly init" once.
 
 Give --store as "mayfly up" will have it. An empty PostgreSQL database is filled
 from the backup. Any other store must be a copy that its own tools have made,
@@ -42,6 +46,7 @@ and several such need --one-instant. In place, only a table must be a copy.
 If the command is cut short, run it again.`,
 		Example: `  mayfly restore backups/monday --data restored
   mayfly restore backups/monday --cluster cluster.toml
+  mayfly restore s3://backups/series --cluster cluster.toml --all
   mayfly restore backups/monday --check
   mayfly restore --in-place --data data`,
 		Args: func(_ *cobra.Command, args []string) error {
@@ -50,6 +55,12 @@ If the command is cut short, run it again.`,
 			}
 			if options.EarlierRoutes && !inPlace {
 				return errors.New("--earlier-routes goes with --in-place")
+			}
+			if all && s.File == "" {
+				return errors.New("--all needs --cluster")
+			}
+			if !all && (founding.Trial || founding.Replaces != nil) {
+				return errors.New("--trial and --replace go with --all, or else with `mayfly init`")
 			}
 			return nil
 		},
@@ -75,6 +86,15 @@ If the command is cut short, run it again.`,
 			}
 			if err := s.Complete(upFlags); err != nil {
 				return err
+			}
+			if all {
+				m, cluster, err := daemon.RestoreAll(cmd.Context(), s, args[0], options, founding)
+				if err != nil {
+					return err
+				}
+				fmt.Fprintf(out, "Restored and checked on every machine: %s\nFounded cluster %s.\n", describe(m), cluster)
+				warnOfLosses(out, m)
+				return nil
 			}
 			next := "Start `mayfly up` there, which founds a new cluster."
 			if !s.IsLone() {
@@ -116,7 +136,7 @@ If the command is cut short, run it again.`,
 			return nil
 		},
 	}
-	for _, name := range []string{"data", "cluster", "machine", "secret-file", "store", "shards", "cluster-id"} {
+	for _, name := range []string{"data", "cluster", "machine", "secret-file", "store", "shards", "cluster-id", "base-port", "tls"} {
 		cmd.Flags().AddFlag(upFlags.Lookup(name))
 	}
 	// --check finds a flaw before the backup is needed; there is no figure to measure. It is off because it restores
@@ -133,6 +153,13 @@ If the command is cut short, run it again.`,
 	// one. See journal/bugs/k117-a-copy-of-another-history.md.
 	cmd.Flags().BoolVar(&options.EarlierRoutes, "earlier-routes", false, "with --in-place: go back to the routes from before release 0.1.0 accepted the catalog's loss")
 	cmd.MarkFlagsMutuallyExclusive("in-place", "one-instant")
-	cmd.MarkFlagsMutuallyExclusive("check", "in-place")
+	// --all restores any number of machines with one command; there is no figure to measure. It is off because each must
+	// be able to read the backup. Use it with a bucket. See journal/decisions/backups-in-a-bucket.md.
+	cmd.Flags().BoolVar(&all, "all", false, "have every waiting machine of --cluster restore itself, and found the cluster")
+	addFoundingFlags(cmd, &founding)
+	cmd.MarkFlagsMutuallyExclusive("check", "in-place", "all")
+	for _, own := range []string{"data", "machine", "store", "shards", "cluster-id"} { // each `up` has its own
+		cmd.MarkFlagsMutuallyExclusive("all", own)
+	}
 	return cmd
 }

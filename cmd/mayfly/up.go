@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,7 +56,7 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 			logs.NeverWait()
 			cmd.SetContext(supervisor.AsService(cmd.Context(), "certificates, token files and the cluster file's machines are reloaded whenever they change; other settings take a restart"))
 			out, began := logs.NonBlocking(cmd.OutOrStdout()), time.Now()
-			return daemon.Up(cmd.Context(), s, daemon.Events{
+			err := daemon.Up(cmd.Context(), s, daemon.Events{
 				Started: func(info daemon.Info) { announce(out, info) },
 				Founded: func(id string, from stamp.Origin) { announceFounding(out, id, from) },
 				Ready: func(info daemon.Info) {
@@ -67,6 +68,10 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 					}
 				},
 			})
+			if errors.Is(err, daemon.ErrRestored) {
+				return startAfresh()
+			}
+			return err
 		},
 	}
 	s.Bind(cmd.Flags())
@@ -76,6 +81,15 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagFilename("cluster", "toml")
 	return cmd
+}
+
+// startAfresh runs the same command in this process.
+func startAfresh() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ())
 }
 
 func announce(w io.Writer, info daemon.Info) {

@@ -239,6 +239,9 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 			Cluster: m.cluster, Stamped: m.stamped, Stores: m.storeKinds(), Founding: m.founding, Origin: m.origin, Restored: m.restored, Supplanted: m.supplanted,
 		},
 		Remember: func(ctx context.Context, s instance.State) error {
+			if err := m.restorer.enter(s.Cluster); err != nil {
+				return err
+			}
 			m.cluster, m.founding, m.origin, m.restored, m.supplanted = s.Cluster, s.Founding, s.Origin, s.Restored, s.Supplanted
 			if err := m.goBy(member.List()); err != nil {
 				return err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/port"
+	"github.com/ferrybook/mayfly/internal/daemon/backup"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/keyring"
 	"github.com/ferrybook/mayfly/internal/daemon/membership"
@@ -53,6 +54,9 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 		return err
 	}
 
+	if err := backup.Abandon(m.Data); err != nil {
+		return err
+	}
 	secret, isNew, err := m.findSecret()
 	if err != nil {
 		return err

@@ -36,6 +36,10 @@ type RestoreOptions struct {
 	OneInstant bool // the stores are copies as of one instant
 	// EarlierRoutes has a restore in place go by the list that a disk of another history had: see catalog.TakeBack.
 	EarlierRoutes bool
+
+	// A waiting `up` restores into the folder that it holds, and only from the backup that was meant.
+	into   *datadir.Folder
+	origin stamp.Origin
 }
 
 // A Restored is the outcome of a restore from a backup.
@@ -51,6 +55,9 @@ func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (r R
 		return r, err
 	}
 	b := r.Manifest
+	if o.into != nil && b.Origin() != o.origin {
+		return r, fmt.Errorf("here %s is another backup", dir)
+	}
 	if err := b.CheckClock(time.Now()); err != nil && !o.Misdated {
 		return r, err
 	}
@@ -69,7 +76,7 @@ func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (r R
 			return r, err
 		}
 	}
-	target := backup.Target{Data: s.Data, Self: m.self, ShardHosts: hosts, BasePort: s.BasePort, NoCopies: !o.OneInstant && !b.TakesAnyCopies()}
+	target := backup.Target{Data: s.Data, Held: o.into, Self: m.self, ShardHosts: hosts, BasePort: s.BasePort, NoCopies: !o.OneInstant && !b.TakesAnyCopies()}
 	var lost []string
 	if b.Outside() != "" || b.HasDatabases() {
 		empty, err := m.emptyDatabases(ctx, b)

@@ -80,6 +80,7 @@ type machine struct {
 	booking, admin door
 	adminPort      *adminPort
 	links          links
+	restorer       *restorer
 	databases      map[string]database // by URL
 
 	cluster         string        // its ID; empty until it is known
@@ -129,7 +130,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 		return err
 	}
 	defer tokenless.Close()
-	m.uptimes = readUptimes(m.Data)
+	m.uptimes, m.restorer = readUptimes(m.Data), m.newRestorer()
 	on.Started(m.info())
 
 	// The control port outlasts instances, since it is how the next one is found.
@@ -143,6 +144,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", &api)
 	member.Handle(mux)
+	mux.Handle(restorePath, m.restorer)
 	m.handleStores(mux, member)
 	timecheck.HandleTime(mux, time.Now)
 
@@ -154,6 +156,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	port := m.adminPort
 	tasks.Go(func() error { return httpjson.ServeUnguarded(life, outside, public, port.handler()) })
 	tasks.Go(func() error { return supervisor.FeedWatchdog(life, port.live) })
+	tasks.Go(m.obey(life))
 	if folder, known := m.folder, m.uptimes; m.IdleAfter > 0 && len(m.topology.List.Machines) == 1 {
 		tasks.Go(func() error { noteUptime(life, folder, known); return nil })
 	}

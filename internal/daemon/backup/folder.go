@@ -57,9 +57,26 @@ func filesIn(dir string) (files []string, err error) {
 	return files, err
 }
 
+// byUp is the content of a datadir.RestoringFile that a waiting `up` has written.
+const byUp = "up\n"
+
+var filesOfAWaitingUp = []string{datadir.CAFile, datadir.MachinesFile, datadir.SecretFile}
+
+// Abandon takes back an unfinished restore by a waiting `up`, if a locked folder has one, so that it can wait again.
+func Abandon(data string) error {
+	note := filepath.Join(data, datadir.RestoringFile)
+	if found, _ := os.ReadFile(note); string(found) != byUp {
+		return nil
+	}
+	if err := clearUnfinished(data, filesOfAWaitingUp...); err != nil {
+		return err
+	}
+	return os.Remove(note)
+}
+
 // clearUnfinished removes what a restore has left that was cut short. It refuses a folder
-// that has anything else, such as a disk which has been mounted there since.
-func clearUnfinished(dir string) error {
+// that has anything else than some spared files, such as a disk which has been mounted there since.
+func clearUnfinished(dir string, spared ...string) error {
 	files, err := filesIn(dir)
 	if err != nil {
 		return err
@@ -72,7 +89,7 @@ func clearUnfinished(dir string) error {
 		//guard:repeated-restore-clears-only-its-own-files found != stamp.Stamp{}
 		isRestores := found.Origin.Backup != ""
 		switch {
-		case folder == "" && name == datadir.RestoringFile:
+		case folder == "" && (name == datadir.RestoringFile || slices.Contains(spared, name)):
 		case unfinished && name == stamp.File && (isRestores || strings.HasSuffix(file, stamp.Unfinished)):
 			stamps = append(stamps, file)
 		case unfinished && (isRestores || folder == "" && name == datadir.CardFile):

@@ -124,6 +124,8 @@ func (r untilDone) Read(p []byte) (int, error) {
 type Target struct {
 	Data string // its data folder
 	Self string // its host
+	// Held is that folder, if the caller is a waiting `up` that has locked it. The few files of such an `up` are spared.
+	Held *datadir.Folder
 	// ShardHosts names the machine of each shard of the restored cluster. It is nil
 	// for a machine on its own, which takes them all.
 	ShardHosts []string
@@ -151,13 +153,18 @@ func (m Manifest) restore(ctx context.Context, dir place, t Target) error {
 	if err := m.check(ctx, dir, own); err != nil {
 		return err
 	}
-	data, err := lockIf(t.Data, clearUnfinished)
+	data, note := t.Held, []byte(byUp)
+	if data != nil {
+		err = clearUnfinished(t.Data, filesOfAWaitingUp...)
+	} else if data, err = lockIf(t.Data, func(dir string) error { return clearUnfinished(dir) }); err == nil {
+		note = nil
+		defer data.Unlock()
+	}
 	if err != nil {
 		return err
 	}
-	defer data.Unlock()
 
-	if err := data.Write(datadir.RestoringFile, nil); err != nil {
+	if err := data.Write(datadir.RestoringFile, note); err != nil {
 		return err
 	}
 	err = eachShard(ctx, own, m.longestChain(), func(ctx context.Context, n int) error {

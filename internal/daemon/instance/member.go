@@ -243,8 +243,7 @@ func (m *Member) Found(ctx context.Context, o Order) (cluster string, _ error) {
 	}
 	// The first seed decides, in case two operators ask at once.
 	if seeds.rank != 0 {
-		err := m.cfg.Control.Do(ctx, http.MethodPost, t.Seeds()[0].Control, foundPath+o.Query(), nil, &cluster)
-		return cluster, err
+		return AskToFound(ctx, m.cfg.Control, t.Seeds()[0].Control, o)
 	}
 
 	m.naming.Lock()
@@ -270,6 +269,12 @@ func (m *Member) Found(ctx context.Context, o Order) (cluster string, _ error) {
 	}
 	own.Cluster, own.Founding, own.Restored = group.NewClusterID(), true, seeds.restored()
 	return own.Cluster, m.remember(ctx, own)
+}
+
+// AskToFound has the machine with a control address call Found.
+func AskToFound(ctx context.Context, control *httpjson.Client, address string, o Order) (cluster string, _ error) {
+	err := control.Do(ctx, http.MethodPost, address, foundPath+o.Query(), nil, &cluster)
+	return cluster, err
 }
 
 // ServeFound answers a call with the outcome of Found.

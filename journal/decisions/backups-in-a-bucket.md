@@ -1,0 +1,41 @@
+# Backups in a bucket
+
+**The problem.** A backup went to a folder on one machine, and a restore needed a copy of it, and a command, on every machine. On Kubernetes neither can be done by hand. An `s3://` URL was refused ([VA1](../bugs/README.md)).
+
+## One logic, two vaults
+
+All that decides anything works on a [`vault`](../../internal/daemon/backup/place.go). The layout is the same in both, and the tests of a series run on both.
+
+| option | |
+|---|---|
+| Take the backup in a folder, and upload it | It needs local room for the whole series, and the logic for what is whole would be written again for the copy. Not built. |
+| Imitate renames and `flock`, with leases | A lease that runs out would grant. A pruning that was only paused could then replace a dump by one that rests on a backup which its successor has removed. Not built. |
+| A marker beside each unfinished backup | A writer that was taken for dead writes on after its marker is swept, and a part of a backup is then listed. Not built. |
+| **An index that is replaced conditionally** | Chosen. |
+
+The object `SERIES` lists the backups that are whole, and the holders of the three locks. A holder that shows no life for 20 s is struck out by whoever waits. That only refuses: each publication and withdrawal is a write of the index, in which the writer finds its own locks or fails.
+
+A pruning also replaces dumps, which no condition on the index can fence. So it begins a multipart upload, then writes the index, and then finishes the upload. The next pruning aborts every upload before it reads. Without that, the test's last backup rests on one that is gone.
+
+**An outage is not damage.** On a folder, a file that cannot be read is a flaw, and pruning decides by flaws. So a request that fails for good ends the whole piece of work, with its own error.
+
+The SDK's uploader was not used. Its parts have one size, so it must know the object's, and the fence needs a step between an upload's start and its end.
+
+## One command
+
+| option | |
+|---|---|
+| A setting of `up` that restores an empty folder | It stays in a chart, and restores an old backup when one volume is lost. Not built. |
+| An order on the admin port | Its token could then make machines read any path or URL with their credentials. Not built. |
+| **An order on the control port, to machines that wait for a founding** | Chosen. It takes the secret. |
+
+A machine restores while its ports stay open, so no probe kills it. It then runs its program again in the same process, because its settings rest on the folder. One that fails or is killed empties the folder and waits again.
+
+## Wrong guesses
+
+- The SDK's read timeout seemed to be the limit on silence. It is not put off by what is sent, so it would fail a slow upload.
+- A reader was to need no lock, as an open file outlasts its replacement. An open object does not, once its connection breaks. So a replacement waits for readers.
+
+## What is left
+
+Each backup opens every file that it rests on, to see that none is missing: one GET each. A listing would do with fewer, but a pruning changes what a dump rests on. Nothing has run on AWS.
