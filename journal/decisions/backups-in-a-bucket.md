@@ -1,6 +1,6 @@
 # Backups in a bucket
 
-**The problem.** A backup went to a folder on one machine, and a restore needed a copy of it, and a command, on every machine. On Kubernetes neither can be done by hand. An `s3://` URL was refused ([VA1](../bugs/README.md)).
+**The problem.** A backup went to a folder on one machine, and a restore needed a copy of it, and a command, on every machine. On Kubernetes neither can be done by hand. An `s3://` URL was refused ([VA1](../bugs/va1-a-url-taken-for-a-path.md)).
 
 ## One logic, two vaults
 
