@@ -224,6 +224,7 @@ func (m *machine) identifyTable(ctx context.Context) error {
 func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *instance.Member {
 	self, cache, at := m.self, m.cache, (&ports{basePort: m.ports.basePort}).of
 	var member *instance.Member
+	m.restorer = m.newRestorer()
 	former := datadir.ReadLandmark(m.Data)
 	cfg := instance.Config{
 		Self: self, List: cache.Get().List, Control: control, Tokenless: tokenless, Key: m.links.control.Token, Last: m.lastInstance,

@@ -130,7 +130,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 		return err
 	}
 	defer tokenless.Close()
-	m.uptimes, m.restorer = readUptimes(m.Data), m.newRestorer()
+	m.uptimes = readUptimes(m.Data)
 	on.Started(m.info())
 
 	// The control port outlasts instances, since it is how the next one is found.
