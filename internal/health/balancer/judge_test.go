@@ -112,3 +112,28 @@ func TestLoadIsNotChasedFromServerToServer(t *testing.T) {
 		t.Errorf("%v are in use, after %d changes", tr.inUse, changes)
 	}
 }
+
+// Bug QC1. Each server is stopped for a tenth of the time, as on a host that has other tenants.
+func TestHiccupsThatAllHaveLeaveTheLoadSpread(t *testing.T) {
+	hiccups := func(rng *rand.Rand, _ int) time.Duration {
+		if rng.IntN(10) == 0 {
+			return time.Duration(rng.ExpFloat64() * float64(40*ms))
+		}
+		return well(rng, 0)
+	}
+	for _, servers := range []int{2, 6} {
+		tr, avoided := newTrial(servers), 0
+		const looks = 10_000
+		for range looks {
+			tr.run(health.Retry, slices.Repeat([]manner{hiccups}, servers)...)
+			avoided += servers - len(tr.inUse)
+		}
+		if share := float64(avoided) / float64(looks*servers); share > 0.03 {
+			t.Errorf("each of %d was avoided for %.1f%% of the time", servers, 100*share)
+		}
+		manners := append(slices.Repeat([]manner{hiccups}, servers-1), stutters)
+		if tr.run(4*time.Second, manners...); slices.Contains(tr.inUse, servers-1) {
+			t.Errorf("one of %d that stutters is still in use", servers)
+		}
+	}
+}
