@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/strict"
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -60,13 +61,16 @@ func (c *call) large() bool { return len(c.command.Body) > smallCall }
 func (c *call) find(endpoints []*Endpoint, method, path string) error {
 	c.escaped = path
 	segments := c.segments[:0]
-	for start, i := 0, 0; i <= len(path) && len(segments) < cap(segments); i++ {
-		if i == len(path) || path[i] == '/' {
-			segments, start = append(segments, path[start:i]), i+1
+	for len(segments) < cap(segments) {
+		end := strings.IndexByte(path, '/')
+		if end < 0 {
+			segments = append(segments, path)
+			break
 		}
+		segments, path = append(segments, path[:end]), path[end+1:]
 	}
 	for _, e := range endpoints {
-		if (e.Method == method || method == http.MethodHead && e.public()) && e.fits(segments) {
+		if e.fits(segments) && (e.Method == method || method == http.MethodHead && e.public()) {
 			c.endpoint = e
 			return c.readRoute()
 		}
@@ -93,10 +97,11 @@ func (c *call) readRoute() error {
 	return nil
 }
 
+var visible = text.AlphabetOf(func(c byte) bool { return '!' <= c && c <= '~' })
+
 // readKey takes the values of the Idempotency-Key header.
 func (c *call) readKey(values []string) error {
-	invisible := func(r rune) bool { return r < '!' || r > '~' }
-	if len(values) != 1 || values[0] == "" || len(values[0]) > maxKey || strings.ContainsFunc(values[0], invisible) {
+	if len(values) != 1 || values[0] == "" || len(values[0]) > maxKey || !visible.Spells(values[0]) {
 		return badRequest(errors.New("a write needs one Idempotency-Key header, of 1 to 64 visible ASCII characters"))
 	}
 	c.Key = values[0]

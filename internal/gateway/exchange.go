@@ -56,13 +56,12 @@ func (x *exchange) maxBody() int {
 	return x.endpoint.MaxBody
 }
 
-// understand works out the call of an exchange that has been located. unread is what is wrong with the body, if it
+// vet returns what is wrong with the head of an exchange that has been located. unread is what is wrong with the body, if it
 // could not be had.
-func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
-	x.start, x.requestID = time.Now(), x.id
+func (g *Gateway) vet(x *exchange, unread error) error {
 	// A browser never adds a token by itself, so where one is needed any page may call.
 	wrong, foreign := x.misdirected, !g.guarded() && !x.source.Local()
-	x.shared = x.endpoint != nil && x.endpoint.ForPages && x.source.Origin != "" && !foreign
+	x.requestID, x.shared = x.id, x.endpoint != nil && x.endpoint.ForPages && x.source.Origin != "" && !foreign
 	public := x.endpoint != nil && x.endpoint.public()
 	switch open := public || x.endpoint != nil && x.endpoint.Open; {
 	case !open && !x.grant.Valid(): // it may have been revoked while the body came
@@ -74,25 +73,35 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	case g.stopping.Load():
 		return errStopping
 	case public:
-		return badRequest(strict.NoBody(body))
 	//guard:call-needs-its-right false
 	case !x.permitted():
 		return Forbidden(x.grant, cmp.Or(x.endpoint.Needs, auth.All), "this call")
+	case x.endpoint.Serve != nil:
+	case x.conditional:
+		return errConditional
+	case x.endpoint.Gathers == nil && x.endpoint.writes():
+		return x.readKey(x.keys)
+	}
+	return nil
+}
+
+// understand works out the call of an exchange that has been located.
+func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
+	x.start = time.Now()
+	switch err := g.vet(x, unread); {
+	case err != nil:
+		return err
+	case x.endpoint.public():
+		return badRequest(strict.NoBody(body))
 	case x.endpoint.Serve != nil:
 		if x.endpoint.Waits != "" && strings.Contains(x.query, x.endpoint.Waits) {
 			x.wait = maxWait
 		}
 		g.others.pace()
 		return nil
-	case x.conditional:
-		return errConditional
 	case x.endpoint.Gathers != nil:
 		g.others.pace()
 		return x.readGathering(body)
-	case x.endpoint.writes():
-		if err := x.readKey(x.keys); err != nil {
-			return err
-		}
 	}
 	x.to, x.watches = g.known(x.route, x.endpoint.Machine), x.events && (x.endpoint.Entry != nil || x.endpoint.Watched)
 	x.ifNoneMatch = x.tags

@@ -42,13 +42,19 @@ func newIntake(post func(func())) *intake {
 
 func (in *intake) full() bool { return len(in.places) == intakeCalls }
 
+// swamped reports whether a call that came now would be refused.
+func (in *intake) swamped() bool { return in.toRefuse.Load() > 0 && in.full() }
+
+// refuses is swamped, and counts so many refusals if so.
+func (in *intake) refuses(n int64) bool { return in.full() && in.toRefuse.Add(-n) >= 0 }
+
 // enter waits for a place, unless it reports that the call is to be refused. One that is needed never is.
 func (in *intake) enter(needed bool) bool {
 	cost := int64(1)
 	if needed {
 		cost = refusalsPerCall
 	}
-	if in.full() && in.toRefuse.Add(-cost) >= 0 {
+	if in.refuses(cost) {
 		return needed // without a place, or those behind it would wait too
 	}
 	in.places <- struct{}{}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
+	"github.com/ferrybook/mayfly/internal/base/text"
 )
 
 const (
@@ -98,13 +99,10 @@ func plainMethod(m string) bool {
 }
 
 func plainTarget(t string) bool {
-	for i := range len(t) {
-		if c := t[i]; c <= '%' && (c <= ' ' || c == '#' || c == '%') || c > '~' || c == ':' && strings.HasPrefix(t[i:], "://") {
-			return false
-		}
-	}
-	return strings.HasPrefix(t, "/") && !strings.HasPrefix(t, "//")
+	return inTargets.Spells(t) && strings.HasPrefix(t, "/") && !strings.HasPrefix(t, "//") && !strings.Contains(t, "://")
 }
+
+var inTargets = text.AlphabetOf(func(c byte) bool { return ' ' < c && c <= '~' && c != '#' && c != '%' })
 
 func printable(s string) bool {
 	for i := range len(s) {

@@ -28,9 +28,9 @@ func (r *recorded) Write(p []byte) (int, error) {
 	return r.Conn.Write(p)
 }
 
-// BenchmarkRefuse times what a call costs a gateway that has no room for it, by HTTP/2 and without the kernel. Half are holds.
+// BenchmarkRefuse times what a call costs a gateway that has no room for it and holds its refusal, by HTTP/2 and without the kernel. Half are holds.
 func BenchmarkRefuse(b *testing.B) {
-	const calls = 900 // on a connection
+	const calls = 990 // on a connection
 	g := New(Bookings, backendOf(ledgertest.New("route-1")), auth.Security{}, Limits{})
 	g.backend.Edition = func() uint64 { return 1 }
 	direct(g, "GET", "route-1/sailings/s", "", "") // which finds the route
@@ -59,14 +59,27 @@ func BenchmarkRefuse(b *testing.B) {
 	answered.Wait()
 	client.Close()
 
+	var out Reply
+	flush := finally(func() {
+		due, _ := g.refusals.tick(time.Hour, 0)
+		for _, calls := range due {
+			g.refuseHeld(calls, time.Since(g.began), &out)
+		}
+	})
 	b.ReportAllocs()
 	b.ResetTimer()
 	for range b.N/calls + 1 {
-		g.refusals.prompt.Store(-calls)
-		t := &deaf{tape{in: bytes.NewReader(socket.sent)}}
+		g.refusals.prompt.Store(promptRefusals)
+		g.refusals.holding.Store(true)
+		t := &deaf{tape{in: io.MultiReader(bytes.NewReader(socket.sent), flush)}}
 		g.serveConn(b.Context(), g.newConn(t, g.connections.Admit(t)))
 	}
 }
+
+// finally is an empty reader, which calls itself.
+type finally func()
+
+func (f finally) Read([]byte) (int, error) { f(); return 0, io.EOF }
 
 // A deaf tape keeps nothing.
 type deaf struct{ tape }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,12 +32,12 @@ const (
 // still open. So their pace halves at each tick that is late, and otherwise grows. See journal/decisions/flood.md.
 type refusals struct {
 	second, prompt atomic.Int64 // how many that second has had
+	holding        atomic.Bool  // and so ticking; it is written under mu
 
-	mu      sync.Mutex
-	lots    []lot // oldest first
-	held    int
-	pace    int
-	ticking bool
+	mu   sync.Mutex
+	lots []lot // oldest first
+	held int
+	pace int
 }
 
 // A lot is the refusals of about one tick.
@@ -74,8 +75,7 @@ func (r *refusals) add(now time.Duration, c heldCall) (first bool) {
 	}
 	r.lots[n-1].calls = append(r.lots[n-1].calls, c)
 	r.held++
-	first, r.ticking = !r.ticking, true
-	return first
+	return !r.holding.Load() && !r.holding.Swap(true)
 }
 
 // tick returns those whose turn has come.
@@ -100,8 +100,8 @@ func (r *refusals) tick(now, late time.Duration) (due [][]heldCall, more bool) {
 			*l, r.lots = lot{}, r.lots[1:]
 		}
 	}
-	r.ticking = r.held > 0
-	return due, r.ticking
+	r.holding.Store(r.held > 0)
+	return due, r.held > 0
 }
 
 func (r *refusals) count() int {
@@ -173,11 +173,11 @@ func (g *Gateway) awaitTurn(c *call, refusal error) {
 	}
 }
 
-// shelve returns all that it takes to refuse an exchange later.
-func (x *streamed) shelve(refusal error) heldCall {
-	held := heldCall{stream: x.stream.Shelve(), problem: problemOf(refusal), endpoint: x.endpoint, start: x.start.Sub(x.gateway.began), shared: x.shared}
-	if len(x.requestID) <= maxRequestID {
-		held.requestID = x.requestID
+// held returns all that it takes to refuse a call later.
+func (c *call) held(s h2.Shelved, refusal *Problem, start time.Duration) heldCall {
+	held := heldCall{stream: s, problem: refusal, endpoint: c.endpoint, start: start, shared: c.shared}
+	if len(c.requestID) <= maxRequestID {
+		held.requestID = strings.Clone(c.requestID) // without the other headers
 	}
 	return held
 }

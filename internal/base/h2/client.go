@@ -161,4 +161,6 @@ func (*clientConn) sent(*Stream)  {}
 func (*clientConn) recall(uint32) {}
 func (*clientConn) taken() uint32 { return 0 }
 
+func (*clientConn) drops(uint32, int, bool) bool { return false }
+
 func (*clientConn) spend(int) {} // a client keeps no account of its server

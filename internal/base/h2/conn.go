@@ -7,7 +7,7 @@
 // (journal/decisions/gateway.md).
 //
 // conn.go, receive.go and send.go are what both ends share. Frames and header
-// compression are golang.org/x/net's.
+// compression are golang.org/x/net's, but for reading the plainest frames, and headers (decoder.go).
 package h2
 
 import (
@@ -63,10 +63,12 @@ type Limits struct {
 // An end is what differs between a server and a client. Its methods are called
 // with the connection locked.
 type end interface {
-	// open returns the stream for headers that belong to none, or nil to drop them.
+	// open returns the stream for headers that belong to none, or nil to drop them. It may unlock.
 	open(id uint32) (*Stream, error)
 	// recall opens a stream again if it is shelved.
 	recall(id uint32)
+	// drops reports whether some bytes of a body are of no use, and have been dealt with.
+	drops(id uint32, bytes int, ends bool) bool
 	// head takes a stream's first headers, and reports whether they are well formed.
 	head(s *Stream) bool
 	// whole takes a stream on which the peer has said everything. It may unlock.
@@ -146,11 +148,14 @@ type Stream struct {
 	heard   func(*Stream)
 }
 
+// Get returns the first value of one of the peer's headers.
+func (s *Stream) Get(name string) string { return Get(s.Header, name) }
+
 // Get returns the first value of a header, whose name is in lower case.
-func (s *Stream) Get(name string) string {
-	for i := range s.Header {
-		if s.Header[i].Name == name {
-			return s.Header[i].Value
+func Get(header []Field, name string) string {
+	for i := range header {
+		if header[i].Name == name {
+			return header[i].Value
 		}
 	}
 	return ""
@@ -181,6 +186,12 @@ func (c *conn) unlock() {
 	if len(c.out) > 0 && !c.gathering.Load() {
 		c.work.Signal()
 	}
+	c.report()
+	c.mu.Unlock()
+}
+
+// report owns up to the memory held.
+func (c *conn) report() {
 	const grain = 16 << 10
 	held := (c.held + cap(c.block.pending) + len(c.out) + c.writing) / grain * grain
 	if c.err != nil {
@@ -190,7 +201,6 @@ func (c *conn) unlock() {
 		c.reported = held
 		c.hold(held)
 	}
-	c.mu.Unlock()
 }
 
 func (c *conn) tick() {
@@ -217,6 +227,15 @@ func (c *conn) fail(err error) {
 		c.work.Signal()
 		c.room.Signal()
 	}
+}
+
+// stream returns the one that a frame is for, if that is open.
+func (c *conn) stream(id uint32) *Stream {
+	if c.unused(id) {
+		return nil
+	}
+	c.end.recall(id)
+	return c.streams[id]
 }
 
 func (c *conn) add(id uint32) *Stream {
@@ -259,7 +278,7 @@ func (c *conn) reset(id uint32, code http2.ErrCode) {
 }
 
 func (c *conn) lose(id uint32, err error) {
-	if s := c.streams[id]; s != nil {
+	if s := c.stream(id); s != nil {
 		c.remove(s)
 		c.end.lost(s, err)
 	}

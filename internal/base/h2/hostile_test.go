@@ -200,7 +200,7 @@ func FuzzServer(f *testing.F) {
 			n     int
 			later []*Stream
 		)
-		server(func(s *Stream) {
+		srv := server(func(s *Stream) {
 			if len(s.Body) > limits.Body || s.Err == nil && s.Get(":method") == "" {
 				t.Errorf("handled %v with %d bytes", s.Header, len(s.Body))
 			}
@@ -210,7 +210,14 @@ func FuzzServer(f *testing.F) {
 			} else {
 				echo(s)
 			}
-		}).Serve(t.Context(), tape{in: io.MultiReader(strings.NewReader(http2.ClientPreface), bytes.NewReader(sent))})
+		})
+		srv.Sheds = func([]Field) bool { return n%5 > 2 }
+		srv.Shed = func(s Shelved) {
+			if n++; n%2 == 0 {
+				s.Respond(429, nil, sent[:n%len(sent)])
+			}
+		}
+		srv.Serve(t.Context(), tape{in: io.MultiReader(strings.NewReader(http2.ClientPreface), bytes.NewReader(sent))})
 		for _, s := range later {
 			<-s.Gone()
 			echo(s)

@@ -77,17 +77,17 @@ func (s *Stream) End(whole bool) {
 }
 
 // takePiece hands a client a piece of an answer.
-func (c *conn) takePiece(s *Stream, f *http2.DataFrame) {
+func (c *conn) takePiece(s *Stream, length int, data []byte, ends bool) {
 	s.since, s.length = c.ticks, -1
-	if s.received += int(f.Length); s.received >= window/2 {
+	if s.received += length; s.received >= window/2 {
 		c.framer.WriteWindowUpdate(s.id, uint32(s.received))
 		s.received = 0
 	}
 	c.unlock()
-	more := s.piece(f.Data())
+	more := s.piece(data)
 	c.mu.Lock()
 	switch {
-	case f.StreamEnded():
+	case ends:
 		c.takeEnd(s)
 	case !more:
 		c.reset(s.id, http2.ErrCodeCancel)

@@ -1,23 +1,21 @@
 package h2
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
-	"net/textproto"
 	"runtime"
-	"strconv"
-	"strings"
 
-	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
 	// maxDiscard is how much of a body that is too large is read and dropped.
 	// Many clients read no answer until they have sent everything.
 	maxDiscard = 16 << 20
+
+	frameHeader = 9 // bytes
 
 	streamCost = 1 << 10 // roughly, without its headers and body
 
@@ -28,11 +26,7 @@ const (
 // read takes frames until the connection ends.
 func (c *conn) read() {
 	defer c.finish()
-	for {
-		f, err := c.framer.ReadFrame()
-		if !c.take(f, err) {
-			return
-		}
+	for c.takePlain() && c.take(c.framer.ReadFrame()) {
 	}
 }
 
@@ -44,12 +38,43 @@ func (c *conn) take(f http2.Frame, err error) (more bool) {
 		c.cost = costOf(f)
 		err = c.handle(f)
 	}
+	return c.settle(err)
+}
+
+// takePlain takes the frames that have been read whole, for as long as the framer would have nothing to do but copy them:
+// a body's, and all of a message's headers, with neither padding nor a priority. Nearly all are such.
+func (c *conn) takePlain() (more bool) {
+	c.mu.Lock()
+	defer c.unlock()
+	const endsStream, endsHeaders = http2.FlagHeadersEndStream, http2.FlagHeadersEndHeaders
+	for more = c.err == nil; more && c.greeted && !c.block.open && len(c.reader.unread) >= frameHeader; {
+		b := c.reader.unread
+		length, kind, flags, id := int(binary.BigEndian.Uint32(b)>>8), http2.FrameType(b[3]), http2.Flags(b[4]), binary.BigEndian.Uint32(b[5:])
+		isData, isHeaders := kind == http2.FrameData && flags&^endsStream == 0, kind == http2.FrameHeaders && flags&^endsStream == endsHeaders
+		if !isData && !isHeaders || length > min(maxFrame, len(b)-frameHeader) || id == 0 || id > lastStream {
+			break
+		}
+		payload := b[frameHeader : frameHeader+length]
+		c.reader.unread, c.cost = b[frameHeader+length:], frameCost+length
+		if isData {
+			more = c.settle(c.takeData(id, length, payload, flags.Has(endsStream)))
+		} else {
+			c.block.begin(flags.Has(endsStream), false, c.ticks)
+			more = c.settle(c.takeHeaders(id, payload, true))
+		}
+	}
+	return more
+}
+
+// settle follows each frame.
+func (c *conn) settle(err error) (more bool) {
 	if err != nil {
 		c.object(err)
 	}
 	c.end.spend(c.cost)
 	// A peer that does not read is not read, or it could queue answers without end.
 	for len(c.out) > maxQueued && c.err == nil {
+		c.report()
 		c.work.Signal()
 		c.room.Wait()
 	}
@@ -62,7 +87,7 @@ func (c *conn) object(err error) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
 	}
 	if e, ok := err.(http2.StreamError); ok {
-		if c.streams[e.StreamID] != nil && e.Code != http2.ErrCodeProtocol {
+		if c.stream(e.StreamID) != nil && e.Code != http2.ErrCodeProtocol {
 			c.reset(e.StreamID, e.Code)
 			return
 		}
@@ -92,15 +117,14 @@ func (c *conn) handle(f http2.Frame) error {
 	if _, ok := f.(*http2.SettingsFrame); !ok && !c.greeted {
 		return errProtocol
 	}
-	c.end.recall(f.Header().StreamID)
 	switch f := f.(type) {
 	case *http2.HeadersFrame:
-		c.block.begin(f, c.ticks)
+		c.block.begin(f.StreamEnded(), f.Priority.StreamDep == f.StreamID, c.ticks)
 		return c.takeHeaders(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.ContinuationFrame: // the framer has checked its place
 		return c.takeHeaders(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.DataFrame:
-		return c.takeData(f)
+		return c.takeData(f.StreamID, int(f.Length), f.Data(), f.StreamEnded())
 	case *http2.WindowUpdateFrame:
 		return c.takeWindow(f.StreamID, int(f.Increment))
 	case *http2.SettingsFrame:
@@ -161,7 +185,7 @@ func (c *conn) takeSettings(f *http2.SettingsFrame) error {
 }
 
 func (c *conn) takeWindow(id uint32, more int) error {
-	switch s := c.streams[id]; {
+	switch s := c.stream(id); {
 	case id == 0:
 		if c.window += more; c.window > maxWindow {
 			return errFlow
@@ -182,7 +206,7 @@ func (c *conn) takeHeaders(id uint32, fragment []byte, last bool) (err error) {
 	if err := b.add(fragment, last); err != nil || !last {
 		return err
 	}
-	s := c.streams[id]
+	s := c.stream(id)
 	if s == nil {
 		if s, err = c.end.open(id); s == nil {
 			return err
@@ -222,40 +246,44 @@ func (c *conn) takeHead(s *Stream) bool {
 	return c.end.head(s)
 }
 
-func (c *conn) takeData(f *http2.DataFrame) error {
-	if c.received += int(f.Length); c.received >= window/2 {
+// takeData takes a frame whose length may include padding.
+func (c *conn) takeData(id uint32, length int, data []byte, ends bool) error {
+	if c.received += length; c.received >= window/2 {
 		c.framer.WriteWindowUpdate(0, uint32(c.received))
 		c.received = 0
 	}
-	s := c.streams[f.StreamID]
+	if c.end.drops(id, len(data), ends) {
+		return nil
+	}
+	s := c.stream(id)
 	switch {
-	case c.unused(f.StreamID), s != nil && !s.headed:
+	case c.unused(id), s != nil && !s.headed:
 		return errProtocol
 	case s != nil && s.cut:
-		if s.cut = !f.StreamEnded(); !s.cut && !s.served && s.unsent == nil {
+		if s.cut = !ends; !s.cut && !s.served && s.unsent == nil {
 			c.end.sent(s)
 		}
 		return nil
 	case s == nil || s.ended:
-		c.reset(f.StreamID, http2.ErrCodeStreamClosed)
+		c.reset(id, http2.ErrCodeStreamClosed)
 		return nil
 	}
 	if s.piece != nil && s.status == http.StatusOK {
-		c.takePiece(s, f)
+		c.takePiece(s, length, data, ends)
 		return nil
 	}
-	if s.received += len(f.Data()); s.received > c.limits.Body && (c.limits.Larger == nil || s.received > c.limits.Larger(s)) {
+	if s.received += len(data); s.received > c.limits.Body && (c.limits.Larger == nil || s.received > c.limits.Larger(s)) {
 		s.Err = ErrBodyTooLarge
 	} else {
 		before := cap(s.Body)
-		s.Body = append(s.Body, f.Data()...)
+		s.Body = append(s.Body, data...)
 		c.charge(s, s.held+cap(s.Body)-before)
 	}
-	if s.Err == nil && (len(f.Data()) > 0 || f.StreamEnded()) {
+	if s.Err == nil && (len(data) > 0 || ends) {
 		c.waive(s)
 	}
 	switch {
-	case f.StreamEnded():
+	case ends:
 		c.takeEnd(s)
 	case s.received <= c.limits.Body+maxDiscard:
 	case s.server != nil && s.Err != nil: // it is answered now, and the rest is dropped
@@ -275,87 +303,6 @@ func (c *conn) takeEnd(s *Stream) {
 	s.ended = true
 	c.charge(s, 0)
 	c.end.whole(s)
-}
-
-// A block is the headers that are being read.
-type block struct {
-	decoder *hpack.Decoder
-	limit   int
-
-	open    bool   // more of it is to come
-	since   int    // the tick at which it began
-	pending []byte // its fragments so far
-
-	fields                []Field
-	pseudo                int // how many of them are pseudo-headers
-	size, encoded         int
-	length                int // the content-length, or -1
-	endsStream, malformed bool
-}
-
-// hopeless is how many times the limit a block may be before its connection is
-// dropped. Short of that it is decoded, to keep the tables in step, and refused.
-const hopeless = 8
-
-func (b *block) init(limit int) {
-	b.limit, b.decoder = limit, hpack.NewDecoder(tableSize, b.emit)
-	b.decoder.SetMaxStringLength(hopeless * limit)
-}
-
-func (b *block) begin(f *http2.HeadersFrame, tick int) {
-	*b = block{decoder: b.decoder, limit: b.limit, since: tick, fields: b.fields[:0], length: -1,
-		endsStream: f.StreamEnded(), malformed: f.Priority.StreamDep == f.StreamID}
-	b.decoder.SetEmitEnabled(true)
-}
-
-func (b *block) add(fragment []byte, last bool) error {
-	const frameHeader = 9 // so that empty frames count too
-	if b.encoded += frameHeader + len(fragment); b.encoded > hopeless*b.limit {
-		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
-	}
-	// Fragments wait here, where they are counted and then let go. The decoder
-	// would keep a buffer of their size for as long as the connection lasts.
-	b.open = !last
-	if b.open {
-		b.pending = append(b.pending, fragment...)
-		return nil
-	}
-	if b.pending != nil {
-		fragment, b.pending = append(b.pending, fragment...), nil
-	}
-	if _, err := b.decoder.Write(fragment); err != nil || b.decoder.Close() != nil {
-		return http2.ConnectionError(http2.ErrCodeCompression)
-	}
-	return nil
-}
-
-func (b *block) emit(f Field) {
-	if b.size += len(f.Name) + len(f.Value) + len(": \r\n"); b.size > b.limit { // as HTTP/1.1 has it
-		b.decoder.SetEmitEnabled(false)
-		return
-	}
-	ok := httpguts.ValidHeaderFieldValue(f.Value)
-	if !f.IsPseudo() {
-		f.Value = textproto.TrimString(f.Value) // as in HTTP/1.1, or one key could count as two
-	}
-	switch f.Name {
-	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
-		ok = false
-	case "te":
-		ok = f.Value == "trailers"
-	case "content-length":
-		n, err := strconv.ParseUint(f.Value, 10, 62)
-		ok = err == nil && (b.length < 0 || b.length == int(n))
-		b.length = int(n)
-	default:
-		if f.IsPseudo() {
-			ok = ok && b.pseudo == len(b.fields)
-			b.pseudo++
-		} else {
-			ok = ok && httpguts.ValidHeaderFieldName(f.Name) && f.Name == strings.ToLower(f.Name)
-		}
-	}
-	b.fields, b.malformed = append(b.fields, f), b.malformed || !ok
 }
 
 // A reader is a buffer that starts small, as most connections stay, and grows

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,6 +31,10 @@ type Server struct {
 	// It reports whether the request is of the kind that the server is there for.
 	// The others are served too, but at the client's cost; see credit.go.
 	Wants func(*Stream) bool
+	// Sheds, if set, is lent each request's headers before Wants, with the connection locked. It reports whether the request
+	// is a wanted one that can be answered from those alone. Shed is then given it in place of Handle, and its body is dropped.
+	Sheds func(header []Field) bool
+	Shed  func(Shelved)
 	// Throttle, if set, is called while a connection is in debt, and waits.
 	// An error ends the connection.
 	Throttle func() error
@@ -41,7 +44,7 @@ type serverConn struct {
 	conn
 	server Server
 	credit credit
-	shelf  []uint32 // in order: the streams that are open, and not in streams
+	shelf  []place // in order: the streams that are open, and not in streams
 
 	// Requests count until they are answered, even if the client has taken them
 	// back. Otherwise it could start any number by resetting each at once.
@@ -104,27 +107,43 @@ func (c *serverConn) open(id uint32) (*Stream, error) {
 		c.reset(id, http2.ErrCodeRefusedStream)
 		return nil, nil
 	}
+	if c.lastTaken, c.activeAt = id, c.ticks; c.sheds(id) {
+		return nil, nil
+	}
 	s := c.add(id)
-	s.server, c.lastTaken, c.activeAt = c, id, c.ticks
+	s.server = c
 	return s, nil
 }
 
-var requestPseudo = []string{":method", ":scheme", ":path", ":authority"}
+// wellBegun reports whether a request has the pseudo-headers that it must, once each, and no others.
+func wellBegun(pseudo []Field) bool {
+	const required = 0b111
+	seen := 0
+	for i := range pseudo {
+		bit := 0
+		switch pseudo[i].Name {
+		case ":method":
+			bit = 1
+		case ":scheme":
+			bit = 2
+		case ":path":
+			bit = 4
+		case ":authority":
+			bit = 8
+		}
+		if bit == 0 || seen&bit != 0 || pseudo[i].Value == "" && required&bit != 0 {
+			return false
+		}
+		seen |= bit
+	}
+	return seen&required == required
+}
 
 func (c *serverConn) head(s *Stream) bool {
 	if s.headOnly = s.Get(":method") == http.MethodHead; s.Err != nil {
 		return true // the handler refuses it
 	}
-	const required = 0b111
-	seen := 0
-	for _, f := range s.Header[:c.block.pseudo] {
-		i := slices.Index(requestPseudo, f.Name)
-		if i < 0 || seen&(1<<i) != 0 || f.Value == "" && required&(1<<i) != 0 {
-			return false
-		}
-		seen |= 1 << i
-	}
-	if seen&required != required {
+	if !wellBegun(s.Header[:c.block.pseudo]) {
 		return false
 	}
 	s.Wanted = c.server.Wants == nil || c.server.Wants(s)
@@ -157,15 +176,19 @@ func (c *serverConn) respond(s *Stream, status int, header []Field, body []byte)
 	if s.served = false; !s.open || c.err != nil {
 		return
 	}
-	c.status(status)
-	if status != http.StatusNoContent && status != http.StatusNotModified {
-		c.literal("content-length", string(strconv.AppendInt(make([]byte, 0, 20), int64(len(body)), 10)))
-	}
-	if s.headOnly {
+	if c.announce(status, len(body)); s.headOnly {
 		body = nil
 	}
 	c.account(s, body)
 	c.send(s, header, body)
+}
+
+// announce adds the headers with which a whole answer starts.
+func (c *serverConn) announce(status, length int) {
+	c.status(status)
+	if status != http.StatusNoContent && status != http.StatusNotModified {
+		c.literal("content-length", string(strconv.AppendInt(make([]byte, 0, 20), int64(length), 10)))
+	}
 }
 
 // account enters a body, or a piece of one, in the connection's credit.

@@ -1,6 +1,8 @@
 package h2
 
 import (
+	"cmp"
+	"net/http"
 	"slices"
 )
 
@@ -10,6 +12,14 @@ type Shelved struct {
 	server *serverConn
 	id     uint32
 }
+
+// A place on the shelf is all that a connection knows of such a request.
+type place struct {
+	id   uint32
+	owed int32 // how much more of its body is dropped for nothing, or else ended
+}
+
+const ended = -1
 
 // Shelve lets go of a request that is wanted. The caller must keep no part of s but strings.
 func (s *Stream) Shelve() Shelved {
@@ -21,7 +31,7 @@ func (s *Stream) Shelve() Shelved {
 	case s.headOnly: // which its answer must know
 	case s.open && !s.cut && s.window == c.streamWindow:
 		i, _ := c.onShelf(id)
-		c.shelf = slices.Insert(c.shelf, i, id)
+		c.shelf = slices.Insert(c.shelf, i, place{id, ended})
 		c.remove(s)
 		c.recycle(s)
 	default:
@@ -30,37 +40,82 @@ func (s *Stream) Shelve() Shelved {
 	return Shelved{c, id}
 }
 
+// sheds reports whether the request whose headers have just come has gone straight to the shelf. It may unlock.
+func (c *serverConn) sheds(id uint32) bool {
+	b := &c.block
+	if c.server.Sheds == nil || b.malformed || b.size > b.limit || !c.server.Sheds(b.fields) {
+		return false
+	}
+	if !wellBegun(b.fields[:b.pseudo]) || Get(b.fields, ":method") == http.MethodHead {
+		return false
+	}
+	p := place{id, int32(c.limits.Body)}
+	if b.endsStream {
+		p.owed = ended
+	}
+	c.shelf, c.last, c.cost, c.credit.earned = append(c.shelf, p), id, 0, true
+	c.serving++
+	c.unlock()
+	defer c.mu.Lock()
+	c.server.Shed(Shelved{c, id})
+	return true
+}
+
+func (c *serverConn) drops(id uint32, bytes int, ends bool) bool {
+	i, found := c.onShelf(id)
+	if !found || bytes > int(c.shelf[i].owed) {
+		return false
+	}
+	if c.shelf[i].owed -= int32(bytes); ends {
+		c.shelf[i].owed = ended
+	}
+	if bytes > 0 || ends {
+		c.cost = 0
+	}
+	return true
+}
+
 // Respond is [Stream.Respond].
 func (r Shelved) Respond(status int, header []Field, body []byte) {
 	c := r.server
 	c.mu.Lock()
 	defer c.unlock()
 	c.serving--
-	c.recall(r.id)
-	if s := c.streams[r.id]; s != nil {
+	i, found := c.onShelf(r.id)
+	if found && c.shelf[i].owed == ended && c.err == nil && len(body) <= min(c.window, c.streamWindow, maxFrame) && len(c.out) < maxFramed {
+		c.unshelve(i) // the answer goes whole, so no stream need be opened for it
+		s := Stream{id: r.id, window: c.streamWindow, Wanted: true}
+		c.announce(status, len(body))
+		c.account(&s, body)
+		c.sendFirst(&s, header, body)
+	} else if s := c.stream(r.id); s != nil {
 		c.respond(s, status, header, body)
 	}
 }
 
-func (c *serverConn) onShelf(id uint32) (place int, found bool) {
-	switch n := len(c.shelf); {
-	case n == 0 || id > c.shelf[n-1]:
-		return n, false
-	case id == c.shelf[0]:
+func (c *serverConn) onShelf(id uint32) (i int, found bool) {
+	switch last := len(c.shelf) - 1; {
+	case last < 0 || id > c.shelf[last].id:
+		return last + 1, false
+	case id == c.shelf[last].id:
+		return last, true
+	case id == c.shelf[0].id:
 		return 0, true
 	}
-	return slices.BinarySearch(c.shelf, id)
+	return slices.BinarySearchFunc(c.shelf, id, func(p place, id uint32) int { return cmp.Compare(p.id, id) })
 }
 
-func (c *serverConn) recall(id uint32) {
-	i, found := c.onShelf(id)
-	if !found {
-		return
-	}
+func (c *serverConn) unshelve(i int) {
 	copy(c.shelf[1:], c.shelf[:i]) // it is usually the first
 	if c.shelf = c.shelf[1:]; len(c.shelf) == 0 {
 		c.shelf = nil
 	}
-	s := c.add(id)
-	s.server, s.Wanted, s.headed, s.ended, s.served = c, true, true, true, true
+}
+
+func (c *serverConn) recall(id uint32) {
+	if i, found := c.onShelf(id); found {
+		s := c.add(id)
+		s.server, s.Wanted, s.headed, s.ended, s.cut, s.served = c, true, true, true, c.shelf[i].owed != ended, true
+		c.unshelve(i)
+	}
 }

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/h2"
+)
+
+// fullGateway knows the route r, and has no room for its calls.
+func fullGateway() *Gateway {
+	g := New(Bookings, backendOf(ledgertest.New("r")), auth.Security{}, Limits{})
+	direct(g, "GET", "r/sailings/s", "", "")
+	g.calls.inside.Add(g.calls.limit)
+	return g
+}
+
+func TestACallThatIsShedGetsWhatItWouldHaveGot(t *testing.T) {
+	const hold, body = "POST /v1/routes/r/sailings/s/bookings", `{"count":1}`
+	for _, r := range []oddRequest{
+		odd("GET /v1/routes/r/sailings/s", ""), odd(hold, body, "idempotency-key:k", "x-request-id:mine"),
+		odd(hold, body), odd(hold, body, "idempotency-key:k", "origin:http://example.com"), odd(hold, body, "idempotency-key:k", "if-match:*"),
+		odd("GET /v1/routes/r/sailings/s%zz", ""), odd("GET /v1/routes/r/nothing", ""), odd("GET /v1/routes/r/log", ""), odd("GET /readyz", ""),
+	} {
+		r = r.with("host", "localhost")
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(3 * time.Minute)
+			g := fullGateway()
+			prompt := r.byHTTP2(openHTTP1(t, g))
+			g.hold(0, heldCall{wake: func() {}})
+			began := time.Now()
+			flooded := r.byHTTP2(openHTTP1(t, g))
+			if wasShed := time.Since(began) == refusalTick; flooded != prompt || wasShed != strings.HasPrefix(prompt, "429") {
+				t.Errorf("%v gets %s, and in a flood %s after %v", r, prompt, flooded, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestARoutesOnlyCallIsNotShed(t *testing.T) {
+	g := fullGateway()
+	g.calls.inside.Store(0)
+	g.refusals.holding.Store(true)
+	for range intakeCalls {
+		g.intake.places <- struct{}{}
+	}
+	g.intake.toRefuse.Store(10)
+	socket := new(tape)
+	d := door{conn: g.newConn(socket, g.connections.Admit(socket))}
+	header := []h2.Field{{Name: ":method", Value: "GET"}, {Name: ":path", Value: "/v1/routes/r/sailings/s"}}
+	for others := range int64(2) {
+		if g.routes.get("r").calls.inside.Store(others); d.sheds(header) != (others > 0) {
+			t.Errorf("beside %d others, a call is shed: %t", others, others == 0)
+		}
+	}
+}
