@@ -209,7 +209,7 @@ func (a *Asker) Hear(now time.Duration, got *Answer, byCall bool) {
 		a.hearLook(now, p, s, got)
 	default:
 		p.hear(now, s, got)
-		if a.quiet = now; got.Next > 0 {
+		if got.Next > 0 {
 			a.keepStep(now, got.Next)
 		}
 	}

@@ -16,62 +16,82 @@ const (
 // A canvass has a large cluster's shard ask every machine itself, for the calls by which one forgetful record does harm.
 // Those are claims, votes, a rejoin's reads, and the calls of anyone whose clock has leapt ahead of the shard's.
 type canvassing struct {
-	canvass       *poll  // nil unless one is under way
-	calls         uint64 // that it can clear
-	cleared       uint64
-	owes          time.Duration // when the questions so far will have been made up for
+	canvasses []*openCanvass // oldest first, and they end in that order
+	cleared   uint64
+	owes      time.Duration // when the questions so far will have been made up for
+}
+
+type openCanvass struct {
+	*poll
+	calls         uint64        // that it can clear
 	cursor        int           // those before it have been sent to, in this pass
 	sent          time.Duration // when the first pass ended
 	resent        bool          // the second has begun
-	quiet         time.Duration // when the last answer came
 	passed        int           // those before it have been called, if they need to be
 	turn, awaited time.Duration // when the next call may begin, and when the last did that is waited for
 }
 
 func (a *Asker) tendCanvass(now time.Duration, calls uint64) (again time.Duration) {
-	c := &a.canvassing
-	if c.canvass == nil {
-		if calls <= c.cleared || a.fate != Serves {
-			return Longest
+	v := &a.canvassing
+	if again = Longest; calls > v.cleared && a.fate == Serves && v.mayBegin(now, calls) {
+		cost, debt := canvass.after(len(a.members)+len(a.circle.Rest)), max(v.owes-now, 0)
+		//guard:critical-call-beyond-burst-waits-its-turn insert if debt > (canvassBurst-1)*cost { v.cleared = calls }
+		if again = debt - (canvassBurst-1)*cost; again <= 0 {
+			//guard:canvass-asks-every-machine a.circle.Rest => nil
+			to := slices.Concat(a.members, a.peersOf(a.circle.Rest))
+			p := a.poller.open(now, Question{Duty: ToLook, Standings: a.standingForAll()}, to, canvass)
+			v.canvasses, v.owes = append(v.canvasses, &openCanvass{poll: p, calls: calls, sent: never, turn: never, awaited: never}), now+debt+cost
 		}
-		cost, debt := canvass.after(len(a.members)+len(a.circle.Rest)), max(c.owes-now, 0)
-		if wait := debt - (canvassBurst-1)*cost; wait > 0 {
-			//guard:critical-call-beyond-burst-waits-its-turn insert c.cleared = calls
-			return wait
-		}
-		//guard:canvass-asks-every-machine a.circle.Rest => nil
-		to := slices.Concat(a.members, a.peersOf(a.circle.Rest))
-		p := a.poller.open(now, Question{Duty: ToLook, Standings: a.standingForAll()}, to, canvass)
-		*c = canvassing{canvass: p, calls: calls, cleared: c.cleared, owes: now + debt + cost, sent: never, quiet: never, turn: never, awaited: never}
 	}
-	p := c.canvass
-	for sent := 0; c.cursor < len(p.to) && sent < canvassStep; c.cursor++ {
-		if !p.to[c.cursor].ended {
-			a.send(now, p, c.cursor)
+	if len(v.canvasses) == 0 {
+		return again
+	}
+	for _, c := range v.canvasses {
+		a.sendCanvass(now, c)
+	}
+	// Only the oldest calls anyone. Another would not wait for a machine whose call is still under way.
+	//guard:canvass-gives-each-machine-its-time c.left == 0 || a.callUnheard(now, c) => true
+	if c := v.canvasses[0]; c.cursor == len(c.to) && (c.left == 0 || a.callUnheard(now, c)) {
+		v.canvasses, v.cleared, c.over = v.canvasses[1:], c.calls, true
+		a.forgetSoon(now, c.poll)
+	}
+	return 0
+}
+
+// mayBegin reports whether a canvass is wanted, and would feed no overload. One that only waits for a
+// few machines holds up no other, or beside a dead machine each call would wait for two.
+func (v *canvassing) mayBegin(now time.Duration, calls uint64) bool {
+	if len(v.canvasses) == 0 {
+		return true
+	}
+	last := v.canvasses[len(v.canvasses)-1]
+	return calls > last.calls && len(v.canvasses) <= canvassBurst && last.sent != never && 2*last.left <= len(last.to) &&
+		now-last.began >= canvass.ifSlow/canvassBurst
+}
+
+// sendCanvass sends a turn's datagrams.
+func (a *Asker) sendCanvass(now time.Duration, c *openCanvass) {
+	//guard:canvass-repeats-question-that-may-be-lost false
+	if c.sent != never && !c.resent && now-c.sent >= canvass.again {
+		c.cursor, c.resent = 0, true
+	}
+	for sent := 0; c.cursor < len(c.to) && sent < canvassStep; c.cursor++ {
+		if !c.to[c.cursor].ended {
+			a.send(now, c.poll, c.cursor)
 			sent++
 		}
 	}
-	switch {
-	case c.cursor < len(p.to):
-	case c.sent == never:
+	if c.sent == never && c.cursor == len(c.to) {
 		c.sent = now
-	//guard:canvass-gives-each-machine-its-time true
-	case p.left == 0 || a.callUnheard(now):
-		c.canvass, c.cleared, p.over = nil, c.calls, true
-		a.forgetSoon(now, p)
-	//guard:canvass-repeats-question-that-may-be-lost false
-	case !c.resent && now-c.sent >= canvass.again:
-		c.cursor, c.resent = 0, true
 	}
-	return 0
 }
 
 // callUnheard calls the machines that datagrams may not reach, and reports whether each has had its time. It begins
 // once no answer has come for a while. Some machine is always dead, so as a rule that is what a canvass takes.
 // One that has left a call unanswered is called once a second, and not waited for.
-func (a *Asker) callUnheard(now time.Duration) (done bool) {
-	c, p := &a.canvassing, a.canvass
-	if c.passed == 0 && (now-c.sent < canvass.ifSlow || now-c.quiet < canvass.ifSlow && now-c.sent < canvass.patience) {
+func (a *Asker) callUnheard(now time.Duration, c *openCanvass) (done bool) {
+	p := c.poll
+	if c.passed == 0 && (now-c.sent < canvass.ifSlow || now-p.heardAt < canvass.ifSlow && now-c.sent < canvass.patience) {
 		return false
 	}
 	for ; c.passed < len(p.to); c.passed++ {

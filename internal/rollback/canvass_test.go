@@ -87,3 +87,28 @@ func TestACanvassWaitsForTheLastOfAThousandMachinesThatGetNoDatagrams(t *testing
 		t.Error("an old disk serves")
 	}
 }
+
+// Bug QD1. The answers to censuses passed for the canvass's own, so it never seemed to have fallen quiet.
+func TestADeadMachineCostsACriticalCallOnlyItsOwnWait(t *testing.T) {
+	w := newLargeWorld(t, 14)
+	w.clears(Late)
+	w.bystander().delay = time.Hour
+	var waiting []func() bool
+	for range 3000 {
+		waiting = append(waiting, w.admitCritical())
+		w.pass(ms)
+		if late := len(waiting) - int((canvass.ifSlow+canvass.ifSlow/canvassBurst)/ms) - 4; late > 500 && !waiting[late]() {
+			t.Fatalf("call %d still waits", late)
+		}
+	}
+}
+
+// The first canvass's call is answered truly, but slowly. The second began meanwhile.
+func TestACanvassThatOverlapsAnotherCallsAMachineThatGetsNoDatagrams(t *testing.T) {
+	w := canvassed(t, 30)
+	w.bystander().deaf, w.bystander().delay = true, canvass.patience-2*ms
+	w.within(canvass.ifSlow+5*ms, w.admitCritical())
+	if w.bystander().knowsBetter(); w.within(time.Second, w.admitCritical()) {
+		t.Error("an old disk serves")
+	}
+}

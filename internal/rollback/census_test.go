@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -313,5 +314,41 @@ func TestMachinesThatAreAllSlowAreAskedLess(t *testing.T) {
 		if most := int(1500 * ms / (2 * Prompt)); censuses == 0 || censuses > most {
 			t.Errorf("%d machines had %d censuses, want at most %d", machines, censuses, most)
 		}
+	}
+}
+
+// Bug QD1. Each call then waits for the next census, and for the 20 ms that such a machine has.
+func TestOneBadMachineCostsACallOnlyItsOwnWait(t *testing.T) {
+	for name, befall := range map[string]func(*machine){
+		"dead":     func(m *machine) { m.down = true },
+		"hung":     func(m *machine) { m.delay = time.Hour },
+		"stutters": func(m *machine) { m.pause = 80 * ms },
+	} {
+		for _, machines := range []int{14, 160} {
+			t.Run(fmt.Sprint(name, machines), func(t *testing.T) {
+				w := newLargeWorld(t, machines)
+				befall(w.bystander())
+				var busy func()
+				busy = func() { w.admit(); w.after(ms, busy) }
+				busy()
+				w.pass(2 * time.Second)
+				w.keepsClearing(2*census.after(machines) + censusLead + Prompt + 2*relayTick)
+			})
+		}
+	}
+}
+
+func TestAMachineThatHasPausedOnceKeepsItsTimeInACensus(t *testing.T) {
+	w := newLargeWorld(t, 14)
+	w.bystander().pause = time.Second
+	for range 1000 {
+		w.admit()
+		w.pass(ms)
+	}
+	w.bystander().pause = 0
+	w.clears(Late)
+	w.bystander().delay = section.patience - 2*relayTick
+	if w.bystander().knowsBetter(); w.clears(time.Second) {
+		t.Error("an old disk serves")
 	}
 }

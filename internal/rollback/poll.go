@@ -11,7 +11,8 @@ type poll struct {
 	pace
 	began, expires time.Duration
 	to             []slot
-	left           int // that have neither answered nor been done without
+	left           int           // that have neither answered nor been done without
+	heardAt        time.Duration // when the last answer came
 
 	// usual is how long half of the machines took to answer or be done without, or half of those that a relay asked.
 	usual time.Duration
@@ -123,13 +124,16 @@ func (p *poll) hear(now time.Duration, s *slot, a *Answer) {
 	} else if s.lates++; s.lates >= maxLates {
 		s.silent = true
 	}
+	if p.Duty == ToMeet {
+		s.heldUp(now, p.began)
+	}
 	if p.over || len(a.Findings) != len(p.found) {
 		return
 	}
 	if join(p.found, a.Findings); p.first == nil {
 		p.first = s.peer
 	}
-	if s.heard = true; p.Duty == ToRelay {
+	if s.heard, p.heardAt = true, now; p.Duty == ToRelay {
 		p.usual = a.Next
 	}
 	p.end(s)
@@ -154,7 +158,7 @@ func (r *poller) expire(now time.Duration, each func(*poll)) {
 func (r *poller) begin(now time.Duration, q Question, to []*peer, pace pace) *poll {
 	p := r.open(now, q, to, pace)
 	for i, o := range to {
-		if o.silent && pace.ifSlow > 0 {
+		if (o.silent || q.Duty == ToMeet && o.isSlow(now)) && pace.ifSlow > 0 {
 			p.to[i].due = pace.ifSlow
 		}
 		r.send(now, p, i)
