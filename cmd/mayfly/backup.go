@@ -32,7 +32,7 @@ func (f *backupFlags) complete() error {
 }
 
 func backupCommand() *cobra.Command {
-	var data string
+	var data, sidecar string
 	var flags backupFlags
 	cmd := &cobra.Command{
 		Use:   "backup {FOLDER | URL}",
@@ -62,12 +62,19 @@ copies only what has changed. With --every that goes on until it is stopped.`,
 				return err
 			case cmd.Flags().Changed("every") && flags.Every < time.Second:
 				return errors.New("--every must be at least 1s")
+			case sidecar != "" && flags.Every == 0:
+				return errors.New("--sidecar goes with --every")
 			case flags.Every > 0:
 				logs.NeverWait()
 				cmd.SetContext(supervisor.AsService(cmd.Context(), "the backups go on, and have nothing to reload"))
 				out = logs.NonBlocking(out)
 				cmd.SetErr(logs.NonBlocking(cmd.ErrOrStderr()))
-				return backup.Repeat(cmd.Context(), data, args[0], flags.Options, taken, func(err error) { cmd.PrintErrf("mayfly: %v; it will try again\n", err) })
+				failed := func(err error) { cmd.PrintErrf("mayfly: %v; it will try again\n", err) }
+				repeat := func() error { return backup.Repeat(cmd.Context(), data, args[0], flags.Options, taken, failed) }
+				if sidecar != "" {
+					return asSidecar(cmd.Context(), sidecar, repeat, failed)
+				}
+				return repeat()
 			case prunes && !flags.Incremental:
 				if is, err := backup.IsSeries(cmd.Context(), args[0]); !is {
 					return cmp.Or(err, errors.New("--keep is for a series: give --incremental or --every"))
@@ -93,6 +100,9 @@ copies only what has changed. With --every that goes on until it is stopped.`,
 	cmd.Flags().BoolVar(&flags.Incremental, "incremental", false, "make FOLDER a series, in which each backup has only what has changed")
 	cmd.Flags().DurationVar(&flags.Every, "every", 0, "add a backup to a series this often, until stopped")
 	cmd.Flags().DurationVar(&flags.Keep, "keep", 7*24*time.Hour, "prune the series to this age; without --every, only if it is given")
+	// --sidecar lets every pod of a StatefulSet run the same command; there is no figure to measure. It is off because
+	// a mistake should end a command. The Helm chart gives it. See journal/decisions/kubernetes.md.
+	cmd.Flags().StringVar(&sidecar, "sidecar", "", "with --every, back up only on the `host` of this name, and end for no error; on any other, only wait")
 	cmd.MarkFlagDirname("data")
 	return cmd
 }

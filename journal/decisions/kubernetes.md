@@ -21,3 +21,33 @@ These were reasoned through, and only the last was built. It has three parts:
 No answer rests on any of this. A wrong "ready" costs availability at most.
 
 Liveness is [the watchdog's check](watchdog.md). It needed an admin port that stays open, which also removed the lock that let `init` have its answer before the port changed hands.
+
+## The chart
+
+| question | chosen | what lost |
+|---|---|---|
+| Zones | One StatefulSet of six, spread by the scheduler. The cluster file names no zones. With at most two machines in a zone, none has a majority of a route's records, of the seeds or of a panel. | A StatefulSet for each zone would let the file name them, and allow more machines. But an upgrade would roll all three at once, which stops half the machines. A disruption budget does not hold back updates. The price is a fixed size, and mail that does not keep to its zone. |
+| Order | `Parallel`. | With `OrderedReady`, a pod in a dead zone keeps every later one from being made again. The price, seen on a real controller: an update went on although another pod was not ready. |
+| Founding | `kubectl exec … mayfly init`. | A hook or a value would run again at a reinstall, and a tool that renders the chart cannot tell an install from an upgrade. |
+| Stale names | No pod is ready for `dnsCacheSeconds`. | `minReadySeconds` holds back updates, but not evictions. |
+| Backups | A second container with `--sidecar`. | A backup reads a machine's data folder. A pod of its own that shared the volume would pin that to its node. A container that exits makes its pod unready, and `backup --every` exits before a founding. |
+| Scraping | One `ScrapeConfig` for the admin Service. | A `ServiceMonitor` scrapes every pod, and each answers for all. |
+| The alerts | A link to `deploy/alerts.yml`, which Helm mentions at every command. | A copy would go stale. |
+
+The tests are a module of their own, since Kubernetes' types would add some twenty modules to Mayfly's. Helm is built with `go install`, in 64 s on 12 crowded cores (6.6 minutes of one).
+
+### What was run
+
+A wrong guess: that a restarted machine joins at once, and is unreachable until its name follows. It waits, because the seeds must reach it by name. With names that lag 3 s, it served after 4.6 to 5.1 s.
+
+`charttest.TestARollingRestartAtNewAddressesUnderLoad` ran on 12 cores at a load average above 100, so its waits mean little. In the first 65 s of one run, with 313 writes a second, 20,633 writes and 20,639 reads were all answered, and all rightly. 44 were retried, and the longest gap on a route was 1.7 s.
+
+A model tester ran the page's `kubectl` and `helm` commands against the API server, scheduler and controller manager of Kubernetes 1.34.3 and Helm 4.3.3. The nodes were only objects, and the pods' states were set by hand.
+
+- The pods were admitted under the `restricted` standard.
+- With two zones, two pods were scheduled. With three of 4, 3 and 2 nodes, two went to each zone.
+- A second eviction was refused until the first pod was ready again.
+- An update replaced pod 5, and waited for it to be ready before pod 4.
+- `stopped=true` and `helm uninstall` kept the claims.
+
+`kubectl exec`, `logs`, `wait` and `rollout status` need a kubelet, and were left out, as was `docker`.

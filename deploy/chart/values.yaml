@@ -1,0 +1,59 @@
+# See docs/operate/kubernetes.md.
+
+# Built from deploy/Containerfile. There is no public one.
+image: ""
+imagePullSecrets: []
+
+# These Secrets must exist. The chart makes none, so no upgrade can replace one.
+credentialsSecret: mayfly # with the keys secret, token and admin-token
+tlsSecret: mayfly-tls # with tls.crt, tls.key and ca.crt
+
+# Flags of `mayfly up`, without their dashes: docs/reference/settings.md.
+settings:
+  routes: 20
+
+# The servers on each machine, besides its shard, keeper and mailbox server: docs/operate/sizing.md.
+launchers: 1
+gateways: 1
+
+resources:
+  requests: {cpu: 4, memory: 8Gi}
+  limits: {memory: 8Gi}
+
+# Kubernetes does not let an upgrade change these.
+volumes:
+  data: {size: 100Gi, storageClass: ""}
+  landmark: {size: 1Gi, storageClass: ""}
+
+# The booking API's Service. The admin API's is always a ClusterIP.
+service:
+  type: ClusterIP
+  annotations: {}
+
+# Needs the Prometheus Operator's resource types, which is why it is off.
+monitoring:
+  enabled: false
+  labels: {} # those that your Prometheus selects rules and scrape configurations by
+  tokenSecret: mayfly-monitor # with the key token
+
+# A continuous series, which the first pod takes: docs/operate/backup.md. It is off until it has a bucket.
+backup:
+  url: "" # s3://BUCKET/PREFIX
+  every: 30s
+  keep: 7d
+  secret: mayfly-backup # its keys become variables, such as AWS_ACCESS_KEY_ID
+  authorities: mayfly-authorities # a ConfigMap of the certificates that vouch for the bucket: the image has none
+  resources:
+    requests: {cpu: 100m, memory: 128Mi}
+
+# Takes all the pods away, and keeps their volumes.
+stopped: false
+
+clusterDomain: cluster.local
+# The longest that your cluster's name servers give out a pod's old address. No pod is ready sooner.
+dnsCacheSeconds: 30
+
+nodeSelector: {}
+tolerations: []
+priorityClassName: ""
+podAnnotations: {}
