@@ -126,10 +126,29 @@ func TestASchemaThatIsChangedOnTheWayIsNotInstalled(t *testing.T) {
 	mustOpen(t, url, "shard")
 }
 
+// Bug VP9.
 func TestAURLMayNameAModeOfTheDrivers(t *testing.T) {
 	t.Parallel()
-	s := mustOpen(t, pgtest.New(t).URL+"&default_query_exec_mode=exec", "shard")
-	if _, err := s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1, Token: 1}); err != nil {
-		t.Error(err)
+	url := pgtest.New(t).URL
+	for n, parameter := range []string{
+		"default_query_exec_mode=exec", "default_query_exec_mode=simple_protocol", "default_query_exec_mode=describe_exec",
+		"default_query_exec_mode=cache_describe", "default_query_exec_mode=cache_describe&description_cache_capacity=0",
+		"statement_cache_capacity=0", "statement_cache_capacity=1",
+		"client_encoding=LATIN1", "bytea_output=escape", "standard_conforming_strings=off", "DateStyle=German", "extra_float_digits=-5",
+	} {
+		t.Run(parameter, func(t *testing.T) {
+			s := mustOpen(t, url+"&"+parameter, fmt.Sprint("shard", n))
+			claim, err := s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1, Token: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			item := store.Item{Key: []byte("k"), Value: []byte("\x00\xff\\'é")}
+			if err := s.Write(t.Context(), claim, store.Batch{Puts: []store.Item{item}}); err != nil {
+				t.Fatal(err)
+			}
+			if page, err := s.Read(t.Context(), store.Query{Partition: "p"}); err != nil || len(page.Items) != 1 || !bytes.Equal(page.Items[0].Value, item.Value) {
+				t.Errorf("%+v, %v", page.Items, err)
+			}
+		})
 	}
 }

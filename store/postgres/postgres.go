@@ -82,7 +82,11 @@ func parse(url string) (*pgxpool.Config, Failover, error) {
 	if err != nil {
 		return nil, "", errors.New("postgres: malformed URL") // err may quote the password
 	}
-	if c := cfg.ConnConfig; c.DefaultQueryExecMode == unprepared {
+	// Every other mode gets rows as text, or needs a cache that the URL has turned off.
+	c := cfg.ConnConfig
+	cached := c.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement && c.StatementCacheCapacity > 0 ||
+		c.DefaultQueryExecMode == pgx.QueryExecModeCacheDescribe && c.DescriptionCacheCapacity > 0
+	if !cached {
 		c.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec // which keeps no statement either, and gets the binary rows that are hashed
 	}
 	f := cmp.Or(Failover(cfg.ConnConfig.RuntimeParams["failover"]), Synchronous)
