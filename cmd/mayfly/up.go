@@ -128,7 +128,7 @@ func serveCommand() *cobra.Command {
 			supervisor.AsChild()
 			vmclock.Arm()
 			logAs(args[0])
-			// The program's file may have been replaced while `up` ran.
+			// An `up` of 0.3.0 or earlier starts its servers from a file, which may have been replaced.
 			if err := protocol.Check("the running `up`", parent); err != nil {
 				return err
 			}

@@ -82,6 +82,9 @@ type application struct {
 	members.Spec
 	Nonce  string `json:"nonce"`
 	Stores string `json:"stores"` // see storeKinds
+	// Former is the name that a machine which has moved has had in Cluster.
+	Former  string `json:"former,omitempty"`
+	Cluster string `json:"cluster,omitempty"`
 }
 
 // storeKinds must be the same on all machines. Each takes its own stores for every shard's, in backups and in `safe-to`.
@@ -124,8 +127,11 @@ func (r *running) admissions(m *machine) http.HandlerFunc {
 			httpjson.Refuse(w, http.StatusServiceUnavailable, "unreachable", fmt.Sprintf("%s does not reach this machine at %s: check --machine and the firewall", m.self, m.ports.of(a.Host, 0)))
 			return
 		}
-		if other := r.member.OtherName(req.Context(), a.Host, a.Nonce); other != "" {
+		if other := r.member.OtherName(req.Context(), a.Host, a.Nonce); other != "" && other != a.Former {
 			httpjson.Refuse(w, http.StatusConflict, codeRefused, fmt.Sprintf("its address is that of %s: to take that machine's place, give --machine %[1]s. Otherwise run `mayfly drain %[1]s` first", other))
+			return
+		}
+		if a.Former != "" && !r.member.List().Has(a.Host) && !checkMoved(req.Context(), w, r.member, a) {
 			return
 		}
 		turn.Lock()
@@ -139,6 +145,12 @@ func (r *running) admissions(m *machine) http.HandlerFunc {
 				return errors.New("the catalog has no list of machines yet")
 			case !r.hasReadFile(m) || r.member.List().Has(a.Host):
 				return errors.New("the cluster file is being read") // and may put the newcomer in another's place
+			case a.Former != "" && (a.Cluster != l.Cluster || !l.CanRename(a.Former, a.Host)):
+				refusal = fmt.Errorf("its folder is that of %s, which this cluster does not have, or is draining", a.Former)
+				return refusal
+			case a.Former != "":
+				l.Rename(a.Former, a.Host)
+				return nil
 			}
 			if refusal = l.Admit(a.Spec); refusal == nil {
 				refusal = m.checkNewcomer(*l, a.Spec)

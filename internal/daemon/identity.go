@@ -264,9 +264,9 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 		cfg.State.Earlier = strings.Join(former.Earlier(), " ")
 		cfg.OriginControls = m.originControls
 	}
-	if m.isNew() {
+	if formerName := m.formerName(); m.isNew() || formerName != "" {
 		cfg.Apply = func(ctx context.Context, seed topology.Machine, nonce string) error {
-			return askAdmission(ctx, control, seed, application{cache.Get().Self, nonce, m.storeKinds()})
+			return askAdmission(ctx, control, seed, application{cache.Get().Self, nonce, m.storeKinds(), formerName, m.cluster})
 		}
 	}
 	member = instance.New(cfg)

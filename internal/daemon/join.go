@@ -39,7 +39,13 @@ import (
 // completeJoined is readFile for a machine that has no cluster file.
 func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 	c := &s.cached
-	host := cmp.Or(s.Machine, c.Self.Host)
+	was, _ := c.Edits.On(c.List).Machine(c.Self.Host)
+	// `mayfly restore` leaves a machine its name.
+	host, moves := cmp.Or(s.Machine, c.Self.Host), f.Lookup("listen") != nil
+	lostAddress := moves && s.Machine == "" && isForeignAddress(host)
+	if lostAddress {
+		host = ""
+	}
 	s.SecretFile = cmp.Or(s.SecretFile, strings.Join(c.Settings["secret-file"], ""))
 	if s.Join != "" {
 		contact, err := s.newContact()
@@ -58,8 +64,18 @@ func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 			return fmt.Errorf("--join %s: %w", s.Join, err)
 		}
 	}
+	if lostAddress && host == "" {
+		return fmt.Errorf("this machine no longer has the address %s, which is its name: give it a new one with --machine, or --join a machine that runs", c.Self.Host)
+	}
 	if err := topology.CheckHost(host); err != nil {
 		return fmt.Errorf("--machine %.80q: %w", host, err)
+	}
+	listedAs := host
+	if moves {
+		var err error
+		if listedAs, err = s.takeName(host, was); err != nil {
+			return err
+		}
 	}
 	if s.SecretFile != "" {
 		path, err := filepath.Abs(s.SecretFile)
@@ -77,7 +93,8 @@ func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 	if !f.Changed("routes") {
 		s.Routes = 0
 	}
-	c.Self = s.joinedSpec(f, host)
+	c.Self = s.joinedSpec(f, listedAs)
+	c.Self.Host = host
 	return nil
 }
 
@@ -144,7 +161,7 @@ func (s *Settings) newContact() (contact, error) {
 	return contact{address, max(patience, s.joinPatience), security, keys.Link("control").Client()}, err
 }
 
-// askContact puts what the contact says into s.cached. It returns host, or if that is empty, this machine's address as the contact sees it.
+// askContact puts what the contact says into s.cached. It returns host, or if that is empty, a name for this machine.
 func (s *Settings) askContact(to contact, host string, f *pflag.FlagSet) (string, error) {
 	var door admin.Door
 	if err := get(to.patience, to.admin, to.address, admin.JoinPath, &door); err != nil {
@@ -179,7 +196,13 @@ func (s *Settings) askContact(to contact, host string, f *pflag.FlagSet) (string
 	if f.Changed("tls") && !s.TLS && strings.Join(w.Settings["tls"], "") == "true" {
 		return "", errors.New("the cluster has TLS, so every machine needs --tls")
 	}
-	if host = cmp.Or(host, door.Caller); host != s.cached.Self.Host && topology.CheckHost(host) == nil {
+	if host == "" {
+		var err error
+		if host, err = to.ownName(door.Control, w.List, card.LastInstance == ""); err != nil {
+			return "", fmt.Errorf("%w: say with --machine how the others reach this one", err)
+		}
+	}
+	if host != s.cached.Self.Host && topology.CheckHost(host) == nil {
 		if err := to.checkNewName(host, basePort); err != nil {
 			return "", fmt.Errorf("--machine %s: %w", host, err)
 		}

@@ -128,7 +128,7 @@ func (m *machine) findWorker() (err error) {
 	}
 	hint := "--worker"
 	if m.Worker == "" {
-		m.Worker = filepath.Join(filepath.Dir(m.program), "mayfly-worker")
+		m.Worker = beside(os.Args[0], m.program, "mayfly-worker")
 		hint = "there is no worker program (run `make build`, or name one with --worker)"
 	}
 	if m.Worker, err = filepath.Abs(m.Worker); err == nil {
@@ -138,6 +138,24 @@ func (m *machine) findWorker() (err error) {
 		return fmt.Errorf("%s: %w", hint, err)
 	}
 	return nil
+}
+
+// beside returns the path of a file in a program's folder. It keeps the links by which the program was
+// invoked, such as current/ for a release's folder, so that it leads to whichever release is installed.
+func beside(invoked, program, name string) string {
+	path := filepath.Join(filepath.Dir(program), name)
+	file, _ := os.Stat(path)
+	invoked, err := exec.LookPath(invoked)
+	for hops := 0; err == nil && hops < 40; hops++ { // the program itself may be a link from elsewhere
+		dir, _ := filepath.Split(invoked)
+		if there, _ := os.Stat(filepath.Join(dir, name)); os.SameFile(there, file) {
+			return filepath.Join(dir, name)
+		}
+		if invoked, err = os.Readlink(invoked); !filepath.IsAbs(invoked) {
+			invoked = dir + invoked
+		}
+	}
+	return path
 }
 
 // patiently allows the processes of a cluster that has just been killed a

@@ -149,7 +149,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Join, "join", "", "join the running cluster with this admin `address`, and take its settings; a new machine runs one shard and one launcher, and with --listen a gateway, unless flags say otherwise")
 	f.StringVar(&s.JoinCA, "ca", "", "with --join, the `file` of the authority that vouches for the cluster's --tls-cert")
 	f.StringVar(&s.Zone, "zone", "", "with --join, this machine's `zone`, if the cluster has zones")
-	f.StringVar(&s.Machine, "machine", "", "the `host` by which the other machines reach this one (default: found in the cluster file by its name or address; with --join, the address that it calls from)")
+	f.StringVar(&s.Machine, "machine", "", "the `host` by which the other machines reach this one (default: found in the cluster file by its name or address; with --join, its host name if that leads the others here, or else its address)")
 	// With it, the cluster outlives the machines that were given its keepers, launchers and mailbox servers. It is off
 	// with --lambda, where a keeper needs permission to invoke the functions. Turn it on there if every machine with a
 	// shard has that. See journal/decisions/machines-in-the-catalog.md.

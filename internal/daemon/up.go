@@ -346,7 +346,7 @@ func (r *running) apply() error {
 			return err
 		}
 		children = append(children, child)
-		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID(), fmt.Sprint("--protocol=", protocol.Number)}, Input: input, Renew: renewTokens(cfg)}
+		spec := supervisor.Spec{ID: s.ID(), Path: supervisor.Self, Args: []string{r.program, "serve", s.ID(), fmt.Sprint("--protocol=", protocol.Number)}, Input: input, Renew: renewTokens(cfg)}
 		spec.Remembers = s.Kind == topology.Store
 		if s.Kind == topology.Launcher && len(r.uptimes) > 0 {
 			known, _ := json.Marshal(r.uptimes)
@@ -430,6 +430,7 @@ func (m *machine) info() Info {
 }
 
 func (m *machine) handleWelcome(mux *http.ServeMux, member *instance.Member) {
+	mux.HandleFunc("GET "+addressesPath, serveAddresses)
 	mux.HandleFunc("GET "+welcomePath, func(w http.ResponseWriter, _ *http.Request) {
 		httpjson.Answer(w, welcome{m.shared, member.List(), m.File != ""})
 	})

@@ -743,6 +743,9 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [VP5](vp5-a-volumes-group.md) A volume's group locked Mayfly out of its secret
 - [VP7](vp7-a-stop-cut-kept-connections.md) A clean stop cut calls on kept connections
 - [VP10](vp10-watches-leak-tickers.md) Watches leaked tickers
+- [VP4](vp4-a-joined-machine-at-a-new-address.md) A joined machine could not change its address
+- [VP8](vp8-the-old-releases-folder.md) Removing the old release's folder stopped every route
+- [VP9](vp9-simple-protocol.md) A PostgreSQL URL with `simple_protocol` no longer worked
 - [VP6](vp6-an-open-snapshot.md) An open PostgreSQL snapshot slowed every write, more and more
 - [YF1](yf1-a-minority-stopped-a-shard.md) A minority stopped a shard, and two kinds of machine counted that should not
 - [YF4](yf4-a-database-overtook-its-witnesses.md) A resumed database overtook its witnesses

@@ -175,7 +175,7 @@ func skipping(n int) DialFunc {
 // A DialFunc is like [net.Dialer.DialContext].
 type DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error)
 
-// Dialer returns d's DialContext for TCP, with its lookups made by [Host].
+// Dialer returns d's DialContext, with its lookups made by [Host].
 func Dialer(d *net.Dialer) DialFunc {
 	return func(ctx context.Context, network, addr string) (net.Conn, error) {
 		host, port, err := net.SplitHostPort(addr)

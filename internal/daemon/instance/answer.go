@@ -33,7 +33,7 @@ type question struct {
 	Nonce   string  `json:"nonce"`
 	Shards  []int   `json:"shards"`
 	List    edition `json:"list,omitzero"`
-	New     bool    `json:"new,omitempty"` // it has never run
+	New     bool    `json:"new,omitempty"` // it has never run under this name
 	Cluster string  `json:"cluster,omitempty"`
 }
 

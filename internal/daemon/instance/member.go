@@ -63,7 +63,7 @@ type Config struct {
 	Keep   func(members.List)
 	// File returns the machines of the cluster file, if there is one.
 	File func() []members.Spec
-	// Apply asks a seed to put this machine on the list. It is nil unless the machine is a new one.
+	// Apply asks a seed to put this machine on the list. It is nil unless the machine, or its name, is a new one.
 	Apply func(ctx context.Context, seed topology.Machine, nonce string) error
 }
 

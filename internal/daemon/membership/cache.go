@@ -101,6 +101,9 @@ func (s *Store) save() {
 	if s.cache.List.Revision == 0 {
 		return // it follows from the flags
 	}
+	if _, listed := s.cache.List.Machine(s.cache.Self.Host); !listed && s.cache.Settings != nil && len(s.cache.Edits) > 0 {
+		return // the seeds may yet refuse its new name
+	}
 	data, err := json.Marshal(s.cache)
 	if err == nil && !bytes.Equal(data, s.saved) {
 		err = s.folder.Write(datadir.MachinesFile, data)

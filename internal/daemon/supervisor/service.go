@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -33,7 +34,10 @@ func AsService(ctx context.Context, advice string) context.Context {
 }
 
 // AsChild lets a server, and the workers that inherit this from it, outlive a SIGHUP to the whole group.
-func AsChild() { signal.Ignore(syscall.SIGHUP) }
+func AsChild() {
+	signal.Ignore(syscall.SIGHUP)
+	os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // or ps would call it by the end of Self
+}
 
 func hasTerminal() bool { return linux.IsTerminal(syscall.Stderr) }
 

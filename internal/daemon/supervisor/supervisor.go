@@ -3,6 +3,7 @@ package supervisor
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -25,10 +26,14 @@ const (
 	grace = 5 * time.Second
 )
 
+// Self is the path of the running program, even once its file has been replaced or removed.
+const Self = "/proc/self/exe"
+
 // A Spec says what to run.
 type Spec struct {
 	ID   string
 	Args []string // the program first
+	Path string   // if set, is run under that name
 	Env  []string // added to this process's environment
 	// Input is the child's standard input, where secrets are safe from ps.
 	Input []byte
@@ -94,7 +99,7 @@ func (s *Supervisor) Set(specs []Spec) {
 }
 
 func (a Spec) equal(b Spec) bool {
-	return a.ID == b.ID && slices.Equal(a.Args, b.Args) && slices.Equal(a.Env, b.Env) && bytes.Equal(a.Input, b.Input)
+	return a.ID == b.ID && a.Path == b.Path && slices.Equal(a.Args, b.Args) && slices.Equal(a.Env, b.Env) && bytes.Equal(a.Input, b.Input)
 }
 
 func (s *Supervisor) list() []*child {
@@ -195,7 +200,8 @@ func (c *child) launch() (*exec.Cmd, error) {
 	if time.Now().Before(c.downUntil) {
 		return nil, nil
 	}
-	cmd := exec.Command(c.spec.Args[0], c.spec.Args[1:]...)
+	cmd := exec.Command(cmp.Or(c.spec.Path, c.spec.Args[0]))
+	cmd.Args = c.spec.Args
 	cmd.Env = append(os.Environ(), c.spec.Env...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(c.spec.Input), os.Stderr, os.Stderr
 	if c.spec.Renew != nil {

@@ -116,6 +116,18 @@ func (l List) find(host string) *Machine {
 	return nil
 }
 
+// HostOf returns the name that a machine of another list has on this one, or "" if it is not there, or is gone.
+func (l List) HostOf(m Machine) string {
+	for _, listed := range l.Machines {
+		for k, numbers := range m.Servers {
+			if !listed.Gone && slices.ContainsFunc(numbers, func(n int) bool { return slices.Contains(listed.Servers[k], n) }) {
+				return listed.Host
+			}
+		}
+	}
+	return ""
+}
+
 // IsSeed reports whether a machine has one of the catalog's records.
 func (l List) IsSeed(m Machine) bool {
 	return slices.ContainsFunc(l.Catalog[:], func(r group.Record) bool { return r.Node != 0 && slices.Contains(m.Servers[Store], r.Shard) })

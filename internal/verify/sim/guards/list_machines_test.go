@@ -3,6 +3,16 @@ package guards
 // The guards of the list of machines.
 var machineGuards = []guard{
 	{
+		name:    "copy-of-a-folder-takes-no-new-name",
+		test:    test{"internal/daemon", "TestOnlyTheFolderItselfTakesANewName"},
+		symptom: `a copy takes`,
+	},
+	{
+		name:    "running-machine-keeps-its-name",
+		test:    test{"e2e", "TestAJoinedMachineReturnsUnderANewName"},
+		symptom: `which is running`,
+	},
+	{
 		name:    "seeds-listen-for-outsiders-before-they-start-the-cluster",
 		test:    test{"internal/daemon/instance", "TestSeedsThatRestartGiveSuchAMachineTimeToCall"},
 		symptom: `has not listened`,
