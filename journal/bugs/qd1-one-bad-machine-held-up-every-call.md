@@ -6,8 +6,9 @@
 
 - A census waited for the one before, and took a silent machine's 20 ms for an overload. So each call waited 20 to 60 ms.
 - A canvass ends once no answer has come for 50 ms. But the answers to censuses counted too, and those never stop. So it took all its 250 ms, and a vote or claim also waited for the one before.
+- Other routes' writes shared the calls that carried a vote, and waited with it.
 - A machine that ran for 20 ms in every 80 was prompt often enough to keep all its time in every census.
 
-**Fix.** Censuses and canvasses overlap, a canvass counts only its own answers, and a machine's delays add up in a census as they do in a look.
+**Fix.** Censuses and canvasses overlap, a canvass counts only its own answers, votes have calls of their own, and a machine's delays add up in a census as they do in a look.
 
-**Tests.** `rollback.TestOneBadMachineCostsACallOnlyItsOwnWait` and `rollback.TestADeadMachineCostsACriticalCallOnlyItsOwnWait`.
+**Tests.** `rollback.TestOneBadMachineCostsACallOnlyItsOwnWait`, `record.TestAVoteSharesNoCallWithOtherWrites` and `rollback.TestADeadMachineCostsACriticalCallOnlyItsOwnWait`.

@@ -82,6 +82,10 @@ type frame struct {
 	kind    frameKind
 	scratch Scratch // which only this frame's writes use
 
+	// A large cluster's shard holds a call with a critical write for as long as it takes to ask every machine.
+	// So those writes share frames and calls only with each other.
+	critical bool
+
 	urgent, answered bool
 	copies, out      int // that have been sent, and that are under way
 	due, patience    time.Duration
@@ -143,12 +147,14 @@ func (q *Queue) add(kind frameKind, w store.Write, size int, p part) *frame {
 	size += partOverhead
 	q.budget.sent(size)
 	i := slices.IndexFunc(q.fresh, func(f *frame) bool {
-		return q.cfg.Multi != nil && f.kind == kind && kind != large && f.size+size <= maxCall && len(f.parts) < store.MaxParts
+		return q.cfg.Multi != nil && f.kind == kind && kind != large && f.critical == w.Batch.Critical &&
+			f.size+size <= maxCall && len(f.parts) < store.MaxParts
 	})
 	if i < 0 {
 		i, q.fresh = len(q.fresh), append(q.fresh, q.newFrame(kind))
 	}
 	f := q.fresh[i]
+	f.critical = w.Batch.Critical
 	f.Writes, f.parts, f.size = append(f.Writes, w), append(f.parts, p), f.size+size
 	return f
 }
@@ -281,7 +287,7 @@ func (q *Queue) take(feed *Feed, room Room) {
 // Copies go first in a call, which keeps a log's values in their order.
 func (q *Queue) board(f *frame, mayCall bool) (boarded, called bool) {
 	for i := range q.calls {
-		if c := &q.calls[i]; q.cfg.Multi != nil && c.size+f.size <= maxCall && len(c.frames) < store.MaxFrames {
+		if c := &q.calls[i]; q.cfg.Multi != nil && c.size+f.size <= maxCall && len(c.frames) < store.MaxFrames && c.frames[0].critical == f.critical {
 			c.frames, c.size = slices.Insert(c.frames, 0, f), c.size+f.size
 			return true, false
 		}

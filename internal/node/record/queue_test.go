@@ -47,6 +47,7 @@ type scribe struct {
 	name     string
 	size     int
 	urgent   bool
+	critical bool
 	sequence uint64
 	feed     *Feed
 }
@@ -61,7 +62,7 @@ func (c *counter) log(name string) *scribe {
 
 func (s *scribe) Next(Room) (Write, bool) {
 	s.sequence++
-	return Write{store.Batch{Puts: []store.Item{{Value: make([]byte, s.size)}}}, Ticket{Sequence: s.sequence}, s.urgent}, true
+	return Write{store.Batch{Puts: []store.Item{{Value: make([]byte, s.size)}}, Critical: s.critical}, Ticket{Sequence: s.sequence}, s.urgent}, true
 }
 
 func (s *scribe) Needs(t Ticket) bool { return t.Sequence == s.sequence }
@@ -143,6 +144,16 @@ func TestALargeWriteGoesAlone(t *testing.T) {
 	large.size = maxCall
 	c.turn(0, logsOf(c.log("a"), large, c.log("b")), "ab", "L")
 	c.turn(2, logsOf(c.log("c")), "ab c")
+}
+
+// Bug QD1.
+func TestAVoteSharesNoCallWithOtherWrites(t *testing.T) {
+	c := newCounter(t, true)
+	v, w, x := c.log("V"), c.log("W"), c.log("X")
+	v.critical, w.critical, x.critical = true, true, true
+	c.turn(0, logsOf(c.log("a"), v, c.log("b"), w), "ab", "VW")
+	c.turn(2, logsOf(c.log("c")), "ab c")
+	c.turn(4, logsOf(x), "VW X")
 }
 
 // A thousand turns, each with a change to another log, would make a thousand calls.
