@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -33,7 +34,8 @@ type call struct {
 	route   string
 	command state.Command
 	render  Renderer
-	gather  Gatherer // in the place of those
+	gather  Gatherer    // in the place of those
+	caller  *auth.Grant // of a call that has steps
 
 	to *route // nil until it has been looked up
 

@@ -84,9 +84,6 @@ func compile(endpoints []Endpoint) (table []*Endpoint) {
 		if e.Change != nil {
 			e.Serve, e.Reads, e.Lists, e.MaxBody = e.serveFeed, true, true, maxFeedBody
 		}
-		if e.Steps != nil {
-			e.Serve = e.serveSteps
-		}
 		e.segments = strings.Split(e.Path, "/")
 		e.rest, e.handlers, e.MaxBody = strings.HasSuffix(e.Path, "...}"), new(share), max(e.MaxBody, maxBody)
 		table = append(table, &e)
@@ -113,7 +110,7 @@ func (g *Gateway) checkMachine(runs, wanted string) error {
 
 // public reports whether the endpoint calls no group, and so needs no token.
 func (e *Endpoint) public() bool {
-	return e.Parse == nil && e.Entry == nil && e.Gathers == nil && e.Serve == nil
+	return e.Parse == nil && e.Entry == nil && e.Steps == nil && e.Gathers == nil && e.Serve == nil
 }
 
 func (e *Endpoint) fits(segments []string) bool {

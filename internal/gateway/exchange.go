@@ -103,6 +103,10 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 		g.others.pace()
 		return x.readGathering(body)
 	}
+	if x.endpoint.Steps != nil {
+		g.others.pace()
+		return x.readSteps(body)
+	}
 	x.to, x.watches = g.known(x.route, x.endpoint.Machine), x.events && (x.endpoint.Entry != nil || x.endpoint.Watched)
 	x.ifNoneMatch = x.tags
 	if x.direct() {

@@ -187,6 +187,8 @@ func (g *Gateway) answer(c *call, gone <-chan struct{}, out *Reply) error {
 		return g.ready(out)
 	case c.gather != nil:
 		return g.runGatherer(c, out)
+	case c.endpoint.Steps != nil:
+		return g.runSteps(c, gone, out)
 	}
 	// Waiting on a route must not end when the client leaves: the group client goes
 	// on trying, and a client that hung up on every call would otherwise have

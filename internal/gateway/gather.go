@@ -128,10 +128,10 @@ func (x *exchange) readGathering(body []byte) (err error) {
 }
 
 func (g *Gateway) runGatherer(c *call, out *Reply) error {
-	if !g.handlers.enter(c.endpoint.handlers) {
+	if !g.enterHandler(c, 0) {
 		return errOverloaded
 	}
-	defer g.handlers.leave(c.endpoint.handlers)
+	defer g.leaveHandler(c, 0)
 	return c.gather(g, out)
 }
 

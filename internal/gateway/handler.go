@@ -52,13 +52,25 @@ func (g *Gateway) runHandler(x *exchange, body []byte, w *response, r *http.Requ
 	return refusal
 }
 
+// enterHandler counts a call that has a goroutine, and a body of some size, if there is room. It must then leave.
+func (g *Gateway) enterHandler(c *call, size int) bool {
+	if g.handlerBytes.Add(int64(size)) > maxHandlerBytes && size > 0 || !g.handlers.enter(c.endpoint.handlers) {
+		g.handlerBytes.Add(-int64(size))
+		return false
+	}
+	return true
+}
+
+func (g *Gateway) leaveHandler(c *call, size int) {
+	g.handlers.leave(c.endpoint.handlers)
+	g.handlerBytes.Add(-int64(size))
+}
+
 func (g *Gateway) serveEndpoint(c *call, body []byte, w *response, r *http.Request) error {
-	bodies := g.handlerBytes.Add(int64(len(body)))
-	defer g.handlerBytes.Add(-int64(len(body)))
-	if bodies > maxHandlerBytes && len(body) > 0 || !g.handlers.enter(c.endpoint.handlers) {
+	if !g.enterHandler(c, len(body)) {
 		return errOverloaded
 	}
-	defer g.handlers.leave(c.endpoint.handlers)
+	defer g.leaveHandler(c, len(body))
 	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	for _, s := range c.endpoint.segments {
 		if name, ok := strings.CutPrefix(s, "{"); ok {

@@ -1,16 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
-	"io"
-	"net/http"
 	"strings"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/strict"
-	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -23,6 +21,7 @@ type Steps struct {
 	Grant *auth.Grant
 
 	ctx     context.Context
+	gone    <-chan struct{}
 	gateway *Gateway
 	call    *call
 	pause   time.Duration
@@ -31,39 +30,24 @@ type Steps struct {
 // A step that waits for something to be logged asks again after about half a commit, and then ever more seldom.
 const firstStepPause, lastStepPause = 5 * time.Millisecond, 200 * time.Millisecond
 
-func (e *Endpoint) serveSteps(g *Gateway, w http.ResponseWriter, r *http.Request) {
-	x := w.(*response).exchange
-	ctx, cancel := context.WithDeadline(r.Context(), x.start.Add(patience))
-	defer cancel()
-	out := spareReplies.Get().(*Reply)
-	defer out.release()
-	err := x.readForSteps(r.Body)
-	if out.receipt = (receipt{}); err == nil {
-		err = e.Steps(&Steps{Request: &x.Request, Route: x.route, Grant: x.grant, ctx: ctx, gateway: g, call: &x.call, pause: firstStepPause}, out)
-	}
-	if x.Body = nil; err != nil {
-		Refuse(w, err)
-		return
-	}
-	out.writeTo(w)
+// readSteps completes a call of [Endpoint.Steps]. It keeps a copy of body.
+func (x *exchange) readSteps(body []byte) error {
+	x.Query, x.Body = strict.ParseQuery(x.query), bytes.Clone(body)
+	x.Query.Only(x.endpoint.Parameters...)
+	x.caller = x.grant
+	return badRequest(x.Query.Err)
 }
 
-// readForSteps checks what understand does of any other call.
-func (x *exchange) readForSteps(body io.Reader) error {
-	switch {
-	case !catalog.ValidName(x.route):
-		return errRouteName
-	case x.conditional:
-		return errConditional
-	case x.endpoint.writes():
-		if err := x.readKey(x.keys); err != nil {
-			return err
-		}
+// runSteps carries out such a call. gone is closed if the client leaves.
+func (g *Gateway) runSteps(c *call, gone <-chan struct{}, out *Reply) error {
+	defer func() { c.Body = nil }()
+	if !g.enterHandler(c, len(c.Body)) {
+		return errOverloaded
 	}
-	x.Body, _ = io.ReadAll(body) // which is in memory
-	x.Query = strict.ParseQuery(x.query)
-	x.Query.Only(x.endpoint.Parameters...)
-	return badRequest(x.Query.Err)
+	defer g.leaveHandler(c, len(c.Body))
+	ctx, cancel := context.WithDeadline(context.Background(), c.start.Add(patience))
+	defer cancel()
+	return c.endpoint.Steps(&Steps{Request: &c.Request, Route: c.route, Grant: c.caller, ctx: ctx, gone: gone, gateway: g, call: c, pause: firstStepPause}, out)
 }
 
 // Write has the route decide a command, under the call's key. Its outcome is Decided or Retired.
@@ -76,11 +60,16 @@ func (s *Steps) Read(scope string, query []byte) (state.Outcome, error) {
 	return s.do(mail.Request{Verb: mail.Read, Command: state.Command{Scope: scope, Body: query}})
 }
 
-// Pause waits before a read is repeated. It fails when the call's time is up.
+// Pause waits before a read is repeated. It fails when the call's time is up, or its client has left.
 func (s *Steps) Pause() error {
 	clock.Sleep(s.ctx, s.pause)
 	s.pause = min(s.pause*3/2, lastStepPause)
-	return s.ctx.Err()
+	select {
+	case <-s.gone:
+		return context.Canceled
+	default:
+		return s.ctx.Err()
+	}
 }
 
 // Unreadable reports an outcome that makes no sense, and returns the refusal.
@@ -115,6 +104,8 @@ func (s *Steps) do(request mail.Request) (state.Outcome, error) {
 	case r = <-done:
 	case <-s.ctx.Done():
 		return state.Outcome{}, s.ctx.Err()
+	case <-s.gone:
+		return state.Outcome{}, context.Canceled
 	}
 	if request.Verb == mail.Write || !c.endpoint.writes() {
 		c.timing = r.timing
