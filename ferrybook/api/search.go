@@ -70,6 +70,7 @@ type search struct {
 	ahead       []place // for each route that may have more, where that begins
 	hits        []hit
 	unavailable []string
+	viewer      ledger.Viewer
 }
 
 func readSearch(r *gateway.Request, grant *auth.Grant) (gateway.Gatherer, error) {
@@ -178,11 +179,12 @@ func (s *search) ask(ctx context.Context, g *gateway.Gateway, places []place, li
 	}
 	for i, read := range reads {
 		o := read.Outcome
-		a, err := ledger.DecodeAnswer(c, o.Index, o.At, o.Answer)
+		a, err := s.viewer.Answer(&c, o.Index, o.At, o.Answer) // the offers point only into the answer
 		if o.Status != state.Decided || err != nil || a.Code != ledger.OK {
 			failed = append(failed, places[i])
 			continue
 		}
+		s.hits = slices.Grow(s.hits, len(a.Found.Offers))
 		for j := range a.Found.Offers {
 			offer := &a.Found.Offers[j]
 			s.hits = append(s.hits, hit{place{offer.Departure, read.Route}, offer, o.Index, o.At})

@@ -82,9 +82,12 @@ func (s *sailing) pool(name string) int {
 
 // amounts returns the pools' sizes, and what is left of each.
 func (s *sailing) amounts() (sizes, free Amounts) {
-	if s.header == nil {
+	if s.header == nil || len(s.pools) == 0 {
 		return nil, nil
 	}
+	n := len(s.pools)
+	both := make(Amounts, 2*n)
+	sizes, free = both[:0:n], both[n:n]
 	for _, p := range s.pools {
 		if s.isCancelled {
 			p.taken = 0

@@ -15,6 +15,9 @@ const Undated = MaxNumber + 1
 // searchBytes is how much of the sailings' values one search reads, before it leaves the rest for the next.
 const searchBytes = 8 << 20
 
+// usualOffer is about the bytes of an offer with one pool.
+const usualOffer = 64
+
 // A Departure is a sailing's place in the order of a search.
 type Departure struct {
 	At      int64 // or Undated
@@ -50,7 +53,7 @@ type Offer struct {
 
 // search reads the directory, and then only those sailings that depart in time.
 func search(tx mayfly.Tx, w *Wanted) (*Found, Code) {
-	var departures []Departure
+	departures := make([]Departure, 0, 32)
 	for sailing, value := range tx.Listed("") {
 		l, ok := decodeLabel(sailing, value)
 		if !ok {
@@ -66,7 +69,7 @@ func search(tx mayfly.Tx, w *Wanted) (*Found, Code) {
 	}
 	slices.SortFunc(departures, Departure.Compare)
 
-	var found Found
+	found := Found{Offers: slices.Grow([]Offer(nil), min(len(departures), w.Limit))}
 	var read, size, missing int
 	for i, d := range departures {
 		if len(found.Offers)+missing == w.Limit || i == pageRows || read >= searchBytes || size >= pageBytes {
@@ -132,6 +135,7 @@ func (f *Found) write(w *codec.Writer) {
 	if w.Bool(f.Next.Given); f.Next.Given {
 		f.Next.Value.write(w)
 	}
+	*w = slices.Grow(*w, usualOffer*len(f.Offers))
 	for _, o := range f.Offers {
 		o.Departure.write(w)
 		w.Uint(uint64(o.Seats))
@@ -146,6 +150,7 @@ func readFound(r *codec.Reader) *Found {
 	if r.Bool() {
 		f.Next = Optional[Departure]{readDeparture(r), true}
 	}
+	f.Offers = slices.Grow(f.Offers, min(r.Len()/usualOffer*3/2, MaxListed))
 	for r.Len() > 0 {
 		o := Offer{Departure: readDeparture(r), Seats: int(r.Uint()), FreeSeats: int(r.Uint()), Pools: readAmounts(r)}
 		o.Free = readFree(r, o.Pools)

@@ -30,8 +30,11 @@ func (m SeatMap) Capacity() int { return m.capacity }
 
 // Free returns the number of seats that are neither held nor sold.
 func (m SeatMap) Free() int {
-	free := m.capacity
-	for i := range m.sold {
+	free, i := m.capacity, 0
+	for ; i+8 <= len(m.sold); i += 8 {
+		free -= bits.OnesCount64(binary.LittleEndian.Uint64(m.sold[i:]) | binary.LittleEndian.Uint64(m.held[i:]))
+	}
+	for ; i < len(m.sold); i++ {
 		free -= bits.OnesCount8(m.sold[i] | m.held[i])
 	}
 	return free

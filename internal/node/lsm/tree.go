@@ -24,7 +24,7 @@ type TreeConfig struct {
 	// Shared lists the families whose rows belong to others, and Owner returns a row's, or nil. See shared.go.
 	Shared [][]byte
 	Owner  func(key, value []byte) (family []byte)
-	// Names is a shared family of which only the values need be erased.
+	// Names is a shared family of which only the values need be erased. None of its rows is ever cut.
 	Names []byte
 	// Opened is told how far the root had got. Until then the tree is unusable.
 	Opened func(Progress)
@@ -53,6 +53,7 @@ type Tree struct {
 	frozen  *changes // being flushed, else empty
 	recent  recent
 	living  memtable // some families known not to be retired, since every call asks
+	names   *names   // or nil
 
 	fetches map[pieceID]*fetch
 	awaited int // about how many bytes those take that calls may wait for

@@ -435,5 +435,6 @@ func (x *Txn) apply() {
 	}
 	for key, value := range x.Writes() {
 		x.tree.active.put(key, value, true)
+		x.tree.forgetNames(key)
 	}
 }

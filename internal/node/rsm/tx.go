@@ -342,7 +342,11 @@ func (t *tx) Rows(from string) iter.Seq2[string, []byte] {
 }
 
 func (t *tx) Listed(from string) iter.Seq2[string, []byte] {
-	return t.scan((*lsm.Txn).Scan, listingKey(from), len(directory))
+	walk := (*lsm.Txn).Scan
+	if !t.writable {
+		walk = func(x *lsm.Txn, from []byte) iter.Seq2[[]byte, []byte] { return x.Names(directory, from) }
+	}
+	return t.scan(walk, listingKey(from), len(directory))
 }
 
 func (t *tx) Visit(scope string, read func()) {
@@ -362,8 +366,8 @@ func (t *tx) enter(scope string) {
 func (t *tx) scan(walk func(*lsm.Txn, []byte) iter.Seq2[[]byte, []byte], from []byte, n int) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for key, value := range walk(t.txn, from) {
-			//guard:machine-gets-copies-from-scan bytes.Clone(value) => value
-			if !bytes.HasPrefix(key, from[:n]) || !yield(string(key[n:]), bytes.Clone(value)) {
+			//guard:machine-gets-copies-from-scan t.clone(value) => value
+			if !bytes.HasPrefix(key, from[:n]) || !yield(memory.View(t.clone(key[n:])), t.clone(value)) {
 				return
 			}
 		}

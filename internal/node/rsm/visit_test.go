@@ -65,3 +65,32 @@ func TestACommandMayNeitherVisitNorReadWhatIsKept(t *testing.T) {
 		}
 	}
 }
+
+// A query that has walked the whole directory leaves a copy of it.
+func TestAQuerySeesEachChangeToTheDirectory(t *testing.T) {
+	t.Parallel()
+	n := running(t, script{})
+	check := func(after, want string) {
+		t.Helper()
+		for range 2 {
+			o := n.query("a", []byte("listed;listed b"))
+			if _, got, _ := strings.Cut(string(o.Answer), " "); got != want {
+				t.Errorf("after %s, the directory is %q, not %q", after, got, want)
+			}
+		}
+	}
+	n.do("a", "1", "list one")
+	n.do("c", "1", "list two")
+	check("two labels", "a=one c=two c=two")
+	n.do("b", "1", "list new")
+	check("a third", "a=one b=new c=two b=new c=two")
+	n.do("c", "2", "list own")
+	check("a change", "a=one b=new c=own b=new c=own")
+	n.do("b", "2", "retire")
+	check("a retirement", "a=one c=own c=own")
+	n.state.Flush()
+	n.settle()
+	n.restart()
+	n.lead()
+	check("a restart", "a=one c=own c=own")
+}

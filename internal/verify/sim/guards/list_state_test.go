@@ -31,6 +31,16 @@ var stateGuards = []guard{
 		symptom: `the value has become`,
 	},
 	{
+		name:    "names-are-forgotten-when-one-is-written",
+		test:    test{"internal/node/rsm", "TestAQuerySeesEachChangeToTheDirectory"},
+		symptom: `after a third, the directory is`,
+	},
+	{
+		name:    "names-that-have-missed-are-not-kept",
+		test:    test{"internal/node/rsm", "TestAQuerySeesEachChangeToTheDirectory"},
+		symptom: `after a restart, the directory is`,
+	},
+	{
 		name:    "state-keeps-copy-of-value",
 		test:    test{"internal/node/rsm", "TestAMachineMayChangeItsValues"},
 		symptom: `the value has become`,
