@@ -89,7 +89,7 @@ func (s *Settings) takeName(host string, was members.Machine) (listedAs string, 
 		return "", fmt.Errorf("this machine was %s, and its new address is the name of another, %s: give it a host name with --machine", former, host)
 	case c.List.Has(host):
 		return host, nil
-	//guard:copy-of-a-folder-takes-no-new-name card.Cluster == ""
+	//guard:copy-of-a-folder-takes-no-new-name path == ""
 	case card.Cluster != c.List.Cluster || card.Path != path || card.Birth != datadir.BirthOf(path):
 		return "", fmt.Errorf("the cluster has no machine called %s, and %s is a copy of %s's folder, or has been restored: check --machine, or give a new machine an empty folder", host, s.Data, former)
 	case !c.List.CanRename(former, host):

@@ -32,11 +32,12 @@ const (
 // Each call that waits sends one more byte. That ends a sentinel whose server has died, been cut off, or
 // hung up unheard, as it has if the caller's machine is resumed from a snapshot. The call then goes as usual.
 type ward struct {
+	life    time.Duration // of a sentinel
 	mu      sync.Mutex
 	debtors map[string]*debtor // by address
 }
 
-func newWard() *ward { return &ward{debtors: map[string]*debtor{}} }
+func newWard() *ward { return &ward{life: sentinelLife, debtors: map[string]*debtor{}} }
 
 // A debtor is a server that owes an answer.
 type debtor struct {
@@ -96,7 +97,7 @@ func (w *ward) post(addr string, d *debtor) bool {
 	}
 	defer conn.Close()
 	lan.GiveUpAfter(conn, sentinelPatience)
-	conn.SetDeadline(time.Now().Add(sentinelLife))
+	conn.SetDeadline(time.Now().Add(w.life))
 	io.WriteString(conn, "awake?\r\n\r\n") // which is neither HTTP nor TLS
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -12,7 +12,7 @@ import (
 )
 
 // hung returns a port at which only the kernel answers, and a client that has made many calls of it.
-func hung(t *testing.T, calls int) (*net.TCPListener, *Client) {
+func hung(t *testing.T, calls int, life time.Duration) (*net.TCPListener, *Client) {
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
@@ -23,6 +23,7 @@ func hung(t *testing.T, calls int) (*net.TCPListener, *Client) {
 		t.Fatal(err)
 	}
 	c := plain.Polling(time.Second)
+	c.ward.life = life
 	t.Cleanup(c.Close)
 	for range calls {
 		ctx, cancel := context.WithTimeout(t.Context(), suspectAfter/10)
@@ -57,7 +58,7 @@ func mustBeAnswered(t *testing.T, l net.Listener, c *Client) {
 
 func TestAHungServerIsLeftFewConnections(t *testing.T) {
 	t.Parallel()
-	l, _ := hung(t, 60)
+	l, _ := hung(t, 60, sentinelLife)
 	conns := queued(l)
 	for _, c := range conns {
 		c.Close()
@@ -69,14 +70,14 @@ func TestAHungServerIsLeftFewConnections(t *testing.T) {
 
 func TestAHungServerIsCalledAsSoonAsItWakes(t *testing.T) {
 	t.Parallel()
-	l, c := hung(t, 20)
+	l, c := hung(t, 20, time.Hour) // so that no renewal comes to its help
 	mustBeAnswered(t, l, c)
 }
 
 // The caller has been resumed from a snapshot. The server hung up on its sentinel long ago, so only another byte finds that out.
 func TestASentinelFromBeforeASnapshotHoldsUpNoCall(t *testing.T) {
 	t.Parallel()
-	l, c := hung(t, 20)
+	l, c := hung(t, 20, time.Hour) // so that no renewal comes to its help
 	for _, conn := range queued(l) {
 		conn.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
 		io.Copy(io.Discard, conn)
