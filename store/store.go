@@ -163,6 +163,21 @@ type Time struct {
 	Machine string // as its workers name it; empty if that is not known
 }
 
+// Room is how much a shard's disk has left.
+type Room uint8
+
+const (
+	Ample Room = iota // or it cannot tell
+	Low               // it takes every write, but what is left is for the work that is under way
+	Full              // it refuses nearly every put
+)
+
+// Rooms is implemented by [Shards] whose answers say how much room there is.
+type Rooms interface {
+	// Room returns what a shard has said last. It makes no call, and may be used on any goroutine.
+	Room(shard int) Room
+}
+
 // Clocks is implemented by [Shards] that can tell the time. That is no call to their stores.
 type Clocks interface {
 	// Time reads a shard's clock, at some moment before done is called. It ends as a call of Shards does.

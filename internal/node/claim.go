@@ -255,6 +255,7 @@ func (n *Node) join() {
 	_, stored := n.log.Stored()
 	//guard:node-is-not-shown-as-well-before-its-loss-is-stored stored.Lost()
 	n.refilling = stored.Joined != n.log.Head().Joined
+	n.room = n.shardsRoom()
 	n.member = newMember(n)
 	n.phase = joined
 	n.cfg.Changed()

@@ -1,17 +1,43 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A disk that is nearly full takes terms and ticks, and nothing longer. If most of a group's are so, a write can never be
-// committed, and every read would wait behind it. So its leader steps down, those nodes drop what they could not store, and
-// one of them is elected. It turns writes away until there is room.
+// A shard's answers say when its disk is low. While a group has no majority without such disks, its leader takes only
+// the commands that make room. So the disks keep what is left for snapshots and elections, and do not become full.
+//
+// They may all the same, as when another program fills them. A full disk takes terms and ticks, and nothing longer. If most of
+// a group's are so, a write can never be committed, and every read would wait behind it. So its leader steps down, those
+// nodes drop what they could not store, and one of them is elected. It turns writes away until there is room.
 //
 // None of this bears on safety: a node may start over from its record at any time.
+
+// shardsRoom returns what the node's shard has said last. The catalog heeds no such word: it is small, and every remedy needs it.
+func (n *Node) shardsRoom() store.Room {
+	if n.cfg.Rooms == nil || n.cfg.Group.IsCatalog() {
+		return store.Ample
+	}
+	return n.cfg.Rooms.Room(n.cfg.Group.Shard(n.cfg.Self))
+}
+
+func (n *Node) isFull() bool { return n.diskFull || n.room == store.Full }
+
+// heedRoom follows each tick.
+func (m *member) heedRoom() {
+	if room := m.shardsRoom(); room != m.room {
+		m.room = room
+		m.tellOfRoom()
+	}
+	if m.room != store.Ample {
+		m.job.TryWrite(store.Batch{}, func(error) {}) // or an idle worker would never hear that there is room again
+	}
+}
 
 // probeRoom follows each tick. It asks the shard, once that has refused the log and until it has room again.
 func (m *member) probeRoom() {
@@ -32,32 +58,73 @@ func (m *member) probeRoom() {
 }
 
 func (m *member) setFull(full bool) {
-	if m.diskFull == full {
-		return
+	if m.diskFull != full {
+		m.diskFull = full
+		m.tellOfRoom()
 	}
-	if m.diskFull = full; m.leader == nil && m.replica.Leader != 0 {
+}
+
+func (m *member) tellOfRoom() {
+	if m.leader == nil && m.replica.Leader != 0 {
 		m.signal(m.replica.Leader, mail.SignalPing) // which carries the news
 	}
 }
 
-// lacksRoom reports whether a majority of the shards is full.
-func (l *leader) lacksRoom() bool {
-	full := 0
-	if l.node.diskFull {
+// countRoom returns how many of the group's nodes are low, counting those that are full, how many are full,
+// and how many others store nothing, as far as is known. It counts none of those while all have ample.
+func (l *leader) countRoom() (low, full, absent int) {
+	n := l.node
+	if n.isFull() {
 		full++
 	}
-	for i := range l.node.peers {
-		if p := &l.node.peers[i]; p.full && p.heardSince(l.now()-health.Silence) {
-			full++
+	if n.isFull() || n.room == store.Low {
+		low++
+	}
+	if n.anyScant {
+		n.anyScant = slices.ContainsFunc(n.peers[:], func(p peer) bool { return p.low || p.full })
+	}
+	if low == 0 && !n.anyScant {
+		return 0, 0, 0
+	}
+	for _, other := range n.cfg.Group.Nodes() {
+		switch p := &n.peers[other]; {
+		case other == n.cfg.Self:
+		case p.news == 0 || p.news < l.now()-health.Silence: // and not one that has only just gone, as at each handover
+			absent++
+		case p.full:
+			low, full = low+1, full+1
+		case p.stalled:
+			absent++
+		case p.low:
+			low++
 		}
 	}
+	return low, full, absent
+}
+
+// lacksRoom reports whether there is no majority without the shards that are full.
+func (l *leader) lacksRoom() bool {
+	_, full, absent := l.countRoom()
+	//guard:full-shards-beside-a-dead-one-turn-writes-away full+absent => full+0*absent
+	return full > 0 && full+absent >= l.node.cfg.Group.Quorum()
+}
+
+// savesRoom reports whether there is none without those that are low.
+func (l *leader) savesRoom() bool {
+	low, _, absent := l.countRoom()
+	return low > 0 && low+absent >= l.node.cfg.Group.Quorum()
+}
+
+// isMostlyFull reports whether a majority is full. Only those can elect a leader that lacks what they have refused.
+func (l *leader) isMostlyFull() bool {
+	_, full, _ := l.countRoom()
 	return full >= l.node.cfg.Group.Quorum()
 }
 
 // checkRoom has a leader end a term whose last commands cannot be committed. If the disks refuse even a tick, an election would not help.
 func (m *member) checkRoom() {
 	l := m.leader
-	if l == nil || l.commitOwed() < health.Stall || !l.lacksRoom() || !l.hasUncommittedCommands() {
+	if l == nil || l.commitOwed() < health.Stall || !l.isMostlyFull() || !l.hasUncommittedCommands() {
 		return
 	}
 	m.reached("a majority has no room for the leader's entries")
@@ -82,7 +149,7 @@ func (l *leader) hasUncommittedCommands() bool {
 // dropRefused has a node whose disk is full start over from its record. Any other has stored
 // those entries, and would propose them again, so it leaves the election to the rest.
 func (m *member) dropRefused() {
-	if m.diskFull || m.log.Refused() {
+	if m.isFull() || m.log.Refused() {
 		m.diskFull = true // until its next probe
 		m.reclaim()
 	} else {

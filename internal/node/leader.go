@@ -357,6 +357,7 @@ func (l *leader) propose() {
 // successor may have acknowledged the same write.
 func (l *leader) execute(draft *rsm.Draft, e *execution) {
 	e.writes = slices.Grow(e.fewWrites[:0], len(l.next))
+	draft.SavesRoom = l.savesRoom()
 	l.logEra(draft, e)
 	l.outbox.settle(draft, e)
 	taken, room := 0, min(replica.MaxAppend, l.windowRoom())

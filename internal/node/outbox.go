@@ -305,7 +305,7 @@ func (b *outbox) wantsEntry() bool {
 }
 
 // maySettle is false while the log takes nothing more. The next commit or tick looks again.
-func (b *outbox) maySettle() bool { return !b.holdsTimers() && b.log.Tail() < maxTail }
+func (b *outbox) maySettle() bool { return !b.cannotCommit() && b.log.Tail() < maxTail }
 
 // logEra begins an entry with a new era, if one is due. The group's own setback so comes before any other command.
 func (l *leader) logEra(draft *rsm.Draft, e *execution) {

@@ -39,6 +39,11 @@ func (l *leader) watchTimersAfter(stamp int64) {
 // on time would hide that from the state machine, which might take a lease from a holder who had no way to renew it.
 // The next commit looks at the timers again.
 func (l *leader) holdsTimers() bool {
+	//guard:group-that-saves-room-fires-no-timer l.savesRoom() => false
+	return l.savesRoom() || l.cannotCommit()
+}
+
+func (l *leader) cannotCommit() bool {
 	if l.lacksRoom() {
 		return true
 	}

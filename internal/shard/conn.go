@@ -196,6 +196,9 @@ func (l *loop) answer(c *conn, a *wire.Answer) {
 		l.unsent, c.movedAt = append(l.unsent, c), l.now()
 		c.unsent = l.takeBuffer()
 	}
+	if l.disk != nil {
+		a.Room = l.disk.Room()
+	}
 	c.unsent = a.Append(c.unsent)
 	l.budget.force(len(c.unsent) - before)
 }

@@ -161,6 +161,8 @@ func diskTrouble(u diskstore.Usage) string {
 	switch {
 	case u.Full:
 		return fmt.Sprintf("disk full (%d MB free): it takes no new data until it has cleared its garbage or someone makes room", u.FreeBytes>>20)
+	case u.Low:
+		return fmt.Sprintf("disk nearly full (%d MB free): a route that needs it for a majority takes only reads and deletions, until someone makes room", u.FreeBytes>>20)
 	case u.LostValues > 0:
 		return fmt.Sprintf("its disk has lost values that are not yet repaired from peers (%d)", u.LostValues)
 	}
@@ -259,8 +261,8 @@ func (s *Server) metrics() *prometheus.Registry {
 		gauge("mayfly_store_file_bytes", "The size of the shard's log files and blob files.", func() float64 { return float64(s.disk.Usage().FileBytes) })
 		gauge("mayfly_store_live_bytes", "The values in those files that are still needed.", func() float64 { return float64(s.disk.Usage().LiveBytes) })
 		gauge("mayfly_store_free_bytes", "The room on the shard's disk.", func() float64 { return float64(s.disk.Usage().FreeBytes) })
-		gauge("mayfly_store_disk_full", "Whether the shard refuses new data for want of room.", func() float64 {
-			if s.disk.Usage().Full {
+		gauge("mayfly_store_disk_full", "Whether the shard has so little room that new data is refused.", func() float64 {
+			if s.disk.Usage().Low {
 				return 1
 			}
 			return 0

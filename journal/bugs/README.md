@@ -33,7 +33,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K124](k124-a-disk-replaced-before-the-upgrade.md) A shard stays down on a disk that another replaced under `cb00b65`
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [K122](k122-three-full-shards.md) A route with three full shards answered no read (partly open)
-- [TZ3](tz3-one-of-three-full-shards-dies.md) Reads stopped when one of three full shards died
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
@@ -708,6 +707,7 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [FIRST](first-start-believes-the-clock.md) The first start on a log of 0.1.0 ended holds early
 - [SEARCH](search-for-erased-text.md) The search for erased text missed one marker in fifty
 - [SILENT](silent-links-in-tests.md) Tests could not silence a link on Linux 7.3
+- [TZ3](tz3-one-of-three-full-shards-dies.md) Reads stopped when one of three full shards died
 - [VA1](va1-a-url-taken-for-a-path.md) A backup to a URL reported success, and wrote a local folder
 - [VA2](va2-retire-drops-sold-bookings.md) `mayfly retire` dropped paid bookings with no question
 - [VA3](va3-status-pointed-to-accept-loss.md) `status` pointed to `accept-loss` where a program was too old

@@ -16,6 +16,8 @@ The rest do not stand for 2.2 s, so a node without the entry is elected. Terms a
 On real processes, with three shards and then all five left with 11 MB, the first read waited under a second and the rest not at all, also past a hold's end. Writes got 429, and were taken within 0.3 s of there being room.
 A disk that takes not even a term is no help, and if most are so, reads still wait behind such a write.
 
+Later, [routes came to stop at a mark](../decisions/full-disks.md), so their own writes no longer fill most of their disks.
+
 **Cost.** One election. Two store calls a second for each node whose disk is full, and one value of 256 bytes that stays. Mail has a new flag and a new signal.
 
 **Test.** `sim.TestARouteWithThreeFullShardsAnswersReads`. `sim.TestAReadWaitsForNoWriteThatHasNoRoom` is expected to fail. It shows disks with no room for a term, and two full shards beside a dead one.

@@ -4,7 +4,9 @@
 
 **Cause.** A leader turns writes away only while a majority [says that it is full](../../internal/node/full.go). A dead shard's node does not. So the write is taken, only two records store it, and reads wait for its commit.
 
-**Still open. One fix was built, and taken back.**
+**Fix.** Every answer of a shard [says how much room it has](../decisions/full-disks.md), so a new worker knows from its claim. A leader turns writes away while it has no majority without the full ones, counting out any node that is silent or stalled. A handover is too short for that.
+
+An earlier fix was built, and taken back:
 
 | option | why not |
 |---|---|
@@ -12,4 +14,4 @@
 | Drop the write by an election, as for three full shards | The two nodes that have stored it vote for no node that lacks it, and two votes elect nobody. |
 | Every new node probes its shard before it serves | One more write to the store for each node's start. It does not help if the disk fills, or the shard dies, just before a write. Not built. |
 
-**Test.** `sim.TestReadsGoOnAfterOneOfThreeFullShardsDies`, expected to fail, under the same workers and under new ones. With no death, both pass.
+**Test.** `sim.TestReadsGoOnAfterOneOfThreeFullShardsDies`, under the same workers and under new ones.

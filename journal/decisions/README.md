@@ -71,6 +71,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [deployment.md](deployment.md) | one cluster file, one secret |
 | [behind.md](behind.md) | finding out a disk that is behind, by a counter; `mayfly init`; what that replaced |
 | [incremental-backups.md](incremental-backups.md) | backups that copy only what has changed: why a checksum cannot tell, and pruning that erases |
+| [full-disks.md](full-disks.md) | a mark at which leaders take no new data |
 | [backups-in-a-bucket.md](backups-in-a-bucket.md) | backups in a bucket, with no renames or locks; one command for a restore |
 | [tokens.md](tokens.md) | tokens with rights: a line that fails closed, and what a monitor must not see |
 | [slow-calls.md](slow-calls.md) | a call's stages, from times that were at hand |

@@ -16,6 +16,9 @@ import (
 // Reads need no room. Somebody else may fill the disk, so the store also keeps a file that it can
 // give up. None of this bears on safety: a write that fails all the same stops the store.
 //
+// Well before any of that it says that it is low, and refuses nothing. Leaders then take no new data, so that
+// equal disks, which fill together, all keep room for the logs, snapshots and elections that are under way.
+//
 // A disk's count of its room says nothing of inodes and quotas. So it is also full from when it refuses
 // a file or a write, and until it grants room again. The reserve is then given up at once. If somebody
 // else takes that room, there is none for any frame until as much is granted again.
@@ -53,6 +56,8 @@ func (s *Store) heedRefusal(err error) bool {
 
 // room is what the store knows of its disk.
 type room struct {
+	low        atomic.Bool  // see store.Low
+	files      atomic.Int64 // their size at the last tick
 	full       atomic.Bool  // so puts are refused
 	refused    atomic.Bool  // see heedRefusal
 	exhausted  atomic.Bool  // the reserve's room has been refused too
@@ -65,6 +70,21 @@ type room struct {
 
 // needed returns the room that cleaning needs.
 func (s *Store) needed() int64 { return s.room.checkpoint.Load() + s.sizes.reserve }
+
+// underWay returns the room that is kept beyond that. It must outlast a second or two of writes at any rate, and the flushes
+// and merges of all the records. It goes by the store's size and not the disk's, which may be mostly another's.
+func (s *Store) underWay() int64 { return max(64*s.sizes.reserve, s.room.files.Load()/20) }
+
+// Room returns what the store found at its last commit or tick.
+func (s *Store) Room() store.Room {
+	switch {
+	case !s.room.low.Load():
+		return store.Ample
+	case s.room.full.Load():
+		return store.Full
+	}
+	return store.Low
+}
 
 // measuredEachTick bounds the partitions that measureCheckpoint looks at in an average tick.
 const measuredEachTick = 8192
@@ -91,6 +111,12 @@ func (s *Store) look() (free int64) {
 	}
 	if s.room.exhausted.Load() {
 		free = 0
+	}
+	switch mark, low := 4*s.needed()+s.underWay(), s.room.low.Load(); {
+	case !low && free < mark && !s.room.low.Swap(true):
+		slog.Error("disk nearly full: routes that need this shard take no new data", "free_bytes", free)
+	case low && free >= mark+s.needed() && s.room.low.Swap(false):
+		slog.Warn("the shard's disk is no longer nearly full", "free_bytes", free)
 	}
 	if free < 3*s.needed() && !s.room.full.Swap(true) {
 		slog.Error("disk full: the shard has no space for new data", "free_bytes", free)

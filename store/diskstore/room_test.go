@@ -134,3 +134,39 @@ func TestAFullDiskTakesStepsAndARunsFirstCountsLongestOfAll(t *testing.T) {
 	}
 	mustClaim(t, s, CountPrefix+"0/steps")
 }
+
+func TestAStoreSaysThatItIsLowLongBeforeItRefusesAnything(t *testing.T) {
+	d := newDisk()
+	s, err := open(d, roomySizes)
+	check(t, err)
+	defer s.Close()
+	s.tick()
+	d.leave(int(s.underWay()) + 80<<20)
+	claim := mustClaim(t, s, "p")
+	var tables []store.Batch
+	for s.Room() == store.Ample {
+		tables = append(tables, table(fmt.Sprint(len(tables), "/"), 20, 8000))
+		check(t, s.Write(t.Context(), claim, tables[len(tables)-1]))
+	}
+	check(t, s.Write(t.Context(), claim, table("late/", 20, 8000)))
+	if s.Room() != store.Low || d.free() < s.underWay() {
+		t.Fatalf("its room is %d, with %d bytes free", s.Room(), d.free())
+	}
+
+	t.Log("it gives back garbage that it would otherwise bear")
+	for i, b := range tables[:len(tables)/4] {
+		if i%2 == 0 {
+			check(t, s.Write(t.Context(), claim, undo(b)))
+		}
+	}
+	for range 20 {
+		s.tick()
+	}
+	if s.Room() != store.Ample {
+		t.Errorf("its room is %d, and its usage %+v", s.Room(), s.Usage())
+	}
+	d.leave(int(s.needed()))
+	if s.tick(); s.Room() != store.Full {
+		t.Errorf("once another has filled the disk, its room is %d", s.Room())
+	}
+}

@@ -68,6 +68,7 @@ type Usage struct {
 	CopiedBytes int64 // to drain files, since the store was opened
 	FreeBytes   int64 // on the disk
 	Full        bool  // see [ErrFull]
+	Low         bool  // see [store.Low]; a disk that is full is low too
 	LossesFound int64 // since the store was opened
 	LostValues  int   // that have been found, and not yet put again or deleted
 	// OldestFreed is when the oldest value was freed that may still be in a file, or zero if none is.
@@ -76,7 +77,7 @@ type Usage struct {
 
 // Usage returns the store's usage as it stands.
 func (s *Store) Usage() Usage {
-	u := Usage{FreeBytes: s.look(), Full: s.room.full.Load()}
+	u := Usage{FreeBytes: s.look(), Full: s.room.full.Load(), Low: s.room.low.Load()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u.CopiedBytes, u.LossesFound = s.space.copied, s.lossesFound

@@ -263,6 +263,9 @@ func (c *conn) receive(socket net.Conn) error {
 			continue
 		}
 		c.boot.CompareAndSwap(0, uint64(a.Page.Boot))
+		if a.Room != c.client.Room(c.shard) {
+			c.client.setRoom(c.shard, a.Room)
+		}
 		done, ok := c.settle(a.Number, a.Err == nil)
 		switch {
 		case !ok: // it has timed out

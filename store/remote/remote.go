@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -50,15 +51,16 @@ const (
 	lastRedial = 8 * redial
 )
 
-// A Client is a [store.Shards], a [store.MultiShards] and a [store.Clocks]. It is safe for concurrent use. Callbacks run on
+// A Client is a [store.Shards], a [store.MultiShards], a [store.Clocks] and a [store.Rooms]. It is safe for concurrent use. Callbacks run on
 // its own goroutines, and must not block.
 type Client struct {
 	cfg      Config
 	dial     func(ctx context.Context, addr string, protocols ...string) (net.Conn, error)
-	throttle *throttle                // nil without a cap
-	shards   atomic.Pointer[[]string] // in place of cfg.Shards
-	frames   atomic.Uint64            // numbers them
-	halt     func()                   // tests have another
+	throttle *throttle                          // nil without a cap
+	shards   atomic.Pointer[[]string]           // in place of cfg.Shards
+	frames   atomic.Uint64                      // numbers them
+	rooms    atomic.Pointer[map[int]store.Room] // nil while every shard has always had ample
+	halt     func()                             // tests have another
 
 	mu     sync.Mutex
 	conns  map[int]*conn // the latest to each shard, live or not
@@ -89,6 +91,25 @@ func (c *Client) SetShards(addresses []string) { c.shards.Store(&addresses) }
 
 // Count returns how many shards there are, or have been.
 func (c *Client) Count() int { return len(*c.shards.Load()) }
+
+// Room implements [store.Rooms].
+func (c *Client) Room(shard int) store.Room {
+	if rooms := c.rooms.Load(); rooms != nil {
+		return (*rooms)[shard]
+	}
+	return store.Ample
+}
+
+func (c *Client) setRoom(shard int, room store.Room) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	rooms := map[int]store.Room{}
+	if last := c.rooms.Load(); last != nil {
+		maps.Copy(rooms, *last)
+	}
+	rooms[shard] = room
+	c.rooms.Store(&rooms)
+}
 
 // IsHolding implements [store.Holding].
 func (c *Client) IsHolding(shard int) bool {

@@ -66,5 +66,6 @@ func TestFormatOfFrames(t *testing.T) {
 	answers.Pin(g, "a session's last call", Answer{Number: 307, Mark: 0xc1c2c3c4})
 	answers.Pin(g, "an answer that is held", Answer{Number: 308, Held: true})
 	answers.Pin(g, "the time", Answer{Number: 309, Time: store.Time{Wall: 1_800_000_000_000, Machine: "db1"}})
+	answers.Pin(g, "written on a disk that is low", Answer{Number: 310, Room: store.Low})
 	answers.Pin(g, "another instance", Answer{Err: &OtherInstanceError{Running: "instance"}})
 }

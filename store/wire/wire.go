@@ -88,6 +88,7 @@ type Answer struct {
 	// Held says only that the store is done with the call, and that its answer is yet to come.
 	Held bool
 	Time store.Time // answers that call
+	Room store.Room // goes with any answer
 }
 
 // Partitions lists the partition that each of the call's parts touches.
@@ -365,6 +366,7 @@ const (
 	withMark      = 0xf9 // a session has had a call
 	stillHeld     = 0xf8 // there is none yet
 	withTime      = 0xf7 // the shard's clock follows
+	withRoom      = 0xf6 // the shard's room follows, and then the outcome
 	withPage      = 0xfd // a part has succeeded, and has a page
 	leftOut       = 0xfc // store.ErrLeftOut
 	otherProtocol = 0xfb // a [protocol.MismatchError]; every protocol must say this alike
@@ -374,6 +376,10 @@ const (
 func (a *Answer) Append(dst []byte) []byte {
 	w := begin(dst)
 	w.Uint(a.Number)
+	if a.Room != store.Ample {
+		w.Byte(withRoom)
+		w.Byte(byte(a.Room))
+	}
 	if a.Err == nil && len(a.Parts) > 0 {
 		w.Byte(inParts)
 		writeParts(&w, a.Parts, writeResult)
@@ -414,6 +420,11 @@ func (a *Answer) Parse(body []byte) error {
 	}
 	*a = Answer{Number: r.Uint()}
 	outcome := r.Byte()
+	if outcome == withRoom {
+		if a.Room, outcome = store.Room(r.Byte()), r.Byte(); a.Room != store.Low && a.Room != store.Full {
+			r.Fail()
+		}
+	}
 	switch outcome {
 	case inParts:
 		a.Parts = readParts(&r, readResult)

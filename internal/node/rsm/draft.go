@@ -15,6 +15,9 @@ const maxDraftMemory = 1 << 20
 // close the State if it never is.
 type Draft struct {
 	state.Batch
+	// SavesRoom has a new command refused as Overloaded, unless it makes room or ends what is under way.
+	SavesRoom bool
+
 	state    *State
 	answered int // bytes
 }
@@ -63,8 +66,11 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 		return o, true
 	case first && o.Sent > 0 && s.backlogged():
 		return state.Outcome{Status: state.Overloaded}, true
-	case first && s.Outgrown() && !s.tx.retiring && !s.tx.cutting && !s.tx.settling():
+	case first && s.Outgrown() && s.tx.onlyAdds():
 		return state.Outcome{Status: state.Failed, Answer: []byte(OutgrownReason)}, true
+	//guard:low-disks-take-no-new-data d.SavesRoom => false
+	case first && d.SavesRoom && s.tx.onlyAdds():
+		return state.Outcome{Status: state.Overloaded}, true
 	case first && s.tx.cutting && s.tree.Overcut():
 		return state.Outcome{Status: state.Overloaded}, true
 	}
@@ -76,6 +82,9 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	d.answered += len(o.Answer)
 	return o, true
 }
+
+// onlyAdds reports whether a command neither makes room, nor ends what is under way.
+func (t *tx) onlyAdds() bool { return !t.retiring && !t.cutting && !t.settling() }
 
 // Full reports whether the entry should take no more commands.
 func (d *Draft) Full() bool { return d.Weight+d.answered >= maxDraftMemory }

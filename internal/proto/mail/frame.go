@@ -41,6 +41,7 @@ type Peer struct {
 	Latency time.Duration
 	Stalled bool
 	Full    bool // it takes terms, and nothing longer
+	Low     bool // see store.Low
 	Hurry   bool // from a leader: a node is slow or gone, so repeat a slow write sooner; with SignalResigned, stand at once
 	// Load is the work of all the groups that the sender's worker leads, in requests a second.
 	// With SignalWarm it is that of this group alone.
@@ -138,6 +139,7 @@ const (
 	flagFull
 	flagTerm
 	flagEpoch
+	flagLow
 )
 
 func (m *Peer) flags() (flags byte) {
@@ -146,6 +148,9 @@ func (m *Peer) flags() (flags byte) {
 	}
 	if m.Full {
 		flags |= flagFull
+	}
+	if m.Low {
+		flags |= flagLow
 	}
 	if m.Hurry {
 		flags |= flagHurry
@@ -208,7 +213,7 @@ func (m *Peer) decode(r *codec.Reader, room *Raft) {
 	m.Term, m.Epoch, m.Generation, m.Placement = 0, 0, 0, nil
 	m.Group, m.Echo, m.Signal = decodeGroup(r), time.Duration(r.Fixed()), Signal(r.Byte())
 	flags := r.Byte()
-	m.Stalled, m.Hurry, m.Full = flags&flagStalled != 0, flags&flagHurry != 0, flags&flagFull != 0
+	m.Stalled, m.Hurry, m.Full, m.Low = flags&flagStalled != 0, flags&flagHurry != 0, flags&flagFull != 0, flags&flagLow != 0
 	m.Incarnation, m.Latency = store.Incarnation(r.Uint()), milliseconds(r)
 	if flags&flagTerm != 0 {
 		m.Term = r.Uint()

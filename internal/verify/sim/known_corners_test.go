@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
@@ -94,40 +93,6 @@ func TestASleepersHistoryAgesWhileItsLoggedTimeIsAhead(t *testing.T) {
 		t.Fatal("with right clocks: ", err)
 	}
 	knownissue.Expect(t, "TA6", "is still stored", story(24*time.Hour))
-}
-
-// Bug TZ3. The route has been turning writes away.
-func TestReadsGoOnAfterOneOfThreeFullShardsDies(t *testing.T) {
-	t.Parallel()
-	for name, replaced := range map[string]bool{"under the same workers": false, "under new ones": true} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.Expect(t, "TZ3", "no answer in 20s", withAndWithout(t, func(s *stage, dies bool) error {
-				s.rerun(ledger.Ledger{}, 1)
-				s.openSailing()
-				for _, n := range []group.Node{C, D, E} {
-					defer s.refuse(refusedWhenFull(s.r.member(n).shard)).drop()
-				}
-				readAfterAWrite := func() error {
-					s.ask(0, "s1", s.longHold())
-					s.wait(time.Second)
-					return s.answersWithin(4*recovery, readSeats)
-				}
-				if err := readAfterAWrite(); err != nil {
-					t.Fatal("before the death, a read has ", err)
-				}
-				if dies {
-					defer s.bar(callsTo(s.r.member(C))).drop()
-					s.current[C].kill()
-					s.start(C)
-				}
-				if replaced {
-					s.rerun(ledger.Ledger{}, 1)
-				}
-				s.wait(recovery)
-				return readAfterAWrite()
-			}))
-		})
-	}
 }
 
 // Bug TZ1. The shards are on those two machines as well.

@@ -49,7 +49,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	k.post(func() {
 		k.deliver = worker.Start(worker.Config{
 			Orders: o, Name: name, Host: k.host.name, Clock: k.clock().name, Verdict: k.clock().verdict, Life: w.plan.lifetime,
-			Loop: k.loop, Shards: k.process, Multi: k.process, Clocks: k.process, Mail: k.process, Logger: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
+			Loop: k.loop, Shards: k.process, Multi: k.process, Clocks: k.process, Rooms: k.process, Mail: k.process, Logger: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
 			Listen:  k.listenApart,
 			Program: program, Rash: !w.plan.wary, Boot: k.boot(), Invoked: w.invoked(),
 			ShardCount: func() int { return len(w.shards) * min(w.plan.spareShards, 1) },

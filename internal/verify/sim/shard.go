@@ -21,12 +21,16 @@ type shard struct {
 
 	// Each of these troubles lasts until the time given.
 	down, hung, slow, full time.Duration
-	gone                   bool // it has left the cluster
+	gone                   bool       // it has left the cluster
+	room                   store.Room // as its answers say
 
 	calls  int              // that have been sent to it
 	pool   []time.Duration  // when each of its connections to a database is free, if it has those
 	begins [2]time.Duration // when its latest shared transaction does: of reads and writes, and of claims
 }
+
+// Room makes a process a store.Rooms.
+func (p *process) Room(number int) store.Room { return p.w.shards[number].room }
 
 // All of these mean that the outcome is unknown.
 var (

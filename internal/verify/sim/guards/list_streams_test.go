@@ -138,6 +138,21 @@ var streamGuards = []guard{
 		symptom: `got 404, want 200`,
 	},
 	{
+		name:    "low-disks-take-no-new-data",
+		test:    test{"internal/verify/sim", "TestARouteThatNeedsLowDisksTakesOnlyReadsAndDeletions"},
+		symptom: `a seat is held`,
+	},
+	{
+		name:    "full-shards-beside-a-dead-one-turn-writes-away",
+		test:    test{"internal/verify/sim", "TestReadsGoOnAfterOneOfThreeFullShardsDies"},
+		symptom: `after the death`,
+	},
+	{
+		name:    "group-that-saves-room-fires-no-timer",
+		test:    test{"internal/verify/sim", "TestNoTimerFiresWhileDisksAreLow"},
+		symptom: `a timer has fired`,
+	},
+	{
 		name:    "group-that-cannot-commit-fires-no-timer",
 		test:    test{"internal/verify/sim", "TestNoTimerIsStampedWhileItsGroupCannotCommit"},
 		symptom: `before its group could commit again`,

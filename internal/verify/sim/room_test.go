@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// runLow has some nodes' shards say so, and waits until the leader knows.
+func (s *stage) runLow(nodes ...group.Node) {
+	for _, n := range nodes {
+		s.r.member(n).shard.room = store.Low
+	}
+	s.wait(health.Silence)
+}
+
+func (s *stage) makeRoom() {
+	for _, shard := range s.shards {
+		shard.room = store.Ample
+	}
+}
+
+func TestARouteThatNeedsLowDisksTakesOnlyReadsAndDeletions(t *testing.T) {
+	t.Parallel()
+	for name, more := range map[string][]group.Node{"a third is low": {C}, "the leader's is": {A}, "all are": {A, B, C}, "a third is dead": nil} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.rerun(ledger.Ledger{}, 1)
+				s.openSailing()
+				s.must("another sailing opens", s.ask(0, "s2", open))
+				s.runLow(D, E)
+				s.must("beside two low disks, a seat is held", s.ask(0, "s1", s.longHold()))
+				if s.runLow(more...); more == nil {
+					defer s.bar(callsTo(s.r.member(C))).drop()
+					s.wait(recovery)
+				}
+				held := s.ask(0, "s1", s.longHold())
+				for range 2 {
+					if err := s.answersWithin(recovery, readSeats); err != nil {
+						t.Fatal("a read has ", err)
+					}
+					if s.runFor(recovery, held) {
+						t.Fatal("a seat is held")
+					}
+					s.rerun(ledger.Ledger{}, 1) // so there is an election, among new workers
+				}
+				if !s.runFor(recovery, s.ask(0, "s2", ledger.Command{Op: ledger.Retire})) {
+					t.Error("no sailing can be retired")
+				}
+				s.makeRoom()
+				if err := s.answersWithin(recovery, s.longHold()); err != nil {
+					t.Error("with room again, a write has ", err)
+				}
+			})
+		})
+	}
+}
+
+// As for bug TW1.
+func TestNoTimerFiresWhileDisksAreLow(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		s.r.latest().machine = errandLedger{}
+		s.rerun(errandLedger{}, 1)
+		s.openSailing()
+		d, set := idleGroups{&service{world: s.world, r: s.r}}, false
+		s.begin(d.setTimer(15*time.Second), s.gateways[0], func() { set = true })
+		s.must("the timer is set", func() bool { return set })
+		s.runLow(A, B, C)
+		s.silence.drop()
+		if s.runFor(30*time.Second, d.timerHasFired) {
+			t.Fatal("a timer has fired while no client could write")
+		}
+		if s.makeRoom(); !s.runFor(recovery, d.timerHasFired) {
+			t.Error("with room again, the timer does not fire")
+		}
+	})
+}
+
+// Bug TZ3. The route has been turning writes away.
+func TestReadsGoOnAfterOneOfThreeFullShardsDies(t *testing.T) {
+	t.Parallel()
+	for name, replaced := range map[string]bool{"under the same workers": false, "under new ones": true} {
+		t.Run(name, func(t *testing.T) {
+			err := withAndWithout(t, func(s *stage, dies bool) error {
+				s.rerun(ledger.Ledger{}, 1)
+				s.openSailing()
+				for _, n := range []group.Node{C, D, E} {
+					defer s.refuse(refusedWhenFull(s.r.member(n).shard)).drop()
+					s.r.member(n).shard.room = store.Full
+					defer s.makeRoom()
+				}
+				readAfterAWrite := func() error {
+					s.ask(0, "s1", s.longHold())
+					s.wait(time.Second)
+					return s.answersWithin(4*recovery, readSeats)
+				}
+				if err := readAfterAWrite(); err != nil {
+					t.Fatal("before the death, a read has ", err)
+				}
+				if dies {
+					defer s.bar(callsTo(s.r.member(C))).drop()
+					s.current[C].kill()
+					s.start(C)
+				}
+				if replaced {
+					s.rerun(ledger.Ledger{}, 1)
+				}
+				s.wait(recovery)
+				return readAfterAWrite()
+			})
+			if err != nil {
+				t.Error("after the death, a read has ", err)
+			}
+		})
+	}
+}
