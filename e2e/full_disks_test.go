@@ -79,7 +79,7 @@ func TestEqualDisksThatFillTogetherLeaveRoomForAllButNewData(t *testing.T) {
 	c.signal(c.process(was.Nodes[was.Leader-1].Worker), syscall.SIGKILL)
 	must(c.client().Route("route-1").Sailing("morning").Seats(deadline(t)))
 	eventually(t, "a sailing is retired", func() bool { return status("DELETE", "route-1/sailings/evening", "") == http.StatusOK })
-	if ready, body := c.request("GET", c.URL()+"/readyz/machine", ""); ready != http.StatusOK {
+	if ready, body := c.request("GET", c.AdminURL()+"/readyz/machine", ""); ready != http.StatusOK {
 		t.Errorf("a load balancer would send no reads: %d %s", ready, body)
 	}
 	saved := filepath.Join(dir, "backup")
