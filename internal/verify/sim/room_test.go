@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -68,7 +69,9 @@ func TestNoTimerFiresWhileDisksAreLow(t *testing.T) {
 		s.rerun(errandLedger{}, 1)
 		s.openSailing()
 		d, set := idleGroups{&service{world: s.world, r: s.r}}, false
-		s.begin(d.setTimer(15*time.Second), s.gateways[0], func() { set = true })
+		op := d.setTimer(15 * time.Second)
+		op.Body = bytes.Replace(op.Body, []byte("fill"), []byte("clear"), 1) // as when a stream expires
+		s.begin(op, s.gateways[0], func() { set = true })
 		s.must("the timer is set", func() bool { return set })
 		s.runLow(A, B, C)
 		s.silence.drop()
@@ -118,4 +121,30 @@ func TestReadsGoOnAfterOneOfThreeFullShardsDies(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Disks that are only low would take it.
+func TestALongDeletionHoldsUpNoReadBesideTwoFullShardsAndADeadOne(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		s.r.latest().machine = errandLedger{}
+		s.rerun(errandLedger{}, 1)
+		s.openSailing()
+		for _, n := range []group.Node{D, E} {
+			defer s.refuse(refusedWhenFull(s.r.member(n).shard)).drop()
+			s.r.member(n).shard.room = store.Full
+		}
+		defer s.makeRoom()
+		defer s.bar(callsTo(s.r.member(C))).drop()
+		s.current[C].kill()
+		s.start(C)
+		s.wait(recovery)
+		op := idleGroups{&service{world: s.world, r: s.r}}.setTimer(0)
+		op.Body = append([]byte("clear 0 1 0"), bytes.Repeat([]byte(" "), 300)...)
+		s.begin(op, s.gateways[0], func() {})
+		s.wait(time.Second)
+		if err := s.answersWithin(recovery, readSeats); err != nil {
+			t.Error("a read has ", err)
+		}
+	})
 }

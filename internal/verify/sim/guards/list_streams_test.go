@@ -144,8 +144,8 @@ var streamGuards = []guard{
 	},
 	{
 		name:    "full-shards-beside-a-dead-one-turn-writes-away",
-		test:    test{"internal/verify/sim", "TestReadsGoOnAfterOneOfThreeFullShardsDies"},
-		symptom: `after the death`,
+		test:    test{"internal/verify/sim", "TestALongDeletionHoldsUpNoReadBesideTwoFullShardsAndADeadOne"},
+		symptom: `a read has +no answer`,
 	},
 	{
 		name:    "group-that-saves-room-fires-no-timer",
