@@ -43,6 +43,8 @@ backup:
   keep: 7d
   secret: mayfly-backup # its keys become variables, such as AWS_ACCESS_KEY_ID
   authorities: mayfly-authorities # a ConfigMap of the certificates that vouch for the bucket: the image has none
+  # Gives the machines that secret too, for `mayfly restore --all`. It is off because their workers would inherit it.
+  restoring: false
   resources:
     requests: {cpu: 100m, memory: 128Mi}
 

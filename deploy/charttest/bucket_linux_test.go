@@ -9,20 +9,19 @@ import (
 
 const series, backedUp = "s3://ferries/series?endpoint=https://" + bridge + ":9000", "Backed up and checked"
 
+const versitygw = "../../bin/emulators/versitygw"
+
 var withBackups = []string{"backup.url=" + series, "backup.every=5s"}
 
 // startBucket starts an S3 server with TLS, and makes what the manual asks for backups.
 func (k *kube) startBucket() {
-	const program, key = "../../bin/emulators/versitygw", "ferry-key"
-	if _, err := os.Stat(program); err != nil {
-		unable(k.T, "run `make emulators`")
-	}
+	const key = "ferry-key"
 	dir, tls := filepath.Join(k.dir, "s3"), k.secrets["mayfly-tls"]
 	check(k.T, os.MkdirAll(dir+"/buckets/ferries", 0o700))
 	for name, text := range tls {
 		check(k.T, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
-	server := exec.CommandContext(k.Context(), program, "--port", bridge+":9000", "--cert", dir+"/tls.crt", "--key", dir+"/tls.key",
+	server := exec.CommandContext(k.Context(), versitygw, "--port", bridge+":9000", "--cert", dir+"/tls.crt", "--key", dir+"/tls.key",
 		"--access", key, "--secret", key, "--quiet", "posix", dir+"/buckets")
 	check(k.T, server.Start())
 	k.Cleanup(func() { server.Wait() })

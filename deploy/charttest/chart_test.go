@@ -100,7 +100,7 @@ func all[T runtime.Object](objects []runtime.Object) (found []T) {
 var everything = []string{
 	"monitoring.enabled=true", "monitoring.labels.release=prometheus", "service.type=LoadBalancer", "service.annotations.a=b",
 	"imagePullSecrets[0].name=registry", "nodeSelector.pool=ferries", "tolerations[0].operator=Exists", "priorityClassName=high",
-	"podAnnotations.a=b", "volumes.data.storageClass=fast", "settings.idle-after=1h", "stopped=true", "backup.url=s3://ferries/series",
+	"podAnnotations.a=b", "volumes.data.storageClass=fast", "settings.idle-after=1h", "stopped=true", "backup.url=s3://ferries/series", "backup.restoring=true",
 }
 
 func TestTheChartMakesValidObjectsWithRestrictedPods(t *testing.T) {

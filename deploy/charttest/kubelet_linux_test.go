@@ -40,21 +40,24 @@ type kube struct {
 
 type pod struct {
 	*kube
+	set           *apps.StatefulSet // as it was when the pod was made
 	name, address string
 	base          container
 	volumes       map[string]string
 	processes     []*exec.Cmd
 	running       sync.WaitGroup
-	ready         atomic.Bool
+	ready, lost   atomic.Bool
 	life          context.Context // ends when it is deleted
 	end, unplug   func()
 }
 
 func (k *kube) spec() core.PodSpec { return k.set.Spec.Template.Spec }
 
+func (p *pod) spec() core.PodSpec { return p.set.Spec.Template.Spec }
+
 // place makes a pod's sandbox, with the image of deploy/Containerfile.
 func (k *kube) place(name string) *pod {
-	p := &pod{kube: k, name: name, address: k.free[0], volumes: map[string]string{}}
+	p := &pod{kube: k, set: k.set, name: name, address: k.free[0], volumes: map[string]string{}}
 	k.free = k.free[1:]
 	p.life, p.end = context.WithCancel(k.Context())
 	dir, security := must(os.MkdirTemp(k.dir, name)), k.spec().SecurityContext
@@ -96,14 +99,26 @@ func (k *kube) project(v core.Volume, dir string) {
 	} else {
 		files = k.secrets[v.ConfigMap.Name]
 	}
-	const version = "..2027_01_01"
+	version, data := fmt.Sprint("..", time.Now().UnixNano()), filepath.Join(dir, "..data")
 	check(k.T, os.MkdirAll(filepath.Join(dir, version), 0o755))
-	check(k.T, os.Symlink(version, filepath.Join(dir, "..data")))
 	for name, text := range files {
 		path := filepath.Join(dir, version, name)
 		check(k.T, os.WriteFile(path, []byte(text), mode))
 		check(k.T, os.Chown(path, 0, int(*k.spec().SecurityContext.FSGroup)))
-		check(k.T, os.Symlink("..data/"+name, filepath.Join(dir, name)))
+		os.Symlink("..data/"+name, filepath.Join(dir, name)) // unless it is there
+	}
+	last, _ := os.Readlink(data)
+	check(k.T, os.Symlink(version, data+"_tmp"))
+	check(k.T, os.Rename(data+"_tmp", data))
+	if last != "" {
+		check(k.T, os.RemoveAll(filepath.Join(dir, last)))
+	}
+}
+
+// refresh passes changed Secrets on.
+func (p *pod) refresh() {
+	for _, v := range p.spec().Volumes {
+		p.project(v, p.volumes[v.Name])
 	}
 }
 
@@ -167,7 +182,7 @@ func (k *kube) create(n int) *pod {
 		check(k.T, cmd.Start())
 		p.processes = append(p.processes, cmd)
 		p.running.Go(func() {
-			if err := cmd.Wait(); k.Context().Err() == nil && (err != nil || p.life.Err() == nil) {
+			if err := cmd.Wait(); k.Context().Err() == nil && !p.lost.Load() && (err != nil || p.life.Err() == nil) {
 				k.Errorf("the container %s of %s has ended: %v", spec.Name, p.name, err)
 			}
 		})
@@ -191,6 +206,15 @@ func (p *pod) delete() {
 	}
 	p.running.Wait()
 	p.unplug()
+}
+
+// lose is the death of the pod's node. No connection is closed, and its name stays.
+func (p *pod) lose() {
+	p.lost.Store(true)
+	p.end()
+	p.unplug()
+	p.kill()
+	p.running.Wait()
 }
 
 func (p *pod) kill() {

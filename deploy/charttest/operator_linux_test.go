@@ -31,12 +31,13 @@ const (
 // install is `helm install`, after the manual's first steps. It returns nil in the test's first
 // process, which has run the test again in namespaces that nothing outlives.
 func install(t *testing.T, values ...string) *kube {
-	objects := render(t, append(values, "dnsCacheSeconds=3")...)
 	if os.Getenv(envPrograms) == "" {
+		render(t) // or skip the test
 		runInside(t)
 		return nil
 	}
-	k := &kube{T: t, dir: t.TempDir(), programs: os.Getenv(envPrograms), objects: objects, set: all[*apps.StatefulSet](objects)[0], lag: 3 * time.Second}
+	k := &kube{T: t, dir: t.TempDir(), programs: os.Getenv(envPrograms), lag: 3 * time.Second}
+	k.upgrade(values...)
 	k.pods = make([]atomic.Pointer[pod], *k.set.Spec.Replicas)
 	for n := range len(k.pods) + 2 { // one for a client, and one to spare
 		k.free = append(k.free, fmt.Sprint("10.77.0.", n+1))
@@ -61,9 +62,18 @@ func install(t *testing.T, values ...string) *kube {
 	return k
 }
 
+// upgrade sets the values for the pods that are created from now on.
+func (k *kube) upgrade(values ...string) {
+	k.objects = render(k.T, append(values, fmt.Sprint("dnsCacheSeconds=", k.lag.Seconds()))...)
+	k.set = all[*apps.StatefulSet](k.objects)[0]
+}
+
 func runInside(t *testing.T) {
 	if _, err := exec.LookPath("ip"); err != nil || os.Geteuid() != 0 {
 		unable(t, "it needs root and iproute2")
+	}
+	if _, err := os.Stat(versitygw); err != nil {
+		unable(t, "run `make emulators`")
 	}
 	t.Parallel()
 	programs := t.TempDir()
@@ -128,7 +138,7 @@ func (p *pod) books(want string, args ...string) {
 }
 
 // underLoad does something while `mayfly bench` books through the Service, and checks every answer.
-func (p *pod) underLoad(during func()) {
+func (p *pod) underLoad(usually string, during func()) {
 	var done atomic.Bool
 	ended, log := make(chan error, 1), p.log(p.name)
 	out := must(os.Create(log))
@@ -136,7 +146,7 @@ func (p *pod) underLoad(during func()) {
 	go func() {
 		var err error
 		// The first run is long enough on a quiet machine. The generator's own lateness spoils only its figures.
-		for duration := "65s"; err == nil && !done.Load(); duration = "10s" {
+		for duration := usually; err == nil && !done.Load(); duration = "10s" {
 			cmd := p.command(p.spec().Containers[0], "bench", "--admin", admin+":8081", "--gateway", booking+":8080", "--ca", authority,
 				"--rate", "300", "--past", "0", "--warmup", "1s", "--duration", duration, "--max-lag", "1h")
 			cmd.Stdout, cmd.Stderr = out, out
@@ -167,7 +177,7 @@ func TestARollingRestartAtNewAddressesUnderLoad(t *testing.T) {
 	k.createAll()
 	k.succeeds("init")
 	k.awaitServing()
-	client.underLoad(k.roll)
+	client.underLoad("65s", k.roll)
 	k.succeeds("safe-to", "stop", k.pods[5].Load().fullName(), "--wait", "1m")
 
 	k.awaitBackup()
@@ -176,16 +186,45 @@ func TestARollingRestartAtNewAddressesUnderLoad(t *testing.T) {
 			t.Errorf("pod %d takes backups too", n)
 		}
 	}
-	if out, err := k.pods[0].Load().command(k.spec().Containers[1], "restore", series, "--check").CombinedOutput(); err != nil {
-		t.Errorf("the latest backup is not whole: %s", out)
-	}
 }
 
-func TestNoRestartFoundsACluster(t *testing.T) {
-	k := install(t, "settings.routes=2")
+func TestTwoPodsAndAVolumeAreLostUnderLoad(t *testing.T) {
+	k := install(t)
 	if k == nil {
 		return
 	}
+	client := k.client()
+	k.createAll()
+	k.succeeds("init")
+	k.awaitServing()
+	client.underLoad("30s", func() {
+		first, second := k.pods[1].Load(), k.pods[2].Load() // both are seeds
+		first.lose()
+		second.lose()
+		client.books("", "open", "route-1", "trial", "--seats", "10")
+		client.books("held", "hold", "route-1", "trial", "--customer", "ada", "--seats", "1")
+		check(t, os.RemoveAll(k.claim("data", first.name)))
+		k.free = []string{second.address, first.address}
+		k.create(1)
+		k.create(2)
+		k.awaitReady()
+	})
+
+	t.Log("a new token needs no restart")
+	k.secrets["mayfly"]["admin-token"] = rand.Text()
+	for _, p := range k.readyPods() {
+		p.refresh()
+	}
+	k.awaitServing()
+	k.succeeds("refilled", k.pods[1].Load().fullName(), "--wait", "1m")
+}
+
+func TestOnlyAnOperatorFoundsOrRestoresACluster(t *testing.T) {
+	k := install(t, withBackups...)
+	if k == nil {
+		return
+	}
+	k.startBucket()
 	client := k.client()
 	k.createAll()
 	k.awaitStatus("mayfly init")
@@ -196,7 +235,7 @@ func TestNoRestartFoundsACluster(t *testing.T) {
 
 	t.Log("with empty data volumes the machines wait")
 	swap := func(from, to string) {
-		for _, dir := range must(filepath.Glob(k.claim(from, "*"))) {
+		for _, dir := range must(filepath.Glob(k.claim(from, release+"-*"))) {
 			check(t, os.RemoveAll(strings.Replace(dir, from+"-", to+"-", 1)))
 			check(t, os.Rename(dir, strings.Replace(dir, from+"-", to+"-", 1)))
 		}
@@ -208,4 +247,15 @@ func TestNoRestartFoundsACluster(t *testing.T) {
 	k.replaceAll(func() { swap("away", "data") })
 	k.awaitServing()
 	client.books("seat_taken", "hold", "route-1", "trial", "--customer", "grace", "--seats", "1")
+
+	t.Log("and so they have after a restore")
+	k.awaitBackup()
+	k.upgrade(append(withBackups, "backup.restoring=true", "backup.url="+strings.Replace(series, "series", "series-2", 1))...)
+	k.replaceAll(func() { swap("data", "away") })
+	if out, err := k.pods[0].Load().exec("restore", series, "--cluster", "/etc/mayfly/cluster/cluster.toml", "--all"); err != nil {
+		t.Fatal(out)
+	}
+	k.awaitServing()
+	client.books("seat_taken", "hold", "route-1", "trial", "--customer", "grace", "--seats", "1")
+	k.awaitBackup()
 }

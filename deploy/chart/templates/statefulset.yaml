@@ -53,6 +53,9 @@ spec:
             - {name: MAYFLY_TOKEN_FILE, value: /etc/mayfly/credentials/token}
             - {name: MAYFLY_ADMIN_TOKEN_FILE, value: /etc/mayfly/credentials/admin-token}
             - {name: XDG_STATE_HOME, value: /var/lib/mayfly-state}
+          {{- if .Values.backup.restoring }}
+          envFrom: [{secretRef: {name: {{ quote .Values.backup.secret }}}}]
+          {{- end }}
           ports:
             - {name: booking, containerPort: 8080}
             - {name: admin, containerPort: 8081}
@@ -84,6 +87,9 @@ spec:
             - {name: cluster, mountPath: /etc/mayfly/cluster, readOnly: true}
             - {name: credentials, mountPath: /etc/mayfly/credentials, readOnly: true}
             - {name: tls, mountPath: /etc/mayfly/tls, readOnly: true}
+            {{- if .Values.backup.restoring }}
+            - {name: authorities, mountPath: /etc/ssl/certs, readOnly: true}
+            {{- end }}
         {{- with .Values.backup }}{{ if .url }}
         - name: backup
           image: {{ quote $image }}
@@ -97,7 +103,7 @@ spec:
             - {name: authorities, mountPath: /etc/ssl/certs, readOnly: true}
         {{- end }}{{ end }}
       volumes:
-        {{- if .Values.backup.url }}
+        {{- if or .Values.backup.url .Values.backup.restoring }}
         - name: authorities
           configMap: {name: {{ quote .Values.backup.authorities }}}
         {{- end }}
