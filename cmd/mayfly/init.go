@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrybook/mayfly/internal/daemon"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/instance"
@@ -18,6 +19,7 @@ import (
 func initCommand() *cobra.Command {
 	var port adminPort
 	var data string
+	var stores []string
 	var order instance.Order
 	cmd := &cobra.Command{
 		Use:   "init",
@@ -34,6 +36,9 @@ It fails if a machine remembers a cluster whose folder is away, as when its volu
 is not mounted, unless --replace names that. Still, never put it in a script that
 starts machines: a new machine remembers nothing.
 
+With an s3:// store it first races conditional writes there, and refuses a server
+that fails. Each machine with a shard does so too, before its first start.
+
 After a restore it asks the backup's machines, and fails while the old cluster
 runs there, unless it is given --trial. If some are silent, --replace with the
 old cluster's ID is your word that they are off.
@@ -41,6 +46,9 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		Example: "  mayfly init --data data\n  mayfly init --admin store1:8081",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := daemon.CheckBuckets(cmd.Context(), stores); err != nil {
+				return err
+			}
 			if cmd.Flags().Changed("data") {
 				if err := datadir.Init(data, order.Replaces...); err != nil {
 					return err
@@ -60,6 +68,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 	}
 	cmd.Flags().StringVar(&data, "data", "", "the data `folder` of a lone machine, which is not running")
 	addFoundingFlags(cmd, &order)
+	cmd.Flags().StringArrayVar(&stores, "store", nil, "the `URL` that \"mayfly up\" will have, also read from $MAYFLY_STORE; an s3:// one is refused unless its conditional writes hold")
 	cmd.MarkFlagsMutuallyExclusive("data", "trial")
 	port.addFlags(cmd)
 	cmd.MarkFlagDirname("data")

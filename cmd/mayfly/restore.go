@@ -40,9 +40,10 @@ and --all. Each machine then reads its own shards from the bucket, or from a
 folder that all have, and the cluster is founded. Without --all, run this on
 every machine, start them, and run "mayfly init" once.
 
-Give --store as "mayfly up" will have it. An empty PostgreSQL database is filled
-from the backup. Any other store must be a copy that its own tools have made,
-and several such need --one-instant. In place, only a table must be a copy.
+Give --store as "mayfly up" will have it. An empty PostgreSQL database or s3://
+prefix is filled from the backup. Any other store must be a copy that its own
+tools have made, and several such need --one-instant. In place, only a table
+must be a copy.
 If the command is cut short, run it again.`,
 		Example: `  mayfly restore backups/monday --data restored
   mayfly restore backups/monday --cluster cluster.toml

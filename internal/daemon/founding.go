@@ -15,6 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper/disks"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/records"
+	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store/remote"
 )
 
@@ -98,9 +99,9 @@ func awaitShards(ctx context.Context, findDown func(context.Context) []int) {
 }
 
 func (r *running) createCatalog(ctx context.Context, mirror *witness.Mirror) error {
-	// A shard cannot list a DynamoDB table, and so counts as used from its first second.
-	onDynamoDB := func(n int) bool { return storeKind(r.storeURL(n)) == "dynamodb" }
-	telling := slices.DeleteFunc(slices.Clone(r.catalog().Shards), onDynamoDB)
+	// A shard on a table or a bucket lists no records for its witnesses, and so counts as used from its first second.
+	listsNone := func(n int) bool { return shard.Config{URL: r.storeURL(n)}.NeverGoesBack() }
+	telling := slices.DeleteFunc(slices.Clone(r.catalog().Shards), listsNone)
 	// The card may be an old one. Records that have existed and are gone are a loss. Restored
 	// shards are in use from the start, and there the copies of the list show whether it is over.
 	if r.origin.Cluster == "" && mirror.CountUsed(ctx, telling) >= group.Catalog.Quorum() {

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/store/bucket"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
 
@@ -29,6 +31,19 @@ func (m *machine) awaitService(ctx context.Context, check func(context.Context) 
 		}
 		complaints.Do(func() { slog.Warn("waiting for an outside service", "cause", err) })
 	}
+}
+
+// CheckBuckets returns an error unless each s3:// URL of a --store can hold a cluster's records.
+func CheckBuckets(ctx context.Context, stores []string) error {
+	for _, url := range (&Settings{Stores: stores}).storeURLs() {
+		if storeKind(url) != "s3" {
+			continue
+		}
+		if err := bucket.Check(ctx, url); err != nil {
+			return fmt.Errorf("--store: %w", err)
+		}
+	}
+	return nil
 }
 
 func isUnavailable(err error) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/store/bucket"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
 
@@ -148,22 +149,25 @@ func (s *Settings) pooledURL(shard, shards int) string {
 	return postgres.Share(url, all)
 }
 
+var storeChecks = map[string]func(context.Context, string) error{"postgres": postgres.Check, "s3": bucket.Check}
+
 // checkDatabases looks for what would stop this machine's shards only later, under load or at a failover.
 // It refuses that on a first start. A machine that has served must serve on, so it only logs it.
 func (m *machine) checkDatabases(ctx context.Context) error {
 	checked := map[string]bool{}
 	for _, s := range m.ownShards() {
 		url := m.configureShard(s).URL
-		if storeKind(url) != "postgres" || checked[url] {
+		check := storeChecks[storeKind(url)]
+		if check == nil || checked[url] {
 			continue
 		}
 		if checked[url] = true; m.hasServed() {
 			go func() {
-				if err := postgres.Check(ctx, url); err != nil && ctx.Err() == nil {
+				if err := check(ctx, url); err != nil && ctx.Err() == nil {
 					slog.Error("a --store needs attention", "shard", s.ID(), "err", err)
 				}
 			}()
-		} else if err := postgres.Check(ctx, url); err != nil {
+		} else if err := check(ctx, url); err != nil {
 			return fmt.Errorf("the --store of %s: %w", s.ID(), err)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
-// An outside store is restored in one of two ways. An empty PostgreSQL database is filled from the backup's
+// An outside store is restored in one of two ways. An empty PostgreSQL database, or prefix of a bucket, is filled from the backup's
 // dumps, which began together. Any other store is a copy that its own tools have made, at a time of their own.
 
 // emptyDatabases returns the URLs of this machine's databases that are to be filled from a backup.
@@ -55,7 +55,7 @@ func (m *machine) loader(databases map[string]bool) func(context.Context, int, f
 }
 
 var errSeveralCopies = errors.New("it is a copy that another tool has made, and the cluster has several stores. " +
-	"A record that moved between the moments of two copies is in neither. Give `mayfly restore` empty PostgreSQL databases, which it fills from the backup. " +
+	"A record that moved between the moments of two copies is in neither. Give `mayfly restore` empty PostgreSQL databases or s3:// prefixes, which it fills from the backup. " +
 	"If every store is a copy as of one instant, or of the stopped cluster, give it --one-instant")
 
 // checkCopies is checkRestore for a restore from a backup. With noCopies it also refuses a copy

@@ -26,15 +26,15 @@ import (
 	"github.com/ferrybook/mayfly/store/dynamo"
 )
 
-// checkNoTableIsBehind refuses a table that could never serve beside what this machine has witnessed.
-// Other stores have their records marked as lost instead, but a table's cannot be listed.
+// checkNoTableIsBehind refuses a table or a bucket that could never serve beside what this machine has witnessed.
+// Other stores have their records marked as lost instead, but those list none for the witnesses.
 func (m *machine) checkNoTableIsBehind(ctx context.Context, stores []shard.Config) error {
 	remembered, err := witness.Recall(m.Data)
 	if err != nil {
 		return err
 	}
 	err = eachStore(ctx, stores, func(ctx context.Context, cfg shard.Config) error {
-		if !cfg.IsTable() {
+		if !cfg.NeverGoesBack() {
 			return nil
 		}
 		st, err := shard.View(ctx, cfg)
@@ -45,7 +45,7 @@ func (m *machine) checkNoTableIsBehind(ctx context.Context, stores []shard.Confi
 		return witness.CheckNotBehind(ctx, st, cfg.Number, remembered[cfg.Number])
 	})
 	if errors.Is(err, witness.ErrStoreBehind) {
-		return fmt.Errorf("%w. Copy the table as of a time after the cluster stopped. To give up what this copy lacks, give every machine an empty data folder, and add --cluster-id %s", err, m.origin.Cluster)
+		return fmt.Errorf("%w. Copy it as of a time after the cluster stopped. To give up what this copy lacks, give every machine an empty data folder, and add --cluster-id %s", err, m.origin.Cluster)
 	}
 	return err
 }

@@ -257,6 +257,13 @@ func (s *Server) metrics() *prometheus.Registry {
 	gauge("mayfly_backup_timestamp_seconds", "When the latest whole backup began, or 0 if none has since the shard started.", func() float64 { return float64(m.backupBegan.Load()) })
 	gauge("mayfly_backup_interval_seconds", "The --every of that backup, or 0.", func() float64 { return time.Duration(m.backupEvery.Load()).Seconds() })
 	gauge("mayfly_store_slowdown_ratio", "The factor on the injected delay.", s.delays.getSlowdown)
+	if s.bucket != nil {
+		for kind := range s.bucket.Requests() {
+			reg.MustRegister(prometheus.NewCounterFunc(
+				prometheus.CounterOpts{Name: "mayfly_store_bucket_requests_total", Help: "Requests that the shard has sent to its bucket, repeats included.", ConstLabels: prometheus.Labels{"request": kind}},
+				func() float64 { return float64(s.bucket.Requests()[kind]) }))
+		}
+	}
 	if s.disk != nil {
 		gauge("mayfly_store_file_bytes", "The size of the shard's log files and blob files.", func() float64 { return float64(s.disk.Usage().FileBytes) })
 		gauge("mayfly_store_live_bytes", "The values in those files that are still needed.", func() float64 { return float64(s.disk.Usage().LiveBytes) })

@@ -20,6 +20,7 @@ const spell = 100 * time.Millisecond
 type delays struct {
 	latency                  delay.Latency
 	spells, together, serial bool
+	inStore                  bool // each of the store's own requests is delayed, and so no call is
 	wall                     func() time.Time
 	seed                     maphash.Seed
 
@@ -44,6 +45,9 @@ func newDelays(cfg Config) *delays {
 // draw returns when the delay of a call that arrives now ends. The call takes effect only then,
 // so nothing that must follow a real store's answer can hide in the delay.
 func (d *delays) draw(call *wire.Call, now time.Duration) (end time.Duration) {
+	if d.inStore {
+		return now
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := span{now, now + d.length(call, now)}

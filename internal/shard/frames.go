@@ -83,8 +83,8 @@ func (l *loop) takeRoom() (room *wire.Room) {
 func (c *call) startFrames() {
 	c.verdicts, c.unjudged = append(c.verdicts, make([]store.Verdicts, len(c.landings))...), 1
 	for i, landing := range c.landings {
-		// A disk's commits are in order. On any other store a copy may be the faster, which is what it is for.
-		carries := !landing.ended && (!landing.begun || c.loop.disk == nil)
+		// A disk's commits are in order, and so are a bucket's. On any other store a copy may be the faster, which is what it is for.
+		carries := !landing.ended && (!landing.begun || c.loop.disk == nil && c.loop.bucket == nil)
 		//guard:copy-of-frame-waits-for-first landing.begun
 		if landing.ended {
 			c.verdicts[i] = landing.verdicts

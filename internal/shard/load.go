@@ -9,10 +9,11 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/bucket"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
 
-// This file fills a PostgreSQL database from the dumps of the backup that cfg.Origin names.
+// This file fills a PostgreSQL database, or a bucket, from the dumps of the backup that cfg.Origin names.
 
 // A snapshotter makes a schema a [store.Walker], under one boot.
 type snapshotter struct {
@@ -25,7 +26,7 @@ func (s snapshotter) Walk(v store.Visitor) error { return s.db.WalkUnder(s.ctx, 
 
 // TakesDumps reports whether the shard's database is empty, or was when a restore of this backup began to fill it.
 func TakesDumps(ctx context.Context, cfg Config) (bool, error) {
-	if cfg.scheme() != "postgres" {
+	if cfg.scheme() != "postgres" && !cfg.IsBucket() {
 		return false, nil
 	}
 	shared, err := cfg.view(ctx, clusterSchema)
@@ -46,7 +47,7 @@ func TakesDumps(ctx context.Context, cfg Config) (bool, error) {
 	// It would pass for a copy, and the operator would have another backup than the one named.
 	//guard:database-with-another-backup-is-no-copy false
 	case first == now.Stamp && first.Cluster == "":
-		return false, fmt.Errorf("%w. Give an empty database", own.Admit(first))
+		return false, fmt.Errorf("%w. Give an empty database or prefix", own.Admit(first))
 	}
 	return false, nil
 }
@@ -70,11 +71,7 @@ func Load(ctx context.Context, cfg Config, read func(func(io.Reader) (dump.Summa
 		}
 	}
 
-	loading := cfg.schema() + "_loading"
-	if err := postgres.Drop(ctx, cfg.URL, loading); err != nil {
-		return err
-	}
-	err := cfg.withStore(ctx, loading, func(st store.Store) error {
+	fill := func(st store.Store, walker func(store.Boot) store.Walker) error {
 		var loaded dump.Summary
 		err := read(func(r io.Reader) (_ dump.Summary, err error) {
 			loaded, err = dump.Load(ctx, r, st)
@@ -87,7 +84,7 @@ func Load(ctx context.Context, cfg Config, read func(func(io.Reader) (dump.Summa
 		if err != nil {
 			return err
 		}
-		found, err := dump.Write(io.Discard, snapshotter{ctx, st.(*postgres.Store), old.Boot}, func(store.Boot) error { return nil })
+		found, err := dump.Write(io.Discard, walker(old.Boot), func(store.Boot) error { return nil })
 		if err != nil {
 			return err
 		} else if found != loaded {
@@ -95,6 +92,19 @@ func Load(ctx context.Context, cfg Config, read func(func(io.Reader) (dump.Summa
 		}
 		_, err = own.Apply(ctx, st, own.Of(cfg.Origin.Cluster))
 		return err
+	}
+	if cfg.IsBucket() {
+		return bucket.Create(ctx, cfg.URL, cfg.bucketName(), func(draft *bucket.Store) error {
+			return fill(draft, func(store.Boot) store.Walker { return draft })
+		})
+	}
+
+	loading := cfg.schema() + "_loading"
+	if err := postgres.Drop(ctx, cfg.URL, loading); err != nil {
+		return err
+	}
+	err := cfg.withStore(ctx, loading, func(st store.Store) error {
+		return fill(st, func(boot store.Boot) store.Walker { return snapshotter{ctx, st.(*postgres.Store), boot} })
 	})
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ func CheckRestore(ctx context.Context, cfg Config) (own stamp.Stamp, err error) 
 
 // Restore stamps the shard's store with cfg.Origin, unless it is empty. It may be repeated.
 //
-// A stamp fences nobody who has the store open, so a PostgreSQL schema's boot is ended too. The caller
+// A stamp fences nobody who has the store open, so a PostgreSQL schema's boot is ended too, and a bucket's shard is taken over. The caller
 // has seen to the rest: it holds a disk's data folder, and a table is a copy, which nobody has opened.
 func Restore(ctx context.Context, cfg Config) error {
 	if cfg.scheme() == "disk" {
@@ -49,7 +49,7 @@ func Restore(ctx context.Context, cfg Config) error {
 		}
 		return cfg.shardStamp().From(cfg.Origin).ApplyToFolder(cfg.Dir, cfg.formerStamps(cfg.shardStamp(), found)...)
 	}
-	return cfg.eachPlace(ctx, cfg.open, func(st store.Store, place, found stamp.Stamp) error {
+	take := func(st store.Store, place, found stamp.Stamp) error {
 		if found == (stamp.Stamp{}) {
 			return nil
 		}
@@ -59,27 +59,42 @@ func Restore(ctx context.Context, cfg Config) error {
 			return db.EndBoot(ctx, boot)
 		}
 		return err
-	})
+	}
+	if cfg.IsBucket() { // the machines that share it all do this, and would take its shards from each other
+		if own, err := cfg.readStamp(ctx, cfg.schema()); err != nil {
+			return err
+		} else if own == (stamp.Stamp{}) || own == cfg.shardStamp().From(cfg.Origin) {
+			return visit(ctx, cfg.open, clusterSchema, cfg.storeStamp(), take)
+		}
+	}
+	return cfg.eachPlace(ctx, cfg.open, take)
 }
 
-// eachPlace takes a step on the shard's database or table, and then on its own schema if it has one.
-func (cfg Config) eachPlace(ctx context.Context, open func(context.Context, string) (store.Store, error), step func(st store.Store, place, found stamp.Stamp) error) error {
-	visit := func(schema string, place stamp.Stamp) error {
-		st, err := open(ctx, schema)
-		if err != nil {
-			return err
-		}
-		defer st.Close()
-		found, err := stamp.Read(ctx, st)
-		if err != nil {
-			return err
-		}
-		return step(st, place, found.Stamp)
-	}
-	if err := visit(clusterSchema, cfg.storeStamp()); err != nil || cfg.IsTable() {
+// An opener is Config.open or Config.view, and a step is what is done to a place that it has opened.
+type (
+	opener func(ctx context.Context, schema string) (store.Store, error)
+	step   func(st store.Store, place, found stamp.Stamp) error
+)
+
+// eachPlace takes a step on the shard's database, bucket or table, and then on its own part of that if it has one.
+func (cfg Config) eachPlace(ctx context.Context, open opener, do step) error {
+	if err := visit(ctx, open, clusterSchema, cfg.storeStamp(), do); err != nil || cfg.IsTable() {
 		return err
 	}
-	return visit(cfg.schema(), cfg.shardStamp())
+	return visit(ctx, open, cfg.schema(), cfg.shardStamp(), do)
+}
+
+func visit(ctx context.Context, open opener, schema string, place stamp.Stamp, do step) error {
+	st, err := open(ctx, schema)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	found, err := stamp.Read(ctx, st)
+	if err != nil {
+		return err
+	}
+	return do(st, place, found.Stamp)
 }
 
 // Amend opens the shard's own part of a store that [Restore] has taken, and passes it to a function. It passes over any other.

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/bucket"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/wire"
 )
@@ -29,6 +30,7 @@ type Server struct {
 	lister   store.Lister     // likewise
 	disk     *diskstore.Store // likewise
 	database *pinned          // likewise
+	bucket   *bucket.Store    // likewise
 	security auth.Security
 	identity wire.Hello // what a caller must name
 	machine  string     // see Config.Host
@@ -50,6 +52,10 @@ func NewServer(st store.Store, cfg Config) *Server {
 	s.lister, _ = st.(store.Lister)
 	s.disk, _ = st.(*diskstore.Store)
 	s.database, _ = st.(*pinned)
+	if s.bucket, _ = st.(*bucket.Store); s.bucket != nil {
+		s.bucket.Delay(s.delays.own)
+		s.delays.inStore = true
+	}
 	s.auditor = &auditor{store: st, begin: cfg.Audit, flawed: map[string]*finding{}}
 	s.limits = listener.Data()
 	s.budget.limit = int64(s.limits.Bytes)

@@ -91,6 +91,14 @@ func Run(ctx context.Context, cfg Config, gate Gate) error {
 	if cfg.scheme() == "postgres" {
 		return runOnDatabase(ctx, cfg, gate)
 	}
+	if cfg.IsBucket() {
+		return runOnBucket(ctx, cfg, gate)
+	}
+	return keepServing(ctx, cfg, gate)
+}
+
+// keepServing opens the store and serves it, and does so again for as long as that ends in a restart.
+func keepServing(ctx context.Context, cfg Config, gate Gate) error {
 	for {
 		st, err := Open(ctx, cfg)
 		if err != nil {
@@ -132,7 +140,9 @@ func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
 		}
 		s := NewServer(st, cfg)
 		s.lease = NewLease(st)
-		s.lease.delay = s.delays.own
+		if s.bucket == nil {
+			s.lease.delay = s.delays.own
+		}
 		g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
 		g.Go(func() error { return keep(ctx, s.lease) })
 		g.Go(func() error { s.lease.watch(ctx, slog.With("shard", cfg.Number)); return nil })
@@ -178,6 +188,9 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 			return nil, err
 		}
 		return pin(ctx, st, cfg)
+
+	case "s3":
+		return openBucket(ctx, cfg)
 
 	case "dynamodb":
 		if err := stampShared(ctx, cfg); err != nil {

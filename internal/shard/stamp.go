@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/bucket"
 	"github.com/ferrybook/mayfly/store/dynamo"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
@@ -33,11 +34,17 @@ func (cfg Config) scheme() string {
 
 func (cfg Config) errUnknownStore() error {
 	kind, _, _ := strings.Cut(cfg.scheme(), "=") // as in psql's "password=..."
-	return fmt.Errorf("unknown kind of store %.16q: want postgres://USER@HOST/DATABASE or dynamodb://TABLE?bucket=BUCKET", kind)
+	return fmt.Errorf("unknown kind of store %.16q: want s3://BUCKET/PREFIX, postgres://USER@HOST/DATABASE or dynamodb://TABLE?bucket=BUCKET", kind)
 }
 
 // IsTable reports whether the store is a DynamoDB table, to which workers may also go directly.
 func (cfg Config) IsTable() bool { return cfg.scheme() == "dynamodb" }
+
+// IsBucket reports whether the store is an S3 bucket.
+func (cfg Config) IsBucket() bool { return cfg.scheme() == "s3" }
+
+// NeverGoesBack reports whether that is assumed of the store. Its shard takes no steps, and stays down on a copy of it, or if it is behind.
+func (cfg Config) NeverGoesBack() bool { return cfg.IsTable() || cfg.IsBucket() }
 
 // Location names the shard's PostgreSQL database. It is empty for any other store.
 func (cfg Config) Location() string {
@@ -91,16 +98,24 @@ func (cfg Config) view(ctx context.Context, schema string) (store.Store, error) 
 	if cfg.scheme() == "postgres" {
 		return postgres.View(ctx, cfg.URL, schema)
 	}
-	return cfg.open(ctx, schema) // to open a table changes nothing
+	if cfg.IsBucket() && schema != clusterSchema {
+		return bucket.View(ctx, cfg.URL, cfg.bucketName())
+	}
+	return cfg.open(ctx, schema) // to open a table or a note changes nothing
 }
 
-// open opens a table, or one schema of a database, and neither checks its stamp nor writes one.
+// open opens a table, or one schema of a database or its like in a bucket, and neither checks its stamp nor writes one.
 func (cfg Config) open(ctx context.Context, schema string) (store.Store, error) {
 	switch cfg.scheme() {
 	case "postgres":
 		return postgres.Open(ctx, cfg.URL, schema)
 	case "dynamodb":
 		return dynamo.Open(ctx, cfg.URL)
+	case "s3":
+		if schema == clusterSchema {
+			return bucket.OpenNote(ctx, cfg.URL, "cluster")
+		}
+		return bucket.Open(ctx, cfg.URL, cfg.bucketName())
 	}
 	return nil, cfg.errUnknownStore()
 }

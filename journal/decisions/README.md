@@ -148,6 +148,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [two-steps-the-checks-did-not-know.md](two-steps-the-checks-did-not-know.md) | two legal steps that the simulator's checks did not know |
 | [typescript-and-postgresql.md](typescript-and-postgresql.md) | a TypeScript client, and the feed in PostgreSQL |
 | [a-cheaper-worker.md](a-cheaper-worker.md) | a cheaper worker |
+| [bucket.md](bucket.md) | a shard in an S3 bucket |
 | [gateway-cost.md](gateway-cost.md) | what a booking costs a gateway |
 | [journeys.md](journeys.md) | journeys: one home decides, and the legs follow |
 | [messages.md](messages.md) | messages between groups |

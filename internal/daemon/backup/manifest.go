@@ -97,7 +97,7 @@ func (m Manifest) Outside() string {
 	return ""
 }
 
-// HasDatabases reports whether some of the dumps are of PostgreSQL.
+// HasDatabases reports whether some of the dumps are of PostgreSQL, or of a bucket.
 func (m Manifest) HasDatabases() bool {
 	return slices.ContainsFunc(m.allShards(), m.HasDatabase)
 }

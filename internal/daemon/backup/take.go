@@ -437,7 +437,7 @@ func (m *Manifest) listRoutes(ctx context.Context, shards catalog.Shards) ([]cat
 }
 
 // isDumped reports whether a shard's records are Mayfly's to copy.
-func (s Shard) isDumped() bool { return s.isOnDisk() || strings.HasPrefix(s.Store, "postgres") }
+func (s Shard) isDumped() bool { return s.isOnDisk() || strings.HasPrefix(s.Store, "postgres") || strings.HasPrefix(s.Store, "s3") }
 
 func (s Shard) isOnDisk() bool { return strings.HasPrefix(s.Store, "disk") }
 

@@ -161,7 +161,9 @@ type disk struct {
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
 	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64(), roll: newRoll(), deputyRoll: newRoll()}
 	d.refills, d.life = make(chan []string), rand.Uint32()|1
-	d.lister, _ = st.(store.Lister)
+	if !cfg.NeverGoesBack() { // one that takes no steps cannot say in time which records it has refilled
+		d.lister, _ = st.(store.Lister)
+	}
 	return d
 }
 
@@ -217,6 +219,10 @@ func (d *disk) admit(ctx context.Context) error {
 	//guard:copy-of-table-needs-restore false
 	if d.cfg.IsTable() && (d.rebooted || tried) && found.History.heldRecords() && !restored {
 		return errAnotherTable
+	}
+	//guard:copy-of-bucket-needs-restore false
+	if d.cfg.IsBucket() && d.rebooted && found.History.heldRecords() && !restored {
+		return errAnotherBucket
 	}
 	if d.database, err = identityOf(ctx, d.Store); err != nil {
 		return err
@@ -350,9 +356,9 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	if d.unproved != nil {
 		looking.Go(func() { d.seekProof(ctx, *d.unproved, first) })
 	}
-	// A table cannot go back, and any copy of one is refused.
+	// A table or a bucket cannot go back, and any copy of one is refused.
 	//guard:shard-takes-steps false
-	if !d.cfg.IsTable() {
+	if !d.cfg.NeverGoesBack() {
 		d.lookout.takeSteps(lease)
 		looking.Go(func() { d.lookout.pulse.run(ctx) })
 	}
@@ -611,6 +617,8 @@ func (d *disk) renewClaim(ctx context.Context) error {
 }
 
 var errAnotherTable = errors.New("its --store is not the table that it last served, but a copy, which may lack bookings. Give the right one, or restore the data folders too: see \"A shard stays down\" in the runbook")
+
+var errAnotherBucket = errors.New("its --store is not the bucket and prefix that it last served, but a copy, which may lack bookings. Give the right one, or restore: see \"A shard stays down\" in the runbook")
 
 var errOtherLineage = errors.New("its --store was last used by another copy of this cluster, on the other side of a restore. Give the right one, or an empty one")
 

@@ -9,7 +9,7 @@ import (
 // A shard on a database has a new boot at each start, as one on a disk has. The memory that proves
 // its streak is the server's, whose own boot changes whenever it could have lost a commit.
 
-// A served store is on such a server. See [postgres.Store.ServerBoot].
+// A served store is on such a server, or in a bucket. See [postgres.Store.ServerBoot].
 type served interface{ ServerBoot(store.Boot) store.Boot }
 
 func (d *disk) serverBoot() store.Boot {

@@ -92,7 +92,7 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 		found = entry{}
 	}
 	var recalled quorum.Streak
-	remembers := d.cfg.Memory != nil && d.cfg.Location() == "" && !d.cfg.IsTable() // a table keeps its boot for good
+	remembers := d.cfg.Memory != nil && d.cfg.Location() == "" && !d.cfg.NeverGoesBack() // those take no steps
 	if remembers {
 		recalled = recallStreak(d.cfg.Memory, found.Boot, d.firstStep)
 	}
@@ -102,7 +102,7 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 	}
 	_, can := d.judges(found, v)
 	proves := can && d.spare(found, v) == 0
-	if found.History.Count() > 0 && !d.cfg.IsTable() {
+	if found.History.Count() > 0 && !d.cfg.NeverGoesBack() {
 		d.unproved = &lateProof{found: found, Verdict: v, proves: proves}
 	}
 	if remembers {

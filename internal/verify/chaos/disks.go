@@ -23,7 +23,7 @@ func (t *trial) disks() []admin.Process {
 	shards := t.processes(admin.KindStore)
 	for _, s := range shards {
 		if files, _ := os.ReadDir(s.DataDir); len(files) == 0 {
-			t.do(func() error { return skip("the shards keep their records in a database") })
+			t.do(func() error { return skip("the shards keep their records in an outside store") })
 		}
 	}
 	return shards

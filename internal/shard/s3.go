@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/bucket"
+)
+
+// bucketName is that of the shard's objects, under the prefix of its URL.
+func (cfg Config) bucketName() string { return fmt.Sprint("store-", cfg.Number) }
+
+// openBucket takes the shard over. The prefix's stamp comes first, so that no other cluster's shard is stopped.
+func openBucket(ctx context.Context, cfg Config) (store.Store, error) {
+	if err := stampShared(ctx, cfg); err != nil {
+		return nil, err
+	}
+	st, err := bucket.Open(ctx, cfg.URL, cfg.bucketName())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := cfg.shardStamp().Apply(ctx, st, cfg.shardStamp().From(cfg.Origin)); err != nil {
+		st.Close()
+		return nil, err
+	}
+	return st, nil
+}
+
+// runOnBucket stays down for good once the bucket has been seen to go back. Nothing else might show it:
+// the witnesses know only of whole seconds. A damaged shard is tried again, since an operator may put the object back.
+func runOnBucket(ctx context.Context, cfg Config, gate Gate) error {
+	for ctx.Err() == nil {
+		err := keepServing(ctx, cfg, gate)
+		wentBack := errors.Is(err, bucket.ErrWentBack)
+		//guard:shard-stays-down-once-its-bucket-has-gone-back !wentBack => (wentBack || !wentBack)
+		if !wentBack && !errors.Is(err, bucket.ErrDamaged) {
+			return err
+		}
+		explainWhile(ctx, cfg, err.Error(), func() {
+			for waited := false; ctx.Err() == nil && (wentBack || !waited); waited = true {
+				slog.Error("the shard stays down", "shard", cfg.Number, "cause", err)
+				clock.Sleep(ctx, complainEvery)
+			}
+		})
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package bucket
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+)
+
+// window is how far beyond the highest confirmed slot one may be sent, and so how many seals end a log. It is part of the format.
+const window = 16
+
+// Slots are half of a PUT's usual time apart, within these bounds. More would cost, and gain little.
+const leastGap, mostGap = 5 * time.Millisecond, 25 * time.Millisecond
+
+// A log is this run's.
+type log struct {
+	confirmed mark
+	tail      codec.Writer // the records after that
+	sent      uint64       // the last slot
+	usual     time.Duration
+	failure   error // of the last request, if it failed
+}
+
+func (l *log) end() uint64 { return l.confirmed.end + uint64(len(l.tail)) }
+
+// took moves usual towards the median of the PUTs' times.
+func (l *log) took(d time.Duration) {
+	if step := l.usual/32 + 1; d > l.usual {
+		l.usual += step
+	} else {
+		l.usual -= step
+	}
+	l.usual = min(max(l.usual, 2*leastGap), 2*mostGap)
+}
+
+// keepSending sends a slot and a read of the head at each beat, for as long as they are wanted. So one slow request delays nobody.
+func (s *Store) keepSending() {
+	defer s.answer(func() {})
+	for s.toSend.await(s.life) {
+		for busy := true; busy; {
+			var gap time.Duration
+			began := time.Now()
+			s.answer(func() {
+				s.sendSlot()
+				s.sendCheck()
+				busy, gap = len(s.waiters) > 0 || len(s.log.tail) > 0, max(s.log.usual/2, leastGap)
+			})
+			if busy && !clock.Sleep(s.life, gap-time.Since(began)) {
+				return
+			}
+		}
+	}
+}
+
+// sendSlot sends the next, if any is due. The caller holds mu.
+func (s *Store) sendSlot() {
+	l := &s.log
+	//guard:bucket-keeps-its-window l.sent >= l.confirmed.slot+window => false
+	if len(l.tail) == 0 || l.sent >= l.confirmed.slot+window {
+		return
+	}
+	l.sent++
+	end, name := mark{l.sent, l.end()}, slotName(s.run, l.sent)
+	body := slot{l.confirmed, l.tail}.encode(s.heads.last.id, name)
+	s.repeat(func() bool { return l.confirmed.slot < end.slot }, func() (func(), error) {
+		began := time.Now()
+		found, err := s.folder.write(s.life, name, body, "")
+		return func() {
+			//guard:bucket-stops-at-a-seal !bytes.Equal(found.body, body) => bytes.Equal(found.body, nil) && false
+			if !bytes.Equal(found.body, body) {
+				s.stop(ErrTaken)
+			} else if l.took(time.Since(began)); end.slot > l.confirmed.slot {
+				s.confirm(end)
+			}
+		}, err
+	})
+}
+
+// repeat makes a request in the background until it succeeds or is no longer wanted. wanted, and the change that a success returns, run under mu.
+func (s *Store) repeat(wanted func() bool, request func() (change func(), _ error)) {
+	s.tasks.Go(func() {
+		persist(s.life, s.folder, endlessTries, func() (_ any, err error) {
+			change, err := request()
+			s.answer(func() {
+				if s.log.failure = err; err == nil {
+					change()
+				} else if !wanted() {
+					err = nil
+				}
+			})
+			return nil, err
+		})
+	})
+}
+
+// confirm applies the log up to a mark, just as a later run would. The caller holds mu.
+func (s *Store) confirm(to mark) {
+	l := &s.log
+	n := to.end - l.confirmed.end
+	if err := s.partitions.apply(l.tail[:n], ""); err != nil {
+		s.stop(err)
+	}
+	l.confirmed, l.tail = to, l.tail[:copy(l.tail, l.tail[n:])]
+	if s.isSaveDue() {
+		s.toSave.ring()
+	}
+}
+
+func (s *Store) isSaveDue() bool {
+	now, saved := s.log.confirmed, s.heads.last.mark
+	return now.slot >= saved.slot+uint64(s.sizes.slots) || now.end >= saved.end+uint64(s.sizes.logBytes)
+}

@@ -1,0 +1,87 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// This file reaches a shard without serving it.
+
+// Create makes a shard where there is none. fill is given a draft of it, and all that it writes appears at once, if it succeeds.
+func Create(ctx context.Context, url, name string, fill func(*Store) error) error {
+	f, err := dial(ctx, url, name)
+	if err != nil {
+		return err
+	}
+	return create(ctx, f, usualSizes, fill)
+}
+
+func create(ctx context.Context, f *folder, z sizes, fill func(*Store) error) error {
+	s := newStore(f, z)
+	defer s.Close()
+	// An earlier draft may have left objects, which the first run collects.
+	s.draft, s.space.numbered, s.heads = true, f.draw()>>24, heads{last: head{id: f.draw()}, nonce: f.draw()}
+	s.tasks.Go(s.keepStaging)
+	err := f.checkUnused(ctx)
+	if err == nil {
+		err = fill(s)
+	}
+	if err == nil {
+		_, err = s.checkpoint(ctx, fewTries, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.place, err)
+	}
+	return nil
+}
+
+// View opens a shard only to read it, and disturbs nobody. Each read fetches the recent log again. Its boot is the [Store.ServerBoot].
+func View(ctx context.Context, url, name string) (store.Store, error) {
+	f, err := dial(ctx, url, name)
+	if err != nil {
+		return nil, err
+	}
+	return view{f}, nil
+}
+
+type view struct{ folder *folder }
+
+var errView = errors.New("bucket: a view only reads")
+
+func (view) Claim(context.Context, store.Bid) (store.Claim, error) { return store.Claim{}, errView }
+func (view) Write(context.Context, store.Claim, store.Batch) error { return errView }
+func (v view) Close() error                                        { v.folder.close(); return nil }
+
+func (v view) Read(ctx context.Context, q store.Query) (store.Page, error) {
+	if err := q.Check(); err != nil {
+		return store.Page{}, err
+	}
+	f := v.folder
+	before, _, err := f.readHead(ctx)
+	for err == nil {
+		pg, failure := v.readUnder(ctx, before, q)
+		var after head
+		// The collector may have been at work, unless the checkpoint is the same.
+		if after, _, err = f.readHead(ctx); err == nil && after.root == before.root {
+			if err = failure; err == nil {
+				return pg, nil
+			}
+		}
+		before = after
+	}
+	return store.Page{}, fmt.Errorf("%s: %w", f.place, err)
+}
+
+func (v view) readUnder(ctx context.Context, h head, q store.Query) (store.Page, error) {
+	ps, err := v.folder.recover(ctx, h, q.Partition, func(_ context.Context, _, listed uint64) (uint64, error) { return listed, nil })
+	if err != nil {
+		return store.Page{}, err
+	}
+	pg, entries := ps[q.Partition].find(q)
+	pg.Boot = v.folder.bootOf(h.id)
+	_, err = v.folder.fill(ctx, pg.Items, entries)
+	return pg, err
+}
