@@ -10,6 +10,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -21,6 +22,11 @@ func TestASpoiltRecordIsMendedBeforeAnotherIsSafeToDestroy(t *testing.T) {
 	t.Run("disk", func(t *testing.T) {
 		t.Parallel()
 		spoilAndDestroy(start(t, "--routes", "1"))
+	})
+	t.Run("bucket", func(t *testing.T) {
+		t.Parallel()
+		server := awstest.StartS3(t)
+		spoilAndDestroy(start(t, "--routes", "1", "--store", server.URL("a"), "--store", server.URL("b")))
 	})
 	t.Run("postgres", func(t *testing.T) {
 		t.Parallel()

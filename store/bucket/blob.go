@@ -146,6 +146,7 @@ func (s *Store) store(ctx context.Context, b *bundle) error {
 type bundler struct {
 	s      *Store
 	ctx    context.Context
+	bytes  int // in all
 	next   *bundle
 	stored []func() // to call once that is
 
@@ -165,6 +166,7 @@ func (r *bundler) add(value []byte, stored func(location)) {
 		r.next = r.s.newBundle()
 	}
 	at := r.next.add(value)
+	r.bytes += len(value)
 	if r.stored = append(r.stored, func() { stored(at) }); len(r.next.body) >= r.s.sizes.object {
 		r.flush()
 	}

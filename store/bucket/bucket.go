@@ -74,13 +74,13 @@ type sizes struct {
 	bulk   int // the least bytes of a batch that goes to a blob
 	object int // at which a blob or a pack is full
 	tail   int // of unconfirmed log, beyond which calls are refused
-	// A checkpoint is due after so many slots or bytes of log, or so long.
+	// A checkpoint is due after so many bytes of log, so long, or at least so many slots.
 	slots, logBytes int
 	saveEvery       time.Duration
 	ripe, cold      time.Duration // see [collector.choose] and [collector.relocate]
 }
 
-var usualSizes = sizes{bulk: 32 << 10, object: 8 << 20, tail: 2 << 20, slots: 1000, logBytes: 32 << 20, saveEvery: 30 * time.Second, ripe: time.Minute, cold: 10 * time.Minute}
+var usualSizes = sizes{bulk: 32 << 10, object: 8 << 20, tail: 2 << 20, slots: 128, logBytes: 32 << 20, saveEvery: 30 * time.Second, ripe: time.Minute, cold: 10 * time.Minute}
 
 // Open takes over the shard with a name at an s3:// URL, or creates it. It has a new boot, and whoever had it open stops.
 func Open(ctx context.Context, url, name string) (*Store, error) {

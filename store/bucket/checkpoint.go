@@ -93,6 +93,7 @@ func (s *Store) checkpoint(ctx context.Context, tries int, vacate map[objectID]b
 		return nil, err
 	}
 
+	s.locked(func() { s.log.savedBytes = packs.bytes + len(root.body) })
 	v.root = root.id
 	for _, p := range v.partitions {
 		for _, pg := range p.index {

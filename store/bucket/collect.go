@@ -102,7 +102,6 @@ func (c *collector) sweep(ctx context.Context) error {
 	saved := c.heads.last.mark.slot
 	c.mu.Unlock()
 	for _, o := range all {
-		//guard:bucket-spares-a-later-runs-objects run <= c.run => true
 		if run, n, ok := parseName(dataForm, o.name); ok && run <= c.run {
 			c.locked(func() { c.space.note(objectID{run, n}, o.size) })
 		}

@@ -11,23 +11,24 @@ import (
 // window is how far beyond the highest confirmed slot one may be sent, and so how many seals end a log. It is part of the format.
 const window = 16
 
-// Slots are half of a PUT's usual time apart, within these bounds. More would cost, and gain little.
-const leastGap, mostGap = 5 * time.Millisecond, 25 * time.Millisecond
+// Slots are half of a PUT's usual time apart, within these bounds. More would cost, and gain little. So a server that is overloaded gets fewer.
+const leastGap, mostGap = 5 * time.Millisecond, 200 * time.Millisecond
 
 // A log is this run's.
 type log struct {
-	confirmed mark
-	tail      codec.Writer // the records after that
-	sent      uint64       // the last slot
-	usual     time.Duration
-	failure   error // of the last request, if it failed
+	confirmed  mark
+	tail       codec.Writer // the records after that
+	sent       uint64       // the last slot
+	usual      time.Duration
+	savedBytes int   // that the last checkpoint wrote
+	failure    error // of the last request, if it failed
 }
 
 func (l *log) end() uint64 { return l.confirmed.end + uint64(len(l.tail)) }
 
 // took moves usual towards the median of the PUTs' times.
 func (l *log) took(d time.Duration) {
-	if step := l.usual/32 + 1; d > l.usual {
+	if step := l.usual/16 + 1; d > l.usual {
 		l.usual += step
 	} else {
 		l.usual -= step
@@ -108,7 +109,10 @@ func (s *Store) confirm(to mark) {
 	}
 }
 
+// isSaveDue weighs the slots that a takeover would fetch against the bytes that the last checkpoint took.
 func (s *Store) isSaveDue() bool {
+	const bytesPerSlot = 16 << 10
 	now, saved := s.log.confirmed, s.heads.last.mark
-	return now.slot >= saved.slot+uint64(s.sizes.slots) || now.end >= saved.end+uint64(s.sizes.logBytes)
+	slots := min(max(s.log.savedBytes/bytesPerSlot, s.sizes.slots), 8*s.sizes.slots)
+	return now.slot >= saved.slot+uint64(slots) || now.end >= saved.end+uint64(s.sizes.logBytes)
 }

@@ -38,7 +38,8 @@ func create(ctx context.Context, f *folder, z sizes, fill func(*Store) error) er
 	return nil
 }
 
-// View opens a shard only to read it, and disturbs nobody. Each read fetches the recent log again. Its boot is the [Store.ServerBoot].
+// View opens a shard only to read it, and disturbs nobody. Each read fetches the recent log again, and may fail if the shard is busy.
+// Its boot is the [Store.ServerBoot].
 func View(ctx context.Context, url, name string) (store.Store, error) {
 	f, err := dial(ctx, url, name)
 	if err != nil {
@@ -49,7 +50,10 @@ func View(ctx context.Context, url, name string) (store.Store, error) {
 
 type view struct{ folder *folder }
 
-var errView = errors.New("bucket: a view only reads")
+var (
+	errView   = errors.New("bucket: a view only reads")
+	errServed = errors.New("another cluster is running on it, or this one is")
+)
 
 func (view) Claim(context.Context, store.Bid) (store.Claim, error) { return store.Claim{}, errView }
 func (view) Write(context.Context, store.Claim, store.Batch) error { return errView }
@@ -61,7 +65,7 @@ func (v view) Read(ctx context.Context, q store.Query) (store.Page, error) {
 	}
 	f := v.folder
 	before, _, err := f.readHead(ctx)
-	for err == nil {
+	for try := 1; err == nil; try++ {
 		pg, failure := v.readUnder(ctx, before, q)
 		var after head
 		// The collector may have been at work, unless the checkpoint is the same.
@@ -69,6 +73,8 @@ func (v view) Read(ctx context.Context, q store.Query) (store.Page, error) {
 			if err = failure; err == nil {
 				return pg, nil
 			}
+		} else if err == nil && try == 2 { // one checkpoint may be the last of a process that has died
+			err = errServed
 		}
 		before = after
 	}

@@ -37,7 +37,7 @@ func (s *Store) StartRead(q store.Query, done func(store.Page, error)) {
 				defer cancel()
 				err := s.fill(ctx, pg.Items, entries)
 				s.locked(leave)
-				filled <- err
+				filled <- cmp.Or(s.Err(), err)
 			})
 		}
 		return 0, nil

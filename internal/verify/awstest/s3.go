@@ -37,7 +37,7 @@ func StartS3(t testing.TB) *S3 {
 		t.Fatal(err)
 	}
 	gateway, err := serve(func(addr string) *exec.Cmd {
-		return exec.Command(program, "--port", addr, "--access", key, "--secret", key, "--region", region, "--quiet", "--keep-alive", "posix", root)
+		return exec.Command(program, "--port", addr, "--access", key, "--secret", key, "--region", region, "--quiet", "--keep-alive", "posix", "--io-buffer-size", "32768", root)
 	})
 	if err != nil {
 		t.Fatal("versitygw:", err)

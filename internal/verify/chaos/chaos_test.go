@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/bench"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
@@ -41,6 +42,7 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 		{"everything at once", "", "mayhem"},
 		{"everything at once, on the default workers", "--nodes-per-worker=auto", "mayhem"},
 		{"sleep", "--nodes-per-worker=auto", "naps"},
+		{"bucket", "", "kill-store pause-shard storm kill-everything"},
 		{"postgres", "", "kill-leaders crash-database storm"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -53,7 +55,10 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 				db := pgtest.New(t)
 				flags, crash = append(flags, "--store="+db.URL), func(context.Context) error { db.Crash(); return nil }
 			}
-			own, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(), Flags: flags})
+			if c.name == "bucket" {
+				flags = append(flags, "--store=s3://"+awstest.Bucket+"/p?endpoint="+awstest.StartS3(t).Direct)
+			}
+			own, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(), Flags: flags, Env: awstest.Environment()})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -23,7 +23,7 @@ var guards = slices.Concat(
 	shardGuards,
 	sleepGuards,
 	stateGuards,
-	storeGuards, outsideGuards,
+	storeGuards, outsideGuards, bucketGuards,
 	streamGuards,
 	timedGuards,
 	messageGuards,

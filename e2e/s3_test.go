@@ -1,0 +1,173 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+)
+
+// The environment is this process's, so every program that a test starts has it.
+func init() {
+	for _, variable := range awstest.Environment() {
+		name, value, _ := strings.Cut(variable, "=")
+		os.Setenv(name, value)
+	}
+}
+
+func startOnBucket(t *testing.T, url string, flags ...string) cluster {
+	return start(t, append(flags, "--store", url, "--store-latency", "0,0")...)
+}
+
+// copyPrefix copies the server's files, whose attributes have the ETags.
+func copyPrefix(t *testing.T, server *awstest.S3, from, to string) {
+	check(t, os.RemoveAll(filepath.Join(server.Dir, to)))
+	check(t, exec.Command("cp", "-a", filepath.Join(server.Dir, from), filepath.Join(server.Dir, to)).Run())
+}
+
+func TestAServerThatIgnoresConditionsIsRefused(t *testing.T) {
+	t.Parallel()
+	server, dir := awstest.StartS3(t), filepath.Join(t.TempDir(), "data")
+	server.Meddle(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method == http.MethodPut {
+			next.ServeHTTP(httptest.NewRecorder(), r)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
+	const want = "writes that raced with If-None-Match"
+	if out, err := command(t, nil, "init", "--data", dir, "--store", server.URL("p")); err == nil || !strings.Contains(out, want) {
+		t.Fatalf("init says %v: %s", err, out)
+	}
+	succeeds(t, "founds a new cluster", "init", "--data", dir)
+	refusesToStart(t, dir, want, "--store", server.URL("p"))
+	refusesToStart(t, dir, "NoSuchBucket", "--store", "s3://absent/p?endpoint="+server.Direct)
+	refusesToStart(t, dir, "the URL is not s3://", "--store", server.URL("p")+"&bucket=b")
+}
+
+func TestABucketThatFailsOnlyDelaysBookings(t *testing.T) {
+	t.Parallel()
+	server := awstest.StartS3(t)
+	c := startOnBucket(t, server.URL("p"), "--routes", "1")
+	crowd := gather(t, c.client(), "route-1")
+
+	t.Log("it throttles, has conflicts, and loses answers, while shards are killed and paused")
+	server.Meddle(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		switch n := rand.IntN(20); {
+		case n == 0:
+			http.Error(w, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
+		case n == 1 && r.Method == http.MethodPut:
+			http.Error(w, "<Error><Code>ConditionalRequestConflict</Code></Error>", http.StatusConflict)
+		case n < 5:
+			next.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+	paused := c.process("store-4")
+	c.signal(paused, syscall.SIGSTOP)
+	for _, id := range []string{"store-0", "store-1", "store-2"} {
+		c.signal(c.process(id), syscall.SIGKILL)
+		crowd.progress()
+	}
+	c.signal(paused, syscall.SIGCONT)
+
+	t.Log("it is down")
+	server.Meddle(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusBadGateway) })
+	time.Sleep(3 * time.Second)
+	server.Meddle(nil)
+	crowd.progress()
+
+	t.Log("every process is killed")
+	c.restart()
+	crowd.audit()
+	if left, _ := filepath.Glob(filepath.Join(c.Dir, "store-*")); len(left) > 0 {
+		t.Errorf("the data folder has %v", left)
+	}
+}
+
+func TestABackupOfABucketIsRestoredIntoAnEmptyPrefix(t *testing.T) {
+	t.Parallel()
+	server := awstest.StartS3(t)
+	c := startOnBucket(t, server.URL("p"), "--routes", "1")
+	crowd := gather(t, c.client(), "route-1")
+	saved, backup, dir := crowd.saved(), filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "trial")
+	succeeds(t, "Backed up", "backup", "--data", c.Dir, backup)
+	if out, err := command(t, nil, "restore", backup, "--data", dir, "--store", server.URL("p")); err == nil || !strings.Contains(out, "another cluster is running on it") {
+		t.Fatalf("a restore over the original says %v: %s", err, out)
+	}
+	if out, err := command(t, nil, "restore", backup, "--data", dir, "--store", server.URL("trial")); err != nil || strings.Contains(out, "NOT") {
+		t.Fatalf("the restore says %v: %s", err, out)
+	}
+	trial := beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "0", "--store", server.URL("trial")}})
+	check(t, trial.WaitReady(deadline(t)))
+	trial.has("route-1", saved)
+	crowd.audit()
+
+	check(t, trial.Stop())
+	c.Kill()
+	c.refuses("it is --store number 1 of 1 of cluster "+trial.id(), "--store", server.URL("trial"))
+}
+
+func TestABucketThatIsCopiedOrGoesBackNeedsARestore(t *testing.T) {
+	t.Parallel()
+	server := awstest.StartS3(t)
+	c := startOnBucket(t, server.URL("p"), "--routes", "1")
+	check(t, c.Stop())
+	copyPrefix(t, server, "p", "older")
+	check(t, c.Restart(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+	crowd.leave()
+	c.runsOn()
+	check(t, c.Stop())
+	copyPrefix(t, server, "p", "copy")
+
+	c.keepsDown("store-0", "but a copy", "--store", server.URL("copy"))
+	copyPrefix(t, server, "older", "p")
+	c.keepsDown("store-0", "its --store is behind")
+
+	eventually(t, "its processes have ended", func() bool { return len(runningIn(c.PID())) == 0 })
+	if out, err := command(t, nil, "restore", "--in-place", "--data", c.Dir, "--store", server.URL("p")); err == nil || !strings.Contains(out, "it is behind") {
+		t.Fatalf("a restore in place of the older one says %v: %s", err, out)
+	}
+	succeeds(t, "", "restore", "--in-place", "--data", c.Dir, "--store", server.URL("copy"))
+	c.Flags = []string{"--store", server.URL("copy")}
+	check(t, c.Restart(deadline(t)))
+	c.has("route-1", crowd.saved())
+}
+
+func TestFiveMachinesOnABucket(t *testing.T) {
+	t.Parallel()
+	server := awstest.StartS3(t)
+	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 1\nstore = [%q]", server.URL("p")), "mailboxes = 1"))
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(c.URL(), machines[1].URL()), "route-1")
+
+	t.Log("a machine comes back with an empty folder, and finds its shard whole")
+	machines[3].Kill()
+	crowd.progress()
+	check(t, os.RemoveAll(s.data(3)))
+	machines[3] = s.begin(3)
+	check(t, machines[3].WaitReady(deadline(t)))
+	c.settled("route-1")
+
+	t.Log("a shard crashes beside a dead machine")
+	machines[4].Kill()
+	machines[2].signal(c.process("store-2"), syscall.SIGKILL)
+	crowd.progress()
+	machines[3].signal(c.process("store-3"), syscall.SIGKILL)
+	crowd.audit()
+}
