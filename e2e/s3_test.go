@@ -102,8 +102,11 @@ func TestABackupOfABucketIsRestoredIntoAnEmptyPrefix(t *testing.T) {
 	server := awstest.StartS3(t)
 	c := startOnBucket(t, server.URL("p"), "--routes", "1")
 	crowd := gather(t, c.client(), "route-1")
-	saved, backup, dir := crowd.saved(), filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "trial")
-	succeeds(t, "Backed up", "backup", "--data", c.Dir, backup)
+	backup, dir := filepath.Join(t.TempDir(), "series"), filepath.Join(t.TempDir(), "trial")
+	succeeds(t, "Backed up", "backup", "--incremental", "--data", c.Dir, backup)
+	crowd.progress()
+	saved := crowd.saved()
+	succeeds(t, "Backed up", "backup", "--incremental", "--data", c.Dir, backup)
 	if out, err := command(t, nil, "restore", backup, "--data", dir, "--store", server.URL("p")); err == nil || !strings.Contains(out, "another cluster is running on it") {
 		t.Fatalf("a restore over the original says %v: %s", err, out)
 	}

@@ -35,7 +35,7 @@ func RestoreAll(ctx context.Context, s Settings, where string, o RestoreOptions,
 		return b, "", err
 	}
 	if b.Outside() != "" || b.HasDatabases() { // each machine has things to say of those, which the operator must hear before a founding
-		return b, "", errors.New("--all is for shards on their own disks: with PostgreSQL or DynamoDB, run `mayfly restore` on each machine")
+		return b, "", errors.New("--all is for shards on their own disks: with a bucket, PostgreSQL or DynamoDB, run `mayfly restore` on each machine")
 	}
 	if !s3url.Is(where) {
 		if where, err = filepath.Abs(where); err != nil {

@@ -95,7 +95,7 @@ func Take(ctx context.Context, data, where string, o Options) (m Manifest, _ err
 // readCard returns a data folder's card, if its cluster can be backed up into a folder.
 func readCard(data string, into place, inSeries bool) (datadir.Card, error) {
 	card, err := datadir.ReadCard(data)
-	switch isOutside := func(s Shard) bool { return !s.Down && !s.isOnDisk() }; {
+	switch isOutside := func(s Shard) bool { return !s.Down && !s.isOnDisk() && !s.isInBucket() }; {
 	case errors.Is(err, fs.ErrNotExist):
 		return card, fmt.Errorf("no cluster has run in %s: name its data folder with --data", data)
 	case err != nil:
@@ -103,7 +103,7 @@ func readCard(data string, into place, inSeries bool) (datadir.Card, error) {
 	case card.LastInstance == "":
 		return card, fmt.Errorf("the machine of %s has never joined its cluster", data)
 	case inSeries && slices.ContainsFunc(newManifest(card).Shards, isOutside):
-		return card, errors.New("a series is for shards on their own disks: take a plain `mayfly backup`")
+		return card, errors.New("a series is for shards on their own disks, or in a bucket: take a plain `mayfly backup`")
 	}
 	return card, checkOutside(into, data)
 }
@@ -437,7 +437,11 @@ func (m *Manifest) listRoutes(ctx context.Context, shards catalog.Shards) ([]cat
 }
 
 // isDumped reports whether a shard's records are Mayfly's to copy.
-func (s Shard) isDumped() bool { return s.isOnDisk() || strings.HasPrefix(s.Store, "postgres") || strings.HasPrefix(s.Store, "s3") }
+func (s Shard) isDumped() bool {
+	return s.isOnDisk() || s.isInBucket() || strings.HasPrefix(s.Store, "postgres")
+}
+
+func (s Shard) isInBucket() bool { return strings.HasPrefix(s.Store, "s3") }
 
 func (s Shard) isOnDisk() bool { return strings.HasPrefix(s.Store, "disk") }
 
