@@ -16,7 +16,7 @@ One PUT for each write would cost more still: 200,000 a second at the peak.
 
 ## Where the code left the first design
 
-- **The boot changes at each start,** where the design kept it for as long as the head. A lasting boot brings back [K181](../bugs/k181-a-restarted-shard-on-postgresql.md), unless every worker's last call is logged too. The head's identity is instead the *server's boot*, as on PostgreSQL, so the shard keeps its streak with no witness.
+- **The boot changes at each start,** where the design kept it for as long as the head. A lasting boot brings back [K181](../bugs/k181-a-restarted-shard-forgets-its-sessions.md), unless every worker's last call is logged too. The head's identity is instead the *server's boot*, as on PostgreSQL, so the shard keeps its streak with no witness.
   It costs a rejoin at each restart, and no new mechanism.
 - **A run publishes a checkpoint before it serves.** So only one log ever follows a checkpoint, and a takeover seals only that.
 - **A slot names its place in the log by bytes.** A takeover can then see that all slots agree, and refuses a log that a resumed process has forked.
@@ -39,4 +39,4 @@ A rule that the collector spares a later run's objects had no test that could fa
 
 ## Figures
 
-FIGURES
+They are not yet measured on a quiet machine.
