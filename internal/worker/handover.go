@@ -53,6 +53,19 @@ func (w *Worker) handoverRequested(ask *mail.HandoverRequest) {
 			}
 		}
 	}
+	if w.spareLife() < time.Duration(len(w.leaving))*handOverEvery { // a follower that the deadline ends costs no election
+		sortByDemand(w.leaving)
+	}
+}
+
+// spareLife returns how long the worker may take to begin its last handover.
+func (w *Worker) spareLife() time.Duration {
+	return w.born + w.cfg.Life - w.loop.Now() - health.Handover(w.cfg.StoreLatency) - health.Doubt
+}
+
+// sortByDemand puts the leaders first, and the busiest first of those.
+func sortByDemand(nodes []*hostedNode) {
+	slices.SortStableFunc(nodes, func(a, b *hostedNode) int { return b.Demand() - a.Demand() })
 }
 
 func (w *Worker) handOverNext() {
@@ -60,8 +73,7 @@ func (w *Worker) handOverNext() {
 	if w.leaving = w.leaving[1:]; len(w.leaving) > 0 {
 		wait := handOverEvery
 		if n.Report().Role == mail.Leader {
-			spare := w.born + w.cfg.Life - w.loop.Now() - health.Handover(w.cfg.StoreLatency) - health.Doubt
-			wait = min(max(spare/time.Duration(len(w.leaving)), wait), handOverLeaderEvery)
+			wait = min(max(w.spareLife()/time.Duration(len(w.leaving)), wait), handOverLeaderEvery)
 		}
 		w.handOver.Reset(wait)
 	}
@@ -73,7 +85,7 @@ func (w *Worker) handOverNext() {
 func (w *Worker) checkFitness() {
 	if w.crew.Unfit() && len(w.yielding) == 0 {
 		w.yielding, w.yieldAt = slices.Clone(w.nodes), w.loop.Now()
-		slices.SortStableFunc(w.yielding, func(a, b *hostedNode) int { return b.Demand() - a.Demand() })
+		sortByDemand(w.yielding)
 		w.giveWayNext()
 	}
 }
