@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ const (
 	confirmPace   = 5 * time.Millisecond // the least time between two
 	maxHeld       = 4 << 20              // bytes of answers that wait, beyond which no read is evaluated
 	maxRounds     = 8                    // under way at once
+	maxTwins      = 64                   // reads that a new one is compared with
 	// Reads that the stored terms have not confirmed in so many calls get an entry of their own.
 	confirmCalls = 3
 )
@@ -377,7 +379,12 @@ func (ri *readIndex) evaluate(q *read) bool {
 	o, until, ok := state.Outcome{Status: state.Decided}, int64(0), true
 	switch q.Verb {
 	case mail.Read:
-		o, until, ok = s.Evaluate(q.Scope, q.Body)
+		if twin := ri.twinOf(q); twin != nil {
+			l.node.reached("a read shares its twin's outcome")
+			o, until = twin.outcome, twin.until
+		} else {
+			o, until, ok = s.Evaluate(q.Scope, q.Body)
+		}
 	case mail.History:
 		if size := cmp.Or(q.Bytes, state.MaxHistory); q.Feed {
 			o, until, ok = s.Feed(q.From, q.Body, size)
@@ -402,6 +409,22 @@ func (ri *readIndex) evaluate(q *read) bool {
 	q.logIndex = s.LogIndex()
 	ri.unquoted += len(o.Answer)
 	return ri.addQuotation(q)
+}
+
+// twinOf returns a recent read that has asked the same of the same state, or nil. The further a
+// leader is behind, the more reads come between two entries. So a popular query then gets cheaper.
+func (ri *readIndex) twinOf(q *read) *read {
+	s := ri.leader.applier.state
+	for i := len(ri.evaluated) - 1; i >= max(len(ri.evaluated)-maxTwins, 0); i-- {
+		switch r := &ri.evaluated[i]; {
+		//guard:read-shares-no-outcome-of-an-earlier-state false
+		case r.logIndex != s.LogIndex() || r.outcome.Index != s.Index() || r.outcome.At != s.At():
+			return nil
+		case r.Verb == mail.Read && r.outcome.Status == state.Decided && r.Scope == q.Scope && bytes.Equal(r.Body, q.Body):
+			return r
+		}
+	}
+	return nil
 }
 
 // addQuotation moves on a read that has its outcome, unless that quotes a command which is being fetched.

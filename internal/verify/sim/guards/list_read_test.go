@@ -83,6 +83,11 @@ var readGuards = []guard{
 		story: "read sees an entry that is never committed",
 	},
 	{
+		name:    "read-shares-no-outcome-of-an-earlier-state",
+		test:    test{"internal/worker", "TestLikeReadsOfOneStateAreEvaluatedOnce"},
+		symptom: `a read is answered .* after`,
+	},
+	{
 		name: "read-waits-for-entries-that-it-saw-however-late",
 	},
 	{
