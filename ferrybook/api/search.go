@@ -70,7 +70,6 @@ type search struct {
 	ahead       []place // for each route that may have more, where that begins
 	hits        []hit
 	unavailable []string
-	viewer      ledger.Viewer
 }
 
 func readSearch(r *gateway.Request, grant *auth.Grant) (gateway.Gatherer, error) {
@@ -177,9 +176,11 @@ func (s *search) ask(ctx context.Context, g *gateway.Gateway, places []place, li
 	if err := g.Gather(ctx, ledger.Name, reads); err != nil {
 		return nil, err
 	}
+	v := viewers.Get().(*ledger.Viewer)
+	defer viewers.Put(v)
 	for i, read := range reads {
 		o := read.Outcome
-		a, err := s.viewer.Answer(&c, o.Index, o.At, o.Answer) // the offers point only into the answer
+		a, err := v.Answer(&c, o.Index, o.At, o.Answer) // the offers point only into the answer
 		if o.Status != state.Decided || err != nil || a.Code != ledger.OK {
 			failed = append(failed, places[i])
 			continue
