@@ -157,6 +157,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [one-order-of-places.md](one-order-of-places.md) | one order of places |
 | [kubernetes.md](kubernetes.md) | probes, and the chart for Kubernetes |
 | [real-day.md](real-day.md) | a real day, and who judges journeys |
+| [the-tail.md](the-tail.md) | what the slowest writes wait for, when no worker dies |
 | [the-wire.md](the-wire.md) | the way between the processes |
 | [turns-cost-half.md](turns-cost-half.md) | half of the peak's cores go on turns |
 | [two-prices.md](two-prices.md) | two things that 0.3.0 did, and what they cost |

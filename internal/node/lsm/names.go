@@ -10,7 +10,7 @@ import (
 const maxNames = 256 << 10
 
 // names is a copy of the rows of TreeConfig.Names under one prefix, in one piece of memory. Queries walk them far more often than
-// commands change them, and in the tree each is a search through cold memory.
+// commands change them, and in the tree each is a search through cold memory. See journal/decisions/the-tail.md.
 type names struct {
 	prefix string
 	bytes  []byte // each key, and then its value
