@@ -22,7 +22,7 @@ var kills = map[string]choice{
 }
 
 // isBlow reports whether a phase begins with a fault that is soon over.
-func isBlow(phase string) bool { return kills[phase] != nil || phase == Stall }
+func isBlow(phase string) bool { return kills[phase] != nil || phase == Stall || phase == PauseLeader }
 
 func firstLeadersWorker(ctx context.Context, t *Target, _ *rand.Rand) ([]string, error) {
 	leader, err := t.firstLeader(ctx)
@@ -86,4 +86,25 @@ func (l *Load) stall(ctx context.Context) error {
 	l.Mark(Stall, struck)
 	l.HoldEverywhere(l.Elapsed())
 	return err
+}
+
+// leaderPause is long enough for the keeper to give the worker up.
+const leaderPause = 3 * time.Second
+
+// pauseLeader stops the worker that leads the first route, asks every route for a new hold, and later lets that worker go on.
+func (l *Load) pauseLeader(ctx context.Context) error {
+	if !l.Part.first() {
+		return nil
+	}
+	ids, err := firstLeadersWorker(ctx, l.target, nil)
+	if err != nil {
+		return err
+	}
+	struck, always := l.Elapsed(), context.WithoutCancel(ctx) // as in stall
+	if err = l.strike(always, admin.Signal{Signal: "STOP"}, ids...); err == nil {
+		l.Mark(PauseLeader, struck)
+		l.HoldEverywhere(struck)
+		err = Sleep(ctx, leaderPause)
+	}
+	return errors.Join(err, l.strike(always, admin.Signal{Signal: "CONT"}, ids...))
 }

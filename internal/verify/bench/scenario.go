@@ -18,16 +18,17 @@ import (
 
 // The scenarios.
 const (
-	Steady     = "steady"
-	Sale       = "sale"        // everybody wants one sailing of the quietest route
-	OnSale     = "on-sale"     // everybody wants, reads and watches a sailing of each of 50 routes
-	Neighbours = "neighbours"  // a batch job books on one route, and 300 clients read whole logs
-	Overload   = "overload"    // a multiple of the rate, and then the rate again
-	SlowShard  = "slow-shard"  // one store shard's delay is ten times as long
-	DeadShard  = "dead-shard"  // one store shard is down
-	KillLeader = "kill-leader" // the worker that leads route-1 is killed
-	Storm      = "storm"       // 30% of the workers are killed together
-	Stall      = "stall"       // every store shard is stopped for a second
+	Steady      = "steady"
+	Sale        = "sale"         // everybody wants one sailing of the quietest route
+	OnSale      = "on-sale"      // everybody wants, reads and watches a sailing of each of 50 routes
+	Neighbours  = "neighbours"   // a batch job books on one route, and 300 clients read whole logs
+	Overload    = "overload"     // a multiple of the rate, and then the rate again
+	SlowShard   = "slow-shard"   // one store shard's delay is ten times as long
+	DeadShard   = "dead-shard"   // one store shard is down
+	KillLeader  = "kill-leader"  // the worker that leads route-1 is killed
+	PauseLeader = "pause-leader" // it is stopped, and wakes as a zombie
+	Storm       = "storm"        // 30% of the workers are killed together
+	Stall       = "stall"        // every store shard is stopped for a second
 
 	Retries          = "retries"           // an overload whose customers try again every 0.1 s, for retriesLast
 	Flood            = "flood"             // the same, at a multiple of the most that the cluster is found to carry
@@ -40,7 +41,7 @@ const retriesLast = 3 * time.Second
 
 // Scenarios lists them, and the slow parts.
 var Scenarios = func() []string {
-	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall, Retries, Flood, RestartShards, RestartMailboxes, RestartAll}
+	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, PauseLeader, Storm, Stall, Retries, Flood, RestartShards, RestartMailboxes, RestartAll}
 	names = slices.Concat(names, MoveScenarios, SleepScenarios, []string{Day})
 	for _, p := range SlowParts {
 		names = append(names, p.Name)
@@ -227,10 +228,13 @@ func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() 
 		}
 		harm, undo, err := l.prepareShardFault(ctx, cfg)
 		return []step{before, {name: cfg.Scenario, pace: 1, enter: harm}}, undo, err
-	case KillLeader, Storm, Stall, RestartShards, RestartMailboxes, RestartAll:
+	case KillLeader, PauseLeader, Storm, Stall, RestartShards, RestartMailboxes, RestartAll:
 		blow := step{name: cfg.Scenario, pace: 1, enter: l.killer(cfg.Scenario)}
 		if cfg.Scenario == Stall {
 			blow.enter = l.stall
+		}
+		if cfg.Scenario == PauseLeader {
+			blow.enter = l.pauseLeader
 		}
 		return append([]step{before}, slices.Repeat([]step{blow}, max(cfg.Repeat, 1))...), undo, nil
 	case Drain, Grow, Comeback:
