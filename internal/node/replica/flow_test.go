@@ -109,12 +109,13 @@ func TestAFollowerIsSentAWindowOfEntries(t *testing.T) {
 
 func TestALeaderProbesWithOneAppendAtATime(t *testing.T) {
 	p := newPacer(t, 1, 1, 1, 4, 4, 4, 4)
-	p.Propose(nil)
 	p.hasSent("before any answer", span{7, 8})
 	p.reject(5, 1, 1)
 	p.hasSent("if another append is rejected")
 	p.reject(7, 6, 2)
-	p.hasSent("if the follower's log ends in term 2", span{3, 9})
+	p.hasSent("if the follower's log ends in term 2", span{3, 8})
+	p.Propose(nil)
+	p.hasSent("while that is unanswered")
 	p.hear(mail.Raft{Type: mail.MsgHeartbeatResp})
 	p.hasSent("if that may be lost", span{3, 9})
 	p.accept(9)
@@ -130,6 +131,25 @@ func TestALeaderProbesWithOneAppendAtATime(t *testing.T) {
 	p.hasSent("to the follower's next worker", span{10, 11})
 	p.reject(10, 3, 1)
 	p.hasSent("if a zombie rejects that")
+}
+
+func TestATermsFirstEntriesDoNotWaitForItsProbe(t *testing.T) {
+	p := newPacer(t, 1, 1)
+	p.Propose(nil)
+	p.Propose(nil)
+	p.hasSent("before any answer", singly(2, 5)...)
+	p.reject(3, 2, 1)
+	p.hasSent("if one has overtaken the probe")
+	p.accept(3)
+	p.hasSent("once the probe is answered", span{3, 5})
+
+	p = newPacer(t, 1, 1)
+	p.hasSent("at first", span{2, 3})
+	for _, n := range []group.Node{1, 3} {
+		p.accepted(&mail.Raft{From: n, Index: 3})
+	}
+	p.Propose(nil)
+	p.hasSent("once the others have committed without it")
 }
 
 func TestAFollowerBehindTheLogIsLeftToCopyASnapshot(t *testing.T) {

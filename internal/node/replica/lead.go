@@ -40,7 +40,9 @@ func (r *Replica) propose(data []byte) {
 	last, _ := r.log.End()
 	r.log.Append(last+1, wal.Entry{Term: r.Term, Data: data})
 	for n := range r.others {
-		r.sendAppend(n, false)
+		if !r.sendAppend(n, false) {
+			r.sendAhead(n)
+		}
 	}
 	own := r.message(mail.MsgAppResp, r.self)
 	own.Index = last + 1
@@ -70,6 +72,18 @@ func (r *Replica) sendAppend(to group.Node, evenIfEmpty bool) (sent bool) {
 	}
 	r.route(m)
 	return n > 0
+}
+
+// sendAhead sends the newest entry behind a term's first probe, which nearly always succeeds. Otherwise the first
+// writes would wait for two rounds of the store. It counts for nothing: once the probe is answered, it goes again.
+func (r *Replica) sendAhead(to group.Node) {
+	if p := &r.peers[to]; !p.paused || p.next != r.termStart || r.Commit >= r.termStart {
+		return
+	}
+	last, _ := r.log.End()
+	m := r.message(mail.MsgApp, to)
+	m.Index, m.LogTerm, m.Commit, m.Entries = last-1, r.Term, r.Commit, r.log.From(last)
+	r.route(m)
 }
 
 // oneAppend returns as many of the entries as go in one message, and the size of their data.
