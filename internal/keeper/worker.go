@@ -212,7 +212,7 @@ func (k *Keeper) examine(w *worker) {
 		return
 	}
 	overdue := now >= w.heard+health.Silence
-	if !overdue && !w.rollCall.open && !w.launcherDown {
+	if !overdue && !w.rollCall.open && !w.launcherDown && (now < w.heard+health.Doubt || !w.deposed()) {
 		return
 	}
 	k.callRoll(w.slot, &w.rollCall)
@@ -231,6 +231,17 @@ func (k *Keeper) examine(w *worker) {
 	if !w.launcher.heardSince(now - health.Silence) {
 		k.hostOf(w).blame(hostSilent, now) // it is not just the one process
 	}
+}
+
+// deposed reports whether a group that the worker last claimed to lead has elected another. It would have said so, if it were well.
+func (w *worker) deposed() bool {
+	return slices.ContainsFunc(w.slot.crew.groups, func(g *crewGroup) bool {
+		own := &g.nodes[w.slot.Node-1]
+		leadsLater := func(n node) bool {
+			return n.report != nil && n.report.Role == mail.Leader && n.report.Term > own.report.Term
+		}
+		return own.worker == w && (own.report.Role == mail.Leader || own.report.Role == mail.Candidate) && slices.ContainsFunc(g.nodes[:], leadsLater)
+	})
 }
 
 // missedByPeers reports whether some group is stuck, by the word of another of its nodes.

@@ -27,6 +27,7 @@ type schedule struct {
 	armed    uint64 // breaks ties between timers, so that runs replay
 	deferred []deferred
 	chores
+	background
 
 	late     time.Duration // this turn's first timer
 	caughtUp time.Duration // when a turn last began with no chore in line
@@ -88,7 +89,7 @@ func (l *Loop) After(d time.Duration, f func()) *Timer {
 }
 
 // Turn is for drivers. It sets the clocks, then runs the events, the timers
-// that are due, the chores that wait, and what all those deferred.
+// that are due, the chores that wait, some background work, and what all those deferred.
 func (l *Loop) Turn(now time.Duration, wall int64, events ...func()) {
 	if l.late = 0; len(l.timers) > 0 {
 		l.late = now - max(l.timers[0].at, l.now)
@@ -106,6 +107,7 @@ func (l *Loop) Turn(now time.Duration, wall int64, events ...func()) {
 		}
 	}
 	l.resumeChores()
+	l.resumeBackground()
 	l.RunDeferred()
 }
 
@@ -122,7 +124,7 @@ func (l *Loop) RunDeferred() {
 
 // Next is for drivers. It returns when the next turn is due.
 func (l *Loop) Next() (at time.Duration, ok bool) {
-	if len(l.line) > 0 {
+	if len(l.line)+len(l.queue) > 0 {
 		return l.now, true
 	}
 	if len(l.timers) == 0 {

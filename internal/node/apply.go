@@ -5,16 +5,13 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/replica"
 	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 const (
-	// After a miss the commands behind it are run dry, so that their fetches
-	// overlap: a new leader has a whole tail to apply, and nothing in its cache.
-	lookAhead      = 2048
-	lookAheadEvery = 5 * time.Millisecond
-
 	// maxReplay is the time that commands may take to run before a snapshot is due, since a
 	// new leader must run them again before it answers anything.
 	maxReplay = 500 * time.Millisecond
@@ -25,6 +22,8 @@ const (
 	WorkerTail   = 48 << 20
 	// workerReload bounds those logs on a thin link, by the time that a new worker needs to read them.
 	workerReload = 1500 * time.Millisecond
+
+	longestSpan = time.Hour // see tailSpan
 )
 
 // An applier keeps a state in step with the log.
@@ -38,9 +37,10 @@ type applier struct {
 	*member
 	state *rsm.State
 
-	// The machine may be slow, and its calls many. A leader that ran them all in one turn would
-	// be taken for dead meanwhile, and so would each one after it. So each is a step of a chore.
-	replaying loop.Chore
+	// The machine may be slow, and its commands many. A worker that ran them all in one turn would
+	// hold up its other groups, and be taken for dead. So each is a step of background work.
+	replaying loop.Background
+	lookahead lookahead
 	uncovered time.Duration // see spent
 
 	uncommitted []*execution    // applied and not known to be committed, oldest first
@@ -50,9 +50,9 @@ type applier struct {
 	broken      bool            // replay has failed, and the applier is about to be closed
 
 	askedAt   time.Duration // to take over; it is closed if the node is not elected
+	standing  bool          // it was last opened for a campaign
 	bytesRead uint64        // at opening; see NodeReport.BytesToAnswer
 	answered  bool
-	lookAt    time.Duration
 	waking    bool
 	warmed    func() // see warm
 }
@@ -78,18 +78,40 @@ func (m *member) openApplier() *applier {
 	if m.applier == nil {
 		m.copier.stop()
 		a := &applier{member: m, bytesRead: m.meter.BytesRead}
-		a.replaying = *m.job.Loop.NewChore(a.resume)
+		a.replaying = *m.job.Loop.NewBackground(a.resume)
+		a.replaying.Rank = m.tailSpan()
+		a.lookahead.start(a)
 		a.state = rsm.Open(rsm.Config{
 			Shelf: m.tables, Release: m.eligibility.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
 			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.eligibility.panicked, MayReplay: a.replaying.MayStep,
-			Era: m.cfg.Group.Era, Backlogged: a.backlogged,
+			Era: m.cfg.Group.Era, Backlogged: a.backlogged, MayWarm: a.mayWarm,
 			Shared: &m.cfg.Shared.state,
 		}, m.log.Head().Root)
 		m.applier = a
 	}
 	m.applier.state.AcceptDivergence(m.eligibility.acceptedDivergence())
-	m.applier.askedAt = m.now()
+	m.applier.askedAt, m.applier.standing = m.now(), false
 	return m.applier
+}
+
+// prepareToLead has a node that will probably be elected fetch its state and replay its log meanwhile.
+func (m *member) prepareToLead() {
+	a := m.openApplier()
+	a.standing = true
+	a.wake()
+}
+
+// tailSpan returns for how long the log after the snapshot has been growing, up to a limit.
+//
+// A worker's replays go in that order. Each takes time in proportion to its commands, and holds up calls at the
+// rate at which those came. So the fewest calls wait if the one whose commands came in the shortest time goes first.
+func (m *member) tailSpan() time.Duration {
+	for head, i := m.log.Head(), uint64(1); head.Root.LogIndex+i <= head.Last; i++ {
+		if stamp := state.PeekBatch(m.log.Entry(head.Root.LogIndex + i).Data).Stamp; stamp != 0 {
+			return time.Duration(min(max(m.job.Loop.Wall()-stamp, 0), longestSpan.Milliseconds())) * time.Millisecond
+		}
+	}
+	return 0
 }
 
 func (m *member) closeApplier() {
@@ -97,6 +119,12 @@ func (m *member) closeApplier() {
 		m.applier.state.Close()
 		m.applier = nil
 	}
+}
+
+// mayWarm reports whether the cache may be filled. After a death a crowded worker has dozens of groups to
+// replay, which need all of its link and its core. A transferee warms at once, since its leader waits for that.
+func (a *applier) mayWarm() bool {
+	return a.warmed != nil || !a.crowded() || a.now() >= a.cfg.Shared.replayingUntil
 }
 
 // wake goes on, at the end of the turn, with whatever waited for the state.
@@ -158,16 +186,21 @@ func (a *applier) advance() {
 	}
 }
 
-// replay applies the entries of earlier leaders, up to the first miss. A follower
+// replayEnd returns the log index of the last entry to replay. A follower
 // applies only those that are committed, since the rest may yet be overwritten.
-func (a *applier) replay() {
+func (a *applier) replayEnd() uint64 {
 	//guard:heir-applies-only-what-is-committed a.log.Head().Last
 	end := a.replica.Commit
 	//guard:heirs-replay-must-match-it-too insert if a.leader == nil { a.state.AcceptDivergence(end) }
 	if a.leader != nil {
 		end = a.leader.termStart
 	}
-	for !a.broken && a.state.LogIndex() < end && !a.replaying.Waiting() {
+	return end
+}
+
+// replay applies the entries of earlier leaders, up to the first miss.
+func (a *applier) replay() {
+	for end := a.replayEnd(); !a.broken && a.state.LogIndex() < end && !a.replaying.Waiting(); {
 		if a.state.Full() && !a.overfills() {
 			return
 		}
@@ -188,6 +221,9 @@ func (a *applier) overfills() bool {
 }
 
 func (a *applier) replayNext() (done bool) {
+	if a.replica.Role != replica.Follower {
+		a.cfg.Shared.replayingUntil = a.now() + 2*record.Patience // if it misses, it will be back by then
+	}
 	logIndex := a.state.LogIndex() + 1
 	batch := a.batch(logIndex)
 	began := a.job.Loop.Worked()
@@ -201,7 +237,7 @@ func (a *applier) replayNext() (done bool) {
 		a.reached("replay waits for another turn")
 	case !done:
 		a.reached("apply missed")
-		a.prefetch(logIndex)
+		a.lookahead.missed()
 	case a.cfg.Trace != nil:
 		a.uncommitted = append(a.uncommitted, &execution{logIndex: logIndex, commands: batch.Commands, outcomes: a.replayed})
 		a.replayed = nil
@@ -271,23 +307,4 @@ func (a *applier) batch(logIndex uint64) state.Batch {
 		panic(fmt.Sprintf("entry %d passed its checksum and does not decode", logIndex))
 	}
 	return batch
-}
-
-func (a *applier) prefetch(from uint64) {
-	if a.now() < a.lookAt {
-		return
-	}
-	a.lookAt = a.now() + lookAheadEvery
-	for logIndex, seen := from, 0; logIndex <= a.log.Head().Last && seen < lookAhead; logIndex++ {
-		batch := a.batch(logIndex)
-		if logIndex == from {
-			batch.Commands = batch.Commands[a.state.Next():]
-		}
-		for _, c := range batch.Commands {
-			if !a.job.Loop.Spare() || !a.state.Anticipate(c) {
-				return
-			}
-		}
-		seen += len(batch.Commands) + 1
-	}
 }

@@ -36,7 +36,7 @@ type election struct {
 	m          *member
 	heard      time.Duration // from the leader
 	tries      int           // campaigns since the last leader was known
-	early      *mail.Peer    // a pre-vote that came while this node still had its leader. The keeper's word may be a moment behind it
+	early      *mail.Peer    // a pre-vote that came while this node still had its leader. The keeper's word, or the end of its own probe, may be a moment behind it
 	campaign   loop.Timer
 	leaderGone bool
 
@@ -191,6 +191,9 @@ func (e *election) checkProbe() {
 	switch left := e.probed + limit - m.now(); {
 	case left > 0:
 		e.probing.Reset(min(left, health.Doubt))
+		if m.cfg.Unanswered != nil {
+			m.cfg.Unanswered(m.replica.Leader, e.probed)
+		}
 	case left < -health.Doubt: // the mail has only just come back, or this worker has
 		e.probeLeader()
 	default:
@@ -215,12 +218,7 @@ func (e *election) heardLeader() {
 
 func (e *election) gone(n group.Node) {
 	if n == e.m.replica.Leader {
-		early := e.early
-		e.early = nil
 		e.leaderLost()
-		if early != nil {
-			e.m.step(early) // as if the mail had been slower
-		}
 	} else if e.leaderless() && (n == e.backed.candidate || !e.backing()) {
 		e.backed = backing{}
 		e.campaign.Within(e.campaignDelay())
@@ -234,6 +232,8 @@ func (e *election) hello(from group.Node, reborn bool) {
 		e.leaderLost()
 	case e.m.replica.Canvass(from):
 		e.vote(e.m.cfg.Self) // the newcomer's vote takes as long as the others' did
+	case e.former == 0 && e.tries == 0 && e.m.asked != 0 && e.m.now() < e.m.asked+health.Stall:
+		// This node is new too, and its worker is busy loading the rest. Whoever has asked is greeted as well, and has its state ready.
 	case e.leaderless() && !e.backing():
 		e.campaign.Within(e.campaignDelay()) // the newcomer may complete a quorum
 	}
@@ -243,6 +243,10 @@ func (e *election) leaderLost() {
 	e.leaderGone = true
 	e.probing.Stop()
 	e.campaign.Within(e.campaignDelay())
+	if early := e.early; early != nil {
+		e.early = nil
+		e.m.step(early) // as if the mail had been slower
+	}
 }
 
 // backing reports whether a vote is under way, which another campaign would spoil.
@@ -320,6 +324,9 @@ func (e *election) startCampaign() {
 			m.cfg.Crew.Recovering()
 		}
 		e.backed, e.stood, e.gaveWay = backing{}, m.now(), false
+		if e.campaignDelay() == 0 && m.copier.cancel == nil {
+			m.prepareToLead() // if its majority has died too, it has until their successors are there
+		}
 		m.replica.Campaign()
 	}
 }

@@ -99,7 +99,7 @@ type proposer struct {
 	// For dismiss: when the entry last acknowledged was proposed, and when an entry last waited for the state.
 	acknowledged, stateBehind time.Duration
 
-	executing loop.Chore // see applier.replaying
+	executing loop.Chore // the machine may be slow, and a turn must not be long
 }
 
 func (m *member) becomeLeader() {
@@ -565,8 +565,20 @@ func (l *leader) quorumActive(within time.Duration) bool {
 // votes for an election timeout, even when they know that the leader is dead.
 const checkQuorumTimeout = health.Absence
 
+// majorityMissed reports whether there has been no news of a majority for that long. The news that a worker
+// has died counts too: its successor is about to come, and any other leader would have to load the state.
+func (l *leader) majorityMissed() bool {
+	known := 1
+	for i := range l.node.peers {
+		if news := l.node.peers[i].news; news != 0 && news >= l.now()-checkQuorumTimeout {
+			known++
+		}
+	}
+	return known < l.node.cfg.Group.Quorum()
+}
+
 func (l *leader) tick() {
-	if l.now()-l.began > checkQuorumTimeout && !l.quorumActive(checkQuorumTimeout) {
+	if l.now()-l.began > checkQuorumTimeout && l.majorityMissed() {
 		l.node.reached("resigned for want of a majority")
 		l.resign()
 		return

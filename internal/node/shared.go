@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -8,12 +10,15 @@ import (
 
 // Shared is what the nodes of one worker have in common. The zero value is ready for use.
 type Shared struct {
+	callers  callers
 	reloads  reloads
 	entry    []byte    // the data of the entry that is being proposed, which its log copies
 	outgoing mail.Raft // the message that is being sent
 	state    rsm.Shared
 	spare    []*execution // whose entries have been committed
 	crews    map[group.Crew]*recipients
+	// replayingUntil is when the replays that calls wait for will have ended, unless one goes on.
+	replayingUntil time.Duration
 	// Groups of one size are run by the same workers, so they have one clock, and ask the time together.
 	lobbies [group.MaxNodes + 1]*clockWait
 }

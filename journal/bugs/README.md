@@ -767,6 +767,10 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [ZJ7](zj7-a-leg-that-had-sailed-was-lost.md) A leg that had sailed was counted as lost
 - [ZL3](zl3-nobody-covered-for-lost-launches.md) Nobody covered for a keeper whose launches were lost, if its listings were answered
 - [ZL4](zl4-a-drain-waited-and-gave-no-reason.md) At full launchers, a drain waited and gave no reason
+- [QA1](qa1-leaders-resigned-when-their-majority-died.md) Leaders resigned as soon as their majority died
+- [QA2](qa2-a-paused-leaders-heir-had-to-ask-twice.md) A paused leader's heir had to ask twice
+- [QA3](qa3-a442-was-back-for-two-seeds-in-three.md) A442 was back, for two seeds in three
+- [QA4](qa4-hung-leaders-were-replaced-late.md) Hung leaders were replaced more slowly than a call could hang them
 - [ZM1](zm1-a-searchs-reads-outlasted-it.md) A search's reads outlasted it
 - [QC1](qc1-a-hiccup-moved-a-gateways-load.md) On a busy host, clients shunned healthy gateways and overloaded the rest
 - [QD1](qd1-one-bad-machine-held-up-every-call.md) Above twelve machines, one that was dead, hung or slow held up every store call

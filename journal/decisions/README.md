@@ -22,6 +22,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [cold-leader.md](cold-leader.md) | rationing a worker's bandwidth, and refusing calls that there is none for |
 | [growth.md](growth.md) | everything that grows with history, and its bound |
 | [failover.md](failover.md) | elections on evidence, and handover |
+| [after-a-death.md](after-a-death.md) | what a worker's death costs at the peak, phase by phase; replays in the background, and beside the election |
 | [slow-store.md](slow-store.md) | timers that follow the store's latency |
 | [lasting-faults.md](lasting-faults.md) | progress while faults stay: dead links, relays, and the gaps after a partition |
 | [one-model.md](one-model.md) | one model of health, in place of a rule for each seed |

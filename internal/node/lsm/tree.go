@@ -9,7 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// TreeConfig is what a Tree needs. But for Rare, its callbacks are never called from
+// TreeConfig is what a Tree needs. But for Rare and MayWarm, its callbacks are never called from
 // within a method of Tree or Txn.
 type TreeConfig struct {
 	Shelf     *Shelf
@@ -28,6 +28,8 @@ type TreeConfig struct {
 	Names []byte
 	// Opened is told how far the root had got. Until then the tree is unusable.
 	Opened func(Progress)
+	// MayWarm, if set, can put off the reads that nobody has asked for.
+	MayWarm func() bool
 	// Wake is told that a fetch has ended.
 	Wake func()
 	// Checkpointed is given each new snapshot, once all of it is on the shelf.
@@ -157,6 +159,9 @@ func (t *Tree) Close() {
 
 // Ready reports whether the manifest is loaded.
 func (t *Tree) Ready() bool { return t.manifest != nil }
+
+// Fetches returns how many pieces are on their way.
+func (t *Tree) Fetches() int { return len(t.fetches) }
 
 func (t *Tree) expected(id pieceID) bool { return t.cache.peek(id) != nil || t.fetches[id] != nil }
 

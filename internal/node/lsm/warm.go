@@ -77,6 +77,10 @@ func (t *Tree) planWarming() {
 // once, and their calls and replays would wait behind all that any of them might come to need.
 func (t *Tree) warm() {
 	for l := t.job.Loop; len(t.cold) > 0 && t.reading < warmReads; t.lastRead = l.Now() {
+		if t.cfg.MayWarm != nil && !t.cfg.MayWarm() {
+			t.pause.Within(l.Jitter(warmPause))
+			return
+		}
 		if !t.job.Scheduler.Spare() && l.Now() < t.lastRead+warmPatience {
 			t.pause.Within(l.Jitter(warmPause))
 			return

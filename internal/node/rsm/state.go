@@ -30,6 +30,7 @@ type Config struct {
 	Panicked func(*state.Panic)
 	// MayReplay, if set, is asked before each command that Replay runs. A no counts as a miss, but for the Wake.
 	MayReplay func() bool
+	MayWarm   func() bool // see lsm.TreeConfig
 	// Era is the one that the group's own last setback began, or 0.
 	Era uint64
 	// Backlogged, if set, reports whether a client's command that sends to a group is to be refused.
@@ -72,6 +73,7 @@ type State struct {
 	mayDiverge uint64 // see Waive
 
 	holds   rare[commandName, *lsm.Hold] // of commands that have missed, until they are applied
+	idle    int                          // see maxIdle
 	quoting rare[uint64, *lsm.Hold]      // of outcomes that wait for their quotations, by index
 	waiting rare[string, waiter]         // reads that missed, by what they ask
 	now     int64                        // as of the last Maintain
@@ -137,6 +139,7 @@ func Open(cfg Config, root state.Root) *State {
 		Bulk:         bulkOf(cfg),
 		Opened:       s.opened,
 		Wake:         cfg.Wake,
+		MayWarm:      cfg.MayWarm,
 		Checkpointed: s.checkpointed,
 	}, root)
 	return s
@@ -216,6 +219,9 @@ func (s *State) Written() Written { return s.written }
 // maxHolds bounds looking ahead: so many commands may be keeping what they fetch.
 const maxHolds = 128
 
+// maxIdle is how many commands in a row may miss only what is on its way, before looking ahead is left until that has come.
+const maxIdle = 4
+
 // Anticipate is Prefetch for the commands that Replay will soon meet, in their
 // order. It reports whether looking further is worthwhile.
 //
@@ -226,10 +232,16 @@ func (s *State) Anticipate(c state.Command) (more bool) {
 	if !s.tree.Ready() || hold == nil && len(s.holds) >= maxHolds {
 		return false
 	}
-	if hold == nil || !hold.Waiting() {
-		s.try(c, s.applied)
+	if hold != nil && hold.Waiting() {
+		return true
 	}
-	return true
+	fetches := s.tree.Fetches()
+	if s.try(c, s.applied); !s.tx.txn.Missed() || s.tree.Fetches() > fetches {
+		s.idle = 0
+		return true
+	}
+	s.idle = (s.idle + 1) % maxIdle
+	return s.idle != 0
 }
 
 // try is decide for a command that is in the log. After a miss, c has a hold.
