@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/bucket"
 )
 
 // The environment is this process's, so every program that a test starts has it.
@@ -95,6 +98,32 @@ func TestABucketThatFailsOnlyDelaysBookings(t *testing.T) {
 	if left, _ := filepath.Glob(filepath.Join(c.Dir, "store-*")); len(left) > 0 {
 		t.Errorf("the data folder has %v", left)
 	}
+}
+
+func TestAShardThatIsTakenOverGivesWayUntilItsRivalStops(t *testing.T) {
+	t.Parallel()
+	server := awstest.StartS3(t)
+	c := startOnBucket(t, server.URL("p"), "--routes", "1")
+	crowd := gather(t, c.client(), "route-1")
+	was, zombie := c.settled("route-1"), c.process("store-2")
+	c.signal(zombie, syscall.SIGSTOP)
+	rival := must(bucket.Open(t.Context(), server.URL("p"), "store-2"))
+	defer rival.Close()
+	claim := must(rival.Claim(t.Context(), store.Bid{Partition: "$rival", Incarnation: 1}))
+	c.signal(zombie, syscall.SIGCONT)
+
+	for range 50 {
+		check(t, rival.Write(t.Context(), claim, store.Batch{Deletes: [][]byte{{0}}}))
+		time.Sleep(100 * time.Millisecond)
+	}
+	c.says("another process has taken the shard over")
+	crowd.progress()
+	eventually(t, "it takes the shard back", func() bool {
+		_, err := rival.Read(t.Context(), store.Counter("$rival"))
+		return errors.Is(err, bucket.ErrTaken)
+	})
+	c.rejoined(was, "store-2")
+	crowd.audit()
 }
 
 func TestABackupOfABucketIsRestoredIntoAnEmptyPrefix(t *testing.T) {

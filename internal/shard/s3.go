@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/store"
@@ -30,11 +31,25 @@ func openBucket(ctx context.Context, cfg Config) (store.Store, error) {
 	return st, nil
 }
 
+// giveWay returns once whoever has taken the shard over has stopped using it.
+func (cfg Config) giveWay(ctx context.Context, cause error) {
+	const quiet = 3 * time.Second
+	slog.Error("the shard stays down for as long as another process serves it", "shard", cfg.Number, "cause", cause)
+	explainWhile(ctx, cfg, cause.Error(), func() {
+		for bucket.AwaitIdle(ctx, cfg.URL, cfg.bucketName(), quiet) != nil && clock.Sleep(ctx, time.Second) {
+		}
+	})
+}
+
 // runOnBucket stays down for good once the bucket has been seen to go back. Nothing else might show it:
 // the witnesses know only of whole seconds. A damaged shard is tried again, since an operator may put the object back.
 func runOnBucket(ctx context.Context, cfg Config, gate Gate) error {
 	for ctx.Err() == nil {
 		err := keepServing(ctx, cfg, gate)
+		if errors.Is(err, bucket.ErrTaken) {
+			cfg.giveWay(ctx, err)
+			continue
+		}
 		wentBack := errors.Is(err, bucket.ErrWentBack)
 		//guard:shard-stays-down-once-its-bucket-has-gone-back !wentBack => (wentBack || !wentBack)
 		if !wentBack && !errors.Is(err, bucket.ErrDamaged) {

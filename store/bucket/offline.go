@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -36,6 +39,36 @@ func create(ctx context.Context, f *folder, z sizes, fill func(*Store) error) er
 		return fmt.Errorf("%s: %w", f.place, err)
 	}
 	return nil
+}
+
+// AwaitIdle returns once nobody has written to a shard for so long. A shard that serves writes every second. That
+// only keeps two processes from taking it from each other in turn: no answer rests on it.
+func AwaitIdle(ctx context.Context, url, name string, quiet time.Duration) error {
+	f, err := dial(ctx, url, name)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	return f.awaitIdle(ctx, quiet)
+}
+
+func (f *folder) awaitIdle(ctx context.Context, quiet time.Duration) error {
+	type progress struct {
+		head
+		slot uint64
+	}
+	for before := (*progress)(nil); ; clock.Sleep(ctx, quiet) {
+		h, _, err := f.readHead(ctx)
+		if err != nil {
+			return err
+		}
+		slots, err := f.listSlots(ctx, h)
+		now := progress{h, slices.Max(append(slots, 0))}
+		if err != nil || before != nil && now == *before {
+			return err
+		}
+		before = &now
+	}
 }
 
 // View opens a shard only to read it, and disturbs nobody. Each read fetches the recent log again, and may fail if the shard is busy.
