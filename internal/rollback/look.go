@@ -138,7 +138,10 @@ func (a *Asker) beginLook(now time.Duration, d Demand) {
 		gap = looks.gap + circleEach*time.Duration(len(asked))
 	}
 	// If even the first answers are slow, the machines are overloaded, and are asked less. A quiet shard's
-	// look need only be over a little before its first call is.
+	// look need only be over a little before its first call is, which it cannot be beside a slow machine.
+	if slices.ContainsFunc(asked, func(o *peer) bool { return o.isSlow(now) }) {
+		d.Leisure = 0
+	}
 	l.open, l.covered, l.next = append(l.open, k), d.Calls, now+max(gap, min(l.roundTrip, Late), d.Leisure-l.roundTrip-ms)
 }
 

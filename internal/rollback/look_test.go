@@ -240,6 +240,19 @@ func TestASilentMachineOfASmallClusterSoonHoldsUpNoCall(t *testing.T) {
 	knownissue.Expect(t, "A250", "a call still waits", err)
 }
 
+// Bug A250. This is the least that the rule allows: the next look, and the time that a slow machine has in it.
+func TestASilentMachineOfSixCostsACallOnlyItsOwnWait(t *testing.T) {
+	for _, leisure := range []time.Duration{0, 10 * ms} {
+		w := newWorld(t, 5)
+		w.machines[4].delay, w.demand.Leisure = time.Hour, leisure
+		var busy func()
+		busy = func() { w.admit(); w.after(ms, busy) }
+		busy()
+		w.pass(time.Second)
+		w.keepsClearing(looks.after(5) + looks.ifSlow + 2*tick)
+	}
+}
+
 // nineSeated has the machines in three seats, and no call waits for a census.
 func nineSeated(t *testing.T) *world {
 	w := newLargeWorld(t, 9)

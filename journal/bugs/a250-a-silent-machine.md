@@ -10,4 +10,7 @@ since that silence may be only what a snapshot of its memory remembers: see [A19
 **No fix is safe.** K is silent when all the others are snapshotted. Either they run on, and K stays dead. Or K returns and hears of more writes, and the others are then resumed from the snapshots.
 When a call comes, the two runs are the same until K's answer could have arrived. So a shard that answers sooner in the first loses those writes in the second. No promise is broken by the wait.
 
-**Test.** `progress.TestASilentMachineOfASmallClusterSoonHoldsUpNoCall` is expected to fail.
+**What the rule allows** is the wait for the next look, and 20 ms in that: 20 to 25.25 ms on six machines, and up to 27 on twelve. A quiet shard took up to 10 ms more, since it spaced its looks as if they were over at once.
+It no longer does beside a slow machine, and `rollback.TestASilentMachineOfSixCostsACallOnlyItsOwnWait` holds it to that bound.
+
+**Test.** `rollback.TestASilentMachineOfASmallClusterSoonHoldsUpNoCall` is expected to fail.
