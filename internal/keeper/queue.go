@@ -304,7 +304,7 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 	o := invocation.Orders{
 		Invocation: strconv.FormatUint(k.loop.Rand().Uint64(), 36) + launcherMark + at.Name,
 		Slot:       s.Slot, Handover: s.launch.reason.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
-		Piggybacks: k.opt.Piggybacks, StoreLatency: s.storeLatency(),
+		Piggybacks: k.opt.Piggybacks, StoreLatency: s.storeLatency(), Vital: s.launch.rank == plan.Catalog,
 	}
 	for _, g := range s.crew.groups {
 		if n := &g.nodes[s.Node-1]; g.Has(s.Node) {

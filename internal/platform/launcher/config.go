@@ -42,7 +42,7 @@ type Config struct {
 	// lognormal, and one wait in a hundred is over two and a half times as long.
 	ColdStart time.Duration `json:"cold_start"`
 	// Capacity, if not zero, is the most workers that may run or be starting.
-	// Beyond it invocations are throttled. As many again may be stopped.
+	// Beyond it invocations are throttled, but for a few that are vital. As many again may be stopped.
 	Capacity int `json:"capacity,omitempty"`
 
 	Weather platform.Weather `json:"weather,omitzero"` // at the start

@@ -141,7 +141,7 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	l.rouse()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	full, trial := l.isFull(), false
+	full, trial := l.isFull(orders.Excess()), false
 	if full {
 		l.killOvertaken()
 		trial = l.mayTry()
@@ -171,10 +171,10 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	return nil
 }
 
-// isFull reports whether there is no room for another worker. A stopped one takes no processor and cannot
+// isFull reports whether there is no room for another worker, even so many beyond the limit. A stopped one takes no processor and cannot
 // leave, so it does not keep its successor out. It does keep its memory, so only so many are overlooked.
-func (l *launcher) isFull() bool {
-	excess := l.stats.Starting + len(l.workers) - l.cfg.Capacity
+func (l *launcher) isFull(allowed int) bool {
+	excess := l.stats.Starting + len(l.workers) - l.cfg.Capacity - allowed
 	if l.cfg.Capacity == 0 || excess < 0 {
 		return false
 	}

@@ -315,6 +315,22 @@ func TestAFullLauncherSaysSo(t *testing.T) {
 	}
 }
 
+// Bug ZL1.
+func TestAFullLauncherStartsACrewThatTheCatalogNeeds(t *testing.T) {
+	r := newRig(t, Config{Capacity: 1})
+	r.invoke("stay")
+	vital := payload("stay", 1)
+	vital.Orders.Vital = true
+	for i := range group.MaxNodes + 1 {
+		if err := r.Invoke(t.Context(), payload("stay", 1)); err == nil {
+			t.Fatal("another worker exceeds the limit")
+		}
+		if err := r.Invoke(t.Context(), vital); (err == nil) != (i < group.MaxNodes) {
+			t.Fatalf("with %d beyond the limit: %v", i, err)
+		}
+	}
+}
+
 // Bug L24. A slow program never starts as a trial, so it needs the places that come free.
 func TestATrialTakesNoPlaceFromASlowProgram(t *testing.T) {
 	program, _ := hangingProgram(t)

@@ -24,6 +24,10 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Piggybacks: true},
 	})
+	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a vital payload", Payload{
+		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
+		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Vital: true},
+	})
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload with spares", Payload{
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Spares: []string{"0a1b2c3d"},
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},

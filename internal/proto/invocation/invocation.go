@@ -45,7 +45,9 @@ type Orders struct {
 	Assignments []Assignment `json:"assignments"`
 	// Handover says that the slot's worker is believed alive, and should be
 	// asked to hand each node over before that node is claimed.
-	Handover  bool          `json:"relieve,omitempty"`
+	Handover bool `json:"relieve,omitempty"`
+	// Vital says that the catalog cannot serve without this worker. A launcher starts a crew of those beyond its limit.
+	Vital     bool          `json:"vital,omitempty"`
 	Retention time.Duration `json:"retention"` // of each group's history
 	// Bandwidth is the bytes a second that the worker can move to and from the store,
 	// or 0 if that is not known.
@@ -57,6 +59,15 @@ type Orders struct {
 	Piggybacks bool `json:"riders,omitempty"`
 	// StoreLatency is what that worker last reported. A handover takes longer by it.
 	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
+}
+
+// Excess returns by how many workers a launcher may exceed its limit to start this one. Every worker that it
+// runs may be the last to know of a write, and must then stay until its route serves, which may need the catalog.
+func (o *Orders) Excess() int {
+	if o.Vital {
+		return group.MaxNodes
+	}
+	return 0
 }
 
 // An Assignment is one node to run. The keeper fixes the bid, so that a launch

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
 
 // Without the limits in this file, mail and processor time are free. A timer that takes lateness
@@ -35,11 +36,17 @@ type capacity struct {
 	table      *table  // nil if the store has no limit
 	// mostWorkers, if not 0, is how many the launchers have room for.
 	mostWorkers int
-	coldWorkers int // that have been launched, and have yet to start
+	// ownLaunchers says that they may exceed that, as Mayfly's own do. Otherwise the limit is as hard as Lambda's.
+	ownLaunchers bool
+	coldWorkers  int // that have been launched, and have yet to start
 }
 
-func (w *world) launchersFull() bool {
-	return w.mostWorkers > 0 && len(w.workers)+w.coldWorkers >= w.mostWorkers
+func (w *world) launchersFull(o invocation.Orders) bool {
+	most := w.mostWorkers
+	if w.ownLaunchers {
+		most += o.Excess()
+	}
+	return w.mostWorkers > 0 && len(w.workers)+w.coldWorkers >= most
 }
 
 // startJobs is what it costs the processor to start a worker, and to connect it.

@@ -176,7 +176,7 @@ func (p fakePlatform) Launch(name string, o invocation.Orders, done func(error))
 		switch {
 		case o.Slot.Crew == group.Catalog.Crew && w.catalog == nil:
 			return nil
-		case w.launchersFull():
+		case w.launchersFull(o):
 			return platform.ErrFull
 		case w.befalls(launchThrottled):
 			return platform.ErrThrottled

@@ -49,8 +49,9 @@ func serveBesideACatalog(seeds uint64, story func(w *world)) error {
 // Bug ZL1. Two shards die, and then every worker but theirs, with its place. Those that are left may be the last to know of a write.
 func TestTheCatalogHasAPlaceThoughEveryWorkerRemembers(t *testing.T) {
 	t.Parallel()
-	play := func(die bool) error {
+	play := func(die, ownLaunchers bool) error {
 		return serveBesideACatalog(3, func(w *world) {
+			w.ownLaunchers = ownLaunchers
 			kept := w.shards[:2]
 			for _, s := range kept {
 				if die {
@@ -70,10 +71,13 @@ func TestTheCatalogHasAPlaceThoughEveryWorkerRemembers(t *testing.T) {
 			w.demandService(false)
 		})
 	}
-	if err := play(false); err != nil {
+	if err := play(false, false); err != nil {
 		t.Errorf("where the shards live: %v", err)
 	}
-	knownissue.Expect(t, "ZL1", "the catalog has no answer", play(true))
+	if err := play(true, true); err != nil {
+		t.Errorf("on Mayfly's own launchers: %v", err)
+	}
+	knownissue.Expect(t, "ZL1", "the catalog has no answer", play(true, false))
 }
 
 // Bug A131. No worker is cut off. But a route rejoins only once the catalog has, and each takes its time.
