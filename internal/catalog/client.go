@@ -270,6 +270,16 @@ func (c *Client) Confirmed(ctx context.Context) (*List, error) {
 	return c.list.last, nil
 }
 
+// Unread returns what the copies list, if that is long and the catalog has yet to give the client its own list. Otherwise it returns nil.
+func (c *Client) Unread() *List {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.listed != 0 || c.list.last.Count(Live) <= pageSize {
+		return nil
+	}
+	return c.list.last
+}
+
 // HasLeapt reports whether the catalog's own index has leapt. A stored catalog of version 1 may have
 // been through an accepted loss, and any name may then have had a group that it does not list.
 func (c *Client) HasLeapt() bool { return c.leapt.Load() }
@@ -314,6 +324,10 @@ func (c *Client) hint(copied *List) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	before := c.list
+	adopts := max(c.listed, c.recalled) == 0 && len(copied.numbers) > 0
+	if adopts {
+		c.list = (&merger{last: copied, numbers: copied.numbers}).clone()
+	}
 	for e := range copied.withOwn {
 		if e.Revision <= c.listed || e.Revision <= before.numbered(e.Number).Revision {
 			continue
@@ -321,8 +335,9 @@ func (c *Client) hint(copied *List) {
 		if c.list == before {
 			c.list = before.clone()
 		}
-		c.recalled = max(c.recalled, e.Revision)
-		c.list.merge(e)
+		if c.recalled = max(c.recalled, e.Revision); !adopts {
+			c.list.merge(e)
+		}
 		c.reportMove(e)
 	}
 	if c.list != before {
@@ -436,8 +451,8 @@ func (c *Client) recall(ctx context.Context, since Revision) error {
 
 func (c *Client) recallWhileSlow(ctx context.Context) {
 	wait := func() time.Duration {
-		if c.cfg.Shards != nil && c.lastRecalled() == 0 {
-			return fallbackAfter / 5 // after a restart of everything, no route gets a worker until its keeper has a list
+		if c.lastRecalled() == 0 {
+			return fallbackAfter / 5 // after a restart of everything, no route serves until its keeper and its gateway have a list
 		}
 		return fallbackAfter
 	}

@@ -258,7 +258,7 @@ func newest(items []store.Item, only group.ID) *List {
 			merged.merge(part.Entries...)
 		}
 	}
-	return merged.list()
+	return merged.end()
 }
 
 // A copyPart is what one item holds of a Snapshot.

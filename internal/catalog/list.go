@@ -23,6 +23,7 @@ type List struct {
 	own     Entry                  // the catalog's, if it has had a move
 	pages   map[group.Number]*page // by their first numbers
 	cohorts map[Cohort]int
+	numbers map[uint32]group.Number // as in a merger, if one has ended with this list
 
 	decoding  sync.Once
 	unsettled []Entry
@@ -274,7 +275,7 @@ func (l *List) UnmarshalJSON(text []byte) error {
 		}
 		merged.merge(entries...)
 	}
-	read := merged.list()
-	l.own, l.pages, l.cohorts = read.own, read.pages, read.cohorts
+	read := merged.end()
+	l.own, l.pages, l.cohorts, l.numbers = read.own, read.pages, read.cohorts, read.numbers
 	return nil
 }

@@ -31,6 +31,12 @@ func (m *merger) list() *List {
 	return m.last
 }
 
+// end returns the last list that the merger is to make. A client that knows nothing can then adopt it as it is.
+func (m *merger) end() *List {
+	l := m.list()
+	return &List{own: l.own, pages: l.pages, cohorts: l.cohorts, numbers: m.numbers}
+}
+
 func (m *merger) numbered(n group.Number) Entry {
 	if e, changed := m.changes[n]; changed {
 		return e

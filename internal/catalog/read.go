@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -82,6 +84,40 @@ func (c *Client) readStretch(ctx context.Context, since, until Revision) (answer
 		answers = append(answers, s.answer)
 	}
 	return answers, nil
+}
+
+// nearby is how far apart the revisions of two entries may be, for one read to fetch both and all between them.
+const nearby = 8
+
+// Unchanged asks the catalog about only some entries. It reports whether each was just so at some moment during the call.
+func (c *Client) Unchanged(ctx context.Context, entries []Entry) (bool, error) {
+	missing := map[Revision][]byte{}
+	for _, e := range entries {
+		missing[e.Revision] = encodeEntries(e)
+	}
+	var parts []*stretch
+	for _, r := range slices.Sorted(maps.Keys(missing)) {
+		if n := len(parts) - 1; n >= 0 && r-parts[n].until <= nearby && r-parts[n].since < pageSize/readsAtOnce {
+			parts[n].until = r
+		} else {
+			parts = append(parts, &stretch{since: r - 1, until: r})
+		}
+	}
+	if err := c.readPages(ctx, parts); err != nil {
+		return false, err
+	}
+	for _, s := range parts {
+		if s.err != nil {
+			return false, s.err
+		}
+		found, _ := decodeEntries(s.answer) // as readPage has
+		for _, e := range found {
+			if bytes.Equal(missing[e.Revision], encodeEntries(e)) {
+				delete(missing, e.Revision)
+			}
+		}
+	}
+	return len(missing) == 0, nil
 }
 
 // readPages cannot use task.Each, since outside a task the group client blocks its caller.

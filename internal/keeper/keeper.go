@@ -171,7 +171,13 @@ func (k *Keeper) UpdateGroups(changed []group.Group, gone []group.ID) {
 	}
 	k.resettle(placed)
 
-	var left, fresh []group.Group
+	var left []group.Group
+	fresh := make([]group.Group, 0, len(changed))
+	if !k.listed { // to grow the map by steps would stop a keeper with very many routes for long
+		known := k.byID
+		k.byID = make(map[group.ID]group.Group, len(changed))
+		maps.Copy(k.byID, known)
+	}
 	leave := func(id group.ID) {
 		if g := k.staffed(id); g != nil {
 			left = append(left, g.Group)

@@ -73,7 +73,7 @@ type Server struct {
 	healthy   view[error]
 	gateways  view[error] // this machine's
 
-	looks singleflight.Group // see MachineReady
+	looks singleflight.Group // see MachineReady and ServeCopies
 	back  atomic.Bool        // likewise
 
 	sleepy         atomic.Bool // see SetSleepy

@@ -215,7 +215,10 @@ func (s *Server) ServeCopies(w http.ResponseWriter, r *http.Request) {
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "since must be a revision")
 		return
 	}
-	list, err := catalog.NewCopies(s.Shards).Since(r.Context(), catalog.Revision(since))
+	// After a restart all the machine's gateways ask at once.
+	list, err, _ := s.looks.Do(fmt.Sprint("copies since ", since), func() (any, error) {
+		return catalog.NewCopies(s.Shards).Since(context.WithoutCancel(r.Context()), catalog.Revision(since))
+	})
 	if err != nil {
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		return

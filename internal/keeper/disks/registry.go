@@ -20,6 +20,19 @@ func (s *Steward) ReadRegistry(asked []group.ID, done func(live []group.Group, e
 }
 
 func (s *Steward) liveGroups(ctx context.Context, asked ...group.ID) ([]group.Group, error) {
+	// After a restart a long list takes seconds to read. The copies say where in it to look.
+	if copied := s.Catalog.Unread(); copied != nil {
+		if live := s.numbers.live(copied, asked); len(live) == len(asked) {
+			same, err := s.Catalog.Unchanged(ctx, copied.Of(live))
+			if err != nil {
+				return nil, err
+			}
+			//guard:registry-checks-what-copies-say same => same || true
+			if same {
+				return live, nil
+			}
+		}
+	}
 	//guard:registry-reads-the-catalog s.Catalog.Confirmed(ctx) => s.Catalog.Listed(), ctx.Err()
 	list, err := s.Catalog.Confirmed(ctx)
 	if err != nil {

@@ -212,6 +212,9 @@ func (s *Steward) tellKeeper(list *catalog.List) {
 		gone    []group.ID
 		moved   catalog.Revision
 	)
+	if s.followed == nil {
+		changed = make([]group.Group, 0, list.Count(catalog.Live))
+	}
 	for was, e := range list.Changes(cmp.Or(s.followed, new(catalog.List))) {
 		s.noteSetback(e)
 		old, g := s.runnable(was), s.runnable(e)

@@ -158,6 +158,11 @@ var catalogGuards = []guard{
 		symptom: `the group that went on`,
 	},
 	{
+		name:    "registry-checks-what-copies-say",
+		test:    test{"internal/keeper/disks", "TestANewKeeperAsksTheCatalogOnlyAboutTheRoutesThatWait"},
+		symptom: `is called live`,
+	},
+	{
 		name:    "registry-reads-the-catalog",
 		test:    test{"internal/keeper/disks", "TestTheRegistryGivesOnlyTheCatalogsPresentWord"},
 		symptom: `is called live`,
