@@ -43,10 +43,7 @@ type Booking struct {
 	Details    string
 	ExpiresAt  int64
 	Revision   int64 // the number of its amendments
-	// Ends is when a held or expired booking does or did expire, which a leap of the clock may have put off.
-	// Once it has expired, that may be forgotten, so that Ends falls back as far as ExpiresAt. Only a list has it.
-	Ends int64
-	Tie  *Tie // nil unless it is, or has been, a journey's leg
+	Tie        *Tie  // nil unless it is, or has been, a journey's leg
 }
 
 func newBooking(hold *Command, seats []int, name string, at int64) Booking {
@@ -183,7 +180,6 @@ func (b *Booking) complete(tx mayfly.Tx) (ok bool) {
 func (b *Booking) writeWhole(w *codec.Writer) {
 	w.String(b.Name)
 	b.write(w)
-	w.Int(b.Ends)
 	if w.String(b.Customer); !b.OwnDetails {
 		w.String(b.Details)
 	}
@@ -191,7 +187,7 @@ func (b *Booking) writeWhole(w *codec.Writer) {
 
 func readWholeBooking(r *codec.Reader) (b Booking) {
 	b.read(r, nil, r.String())
-	if b.Ends, b.Customer = r.Int(), r.String(); !b.OwnDetails {
+	if b.Customer = r.String(); !b.OwnDetails {
 		b.Details = r.String()
 	}
 	return b

@@ -65,7 +65,7 @@ const (
 	ReadSeats    Op = iota + 64
 	ReadBooking     // Booking
 	ListSailings    // From, Count; its scope is Directory
-	ListBookings    // From, Count; the filters State, Customer, OnlyCancelled and EndsAfter
+	ListBookings    // From, Count; the filters State, Customer and OnlyCancelled
 	Search          // Wanted; its scope is Directory
 	ReadJourney     // Trip
 	ListJourneys    // From, Count, OnlyBroken
@@ -139,8 +139,7 @@ type Command struct {
 	Pools     Amounts // their sizes
 	Take      Amounts
 	DepartsAt int64
-	Revision  int64           // that the booking must have
-	EndsAfter Optional[int64] // list only the held and expired bookings whose Ends is later
+	Revision  int64 // that the booking must have
 	Wanted    *Wanted
 	Trip      *Trip
 	Order     *Order
@@ -345,7 +344,6 @@ func (c Command) Encode() []byte {
 		w.Byte(byte(c.State))
 		w.String(c.Customer)
 		w.Bool(c.OnlyCancelled)
-		writeTime(&w, c.EndsAfter)
 	case Search:
 		c.Wanted.write(&w)
 	default:
@@ -393,7 +391,7 @@ func readCommand(r *codec.Reader, v *Viewer) Command {
 		c.From, c.Count = r.String(), int(r.Uint())
 	case ListBookings:
 		c.From, c.Count = r.String(), int(r.Uint())
-		c.State, c.Customer, c.OnlyCancelled, c.EndsAfter = State(r.Byte()), r.String(), r.Bool(), readTime(r)
+		c.State, c.Customer, c.OnlyCancelled = State(r.Byte()), r.String(), r.Bool()
 	case Search:
 		c.Wanted = readWanted(r)
 	default:

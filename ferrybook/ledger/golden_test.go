@@ -118,7 +118,7 @@ var pinnedOfVersion3 = []ledger.Command{
 	{Op: ledger.Alter, Given: ledger.GivenSelling, Selling: true},
 	{Op: ledger.Alter, Given: 31, Capacity: 20, Pools: amounts("bikes", 30), DepartsAt: 1_800_000_950_000, Details: "MV Grace"},
 	{Op: ledger.ReadSeats},
-	{Op: ledger.ListBookings, From: "b1", Count: 2, EndsAfter: ledger.Optional[int64]{Value: 5, Given: true}},
+	{Op: ledger.ListBookings, From: "b1", Count: 2},
 	{Op: ledger.Cancel},
 	{Op: ledger.ListBookings, Count: 10, State: ledger.Released, Customer: "ben", OnlyCancelled: true},
 	{Op: ledger.Retire},
@@ -146,7 +146,7 @@ func pinVersion3(t *testing.T, g *golden.File) {
 		effect.Add("which is read as", a.Code, a.Map, a.Free, a.Timetable, a.Next)
 		for _, b := range append(a.Bookings, a.Booking) {
 			if b.Name != "" {
-				effect.Add("with", b.Name, b.State, b.Seats, b.Take, b.Customer, b.Details, b.OwnDetails, b.ExpiresAt, b.Ends, b.Revision, b.Cancelled)
+				effect.Add("with", b.Name, b.State, b.Seats, b.Take, b.Customer, b.Details, b.OwnDetails, b.ExpiresAt, b.Revision, b.Cancelled)
 			}
 		}
 		if a.Found != nil {

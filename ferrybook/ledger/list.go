@@ -36,9 +36,7 @@ func (s *sailing) bookings(tx mayfly.Tx, from string) iter.Seq2[Booking, bool] {
 			var b row
 			ok := b.decode(name, value) == OK
 			if ok {
-				if s.settle(tx, &b); b.lapses() {
-					b.Ends = b.ends(tx)
-				}
+				s.settle(tx, &b)
 			}
 			if !yield(b.Booking, ok) {
 				return
@@ -76,8 +74,7 @@ func listBookings(tx mayfly.Tx, c Command) (a Answer) {
 
 // mayList applies the filters that need nothing of a booking's hold.
 func (c *Command) mayList(b *Booking) bool {
-	return (c.State == 0 || b.State == c.State) && (b.Cancelled || !c.OnlyCancelled) &&
-		(!c.EndsAfter.Given || b.lapses() && b.Ends > c.EndsAfter.Value)
+	return (c.State == 0 || b.State == c.State) && (b.Cancelled || !c.OnlyCancelled)
 }
 
 // mostBytes is no less than what writeWhole appends.

@@ -117,25 +117,16 @@ func (d *day) checkReads() {
 	}
 
 	c := ledger.Command{Op: ledger.ListBookings, Count: 1 + d.IntN(30), State: ledger.State(d.IntN(2) * d.IntN(6)), Customer: []string{"", "c1"}[d.IntN(2)], OnlyCancelled: d.IntN(5) == 0}
-	c.EndsAfter.Value, c.EndsAfter.Given = d.now-d.Int64N(500), d.IntN(5) == 0 && !d.leaps
 	var got, want []ledger.Booking
 	for _, b := range d.model.Bookings {
-		lapses := b.State == ledger.Held || b.State == ledger.Expired
-		if cmp.Or(c.State, b.State) == b.State && cmp.Or(c.Customer, b.Customer) == b.Customer && (b.Cancelled || !c.OnlyCancelled) && (!c.EndsAfter.Given || lapses && b.Ends > c.EndsAfter.Value) {
-			if want = append(want, *b); !lapses {
-				want[len(want)-1].Ends = 0
-			}
+		if cmp.Or(c.State, b.State) == b.State && cmp.Or(c.Customer, b.Customer) == b.Customer && (b.Cancelled || !c.OnlyCancelled) {
+			want = append(want, *b)
 		}
 	}
 	slices.SortFunc(want, func(a, b ledger.Booking) int { return strings.Compare(a.Name, b.Name) })
 	for more := true; more; more = c.From != "" {
 		a := d.check(c)
 		got, c.From = append(got, a.Bookings...), a.Next
-	}
-	for i := range min(len(got), len(want)) {
-		if b := got[i]; b.State == ledger.Expired && d.leaps && b.ExpiresAt <= b.Ends && b.Ends < want[i].Ends { // a leap may be forgotten once it has ended
-			got[i].Ends = want[i].Ends
-		}
 	}
 	if !reflect.DeepEqual(got, want) {
 		d.Fatalf("%+v lists\n%+v, not\n%+v", c, got, want)

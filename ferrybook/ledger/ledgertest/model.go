@@ -13,15 +13,17 @@ import (
 // it has only a list of bookings, and works out from that whatever is free. The zero Model has not been opened.
 type Model struct {
 	Timetable ledger.Timetable
-	Bookings  []*ledger.Booking // in the order of their holds; a held one's Ends is when it expires
+	Bookings  []*ledger.Booking // in the order of their holds
 	Retired   bool
+
+	ends map[*ledger.Booking]int64 // when each held one does expire
 }
 
 // PutOff is told of a leap of the clock that nothing confirms, from a time and by so much.
 func (m *Model) PutOff(from, ms int64) {
 	for _, b := range m.Bookings {
-		if b.State == ledger.Held && b.Ends > from {
-			b.Ends += ms
+		if b.State == ledger.Held && m.ends[b] > from {
+			m.ends[b] += ms
 		}
 	}
 }
@@ -30,7 +32,7 @@ func (m *Model) PutOff(from, ms int64) {
 // It returns as much of the booking as the ledger's answer has. Any other read only lets the time pass.
 func (m *Model) Do(c ledger.Command, at int64, name string) (ledger.Code, ledger.Booking) {
 	for _, b := range m.Bookings {
-		if b.State == ledger.Held && at >= b.Ends {
+		if b.State == ledger.Held && at >= m.ends[b] {
 			b.State = ledger.Expired
 		}
 	}
@@ -124,15 +126,13 @@ func (m *Model) hold(c ledger.Command, at int64, name string) (ledger.Code, ledg
 	if code := m.refusal(nil, seats, c.Count, c.Take); code != ledger.OK {
 		return code, ledger.Booking{}
 	}
-	b := &ledger.Booking{Name: name, State: ledger.Held, Seats: seats, Take: c.Take, Customer: c.Customer, Details: c.Details, ExpiresAt: at + c.TTL, Ends: at + c.TTL}
+	b := &ledger.Booking{Name: name, State: ledger.Held, Seats: seats, Take: c.Take, Customer: c.Customer, Details: c.Details, ExpiresAt: at + c.TTL}
 	m.Bookings = append(m.Bookings, b)
-	return ledger.OK, Shown(*b)
-}
-
-// Shown returns a booking without what only a list has.
-func Shown(b ledger.Booking) ledger.Booking {
-	b.Ends = 0
-	return b
+	if m.ends == nil {
+		m.ends = map[*ledger.Booking]int64{}
+	}
+	m.ends[b] = b.ExpiresAt
+	return ledger.OK, *b
 }
 
 func (m *Model) change(c ledger.Command, at int64) (ledger.Code, ledger.Booking) {
@@ -151,15 +151,15 @@ func (m *Model) change(c ledger.Command, at int64) (ledger.Code, ledger.Booking)
 	case steps && b.State != step[0]:
 		code = ledger.WrongState
 	case c.Op == ledger.Extend:
-		b.Ends = max(b.Ends, at+c.TTL)
-		b.ExpiresAt = b.Ends
+		m.ends[b] = max(m.ends[b], at+c.TTL)
+		b.ExpiresAt = m.ends[b]
 	case steps:
 		b.State = step[1]
 	}
 	if code != ledger.OK {
 		return code, ledger.Booking{Name: b.Name, State: b.State, Seats: b.Seats}
 	}
-	return code, Shown(*b)
+	return code, *b
 }
 
 func (m *Model) amend(b *ledger.Booking, c ledger.Command) ledger.Code {
