@@ -136,8 +136,8 @@ func (k *Keeper) untilLinkIsBlamed(w *worker, l mail.Link) time.Duration {
 	needed := min(l.Silent-health.Stall-health.Doubt, reconnectTime)
 	// While the keeper was cut off from the worker, so was any shard on the keeper's side.
 	now, healed := k.loop.Now(), w.heardAgain
-	if w.stalledBeforeGap(l.Shard) {
-		healed = 0
+	if slices.ContainsFunc(w.beforeGap, func(was mail.Link) bool { return was.Shard == l.Shard && was.Silent >= health.Stall }) {
+		healed = 0 // it had stalled while mail still came
 	}
 	switch watched := min(p.WellFor(), now-healed, now-k.membership.since); {
 	case l.Silent < store.Timeout || !k.active():
@@ -148,21 +148,6 @@ func (k *Keeper) untilLinkIsBlamed(w *worker, l mail.Link) time.Duration {
 		return max(reconnectTime-watched, untilDead) // the silence grows as fast as the watch
 	}
 	return never
-}
-
-// stalledBeforeGap reports whether the link from the worker's machine to a shard had stalled while mail still came.
-// An idle worker finds that out only at its next tick, so the word of one of its crew on that machine counts too.
-func (w *worker) stalledBeforeGap(shard int) bool {
-	stalled := func(was mail.Link) bool { return was.Shard == shard && was.Silent >= health.Stall }
-	saw := func(peer *worker) bool {
-		return peer.Host == w.Host && (peer.heardAgain-w.heardAgain).Abs() < health.Silence && slices.ContainsFunc(peer.beforeGap, stalled)
-	}
-	for i := range w.slot.crew.slots {
-		if slices.ContainsFunc(w.slot.crew.slots[i].workers, saw) {
-			return true
-		}
-	}
-	return false
 }
 
 // crowded reports whether a slot's worker is on one host with most of its crew, as when only one

@@ -20,7 +20,6 @@ import (
 type links struct {
 	shards  store.Shards
 	multi   store.MultiShards // nil if the store has no multi-calls
-	clocks  store.Clocks      // nil if the shards tell no time
 	loop    *loop.Loop
 	changed func()  // told that the report has news
 	failed  func()  // told that a write has failed
@@ -88,20 +87,6 @@ func (ls *links) MultiRead(shard int, queries []store.Query, done func([]store.R
 	ls.multi.MultiRead(shard, queries, func(results []store.Result) {
 		l.end(slices.ContainsFunc(results, func(r store.Result) bool { return record.Judged(r.Err) }))
 		done(results)
-	})
-}
-
-// Time counts as a call too. A leader that waits for the time writes nothing, and would not miss its shard until its next tick.
-func (ls *links) Time(shard int, done func(store.Time, error)) {
-	l := ls.to(shard)
-	if l.partition == "" { // there is nothing to probe
-		ls.clocks.Time(shard, done)
-		return
-	}
-	l.begin(l.partition)
-	ls.clocks.Time(shard, func(t store.Time, err error) {
-		l.end(err == nil)
-		done(t, err)
 	})
 }
 
