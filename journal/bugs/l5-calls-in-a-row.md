@@ -46,6 +46,8 @@ Tiny tables are only part of the cause. With every worker ended in a burst of ca
 
 Since [a replay no longer waits for its flushes](l71-a-leader-whose-copies-lagged.md), `sim.TestAReplayWhoseLeaderIsKilledIsInTime` and `sim.TestAReplayWhoseDiskFillsIsInTime` pass. The replay in whole pages is first late in seed 26, where it was in seed 2.
 
+Since [replays begin with the campaign](../decisions/after-a-death.md), that story is late in 1 seed of 72. So its hosts are now 130 ms late, for 100, and it is late in 4 of 12.
+
 **Cost.** More reads at once from a store that gives short pages, and for a copy of tables under 64 KB: up to 256, within the same 2 MB. On a slow store, a leader whose tables cannot be copied is replaced later: after 3.6 s and not 1.1 s, by arithmetic, at 0.12 s a call. A node that has rejoined may have an older snapshot than its peers, as any follower may, until it has copied the leader's.
 
 **Test.** `sim.TestRecoveryMakesFewCallsInARow`, `sim.TestARejoinThatHasLostNothingIsQuick`, `wal.TestALogFollowsOnlyOneThatItMeets`, `wal.TestEveryLogThatFollowsAnotherBecomesIt` (every two logs of up to five entries), `rsm.TestManyMakersDoNotMakeAListingLong`,

@@ -249,7 +249,7 @@ func TestAReplayIsQuickOnASlowStoreWithWholePages(t *testing.T) {
 		leader, _ := s.roles()
 		h := s.machineOf(leader)
 		s.cuts = append(s.cuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
-		s.slowDown(slowness{lag: 100 * ms}, s.hosts...)
+		s.slowDown(slowness{lag: 130 * ms}, s.hosts...)
 		s.call(hold, recovery)
 	})
 	knownissue.Expect(t, "L5", "has no answer after 5s", err)
