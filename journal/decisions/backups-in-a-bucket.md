@@ -31,6 +31,22 @@ The SDK's uploader was not used. Its parts have one size, so it must know the ob
 
 A machine restores while its ports stay open, so no probe kills it. It then runs its program again in the same process, because its settings rest on the folder. One that fails or is killed empties the folder and waits again.
 
+## Times
+
+Five machines as processes, holding streams of random bytes, with `--bandwidth 0`. The bucket was versitygw 1.12.0 on loopback, with `--fsync`, on the same disk. Folder and bucket ran in turn, three times each.
+The 12 cores were shared, at a load average of 100 to 150, so these are upper bounds, and do not rank the two. In seconds:
+
+| | 23 MB, folder | 23 MB, bucket | 1.5 GB, folder | 1.5 GB, bucket |
+|---|---|---|---|---|
+| `backup` | 0.40, 0.33, 0.37 | 0.54, 0.54, 0.69 | 17.3 (of 2.2 GB), 6.5, 3.9 | 10.0, 6.4, 8.7 |
+| `restore --check` | 0.12, 0.12, 0.19 | 0.16, 0.19, 0.21 | 5.8 (of 2.2 GB), 1.3, 1.8 | 1.9, 1.4, 2.0 |
+| `restore` onto one machine | 0.24, 0.34, 0.53 | 0.33, 0.44, 0.40 | 6.9 (of 2.2 GB), 3.3, 7.4 | failed ([QG1](../bugs/qg1-a-restore-onto-a-slow-disk.md)), 3.5, 8.0 |
+| `restore --all` | | 1.1, 0.9, 0.6 (of 79 MB) | | 9.2, 7.5, 9.5 |
+
+After `restore --all`, every route served within 2.4 to 3.6 s more, and every stream read back the same.
+In the large series, one backup was killed halfway, and the server was killed under the next. Neither was listed. The third took 20 s, after 20 s of waiting for the dead one's lock, and later ones took 0.7 and 1.4 s.
+Pruning rewrote all of it in 57 s, with another such wait, and left no stray object or part.
+
 ## Wrong guesses
 
 - The SDK's read timeout seemed to be the limit on silence. It is not put off by what is sent, so it would fail a slow upload.

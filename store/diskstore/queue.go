@@ -18,7 +18,8 @@ const maxWait = store.Timeout / 3
 // nextWithin is how soon a busy caller of Gather commits again.
 const nextWithin = 5 * time.Millisecond
 
-var errBehind = errors.New("diskstore: too many calls are waiting for the disk")
+// ErrBehind means that a call has waited so long, and has not been carried out.
+var ErrBehind = errors.New("diskstore: too many calls are waiting for the disk")
 
 // A change is a bid, a write or a bare mark, on its way to the log.
 type change struct {

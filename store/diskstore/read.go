@@ -106,7 +106,7 @@ func (s *Store) scanInTurn(q store.Query) (store.Page, error) {
 		select {
 		case s.scanners <- struct{}{}:
 		case <-time.After(maxWait):
-			return store.Page{}, errBehind
+			return store.Page{}, ErrBehind
 		}
 	}
 	defer func() { <-s.scanners }()

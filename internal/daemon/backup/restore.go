@@ -232,7 +232,7 @@ func (m Manifest) restoreShard(ctx context.Context, dir place, data string, own 
 	var loaded dump.Summary
 	err := withStore(into, func(st *diskstore.Store) error {
 		return m.readDump(dir, own.Number, func(r io.Reader) (_ dump.Summary, err error) {
-			loaded, err = dump.Load(ctx, r, st)
+			loaded, err = fill(ctx, r, st)
 			return loaded, err
 		})
 	})
@@ -246,6 +246,22 @@ func (m Manifest) restoreShard(ctx context.Context, dir place, data string, own 
 		}
 		return err
 	})
+}
+
+// fill loads a dump into a disk, however slow that is.
+func fill(ctx context.Context, r io.Reader, disk store.Store) (dump.Summary, error) {
+	return dump.Load(ctx, r, patient{disk})
+}
+
+// A patient store repeats the writes that a disk has turned away for having waited, as a worker would.
+type patient struct{ store.Store }
+
+func (p patient) Write(ctx context.Context, c store.Claim, b store.Batch) error {
+	for {
+		if err := p.Store.Write(ctx, c, b); !errors.Is(err, diskstore.ErrBehind) || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 func shardDir(data string, n int) string { return filepath.Join(data, topology.ID(topology.Store, n)) }

@@ -2,10 +2,13 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +17,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
@@ -77,5 +82,30 @@ func TestARestoreThatIsCutShortCanBeRepeated(t *testing.T) {
 	err := Restore(t.Context(), dir, m, target)
 	if after, _ := filesIn(target.Data); err == nil || !slices.Equal(before, after) {
 		t.Errorf("a cluster's disk had %v, and has %v: %v", before, after, err)
+	}
+}
+
+// A slowDisk turns two writes in three away.
+type slowDisk struct {
+	store.Store
+	writes atomic.Int64
+}
+
+func (d *slowDisk) Write(ctx context.Context, c store.Claim, b store.Batch) error {
+	if d.writes.Add(1)%3 != 0 {
+		return diskstore.ErrBehind
+	}
+	return d.Store.Write(ctx, c, b)
+}
+
+// Bug QG1.
+func TestARestoreWaitsForADiskThatIsBehind(t *testing.T) {
+	b, begun := newBench(t), func(store.Boot) error { return nil }
+	b.add()
+	var plain bytes.Buffer
+	want, into := golden.Must(dump.Write(&plain, b.disk, begun)), onDisk(t, nil)
+	_, err := fill(t.Context(), &plain, &slowDisk{Store: into})
+	if got := golden.Must(dump.Write(io.Discard, into, begun)); err != nil || got != want {
+		t.Errorf("the disk has %+v, and not %+v: %v", got, want, err)
 	}
 }
