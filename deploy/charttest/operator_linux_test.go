@@ -226,7 +226,11 @@ func TestOnlyAnOperatorFoundsOrRestoresACluster(t *testing.T) {
 	}
 	k.startBucket()
 	client := k.client()
-	k.createAll()
+	k.eventually("the first pod is ready while no other has a name", k.create(0).ready.Load)
+	for n := 1; n < len(k.pods); n++ {
+		k.create(n)
+	}
+	k.awaitReady()
 	k.awaitStatus("mayfly init")
 	k.succeeds("init")
 	k.awaitServing()
@@ -244,18 +248,29 @@ func TestOnlyAnOperatorFoundsOrRestoresACluster(t *testing.T) {
 	k.awaitStatus("has not joined")
 
 	t.Log("with their own again, and the addresses dealt anew, they have every booking")
-	k.replaceAll(func() { swap("away", "data") })
+	k.replaceAll(func() {
+		for _, dir := range must(filepath.Glob(k.claim("away", "*"))) {
+			check(t, exec.Command("cp", "-a", dir, strings.Replace(dir, "away-", "snapshot-", 1)).Run())
+		}
+		swap("away", "data")
+	})
 	k.awaitServing()
 	client.books("seat_taken", "hold", "route-1", "trial", "--customer", "grace", "--seats", "1")
 
-	t.Log("and so they have after a restore")
+	client.books("held", "hold", "route-1", "trial", "--customer", "ada", "--seats", "2")
 	k.awaitBackup()
+
+	t.Log("the landmarks show that all six volumes have gone back")
+	k.replaceAll(func() { swap("snapshot", "data") })
+	k.awaitStatus("disks that are behind")
+
+	t.Log("a restore brings the bookings back")
 	k.upgrade(append(withBackups, "backup.restoring=true", "backup.url="+strings.Replace(series, "series", "series-2", 1))...)
 	k.replaceAll(func() { swap("data", "away") })
 	if out, err := k.pods[0].Load().exec("restore", series, "--cluster", "/etc/mayfly/cluster/cluster.toml", "--all"); err != nil {
 		t.Fatal(out)
 	}
 	k.awaitServing()
-	client.books("seat_taken", "hold", "route-1", "trial", "--customer", "grace", "--seats", "1")
+	client.books("seat_taken", "hold", "route-1", "trial", "--customer", "grace", "--seats", "2")
 	k.awaitBackup()
 }

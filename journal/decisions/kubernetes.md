@@ -42,7 +42,9 @@ A wrong guess: that a restarted machine joins at once, and is unreachable until 
 
 `charttest.TestARollingRestartAtNewAddressesUnderLoad` ran on 12 cores at a load average above 100, so its waits mean little. In the first 65 s of one run, with 313 writes a second, 20,633 writes and 20,639 reads were all answered, and all rightly. 44 were retried, and the longest gap on a route was 1.7 s.
 
-A model tester ran the page's `kubectl` and `helm` commands against the API server, scheduler and controller manager of Kubernetes 1.34.3 and Helm 4.3.3. The nodes were only objects, and the pods' states were set by hand.
+With three such clusters at once, at a load average near 200, the longest gaps were 2.8 s in the rolling restart, and 2.6 s at the loss of two pods. Without the wait for records, `e2e.TestProbesMeanThisMachine` fails.
+
+A model tester ran the page's `kubectl` and `helm` commands, but for those of a restore, against the API server, scheduler and controller manager of Kubernetes 1.34.3 and Helm 4.3.3. The nodes were only objects, and the pods' states were set by hand.
 
 - The pods were admitted under the `restricted` standard.
 - With two zones, two pods were scheduled. With three of 4, 3 and 2 nodes, two went to each zone.
