@@ -154,7 +154,7 @@ func (p *pod) underLoad(usually string, during func()) {
 		}
 		ended <- err
 	}()
-	p.eventually("the load has begun", func() bool { return len(ended) > 0 || bytes.Count(must(os.ReadFile(log)), []byte("\n")) > 1 })
+	p.eventually("the load has begun", func() bool { return len(ended) > 0 || bytes.Contains(must(os.ReadFile(log)), []byte("writes/s")) })
 	if len(ended) == 0 {
 		during()
 	}
