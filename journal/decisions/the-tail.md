@@ -2,10 +2,10 @@
 
 Ten minutes of the peak had a write p99 of 39 ms, for a target of 28. We suspected handovers, cold leaders, old bookings, merges, collections and the shards' cleaners.
 **On a quiet host none of those makes the p99: it is the spread of an ordinary write. On a busy host it is a queue for cores in the bursts.** Handovers make half of the slowest 0.1%.
-So the peak's p99 is not mended here. A real day had causes of its own, which are.
+So the peak's p99 is not mended here. A real day had causes of its own, and is now near its 60 ms.
 
 [The instrument](../measurements/tail-trace.patch) notes each write's stages, and every long turn, collection, sync and change of leader in every process. A write goes in the first row that overlaps its start.
-Runs had 32-core AMD EPYC VMs to themselves, `--random-kills 0 --seed 7 --warmup 10s`, and lives of two minutes. **Each figure is one run.** All were valid, and no answer was wrong. Waits are in ms.
+Runs had 32-core AMD EPYC VMs to themselves, `--random-kills 0 --seed 7 --warmup 10s`, and lives of two minutes. **Each figure is one run,** unless three are given. All were valid, and no answer was wrong. Waits are in ms.
 
 ## The peak
 
@@ -48,7 +48,16 @@ So a write takes over three times its limit. **With every row of the first table
 | before | 1.9 | 54, 170 | 52, 163 | 10.4, 5.2, 19.4 |
 | the first two changes below | 0.3 | 37, 70 | 35, 67 | 8.9, 4.3, 17.5 |
 
-The hosts differed, so that overstates the gain. An earlier run of the old code had 133 and 122. The profiles are from a third of the load on ten cores of a shared machine.
+The hosts differed, so that overstates the gain. An earlier run of the old code had 133 and 122.
+
+A third of that load then ran on ten cores of a shared machine and its disk, on old and new code in turn. All six runs were valid. The profiles below are from like runs.
+
+    mayfly bench --routes 667 --nodes-per-worker 667 --gateways 2 --rate 0 --orders 667 --past 0 --follow=false --lifetime 2m --random-kills 0 --warmup 4s --duration 18s
+
+| | a hold's p99 | a sale's | cores | stolen from the whole machine |
+|---|---|---|---|---|
+| `536e398e` | 320, 166, 91 | 315, 169, 93 | 5.5, 5.9, 6.1 | 2.6, 1.2, 0.3 |
+| `a57cabe7`, with all three changes | 68, 57, 76 | 64, 53, 77 | 5.1, 5.2, 5.1 | 2.4, 1.9, 0.7 |
 
 | change | by itself |
 |---|---|
@@ -61,7 +70,7 @@ A search still walks every label, at 0.2 µs each. An index by departure would n
 ## The feed
 
 A change reached its consumer in 4.5 ms at the median and **10.7 at p99**, in the quiet run. But a new consumer first lists every route's past, which took 7 s, and a write to a route that is waiting for its turn shows only then.
-Nearly all changes that took over 60 ms were in those seconds. The earlier runs that had 283 to 590 ms warmed up for only 5 s, so they probably timed the listing.
+Nearly all changes that took over 60 ms were in those seconds. The earlier runs that had 283 to 590 ms warmed up for only 5 s, so they probably timed the listing. With a warm-up of 1 s, a third of the load had 1,614.
 
 ## Found, and left
 
