@@ -54,4 +54,5 @@ Pruning rewrote all of it in 57 s, with another such wait, and left no stray obj
 
 ## What is left
 
-Each backup opens every file that it rests on, to see that none is missing: one GET each. A listing would do with fewer, but a pruning changes what a dump rests on. Nothing has run on AWS.
+Each backup opens every file that it rests on, to see that none is missing: one GET each. With 20 ms added to each request, and one shard that rests on 150 backups, the next took 3.9 s, a restore 7.4 s, and a pruning 16 s. Up to eight shards go side by side.
+A listing would do with fewer, but a pruning changes what a dump rests on. Nothing has run on AWS.

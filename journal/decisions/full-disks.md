@@ -14,6 +14,9 @@ The leader runs a command, and drops it unless it retires a scope, deletes a ran
 
 **The mark** goes by the shard's own size. Five per cent of the disk would refuse a laptop with 20 GB free. Its floor of 256 MB is a guess at a few seconds of the fastest writes, and no run at the peak has tested it.
 
+**Under load.** Five shards of 200 routes shared one file system of 400 MB, and were filled as fast as the benchmark prepares its past. Writes stopped with 200 MB free. The cluster was then restarted, and called for two minutes, with workers that lived 30 s.
+Free room fell to 87 MB, came back to 298 within a minute, and then stayed at 263 to 276. Every read of 30,711 was answered, 68,084 writes got 429, and 3,785 were taken. No disk was ever full. So a larger cluster on one shared disk might still overrun the floor.
+
 **A wrong first plan** left the cleaner alone. It bears an eighth of its files as garbage, which is more than the mark, so a deletion might never have freed any room. A low disk now bears none.
 
 **Left as it is.** Beside two low disks a route goes on, and those two may become full. Timers wait, or a lease would end whose holder could not renew it ([TW1](../bugs/tw1-full-shards-ended-a-stream-in-use.md)). So whatever a state machine frees by a timer waits too.
