@@ -7,19 +7,19 @@ One host cannot answer these questions. They were written down before the runs.
 3. **What does asking every machine cost, when each has its own cores and its own hiccups?** As processes, 1,000 machines fill one host: their `up`s take 13 of its cores, and write p99 is 171 to 283 ms†.
    The goal is the peak at 75 ms on 1,000 small machines, through a storm and ten dead machines. About 200 come first.
 
-Every run had the whole peak: 2,000 routes, 40,000 writes and as many reads a second, bursts, followers, two-minute lives, random kills, cold starts and the store's delay. **No answer was wrong in any.** Each figure is one run, and † marks one in which a generator was late.
+Every run but one had the whole peak: 2,000 routes, 40,000 writes and as many reads a second, bursts, followers, two-minute lives, random kills, cold starts and the store's delay. **No answer was wrong in any.** Each figure is one run, and † marks one in which a generator was late.
 
 The machines were AMD EPYC VMs on shared hosts. Their packets go through tunnels that run on their own cores, so any two are at least 2 ms apart, within a zone too. Each timed five datagrams a second.
 The stages are those that `mayfly bench` prints. [An instrument](shard-trace.patch) split the store's, and the machines' shares of time are from `/proc`.
 
 ## The first table
 
-Waits are in ms. The code is `d19f61e6`, except on 200 machines, where it is `536e398e`.
+Waits are in ms. The code is `d19f61e6`. On 200 machines it is `536e398e`, whose censuses overlap, and routes had no past.
 
 | | 42 machines of four cores† | the same with no census, which is unsafe† | 200 of two cores† | the same with no census† |
 |---|--:|--:|--:|--:|
 | a datagram's round trip: mean, p50, p99 | 3.6, 2.2, 25 | 4.4, 2.8, 29 | 8.9, 4.5, 70 | 9.3, 4.7, 71 |
-| **write p50, p99** | **82, 252** | 50, 110 | **203, 954** | 134, about 550 |
+| **write p50, p99** | **82, 252** | 50, 110 | **203, 954** | 134, about 520 |
 | the limit for p50 at that mean; on a network that always took 2 ms | 35; 22 | 41; 22 | 77; 22 | 80; 22 |
 | the typical write, and the slowest 1%: | | | | |
 | client to gateway and back, 1 round trip | 8, 161 | 6, 46 | 26, 1,277 | 29 |
