@@ -27,7 +27,9 @@ func (t *trial) lull(share float64) {
 	t.load.SetPace(0)
 	t.undo = append(t.undo, func() { t.load.SetPace(1) })
 	for began := time.Now(); t.err == nil; t.sleep(50 * time.Millisecond) {
-		routes := slices.DeleteFunc(t.viewNow(), func(r admin.Route) bool { return group.BuiltIn(r.Route) })
+		routes := slices.DeleteFunc(t.viewNow(), func(r admin.Route) bool {
+			return group.BuiltIn(r.Route) || r.Messages != nil && r.Messages.Alarms > 0 // a broken journey keeps its route awake
+		})
 		all := len(routes)
 		if awake := slices.DeleteFunc(routes, func(r admin.Route) bool { return r.Asleep }); all > 0 && float64(all-len(awake)) >= share*float64(all) {
 			return
