@@ -131,6 +131,15 @@ func TestTheChartHasEveryAlert(t *testing.T) {
 	}
 }
 
+// Bug QF4.
+func TestNoPodIsReadyWhileAMachineMayRememberItsOldAddress(t *testing.T) {
+	const servers, mayfly = 30, 2 // the seconds for which each keeps an answer
+	probe := all[*apps.StatefulSet](render(t))[0].Spec.Template.Spec.Containers[0].ReadinessProbe
+	if probe.InitialDelaySeconds <= servers+mayfly {
+		t.Errorf("a pod may be ready after %d s", probe.InitialDelaySeconds)
+	}
+}
+
 func TestTheChartRefusesMistakes(t *testing.T) {
 	for value, want := range map[string]string{
 		"image=":             "set image",

@@ -776,4 +776,5 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QC1](qc1-a-hiccup-moved-a-gateways-load.md) On a busy host, clients shunned healthy gateways and overloaded the rest
 - [QD1](qd1-one-bad-machine-held-up-every-call.md) Above twelve machines, one that was dead, hung or slow held up every store call
 - [QB1](qb1-a-late-retirement-died-with-its-leaders.md) A worker that retired late died with its leaderships
+- [QF4](qf4-ready-before-its-name-was-known.md) A pod was ready before the other machines knew its name
 - [QI1](qi1-a-lapsed-holds-end-was-forgotten.md) A list gave a lapsed hold's end by leaps that had been forgotten

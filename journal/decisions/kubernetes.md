@@ -42,7 +42,9 @@ A wrong guess: that a restarted machine joins at once, and is unreachable until 
 
 `charttest.TestARollingRestartAtNewAddressesUnderLoad` ran on 12 cores at a load average above 100, so its waits mean little. In the first 65 s of one run, with 313 writes a second, 20,633 writes and 20,639 reads were all answered, and all rightly. 44 were retried, and the longest gap on a route was 1.7 s.
 
-With three such clusters at once, at a load average near 200, the longest gaps were 2.8 s in the rolling restart, and 2.6 s at the loss of two pods. Without the wait for records, `e2e.TestProbesMeanThisMachine` fails.
+With three such clusters at once, at a load average near 200, the longest gaps were 2.8 s in the rolling restart, and 2.6 s at the loss of two pods. One such run failed†: two pods were lost as the load was being prepared, and a route had a gap of 7.6 s. No answer was wrong. The generator was itself up to 2.8 s late, so the cores are the likely cause, but that is not proven. Run alone, the test had gaps of 0.9, 1.0 and 1.4 s. With the loss moved into the preparation on purpose, two runs had 0.2 and 0.4 s, and a third found QF4. So these tests now run on the cores of the timed tests.
+
+Without the wait for records, `e2e.TestProbesMeanThisMachine` fails.
 
 A model tester ran the page's `kubectl` and `helm` commands, but for those of a restore, against the API server, scheduler and controller manager of Kubernetes 1.34.3 and Helm 4.3.3. The nodes were only objects, and the pods' states were set by hand.
 

@@ -72,7 +72,7 @@ spec:
             terminationGracePeriodSeconds: 10 # an `up` that hangs will not stop by itself
           readinessProbe:
             httpGet: {scheme: HTTPS, port: admin, path: /readyz/machine}
-            initialDelaySeconds: {{ .Values.dnsCacheSeconds }}
+            initialDelaySeconds: {{ add .Values.dnsCacheSeconds 3 }} # Mayfly itself uses an answer for up to 2 s
             periodSeconds: 1
             timeoutSeconds: 5
             failureThreshold: 5
