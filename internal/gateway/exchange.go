@@ -39,7 +39,8 @@ func isCondition(method, name string) bool {
 type exchange struct {
 	head
 	call
-	misdirected error // why it has no endpoint or route, if so
+	intake      *intake // unless it came by HTTP/1.1
+	misdirected error   // why it has no endpoint or route, if so
 }
 
 // locate finds the endpoint, from the head alone.
@@ -110,7 +111,7 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	x.to, x.watches = g.known(x.route, x.endpoint.Machine), x.events && (x.endpoint.Entry != nil || x.endpoint.Watched)
 	x.ifNoneMatch = x.tags
 	if x.direct() {
-		if err := g.screen(x.to); err != nil {
+		if err := g.screen(x.to, cmp.Or(x.intake, g.intake)); err != nil {
 			return err
 		}
 	} else if x.endpoint.Entry != nil || x.watches {

@@ -35,7 +35,7 @@ func (c *crowd) come(calls int, inside int64) {
 	r.calls.inside.Store(inside)
 	go func() {
 		for range calls {
-			if c.screen(r) == nil {
+			if c.screen(r, c.intake) == nil {
 				c.taken.Add(1)
 			} else {
 				c.refused.Add(1)
@@ -222,7 +222,7 @@ func TestLongPollsAndHandlersWaitForTheGroupClientsTurnsToo(t *testing.T) {
 			}
 			busy := new(route)
 			for busy.calls.inside.Store(1); c.turn(50 * time.Millisecond); {
-				if c.screen(busy) != nil {
+				if c.screen(busy, c.intake) != nil {
 					t.Error("a booking is refused for their sake")
 				}
 			}

@@ -102,9 +102,10 @@ type Gateway struct {
 	pages *limiter // pages of the history that are being read
 	waits *limiter // log calls that wait at the end
 
-	intake   *intake // of writes and reads
-	others   *intake // of all else, a flood of which must not have those refused
-	refusals refusals
+	intake      *intake // of writes and reads by HTTP/1.1, which wait for it in their thousands
+	multiplexed *intake // of those by HTTP/2, whose connections would get one call each for those thousands
+	others      *intake // of all else, a flood of which must not have those refused
+	refusals    refusals
 
 	watchers, handlers *limiter // event streams, and calls of [Endpoint.Serve]
 	handlerBytes       atomic.Int64
@@ -136,6 +137,7 @@ type busy struct {
 	unused          atomic.Bool   // see forgetIdle
 	owing           atomic.Int64  // since when it has answered no call, as Gateway.age has it; 0 if it has
 	calls, watchers share
+	quota           quota
 	usage           usage
 	lineage         string // see lineageOf
 }
@@ -155,6 +157,7 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 	}
 	g := &Gateway{
 		intake:      newIntake(b.Post),
+		multiplexed: newIntake(b.Post),
 		others:      newIntake(b.Post),
 		began:       time.Now(),
 		slow:        slowLog{pace: rate.NewLimiter(1, 5)},
@@ -250,10 +253,10 @@ func lineageOf(cluster string, g group.Group) string {
 
 // screen refuses a write or read for which there is no room. In a flood that is most calls, and they are not worth parsing first.
 // It may wait for the group client's next turn.
-func (g *Gateway) screen(r *route) error {
+func (g *Gateway) screen(r *route, in *intake) error {
 	if g.calls.full(&r.calls) {
-		g.intake.refuse()
-	} else if g.intake.enter(r.calls.inside.Load() == 0) {
+		in.refuse()
+	} else if in.enter(r.calls.inside.Load() == 0) {
 		return nil
 	}
 	return errOverloaded
@@ -296,6 +299,7 @@ func (g *Gateway) leave(c *call, err error) {
 	if err == nil || err == groupclient.ErrAsleep {
 		c.to.owing.Store(0)
 	}
+	c.to.quota.learn(err, &c.to.calls)
 }
 
 func (g *Gateway) ask(ctx context.Context, c *call, out *Reply) error {

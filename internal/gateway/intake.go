@@ -42,10 +42,7 @@ func newIntake(post func(func())) *intake {
 
 func (in *intake) full() bool { return len(in.places) == intakeCalls }
 
-// swamped reports whether a call that came now would be refused.
-func (in *intake) swamped() bool { return in.toRefuse.Load() > 0 && in.full() }
-
-// refuses is swamped, and counts so many refusals if so.
+// refuses reports whether a call that comes now is to be refused, and counts it as so many if so.
 func (in *intake) refuses(n int64) bool { return in.full() && in.toRefuse.Add(-n) >= 0 }
 
 // enter waits for a place, unless it reports that the call is to be refused. One that is needed never is.

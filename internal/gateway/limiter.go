@@ -21,9 +21,6 @@ func newLimiter(limit int) *limiter { return &limiter{limit: int64(limit)} }
 // full reports whether a call would be refused just now.
 func (l *limiter) full(s *share) bool { return s.inside.Load() >= 2*(l.limit-l.inside.Load()) }
 
-// crowded reports whether any route can be full.
-func (l *limiter) crowded() bool { return 3*l.inside.Load() >= 2*l.limit }
-
 // enter reports whether a call may go in. One that does must leave.
 func (l *limiter) enter(s *share) bool {
 	room := l.limit - l.inside.Add(1) + 1

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/h2"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 )
 
 // A door turns an HTTP/2 connection's calls away by their headers, while the gateway holds refusals.
@@ -15,10 +17,10 @@ type door struct {
 	paced    bool // it has been counted by the intake
 }
 
-// sheds reports whether a request is a write or read that screen would refuse. It never waits.
+// sheds reports whether a request is a write or read that screen or the group client would refuse. It never waits.
 func (d *door) sheds(header []h2.Field) bool {
 	g, x := d.conn.gateway, &d.exchange
-	if !g.refusals.holding.Load() || !g.intake.swamped() && !g.calls.crowded() {
+	if !g.refusals.holding.Load() {
 		return false
 	}
 	valid := x.readFields(header)
@@ -29,8 +31,8 @@ func (d *door) sheds(header []h2.Field) bool {
 	if x.to = g.known(x.route, x.endpoint.Machine); x.to == nil {
 		return false
 	}
-	d.paced = !g.calls.full(&x.to.calls)
-	return !d.paced || x.to.calls.inside.Load() > 0 && g.intake.refuses(1)
+	d.paced = !g.calls.full(&x.to.calls) && !x.to.quota.full(&x.to.calls)
+	return !d.paced || x.to.calls.inside.Load() > 0 && g.multiplexed.refuses(1)
 }
 
 // shed holds the refusal of that request. It may wait for the group client's next turn.
@@ -38,7 +40,32 @@ func (d *door) shed(s h2.Shelved) {
 	g, now := d.conn.gateway, time.Since(d.conn.gateway.began)
 	g.hold(now, d.held(s, errOverloaded, now))
 	if !d.paced {
-		g.intake.refuse()
+		g.multiplexed.refuse()
 	}
 	time.Sleep(d.latest.wait(g, &d.call))
+}
+
+const (
+	// leastQuota lets a route's reads and its writes each fill their turn at the group client's gate.
+	leastQuota = 24
+	// answersPerPlace is how many answers raise a quota by one.
+	answersPerPlace = 8
+)
+
+// A quota is how many of a route's calls the group client has lately had use for. It refuses those that have gone stale
+// in its lines, but by then they have cost nearly as much as an answer. So in a flood the door refuses them instead.
+type quota struct{ answers atomic.Int64 } // 0 until a call is refused
+
+// learn is told of a call's end, and of the route's other calls.
+func (q *quota) learn(err error, others *share) {
+	if err == groupclient.ErrBusy {
+		q.answers.Store(max(others.inside.Load(), leastQuota) * answersPerPlace)
+	} else if err == nil && q.answers.Load() > 0 {
+		q.answers.Add(1)
+	}
+}
+
+func (q *quota) full(calls *share) bool {
+	most := q.answers.Load() / answersPerPlace
+	return most > 0 && calls.inside.Load() >= most
 }

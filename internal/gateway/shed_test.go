@@ -9,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/h2"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 )
 
 // fullGateway knows the route r, and has no room for its calls.
@@ -46,9 +47,9 @@ func TestARoutesOnlyCallIsNotShed(t *testing.T) {
 	g.calls.inside.Store(0)
 	g.refusals.holding.Store(true)
 	for range intakeCalls {
-		g.intake.places <- struct{}{}
+		g.multiplexed.places <- struct{}{}
 	}
-	g.intake.toRefuse.Store(10)
+	g.multiplexed.toRefuse.Store(10)
 	socket := new(tape)
 	d := door{conn: g.newConn(socket, g.connections.Admit(socket))}
 	header := []h2.Field{{Name: ":method", Value: "GET"}, {Name: ":path", Value: "/v1/routes/r/sailings/s"}}
@@ -57,4 +58,61 @@ func TestARoutesOnlyCallIsNotShed(t *testing.T) {
 			t.Errorf("beside %d others, a call is shed: %t", others, others == 0)
 		}
 	}
+}
+
+func TestAFloodIsShedBeyondWhatTheGroupClientHasUseFor(t *testing.T) {
+	g := fullGateway()
+	g.calls.inside.Store(0)
+	socket, r := new(tape), g.routes.get("r")
+	d := door{conn: g.newConn(socket, g.connections.Admit(socket))}
+	end := func(err error, others int64) {
+		r.calls.inside.Store(others + 1)
+		g.leave(&call{to: r}, err)
+	}
+	// most returns how many of the route's calls the door lets in, up to 1,000.
+	most := func() (n int64) {
+		for ; n < 1000; n++ {
+			if r.calls.inside.Store(n); d.sheds([]h2.Field{{Name: ":method", Value: "GET"}, {Name: ":path", Value: "/v1/routes/r/sailings/s"}}) {
+				break
+			}
+		}
+		return n
+	}
+	expect := func(when string, want int64) {
+		if got := most(); got != want {
+			t.Errorf("%s, %d calls are let in, want %d", when, got, want)
+		}
+	}
+	g.refusals.holding.Store(true)
+	end(nil, 50)
+	end(groupclient.ErrTimeout, 50)
+	expect("before any refusal", 1000)
+	end(groupclient.ErrBusy, 50)
+	expect("after one", 50)
+	end(groupclient.ErrBusy, 0)
+	expect("after the last", leastQuota)
+	for range 10 * answersPerPlace {
+		end(nil, 0)
+	}
+	expect("after answers", leastQuota+10)
+	g.refusals.holding.Store(false)
+	expect("after the flood", 1000)
+}
+
+// Bug QC2. The intake is never emptied here, as if thousands of calls by HTTP/1.1 were in line for it.
+func TestHTTP2DoesNotWaitBehindTheCallsOfHTTP1(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(3 * time.Minute)
+		g := fullGateway()
+		g.calls.inside.Store(0)
+		for len(g.intake.places) < intakeCalls {
+			g.intake.places <- struct{}{}
+		}
+		defer g.intake.empty()
+		answered, conn := make(chan string, 1), openHTTP1(t, g)
+		go func() { answered <- odd("GET /v1/routes/r/sailings/s", "", "host:localhost").byHTTP2(conn) }()
+		if synctest.Wait(); len(answered) == 0 {
+			t.Error("the call waits")
+		}
+	})
 }

@@ -106,7 +106,7 @@ func (s *stage) call(r *route, done func(err error, took time.Duration)) {
 			s.tick()
 		}
 	}
-	err := s.screen(r)
+	err := s.screen(r, s.intake)
 	if err == nil {
 		err = s.enter(c)
 	}
