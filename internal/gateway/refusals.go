@@ -18,7 +18,8 @@ const (
 	// A tick that is so late shows that the gateway is short of cores.
 	lateTick = 3 * time.Millisecond
 	// mostRefusals is the highest pace, for a tick.
-	mostRefusals = 4000
+	mostRefusals  = 4000
+	mostOverdrawn = 64
 
 	// A call that is refused within holdWithin is held for longestHold at most. That leaves three seconds for its wait in the socket.
 	holdWithin  = time.Second
@@ -34,10 +35,11 @@ type refusals struct {
 	second, prompt atomic.Int64 // how many that second has had
 	holding        atomic.Bool  // and so ticking; it is written under mu
 
-	mu   sync.Mutex
-	lots []lot // oldest first
-	held int
-	pace int
+	mu        sync.Mutex
+	lots      []lot // oldest first
+	held      int
+	pace      int
+	overdrawn int // turns, up to 0, by calls that went together
 }
 
 // A lot is the refusals of about one tick.
@@ -46,16 +48,20 @@ type lot struct {
 	calls []heldCall
 }
 
-// A heldCall is a goroutine that waits, or else all that the answer to an HTTP/2 request needs.
+// A heldCall is a goroutine that waits, or else all that the answer to an HTTP/2 request needs. That may be several, which came together.
 type heldCall struct {
 	wake func()
 
 	stream    h2.Shelved
 	problem   *Problem
-	endpoint  *Endpoint
 	start     time.Duration
 	requestID string
 	shared    bool
+}
+
+func (c *heldCall) join(next *heldCall) bool {
+	alike := c.problem == next.problem && c.shared == next.shared && c.requestID == "" && next.requestID == ""
+	return alike && (next.start-c.start).Abs() < time.Millisecond && c.stream.Join(next.stream)
 }
 
 func (r *refusals) mustWait(start, now time.Duration) bool {
@@ -70,10 +76,11 @@ func (r *refusals) add(now time.Duration, c heldCall) (first bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	n := len(r.lots)
-	if n == 0 || now >= r.lots[n-1].since+refusalTick || len(r.lots[n-1].calls) == cap(r.lots[n-1].calls) {
-		r.lots, n = append(r.lots, lot{now, make([]heldCall, 0, 128)}), n+1
+	if n == 0 || now >= r.lots[n-1].since+refusalTick {
+		r.lots = append(r.lots, lot{now, []heldCall{c}})
+	} else if l := &r.lots[n-1]; !l.calls[len(l.calls)-1].join(&c) {
+		l.calls = append(l.calls, c)
 	}
-	r.lots[n-1].calls = append(r.lots[n-1].calls, c)
 	r.held++
 	return !r.holding.Load() && !r.holding.Swap(true)
 }
@@ -87,19 +94,22 @@ func (r *refusals) tick(now, late time.Duration) (due [][]heldCall, more bool) {
 	} else if r.held > r.pace {
 		r.pace = min(r.pace+r.pace/10+2, mostRefusals)
 	}
-	for turns := max(r.pace, r.held-maxHeld); r.held > 0; {
-		l := &r.lots[0]
-		n := len(l.calls)
-		if now < l.since+longestHold {
-			if n = min(n, turns); n <= 0 {
-				break
-			}
+	turns := max(r.pace+r.overdrawn, r.held-maxHeld)
+	for r.held > 0 {
+		l, n := &r.lots[0], 0
+		for ; n < len(l.calls) && (now >= l.since+longestHold || turns > 0); n++ {
+			calls := l.calls[n].stream.Len()
+			turns, r.held = turns-calls, r.held-calls
 		}
-		due, turns, r.held = append(due, l.calls[:n]), turns-n, r.held-n
+		if n == 0 {
+			break
+		}
+		due = append(due, l.calls[:n])
 		if l.calls = l.calls[n:]; len(l.calls) == 0 {
 			*l, r.lots = lot{}, r.lots[1:]
 		}
 	}
+	r.overdrawn = max(min(turns, 0), -mostOverdrawn)
 	r.holding.Store(r.held > 0)
 	return due, r.held > 0
 }
@@ -145,6 +155,7 @@ func (g *Gateway) sendRefusals() {
 
 func (g *Gateway) refuseHeld(calls []heldCall, now time.Duration, out *Reply) {
 	var c call
+	renew := out.receipt.renew
 	var last heldCall // whose answer out has
 	for _, held := range calls {
 		if held.wake != nil {
@@ -159,8 +170,7 @@ func (g *Gateway) refuseHeld(calls []heldCall, now time.Duration, out *Reply) {
 		}
 		c.requestID = held.requestID
 		out.receipt.write(&c, now-held.start)
-		g.metrics.count(held.endpoint, out.status, now-held.start)
-		held.stream.Respond(out.status, out.appendHeaders(make([]h2.Field, 0, usualFields)), out.json)
+		held.stream.Respond(out.status, out.appendHeaders(make([]h2.Field, 0, usualFields)), out.json, renew)
 	}
 }
 
@@ -173,11 +183,12 @@ func (g *Gateway) awaitTurn(c *call, refusal error) {
 	}
 }
 
-// held returns all that it takes to refuse a call later.
-func (c *call) held(s h2.Shelved, refusal *Problem, start time.Duration) heldCall {
-	held := heldCall{stream: s, problem: refusal, endpoint: c.endpoint, start: start, shared: c.shared}
+// holdShelved keeps all that it takes to refuse an HTTP/2 call later. It counts as answered from now.
+func (g *Gateway) holdShelved(c *call, s h2.Shelved, refusal *Problem, start, now time.Duration) {
+	g.metrics.count(c.endpoint, refusal.Status, 0)
+	held := heldCall{stream: s, problem: refusal, start: start, shared: c.shared}
 	if len(c.requestID) <= maxRequestID {
 		held.requestID = strings.Clone(c.requestID) // without the other headers
 	}
-	return held
+	g.hold(now, held)
 }

@@ -38,7 +38,7 @@ func (d *door) sheds(header []h2.Field) bool {
 // shed holds the refusal of that request. It may wait for the group client's next turn.
 func (d *door) shed(s h2.Shelved) {
 	g, now := d.conn.gateway, time.Since(d.conn.gateway.began)
-	g.hold(now, d.held(s, errOverloaded, now))
+	g.holdShelved(&d.call, s, errOverloaded, now, now)
 	if !d.paced {
 		g.multiplexed.refuse()
 	}

@@ -116,3 +116,39 @@ func TestHTTP2DoesNotWaitBehindTheCallsOfHTTP1(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsThatAreShedTogetherEachGetAnAnswerOfTheirOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(3 * time.Minute)
+		const calls = 300
+		g := fullGateway()
+		client, err := h2.NewClient(t.Context(), openHTTP1(t, g), h2.Limits{Header: 8 << 10, Body: maxBody, Timeout: time.Minute})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		g.hold(0, heldCall{wake: func() {}})
+		ids := make(chan string, calls)
+		for i := range calls {
+			header := []h2.Field{{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: "/v1/routes/r/sailings/s"}}
+			if i == calls/2 {
+				header = append(header, h2.Field{Name: "x-request-id", Value: "mine"})
+			}
+			client.SendForPieces(header, nil, func(s *h2.Stream) { ids <- s.Get(":status") + s.Get("x-request-id") }, nil, func(int, []byte, error) {})
+		}
+		if synctest.Wait(); g.refusals.count() != calls+1 || len(g.refusals.lots[0].calls) > 10 {
+			t.Errorf("%d are held, in %d places", g.refusals.count(), len(g.refusals.lots[0].calls))
+		}
+		seen := map[string]bool{}
+		for range calls {
+			if id := <-ids; seen[id] || !strings.HasPrefix(id, "429") {
+				t.Errorf("one got %s, and had been seen: %t", id, seen[id])
+			} else {
+				seen[id] = true
+			}
+		}
+		if !seen["429mine"] || g.refusals.count() != 0 {
+			t.Errorf("%d are still held, and the caller's own ID came back: %t", g.refusals.count(), seen["429mine"])
+		}
+	})
+}

@@ -61,6 +61,9 @@ func (r *receipt) write(c *call, took time.Duration) {
 	r.text = b
 }
 
+// renew makes another request ID in the place of one that was made.
+func (r *receipt) renew() { appendRequestID(r.text[:0], "") }
+
 const tenth = 100 * time.Microsecond
 
 func appendSpan(b []byte, name string, d time.Duration) []byte {

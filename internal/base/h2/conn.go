@@ -7,7 +7,7 @@
 // (journal/decisions/gateway.md).
 //
 // conn.go, receive.go and send.go are what both ends share. Frames and header
-// compression are golang.org/x/net's, but for reading the plainest frames, and headers (decoder.go).
+// compression are golang.org/x/net's, but for the plainest frames and for decoding (decoder.go).
 package h2
 
 import (

@@ -214,7 +214,7 @@ func FuzzServer(f *testing.F) {
 		srv.Sheds = func([]Field) bool { return n%5 > 2 }
 		srv.Shed = func(s Shelved) {
 			if n++; n%2 == 0 {
-				s.Respond(429, nil, sent[:n%len(sent)])
+				s.Respond(429, nil, sent[:n%len(sent)], nil)
 			}
 		}
 		srv.Serve(t.Context(), tape{in: io.MultiReader(strings.NewReader(http2.ClientPreface), bytes.NewReader(sent))})

@@ -17,6 +17,7 @@ func (s *Stream) Begin(status int, header []Field) {
 	if s.more = true; !s.open || c.err != nil {
 		return
 	}
+	c.readClock()
 	c.status(status)
 	c.fields(header...)
 	c.sendHeaders(s, false)

@@ -2,6 +2,7 @@ package h2
 
 import (
 	"bytes"
+	"encoding/binary"
 	"runtime"
 	"slices"
 	"strings"
@@ -163,13 +164,28 @@ func (c *conn) literal(name, value string) {
 	c.encoded = append(append(c.encoded, byte(len(value))), value...)
 }
 
+// frame queues a part of a message. The framer would copy it twice.
+func (c *conn) frame(kind http2.FrameType, id uint32, endsStream, endsHeaders bool, payload []byte) {
+	var head [frameHeader]byte
+	binary.BigEndian.PutUint32(head[:], uint32(len(payload))<<8|uint32(kind))
+	if endsStream {
+		head[4] |= byte(http2.FlagHeadersEndStream)
+	}
+	if endsHeaders {
+		head[4] |= byte(http2.FlagHeadersEndHeaders)
+	}
+	binary.BigEndian.PutUint32(head[5:], id)
+	c.out.Write(head[:])
+	c.out.Write(payload)
+}
+
 func (c *conn) sendHeaders(s *Stream, endsStream bool) {
 	first := c.encoded[:min(len(c.encoded), maxFrame)]
 	rest := c.encoded[len(first):]
-	c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: first, EndStream: endsStream, EndHeaders: len(rest) == 0})
+	c.frame(http2.FrameHeaders, s.id, endsStream, len(rest) == 0, first)
 	for len(rest) > 0 {
 		n := min(len(rest), maxFrame)
-		c.framer.WriteContinuation(s.id, n == len(rest), rest[:n])
+		c.frame(http2.FrameContinuation, s.id, false, n == len(rest), rest[:n])
 		rest = rest[n:]
 	}
 	c.encoded = c.encoded[:0]
@@ -205,7 +221,7 @@ func (c *conn) sendBody(s *Stream, body []byte) []byte {
 		if n <= 0 {
 			break
 		}
-		c.framer.WriteData(s.id, n == len(body) && !s.more, body[:n])
+		c.frame(http2.FrameData, s.id, n == len(body) && !s.more, false, body[:n])
 		body, c.window, s.window = body[n:], c.window-n, s.window-n
 	}
 	return body

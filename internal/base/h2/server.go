@@ -169,6 +169,7 @@ func (s *Stream) Respond(status int, header []Field, body []byte) {
 	c.mu.Lock()
 	defer c.unlock()
 	c.serving--
+	c.readClock()
 	c.respond(s, status, header, body)
 }
 
@@ -200,11 +201,15 @@ func (c *serverConn) account(s *Stream, body []byte) {
 	}
 }
 
-// status adds the headers with which every answer starts.
-func (c *serverConn) status(status int) {
+// readClock comes before status.
+func (c *serverConn) readClock() {
 	if now := time.Now(); now.Unix() != c.second {
 		c.second, c.date = now.Unix(), now.UTC().Format(http.TimeFormat)
 	}
+}
+
+// status adds the headers with which every answer starts.
+func (c *serverConn) status(status int) {
 	c.field(":status", statuses[status])
 	c.field("date", c.date)
 }

@@ -2,16 +2,31 @@ package h2
 
 import (
 	"cmp"
+	"math/bits"
 	"net/http"
 	"slices"
 )
 
 // A Shelved request is one whose answer can wait, and needs nothing of it. Only its number is kept.
-// It still takes one of the connection's streams.
+// It still takes one of the connection's streams. Others may have joined it.
 type Shelved struct {
 	server *serverConn
 	id     uint32
+	joined uint64 // a bit for each of the next streams
 }
+
+// Join adds a single request that is to get the same answer, if it came soon after on the same connection.
+func (r *Shelved) Join(next Shelved) bool {
+	after := (next.id-r.id)/2 - 1
+	if r.server != next.server || r.server == nil || next.id <= r.id || after >= 64 {
+		return false
+	}
+	r.joined |= 1 << after
+	return true
+}
+
+// Len returns how many requests r stands for.
+func (r Shelved) Len() int { return 1 + bits.OnesCount64(r.joined) }
 
 // A place on the shelf is all that a connection knows of such a request.
 type place struct {
@@ -37,7 +52,7 @@ func (s *Stream) Shelve() Shelved {
 	default:
 		s.Header, s.Body = nil, nil
 	}
-	return Shelved{c, id}
+	return Shelved{server: c, id: id}
 }
 
 // sheds reports whether the request whose headers have just come has gone straight to the shelf. It may unlock.
@@ -57,7 +72,7 @@ func (c *serverConn) sheds(id uint32) bool {
 	c.serving++
 	c.unlock()
 	defer c.mu.Lock()
-	c.server.Shed(Shelved{c, id})
+	c.server.Shed(Shelved{server: c, id: id})
 	return true
 }
 
@@ -75,20 +90,30 @@ func (c *serverConn) drops(id uint32, bytes int, ends bool) bool {
 	return true
 }
 
-// Respond is [Stream.Respond].
-func (r Shelved) Respond(status int, header []Field, body []byte) {
+// Respond is [Stream.Respond] for each request. Before each answer but the first it calls renew, which may change
+// the header's values, with the connection locked.
+func (r Shelved) Respond(status int, header []Field, body []byte, renew func()) {
 	c := r.server
 	c.mu.Lock()
 	defer c.unlock()
+	c.readClock()
+	c.respondShelved(r.id, status, header, body)
+	for rest := r.joined; rest != 0; rest &= rest - 1 {
+		renew()
+		c.respondShelved(r.id+2+2*uint32(bits.TrailingZeros64(rest)), status, header, body)
+	}
+}
+
+func (c *serverConn) respondShelved(id uint32, status int, header []Field, body []byte) {
 	c.serving--
-	i, found := c.onShelf(r.id)
+	i, found := c.onShelf(id)
 	if found && c.shelf[i].owed == ended && c.err == nil && len(body) <= min(c.window, c.streamWindow, maxFrame) && len(c.out) < maxFramed {
 		c.unshelve(i) // the answer goes whole, so no stream need be opened for it
-		s := Stream{id: r.id, window: c.streamWindow, Wanted: true}
+		s := Stream{id: id, window: c.streamWindow, Wanted: true}
 		c.announce(status, len(body))
 		c.account(&s, body)
 		c.sendFirst(&s, header, body)
-	} else if s := c.stream(r.id); s != nil {
+	} else if s := c.stream(id); s != nil {
 		c.respond(s, status, header, body)
 	}
 }

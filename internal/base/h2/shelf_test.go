@@ -36,7 +36,7 @@ func TestAShelvedRequestIsStillAnOpenStream(t *testing.T) {
 			t.Error("the connection is read as if it had been of no use")
 		}
 		for i := range all {
-			all[i*7%len(all)].Respond(429, nil, []byte("later"))
+			all[i*7%len(all)].Respond(429, nil, []byte("later"), func() {})
 		}
 		p.after(t, limits.Timeout, false, true)
 		unusual := map[uint32]string{3: "", 7: "RST_STREAM ", 101: "RST_STREAM "}
@@ -102,9 +102,9 @@ func TestAShedRequestsBodyIsDroppedHoweverItComes(t *testing.T) {
 		socket := &transcript{tape: tape{in: bytes.NewReader(sent.Bytes())}, piece: piece}
 		socket.atEnd = func() {
 			for _, s := range shed {
-				s.Respond(429, nil, []byte("later"))
+				s.Respond(429, nil, []byte("later"), func() {})
 			}
-			if c := shed[0].server; c.serving != 0 || len(c.shelf) != 0 || len(c.streams) != 1 || !c.streams[9].cut {
+			if c := shed[0].server; shed[1].Len() != 6 || c.serving != 0 || len(c.shelf) != 0 || len(c.streams) != 1 || !c.streams[9].cut {
 				t.Errorf("%d are being served, %v are shelved, and %v are open", c.serving, c.shelf, c.streams)
 			}
 		}
@@ -115,7 +115,11 @@ func TestAShedRequestsBodyIsDroppedHoweverItComes(t *testing.T) {
 			echo(s)
 		})
 		srv.Sheds = func(header []Field) bool { return Get(header, ":path") == "/shed" }
-		srv.Shed = func(s Shelved) { shed = append(shed, s) }
+		srv.Shed = func(s Shelved) {
+			if len(shed) < 2 || !shed[1].Join(s) { // the first stays alone
+				shed = append(shed, s)
+			}
+		}
 		srv.Serve(t.Context(), socket)
 
 		heard, framer := map[uint32]string{}, http2.NewFramer(nil, &socket.heard)
