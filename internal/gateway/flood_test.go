@@ -232,3 +232,19 @@ func TestLongPollsAndHandlersWaitForTheGroupClientsTurnsToo(t *testing.T) {
 		})
 	}
 }
+
+// Bug K132. Each turn used to count for 0.1 s, so a flood waited in the sockets for three seconds before any of it was refused.
+func TestAStarvedGatewayBeginsToRefuseAfterAboutASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd()
+		c.come(30*intakeCalls, 1)
+		for range 4 {
+			c.turn(300 * time.Millisecond)
+		}
+		if c.refused.Load() == 0 {
+			t.Error("nothing has been refused")
+		}
+		for c.turn(time.Millisecond) {
+		}
+	})
+}

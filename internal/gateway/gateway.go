@@ -299,7 +299,12 @@ func (g *Gateway) leave(c *call, err error) {
 	if err == nil || err == groupclient.ErrAsleep {
 		c.to.owing.Store(0)
 	}
-	c.to.quota.learn(err, &c.to.calls)
+	switch err {
+	case nil:
+		c.to.quota.answered()
+	case groupclient.ErrBusy:
+		c.to.quota.refused(c.to.calls.inside.Load(), time.Since(g.began))
+	}
 }
 
 func (g *Gateway) ask(ctx context.Context, c *call, out *Reply) error {

@@ -13,11 +13,12 @@ const (
 	// refusalsPerCall is how many refusals take the place of one.
 	refusalsPerCall = 8
 
-	// A gateway is swamped once its intake has been full for swampAfter. A turn counts for longestTurn
-	// at most, since the rest was a pause. One with room takes off relief.
-	swampAfter  = health.Tick
-	longestTurn = health.Retry
-	relief      = swampAfter / 5
+	// A gateway is swamped once its intake has been full for swampAfter. The first such turn counts for longestFirst
+	// at most, and any other for longestTurn, since the rest was a pause. One with room takes off relief.
+	swampAfter   = health.Tick
+	longestFirst = health.Retry
+	longestTurn  = health.Doubt
+	relief       = swampAfter / 5
 )
 
 // An intake keeps the connections from being read faster than the group client takes their calls.
@@ -82,7 +83,11 @@ func (in *intake) remind() {
 func (in *intake) empty() {
 	now, taken := time.Now(), len(in.places)
 	if taken == intakeCalls {
-		in.fullFor = min(in.fullFor+min(now.Sub(in.emptied), longestTurn), swampAfter+relief)
+		longest := longestTurn
+		if in.fullFor == 0 {
+			longest = longestFirst
+		}
+		in.fullFor = min(in.fullFor+min(now.Sub(in.emptied), longest), swampAfter+relief)
 	} else {
 		in.fullFor = max(in.fullFor-relief, 0)
 	}

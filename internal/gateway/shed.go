@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/h2"
-	"github.com/ferrybook/mayfly/internal/groupclient"
+	"github.com/ferrybook/mayfly/internal/health"
 )
 
 // A door turns an HTTP/2 connection's calls away by their headers, while the gateway holds refusals.
@@ -13,8 +13,9 @@ import (
 type door struct {
 	conn     *conn
 	latest   run
-	exchange      // that is at the door
-	paced    bool // it has been counted by the intake
+	exchange               // that is at the door
+	now      time.Duration // when it came, as Gateway.age has it
+	paced    bool          // it has been counted by the intake
 }
 
 // sheds reports whether a request is a write or read that screen or the group client would refuse. It never waits.
@@ -31,14 +32,16 @@ func (d *door) sheds(header []h2.Field) bool {
 	if x.to = g.known(x.route, x.endpoint.Machine); x.to == nil {
 		return false
 	}
-	d.paced = !g.calls.full(&x.to.calls) && !x.to.quota.full(&x.to.calls)
-	return !d.paced || x.to.calls.inside.Load() > 0 && g.multiplexed.refuses(1)
+	inside := x.to.calls.inside.Load()
+	d.now = time.Since(g.began)
+	d.paced = !g.calls.full(&x.to.calls) && !x.to.quota.full(inside, d.now)
+	return !d.paced || inside > 0 && g.multiplexed.refuses(1)
 }
 
 // shed holds the refusal of that request. It may wait for the group client's next turn.
 func (d *door) shed(s h2.Shelved) {
-	g, now := d.conn.gateway, time.Since(d.conn.gateway.began)
-	g.holdShelved(&d.call, s, errOverloaded, now, now)
+	g := d.conn.gateway
+	g.holdShelved(&d.call, s, errOverloaded, d.now, d.now)
 	if !d.paced {
 		g.multiplexed.refuse()
 	}
@@ -50,22 +53,29 @@ const (
 	leastQuota = 24
 	// answersPerPlace is how many answers raise a quota by one.
 	answersPerPlace = 8
+	// quotaLife outlasts a line's wait for its turn, at which a quota that has risen too far is set again.
+	quotaLife = health.Tick
 )
 
 // A quota is how many of a route's calls the group client has lately had use for. It refuses those that have gone stale
 // in its lines, but by then they have cost nearly as much as an answer. So in a flood the door refuses them instead.
-type quota struct{ answers atomic.Int64 } // 0 until a call is refused
+type quota struct {
+	answers atomic.Int64 // 0 until a call is refused
+	lapses  atomic.Int64 // as Gateway.age has it
+}
 
-// learn is told of a call's end, and of the route's other calls.
-func (q *quota) learn(err error, others *share) {
-	if err == groupclient.ErrBusy {
-		q.answers.Store(max(others.inside.Load(), leastQuota) * answersPerPlace)
-	} else if err == nil && q.answers.Load() > 0 {
+// refused is told that the group client has refused a call, and how many it has left.
+func (q *quota) refused(left int64, now time.Duration) {
+	q.answers.Store(max(left, leastQuota) * answersPerPlace)
+	q.lapses.Store(int64(now + quotaLife))
+}
+
+func (q *quota) answered() {
+	if q.answers.Load() > 0 {
 		q.answers.Add(1)
 	}
 }
 
-func (q *quota) full(calls *share) bool {
-	most := q.answers.Load() / answersPerPlace
-	return most > 0 && calls.inside.Load() >= most
+func (q *quota) full(calls int64, now time.Duration) bool {
+	return now < time.Duration(q.lapses.Load()) && calls >= q.answers.Load()/answersPerPlace
 }

@@ -60,7 +60,9 @@ func TestARoutesOnlyCallIsNotShed(t *testing.T) {
 	}
 }
 
-func TestAFloodIsShedBeyondWhatTheGroupClientHasUseFor(t *testing.T) {
+func TestAFloodIsShedBeyondWhatTheGroupClientHasUseFor(t *testing.T) { synctest.Test(t, testQuota) }
+
+func testQuota(t *testing.T) {
 	g := fullGateway()
 	g.calls.inside.Store(0)
 	socket, r := new(tape), g.routes.get("r")
@@ -97,6 +99,9 @@ func TestAFloodIsShedBeyondWhatTheGroupClientHasUseFor(t *testing.T) {
 	expect("after answers", leastQuota+10)
 	g.refusals.holding.Store(false)
 	expect("after the flood", 1000)
+	g.refusals.holding.Store(true)
+	time.Sleep(quotaLife)
+	expect("long after any refusal", 1000)
 }
 
 // Bug QC2. The intake is never emptied here, as if thousands of calls by HTTP/1.1 were in line for it.
