@@ -5,15 +5,24 @@ import (
 	"time"
 )
 
-// memory is about how far back a pacer looks to tell whether it is busy.
-const memory = 32 * time.Millisecond
+const (
+	// memory is about how far back a pacer looks to tell whether it is busy.
+	memory = 32 * time.Millisecond
+	// longTurn is a percentage of the period. Shorter turns cost too little to be worth any delay.
+	longTurn = 30
+)
 
 // A Pacer has a goroutine that takes turns nap between them, while its events come faster than one a period.
 // Waking a process costs more than most events do. They then share a wake-up, a letter and a system call,
 // for up to a period of delay.
 type Pacer struct {
+	// Grid, if set, takes the period's place while turns are long: they then begin at its multiples on the wall clock. Processes that
+	// keep to one grid each find what the others sent in their last turn, so a longer wait between turns delays a letter little more.
+	Grid time.Duration
+
 	period time.Duration
-	recent float64 // events in about the last memory
+	work   time.Duration // about how long the latest turns took
+	recent float64       // events in about the last memory
 	last   time.Time
 
 	bell *bell // made at the first nap; nil if that failed
@@ -31,11 +40,20 @@ func (p *Pacer) Rest(began time.Time, events int) {
 		return
 	}
 	p.Settle()
-	Nap(p.period-time.Since(began), runtime.GOMAXPROCS(0) == 1)
+	Nap(p.nap(began, time.Since(began)), runtime.GOMAXPROCS(0) == 1)
 	if !p.rung {
 		p.bell, p.rung = newBell(), true
 	}
 	p.bell.ring()
+}
+
+// nap returns how long to rest after a turn that took so long.
+func (p *Pacer) nap(began time.Time, took time.Duration) time.Duration {
+	p.work += (min(took, p.period) - p.work) / 32
+	if p.Grid == 0 || p.work < p.period*longTurn/100 {
+		return p.period - took
+	}
+	return p.Grid - time.Duration(began.UnixNano()%int64(p.Grid)) - took
 }
 
 // Settle yields until the other goroutines have nothing to do, or for a period.
