@@ -774,6 +774,8 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QA4](qa4-hung-leaders-were-replaced-late.md) Hung leaders were replaced more slowly than a call could hang them
 - [ZM1](zm1-a-searchs-reads-outlasted-it.md) A search's reads outlasted it
 - [QC1](qc1-a-hiccup-moved-a-gateways-load.md) On a busy host, clients shunned healthy gateways and overloaded the rest
+- [QC2](qc2-http2-waited-behind-http1.md) In an overload, an HTTP/2 connection waited behind thousands of HTTP/1.1 calls for each of its own
+- [QC3](qc3-a-held-refusal-lost-its-body.md) In a flood, a held refusal could lose its body
 - [QD1](qd1-one-bad-machine-held-up-every-call.md) Above twelve machines, one that was dead, hung or slow held up every store call
 - [QB1](qb1-a-late-retirement-died-with-its-leaders.md) A worker that retired late died with its leaderships
 - [QF4](qf4-ready-before-its-name-was-known.md) A pod was ready before the other machines knew its name

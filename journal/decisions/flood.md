@@ -73,3 +73,5 @@ Those runs held the refusals of silent routes too. But such a hold outlasts the 
 With those refusals sent at once, the backlog of 45 s grew to 315,000, in one run. Other work had most of its cores, so that does not show whether it would have drained.
 
 G10's test still fails, and we left it as it is. Its refusal costs a tenth of an answer, and its load is 71% of the limit. No gateway that ends each call in 10 s can drain that.
+
+## Refusing at the door

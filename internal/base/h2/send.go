@@ -193,18 +193,13 @@ func (c *conn) sendHeaders(s *Stream, endsStream bool) {
 
 // send sends a message, and keeps none of it: what must wait is copied.
 func (c *conn) send(s *Stream, header []Field, body []byte) {
-	if body = c.sendFirst(s, header, body); len(body) == 0 {
+	c.fields(header...)
+	c.sendHeaders(s, len(body) == 0)
+	if body = c.sendBody(s, body); len(body) == 0 {
 		c.end.sent(s)
 		return
 	}
 	c.postpone(s, body)
-}
-
-// sendFirst frames as much of a message as there is room for, and returns the rest of its body.
-func (c *conn) sendFirst(s *Stream, header []Field, body []byte) []byte {
-	c.fields(header...)
-	c.sendHeaders(s, len(body) == 0)
-	return c.sendBody(s, body)
 }
 
 // postpone keeps the rest of a body until there is room for it.

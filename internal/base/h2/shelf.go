@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"net/http"
 	"slices"
+
+	"golang.org/x/net/http2"
 )
 
 // A Shelved request is one whose answer can wait, and needs nothing of it. Only its number is kept.
@@ -109,10 +111,14 @@ func (c *serverConn) respondShelved(id uint32, status int, header []Field, body 
 	i, found := c.onShelf(id)
 	if found && c.shelf[i].owed == ended && c.err == nil && len(body) <= min(c.window, c.streamWindow, maxFrame) && len(c.out) < maxFramed {
 		c.unshelve(i) // the answer goes whole, so no stream need be opened for it
-		s := Stream{id: id, window: c.streamWindow, Wanted: true}
+		s := Stream{id: id, Wanted: true}
 		c.announce(status, len(body))
 		c.account(&s, body)
-		c.sendFirst(&s, header, body)
+		c.fields(header...)
+		if c.sendHeaders(&s, len(body) == 0); len(body) > 0 {
+			c.frame(http2.FrameData, id, true, false, body)
+			c.window -= len(body)
+		}
 	} else if s := c.stream(id); s != nil {
 		c.respond(s, status, header, body)
 	}

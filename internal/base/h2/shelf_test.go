@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -130,4 +132,28 @@ func TestAShedRequestsBodyIsDroppedHoweverItComes(t *testing.T) {
 			t.Errorf("in pieces of %d, the streams got %v", piece, heard)
 		}
 	}
+}
+
+// Bug QC3. The answers outgrow what may wait to be written, and one's headers are what fills that.
+func TestEveryShelvedAnswerHasItsBody(t *testing.T) {
+	shelved := make(chan Shelved, 100)
+	attack(t, func(s *Stream) { shelved <- s.Shelve() }, func(t *testing.T, p *peer) {
+		const requests = 40
+		for range requests {
+			p.ask("/", true)
+		}
+		synctest.Wait()
+		for range requests {
+			(<-shelved).Respond(429, []Field{{Name: "long", Value: strings.Repeat("~", maxFrame/2), Sensitive: true}}, []byte("later"), nil)
+		}
+		bodies := 0
+		for f, err := p.ReadFrame(); err == nil; f, err = p.ReadFrame() {
+			if data, ok := f.(*http2.DataFrame); ok && data.StreamEnded() {
+				bodies++
+			}
+		}
+		if bodies != requests {
+			t.Errorf("%d of %d answers were ended", bodies, requests)
+		}
+	})
 }
