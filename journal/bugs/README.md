@@ -778,5 +778,6 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QC3](qc3-a-held-refusal-lost-its-body.md) In a flood, a held refusal could lose its body
 - [QD1](qd1-one-bad-machine-held-up-every-call.md) Above twelve machines, one that was dead, hung or slow held up every store call
 - [QB1](qb1-a-late-retirement-died-with-its-leaders.md) A worker that retired late died with its leaderships
+- [QH1](qh1-a-checkpoint-thwarts-a-takeover.md) A checkpoint thwarted the takeover of a shard in a bucket
 - [QF4](qf4-ready-before-its-name-was-known.md) A pod was ready before the other machines knew its name
 - [QI1](qi1-a-lapsed-holds-end-was-forgotten.md) A list gave a lapsed hold's end by leaps that had been forgotten

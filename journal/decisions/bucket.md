@@ -35,8 +35,28 @@ The first `chaos` run, on crowded cores, kept promises 1 to 4, and took 5.2, 5.3
 
 Those faults then took 4.4, 1.1 and 0.7 s, on cores as crowded, with the server's files in memory.
 
+The random test on a fake bucket found [QH1](../bugs/qh1-a-checkpoint-thwarts-a-takeover.md). A seed fixes its faults, but not the order of goroutines within one instant, so two runs of it differ a little.
+
+With faults planted, 47 of its 60 seeds caught a missing check of the head, and 3 a missing window. None caught a seal that is ignored or deleted, which [scripted tests](../../store/bucket/fence_test.go) do.
+
 A rule that the collector spares a later run's objects had no test that could fail. It lists before it publishes, and a later run raises the head before it writes, so the publication fails first.
 
 ## Figures
 
-They are not yet measured on a quiet machine.
+Ten cores of a busy host ran five shards, the rest of the cluster, the generator and versitygw, whose files were in memory. Each request to the bucket first drew 10 ms at p50 and 80 at p99. No answer was wrong. † marks a run whose generator fell behind.
+
+    mayfly bench --routes 2000 --nodes-per-worker 1000 --gateways 2 --shards 5 --rate 10000 --past 0 --lifetime 2m --warmup 3s --duration 20s \
+        --store-latency 10ms,80ms --worker-bandwidth 75 --random-kills 0.1 --store s3://…
+
+| writes a second | write p50, ms | p99 | PUTs a second, for a shard |
+|---|---|---|---|
+| 10,000 | 41†, 34, 34 | 168†, 67, 103 | 135 to 160 |
+| 10,000, in two earlier runs of 15 s | 44†, 40 | 272†, not noted | 135 to 150 |
+| 5,000, on 1,000 routes, with 8.7 of the host's 32 cores stolen | 34 | 74 | 130 to 145 |
+| 15,000, for 15 s | 64† | 717† | 110 to 145 |
+| 10,000, with slots a third of a PUT's time apart, where they are half | 37† | 148† | 165 to 185 |
+
+**The goal, a p99 of 50 ms, is missed.** All of it took about eight of the ten cores: 2.2 for the shards, and 1.1 for the server. A typical write spent 27 ms in the store, where the simulation has 11. That left out the read of the head, the SDK and the server, and their shares are not traced.
+Closer slots took 3 ms off the median of the quiet seconds, for a quarter more requests, and were not kept. With the usual past of 100 kB a route, the run had not finished preparing in two minutes, with the server's files on a busy disk and before the changes above.
+
+On those cores with no injected delay, and with the server syncing to disk, ten routes wrote again 0.9 s after every shard had been dead, and 1.2 and 1.7 s after every process had.

@@ -52,6 +52,7 @@ type link struct {
 	id   int
 	cut  bool          // every request fails
 	wake chan struct{} // if not nil, requests and their answers wait for it
+	only string        // or only those of this kind
 }
 
 var tinySizes = sizes{bulk: 64, object: 1 << 10, tail: 1 << 20, slots: 20, logBytes: 1 << 20, saveEvery: 300 * time.Millisecond, ripe: 500 * time.Millisecond, cold: time.Second}
@@ -98,9 +99,9 @@ func (f *fake) holding(text string) (names []string) {
 	})
 }
 
-func (l *link) pause() {
+func (l *link) pause(only string) {
 	l.with(func() {
-		if l.wake == nil {
+		if l.only = only; l.wake == nil {
 			l.wake = make(chan struct{})
 		}
 	})
@@ -116,11 +117,14 @@ func (l *link) resume() {
 }
 
 // hang stands for a process that is paused, so no timeout ends it.
-func (l *link) hang() {
+func (l *link) hang(kind string) (hung bool) {
 	var wake chan struct{}
-	if l.with(func() { wake = l.wake }); wake != nil {
-		<-wake
+	var only string
+	if l.with(func() { wake, only = l.wake, l.only }); wake == nil || only != "" && only != kind {
+		return false
 	}
+	<-wake
+	return true
 }
 
 var errFault = errors.New("a fault")
@@ -148,7 +152,9 @@ func (l *link) request(ctx context.Context, kind, key string, effect func(*rand.
 			d *= 100
 		}
 		arrived := clock.Sleep(ctx, d)
-		l.hang()
+		if l.hang(kind) {
+			time.Sleep(d) // so that they go on in any order
+		}
 		return arrived
 	}
 	if !travel() || cut || meets("refused", w.refused) {

@@ -85,6 +85,24 @@ func TestATakeoverNeedsNoListing(t *testing.T) {
 	})
 }
 
+// Bug QH1.
+func TestACheckpointDoesNotThwartATakeover(t *testing.T) {
+	story(t, tinySizes, func(t *testing.T, f *fake, _ *link, _ *Store, _ store.Claim) {
+		l, folder := f.connect()
+		release, outcome := l.hold(t, "put", headName), make(chan error, 1)
+		go func() {
+			next, err := open(t.Context(), folder, usualSizes)
+			if err == nil {
+				next.Close()
+			}
+			outcome <- err
+		}()
+		time.Sleep(time.Second)
+		release()
+		check(t, <-outcome)
+	})
+}
+
 func TestAZombieAnswersNothing(t *testing.T) {
 	story(t, usualSizes, func(t *testing.T, f *fake, _ *link, zombie *Store, c store.Claim) {
 		_, next := f.open(t, usualSizes)

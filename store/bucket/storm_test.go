@@ -84,14 +84,17 @@ func (s *storm) run() {
 	s.takeOver(ctx)
 	for range 12 {
 		w := weather{refused: r.IntN(3) * r.IntN(30), lost: r.IntN(2) * r.IntN(40), late: r.IntN(2) * r.IntN(20), slow: r.IntN(2) * r.IntN(20), missed: r.IntN(2) * r.IntN(101)}
+		if r.IntN(2) == 0 { // in which a takeover is quick enough for its zombie's calls to be waiting still
+			w = weather{missed: w.missed}
+		}
 		s.fake.with(func() { s.fake.weather = w })
 		time.Sleep(time.Duration(r.Int64N(int64(1500 * time.Millisecond))))
 		s.mu.Lock()
 		for _, o := range s.owners {
 			cut := r.IntN(6) == 0
 			o.link.with(func() { o.link.cut = cut })
-			if o.link.resume(); r.IntN(3) == 0 {
-				o.link.pause()
+			if o.link.resume(); r.IntN(2) == 0 {
+				o.link.pause([]string{"", "put", "put"}[r.IntN(3)])
 			}
 		}
 		s.mu.Unlock()
@@ -110,12 +113,12 @@ func (s *storm) run() {
 
 	s.fake.with(func() { s.fake.weather = weather{} })
 	s.fake.late.Wait()
+	for _, o := range s.owners {
+		defer o.Close()
+	}
 	_, last := s.fake.open(s.T, tinySizes)
 	if !s.read(s.Context(), last) {
 		s.Error("the last owner cannot be read")
-	}
-	for _, o := range s.owners {
-		o.Close()
 	}
 	s.checkErasure(last)
 }
@@ -137,6 +140,11 @@ func (s *storm) takeOver(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.owners = append(s.owners, o)
+	s.tasks.Go(func() { // its reads wait behind no write
+		for o.Err() == nil && clock.Sleep(ctx, 70*time.Millisecond) {
+			s.read(ctx, o)
+		}
+	})
 	for caller := range uint64(4) {
 		s.tasks.Go(func() { s.call(ctx, o, uint64(l.id)<<8|caller) })
 	}

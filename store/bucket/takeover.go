@@ -18,15 +18,8 @@ import (
 // takeOver begins a run, by rule 4.
 func (s *Store) takeOver(ctx context.Context) error {
 	f := s.folder
-	found, etag, err := f.readHead(ctx)
-	if err == nil && etag == "" {
-		found.id, err = f.draw(), f.checkUnused(ctx)
-	}
+	found, err := s.raise(ctx)
 	if err != nil {
-		return err
-	}
-	s.run, s.heads = found.run+1, heads{last: found, etag: etag, nonce: f.draw()}
-	if err := s.publish(ctx, fewTries, found); err != nil {
 		return err
 	}
 	if s.partitions, err = f.recover(ctx, found, "", f.seal); errors.Is(err, ErrDamaged) {
@@ -39,6 +32,27 @@ func (s *Store) takeOver(ctx context.Context) error {
 	}
 	_, err = s.checkpoint(ctx, fewTries, nil)
 	return err
+}
+
+// raise gives the head a new run, and returns the one that it has replaced. It loses to a rival, but not to a checkpoint of the last run's.
+func (s *Store) raise(ctx context.Context) (head, error) {
+	f := s.folder
+	for {
+		found, etag, err := f.readHead(ctx)
+		if err == nil && etag == "" {
+			found.id, err = f.draw(), f.checkUnused(ctx)
+		}
+		if err == nil && s.run != 0 && found.run >= s.run {
+			err = ErrTaken
+		}
+		if err != nil {
+			return found, err
+		}
+		s.run, s.heads = found.run+1, heads{last: found, etag: etag, nonce: f.draw()}
+		if err := s.publish(ctx, fewTries, found); !errors.Is(err, ErrTaken) {
+			return found, err
+		}
+	}
 }
 
 // checkUnused returns an error if a shard with no head has ever had one. A new one would take its objects for garbage.
