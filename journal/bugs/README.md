@@ -37,7 +37,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
-- [A441](a441-a-restart-reads-the-whole-list.md) With very many routes, a restart waits for the whole list
+- [A441](a441-a-restart-reads-the-whole-list.md) With very many routes, a restart waits for the whole list (fixed in part)
 - [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
 - [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
@@ -47,7 +47,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown
 - [K139](k139-old-calls-crowd-out-recent-ones.md) Calls on old bookings have those on new sailings refused
-- [A250](a250-a-silent-machine.md) On up to twelve machines, one that is silent slows every write
+- [A250](a250-a-silent-machine.md) One machine that is silent slows every write
 - [K142](k142-a-worker-could-read-the-secret.md) A worker could read the cluster's secret and the token files (partly open)
 - [K143](k143-erased-details-on-absent-disks.md) Erased details stayed on disks that were away
 - [K127](k127-a-slow-restart-at-the-peak.md) A restart of everything at the peak once took 10.5 s

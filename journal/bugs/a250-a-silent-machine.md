@@ -1,4 +1,4 @@
-# A250. On up to twelve machines, one that is silent slows every write
+# A250. One machine that is silent slows every write
 
 **Showed.** On real processes, store calls were held up for 250 ms once. They then took 20 to 40 ms for as long as the machine was silent.
 
@@ -12,5 +12,6 @@ When a call comes, the two runs are the same until K's answer could have arrived
 
 **What the rule allows** is the wait for the next look, and 20 ms in that: 20 to 25.25 ms on six machines, and up to 27 on twelve. A quiet shard took up to 10 ms more, since it spaced its looks as if they were over at once.
 It no longer does beside a slow machine, and `rollback.TestASilentMachineOfSixCostsACallOnlyItsOwnWait` holds it to that bound.
+Above twelve machines a census gives a silent one the same 20 ms, and a canvass 50: see [the journal](../decisions/failures-at-the-peak.md#one-bad-machine-of-fifteen).
 
 **Test.** `rollback.TestASilentMachineOfASmallClusterSoonHoldsUpNoCall` is expected to fail.

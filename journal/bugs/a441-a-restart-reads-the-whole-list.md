@@ -1,6 +1,6 @@
 # A441. With very many routes, a restart waits for the whole list
 
-**Open.**
+**Fixed in part.**
 
 **Showed.** With [100,000 routes](../decisions/many-routes.md), a kill of everything under load stopped the busy ones for 7.9 and 10.6 s. That was first listed under [A402](a402-a-restart-reads-whole-logs.md), but it needs neither load nor long logs.
 
@@ -14,13 +14,15 @@ We stopped and started `up` with `--idle-after 10s`, five shards, eight gateways
 
 Those routes were new, and not all can have had their first wake.
 
-**Cause.** The first half is not traced. Each shard must open 100,000 records before the catalog can start.
+**Cause.** Each shard must open 100,000 records before the catalog can start.
 
 In the second half, records wait to be told that their routes are live. A keeper [answers that](../../internal/keeper/disks/registry.go) from its own list, once the catalog has confirmed all of it.
 So a new keeper reads every entry before it answers for any, and each gateway reads them too. The shards' copies may not stand in, since they could be old.
 
 **A wrong guess** was that the sleepers, which are all woken to catch up, crowd out the busy routes. In the simulator, ten busy routes were back after 1.0 to 1.1 s, with 190 sleepers or none. That is far fewer sleepers, though.
 
-**Fix.** None has been tried. The keeper could ask the catalog about only the groups that wait. But workers name those by ID, and the catalog finds an entry only by its number or name. Nor would that end the bug, since the first half alone takes five seconds.
+**Fix.** The copies say at which revision each entry is, so a keeper asks the catalog about only those that wait. It and the gateways also take in the copies sooner.
+On ten quiet cores, 2,000 routes then wrote after [4.1 to 5.1 s, for 5.5 to 5.8](../decisions/failures-at-the-peak.md#that-with-100000-routes). The wait for the shards and their copies still grows with the list.
 
-**Test.** `steward.TestANewKeeperLetsARouteRejoinBeforeItHasReadAllTheOthers` is expected to fail. It counts the bytes that are read before the first answer, and not the time: 41 kB with 1,200 routes, and 428 kB with 12,000.
+**Tests.** `disks.TestANewKeeperAsksTheCatalogOnlyAboutTheRoutesThatWait`. `disks.TestANewKeeperLetsARouteRejoinBeforeItHasReadAllTheOthers`, whose keeper has no copies, is expected to fail.
+It counts the bytes that are read before the first answer, and not the time: 41 kB with 1,200 routes, and 428 kB with 12,000.

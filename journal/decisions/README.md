@@ -53,6 +53,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [recovery-under-load.md](recovery-under-load.md) | a backlog waits in the gateway, behind a window for each worker |
 | [flood.md](flood.md) | a gateway reads no faster than its courier, and holds its refusals back |
 | [restarts.md](restarts.md) | the timeline of a restart and of a storm, and one bad machine of fifteen |
+| [failures-at-the-peak.md](failures-at-the-peak.md) | a stall, a restart of everything and one bad machine on 0.4.0: the least times, the phases, and what the witnesses allow |
 | [storms.md](storms.md) | a crew that loses three of five at the peak, and three designs that lost |
 | [echoes.md](echoes.md) | late recoveries by cause: repeats wait for the mail, and rivals in an election need no timer |
 | [fairness.md](fairness.md) | exports and one caller's batch wait behind customers |
