@@ -141,9 +141,12 @@ func TestCallsThatAreShedTogetherEachGetAnAnswerOfTheirOwn(t *testing.T) {
 			}
 			client.SendForPieces(header, nil, func(s *h2.Stream) { ids <- s.Get(":status") + s.Get("x-request-id") }, nil, func(int, []byte, error) {})
 		}
-		if synctest.Wait(); g.refusals.count() != calls+1 || len(g.refusals.lots[0].calls) > 10 {
-			t.Errorf("%d are held, in %d places", g.refusals.count(), len(g.refusals.lots[0].calls))
+		synctest.Wait()
+		g.refusals.mu.Lock()
+		if held, places := g.refusals.held, len(g.refusals.lots[0].calls); held != calls+1 || places > 10 {
+			t.Errorf("%d are held, in %d places", held, places)
 		}
+		g.refusals.mu.Unlock()
 		seen := map[string]bool{}
 		for range calls {
 			if id := <-ids; seen[id] || !strings.HasPrefix(id, "429") {

@@ -16,6 +16,6 @@ A whole cluster ran on one core of a busy machine. For 15 s, callers kept 70,000
 | appends | 1,623, 4,441 ms | 248, 762 ms | 145, 700 ms |
 | writes that got 429, of about 770 | 0 | 23 | 0 |
 
-**Cost.** In a flood, these calls' 429s can take up to 7 s too. Calls beyond what a gateway can even refuse still wait in its sockets.
+**Cost.** In a flood, these calls' 429s can take up to 7 s too. Calls beyond what a gateway can even refuse still wait in its sockets, though it now [refuses sooner, and for less](../decisions/flood.md#refusing-at-the-door).
 
 **Tests.** `gateway.TestEveryKindOfRefusalIsHeldInAFlood`, `gateway.TestLongPollsAndHandlersWaitForTheCouriersTurnsToo`.

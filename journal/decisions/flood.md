@@ -75,3 +75,44 @@ With those refusals sent at once, the backlog of 45 s grew to 315,000, in one ru
 G10's test still fails, and we left it as it is. Its refusal costs a tenth of an answer, and its load is 71% of the limit. No gateway that ends each call in 10 s can drain that.
 
 ## Refusing at the door
+
+**A refusal now costs about half as much in a benchmark, and the goal is still missed.** The two floods of the final code by HTTP/2 decided 95% and 70% of their mosts. G10 and K132 stay open.
+
+To lose a tenth, a refusal may take 2.6 µs: three times the most brings 4.2 refused calls for each booking, and one booking more costs the cluster about 110 µs (calculated). It took about 7.
+
+| in turn | `BenchmarkRefuse`, µs |
+|---|--:|
+| before, with no refusal held | 5.1 to 5.9 |
+| While refusals are held, [a door](../../internal/gateway/shed.go) sheds a call by its headers. It gets no stream, and its body is dropped. Plain frames are read in place, and [our own decoder](../../internal/base/h2/decoder.go) judges a header in a table once | 3.4 to 3.7 |
+| Bytes are checked by a table | 3.1 |
+| Up to 65 refusals of a connection are held as one, and answered under one lock | 2.9 |
+
+Those ran on crowded cores, and all but the first hold every refusal. The door gives the same answers to a bad token, origin, path or key. A bad body or query now gets 429 in a flood, as it did at a full intake.
+A held HTTP/2 refusal is counted in the metrics when it is held, and no longer when it is sent.
+
+Two more changes were not timed apart:
+
+- **A route has a quota at the door,** for a second after the group client has refused one of its calls. A call that goes stale in a line has cost nearly as much as an answer.
+  Side by side, floods decided 72% with it and 41% without. But their mosts were 13,407 and 15,467, both runs failed, and both had [QC3](../bugs/qc3-a-held-refusal-lost-its-body.md). So its gain is not shown.
+  At first a quota never lapsed. A busy route's then stayed low for many seconds, and it had no new hold for 8.5 and 10.8 s.
+- **A starved gateway begins to refuse after about a second.** Its turns took 0.3 s and counted for 0.1, so a flood first waited three seconds in the sockets.
+
+Each row is one run of `scripts/peak.sh flood` on ten cores of a busy VM, whose host took up to 9 of its 32. No answer was wrong.
+
+| | length, s | the most | decided | gateways' cores | admitted p99, s | normal again after |
+|---|--:|--:|--:|--:|--:|---|
+| before | 15 | 11,430 | 8,441, or 74% | 0.71 | 4.1 | 1 s |
+| the door alone, with QC3 | 15 | 8,190 | 8,705, or 106% | | 3.6 | 11 s |
+| **all** | 15 | 11,097 | 10,571, or 95% | | 4.3 | not in 15 s, in which the host took 8.8 cores |
+| **all** | 30 | 12,792 | 8,934, or 70% | 0.60 | 4.6 | 2 s |
+| all, with half by HTTP/1.1, from 4,000 a second† | 12 | 10,542 | 7,562, or 72% | | 3.7 | 3 s |
+
+† The generator ran out of HTTP/1.1 connections, which held refusals keep. No try failed. That flood was not run on the code from before the poller.
+
+**The share says as much about the climb as about the flood.** On a quiet VM, four clusters side by side had mosts of 8,949 to 15,467. The code from before had the lowest, and so decided 105%.
+A better measure needs longer stairs.
+
+**What is left** is flat. In the last profile a gateway spent 39% in the group client, 36% reading, of which a third at the door, 9% sending, and 6% collecting. A gateway that shares its cores gets a third of one, whatever it needs.
+Why a hundredth of the admitted calls take over 4 s was not traced.
+
+*A wrong guess:* a refusal's cost is in HPACK and the frames. Those were about a quarter. To find and check the route cost as much, and so did the answer.

@@ -25,6 +25,8 @@ These ran in turn on one 32-core AMD EPYC VM with nothing else on it, once each.
 | the on-sale for 15 s, half by HTTP/1.1 | 22.7, 48; 16.8 (0.5) | 20.9, 37; 16.1 (0.1) |
 
 At the peak the workers went from 7.8 cores to 6.5, the gateways from 4.0 to 3.6, and the mail from 2.0 to 1.8. The host's own count of the whole run fell from 597 core-seconds to 542.
+**The code as it is, with its threshold and 0.98 ms, was not run at full size.** At a third of the peak on ten cores, its workers made 1,000 frames a second each, so they kept to the grid. It had 14.7, 20.9; 4.24 (0.0), and 16.0, 112; 4.60 (0.4), whose tail was one stall of the stores.
+In turn with those, free turns had 17.5, 27; 4.52 (4.7) and 18.4, 37; 4.80 (5.6). With 20 routes at 500 writes a second, a write took as many letters as before.
 The on-sale's runs differ in what was stolen too, so its gain is not shown.
 
 ## What lost
