@@ -64,6 +64,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [ZI4](zi4-a-power-cut-during-healing.md) A power cut during healing needs an operator on six machines
 - [ZL1](zl1-every-worker-remembers-and-the-catalog-waits.md) At a hard limit, the catalog waits while every worker may be the last to know of a write (open on Lambda)
 - [ZL2](zl2-two-workers-share-a-slot.md) At full launchers, two workers that share a slot hold a place that another crew needs (open)
+- [QH2](qh2-a-crowded-restart-on-a-bucket-is-late.md) A cluster on a bucket came back late from a restart, on crowded cores
 - [ZM2](zm2-a-starved-cluster-recovers-late.md) A cluster that is short of processor time recovers late
 
 ## Fixed: lost data and wrong answers

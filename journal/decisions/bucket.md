@@ -33,7 +33,7 @@ The first `chaos` run, on crowded cores, kept promises 1 to 4, and took 5.2, 5.3
 | A checkpoint after 1,000 slots, all of which a start fetches. | After 128, or more if the last checkpoint was large. |
 | Slots at most 25 ms apart. A server that took 500 ms then had 32 requests from each shard at all times, however few the calls. | Half of a PUT's usual time, up to 200 ms. |
 
-Those faults then took 4.4, 1.1 and 0.7 s, on cores as crowded, with the server's files in memory.
+Those faults then took 4.4, 1.1 and 0.7 s, on cores as crowded, with the server's files in memory. A restart of everything once still took 5.1 s ([QH2](../bugs/qh2-a-crowded-restart-on-a-bucket-is-late.md)).
 
 The random test on a fake bucket found [QH1](../bugs/qh1-a-checkpoint-thwarts-a-takeover.md). A seed fixes its faults, but not the order of goroutines within one instant, so two runs of it differ a little.
 
@@ -60,3 +60,5 @@ Ten cores of a busy host ran five shards, the rest of the cluster, the generator
 Closer slots took 3 ms off the median of the quiet seconds, for a quarter more requests, and were not kept. With the usual past of 100 kB a route, the run had not finished preparing in two minutes, with the server's files on a busy disk and before the changes above.
 
 On those cores with no injected delay, and with the server syncing to disk, ten routes wrote again 0.9 s after every shard had been dead, and 1.2 and 1.7 s after every process had.
+
+A deleted route of 200 bookings had left the server's files after 57 s. The idle shard then sent 1.4 PUTs and 13 GETs a second.
