@@ -62,3 +62,11 @@ Closer slots took 3 ms off the median of the quiet seconds, for a quarter more r
 On those cores with no injected delay, and with the server syncing to disk, ten routes wrote again 0.9 s after every shard had been dead, and 1.2 and 1.7 s after every process had.
 
 A deleted route of 200 bookings had left the server's files after 57 s. The idle shard then sent 1.4 PUTs and 13 GETs a second.
+
+## Disposable machines, not released
+
+[A patch](../measurements/disposable-machines.patch) against `35449597` has the seeds keep a roster in the bucket, from which an empty folder starts as an old one would. No tester has tried it.
+Five machines with one route, on crowded cores and with no injected delay, served 5.1, 5.8 and 7.3 s after new ones had started. Beside seven other clusters they took 5.9, 7.5 and 13.3 s, where the goal is 10.
+
+No running machine takes over a dead one's shard in it. The seeds are the machines of the catalog's shards, so one that took a second would have two votes, in the instance's rule and as a witness. `List.Continues` also takes a shard on another host for the sign of a copy.
+Those come first. The roster has no sample of its format, and the chart still has volumes.
