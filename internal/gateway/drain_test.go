@@ -22,8 +22,8 @@ import (
 )
 
 // serveUntilStop returns a gateway's address, and a function that stops it and waits for that.
-func serveUntilStop(t *testing.T, b Backend) (addr string, stop func()) {
-	g := New(Bookings, b, auth.Security{}, Limits{})
+func serveUntilStop(t *testing.T, endpoints []Endpoint, b Backend) (addr string, stop func()) {
+	g := New(endpoints, b, auth.Security{}, Limits{})
 	l, err := g.security.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -76,7 +76,7 @@ func TestAStopAnswersEveryWriteThatTakesEffect(t *testing.T) {
 			cluster := &slowCluster{Cluster: ledgertest.New("r")}
 			b := backendOf(cluster.Cluster)
 			b.GroupClient = cluster
-			addr, stop := serveUntilStop(t, b)
+			addr, stop := serveUntilStop(t, Bookings, b)
 			var answered atomic.Int64
 			var clients sync.WaitGroup
 			for client := range 16 {
@@ -111,7 +111,7 @@ func TestAStopTellsThoseWhoseCallsAreUndecided(t *testing.T) {
 	var taken atomic.Int64
 	b := backendOf(ledgertest.New("r"))
 	b.GroupClient, b.Abandon = countedClient{carrier, &taken}, carrier.Abandon
-	addr, stop := serveUntilStop(t, b)
+	addr, stop := serveUntilStop(t, Bookings, b)
 	var clients sync.WaitGroup
 	for _, http2 := range []bool{false, true} {
 		c := apitest.NewClient(t, http2)
@@ -143,4 +143,32 @@ func (c countedClient) Do(ctx context.Context, g group.Group, r mail.Request) (s
 	c.taken.Add(1)
 	g.ID = 1 // the stand-in catalog gives none
 	return c.Client.Do(ctx, g, r)
+}
+
+// Bug QM1. A journey's call spends most of a long wait between two steps, with no request under way.
+func TestAStopAnswersACallThatIsBetweenSteps(t *testing.T) {
+	for _, http2 := range []bool{false, true} {
+		t.Run(fmt.Sprint("HTTP/2:", http2), func(t *testing.T) {
+			t.Parallel()
+			begun := make(chan struct{})
+			steps := func(s *Steps, out *Reply) error {
+				close(begun)
+				for range 10 { // which is half a second
+					if err := s.Pause(); err != nil {
+						return err
+					}
+				}
+				out.Bytes(http.StatusCreated, "text/plain", []byte("settled"))
+				return nil
+			}
+			endpoints := []Endpoint{{Name: "steps", Method: http.MethodPut, Path: "/v1/routes/{route}/sailings/{sailing}", Steps: steps}}
+			addr, stop := serveUntilStop(t, endpoints, backendOf(ledgertest.New("r")))
+			c, status := apitest.NewClient(t, http2), make(chan int)
+			go func() { status <- openOn(c, addr, "s", false) }()
+			<-begun
+			if stop(); <-status != http.StatusCreated {
+				t.Error("the call has had no answer")
+			}
+		})
+	}
 }

@@ -109,7 +109,7 @@ type Gateway struct {
 
 	watchers, handlers *limiter // event streams, and calls of [Endpoint.Serve]
 	handlerBytes       atomic.Int64
-	changes            atomic.Int64 // those calls that may write
+	unfinished         atomic.Int64 // those calls that may write, and all that have steps: a stop waits for them
 	followers          atomic.Int64 // the routes of all feeds
 
 	history    historyLane

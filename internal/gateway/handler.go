@@ -37,8 +37,8 @@ func (g *Gateway) runHandler(x *exchange, body []byte, w *response, r *http.Requ
 			r = r.WithContext(ctx)
 		}
 	} else {
-		g.changes.Add(1)
-		defer g.changes.Add(-1)
+		g.unfinished.Add(1)
+		defer g.unfinished.Add(-1)
 	}
 	if x.watches {
 		refusal = g.watch(r.Context(), &x.call, w)

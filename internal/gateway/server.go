@@ -92,7 +92,7 @@ func (g *Gateway) serveConn(ctx context.Context, c *conn) {
 func (g *Gateway) drain() {
 	g.stopping.Store(true)
 	owed := func() int64 {
-		return g.calls.inside.Load() + g.pages.inside.Load() + g.changes.Load() + int64(g.refusals.count())
+		return g.calls.inside.Load() + g.pages.inside.Load() + g.unfinished.Load() + int64(g.refusals.count())
 	}
 	time.Sleep(drainPause) // for the calls that are just being read
 	for until := time.Now().Add(drainTimeout); owed() > 0 && time.Now().Before(until); {

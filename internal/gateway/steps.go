@@ -45,6 +45,8 @@ func (g *Gateway) runSteps(c *call, gone <-chan struct{}, out *Reply) error {
 		return errOverloaded
 	}
 	defer g.leaveHandler(c, len(c.Body))
+	g.unfinished.Add(1)
+	defer g.unfinished.Add(-1)
 	ctx, cancel := context.WithDeadline(context.Background(), c.start.Add(patience))
 	defer cancel()
 	return c.endpoint.Steps(&Steps{Request: &c.Request, Route: c.route, Grant: c.caller, ctx: ctx, gone: gone, gateway: g, call: c, pause: firstStepPause}, out)
