@@ -10,20 +10,28 @@ import (
 // Each call passes through several turns of several workers, and waits so long in each.
 const leastBackground = 1500 * time.Microsecond
 
+const (
+	// Once a backlog is older than rankedFor, no rank counts for less than CommonRank. Its work then takes
+	// turns, so that one long piece cannot hold up all the rest. A higher rank still waits for all that.
+	rankedFor  = time.Second
+	CommonRank = time.Hour
+)
+
 // background is the work that waits for the ends of turns.
 type background struct {
-	queue   []*Background // in order of rank
+	queue   []*Background // in order of place
+	since   time.Duration // when that was last empty
 	running *Background
 	until   time.Duration // by the stopwatch: when the slice ends, or else when the last one did
 	stepped bool          // in this slice
 }
 
 // A Background is work of any length, like a [Chore], that no other work should have to wait for.
-// It runs only at the ends of turns, and keeps those short. Whatever has the lowest rank runs until it is done.
+// It runs only at the ends of turns, and keeps those short. Whatever has the lowest rank runs first: see [CommonRank].
 type Background struct {
-	// Rank must not change while the work waits.
 	Rank time.Duration
 
+	place   time.Duration // the rank with which it waits
 	owner   *Loop
 	resume  func()
 	waiting bool
@@ -50,9 +58,12 @@ func (b *Background) Wait() {
 	}
 	l := b.owner
 	if len(l.queue) == 0 && l.running == nil {
-		l.until = l.Worked()
+		l.since, l.until = l.now, l.Worked()
 	}
-	at := sort.Search(len(l.queue), func(i int) bool { return l.queue[i].Rank > b.Rank })
+	if b.place = b.Rank; l.now >= l.since+rankedFor {
+		b.place = max(b.Rank, CommonRank)
+	}
+	at := sort.Search(len(l.queue), func(i int) bool { return l.queue[i].place > b.place })
 	b.waiting, l.queue = true, slices.Insert(l.queue, at, b)
 }
 

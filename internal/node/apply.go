@@ -23,7 +23,7 @@ const (
 	// workerReload bounds those logs on a thin link, by the time that a new worker needs to read them.
 	workerReload = 1500 * time.Millisecond
 
-	longestSpan = time.Hour // see tailSpan
+	longestSpan = loop.CommonRank // see tailSpan
 )
 
 // An applier keeps a state in step with the log.

@@ -782,3 +782,5 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QH1](qh1-a-checkpoint-thwarts-a-takeover.md) A checkpoint thwarted the takeover of a shard in a bucket
 - [QF4](qf4-ready-before-its-name-was-known.md) A pod was ready before the other machines knew its name
 - [QI1](qi1-a-lapsed-holds-end-was-forgotten.md) A list gave a lapsed hold's end by leaps that had been forgotten
+- [QM1](qm1-a-stop-cut-a-journeys-call.md) A gateway's stop cut a journey's call between its steps
+- [QM2](qm2-one-long-replay-held-up-the-rest.md) One long replay held up all of its worker's other routes

@@ -284,3 +284,52 @@ func TestASharedWorkerFetchesLittleForItsReplays(t *testing.T) {
 		t.Fatal(verdict(f))
 	}
 }
+
+// A partlyCostly ledger is slow only with one customer's commands.
+type partlyCostly struct {
+	costly
+	customer string
+}
+
+func (m *partlyCostly) Apply(tx state.Tx, command []byte) []byte {
+	if c, _ := ledger.DecodeCommand(command); c.Customer == m.customer {
+		m.spend()
+	}
+	return m.Ledger.Apply(tx, command)
+}
+
+func (m *partlyCostly) Query(tx state.Tx, query []byte) []byte { return m.Ledger.Query(tx, query) }
+
+// Bug QM2. The next worker's program needs eight seconds for the log of the busiest route. The others are as quick as ever.
+func TestALongReplayHoldsUpNoOtherRoutes(t *testing.T) {
+	t.Parallel()
+	w := withOneWorker(4)
+	m := &partlyCostly{costly{cost: time.Microsecond}, "slow"}
+	w.program = programOf(m)
+	w.startKeeper(0, w.newHost("keeper1"))
+	callAll := func(routes []*route, c ledger.Command, times int, limit time.Duration) {
+		var ops []*operation
+		for _, r := range routes {
+			for range times {
+				ops = append(ops, r.operation("s1", c))
+				w.begin(ops[len(ops)-1], w.gateways[0], func() {})
+			}
+		}
+		w.runFor(time.Second, func() bool { return len(w.workers) > 0 })
+		m.worker = w.workers[0]
+		w.await(limit, ops)
+	}
+	busy, quiet, slowHold := w.routes[:1], w.routes[1:], hold
+	slowHold.Customer = m.customer
+	callAll(quiet, open, 1, patience)
+	callAll(quiet, hold, 50, patience)
+	callAll(busy, open, 1, patience)
+	callAll(busy, slowHold, 400, patience)
+	w.killWorkers()
+	m.cost = 20 * ms
+	callAll(quiet, hold, 1, recovery/2)
+	callAll(busy, hold, 1, patience)
+	if f := w.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
+	}
+}
