@@ -55,7 +55,7 @@ The simulated column is of 150 routes and 1,500 writes a second. There, work and
 
 ### What was built
 
-Both are in [a patch](after-a-kill.patch), with the trace, and are not released. The simulator's stories and 400 seeds pass with them.
+Both are in [a patch](after-a-kill.patch), with the trace, and have since been [built on](../decisions/after-a-death.md). The simulator's stories and 400 seeds pass with them.
 
 | | simulated: writes over 80 ms in four kills, of 18,000 | real: the longest gap, in ms (leaders lost) |
 |---|--:|---|
