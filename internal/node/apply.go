@@ -50,7 +50,7 @@ type applier struct {
 	broken      bool            // replay has failed, and the applier is about to be closed
 
 	askedAt   time.Duration // to take over; it is closed if the node is not elected
-	standing  bool          // it was last opened for a campaign
+	standing  bool          // it was opened for a campaign, and nothing else
 	bytesRead uint64        // at opening; see NodeReport.BytesToAnswer
 	answered  bool
 	waking    bool
@@ -96,8 +96,9 @@ func (m *member) openApplier() *applier {
 
 // prepareToLead has a node that will probably be elected fetch its state and replay its log meanwhile.
 func (m *member) prepareToLead() {
+	standing := m.applier == nil || m.applier.standing
 	a := m.openApplier()
-	a.standing = true
+	a.standing = standing
 	a.wake()
 }
 

@@ -75,19 +75,19 @@ func TestAnOnlyKeeperWhoseClockStaysBehindDelaysNoTimer(t *testing.T) {
 	}
 }
 
-// Bug XB3. Only one follower hears the order to sleep, and the keeper hears of no call.
+// Bug XB3. Only the first node hears the order to sleep, and the keeper hears of no call.
 func TestATimerFiresThatWasSetLongAfterTheOrderToSleep(t *testing.T) {
 	withSleepers(t, 1, withErrands, func(d idleGroups) {
 		d.call(hold, recovery)
+		if d.r.leader.Slot.Node == 1 { // if the leader slept, an election would have the route woken in a crew that only the keeper could name
+			d.r.leader.kill()
+			d.call(hold, recovery)
+		}
 		d.runFor(time.Second, nil)
 		keeper := d.keepers[0].host.place
 		hearing := keeper | d.gateways[0].host.place
-		follower := group.Node(1)
-		if d.r.leader.Slot.Node == follower { // the election would have the route woken in a crew that only the keeper could name
-			follower++
-		}
 		for i := range group.Crew(8) {
-			for _, p := range d.listeners[group.Slot{Crew: group.DynamicCrews + 1 + i, Node: follower}.Address().Name] {
+			for _, p := range d.listeners[group.Slot{Crew: group.DynamicCrews + 1 + i, Node: 1}.Address().Name] {
 				hearing |= p.host.place
 			}
 		}

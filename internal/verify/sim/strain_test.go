@@ -83,7 +83,7 @@ func TestTheCatalogHasAPlaceThoughEveryWorkerRemembers(t *testing.T) {
 // Bug A131. No worker is cut off. But a route rejoins only once the catalog has, and each takes its time.
 func TestARouteRejoinsAfterTheCatalogInTimeOnASlowNetwork(t *testing.T) {
 	t.Parallel()
-	err := serveBesideACatalog(20, func(w *world) {
+	err := serveBesideACatalog(200, func(w *world) {
 		w.slowDown(lagging, w.hosts...)
 		w.runFor(recovery, nil)
 		for _, s := range w.shards[1:] {
