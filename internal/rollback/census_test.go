@@ -1,12 +1,15 @@
 package rollback
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // relayed is a cluster that a chief cannot ask without relays.
@@ -351,4 +354,18 @@ func TestAMachineThatHasPausedOnceKeepsItsTimeInACensus(t *testing.T) {
 	if w.bystander().knowsBetter(); w.clears(time.Second) {
 		t.Error("an old disk serves")
 	}
+}
+
+func TestAChiefThatKeepsPausingTakesNoCensus(t *testing.T) {
+	w := newLargeWorld(t, 14)
+	w.chief().pause = 80 * ms
+	for range 5000 {
+		w.admit()
+		w.pass(ms)
+	}
+	var err error
+	if w.asker.chief(w.now).Host == w.chief().Host {
+		err = errors.New("it is still the chief")
+	}
+	knownissue.Expect(t, "QD2", "still the chief", err)
 }

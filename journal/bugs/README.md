@@ -61,6 +61,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K138](k138-a-watchers-refusal-was-late.md) A watcher's refusal took 13 s (partly open)
 - [ZB1](zb1-two-leases-end-in-one-millisecond.md) A new lease ends in the same millisecond as one from 0.2.0
 - [ZH2](zh2-moves-towards-the-bad-machine.md) Workers that had lost a shard which nearly all had lost were moved to its machine (fixed in part)
+- [QD2](qd2-a-chief-that-keeps-pausing.md) A chief that keeps pausing slows every write (open)
 - [ZI4](zi4-a-power-cut-during-healing.md) A power cut during healing needs an operator on six machines
 - [ZL1](zl1-every-worker-remembers-and-the-catalog-waits.md) At a hard limit, the catalog waits while every worker may be the last to know of a write (open on Lambda)
 - [ZL2](zl2-two-workers-share-a-slot.md) At full launchers, two workers that share a slot hold a place that another crew needs (open)

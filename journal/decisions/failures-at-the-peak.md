@@ -8,18 +8,21 @@ Every answer was checked, and none was wrong. † marks a run whose generator fe
 **All nine rows had collapsed** ([QD1](../bugs/qd1-one-bad-machine-held-up-every-call.md)). The store's stage of the typical write was 58 ms, which led to the census. The canvass was found by reading.
 We first blamed the gateways' windows and the copies of frames for the tail of seconds, since a light load showed only 110 ms. Neither was changed.
 
-| the machine | is | before: write p50, p99 while it lasts, ms | p99 of the first 5 s |
-|---|---|--:|--:|
-| none | | 21 to 24, 29 to 77 | |
-| that leads most | dead | 70, 1,155 | 2,933 |
-| | hung | 71, 1,270 | 2,261 |
-| | slow | 94, 168 | 317 |
-| of a seed | dead | 73, 1,679 | 3,146 |
-| | hung | 71, 2,425 | 2,408 |
-| | slow | 95, 168 | 175 |
-| in front | dead | 73, about 1,000 | about 1,300 |
-| | hung† | 74, 1,081 | 1,221 |
-| | slow | 66, 139 | 175 |
+Each cell is one run. "After" also has the other work of the same day. Without a fault, write p50 and p99 were 21 to 24 and 29 to 77 ms before, and 18 to 21 and 24 to 31 after.
+
+| the machine | is | write p50 and p99 while it lasts, ms: before | after | p99 of the first 5 s: before | after |
+|---|---|--:|--:|--:|--:|
+| that leads most | dead | 70, 1,155 | 40, 52 | 2,933 | 348 |
+| | hung | 71, 1,270 | 38, 47 | 2,261 | 375 |
+| | slow | 94, 168 | 36, 52 | 317 | 144 |
+| of a seed | dead | 73, 1,679 | 39, 50 | 3,146 | 119 |
+| | hung | 71, 2,425 | 39, 55 | 2,408 | 119 |
+| | slow | 95, 168 | 36, 52 | 175 | 79 |
+| in front | dead | 73, about 1,000 | 39, 49 | about 1,300 | 490 |
+| | hung† | 74, 1,081 | 39, 48 | 1,221 | 946 |
+| | slow | 66, 139 | **142, 363** | 175 | 369 |
+
+**The goal of 1.25 times is missed in every row:** p99 is 1.7 to 2.3 times the usual while the fault lasts, and no whole minute was run. **The last row got worse** ([QD2](../bugs/qd2-a-chief-that-keeps-pausing.md)).
 
 **The least.** The rule gives a silent machine 20 ms in a round that begins after the call came, and [no less is safe](../bugs/a250-a-silent-machine.md). So a write takes the wait for the next round, which is up to 5 ms, those 20, and about 6 outside the store.
 That is 28 ms for the median and 31 or more for p99, until the machine is listed as dead. In 0.3.0 the injected delay hid part of that wait, and the usual p99 was higher.
@@ -54,7 +57,7 @@ In three stalls†, every route wrote after 1.7 to 1.9 s, and p99 was normal aft
 
 ## Everything restarts
 
-At the peak every route wrote after 3.5, 3.7 and 3.6 s†, so **the goal of 3 s is missed**. [The least](restarts.md) is about 2.2 s.
+At the peak every route wrote after 3.5, 3.7 and 3.6 s†, and with that day's cheaper replays and turns after 3.2 s† three times. So **the goal of 3 s is missed**. [The least](restarts.md) is about 2.2 s.
 These are two restarts† of one crew, with 667 routes at 13,333 writes a second on ten quiet cores. Times are in s after the signal: for half, nine in ten, and the last.
 
 | | first | second | what they did |
@@ -68,6 +71,8 @@ These are two restarts† of one crew, with 667 routes at 13,333 writes a second
 | a route has a leader | 2.14, 2.29, 2.69 | 1.74, 1.97, 2.38 | waiting for its turn to stand, and for votes |
 | it has answered | 2.31, 2.49, 2.84 | 1.94, 2.11, 2.56 | computing: the replay |
 | the last hold is decided | 3.17 | 2.63 | waiting behind the backlog |
+
+In the last restart at the full peak, the logs were read after 1.56, 1.88 and 2.05 s, the catalog answered after 1.80, and the routes after 2.45, 2.70 and 3.10.
 
 The tail from nine in ten to the last is 0.4 s, and begins with the slowest logs to be read. No one wait is over 0.2 s, and runs differ by more than that, so none was changed.
 **What stands in the way** is that all five nodes read a log which only the leader replays. That takes 0.9 s, and the rejoin waits for it. A node that rejoins by its record's head would remove it, but needs a new safety argument.
@@ -95,6 +100,8 @@ The least is about 2 s: 0.7 to open the shards, 0.3 to read one list, 0.5 for th
 |---|---|
 | The keeper asks the catalog only about the entries that wait. The copies give their revisions, so that takes no new query. If any differs, it reads the whole list as before. A client that knows nothing adopts the copies' list as it is, and gateways share one read of it | 5.6 to 4.3 s |
 | The keeper makes its tables at full size. It had been stopped for so long that it took itself for paused, and stood back for a second | 4.3 to 3.3 s |
+
+`mayfly bench --scenario restart-machine` ran once on each build†, on ten cores that other work shared, with 500 routes at 1,000 writes a second. The last wrote after 10.6 s before, and 4.4 after, when the cores were less crowded. The full-size row has not been run.
 
 What is left: each client is stopped for 0.4 s while it merges the catalog's own list, and the visits to sleepers begin while the busy routes are still rejoining.
 
