@@ -140,6 +140,20 @@ func TestNoPodIsReadyWhileAMachineMayRememberItsOldAddress(t *testing.T) {
 	}
 }
 
+// Bug QK3. The rule is the scheduler's: a zone's pods, less the fewest of any zone, may not exceed the skew.
+func TestAZoneTakesTwoPodsAndNoMoreWhateverTheOthersHave(t *testing.T) {
+	spread := all[*apps.StatefulSet](render(t))[0].Spec.Template.Spec.TopologySpreadConstraints[0]
+	for _, zones := range [][]int32{{1, 2, 2}, {1, 2, 0}, {1, 2}, {1, 0, 0}, {2, 2}, {2, 2, 1}, {2, 1, 1, 1}, {2, 1, 1, 1, 0}} {
+		fewest := slices.Min(zones)
+		if len(zones) < int(*spread.MinDomains) {
+			fewest = 0
+		}
+		if takes := zones[0]+1-fewest <= spread.MaxSkew; takes != (zones[0] < 2) {
+			t.Errorf("of zones with %v pods, the first takes another: %t", zones, takes)
+		}
+	}
+}
+
 func TestTheChartRefusesMistakes(t *testing.T) {
 	for value, want := range map[string]string{
 		"image=":             "set image",

@@ -49,7 +49,7 @@ Without the wait for records, `e2e.TestProbesMeanThisMachine` fails.
 A model tester ran the page's `kubectl` and `helm` commands, but for those of a restore, against the API server, scheduler and controller manager of Kubernetes 1.34.3 and Helm 4.3.3. The nodes were only objects, and the pods' states were set by hand.
 
 - The pods were admitted under the `restricted` standard.
-- With two zones, two pods were scheduled. With three of 4, 3 and 2 nodes, two went to each zone.
+- With two zones, two pods were scheduled, which was [a bug](../bugs/qk3-a-lost-zone-kept-pods-out.md). With three of 4, 3 and 2 nodes, two went to each zone.
 - A second eviction was refused until the first pod was ready again.
 - An update replaced pod 5, and waited for it to be ready before pod 4.
 - `stopped=true` and `helm uninstall` kept the claims.

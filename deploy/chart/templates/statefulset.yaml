@@ -36,10 +36,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{- include "mayfly.selector" . | nindent 18 }}
+      # At most two in a zone, whatever the others have: with fewer zones than minDomains, the skew counts from none.
+      # A skew of 1 would let no second pod back into a zone while another zone is down.
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
-          maxSkew: 1
-          minDomains: 3
+          maxSkew: 2
+          minDomains: 7
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {{- include "mayfly.selector" . | nindent 14 }}
