@@ -137,8 +137,12 @@ func (p *pod) books(want string, args ...string) {
 	}
 }
 
+// These tell from the output of `mayfly bench` how far it has come.
+func isPreparing(log []byte) bool { return bytes.Count(log, []byte("\n")) > 1 }
+func isTimed(log []byte) bool     { return bytes.Contains(log, []byte("writes/s")) }
+
 // underLoad does something while `mayfly bench` books through the Service, and checks every answer.
-func (p *pod) underLoad(usually string, during func()) {
+func (p *pod) underLoad(usually string, from func(log []byte) bool, during func()) {
 	var done atomic.Bool
 	ended, log := make(chan error, 1), p.log(p.name)
 	out := must(os.Create(log))
@@ -154,7 +158,7 @@ func (p *pod) underLoad(usually string, during func()) {
 		}
 		ended <- err
 	}()
-	p.eventually("the load has begun", func() bool { return len(ended) > 0 || bytes.Contains(must(os.ReadFile(log)), []byte("writes/s")) })
+	p.eventually("the load has begun", func() bool { return len(ended) > 0 || from(must(os.ReadFile(log))) })
 	if len(ended) == 0 {
 		during()
 	}
@@ -177,7 +181,7 @@ func TestARollingRestartAtNewAddressesUnderLoad(t *testing.T) {
 	k.createAll()
 	k.succeeds("init")
 	k.awaitServing()
-	client.underLoad("65s", k.roll)
+	client.underLoad("65s", isTimed, k.roll)
 	k.succeeds("safe-to", "stop", k.pods[5].Load().fullName(), "--wait", "1m")
 
 	k.awaitBackup()
@@ -188,7 +192,10 @@ func TestARollingRestartAtNewAddressesUnderLoad(t *testing.T) {
 	}
 }
 
-func TestTwoPodsAndAVolumeAreLostUnderLoad(t *testing.T) {
+func TestTwoPodsAndAVolumeAreLostUnderLoad(t *testing.T)       { loseTwoPodsAndAVolume(t, isTimed) }
+func TestTwoPodsAndAVolumeAreLostAsTheLoadBegins(t *testing.T) { loseTwoPodsAndAVolume(t, isPreparing) }
+
+func loseTwoPodsAndAVolume(t *testing.T, from func(log []byte) bool) {
 	k := install(t)
 	if k == nil {
 		return
@@ -197,7 +204,7 @@ func TestTwoPodsAndAVolumeAreLostUnderLoad(t *testing.T) {
 	k.createAll()
 	k.succeeds("init")
 	k.awaitServing()
-	client.underLoad("30s", func() {
+	client.underLoad("30s", from, func() {
 		first, second := k.pods[1].Load(), k.pods[2].Load() // both are seeds
 		first.lose()
 		second.lose()
