@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/membership"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -45,6 +46,10 @@ func TestAJoinedMachineReturnsUnderANewName(t *testing.T) {
 		t.Errorf("the folder has kept the name that was refused, %s", name)
 	}
 	stand.Kill()
+
+	t.Log("nor once that is silent, since it may be a clone of the volume (QK2)")
+	refusesToStart(t, sixth.Dir, "has been seen to run without it", at(7)...)
+	check(t, os.Remove(filepath.Join(sixth.Dir, datadir.DoubleFile)))
 
 	t.Log("it returns elsewhere")
 	moved := beginIn(t, sixth.Dir, spawn.Options{Listen: s.host(6) + ":8080", Admin: s.host(6) + ":8081", Flags: at(6)})

@@ -27,6 +27,7 @@ const (
 	welcomePath = "/v1/welcome"
 	admitPath   = "/v1/admit"
 	codeRefused = "not_admitted"
+	codeDouble  = "double" // see isDouble
 )
 
 // A welcome is what a machine with no cluster file needs. Settings may hold passwords, so it takes the cluster's secret to ask.
@@ -97,12 +98,17 @@ func (s *Settings) storeKinds() string {
 }
 
 // askAdmission is [instance.Config.Apply].
-func askAdmission(ctx context.Context, control *httpjson.Client, seed topology.Machine, a application) error {
+func askAdmission(ctx context.Context, control *httpjson.Client, seed topology.Machine, a application, folder *datadir.Folder) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*groupclient.Deadline)
 	defer cancel()
 	err := control.Do(ctx, http.MethodPost, seed.Control, admitPath, a, nil)
-	if problem, ok := errors.AsType[*httpjson.Problem](err); ok && problem.Code == codeRefused {
-		return fmt.Errorf("%w: %s", instance.ErrRefused, problem.Detail)
+	problem, ok := errors.AsType[*httpjson.Problem](err)
+	if !ok || problem.Code != codeRefused && problem.Code != codeDouble {
+		return err
+	}
+	err = fmt.Errorf("%w: %s", instance.ErrRefused, problem.Detail)
+	if problem.Code == codeDouble {
+		err = errors.Join(err, folder.Write(datadir.DoubleFile, nil))
 	}
 	return err
 }

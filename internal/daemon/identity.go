@@ -266,7 +266,7 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	}
 	if formerName := m.formerName(); m.isNew() || formerName != "" {
 		cfg.Apply = func(ctx context.Context, seed topology.Machine, nonce string) error {
-			return askAdmission(ctx, control, seed, application{cache.Get().Self, nonce, m.storeKinds(), formerName, m.cluster})
+			return askAdmission(ctx, control, seed, application{cache.Get().Self, nonce, m.storeKinds(), formerName, m.cluster}, m.folder)
 		}
 	}
 	member = instance.New(cfg)

@@ -43,8 +43,12 @@ func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 	// `mayfly restore` leaves a machine its name.
 	host, moves := cmp.Or(s.Machine, c.Self.Host), f.Lookup("listen") != nil
 	lostAddress := moves && s.Machine == "" && isForeignAddress(host)
-	if lostAddress {
-		host = ""
+	wanted := host
+	if lostAddress || moves && s.Machine == "" && c.NamedAfter != "" && c.NamedAfter != systemName() {
+		wanted = ""
+	}
+	if s.Machine != "" {
+		c.NamedAfter = ""
 	}
 	s.SecretFile = cmp.Or(s.SecretFile, strings.Join(c.Settings["secret-file"], ""))
 	if s.Join != "" {
@@ -52,9 +56,11 @@ func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 		if err != nil {
 			return fmt.Errorf("--join %s: %w", s.Join, err)
 		}
-		switch name, err := s.askContact(contact, host, f); {
+		switch name, err := s.askContact(contact, wanted, f); {
 		case err == nil:
-			host = name
+			if host, lostAddress = name, false; wanted == "" {
+				c.NamedAfter = namedAfter(host)
+			}
 		// That machine may have left long ago, and anything may have its address now.
 		case c.Settings != nil && (errors.Is(err, errNoContact) || c.Contact == s.Join && host == c.Self.Host):
 			if !s.askSeeds(contact) {
@@ -64,7 +70,7 @@ func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 			return fmt.Errorf("--join %s: %w", s.Join, err)
 		}
 	}
-	if lostAddress && host == "" {
+	if lostAddress {
 		return fmt.Errorf("this machine no longer has the address %s, which is its name: give it a new one with --machine, or --join a machine that runs", c.Self.Host)
 	}
 	if err := topology.CheckHost(host); err != nil {

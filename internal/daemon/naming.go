@@ -36,8 +36,9 @@ func serveAddresses(w http.ResponseWriter, r *http.Request) {
 	httpjson.Answer(w, found)
 }
 
-// ownName returns a name for this machine, of which the contact has a control port. A host
-// name outlasts an address, so that is taken if it leads the contact here.
+// ownName returns a name for this machine, of which the contact has a control port. A full host name
+// outlasts an address, so that is taken if it leads the contact here. A bare one may be a container's, which is
+// drawn anew for each, and where it leads depends on the hosts file and the search list of whoever asks.
 func (c contact) ownName(control string, list members.List, isNew bool) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.patience)
 	defer cancel()
@@ -51,17 +52,31 @@ func (c contact) ownName(control string, list members.List, isNew bool) (string,
 	if address := own.String(); own.IsLoopback() || isNew && list.Has(address) { // it replaces that machine
 		return address, nil
 	}
-	hostname, _ := os.Hostname()
+	hostname := systemName()
 	names, _ := net.DefaultResolver.LookupAddr(ctx, own.String())
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, hostname+".") })
 	for _, name := range append(names, hostname) {
 		name = strings.TrimSuffix(name, ".")
 		var found []string
-		if topology.CheckHost(name) == nil && get(c.patience/3, c.control, control, addressesPath+"?host="+url.QueryEscape(name), &found) == nil && slices.Equal(found, []string{own.String()}) {
+		if strings.Contains(name, ".") && topology.CheckHost(name) == nil && get(c.patience/3, c.control, control, addressesPath+"?host="+url.QueryEscape(name), &found) == nil && slices.Equal(found, []string{own.String()}) {
 			return name, nil
 		}
 	}
 	return own.String(), nil
+}
+
+// systemName returns the system's host name. Tests replace it.
+var systemName = func() string {
+	name, _ := os.Hostname()
+	return name
+}
+
+// namedAfter returns [membership.Cache.NamedAfter] for a name that ownName has chosen.
+func namedAfter(host string) string {
+	if _, err := netip.ParseAddr(host); err == nil {
+		return ""
+	}
+	return systemName()
 }
 
 // isForeignAddress reports whether a host is an IP address that this machine does not have.
@@ -92,11 +107,21 @@ func (s *Settings) takeName(host string, was members.Machine) (listedAs string, 
 	//guard:copy-of-a-folder-takes-no-new-name path == ""
 	case card.Cluster != c.List.Cluster || card.Path != path || card.Birth != datadir.BirthOf(path):
 		return "", fmt.Errorf("the cluster has no machine called %s, and %s is a copy of %s's folder, or has been restored: check --machine, or give a new machine an empty folder", host, s.Data, former)
+	//guard:refused-clone-takes-no-name-later false
+	case isDouble(path):
+		return "", fmt.Errorf("%s is a copy of %s's folder, since that machine has been seen to run without it: give a new machine an empty folder. If that one is off for good, and this is to take its place, delete %s", s.Data, former, filepath.Join(path, datadir.DoubleFile))
 	case !c.List.CanRename(former, host):
 		return "", fmt.Errorf("this machine was %s, and cannot be called %s: it is being drained, or one that has left had that name", former, host)
 	}
 	c.Edits = append(c.Edits, membership.Edit{Rename: membership.Rename{From: former, To: host}})
 	return former, nil
+}
+
+// isDouble reports whether a folder has been refused a new name because its machine ran elsewhere. Nothing else tells a clone
+// of the whole volume, and its service goes on trying: it would take the original's place as soon as that restarts.
+func isDouble(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, datadir.DoubleFile))
+	return err == nil
 }
 
 // formerName returns the name that the catalog has for a machine which is to ask for a new one, or else "".
@@ -116,7 +141,7 @@ func checkMoved(ctx context.Context, w http.ResponseWriter, member *instance.Mem
 	//guard:running-machine-keeps-its-name insert if true { return true }
 	switch {
 	case member.Answers(ctx, a.Former):
-		httpjson.Refuse(w, http.StatusConflict, codeRefused, fmt.Sprintf("its folder is that of %s, which is running: a new machine needs an empty folder", a.Former))
+		httpjson.Refuse(w, http.StatusConflict, codeDouble, fmt.Sprintf("its folder is that of %s, which is running: a new machine needs an empty folder", a.Former))
 	case !listed.Dead && !slices.Contains(member.Silent(ctx, movedAfter), a.Former):
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("it takes the place of %s once most seeds have stopped hearing that", a.Former))
 	default:

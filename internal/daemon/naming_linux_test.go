@@ -1,9 +1,7 @@
 package daemon
 
 import (
-	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -64,9 +62,15 @@ func TestAMachineNamesItself(t *testing.T) {
 		}
 
 		leadsTo.Store([]string{own})
-		hostname := golden.Must(os.Hostname())
-		if s, err := complete("127.0.0.1:8081"); s.cached.Self.Host != hostname && !strings.Contains(fmt.Sprint(err), "--machine "+hostname) { // here it may lead nowhere
-			t.Errorf("its host name leads to it, and it is called %q: %v", s.cached.Self.Host, err)
+		hostname := "3f2a9c1d7b60"
+		systemName = func() string { return hostname } // this process runs no other test
+		if s, err := complete("127.0.0.1:8081"); err != nil || s.cached.Self.Host != own {
+			t.Errorf("a container is called %q, which the next will not be (QK1): %v", s.cached.Self.Host, err)
+		}
+		hostname = "ip-1.ferry.test"
+		first, err := complete("127.0.0.1:8081")
+		if err != nil || first.cached.Self.Host != hostname {
+			t.Errorf("its host name leads to it, and it is called %q: %v", first.cached.Self.Host, err)
 		}
 		leadsTo.Store([]string{"192.0.2.99"})
 		if s, err := complete("127.0.0.1:8081"); err != nil || s.cached.Self.Host != own {
@@ -81,6 +85,22 @@ func TestAMachineNamesItself(t *testing.T) {
 		}
 		if _, err := complete("127.0.0.1:1"); err == nil || !strings.Contains(err.Error(), "no longer has the address "+lost) {
 			t.Error("with no contact:", err)
+		}
+
+		// Bug QK1. Its volume is now that of a machine with another host name.
+		named := first.cached
+		named.List, named.Settings = list.Clone(), map[string][]string{"base-port": {"12000"}}
+		named.List.Rename(lost, hostname)
+		named.List.Revision++
+		membership.NewStore(folder, named)
+		leadsTo.Store([]string{own})
+		hostname = "ip-2.ferry.test"
+		s, err = complete("127.0.0.1:8081")
+		if c := s.cached; err != nil || c.Self.Host != hostname || c.NamedAfter != hostname || !c.Edits.On(c.List).Has(hostname) {
+			t.Errorf("under a new host name it is %+v, by %+v: %v", c.Self, c.Edits, err)
+		}
+		if s, err := complete("127.0.0.1:1"); err != nil || s.cached.Self.Host != named.Self.Host || s.cached.NamedAfter != named.NamedAfter {
+			t.Errorf("with no contact it is called %q, and not by the old name, which may still lead here: %v", s.cached.Self.Host, err)
 		}
 	})
 }

@@ -49,6 +49,10 @@ func TestOnlyTheFolderItselfTakesANewName(t *testing.T) {
 			t.Error("a copy takes a new name", what)
 		}
 	}
+	folder.Write(datadir.DoubleFile, nil)
+	if _, err := take("new", list, same); err == nil {
+		t.Error("a clone takes a new name, although its original has been seen to run (QK2)")
+	}
 }
 
 func TestAnAddressIsForeignUnlessTheMachineHasIt(t *testing.T) {

@@ -43,6 +43,7 @@ const (
 	NotePrefix        = ProgressFile + "."
 	UptimeFile        = "uptime.json"
 	LossesShownFile   = "losses-shown"
+	DoubleFile        = "double"
 	RestoringFile     = "restoring"
 )
 

@@ -20,6 +20,7 @@ func TestFormatOfTheCard(t *testing.T) {
 	g.Unwritten("auth.Security.CertFile", "auth.Security.KeyFile", "auth.Security.Tokens", "auth.Security.TokenFile", "auth.Security.Machine") // only servers have these
 	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, ProgressFile, RestoringFile}}.Bytes())
 	g.Pin("the file of a dry run", []byte(LossesShownFile))
+	g.Pin("the file of a clone", []byte(DoubleFile))
 
 	dir := t.TempDir()
 	path := filepath.Join(dir, CardFile)

@@ -28,6 +28,8 @@ type Cache struct {
 	Settings map[string][]string `json:"settings,omitempty"`
 	// Contact is the --join that gave them.
 	Contact string `json:"contact,omitempty"`
+	// NamedAfter is the system's host name, if the machine has made its own name of that. It follows a change.
+	NamedAfter string `json:"named_after,omitempty"`
 	// Own has the values that it was last started with, for the settings that the cluster has once.
 	Own map[string]members.Word `json:"own,omitempty"`
 }

@@ -311,4 +311,5 @@ func TestFormatOfTheCache(t *testing.T) {
 	}
 	golden.JSON[Cache]().Reads(g, datadir.MachinesFile, whole) // one of its edits has "stayed", which nothing reads
 	golden.JSON[Cache]().Pin(g, "one with edits of each kind", whole)
+	golden.JSON[Cache]().Pin(g, "one that has named itself", Cache{NamedAfter: "db6"})
 }

@@ -8,6 +8,11 @@ var machineGuards = []guard{
 		symptom: `a copy takes`,
 	},
 	{
+		name:    "refused-clone-takes-no-name-later",
+		test:    test{"internal/daemon", "TestOnlyTheFolderItselfTakesANewName"},
+		symptom: `a clone takes`,
+	},
+	{
 		name:    "running-machine-keeps-its-name",
 		test:    test{"e2e", "TestAJoinedMachineReturnsUnderANewName"},
 		symptom: `which is running`,
