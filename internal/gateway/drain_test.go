@@ -172,3 +172,23 @@ func TestAStopAnswersACallThatIsBetweenSteps(t *testing.T) {
 		})
 	}
 }
+
+// Bug QK4. A journey whose leg is down goes on pausing, and has no request that could be abandoned.
+func TestAStopTellsACallThatIsStillBetweenSteps(t *testing.T) {
+	t.Parallel()
+	begun, b := make(chan struct{}), backendOf(ledgertest.New("r"))
+	b.Abandon = func() {}
+	steps := func(s *Steps, _ *Reply) (err error) {
+		for close(begun); err == nil; {
+			err = s.Pause()
+		}
+		return err
+	}
+	addr, stop := serveUntilStop(t, []Endpoint{{Name: "steps", Method: http.MethodPut, Path: "/v1/routes/{route}/sailings/{sailing}", Steps: steps}}, b)
+	c, status := apitest.NewClient(t, false), make(chan int)
+	go func() { status <- openOn(c, addr, "s", false) }()
+	<-begun
+	if stop(); <-status != http.StatusServiceUnavailable {
+		t.Error("the call is not told to retry")
+	}
+}

@@ -92,6 +92,7 @@ type Gateway struct {
 	began     time.Time
 	slow      slowLog
 	stopping  atomic.Bool // see drain
+	abandoned atomic.Bool // its calls have had their time since
 
 	routes     routeTable
 	forgetting forgetting

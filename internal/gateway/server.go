@@ -98,6 +98,7 @@ func (g *Gateway) drain() {
 	for until := time.Now().Add(drainTimeout); owed() > 0 && time.Now().Before(until); {
 		time.Sleep(drainPause)
 	}
+	g.abandoned.Store(true)
 	for until := time.Now().Add(abandonTimeout); owed()+g.waits.inside.Load() > 0 && g.backend.Abandon != nil && time.Now().Before(until); {
 		g.backend.Abandon()
 		time.Sleep(drainPause)

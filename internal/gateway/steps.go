@@ -62,10 +62,13 @@ func (s *Steps) Read(scope string, query []byte) (state.Outcome, error) {
 	return s.do(mail.Request{Verb: mail.Read, Command: state.Command{Scope: scope, Body: query}})
 }
 
-// Pause waits before a read is repeated. It fails when the call's time is up, or its client has left.
+// Pause waits before a read is repeated. It fails when the call's time is up, its client has left, or the gateway stops.
 func (s *Steps) Pause() error {
 	clock.Sleep(s.ctx, s.pause)
 	s.pause = min(s.pause*3/2, lastStepPause)
+	if s.gateway.abandoned.Load() {
+		return errStopping
+	}
 	select {
 	case <-s.gone:
 		return context.Canceled

@@ -750,7 +750,7 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QK1](qk1-a-name-that-did-not-last.md) A machine named itself by a host name that did not last
 - [QK2](qk2-a-clone-waited-for-its-original.md) A clone of a machine took its original's place at the first chance
 - [QK3](qk3-a-lost-zone-kept-pods-out.md) While a zone was down, no pod could return to the other two
-- [QK4](qk4-a-stop-cut-journeys.md) A clean stop hung up on a journey between its steps
+- [QK4](qk4-a-stop-cut-journeys.md) A clean stop hung up on a journey that was still waiting
 - [VP8](vp8-the-old-releases-folder.md) Removing the old release's folder stopped every route
 - [VP9](vp9-simple-protocol.md) A PostgreSQL URL with `simple_protocol` no longer worked
 - [VP6](vp6-an-open-snapshot.md) An open PostgreSQL snapshot slowed every write, more and more
