@@ -77,6 +77,8 @@ type header struct {
 	Field
 	size  int // of its name and value, as they came
 	valid bool
+	// wellNamed spares a name in a table a second look. Two bytes can call for one of 4 kB.
+	wellNamed bool
 }
 
 var (
@@ -84,19 +86,25 @@ var (
 	inValues = text.AlphabetOf(func(c byte) bool { return httpguts.ValidHeaderFieldValue(string([]byte{c})) })
 )
 
-func judge(name, value string) header {
-	h := header{Field{Name: name, Value: value}, len(name) + len(value), inValues.Spells(value)}
-	if h.IsPseudo() {
-		return h
-	}
-	h.Value = textproto.TrimString(value) // as in HTTP/1.1, or one key could count as two
+// named returns a header that has yet to get its value.
+func named(name string) header {
+	h := header{Field: Field{Name: name}}
 	switch name {
-	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
-		h.valid = false
-	case "te":
-		h.valid = h.Value == "trailers"
+	case "", "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
 	default:
-		h.valid = h.valid && name != "" && inNames.Spells(name)
+		h.wellNamed = h.IsPseudo() || inNames.Spells(name)
+	}
+	return h
+}
+
+// with returns the header that has h's name and a value. Its cost does not grow with the name.
+func (h header) with(value string) header {
+	h.Value, h.size, h.valid = value, len(h.Name)+len(value), h.wellNamed && inValues.Spells(value)
+	if !h.IsPseudo() {
+		h.Value = textproto.TrimString(value) // as in HTTP/1.1, or one key could count as two
+	}
+	if h.Name == "te" {
+		h.valid = h.Value == "trailers"
 	}
 	return h
 }

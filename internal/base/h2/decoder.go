@@ -26,7 +26,7 @@ const entryOverhead = 32
 var staticTable = func() (table [61]header) {
 	for i := range table {
 		f, _ := hpack.NewDecoder(0, nil).DecodeFull([]byte{0x81 + byte(i)})
-		table[i] = judge(f[0].Name, f[0].Value)
+		table[i] = named(f[0].Name).with(f[0].Value)
 	}
 	return table
 }()
@@ -40,8 +40,7 @@ func (d *decoder) decode(block []byte, take func(*header)) bool {
 		case kind&0x80 != 0:
 			h = d.at(d.number(7))
 		case kind&0x40 != 0:
-			name, value := d.field(6)
-			d.literal = judge(strings.Clone(name), strings.Clone(value)) // the table must not keep the block's other text
+			d.literal = d.field(6, strings.Clone) // the table must not keep the block's other text
 			d.table, d.size = append(d.table, d.literal), d.size+h.size+entryOverhead
 			d.evict()
 		case kind&0x20 != 0:
@@ -50,7 +49,7 @@ func (d *decoder) decode(block []byte, take func(*header)) bool {
 			d.evict()
 			continue
 		default:
-			d.literal = judge(d.field(4))
+			d.literal = d.field(4, func(s string) string { return s })
 		}
 		if begun = true; !d.broken {
 			take(h)
@@ -79,11 +78,12 @@ func (d *decoder) at(index int) *header {
 	return &staticTable[index-1]
 }
 
-func (d *decoder) field(bits int) (name, value string) {
+// field reads a literal, whose strings pass through keep.
+func (d *decoder) field(bits int, keep func(string) string) header {
 	if index := d.number(bits); index > 0 {
-		return d.at(index).Name, d.string()
+		return d.at(index).with(keep(d.string()))
 	}
-	return d.string(), d.string()
+	return named(keep(d.string())).with(keep(d.string()))
 }
 
 // number reads one that begins in so many bits of the next byte.
