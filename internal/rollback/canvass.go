@@ -109,5 +109,24 @@ func (a *Asker) callUnheard(now time.Duration, c *openCanvass) (done bool) {
 		s.unreached, c.turn = true, now+callEach
 		a.call(now, p, c.passed)
 	}
-	return now-c.awaited >= canvass.patience || !slices.ContainsFunc(p.to, func(s slot) bool { return s.called && !s.ended && s.due > 0 })
+	if now-c.awaited < canvass.patience && slices.ContainsFunc(p.to, func(s slot) bool { return s.called && !s.ended && s.due > 0 }) {
+		return false
+	}
+	return c.hasAwaitedLate(now)
+}
+
+// hasAwaitedLate reports whether the machines whose last answer was late have had all their time. A census hardly
+// waits for those, so only a canvass may hear them. One that lets its time pass may have died, and is not waited for again.
+func (c *openCanvass) hasAwaitedLate(now time.Duration) bool {
+	for _, s := range c.to {
+		if s.ended || s.lates == 0 {
+			continue
+		}
+		//guard:canvass-waits-for-machine-that-was-late false
+		if now-c.sent < canvass.patience {
+			return false
+		}
+		s.lates = 0
+	}
+	return true
 }

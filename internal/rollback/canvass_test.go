@@ -112,3 +112,24 @@ func TestACanvassThatOverlapsAnotherCallsAMachineThatGetsNoDatagrams(t *testing.
 		t.Error("an old disk serves")
 	}
 }
+
+// Bug QO3. A census gives such a machine only 20 ms.
+func TestACriticalCallWaitsForAMachineWithASlowLink(t *testing.T) {
+	slowed := func() *world {
+		w := canvassed(t, 30)
+		w.bystander().delay = canvass.patience - 2*ms
+		w.within(time.Second, w.admitCritical())
+		return w
+	}
+	w := slowed()
+	if w.bystander().knowsBetter(); w.within(time.Second, w.admitCritical()) {
+		t.Error("an old disk serves")
+	}
+	w = slowed()
+	w.bystander().delay = time.Hour
+	for _, within := range []time.Duration{canvass.patience + 2*ms, canvass.ifSlow + 2*ms} {
+		if !w.within(within, w.admitCritical()) {
+			t.Error("once it has died, a call still waits after", within)
+		}
+	}
+}

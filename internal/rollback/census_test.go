@@ -320,22 +320,29 @@ func TestMachinesThatAreAllSlowAreAskedLess(t *testing.T) {
 	}
 }
 
-// Bug QD1. Each call then waits for the next census, and for the 20 ms that such a machine has.
+// stutter is the period of a machine that runs for 10 ms in each.
+const stutter = 80 * ms
+
+// staysBusy has a call come in each millisecond from now on.
+func (w *world) staysBusy() { w.admit(); w.after(ms, w.staysBusy) }
+
+// Bug QD1. Each call then waits for the next census, and for the 20 ms that a silent machine has, or else for its answer.
 func TestOneBadMachineCostsACallOnlyItsOwnWait(t *testing.T) {
-	for name, befall := range map[string]func(*machine){
-		"dead":     func(m *machine) { m.down = true },
-		"hung":     func(m *machine) { m.delay = time.Hour },
-		"stutters": func(m *machine) { m.pause = 80 * ms },
+	for name, c := range map[string]struct {
+		befall func(*machine)
+		wait   time.Duration
+	}{
+		"dead":     {func(m *machine) { m.down = true }, Prompt},
+		"hung":     {func(m *machine) { m.delay = time.Hour }, Prompt},
+		"stutters": {func(m *machine) { m.pause = stutter }, stutter - 10*ms},
 	} {
 		for _, machines := range []int{14, 160} {
 			t.Run(fmt.Sprint(name, machines), func(t *testing.T) {
 				w := newLargeWorld(t, machines)
-				befall(w.bystander())
-				var busy func()
-				busy = func() { w.admit(); w.after(ms, busy) }
-				busy()
+				c.befall(w.bystander())
+				w.staysBusy()
 				w.pass(2 * time.Second)
-				w.keepsClearing(2*census.after(machines) + censusLead + Prompt + 2*relayTick)
+				w.keepsClearing(2*census.after(machines) + censusLead + c.wait + 2*relayTick)
 			})
 		}
 	}
@@ -368,4 +375,25 @@ func TestAChiefThatKeepsPausingTakesNoCensus(t *testing.T) {
 		err = errors.New("it is still the chief")
 	}
 	knownissue.Expect(t, "QD2", "still the chief", err)
+}
+
+// Bug QO1. It was given only 20 ms, also for five seconds after its last pause.
+func TestAMachineThatStuttersKeepsItsTimeInACensus(t *testing.T) {
+	for _, machines := range []int{24, relayed} {
+		for phase := time.Duration(0); phase < stutter; phase += 16 * ms {
+			for _, recovers := range []bool{false, true} {
+				w := newLargeWorld(t, machines)
+				w.bystander().pause = stutter
+				w.staysBusy()
+				if w.pass(8*stutter + phase); recovers {
+					w.bystander().pause = 0
+					w.pass(Late)
+					w.bystander().delay = section.patience - 2*relayTick
+				}
+				if w.bystander().knowsBetter(); w.clears(3 * Late) {
+					t.Errorf("among %d machines, an old disk serves from phase %v, where that the stutter is over is %t", machines, phase, recovers)
+				}
+			}
+		}
+	}
 }

@@ -21,7 +21,7 @@ type peer struct {
 	lates     int
 	unreached bool // it has left a canvass's call unanswered
 
-	// These are about a shard's looks. A relay uses only settled, last and owes.
+	// These are about a shard's looks.
 	newest               *poll // that has asked it
 	place                int   // in that
 	resent               bool
@@ -61,16 +61,6 @@ func (o *peer) took(now, asked time.Duration, failed bool) {
 	} else if !failed {
 		o.owing = now
 	}
-}
-
-// heldUp is told of an answer to a census. Its delays add up too, or a machine that is prompt between its pauses would
-// always have all its time. Several censuses wait through one pause, which counts once, and never by itself as slow.
-func (o *peer) heldUp(now, asked time.Duration) {
-	if asked >= o.settled {
-		o.last = Prompt
-	}
-	d := max(min(now-asked, Late), o.last)
-	o.owes, o.settled, o.last = now+min(max(o.owes-now, 0)+delayCost*(d-o.last), Remembered), now, d
 }
 
 // giveUp has the machine count as slow before its questions have ended.

@@ -124,9 +124,6 @@ func (p *poll) hear(now time.Duration, s *slot, a *Answer) {
 	} else if s.lates++; s.lates >= maxLates {
 		s.silent = true
 	}
-	if p.Duty == ToMeet {
-		s.heldUp(now, p.began)
-	}
 	if p.over || len(a.Findings) != len(p.found) {
 		return
 	}
@@ -158,7 +155,7 @@ func (r *poller) expire(now time.Duration, each func(*poll)) {
 func (r *poller) begin(now time.Duration, q Question, to []*peer, pace pace) *poll {
 	p := r.open(now, q, to, pace)
 	for i, o := range to {
-		if (o.silent || q.Duty == ToMeet && o.isSlow(now)) && pace.ifSlow > 0 {
+		if o.silent && pace.ifSlow > 0 {
 			p.to[i].due = pace.ifSlow
 		}
 		r.send(now, p, i)

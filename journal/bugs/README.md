@@ -789,3 +789,6 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QI1](qi1-a-lapsed-holds-end-was-forgotten.md) A list gave a lapsed hold's end by leaps that had been forgotten
 - [QM1](qm1-a-stop-cut-a-journeys-call.md) A gateway's stop cut a journey's call between its steps
 - [QM2](qm2-one-long-replay-held-up-the-rest.md) One long replay held up all of its worker's other routes
+- [QO1](qo1-a-stutter-cost-a-machine-its-time.md) A machine that stuttered lost its time in every census
+- [QO2](qo2-a-long-name-was-judged-again.md) Two bytes of an HTTP/2 header cost 4 kB of work
+- [QO3](qo3-a-vote-did-not-wait-for-a-slow-link.md) A vote no longer waited for a machine with a slow link

@@ -9,6 +9,6 @@
 - Other routes' writes shared the calls that carried a vote, and waited with it.
 - A machine that ran for 20 ms in every 80 was prompt often enough to keep all its time in every census.
 
-**Fix.** Censuses and canvasses overlap, a canvass counts only its own answers, votes have calls of their own, and a machine's delays add up in a census as they do in a look. [The journal](../decisions/failures-at-the-peak.md) has the figures.
+**Fix.** Censuses and canvasses overlap, a canvass counts only its own answers, and votes have calls of their own. A machine that stutters was also given less time, until [QO1](qo1-a-stutter-cost-a-machine-its-time.md). [The journal](../decisions/failures-at-the-peak.md) has the figures.
 
 **Tests.** `rollback.TestOneBadMachineCostsACallOnlyItsOwnWait`, `record.TestAVoteSharesNoCallWithOtherWrites` and `rollback.TestADeadMachineCostsACriticalCallOnlyItsOwnWait`.

@@ -34,7 +34,7 @@ That is 28 ms for the median and 31 or more for p99, until the machine is listed
 | A machine's delays add up in a census | Simulated: beside one that runs for 10 ms in 80, no call of 100 waits over 34 ms, where 62 did |
 | Votes have calls of their own | Not timed apart. Each vote held up the other routes' writes in its own call, and in the three that it rode in |
 
-A machine that keeps pausing now has 20 ms in a census, as it already had in a look. One pause, however long, does not make it count as slow.
+**The third change gave up a protection, and was taken out** ([QO1](../bugs/qo1-a-stutter-cost-a-machine-its-time.md)). The "slow" rows above were timed with it. A call again waits out such a machine's pause.
 
 **Why the last are last,** on one crew and ten quiet cores:
 

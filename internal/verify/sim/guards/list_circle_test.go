@@ -63,6 +63,11 @@ var circleGuards = []guard{
 		symptom: `an old disk serves: the first datagram is lost`,
 	},
 	{
+		name:    "canvass-waits-for-machine-that-was-late",
+		test:    test{"internal/rollback", "TestACriticalCallWaitsForAMachineWithASlowLink"},
+		symptom: `an old disk serves`,
+	},
+	{
 		name:    "claim-waits-for-every-machine",
 		test:    test{"internal/shard", "TestWhichCallsWaitForEveryMachine"},
 		symptom: `a claim: that call 0 waits is false`,
