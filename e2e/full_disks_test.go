@@ -17,12 +17,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
-// Each shard has a disk of its own, with about 12 MB to go to the mark.
+// Each shard has a small disk of its own, with about 12 MB to go to the mark.
 func TestEqualDisksThatFillTogetherLeaveRoomForAllButNewData(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	data, wrapper := filepath.Join(dir, "data"), filepath.Join(dir, "mayfly")
-	const mounts = `[ "$2" != up ] || for n in 0 1 2 3 4; do mkdir -p "$0/store-$n" && mount -t tmpfs -o size=290m,mode=700 none "$0/store-$n" || exit; done; exec "$@"`
+	const mounts = `[ "$2" != up ] || for n in 0 1 2 3 4; do mkdir -p "$0/store-$n" && mount -t tmpfs -o size=128m,mode=700 none "$0/store-$n" && mkdir "$0/store-$n/lost+found" && head -c 62M /dev/zero >"$0/store-$n/lost+found/others" || exit; done; exec "$@"`
 	check(t, os.WriteFile(wrapper, fmt.Appendf(nil, "#!/bin/sh\nexec unshare -Urm sh -c '%s' %q %q \"$@\"", mounts, data, program("mayfly")), 0o700))
 	if out, err := exec.Command("sh", wrapper, "help").CombinedOutput(); err != nil {
 		t.Skipf("this needs user namespaces: %v: %s", err, out)

@@ -12,7 +12,7 @@ An answer has two more bytes while its disk is low, and none otherwise. A node r
 
 The leader runs a command, and drops it unless it retires a scope, deletes a range, settles a message or is a retry. That is the rule for a group that has outgrown its tree. The catalog heeds no mark, since a route is deleted there.
 
-**The mark** goes by the shard's own size. Five per cent of the disk would refuse a laptop with 20 GB free. Its floor of 256 MB is a guess at a few seconds of the fastest writes, and no run at the peak has tested it.
+**The mark** goes by the shard's own size. Five per cent of the disk would refuse a laptop with 20 GB free. Its floor of 256 MB is a guess at a few seconds of the fastest writes, and no run at the peak has tested it. A small disk has a lower one ([QL1](../bugs/ql1-a-small-disk-took-no-write.md)).
 
 **Under load.** Five shards of 200 routes shared one file system of 400 MB, and were filled as fast as the benchmark prepares its past. Writes stopped with 200 MB free. The cluster was then restarted, and called for two minutes, with workers that lived 30 s.
 Free room fell to 87 MB, came back to 298 within a minute, and then stayed at 263 to 276. Every read of 30,711 was answered, 68,084 writes got 429, and 3,785 were taken. No disk was ever full. So a larger cluster on one shared disk might still overrun the floor.

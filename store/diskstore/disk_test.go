@@ -173,6 +173,9 @@ func (d *disk) free() int64 {
 	return int64(max(0, d.capacity-d.taken()))
 }
 
+// whole is large, since the rest of the disk is others'.
+func (d *disk) whole() int64 { return math.MaxInt64 }
+
 // leave changes the capacity, as another user of the disk would, so that so many bytes are free.
 func (d *disk) leave(free int) {
 	d.mu.Lock()

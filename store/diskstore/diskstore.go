@@ -133,12 +133,14 @@ func open(f folder, sizes sizes) (*Store, error) {
 }
 
 func newStore(f folder, sizes sizes) *Store {
-	return &Store{
+	s := &Store{
 		folder: f, sizes: sizes, boot: store.NewBoot(),
 		stopped: newLatch(), scanners: make(chan struct{}, 32),
 		toCommit: newQueue(), toStage: newQueue(), nextBlob: firstBlob,
 		partitions: partitions{}, lost: losses{}, unchecked: map[string]bool{}, space: space{segments: map[fileID]*segment{}},
 	}
+	s.room.disk.Store(f.whole())
+	return s
 }
 
 // fail stops the store for a write or a sync that has failed, and returns why it has stopped.

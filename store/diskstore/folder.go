@@ -28,6 +28,8 @@ type folder interface {
 	sync() error
 	// free returns the bytes of room on the disk.
 	free() int64
+	// whole returns the disk's size.
+	whole() int64
 	close() error
 }
 
@@ -187,13 +189,23 @@ func (f *osFolder) remove(name string) error     { return f.root.Remove(name) }
 //guard:disk-real-folder-is-synced return f.self.Sync() => return nil
 func (f *osFolder) sync() error { return f.self.Sync() }
 
-// free takes a disk that does not say for one that has room.
-func (f *osFolder) free() int64 {
+// measure takes a disk that does not say for one that has room.
+func (f *osFolder) measure() (free, whole int64) {
 	var disk syscall.Statfs_t
 	if syscall.Fstatfs(int(f.self.Fd()), &disk) != nil || disk.Blocks == 0 {
-		return math.MaxInt64
+		return math.MaxInt64, math.MaxInt64
 	}
-	return int64(disk.Bavail) * int64(disk.Bsize)
+	return int64(disk.Bavail) * int64(disk.Bsize), int64(disk.Blocks) * int64(disk.Bsize)
+}
+
+func (f *osFolder) free() int64 {
+	free, _ := f.measure()
+	return free
+}
+
+func (f *osFolder) whole() int64 {
+	_, whole := f.measure()
+	return whole
 }
 
 func (f *osFolder) close() error {

@@ -58,6 +58,7 @@ func (s *Store) heedRefusal(err error) bool {
 type room struct {
 	low        atomic.Bool  // see store.Low
 	files      atomic.Int64 // their size at the last tick
+	disk       atomic.Int64 // likewise, the disk's
 	full       atomic.Bool  // so puts are refused
 	refused    atomic.Bool  // see heedRefusal
 	exhausted  atomic.Bool  // the reserve's room has been refused too
@@ -72,8 +73,12 @@ type room struct {
 func (s *Store) needed() int64 { return s.room.checkpoint.Load() + s.sizes.reserve }
 
 // underWay returns the room that is kept beyond that. It must outlast a second or two of writes at any rate, and the flushes
-// and merges of all the records. It goes by the store's size and not the disk's, which may be mostly another's.
-func (s *Store) underWay() int64 { return max(64*s.sizes.reserve, s.room.files.Load()/20) }
+// and merges of all the records. It grows with the store and not with the disk, which may be mostly another's.
+// On a small disk it is half of what a single machine's shards have left once they have started, or that would never take a write.
+func (s *Store) underWay() int64 {
+	reserve := s.sizes.reserve
+	return max(min(64*reserve, (s.room.disk.Load()-16*reserve)/2), s.room.files.Load()/20)
+}
 
 // Room returns what the store found at its last commit or tick.
 func (s *Store) Room() store.Room {

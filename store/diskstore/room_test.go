@@ -170,3 +170,26 @@ func TestAStoreSaysThatItIsLowLongBeforeItRefusesAnything(t *testing.T) {
 		t.Errorf("once another has filled the disk, its room is %d", s.Room())
 	}
 }
+
+// A smallDisk has nothing but the store.
+type smallDisk struct{ *disk }
+
+func (d smallDisk) whole() int64 { return int64(d.capacity) }
+
+// Bug QL1.
+func TestASmallDiskTakesDataAndStillKeepsRoom(t *testing.T) {
+	for _, size := range []int{64 << 20, 128 << 20} {
+		d := newDisk()
+		d.leave(size)
+		s, err := open(smallDisk{d}, roomySizes)
+		check(t, err)
+		defer s.Close()
+		claim, taken := mustClaim(t, s, "p"), 0
+		for ; s.Room() == store.Ample; taken += 20 * 8000 {
+			check(t, s.Write(t.Context(), claim, table(fmt.Sprint(taken, "/"), 20, 8000)))
+		}
+		if s.Room() != store.Low || taken < size/2 || d.free() < int64(size/5) {
+			t.Errorf("a disk of %d has the room %d after %d bytes, with %d free", size, s.Room(), taken, d.free())
+		}
+	}
+}
