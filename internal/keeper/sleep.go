@@ -241,8 +241,14 @@ func (k *Keeper) isWatchful(g *crewGroup) bool {
 func (k *Keeper) inTheWay(g *crewGroup) bool {
 	d, now := k.idleGroups, k.loop.Now()
 	wanted := now < d.crowded || g.round && len(d.rounds.visits) > 0
+	since := max(g.since, g.called, g.mending)
+	due := since + stuckAfter
+	// One that saves room will never be at rest, and no wait would mend it.
+	if _, leader, _ := g.lead(now); leader != 0 && g.served != 0 && g.nodes[leader-1].report.Trouble == mail.SavesRoom {
+		due = max(since, g.served) + health.Absence
+	}
 	//guard:routes-that-are-down-give-other-sleepers-their-turn wanted && => wanted && false &&
-	return wanted && now >= max(g.since, g.called, g.mending)+stuckAfter && k.leaderOfSound(g) == nil && !g.copying(now)
+	return wanted && now >= due && k.leaderOfSound(g) == nil && !g.copying(now)
 }
 
 // keepsCallsWaiting reports whether a group that is called is down, while full launchers keep its dynamic crew's workers out.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -147,4 +148,26 @@ func TestALongDeletionHoldsUpNoReadBesideTwoFullShardsAndADeadOne(t *testing.T) 
 			t.Error("a read has ", err)
 		}
 	})
+}
+
+// Bug QL2. The launchers have room for two routes' workers. Only a lone machine's keeper is told so.
+func TestSleepersAreReadInTurnWhileDisksAreLow(t *testing.T) {
+	t.Parallel()
+	for _, known := range []int{2, 0} {
+		withSleepers(t, 4, func(p *plan) { p.nodesPerWorker, p.mostAwake, p.mostDynamicCrews = 1, known, known }, func(d idleGroups) {
+			d.mostWorkers = 10
+			for _, shard := range d.shards {
+				shard.room = store.Low
+			}
+			for _, r := range slices.Concat(d.routes, d.routes) {
+				op := r.operation("s1", readSeats)
+				d.begin(op, d.gateways[0], func() {})
+				d.demand("a sleeper is read", 2*recovery, func() bool { return op.answered })
+			}
+			for _, shard := range d.shards {
+				shard.room = store.Ample
+			}
+			d.mostWorkers = 0
+		})
+	}
 }
