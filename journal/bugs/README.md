@@ -711,6 +711,10 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [SILENT](silent-links-in-tests.md) Tests could not silence a link on Linux 7.3
 - [TZ3](tz3-one-of-three-full-shards-dies.md) Reads stopped when one of three full shards died
 - [QG1](qg1-a-restore-onto-a-slow-disk.md) A restore failed on a disk that was slow
+- [QL1](ql1-a-small-disk-took-no-write.md) A small disk took no write at all
+- [QL2](ql2-low-disks-kept-sleepers-from-being-read.md) Low disks kept sleepers from being read
+- [QL3](ql3-backups-held-up-a-pruning-in-a-bucket.md) Backups held up a pruning in a bucket
+- [QL4](ql4-a-series-that-was-copied-between-a-bucket-and-a-folder.md) A series that was copied between a bucket and a folder lost backups
 - [VA1](va1-a-url-taken-for-a-path.md) A backup to a URL reported success, and wrote a local folder
 - [VA2](va2-retire-drops-sold-bookings.md) `mayfly retire` dropped paid bookings with no question
 - [VA3](va3-status-pointed-to-accept-loss.md) `status` pointed to `accept-loss` where a program was too old

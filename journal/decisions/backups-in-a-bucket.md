@@ -50,7 +50,7 @@ Pruning rewrote all of it in 57 s, with another such wait, and left no stray obj
 ## Wrong guesses
 
 - The SDK's read timeout seemed to be the limit on silence. It is not put off by what is sent, so it would fail a slow upload.
-- A reader was to need no lock, as an open file outlasts its replacement. An open object does not, once its connection breaks. So a replacement waits for readers.
+- A reader was to need no lock, as an open file outlasts its replacement. An open object does not, once its connection breaks. So a replacement waits for readers, though not for a new backup ([QL3](../bugs/ql3-backups-held-up-a-pruning-in-a-bucket.md)).
 
 ## What is left
 

@@ -63,6 +63,9 @@ func decodeIndex(file []byte) (x index, err error) {
 	if file, err = codec.Open(file, indexFormat, []byte(seriesFile)); err == nil {
 		err = json.Unmarshal(file, &x)
 	}
+	if err != nil {
+		err = fmt.Errorf("%w. Put an empty one in its place, and check the backups that are then listed", err)
+	}
 	return x, err
 }
 
@@ -77,9 +80,7 @@ func (b bucket) readIndex(series string) (x index, etag *string, err error) {
 	if err != nil {
 		return x, nil, b.failed(name, err)
 	}
-	if x, err = decodeIndex(file); err != nil {
-		err = fmt.Errorf("%w. Put an empty object in its place, and check the backups that are then listed", err)
-	}
+	x, err = decodeIndex(file)
 	return x, out.ETag, b.failed(name, err)
 }
 
@@ -218,7 +219,9 @@ func (b bucket) sweep(series string, forPruning bool) error {
 	if !b.held.areAllIn(x) {
 		return b.failed(series, errLockLost)
 	}
-	isLeft := func(folder string) bool { return x.isLitter(folder) || forPruning && folder == pruningDir }
+	isLeft := func(folder string) bool { // a folder's unfinished backup may have been copied here
+		return x.isLitter(folder) || folder == takingDir || forPruning && folder == pruningDir
+	}
 	for id, name := range uploads {
 		folder, _, _ := strings.Cut(name, "/")
 		//guard:bucket-pruning-ends-the-uploads-of-earlier-ones forPruning && => false &&
@@ -263,7 +266,7 @@ func (b bucket) replace(series, from, to string) error {
 	if err := u.copyParts(from); err != nil {
 		return err
 	}
-	unlock, err := b.lock(b.ctx, series, readingFile, syscall.LOCK_EX) // an object that is open does not outlast this, as a file does
+	unlock, err := b.lock(b.ctx, series, readingFile, syscall.LOCK_EX|lockAlongside) // an object that is open does not outlast this, as a file does
 	if err != nil {
 		return err
 	}

@@ -24,9 +24,14 @@ var (
 
 // A holder has one of a series' locks.
 type holder struct {
-	Lock   string `json:"lock"`
-	Shared bool   `json:"shared,omitempty"`
-	Beat   int    `json:"beat"`
+	Lock      string `json:"lock"`
+	Shared    bool   `json:"shared,omitempty"`
+	Alongside bool   `json:"alongside,omitempty"`
+	Beat      int    `json:"beat"`
+}
+
+func (h holder) excludes(other holder) bool {
+	return h.Lock == other.Lock && !(h.Shared && other.Shared) && !(h.Alongside && other.Alongside)
 }
 
 // heldLocks are the IDs under which a session holds its locks.
@@ -47,11 +52,11 @@ func (b bucket) lock(ctx context.Context, series, name string, how int) (unlock 
 		beat int
 		at   time.Time
 	}
-	id, own, seen := rand.Text(), holder{Lock: name, Shared: how&syscall.LOCK_SH != 0}, map[string]sighting{}
+	id, own, seen := rand.Text(), holder{Lock: name, Shared: how&syscall.LOCK_SH != 0, Alongside: how&lockAlongside != 0}, map[string]sighting{}
 	var isAlive bool
 	take := func(x *index) (err error) {
 		maps.DeleteFunc(x.Holders, func(other string, h holder) bool {
-			if other == id || h.Lock != name || h.Shared && own.Shared {
+			if other == id || !h.excludes(own) {
 				return false
 			}
 			last, known := seen[other]

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -356,4 +357,100 @@ func TestABucketThatHangsFailsTheBackup(t *testing.T) {
 	if resume(); len(b.wantAllWhole("afterwards")) != 1 {
 		t.Error("it is listed")
 	}
+}
+
+// Bug QL3. Backups that follow each other at once left a pruning one turn each, and it needs one for every dump.
+func TestAPruningReplacesDumpsBesideABackupThatIsBeingTaken(t *testing.T) {
+	t.Parallel()
+	b := newBucketBench(t)
+	b.add()
+	b.add(0)
+	first, second := b.names[0], b.at.join(b.names[1])
+	reached, resume := b.holdUp(putOf(ManifestFile))
+	ended := make(chan error)
+	go func() { ended <- b.take(t.Context(), b.at) }()
+	<-reached
+	go func() {
+		ended <- b.at.visit(t.Context(), func(ctx context.Context, series place) error {
+			_, err := remove(ctx, series, Options{}.limiter(), map[string]bool{first: true})
+			return err
+		})
+	}()
+	for limit := time.Now().Add(time.Minute); ; time.Sleep(lockPoll) {
+		c, err := openChain(second, filepath.Base(second.path), 0, everyBase)
+		if c.close(); err == nil && len(c.files) == 1 {
+			break
+		} else if time.Now().After(limit) {
+			t.Error("the dump is not replaced: ", err)
+			break
+		}
+	}
+	if all := golden.Must(list(b.at)); len(all) != 2 {
+		t.Errorf("beside that backup, the series has %v", all)
+	}
+	resume()
+	must(t, errors.Join(<-ended, <-ended))
+	b.wantNoLitter("afterwards")
+}
+
+// moveTo goes on with a copy of the series' files, in the place of another bench's.
+func (b *bench) moveTo(other *bench) {
+	for _, name := range golden.Must(filesIn(b.files)) {
+		if other.server == nil {
+			must(b.t, os.MkdirAll(filepath.Dir(filepath.Join(other.files, name)), 0o700))
+		}
+		must(b.t, other.at.join(name).put(golden.Must(os.ReadFile(filepath.Join(b.files, name)))))
+	}
+	b.series, b.files, b.at, b.server = other.series, other.files, other.at, other.server
+}
+
+// killAmidABackup leaves what a writer does that is killed there.
+func (b *bench) killAmidABackup() {
+	work, _, err := b.at.vault.stage(b.at.path, func(last string) string {
+		return fmt.Sprintf("%08d-20200101T000000Z", golden.Must(strconv.Atoi(last[:8]))+1)
+	})
+	must(b.t, err)
+	must(b.t, b.at.at(work).dump(0).put([]byte("a customer's details")))
+}
+
+// Bug QL4.
+func TestASeriesThatWasKilledCanBeCopiedEitherWay(t *testing.T) {
+	t.Parallel()
+	wantOnlyTheLatest := func(t *testing.T, b *bench) {
+		t.Helper()
+		golden.Must(Prune(t.Context(), b.series, Options{}))
+		if dumps := golden.Must(filepath.Glob(dumpPath(filepath.Join(b.files, "*"), 0))); len(dumps) != 1 || len(b.wantAllWhole("once it is pruned")) != 1 {
+			t.Errorf("once it is pruned, it has %v", dumps)
+		}
+	}
+	t.Run("to a folder", func(t *testing.T) {
+		b := newBucketBench(t)
+		b.add()
+		b.killAmidABackup()
+		b.moveTo(newBench(t))
+		b.wantAllWhole("once it is copied")
+		wantOnlyTheLatest(t, b)
+	})
+	t.Run("to a bucket", func(t *testing.T) {
+		b := newBench(t)
+		b.add()
+		b.killAmidABackup()
+		b.moveTo(newBucketBench(t))
+		wantOnlyTheLatest(t, b)
+	})
+	t.Run("there and back, after backups have failed", func(t *testing.T) {
+		b := newBucketBench(t)
+		b.add()
+		for range 2 {
+			extend(t.Context(), b.at, func() *Manifest { return new(manifestOf("a")) }, func(place, map[int]base) error { return io.ErrClosedPipe })
+		}
+		b.moveTo(newBench(t))
+		for range 3 {
+			b.add()
+		}
+		b.moveTo(newBucketBench(t))
+		if b.add(); len(b.wantAllWhole("once it is back")) != 5 {
+			t.Error("some backups are gone")
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -107,7 +108,7 @@ func (fileSystem) lock(ctx context.Context, series, name string, how int) (unloc
 		file.Chown(int(folder.Uid), int(folder.Gid)) // or a check by root would lock the series' owner out
 	}
 	for {
-		if err = syscall.Flock(int(file.Fd()), how|syscall.LOCK_NB); err == nil {
+		if err = syscall.Flock(int(file.Fd()), how&^lockAlongside|syscall.LOCK_NB); err == nil {
 			return func() { file.Close() }, nil
 		}
 		if err != syscall.EWOULDBLOCK || how&syscall.LOCK_NB != 0 || !clock.Sleep(ctx, lockPoll) {
@@ -117,20 +118,40 @@ func (fileSystem) lock(ctx context.Context, series, name string, how int) (unloc
 	}
 }
 
-func (fileSystem) published(series string) (names []string, _ error) {
+// survey returns the names in a series, and the index that it has if it was copied from a bucket. That
+// is never changed here, and stays true: later names are higher than its last, and no backup is being taken there.
+func (fileSystem) survey(series string) (names []string, x index, _ error) {
 	entries, err := os.ReadDir(series)
 	for _, e := range entries {
 		names = append(names, e.Name())
 	}
-	return names, err
+	path := filepath.Join(series, seriesFile)
+	if found, missing := os.Stat(path); err != nil || missing != nil || found.Size() == 0 { // on SMB, a file that is locked cannot be read
+		return names, x, err
+	}
+	file, err := os.ReadFile(path)
+	if err == nil {
+		x, err = decodeIndex(file)
+	}
+	if err != nil {
+		return nil, x, fmt.Errorf("%s: %w", path, err)
+	}
+	x.Taking = ""
+	return names, x, nil
+}
+
+func (f fileSystem) published(series string) ([]string, error) {
+	names, x, err := f.survey(series)
+	return slices.DeleteFunc(names, x.isLitter), err
 }
 
 func (f fileSystem) stage(series string, name func(last string) string) (work string, discard func(), _ error) {
-	names, err := f.published(series)
+	names, x, err := f.survey(series)
 	if err != nil {
 		return "", nil, err
 	}
-	name(lastBackup(names))
+	//guard:series-in-a-folder-goes-on-after-its-buckets-last-name x.Last => x.Taking
+	name(max(lastBackup(names), x.Last))
 	work = filepath.Join(series, takingDir)
 	return work, func() { os.RemoveAll(work) }, makeAfresh(work)
 }
@@ -139,9 +160,15 @@ func (fileSystem) publish(series, name string) error {
 	return rename(filepath.Join(series, takingDir), filepath.Join(series, name))
 }
 
-func (fileSystem) scratch(series string) (work string, clear func() error, _ error) {
+func (f fileSystem) scratch(series string) (work string, clear func() error, _ error) {
+	names, x, err := f.survey(series)
+	for _, name := range names {
+		if x.isLitter(name) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(series, name)))
+		}
+	}
 	work = filepath.Join(series, pruningDir)
-	return work, func() error { return os.RemoveAll(work) }, makeAfresh(work)
+	return work, func() error { return os.RemoveAll(work) }, errors.Join(err, makeAfresh(work))
 }
 
 func (fileSystem) replace(_, from, to string) error { return rename(from, to) }

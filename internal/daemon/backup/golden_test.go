@@ -55,7 +55,10 @@ func TestFormatOfTheManifest(t *testing.T) {
 	format.Pin(g, "one of a series, format 5", inSeries)
 	golden.Format[index]{Encode: index.encode, Decode: decodeIndex}.Pin(g, "the index of a series in a bucket", index{
 		Nonce: "nonce", Last: "00000002-20270104T203000Z", Taking: "00000002-20270104T203000Z", Published: []string{"00000001-20270104T202930Z"},
-		Holders: map[string]holder{"id": {readingFile, true, 3}},
+		Holders: map[string]holder{"id": {Lock: readingFile, Shared: true, Beat: 3}},
+	})
+	golden.Format[index]{Encode: index.encode, Decode: decodeIndex}.Pin(g, "an index while a dump is replaced", index{
+		Nonce: "nonce", Holders: map[string]holder{"id": {Lock: readingFile, Alongside: true}},
 	})
 	g.Pin("the files of a series", golden.Table{{seriesFile, outlinePath("", 3)}}.Bytes())
 	golden.Format[label]{Encode: label.encode, Decode: func(sample []byte) (label, error) { return readLabel(bytes.NewReader(sample)) }}.

@@ -38,6 +38,9 @@ const (
 	auditedFormat = 4
 	// lockPoll is how often a lock is tried.
 	lockPoll = 20 * time.Millisecond
+	// lockAlongside goes with READING, for a new backup and for the replacement of a dump in a bucket. Those two do
+	// not wait for each other, since that backup reads no more of an earlier dump than its label, and at one stroke.
+	lockAlongside = 1 << 16
 )
 
 var backupName = regexp.MustCompile(`^(\d{8})-(\d{8}T\d{6}Z)$`)
@@ -167,7 +170,7 @@ func add(ctx context.Context, card datadir.Card, series place, o Options, flawed
 
 // extend names a backup, and publishes it once fill has stored it.
 func extend(ctx context.Context, series place, begin func() *Manifest, fill func(work place, bases map[int]base) error) error {
-	unlock, err := series.lock(ctx, readingFile, syscall.LOCK_SH)
+	unlock, err := series.lock(ctx, readingFile, syscall.LOCK_SH|lockAlongside)
 	if err != nil {
 		return err
 	}

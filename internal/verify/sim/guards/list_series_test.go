@@ -48,6 +48,11 @@ var seriesGuards = []guard{
 		symptom: `is listed: .* is missing`,
 	},
 	{
+		name:    "series-in-a-folder-goes-on-after-its-buckets-last-name",
+		test:    test{"internal/daemon/backup", "TestASeriesThatWasKilledCanBeCopiedEitherWay"},
+		symptom: `once it is back`,
+	},
+	{
 		name:    "bucket-lists-only-published-backups",
 		test:    test{"internal/daemon/backup", "TestABackupThatWasTakenForDeadIsNotPublished"},
 		symptom: `an unfinished backup is listed`,
