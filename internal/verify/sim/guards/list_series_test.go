@@ -50,7 +50,7 @@ var seriesGuards = []guard{
 	{
 		name:    "series-in-a-folder-goes-on-after-its-buckets-last-name",
 		test:    test{"internal/daemon/backup", "TestASeriesThatWasKilledCanBeCopiedEitherWay"},
-		symptom: `once it is back`,
+		symptom: `some backups are gone`,
 	},
 	{
 		name:    "bucket-lists-only-published-backups",
