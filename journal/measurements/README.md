@@ -37,3 +37,4 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [where-a-recovery-goes.md](where-a-recovery-goes.md) | where a recovery's time goes |
 | [witnesses-independent-check.md](witnesses-independent-check.md) | an independent check of the witnesses' rule |
 | [where-the-time-goes.md](where-the-time-goes.md) | the peak on 42 and 200 real machines: a write's stages beside their limit, and what the machines did |
+| [backups-and-low-disks-independent-check.md](backups-and-low-disks-independent-check.md) | an independent check of backups in a bucket, and of low disks |
