@@ -133,3 +133,19 @@ func TestACriticalCallWaitsForAMachineWithASlowLink(t *testing.T) {
 		}
 	}
 }
+
+func TestCanvassesThatOverlapFeedNoOverload(t *testing.T) {
+	for _, c := range []struct{ slow, want int }{{1, 1 + canvassBurst}, {20, 1}} {
+		w := canvassed(t, 30)
+		for _, m := range w.machines[len(w.machines)-c.slow:] {
+			m.delay = canvass.patience - 2*ms
+		}
+		w.within(time.Second, w.admitCritical())
+		for range 200 {
+			w.within(ms, w.admitCritical())
+		}
+		if open := len(w.asker.canvasses); open != c.want {
+			t.Errorf("beside %d slow machines, %d canvasses are under way", c.slow, open)
+		}
+	}
+}

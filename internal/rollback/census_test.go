@@ -397,3 +397,16 @@ func TestAMachineThatStuttersKeepsItsTimeInACensus(t *testing.T) {
 		}
 	}
 }
+
+// One slow machine keeps each census open, and the others give the chief no reason to space them.
+func TestAChiefHasOnlyAFewCensusesUnderWay(t *testing.T) {
+	w := newLargeWorld(t, 14)
+	w.bystander().delay = time.Hour
+	for range int(section.patience/ms) - 5 {
+		w.chief().answer(Question{Number: w.Uint64(), Duty: ToCensus, Standings: []Standing{{Run: run, Count: count}}}, false, func(Answer) {})
+		w.pass(ms)
+	}
+	if asked := w.machines[12].asked; asked != maxRounds {
+		t.Errorf("%d censuses have begun, and none is over", asked)
+	}
+}

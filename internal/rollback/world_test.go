@@ -63,6 +63,14 @@ type machine struct {
 
 func (m *machine) knowsBetter() { m.count = count + 1 }
 
+// pausedFor returns how soon the machine runs.
+func (m *machine) pausedFor() time.Duration {
+	if m.pause == 0 || m.w.now%m.pause <= 10*ms {
+		return 0
+	}
+	return m.pause - m.w.now%m.pause
+}
+
 // A host is the shard's machine.
 type host struct {
 	w      *world
@@ -203,11 +211,8 @@ func (w *world) carry(to Machine, q *Question, byCall bool, hear func(*Answer)) 
 		return
 	}
 	m.asked++
-	wait, began := time.Duration(0), w.now
-	if m.pause > 0 && w.now%m.pause > 10*ms {
-		wait = m.pause - w.now%m.pause
-	}
-	w.after(wait, func() {
+	began := w.now
+	w.after(m.pausedFor(), func() {
 		q, err := ParseQuestion(sent)
 		if err != nil {
 			w.Fatal(err)
@@ -261,7 +266,9 @@ func (m *machine) answer(q Question, byCall bool, reply func(Answer)) {
 }
 
 func (m *machine) tendRelay() {
-	if m.relaying = m.relay.Tend(m.w.now); m.relaying {
+	if wait := m.pausedFor(); wait > 0 {
+		m.w.after(wait, m.tendRelay)
+	} else if m.relaying = m.relay.Tend(m.w.now); m.relaying {
 		m.w.after(relayTick, m.tendRelay)
 	}
 }
