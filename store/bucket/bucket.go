@@ -80,7 +80,7 @@ type sizes struct {
 	ripe, cold      time.Duration // see [collector.choose] and [collector.relocate]
 }
 
-var usualSizes = sizes{bulk: 32 << 10, object: 8 << 20, tail: 2 << 20, slots: 128, logBytes: 32 << 20, saveEvery: 30 * time.Second, ripe: time.Minute, cold: 10 * time.Minute}
+var usualSizes = sizes{bulk: 32 << 10, object: 8 << 20, tail: 2 << 20, slots: 64, logBytes: 32 << 20, saveEvery: 30 * time.Second, ripe: time.Minute, cold: 10 * time.Minute}
 
 // Open takes over the shard with a name at an s3:// URL, or creates it. It has a new boot, and whoever had it open stops.
 func Open(ctx context.Context, url, name string) (*Store, error) {

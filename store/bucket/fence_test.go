@@ -204,7 +204,7 @@ func TestAForkedLogIsRefused(t *testing.T) {
 		s.Close()
 		var records codec.Writer
 		writeEntries(&records, "p", entriesOf(put("seat", "bob"), nil))
-		name := slotName(s.run, s.log.sent+1)
+		name := slotName(s.run, s.log.sent.slot+1)
 		f.objects["shard/"+name] = slot{fork, records}.encode(s.heads.last.id, name)
 		_, folder := f.connect()
 		if next, err := open(t.Context(), folder, usualSizes); err == nil {

@@ -27,6 +27,8 @@ const (
 	atOnce = 32
 	// largest is the size that a request allows time for, if it knows none.
 	largest = 16 << 20
+	// pageBytes is more than a page of a listing has.
+	pageBytes = 1 << 19
 )
 
 // A folder is the objects under one prefix. It times, paces and counts their requests.
@@ -155,7 +157,7 @@ func (f *folder) listAll(ctx context.Context, prefix string) (all []listed, _ er
 	for token := ""; ; {
 		var next string
 		page, err := persist(ctx, f, fewTries, func() (page []listed, err error) {
-			err = f.request(ctx, &f.lists, largest, func(ctx context.Context) (err error) {
+			err = f.request(ctx, &f.lists, pageBytes, func(ctx context.Context) (err error) {
 				page, next, err = f.list(ctx, f.prefix+prefix, token)
 				return err
 			})

@@ -16,6 +16,7 @@ type heads struct {
 	nonce, tried uint64
 
 	begun, checked uint64 // the last read of it that has begun, and that has shown this run's
+	begunAt        int    // the log's beat
 }
 
 // readHead returns the zero head if there is none.
@@ -50,7 +51,10 @@ func (s *Store) sendCheck() {
 	if len(s.waiters) == 0 || s.waiters[len(s.waiters)-1].check <= h.checked || h.begun >= h.checked+window {
 		return
 	}
-	h.begun++
+	if s.waiters[len(s.waiters)-1].check <= h.begun && s.log.beat < h.begunAt+lateBeats {
+		return
+	}
+	h.begun, h.begunAt = h.begun+1, s.log.beat
 	number, confirmed := h.begun, h.last.serial
 	s.repeat(func() bool { return h.checked < number }, func() (func(), error) {
 		var found head

@@ -14,11 +14,17 @@ const window = 16
 // Slots are half of a PUT's usual time apart, within these bounds. More would cost, and gain little. So a server that is overloaded gets fewer.
 const leastGap, mostGap = 5 * time.Millisecond, 200 * time.Millisecond
 
+// lateBeats is how many beats pass before a request is followed by one that brings nothing new: about twice a PUT's usual time.
+// Each costs money, and CPU at both ends, so a server that is short of that would only get slower.
+const lateBeats = 4
+
 // A log is this run's.
 type log struct {
 	confirmed  mark
 	tail       codec.Writer // the records after that
-	sent       uint64       // the last slot
+	sent       mark         // the last slot
+	beat       int          // counts those of keepSending
+	sentAt     int          // the beat of the last slot
 	usual      time.Duration
 	savedBytes int   // that the last checkpoint wrote
 	failure    error // of the last request, if it failed
@@ -36,7 +42,7 @@ func (l *log) took(d time.Duration) {
 	l.usual = min(max(l.usual, 2*leastGap), 2*mostGap)
 }
 
-// keepSending sends a slot and a read of the head at each beat, for as long as they are wanted. So one slow request delays nobody.
+// keepSending sends a slot and a read of the head at each beat at which they are wanted. So one slow request delays nobody for long.
 func (s *Store) keepSending() {
 	defer s.answer(func() {})
 	for s.toSend.await(s.life) {
@@ -44,6 +50,7 @@ func (s *Store) keepSending() {
 			var gap time.Duration
 			began := time.Now()
 			s.answer(func() {
+				s.log.beat++
 				s.sendSlot()
 				s.sendCheck()
 				busy, gap = len(s.waiters) > 0 || len(s.log.tail) > 0, max(s.log.usual/2, leastGap)
@@ -58,12 +65,12 @@ func (s *Store) keepSending() {
 // sendSlot sends the next, if any is due. The caller holds mu.
 func (s *Store) sendSlot() {
 	l := &s.log
-	//guard:bucket-keeps-its-window l.sent >= l.confirmed.slot+window => false
-	if len(l.tail) == 0 || l.sent >= l.confirmed.slot+window {
+	//guard:bucket-keeps-its-window l.sent.slot >= l.confirmed.slot+window => false
+	if len(l.tail) == 0 || l.sent.slot >= l.confirmed.slot+window || l.sent.end == l.end() && l.beat < l.sentAt+lateBeats {
 		return
 	}
-	l.sent++
-	end, name := mark{l.sent, l.end()}, slotName(s.run, l.sent)
+	l.sent, l.sentAt = mark{l.sent.slot + 1, l.end()}, l.beat
+	end, name := l.sent, slotName(s.run, l.sent.slot)
 	body := slot{l.confirmed, l.tail}.encode(s.heads.last.id, name)
 	s.repeat(func() bool { return l.confirmed.slot < end.slot }, func() (func(), error) {
 		began := time.Now()
@@ -113,6 +120,6 @@ func (s *Store) confirm(to mark) {
 func (s *Store) isSaveDue() bool {
 	const bytesPerSlot = 16 << 10
 	now, saved := s.log.confirmed, s.heads.last.mark
-	slots := min(max(s.log.savedBytes/bytesPerSlot, s.sizes.slots), 8*s.sizes.slots)
+	slots := min(max(s.log.savedBytes/bytesPerSlot, s.sizes.slots), 16*s.sizes.slots)
 	return now.slot >= saved.slot+uint64(slots) || now.end >= saved.end+uint64(s.sizes.logBytes)
 }

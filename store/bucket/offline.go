@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -57,17 +56,23 @@ func (f *folder) awaitIdle(ctx context.Context, quiet time.Duration) error {
 		head
 		slot uint64
 	}
-	for before := (*progress)(nil); ; clock.Sleep(ctx, quiet) {
+	const looks = 6 // in the quiet time
+	var before progress
+	for since := (time.Time{}); ; clock.Sleep(ctx, quiet/looks) {
+		began := time.Now()
 		h, _, err := f.readHead(ctx)
 		if err != nil {
 			return err
 		}
 		slots, err := f.listSlots(ctx, h)
-		now := progress{h, slices.Max(append(slots, 0))}
-		if err != nil || before != nil && now == *before {
+		if err != nil {
 			return err
 		}
-		before = &now
+		if now := (progress{h, slots.last(h)}); since.IsZero() || now != before {
+			before, since = now, time.Now()
+		} else if began.Sub(since) >= quiet {
+			return nil
+		}
 	}
 }
 

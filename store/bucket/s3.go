@@ -57,6 +57,8 @@ func dial(ctx context.Context, url, name string) (*folder, error) {
 	sdk := &sdkServer{bucket: &at.Bucket}
 	sdk.client, err = at.Client(ctx, func(o *s3.Options) {
 		o.Retryer = aws.NopRetryer{} // the store decides what is still worth sending, and counts it
+		// Every object has its own checksums. The SDK's would make one that is damaged look like a request that has failed.
+		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		// A client of our own, whose connections close can end.
 		sdk.http = &http.Client{Transport: o.HTTPClient.(*awshttp.BuildableClient).GetTransport()}
 		sdk.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -86,7 +87,7 @@ func (f *folder) recover(ctx context.Context, h head, only string, end func(ctx 
 		if err != nil {
 			return err
 		}
-		last, err := end(ctx, h.log, slices.Max(append(hints, h.mark.slot)))
+		last, err := end(ctx, h.log, hints.last(h))
 		if err == nil {
 			records, err = f.loadLog(ctx, h, last, hints)
 		}
@@ -98,12 +99,19 @@ func (f *folder) recover(ctx context.Context, h head, only string, end func(ctx 
 	return ps, ps.apply(records, only)
 }
 
-// listSlots returns slots after the checkpoint that have data.
-func (f *folder) listSlots(ctx context.Context, h head) (slots []uint64, _ error) {
+// hints are the sizes of slots after a checkpoint that have data, by number.
+type hints map[uint64]int
+
+func (x hints) last(h head) uint64 {
+	return slices.Max(append(slices.Collect(maps.Keys(x)), h.mark.slot))
+}
+
+func (f *folder) listSlots(ctx context.Context, h head) (hints, error) {
 	all, err := f.listAll(ctx, fmt.Sprintf("log/%d/", h.log))
+	slots := hints{}
 	for _, o := range all {
 		if _, n, ok := parseName(slotForm, o.name); ok && n > h.mark.slot && o.size > 0 {
-			slots = append(slots, n)
+			slots[n] = o.size
 		}
 	}
 	return slots, err
@@ -137,12 +145,12 @@ func (f *folder) seal(ctx context.Context, run, last uint64) (uint64, error) {
 }
 
 // loadLog returns the records from a head's checkpoint to the end of a slot. It follows the slots' bases, and fetches those that are hinted at beforehand.
-func (f *folder) loadLog(ctx context.Context, h head, last uint64, hints []uint64) ([]byte, error) {
+func (f *folder) loadLog(ctx context.Context, h head, last uint64, hints hints) ([]byte, error) {
 	var mu sync.Mutex
 	slots := map[uint64]slot{}
 	load := func(ctx context.Context, n uint64) error {
 		name := slotName(h.log, n)
-		stored, err := f.load(ctx, name, largest)
+		stored, err := f.load(ctx, name, cmp.Or(hints[n], largest))
 		var found slot
 		if err == nil {
 			found, err = decodeSlot(stored.body, h.id, name)
@@ -158,7 +166,7 @@ func (f *folder) loadLog(ctx context.Context, h head, last uint64, hints []uint6
 	}
 	fetches, fetching := errgroup.WithContext(ctx)
 	fetches.SetLimit(2 * atOnce)
-	for _, n := range hints {
+	for n := range hints {
 		fetches.Go(func() error {
 			if err := load(fetching, n); !errors.Is(err, ErrDamaged) { // others may repeat all that it has
 				return err
