@@ -203,3 +203,27 @@ func TestFiveMachinesOnABucket(t *testing.T) {
 	machines[3].signal(c.process("store-3"), syscall.SIGKILL)
 	crowd.audit()
 }
+
+// Bug QN2. A start looks at the machine's first shard, to see that no other cluster runs.
+func TestDamageInABucketStopsOnlyItsShard(t *testing.T) {
+	t.Parallel()
+	server := awstest.StartS3(t)
+	c := startOnBucket(t, server.URL("p"), "--routes", "1")
+	crowd := gather(t, c.client(), "route-1")
+	crowd.leave()
+	check(t, c.Stop())
+	head := filepath.Join(server.Dir, "p/store-0/head")
+	whole := must(os.ReadFile(head))
+	check(t, os.WriteFile(head, append([]byte{^whole[0]}, whole[1:]...), 0o600))
+
+	began := time.Now()
+	server.Meddle(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if strings.Contains(r.URL.Path, "/check/") && time.Since(began) < 5*time.Second {
+			t.Error("the check of the server competes with the recovery (bug QH2)")
+		}
+		next.ServeHTTP(w, r)
+	})
+	check(t, c.Restart(deadline(t)))
+	c.staysDown("store-0", "the shard's objects are damaged")
+	c.has("route-1", crowd.saved())
+}

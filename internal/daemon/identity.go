@@ -27,6 +27,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/store/bucket"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
 
@@ -142,8 +143,8 @@ func (m *machine) checkStore(ctx context.Context, cfg shard.Config, card datadir
 		return true, err
 	}
 	switch err := m.checkIdle(ctx, cfg, copied && m.ClusterID == ""); {
-	case errors.Is(err, postgres.ErrDamaged) && !copied:
-		return true, nil // no shard can be counting in it
+	case (errors.Is(err, postgres.ErrDamaged) || errors.Is(err, bucket.ErrDamaged)) && !copied:
+		return true, nil // no shard can have started on it
 	case err != nil:
 		return true, err
 	}

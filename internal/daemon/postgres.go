@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -151,6 +152,9 @@ func (s *Settings) pooledURL(shard, shards int) string {
 
 var storeChecks = map[string]func(context.Context, string) error{"postgres": postgres.Check, "s3": bucket.Check}
 
+// bucketCheckDelay keeps a later start's check of a bucket, which is 300 requests, out of the way of the routes' recovery.
+const bucketCheckDelay = 15 * time.Second
+
 // checkDatabases looks for what would stop this machine's shards only later, under load or at a failover.
 // It refuses that on a first start. A machine that has served must serve on, so it only logs it.
 func (m *machine) checkDatabases(ctx context.Context) error {
@@ -163,6 +167,9 @@ func (m *machine) checkDatabases(ctx context.Context) error {
 		}
 		if checked[url] = true; m.hasServed() {
 			go func() {
+				if storeKind(url) == "s3" && !clock.Sleep(ctx, bucketCheckDelay) {
+					return
+				}
 				if err := check(ctx, url); err != nil && ctx.Err() == nil {
 					slog.Error("a --store needs attention", "shard", s.ID(), "err", err)
 				}

@@ -65,7 +65,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [ZI4](zi4-a-power-cut-during-healing.md) A power cut during healing needs an operator on six machines
 - [ZL1](zl1-every-worker-remembers-and-the-catalog-waits.md) At a hard limit, the catalog waits while every worker may be the last to know of a write (open on Lambda)
 - [ZL2](zl2-two-workers-share-a-slot.md) At full launchers, two workers that share a slot hold a place that another crew needs (open)
-- [QH2](qh2-a-crowded-restart-on-a-bucket-is-late.md) A cluster on a bucket came back late from a restart, on crowded cores
+- [QH2](qh2-a-crowded-restart-on-a-bucket-is-late.md) A cluster on a bucket comes back late from a restart, on crowded cores (fixed in part)
 - [ZM2](zm2-a-starved-cluster-recovers-late.md) A cluster that is short of processor time recovers late
 
 ## Fixed: lost data and wrong answers
@@ -789,6 +789,9 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QD1](qd1-one-bad-machine-held-up-every-call.md) Above twelve machines, one that was dead, hung or slow held up every store call
 - [QB1](qb1-a-late-retirement-died-with-its-leaders.md) A worker that retired late died with its leaderships
 - [QH1](qh1-a-checkpoint-thwarts-a-takeover.md) A checkpoint thwarted the takeover of a shard in a bucket
+- [QN1](qn1-a-shard-came-back-late-from-a-rival.md) A shard in a bucket came back up to 6 s after its rival had stopped
+- [QN2](qn2-damage-in-a-bucket-stopped-a-machine.md) One damaged object in a bucket stopped a whole machine
+- [QN3](qn3-one-lost-answer-stalled-a-takeover.md) One lost answer held up a shard's start in a bucket for 20 s
 - [QF4](qf4-ready-before-its-name-was-known.md) A pod was ready before the other machines knew its name
 - [QI1](qi1-a-lapsed-holds-end-was-forgotten.md) A list gave a lapsed hold's end by leaps that had been forgotten
 - [QM1](qm1-a-stop-cut-a-journeys-call.md) A gateway's stop cut a journey's call between its steps
