@@ -163,6 +163,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [the-wire.md](the-wire.md) | the way between the processes |
 | [turns-cost-half.md](turns-cost-half.md) | half of the peak's cores go on turns |
 | [turns-on-a-grid.md](turns-on-a-grid.md) | long turns keep to a common grid |
+| [the-ordinary-write.md](the-ordinary-write.md) | each wait of a write at the peak, and what would shorten it |
 | [two-prices.md](two-prices.md) | two things that 0.3.0 did, and what they cost |
 | [witness-core.md](witness-core.md) | the witnesses' core: what is built, and what is left |
 | [overlapping-censuses.md](overlapping-censuses.md) | a census waits for its slowest machine, so four may be under way; pacing by the median machine |
