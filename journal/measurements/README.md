@@ -39,3 +39,4 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [witnesses-independent-check.md](witnesses-independent-check.md) | an independent check of the witnesses' rule |
 | [where-the-time-goes.md](where-the-time-goes.md) | the peak on 42 and 200 real machines: a write's stages beside their limit, and what the machines did |
 | [backups-and-low-disks-independent-check.md](backups-and-low-disks-independent-check.md) | an independent check of backups in a bucket, and of low disks |
+| [check-of-moving-machines.md](check-of-moving-machines.md) | an independent check of moving machines, stops, probes and the chart |
