@@ -236,23 +236,42 @@ func moveAcrossARestart(t *testing.T, after func(*service) time.Duration) error 
 	})
 }
 
-// The leader's machine is cut off in a burst of calls. Its successor replays them from tiny tables, in whole pages.
+// cutLeaderInABurst cuts the leader's machine off in a burst of calls, and slows every host. Its successor replays them from tiny tables, in whole pages.
+func (s *service) cutLeaderInABurst(lag time.Duration) {
+	s.plan.scale, s.plan.details = 16384, 1024
+	s.replaceWorkers()
+	s.sendCalls(100, 30*ms)
+	s.sendCalls(300, 2*ms)
+	leader, _ := s.roles()
+	h := s.machineOf(leader)
+	s.cuts = append(s.cuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
+	s.slowDown(slowness{lag: lag}, s.hosts...)
+}
+
 func TestAReplayIsQuickOnASlowStoreWithWholePages(t *testing.T) {
 	t.Parallel()
 	many := oneRoute
 	many.seeds = 40 // under half are late
 	err := many.play(t, func(s *service) {
-		s.plan.scale, s.plan.details = 16384, 1024
-		s.replaceWorkers()
-		s.sendCalls(100, 30*ms)
-		s.sendCalls(300, 2*ms)
-		leader, _ := s.roles()
-		h := s.machineOf(leader)
-		s.cuts = append(s.cuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
-		s.slowDown(slowness{lag: 130 * ms}, s.hosts...)
+		s.cutLeaderInABurst(130 * ms)
 		s.call(hold, recovery)
 	})
 	knownissue.Expect(t, "L5", "has no answer after 5s", err)
+}
+
+// With this lag, L5 shows in about one seed of forty. It must not grow back.
+func TestAReplayIsSeldomLateOnALessSlowStore(t *testing.T) {
+	t.Parallel()
+	many, late := oneRoute, 0
+	many.seeds = 40
+	many.serve(t, func(s *service) {
+		if s.cutLeaderInABurst(100 * ms); s.call(hold, 2*recovery) > recovery {
+			late++
+		}
+	})
+	if late > 4 {
+		t.Errorf("%d recoveries of %d are late", late, many.seeds)
+	}
 }
 
 // A page of the history is still being fetched from tiny tables when its leader is killed. The next begins again.
