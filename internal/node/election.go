@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -45,6 +46,7 @@ type election struct {
 	former     group.Node    // the last leader known
 	voted      group.Node    // who last had this node's vote since then
 	standsLast bool          // this node was that leader, and another may do better
+	alone      bool          // since then, all the other workers have been dead at once
 
 	backed  backing
 	stood   time.Duration            // when this node last asked for pre-votes
@@ -87,6 +89,7 @@ func (e *election) leaderless() bool { return e.m.replica.Leader == 0 || e.leade
 // first leaders, and those that follow a dead worker's, are spread over its workers. Every
 // stride visits every node, since a group's size is prime.
 //
+// A lone survivor needs the successors anyway, so it keeps its place among them.
 // A slow worker goes last, and so does a former leader that was getting nowhere. Otherwise
 // a shard that keeps
 // restarting, and so raising the term, would have it elected again each time.
@@ -106,7 +109,7 @@ func (e *election) campaignDelay() (wait time.Duration) {
 		switch p := &m.peers[n]; {
 		case together && p.heardSince(m.restarted):
 			wait += 3 * stagger
-		case !p.rejoining && (p.heardSince(0) || e.former != n && !p.gone):
+		case !p.rejoining && (p.heardSince(0) || e.former != n && !p.gone || e.alone):
 			wait += stagger + m.cfg.Crew.Delay()/2
 		}
 	}
@@ -217,6 +220,8 @@ func (e *election) heardLeader() {
 }
 
 func (e *election) gone(n group.Node) {
+	lives := func(other group.Node) bool { return other != e.m.cfg.Self && !e.m.peers[other].gone }
+	e.alone = e.alone || !slices.ContainsFunc(e.m.cfg.Group.Nodes(), lives)
 	if n == e.m.replica.Leader {
 		e.leaderLost()
 	} else if e.leaderless() && (n == e.backed.candidate || !e.backing()) {
@@ -341,7 +346,7 @@ func (e *election) changed(was replica.Status) {
 	}
 	switch vote := m.log.Head().Vote; {
 	case is.Leader != 0:
-		e.former, e.backed, e.voted, e.standsLast = is.Leader, backing{}, 0, false
+		e.former, e.backed, e.voted, e.standsLast, e.alone = is.Leader, backing{}, 0, false, false
 		e.heardLeader()
 	case is.Term > was.Term && vote != 0:
 		e.vote(vote)

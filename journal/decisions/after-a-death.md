@@ -12,7 +12,7 @@ A worker of the peak leads about 133 routes. When it died, they went without a w
 | A new leader tells all who lately called its worker. After a death so do its followers, which was added after the timings | A gateway that had not asked called the dead worker, and searched 100 ms later |
 | A term's first entries go behind its probe | The first writes waited for two rounds of the store |
 | One unanswered probe of a silent worker has all its followers probe it | Searches are paced, and a quiet route began its own 400 ms only at its first call |
-| A newcomer leaves the election to a survivor that has asked for its vote | Its link is full of logs, and its fetches took up to 800 ms |
+| A newcomer leaves the election to a survivor that has asked for its vote, unless that is [the only one](../bugs/qm3-a-lone-survivor-led-everything.md) | Its link is full of logs, and its fetches took up to 800 ms |
 
 ## The limit
 

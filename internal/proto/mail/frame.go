@@ -42,7 +42,7 @@ type Peer struct {
 	Stalled bool
 	Full    bool // it takes terms, and nothing longer
 	Low     bool // see store.Low
-	Hurry   bool // from a leader: a node is slow or gone, so repeat a slow write sooner; with SignalResigned, stand at once
+	Hurry   bool // from a leader: a node is slow or gone, so repeat a slow write sooner; with SignalResigned, stand at once; with a pre-vote, stand as usual
 	// Load is the work of all the groups that the sender's worker leads, in requests a second.
 	// With SignalWarm it is that of this group alone.
 	Load int

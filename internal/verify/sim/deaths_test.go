@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -95,4 +96,26 @@ func TestTheSurvivorsOfAMajorityReplayBeforeItsSuccessorsCome(t *testing.T) {
 		}
 		s.call(hold, recovery)
 	})
+}
+
+// Bug QM3. It would replay every route's log on its one core, and then lead them all.
+func TestALoneSurvivorLeavesRoutesToTheSuccessors(t *testing.T) {
+	const routes, seeds = 20, 8
+	led := 0
+	fleet{routes: routes, nodesPerWorker: routes, lifetime: time.Hour, seeds: seeds}.serve(t, func(s *service) {
+		s.holdEverywhere(recovery)
+		workers := slices.Clone(s.workers)
+		for _, w := range workers[1:] {
+			w.kill()
+		}
+		s.holdEverywhere(recovery)
+		for _, r := range s.routes {
+			if r.leader == workers[0] {
+				led++
+			}
+		}
+	})
+	if 4*led > 3*routes*seeds {
+		t.Errorf("the survivors lead %d routes of %d", led, routes*seeds)
+	}
 }
