@@ -43,6 +43,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
+- [QM4](qm4-a-harmless-call-is-barred.md) A harmless call is held back after leaders have died beside it
 - [TA6](ta6-keepers-clock-delays-timers.md) A keeper's wrong clock put off sleepers' timers, long after it was right again (partly open)
 - [K136](k136-a-new-keepers-timers.md) Sleepers' timers are late after a keeper has changed
 - [K155](k155-the-sandbox-holds-a-deleted-file.md) The workers' sandbox holds a deleted file that had grown

@@ -40,3 +40,4 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [where-the-time-goes.md](where-the-time-goes.md) | the peak on 42 and 200 real machines: a write's stages beside their limit, and what the machines did |
 | [backups-and-low-disks-independent-check.md](backups-and-low-disks-independent-check.md) | an independent check of backups in a bucket, and of low disks |
 | [check-of-moving-machines.md](check-of-moving-machines.md) | an independent check of moving machines, stops, probes and the chart |
+| [attack-on-quicker-recoveries.md](attack-on-quicker-recoveries.md) | a model tester's attack on the quicker recoveries and reads |

@@ -160,3 +160,23 @@ func TestAReplyOrRecheckThatHangsOrEndsItsWorkerStopsNoCall(t *testing.T) {
 		})
 	}
 }
+
+// Bug QM4. The call is harmless. Leaders happen to die just as they are sent it, and then no more do.
+func TestACallThatLeadersDiedBesideIsSoonAnswered(t *testing.T) {
+	t.Parallel()
+	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 4, errands: true}.play(t, func(s *service) {
+		m := &deadly{s: s}
+		s.program = programOf(m)
+		s.killWorkers()
+		s.call(hold, recovery)
+		s.sendErrand("fatal")
+		if !s.runFor(patience, func() bool { return m.ends >= 5 }) {
+			t.Fatalf("only %d leaders have died", m.ends)
+		}
+		m.cured = true
+		s.call(hold, recovery)
+		s.sendErrand("fatal") // its caller asks again, at the same gateway
+		s.await(recovery, s.r.operations[len(s.r.operations)-1:])
+	})
+	knownissue.Expect(t, "QM4", "has no answer after 5s", err)
+}
