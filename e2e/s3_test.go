@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -226,4 +227,43 @@ func TestDamageInABucketStopsOnlyItsShard(t *testing.T) {
 	check(t, c.Restart(deadline(t)))
 	c.staysDown("store-0", "the shard's objects are damaged")
 	c.has("route-1", crowd.saved())
+}
+
+func TestFiveMachinesAreRestoredAtOnceIntoABucketThatLosesAnswers(t *testing.T) {
+	t.Parallel()
+	server := awstest.StartS3(t)
+	on := func(prefix string) site {
+		return newSite(t, fiveMachines(t, fmt.Sprintf("routes = 1\nstore = [%q]", server.URL(prefix)), "mailboxes = 1"))
+	}
+	old := on("p").foundAll()
+	check(t, old[0].WaitReady(deadline(t)))
+	old[0].allSettled("route-1")
+	crowd := gather(t, old[0].client(), "route-1")
+	saved := crowd.saved()
+	succeeds(t, "Backed up", "backup", "--incremental", "--data", old[2].Dir, server.URL("series"))
+	crowd.leave()
+	killAll(old)
+
+	server.Meddle(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if strings.Contains(r.URL.Path, "/restored/") && rand.IntN(10) == 0 {
+			next.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		}
+		next.ServeHTTP(w, r)
+	})
+	s := on("restored")
+	var restores sync.WaitGroup
+	for i := range 5 {
+		restores.Go(func() {
+			if out, err := command(t, nil, "restore", server.URL("series"), "--data", s.data(i), "--cluster", s.file(), "--machine", s.host(i)); err != nil {
+				t.Errorf("the restore of machine %d says %v: %s", i, err, out)
+			}
+		})
+	}
+	if restores.Wait(); t.Failed() {
+		return
+	}
+	machines := s.foundAll()
+	check(t, machines[0].WaitReady(deadline(t)))
+	machines[0].has("route-1", saved)
 }
