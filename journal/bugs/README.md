@@ -790,6 +790,7 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QD1](qd1-one-bad-machine-held-up-every-call.md) Above twelve machines, one that was dead, hung or slow held up every store call
 - [QB1](qb1-a-late-retirement-died-with-its-leaders.md) A worker that retired late died with its leaderships
 - [QH1](qh1-a-checkpoint-thwarts-a-takeover.md) A checkpoint thwarted the takeover of a shard in a bucket
+- [QN4](qn4-a-restart-forgot-that-the-bucket-had-gone-back.md) A restart forgot that the bucket had been seen to go back
 - [QN1](qn1-a-shard-came-back-late-from-a-rival.md) A shard in a bucket came back up to 6 s after its rival had stopped
 - [QN2](qn2-damage-in-a-bucket-stopped-a-machine.md) One damaged object in a bucket stopped a whole machine
 - [QN3](qn3-one-lost-answer-stalled-a-takeover.md) One lost answer held up a shard's start in a bucket for 20 s

@@ -16,7 +16,7 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [runs-on-postgres.md](runs-on-postgres.md) | load and faults with PostgreSQL as the store |
 | [independent-check.md](independent-check.md) | an independent check of frames, crews, circles, successions, watchers, upgrades, moves, joins and floods, on real processes |
 | [starved-check.md](starved-check.md) | why that check found answers late, and its attacks on new routes, `safe-to`, full launchers, held refusals and flipped bits |
-| [attack-bucket.md](attack-bucket.md) | an independent check of the store in a bucket: no wrong answer, and three bugs that delayed |
+| [attack-bucket.md](attack-bucket.md) | an independent check of the store in a bucket: no wrong answer in its runs, a loss that a restart forgot, and three bugs that delayed |
 | [attack-sleep.md](attack-sleep.md) | an independent attack on sleep: no wrong answer, a timer that never fired, and six other bugs |
 | [abstaining-keeper.md](abstaining-keeper.md) | a keeper that abstained kept sleepers down for ten seconds |
 | [earlier-checks.md](earlier-checks.md), [soak.txt](soak.txt) | the tallies of soaks and independent checks |

@@ -146,6 +146,10 @@ func (s *Store) Close() error {
 	s.stop(errClosed) // under the lock, so that no call adds a task after this
 	s.mu.Unlock()
 	s.tasks.Wait()
+	//guard:bucket-that-has-gone-back-is-marked false
+	if errors.Is(s.Err(), ErrWentBack) {
+		s.markLoss()
+	}
 	s.folder.close()
 	return nil
 }

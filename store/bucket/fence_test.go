@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -272,4 +273,33 @@ func TestNoLoadTakesMoreThan250PutsASecond(t *testing.T) {
 			t.Errorf("there were only %d", len(puts))
 		}
 	})
+}
+
+// Bug QN4. The loss is too small for the witnesses, and a read meets it first.
+func TestALossThatItsOwnerHasSeenOutlastsARestart(t *testing.T) {
+	for _, losesWrite := range []bool{true, false} {
+		story(t, usualSizes, func(t *testing.T, f *fake, _ *link, s *Store, c store.Claim) {
+			var older map[string][]byte
+			check(t, s.Write(t.Context(), c, put("seat", "held")))
+			time.Sleep(time.Second)
+			if f.with(func() { older = maps.Clone(f.objects) }); losesWrite {
+				check(t, s.Write(t.Context(), c, put("seat", "sold")))
+			}
+			time.Sleep(usualSizes.saveEvery)
+			f.with(func() { f.objects = older })
+			if _, err := s.Read(t.Context(), store.Counter("p")); !errors.Is(err, ErrWentBack) {
+				t.Fatalf("a read ends with %v", err)
+			}
+			s.Close()
+
+			_, folder := f.connect()
+			next, err := open(t.Context(), folder, usualSizes)
+			if err == nil {
+				defer next.Close()
+			}
+			if losesWrite && !errors.Is(err, ErrDamaged) || !losesWrite && (err != nil || valueOf(t, next, "p", "seat") != "held") {
+				t.Errorf("with a write lost (%v), it opens with %v", losesWrite, err)
+			}
+		})
+	}
 }

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -122,4 +123,16 @@ func (s *Store) isSaveDue() bool {
 	now, saved := s.log.confirmed, s.heads.last.mark
 	slots := min(max(s.log.savedBytes/bytesPerSlot, s.sizes.slots), 16*s.sizes.slots)
 	return now.slot >= saved.slot+uint64(slots) || now.end >= saved.end+uint64(s.sizes.logBytes)
+}
+
+// markLoss sends one more slot to a bucket that has gone back, since all else that knows of that ends with this process.
+// If the one that it builds on is lost, no later run opens the shard. The store's tasks have ended.
+func (s *Store) markLoss() {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	l, id := &s.log, s.heads.last.id
+	if found, _, err := s.folder.readHead(ctx); err == nil && found.id == id {
+		name := slotName(s.run, min(l.sent.slot+1, l.confirmed.slot+window))
+		s.folder.save(ctx, name, slot{l.confirmed, l.tail}.encode(id, name), "")
+	}
 }

@@ -18,6 +18,11 @@ var bucketGuards = []guard{
 		symptom: `acknowledged, and lost`,
 	},
 	{
+		name:    "bucket-that-has-gone-back-is-marked",
+		test:    test{"store/bucket", "TestALossThatItsOwnerHasSeenOutlastsARestart"},
+		symptom: `it opens with <nil>`,
+	},
+	{
 		name:    "bucket-keeps-its-seals",
 		test:    test{"store/bucket", "TestAZombiesSlotsAreShutOutForGood"},
 		symptom: `acknowledged, and lost`,
