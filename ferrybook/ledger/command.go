@@ -402,19 +402,6 @@ func readCommand(r *codec.Reader, v *Viewer) Command {
 	return c
 }
 
-func writeTime(w *codec.Writer, t Optional[int64]) {
-	if w.Bool(t.Given); t.Given {
-		w.Int(t.Value)
-	}
-}
-
-func readTime(r *codec.Reader) Optional[int64] {
-	if !r.Bool() {
-		return Optional[int64]{}
-	}
-	return Optional[int64]{r.Int(), true}
-}
-
 func writeSeats(w *codec.Writer, seats []int) {
 	w.Uint(uint64(len(seats)))
 	for _, seat := range seats {
