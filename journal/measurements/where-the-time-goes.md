@@ -66,6 +66,32 @@ On 200 machines, with both mended:
 | ten launchers' machines are cut off; timed from 2 s after | 0.2, 1.8, 3.3 s | 185, 1,139 |
 | 30% of the workers are killed, at three quarters of the load | the longest gap was 3.7 s | |
 
+## The second table
+
+This is `ed85c366`, with censuses and canvasses that overlap, and [turns on a grid](../decisions/turns-on-a-grid.md). **Its hosts were twice as busy, so it shows no gain, and every goal is missed.** The growth runs had no past, and 1,000 and 4,000 routes.
+
+| | 42 machines† | 10 to 25 s into a zone's cut | 10 machines at 10,000 writes a second | 40 at 36,000† |
+|---|--:|--:|--:|--:|
+| a datagram's round trip: mean, p50, p99 | 7.5, 4.4, 53 | | 6.3, 4.2, 32 | 11.9, 6.2, 74 |
+| **write p50, p99** | **126, 379** | 137, 524 | 69, 152 | 160, 635 |
+| the limit for p50 at that mean | 66 | | 56 | 101 |
+| the typical write, and the slowest 1%: | | | | |
+| client to gateway and back | 11, 223 | 13, 38 | 10, 44 | 18, 32 |
+| an election, a queue or state | 0, 136 | 0, 155 | 0, 11 | 0, 345 |
+| gateway to leader and back | 16, 35 | 19, 56 | 14, 53 | 20, 114 |
+| telling the time | 7, 17 | 11, 249 | 6, 11 | 15, 117 |
+| entry to commit | 91, 116 | 93, 201 | 38, 54 | 105, 226 |
+| a frame's delay, disk, save, and then census or look | 13, 5, 12, **44** | | 6, 2, 7, **5** | 13, 10, 24, **29** |
+| % of the cores that the hosts took, from a role's median machine; the most | 11 to 20; 48 | | 6 to 12, and 54 from a gateway | 13 to 31; 62 |
+| Mayfly's cores | 28 | | 10 | 33 |
+
+- **A zone's cut now takes p99 to 1.4 times the usual,** where it was ten times. Timed from a second after the cut, half of the routes had written in 0.3 s, 90% in 0.9 and the last in 3.5. The longest gap was 4.5 s.
+- **Ten machines are within 1.25 times their limit.** They ask each other directly. From 13 machines up, the census is the largest wait.
+- **It does not grow at the same p99 here.** 40 machines decided 3.6 times the load on 3.3 times the cores, but on a network that was twice as slow. Our own packets may be what slows it: idle machines had round trips of 3.4 ms beside busy ones with 8.
+- **The chief's pause is too long on a slow network.** A round took 28 ms, and a shard's petition 52. The median machine took 10 ms to answer, which the chief takes for an overload, so rounds were 22 ms apart for 6. Pausing only for the part that exceeds the usual round trip should save about 10 ms. That was not tried.
+
+Before there was a census or a save, [42 such machines](a-zone-at-the-peak.md) had a write p50 of 37 and a p99 of 65, on round trips of 2.0 and 13. All the runs on this page took 115 core-hours.
+
 ## Why 1,000 machines were not run
 
 200 settle it for these VMs. With no census at all, their median write takes 134 ms, where the goal is 75 at p99, and no run was valid. A census of 1,000 waits for five times as many hiccups.
