@@ -16,10 +16,20 @@ The wait of 2.5 s for a shard that has counted further, which was a suspect, did
 With one core for everything, a restart took 8.6 to 10.3 s, and on disks 2.2 to 3.5. No one change showed above that noise: 8.0 to 14.5 s without the check, 10.3 and 11.9 without `up`'s look, and 8.0 to 10.6 with fewer repeats. All of them gave 6.1 to 7.4 s.
 
 **Fix.** A request that brings nothing new is sent only after four beats, which is twice a PUT's usual time. A small shard takes a checkpoint after 64 slots, and not 128. A later start checks the server after 15 s.
-Side by side, each on two cores that other work kept full, restarts then took 8.9, 10.8 and 11.0 s, where they had taken 15.3 and 19.3. On disks they took 2.8 to 6.6.
+The gain is small unless the cores are starved. These ran side by side, beside other work, and are in seconds:
+
+| | before | after | disks |
+|---|---|---|---|
+| each on two cores that other work kept full | 15.3, 19.3 | 8.9, 10.8, 11.0 | 2.8 to 6.6 |
+| all on eight shared cores: the mean of ten, and the worst | 2.8, 3.6 | 2.5, 3.1 | 2.0, 2.7 |
+| the same again | 2.2, 2.9 | 2.1, 2.5 | 1.5, 1.9 |
+| on sixteen, behind a proxy that counted: the mean of four, and the worst | 2.9, 3.7 | **3.1, 3.9** | 1.8, 2.3 |
+
+That last run made 15,154 requests in all, for 16,905. The check's fell from 1,475 to 295, and PUTs of slots and GETs of the head by 8%. Reads of slots rose from 1,015 to 1,208, so the earlier checkpoints showed no gain there.
+Both builds had hit a limit of 100 s in an earlier try of it, at a load average of 400.
 
 **What that costs.** A lone call whose request is slow waits up to three more beats for its repeat. Under load every beat has new calls, so nothing changes.
 
-**What is left.** On starved cores a bucket still takes about twice as long as disks do, which are [late there too](zm2-a-starved-cluster-recovers-late.md).
+**What is left.** On starved cores a bucket still takes up to three times as long as disks do, which are [late there too](zm2-a-starved-cluster-recovers-late.md).
 
 **Tests.** `bucket.TestALoneCallTakesFewRequestsAndARestartReadsLittle`, `bucket.TestOneRequestThatHangsDelaysALoneCallLittle` and `e2e.TestDamageInABucketStopsOnlyItsShard`.
