@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -62,6 +63,9 @@ func TestAMachineNamesItself(t *testing.T) {
 		}
 
 		leadsTo.Store([]string{own})
+		if name := systemName(); name != golden.Must(os.Hostname()) {
+			t.Errorf("it takes %q for the system's host name", name)
+		}
 		hostname := "3f2a9c1d7b60"
 		systemName = func() string { return hostname } // this process runs no other test
 		if s, err := complete("127.0.0.1:8081"); err != nil || s.cached.Self.Host != own {
