@@ -278,6 +278,26 @@ func TestASilentMachineLosesItsSeatUntilItIsBack(t *testing.T) {
 	}
 }
 
+// The machine that knows better has no seat, and is next in line for none. The circle
+// has just been swept and no census is due, so only the failed glance can have it asked in time.
+func TestAGlanceThatFallsShortHasTheWholeCircleAsked(t *testing.T) {
+	for name, befall := range map[string]func(*machine){
+		"a seated machine has died": func(m *machine) { m.down = true },
+		"a seated machine hangs":    func(m *machine) { m.delay = time.Hour },
+	} {
+		w := nineSeated(t)
+		w.pass(Longest)
+		if !w.clears(2*looks.gap) || w.now-w.asker.swept > 2*looks.gap {
+			t.Fatal("the circle has not just been swept")
+		}
+		befall(w.machines[3])
+		w.machines[8].knowsBetter()
+		if w.clears(3*time.Second) || w.asker.Fate() != Behind {
+			t.Error("an old disk serves:", name)
+		}
+	}
+}
+
 func TestASilentMachineWithoutASeatHoldsUpNoCall(t *testing.T) {
 	w := nineSeated(t)
 	w.machines[7].delay = time.Hour

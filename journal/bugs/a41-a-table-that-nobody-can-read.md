@@ -12,4 +12,4 @@ for some 250 terms in eight seconds. A booking went unanswered, and no majority 
 **Cost.** Such a route now stops as a whole, though some calls may not have needed that table. If the table was only misread, on all five disks at once, it takes an acceptance to go on, which loses nothing.
 If it is gone, restore a backup: an acceptance gives up every log that needs it.
 
-**Test.** `sim.TestATableThatTheNodesHaveMissedIsSearchedFirst`.
+**Test.** `sim.TestANodeDoesNotRejoinWithATableThatItHasMissed` and `TestATableThatTheNodesHaveMissedIsSearchedFirst`.

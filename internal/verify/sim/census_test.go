@@ -107,6 +107,30 @@ func TestATableThatTheNodesHaveMissedIsSearchedFirst(t *testing.T) {
 	})
 }
 
+// Bug A41. The others' reads of tables are held up, so they have not missed it, and are a majority to rejoin from.
+// If A rejoined with the table that it has missed, it would lead, give up its record and rejoin without end.
+func TestANodeDoesNotRejoinWithATableThatItHasMissed(t *testing.T) {
+	play(t, func(s *stage) {
+		mend := s.misreadTables()
+		others := s.bar(from(s.current[B:]...), func(p *packet) bool {
+			return p.call != nil && p.call.query != nil && p.call.query.From[0] != logPrefix
+		})
+		s.ask(1, "s1", hold)
+		givenUp := func() bool { return s.r.member(A).head.Abandoned() }
+		s.campaign(s.current[A], givenUp)
+		s.must("A gives up its record", givenUp)
+		if s.runFor(time.Second, s.trusted(A)) {
+			t.Fatal("A is trusted again with the table that it has missed")
+		}
+		s.must("the others are still trusted", s.trusted(B, C, D, E))
+		others.lift()
+		s.staysDown()
+		s.saysWhatToDo(A)
+		mend()
+		s.goesOnAfterAcceptance()
+	})
+}
+
 // misreadTables makes a snapshot, and has every disk misread its tables, but for the manifest.
 func (s *stage) misreadTables() (mend func()) {
 	s.openSailing()

@@ -24,9 +24,17 @@ func TestLoggedTimeThatIsAheadRunsOnAcrossSleep(t *testing.T) {
 			began, short, long := d.now, d.holdFor(time.Minute), d.holdFor(70*time.Second)
 			if machines == 1 {
 				d.fallAsleep()
+			} else if last := d.r.leader.host.clock; d.runFor(30*time.Second, d.allAsleep) {
+				// A leader on the same machine could tell how long the sleep was. So it wakes on another.
+				for _, l := range d.launchers {
+					if h := l.host; h.clock == last {
+						d.cuts = append(d.cuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
+					}
+				}
 			}
 			d.wantAt(began+65*time.Second, short, ledger.Expired)
 			d.wantAt(began+69*time.Second, long, ledger.Held)
+			d.cuts = nil
 			d.runFor(15*time.Second, nil)
 			d.fallAsleep()
 		})

@@ -19,7 +19,7 @@ var circleGuards = []guard{
 	},
 	{
 		name:    "glance-that-falls-short-calls-for-whole-look",
-		test:    test{"internal/daemon/witness", "TestALargeClustersShardGoesBackWithItsMemoryAndItsClocks"},
+		test:    test{"internal/rollback", "TestAGlanceThatFallsShortHasTheWholeCircleAsked"},
 		symptom: `an old disk serves`,
 	},
 	{

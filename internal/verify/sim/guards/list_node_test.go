@@ -303,8 +303,8 @@ var nodeGuards = []guard{
 	},
 	{
 		name:    "record-names-table-that-its-node-missed",
-		test:    test{"internal/verify/sim", "TestATableThatTheNodesHaveMissedIsSearchedFirst"},
-		symptom: `node \d+ says ""`,
+		test:    test{"internal/verify/sim", "TestANodeDoesNotRejoinWithATableThatItHasMissed"},
+		symptom: `A is trusted again`,
 	},
 	{
 		name:  "lost-record-is-given-term-that-its-worker-remembers",

@@ -176,8 +176,8 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "rejoin-does-not-count-on-table-that-its-node-missed",
-		test:    test{"internal/verify/sim", "TestATableThatTheNodesHaveMissedIsSearchedFirst"},
-		symptom: `node \d+ says ""`,
+		test:    test{"internal/verify/sim", "TestANodeDoesNotRejoinWithATableThatItHasMissed"},
+		symptom: `A is trusted again`,
 	},
 	{
 		name:    "table-that-node-missed-is-searched-however-long-that-takes",
