@@ -36,21 +36,26 @@ func (l *Load) followFeed() {
 	}
 }
 
-// followPart follows a feed until ctx is done, or it is refused. A restart may give the gateways other addresses.
-func (l *Load) followPart(ctx context.Context, feed client.Feed, take func(client.Update)) error {
+// Client returns a client of the gateways as they are now, which waits a second for an answer. The caller closes it.
+func (l *Load) Client() (*client.Client, error) {
 	secure, err := l.target.BookingSecurity.ClientTLS()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for feed.After = map[string]string{}; ; {
-		cfg := client.Config{Token: l.target.BookingSecurity.Token, Patience: time.Second, HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: secure}}}
-		for _, g := range *cmp.Or(l.rediscovered.Load(), &l.target.Gateways) {
-			if secure != nil {
-				g = "https://" + g
-			}
-			cfg.Gateways = append(cfg.Gateways, g)
+	cfg := client.Config{Token: l.target.BookingSecurity.Token, Patience: time.Second, HTTP: &http.Client{Transport: &http.Transport{TLSClientConfig: secure}}}
+	for _, g := range *cmp.Or(l.rediscovered.Load(), &l.target.Gateways) {
+		if secure != nil {
+			g = "https://" + g
 		}
-		api, err := client.New(cfg)
+		cfg.Gateways = append(cfg.Gateways, g)
+	}
+	return client.New(cfg)
+}
+
+// followPart follows a feed until ctx is done, or it is refused. A restart may give the gateways other addresses.
+func (l *Load) followPart(ctx context.Context, feed client.Feed, take func(client.Update)) error {
+	for feed.After = map[string]string{}; ; {
+		api, err := l.Client()
 		if err != nil {
 			return err
 		}

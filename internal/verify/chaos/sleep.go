@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
@@ -26,9 +27,12 @@ const napAfter = "--idle-after=1s"
 func (t *trial) lull(share float64) {
 	t.load.SetPace(0)
 	t.undo = append(t.undo, func() { t.load.SetPace(1) })
+	broken := map[string]bool{} // a broken journey keeps its route awake, but a false alarm must not
 	for began := time.Now(); t.err == nil; t.sleep(50 * time.Millisecond) {
 		routes := slices.DeleteFunc(t.viewNow(), func(r admin.Route) bool {
-			return group.BuiltIn(r.Route) || r.Messages != nil && r.Messages.Alarms > 0 // a broken journey keeps its route awake
+			alarmed := r.Messages != nil && r.Messages.Alarms > 0
+			broken[r.Route] = alarmed && (broken[r.Route] || t.hasBrokenJourney(r.Route))
+			return group.BuiltIn(r.Route) || broken[r.Route]
 		})
 		all := len(routes)
 		if awake := slices.DeleteFunc(routes, func(r admin.Route) bool { return r.Asleep }); all > 0 && float64(all-len(awake)) >= share*float64(all) {
@@ -37,6 +41,27 @@ func (t *trial) lull(share float64) {
 			t.do(func() error { return fmt.Errorf("%w in %v: %d routes are still awake", errBroken, rebuild, len(awake)) })
 		}
 	}
+}
+
+// hasBrokenJourney reports whether a route can be seen to have one just now.
+func (t *trial) hasBrokenJourney(route string) bool {
+	api, err := t.load.Client()
+	if t.do(func() error { return err }); err != nil {
+		return false
+	}
+	defer api.Close()
+	r := api.Route(route)
+	for sailing, err := range r.Sailings(t.ctx, "") {
+		if err != nil {
+			return false
+		}
+		for _, err := range r.Sailing(sailing.Name).Journeys(t.ctx, client.JourneyFilter{Broken: true}) {
+			if err == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func naps(t *trial) {
