@@ -41,3 +41,4 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [backups-and-low-disks-independent-check.md](backups-and-low-disks-independent-check.md) | an independent check of backups in a bucket, and of low disks |
 | [check-of-moving-machines.md](check-of-moving-machines.md) | an independent check of moving machines, stops, probes and the chart |
 | [attack-on-quicker-recoveries.md](attack-on-quicker-recoveries.md) | a model tester's attack on the quicker recoveries and reads |
+| [review-of-guards-and-edited-tests.md](review-of-guards-and-edited-tests.md) | four guards that had stopped failing, and the tests that were edited for 0.4.0 |
