@@ -52,6 +52,9 @@ func (j *judge) answered(server int, took time.Duration) {
 // oftenLate returns how many late answers set a server apart. On a busy host all have hiccups, and to avoid whichever had
 // the last would leave the others its load. See journal/decisions/the-cliff.md.
 func (j *judge) oftenLate() int {
+	if len(j.servers) == 0 {
+		return fewestLate
+	}
 	counts := make([]int, len(j.servers))
 	for i, s := range j.servers {
 		counts[i] = bits.OnesCount32(s.late)
