@@ -31,14 +31,15 @@ func playPieces(security auth.Security, pieces ...string) *bytes.Buffer {
 }
 
 // transcript returns all that matters of a connection's answers.
-func transcript(answers io.Reader) (text string) {
+func transcript(answers io.Reader) string {
+	var text strings.Builder
 	for r := bufio.NewReader(answers); ; {
 		resp, err := http.ReadResponse(r, nil)
 		if err != nil {
-			return text
+			return text.String()
 		}
 		body, _ := io.ReadAll(resp.Body)
-		text += fmt.Sprintln(resp.StatusCode, resp.Header["Content-Type"], resp.Header["Allow"], resp.Header["Date"] != nil, string(body))
+		fmt.Fprintln(&text, resp.StatusCode, resp.Header["Content-Type"], resp.Header["Allow"], resp.Header["Date"] != nil, string(body))
 	}
 }
 
