@@ -1,6 +1,7 @@
 package awstest
 
 import (
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -42,10 +43,15 @@ func StartS3(t testing.TB) *S3 {
 	if err != nil {
 		t.Fatal("versitygw:", err)
 	}
-	transport := &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
 	server := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway.addr})
-	server.Transport = transport
-	server.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	// A kept connection that the server has just closed would fail a DELETE, which is not sent again.
+	server.Transport = &http.Transport{DisableKeepAlives: true, DisableCompression: true}
+	server.ErrorHandler = func(w http.ResponseWriter, r *http.Request, err error) {
+		if r.Context().Err() == nil {
+			log.Printf("versitygw: %s %s: %v", r.Method, r.URL.Path, err)
+		}
+		w.WriteHeader(http.StatusBadGateway)
+	}
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if meddle := s.meddler.Load(); meddle != nil && *meddle != nil {
 			(*meddle)(w, r, server)
@@ -56,7 +62,6 @@ func StartS3(t testing.TB) *S3 {
 	t.Cleanup(func() {
 		front.CloseClientConnections()
 		front.Close()
-		transport.CloseIdleConnections()
 		gateway.stop()
 	})
 	s.Endpoint, s.Direct = front.URL, "http://"+gateway.addr
