@@ -68,6 +68,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [ZL2](zl2-two-workers-share-a-slot.md) At full launchers, two workers that share a slot hold a place that another crew needs (open)
 - [QH2](qh2-a-crowded-restart-on-a-bucket-is-late.md) A cluster on a bucket comes back late from a restart, on crowded cores (fixed in part)
 - [ZM2](zm2-a-starved-cluster-recovers-late.md) A cluster that is short of processor time recovers late
+- [QO4](qo4-many-machines-on-four-cores.md) On too few cores, 160 machines stop serving sooner than before (open)
 
 ## Fixed: lost data and wrong answers
 
