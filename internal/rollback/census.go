@@ -50,7 +50,7 @@ func (a *Asker) tendCensus(now time.Duration, calls uint64) (again time.Duration
 		return stragglerPoll
 	case calls > c.covered && len(c.open) < maxPetitions && now >= c.next:
 		a.petition(now, calls)
-		c.covered, c.last, c.next = calls, now, now+a.censusGap()
+		c.covered, c.last, c.next = calls, now, now+max(a.censusGap(), min(2*a.roundTrip, Late/2))
 	}
 	return 0
 }

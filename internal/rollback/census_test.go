@@ -410,3 +410,23 @@ func TestAChiefHasOnlyAFewCensusesUnderWay(t *testing.T) {
 		t.Errorf("%d censuses have begun, and none is over", asked)
 	}
 }
+
+// Bug QO4.
+func TestCensusesDoNotOverlapWhileMostMachinesAreSlow(t *testing.T) {
+	w := newLargeWorld(t, 14)
+	for _, m := range w.machines {
+		m.delay = Prompt / 2
+	}
+	ask := func() {
+		w.chief().answer(Question{Number: w.Uint64(), Duty: ToCensus, Standings: []Standing{{Run: run, Count: count}}}, false, func(Answer) {})
+	}
+	ask()
+	w.pass(Late)
+	w.bystander().delay = time.Hour
+	for range int(section.patience/ms) - 5 {
+		ask()
+		if w.pass(ms); w.chief().relay.rounds != 1 {
+			t.Fatalf("%d censuses are under way", w.chief().relay.rounds)
+		}
+	}
+}

@@ -117,9 +117,10 @@ func (r *Relay) Tend(now time.Duration) (busy bool) {
 	for _, j := range over {
 		j.done(now)
 	}
-	// Some machine is nearly always slow, so a round does not wait for the last to be over.
+	// Some machine is nearly always slow, so a round does not wait for the last to be over, unless most are slow.
+	overlaps := r.rounds < maxRounds && r.usual < Prompt/2
 	//guard:call-shares-no-census-that-began-before-it insert if r.rounds > 0 { for _, p := range r.waiting { p.reply(Finding{}, 0) }; r.waiting = nil }
-	if r.rounds < maxRounds && len(r.waiting) > 0 && now >= r.next {
+	if (r.rounds == 0 || overlaps) && len(r.waiting) > 0 && now >= r.next {
 		r.takeAll(now)
 	}
 	return len(r.jobs)+len(r.waiting) > 0
