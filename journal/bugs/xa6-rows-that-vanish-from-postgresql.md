@@ -44,3 +44,5 @@ That still left two cases.
 
 **Tests.** `postgres.TestACallThatMeetsDamageFails`, `TestACallChangesNoRowThatHasTakenAnothersPlace`, `TestRacingPutsAndDeletesAreNoDamage` and `TestFormatOfTheLayout`;
 `shard.TestADamagedSchemaIsKeptWhileItMayBeNeeded`; `progress.TestADatabaseThatWentBackWhileItsShardWasDownGetsANewBoot`; `e2e.TestAShardWhoseDatabaseIsDamagedRefills`.
+
+**Since each transaction stores a mark,** the tester's script finds no page that has only the route's rows, and cannot run. It was staged again with other rows allowed on that page, five times, in three of which they were only marks. The route waited each time, and the sale came back with the other shards.

@@ -43,3 +43,4 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [attack-on-quicker-recoveries.md](attack-on-quicker-recoveries.md) | a model tester's attack on the quicker recoveries and reads |
 | [review-of-guards-and-edited-tests.md](review-of-guards-and-edited-tests.md) | four guards that had stopped failing, and the tests that were edited for 0.4.0 |
 | [rounds-and-wire-independent-check.md](rounds-and-wire-independent-check.md) | an independent check of overlapping rounds, and of HTTP/2 in a flood |
+| [old-bugs-scripts.md](old-bugs-scripts.md) | the 149 scripts of earlier releases' bugs, run again |
