@@ -44,3 +44,4 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [review-of-guards-and-edited-tests.md](review-of-guards-and-edited-tests.md) | four guards that had stopped failing, and the tests that were edited for 0.4.0 |
 | [rounds-and-wire-independent-check.md](rounds-and-wire-independent-check.md) | an independent check of overlapping rounds, and of HTTP/2 in a flood |
 | [old-bugs-scripts.md](old-bugs-scripts.md) | the 149 scripts of earlier releases' bugs, run again |
+| [runs-of-0.4.0.md](runs-of-0.4.0.md) | every run behind the manual's figures for 0.4.0, and a write's stages beside their limit |
