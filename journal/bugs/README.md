@@ -803,3 +803,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QO2](qo2-a-long-name-was-judged-again.md) Two bytes of an HTTP/2 header cost 4 kB of work
 - [QO3](qo3-a-vote-did-not-wait-for-a-slow-link.md) A vote no longer waited for a machine with a slow link
 - [QM3](qm3-a-lone-survivor-led-everything.md) When four workers of five died, the fifth replayed and led nearly every route
+- [QI2](qi2-mayhem-timed-a-pause-as-a-recovery.md) `chaos` counted a pause that was still going on as a late recovery

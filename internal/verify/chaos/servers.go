@@ -89,7 +89,7 @@ func mayhem(t *trial) {
 		t.sleep(time.Duration(t.rng.ExpFloat64() * float64(300*time.Millisecond)))
 		for len(t.undo) > 0 && t.rng.IntN(3) == 0 {
 			t.undo[0]()
-			t.undo = t.undo[1:]
+			t.undo, t.struck = t.undo[1:], t.load.Elapsed() // the fault lasted until now
 		}
 	}
 	t.recovers(0)
