@@ -1,6 +1,6 @@
 # The runs behind the manual's figures for 0.4.0
 
-Three 32-core AMD EPYC VMs ran these, one for each section. Every run is here, in its order, and none was repeated. **No answer was wrong.** Waits are in ms, and † marks a run whose generator fell behind.
+Three 32-core AMD EPYC VMs ran these, one for each section. Every run is here, in its order. Only the comparison of releases was repeated. **No answer was wrong.** Waits are in ms, and † marks a run whose generator fell behind.
 Rows are arguments of `scripts/peak.sh`. "Taken" is the cores that the VM's host kept. Cores by role are those of gateways, mail, shards and workers.
 
 ## Faults, a flood and 160 machines
@@ -33,6 +33,17 @@ The row was `peak --warmup 4s --duration 20s`. 0.3.0 is `17bf798e`, and 0.4.0 is
 
 The host counted 1,428 to 1,486 core-seconds for a whole run of 0.3.0, and 984 to 1,101 for one of 0.4.0.
 An earlier comparison, on a quieter host and before [the grid](../decisions/turns-on-a-grid.md), had p99s of 30.7, 31.5 and 33.5 on 17 cores, and 0.3.0's only valid run had 64 on 20.9.
+
+The same comparison then ran on a fourth VM, at `cb8c0639`. The first run's long p99.9 was not traced.
+
+| | taken | write p50, p99, p99.9 | cores |
+|---|--:|---|--:|
+| 0.3.0† | 1.0 | 40.2, 311, 631 | 20.6 |
+| 0.4.0 | 0.0 | 19.1, 36.9, 467 | 15.2 |
+| 0.3.0 | 0.1 | 26.9, 70.7, 107 | 21.1 |
+| 0.4.0 | 0.1 | 18.7, 27.5, 34.3 | 14.8 |
+| 0.3.0 | 0.1 | 25.7, 62.2, 106 | 20.9 |
+| 0.4.0 | 0.1 | 18.8, 27.9, 37.1 | 14.8 |
 
 ## Ten minutes, and other loads
 
