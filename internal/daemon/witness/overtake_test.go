@@ -99,9 +99,9 @@ func TestAShardThatIsShownAnothersMarkLateIsJudgedBehind(t *testing.T) {
 	t.Parallel()
 	site, db := newSite(t, fiveAnd()...), &marked{volume: newVolume(t)}
 	s := site[0].run(db).stepping()
+	cutOff(true, site[4]) // before any question, since a late answer to one would show the mark too soon
 	s.confirmsTransaction()
 	golden.Must(site[4].tells(s.history.last().Boot, s.steps.commits.progress().last.Step+1))
-	cutOff(true, site[4])
 	for range keptLaps*rollback.RingSize + 1 {
 		golden.Must(s.transacts())
 	}
