@@ -496,4 +496,13 @@ func TestTheFeedCommand(t *testing.T) {
 	if lines := run("bob", "--after", after); len(lines) != 1 || !strings.Contains(lines[0], `held: seat 2 for "bob"`) {
 		t.Errorf("from there it prints %q", lines)
 	}
+
+	// Bugs WC1 and WC4: the file is as Windows saves it, and the booking has more than seats.
+	check(t, os.WriteFile(after, fmt.Appendf(nil, "\ufeff{\"route-1\":%q}\r\n", last.Position), 0o600))
+	noon := c.client().Route("route-1").Sailing("noon")
+	must(noon.Alter(deadline(t), client.Alteration{Pools: client.Amounts{"cabins": 2}}))
+	must(noon.Hold(deadline(t), client.Hold{Count: 1, Take: client.Amounts{"cabins": 1}, Customer: "eve"}))
+	if lines := run("eve", "--after", after); len(lines) != 3 || !strings.Contains(lines[2], `held: seat 3 and cabins=1 for "eve"`) {
+		t.Errorf("from there it prints %q", lines)
+	}
 }

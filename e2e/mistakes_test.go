@@ -56,6 +56,8 @@ func TestABadStartIsExplainedAndChangesNothing(t *testing.T) {
 		"--cluster /no/such/file":                                            "no such file",
 		"--cluster " + file("1", "[[machines]\n"):                            "line",
 		"--cluster " + file("2", "[settings]\nrutes = 3\n"+five):             `unknown setting "rutes"`,
+		"--cluster " + file("wc7", "[settings]\nmachine = 'a'\n"+five):       "give --machine on the command line",
+		"--cluster " + file("wc7z", "[settings]\nzone = 'a'\n"+five):         "belongs in a [[machines]] table",
 		"--cluster " + file("3", "[settings]\nreplicas = 4\n"+five):          "replicas must be 1, 3 or 5",
 		"--cluster " + file("4", strings.Replace(five, "1-5", "1-4", 1)):     "on 4 machines",
 		"--cluster " + file("5", five):                                       "must share a secret",

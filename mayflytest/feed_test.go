@@ -76,7 +76,7 @@ func TestAnyMachineCanOfferAFeed(t *testing.T) {
 		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
 			var line struct {
 				Route, Scope, Key, Value, Position, Trouble string
-				Reset                                       bool
+				Reset, Deleted                              bool
 			}
 			must(json.Unmarshal(lines.Bytes(), &line))
 			switch {
@@ -86,6 +86,8 @@ func TestAnyMachineCanOfferAFeed(t *testing.T) {
 				if positions[line.Route] = line.Position; len(seen) > 0 && strings.HasSuffix(seen[len(seen)-1], last) {
 					return seen
 				}
+			case line.Deleted:
+				return append(seen, line.Route+" deleted")
 			case line.Reset:
 				seen = append(seen, line.Route+" reset")
 			case line.Route != "":
@@ -116,7 +118,12 @@ func TestAnyMachineCanOfferAFeed(t *testing.T) {
 	pin("second", "supper=late")
 	expect(follow("board", "late"), "second reset", "second hall supper=late")
 
+	// Bug WC3.
+	delete(positions, "second")
+	expect(follow("bored", ""), `the position is from another feed: the route runs the state machine "board"`)
 	clear(positions)
+	expect(follow("bored", ""), `no route runs the state machine "bored" yet, but some run ["board" "mute"]`)
+
 	expect(follow("mute", ""), "the state machine offers no feed: it lacks the methods of mayfly.Feeding")
 	expect(follow("ferrybook", ""), "404 Not Found")
 }

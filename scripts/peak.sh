@@ -11,6 +11,7 @@ peak) flags="$peak --duration 10m" ;;
 headroom) flags="$peak --rate 60000 --duration 2m" ;;
 most) flags="$peak --rate 30000 --duration 2m" ;;
 feed) flags="$peak --duration 90s --feed 4" ;;
+new-consumer) flags="$peak --duration 10s --follow=false --past 135KB --scenario new-consumer" ;;
 unfollowed) flags="$peak --duration 90s --follow=false" ;;
 storm) flags="$peak --duration 15s --scenario storm --repeat 3" ;;
 stall) flags="$peak --duration 15s --scenario stall --repeat 3" ;;
@@ -33,7 +34,7 @@ real-day) flags="$real --duration 2m" ;;
 real-storm) flags="$real --duration 15s --scenario storm --repeat 3" ;;
 reads) flags="--routes 200 --rate 4000 --duration 1m --reads-per-write 20 --gateways 4" ;;
 *)
-	echo "usage: $0 peak|headroom|most|feed|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|{dead,hung,slow}-{leader,seed,front}|retries|flood|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|views|asleep|restart-machine|wake|wake-all|many-routes|day|real-day|real-storm|reads [bench flags]" >&2
+	echo "usage: $0 peak|headroom|most|feed|new-consumer|unfollowed|storm|stall|restart-shards|restart-mailboxes|restart-all|{dead,hung,slow}-{leader,seed,front}|retries|flood|serial|together|undelayed|mailbox|overload|on-sale|on-sale-http2|neighbours|views|asleep|restart-machine|wake|wake-all|many-routes|day|real-day|real-storm|reads [bench flags]" >&2
 	exit 2
 	;;
 esac

@@ -38,7 +38,8 @@ func backupsCommand() *cobra.Command {
 			return printView(cmd.OutOrStdout(), list, asJSON)
 		},
 	}
-	// --json is for scripts, and is off because people read the text more easily.
+	// --json is for scripts, and is off because people read the text more easily. It has no gain to measure, and no journal
+	// entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.AddCommand(pruneCommand())
 	return cmd

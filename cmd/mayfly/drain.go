@@ -59,7 +59,9 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		},
 	}
 	port.addFlags(cmd)
-	// These two choose what the command does. They have no gain to measure. See journal/decisions/healing.md.
+	// These two have no gain to measure. --undo keeps a shard in use after all, and is off because the command is for
+	// draining. --detach frees a script that starts several drains, and is off because only the drain's end says that the
+	// disk may go. See journal/decisions/healing.md.
 	cmd.Flags().BoolVar(&undo, "undo", false, "call the drain off, so that it is given records again")
 	cmd.Flags().BoolVar(&detach, "detach", false, "begin the drain, and do not wait for it")
 	return cmd

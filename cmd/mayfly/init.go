@@ -41,7 +41,8 @@ that fails. Each machine with a shard does so too, before its first start.
 
 After a restore it asks the backup's machines, and fails while the old cluster
 runs there, unless it is given --trial. If some are silent, --replace with the
-old cluster's ID is your word that they are off.
+old cluster's ID is your word that they are off. On a lone machine it is
+"mayfly up" that asks, and --data keeps those flags for it.
 The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		Example: "  mayfly init --data data\n  mayfly init --admin store1:8081",
 		Args:    cobra.NoArgs,
@@ -50,7 +51,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 				return err
 			}
 			if cmd.Flags().Changed("data") {
-				if err := datadir.Init(data, order.Replaces...); err != nil {
+				if err := datadir.Init(data, order.Trial, order.Replaces...); err != nil {
 					return err
 				}
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "The next `mayfly up` in %s founds a new cluster.\n", data)
@@ -69,7 +70,6 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 	cmd.Flags().StringVar(&data, "data", "", "the data `folder` of a lone machine, which is not running")
 	addFoundingFlags(cmd, &order)
 	cmd.Flags().StringArrayVar(&stores, "store", nil, "the `URL` that \"mayfly up\" will have, also read from $MAYFLY_STORE; an s3:// one is refused unless its conditional writes hold")
-	cmd.MarkFlagsMutuallyExclusive("data", "trial")
 	port.addFlags(cmd)
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagsMutuallyExclusive("data", "admin")
@@ -77,9 +77,11 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 }
 
 func addFoundingFlags(cmd *cobra.Command, order *instance.Order) {
+	// --replace lets a founding go on without a cluster that cannot be found. It is off because that one may still hold
+	// bookings, or sell. Give it once you know that it is gone for good. See journal/decisions/landmark.md.
 	cmd.Flags().StringSliceVar(&order.Replaces, "replace", nil, "give up the cluster with this `ID`, which has run in the same folders, or was backed up on machines that are now off")
-	// --trial lets a backup be tried on several machines beside its cluster. It is off because the two would sell the
-	// same seats. See journal/bugs/k106-old-seeds-sold-during-a-restore.md.
+	// --trial lets a backup be tried beside its cluster. It is off because the two would sell the same seats.
+	// Use it only where no customer will reach the new cluster. See journal/bugs/k106-old-seeds-sold-during-a-restore.md.
 	cmd.Flags().BoolVar(&order.Trial, "trial", false, "after a restore: the new cluster is not for customers, so the old one may run on")
 }
 

@@ -61,7 +61,8 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.StringVar((*string)(&w.Profile), "profile", string(bench.Heavy), "the kind of `day`: heavy or light")
 	flags.Float64Var(&w.Rate, "rate", rate, "writes a second")
 	flags.Float64Var(&w.Orders, "orders", w.Orders, "so many more `customers` a second, who search, book returns with cars, and change them; --rate 0 leaves only those")
-	// --rough tests more promises, and gains no speed. It is off in bench because it is no real day. See journal/decisions/real-day.md.
+	// --rough tests more promises, and gains no speed. It is off in bench because it is no real day. Turn it on to test
+	// journeys, as chaos does. See journal/decisions/real-day.md.
 	flags.BoolVar(&w.Rough, "rough", w.Rough, "those customers fight over seats, change and abandon far more, and have sailings cancelled")
 	flags.Float64Var(&w.ReadsPerWrite, "reads-per-write", 1, "reads for each write")
 	flags.IntVar(&f.target.Routes, "routes", 0, "load route-1 to route-`N` (default: 20, or all that a running cluster has)")
@@ -75,6 +76,8 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	// stays comparable with the old figures. Turn them on to time what followers see. They gain no speed. See
 	// journal/decisions/load-generator.md.
 	flags.BoolVar(&w.Follow, "follow", false, "follow every route's log as server-sent events; --follow=false does not (default: on a heavy day)")
+	// --feed times and checks what a feed's consumer sees. It is off because it costs about 57 µs a write, which the main
+	// job's figures do not have. Turn it on to size a cluster that has a consumer. See journal/decisions/feed.md.
 	flags.IntVar(&w.Feed, "feed", 0, "follow by a feed in `N` parts, in place of the logs")
 	flags.Var(&f.past, "past", "first grow each route to this size, through the API (default: 100kB, or 0 on a light day)")
 	flags.IntVar(&w.PastRoutes, "past-routes", 0, "grow only route-1 to route-`N` (default: all)")

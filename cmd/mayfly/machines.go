@@ -39,7 +39,8 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		},
 	}
 	port.addFlags(cmd)
-	// As for `mayfly status`.
+	// --json is for scripts, and is off because people read the text more easily. It has no gain to measure, and no journal
+	// entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

@@ -10,14 +10,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon"
 	"github.com/ferrybook/mayfly/internal/daemon/backup"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
-	"github.com/ferrybook/mayfly/internal/daemon/instance"
 )
 
 func restoreCommand() *cobra.Command {
 	var s daemon.Settings
 	var options daemon.RestoreOptions
 	var checkOnly, inPlace, all bool
-	var founding instance.Order
 	// A cluster file may hold any flag of `up`, and only a few of them matter here.
 	upFlags := pflag.NewFlagSet("up", pflag.ContinueOnError)
 	s.Bind(upFlags)
@@ -27,9 +25,9 @@ func restoreCommand() *cobra.Command {
 		Short: "Make a new cluster from a backup, or from a stopped cluster's own stores",
 		Long: `Make this machine's data folder, which must be empty, from a backup. The result
 is a new cluster, with a new ID, and the shape and the routes of the old one. It
-never hears the old one, so it may run beside it. FOLDER may be a series, for
-its latest backup, or any one of the backups in a series. A bucket is named as
-for "mayfly backup".
+never hears the old one, and so is founded beside it only with --trial. FOLDER
+may be a series, for its latest backup, or any one of the backups in a series.
+A bucket is named as for "mayfly backup".
 
 With --in-place, take a stopped cluster's own folder and stores instead. That is
 the way on when the catalog is lost. It changes no route's records.
@@ -46,6 +44,7 @@ tools have made, and several such need --one-instant. In place, only a table
 must be a copy.
 If the command is cut short, run it again.`,
 		Example: `  mayfly restore backups/monday --data restored
+  mayfly restore backups/monday --data trial --trial
   mayfly restore backups/monday --cluster cluster.toml
   mayfly restore s3://backups/series --cluster cluster.toml --all
   mayfly restore backups/monday --check
@@ -59,9 +58,6 @@ If the command is cut short, run it again.`,
 			}
 			if all && s.File == "" {
 				return errors.New("--all needs --cluster")
-			}
-			if !all && (founding.Trial || founding.Replaces != nil) {
-				return errors.New("--trial and --replace go with --all, or else with `mayfly init`")
 			}
 			return nil
 		},
@@ -89,7 +85,7 @@ If the command is cut short, run it again.`,
 				return err
 			}
 			if all {
-				m, cluster, err := daemon.RestoreAll(cmd.Context(), s, args[0], options, founding)
+				m, cluster, err := daemon.RestoreAll(cmd.Context(), s, args[0], options)
 				if err != nil {
 					return err
 				}
@@ -99,6 +95,9 @@ If the command is cut short, run it again.`,
 			}
 			next := "Start `mayfly up` there, which founds a new cluster."
 			if !s.IsLone() {
+				if options.Founding.Trial || options.Founding.Replaces != nil {
+					return errors.New("on several machines, --trial and --replace go with --all, or else with `mayfly init`")
+				}
 				next = "Once every machine is restored, start them, and run `mayfly init` to found a new cluster."
 			}
 			advise := func(err error) error {
@@ -143,21 +142,25 @@ If the command is cut short, run it again.`,
 	// --check finds a flaw before the backup is needed; there is no figure to measure. It is off because it restores
 	// nothing. Use it on each backup that you keep. See journal/bugs/s4-backup-called-whole.md.
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read the whole backup, and say whether it could be restored")
+	// --in-place keeps the writes since the last backup; there is no figure to measure. It is off because it takes a stopped
+	// cluster's own stores out of that cluster. Use it when the catalog is lost. See journal/decisions/new-cluster.md.
 	cmd.Flags().BoolVar(&inPlace, "in-place", false, "restore from this machine's own stores, and not from a backup")
-	// Without --misdated, a backup from a clock that was years ahead could not be restored. It is off because a clock
-	// that is behind looks the same. See journal/bugs/k115-a-restore-under-a-clock-that-is-behind.md.
+	// Without --misdated, a backup from a clock that was years ahead could not be restored. It is off because a clock that
+	// is behind looks the same. Give it once you have checked this machine's clock. See
+	// journal/bugs/k115-a-restore-under-a-clock-that-is-behind.md.
 	cmd.Flags().BoolVar(&options.Misdated, "misdated", false, "go on although the backup's date is in the future: this machine's clock is right")
-	// --one-instant lets a point-in-time recovery of several stores be used. It is off because copies from different
-	// times can lack a whole route. See journal/bugs/tc5-a-move-between-two-dumps.md.
+	// --one-instant lets a point-in-time recovery of several stores be used. It is off because copies from different times
+	// can lack a whole route. Give it if all are of one instant, or of the stopped cluster. See
+	// journal/bugs/tc5-a-move-between-two-dumps.md.
 	cmd.Flags().BoolVar(&options.OneInstant, "one-instant", false, "take several stores that other tools have copied: all show one instant, or the stopped cluster")
-	// --earlier-routes goes back to a history that release 0.1.0 gave up. It is off because it gives up the present
-	// one. See journal/bugs/k117-a-copy-of-another-history.md.
+	// --earlier-routes goes back to a history that release 0.1.0 gave up. It is off because it gives up the present one. Use
+	// it if that loss was accepted by mistake, and its disks are back. See journal/bugs/k117-a-copy-of-another-history.md.
 	cmd.Flags().BoolVar(&options.EarlierRoutes, "earlier-routes", false, "with --in-place: go back to the routes from before release 0.1.0 accepted the catalog's loss")
 	cmd.MarkFlagsMutuallyExclusive("in-place", "one-instant")
 	// --all restores any number of machines with one command; there is no figure to measure. It is off because each must
 	// be able to read the backup. Use it with a bucket. See journal/decisions/backups-in-a-bucket.md.
 	cmd.Flags().BoolVar(&all, "all", false, "have every waiting machine of --cluster restore itself, and found the cluster")
-	addFoundingFlags(cmd, &founding)
+	addFoundingFlags(cmd, &options.Founding)
 	cmd.MarkFlagsMutuallyExclusive("check", "in-place", "all")
 	for _, own := range []string{"data", "machine", "store", "shards", "cluster-id"} { // each `up` has its own
 		cmd.MarkFlagsMutuallyExclusive("all", own)

@@ -86,7 +86,8 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		},
 	}
 	port.addFlags(cmd)
-	// --wait is off for the same reason as that of safe-to. See journal/decisions/safe-to-stop.md.
+	// --wait spares a script its own loop. It is off so that a person gets the answer at once. Give it after a disk has been
+	// replaced. See journal/decisions/safe-to-stop.md.
 	cmd.Flags().DurationVar(&wait, "wait", 0, "ask again for this `long`, until it is refilled")
 	return cmd
 }

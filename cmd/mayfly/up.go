@@ -75,8 +75,9 @@ on each line. Those, and --tls-cert, are reloaded when they change.`,
 		},
 	}
 	s.Bind(cmd.Flags())
-	// --demo gives a first try something to look at; there is no gain to measure, and no journal entry. It is off
-	// because it books real seats. `make run` turns it on.
+	// --demo gives a first try something to look at; there is no gain to measure. It is off because it books real seats, and
+	// lets the live page kill workers. Turn it on only to try Mayfly, as `make run` does. See
+	// journal/decisions/live-page.md.
 	cmd.Flags().BoolVar(&s.Demo, "demo", false, "once ready, open a sailing and book a first seat on it, and let the live page book more and kill workers")
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagFilename("cluster", "toml")

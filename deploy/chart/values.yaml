@@ -30,13 +30,15 @@ service:
   type: ClusterIP
   annotations: {}
 
-# Needs the Prometheus Operator's resource types, which is why it is off.
+# Scrapes the cluster, and installs its alerts. It is off because it needs the Prometheus Operator's resource types.
+# Turn it on wherever those are installed. See journal/decisions/kubernetes.md.
 monitoring:
   enabled: false
   labels: {} # those that your Prometheus selects rules and scrape configurations by
   tokenSecret: mayfly-monitor # with the key token
 
-# A continuous series, which the first pod takes: docs/operate/backup.md. It is off until it has a bucket.
+# A continuous series, which the first pod takes: docs/operate/backup.md. A restore then loses only the last interval.
+# It is off because it needs a bucket. Give one to any cluster with real bookings. See journal/decisions/backups-in-a-bucket.md.
 backup:
   url: "" # s3://BUCKET/PREFIX
   every: 30s
@@ -44,11 +46,13 @@ backup:
   secret: mayfly-backup # its keys become variables, such as AWS_ACCESS_KEY_ID
   authorities: mayfly-authorities # a ConfigMap of the certificates that vouch for the bucket: the image has none
   # Gives the machines that secret too, for `mayfly restore --all`. It is off because their workers would inherit it.
+  # Turn it on for the length of a restore. See journal/decisions/kubernetes.md.
   restoring: false
   resources:
     requests: {cpu: 100m, memory: 128Mi}
 
-# Takes all the pods away, and keeps their volumes.
+# Takes all the pods away, and keeps their volumes. It is off because nothing is then served. Turn it on for an
+# upgrade that takes a full stop, or a restore. See journal/decisions/kubernetes.md.
 stopped: false
 
 clusterDomain: cluster.local

@@ -73,7 +73,8 @@ func (t trip) answer() (placed, error) {
 	case final:
 		return a, nil
 	case t.Op == ledger.Detach:
-		return a, t.awaitDetached(a.Report.Booking.Tie)
+		a.Code, err = t.awaitDetached(a.Report.Booking.Tie)
+		return a, err
 	}
 	later, err := t.await(a.Journeys[0].Name, holdHasEnded)
 	if a.Verdict = later.Hold.Value; err == nil && later.Code != ledger.OK { // the home has been set back since
@@ -138,14 +139,18 @@ func (t trip) booking() (ledger.Booking, error) {
 }
 
 // awaitDetached waits until the leg has logged its home's reply. It may be the leg of a change by then, whose home is its own sailing.
-func (t trip) awaitDetached(was *ledger.Tie) error {
+// One that was cancelled first stays a leg for good, so every retry gets the same code.
+func (t trip) awaitDetached(was *ledger.Tie) (ledger.Code, error) {
 	for {
 		b, err := t.booking()
-		if err != nil || !b.InJourney() || b.Cancelled || b.Tie.Journey != was.Journey {
-			return err
+		switch {
+		case err != nil || !b.InJourney() || b.Tie.Journey != was.Journey:
+			return ledger.OK, err
+		case b.Cancelled:
+			return ledger.SailingCancelled, nil
 		}
 		if err := t.Pause(); err != nil {
-			return err
+			return ledger.OK, err
 		}
 	}
 }

@@ -296,3 +296,35 @@ func TestALimitedTokensWriteToNoJourneyIsRemembered(t *testing.T) {
 		t.Errorf("%d %s became %s", status, first, again)
 	}
 }
+
+// Bug WA1.
+func TestADetachOnACancelledSailingIsAnsweredAsItIsLogged(t *testing.T) {
+	for _, story := range []struct {
+		end    string
+		status int
+		code   string
+	}{{"release", 200, ""}, {"sell", 409, "sailing_cancelled"}} {
+		n, c := newNetwork(t, auth.Security{}, false, "r", "back")
+		openBoth(c)
+		j := made(t, c, `POST sailings/s/journeys h `+aReturn)
+		made(t, c, "POST sailings/s/journeys/"+j.Journey+"/"+story.end+" e")
+		c.Expect("DELETE sailings/s retire", 200, "")
+		leg := "/v1/routes/back/sailings/s/bookings/" + j.Legs[1].Booking
+		n.do(func() { n.Paused = true })
+		c.Expect("POST "+leg+"/detach d", 504, "timeout")
+		c.Expect("POST /v1/routes/back/sailings/s/cancel storm", 200, "")
+		n.do(func() {
+			n.Paused = false
+			n.Run()
+		})
+
+		c.Expect("POST "+leg+"/detach d", story.status, story.code)
+		if _, _, read := c.Call("GET " + leg); strings.Contains(string(read), `"home"`) == (story.status == 200) {
+			t.Errorf("after a detach that got %d, the booking is %s", story.status, read)
+		}
+		want := fmt.Sprintf(`"op":"leg","sailing":"s","key":"d","status":%d`, story.status)
+		if _, _, log := c.Call("GET /v1/routes/back/log"); !strings.Contains(string(log), want) {
+			t.Errorf("the log lacks %s: %s", want, log)
+		}
+	}
+}

@@ -161,7 +161,8 @@ func seatsCommand() *cobra.Command {
 		Short:   "Show a sailing's seat map",
 		Example: "  mayfly seats route-1 morning",
 	}
-	// --watch is off because the command then never ends. See journal/decisions/watching.md.
+	// --watch shows each change as it comes; there is no gain to measure. It is off because the command then never ends. Use
+	// it to keep an eye on a sailing. See journal/decisions/watching.md.
 	watch := cmd.Flags().BoolP("watch", "w", false, "show the map again whenever it changes")
 	return c.command(cmd, func(ctx context.Context, _ []string) error {
 		if *watch {

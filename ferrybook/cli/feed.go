@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/base/text"
 )
 
 func feedCommand() *cobra.Command {
@@ -30,12 +30,12 @@ func feedCommand() *cobra.Command {
 			return errors.New("--parts must be at least 1")
 		}
 		if *after != "" {
-			text, err := os.ReadFile(*after)
+			positions, err := text.ReadFile(*after)
 			if err != nil {
 				return err
 			}
-			if json.Unmarshal(text, &from.After) != nil {
-				return fmt.Errorf(`%s is not of the form {"route-1":"POSITION"}`, *after)
+			if err := json.Unmarshal(positions, &from.After); err != nil {
+				return fmt.Errorf(`%s is not of the form {"route-1":"POSITION"}: %w`, *after, err)
 			}
 		}
 		if err := printEach(c.api.Follow(ctx, from), c.Update); ctx.Err() == nil { // an interrupt is how following ends
@@ -73,10 +73,8 @@ func describeChange(c client.Change) string {
 	switch b, t := c.Booking, c.Timetable; {
 	case c.Journey != nil:
 		return headline(*c.Journey)
-	case b != nil && len(b.Seats) == 0:
-		return fmt.Sprintf("%s %s for %q (log index %d)", b.Name, b.State, b.Customer, b.Index)
 	case b != nil:
-		return fmt.Sprintf("%s %s: %s for %q (log index %d)", b.Name, b.State, seats(b.Seats), b.Customer, b.Index)
+		return fmt.Sprintf("%s %s: %s for %q (log index %d)", b.Name, b.State, holdings(*b), b.Customer, b.Index)
 	case t != nil && t.Cancelled:
 		return fmt.Sprintf("is cancelled (log index %d)", t.Index)
 	case t != nil && t.Selling != nil:

@@ -6,13 +6,16 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/base/text"
 )
 
 func bookingsCommand() *cobra.Command {
@@ -44,7 +47,10 @@ func bookingsCommand() *cobra.Command {
 }
 
 func printManifest(out io.Writer, bookings iter.Seq2[client.Booking, error]) error {
-	w := csv.NewWriter(out)
+	w, cell := csv.NewWriter(out), asText
+	if file, ok := out.(*os.File); ok && term.IsTerminal(int(file.Fd())) { // a file keeps every byte
+		cell = func(s string) string { return text.Escape(asText(s)) }
+	}
 	w.Write([]string{"booking", "state", "seats", "take", "customer", "details", "revision", "cancelled", "journey"})
 	err := printEach(bookings, func(b client.Booking) error {
 		seats := make([]string, len(b.Seats))
@@ -53,7 +59,7 @@ func printManifest(out io.Writer, bookings iter.Seq2[client.Booking, error]) err
 		}
 		return w.Write([]string{
 			b.Name, string(b.State), strings.Join(seats, "+"), asText(amounts(b.Take).String()), // 12,13 and 1 200 are numbers somewhere
-			asText(b.Customer), asText(b.Details), strconv.FormatInt(b.Revision, 10), strconv.FormatBool(b.Cancelled), b.Journey,
+			cell(b.Customer), cell(b.Details), strconv.FormatInt(b.Revision, 10), strconv.FormatBool(b.Cancelled), b.Journey,
 		})
 	})
 	if err != nil {

@@ -175,7 +175,7 @@ func adviceOn(p *client.Problem, route, sailing string) string {
 	case client.ErrInJourney:
 		return fmt.Sprintf("See its journey with: mayfly booking %s %s BOOKING", route, sailing)
 	case client.ErrWrongState:
-		return fmt.Sprintf("The booking is %s. Only a held one can be sold, released or extended, only a sold one refunded, and only those two amended.", p.State)
+		return fmt.Sprintf("The booking is %s. Only a held one can be sold, released or extended, only a sold one refunded or changed, and only those two amended.", p.State)
 	case client.ErrNotSelling:
 		return fmt.Sprintf("Let it sell again with: mayfly alter %s %s --selling=true", route, sailing)
 	case client.ErrNotDeparted:

@@ -78,7 +78,8 @@ func cancelCommand() *cobra.Command {
 		Short:   "Cancel a sailing, which releases or refunds all its bookings",
 		Example: "  mayfly cancel route-1 morning --yes",
 	}
-	// --yes is off because nothing undoes a cancellation. See journal/bugs/va2-retire-drops-sold-bookings.md.
+	// --yes is consent, with no gain to measure. It is off because nothing undoes a cancellation. Give it once you mean to
+	// end the bookings that the refusal counts. See journal/bugs/va2-retire-drops-sold-bookings.md.
 	yes := cmd.Flags().Bool("yes", false, "go ahead though it has bookings")
 	return c.write(cmd, func(ctx context.Context, args []string, key ...client.Option) error {
 		if !*yes {
@@ -105,7 +106,8 @@ func retireCommand() *cobra.Command {
 		Short:   "Drop a sailing and its bookings for good",
 		Example: "  mayfly retire route-1 morning",
 	}
-	// --yes is off because nothing brings a dropped booking back. See journal/bugs/va2-retire-drops-sold-bookings.md.
+	// --yes is consent, with no gain to measure. It is off because nothing brings a dropped booking back. Give it once the
+	// sold ones are no longer needed. See journal/bugs/va2-retire-drops-sold-bookings.md.
 	yes := cmd.Flags().Bool("yes", false, "drop it though it has sold bookings")
 	return c.write(cmd, func(ctx context.Context, args []string, key ...client.Option) error {
 		//guard:retire-asks-before-it-drops-a-sale false

@@ -149,7 +149,7 @@ func (c *Client) followAt(ctx context.Context, gateway int, f Feed, began *bool,
 				return nil
 			}
 		case line.Trouble != "" && c.cfg.Retrying != nil:
-			c.cfg.Retrying(fmt.Errorf("%s: %s", line.Route, line.Trouble))
+			c.cfg.Retrying(fmt.Errorf("%s: %s", cmp.Or(line.Route, "the feed"), line.Trouble))
 		case line.Route == "" && !c.balancer.Keeps(gateway):
 			return errFeedMoves
 		}

@@ -157,7 +157,11 @@ func onHomesReply(tx mayfly.Tx, c *Command, reply mayfly.Reply) *Report {
 	mustRead(code == OK)
 	after := before
 	switch r.Booking = &after.Booking; {
-	case !before.InJourney() || before.Tie.first != c.Order.First || s.cancelled():
+	case !before.InJourney() || before.Tie.first != c.Order.First:
+	case before.Cancelled: // and so never changes again
+		if detaching && v.Code == OK {
+			r.Code = SailingCancelled
+		}
 	case v.Code != OK:
 		if before.State == Held {
 			askLater(tx, before.Name, max(heard.Until, before.ExpiresAt))

@@ -78,6 +78,8 @@ type shardCopy struct {
 
 // readAll reads every shard's copy, as far as it has changed since a revision. It returns one result for
 // each shard that is not gone. Once so many have answered, it waits only stragglerWait for the rest.
+//
+// While it waits for so many, it asks again those that have failed. They may be starting, and one that is dead would otherwise take its whole time.
 func (c *Copies) readAll(ctx context.Context, since Revision, enough int) (results []shardCopy) {
 	task.Run(ctx, func(ctx context.Context, _ *task.Pool) {
 		found := make([]shardCopy, c.shards.Count())
@@ -86,14 +88,20 @@ func (c *Copies) readAll(ctx context.Context, since Revision, enough int) (resul
 		for shard := range found {
 			found[shard] = shardCopy{shard: shard, err: fmt.Errorf("store-%d: %w", shard, context.DeadlineExceeded)}
 			defer task.Beside(ctx, func(ctx context.Context) {
-				if found[shard] = readCopy(ctx, c.shards, shard, store.Query{From: sinceKey(since)}); found[shard].err == nil {
-					answered++
+				read := func() {
+					if found[shard] = readCopy(ctx, c.shards, shard, store.Query{From: sinceKey(since)}); found[shard].err == nil {
+						if answered++; answered == enough {
+							most.Send()
+						}
+					}
 				}
+				read()
 				if ended++; ended == len(found) {
 					all.Send()
-				}
-				if ended == len(found) || answered == enough {
 					most.Send()
+				}
+				for enough < len(found) && found[shard].err != nil && !errors.Is(found[shard].err, store.ErrGone) && task.Sleep(ctx, stragglerWait) && answered < enough {
+					read()
 				}
 			})()
 		}

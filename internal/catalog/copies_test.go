@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,6 +93,36 @@ func TestCopiesFindGroupsButNeverDenyThem(t *testing.T) {
 		if _, err := c.Lookup(ctx, "unknown"); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("an unknown name: %v", err)
 		}
+	})
+}
+
+// afterAPowerCut are shards that refuse calls until a time, but for the first, which is dead.
+type afterAPowerCut struct {
+	memstore.Shards
+	started time.Time
+}
+
+func (s afterAPowerCut) Read(shard int, q store.Query, done func(store.Page, error)) {
+	switch {
+	case shard == 0:
+		time.AfterFunc(store.Timeout, func() { done(store.Page{}, context.DeadlineExceeded) })
+	case time.Now().Before(s.started):
+		done(store.Page{}, syscall.ECONNREFUSED)
+	default:
+		s.Shards.Read(shard, q, done)
+	}
+}
+
+// Bug WA2.
+func TestADeadShardDoesNotKeepTheCopiesFromThoseThatAreStarting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, shards, groups := established(t, names("route-%d", 3))
+		started := time.Now().Add(300 * time.Millisecond)
+		entries, err := NewCopies(afterAPowerCut{shards, started}).Load(t.Context(), 0)
+		if late := time.Since(started); err != nil || len(entries) != len(groups) || late > 2*stragglerWait {
+			t.Errorf("%d entries came %v after the shards had started: %v", len(entries), late, err)
+		}
+		time.Sleep(store.Timeout)
 	})
 }
 

@@ -43,6 +43,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	}
 	m.cluster, m.founding, m.lastInstance, m.supplanted = card.Cluster, card.Founding, card.LastInstance, card.Supplanted
 	m.origin, m.awaitsCatalog, m.restored, m.originRetention = card.Origin, card.AwaitsCatalog, card.Restored, card.OriginRetention
+	m.order = instance.Order{Replaces: card.Replaces, Trial: card.Trial}
 	switch owner := cmp.Or(card.Cluster, card.Origin.Cluster); {
 	case m.ClusterID == "":
 	case owner == "":
@@ -57,7 +58,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		return err
 	}
 	if card.Cluster == "" && card.Origin != (stamp.Origin{}) {
-		m.awaitsCatalog, m.originControls = true, card.OriginControls
+		m.awaitsCatalog, m.originControls, m.originLandmarks = true, card.OriginControls, card.OriginLandmarks
 		m.dateAfterFormer()
 		if err := m.finishRestore(ctx, card); err != nil {
 			return err
@@ -229,6 +230,7 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	former := datadir.ReadLandmark(m.Data)
 	cfg := instance.Config{
 		Self: self, List: cache.Get().List, Control: control, Tokenless: tokenless, Key: m.links.control.Token, Last: m.lastInstance,
+		OriginControls: m.originControls, Neighbor: neighbor(m.IsLone(), datadir.Landmarks(m.Data), m.originLandmarks),
 		Draw: func(l members.List) topology.Topology {
 			t := topology.Of(cache.Get().Edits.On(l), self)
 			t.Locate(at)
@@ -263,7 +265,6 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	if m.cluster == "" && !m.IsLone() {
 		cfg.State.Former, cfg.State.FormerIsAway = former.Cluster, former.IsAway()
 		cfg.State.Earlier = strings.Join(former.Earlier(), " ")
-		cfg.OriginControls = m.originControls
 	}
 	if formerName := m.formerName(); m.isNew() || formerName != "" {
 		cfg.Apply = func(ctx context.Context, seed topology.Machine, nonce string) error {
@@ -310,7 +311,9 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	case m.cluster != "":
 		err = m.writeCard()
 	case m.IsLone():
-		_, err = member.Found(ctx, instance.Order{}) // prepare has seen that it was told to
+		var release func()
+		release, err = m.foundAlone(ctx, member)
+		defer release()
 	}
 	if err != nil {
 		return err

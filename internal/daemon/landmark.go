@@ -1,10 +1,15 @@
 package daemon
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/instance"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
@@ -25,6 +30,40 @@ func (m *machine) checkFormer(card datadir.Card) error {
 		return former.Objection()
 	}
 	return nil
+}
+
+// neighbor returns an instance.Config.Neighbor. A lone machine has no port that a backup could name, and shares no
+// secret with the machines that it asks. So where either cluster is one, the landmarks are searched too.
+func neighbor(isLone bool, landmarks ...string) func(origin string) (cluster, dir string) {
+	return func(origin string) (cluster, dir string) {
+		competes := func(c datadir.Card) bool {
+			return (isLone || c.Alone) && (c.Cluster == origin || !c.Trial && instance.InFamilyOf(origin, c.Cluster, c.Origin.Cluster))
+		}
+		for _, place := range landmarks {
+			for dir, card := range datadir.Running(place, competes) {
+				return card.Cluster, dir
+			}
+		}
+		return "", ""
+	}
+}
+
+// foundAlone founds a lone machine's cluster. Two restores that looked for each other at once would each find
+// nothing, so they take turns. This one's ends with release, which must wait for its landmark.
+func (m *machine) foundAlone(ctx context.Context, member *instance.Member) (release func(), err error) {
+	release = func() {}
+	if m.origin.Cluster != "" && !m.order.Trial {
+		if release, err = m.folder.HoldFamily(group.Family(m.origin.Cluster)); err != nil {
+			err = instance.OriginError(fmt.Sprintf("another restore of cluster %s is being founded on this host, and both would sell the same seats", m.origin.Cluster))
+		}
+	}
+	if err == nil {
+		_, err = member.Found(ctx, m.order) // prepare has seen that it was told to
+	}
+	if _, ok := errors.AsType[instance.OriginError](err); ok {
+		err = fmt.Errorf("%w. Give such a flag to `mayfly init --data %s`, and start `up` again", err, m.Data)
+	}
+	return release, err
 }
 
 // dateAfterFormer has a restored cluster's indexes leap past those of the last that ran here, though the clock has since gone back.

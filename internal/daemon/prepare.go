@@ -214,7 +214,10 @@ func (m *machine) card() datadir.Card {
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.packedAs(), Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), ShardZones: m.topology.Zones(topology.Store), Alone: len(m.topology.List.Machines) == 1,
 	}
-	card.BasePort = m.ports.basePort
+	card.BasePort, card.Trial = m.ports.basePort, m.order.Trial
+	if card.Alone {
+		card.Landmarks = datadir.Landmarks(m.Data)
+	}
 	card.SecretFile, _ = filepath.Abs(cmp.Or(m.SecretFile, filepath.Join(m.Data, datadir.SecretFile)))
 	for n, s := range m.topology.Servers[topology.Store] {
 		card.ShardControls = append(card.ShardControls, s.Control)

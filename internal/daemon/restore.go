@@ -19,6 +19,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/backup"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/instance"
 	"github.com/ferrybook/mayfly/internal/daemon/membership"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/daemon/witness"
@@ -36,6 +37,8 @@ type RestoreOptions struct {
 	OneInstant bool // the stores are copies as of one instant
 	// EarlierRoutes has a restore in place go by the list that a disk of another history had: see catalog.TakeBack.
 	EarlierRoutes bool
+	// Founding is kept for a lone machine's next `up`. Several machines are given it by `mayfly init`.
+	Founding instance.Order `json:"-"`
 
 	// A waiting `up` restores into the folder that it holds, and only from the backup that was meant.
 	into   *datadir.Folder
@@ -77,6 +80,7 @@ func Restore(ctx context.Context, s Settings, dir string, o RestoreOptions) (r R
 		}
 	}
 	target := backup.Target{Data: s.Data, Held: o.into, Self: m.self, ShardHosts: hosts, BasePort: s.BasePort, NoCopies: !o.OneInstant && !b.TakesAnyCopies()}
+	target.Trial, target.Replaces = o.Founding.Trial, o.Founding.Replaces
 	var lost []string
 	if b.Outside() != "" || b.HasDatabases() {
 		empty, err := m.emptyDatabases(ctx, b)
@@ -146,7 +150,8 @@ func RestoreInPlace(ctx context.Context, s Settings, o RestoreOptions) (from str
 
 	// The card comes first, so that the machine never runs in the old cluster with half of its stores.
 	card.Cluster, card.LastInstance, card.Store = "", "", remote.Config{}
-	card.Origin, card.Founding = m.origin, m.IsLone()
+	card.Origin, card.Founding, card.Trial = m.origin, m.IsLone(), o.Founding.Trial
+	card.OriginLandmarks = cmp.Or(card.Landmarks, card.OriginLandmarks) // the folder may be a copy of one that runs
 	if err := m.folder.WriteCard(card); err != nil {
 		return "", nil, err
 	}

@@ -30,7 +30,7 @@ const (
 
 // RestoreAll has every machine of the cluster file restore itself from a backup that all can read, and founds
 // the new cluster. They must be waiting for that, with empty folders. If it is cut short, it can be repeated.
-func RestoreAll(ctx context.Context, s Settings, where string, o RestoreOptions, founding instance.Order) (b backup.Manifest, cluster string, err error) {
+func RestoreAll(ctx context.Context, s Settings, where string, o RestoreOptions) (b backup.Manifest, cluster string, err error) {
 	if b, err = backup.ReadManifest(ctx, where); err != nil {
 		return b, "", err
 	}
@@ -80,7 +80,7 @@ func RestoreAll(ctx context.Context, s Settings, where string, o RestoreOptions,
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if cluster, err = instance.AskToFound(ctx, control, at.of(specs[0].Host, 0), founding); err != nil {
+	if cluster, err = instance.AskToFound(ctx, control, at.of(specs[0].Host, 0), o.Founding); err != nil {
 		return b, "", fmt.Errorf("every machine is restored, and `mayfly init` is still to be run: %w", err)
 	}
 	return b, cluster, nil

@@ -417,7 +417,13 @@ func (s *Settings) readFile(f *pflag.FlagSet) error {
 // takeSettings gives a cluster's settings to the flags that the command line has not set.
 func (s *Settings) takeSettings(f *pflag.FlagSet, settings map[string][]string) error {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		if f.Lookup(name) == nil || slices.Contains([]string{"cluster", "machine", "join", "zone", "ca"}, name) {
+		if name == "zone" {
+			return errors.New(`"zone" belongs in a [[machines]] table, not in [settings]`)
+		}
+		if slices.Contains([]string{"cluster", "machine", "join", "ca"}, name) {
+			return fmt.Errorf("[settings] is for every machine, and %q is for one: give --%[1]s on the command line", name)
+		}
+		if f.Lookup(name) == nil {
 			return fmt.Errorf("unknown setting %q: [settings] takes the flags of `mayfly up`", name)
 		}
 		if f.Changed(name) {

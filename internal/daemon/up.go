@@ -83,18 +83,20 @@ type machine struct {
 	restorer       *restorer
 	databases      map[string]database // by URL
 
-	cluster         string        // its ID; empty until it is known
-	stamped         bool          // its stores are in use, though the ID is not known
-	founding        bool          // see datadir.Card
-	origin          stamp.Origin  // likewise
-	awaitsCatalog   bool          // likewise
-	restored        int64         // likewise
-	originRetention time.Duration // likewise
-	supplanted      string        // likewise
-	originControls  []string      // likewise
-	instance        string        // empty until it has joined one
-	lastInstance    string        // the last one that it has run in
-	cardOwed        bool          // see writeCard
+	cluster         string         // its ID; empty until it is known
+	stamped         bool           // its stores are in use, though the ID is not known
+	founding        bool           // see datadir.Card
+	origin          stamp.Origin   // likewise
+	awaitsCatalog   bool           // likewise
+	restored        int64          // likewise
+	originRetention time.Duration  // likewise
+	supplanted      string         // likewise
+	originControls  []string       // likewise
+	originLandmarks string         // likewise
+	order           instance.Order // what a lone machine has been told of its founding
+	instance        string         // empty until it has joined one
+	lastInstance    string         // the last one that it has run in
+	cardOwed        bool           // see writeCard
 
 	table   store.Boot     // of the DynamoDB table that its keepers vouch for
 	uptimes []vouch.Uptime // as noted before it started

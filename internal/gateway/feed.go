@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -42,6 +44,7 @@ type feed struct {
 	gateway   *Gateway
 	endpoint  *Endpoint
 	machine   string
+	grant     *auth.Grant
 	shows     func(route string) bool
 	readers   chan struct{}
 	followers sync.WaitGroup
@@ -95,7 +98,7 @@ func (g *Gateway) newFeed(e *Endpoint, w http.ResponseWriter, r *http.Request) (
 		return nil, badRequest(fmt.Errorf("parts must be from 1 to %d, and part from 0 to one less than that", maxParts))
 	}
 	f := &feed{
-		gateway: g, endpoint: e, machine: cmp.Or(e.Machine, r.PathValue("machine")),
+		gateway: g, endpoint: e, machine: cmp.Or(e.Machine, r.PathValue("machine")), grant: grant,
 		readers: make(chan struct{}, feedReaders), following: map[string]followed{}, after: map[string]position{},
 		room: make(chan struct{}), ready: make(chan struct{}, 1),
 	}
@@ -231,9 +234,39 @@ func (f *feed) keepListed(ctx context.Context) {
 			return
 		case <-refreshed:
 			f.refreshed, f.listed, refreshed = true, 0, nil
+			f.checkName(ctx)
 		case <-tick.C:
 		}
 	}
+}
+
+// checkName says so if the path seems to name the wrong machine, and lets go of the positions that another machine's feed
+// has sent, since their routes have not been deleted. That is no refusal: a machine's first route may be yet to come.
+func (f *feed) checkName(ctx context.Context) {
+	var out Reply
+	found, others := false, map[string]bool{}
+	for _, g := range f.gateway.backend.Known() {
+		if !f.grant.Allows(f.endpoint.Needs, g.Name) || !catalog.ValidName(g.Name) {
+			continue
+		}
+		if g.Machine == f.machine {
+			found = true
+			continue
+		}
+		others[g.Machine] = true
+		if p, given := f.after[g.Name]; given && p.lineage == lineageOf(f.gateway.backend.Cluster, g) {
+			delete(f.after, g.Name)
+			beginLine(&out, g.Name)
+			out.Text("trouble", fmt.Sprintf("the position is from another feed: the route runs the state machine %q", g.Machine))
+			out.End()
+		}
+	}
+	if !found && len(others) > 0 {
+		out.json = append(out.json, '{')
+		out.Text("trouble", fmt.Sprintf("no route runs the state machine %q yet, but some run %q", f.machine, slices.Sorted(maps.Keys(others))))
+		out.End()
+	}
+	f.send(ctx, out.json)
 }
 
 // list compares the followers with the catalog. This gateway's list may

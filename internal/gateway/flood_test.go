@@ -138,6 +138,43 @@ func TestRefusalsAreHeldOnlyWhileTheGatewayIsShortOfCores(t *testing.T) {
 	}
 }
 
+// Bug FL1. They used to go at 400,000 a second as soon as the gateway had cores again, and their retries were a second flood.
+func TestWhatAFloodLeavesIsRefusedNoFasterThanItCame(t *testing.T) {
+	const perTick = 300
+	var r refusals
+	now := time.Duration(0)
+	for ; now < 10*time.Second; now += refusalTick {
+		for range perTick {
+			r.add(now, heldCall{start: now})
+		}
+		r.tick(now, 2*lateTick)
+	}
+	for more := true; more; now += refusalTick {
+		var due [][]heldCall
+		due, more = r.tick(now, 0)
+		left := slices.Concat(due...)
+		if len(left) > perTick {
+			t.Fatalf("%d went in one tick, at %v", len(left), now)
+		}
+		if len(left) > 0 && now-left[0].start > longestHold {
+			t.Fatalf("one was held for %v", now-left[0].start)
+		}
+	}
+}
+
+func TestOneHeapOfRefusalsGoesWithinASecond(t *testing.T) {
+	var r refusals
+	for range 100_000 {
+		r.add(0, heldCall{})
+	}
+	for now := refusalTick; now <= time.Second; now += refusalTick {
+		r.tick(now, 0)
+	}
+	if r.count() > 0 {
+		t.Errorf("%d are still held", r.count())
+	}
+}
+
 // The first call is refused by the group client, and the second for want of room.
 func TestAHeldRefusalIsLikeAnyOther(t *testing.T) {
 	for _, http2 := range []bool{false, true} {

@@ -303,7 +303,7 @@ func (g *Gateway) leave(c *call, err error) {
 	switch err {
 	case nil:
 		c.to.quota.answered()
-	case groupclient.ErrBusy:
+	case groupclient.ErrBusy, groupclient.ErrNoRoom:
 		c.to.quota.refused(c.to.calls.inside.Load(), time.Since(g.began))
 	}
 }

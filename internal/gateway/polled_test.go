@@ -186,7 +186,7 @@ func TestACallThatWaitsForAnIntakeHoldsUpNoOtherConnection(t *testing.T) {
 				for len(in.places) < intakeCalls {
 					in.places <- struct{}{}
 				}
-				defer in.empty()
+				defer in.remind() // and not empty, which must never run beside the waiter's own
 				io.WriteString(waiter, waits)
 				other.SetDeadline(time.Now().Add(10 * time.Second))
 				for range 20 {

@@ -37,6 +37,7 @@ var (
 	errDelisted     = &Problem{Status: 404, Code: "no_such_route", Detail: "the route has been deleted"}
 	errKeyReused    = &Problem{Status: 422, Code: "key_reused", Detail: "the Idempotency-Key was first used for another request"}
 	errOverloaded   = &Problem{Status: 429, Code: "overloaded", Detail: "there is too much to do" + retryAdvice}
+	errNoRoom       = &Problem{Status: 429, Code: "overloaded", Detail: "the route's disks are nearly full" + retryAdvice}
 	errInternal     = &Problem{Status: 500, Code: "internal", Detail: "the route's answer could not be read" + retryAdvice}
 	errFailed       = &Problem{Status: 500, Code: "internal", Detail: "the route's state machine failed on this call" + retryAdvice}
 	errUnavailable  = &Problem{Status: 503, Code: "unavailable", Detail: "the route cannot be reached" + retryAdvice}
@@ -80,6 +81,8 @@ func problemOf(err error) *Problem {
 		return p
 	}
 	switch {
+	case errors.Is(err, groupclient.ErrNoRoom):
+		return errNoRoom
 	case errors.Is(err, groupclient.ErrBusy):
 		return errOverloaded
 	case errors.Is(err, groupclient.ErrTimeout), errors.Is(err, context.DeadlineExceeded):

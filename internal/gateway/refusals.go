@@ -21,6 +21,12 @@ const (
 	mostRefusals  = 4000
 	mostOverdrawn = 64
 
+	// Once refusals have waited for backlogAfter, they go at most catchUp times as fast as others have come in the
+	// latest few ticks, on top of the prompt ones' pace. Else all that a flood has left would come back at once, as a worse one.
+	backlogAfter = time.Second
+	catchUp      = 8
+	latestTicks  = 10
+
 	// A call that is refused within holdWithin is held for longestHold at most. That leaves three seconds for its wait in the socket.
 	holdWithin  = time.Second
 	longestHold = 6 * time.Second
@@ -38,6 +44,7 @@ type refusals struct {
 	mu        sync.Mutex
 	lots      []lot // oldest first
 	held      int
+	lately    int // how many have come in about the latest ticks
 	pace      int
 	overdrawn int // turns, up to 0, by calls that went together
 }
@@ -82,6 +89,7 @@ func (r *refusals) add(now time.Duration, c heldCall) (first bool) {
 		l.calls = append(l.calls, c)
 	}
 	r.held++
+	r.lately++
 	return !r.holding.Load() && !r.holding.Swap(true)
 }
 
@@ -94,6 +102,10 @@ func (r *refusals) tick(now, late time.Duration) (due [][]heldCall, more bool) {
 	} else if r.held > r.pace {
 		r.pace = min(r.pace+r.pace/10+2, mostRefusals)
 	}
+	if r.held > 0 && now >= r.lots[0].since+backlogAfter {
+		r.pace = min(r.pace, catchUp*r.lately/latestTicks+promptRefusals/int(time.Second/refusalTick))
+	}
+	r.lately = r.lately * (latestTicks - 1) / latestTicks
 	turns := max(r.pace+r.overdrawn, r.held-maxHeld)
 	for r.held > 0 {
 		l, n := &r.lots[0], 0

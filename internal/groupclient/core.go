@@ -8,6 +8,7 @@ package groupclient
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -23,11 +24,13 @@ import (
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-// After either error a write may or may not take effect. Repeat it with the
+// After each of these a write may or may not take effect. Repeat it with the
 // same ID.
 var (
 	ErrBusy    = errors.New("the group is overloaded")
 	ErrTimeout = errors.New("no answer from the group")
+	// ErrNoRoom is an ErrBusy that lasts until an operator makes room.
+	ErrNoRoom = fmt.Errorf("%w: its disks are nearly full", ErrBusy)
 )
 
 const (
@@ -535,14 +538,18 @@ func (c *Core) receive(r *mail.Reply) {
 		c.keeperHelps = c.loop.Now() + health.Stall
 	}
 	switch r.Verdict {
-	case mail.Answered, mail.Busy:
+	case mail.Answered, mail.Busy, mail.NoRoom:
 		d.answered = c.loop.Now()
 		if k == nil {
 			return
 		}
-		if r.Verdict == mail.Busy {
+		if r.Verdict != mail.Answered {
+			refusal := ErrBusy
+			if r.Verdict == mail.NoRoom {
+				refusal = ErrNoRoom
+			}
 			if r.Term >= d.term { // a zombie's refusal must not outrun its successor's answer
-				c.finish(k, state.Outcome{}, ErrBusy)
+				c.finish(k, state.Outcome{}, refusal)
 			}
 			return
 		}

@@ -55,3 +55,10 @@ func TestRunnerKeepsTime(t *testing.T) {
 		}
 	})
 }
+
+// Bug WG2.
+func TestOnlyTheLoopsOfABookingKeepToTheGrid(t *testing.T) {
+	if NewRunner(BusyPeriod).pacer.Grid == 0 || NewRunner(time.Millisecond).pacer.Grid != 0 {
+		t.Error("a worker's loop has no grid, or a keeper's has one")
+	}
+}

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -113,6 +115,15 @@ func (l *leader) lacksRoom() bool {
 func (l *leader) savesRoom() bool {
 	low, _, absent := l.countRoom()
 	return low > 0 && low+absent >= l.node.cfg.Group.Quorum()
+}
+
+// refusal returns the verdict on a call that is Overloaded. Low disks last, and so are named if they are the cause.
+// A node that is absent may soon be back.
+func (l *leader) refusal(o state.Outcome) mail.Verdict {
+	if low, _, _ := l.countRoom(); string(o.Answer) == rsm.NoRoomReason && low >= l.node.cfg.Group.Quorum() {
+		return mail.NoRoom
+	}
+	return mail.Busy
 }
 
 // isMostlyFull reports whether a majority is full. Only those can elect a leader that lacks what they have refused.

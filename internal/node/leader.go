@@ -419,7 +419,7 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 	l.watchdog.answered(request)
 	if o.Status == state.Overloaded {
 		l.node.reached("no bandwidth for a call's fetches")
-		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
+		l.member.reply(request, mail.Reply{Verdict: l.refusal(o)})
 		return
 	}
 	if !l.applier.answered {
@@ -592,6 +592,7 @@ func (l *leader) tick() {
 	//guard:idle-group-asks-its-shards-time skip
 	l.node.clockWait.pollShards(l.node.cfg.Group)
 	l.maintain()
+	l.watchTimersOnceTold()
 	l.highWater.retry()
 	l.correspond()
 	l.outbox.survey()

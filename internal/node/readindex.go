@@ -53,6 +53,7 @@ const (
 type readIndex struct {
 	leader    *leader
 	untried   []read  // for which the turn had no time
+	pages     []read  // likewise, but these wait for the end of a turn
 	waiting   []read  // that could not be evaluated
 	evaluated []read  // not yet answered
 	held      int     // bytes in their answers
@@ -78,6 +79,7 @@ type readIndex struct {
 	timer  loop.Timer
 
 	evaluating loop.Chore // see applier.replaying
+	paging     loop.Background
 }
 
 // A proof confirms the reads up to a number, once an entry is committed.
@@ -95,11 +97,16 @@ type read struct {
 	until    int64  // the logged time at which the outcome ends, or 0
 }
 
+// isPage reports whether a read is a feed's look at many items. One takes as long as hundreds of calls, and a new consumer asks for many at once.
+func (q *read) isPage() bool { return q.Verb == mail.History && q.Feed && len(q.Body) > 0 }
+
 func (ri *readIndex) start(l *leader) {
 	ri.leader, ri.last = l, -confirmPace
 	ri.timer = *l.job.Loop.NewTimer(ri.begin)
 	ri.checker = *l.job.Loop.NewTimer(ri.checkTimes)
 	ri.evaluating = *l.job.Loop.NewChore(ri.evaluateUntried)
+	ri.paging = *l.job.Loop.NewBackground(ri.evaluatePages)
+	ri.paging.Rank = loop.CommonRank
 }
 
 // add takes a read. One that waits in the clock wait has its number already.
@@ -125,8 +132,8 @@ func (ri *readIndex) enqueue(q read) {
 		defer ri.schedule()
 	}
 	//guard:read-waits-for-entries-that-it-saw-however-late insert q.logIndex = ri.leader.log.Head().Last
-	if !ri.evaluating.MayStep() {
-		ri.untried = append(ri.untried, q)
+	if q.isPage() || !ri.evaluating.MayStep() {
+		ri.tryLater(q)
 	} else if !ri.evaluate(&q) {
 		ri.leader.missed(q.Request)
 		ri.waiting = append(ri.waiting, q)
@@ -342,22 +349,36 @@ func (ri *readIndex) answer() {
 // evaluateWaiting tries again the reads that could not be evaluated. Some may have
 // had their confirmation meanwhile, and the room that their answers free may let in more.
 func (ri *readIndex) evaluateWaiting() {
-	ri.untried = append(ri.untried, ri.waiting...)
+	for _, q := range ri.waiting {
+		ri.tryLater(q)
+	}
 	ri.waiting = slices.Delete(ri.waiting, 0, len(ri.waiting))
 	ri.evaluateUntried()
 }
 
-func (ri *readIndex) evaluateUntried() {
-	if len(ri.untried) == 0 {
+func (ri *readIndex) tryLater(q read) {
+	if q.isPage() {
+		ri.pages = append(ri.pages, q)
+		ri.paging.Wait()
+	} else {
+		ri.untried = append(ri.untried, q)
+	}
+}
+
+func (ri *readIndex) evaluateUntried() { ri.evaluateWhile(ri.evaluating.MayStep, &ri.untried) }
+func (ri *readIndex) evaluatePages()   { ri.evaluateWhile(ri.paging.MayStep, &ri.pages) }
+
+func (ri *readIndex) evaluateWhile(mayStep func() bool, reads *[]read) {
+	if len(*reads) == 0 {
 		return
 	}
 	tried := 0
-	for ; tried < len(ri.untried) && ri.evaluating.MayStep(); tried++ {
-		if q := &ri.untried[tried]; !ri.evaluate(q) {
+	for ; tried < len(*reads) && mayStep(); tried++ {
+		if q := &(*reads)[tried]; !ri.evaluate(q) {
 			ri.waiting = append(ri.waiting, *q)
 		}
 	}
-	ri.untried = slices.Delete(ri.untried, 0, tried)
+	*reads = slices.Delete(*reads, 0, tried)
 
 	held := ri.held
 	ri.answer()

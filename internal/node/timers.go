@@ -35,6 +35,16 @@ func (l *leader) watchTimersAfter(stamp int64) {
 	}
 }
 
+// watchTimersOnceTold follows each tick, which asks the time. A leader that lacked it looks again when the answers have come.
+func (l *leader) watchTimersOnceTold() {
+	if l.applier.state.Due() == 0 {
+		return
+	}
+	if _, known := l.node.clock.now(l.began); !known {
+		l.alarm.Within(health.Doubt)
+	}
+}
+
 // holdsTimers reports whether the group has stopped committing, or turns writes away. Clients can then do nothing, and a timer that fired
 // on time would hide that from the state machine, which might take a lease from a holder who had no way to renew it.
 // The next commit looks at the timers again.

@@ -152,7 +152,7 @@ func (w *watchdog) snapshotPatience() time.Duration {
 // is thus given time to answer.
 func (w *watchdog) check() {
 	l, was := w.leader, w.overdue
-	if l.applier.replaying.Waiting() || l.executing.Waiting() || l.readIndex.evaluating.Waiting() {
+	if l.applier.replaying.Waiting() || l.executing.Waiting() || l.readIndex.evaluating.Waiting() || l.readIndex.paging.Waiting() {
 		w.fetched() // its worker is busy with other nodes, and an election would only add to the work
 	}
 	if l.inClockWait > 0 && l.node.clockWait.awaitsStragglers() {

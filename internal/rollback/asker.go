@@ -121,6 +121,9 @@ func (a *Asker) Seat(c Circle) {
 	for _, o := range a.members {
 		a.byHost[o.Host] = o
 	}
+	if len(c.Seats) == 0 {
+		a.petitioning.pause = 0
+	}
 	for i, seat := range c.Seats {
 		for _, host := range seat {
 			a.seats[i] = append(a.seats[i], a.byHost[host])
@@ -208,9 +211,8 @@ func (a *Asker) Hear(now time.Duration, got *Answer, byCall bool) {
 		s.learn(p.Standings[0].Mark, got.Findings[0])
 		a.hearLook(now, p, s, got)
 	default:
-		p.hear(now, s, got)
-		if got.Next > 0 {
-			a.keepStep(now, got.Next)
+		if p.hear(now, s, got); p.Duty == ToCensus {
+			a.keepStep(now, s.peer, got)
 		}
 	}
 }

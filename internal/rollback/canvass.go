@@ -18,7 +18,8 @@ const (
 type canvassing struct {
 	canvasses []*openCanvass // oldest first, and they end in that order
 	cleared   uint64
-	owes      time.Duration // when the questions so far will have been made up for
+	owes      time.Duration // when the questions so far will have been made up for,
+	cost      time.Duration // at so much for each canvass
 }
 
 type openCanvass struct {
@@ -34,7 +35,8 @@ type openCanvass struct {
 func (a *Asker) tendCanvass(now time.Duration, calls uint64) (again time.Duration) {
 	v := &a.canvassing
 	if again = Longest; calls > v.cleared && a.fate == Serves && v.mayBegin(now, calls) {
-		cost, debt := canvass.after(len(a.members)+len(a.circle.Rest)), max(v.owes-now, 0)
+		cost := a.canvassCost()
+		debt := v.debtAt(now, cost)
 		//guard:critical-call-beyond-burst-waits-its-turn insert if debt > (canvassBurst-1)*cost { v.cleared = calls }
 		if again = debt - (canvassBurst-1)*cost; again <= 0 {
 			//guard:canvass-asks-every-machine a.circle.Rest => nil
@@ -56,6 +58,23 @@ func (a *Asker) tendCanvass(now time.Duration, calls uint64) (again time.Duratio
 		a.forgetSoon(now, c.poll)
 	}
 	return 0
+}
+
+// canvassCost returns the time between two canvasses, beyond a burst. An overload brings elections, and each asks every machine.
+// But a lost zone passes for one too, and its elections need several canvasses in a row.
+func (a *Asker) canvassCost() time.Duration {
+	cost := canvass.after(len(a.members) + len(a.circle.Rest))
+	return max(cost, min(cost*(1+a.petitioning.pause/canvassYield), maxYield))
+}
+
+// debtAt returns what is owed at a new cost. The canvasses of an overload must not hold up those that follow it.
+func (v *canvassing) debtAt(now, cost time.Duration) time.Duration {
+	debt := max(v.owes-now, 0)
+	if v.cost > 0 {
+		debt = debt/v.cost*cost + debt%v.cost*cost/v.cost // debt*cost would overflow in the largest clusters
+	}
+	v.owes, v.cost = now+debt, cost
+	return debt
 }
 
 // mayBegin reports whether a canvass is wanted, and would feed no overload. One that only waits for a

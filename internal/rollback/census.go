@@ -8,14 +8,18 @@ import (
 
 // This file is a shard's part in a census: see [Relay]. No wait here runs out in a call's favour. If a chief is silent, the next is asked.
 
-// maxPetitions is how many a shard may have open.
-const maxPetitions = maxRounds + 1
+// maxPetitions is how many a shard may have open. Some wait at the chief while its rounds are all under way.
+const maxPetitions = maxRounds + 3
+
+// manyFitful is how many members that are late now and then show an overload.
+const manyFitful = 3
 
 type petitioning struct {
 	open             []openPetition
 	covered, cleared uint64        // the last call that a census has been asked for, and that one has cleared
 	last, next       time.Duration // when one was last asked for, and when another may be
 	took             time.Duration // the last petition did
+	pause            time.Duration // that the chief has last named
 	failedAt         map[*peer]time.Duration
 	spread, lagging  Mark // the last that has gone round, and the first that some machine has kept
 }
@@ -50,19 +54,26 @@ func (a *Asker) tendCensus(now time.Duration, calls uint64) (again time.Duration
 		return stragglerPoll
 	case calls > c.covered && len(c.open) < maxPetitions && now >= c.next:
 		a.petition(now, calls)
-		c.covered, c.last, c.next = calls, now, now+max(a.censusGap(), min(2*a.roundTrip, Late/2))
+		c.covered, c.last, c.next = calls, now, now+a.censusGap()
 	}
 	return 0
 }
 
 func (a *Asker) censusGap() time.Duration {
-	return census.after(len(a.members) + len(a.circle.Rest) + 1)
+	return census.after(len(a.members)+len(a.circle.Rest)+1) + a.petitioning.pause
 }
 
-// keepStep is told how soon the chief may begin a census. The next petition is timed for that one, unless the last was.
-func (a *Asker) keepStep(now, next time.Duration) {
-	c, gap := &a.petitioning, a.censusGap()
-	if c.next = now + next - min(a.roundTrip, gap/2) - censusLead; c.next < c.last+gap/2 {
+// keepStep is told of a chief's answer. The next petition is timed for its next census, unless the last was.
+func (a *Asker) keepStep(now time.Duration, chief *peer, got *Answer) {
+	c := &a.petitioning
+	if got.Stutters {
+		chief.stutteredAt = now
+	}
+	if chief.reportedAt, c.pause = now, got.Pause; got.Next <= 0 {
+		return
+	}
+	gap := a.censusGap()
+	if c.next = now + got.Next - min(a.roundTrip, gap/2) - censusLead; c.next < c.last+gap/2 {
 		c.next += gap
 	}
 }
@@ -72,8 +83,10 @@ func (a *Asker) petition(now time.Duration, calls uint64) {
 	c := &a.petitioning
 	// In an overload the shards must not scatter among chiefs, each of which would ask every machine.
 	pace := census
-	pace.patience = max(pace.patience, min(4*c.took, Longest))
-	p := a.begin(now, Question{Duty: ToCensus, Standings: a.standingForAll()}, []*peer{a.chief(now)}, pace)
+	if pace.patience = max(pace.patience, min(4*c.took, Longest)); a.isOverloaded(now) {
+		pace.patience = Longest
+	}
+	p := a.begin(now, Question{Duty: ToCensus, Standings: a.standingForAll()}, []*peer{a.chief(now)}, pace.expecting(c.took))
 	c.open = append(c.open, openPetition{p, calls})
 }
 
@@ -82,7 +95,10 @@ func (a *Asker) weighCensus(now time.Duration, p openPetition) {
 	switch c.took = now - p.began; {
 	//guard:silent-taker-clears-no-call false
 	case p.first == nil:
-		c.failedAt[p.to[0].peer], c.covered = now, 0
+		// A chief that has answered another meanwhile is only slow, or has missed this one.
+		if c.covered = 0; p.to[0].reportedAt < p.began {
+			c.failedAt[p.to[0].peer] = now
+		}
 	case p.Standings[0].Run != a.own.Run: // the later run may be the shard's own
 		c.covered = 0
 	default:
@@ -97,9 +113,21 @@ func (a *Asker) weighCensus(now time.Duration, p openPetition) {
 // chief returns the first that is well, so that all shards share one census. Failing those, any member of the circle will do.
 func (a *Asker) chief(now time.Duration) *peer {
 	failedAt := func(o *peer) time.Duration { return cmp.Or(a.failedAt[o], never) }
+	// In an overload any chief is slow, and each one more would make it worse. So slowness does not count, and silence not for long.
+	if a.isOverloaded(now) {
+		there := slices.DeleteFunc(slices.Clone(a.chiefs), func(o *peer) bool {
+			return now-failedAt(o) <= Longest || o.isMute(now) && o.isUnheard(now)
+		})
+		if len(there) > 0 {
+			// One that stutters has found the others quick, so it is no overload that slows it.
+			return there[max(slices.IndexFunc(there, func(o *peer) bool { return !o.stutters(now) }), 0)]
+		}
+	}
 	all := slices.Concat(a.chiefs, a.members)
 	heard := slices.DeleteFunc(slices.Clone(all), func(o *peer) bool { return o.isMute(now) })
-	prompt := slices.DeleteFunc(slices.Clone(heard), func(o *peer) bool { return !slices.Contains(a.chiefs, o) || o.isFar() })
+	prompt := slices.DeleteFunc(slices.Clone(heard), func(o *peer) bool {
+		return !slices.Contains(a.chiefs, o) || o.isFar() || o.stutters(now)
+	})
 	for _, o := range slices.Concat(prompt, heard) {
 		if now-failedAt(o) > Remembered {
 			return o
@@ -109,4 +137,18 @@ func (a *Asker) chief(now time.Duration) *peer {
 		all = heard
 	}
 	return slices.MinFunc(all, func(x, y *peer) int { return cmp.Compare(failedAt(x), failedAt(y)) })
+}
+
+// isOverloaded reports whether the circle has lately been late in a way that no bad machine or zone explains.
+func (a *Asker) isOverloaded(now time.Duration) bool {
+	var late, fitful int
+	for _, o := range a.members {
+		if !o.wasLate(now) {
+			continue
+		}
+		if late++; !o.isFar() && !o.isMute(now) {
+			fitful++
+		}
+	}
+	return fitful >= manyFitful || 2*late > len(a.members)
 }

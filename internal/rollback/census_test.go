@@ -1,15 +1,12 @@
 package rollback
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // relayed is a cluster that a chief cannot ask without relays.
@@ -363,18 +360,31 @@ func TestAMachineThatHasPausedOnceKeepsItsTimeInACensus(t *testing.T) {
 	}
 }
 
+// Bug QD2.
 func TestAChiefThatKeepsPausingTakesNoCensus(t *testing.T) {
+	for _, machines := range []int{14, 160} {
+		w := newLargeWorld(t, machines)
+		w.chief().pause = stutter
+		w.staysBusy()
+		w.pass(2 * time.Second)
+		if w.traffic(3 * time.Second); w.chief().petitioned > 0 || w.asker.chief(w.now).Host == w.chief().Host {
+			t.Errorf("among %d machines it is still the chief", machines)
+		}
+	}
+}
+
+func TestAChiefThatSeldomPausesIsKept(t *testing.T) {
 	w := newLargeWorld(t, 14)
-	w.chief().pause = 80 * ms
-	for range 5000 {
-		w.admit()
-		w.pass(ms)
+	w.staysBusy()
+	for range 10 {
+		w.pass(Longest - w.now%Longest + 3*Longest/4)
+		w.chief().pause = Longest
+		w.pass(Longest / 4)
+		w.chief().pause = 0
+		if w.pass(Prompt); w.asker.chief(w.now).Host != w.chief().Host {
+			t.Fatal("it is no longer the chief after", w.now)
+		}
 	}
-	var err error
-	if w.asker.chief(w.now).Host == w.chief().Host {
-		err = errors.New("it is still the chief")
-	}
-	knownissue.Expect(t, "QD2", "still the chief", err)
 }
 
 // Bug QO1. It was given only 20 ms, also for five seconds after its last pause.
@@ -408,25 +418,5 @@ func TestAChiefHasOnlyAFewCensusesUnderWay(t *testing.T) {
 	}
 	if asked := w.machines[12].asked; asked != maxRounds {
 		t.Errorf("%d censuses have begun, and none is over", asked)
-	}
-}
-
-// Bug QO4.
-func TestCensusesDoNotOverlapWhileMostMachinesAreSlow(t *testing.T) {
-	w := newLargeWorld(t, 14)
-	for _, m := range w.machines {
-		m.delay = Prompt / 2
-	}
-	ask := func() {
-		w.chief().answer(Question{Number: w.Uint64(), Duty: ToCensus, Standings: []Standing{{Run: run, Count: count}}}, false, func(Answer) {})
-	}
-	ask()
-	w.pass(Late)
-	w.bystander().delay = time.Hour
-	for range int(section.patience/ms) - 5 {
-		ask()
-		if w.pass(ms); w.chief().relay.rounds != 1 {
-			t.Fatalf("%d censuses are under way", w.chief().relay.rounds)
-		}
 	}
 }

@@ -33,6 +33,10 @@ type Answer struct {
 
 	// Next is only for a census. A chief says how soon it may begin another, and a relay how soon half its section answered.
 	Next time.Duration
+	// Pause is by how much a chief's censuses are further apart than usual, because of an overload.
+	Pause time.Duration
+	// Stutters says that a chief keeps pausing, so that another would do better.
+	Stutters bool
 
 	// These are only for a look or a save. Run is that of the standing.
 	Run store.Boot
@@ -145,6 +149,8 @@ func (a *Answer) Append(b []byte) []byte {
 		w.Bytes(a.Runs)
 	} else {
 		w.Int(int64(a.Next))
+		w.Int(int64(a.Pause))
+		w.Bool(a.Stutters)
 	}
 	return w
 }
@@ -163,7 +169,7 @@ func ParseAnswer(b []byte) (Answer, error) {
 		a.Steady, a.Unbroken = a.Time+time.Duration(r.Int()), time.Duration(r.Int())
 		a.Saved, a.Runs = readMark(&r), r.Bytes()
 	} else {
-		a.Next = time.Duration(r.Int())
+		a.Next, a.Pause, a.Stutters = time.Duration(r.Int()), time.Duration(r.Int()), r.Bool()
 	}
 	return a, r.Err()
 }

@@ -10,7 +10,7 @@ import (
 
 var (
 	aStanding = Standing{3, 7, 100, Mark{9000, 515}, []Mark{{8990, 1}, {First, 65535}}}
-	anAnswer  = Answer{1 << 16, []Finding{{101, Mark{9001, 2}, Mark{8000, 3}}}, 0, 7, time.Hour, time.Minute, time.Second, Mark{9000, 515}, []byte("runs")}
+	anAnswer  = Answer{1 << 16, []Finding{{101, Mark{9001, 2}, Mark{8000, 3}}}, 0, 0, false, 7, time.Hour, time.Minute, time.Second, Mark{9000, 515}, []byte("runs")}
 )
 
 func TestFormatOfQuestions(t *testing.T) {
@@ -21,7 +21,7 @@ func TestFormatOfQuestions(t *testing.T) {
 	}
 	answers := golden.Format[Answer]{Encode: func(a Answer) []byte { return a.Append(nil) }, Decode: ParseAnswer}
 	answers.Pin(g, "an answer to a save", anAnswer)
-	answers.Pin(g, "one to a census", Answer{Number: 1 << 16, Findings: []Finding{{}, anAnswer.Findings[0]}, Next: ms})
+	answers.Pin(g, "one to a census", Answer{Number: 1 << 16, Findings: []Finding{{}, anAnswer.Findings[0]}, Next: ms, Pause: Prompt, Stutters: true})
 }
 
 func TestAMessageThatIsCutShortOrMakesNoSenseIsRefused(t *testing.T) {

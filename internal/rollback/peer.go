@@ -21,6 +21,9 @@ type peer struct {
 	lates     int
 	unreached bool // it has left a canvass's call unanswered
 
+	reportedAt  time.Duration // when it last answered a petition, however late
+	stutteredAt time.Duration // when such an answer last said that it keeps pausing
+
 	// These are about a shard's looks.
 	newest               *poll // that has asked it
 	place                int   // in that
@@ -38,7 +41,7 @@ type peer struct {
 
 func newPeer(m Machine) *peer {
 	return &peer{
-		Machine: m, datagramAt: never, calledAt: never, owing: never, settled: never, owes: never, lateAt: never,
+		Machine: m, datagramAt: never, reportedAt: never, stutteredAt: never, calledAt: never, owing: never, settled: never, owes: never, lateAt: never,
 		clock: clock{since: never, leaptAt: never},
 	}
 }
@@ -72,6 +75,9 @@ func (o *peer) giveUp(now time.Duration) {
 
 func (o *peer) isSlow(now time.Duration) bool  { return o.owes-now > Remembered/2 }
 func (o *peer) wasLate(now time.Duration) bool { return now-o.lateAt < Remembered }
+
+// stutters reports whether the machine has lately said, as a chief, that it keeps pausing.
+func (o *peer) stutters(now time.Duration) bool { return now-o.stutteredAt < shunned }
 
 // isFar reports whether the machine has been slow for longer than a stall would explain.
 func (o *peer) isFar() bool { return o.slowUntil-o.slowSince > 3*Longest/2 }

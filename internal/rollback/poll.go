@@ -16,6 +16,8 @@ type poll struct {
 
 	// usual is how long half of the machines took to answer or be done without, or half of those that a relay asked.
 	usual time.Duration
+	// nearly is how long all but one took, or the relay.
+	nearly time.Duration
 
 	found  []Finding
 	first  *peer // to have answered
@@ -192,6 +194,9 @@ func (r *poller) pursue(now time.Duration, p *poll) (over bool) {
 	}
 	if p.usual == 0 && p.left <= len(p.to)/2 {
 		p.usual = waited
+	}
+	if p.nearly == 0 && p.left <= min(1, len(p.to)-1) {
+		p.nearly = waited
 	}
 	p.over = p.left == 0
 	return p.over

@@ -12,6 +12,8 @@ const (
 	SectionSize = 32
 	// maxRounds is how many rounds of censuses a chief may have under way.
 	maxRounds = 4
+	// lagRounds is about how many censuses a chief averages, so that a hiccup does not pass for an overload.
+	lagRounds = 8
 )
 
 // sectionsOf returns how many sections a cluster has. Relays cost a round trip, so a chief asks two sections' worth itself.
@@ -45,8 +47,9 @@ type Relay struct {
 	waiting []petition      // for the next census
 	rounds  int             // under way
 	next    time.Duration   // when another may begin
-	usual   time.Duration   // that a machine took to answer, in the last census
+	lag     time.Duration   // of the last few censuses
 	through map[int]string  // the relay of each section
+	stutter stutterGauge
 }
 
 type job struct {
@@ -74,7 +77,7 @@ func (r *Relay) Obey(now time.Duration, q Question, byCall bool, reply func(Answ
 	}
 	answer := func(next time.Duration, found ...Finding) {
 		delete(r.busy, q.Number)
-		reply(Answer{Number: q.Number, Findings: found, Next: next})
+		reply(Answer{Number: q.Number, Findings: found, Next: next, Pause: r.pause(), Stutters: r.stutter.isBad()})
 	}
 	if q.Duty == ToCensus {
 		r.waiting = append(r.waiting, petition{q.Standings[0], func(f Finding, next time.Duration) { answer(next, f) }})
@@ -117,19 +120,36 @@ func (r *Relay) Tend(now time.Duration) (busy bool) {
 	for _, j := range over {
 		j.done(now)
 	}
-	// Some machine is nearly always slow, so a round does not wait for the last to be over, unless most are slow.
-	overlaps := r.rounds < maxRounds && r.usual < Prompt/2
+	// Some machine is nearly always slow, so a round does not wait for the last to be over.
 	//guard:call-shares-no-census-that-began-before-it insert if r.rounds > 0 { for _, p := range r.waiting { p.reply(Finding{}, 0) }; r.waiting = nil }
-	if (r.rounds == 0 || overlaps) && len(r.waiting) > 0 && now >= r.next {
+	if r.rounds < maxRounds && len(r.waiting) > 0 && now >= r.next {
 		r.takeAll(now)
 	}
-	return len(r.jobs)+len(r.waiting) > 0
+	// A chief goes on until its next census is due, or it would miss the pauses that begin between two.
+	busy = len(r.jobs)+len(r.waiting) > 0 || now < r.next
+	r.stutter.tick(now, busy)
+	return busy
+}
+
+// pause is what an overload adds to the time between two rounds. The shards are told, and ask as much less.
+func (r *Relay) pause() time.Duration { return min(max(2*(r.lag-bearable), 0), Late) }
+
+// gauge is told of the polls of a census's sections. On full processors most machines are still quick, but each section
+// has some that are not. A machine that keeps being slow is hardly waited for, so the median machine counts too.
+func (r *Relay) gauge(polls []*poll) {
+	lags := make([]time.Duration, len(polls))
+	for i, p := range polls {
+		lags[i] = max(p.nearly, 3*p.usual)
+	}
+	slices.Sort(lags)
+	lag := min(lags[(len(lags)-1)/2], Late)
+	r.lag += (lag - r.lag) / lagRounds
+	r.stutter.alone = r.stutter.alone || lag < Prompt/2
 }
 
 // takeAll begins as many censuses as the standings that wait fill. A shard that has asked twice is in one, with its last.
 func (r *Relay) takeAll(now time.Duration) {
-	// If most machines are slow, they are overloaded, and are asked less.
-	r.next = now + max(census.after(r.site.Machines()), min(3*r.usual, Late))
+	r.next = now + census.after(r.site.Machines()) + r.pause()
 	left := 0
 	take := func(standings []Standing, replies [][]petition) {
 		if left++; left == 1 {
@@ -169,15 +189,14 @@ func (r *Relay) takeAll(now time.Duration) {
 
 func (r *Relay) take(began time.Duration, standings []Standing, replies [][]petition, done func()) {
 	sections, found := r.site.Sections(sectionsOf(r.site.Machines())), r.site.Meet(standings)
-	var usual []time.Duration // of the sections that are over
+	var polls []*poll // of the sections that are over
 	for i, s := range sections {
 		r.askSection(began, s, Question{Duty: ToRelay, Section: i, Sections: len(sections), Standings: standings}, func(now time.Duration, p *poll) {
 			join(found, p.found)
-			if usual = append(usual, p.usual); len(usual) < len(sections) {
+			if polls = append(polls, p); len(polls) < len(sections) {
 				return
 			}
-			slices.Sort(usual)
-			r.usual = usual[(len(usual)-1)/2]
+			r.gauge(polls)
 			done()
 			for i, shared := range replies {
 				for _, p := range shared {
@@ -204,7 +223,7 @@ func (r *Relay) askSection(now time.Duration, machines []Machine, q Question, do
 		itself(now)
 		return
 	}
-	p := r.begin(now, q, r.peersOf(machines[i:i+1]), relays)
+	p := r.begin(now, q, r.peersOf(machines[i:i+1]), relays.expecting(r.lag))
 	r.jobs = append(r.jobs, job{p, func(now time.Duration) {
 		//guard:section-of-silent-relay-is-asked-all-the-same true
 		if p.first != nil {

@@ -35,10 +35,16 @@ const (
 	MaxAbsence = time.Second
 	// maxPause is the longest between two turns of a large cluster's shard, before that counts as a leap.
 	maxPause = 2500 * ms
+	// bearable is the lag that a slow network, or dead machines in every section, may cause with no overload.
+	bearable = 3 * Prompt / 2
+	// maxStutter is how much time a chief may lose to pauses, and shunned is for how long the shards then prefer another.
+	maxStutter, shunned = 2 * Late, time.Minute
 	// censusLead is how long before a census a shard's petition is to arrive, on behalf of all the calls that have come by then.
 	censusLead = 2 * ms
 	// circleEach is looks.each when a large cluster's whole circle is asked, which must cost no more than glances do.
 	circleEach = 1500 * time.Microsecond
+	// canvassYield is how much of a chief's pause spaces canvasses by their usual time again, up to maxYield in all.
+	canvassYield, maxYield = 5 * ms, 250 * ms
 	// callEach is the time between two calls of a canvass.
 	callEach = ms
 	// spreadAfter is how long a mark waits for a call's round to take it to the other machines.
@@ -52,3 +58,9 @@ const (
 
 // after returns the time between two rounds among so many.
 func (p pace) after(many int) time.Duration { return min(p.gap+p.each*time.Duration(many), p.most) }
+
+// expecting returns the pace for a question that has lately taken so long. A repeat that crosses the answer has all the work done again.
+func (p pace) expecting(took time.Duration) pace {
+	p.again = max(p.again, min(2*took, p.patience/2))
+	return p
+}

@@ -33,6 +33,8 @@ type world struct {
 	circle   Circle
 	loss     float64       // of datagrams
 	steady   time.Duration // for which the shard's `up` has run without a gap
+	// load is how many other threads want the machines' shared processors, or zero if each has its own.
+	load int
 	*host
 }
 
@@ -50,6 +52,8 @@ type machine struct {
 	woke         time.Duration // by that, when it last began to run
 	sync         time.Duration // that a save takes
 
+	freeAt time.Duration // when it will have done the work that it has
+
 	run         store.Boot // the last that it knows, if not the first
 	count       uint64
 	holds       map[int]Mark // by shard
@@ -59,6 +63,7 @@ type machine struct {
 	asked       int
 	called      int // of those, by other means than a datagram
 	askedToSave int
+	petitioned  int
 }
 
 func (m *machine) knowsBetter() { m.count = count + 1 }
@@ -69,6 +74,27 @@ func (m *machine) pausedFor() time.Duration {
 		return 0
 	}
 	return m.pause - m.w.now%m.pause
+}
+
+// work has the machine handle a datagram, on a fair share of the processors. It returns how soon that is done.
+func (m *machine) work() time.Duration {
+	const processors, cost = 4, 25 * time.Microsecond
+	w, threads := m.w, m.w.load
+	if threads == 0 {
+		return 0
+	}
+	for _, other := range w.machines {
+		if other.freeAt > w.now {
+			threads++
+		}
+	}
+	turn := cost * time.Duration(max(threads/processors, 1))
+	// Now and then it uses up its slice, and waits for every other thread's.
+	if w.IntN(100) == 0 {
+		turn += time.Duration(w.load/processors) * 3 * ms
+	}
+	m.freeAt = max(m.freeAt, w.now) + turn
+	return m.freeAt - w.now
 }
 
 // A host is the shard's machine.
@@ -102,8 +128,14 @@ func newWorldOf(t *testing.T, machines int, seed uint64) *world {
 		m.relay = NewRelay(m, m, w.Uint64)
 		w.machines, w.byHost[name], w.circle.Members = append(w.machines, m), m, append(w.circle.Members, m.Machine)
 	}
+	w.startShard(0)
+	return w
+}
+
+// startShard makes a new shard the one that the world's methods speak of.
+func (w *world) startShard(number int) {
 	w.host = &host{w: w, mark: Mark{Step: firstStep}, turnAt: never, homeSync: ms}
-	w.asker = NewAsker(w.host, 0, firstStep, w.host.draw)
+	w.asker = NewAsker(w.host, number, firstStep, w.host.draw)
 	w.do(func(a *Asker) { a.Counted(run, count) })
 	w.seat()
 	for _, m := range w.machines {
@@ -111,7 +143,6 @@ func newWorldOf(t *testing.T, machines int, seed uint64) *world {
 	}
 	w.pass(ms)
 	w.note(w.now)
-	return w
 }
 
 func (w *world) seat() {
@@ -212,7 +243,7 @@ func (w *world) carry(to Machine, q *Question, byCall bool, hear func(*Answer)) 
 	}
 	m.asked++
 	began := w.now
-	w.after(m.pausedFor(), func() {
+	w.after(m.pausedFor()+m.work(), func() {
 		q, err := ParseQuestion(sent)
 		if err != nil {
 			w.Fatal(err)
@@ -238,6 +269,9 @@ func (w *world) carry(to Machine, q *Question, byCall bool, hear func(*Answer)) 
 }
 
 func (m *machine) answer(q Question, byCall bool, reply func(Answer)) {
+	if q.Duty == ToCensus {
+		m.petitioned++
+	}
 	if q.Duty == ToRelay || q.Duty == ToCensus {
 		if m.relay.Obey(m.w.now, q, byCall, reply); !m.relaying {
 			m.relaying = true

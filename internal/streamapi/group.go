@@ -194,13 +194,13 @@ func (g *group) ask(ctx context.Context, q streams.Query) (streams.Answer, uint6
 	return a, o.Index, nil
 }
 
-// call repeats a request while the group is busy, since the protocol's stock producer gives up at a 429.
+// call repeats a request while the group is busy, since the protocol's stock producer gives up at a 429. No wait would make room on its disks.
 func (g *group) call(ctx context.Context, r mail.Request) (state.Outcome, error) {
 	if err := ctx.Err(); err != nil {
 		return state.Outcome{}, err
 	}
 	o, err := g.server.cluster.Do(ctx, g.name, r)
-	for wait := 20 * time.Millisecond; errors.Is(err, groupclient.ErrBusy); wait = min(2*wait, time.Second) {
+	for wait := 20 * time.Millisecond; errors.Is(err, groupclient.ErrBusy) && !errors.Is(err, groupclient.ErrNoRoom); wait = min(2*wait, time.Second) {
 		if !clock.Sleep(ctx, wait/2+rand.N(wait/2)) {
 			break
 		}

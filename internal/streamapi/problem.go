@@ -30,6 +30,7 @@ var (
 	errSourceDeleted = problem(409, "stream_deleted", "the stream at Stream-Forked-From has been deleted")
 	errInheritedLost = problem(410, "inherited_lost", "the stream from which this fork inherits has been restored to a time before it had these bytes")
 	errOverloaded    = problem(429, "overloaded", "there is too much to do"+retryAdvice)
+	errNoRoom        = problem(429, "overloaded", "the stream's disks are nearly full"+retryAdvice)
 	errInternal      = problem(500, "internal", "the streams' state machine failed on this call"+retryAdvice)
 	errUnavailable   = problem(503, "unavailable", "the stream cannot be reached"+retryAdvice)
 	errClientLeft    = problem(503, "unavailable", "the client has closed its side of the connection, and may have gone on without this deletion; keep it open, or give an Idempotency-Key")
@@ -74,6 +75,8 @@ func problemOf(err error) error {
 		return err
 	case err == errNoGroup:
 		return errNoStream
+	case errors.Is(err, groupclient.ErrNoRoom):
+		return errNoRoom
 	case errors.Is(err, groupclient.ErrBusy):
 		return errOverloaded
 	case errors.Is(err, groupclient.ErrTimeout), errors.Is(err, context.DeadlineExceeded):

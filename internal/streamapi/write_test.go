@@ -92,6 +92,18 @@ func TestABusyGroupIsAskedAgainUnderTheSameID(t *testing.T) {
 	})
 }
 
+// Bug WB2.
+func TestAnAppendToLowDisksIsRefusedAtOnce(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "a", "")
+		r.with(func() { r.before = failing(streams.Append, groupclient.ErrNoRoom) })
+		began := time.Now()
+		if a := r.want(429, "POST", "a", "x"); time.Since(began) > time.Second || !strings.Contains(a.Body.String(), "nearly full") {
+			t.Errorf("after %v: %s", time.Since(began), a.Body)
+		}
+	})
+}
+
 func TestOfRivalsAtOneOffsetOneAppends(t *testing.T) {
 	inRig(t, func(r *rig) {
 		tail := r.want(201, "PUT", "a", "0").next()

@@ -28,11 +28,13 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [K123](k123-five-machines-do-not-heal.md) Five machines with two shards each do not heal
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
+- [WE4](we4-a-first-message-waits-for-a-keeper.md) A worker's first message to a route waits for a keeper
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [K124](k124-a-disk-replaced-before-the-upgrade.md) A shard stays down on a disk that another replaced under `cb00b65`
 - [XA1](xa1-two-lost-disks-condemn-a-third.md) Two lost disks make an intact third count as a copy
 - [K122](k122-three-full-shards.md) A route with three full shards answered no read (partly open)
+- [WB1](wb1-an-expired-journey-blocks-a-retirement.md) On low disks, an expired journey blocks a retirement
 - [S20](s20-no-step-no-read.md) A shard that could save no step answered no read
 - [XE1](xe1-one-command-is-slow-to-replay.md) The replay of one command of 20 ms kept its group down for 17 s (partly open)
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
@@ -62,13 +64,13 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [K138](k138-a-watchers-refusal-was-late.md) A watcher's refusal took 13 s (partly open)
 - [ZB1](zb1-two-leases-end-in-one-millisecond.md) A new lease ends in the same millisecond as one from 0.2.0
 - [ZH2](zh2-moves-towards-the-bad-machine.md) Workers that had lost a shard which nearly all had lost were moved to its machine (fixed in part)
-- [QD2](qd2-a-chief-that-keeps-pausing.md) A chief that keeps pausing slows every write (open)
 - [ZI4](zi4-a-power-cut-during-healing.md) A power cut during healing needs an operator on six machines
 - [ZL1](zl1-every-worker-remembers-and-the-catalog-waits.md) At a hard limit, the catalog waits while every worker may be the last to know of a write (open on Lambda)
 - [ZL2](zl2-two-workers-share-a-slot.md) At full launchers, two workers that share a slot hold a place that another crew needs (open)
 - [QH2](qh2-a-crowded-restart-on-a-bucket-is-late.md) A cluster on a bucket comes back late from a restart, on crowded cores (fixed in part)
 - [ZM2](zm2-a-starved-cluster-recovers-late.md) A cluster that is short of processor time recovers late
-- [QO4](qo4-many-machines-on-four-cores.md) On too few cores, 160 machines stop serving sooner than before (open)
+- [QO4](qo4-many-machines-on-four-cores.md) On too few cores, 160 machines stop serving (fixed in part)
+- [WF2](wf2-a-chief-that-paused-with-its-zone.md) A chief that keeps pausing with its zone is left late
 
 ## Fixed: lost data and wrong answers
 
@@ -713,6 +715,10 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [SILENT](silent-links-in-tests.md) Tests could not silence a link on Linux 7.3
 - [TZ3](tz3-one-of-three-full-shards-dies.md) Reads stopped when one of three full shards died
 - [QG1](qg1-a-restore-onto-a-slow-disk.md) A restore failed on a disk that was slow
+- [WB2](wb2-an-append-to-low-disks-waited.md) An append to low disks waited 10 s for its refusal
+- [WB3](wb3-a-timer-waited-for-the-next-tick.md) A new leader's timer waited for the next tick
+- [WG1](wg1-low-disks-were-blamed-for-any-refusal.md) Low disks were blamed for any refusal of a write
+- [WG2](wg2-a-longer-grid-took-in-the-keepers.md) A longer grid took in the keepers
 - [QL1](ql1-a-small-disk-took-no-write.md) A small disk took no write at all
 - [QL2](ql2-low-disks-kept-sleepers-from-being-read.md) Low disks kept sleepers from being read
 - [QL3](ql3-backups-held-up-a-pruning-in-a-bucket.md) Backups held up a pruning in a bucket
@@ -789,6 +795,7 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QC2](qc2-http2-waited-behind-http1.md) In an overload, an HTTP/2 connection waited behind thousands of HTTP/1.1 calls for each of its own
 - [QC3](qc3-a-held-refusal-lost-its-body.md) In a flood, a held refusal could lose its body
 - [QD1](qd1-one-bad-machine-held-up-every-call.md) Above twelve machines, one that was dead, hung or slow held up every store call
+- [QD2](qd2-a-chief-that-keeps-pausing.md) A chief that kept pausing slowed every write
 - [QB1](qb1-a-late-retirement-died-with-its-leaders.md) A worker that retired late died with its leaderships
 - [QH1](qh1-a-checkpoint-thwarts-a-takeover.md) A checkpoint thwarted the takeover of a shard in a bucket
 - [QN4](qn4-a-restart-forgot-that-the-bucket-had-gone-back.md) A restart forgot that the bucket had been seen to go back
@@ -802,5 +809,24 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [QO1](qo1-a-stutter-cost-a-machine-its-time.md) A machine that stuttered lost its time in every census
 - [QO2](qo2-a-long-name-was-judged-again.md) Two bytes of an HTTP/2 header cost 4 kB of work
 - [QO3](qo3-a-vote-did-not-wait-for-a-slow-link.md) A vote no longer waited for a machine with a slow link
+- [WE1, WE2, WE3](we1-a-restore-missed-its-kin.md) A restore was founded beside a cluster that it could have found
+- [WD1](wd1-a-new-consumer-held-up-customers.md) A new consumer of the feed took customers' p99 to 200 ms
+- [WD2](wd2-a-test-emptied-an-intake-twice.md) A test of the gateway could hang
 - [QM3](qm3-a-lone-survivor-led-everything.md) When four workers of five died, the fifth replayed and led nearly every route
 - [QI2](qi2-mayhem-timed-a-pause-as-a-recovery.md) `chaos` counted a pause that was still going on as a late recovery
+- [WC1](wc1-positions-as-windows-saves-them.md) `mayfly feed --after` refused a file as Windows saves it
+- [WC2](wc2-the-ferry-page-failed-as-typed.md) The ferry line's page failed at its first command
+- [WC3](wc3-a-feed-under-the-wrong-name.md) A feed under the wrong name was silent, or said that living routes were deleted
+- [WC4](wc4-the-feed-command-hid-pools.md) `mayfly feed` left out what a booking takes of the pools
+- [WC5](wc5-a-manifest-steered-the-terminal.md) A customer's name could steer the terminal that showed a manifest
+- [WC6](wc6-javascript-lost-a-map.md) The TypeScript client dropped a `Map`, or an invalid `Date`
+- [WC7](wc7-a-flag-was-called-unknown.md) A cluster file's `machine` or `zone` was called an unknown setting
+- [FL1](fl1-a-flood-came-back-as-a-worse-one.md) A flood's held refusals came back as a second flood
+- [WY1](wy1-a-shard-waited-for-one-new-connection.md) A whole shard waited while one call connected to PostgreSQL
+- [WY2](wy2-a-read-took-two-round-trips.md) On PostgreSQL, a route's read waits for other routes' writes (kept, as the price of a protection)
+- [WA1](wa1-a-detach-on-a-cancelled-sailing.md) A detach on a cancelled sailing was logged as done, and was not
+- [WA2](wa2-a-dead-shard-kept-the-list-from-the-keepers.md) After a power cut, a dead shard kept the list of routes from the keepers
+- [WF1](wf1-a-lost-zone-held-up-claims-and-votes.md) A lost zone held up claims and votes for seconds
+- [WF2](wf2-a-chief-that-paused-with-its-zone.md) A chief that kept pausing with its zone was never left
+- [WH1](wh1-a-copy-restored-in-place-missed-its-original.md) A copy that was restored in place sold beside its original
+- [WH2](wh2-the-debt-of-canvasses-overflowed.md) The debt of canvasses overflowed in the largest clusters

@@ -1,4 +1,4 @@
-# QO4. On too few cores, 160 machines stop serving sooner than before (open)
+# QO4. On too few cores, 160 machines stop serving (fixed in part)
 
 **Found by** a model tester, with `mayfly bench --machines 160 --routes 50 --nodes-per-worker 5 --rate 300 --past 0 --follow=false --phases steady`, on four cores that other work shared.
 
@@ -11,10 +11,14 @@
 
 None that stopped served again before it was ended, up to 45 s later. The runs that were checked had no wrong answer.
 
-**Cause.** Not traced, and the two builds differ in much else. But censuses do back off less. In simulated time, with answers that take 25 ms on average, each of 160 machines is asked 91 times a second, for 40 before, and 122 for 57 during elections.
-The pace follows the median machine, and the slower half is asked again in each of four rounds.
+**Cause.** Shards left a chief that was late, and each further chief asked every machine: 35 did in one stop. The chief paced itself by the median machine, which stays quick on full cores. And repeats had whole sections asked twice.
 
-**Tried.** The same command then ran for 15 s, with up to four builds side by side on four cores each, which it keeps full. These are write p50s in ms, all invalid.
+**Fix.** Shards keep their chief in an overload, and all ask less: [the journal](../decisions/pacing-censuses.md) has the trace and the figures. At 300 writes a second, four runs of four then served, with gaps of up to 8 s.
+
+**Still open.** At 600 a run was failing when it ended. **And a stopped cluster still does not come back on real processes.** At 150 writes a second, 60 busy loops shared the four cores for 12 s. Neither the old build nor the new served in the 35 s after them.
+A second run of the new one decided a fifth of its writes, with one chief and about 17,000 questions a second, half of them canvasses'. A build that asked no witness never stopped. What fills the cores in that state was not found.
+
+**Tried first.** The same command ran for 15 s, with up to four builds side by side on four cores each, which it keeps full. These are write p50s in ms, all invalid. The row in bold was kept until the cause was found.
 
 | build | runs |
 |---|---|
@@ -26,6 +30,4 @@ The pace follows the median machine, and the slower half is asked again in each 
 | that, with a pause by the quickest section's time too | 799, stopped |
 | that, with petitions spread over the time that one takes | 709 and then stopped, 569 |
 
-So the cause is in `rollback`, where `up` takes 1.8 cores for 1.6, but it is not found. The row in bold was kept, though three runs do not show its gain. The old rule is no way back: with it, one dead machine [stopped routes for seconds](qd1-one-bad-machine-held-up-every-call.md).
-
-**Test.** None of the stop. `rollback.TestCensusesDoNotOverlapWhileMostMachinesAreSlow` has what was kept.
+**Tests.** `rollback.TestAnOverloadBringsFewerQuestionsAndEndsWithItsCause` and `TestShardsAskLessOfEveryKindInAnOverload`. None of what is still open.

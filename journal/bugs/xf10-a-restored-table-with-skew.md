@@ -17,3 +17,4 @@ A node must not do this for itself: outside a restore, a hole may hide what it h
 **Tests.** `e2e.TestATableThatWasCopiedAmidWritesKeepsWhatCameBefore`, `wal.TestWhichPrefixOfARecordIsWhole`, `provision.TestARestoreRaisesAFenceThatIsOlderThanItsRecord`, `dynamo.TestUndeleteBringsBackTheRowsThatCanBeRead`. None has run on AWS.
 
 **Seen since.** In one of five later runs of the tester's script, the route served, but 3 of 1,094 holds could not be read. That was [TK1](tk1-old-writes-only-in-the-head.md).
+The script still fails about one run in six, on 0.3.0 too, since it allows no missing hold. [Those that were timed](../measurements/old-bugs-scripts.md) had been answered at most 6 ms before the copy, which is within the cost above.

@@ -164,6 +164,10 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [turns-cost-half.md](turns-cost-half.md) | half of the peak's cores go on turns |
 | [turns-on-a-grid.md](turns-on-a-grid.md) | long turns keep to a common grid |
 | [the-ordinary-write.md](the-ordinary-write.md) | each wait of a write at the peak, and what would shorten it |
+| [what-ages.md](what-ages.md) | why a long run of the peak is slower than a short one: new memory, and the first two minutes; six changes that lost |
+| [staggered-turns.md](staggered-turns.md) | mail that never naps; second looks; gateways whose turns fall between the workers'; why they are left out |
 | [two-prices.md](two-prices.md) | two things that 0.3.0 did, and what they cost |
 | [witness-core.md](witness-core.md) | the witnesses' core: what is built, and what is left |
 | [overlapping-censuses.md](overlapping-censuses.md) | a census waits for its slowest machine, so four may be under way; pacing by the median machine |
+| [other-ways-in.md](other-ways-in.md) | PostgreSQL against 0.2.0: two waits that were removed, and shared transactions, which lost |
+| [pacing-censuses.md](pacing-censuses.md) | in an overload shards keep one chief, whose pause spaces every kind of question; a slow network is no overload |

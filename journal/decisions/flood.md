@@ -116,3 +116,55 @@ A better measure needs longer stairs.
 Why a hundredth of the admitted calls take over 4 s was not traced.
 
 *A wrong guess:* a refusal's cost is in HPACK and the frames. Those were about a quarter. To find and check the route cost as much, and so did the answer.
+
+## After the flood
+
+**The problem.** On a quiet VM, `scripts/peak.sh flood` decided 71%, was invalid, and never counted as normal again. Its generator was late only after the flood.
+
+A shortened run showed why it was late: [FL1](../bugs/fl1-a-flood-came-back-as-a-worse-one.md). The gateways sent some 300,000 held refusals in a second or two. The customers of the younger half had not yet given up, and came back together.
+So the fault was the cluster's. The generator had no backlog of its own, and is unchanged.
+
+These are single runs on a shared VM, with 200 routes on two cores. A patched generator skipped the climb and the check of the history, and offered a fixed rate. The last two ran side by side, each generator on three cores.
+
+| | flood | write p99 in each of the next five seconds, ms | normal after, s | generator's lateness after it, ms |
+|---|---|---|--:|--:|
+| before† | 39,000 writes/s for 20 s | refusals, 2,916, 1,867, 382, 61 | 4 | 22 |
+| a first form of the fix | the same | refusals, refusals, 102, 56, 299 | 7 | 1.0 |
+| before† | 42,000 for 14 s | 638, 2,801, 2,195, 1,851, 194 | 6 | under 10 |
+| **the fix**† | the same | 280, 46, 101, 141, 154 | 2 | under 10 |
+
+The second run had 37 handovers of leaders in that time, whose cause was not traced, and its usual p99 was 39 ms where the others' was 85 to 159. The last two were invalid during the flood, when their generators collected garbage.
+The second flood did decide writes: about 25,000 in the first run, of customers who now give up. In the calm after the first pair, 469 new writes were refused for good before the fix and 2,032 with it, all in the first two seconds.
+
+A whole run with the fix, with phases of 10 s from 8,000 writes a second, was valid and normal after 1 s, and no answer was wrong. It decided 102% of its most, but that most was only 10,490.
+
+One more pair ran side by side on a quiet 32-core VM, with 48,000 writes a second for 24 s. Its most was not found, but it was a slow VM, so that was probably well over three times.
+Before and after the fix, they decided 8,917† and 9,197†, and both were normal after 3 s. The third second's p99 was 1,728 ms and 442. Admitted writes took up to 7.1 and 9.6 s at p99, so K132 stays open. G10's model was not touched.
+
+**Why the first run never counted as normal is not shown.** No later run repeated that, and none had so low a p99 to return to. We suspect handovers: four of these runs had 9 to 37 after the flood, with no worker started, and a fifth had 15 after its climb.
+Whether a survey or the balance of leaders caused them was not traced.
+
+The first form held the pace under twice that of the last second's refusals, at all times. It would have taken 6 s to catch up in an overload that goes on, which a test forbids.
+We did not try sending the newest refusals first. Their customers would still be there, but in a flood each would then cost many refusals.
+
+## What limits the share
+
+The goal of 90% is still missed. One whole run carried 12,796 writes a second at most, and decided 84% of that in a flood of 15 s. These are from its kernel profile, in cores:
+
+| | on the best stairs | in the flood |
+|---|--:|--:|
+| shards | 0.43 | 0.41 |
+| workers | 0.77 | 0.67 |
+| gateways: the door | 0.04 | 0.11 |
+| the rest of reading sockets and headers | 0.07 | 0.10 |
+| sending held refusals, and writing to sockets | 0.02 | 0.08 |
+| collecting garbage | 0.02 | 0.05 |
+| admitted calls | 0.34 | 0.33 |
+
+The shards take over a fifth of the cores at any load, from 4,000 writes a second up. So about 1.3 cores carry the most, and 55,000 refusals a second take 0.2 of them, or about 4 µs each. That leaves 85%.
+For 90%, a refusal must lose over a third of its cost. In `BenchmarkRefuse` it takes 2.6 µs, of which no function has over 5% by itself.
+
+Two things make the share lower and less steady than that. The most is the best of several stairs of 3 s. And a flood's writes are dearer: most payments are refused too, so more of the decided writes are holds, and each logs 243 bytes for the climb's 183.
+We left both, since to change them would only be kinder.
+
+*A wrong guess:* that the gateways, with two threads among 22 processes, get too little of the cores. At a niceness of −6 they took 0.91 for 0.70, and the cluster decided 7,500 writes a second for 8,838, side by side.

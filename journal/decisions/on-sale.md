@@ -55,3 +55,24 @@ So that half is at its roofline, and fills the machine.
 
 The second saved no cores, and its gain may be the host's, so it was not kept. What is left to try is a generator on another machine, which would free eight cores.
 [Performance](../measurements/figures-up-to-0.3.0.md#an-on-sale) has the runs by HTTP/2. Those also have gateways that collect their garbage on lent cores.
+
+## In 0.4.0, the host decides
+
+`scripts/peak.sh on-sale --duration 15s` had a write p99 of 72 ms, while its VM's host took 1.2 cores. These five ran in turn on one 32-core AMD EPYC VM, whose host grew quieter.
+They had `--past 0 --warmup 2s`, and a patched generator that cut the first phase to 2 s and did not check the history. Waits are in ms.
+
+| collections | cores taken | the sale's write p99 | the usual writes' | their slowest 1%: client, gateway, election, mail, store |
+|---|--:|--:|--:|---|
+| scattered† (late only while the crowd came) | 1.0 | 65 | 69 | |
+| as they are | 0.6 | 63 | 67 | 21, 11, 12, 19, 17 |
+| scattered | 0.2 | 51 | 53 | 18, 8, 8, 15, 15 |
+| as they are | 0.1 | 47 | 49 | 15, 6, 7, 14, 16 |
+| scattered | 0.1 | 41 | 43 | 12, 4, 8, 12, 15 |
+
+**So the goal is met only on a quiet host, and with nothing to spare.** Each of the ten gateways is one thread that is 78% busy, and the generator takes 8 of the machine's 24 busy cores. The stages that grow with the host's share are those that wait for a gateway or the generator.
+A gateway's profile is as flat as before: a quarter is system calls, and no function of ours has 2% by itself. Nothing was changed.
+
+**Scattered collections were not kept.** Gateways with like loads all collect within 0.3 to 0.8 s of each other, every 4 to 5 s, and each borrows three cores for 20 to 90 ms. [The patch](../measurements/scattered-collections.patch) moves each collection by up to a fifth of its headroom, which spread them over 2 to 3 s.
+Its runs are a little better than the host's share predicts, but five runs cannot show that. It would change the workers' collections too, and was not run at the peak.
+
+*A wrong guess:* that those collections were the tail. In the quiet run without the patch, every second had a p99 of 35 ms or more, whether it had a collection or not.

@@ -5,7 +5,7 @@ A census lasts as long as its slowest machine, and on shared hosts some machine 
 
 **Choice.** Four rounds may be under way. Each machine has the same time as before, and each call still waits for a round that began after it came.
 
-- The guard against an overload was the wait itself. It is now that limit of four, and a pause of three times what the *median* machine took. A few slow machines no longer look like an overload. That guard proved weaker on full cores ([QO4](../bugs/qo4-many-machines-on-four-cores.md)), so rounds do not overlap once the median is 10 ms.
+- The guard against an overload was the wait itself. It is now that limit of four, and a pause of three times what the *median* machine took. A few slow machines no longer look like an overload. That guard proved weaker on full cores ([QO4](../bugs/qo4-many-machines-on-four-cores.md)), and [has been replaced](pacing-censuses.md).
 - A shard times its petition by the chief's word, less its own round trip. That replaces a second timer.
 - A chief asks up to 64 machines itself, which saves the relays' round trip.
 - Rounds are 4 ms apart and 1 more for every 20 machines, up to 20. They were 12 to 50.

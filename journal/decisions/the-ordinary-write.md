@@ -1,7 +1,7 @@
 # Where an ordinary write's time goes, and what would shorten it
 
-[The peak's p99 is the spread of an ordinary write](the-tail.md), so we timed each of its waits, and tried the changes below. **None is in the product.**
-Two gain over a millisecond. One of those costs cores, and the other helps only under the injected delay. Nothing that we tried in the shard shortened the stay of a frame by more than 0.3 ms.
+[The peak's p99 is the spread of an ordinary write](the-tail.md), so we timed each of its waits, and tried the changes below. **None is in the product.** Quicker mail [was tried again, with a longer grid to pay for it](staggered-turns.md).
+One other gains over a millisecond, but only under the injected delay. Nothing that we tried in the shard shortened the stay of a frame by more than 0.3 ms.
 
 [The instrument](../measurements/the-ordinary-write.patch) has settings take turns within one run, for 0.41 s each, in every process at once. Its `study/rows.sh` is the six runs.
 They had a 32-core AMD EPYC VM to themselves, [the grid](turns-on-a-grid.md), 40,000 writes a second, no past and no replacements. Their host took at most 0.3 cores.
@@ -54,7 +54,7 @@ Each row is against the unchanged turns of its own run. Two such baselines diffe
 
 ## The two that gain
 
-[Quicker mail](../measurements/quicker-mail.patch) is the third row, built whole. It and `177e247d` took turns on a busy host. † marks an invalid run, and no answer was wrong.
+**Quicker mail** is the third row, built whole. It and `177e247d` took turns on a busy host. † marks an invalid run, and no answer was wrong.
 
     scripts/peak.sh peak --lifetime 10m --random-kills 0 --warmup 4s --duration 20s --past 0 --seed 11
 
@@ -63,14 +63,13 @@ Each row is against the unchanged turns of its own run. Two such baselines diffe
 | before | 913, 2,073†; 15.1 (9.9) | 19.5, 45.6; 14.0 (0.6) | 21.4, 97†; 14.6 (1.9) | 31†, 2.9, 3.2† |
 | quicker mail | 23.8, 252†; 14.7 (4.1) | 20.7, 36.4; 15.2 (1.3) | 18.4, 28.4; 14.9 (0.3) | 3.1†, 2.5, 2.3 |
 
-What was stolen decides those tails, so they show no gain at p99. They do show quicker letters, and 0.3 to 0.9 cores more, of which the mail has 0.3. That reaches the target of 15, so **it is left out**. Take it if a millisecond is worth half a core. It was not timed on several machines.
+What was stolen decides those tails, so they show no gain at p99. They do show quicker letters, and 0.3 to 0.9 cores more, of which the mail has 0.3. [It was timed again](staggered-turns.md), and is still left out.
 
 **Calls that go twice** move the same bytes, and draw their delays sooner. But a real disk carries out both in one commit, so it would get twice the calls and be no quicker. We left that out too.
 
 ## What stands in the way
 
 A shard's cycle is 2.5 ms, of which its two syncs take 1.4. They cannot overlap, since [no machine may hear of a mark before it is durable](marks.md). A frame waits half a cycle to be read and started, and then a whole one.
-The most promising row that is left is the mailbox server that keeps to the grid, with the second look. It saved cores and time in its one run, but needs clocks that agree.
 
 ## Wrong guesses
 

@@ -20,7 +20,8 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [attack-sleep.md](attack-sleep.md) | an independent attack on sleep: no wrong answer, a timer that never fired, and six other bugs |
 | [abstaining-keeper.md](abstaining-keeper.md) | a keeper that abstained kept sleepers down for ten seconds |
 | [earlier-checks.md](earlier-checks.md), [soak.txt](soak.txt) | the tallies of soaks and independent checks |
-| [promise-list.md](promise-list.md) | every promise of `52f117e`, with what an independent check found |
+| [closing-check.md](closing-check.md), [promise-list.md](promise-list.md) | an independent check of 0.4.0 under faults, in three layouts, and every promise of that release |
+| [promise-list-at-52f117e.md](promise-list-at-52f117e.md) | every promise of `52f117e`, with what an independent check found |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | earlier runs against `6a125c19`, at the peak and on 160 and 1,000 machines |
 | [figures-up-to-0.3.0.md](figures-up-to-0.3.0.md) | every figure that the manual had at `17bf798e` |
 | [limits-seen-up-to-0.3.0.md](limits-seen-up-to-0.3.0.md) | the runs behind its limits of load and scale |
@@ -43,5 +44,12 @@ Runs and checks of earlier code. [The manual](../../docs/reference/performance.m
 | [attack-on-quicker-recoveries.md](attack-on-quicker-recoveries.md) | a model tester's attack on the quicker recoveries and reads |
 | [review-of-guards-and-edited-tests.md](review-of-guards-and-edited-tests.md) | four guards that had stopped failing, and the tests that were edited for 0.4.0 |
 | [rounds-and-wire-independent-check.md](rounds-and-wire-independent-check.md) | an independent check of overlapping rounds, and of HTTP/2 in a flood |
-| [old-bugs-scripts.md](old-bugs-scripts.md) | the 149 scripts of earlier releases' bugs, run again |
+| [old-bugs-scripts.md](old-bugs-scripts.md), [old-bugs-scripts.patch](old-bugs-scripts.patch) | the 149 scripts of earlier releases' bugs, run again, and three that were restaged |
 | [runs-of-0.4.0.md](runs-of-0.4.0.md) | every run behind the manual's figures for 0.4.0, and a write's stages beside their limit |
+| [figures-during-0.4.0.md](figures-during-0.4.0.md) | the figures that the manual had before the final runs of 0.4.0 |
+| [closing-check-as-a-user.md](closing-check-as-a-user.md) | programs of 0.3.0, earlier releases' data, and the new pages, tried as a user would |
+| [closing-reading-of-the-feed-and-restores.md](closing-reading-of-the-feed-and-restores.md) | the last changes to restores and to the feed, read and staged |
+| [other-ways-in.md](other-ways-in.md) | TLS, the Go clients, streams, one hot route, one node a worker and PostgreSQL, against `6a125c19` |
+| [closing-reading-of-the-calls-way.md](closing-reading-of-the-calls-way.md) | refusals on low disks and after a flood, staggered turns, and the tests that changed with them |
+| [closing-reading-of-the-witnesses-and-stores.md](closing-reading-of-the-witnesses-and-stores.md) | the last changes to censuses, tests of claims and PostgreSQL's marks, read and attacked |
+| [closing-reading-of-testers-fixes.md](closing-reading-of-testers-fixes.md) | the fixes that testers had made themselves, read by another |

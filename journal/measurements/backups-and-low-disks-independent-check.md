@@ -14,8 +14,8 @@ A model tester that wrote none of the code ran real processes, on crowded cores,
 
 **Left as they are.**
 
-- On low disks, a sailing with a journey that expires meanwhile cannot be retired, since its timer waits.
-- A booking gets its 429 at once, but an append to a stream only after about 10 s. That was not traced. Both say `there is too much to do`, and only `mayfly status` names the disks.
+- On low disks, a sailing with a journey that expires meanwhile cannot be retired, since its timer waits: [WB1](../bugs/wb1-an-expired-journey-blocks-a-retirement.md).
+- A booking gets its 429 at once, but an append to a stream only after about 10 s. That was not traced. Both say `there is too much to do`, and only `mayfly status` names the disks. That has since been fixed, as [WB2](../bugs/wb2-an-append-to-low-disks-waited.md).
 - `--every` ends if the bucket fails as it starts. `--sidecar` does not.
 
 **The builder's changes to tests** are as strict as before. TZ3's test now also has its shards say that they are full, as real ones do.

@@ -8,7 +8,7 @@ The runs were of ten commits, from `1083e828` to `db66df73`. They had at most 10
 
 ## What was checked
 
-[The earlier list](promise-list.md) has the promises about durability, order, keys, expiry, the log, routes and backups. These were added:
+[The earlier list](promise-list-at-52f117e.md) has the promises about durability, order, keys, expiry, the log, routes and backups. These were added:
 
 | promise | how |
 |---|---|

@@ -29,7 +29,7 @@ These verdicts are from reading the changes.
 
 ## The 33 tests of 0.3.0 whose names are gone
 
-25 were [renamed](../decisions/names.md), by a change that replaced only words.
+25 were [renamed](../decisions/names.md), and are [listed below](#the-renamed-tests). These are the others.
 
 | test | its successor |
 |---|---|
@@ -44,3 +44,50 @@ These verdicts are from reading the changes.
 A leader that outlives all its peers stays `alone` until its next election, where it may wait for the turns of dead nodes.
 
 **Not tried:** the other guards, and a chaos run with a false alarm.
+
+## A second look
+
+Another model tester closed the holes that this review had left.
+
+| test | now |
+|---|---|
+| `chaos`'s `mayhem` | Its time runs from the last harm, or from when a process that was still stopped was woken. The scripted faults still count from their healing, since they probe only then. |
+| `sim.TestLoggedTimeThatIsAheadRunsOnAcrossSleep` | With the rule, the route never sleeps on five machines, so the cut was never made. Sleep there now fails the test. A further case always makes the cut, and allows the 10 s that a change of machine may cost. |
+| `sim.TestATimerWakesItsRoute` | The product was wrong: [WB3](../bugs/wb3-a-timer-waited-for-the-next-tick.md). |
+| `balancer.TestABalancerMayHaveNoServer` | It is new, and panics without its fix. |
+
+`witness.TestAShardThatIsShownAnothersMarkLateIsJudgedBehind`, as edited in `3f2eb2aa`, is **as strict**. It cuts its machine off one write sooner, and every check and limit is the same.
+The mark is still planted for a step that the shard then takes, its tag is still dropped, and the machine is heard only after that. An earlier answer was a race in the staging, in which the shard rightly refused sooner.
+It no longer has that machine answer once before the cut, which no check rested on.
+
+## The renamed tests
+
+Each was compared with its successor, word by word. All are as strict. Only names differ, but for two that also follow a changed type or signature (†). Their helpers were not compared.
+
+| in 0.3.0 | now |
+|---|---|
+| `TestABeckonGoesByBothSpares` | `natsbox.TestARedirectGoesByBothSpares` |
+| `TestACallerThatHasNotHeardOfAMoveLeadsNoCourierBack` | `groupclient.TestACallerThatHasNotHeardOfAMoveLeadsNoGroupClientBack` |
+| `TestACourierMovesTheTimeOnOnlyFromAThirdMachine` | `node.TestAGroupClientMovesTheTimeOnOnlyFromAThirdMachine` |
+| `TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare` | `natsbox.TestAHubThatHasLostAWholeHandRedirectsItsListenersToASpare` |
+| `TestALogIsExtendedFromAMemo` | `wal.TestALogIsExtendedFromASavedTail` |
+| `TestALogThatNoWriteHoldsLeavesAMemo` | `records.TestALogThatNoWriteHoldsLeavesASavedTail` |
+| `TestAMemoCountsOnlyInItsEra` | `wal.TestASavedTailCountsOnlyInItsEra` |
+| `TestAMemoFromBeforeAnAcceptanceInPlaceStopsNothing` | `records.TestASavedTailFromBeforeAnAcceptanceInPlaceStopsNothing` |
+| `TestAMemoIsNotCrowdedOutByARewrite` | `wal.TestASavedTailIsNotCrowdedOutByARewrite` † |
+| `TestAMemoIsTakenWholeOrTheGroupWaits` | `records.TestASavedTailIsTakenWholeOrTheGroupWaits` |
+| `TestAMemoStaysUntilItsRecordHasRejoined` | `wal.TestASavedTailStaysUntilItsRecordHasRejoined` |
+| `TestAMemoThatDoesNotJoinTheLogStopsTheGroup` | `records.TestASavedTailThatDoesNotJoinTheLogStopsTheGroup` |
+| `TestAMemoThatIsAheadAndDoesNotJoinTheLogIsNotPassedOver` | `wal.TestASavedTailThatIsAheadAndDoesNotJoinTheLogIsNotPassedOver` |
+| `TestAResumedCourierTakesNoAnswerToItsLaterSelf` | `groupclient.TestAResumedGroupClientTakesNoAnswerToItsLaterSelf` |
+| `TestARushWaitsForTheCouriersTurnsAndIsNotRefused` | `gateway.TestARushWaitsForTheGroupClientsTurnsAndIsNotRefused` |
+| `TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold` | `records.TestAnAcceptanceThatIsRepeatedKeepsWhatSavedTailsHold` |
+| `TestAnAcceptedLossKeepsWhatMemosHold` | `records.TestAnAcceptedLossKeepsWhatSavedTailsHold` |
+| `TestAnOlderMemoDoesNotShutOutANewerOne` | `records.TestAnOlderSavedTailDoesNotShutOutANewerOne` |
+| `TestLongPollsAndHandlersWaitForTheCouriersTurnsToo` | `gateway.TestLongPollsAndHandlersWaitForTheGroupClientsTurnsToo` † |
+| `TestNoWorkerMakesRoomBeforeItsMemoIsStored` | `sim.TestNoWorkerMakesRoomBeforeItsSavedTailIsStored` |
+| `TestOneLostDiskStopsNoGroupHoweverLargeItsMemo` | `records.TestOneLostDiskStopsNoGroupHoweverLargeItsSavedTail` |
+| `TestRidersLeaveTheLinkRoomForFetches` | `record.TestPiggybacksLeaveTheLinkRoomForFetches` |
+| `TestShiftsSplitUnderLoadAndMergeAfterIt` | `sim.TestDynamicCrewsSplitUnderLoadAndMergeAfterIt` |
+| `TestSleepersShareAShiftWhereTheRoomIsNotKnown` | `sim.TestSleepersShareADynamicCrewWhereTheRoomIsNotKnown` |
+| `TestSleepersShareAShiftWhereThereIsRoomForNoOther` | `sim.TestSleepersShareADynamicCrewWhereThereIsRoomForNoOther` |

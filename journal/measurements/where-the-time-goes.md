@@ -88,7 +88,7 @@ This is `ed85c366`, with censuses and canvasses that overlap, and [turns on a gr
 - **A zone's cut now takes p99 to 1.4 times the usual,** where it was ten times. Timed from a second after the cut, half of the routes had written in 0.3 s, 90% in 0.9 and the last in 3.5. The longest gap was 4.5 s.
 - **Ten machines are within 1.25 times their limit.** They ask each other directly. From 13 machines up, the census is the largest wait.
 - **It does not grow at the same p99 here.** 40 machines decided 3.6 times the load on 3.3 times the cores, but on a network that was twice as slow. Our own packets may be what slows it: idle machines had round trips of 3.4 ms beside busy ones with 8.
-- **The chief's pause is too long on a slow network.** A round took 28 ms, and a shard's petition 52. The median machine took 10 ms to answer, which the chief takes for an overload, so rounds were 22 ms apart for 6. Pausing only for the part that exceeds the usual round trip should save about 10 ms. That was not tried.
+- **The chief's pause is too long on a slow network.** A round took 28 ms, and a shard's petition 52. The median machine took 10 ms to answer, which the chief takes for an overload, so rounds were 22 ms apart for 6. Pausing only for the part that exceeds the usual round trip should save about 10 ms. [The pacing has since changed](../decisions/pacing-censuses.md).
 
 Before there was a census or a save, [42 such machines](a-zone-at-the-peak.md) had a write p50 of 37 and a p99 of 65, on round trips of 2.0 and 13. All the runs on this page took 115 core-hours.
 

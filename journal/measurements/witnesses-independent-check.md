@@ -26,7 +26,7 @@ When several clusters shared the cores, such cuts took up to 16 s. No run resume
 
 - [The two prices](../decisions/two-prices.md) hold. The second is wider than its proof needs, though. A rule that took a machine which is many counts behind for a silent one would lose only to snapshots from the first seconds of the others' absence. It would wait where one machine had long been off and another is dead.
 - [K105](../bugs/k105-init-without-the-volumes.md) and [SM7](../bugs/sm7-an-old-offset-got-other-bytes.md) hold.
-- In [K106](../bugs/k106-old-seeds-sold-during-a-restore.md), the last case is a choice, and no proof. A restore on a single machine could ask the backup's machines, and need `--trial` while they sell, as one on several does.
+- In [K106](../bugs/k106-old-seeds-sold-during-a-restore.md), the last case is a choice, and no proof. A restore on a single machine could ask the backup's machines, and need `--trial` while they sell, as one on several does. It does now.
 
 ## The rewritten tests
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 )
 
 // ErrUnsafeFailover means that the server's standbys could lose an acknowledged
@@ -65,7 +66,8 @@ func (s *Store) transact(ctx context.Context, statements func() []statement) err
 	err := s.calls.Do(ctx, func(ctx context.Context) error {
 		defer s.sockets.begin()()
 		began := time.Now()
-		err := s.runMarked(ctx, statements())
+		asked := statements()
+		err := s.pool.AcquireFunc(ctx, func(c *pgxpool.Conn) error { return s.runMarked(ctx, c.Conn(), asked) })
 		s.pace.observe(time.Since(began))
 		if errors.Is(err, syscall.ETIMEDOUT) {
 			s.pool.Reset() // each of the other connections would take as long to find the server dead
@@ -85,26 +87,21 @@ func (s *Store) transact(ctx context.Context, statements func() []statement) err
 }
 
 // runAdmitted runs statements, and again after a review if the arrangement has changed.
-func (s *Store) runAdmitted(ctx context.Context, statements []statement) (err error) {
-	c, err := s.pool.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer c.Release()
+func (s *Store) runAdmitted(ctx context.Context, c *pgx.Conn, statements []statement) (err error) {
 	defer func() {
 		if err != nil {
-			endFailingSession(ctx, c.Conn())
+			endFailingSession(ctx, c)
 		}
 	}()
-	err = s.run(ctx, c.Conn(), *s.approved.Load(), statements)
+	err = s.run(ctx, c, *s.approved.Load(), statements)
 	if codeOf(err) != codeRearranged {
 		return err
 	}
-	approved, err := s.review(ctx, c.Conn())
+	approved, err := s.review(ctx, c)
 	if err != nil {
 		return err
 	}
-	return s.run(ctx, c.Conn(), approved, statements)
+	return s.run(ctx, c, approved, statements)
 }
 
 // run runs statements in one transaction with admit. That and a look for a reload after its commit take one round trip.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -39,22 +41,23 @@ func (s *Store) StoreMarks(ctx context.Context, marks ...Mark) error {
 	return err
 }
 
-// runMarked is runAdmitted, with a mark if a statement needs one.
-func (s *Store) runMarked(ctx context.Context, statements []statement) error {
+// runMarked is runAdmitted, with a mark if a statement needs one. It takes a connection that is ready,
+// because the answers to all later transactions wait for a marked one.
+func (s *Store) runMarked(ctx context.Context, c *pgx.Conn, statements []statement) error {
 	marker, changes := s.marker.Load(), false
 	for _, st := range statements {
 		changes = changes || st.changes
 	}
 	//guard:transaction-stores-its-mark !changes => !changes || true
 	if marker == nil || !changes {
-		return s.runAdmitted(ctx, statements)
+		return s.runAdmitted(ctx, c, statements)
 	}
 	m, done, err := (*marker)()
 	if err != nil {
 		return err
 	}
 	st, outcome := s.marking(m)
-	err = s.runAdmitted(ctx, append(statements, st))
+	err = s.runAdmitted(ctx, c, append(statements, st))
 	done(outcome(err))
 	if codeOf(err) == codeDivisionByZero {
 		return ErrWentBack

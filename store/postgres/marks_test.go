@@ -61,3 +61,24 @@ func TestATransactionThatChangesARecordHasItsMark(t *testing.T) {
 		t.Errorf("at step %d its tag is %v", last, got)
 	}
 }
+
+// Every later answer waits for a transaction that has its mark, and a new connection takes many round trips.
+func TestATransactionTakesNoMarkUntilItHasAConnection(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	s := mustOpen(t, pg.URL, "marked")
+	record := mustClaim(t, s, 1)
+	var step store.Incarnation
+	s.MarkTransactions(func() (Mark, func(error), error) {
+		step++
+		return Mark{Bid: store.Bid{Partition: store.CountPrefix + "0/steps/1", Incarnation: step}}, func(error) {}, nil
+	})
+	if err := s.Write(t.Context(), record, put("a")); err != nil || step != 1 {
+		t.Fatalf("a write takes %d marks: %v", step, err)
+	}
+	pg.Stop()
+	s.pool.Reset()
+	if err := s.Write(t.Context(), record, put("b")); err == nil || step != 1 {
+		t.Errorf("a write that got no connection takes %d marks: %v", step-1, err)
+	}
+}

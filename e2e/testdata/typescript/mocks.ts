@@ -63,6 +63,9 @@ test("what would change on its way is not sent", async (t) => {
   const { sailing, calls } = await scripted(t);
   await assert.rejects(sailing.refund(".."), { code: "bad_request" });
   await assert.rejects(sailing.amend("b", { seats: [1], if_revision: NaN }), { code: "bad_request" });
+  // Bug WC6. Nothing checks a JavaScript caller's types.
+  await assert.rejects(sailing.hold({ count: 1, take: new Map([["lane_cm", 450]]) as never, customer: "ada" }), { code: "bad_request" });
+  await assert.rejects(sailing.alter({ departs_at: new Date("noon") as never, details: "late" }), { code: "bad_request" });
   await assert.rejects(sailing.sell("b", { key: " k" }), { code: "bad_request" });
   await assert.rejects(sailing.bookings({ customer: "" }).next(), { code: "bad_request" });
   assert.deepEqual(calls, []);

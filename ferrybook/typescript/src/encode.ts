@@ -13,9 +13,11 @@ export function name(text: string): string {
   return text;
 }
 
-/** NaN would become null, which counts as absent. */
+/** NaN or an invalid Date would become null, which counts as absent, and a Map would become {}. */
 export function json(body: object): string {
-  return JSON.stringify(body, (member, value) => {
+  return JSON.stringify(body, function (this: Record<string, unknown>, member, value) {
+    if (this[member] instanceof Date) throw invalid(`${member} is a Date: give its getTime()`);
+    if (value instanceof Map) throw invalid(`${member} is a Map: give Object.fromEntries() of it`);
     if (typeof value === "number" && !Number.isFinite(value)) throw invalid(`${member} is ${value}`);
     return value;
   });

@@ -26,6 +26,7 @@ var mayListen = map[string]string{
 	"internal/verify/inprocess/inprocess.go": "gives its socket to a gateway, which has a Pool",
 	"internal/base/port/port.go":             "only tries a port, and accepts nothing",
 	"internal/base/poller/poller.go":         "wraps the gateway's listener, from which only its Pool accepts",
+	"scripts/ways/main.go":                   "is no server of the product: it delays a benchmark's link to PostgreSQL",
 }
 
 func TestNoServerBypassesTheLimits(t *testing.T) {

@@ -51,6 +51,7 @@ func TestFormatOfTheManifest(t *testing.T) {
 	whole.Retention, whole.ForksUnpaused, whole.Shards[0].Zone = time.Hour, true, "north"
 	format.Pin(g, "backup.json, format 5", whole)
 	format.Pin(g, "one of databases on several machines", Manifest{BasePort: 12000, Shards: []Shard{{Host: "host-1", Store: "postgres", Dump: &dump.Summary{Items: 1}}}})
+	format.Pin(g, "one of a lone machine", Manifest{Landmarks: "/state/mayfly"})
 	format.Pin(g, "one with a dead machine on a table", Manifest{Shards: []Shard{{Host: "host-1", Store: "dynamodb", Dead: true}}})
 	format.Pin(g, "one of a series, format 5", inSeries)
 	golden.Format[index]{Encode: index.encode, Decode: decodeIndex}.Pin(g, "the index of a series in a bucket", index{

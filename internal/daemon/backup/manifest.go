@@ -58,6 +58,8 @@ type Manifest struct {
 	Retention time.Duration `json:"retention,omitempty"`
 	// BasePort is that of a cluster of several machines.
 	BasePort int `json:"base_port,omitempty"`
+	// Landmarks is as in the datadir.Card of a lone machine.
+	Landmarks string `json:"landmarks,omitempty"`
 	// Dated is the date of the last event that any dump shows. Only format 2 has it.
 	Dated uint64 `json:"dated,omitempty"`
 

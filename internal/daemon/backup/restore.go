@@ -131,6 +131,9 @@ type Target struct {
 	ShardHosts []string
 	BasePort   int  // of the restored cluster
 	NoCopies   bool // as in datadir.Card
+	// Trial and Replaces are likewise, for a lone machine's founding.
+	Trial    bool
+	Replaces []string
 	// Load is given each dump of a database. read passes it to a function, and checks what that found.
 	Load func(ctx context.Context, shard int, read func(func(io.Reader) (dump.Summary, error)) error) error
 	// TakeStores is the last step before the folder counts as restored. It may be nil.
@@ -189,6 +192,9 @@ func (m Manifest) restore(ctx context.Context, dir place, t Target) error {
 func (m Manifest) card(t Target) (datadir.Card, error) {
 	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil, NoCopies: t.NoCopies}
 	card.Origin, card.Founding, card.Restored = m.Origin(), card.Alone, max(m.Began.UnixMilli(), m.Restored, int64(m.Dated))
+	//guard:restore-on-one-machine-asks-the-backups-machines m.controls(t.BasePort) => []string(nil)
+	card.OriginControls, card.Trial, card.Replaces = m.controls(t.BasePort), t.Trial, t.Replaces
+	card.OriginLandmarks = m.Landmarks
 	for _, s := range m.Shards {
 		card.Stores = append(card.Stores, s.Store)
 	}
@@ -197,7 +203,7 @@ func (m Manifest) card(t Target) (datadir.Card, error) {
 	} else if err := m.checkHosts(t.ShardHosts); err != nil {
 		return card, err
 	} else {
-		card.ShardHosts, card.OriginRetention, card.OriginControls = t.ShardHosts[:len(m.Shards)], m.Retention, m.controls(t.BasePort)
+		card.ShardHosts, card.OriginRetention = t.ShardHosts[:len(m.Shards)], m.Retention
 	}
 	return card, nil
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -107,5 +108,14 @@ func TestARestoreWaitsForADiskThatIsBehind(t *testing.T) {
 	_, err := fill(t.Context(), &plain, &slowDisk{Store: into})
 	if got := golden.Must(dump.Write(io.Discard, into, begun)); err != nil || got != want {
 		t.Errorf("the disk has %+v, and not %+v: %v", got, want, err)
+	}
+}
+
+// K106.
+func TestARestoreOnOneMachineKnowsWhomToAsk(t *testing.T) {
+	m := Manifest{BasePort: 13000, Shards: []Shard{{Host: "a"}, {Host: "b"}, {Host: "a"}}, checksum: strings.Repeat("0", 64)}
+	card, err := m.card(Target{Self: "localhost", BasePort: 12000})
+	if want := []string{"a:13000", "b:13000"}; err != nil || !slices.Equal(card.OriginControls, want) {
+		t.Errorf("its founding would ask %v, and not %v (%v)", card.OriginControls, want, err)
 	}
 }

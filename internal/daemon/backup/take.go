@@ -109,7 +109,7 @@ func readCard(data string, into place, inSeries bool) (datadir.Card, error) {
 }
 
 func newManifest(card datadir.Card) Manifest {
-	m := Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker, Restored: card.Restored, BasePort: card.BasePort}
+	m := Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker, Restored: card.Restored, BasePort: card.BasePort, Landmarks: card.Landmarks}
 	for n, host := range card.ShardHosts {
 		m.Shards = append(m.Shards, Shard{Host: host, Store: card.Stores[n], Down: host == ""})
 		if n < len(card.ShardZones) {

@@ -70,8 +70,10 @@ type Card struct {
 	// Founding says that this machine drew that ID, and has yet to open its catalog.
 	// With no ID yet, it says that a lone machine has been told to draw one.
 	Founding bool `json:"founding,omitempty"`
-	// Replaces has the clusters that a lone machine has been told to give up for that: see Landmark.
+	// Replaces has the clusters that a lone machine has been told to give up for that: see Landmark. An origin among them is known to be off.
 	Replaces []string `json:"replaces,omitempty"`
+	// Trial says that a lone machine's restored cluster is not for customers. It may run beside its origin, and holds up no other restore.
+	Trial bool `json:"trial,omitempty"`
 	// Origin is what the cluster was restored from.
 	Origin stamp.Origin `json:"origin,omitzero"`
 	// AwaitsCatalog says that this machine has been restored, and has yet to see the new cluster's catalog open.
@@ -81,9 +83,11 @@ type Card struct {
 	// OriginRetention is the --log-retention that a restored cluster begins with, or 0.
 	OriginRetention time.Duration `json:"origin_retention,omitempty"`
 	// OriginControls are the control addresses of the machines that had the backup's shards, which a founding asks.
-	// NoCopies says that, among several stores, none may be a copy that other tools have made. Both end with the founding.
-	OriginControls []string `json:"origin_controls,omitempty"`
-	NoCopies       bool     `json:"no_copies,omitempty"`
+	// It also searches OriginLandmarks, which were the origin's Landmarks.
+	// NoCopies says that, among several stores, none may be a copy that other tools have made. All three end with the founding.
+	OriginControls  []string `json:"origin_controls,omitempty"`
+	OriginLandmarks string   `json:"origin_landmarks,omitempty"`
+	NoCopies        bool     `json:"no_copies,omitempty"`
 	// Supplanted has the clusters whose folders this restored one has replaced at its path, separated by spaces. None may run beside it.
 	Supplanted string `json:"supplanted,omitempty"`
 	// LastInstance is the last that the machine was in. Store names one only while it still is.
@@ -92,6 +96,8 @@ type Card struct {
 	Path string `json:"path"`
 	// Birth is that of the folder then: see BirthOf.
 	Birth string `json:"birth,omitempty"`
+	// Landmarks is where a lone machine kept its own then. A service and its user's shell may differ in that.
+	Landmarks string `json:"landmarks,omitempty"`
 
 	Listen string `json:"listen,omitempty"` // this machine's gateways
 	Admin  string `json:"admin"`

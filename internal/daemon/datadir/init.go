@@ -14,7 +14,8 @@ import (
 // Init lets the next `up` of a lone machine found a cluster in dir. It refuses a
 // folder that shows any sign of a cluster, and may be repeated until there is one.
 // It also refuses the path of a cluster whose folder is away, unless replaces names that.
-func Init(dir string, replaces ...string) error {
+// A restored folder is told the same way of an origin that is off, or that it is for a trial.
+func Init(dir string, trial bool, replaces ...string) error {
 	if dir == "" {
 		return errors.New("--data must name a folder")
 	}
@@ -22,8 +23,13 @@ func Init(dir string, replaces ...string) error {
 	if err != nil {
 		return err
 	}
-	if former := ReadLandmark(path); former.Cluster != "" && !slices.Contains(replaces, former.Cluster) {
-		if card, _ := ReadCard(dir); card.Cluster == "" && former.IsAway() {
+	found, _ := ReadCard(dir)
+	isRestored := found.Origin != stamp.Origin{}
+	if trial && !isRestored {
+		return fmt.Errorf("--trial is for a folder that `mayfly restore` has made, and %s is none", dir)
+	}
+	if former := ReadLandmark(path); !isRestored && former.Cluster != "" && !slices.Contains(replaces, former.Cluster) {
+		if found.Cluster == "" && former.IsAway() {
 			return former.Objection()
 		}
 		replaces = append(replaces, former.Cluster)
@@ -42,7 +48,7 @@ func Init(dir string, replaces ...string) error {
 	case err == nil && !card.Founding:
 		return fmt.Errorf("%s is one of several machines' folders: start them all, and run `mayfly init --admin ADDRESS`", dir)
 	case err == nil:
-		card.Replaces = append(card.Replaces, replaces...)
+		card.Replaces, card.Trial = append(card.Replaces, replaces...), card.Trial || trial
 		return folder.WriteCard(card)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -20,6 +19,7 @@ import (
 //
 //	mayfly/HASH/landmark.json  which cluster last ran at that path, and on which volume
 //	mayfly/HASH/CLUSTER/       copies of the folder's progress and progress.*, and an empty file for each folder that has run there
+//	mayfly/family-HEX/         empty, and locked while a lone machine founds a restored cluster
 //
 // A landmark only adds to what is known. Only a start waits for one, and nothing fails for want of one.
 
@@ -55,15 +55,73 @@ func landmarksOf(dir string) (string, error) {
 }
 
 // ReadLandmark returns the landmark of an absolute path.
-func ReadLandmark(dir string) (l Landmark) {
+func ReadLandmark(dir string) Landmark {
 	place, err := landmarksOf(dir)
 	if err != nil {
 		return Landmark{}
 	}
+	return landmarkIn(place)
+}
+
+func landmarkIn(place string) (l Landmark) {
 	if data, err := os.ReadFile(filepath.Join(place, landmarkFile)); err != nil || json.Unmarshal(data, &l) != nil {
 		return Landmark{}
 	}
 	return l
+}
+
+// Landmarks returns the folder that has the landmark of an absolute path, and those of others, or "" if it can have none.
+func Landmarks(dir string) string {
+	place, err := landmarksOf(dir)
+	if err != nil {
+		return ""
+	}
+	return filepath.Dir(place)
+}
+
+// Running returns the cards, by path, of the data folders in which a cluster runs, if they match. It finds them by a folder of Landmarks.
+func Running(landmarks string, matches func(Card) bool) map[string]Card {
+	running := map[string]Card{}
+	places, _ := os.ReadDir(landmarks)
+	for _, place := range places {
+		l := landmarkIn(filepath.Join(landmarks, place.Name()))
+		if l.Cluster == "" {
+			continue
+		}
+		for _, dir := range append(l.renamed(), l.Path) {
+			if card, _ := ReadCard(dir); card.Cluster != "" && matches(card) && isInUse(dir) {
+				running[dir] = card
+			}
+		}
+	}
+	return running
+}
+
+// HoldFamily keeps other folders from founding a cluster of a family, until release is called. By then this one's landmark
+// must be there for them to find. The error is ErrInUse or nil.
+func (f *Folder) HoldFamily(family string) (release func(), _ error) {
+	landmarks := Landmarks(f.Path())
+	if landmarks == "" {
+		return func() {}, nil
+	}
+	place := filepath.Join(landmarks, fmt.Sprintf("family-%x", family))
+	os.MkdirAll(place, 0o700) // or else no landmark can be left either
+	switch held, err := Lock(place); {
+	case err == nil:
+		return held.Unlock, nil
+	case errors.Is(err, ErrInUse):
+		return func() {}, ErrInUse
+	}
+	return func() {}, nil
+}
+
+// isInUse holds a free folder for a moment, which an `up` that is starting waits out.
+func isInUse(dir string) bool {
+	folder, err := Lock(dir)
+	if err == nil {
+		folder.Unlock()
+	}
+	return errors.Is(err, ErrInUse)
 }
 
 // LeaveLandmark notes that a cluster runs in the folder.
@@ -156,13 +214,20 @@ func (l Landmark) IsAway() bool {
 	if l.Cluster == "" {
 		return false
 	}
+	//guard:folder-whose-volume-is-missing-is-not-deleted volumeOf(l.Path) != l.Volume => false
+	return volumeOf(l.Path) != l.Volume || len(l.renamed()) > 0
+}
+
+// renamed returns the other names that the cluster's folder may have beside its path.
+func (l Landmark) renamed() (paths []string) {
 	parent := filepath.Dir(l.Path)
 	siblings, _ := os.ReadDir(parent)
-	//guard:folder-whose-volume-is-missing-is-not-deleted volumeOf(l.Path) != l.Volume => false
-	return volumeOf(l.Path) != l.Volume || slices.ContainsFunc(siblings, func(e os.DirEntry) bool {
-		path := filepath.Join(parent, e.Name())
-		return e.IsDir() && path != l.Path && BirthOf(path) == l.Birth
-	})
+	for _, e := range siblings {
+		if path := filepath.Join(parent, e.Name()); e.IsDir() && path != l.Path && BirthOf(path) == l.Birth {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // Earlier returns the other clusters that have run at the path.

@@ -37,13 +37,13 @@ func TestInitTellsAFolderThatIsAwayFromOneThatIsDeleted(t *testing.T) {
 		folder := &Folder{golden.Must(os.Open(dir))}
 		check(t, folder.LeaveLandmark("first"), c.lose(dir))
 		folder.Unlock()
-		switch err := Init(dir, "another"); {
+		switch err := Init(dir, false, "another"); {
 		case c.away && err == nil:
 			t.Errorf("%s: an empty ledger is founded", name)
 		case err != nil && !(c.away && strings.Contains(err.Error(), "--replace first")):
 			t.Errorf("%s: %v", name, err)
 		}
-		check(t, Init(dir, "first"))
+		check(t, Init(dir, false, "first"))
 	}
 }
 
@@ -52,7 +52,7 @@ func TestAMachineWithNoPlaceForALandmarkKeepsNone(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", "")
 	for _, home := range []string{"", dir} {
 		t.Setenv("HOME", home)
-		check(t, Init(dir))
+		check(t, Init(dir, false))
 		folder := golden.Must(Lock(dir))
 		if folder.LeaveLandmark("first") == nil {
 			t.Errorf("one is kept with HOME=%q", home)

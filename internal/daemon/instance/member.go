@@ -53,6 +53,8 @@ type Config struct {
 	Last string
 	// OriginControls are as in datadir.Card.
 	OriginControls []string
+	// Neighbor, which may be nil, finds a data folder on this host in which a cluster of an origin's family runs.
+	Neighbor func(origin string) (cluster, dir string)
 	// Remember stores the machine's state, once its cluster's ID has been learned or drawn, or
 	// refuses that. Nobody hears of it from this machine before then.
 	Remember func(context.Context, State) error
@@ -267,7 +269,7 @@ func (m *Member) Found(ctx context.Context, o Order) (cluster string, _ error) {
 	if err := m.checkOriginStopped(ctx, own.Origin.Cluster, o); err != nil {
 		return "", err
 	}
-	own.Cluster, own.Founding, own.Restored = group.NewClusterID(), true, seeds.restored()
+	own.Cluster, own.Founding, own.Restored = group.NewClusterIDFrom(own.Origin.Cluster), true, seeds.restored()
 	return own.Cluster, m.remember(ctx, own)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // A restored cluster never hears its origin, so both would sell the same seats. A founding therefore first asks the origin's machines.
@@ -65,11 +66,31 @@ func (m *Member) serveService(w http.ResponseWriter, _ *http.Request) {
 	httpjson.Answer(w, s)
 }
 
-// checkOriginStopped returns an error unless each of the origin's machines shows that it serves neither that cluster nor
-// another that was restored from it. A machine at whose port nothing listens shows that too. For any other, the operator must vouch.
+// An OriginError says why a restored cluster is not founded without a further Order.
+type OriginError string
+
+func (e OriginError) Error() string { return string(e) + ". For a trial beside it, add --trial" }
+
+func errStillRuns(cluster, where string) error {
+	return OriginError(fmt.Sprintf("cluster %s still runs %s, and both would sell the same seats: stop `up` on all its machines", cluster, where))
+}
+
+// InFamilyOf reports whether a cluster, with what it was restored from, may have an origin's seats. A restore by 0.3.0 handed on no family.
+func InFamilyOf(origin, cluster, from string) bool {
+	return group.Family(cluster) == group.Family(origin) || group.Family(from) == group.Family(origin)
+}
+
+// checkOriginStopped returns an error unless each of the origin's machines shows that it serves no cluster of
+// that one's family. A machine at whose port nothing listens shows that too. For any other, the operator must vouch.
 func (m *Member) checkOriginStopped(ctx context.Context, origin string, o Order) error {
-	if o.Trial {
+	if o.Trial || origin == "" {
 		return nil
+	}
+	//guard:no-founding-beside-an-origin-on-the-same-host false
+	if m.cfg.Neighbor != nil {
+		if cluster, dir := m.cfg.Neighbor(origin); cluster != "" {
+			return errStillRuns(cluster, "in "+dir)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*m.patience)
 	defer cancel()
@@ -85,21 +106,20 @@ func (m *Member) checkOriginStopped(ctx context.Context, origin string, o Order)
 	}
 	calls.Wait()
 
-	const trial = "For a trial beside it, add --trial"
 	var unknown []string
 	for i, s := range said {
 		switch {
 		//guard:no-founding-beside-a-running-origin false
-		case s.Cluster == origin || s.Origin == origin:
-			return fmt.Errorf("cluster %s still runs at %s, and both would sell the same seats: stop `up` on all its machines. %s", s.Cluster, addresses[i], trial)
+		case InFamilyOf(origin, s.Cluster, s.Origin):
+			return errStillRuns(s.Cluster, "at "+addresses[i])
 		case errs[i] != nil && !errors.Is(errs[i], syscall.ECONNREFUSED):
 			unknown = append(unknown, addresses[i])
 		}
 	}
 	//guard:no-founding-beside-a-silent-origin false
 	if len(unknown) > 0 && !slices.Contains(o.Replaces, origin) {
-		return fmt.Errorf("cluster %s may still be selling seats: %d of its machines, such as %s, are silent or have another secret or release. "+
-			"Once you know that they are off, and will not start it again, add --replace %[1]s. %[4]s", origin, len(unknown), unknown[0], trial)
+		return OriginError(fmt.Sprintf("cluster %s may still be selling seats: %d of its machines, such as %s, are silent or have another secret or release. "+
+			"Once you know that they are off, and will not start it again, add --replace %[1]s", origin, len(unknown), unknown[0]))
 	}
 	return nil
 }

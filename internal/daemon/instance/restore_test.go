@@ -262,6 +262,29 @@ func TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster(t *testing.T) {
 	agreed(t, boxes)
 }
 
+// Bug WE1. The backup's machines have been restored twice since.
+func TestARestoreIsNotFoundedBesideARestoreOfARestore(t *testing.T) {
+	t.Parallel()
+	old, boxes, latest := restoreElsewhere(t)
+	for range 2 {
+		restoreAll(old, old, stamp.Origin{Cluster: latest, Backup: "tuesday"})
+		old[0].founds(Order{})
+		latest = agreed(t, old).Cluster
+	}
+	boxes[1].doesNotFound("cluster " + latest + " still runs")
+}
+
+// K106.
+func TestARestoreIsNotFoundedBesideAnOriginOnItsOwnHost(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	boxes[0].neighbor = func(origin string) (cluster, dir string) { return origin, "/data" }
+	restoreAll(boxes, boxes, stamp.Origin{Cluster: "single", Backup: "monday"})
+	boxes[1].doesNotFound("cluster single still runs in /data")
+	boxes[1].founds(Order{Trial: true})
+	agreed(t, boxes)
+}
+
 func TestATrialIsFoundedBesideTheOldCluster(t *testing.T) {
 	t.Parallel()
 	old, boxes, origin := restoreElsewhere(t)

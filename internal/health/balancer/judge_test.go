@@ -137,3 +137,11 @@ func TestHiccupsThatAllHaveLeaveTheLoadSpread(t *testing.T) {
 		}
 	}
 }
+
+func TestABalancerMayHaveNoServer(t *testing.T) {
+	b := New(0, nil)
+	defer b.Close()
+	if inUse := b.judge.review(time.Minute); len(inUse) > 0 {
+		t.Errorf("it would use %v", inUse)
+	}
+}

@@ -31,6 +31,9 @@ func (s *State) Draft(stamp int64, version uint32) Draft {
 // OutgrownReason is why an outgrown state fails a write.
 const OutgrownReason = "the group holds as much as one can, and takes only commands that retire a scope or delete a range"
 
+// NoRoomReason marks a write that is Overloaded because the draft saves room.
+const NoRoomReason = "the disks are nearly full"
+
 // Add runs c and adds it to the entry. A command that misses, or whose outcome is
 // Failed, Overloaded or Waiting, changes nothing and stays out, so the log holds only commands
 // that a machine has been seen to get through. The outcome has yet to be made Complete.
@@ -70,7 +73,7 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 		return state.Outcome{Status: state.Failed, Answer: []byte(OutgrownReason)}, true
 	//guard:low-disks-take-no-new-data d.SavesRoom => false
 	case first && d.SavesRoom && s.tx.onlyAdds():
-		return state.Outcome{Status: state.Overloaded}, true
+		return state.Outcome{Status: state.Overloaded, Answer: []byte(NoRoomReason)}, true
 	case first && s.tx.cutting && s.tree.Overcut():
 		return state.Outcome{Status: state.Overloaded}, true
 	}

@@ -30,6 +30,9 @@ import (
 // EnvStore, in a function's environment, is the URL of the DynamoDB store that
 // the cluster's shards serve. The function then goes there directly. Without it
 // the function calls the shards, like any worker.
+//
+// It saves each store call a hop, which has never been measured on AWS. It is off because the records are
+// on the shards' disks by default. Set it when they are in a table. See journal/decisions/dynamodb.md.
 const EnvStore = "MAYFLY_STORE"
 
 // margin is how long before its invocation's deadline a worker stops. One that

@@ -42,6 +42,8 @@ input is any number of JSON values, and each becomes one message.`,
 	}
 	cmd.Flags().StringVar(&contentType, "type", "", "the stream's content `type` (default: the one that it has, or else text/plain)")
 	cmd.Flags().StringVar(&expected, "at", "", "append only if the stream ends at this `offset`")
+	// --close tells readers that no more will come; there is no gain to measure. It is off because nothing reopens a stream.
+	// Give it with the last input. See journal/decisions/streams.md.
 	cmd.Flags().BoolVar(&closes, "close", false, "close the stream for good at the end of the input, which ends its readers")
 	return connected(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		input := cmd.InOrStdin()

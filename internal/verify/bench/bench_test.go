@@ -68,6 +68,7 @@ func TestAgainstACluster(t *testing.T) {
 			if r.Err() != nil || r.Check.Unlogged+r.Check.Unmodelled > 0 || r.Check.Repeats == 0 || p.Writes.Succeeded < 0.8 ||
 				(r.Past.PastBookings > 0) != (i > 0) || (p.Sale.Calls > 0) != (scenario == Sale || scenario == OnSale) ||
 				(p.SaleReads.Calls > 0 && p.Watchers.Writes > 0) != (scenario == OnSale) || (p.Batch.Calls > 0 && p.Exported > 0) != (scenario == Neighbours) ||
+				(r.Consumed != nil && r.Consumed.Bookings >= r.Past.PastBookings) != (scenario == NewConsumer) ||
 				(r.Slowdown > 0) != (r.Phases[len(r.Phases)/2].Name == "onset") ||
 				!regexp.MustCompile(`write p99 \d+\.\d ms.*\n$`).MatchString(text.String()) {
 				t.Error(&text)

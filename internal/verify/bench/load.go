@@ -46,6 +46,7 @@ type Load struct {
 	sleeping      Sleeping
 	workerSeconds float64
 	most          float64 // see climb
+	consumed      *Consumed
 
 	start history.Time
 	begun atomic.Bool // start is set

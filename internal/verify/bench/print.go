@@ -319,6 +319,8 @@ func (r *Result) printScenario(w io.Writer, p *Phase) {
 	case r.Scenario == Neighbours:
 		fmt.Fprintf(w, "neighbours: write p99 went from %v to %v, and on the batch's route from %v to %v; the batch's was %v; %d entries/s exported\n",
 			before.Writes.P99, p.Writes.P99, before.Beside.P99, p.Beside.P99, p.Batch.P99, p.Exported/(p.To-p.From))
+	case r.Consumed != nil:
+		r.printConsumer(w, p)
 	case slices.Contains(MoveScenarios, r.Scenario):
 		r.printMoves(w, p)
 	case r.Slowdown > 0:

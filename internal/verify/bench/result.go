@@ -42,6 +42,7 @@ type Result struct {
 	Marks    []Mark           `json:"marks,omitempty"`
 	Sweeps   []Sweep          `json:"sweeps,omitempty"`
 
+	Consumed      *Consumed       `json:"consumed,omitempty"`
 	Orders        *travel.Summary `json:"orders,omitempty"`
 	Sleeping      *Sleeping       `json:"sleeping,omitempty"`
 	WorkerSeconds float64         `json:"worker_seconds,omitempty"` // of a Day

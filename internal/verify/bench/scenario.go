@@ -22,6 +22,7 @@ const (
 	Sale        = "sale"         // everybody wants one sailing of the quietest route
 	OnSale      = "on-sale"      // everybody wants, reads and watches a sailing of each of 50 routes
 	Neighbours  = "neighbours"   // a batch job books on one route, and 300 clients read whole logs
+	NewConsumer = "new-consumer" // a feed lists every booking, from nothing
 	Overload    = "overload"     // a multiple of the rate, and then the rate again
 	SlowShard   = "slow-shard"   // one store shard's delay is ten times as long
 	DeadShard   = "dead-shard"   // one store shard is down
@@ -41,7 +42,7 @@ const retriesLast = 3 * time.Second
 
 // Scenarios lists them, and the slow parts.
 var Scenarios = func() []string {
-	names := []string{Steady, Sale, OnSale, Neighbours, Overload, SlowShard, DeadShard, KillLeader, PauseLeader, Storm, Stall, Retries, Flood, RestartShards, RestartMailboxes, RestartAll}
+	names := []string{Steady, Sale, OnSale, Neighbours, NewConsumer, Overload, SlowShard, DeadShard, KillLeader, PauseLeader, Storm, Stall, Retries, Flood, RestartShards, RestartMailboxes, RestartAll}
 	names = slices.Concat(names, MoveScenarios, SleepScenarios, []string{Day})
 	for _, p := range SlowParts {
 		names = append(names, p.Name)
@@ -90,7 +91,7 @@ func (c Config) mostTries() float64 {
 		tries += c.SaleRate
 	case OnSale:
 		tries += c.SaleRate + c.MapRate
-	case Neighbours:
+	case Neighbours, NewConsumer:
 		tries += readerCores * 12_000
 	case Overload:
 		tries *= c.Multiple * float64(1+c.giveUp()) / 2
@@ -189,7 +190,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	if result.WorkerSeconds = l.workerSeconds; slices.Contains(SleepScenarios, cfg.Scenario) {
 		result.Sleeping = &l.sleeping
 	}
-	result.Most = l.most
+	result.Most, result.Consumed = l.most, l.consumed
 	result.addMoving()
 	result.Summarize()
 	result.judgeSilences()
@@ -215,6 +216,8 @@ func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() 
 		var start func(context.Context) error
 		before.enter, start, err = l.prepareNeighbours()
 		return []step{before, {name: Neighbours, pace: 1, enter: start}}, undo, err
+	case NewConsumer:
+		return l.planConsumer(), undo, nil
 	case Overload, Retries:
 		return []step{before, {name: cfg.Scenario, pace: cfg.Multiple}, {name: "after", pace: 1}}, undo, nil
 	case Flood:

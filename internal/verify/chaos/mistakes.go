@@ -107,7 +107,7 @@ func backUp(t *trial) {
 	began := t.load.Elapsed()
 	t.mayfly("backup", backup, "--data", t.own.Dir)
 	t.wait("the backup took", t.since(began), 0)
-	t.mayfly("restore", backup, "--data", restored)
+	t.mayfly("restore", backup, "--data", restored, "--trial")
 	second := t.beside(restored)
 
 	compared := 0

@@ -89,8 +89,11 @@ func mayhem(t *trial) {
 		t.sleep(time.Duration(t.rng.ExpFloat64() * float64(300*time.Millisecond)))
 		for len(t.undo) > 0 && t.rng.IntN(3) == 0 {
 			t.undo[0]()
-			t.undo, t.struck = t.undo[1:], t.load.Elapsed() // the fault lasted until now
+			t.undo = t.undo[1:]
 		}
 	}
+	// The faults have ended with the last harm or the last pause. To wake what is dead or awake ends none.
+	t.heal()
+	t.struck = max(t.struck, t.woke)
 	t.recovers(0)
 }

@@ -36,6 +36,8 @@ type trial struct {
 	totals         admin.Totals  // then
 	struck         time.Duration // when the last signal was sent
 	aimed, reached int           // processes that signals were meant for, and that they found
+	stopped        []string      // processes that a signal has paused, and none has woken or killed since
+	woke           time.Duration // when one of those was last woken
 	undo           []func()
 	usual          []string // the cluster's flags, while it runs under others
 }
@@ -139,6 +141,9 @@ func (t *trial) signal(s admin.Signal, ids []string) (reached []string) {
 		t.struck = t.load.Elapsed()
 		reached, err = t.target.Signal(t.ctx, s, ids...)
 		t.aimed, t.reached = t.aimed+len(ids), t.reached+len(reached)
+		if t.unstop(reached); s.Signal == "STOP" {
+			t.stopped = append(t.stopped, reached...)
+		}
 		return err
 	})
 	return reached
@@ -159,11 +164,22 @@ func (t *trial) pause(ids []string) {
 	t.signal(admin.Signal{Signal: "STOP"}, ids)
 }
 
-func (t *trial) resume(ctx context.Context, ids []string) (err error) {
-	if len(ids) > 0 {
-		_, err = t.target.Signal(ctx, admin.Signal{Signal: "CONT"}, ids...)
+func (t *trial) resume(ctx context.Context, ids []string) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	reached, err := t.target.Signal(ctx, admin.Signal{Signal: "CONT"}, ids...)
+	if t.unstop(reached) {
+		t.woke = t.load.Elapsed()
 	}
 	return err
+}
+
+// unstop notes that some processes are not paused, and reports whether any was.
+func (t *trial) unstop(ids []string) bool {
+	before := len(t.stopped)
+	t.stopped = slices.DeleteFunc(t.stopped, func(id string) bool { return slices.Contains(ids, id) })
+	return len(t.stopped) < before
 }
 
 // weather changes how the launchers behave until the trial heals.

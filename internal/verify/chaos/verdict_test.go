@@ -1,12 +1,15 @@
 package chaos
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/verify/bench"
 	"github.com/ferrybook/mayfly/internal/verify/check"
 )
@@ -54,5 +57,41 @@ func TestAFaultThatReachedNoProcessIsSkipped(t *testing.T) {
 	outcome, err := r.try(t.Context(), fault{name: "miss", run: func(t *trial) { t.kill([]string{"gone"}) }})
 	if err != nil || !strings.Contains(outcome.Skipped, "reached no process") {
 		t.Errorf("the outcome is %+v (%v)", outcome, err)
+	}
+}
+
+// Bug QI2.
+func TestAPauseLastsOnlyWhileItsProcessIsStopped(t *testing.T) {
+	var gone atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var s admin.Signals
+		if json.NewDecoder(r.Body).Decode(&s); gone.Load() {
+			s.IDs = nil
+		}
+		json.NewEncoder(w).Encode(admin.Signalled{Signalled: s.IDs})
+	}))
+	defer server.Close()
+	target := &bench.Target{Admin: server.Listener.Addr().String(), Routes: 1, Gateways: []string{"unused"}}
+	if err := target.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	one := []string{"one"}
+	for name, c := range map[string]struct {
+		meanwhile func(*trial)
+		lasts     bool
+	}{
+		"left alone":           {func(*trial) {}, true},
+		"beside another kill":  {func(t *trial) { t.kill([]string{"other"}) }, true},
+		"killed and restarted": {func(t *trial) { t.kill(one) }, false},
+		"ended":                {func(*trial) { gone.Store(true) }, false},
+		"woken before":         {func(t *trial) { t.pause(one); t.undo[0](); t.undo, t.woke = t.undo[1:], 0 }, false},
+	} {
+		gone.Store(false)
+		tr := &trial{run: &run{target: target, load: new(bench.Load)}, ctx: t.Context()}
+		tr.pause(one)
+		c.meanwhile(tr)
+		if tr.heal(); tr.err != nil || (tr.woke != 0) != c.lasts {
+			t.Errorf("%s: the pause has lasted until %v (%v)", name, tr.woke, tr.err)
+		}
 	}
 }

@@ -2,13 +2,18 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -60,6 +65,103 @@ func TestARouteThatNeedsLowDisksTakesOnlyReadsAndDeletions(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug WB2.
+func TestARefusalNamesLowDisksOnlyIfMostAre(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]error{"a third is low": groupclient.ErrNoRoom, "a third is dead": groupclient.ErrBusy} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.rerun(ledger.Ledger{}, 1)
+				s.openSailing()
+				if s.runLow(D, E); want == groupclient.ErrNoRoom {
+					s.runLow(C)
+				} else {
+					defer s.bar(callsTo(s.r.member(C))).drop()
+					s.wait(recovery)
+				}
+				var got error
+				g, op := s.gateways[0], s.r.operation("s1", hold)
+				g.post(func() { g.groupClient.Do(s.r.Group, op.Request, func(_ state.Outcome, err error) { got = err }) })
+				if s.wait(time.Second); got != want {
+					t.Errorf("a hold got %v", got)
+				}
+				s.makeRoom()
+			})
+		})
+	}
+}
+
+// Bug WG1. Retries and deletions need no room, so a gateway must go on repeating them.
+func TestARefusalNamesLowDisksOnlyIfTheyAreItsCause(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		s.plan.scale, s.plan.cache, s.plan.bandwidth = 1, 256<<10, 1e6
+		s.rerun(ledger.Ledger{}, 1)
+		s.openSailing()
+		began := len(s.r.writes)
+		s.sellAll(20, 50)
+		saved := slices.Clone(s.r.writes[began:])
+		s.rerun(ledger.Ledger{}, 1) // so that their answers must be fetched
+		s.elect(A)
+		s.runLow(A, B, C, D, E)
+		got, g := map[error]int{}, s.gateways[0]
+		g.post(func() {
+			for _, op := range saved {
+				g.groupClient.Do(s.r.Group, op.Request, func(_ state.Outcome, err error) { got[err]++ })
+			}
+		})
+		if s.wait(recovery); got[groupclient.ErrBusy] == 0 || got[groupclient.ErrNoRoom] > 0 {
+			t.Errorf("%d retries got %v", len(saved), got)
+		}
+		s.makeRoom()
+		s.r.bookings, s.r.writes, s.r.opened = nil, nil, 0 // the audit need not read it all again
+	})
+}
+
+// Bug WB1. With ample room, the same sailing is retired.
+func TestASailingWhoseJourneyHasExpiredIsRetiredOnLowDisks(t *testing.T) {
+	t.Parallel()
+	retire := func(room store.Room) error {
+		w := newWorld(newDice(0), plan{
+			sizes: []int{3, 3}, nodesPerWorker: 1, keepers: 1, scale: 1, messages: true, journeys: true, raised: true, wary: true,
+			retention: time.Hour, lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 5 * ms, P99: 10 * ms}, mailDelay: ms,
+		}, options())
+		w.startKeeper(0, w.newHost("keeper"))
+		d := idleGroups{&service{w, t, w.routes[0]}}
+		d.runFor(recovery, nil)
+		journey := ledger.Command{Op: ledger.HoldJourney, Customer: "c", TTL: 10_000, Trip: &ledger.Trip{Key: d.r.nextKey(), Route: d.r.Name}}
+		for _, r := range w.routes {
+			r.opened++
+			d.askNow(r.operation("s1", open), 0)
+			journey.Trip.Legs = append(journey.Trip.Legs, ledger.Wish{Place: ledger.Place{Route: r.Name, Sailing: "s1"}, Count: 1})
+		}
+		// With no calls that go on from it, as a seed's clients would make.
+		g, held := d.gateways[0], d.r.operation("s1", journey)
+		held.ID = "journey"
+		g.post(func() { g.groupClient.Do(d.r.Group, held.Request, func(state.Outcome, error) {}) })
+		d.runFor(time.Second, nil)
+		if a, _ := d.r.latest().ask("s1", readSeats); a.Map.Free() != seats-1 {
+			t.Fatalf("no journey is held: %+v", a)
+		}
+		for _, shard := range w.shards {
+			shard.room = room
+		}
+		d.runFor(20*time.Second, nil)
+		d.start(d.r.operation("s1", ledger.Command{Op: ledger.Retire}))
+		retired := d.runFor(recovery, func() bool { return d.r.latest().scope("s1").retired })
+		if f := w.result.Failure; f != nil {
+			t.Fatal(verdict(f))
+		} else if !retired {
+			return errors.New("the sailing is not retired")
+		}
+		return nil
+	}
+	if err := retire(store.Ample); err != nil {
+		t.Fatal("with ample room, ", err)
+	}
+	knownissue.Expect(t, "WB1", "not retired", retire(store.Low))
 }
 
 // As for bug TW1.

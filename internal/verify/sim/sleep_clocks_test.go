@@ -10,7 +10,11 @@ import (
 
 // Bug TA5.
 func TestLoggedTimeThatIsAheadRunsOnAcrossSleep(t *testing.T) {
-	for _, machines := range []int{1, 5} {
+	for _, tc := range []struct {
+		machines int
+		cut      bool // the leader's machine, since a later leader there could tell how much time has passed
+	}{{1, false}, {5, false}, {5, true}} {
+		machines := tc.machines
 		withSleepers(t, 1, func(p *plan) { p.machines = machines }, func(d idleGroups) {
 			for _, l := range d.launchers[:machines] {
 				l.host.clock.upset(d.now, 1, time.Hour)
@@ -22,18 +26,27 @@ func TestLoggedTimeThatIsAheadRunsOnAcrossSleep(t *testing.T) {
 			}
 			d.runFor(recovery, nil)
 			began, short, long := d.now, d.holdFor(time.Minute), d.holdFor(70*time.Second)
+			last, cuts := d.r.leader.host.clock, tc.cut
 			if machines == 1 {
 				d.fallAsleep()
-			} else if last := d.r.leader.host.clock; d.runFor(30*time.Second, d.allAsleep) {
-				// A leader on the same machine could tell how long the sleep was. So it wakes on another.
-				for _, l := range d.launchers {
-					if h := l.host; h.clock == last {
-						d.cuts = append(d.cuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
-					}
+			} else if d.runFor(30*time.Second, d.allAsleep) {
+				t.Error("on several machines, the route sleeps while it has holds")
+				cuts = true // to show the harm
+			}
+			for _, l := range d.launchers {
+				if h := l.host; cuts && h.clock == last {
+					d.cuts = append(d.cuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
 				}
 			}
-			d.wantAt(began+65*time.Second, short, ledger.Expired)
-			d.wantAt(began+69*time.Second, long, ledger.Held)
+			if !tc.cut {
+				d.wantAt(began+65*time.Second, short, ledger.Expired)
+			}
+			if d.wantAt(began+69*time.Second, long, ledger.Held); tc.cut {
+				// Another machine goes on from the last entry, and an idle route logs the time every 10 s.
+				if d.wantAt(began+75*time.Second, short, ledger.Expired); d.r.leader.host.clock == last {
+					t.Error("the cut has not changed the leader's machine")
+				}
+			}
 			d.cuts = nil
 			d.runFor(15*time.Second, nil)
 			d.fallAsleep()

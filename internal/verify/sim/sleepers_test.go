@@ -23,7 +23,12 @@ type idleGroups struct{ *service }
 // withSleepers runs a test on routes that have each had a sailing opened, and are all asleep.
 func withSleepers(t *testing.T, routes int, change func(*plan), test func(idleGroups)) {
 	t.Helper()
-	for seed := range uint64(2) {
+	withSleepersInSeeds(t, 2, routes, change, test)
+}
+
+func withSleepersInSeeds(t *testing.T, seeds uint64, routes int, change func(*plan), test func(idleGroups)) {
+	t.Helper()
+	for seed := range seeds {
 		opt := options()
 		if *traced {
 			opt.Trace = os.Stdout
@@ -184,9 +189,10 @@ func TestAKeepersBeliefDoesNotEndASleepersLog(t *testing.T) {
 	})
 }
 
+// Bug WB3. In about one seed of eight, the route wakes on too few machines to know the time.
 func TestATimerWakesItsRoute(t *testing.T) {
 	for _, restart := range []bool{false, true} {
-		withSleepers(t, 1, withErrands, func(d idleGroups) {
+		withSleepersInSeeds(t, 30, 1, withErrands, func(d idleGroups) {
 			d.askNow(d.setTimer(time.Minute), 0)
 			due := d.now + time.Minute
 			if d.fallAsleep(); restart {

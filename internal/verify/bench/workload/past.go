@@ -74,6 +74,17 @@ func (s *Shop) OpenPast() *Order {
 	return o
 }
 
+// EachPast calls f with every booking of the past so far.
+func (s *Shop) EachPast(f func(sailing, booking string)) {
+	s.mu.Lock()
+	p := s.past // which only grows
+	s.mu.Unlock()
+	for i := range p.bookings {
+		b := p.at(i)
+		f(b.sailing.name, b.name)
+	}
+}
+
 // HoldPast returns a hold on the sailing of an order from OpenPast.
 func (s *Shop) HoldPast(open *Order) *Order {
 	s.mu.Lock()

@@ -18,6 +18,21 @@ var restoreGuards = []guard{
 		symptom: `a cluster is founded, although cluster`,
 	},
 	{
+		name:    "restore-on-one-machine-asks-the-backups-machines",
+		test:    test{"internal/daemon/backup", "TestARestoreOnOneMachineKnowsWhomToAsk"},
+		symptom: `its founding would ask \[\]`,
+	},
+	{
+		name:    "no-founding-beside-an-origin-on-the-same-host",
+		test:    test{"internal/daemon/instance", "TestARestoreIsNotFoundedBesideAnOriginOnItsOwnHost"},
+		symptom: `a cluster is founded, although cluster`,
+	},
+	{
+		name:    "restored-cluster-keeps-its-family",
+		test:    test{"internal/daemon/instance", "TestARestoreIsNotFoundedBesideARestoreOfARestore"},
+		symptom: `a cluster is founded, although cluster`,
+	},
+	{
 		name:    "no-founding-beside-a-silent-origin",
 		test:    test{"internal/daemon/instance", "TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster"},
 		symptom: `a cluster is founded, although --replace`,

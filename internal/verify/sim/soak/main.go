@@ -40,7 +40,9 @@ var (
 	replay = flag.Uint64("replay", 0, "run only this `seed`, and print its trace")
 	// -ignore lets a run go past a known failure, to see what follows; there is no gain to measure. It is off
 	// because it hides broken promises. Use it only to trace one. See journal/decisions/simulator.md.
-	ignore   = flag.String("ignore", "", "`checks`, separated by commas, that do not end a run")
+	ignore = flag.String("ignore", "", "`checks`, separated by commas, that do not end a run")
+	// -strain finds late recoveries that ordinary seeds seldom stage: 92 in 500 seeds, when it was new. It is off because it
+	// tries little else. Use it after a change to the keeper. See journal/decisions/one-order-of-places.md.
 	strain   = flag.Bool("strain", false, "run the seeds that try the keepers: full launchers, departed shards, and lasting faults beside a real catalog")
 	breaches = flag.Int("breaches", 0, "stop once so many seeds have broken a check of safety (default: never)")
 )
