@@ -6,7 +6,7 @@ import "fmt"
 // Number covers all that running programs say to each other: letters, workers' payloads, the shards'
 // protocol and the control ports. Raise it with any change that a program with the present number would
 // misread. Stored data has versions of its own.
-const Number = 5
+const Number = 6
 
 // A MismatchError refuses a program with another number.
 type MismatchError struct {

@@ -49,11 +49,13 @@ func TestFormatOfTheManifest(t *testing.T) {
 	format.Reads(g, "one with no pause of forks", Manifest{ForksUnpaused: true})
 	format.Reads(g, "one with zones", Manifest{Shards: []Shard{{Host: "host-1", Zone: "north", Store: "disk"}}})
 	whole.Retention, whole.ForksUnpaused, whole.Shards[0].Zone = time.Hour, true, "north"
-	format.Pin(g, "backup.json, format 5", whole)
-	format.Pin(g, "one of databases on several machines", Manifest{BasePort: 12000, Shards: []Shard{{Host: "host-1", Store: "postgres", Dump: &dump.Summary{Items: 1}}}})
-	format.Pin(g, "one of a lone machine", Manifest{Landmarks: "/state/mayfly"})
-	format.Pin(g, "one with a dead machine on a table", Manifest{Shards: []Shard{{Host: "host-1", Store: "dynamodb", Dead: true}}})
-	format.Pin(g, "one of a series, format 5", inSeries)
+	format.Reads(g, "backup.json, format 5", whole)
+	format.Reads(g, "one of databases on several machines", Manifest{BasePort: 12000, Shards: []Shard{{Host: "host-1", Store: "postgres", Dump: &dump.Summary{Items: 1}}}})
+	format.Reads(g, "one with a dead machine on a table", Manifest{Shards: []Shard{{Host: "host-1", Store: "dynamodb", Dead: true}}})
+	format.Reads(g, "one of a series, format 5", inSeries)
+	whole.BasePort, whole.Landmarks, whole.Shards[1].Dead = 12000, "/state/mayfly", true
+	format.Pin(g, "backup.json, format 6", whole)
+	format.Pin(g, "one of a series, format 6", inSeries)
 	golden.Format[index]{Encode: index.encode, Decode: decodeIndex}.Pin(g, "the index of a series in a bucket", index{
 		Nonce: "nonce", Last: "00000002-20270104T203000Z", Taking: "00000002-20270104T203000Z", Published: []string{"00000001-20270104T202930Z"},
 		Holders: map[string]holder{"id": {Lock: readingFile, Shared: true, Beat: 3}},

@@ -36,8 +36,8 @@ import (
 // ManifestFile is the name of the manifest in a backup.
 const ManifestFile = datadir.BackupFile
 
-// A backup of format 2 to 4 is read as it is. The number was raised for the sake of what the dumps hold.
-const oldestFormat, format = 2, 5
+// A backup of format 2 to 5 is read as it is. The number was raised for the sake of what the dumps hold.
+const oldestFormat, format = 2, 6
 
 // A Manifest describes a backup, and the shape of the cluster that it is of. The
 // placement of each route is in the catalog, among the shards' records.

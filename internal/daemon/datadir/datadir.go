@@ -55,11 +55,11 @@ const (
 )
 
 // The layouts of a data folder. Up to 2, a group's records were named after the group and not
-// its ID, so they would all seem to be lost. A folder of format 3 to 5 is read as it is. Its card is
+// its ID, so they would all seem to be lost. A folder of format 3 to 6 is read as it is. Its card is
 // rewritten before any server starts, so that older programs refuse it.
 const (
 	oldestFormat = 3
-	Format       = 6
+	Format       = 7
 )
 
 // A Card says how to reach the cluster that last ran in a folder, and how it was

@@ -79,11 +79,13 @@ func TestFormatOfTheCard(t *testing.T) {
 
 	whole.Format, whole.Gateways, whole.OriginRetention = 6, []string{"127.0.0.1:40001"}, time.Hour
 	whole.Supplanted, whole.Replaces, whole.Birth = "old", []string{"earlier"}, "12@1800000000.000000001"
-	file.Pin(g, "cluster.json, format 6", whole)
-	file.Pin(g, "cluster.json of several machines", Card{Format: 6, Cluster: "cluster", BasePort: 12000, Supplanted: "second first"})
-	file.Pin(g, "cluster.json before a restore's founding", Card{Format: 6, Origin: whole.Origin, OriginControls: []string{"host-1:12000"}, NoCopies: true})
-	file.Pin(g, "cluster.json of a trial", Card{Format: 6, Cluster: "cluster", Origin: whole.Origin, Trial: true})
-	file.Pin(g, "cluster.json with landmarks", Card{Format: 6, Landmarks: "/state/mayfly", OriginLandmarks: "/service/mayfly"})
+	file.Reads(g, "cluster.json, format 6", whole)
+	file.Reads(g, "cluster.json of several machines", Card{Format: 6, Cluster: "cluster", BasePort: 12000, Supplanted: "second first"})
+	file.Reads(g, "cluster.json before a restore's founding", Card{Format: 6, Origin: whole.Origin, OriginControls: []string{"host-1:12000"}, NoCopies: true})
+
+	whole.Format, whole.BasePort, whole.OriginControls, whole.NoCopies = 7, 12000, []string{"host-1:12000"}, true
+	whole.Trial, whole.Landmarks, whole.OriginLandmarks = true, "/state/mayfly", "/service/mayfly"
+	file.Pin(g, "cluster.json, format 7", whole)
 	golden.JSON[Landmark]().Pin(g, "landmark.json", Landmark{"/var/lib/mayfly", "cluster", "12@1800000000.000000001", "/var 2@0.000000000", 0})
 	golden.JSON[Landmark]().Pin(g, "landmark.json, after a restore", Landmark{Path: "/var/lib/mayfly", Cluster: "cluster", Restored: 1800000000000})
 }
