@@ -32,7 +32,9 @@ func journeySamples(f *fleet, home, away ledger.Place) {
 
 // pinJourneys pins each route's history, with its messages and timers, and all that those have stored.
 func pinJourneys(t *testing.T, g *golden.File) {
-	f, home, away := newReturn(t)
+	f := newFleet(t)
+	f.Version = 3
+	home, away := f.open("home", "s", 4), f.open("away", "s", 4)
 	journeySamples(f, home, away)
 	commands := golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}
 	for _, route := range []string{"home", "away"} {

@@ -45,12 +45,12 @@ const Name = "ferrybook"
 func (Ledger) Name() string { return Name }
 
 // Versions returns the versions that the ledger has. From version 2 on, a booking's name has
-// a mark. Version 3 adds commands: see [Command.Version].
-func (Ledger) Versions() (oldest, newest int) { return 1, 3 }
+// a mark. Version 3 adds commands: see [Command.Version]. Version 4 mends what some of them do.
+func (Ledger) Versions() (oldest, newest int) { return 1, 4 }
 
 // LeastVersion has every route raised before its next command. The older versions are
 // only for replaying old logs: see journal/decisions/ledger-version-1.md.
-func (Ledger) LeastVersion() int { return 3 }
+func (Ledger) LeastVersion() int { return 4 }
 
 // Apply carries out a write.
 func (Ledger) Apply(tx mayfly.Tx, command []byte) []byte { return answer(tx, command, true) }
