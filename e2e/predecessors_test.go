@@ -16,6 +16,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -227,6 +228,28 @@ func (c cluster) awaitShards() {
 	})
 }
 
+// awaitLoss waits until every shard has answered, and a route is seen to have a loss.
+func (c cluster) awaitLoss(route string) {
+	c.t.Helper()
+	eventually(c.t, route+" has a loss", func() bool {
+		var view admin.Losses
+		return c.admin("GET", "/v1/losses", nil, &view) == nil && len(view.Unreachable) == 0 &&
+			slices.ContainsFunc(view.Losses, func(l admin.Loss) bool { return l.Route == route })
+	})
+}
+
+// awaitWhole waits until a lone machine has saved that some shards' present disks have all their records.
+func (c cluster) awaitWhole(shards ...int) {
+	c.t.Helper()
+	eventually(c.t, "the disks are known to be whole", func() bool {
+		saved := must(witness.Recall(c.Dir))
+		return !slices.ContainsFunc(shards, func(n int) bool {
+			runs := saved[n]
+			return len(runs) == 0 || runs[len(runs)-1].Partial || runs[len(runs)-1].Count == 0
+		})
+	})
+}
+
 // Bug Z49. The catalog's disks are away, and the operator goes on from the one disk that is left.
 func TestRealDisksThatReturnToANewClusterAreRefusedAndKeepTheirSale(t *testing.T) {
 	t.Parallel()
@@ -237,8 +260,10 @@ func TestRealDisksThatReturnToANewClusterAreRefusedAndKeepTheirSale(t *testing.T
 	c.exchangeDisks(real, standIns, c.killWorkers, catalogShards...)
 	c.waitsForDisks("$catalog")
 	c.replaceCatalog()
+	c.awaitLoss(route)
 	c.mustAcceptLoss("Everything is lost", "--all")
 	grace := c.sellSeat(route, "grace")
+	c.awaitWhole(0, 1, 2, 3, 4) // until then, a stand-in supersedes only the records that it has refilled
 
 	for _, id := range catalogShards {
 		var before map[string][32]byte
@@ -253,6 +278,7 @@ func TestRealDisksThatReturnToANewClusterAreRefusedAndKeepTheirSale(t *testing.T
 	c.Kill()
 	c.unmount("store-5")
 	c.replaceCatalog("--cluster-id", original)
+	c.awaitLoss(route)
 	c.mustAcceptLoss("It goes on from the log on", route) // they count as behind those that stood in for them
 	c.hasSale(route, ada, grace)
 }
