@@ -60,7 +60,7 @@ func (t trip) answer() (placed, error) {
 		return placed{}, err
 	}
 	if t.Op == ledger.ReadJourney {
-		// Its hold may have been answered already, since that waits only until the votes are heard.
+		// One that lacks votes has no state to show. Only the log can have named it.
 		return t.await(t.Trip.Journey, func(r *ledger.Report) bool { return r.Journeys[0].State != ledger.Pending })
 	}
 	a, err := t.report(t.Write(t.sailing, t.Encode()))
@@ -73,7 +73,7 @@ func (t trip) answer() (placed, error) {
 	case final:
 		return a, nil
 	case t.Op == ledger.Detach:
-		a.Code, err = t.awaitDetached(a.Report.Booking.Tie)
+		a.Code, err = t.detached(a.Report.Booking.Tie)
 		return a, err
 	}
 	later, err := t.await(a.Journeys[0].Name, holdHasEnded)
@@ -138,21 +138,13 @@ func (t trip) booking() (ledger.Booking, error) {
 	return a.Booking, nil
 }
 
-// awaitDetached waits until the leg has logged its home's reply. It may be the leg of a change by then, whose home is its own sailing.
-// One that was cancelled first stays a leg for good, so every retry gets the same code.
-func (t trip) awaitDetached(was *ledger.Tie) (ledger.Code, error) {
-	for {
-		b, err := t.booking()
-		switch {
-		case err != nil || !b.InJourney() || b.Tie.Journey != was.Journey:
-			return ledger.OK, err
-		case b.Cancelled:
-			return ledger.SailingCancelled, nil
-		}
-		if err := t.Pause(); err != nil {
-			return ledger.OK, err
-		}
+// detached says what the leg has made of its home's consent. One that was cancelled first stays a leg for good, so every retry gets the same code.
+func (t trip) detached(was *ledger.Tie) (ledger.Code, error) {
+	b, err := t.booking()
+	if b.Cancelled && b.InJourney() && b.Tie.Journey == was.Journey {
+		return ledger.SailingCancelled, err
 	}
+	return ledger.OK, err
 }
 
 // authorize checks the token's right over each route that the call touches. Those of a journey never

@@ -84,8 +84,8 @@ func (v *Verdict) weigh(call Op, p Part, reply *Report, gone bool) {
 }
 
 // Conclude makes the report of a client's call what the replies to its messages make it, which is the same for
-// every retry. If it is not final, the caller must first read until the home or the leg has logged them:
-// for a hold until Hold is given, and that is then the verdict; for a Detach until the booking is no leg.
+// every retry. If it is not final, the caller must read what the home or the leg has made of them:
+// for a hold that is Hold, and for a Detach whether a cancellation has kept the booking a leg.
 func (r *Report) Conclude(call Op, replies []mayfly.Reply) (final bool, _ error) {
 	if len(r.Parts) == 0 {
 		return true, nil

@@ -110,7 +110,7 @@ func (b *outbox) runAgain(scope string) {
 	delete(b.waiters, scope)
 }
 
-// awaitReplies holds a write that is committed, until it can be answered with its messages' replies.
+// awaitReplies holds a write that is committed, until its messages' replies are too.
 func (l *leader) awaitReplies(w heldWrite) {
 	b := l.openOutbox()
 	b.collect(b.hold(w))
@@ -161,11 +161,18 @@ func (b *outbox) tell(m *letter) {
 	m.waiting = slices.DeleteFunc(m.waiting, func(h *hold) bool { return b.held[idOf(h.request)] != h || b.answerIfWhole(h) })
 }
 
-// final reports whether any later leader would have the same reply. A receipt sees to that for
-// the usual ones. But a group that is gone may be made, and would then be sent the message.
+// final reports whether a client may have the reply. What Replied makes of it must be saved first, or a later
+// call could find the state as it was before, under this leader or the next: see journal/decisions/answers-after-replies.md.
+//
+// If Replied has failed, there is nothing to wait for, and the receipt gives any later leader the same reply.
+// But a group that is gone may be made, and would then be sent the message.
 func (m *letter) final() bool {
+	//guard:write-is-answered-once-its-replies-are-saved m.phase == letterDone => m.phase >= letterSettled
+	if m.phase == letterDone {
+		return true
+	}
 	//guard:client-hears-that-group-is-gone-only-once-that-is-logged m.response.Status != state.Gone => true
-	return m.phase == letterDone || m.phase >= letterHeard && m.response.Status != state.Gone
+	return m.repliedFailed && m.response.Status != state.Gone
 }
 
 func (b *outbox) answerIfWhole(h *hold) bool {

@@ -68,7 +68,8 @@ type letter struct {
 	failing  time.Duration // since when, or 0
 	waiting  []*hold       // for its reply
 
-	inherited bool // see inherit.go
+	repliedFailed bool // on its response
+	inherited     bool // see inherit.go
 }
 
 type letterPhase uint8
@@ -266,7 +267,6 @@ func (b *outbox) hear(m *letter, p state.Response, era uint64) {
 	default:
 		m.response = p
 		b.await(m)
-		b.tell(m)
 	}
 }
 
@@ -355,7 +355,9 @@ func (b *outbox) settle(draft *rsm.Draft, e *execution) {
 			b.unfetched = append(b.unfetched, m)
 			b.retry.Within(health.Retry)
 		case o.Status == state.Failed:
+			m.repliedFailed = true
 			b.putOff(m)
+			b.tell(m)
 		default:
 			bytes += c.Size()
 			b.work++

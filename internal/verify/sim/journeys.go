@@ -128,6 +128,9 @@ func (w *world) checkTrip(op *operation) {
 	if err != nil {
 		w.fail(Journeys, "%v: %v", op, err)
 	}
+	if len(r.Parts) > 0 && w.eras.Era == 0 {
+		w.checkRead(op, &r)
+	}
 	if w.reach("journeys: " + call.String() + " " + r.Code.String()); !final || r.Code != ledger.OK || call == ledger.ExtendJourney {
 		return
 	}
@@ -145,6 +148,16 @@ func (w *world) checkTrip(op *operation) {
 		case b.State == 0, j.State == ledger.Sold && b.State != ledger.Sold && b.State != ledger.Refunded, !j.State.Occupies() && b.State.Occupies():
 			w.fail(Journeys, "a leg is stale: %v is answered with %+v, and leg %d is %+v", op, j, i+1, b)
 		}
+	}
+}
+
+// checkRead holds what any leader would now read of a journey to what its legs have had a client told.
+func (w *world) checkRead(op *operation, told *ledger.Report) {
+	name := told.Journeys[0].Name
+	j, _ := w.journeyOf(&ledger.Booking{Tie: &ledger.Tie{Home: ledger.Place{Route: op.route.Name, Sailing: op.Scope}, Journey: name}})
+	lost := slices.ContainsFunc(j.Legs, func(l ledger.Leg) bool { return l.Lost })
+	if j.State == ledger.Pending || told.Code == ledger.JourneyBroken && j.State == ledger.Sold && j.Replaces == "" && !lost {
+		w.fail(Journeys, "a read is stale: %v is answered %v, and its journey is %+v", op, told.Code, j)
 	}
 }
 

@@ -19,7 +19,10 @@ import (
 // With Options.Messages, half the calls go to scopes that send each other messages, in the same routes as the bookings.
 // The checks here hold for any machine's messages.
 
-const postScope = "post"
+const (
+	postScope = "post"
+	sore      = "sore" // the name of a message whose Replied a test may have fail
+)
 
 // A postLedger is the ledger, but for those scopes. Each has a checksum of all that it has been told, in order.
 type postLedger struct{ ledger.Ledger }
@@ -258,8 +261,11 @@ func (w *world) checkReplies(op *operation) {
 		switch reply := got.Replies[i]; {
 		case !w.isTrue(r.sent[p.id], reply):
 			w.fail(Messages, "%v is answered with the reply %+v, which has not been given", op, reply)
-		case reply.Status == state.Gone && slices.Contains(r.latest().outbox, p):
+		case !slices.Contains(r.latest().outbox, p):
+		case reply.Status == state.Gone:
 			w.fail(Messages, "%v is told that a group is gone, and may yet be sent to it", op)
+		case p.name != sore:
+			w.fail(Messages, "%v is answered before its reply is saved, so a read is stale", op)
 		}
 	}
 }

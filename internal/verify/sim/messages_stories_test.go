@@ -140,7 +140,7 @@ func TestARouteIsOwedOnlySoManyReplies(t *testing.T) {
 	})
 }
 
-// A touchy machine panics at a message with 9 hops, and at the reply to one named "sore", for as long as it is unwell.
+// A touchy machine panics at a message with 9 hops, and at the reply to a sore one, for as long as it is unwell.
 type touchy struct {
 	postLedger
 	well *bool
@@ -154,7 +154,7 @@ func (m touchy) Apply(tx state.Tx, command []byte) []byte {
 }
 
 func (m touchy) Replied(tx state.Tx, name string, command []byte, r state.Reply) {
-	if name == "sore" && !*m.well {
+	if name == sore && !*m.well {
 		panic("a reply")
 	}
 	m.postLedger.Replied(tx, name, command, r)
@@ -165,7 +165,7 @@ func TestAPanicHoldsUpOnlyItsOwnName(t *testing.T) {
 		well := false
 		d.program = programOf(touchy{well: &well})
 		d.killWorkers()
-		d.start(from.post(fmt.Sprintln("send a", to.Name, 0, postScope, 9, 0) + sendTo(to, "a") + sendTo(to, "sore") + sendTo(to, "sore")))
+		d.start(from.post(fmt.Sprintln("send a", to.Name, 0, postScope, 9, 0) + sendTo(to, "a") + sendTo(to, sore) + sendTo(to, sore)))
 		d.runFor(10*time.Second, nil)
 		if d.askNow(from.post(sendTo(to, "b")), 0); d.runFor(time.Second, nil) || len(from.latest().outbox) != 4 {
 			t.Errorf("%d messages wait, and should be 4", len(from.latest().outbox))
@@ -173,6 +173,26 @@ func TestAPanicHoldsUpOnlyItsOwnName(t *testing.T) {
 		if panics := d.result.Paths["the machine panicked"]; panics < 4 || panics > 12 {
 			t.Errorf("the machine has panicked %d times in 10 s", panics)
 		}
+		well = true
+	})
+}
+
+// Bug BC4. A reply that a group is gone may change, for as long as it is not saved.
+func TestAWriteWhoseRepliedPanicsIsAnsweredAndSoIsItsRetry(t *testing.T) {
+	withCorrespondents(t, func(d idleGroups, from, to *route) {
+		well := false
+		d.program = programOf(touchy{well: &well})
+		d.killWorkers()
+		first := d.start(from.post(sendTo(to, sore)))
+		d.demand("the write is answered", 2*recovery, func() bool { return first.answered })
+		d.runFor(40*time.Second, nil)
+		retry := d.start(&operation{route: from, Request: first.Request, repeat: true})
+		d.demand("its retry is answered", 200*ms, func() bool { return retry.answered })
+
+		lost := from.post(fmt.Sprintln("send", sore, "nowhere", 0, postScope, 0, 0))
+		lost.Scope += "1"
+		d.start(lost)
+		d.runFor(2*time.Second, nil)
 		well = true
 	})
 }

@@ -67,6 +67,7 @@ func TestEveryPlantedFaultIsFound(t *testing.T) {
 		{"no receipts", noReceipts, plain},
 		{"messages out of order", outOfOrder, plain},
 		{"the answer does not wait for the legs", answersBeforeLegs, plain},
+		{"the answer does not wait until the replies are logged", answersOnceHeard, plain},
 		{"one vote is enough", oneVoteIsEnough, plain},
 		{"a sale does not wait for the votes", sellsWithoutVotes, plain},
 		{"the home gives up on the votes", homeGivesUpOnVotes, plain},

@@ -8,8 +8,7 @@ const (
 	refused
 )
 
-// answer returns what a call, or its retry, would be told now. A success needs only that the
-// leader has heard every reply. A refusal needs them logged.
+// answer returns what a call, or its retry, would be told now. It waits until every reply is logged.
 func (w *world) answer(o op) outcome {
 	h := &w.home
 	if !h.decided[o] || h.closed {
@@ -24,7 +23,7 @@ func (w *world) answer(o op) outcome {
 			if m.id == 0 || m.op != o || w.fault == answersBeforeLegs && o%verbs != hold {
 				continue
 			}
-			if a == refused || i > 0 || !w.hears[t] || !satisfies(m, w.heard[t]) {
+			if w.fault != answersOnceHeard || a == refused || i > 0 || !w.hears[t] || !satisfies(m, w.heard[t]) {
 				return undecided
 			}
 		}
@@ -100,6 +99,9 @@ func (w *world) checkWhole() {
 		}
 		if w.told[o] = a; a != succeeded {
 			continue
+		}
+		if h.journeys[j] == pending {
+			w.fail("a journey can be read as it was before its hold was acknowledged")
 		}
 		least := [verbs]state{held, sold, dropped, refunded}[verb]
 		for _, l := range legsOf[j] {

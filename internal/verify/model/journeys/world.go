@@ -10,6 +10,7 @@ const (
 	noReceipts
 	outOfOrder
 	answersBeforeLegs
+	answersOnceHeard
 	oneVoteIsEnough
 	sellsWithoutVotes
 	homeGivesUpOnVotes

@@ -17,7 +17,8 @@ var messageGuards = []guard{
 	{name: "message-waits-for-receivers-version", test: test{"mayflytest", "TestMessageWaitsForItsReceiversVersion"}, symptom: `got <nil>, want no answer`},
 	{name: "message-leaves-only-once-it-is-committed", test: messageSeeds, symptom: `has not committed|overtakes another`},
 	{name: "messages-of-one-name-go-in-order", test: messageSeeds, symptom: `overtakes another of its name`},
-	{name: "client-hears-that-group-is-gone-only-once-that-is-logged", test: messageSeeds, symptom: `may yet be sent to it`},
+	{name: "write-is-answered-once-its-replies-are-saved", test: test{simulator, "TestSeedsWithJourneys/plain"}, symptom: `a read is stale`},
+	{name: "client-hears-that-group-is-gone-only-once-that-is-logged", test: test{simulator, "TestAWriteWhoseRepliedPanicsIsAnsweredAndSoIsItsRetry"}, symptom: `may yet be sent to it`},
 	{name: "sender-stays-awake", test: test{simulator, "TestASenderStaysAwakeUntilItsReply"}, symptom: `sleeps with a message in its outbox`},
 
 	{name: "only-catalog-says-that-group-is-gone", test: catalogsWord, symptom: `taken for the catalog's word`},
