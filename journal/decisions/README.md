@@ -154,6 +154,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [gateway-cost.md](gateway-cost.md) | what a booking costs a gateway |
 | [journeys.md](journeys.md) | journeys: one home decides, and the legs follow |
 | [messages.md](messages.md) | messages between groups |
+| [answers-after-replies.md](answers-after-replies.md) | when a write that sends messages is answered |
 | [moving-machines.md](moving-machines.md) | machines that move: whom each link has reached, and whose word it takes |
 | [one-deadline.md](one-deadline.md) | one deadline for each crew: tried, and not taken |
 | [one-order-of-places.md](one-order-of-places.md) | one order of places |

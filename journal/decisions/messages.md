@@ -22,7 +22,7 @@ A recheck is a row too, and so is the sweep that finds the scopes to recheck. Th
 ## When things go
 
 - **The next message of a name waits until the last reply is committed,** not only heard. Otherwise a new leader could send the first again after the second, which matters if the first had `ErrGone`. It costs a sale nothing, since its own entry comes after that reply's.
-- **A client is answered once the replies are heard.** `ErrGone` alone must be committed first: it has no receipt behind it, so a later leader might deliver the message.
+- **A client was answered once the replies were heard,** but for `ErrGone`, which has no receipt behind it. That made reads stale, and [it now waits for their commit](answers-after-replies.md).
 - **Only a client's write waits for replies.** If a message's did, a message back to its sender could wait for one of the same name, in a circle.
 - **A held write leaves its leader's watchdog and backlog, and its gateway's window.** Otherwise eight writes for a silent route would have shut their own route's line, and its leader would have resigned. That took one new verdict, `Held`.
 - **`Retire` in a command that cannot wait leaves the scope open until its last reply.** We first meant to close it at once. But then it must either answer `ErrRetired` while its own messages are on their way, or put others off, and two such scopes would wait for each other.
