@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 
+	"github.com/ferrybook/mayfly/internal/base/awsconfig"
 	"github.com/ferrybook/mayfly/internal/base/resolve"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
@@ -36,7 +37,7 @@ func NewPlatform(ctx context.Context) (*Platform, error) {
 		// All launches share one connection, and one that times out does not end it.
 		t.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: time.Second}
 	})
-	cfg, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(client))
+	cfg, err := awsconfig.Load(ctx, config.WithHTTPClient(client))
 	if err != nil {
 		return nil, fmt.Errorf("lambda: %w", err)
 	}
