@@ -127,7 +127,7 @@ func (s *sdkServer) list(ctx context.Context, prefix, token string) (page []list
 }
 
 func (s *sdkServer) remove(ctx context.Context, keys []string) error {
-	all := &types.Delete{Quiet: aws.Bool(true)}
+	all := &types.Delete{}
 	for _, key := range keys {
 		all.Objects = append(all.Objects, types.ObjectIdentifier{Key: &key})
 	}

@@ -82,7 +82,10 @@ func TestCheckRefusesAServerThatFails(t *testing.T) {
 		}
 	}
 	ignoring := func(condition string) awstest.Meddler {
-		granting := answering(http.StatusPreconditionFailed, func(_ http.ResponseWriter, answer *httptest.ResponseRecorder) { *answer = *httptest.NewRecorder() })
+		granting := answering(http.StatusPreconditionFailed, func(_ http.ResponseWriter, answer *httptest.ResponseRecorder) {
+			*answer = *httptest.NewRecorder()
+			answer.Header().Set("ETag", `"granted"`)
+		})
 		return func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 			if r.Header.Get(condition) != "" {
 				granting(w, r, next)
@@ -123,5 +126,24 @@ func TestCheckRefusesAServerThatFails(t *testing.T) {
 	server.Meddle(nil)
 	if err := Check(t.Context(), "s3://absent/p?endpoint="+server.Endpoint); !errors.Is(err, errRefused) {
 		t.Errorf("a bucket that does not exist gives %v", err)
+	}
+}
+
+func TestAnAnswerWithNoResultConfirmsNothing(t *testing.T) {
+	awstest.Credentials(t)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, `<?xml version="1.0" encoding="UTF-8"?>`)
+	}))
+	defer server.Close()
+	f, err := dial(t.Context(), "s3://b/p?endpoint="+server.URL, "shard")
+	check(t, err)
+	defer f.close()
+	_, put := f.put(t.Context(), "slot", []byte("sold"), "")
+	_, _, get := f.get(t.Context(), "slot", 0, 0)
+	_, _, list := f.list(t.Context(), "", "")
+	for kind, err := range map[string]error{"put": put, "get": get, "list": list, "delete": f.remove(t.Context(), []string{"slot"})} {
+		if err == nil || !strings.Contains(err.Error(), "no result") {
+			t.Errorf("a %s ends with %v", kind, err)
+		}
 	}
 }

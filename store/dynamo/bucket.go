@@ -125,7 +125,7 @@ func (b bucket) list(ctx context.Context, partition string) (objects []string, _
 // of them a second.
 func (b bucket) delete(ctx context.Context, partition string, objects []string) error {
 	for chunk := range slices.Chunk(objects, 1000) {
-		in := &s3.DeleteObjectsInput{Bucket: b.name, Delete: &types.Delete{Quiet: aws.Bool(true)}}
+		in := &s3.DeleteObjectsInput{Bucket: b.name, Delete: &types.Delete{}}
 		for _, object := range chunk {
 			in.Delete.Objects = append(in.Delete.Objects, types.ObjectIdentifier{Key: aws.String(folder(partition) + object)})
 		}

@@ -41,7 +41,9 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"github.com/ferrybook/mayfly/internal/base/awsconfig"
 	"github.com/ferrybook/mayfly/internal/base/resolve"
+	"github.com/ferrybook/mayfly/internal/base/s3url"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/internal/limiter"
 )
@@ -99,7 +101,7 @@ func OpenServed(ctx context.Context, rawURL string, served Served) (*Store, erro
 	if err != nil {
 		return nil, err
 	}
-	cfg, err := config.LoadDefaultConfig(ctx, config.WithRegion(at.region), config.WithHTTPClient(awshttp.NewBuildableClient()))
+	cfg, err := awsconfig.Load(ctx, config.WithRegion(at.region), config.WithHTTPClient(awshttp.NewBuildableClient()))
 	if err != nil {
 		return nil, fmt.Errorf("dynamo: %w", err)
 	}
@@ -120,7 +122,7 @@ func OpenServed(ctx context.Context, rawURL string, served Served) (*Store, erro
 			return stack.Initialize.Add(middleware.InitializeMiddlewareFunc("WhileTheTableLasts", s.whileTheTableLasts), middleware.Before)
 		})
 	})}
-	s.bucket = bucket{&at.bucket, s3.NewFromConfig(cfg, func(o *s3.Options) {
+	s.bucket = bucket{&at.bucket, s3.NewFromConfig(cfg, s3url.DemandResults, func(o *s3.Options) {
 		o.HTTPClient = newSender(s.http, s.objects)
 		o.UsePathStyle = cfg.BaseEndpoint != nil
 		o.DisableLogOutputChecksumValidationSkipped = true // a range has no checksum

@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/ferrybook/mayfly/internal/base/awsconfig"
 	"github.com/ferrybook/mayfly/internal/base/resolve"
 )
 
@@ -80,15 +81,19 @@ func (l Location) Key(name string) string {
 func (l Location) Client(ctx context.Context, options ...func(*s3.Options)) (*s3.Client, error) {
 	sender := awshttp.NewBuildableClient()
 	dial := resolve.Dialer(sender.GetDialer())
-	sender = sender.WithTransportOptions(func(t *http.Transport) { t.DialContext, t.MaxIdleConnsPerHost = dial, t.MaxIdleConns })
-	cfg, err := config.LoadDefaultConfig(ctx, config.WithRegion(l.Region), config.WithHTTPClient(sender))
+	sender = sender.WithTransportOptions(func(t *http.Transport) {
+		t.DialContext, t.MaxIdleConnsPerHost = dial, t.MaxIdleConns
+		// Over HTTP/2 all requests would share one connection, which one that is given up does not close.
+		t.ForceAttemptHTTP2, t.TLSNextProto, t.TLSClientConfig.NextProtos = false, nil, nil
+	})
+	cfg, err := awsconfig.Load(ctx, config.WithRegion(l.Region), config.WithHTTPClient(sender))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", l, err)
 	}
 	if cfg.Region == "" {
 		return nil, fmt.Errorf("%s has no region: set AWS_REGION, or add ?region=REGION", l)
 	}
-	return s3.NewFromConfig(cfg, append([]func(*s3.Options){func(o *s3.Options) {
+	return s3.NewFromConfig(cfg, append([]func(*s3.Options){DemandResults, func(o *s3.Options) {
 		if l.Endpoint != "" {
 			o.BaseEndpoint = &l.Endpoint
 		}

@@ -1,7 +1,13 @@
 package s3url_test
 
 import (
+	"crypto/tls"
+	"encoding/pem"
 	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -56,5 +62,32 @@ func TestClientReachesTheEndpoint(t *testing.T) {
 	defer out.Body.Close()
 	if got, err := io.ReadAll(out.Body); string(got) != "x" || err != nil {
 		t.Fatalf("%q, %v", got, err)
+	}
+}
+
+// Bug BG8.
+func TestAClientDeclinesHTTP2(t *testing.T) {
+	awstest.Credentials(t)
+	front := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor != 1 {
+			t.Errorf("it speaks %s", r.Proto)
+		}
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	front.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	front.EnableHTTP2 = true
+	front.StartTLS()
+	defer front.Close()
+	bundle := filepath.Join(t.TempDir(), "ca.pem")
+	if err := os.WriteFile(bundle, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: front.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("AWS_CA_BUNDLE", bundle)
+	client, err := s3url.Location{Bucket: "b", Endpoint: front.URL}.Client(t.Context())
+	if err == nil {
+		_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("b"), Key: new("k")})
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -79,7 +79,7 @@ func StartStorage(t testing.TB) *Storage {
 		if !dynamo {
 			s.use(s3Action(r))
 			if r.URL.Query().Has("delete") && s.Undeletes.Load() {
-				io.WriteString(w, "<DeleteResult></DeleteResult>")
+				io.WriteString(w, "<DeleteResult><Deleted></Deleted></DeleteResult>")
 				return
 			}
 			s3.ServeHTTP(w, r)
