@@ -56,5 +56,7 @@ func hasResult(result any) bool {
 
 type noResultError struct{}
 
-func (noResultError) Error() string        { return "the server has answered with success, but with no result" }
+func (noResultError) Error() string {
+	return "the server has answered with success, but with no result"
+}
 func (noResultError) RetryableError() bool { return true }

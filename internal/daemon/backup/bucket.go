@@ -3,7 +3,10 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +19,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
@@ -141,21 +145,76 @@ func (b bucket) failed(path string, err error) error {
 	return err
 }
 
+// put writes an object once, so that no try of another's or of its own can replace it later.
 func (b bucket) put(path string, content []byte) error {
-	return b.failed(path, b.putIf(path, content, nil, nil))
+	//guard:bucket-creates-each-file-once new("*") => nil
+	err := b.putIf(path, content, nil, new("*"), retryConflicts)
+	return b.settle(path, sha256.Sum256(content), err)
 }
 
-func (b bucket) putIf(path string, content []byte, match, noneMatch *string) error {
-	_, err := b.client.PutObject(b.ctx, &s3.PutObjectInput{Bucket: &b.at.Bucket, Key: keyOf(path), Body: bytes.NewReader(content), IfMatch: match, IfNoneMatch: noneMatch})
+// retryConflicts is for a write that creates an object. It may meet an earlier try of its own.
+func retryConflicts(o *s3.Options) {
+	o.Retryer = retry.AddWithErrorCodes(o.Retryer, "ConditionalRequestConflict")
+}
+
+// settle returns the outcome of a write that creates an object. A refusal alone does not tell, since an earlier try may have landed.
+func (b bucket) settle(path string, sum [sha256.Size]byte, err error) error {
+	if !isOvertaken(err) {
+		return b.failed(path, err)
+	}
+	found := sha256.New()
+	file, err := b.open(path)
+	if err == nil {
+		defer file.Close()
+		_, err = io.Copy(found, file)
+	}
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(found.Sum(nil), sum[:]) {
+		return b.failed(path, errors.New("another write to it has got in the way"))
+	}
 	return err
 }
 
-func (b bucket) remove(path string) error {
-	return b.tidy(func(b bucket) error { return b.delete(path) })
+func (b bucket) putIf(path string, content []byte, match, noneMatch *string, options ...func(*s3.Options)) error {
+	_, err := b.client.PutObject(b.ctx, &s3.PutObjectInput{
+		Bucket: &b.at.Bucket, Key: keyOf(path), Body: bytes.NewReader(content), ContentMD5: b.digest(content), IfMatch: match, IfNoneMatch: noneMatch,
+	}, options...)
+	return err
 }
 
-func (b bucket) delete(path string) error {
-	_, err := b.client.DeleteObject(b.ctx, &s3.DeleteObjectInput{Bucket: &b.at.Bucket, Key: keyOf(path)})
+// digest returns the checksum that a bucket with Object Lock demands of each write. Every server takes this
+// kind, but for S3 Express, to which the SDK sends another.
+func (b bucket) digest(content []byte) *string {
+	if strings.HasSuffix(b.at.Bucket, "--x-s3") {
+		return nil
+	}
+	sum := md5.Sum(content)
+	return new(base64.StdEncoding.EncodeToString(sum[:]))
+}
+
+// remove deletes only the object that is there now. A try that lands late could meet another backup's, under the same name.
+func (b bucket) remove(path string) error {
+	return b.tidy(func(b bucket) error {
+		found := &download{bucket: b, path: path}
+		err := found.begin()
+		if err == nil {
+			//guard:bucket-removes-only-the-file-that-it-has-seen found.etag => nil
+			err = b.deleteIf(path, found.etag)
+		}
+		switch {
+		case hasCode(err, "NotImplemented"):
+			return b.delete(path)
+		case errors.Is(err, fs.ErrNotExist), hasCode(err, "PreconditionFailed"):
+			return nil
+		}
+		return err
+	})
+}
+
+// delete is for a name that is never used again.
+func (b bucket) delete(path string) error { return b.deleteIf(path, nil) }
+
+func (b bucket) deleteIf(path string, match *string) error {
+	_, err := b.client.DeleteObject(b.ctx, &s3.DeleteObjectInput{Bucket: &b.at.Bucket, Key: keyOf(path), IfMatch: match})
 	return b.failed(path, err)
 }
 
@@ -260,10 +319,18 @@ func (b bucket) open(path string) (io.ReadCloser, error) {
 }
 
 func (b bucket) create(path string, write func(io.Writer) error) error {
-	u := &upload{bucket: b, path: path}
+	u, sum := &upload{bucket: b, path: path}, sha256.New()
 	defer u.abort()
-	if err := write(u); err != nil {
+	if err := write(io.MultiWriter(u, sum)); err != nil {
 		return err
 	}
-	return u.finish()
+	if u.id == nil {
+		return b.put(path, u.pending)
+	}
+	if len(u.pending) > 0 {
+		if err := u.sendPart(); err != nil {
+			return err
+		}
+	}
+	return b.settle(path, [sha256.Size]byte(sum.Sum(nil)), u.join(new("*")))
 }

@@ -71,17 +71,19 @@ func decodeIndex(file []byte) (x index, err error) {
 
 func (b bucket) readIndex(series string) (x index, etag *string, err error) {
 	name := path.Join(series, seriesFile)
-	out, err := b.client.GetObject(b.ctx, &s3.GetObjectInput{Bucket: &b.at.Bucket, Key: keyOf(name)})
-	if err != nil {
-		return x, nil, b.failed(name, err)
+	for broken := 1; ; broken++ {
+		out, err := b.client.GetObject(b.ctx, &s3.GetObjectInput{Bucket: &b.at.Bucket, Key: keyOf(name)})
+		if err != nil {
+			return x, nil, b.failed(name, err)
+		}
+		file, err := io.ReadAll(out.Body)
+		if out.Body.Close(); err == nil {
+			x, err = decodeIndex(file)
+		} else if broken < resumes {
+			continue
+		}
+		return x, out.ETag, b.failed(name, err)
 	}
-	defer out.Body.Close()
-	file, err := io.ReadAll(out.Body)
-	if err != nil {
-		return x, nil, b.failed(name, err)
-	}
-	x, err = decodeIndex(file)
-	return x, out.ETag, b.failed(name, err)
 }
 
 // update changes the index, if the session still has all its locks, and returns it. A change may be made
@@ -148,8 +150,24 @@ func (b bucket) published(series string) ([]string, error) {
 		return nil, err
 	}
 	x.adopt(names)
-	//guard:bucket-lists-only-published-backups !slices.Contains(x.Published, name) => false
-	return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(x.Published, name) }), nil
+	//guard:bucket-lists-only-published-backups x.Published => names
+	all := slices.Sorted(slices.Values(x.Published))
+	// A backup that has been deleted by hand is left out, but never on the word of a listing.
+	all = slices.DeleteFunc(all, func(name string) bool {
+		if slices.Contains(names, name) || err != nil {
+			return false
+		}
+		missing := (&download{bucket: b, path: path.Join(series, name, ManifestFile)}).begin()
+		if !errors.Is(missing, fs.ErrNotExist) {
+			err = missing
+		}
+		//guard:bucket-lists-a-backup-that-a-listing-misses true
+		return missing != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return all, nil
 }
 
 func (b bucket) stage(series string, name func(last string) string) (work string, discard func(), _ error) {
@@ -182,9 +200,7 @@ func (b bucket) stage(series string, name func(last string) string) (work string
 			return errors.Join(err, b.sweep(series, false))
 		})
 	}
-	if slices.ContainsFunc(folders, x.isLitter) {
-		b.aside(b.ctx).sweep(series, false) // a pruning reports a failure
-	}
+	b.aside(b.ctx).sweep(series, false) // a pruning reports a failure
 	return path.Join(series, own), discard, nil
 }
 
@@ -270,7 +286,7 @@ func (b bucket) replace(series, from, to string) error {
 	if err != nil {
 		return err
 	}
-	err = u.finish()
+	err = b.failed(to, u.join(nil))
 	if unlock(); err != nil {
 		return err
 	}

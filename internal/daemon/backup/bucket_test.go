@@ -339,6 +339,7 @@ func TestALargeObjectIsSentInPartsAndReadThroughBreaks(t *testing.T) {
 	}
 	opened := golden.Must(file.vault.open(file.path))
 	defer opened.Close()
+	must(t, file.remove())
 	must(t, file.put(content[1:]))
 	if _, err := io.ReadAll(opened); !errors.Is(err, errReplaced) {
 		t.Errorf("an object that is replaced while it is read gives %v", err)
@@ -399,6 +400,7 @@ func (b *bench) moveTo(other *bench) {
 		if other.server == nil {
 			must(b.t, os.MkdirAll(filepath.Dir(filepath.Join(other.files, name)), 0o700))
 		}
+		must(b.t, other.at.join(name).remove())
 		must(b.t, other.at.join(name).put(golden.Must(os.ReadFile(filepath.Join(b.files, name)))))
 	}
 	b.series, b.files, b.at, b.server = other.series, other.files, other.at, other.server

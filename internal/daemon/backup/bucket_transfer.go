@@ -134,7 +134,7 @@ func (u *upload) sendPart() error {
 	if err != nil {
 		return err
 	}
-	out, err := u.client.UploadPart(u.ctx, &s3.UploadPartInput{Bucket: &u.at.Bucket, Key: keyOf(u.path), UploadId: u.id, PartNumber: n, Body: bytes.NewReader(u.pending)})
+	out, err := u.client.UploadPart(u.ctx, &s3.UploadPartInput{Bucket: &u.at.Bucket, Key: keyOf(u.path), UploadId: u.id, PartNumber: n, Body: bytes.NewReader(u.pending), ContentMD5: u.digest(u.pending)})
 	if err != nil {
 		return u.failed(u.path, err)
 	}
@@ -168,22 +168,15 @@ func (u *upload) copyParts(from string) error {
 	return nil
 }
 
-func (u *upload) finish() error {
-	if u.id == nil {
-		return u.put(u.path, u.pending)
-	}
-	if len(u.pending) > 0 {
-		if err := u.sendPart(); err != nil {
-			return err
-		}
-	}
+// join makes the object of the parts. Unlike a PUT's, a try cannot land once another has, or once the upload is given up.
+func (u *upload) join(noneMatch *string) error {
 	_, err := u.client.CompleteMultipartUpload(u.ctx, &s3.CompleteMultipartUploadInput{
-		Bucket: &u.at.Bucket, Key: keyOf(u.path), UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts},
+		Bucket: &u.at.Bucket, Key: keyOf(u.path), UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts}, IfNoneMatch: noneMatch,
 	})
 	if err == nil {
 		u.id = nil
 	}
-	return u.failed(u.path, err)
+	return err
 }
 
 // abort gives up the parts of an upload that is not finished. No listing of objects shows them.

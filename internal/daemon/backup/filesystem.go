@@ -36,6 +36,7 @@ func (fileSystem) exists(path string) bool {
 func (fileSystem) open(path string) (io.ReadCloser, error) { return os.Open(path) }
 
 func (fileSystem) create(path string, write func(io.Writer) error) error {
+	os.Mkdir(filepath.Dir(path), 0o700) // if it is missing
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

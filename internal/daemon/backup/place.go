@@ -22,9 +22,9 @@ type vault interface {
 	// exists says no if the vault fails.
 	exists(path string) bool
 	open(path string) (io.ReadCloser, error)
-	// create stores what write writes. A failure may leave a part of it.
+	// create stores what write writes, as a new file. A failure may leave a part of it.
 	create(path string, write func(io.Writer) error) error
-	// put stores all of a file, or none.
+	// put stores all of a new file, or none.
 	put(path string, content []byte) error
 	// remove works after the session has failed too.
 	remove(path string) error

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -162,6 +163,7 @@ type pruning struct {
 	flawed string
 
 	visiting sync.Mutex
+	merges   int
 }
 
 func (p *pruning) removes(name string) bool {
@@ -176,7 +178,11 @@ func remove(ctx context.Context, series place, limit *rate.Limiter, doomed map[s
 	// A backup that is added meanwhile rests on an old one, if its shard has long been down.
 	for done := len(doomed) == 0; !done && err == nil; {
 		var at string
-		at, err = p.eachSuccessor(ctx, func(c chain) error {
+		var all []Listed
+		if all, err = list(series); err != nil {
+			break
+		}
+		at, err = p.eachSuccessor(ctx, all, func(c chain) error {
 			if len(c.files) > 1 {
 				return p.absorb(ctx, c, limit)
 			}
@@ -195,8 +201,7 @@ func remove(ctx context.Context, series place, limit *rate.Limiter, doomed map[s
 
 // eachSuccessor visits the dumps that take the place of doomed ones. Each rests directly on some, and is in a chain with
 // those, or is in the backup that comes next. After an error it returns the name of the backup that it had come to.
-func (p *pruning) eachSuccessor(ctx context.Context, visit func(chain) error) (at string, _ error) {
-	all, err := list(p.series)
+func (p *pruning) eachSuccessor(ctx context.Context, all []Listed, visit func(chain) error) (at string, _ error) {
 	for i, b := range all {
 		if p.doomed[b.Name] || b.Name <= p.flawed {
 			continue
@@ -219,12 +224,14 @@ func (p *pruning) eachSuccessor(ctx context.Context, visit func(chain) error) (a
 			return b.Name, err
 		}
 	}
-	return "", err
+	return "", nil
 }
 
 // absorb replaces a chain's first file with all of it, merged and read back.
 func (p *pruning) absorb(ctx context.Context, c chain, limit *rate.Limiter) error {
-	path, merged := c.files[0].at, p.work.dump(c.Shard)
+	p.merges++
+	path, work := c.files[0].at, p.work.join(strconv.Itoa(p.merges)) // no name is written twice
+	merged := work.dump(c.Shard)
 	m, err := readManifest(path.join(".."))
 	if err != nil {
 		return err
@@ -232,10 +239,14 @@ func (p *pruning) absorb(ctx context.Context, c chain, limit *rate.Limiter) erro
 	if err := writeDump(merged, c.label, func(w io.Writer) error { return c.merge(w, paced(ctx, limit)) }); err != nil {
 		return err
 	}
-	if err := m.readBack(ctx, p.work, []int{c.Shard}); err != nil {
+	if err := m.readBack(ctx, work, []int{c.Shard}); err != nil {
 		return err
 	}
-	return p.series.vault.replace(p.series.path, merged.path, path.path)
+	if err := p.series.vault.replace(p.series.path, merged.path, path.path); err != nil {
+		return err
+	}
+	//guard:prune-reads-back-what-it-has-replaced nil
+	return m.readBack(ctx, path.join(".."), []int{c.Shard}) // a bucket has made a copy
 }
 
 // removeUnneeded removes the doomed backups, and is done, unless another rests on one of them.
@@ -245,14 +256,14 @@ func (p *pruning) removeUnneeded(ctx context.Context) (removed int, done bool, _
 		return 0, false, err
 	}
 	defer unlock()
-	needed := false
-	_, err = p.eachSuccessor(ctx, func(c chain) error { needed = needed || len(c.files) > 1; return nil })
-	//guard:prune-removes-no-backup-that-another-needs err != nil
-	if needed || err != nil {
-		return 0, false, err
-	}
 	all, err := list(p.series)
 	if err != nil {
+		return 0, false, err
+	}
+	needed := false
+	_, err = p.eachSuccessor(ctx, all, func(c chain) error { needed = needed || len(c.files) > 1; return nil })
+	//guard:prune-removes-no-backup-that-another-needs err != nil
+	if needed || err != nil {
 		return 0, false, err
 	}
 	var names []string

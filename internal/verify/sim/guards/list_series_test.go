@@ -62,4 +62,29 @@ var seriesGuards = []guard{
 		test:    test{"internal/daemon/backup", "TestAPruningThatWasTakenForDeadReplacesNoFile"},
 		symptom: `is listed: .* is missing`,
 	},
+	{
+		name:    "bucket-creates-each-file-once",
+		test:    test{"internal/daemon/backup", "TestNoWriteThatLandsLateSpoilsASeries"},
+		symptom: `is listed: .* is missing`,
+	},
+	{
+		name:    "bucket-removes-only-the-file-that-it-has-seen",
+		test:    test{"internal/daemon/backup", "TestAFailedBackupsLateRequestsSpareTheNextInItsPlace"},
+		symptom: `after a late DELETE`,
+	},
+	{
+		name:    "bucket-lists-a-backup-that-a-listing-misses",
+		test:    test{"internal/daemon/backup", "TestNoListingMakesAPruningRemoveWhatIsNeeded"},
+		symptom: `is listed: .* is missing`,
+	},
+	{
+		name:    "prune-reads-back-what-it-has-replaced",
+		test:    test{"internal/daemon/backup", "TestACopyThatGoesWrongKeepsTheEarlierBackups"},
+		symptom: `pruning has removed 1`,
+	},
+	{
+		name:    "bucket-takes-no-200-without-its-result",
+		test:    test{"store/bucket", "TestAnAnswerWithNoResultConfirmsNothing"},
+		symptom: `a put ends with <nil>`,
+	},
 }
