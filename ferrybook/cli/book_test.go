@@ -44,6 +44,7 @@ func trimmedLog(pages int64) http.HandlerFunc {
 			fmt.Fprint(w, `{"status":410,"code":"log_trimmed","first":7}`)
 		default:
 			w.Header().Set("Mayfly-Index", "9")
+			w.Header().Set("Mayfly-Lineage", "l")
 			var entries []string
 			for i := from; i < min(from+2, 10); i++ {
 				entries = append(entries, fmt.Sprintf(`{"index":%d,"op":"open","status":201}`, i))

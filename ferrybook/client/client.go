@@ -246,8 +246,13 @@ func (r *request) decode(resp *http.Response, answer any) error {
 		return json.Unmarshal(data, answer)
 	}
 	p := &Problem{}
-	if json.Unmarshal(data, p) != nil || p.Code == "" { // a proxy's answer, perhaps
+	if json.Unmarshal(data, &struct {
+		*Problem
+		Next *uint64 `json:"next"`
+	}{p, &p.next}) != nil || p.Code == "" { // a proxy's answer, perhaps
 		*p = Problem{Detail: http.StatusText(resp.StatusCode)}
+	} else if p.next > 0 {
+		p.header = &resp.Header
 	}
 	p.Status = resp.StatusCode
 	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {

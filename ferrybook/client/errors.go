@@ -48,9 +48,9 @@ const (
 	ErrInJourney     Code = "in_journey"
 )
 
-// ErrRewound means that a route's log no longer has the last entry that [Route.Log] or [Route.Follow]
-// read, or has a new one behind them. The route has been restored from a backup, or its loss has been
-// accepted. Some writes are undone, and no index is given out again. [Sailing.Watch] ends with it after either.
+// ErrRewound means that a route has been restored from a backup, or its loss has been accepted. Writes may be undone, and no
+// index is given out again. [Sailing.Watch] ends with it after either. [Route.Log] and [Route.Follow] go on if they
+// find the last entry that they yielded, and otherwise end with it.
 var ErrRewound = trail.ErrRewound
 
 // A Problem is a refusal.
@@ -67,6 +67,8 @@ type Problem struct {
 	First  uint64 `json:"first,omitempty"`  // with ErrLogTrimmed: where the log now starts
 
 	retryAfter time.Duration
+	next       uint64 // how far a call for the log has read, if it has got on
+	header     *http.Header
 }
 
 func (p *Problem) Error() string {
@@ -80,7 +82,9 @@ func (p *Problem) Error() string {
 func (p *Problem) Is(target error) bool { return target == p.Code }
 
 // passing reports whether another try may get another answer.
-func (p *Problem) passing() bool { return p.Status == http.StatusTooManyRequests || p.Status >= 500 }
+func (p *Problem) passing() bool {
+	return (p.Status == http.StatusTooManyRequests || p.Status >= 500) && p.next == 0
+}
 
 // settles reports whether the problem is the answer to every try with its key.
 // A retired sailing has forgotten its keys, so it speaks for none of them.

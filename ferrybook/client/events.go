@@ -18,10 +18,16 @@ const silentFor = 5 * time.Second
 
 var errNoEvents = errors.New("the answer is no stream of events, so it is not a gateway's")
 
-// events makes one try at a stream of server-sent events, and yields each as a T, or nil for a sign of life.
+// An event has data, or else is a comment.
+type event[T any] struct {
+	data             *T
+	comment, lineage string
+}
+
+// events makes one try at a stream of server-sent events.
 // It ends without an error, as a stream may at any time: the caller's next plain call finds out why.
-func events[T any](ctx context.Context, c *Client, path string) iter.Seq[*T] {
-	return func(yield func(*T) bool) {
+func events[T any](ctx context.Context, c *Client, path string) iter.Seq[event[T]] {
+	return func(yield func(event[T]) bool) {
 		gateway, began := c.choose(0, 0), time.Now()
 		try, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -38,14 +44,12 @@ func events[T any](ctx context.Context, c *Client, path string) iter.Seq[*T] {
 			stream.Buffer(nil, maxAnswer)
 			for ; stream.Scan(); silence.Reset(patience) {
 				silence.Stop() // the caller may take its time
-				var event *T
-				if data := sse.Parse(stream.Bytes()).Data; data != nil && json.Unmarshal(data, &event) != nil {
+				sent := sse.Parse(stream.Bytes())
+				e := event[T]{comment: string(sent.Comment), lineage: resp.Header.Get("Mayfly-Lineage")}
+				if sent.Data != nil && json.Unmarshal(sent.Data, &e.data) != nil {
 					break
 				}
-				if h, ok := any(event).(headed); ok && event != nil {
-					h.takeHeader(resp.Header)
-				}
-				if !yield(event) {
+				if !yield(e) {
 					return
 				}
 				if !c.balancer.Keeps(gateway) {

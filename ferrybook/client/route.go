@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/sse"
 	"github.com/ferrybook/mayfly/internal/base/trail"
 )
 
@@ -88,31 +90,7 @@ type ReplacedBooking struct {
 // Log yields the route's decided writes, refusals too, in order from an index to
 // where the log ended when it began. An error is the last thing yielded, and may be [ErrRewound].
 func (r Route) Log(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
-	return func(yield func(Entry, error) bool) {
-		// A busy route never gives an empty page.
-		end, err := read[logEnd](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=1", r.path, int64(math.MaxInt64)))
-		if err = cmp.Or(err, end.err); err != nil {
-			yield(Entry{}, err)
-			return
-		}
-		for e, err := range r.entries(ctx, from, false) {
-			if e.Index > end.index || !yield(e, err) {
-				return
-			}
-		}
-	}
-}
-
-// A logEnd is the latest index of a route, as a header of its log's pages gives it.
-type logEnd struct {
-	index uint64
-	err   error
-}
-
-func (e *logEnd) takeHeader(h http.Header) {
-	if json.Unmarshal([]byte(h.Get("Mayfly-Index")), &e.index) != nil {
-		e.err = errors.New("the log's page has no Mayfly-Index header, so it is not a gateway's of this release")
-	}
+	return r.entries(ctx, from, false)
 }
 
 // Follow is Log, but goes on with each write as a gateway pushes it, until ctx is done or the
@@ -121,59 +99,81 @@ func (r Route) Follow(ctx context.Context, from uint64) iter.Seq2[Entry, error] 
 	return r.entries(ctx, from, true)
 }
 
-// A page of the log has as many entries as the last one's pace would bring in pageTime, so that it fits in a try on a slow link too.
+// A page of the log has as many entries as the last one's pace would bring in pageTime, so that they come steadily on a slow link too.
 const (
 	leastPage, mostPage = 100, 5000
 	pageTime            = time.Second
 )
 
-func (r Route) entries(ctx context.Context, from uint64, follow bool) iter.Seq2[Entry, error] {
-	type page struct {
-		Entries []Entry `json:"entries"`
-		Next    uint64  `json:"next"`
-		RouteID string  `json:"route_id"`
+var errNoPage = errors.New("the log's page lacks the header Mayfly-Index or Mayfly-Lineage, so it is not a gateway's of this release")
+
+type logPage struct {
+	Entries []Entry `json:"entries"`
+	Next    uint64  `json:"next"`
+	RouteID string  `json:"route_id"`
+	header  http.Header
+}
+
+func (p *logPage) takeHeader(h http.Header) { p.header = h }
+
+// page reads a stretch of the log. A gateway that has come to no entry in time refuses, but says how far it has read.
+func (r Route) page(ctx context.Context, from uint64, limit int) (_ trail.Page[Entry], routeID string, _ error) {
+	p, err := read[logPage](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=%d", r.path, from, limit))
+	if refusal, ok := errors.AsType[*Problem](err); ok && refusal.next > 0 {
+		p, err = logPage{Next: refusal.next, header: *refusal.header}, nil
 	}
+	page := trail.Page[Entry]{Entries: p.Entries, Next: p.Next, Lineage: p.header.Get("Mayfly-Lineage")}
+	if err == nil && (json.Unmarshal([]byte(p.header.Get("Mayfly-Index")), &page.End) != nil || page.Lineage == "") {
+		err = errNoPage
+	}
+	return page, p.RouteID, err
+}
+
+func (r Route) entries(ctx context.Context, from uint64, follow bool) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		id, limit := "", leastPage
-		get := func(from uint64) (trail.Page[Entry], error) {
-			began := time.Now()
-			p, err := read[page](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=%d", r.path, from, limit))
-			limit = int(min(max(pageTime*time.Duration(len(p.Entries))/max(time.Since(began), 1), leastPage), mostPage))
-			id = cmp.Or(id, p.RouteID)
-			if p.RouteID != "" && p.RouteID != id {
+		first, size := "", leastPage
+		get := func(from uint64, one bool) (trail.Page[Entry], error) {
+			began, limit := time.Now(), size
+			if one {
+				limit = 1
+			}
+			p, id, err := r.page(ctx, from, limit)
+			if !one {
+				size = int(min(max(pageTime*time.Duration(len(p.Entries))/max(time.Since(began), 1), leastPage), mostPage))
+			}
+			if first = cmp.Or(first, id); id != "" && id != first {
 				err = &Problem{Status: http.StatusNotFound, Code: ErrNoSuchRoute, Detail: "the route has been deleted, and another has its name"}
 			}
-			return trail.Page[Entry]{Entries: p.Entries, Next: p.Next}, err
+			return p, err
 		}
 		log := trail.Log[Entry]{
 			Read:    get,
-			Trimmed: trimmedAt,
+			Trimmed: func(err error) bool { return errors.Is(err, ErrLogTrimmed) },
 			Index:   func(e Entry) uint64 { return e.Index },
 			Same:    func(a, b Entry) bool { return a.Place == b.Place && a.Sailing == b.Sailing && a.Key == b.Key },
 		}
 		if follow {
-			log.Tail = func(from uint64) iter.Seq2[[]Entry, error] { return r.tail(ctx, from) }
+			log.Tail = func(from uint64) iter.Seq[trail.Page[Entry]] { return r.tail(ctx, from) }
 		}
 		log.From(from)(yield)
 	}
 }
 
 // tail yields what one stream of the log brings.
-func (r Route) tail(ctx context.Context, from uint64) iter.Seq2[[]Entry, error] {
-	return func(yield func([]Entry, error) bool) {
+func (r Route) tail(ctx context.Context, from uint64) iter.Seq[trail.Page[Entry]] {
+	return func(yield func(trail.Page[Entry]) bool) {
 		for e := range events[Entry](ctx, r.client, fmt.Sprintf("%s/log?from=%d", r.path, from)) {
-			if e != nil && !yield([]Entry{*e}, nil) {
+			page := trail.Page[Entry]{Lineage: e.lineage}
+			if e.data != nil {
+				page.Entries, page.Next = []Entry{*e.data}, e.data.Index+1
+			} else if next, ok := strings.CutPrefix(e.comment, sse.Next); ok {
+				page.Next, _ = strconv.ParseUint(next, 10, 63)
+			}
+			if !yield(page) {
 				return
 			}
 		}
 	}
-}
-
-func trimmedAt(err error) (first uint64, ok bool) {
-	if p, ok := errors.AsType[*Problem](err); ok && p.Code == ErrLogTrimmed {
-		return p.First, true
-	}
-	return 0, false
 }
 
 // yieldAll yields a page's items or its error, and reports whether to go on.

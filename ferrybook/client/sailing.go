@@ -239,8 +239,8 @@ func (s Sailing) watch(ctx context.Context, take func(SeatMap)) error {
 		return nil
 	}
 	for {
-		for m := range events[tracedMap](ctx, s.client, s.path) {
-			if m != nil && pass(*m) != nil {
+		for e := range events[SeatMap](ctx, s.client, s.path) {
+			if e.data != nil && pass(tracedMap{*e.data, e.lineage}) != nil {
 				return ErrRewound
 			}
 		}

@@ -106,7 +106,7 @@ func TestTheLogIsReadOverASlowLink(t *testing.T) {
 				return nil, r.Context().Err()
 			}
 			page := fmt.Sprintf(`{"entries":[%s],"next":%d}`, strings.Join(listed, ","), from)
-			return &http.Response{StatusCode: 200, Header: http.Header{"Mayfly-Index": {fmt.Sprint(entries)}}, Body: io.NopCloser(strings.NewReader(page))}, nil
+			return &http.Response{StatusCode: 200, Header: http.Header{"Mayfly-Index": {fmt.Sprint(entries)}, "Mayfly-Lineage": {"l"}}, Body: io.NopCloser(strings.NewReader(page))}, nil
 		})
 		c := must(client.New(client.Config{Gateways: []string{nobody}, HTTP: &http.Client{Transport: link}}))
 		defer c.Close()

@@ -48,6 +48,7 @@ type call struct {
 	limit  int
 	wait   time.Duration
 	behind bool // it has been found not to be near the log's end
+	whole  bool // it has come to that end since it began, so it misses no write that was acknowledged before
 }
 
 // direct reports whether the call is a write or read on a known route, as nearly all are.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -239,11 +240,17 @@ func (l *logWatcher) render(o state.Outcome, out *Reply) ([]byte, error) {
 	defer clear(page.Decisions) // or they would keep its bytes alive
 	out.Begin(http.StatusOK)
 	out.json = slices.Grow(out.json[:0], renderedSize(o, *page))
+	before := -1 // the length of the events, up to the last decision's
 	for i := range page.Decisions {
 		d := &page.Decisions[i]
+		before = len(out.json)
 		if err := out.appendEvent(d.Index, func() error { return l.endpoint.Entry(out, d) }); err != nil {
 			return nil, broken(l.route, err)
 		}
+	}
+	//guard:stream-says-how-far-it-has-read false
+	if len(out.json) == before { // or once that is trimmed, the client could not tell that it has missed nothing
+		out.json = fmt.Appendf(out.json, ": %s%d\n\n", sse.Next, page.Next)
 	}
 	return out.json, nil
 }

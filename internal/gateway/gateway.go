@@ -128,6 +128,7 @@ type route struct {
 
 	large, pages, waits share
 	rendered            renderedPage
+	gaps                gaps
 	views               views
 	pulses              pulses
 }

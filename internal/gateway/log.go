@@ -22,30 +22,53 @@ const (
 	fillCalls = 16
 )
 
-// errBehind means that a call which would wait at the log's end is not known to be near it.
-var errBehind = errors.New("not at the log's end")
+var (
+	// errBehind means that a call which would wait at the log's end is not known to be near it.
+	errBehind = errors.New("not at the log's end")
+	// errLeftOut means that all which a call has waited for is left out of the log.
+	errLeftOut = errors.New("nothing to list")
+)
 
 // readLog answers a log call. gone is closed if the client leaves.
 func (g *Gateway) readLog(ctx context.Context, gone <-chan struct{}, c *call, out *Reply) error {
 	l := beginListing(c, out)
-	err := errBehind
-	if c.follows() {
-		err = l.take(g.awaitPage(c.to, c.waiting(mail.Follow, l.next), gone))
-	}
-	for err == errBehind {
-		err = g.fill(ctx, c, &l)
-		if err == nil && l.room == c.limit && c.waitLeft() > 0 {
-			// This call has now seen the log's end, after it began. Whatever it lists
-			// from here on, or nothing, misses no write acknowledged before.
-			err = l.take(g.awaitPage(c.to, c.waiting(mail.Tail, l.next), gone))
+	defer l.end()
+	for c.behind = c.behind || c.wait == 0; ; {
+		if c.behind {
+			switch err := g.fill(ctx, &l); {
+			case err == nil && l.room < c.limit:
+				return nil
+			case err == nil:
+				c.whole = true
+			case !passing(err):
+				return err
+			case !c.whole:
+				//guard:page-is-empty-only-at-logs-end l.cutShort(err) => nil
+				return l.cutShort(err)
+			default: // an empty page is right, so it need only wait on
+				time.Sleep(min(leastPause, c.waitLeft()))
+			}
+		}
+		verb := mail.Follow
+		if c.whole {
+			if verb = mail.Tail; c.waitLeft() <= 0 {
+				return nil
+			}
+		}
+		if err := l.take(g.awaitPage(c.to, c.waiting(verb, c.from), gone)); err != errBehind && err != errLeftOut {
+			return err
 		}
 	}
-	l.end()
-	return err
+}
+
+// passing reports whether the same call may succeed later.
+func passing(err error) bool {
+	status := problemOf(err).Status
+	return status == http.StatusTooManyRequests || status > http.StatusInternalServerError
 }
 
 // follows reports whether a call is to begin by waiting at the log's end.
-func (c *call) follows() bool { return c.to != nil && c.wait > 0 && !c.behind }
+func (c *call) follows() bool { return c.to != nil && c.wait > 0 }
 
 func (c *call) waitLeft() time.Duration { return c.wait - time.Since(c.start) }
 
@@ -84,72 +107,101 @@ func (c *call) waiting(verb mail.Verb, from uint64) mail.Request {
 	return mail.Request{Verb: verb, From: from, Limit: c.limit, Wait: c.waitLeft()}
 }
 
-// fill lists what the log holds now.
-func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
-	r := c.to
+// fill lists what the log holds now. Unless it fails, it has listed an entry or come to the log's end.
+func (g *Gateway) fill(ctx context.Context, l *listing) error {
+	r := l.to
+	l.began, l.last = l.from, nil
+	l.from = r.gaps.pass(l.endpoint, l.from)
 	for least := 1; ; least = min(2*least, defaultLogLimit) { // some decisions may be left out
-		o, err := g.readHistory(ctx, r, mail.Request{Verb: mail.History, From: l.next, Limit: max(l.room, least)}, c.wait == 0)
+		o, err := g.readHistory(ctx, r, mail.Request{Verb: mail.History, From: l.from, Limit: max(l.room, least)}, l.wait == 0)
 		page, err := pageOf(r, o, err)
-		if err != nil && l.room == c.limit {
+		if err != nil && l.room == l.limit {
 			return err
 		}
 		if err != nil {
 			return nil // the client will meet it when it asks for more
 		}
-		l.last = new(o.Index)
 		l.out.json = slices.Grow(l.out.json, renderedSize(o, page))
 		if err := l.add(page); err != nil {
 			return err
 		}
-		if len(page.Decisions) == 0 || l.next > o.Index || l.room == 0 ||
-			l.room < c.limit && (len(l.out.json) > fillBytes || time.Since(c.start) > fillTime || g.pages.inside.Load() >= fillCalls) {
+		if l.last == nil {
+			l.last = new(o.Index)
+		}
+		if l.from > *l.last { // to wait for the present end, it would have to outrun the writes
+			*l.last = min(o.Index, l.from-1)
+			return nil
+		}
+		if l.room == 0 || l.room < l.limit && (len(l.out.json) > fillBytes || time.Since(l.start) > fillTime || g.pages.inside.Load() >= fillCalls) {
 			return nil
 		}
 	}
 }
 
-// A listing is the answer to a log call, part written.
+// A listing is the answer to a log call, part written. The call's from rises past what is listed or left out.
 type listing struct {
-	route *route
-	entry func(*Reply, *state.Decision) error
+	*call
 	out   *Reply
-	next  uint64 // every entry from the call's start up to here is listed
 	room  int
-	last  *uint64 // the route's latest index, if the history has been read
+	began uint64  // where it last began to read the history
+	last  *uint64 // the route's latest index then, once a page has come
 }
 
 func beginListing(c *call, out *Reply) listing {
 	out.Begin(http.StatusOK)
 	out.Raw("entries", "[")
-	return listing{route: c.to, entry: c.endpoint.Entry, out: out, next: c.from, room: c.limit}
+	return listing{call: c, out: out, room: c.limit}
 }
 
 func (l *listing) end() {
 	l.out.Close(']')
-	l.out.Number("next", int64(l.next))
-	if l.route.ID != 0 {
-		l.out.Text("route_id", l.route.RouteID().String())
-	}
-	if l.last != nil {
-		l.out.Header("mayfly-index", strconv.FormatUint(*l.last, 10))
+	l.place(l.out)
+	if l.to.ID != 0 {
+		l.out.Text("route_id", l.to.RouteID().String())
 	}
 	l.out.End()
 }
 
-// take lists what the group client has brought. If all of that is left out, the log may have more, and it returns errBehind.
-func (l *listing) take(o state.Outcome, err error) error {
-	page, err := pageOf(l.route, o, err)
-	if err != nil {
-		return err
+// place says how far the call has read, and in which log.
+func (l *listing) place(out *Reply) {
+	out.Number("next", int64(l.from))
+	out.Header("mayfly-lineage", l.to.lineage)
+	if l.last != nil {
+		out.Header("mayfly-index", strconv.FormatUint(*l.last, 10))
 	}
-	room := l.room
-	if err := l.add(page); err != nil || l.room < room || len(page.Decisions) == 0 {
-		return err
-	}
-	return errBehind
 }
 
-// add lists a page that starts at l.next, as far as there is room.
+// cutShort returns the refusal of a call that has listed nothing. An empty page would say that the log ends.
+// If it has passed decisions that are left out, the next try need not: its client is told, and the gateway remembers.
+func (l *listing) cutShort(err error) error {
+	if l.last == nil {
+		return err
+	}
+	l.to.gaps.add(gap{l.endpoint, l.began, l.from})
+	p := *problemOf(err)
+	p.rendered = new(Reply)
+	p.rendered.Begin(p.Status)
+	p.rendered.Problem(p.Code, "the call has not come to an entry in time; ask again from next")
+	l.place(p.rendered)
+	p.rendered.End()
+	return &p
+}
+
+// take lists what the group client has brought. After errBehind or errLeftOut, the call must go on.
+func (l *listing) take(o state.Outcome, err error) error {
+	page, err := pageOf(l.to, o, err)
+	if l.behind = err == errBehind; err != nil {
+		return err
+	}
+	if err := l.add(page); err != nil || l.room < l.limit || len(page.Decisions) == 0 {
+		return err
+	}
+	l.whole = l.whole || len(page.Decisions) < l.limit || page.Next > o.Index
+	l.behind = !l.whole
+	return errLeftOut
+}
+
+// add lists a page that starts at l.from, as far as there is room.
 func (l *listing) add(page state.Page) error {
 	for i := range page.Decisions {
 		d := &page.Decisions[i]
@@ -157,14 +209,14 @@ func (l *listing) add(page state.Page) error {
 			return nil
 		}
 		listed := len(l.out.json)
-		if err := l.entry(l.out, d); err != nil {
-			return broken(l.route, err)
+		if err := l.endpoint.Entry(l.out, d); err != nil {
+			return broken(l.to, err)
 		}
-		if l.next = d.Index + 1; len(l.out.json) > listed {
+		if l.from = d.Index + 1; len(l.out.json) > listed {
 			l.room--
 		}
 	}
-	l.next = max(l.next, page.Next)
+	l.from = max(l.from, page.Next)
 	return nil
 }
 

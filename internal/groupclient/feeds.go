@@ -47,7 +47,7 @@ type waiter struct {
 // expire leaves w in its list. Taking a crowd out one by one would hold up the loop for seconds.
 func (w *waiter) expire(d *destination) {
 	if w.ended != nil {
-		if w.from = w.reached(d); w.from >= d.endFrom {
+		if w.from = w.reached(d); d.lacksNothing(w.feed, w.from) {
 			w.ended(d.end)
 		}
 	}
@@ -69,7 +69,7 @@ func (w *waiter) reached(d *destination) uint64 {
 // hurry is told that w waits at a quiet log. If w would learn where that ends, its time is up at once:
 // its caller may not stay, and would wake the group with its next call.
 func (w *waiter) hurry(d *destination) {
-	if w.ended != nil && w.atEnd && d.end != w.end && d.end != (mail.End{}) && w.reached(d) >= d.endFrom {
+	if w.ended != nil && w.atEnd && d.end != w.end && d.end != (mail.End{}) && d.lacksNothing(w.feed, w.reached(d)) {
 		w.timer.Within(0)
 	}
 }

@@ -32,20 +32,26 @@ type sleeper struct {
 	asleepUntil     time.Duration // the keeper's word holds until then
 	inLineUntil     time.Duration // likewise, that it waits for a seat
 
-	// A leader has said that its log, up to end, has no decision from this index on.
-	end     mail.End
-	endFrom uint64
-	claimed bool // or rather, a caller says that one has: see takeEnd
+	// A leader has said that its log, up to end, has no decision from one index on, and no change from another.
+	end                  mail.End
+	undecided, unchanged uint64
+	claimed              bool // or rather, a caller says that one has: see takeEnd
+}
+
+// lacksNothing reports whether a follower at an index has all up to s.end. A decision may change nothing, so a feed's may be further back.
+func (s *sleeper) lacksNothing(feed bool, from uint64) bool {
+	//guard:feeds-end-is-not-logs feed && from >= s.unchanged => from >= s.unchanged
+	return from >= s.undecided || feed && from >= s.unchanged
 }
 
 // takeEnd is told of each follower's request. One caller's word of where the log ends stands only while all have the same.
 func (c *Core) takeEnd(d *destination, r *mail.Request) {
 	switch none := (mail.End{}); {
 	case d.end == none && r.End != none && d.streams == [2]*stream{} && len(d.feeds) == 0:
-		d.end, d.endFrom, d.claimed = r.End, 0, true
+		d.end, d.undecided, d.unchanged, d.claimed = r.End, 0, 0, true
 	//guard:callers-word-of-logs-end-binds-no-other false
 	case d.claimed && r.End != d.end:
-		d.end, d.endFrom, d.claimed = none, math.MaxUint64, false
+		d.end, d.undecided, d.unchanged, d.claimed = none, math.MaxUint64, math.MaxUint64, false
 		c.unpark(d)
 	}
 }
@@ -118,8 +124,8 @@ func (d *destination) calls(yield func(*call) bool) {
 
 // reachedEnd reports whether a follower's request lacks nothing up to d.end.
 //
-//guard:sleeper-answers-only-follower-at-its-end k.From >= d.endFrom => true
-func (d *destination) reachedEnd(k *call) bool { return k.From >= d.endFrom }
+//guard:sleeper-answers-only-follower-at-its-end d.lacksNothing(k.Feed, k.From) => true
+func (d *destination) reachedEnd(k *call) bool { return d.lacksNothing(k.Feed, k.From) }
 
 // noteEnd is told of an answer to a follower's request.
 func (d *destination) noteEnd(k *call, r *mail.Reply) {
@@ -130,9 +136,13 @@ func (d *destination) noteEnd(k *call, r *mail.Reply) {
 	if k.Verb == mail.Tail {
 		from = r.Index + 1
 	}
-	if end != d.end || from < d.endFrom || d.claimed {
-		d.end, d.endFrom, d.claimed = end, from, false
+	if end != d.end || d.claimed {
+		d.end, d.undecided, d.unchanged, d.claimed = end, math.MaxUint64, math.MaxUint64, false
 	}
+	if d.unchanged = min(d.unchanged, from); k.Feed {
+		from = state.NextOfPage(r.Answer)
+	}
+	d.undecided = min(d.undecided, from)
 }
 
 func (c *Core) seated(s *mail.Seat) {
@@ -174,7 +184,7 @@ func (c *Core) park(d *destination, tag uint64) {
 	}
 	d.asleepUntil = c.loop.Now() + mail.Vigil
 	for _, s := range d.streams {
-		if s != nil && s.next >= d.endFrom {
+		if s != nil && d.lacksNothing(s.feed, s.next) {
 			for _, w := range s.waiters {
 				w.atEnd = true
 				w.hurry(d)

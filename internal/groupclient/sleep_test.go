@@ -148,3 +148,25 @@ func TestACallersWordOfTheLogsEndLetsOnlyItsOwnCallsSleep(t *testing.T) {
 		t.Error("a follower that may be behind lets the group sleep, on another's word")
 	}
 }
+
+// Bug BD2. Index 5 has a decision that changes nothing.
+func TestAFeedsEndIsNotTheLogs(t *testing.T) {
+	v := new(vigil)
+	v.Core = New(loop.New(1), v)
+	v.Wakes = true
+	v.call(mail.Request{Verb: mail.Tail, Feed: true, From: 5, Wait: time.Minute}, 1)
+	v.hear(&mail.Seat{Group: three.ID, Crew: group.DynamicCrews + 1, IdleAfter: time.Second})
+	asked := v.sent[len(v.sent)-1]
+	v.hear(&mail.Reply{
+		Group: three.ID, Serial: asked.Serial, Tag: asked.Tag, Verdict: mail.Answered, Leader: 1, Term: bedtime.Term, LogIndex: bedtime.LogIndex,
+		Outcome: state.Outcome{Status: state.Decided, Index: 4, Answer: state.Page{Next: 6}.Encode()},
+	})
+	v.hearAsleep(0)
+	for i, from := range []uint64{6, 5} {
+		v.call(mail.Request{Verb: mail.Follow, From: from, Limit: 10, Wait: time.Second}, 1)
+		v.hearAsleep(v.wakes[len(v.wakes)-1].Prove)
+		if v.pass(2 * time.Second); v.ended() != 1 {
+			t.Errorf("%d polls of %d are told that the log ends", v.ended(), i+1)
+		}
+	}
+}

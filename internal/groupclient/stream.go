@@ -75,7 +75,7 @@ func (c *Core) tail(d *destination, w *waiter) {
 		c.loop.Defer(func() { w.finish(o, nil) })
 		return
 	}
-	w.atEnd = w.atEnd || s.placed && now-s.heard <= mail.Hold+lastRetry || c.asleep(d) && w.from >= d.endFrom
+	w.atEnd = w.atEnd || s.placed && now-s.heard <= mail.Hold+lastRetry || c.asleep(d) && d.lacksNothing(w.feed, w.from)
 	if s.waiters = append(s.waiters, w); c.asleep(d) {
 		w.hurry(d)
 	}

@@ -832,3 +832,6 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [WH2](wh2-the-debt-of-canvasses-overflowed.md) The debt of canvasses overflowed in the largest clusters
 - [BC6](bc6-a-write-was-answered-before-its-replies-were-saved.md) A write was answered before its replies were saved
 - [BC4](bc4-a-retry-waited-for-a-replied-that-panics.md) The retry of an answered write got 504 while its `Replied` panicked
+- [BE1, BE6, BE12](be1-the-log-ended-early.md) Readers guessed where the log ends, and whether it had gone back
+- [BE5, BE9](be9-a-long-run-stopped-the-log.md) Calls for the log timed out on what it leaves out
+- [BD2](bd2-a-feeds-end-was-taken-for-the-logs.md) Beside a feed, a sleeping route's log gave a false empty page

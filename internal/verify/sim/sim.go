@@ -78,6 +78,8 @@ type Options struct {
 	Moves bool
 	// Sleep has idle routes sleep: see sleep.go.
 	Sleep bool
+	// Readers, beside that, has feeds and exports that are not shown every decision: see readers.go.
+	Readers bool
 	// Stalls has mailboxes keep large entries for several terms: see stalls.go.
 	Stalls bool
 	// Strain has full launchers, departed shards and lasting faults beside a real catalog: see strain.go.
@@ -154,7 +156,7 @@ type director interface {
 func Run(seed uint64, opt Options) Result {
 	d := newDice(seed)
 	p := newPlan(d)
-	for (opt.Healing || opt.Strain) && !p.catalog || opt.Stalls && (p.catalog || len(p.hindrances) > 0 || p.sizes[0] == 1) {
+	for (opt.Healing || opt.Strain) && !p.catalog || opt.Readers && (p.catalog || p.deployments) || opt.Stalls && (p.catalog || len(p.hindrances) > 0 || p.sizes[0] == 1) {
 		p = newPlan(d)
 	}
 	p.healing = opt.Healing
@@ -222,6 +224,10 @@ func Run(seed uint64, opt Options) Result {
 	}
 	if opt.Sleep {
 		acts = slices.Insert(acts, 3, w.night)
+	}
+	if opt.Readers {
+		w.after(p.calm+ms, w.startReaders)
+		acts = []func(){w.weather, w.recover, w.audit, w.naps, w.export}
 	}
 	for _, act := range acts {
 		if w.result.Failure == nil {

@@ -110,29 +110,9 @@ var groupClientGuards = []guard{
 		symptom: `a caller whose pages are gone has status 1`,
 	},
 	{
-		name:    "follower-reads-before-it-takes-what-is-pushed",
-		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
-		symptom: `pushed true: it goes back and grows past the reader: got "abcyz"`,
-	},
-	{
 		name:    "watcher-begins-with-read-that-began-after-it",
 		test:    test{"internal/gateway", "TestANewWatcherSeesNothingStale"},
 		symptom: `a new watcher begins with`,
-	},
-	{
-		name:    "follower-finds-entry-to-know-log-by",
-		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
-		symptom: `and leaps: got "z" and the story ends`,
-	},
-	{
-		name:    "follower-notices-new-entry-behind-it",
-		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
-		symptom: `grows behind the reader: got "z" and the story ends`,
-	},
-	{
-		name:    "follower-checks-last-entry-that-it-saw",
-		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
-		symptom: `grows past the reader: got "abcyz"`,
 	},
 	{
 		name:    "idle-group-client-says-what-it-knows",

@@ -9,7 +9,7 @@ var guards = slices.Concat(
 	checksumGuards,
 	clockGuards,
 	clusterGuards, machineGuards,
-	groupClientGuards,
+	groupClientGuards, logGuards,
 	deleterGuards,
 	diskstoreGuards,
 	healingGuards, keeperGuards, crewGuards, moveGuards,
