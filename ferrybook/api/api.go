@@ -33,7 +33,7 @@ var bookingEndpoints = []gateway.Endpoint{
 	{Name: ledger.Search.String(), Method: "GET", Path: "/v1/availability", Machine: ledger.Name, Needs: auth.Seats, Lists: true, Gathers: readSearch},
 	endpoint(ledger.Open, auth.Schedule, "PUT", "/{sailing}"),
 	endpoint(ledger.Alter, auth.Schedule, "PATCH", "/{sailing}"),
-	endpoint(ledger.Cancel, auth.Schedule, "POST", "/{sailing}/cancel"),
+	{Name: ledger.Cancel.String(), Method: "POST", Path: "/v1/routes/{route}/sailings/{sailing}/cancel", Machine: ledger.Name, Needs: auth.Schedule, Steps: cancel},
 	endpoint(ledger.Retire, auth.Schedule, "DELETE", "/{sailing}"),
 	endpoint(ledger.ListSailings, auth.Seats, "GET", "", "from", "limit"),
 	endpoint(ledger.ListBookings, auth.Log, "GET", "/{sailing}/bookings", "state", "customer", "from", "limit"),

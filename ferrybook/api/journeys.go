@@ -42,6 +42,47 @@ func journeyEndpoint(name string, op ledger.Op, method, path string) gateway.End
 	}
 }
 
+// cancel cancels a sailing, and answers once the homes of its legs know. So none of those journeys is sold afterwards.
+func cancel(s *gateway.Steps, r *gateway.Reply) error {
+	sailing, c, err := parse(ledger.Cancel, s.Request)
+	if err != nil {
+		return gateway.BadRequest(err)
+	}
+	command := state.Command{Scope: sailing, Body: c.Encode()}
+	o, err := s.Write(sailing, command.Body)
+	if err == nil && o.Status == state.Decided {
+		//guard:cancellation-is-answered-once-its-homes-know skip
+		err = awaitHomes(s, sailing)
+	}
+	if err != nil {
+		return err
+	}
+	var refusal *gateway.Problem
+	if err = renderAnswer(r, command, o); err != nil && !errors.As(err, &refusal) {
+		return s.Unreadable(err)
+	}
+	return err
+}
+
+func awaitHomes(s *gateway.Steps, sailing string) error {
+	query := ledger.Command{Op: ledger.ReadUntold}
+	for {
+		o, err := s.Read(sailing, query.Encode())
+		if err != nil || o.Status == state.Retired { // which has waited for them too
+			return err
+		}
+		switch a, err := ledger.DecodeAnswer(query, o.Index, o.At, o.Answer); {
+		case err != nil:
+			return s.Unreadable(err)
+		case a.Code == ledger.OK:
+			return nil
+		}
+		if err := s.Pause(); err != nil {
+			return err
+		}
+	}
+}
+
 // A trip is one call on a journey. Nothing depends on its getting further than its write: the rest only finds out what has come of that.
 type trip struct {
 	*gateway.Steps

@@ -312,11 +312,12 @@ func TestADetachOnACancelledSailingIsAnsweredAsItIsLogged(t *testing.T) {
 		leg := "/v1/routes/back/sailings/s/bookings/" + j.Legs[1].Booking
 		n.do(func() { n.Paused = true })
 		c.Expect("POST "+leg+"/detach d", 504, "timeout")
-		c.Expect("POST /v1/routes/back/sailings/s/cancel storm", 200, "")
 		n.do(func() {
+			n.Write("back", state.Command{Scope: "s", ID: "storm", Body: ledger.Command{Op: ledger.Cancel}.Encode()})
 			n.Paused = false
 			n.Run()
 		})
+		c.Expect("POST /v1/routes/back/sailings/s/cancel storm", 200, "")
 
 		c.Expect("POST "+leg+"/detach d", story.status, story.code)
 		if _, _, read := c.Call("GET " + leg); strings.Contains(string(read), `"home"`) == (story.status == 200) {
@@ -327,4 +328,27 @@ func TestADetachOnACancelledSailingIsAnsweredAsItIsLogged(t *testing.T) {
 			t.Errorf("the log lacks %s: %s", want, log)
 		}
 	}
+}
+
+// Bug BN1.
+func TestACancellationIsAnsweredOnceItsHomesKnow(t *testing.T) {
+	n, c := newNetwork(t, auth.Security{}, false, "r", "back")
+	openBoth(c)
+	j := made(t, c, `POST sailings/s/journeys h `+aReturn)
+	n.do(func() {
+		reads := 0
+		n.Paused, n.asked = true, func(r mail.Request) {
+			if r.Verb == mail.Read {
+				reads++
+			}
+			if reads > 3 || r.ID == "sale" {
+				n.Paused = false
+			}
+			if reads > 3 {
+				n.Run()
+			}
+		}
+	})
+	c.Expect("POST /v1/routes/back/sailings/s/cancel storm", 200, "")
+	c.Expect("POST sailings/s/journeys/"+j.Journey+"/sell sale", 409, "wrong_state")
 }

@@ -27,6 +27,9 @@ func answerJourneys(tx mayfly.Tx, c Command) []byte {
 	case c.Op == RemindHome:
 		remind(tx, c.Booking)
 		return nil
+	case c.Op == Sweep && c.Order.Call == Change && tx.Version() >= 4:
+		sweepChanges(tx, c.From)
+		return nil
 	case c.Op == Sweep:
 		sweep(tx, *c.Order, c.From)
 		return nil

@@ -69,6 +69,9 @@ func (j *journeyRow) keeps(number int) int {
 
 // mayReplace says why a held journey cannot be sold. One that could only be sold broken is released.
 func (h *home) mayReplace(j *journeyRow) Verdict {
+	if h.releaseIfLacking(j) {
+		return wrongState(Released)
+	}
 	if j.Replaces == "" {
 		return Verdict{}
 	}
@@ -84,7 +87,7 @@ func (h *home) mayReplace(j *journeyRow) Verdict {
 	if old.State != Sold {
 		return wrongState(old.State)
 	}
-	for i, l := range j.lines {
+	for i, l := range j.lines { // as version 3 did
 		if l.keep != 0 && old.Legs[l.keep-1].Lost {
 			j.State, j.Legs[i].Lost = Released, true
 			return wrongState(Released)

@@ -69,6 +69,7 @@ const (
 	Search          // Wanted; its scope is Directory
 	ReadJourney     // Trip
 	ListJourneys    // From, Count, OnlyBroken
+	ReadUntold      // its Code is HoldsLive if the sailing is cancelled, and some leg's home may not know
 )
 
 // Directory is the scope in which to ask ListSailings and Search. No sailing has its name.
@@ -80,7 +81,7 @@ var opNames = [...]string{
 	HoldJourney: "hold_journey", SellJourney: "sell_journey", ReleaseJourney: "release_journey", RefundJourney: "refund_journey",
 	ExtendJourney: "extend_journey", Change: "change", Detach: "detach",
 	SetLeg: "set_leg", AskHome: "ask_home", ExpireJourney: "expire_journey", RemindHome: "remind_home", Sweep: "sweep",
-	ReadJourney: "read_journey", ListJourneys: "list_journeys",
+	ReadJourney: "read_journey", ListJourneys: "list_journeys", ReadUntold: "read_untold",
 	ReadSeats: "read_seats", ReadBooking: "read_booking", ListSailings: "list_sailings", ListBookings: "list_bookings", Search: "search",
 }
 
@@ -198,7 +199,7 @@ func (c Command) Validate() error {
 		return CheckName("booking", c.Booking)
 	case Extend:
 		return errors.Join(CheckName("booking", c.Booking), within("ttl_ms", c.TTL, MinTTL, MaxTTL))
-	case Retire, Cancel, ReadSeats:
+	case Retire, Cancel, ReadSeats, ReadUntold:
 		return nil
 	case ListSailings:
 		if c.From != "" && !ValidName(c.From) {

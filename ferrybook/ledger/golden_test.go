@@ -91,6 +91,7 @@ func TestFormatOfTheLedger(t *testing.T) {
 
 	pinVersion3(t, g)
 	pinJourneys(t, g)
+	pinCancellations(t, g)
 	for code := ledger.NoSuchPool; code <= ledger.NotInLeg; code++ {
 		if code == ledger.InJourney {
 			continue // which has a booking too

@@ -72,12 +72,12 @@ func (h *home) awaitExpiry(j *journeyRow) {
 	h.tx.SetTimer(j.Name, j.ends(h.tx), Command{Op: ExpireJourney, Order: &Order{Journey: j.Name}}.Encode())
 }
 
-// onTimer carries out an ExpireJourney, which may instead be for a leg's cancellation: see onAsk.
+// onTimer carries out an ExpireJourney, which may instead be for a leg that is lost: see onAsk and sweepChanges.
 func (h *home) onTimer(c *Command) {
 	if c.Order.Cancelled {
 		h.lose(c.Order.Journey, c.Booking)
 	} else if j := h.load(c.Order.Journey); j != nil {
-		if h.expire(j); j.State.open() { // a leap of the clock has put it off
+		if h.expire(j); j.State.open() && !h.releaseIfLacking(j) { // a leap of the clock has put it off
 			h.awaitExpiry(j)
 		}
 	}
@@ -221,6 +221,9 @@ func (h *home) confirm(j *journeyRow, leg int, r *Report, gone bool) {
 		l.turn, l.sent = b.Tie.turn+1, 0 // it has passed to a change that this home has never heard of, and is called back
 		return
 	default:
+		if r.Code != OK && j.State == Sold && !j.Legs[leg].Lost {
+			reviewChanges(h.tx)
+		}
 		j.Legs[leg].Lost = r.Code != OK
 	}
 	l.confirmed = true
@@ -271,6 +274,8 @@ func (h *home) onAsk(c *Command, from mayfly.Address) {
 	}
 	// A feed has what a command changes from its answer, and a journey may not fit in a message's. So timers make the changes.
 	if h.report.Until = j.ExpiresAt; c.Order.Cancelled {
+		//guard:no-sale-goes-ahead-of-word-of-a-cancellation false
+		j.lines[leg].doomed = h.tx.Version() >= 4
 		h.tx.SetTimer("$lost "+c.Booking, h.tx.Now(), Command{Op: ExpireJourney, Booking: c.Booking, Order: &Order{Journey: j.Name, Cancelled: true}}.Encode())
 	} else if j.present(h.tx) == j.State {
 		h.set(j, leg)
@@ -286,5 +291,33 @@ func (h *home) lose(journey, booking string) {
 	h.expire(j)
 	// Any reply that is on its way may be from before, and a later one may find the sailing retired.
 	j.lines[leg].number++
+	j.lines[leg].doomed = false
 	h.confirm(j, leg, &Report{Verdict: Verdict{Code: SailingCancelled}}, false)
+}
+
+// releaseIfLacking releases an open journey that could only be sold broken. Before version 4 only a sale did: see mayReplace.
+func (h *home) releaseIfLacking(j *journeyRow) bool {
+	if h.tx.Version() < 4 {
+		return false
+	}
+	leg := h.lacking(j)
+	if leg >= 0 {
+		j.State, j.Legs[leg].Lost = Released, true
+	}
+	return leg >= 0
+}
+
+// lacking returns a leg of an open journey that the home knows it cannot have, or -1.
+func (h *home) lacking(j *journeyRow) int {
+	return slices.IndexFunc(j.lines, func(l line) bool {
+		switch {
+		case l.keep == 0:
+			return l.doomed
+		case !IsJourney(j.Replaces):
+			_, b, _ := h.soldBooking(j.Replaces)
+			return b.Cancelled
+		}
+		old := h.load(j.Replaces)
+		return old.State == Sold && (old.Legs[l.keep-1].Lost || old.lines[l.keep-1].doomed)
+	})
 }

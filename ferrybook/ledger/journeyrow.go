@@ -35,6 +35,7 @@ type line struct {
 	foreign bool // it was to be kept, but was no longer the old journey's. Only a setback does that
 	wasSold bool
 	wasHeld bool // it had confirmed its hold in the era of its last message
+	doomed  bool // its sailing is cancelled, and a timer has yet to make it lost
 
 	sent      State  // in its last message
 	era       uint64 // in which that was sent
@@ -99,6 +100,7 @@ const (
 	wasSold
 	isConfirmed
 	wasHeld
+	isDoomed
 )
 
 // encode returns the row, and how much of it a read shows.
@@ -107,7 +109,8 @@ func (j *journeyRow) encode() (row []byte, shown int) {
 	j.Journey.write(&w)
 	shown = len(w)
 	for _, l := range j.lines {
-		w.Byte(flag(l.fixed, isFixed) | flag(l.passed, isPassed) | flag(l.foreign, isForeign) | flag(l.wasSold, wasSold) | flag(l.confirmed, isConfirmed) | flag(l.wasHeld, wasHeld))
+		w.Byte(flag(l.fixed, isFixed) | flag(l.passed, isPassed) | flag(l.foreign, isForeign) | flag(l.wasSold, wasSold) | flag(l.confirmed, isConfirmed) |
+			flag(l.wasHeld, wasHeld) | flag(l.doomed, isDoomed))
 		w.Uint(uint64(l.keep))
 		w.Uint(uint64(l.count))
 		writeUnlessSame(&w, l.first, j.Name)
@@ -140,7 +143,7 @@ func decodeJourneyRow(value []byte) *journeyRow {
 		is := r.Byte()
 		j.lines[i] = line{
 			fixed: is&isFixed != 0, passed: is&isPassed != 0, foreign: is&isForeign != 0, wasSold: is&wasSold != 0, confirmed: is&isConfirmed != 0,
-			wasHeld: is&wasHeld != 0, keep: readAtMost(&r, MaxLegs), count: readAtMost(&r, MaxHeld), first: readUnlessSame(&r, j.Name), turn: r.Uint(),
+			wasHeld: is&wasHeld != 0, doomed: is&isDoomed != 0, keep: readAtMost(&r, MaxLegs), count: readAtMost(&r, MaxHeld), first: readUnlessSame(&r, j.Name), turn: r.Uint(),
 			routeID: r.Uint(), sent: readAnyState(&r), era: r.Uint(), number: r.Uint(),
 		}
 	}
@@ -173,7 +176,7 @@ func getText(tx mayfly.Tx, journey string) (customer, details string, ok bool) {
 type tally struct {
 	open, broken int64 // journeys whose home it is
 	held         int64 // legs
-	legs         int64 // that are held or sold. Once it is cancelled, those whose homes have yet to be told
+	legs         int64 // that are held or sold. Once it is cancelled, those whose homes have yet to reply to word of that
 }
 
 func loadTally(tx mayfly.Tx) (t tally) {

@@ -30,15 +30,10 @@ func journeySamples(f *fleet, home, away ledger.Place) {
 	f.expect(home, ledger.Command{Op: ledger.Cancel}, ledger.OK)
 }
 
-// pinJourneys pins each route's history, with its messages and timers, and all that those have stored.
-func pinJourneys(t *testing.T, g *golden.File) {
-	f := newFleet(t)
-	f.Version = 3
-	home, away := f.open("home", "s", 4), f.open("away", "s", 4)
-	journeySamples(f, home, away)
-	commands := golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}
-	for _, route := range []string{"home", "away"} {
-		page, _ := state.DecodePage(f.Group(route).History(1, 1000).Answer)
+// pin pins each route's history, with its messages and timers, and all that those have stored.
+func (f *fleet) pin(g *golden.File, name string, places ...ledger.Place) {
+	for _, p := range places {
+		page, _ := state.DecodePage(f.Group(p.Route).History(1, 1000).Answer)
 		var history golden.Table
 		for _, d := range page.Decisions {
 			c, _ := ledger.DecodeCommand(d.Body)
@@ -47,9 +42,18 @@ func pinJourneys(t *testing.T, g *golden.File) {
 			g.Cover(a)
 			history.Add(c.Op, d.Body, d.Answer)
 		}
-		g.Pin("journeys: the history of "+route, history.Bytes())
+		g.Pin(name+": the history of "+p.Route, history.Bytes())
 	}
-	g.Pin("journeys: what is stored", f.stored(home, away))
+	g.Pin(name+": what is stored", f.stored(places...))
+}
+
+func pinJourneys(t *testing.T, g *golden.File) {
+	f := newFleet(t)
+	f.Version = 3
+	home, away := f.open("home", "s", 4), f.open("away", "s", 4)
+	journeySamples(f, home, away)
+	commands := golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}
+	f.pin(g, "journeys", home, away)
 
 	list, _ := f.read(home, ledger.Command{Op: ledger.ListJourneys, Count: 2})
 	for i, c := range []ledger.Command{
@@ -74,4 +78,15 @@ func pinJourneys(t *testing.T, g *golden.File) {
 	a := f.expect(away, detach(leg), ledger.OK)
 	g.Cover(a)
 	g.Pin("journeys: a leg that is detached", a.Report.Encode())
+}
+
+// pinCancellations pins what version 4 does with a leg that is cancelled while a change keeps it.
+func pinCancellations(t *testing.T, g *golden.File) {
+	f := newFleet(t)
+	f.Version = 4
+	home, away := f.open("home", "s", 4), f.open("away", "s", 4)
+	f.expect(home, changeOf(home, f.sold(wish(home, 1), wish(away, 1)).Name, wish(home, 2), ledger.Wish{Keep: 2}), ledger.OK)
+	f.expect(away, ledger.Command{Op: ledger.Cancel}, ledger.OK)
+	f.pin(g, "version 4, a cancellation", home, away)
+	golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}.Pin(g, "version 4, read_untold", ledger.Command{Op: ledger.ReadUntold})
 }

@@ -111,6 +111,62 @@ func TestASaleThatRacesACancellationIsToldThatItsJourneyIsBroken(t *testing.T) {
 	f.expect(home, holdJourney(time.Minute, wish(home, 2), wish(away, 2)), ledger.LegRefused)
 }
 
+// Bug BN1. The sale is logged between the home's word of the cancellation and the timer that acts on it.
+func TestNoJourneyIsSoldOnceItsLegsCancellationIsAnswered(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		f, home, away := newReturn(t)
+		hold := holdJourney(time.Minute, wish(home, 1), wish(away, 1))
+		if kept {
+			hold = changeOf(home, f.sold(wish(home, 2), wish(away, 2)).Name, wish(home, 1), ledger.Wish{Keep: 2})
+		}
+		j := f.expect(home, hold, ledger.OK).Report.Journeys[0]
+		f.Paused = true
+		f.expect(away, ledger.Command{Op: ledger.Cancel}, ledger.OK)
+		if a, _ := f.read(away, ledger.Command{Op: ledger.ReadUntold}); a.Code != ledger.HoldsLive {
+			t.Fatal("the cancellation may be answered before its home knows")
+		}
+		word := f.Message(f.Steps()[0])
+		sale := f.keyed(onJourney(ledger.SellJourney, j.Name))
+		f.Group("home").WriteTogether(word, state.Command{Scope: "s", ID: sale.key, Body: sale.Encode()})
+		f.resume()
+		a, _ := f.try(home, sale)
+		if j = f.journey(home, j.Name); a.Code != ledger.WrongState || j.State != ledger.Released || !j.Settled || f.leg(j.Legs[0]).State != ledger.Released {
+			t.Errorf("the sale got %v, and has left %+v", a.Code, j)
+		}
+		if a, _ := f.read(away, ledger.Command{Op: ledger.ReadUntold}); a.Code != ledger.OK {
+			t.Error("the cancellation is never answered")
+		}
+	}
+}
+
+// Bug BC10.
+func TestAHeldChangeIsReleasedWithALegThatItKeeps(t *testing.T) {
+	const changes = 150 // more than one command looks at
+	f := newFleet(t)
+	home, first, second, spare := f.open("home", "s", 4), f.open("away", "first", 4), f.open("away", "second", 4), f.open("away", "spare", changes+2)
+	change := func(old string, keep int) string {
+		return f.expect(home, changeOf(home, old, ledger.Wish{Keep: keep}, ledger.Wish{Place: spare, Count: 1}), ledger.OK).Report.Journeys[0].Name
+	}
+	cancel := func(p ledger.Place, name string, free int) {
+		t.Helper()
+		f.expect(p, ledger.Command{Op: ledger.Cancel}, ledger.OK)
+		a, _ := f.read(spare, ledger.Command{Op: ledger.ReadSeats})
+		if j := f.journey(home, name); j.State != ledger.Released || !j.Legs[0].Lost || a.Map.Free() != free {
+			t.Errorf("a change outlives its kept leg on %v: it is %v, and %d seats are free", p, j.State, a.Map.Free())
+		}
+	}
+	b := f.expect(home, ledger.Command{Op: ledger.Hold, Count: 1, Customer: "ada", TTL: 1000}, ledger.OK).Booking
+	f.expect(home, ledger.Command{Op: ledger.Sell, Booking: b.Name}, ledger.OK)
+	old := f.sold(wish(home, 2), wish(first, 1), wish(second, 1)).Name
+	ofBooking, ofSecond, ofFirst := change(b.Name, 1), change(old, 3), change(old, 2)
+	for range changes - 1 {
+		change(old, 2)
+	}
+	cancel(first, ofFirst, changes)
+	cancel(second, ofSecond, changes+1) // the old journey is broken already
+	cancel(home, ofBooking, changes+2)
+}
+
 func TestALegOutlastsItsTimeWhileItsHomeIsDownAndIsFreedOnceThatIsDeleted(t *testing.T) {
 	f, home, away := newReturn(t)
 	sold := f.sold(wish(home, 2), wish(away, 2))

@@ -159,6 +159,11 @@ func (s *story) judgeRest() {
 	if steps := s.Steps(); len(steps) > 0 {
 		s.failf("the routes never come to rest: %+v", steps)
 	}
+	for _, p := range s.places {
+		if a, _ := s.read(p, ledger.Command{Op: ledger.ReadUntold}); a.Code != ledger.OK {
+			s.failf("the cancellation of %v is never answered", p)
+		}
+	}
 	owned := map[string]bool{}
 	for _, j := range s.now.journeyList {
 		if !j.Settled {
@@ -170,6 +175,10 @@ func (s *story) judgeRest() {
 		for _, l := range j.Legs {
 			key := id(l.Place, l.Booking)
 			b := s.now.bookings[key]
+			if old := s.now.journeys[id(j.home, j.Replaces)]; j.State == ledger.Held && old != nil && old.State == ledger.Sold &&
+				slices.ContainsFunc(old.Legs, func(o ledger.Leg) bool { return o.Booking == l.Booking && o.Lost }) {
+				s.failf("%+v is held, and keeps a leg that is lost", j)
+			}
 			switch {
 			case j.State != ledger.Sold:
 			case l.Lost:

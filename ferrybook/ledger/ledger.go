@@ -87,6 +87,8 @@ func answer(tx mayfly.Tx, data []byte, write bool) []byte {
 		a = listSailings(tx, c.From, c.Count)
 	case ListBookings:
 		a = listBookings(tx, c)
+	case ReadUntold:
+		a.Code = untold(tx)
 	case Search:
 		a.Found, a.Code = search(tx, c.Wanted)
 	}

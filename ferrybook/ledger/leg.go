@@ -153,6 +153,9 @@ func onHomesReply(tx mayfly.Tx, c *Command, reply mayfly.Reply) *Report {
 	if v.weigh(Detach, Part{}, &heard, gone); detaching {
 		r.Verdict, r.Move = v, &Move{Call: Detach, Key: c.Order.Key}
 	}
+	if c.Order.Call == Cancel {
+		tally{legs: -1}.add(tx)
+	}
 	s, before, code := loadBoth(tx, c.Booking)
 	mustRead(code == OK)
 	after := before

@@ -22,12 +22,49 @@ func tellHomes(tx mayfly.Tx) {
 	if loadTally(tx).legs > 0 {
 		sweepLater(tx, Order{Cancelled: true}, firstName)
 	}
+	reviewChanges(tx) // one may keep a booking of this sailing
+}
+
+// untold answers ReadUntold. A home sells without asking its legs, so a cancellation is answered only once every home knows of it.
+func untold(tx mayfly.Tx) Code {
+	if s, code := loadSailing(tx); code == OK && s.cancelled() && loadTally(tx).legs > 0 {
+		return HoldsLive
+	}
+	return OK
+}
+
+// reviewChanges follows the loss of something sold, which does not know of the held changes that keep it.
+func reviewChanges(tx mayfly.Tx) {
+	//guard:held-change-follows-its-kept-leg false
+	if tx.Version() >= 4 && loadTally(tx).open > 0 {
+		sweepLater(tx, Order{Call: Change}, "")
+	}
+}
+
+// sweepChanges sets a timer to release each open journey that lacks a leg, from a key on.
+func sweepChanges(tx mayfly.Tx, from string) {
+	const mostChanges = 64 // each reads what it replaces, wherever that lies
+	rows, read, changes := 0, 0, 0
+	for key, j := range journeyRows(tx, from) {
+		if rows++; rows > pageRows || read >= pageRead || changes == mostChanges {
+			sweepLater(tx, Order{Call: Change}, key)
+			return
+		}
+		if read += len(j.stored); !j.State.open() || j.Replaces == "" {
+			continue
+		}
+		if changes++; (&home{tx: tx}).lacking(j) >= 0 {
+			tx.SetTimer("$kept "+j.Name, tx.Now(), Command{Op: ExpireJourney, Order: &Order{Journey: j.Name}}.Encode())
+		}
+	}
 }
 
 func sweepLater(tx mayfly.Tx, why Order, from string) {
 	name := "$recheck " + why.Route
 	if why.Cancelled {
 		name = "$cancel"
+	} else if why.Call == Change {
+		name = "$changes"
 	}
 	tx.SetTimer(name, tx.Now(), Command{Op: Sweep, From: from, Order: &why}.Encode())
 }
@@ -57,7 +94,11 @@ func sweep(tx mayfly.Tx, why Order, from string) {
 	h.end(false)
 	s, code := loadSailing(tx)
 	if mustRead(code != Damaged); next == "" && (loadTally(tx).legs > 0 || s.cancelled()) {
-		asked := 0
+		asked, question := 0, Order{}
+		//guard:cancellation-waits-for-its-homes-replies false
+		if why.Cancelled && s.cancelled() && tx.Version() >= 4 {
+			question.Call = Cancel // so its reply is counted, and not its sending
+		}
 		for b, ok := range s.bookings(tx, from) {
 			if mustRead(ok); rows >= pageRows || sends+asked == sweepSends {
 				next = b.Name
@@ -65,11 +106,11 @@ func sweep(tx mayfly.Tx, why Order, from string) {
 			}
 			//guard:leg-rechecks-its-home concerns(b.Tie.Home) => why.Cancelled
 			if rows++; b.InJourney() && (b.State.Occupies() || b.Cancelled) && concerns(b.Tie.Home) {
-				ask(tx, &b, Order{})
+				ask(tx, &b, question)
 				asked++
 			}
 		}
-		if why.Cancelled && s.cancelled() {
+		if why.Cancelled && s.cancelled() && question.Call == 0 {
 			tally{legs: -int64(asked)}.add(tx)
 		}
 	}

@@ -37,7 +37,7 @@ type Order struct {
 	Journey string // whose leg it is
 	First   string // the journey that made it a leg
 
-	Call Op     // whose answer waits for it, or 0
+	Call Op     // whose answer waits for it, or 0. A Sweep with Change is sweepChanges
 	Key  string // of that call, if it is a Detach
 
 	// Of SetLeg.

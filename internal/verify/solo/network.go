@@ -203,7 +203,7 @@ func (n *Network) take(s Step, loseReply bool) (p state.Response, ok bool) {
 		return p, due && m.Write(c).Status == state.Decided
 	}
 	if s.IsMessage() {
-		p = n.deliver(m, s)
+		p = n.deliver(s)
 	}
 	if s.IsMessage() && p.Status == state.Overloaded || loseReply && s.IsMessage() && p.Status != state.Failed {
 		return p, p.Status != state.Overloaded
@@ -219,13 +219,19 @@ func (n *Network) take(s Step, loseReply bool) (p state.Response, ok bool) {
 	return p, failure.Status != state.Failed
 }
 
-func (n *Network) deliver(from *member, s Step) state.Response {
+// Message returns the write that carries a step's message.
+func (n *Network) Message(s Step) (c state.Command) {
+	from := n.members[s.Group]
+	from.await(func() (ok bool) { c, ok = from.state.Message(s.ID, s.Group, from.route); return ok })
+	return c
+}
+
+func (n *Network) deliver(s Step) state.Response {
 	to := n.members[s.To.Group]
 	if to == nil || cmp.Or(s.To.ID, to.route) != to.route {
 		return state.Response{From: s.To, Status: state.Gone}
 	}
-	var c state.Command
-	from.await(func() (ok bool) { c, ok = from.state.Message(s.ID, s.Group, from.route); return ok })
+	c := n.Message(s)
 	o := to.Write(c)
 	if o.Status == state.Overloaded && to.state.OwesEra() {
 		to.Write(to.state.OwnEra())

@@ -92,6 +92,9 @@ func TestEveryPlantedFaultIsFound(t *testing.T) {
 		{"a cancellation tells no home", cancellationIsUntold, cancelling},
 		{"a cancelled sailing is retired before it has told", retiresBeforeTelling, cancelling},
 		{"a late reply undoes word of a cancellation", lateReplyCounts, plan{legs: 2, cancels: 1}},
+		{"a cancellation is answered before its homes know", cancellationIsAnsweredAtOnce, cancelling},
+		{"a sale goes ahead of the timer for a cancellation", saleIgnoresWord, cancelling},
+		{"a change outlives the leg that it keeps", changeOutlivesKeptLeg, plan{legs: 3, sold: true, cancels: 1}},
 		{"what a reply changes is not fed", repliesAreNotFed, changing},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -31,6 +31,12 @@ func (w *world) answer(o op) outcome {
 	return a
 }
 
+// cancellationIsAnswered reports whether its client may have been told, with no setback since. That waits for the home's reply.
+func (w *world) cancellationIsAnswered(l int) bool {
+	g := &w.leg[l]
+	return g.cancelled && w.era == 0 && !w.deleted && (!g.untold && g.out == thread{} || w.fault == cancellationIsAnsweredAtOnce)
+}
+
 // legsOf lists each journey's legs.
 var legsOf = [2][2]int{{0, 1}, {0, 2}}
 
@@ -132,6 +138,9 @@ func (w *world) checkRest() {
 		w.fail("a feed that has caught up differs from what is read")
 	}
 	h := &r.home
+	if h.journeys[0] == sold && h.journeys[1].open() && h.lost[0] && !h.closed {
+		w.fail("a change is held, and the leg that it keeps is lost")
+	}
 	for l := range int(r.legs) {
 		g, want := &r.leg[l], h.want(l).state
 		switch {

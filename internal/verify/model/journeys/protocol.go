@@ -16,6 +16,8 @@
 // is told, and promises.go what must hold.
 package journeys
 
+import "slices"
+
 // A state is a journey's or a leg's. Either only rises.
 type state uint8
 
@@ -122,6 +124,7 @@ type homeState struct {
 	sentIn   [legs]uint8 // the era
 	turn     [legs]uint8 // the least for its next Set
 	heard    [legs]bool  // it has answered the last Set, or has since said that it is cancelled
+	word     [legs]bool  // it has said that, and a timer has yet to act on it
 	lost     [legs]bool
 	wasSold  [legs]bool
 	shown    [2]shownJourney
@@ -248,14 +251,30 @@ func (w *world) onAsk(l int, m message) state {
 		return unknown
 	}
 	if m.cancelled {
-		h.heard[l], h.lost[l] = true, true
-		w.weigh(l)
-		w.sync(noOp)
+		h.word[l] = true
 	} else {
 		w.set(l, noOp)
 	}
-	w.showJourneys()
 	return known
+}
+
+// lose is the timer that follows word of a cancellation.
+func (w *world) lose(l int) bool {
+	h := &w.home
+	if !h.word[l] || h.closed {
+		return false
+	}
+	h.word[l], h.heard[l], h.lost[l] = false, true, true
+	w.weigh(l)
+	w.sync(noOp)
+	w.showJourneys()
+	return true
+}
+
+// lacks reports whether a journey could only be sold broken.
+func (w *world) lacks(j uint8) bool {
+	h := &w.home
+	return slices.ContainsFunc(legsOf[j][:], func(l int) bool { return h.lost[l] || h.word[l] && w.fault != saleIgnoresWord })
 }
 
 func (w *world) onAskReply(l int, r reply) {
@@ -311,6 +330,9 @@ func (w *world) weigh(l int) {
 	case *j == pending && (l == 2 || h.heard[0] && h.heard[1] || w.fault == oneVoteIsEnough):
 		*j = held
 	}
+	if l == 0 && h.lost[0] && h.journeys[0] == sold && h.journeys[1].open() && w.fault != changeOutlivesKeptLeg {
+		h.journeys[1] = dropped
+	}
 }
 
 // satisfies reports whether a reply lets the call that sent m succeed.
@@ -356,16 +378,20 @@ func (w *world) sync(o op) {
 	}
 }
 
-// decide carries out a client's call. It reports false for one that is refused or waits, and so changes nothing.
+// decide carries out a client's call. It reports false for one that changes nothing, since it is refused or waits.
 func (w *world) decide(o op) bool {
 	h, j := &w.home, uint8(o/verbs)
 	s := &h.journeys[j]
 	oldIsSold := j == 0 || h.journeys[0] == sold
 	switch verb := o % verbs; {
-	case verb == hold && !w.ever[o] && oldIsSold: // after a setback, a retry makes a journey of another name
+	case verb == hold && !w.ever[o] && oldIsSold && (j == 0 || !h.lost[0]): // after a setback, a retry makes a journey of another name
 		*s = pending
+	case verb == sell && *s == held && oldIsSold && w.lacks(j):
+		*s = dropped
 	case verb == sell && (*s == held || *s == pending && w.fault == sellsWithoutVotes) && (oldIsSold || w.fault == changeIgnoresRefund):
-		*s = sold
+		if *s = sold; slices.ContainsFunc(legsOf[j][:], w.cancellationIsAnswered) {
+			w.fail("a journey is sold after its leg's cancellation was answered")
+		}
 	case verb == release && *s == held:
 		*s = dropped
 	case verb == refund && *s == sold && (j == 1 || h.journeys[1] < sold):

@@ -35,6 +35,9 @@ const (
 	cancellationIsUntold
 	retiresBeforeTelling
 	lateReplyCounts
+	cancellationIsAnsweredAtOnce
+	saleIgnoresWord
+	changeOutlivesKeptLeg
 	repliesAreNotFed
 )
 
@@ -202,6 +205,7 @@ var steps = slices.Concat(
 		}
 		return can
 	}),
+	each("the home's timer takes word of the cancellation of leg", legs, true, (*world).lose),
 	each("the feed reads the cancellation of leg", legs, true, (*world).showCancelled),
 	each("the sailing is retired of group", groups, false, (*world).retire),
 	each("the route is deleted of group", groups, false, (*world).delete),
@@ -351,6 +355,9 @@ func (w *world) calm() bool {
 		if n := w.node(g); w.has(g) && !n.closed && (n.era != w.era || n.recheck != 0) {
 			return false
 		}
+	}
+	if w.home.word != [legs]bool{} && !w.home.closed {
+		return false
 	}
 	return !slices.ContainsFunc(w.leg[:], func(g legState) bool { return g.untold && !g.closed })
 }

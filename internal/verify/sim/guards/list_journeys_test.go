@@ -20,6 +20,26 @@ var journeyGuards = []guard{
 		symptom: `all or nothing`,
 	},
 	{
+		name:    "cancellation-is-answered-once-its-homes-know",
+		test:    test{"ferrybook/api", "TestACancellationIsAnsweredOnceItsHomesKnow"},
+		symptom: `journey_broken`,
+	},
+	{
+		name:    "cancellation-waits-for-its-homes-replies",
+		test:    test{"ferrybook/ledger", "TestNoJourneyIsSoldOnceItsLegsCancellationIsAnswered"},
+		symptom: `answered before its home knows`,
+	},
+	{
+		name:    "no-sale-goes-ahead-of-word-of-a-cancellation",
+		test:    test{"ferrybook/ledger", "TestNoJourneyIsSoldOnceItsLegsCancellationIsAnswered"},
+		symptom: `the sale got journey_broken`,
+	},
+	{
+		name:    "held-change-follows-its-kept-leg",
+		test:    test{"ferrybook/ledger", "TestAHeldChangeIsReleasedWithALegThatItKeeps"},
+		symptom: `a change outlives its kept leg`,
+	},
+	{
 		name:    "lost-leg-ends-held-journey",
 		test:    test{"ferrybook/ledger", "TestACancellationReachesEveryJourneyOfAFullSailing"},
 		symptom: `the held one is held`,
