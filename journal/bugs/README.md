@@ -835,3 +835,5 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BE1, BE6, BE12](be1-the-log-ended-early.md) Readers guessed where the log ends, and whether it had gone back
 - [BE5, BE9](be9-a-long-run-stopped-the-log.md) Calls for the log timed out on what it leaves out
 - [BD2](bd2-a-feeds-end-was-taken-for-the-logs.md) Beside a feed, a sleeping route's log gave a false empty page
+- [BN1](bn1-a-sale-after-a-cancellation-was-partial.md) A sale that began after a cancellation's answer was sold in part
+- [BC10](bc10-a-held-change-outlived-its-kept-leg.md) A held change outlived the cancellation of a leg that it kept
