@@ -67,9 +67,7 @@ func (post) Query(tx mayfly.Tx, query []byte) []byte {
 
 func (post) Replied(tx mayfly.Tx, name string, _ []byte, r mayfly.Reply) {
 	write(tx, "%s got %s%s", name, r.Answer, errorName(r.Err))
-	if tx.Put("open", nil); name == "overdo" {
-		tx.Put(strings.Repeat("k", 2000), nil)
-	}
+	tx.Put("open", nil)
 }
 
 func (post) Recheck(tx mayfly.Tx, group string) { write(tx, "recheck %q", group) }
@@ -177,7 +175,7 @@ func TestRetiringWaitsForTheOutbox(t *testing.T) {
 	unanswered(t, a, "client", "", "send n b y one")
 	unanswered(t, a, "client", "", "retire")
 	must(t, a, "timer", "", "later t - - retire")
-	unanswered(t, a, "timer", "", "send overdo b y two")
+	unanswered(t, a, "timer", "", "send n b y two")
 	unanswered(t, a, "both", "", "send n b y three\nretire")
 	n.Advance(time.Second)
 	for _, scope := range []string{"client", "timer", "both"} {
@@ -212,8 +210,6 @@ func TestMessagesHaveLimits(t *testing.T) {
 	if r := must(t, g, "x", "", strings.Repeat("send n test y - 2678400000\n", 64)); len(r.Replies) != 64 {
 		t.Errorf("64 messages have %d replies", len(r.Replies))
 	}
-	must(t, g, "z", "", "send overdo test y -\nsend overdo test y -")
-	wantDiary(t, g, "z", "")
 }
 
 func TestMessageWaitsForItsReceiversVersion(t *testing.T) {

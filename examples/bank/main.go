@@ -25,6 +25,11 @@ func (bank) Apply(tx mayfly.Tx, command []byte) []byte {
 	if from, isMessage := tx.Sender(); isMessage {
 		return reconcile(tx, from, command).statement()
 	}
+	if rest, isTimer := strings.CutPrefix(string(command), goOn); isTimer {
+		group, from, _ := strings.Cut(rest, " ")
+		compare(tx, group, from)
+		return nil
+	}
 	var verb string
 	var amount uint32
 	var to mayfly.Address
@@ -61,12 +66,27 @@ func (bank) Replied(tx mayfly.Tx, _ string, _ []byte, r mayfly.Reply) {
 }
 
 // Recheck compares books after a restore, so that no money is made or lost between two accounts.
-func (bank) Recheck(tx mayfly.Tx, group string) {
-	for key := range tx.Scan(books) {
-		var with mayfly.Address
-		if with.Group, with.Scope, _ = strings.Cut(key[len(books):], " "); group == "" || group == with.Group {
-			open(tx, with).send(tx)
+func (bank) Recheck(tx mayfly.Tx, group string) { compare(tx, group, "") }
+
+const goOn, mostMessages = "compare ", 64 // a timer's command, and what one command may send
+
+// compare sends a statement of each book with a group, or with "" any, from a key on.
+func compare(tx mayfly.Tx, group, from string) {
+	prefix, sent := books, 0
+	if group != "" {
+		prefix += group + " "
+	}
+	for key := range tx.Scan(max(from, prefix)) {
+		if !strings.HasPrefix(key, prefix) {
+			return
 		}
+		if sent++; sent > mostMessages {
+			tx.SetTimer(goOn+group, tx.Now(), []byte(goOn+group+" "+key))
+			return
+		}
+		var with mayfly.Address
+		with.Group, with.Scope, _ = strings.Cut(key[len(books):], " ")
+		open(tx, with).send(tx)
 	}
 }
 

@@ -46,3 +46,25 @@ func TestNoMoneyIsMadeOrLost(t *testing.T) {
 		}
 	}
 }
+
+// Bug BC8. One command cannot send to them all.
+func TestAPayrollIsPaidAgainAfterASetback(t *testing.T) {
+	for _, back := range []string{"firm", "staff"} {
+		n := mayflytest.NewNetwork(t, func() mayfly.Machine { return bank{} })
+		groups := map[string]*mayflytest.Group{"firm": n.Create("firm"), "staff": n.Create("staff")}
+		pay := func() {
+			for i := range 150 {
+				groups["firm"].Write("payroll", "", fmt.Appendf(nil, "pay 1 staff s%d", i))
+			}
+		}
+		groups["firm"].Write("payroll", "", []byte("deposit 1000"))
+		pay()
+		paidOnce := groups[back].Backup()
+		pay()
+		n.Restore(paidOnce)
+		firm, _ := groups["firm"].Read("payroll", nil)
+		if last, _ := groups["staff"].Read("s99", nil); string(firm.Answer) != "700" || string(last.Answer) != "2" {
+			t.Errorf("after a setback of the %s, the firm has %s, and the last of its staff %s", back, firm.Answer, last.Answer)
+		}
+	}
+}

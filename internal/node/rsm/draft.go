@@ -65,6 +65,11 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	case o.Status == state.Failed:
 		s.failed()
 		return o, true
+	//guard:reply-or-recheck-over-a-limit-is-not-dropped false
+	case o.Status == state.OverLimit && s.tx.settling(): // it has no caller to tell, so its letter must stay
+		s.tx.notePanic("it broke a limit: "+state.Breached(o.Answer).String(), nil)
+		s.failed()
+		return s.tx.outcome(state.Failed, []byte(s.tx.panicked.Error())), true
 	case o.Status == state.Waiting:
 		return o, true
 	case first && o.Sent > 0 && s.backlogged():

@@ -26,6 +26,13 @@ type correspondence struct {
 // settling reports whether the call is a command that a leader has made, and no timer's.
 func (t *tx) settling() bool { return t.envelope != nil && t.envelope.Kind != state.Message }
 
+func (t *tx) notePanic(cause string, stack []byte) {
+	t.panicked = &state.Panic{Scope: t.scope, ID: t.id, Index: t.index, Cause: cause, Stack: stack}
+	if t.settling() && t.id == "" { // which would be taken for a query's
+		t.panicked.ID = "recheck"
+	}
+}
+
 func (t *tx) Era() uint64 { return t.outbox.Era }
 
 func (t *tx) Sender() (state.Address, bool) {
@@ -209,7 +216,7 @@ func (t *tx) settle(c state.Command, m state.Correspondent) (o state.Outcome, fi
 		t.retiring = t.retiring || left.retiring
 		return t.notedAnswer
 	}, nil)
-	if o.Status == state.OverLimit {
+	if o.Status == state.OverLimit { // only 0.4.0 has logged such: see Draft.Add
 		t.outbox = outbox
 		left = t.remove(&l, c.Body) // once more, since the writes were discarded
 		t.retiring = left.retiring && left.letters == 0

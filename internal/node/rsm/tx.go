@@ -224,7 +224,7 @@ func (t *tx) call(method func(state.Tx, []byte) []byte, input []byte) []byte {
 	defer func() {
 		cause := recover()
 		if cause != nil && !t.txn.Missed() && t.breached == 0 {
-			t.panicked = &state.Panic{Scope: t.scope, ID: t.id, Index: t.index, Cause: fmt.Sprintf("%.200v", cause), Stack: debug.Stack()}
+			t.notePanic(fmt.Sprintf("%.200v", cause), debug.Stack())
 		}
 	}()
 	//guard:machine-gets-copy-of-its-input t.clone(input) => input

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -195,6 +196,54 @@ func TestAWriteWhoseRepliedPanicsIsAnsweredAndSoIsItsRetry(t *testing.T) {
 		d.runFor(2*time.Second, nil)
 		well = true
 	})
+}
+
+// A wasteful machine's Replied and Recheck break a limit, for as long as it is unwell.
+type wasteful struct {
+	postLedger
+	well *bool
+}
+
+func (m wasteful) Replied(tx state.Tx, name string, command []byte, r state.Reply) {
+	m.postLedger.Replied(tx, name, command, r)
+	m.waste(tx)
+}
+
+func (m wasteful) Recheck(tx state.Tx, group string) {
+	m.postLedger.Recheck(tx, group)
+	m.waste(tx)
+}
+
+func (m wasteful) waste(tx state.Tx) {
+	if !*m.well {
+		tx.Put(strings.Repeat("k", state.MaxKey+1), nil)
+	}
+}
+
+// Bug BC8.
+func TestAReplyOrRecheckThatBreaksALimitIsShownAndTriedAgain(t *testing.T) {
+	for _, name := range []string{"reply", "recheck"} {
+		t.Run(name, func(t *testing.T) {
+			withCorrespondents(t, func(d idleGroups, from, to *route) {
+				well := true
+				d.program = programOf(wasteful{well: &well})
+				d.killWorkers()
+				d.call(hold, recovery)
+				if well = false; name == "reply" {
+					d.start(from.post(sendTo(to, sore) + "retire"))
+				} else {
+					d.eras = state.Eras{Era: 1, Setbacks: []state.Setback{{Group: to.Name, Era: 1}}}
+					d.relist()
+				}
+				d.runFor(mail.Overdue+3*time.Second, nil)
+				if s := d.keepers[0].summary(); len(from.latest().outbox) != 1 || s.MessagesOverdue != 1 || d.result.Paths["the machine panicked"] == 0 {
+					t.Errorf("it is dropped in silence: %d letters wait, and %d are overdue", len(from.latest().outbox), s.MessagesOverdue)
+				}
+				well = true
+				d.runFor(time.Minute, nil)
+			})
+		})
+	}
 }
 
 // Some other route is set back while a reply is on its way. It comes after the sender has heard of that, or in the same turn.

@@ -19,6 +19,7 @@ var messageGuards = []guard{
 	{name: "messages-of-one-name-go-in-order", test: messageSeeds, symptom: `overtakes another of its name`},
 	{name: "write-is-answered-once-its-replies-are-saved", test: test{simulator, "TestSeedsWithJourneys/plain"}, symptom: `a read is stale`},
 	{name: "client-hears-that-group-is-gone-only-once-that-is-logged", test: test{simulator, "TestAWriteWhoseRepliedPanicsIsAnsweredAndSoIsItsRetry"}, symptom: `may yet be sent to it`},
+	{name: "reply-or-recheck-over-a-limit-is-not-dropped", test: test{simulator, "TestAReplyOrRecheckThatBreaksALimitIsShownAndTriedAgain"}, symptom: `dropped in silence`},
 	{name: "sender-stays-awake", test: test{simulator, "TestASenderStaysAwakeUntilItsReply"}, symptom: `sleeps with a message in its outbox`},
 
 	{name: "only-catalog-says-that-group-is-gone", test: catalogsWord, symptom: `taken for the catalog's word`},
