@@ -837,3 +837,5 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BD2](bd2-a-feeds-end-was-taken-for-the-logs.md) Beside a feed, a sleeping route's log gave a false empty page
 - [BN1](bn1-a-sale-after-a-cancellation-was-partial.md) A sale that began after a cancellation's answer was sold in part
 - [BC10](bc10-a-held-change-outlived-its-kept-leg.md) A held change outlived the cancellation of a leg that it kept
+- [BC8](bc8-a-recheck-over-a-limit-was-dropped.md) A `Recheck` that broke a limit was dropped, and the bank lost money
+- [BC5](bc5-an-alarm-outlived-its-scope.md) An alarm outlived its scope
