@@ -92,6 +92,8 @@ func TestFormatOfTheLedger(t *testing.T) {
 	pinVersion3(t, g)
 	pinJourneys(t, g)
 	pinCancellations(t, g)
+	pinDetachments(t, g, 3)
+	pinDetachments(t, g, 4)
 	for code := ledger.NoSuchPool; code <= ledger.NotInLeg; code++ {
 		if code == ledger.InJourney {
 			continue // which has a booking too

@@ -90,3 +90,19 @@ func pinCancellations(t *testing.T, g *golden.File) {
 	f.pin(g, "version 4, a cancellation", home, away)
 	golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}.Pin(g, "version 4, read_untold", ledger.Command{Op: ledger.ReadUntold})
 }
+
+// pinDetachments pins what a version does with a detach that its sailing's cancellation overtakes. Bug CC1.
+func pinDetachments(t *testing.T, g *golden.File, version uint32) {
+	f := newFleet(t)
+	f.Version = version
+	home, away := f.open("home", "s", 4), f.open("away", "s", 4)
+	sold, refunded := f.sold(wish(home, 1), wish(away, 1)), f.sold(wish(home, 2), wish(away, 2))
+	f.expect(home, onJourney(ledger.RefundJourney, refunded.Name), ledger.OK)
+	f.expect(home, ledger.Command{Op: ledger.Retire}, ledger.OK)
+	f.Paused = true
+	f.try(away, f.keyed(detach(sold.Legs[1].Booking)))
+	f.try(away, f.keyed(detach(refunded.Legs[1].Booking)))
+	f.expect(away, ledger.Command{Op: ledger.Cancel}, ledger.OK)
+	f.resume()
+	f.pin(g, fmt.Sprintf("version %d, detaching", version), away)
+}

@@ -161,6 +161,7 @@ func onHomesReply(tx mayfly.Tx, c *Command, reply mayfly.Reply) *Report {
 	after := before
 	switch r.Booking = &after.Booking; {
 	case !before.InJourney() || before.Tie.first != c.Order.First:
+	case s.cancelled() && tx.Version() < 4:
 	case before.Cancelled: // and so never changes again
 		if detaching && v.Code == OK {
 			r.Code = SailingCancelled
