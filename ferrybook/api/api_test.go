@@ -202,3 +202,37 @@ func TestToken(t *testing.T) {
 	c.Authorization = "bearer secret"
 	c.Expect(`PUT sailings/s k {"seats":5}`, 201, "")
 }
+
+// Bugs BD9 and BE10.
+func TestAListKeepsItsETagAndANullInTakeIsAbsent(t *testing.T) {
+	routes := ledgertest.New("r")
+	routes.Upgrade()
+	c := newCaller(t, routes, auth.Security{}, false)
+	c.Expect(`PUT sailings/s k {"seats":5,"pools":{"a":9,"b":9}}`, 201, "")
+	_, _, held := c.Call(`POST sailings/s/bookings h {"take":{"a":1},"customer":"c"}`)
+	_, name, _ := strings.Cut(string(held), `"booking":"`)
+	name, _, _ = strings.Cut(name, `"`)
+	c.Expect(`POST sailings/s/bookings/`+name+`/amend m {"take":{"a":2}}`, 200, "")
+	tag := func() string { return c.Expect("GET sailings/s/bookings", 200, "").Get("ETag") }
+	before := tag()
+
+	routes.Pass(1)
+	for _, retry := range [][3]string{{"", "h", `{"take":{"a":1,"b":null},"customer":"c"}`}, {"/" + name + "/amend", "m", `{"take":{"a":2,"b":null}}`}} {
+		req, _ := http.NewRequest("POST", c.Base+"/v1/routes/r/sailings/s/bookings"+retry[0], strings.NewReader(retry[2]))
+		req.Header.Set("Idempotency-Key", retry[1])
+		resp, err := c.Client.Do(req) // the document has no null anywhere
+		if err != nil {
+			t.Fatal(err)
+		}
+		if resp.Body.Close(); resp.StatusCode/100 != 2 {
+			t.Errorf("%s gets %s", retry[2], resp.Status)
+		}
+	}
+	c.Expect(`POST sailings/s/bookings n {"take":{"a":null},"customer":"c"}`, 400, "bad_request")
+	if tag() != before {
+		t.Error("a list that has not changed has another tag")
+	}
+	if c.Expect(`POST sailings/s/bookings/`+name+`/sell l`, 200, ""); tag() == before {
+		t.Error("a list that has changed has the same tag")
+	}
+}

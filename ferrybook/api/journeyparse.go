@@ -59,7 +59,7 @@ func parseLegs(c *ledger.Command, body []byte) error {
 }
 
 func (l *legBody) wish() (w ledger.Wish, err error) {
-	w = ledger.Wish{Place: ledger.Place{Route: l.Route, Sailing: l.Sailing}, Seats: l.Seats, Take: ledger.AmountsOf(l.Take)}
+	w = ledger.Wish{Place: ledger.Place{Route: l.Route, Sailing: l.Sailing}, Seats: l.Seats, Take: l.Take.amounts()}
 	if l.Keep == nil {
 		w.Count, err = l.count()
 		return w, err

@@ -92,34 +92,41 @@ func given[T any](c *ledger.Command, member ledger.Members, value *T) (zero T) {
 }
 
 type timetableBody struct {
-	Seats     *int               `json:"seats"`
-	Pools     *map[string]*int64 `json:"pools"`
-	DepartsAt *int64             `json:"departs_at"`
-	Details   *string            `json:"details"`
+	Seats     *int         `json:"seats"`
+	Pools     *amountsBody `json:"pools"`
+	DepartsAt *int64       `json:"departs_at"`
+	Details   *string      `json:"details"`
 }
 
 func (b *timetableBody) give(c *ledger.Command) {
 	c.Capacity, c.DepartsAt = given(c, ledger.GivenSeats, b.Seats), given(c, ledger.GivenDeparture, b.DepartsAt)
 	c.Details = given(c, ledger.GivenDetails, b.Details)
-	sizes := map[string]int64{}
-	for pool, size := range given(c, ledger.GivenPools, b.Pools) {
-		if size != nil { // a null counts as absent, and must not empty the pool
-			sizes[pool] = *size
+	c.Pools = given(c, ledger.GivenPools, b.Pools).amounts()
+}
+
+// An amountsBody has a number for each of some pools. A null counts as absent, and not as 0.
+type amountsBody map[string]*int64
+
+func (b amountsBody) amounts() ledger.Amounts {
+	amounts := map[string]int64{}
+	for pool, n := range b {
+		if n != nil {
+			amounts[pool] = *n
 		}
 	}
-	c.Pools = ledger.AmountsOf(sizes)
+	return ledger.AmountsOf(amounts)
 }
 
 // A stockBody is what a hold, or one leg of a journey, asks for.
 type stockBody struct {
-	Seats []int            `json:"seats"`
-	Count *int             `json:"count"`
-	Take  map[string]int64 `json:"take"`
+	Seats []int       `json:"seats"`
+	Count *int        `json:"count"`
+	Take  amountsBody `json:"take"`
 }
 
 // count returns how many of the lowest seats are asked for, or what is wrong with the whole.
 func (b *stockBody) count() (int, error) {
-	switch takes := len(b.Take) > 0; {
+	switch takes := len(b.Take.amounts()) > 0; {
 	case b.Seats != nil && b.Count != nil, b.Seats == nil && b.Count == nil && !takes:
 		return 0, errors.New("give either seats or count")
 	case b.Count != nil && *b.Count == 0 && takes:
@@ -170,20 +177,20 @@ func parseHold(c *ledger.Command, body []byte) (err error) {
 		}
 		b = *general
 	}
-	c.Seats, c.Take, c.Customer, c.TTL, c.Details = b.Seats, ledger.AmountsOf(b.Take), b.Customer, ttlOrDefault(b.TTL), b.Details
+	c.Seats, c.Take, c.Customer, c.TTL, c.Details = b.Seats, b.Take.amounts(), b.Customer, ttlOrDefault(b.TTL), b.Details
 	c.Count, err = b.count()
 	return err
 }
 
 func parseAmend(c *ledger.Command, body []byte) error {
 	var b struct {
-		Seats    *[]int            `json:"seats"`
-		Take     *map[string]int64 `json:"take"`
-		Details  *string           `json:"details"`
-		Revision *int64            `json:"if_revision"`
+		Seats    *[]int       `json:"seats"`
+		Take     *amountsBody `json:"take"`
+		Details  *string      `json:"details"`
+		Revision *int64       `json:"if_revision"`
 	}
 	err := strict.Unmarshal(body, &b)
-	c.Seats, c.Take = given(c, ledger.GivenSeats, b.Seats), ledger.AmountsOf(given(c, ledger.GivenPools, b.Take))
+	c.Seats, c.Take = given(c, ledger.GivenSeats, b.Seats), given(c, ledger.GivenPools, b.Take).amounts()
 	c.Details, c.Revision = given(c, ledger.GivenDetails, b.Details), given(c, ledger.GivenRevision, b.Revision)
 	return err
 }

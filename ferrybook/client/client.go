@@ -43,8 +43,6 @@ import (
 )
 
 const (
-	// tryTimeout is a little over the 10 s that a gateway waits at most.
-	tryTimeout = 12 * time.Second
 	firstPause = 20 * time.Millisecond
 	lastPause  = time.Second
 	maxAnswer  = 64 << 20
@@ -57,7 +55,8 @@ type Config struct {
 	Gateways []string
 	// Token is the cluster's MAYFLY_TOKEN, if it has one.
 	Token string
-	// Patience is how long one call is tried. The default is 30 seconds.
+	// Patience is how long one call is tried. The default is 30 seconds. An answer
+	// that has begun to arrive by then is read for as long as it keeps coming.
 	Patience time.Duration
 	// HTTP, if set, makes the requests. The default uses HTTP/2 with any gateway
 	// that it reaches directly, with TLS or without, and HTTP/1.1 where it must.
@@ -134,17 +133,18 @@ type request struct {
 
 // do tries r until it is decided, and decodes a success into a T.
 func do[T any](ctx context.Context, c *Client, r request) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
+	deadline := time.Now().Add(c.cfg.Patience)
+	patient, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var (
 		none              T
-		last              error // the latest failure that was not ctx's doing
+		last              error // the latest failure that was not for lack of time
 		gateway, failures int
 	)
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {
 		var answer T
 		gateway = c.choose(failures, gateway)
-		err := c.tryAt(ctx, gateway, &r, &answer)
+		err := c.tryAt(ctx, gateway, min(tryTimeout, time.Until(deadline)), &r, &answer)
 		p, _ := errors.AsType[*Problem](err)
 		switch {
 		case err == nil:
@@ -153,7 +153,7 @@ func do[T any](ctx context.Context, c *Client, r request) (T, error) {
 			return none, p
 		case p != nil && !p.passing(), untrusted(err):
 			return none, r.failure(err)
-		case ctx.Err() == nil:
+		case ctx.Err() == nil && time.Now().Before(deadline):
 			last = err
 			failures++
 			if c.cfg.Retrying != nil {
@@ -166,11 +166,11 @@ func do[T any](ctx context.Context, c *Client, r request) (T, error) {
 		}
 		select {
 		case <-time.After(wait + rand.N(wait/2)):
-		case <-ctx.Done():
+		case <-patient.Done():
 			if last == nil {
-				return none, r.failure(ctx.Err())
+				return none, r.failure(patient.Err())
 			}
-			return none, r.failure(fmt.Errorf("%w, after: %w", ctx.Err(), last))
+			return none, r.failure(fmt.Errorf("%w, after: %w", patient.Err(), last))
 		}
 	}
 }
@@ -184,14 +184,14 @@ func (r *request) failure(err error) error {
 	return err
 }
 
-func (c *Client) try(ctx context.Context, gateway string, r *request, answer any) error {
-	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
-	defer cancel()
+func (c *Client) try(ctx context.Context, gateway int, within time.Duration, r *request, answer any) error {
 	// net/http itself repeats a request whose connection broke, so one try can
 	// be several sendings, and one that ends in a failed dial can have been sent.
 	var sendings atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sendings.Add(1) }})
-	req, err := http.NewRequestWithContext(ctx, r.method, gateway+r.path, bytes.NewReader(r.body))
+	a := c.attempt(ctx, gateway, within)
+	defer a.close()
+	req, err := a.request(r.method, r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}
@@ -201,8 +201,7 @@ func (c *Client) try(ctx context.Context, gateway string, r *request, answer any
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
-	c.authorize(req)
-	resp, err := c.cfg.HTTP.Do(req)
+	resp, err := a.send(req, min(tryTimeout, c.cfg.Patience), false)
 	if err != nil {
 		r.doubtful = r.doubtful || sendings.Load() > 0 || !failedToConnect(err)
 		return err

@@ -56,9 +56,8 @@ type FeedTimetable struct {
 }
 
 var (
-	errNoFeed     = errors.New("the answer is no feed, so it is not a gateway's")
-	errFeedSilent = errors.New("the feed has gone silent")
-	errFeedMoves  = errors.New("the gateway is far slower than the rest")
+	errNoFeed    = errors.New("the answer is no feed, so it is not a gateway's")
+	errFeedMoves = errors.New("the gateway is far slower than the rest")
 )
 
 // Follow yields the updates of every route, those that are made later too, and goes on at another gateway when one
@@ -104,21 +103,16 @@ func (c *Client) Follow(ctx context.Context, from Feed) iter.Seq2[Update, error]
 
 // followAt makes one try, and keeps f's positions up to date. It returns nil if the caller has had enough.
 func (c *Client) followAt(ctx context.Context, gateway int, f Feed, began *bool, yield func(Update, error) bool) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	present := c.balancer.Present(gateway)
-	defer context.AfterFunc(present, func() { cancel(context.Cause(present)) })()
-	body := &watchedBody{silence: time.AfterFunc(tryTimeout, func() { cancel(errFeedSilent) })}
-	defer body.silence.Stop()
-	resp, err := c.openFeed(ctx, c.cfg.Gateways[gateway], f)
+	a := c.attempt(ctx, gateway, tryTimeout)
+	defer a.close()
+	resp, err := a.openFeed(f)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	body.Reader = resp.Body
 
-	open := map[string]*Update{}
-	lines := bufio.NewScanner(body)
+	open, held := map[string]*Update{}, 0 // and the changes in those
+	lines := bufio.NewScanner(resp.Body)
 	lines.Buffer(make([]byte, 64<<10), maxAnswer)
 	for lines.Scan() {
 		var line struct {
@@ -130,17 +124,22 @@ func (c *Client) followAt(ctx context.Context, gateway int, f Feed, began *bool,
 			Trouble  string `json:"trouble"`
 		}
 		if err := json.Unmarshal(lines.Bytes(), &line); err != nil {
-			return cmp.Or(context.Cause(ctx), fmt.Errorf("the feed has broken off: %w", err))
+			return a.explain(fmt.Errorf("the feed has broken off: %w", err))
 		}
 		*began = true
 		u := open[line.Route]
+		if u != nil && (line.Reset || line.Deleted || line.Position != "") {
+			held -= len(u.Changes)
+			a.held.Store(held > 0)
+		}
 		if u == nil || line.Reset || line.Deleted {
 			u = &Update{Route: line.Route, Reset: line.Reset, Deleted: line.Deleted}
 			open[line.Route] = u
 		}
 		switch {
 		case line.Booking != nil, line.Journey != nil, line.Timetable != nil, line.Retired:
-			u.Changes = append(u.Changes, line.Change)
+			u.Changes, held = append(u.Changes, line.Change), held+1
+			a.held.Store(true)
 		case line.Position != "", line.Deleted:
 			if u.Position, f.After[u.Route] = line.Position, line.Position; u.Deleted {
 				delete(f.After, u.Route)
@@ -150,37 +149,24 @@ func (c *Client) followAt(ctx context.Context, gateway int, f Feed, began *bool,
 			}
 		case line.Trouble != "" && c.cfg.Retrying != nil:
 			c.cfg.Retrying(fmt.Errorf("%s: %s", cmp.Or(line.Route, "the feed"), line.Trouble))
-		case line.Route == "" && !c.balancer.Keeps(gateway):
+		case line.Route == "" && !c.balancer.Keeps(gateway) && held == 0:
 			return errFeedMoves
 		}
 	}
-	return cmp.Or(context.Cause(ctx), lines.Err(), io.ErrUnexpectedEOF)
+	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 }
 
-// A watchedBody has a timer that runs only while it is being waited on.
-type watchedBody struct {
-	io.Reader
-	silence *time.Timer
-}
-
-func (b *watchedBody) Read(p []byte) (int, error) {
-	b.silence.Reset(silentFor)
-	defer b.silence.Stop()
-	return b.Reader.Read(p)
-}
-
-func (c *Client) openFeed(ctx context.Context, gateway string, f Feed) (*http.Response, error) {
+func (a *attempt) openFeed(f Feed) (*http.Response, error) {
 	body, err := json.Marshal(f)
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, gateway+"/v1/feed", bytes.NewReader(body))
+	req, err := a.request(http.MethodPost, "/v1/feed", bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	c.authorize(req)
-	resp, err := c.cfg.HTTP.Do(req)
+	resp, err := a.send(req, silentFor, true)
 	if err != nil || resp.StatusCode == http.StatusOK && resp.Header.Get("Content-Type") == "application/x-ndjson" {
 		return resp, err
 	}

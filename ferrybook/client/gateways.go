@@ -37,16 +37,10 @@ func (c *Client) choose(failures, last int) int {
 	return picked
 }
 
-// tryAt makes one try, which it gives up if the gateway vanishes.
-func (c *Client) tryAt(ctx context.Context, gateway int, r *request, answer any) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	present := c.balancer.Present(gateway)
-	stop := context.AfterFunc(present, func() { cancel(context.Cause(present)) })
-	defer stop()
-
+// tryAt makes one try, which counts towards how busy the gateway is.
+func (c *Client) tryAt(ctx context.Context, gateway int, within time.Duration, r *request, answer any) error {
 	c.busy[gateway].Add(1)
-	err := c.try(ctx, c.cfg.Gateways[gateway], r, answer)
+	err := c.try(ctx, gateway, within, r, answer)
 	release := func() { c.busy[gateway].Add(-1) }
 	if failed(err) {
 		time.AfterFunc(health.Tick, release) // or a gateway that fails at once would seem the least busy

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,20 +53,35 @@ func (c *Client) Search(ctx context.Context, s Search) (Availability, error) {
 		return Availability{}, invalid("no route or pool has a comma in its name")
 	}
 	var all Availability
-	for next := ""; ; {
-		p, err := read[page](ctx, c, "/v1/availability"+query("routes", strings.Join(s.Routes, ","), "from", millis(s.From), "to", millis(s.To),
-			"count", strconv.Itoa(s.Count), "take", strings.Join(take, ","), "cursor", next))
-		if err != nil {
-			return Availability{}, err
-		}
-		all.Sailings, all.Unavailable = append(all.Sailings, p.Sailings...), append(all.Unavailable, p.Unavailable...)
-		if next = p.Next; next == "" {
-			slices.Sort(all.Unavailable)
-			all.Unavailable = slices.Compact(all.Unavailable)
-			return all, nil
+	for _, routes := range batches(s.Routes) {
+		for next := ""; ; {
+			p, err := read[page](ctx, c, "/v1/availability"+query("routes", strings.Join(routes, ","), "from", millis(s.From), "to", millis(s.To),
+				"count", strconv.Itoa(s.Count), "take", strings.Join(take, ","), "cursor", next))
+			if err != nil {
+				return Availability{}, err
+			}
+			all.Sailings, all.Unavailable = append(all.Sailings, p.Sailings...), append(all.Unavailable, p.Unavailable...)
+			if next = p.Next; next == "" {
+				break
+			}
 		}
 	}
+	slices.SortStableFunc(all.Sailings, func(a, b Offer) int { return cmp.Compare(a.departure(), b.departure()) })
+	slices.Sort(all.Unavailable)
+	all.Unavailable = slices.Compact(all.Unavailable)
+	return all, nil
 }
+
+// batches returns the routes in order, and in two halves if their names would not leave enough of a request's 8 KiB.
+func batches(routes []string) [][]string {
+	routes = slices.Compact(slices.Sorted(slices.Values(routes)))
+	if half := len(routes) / 2; half > 0 && len(strings.Join(routes, ",")) > 4<<10 {
+		return [][]string{routes[:half], routes[half:]}
+	}
+	return [][]string{routes}
+}
+
+func (o Offer) departure() Time { return *cmp.Or(o.DepartsAt, new(Time(math.MaxInt64))) }
 
 func millis(t time.Time) string {
 	if t.IsZero() {

@@ -58,7 +58,7 @@ func (t *transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	h := t.host(req.URL.Host)
 	if h.http2.Load() {
 		resp, err := t.cleartext.RoundTrip(req)
-		if err != nil && req.Context().Err() != context.Canceled {
+		if ctx := req.Context(); err != nil && (ctx.Err() != context.Canceled || context.Cause(ctx) == errSilent) {
 			h.http2.Store(false) // something else may have taken its place
 			h.probed.Store(nil)
 		}

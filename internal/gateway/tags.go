@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"net/http"
@@ -50,7 +51,11 @@ func (r *Reply) renderTagged(c *call, o state.Outcome) error {
 	if err := c.render(r, c.command, o); err != nil || r.status != http.StatusOK {
 		return err
 	}
-	sum := sha256.Sum256(r.json[r.placed:])
+	rest := r.json[r.placed:]
+	if place := r.json[min(1, r.placed):r.placed]; len(place) > 0 && bytes.Contains(rest, place) { // each item of a list has them too
+		rest = bytes.ReplaceAll(rest, place, nil)
+	}
+	sum := sha256.Sum256(rest)
 	tag := base64.RawURLEncoding.AppendEncode(append(make([]byte, 0, 32), `W/"`...), sum[:15])
 	r.tag = r.keep(string(append(tag, '"')))
 	r.Header("etag", r.tag)

@@ -11,6 +11,7 @@ import { Client, Problem, RewoundError, UndecidedError } from "@ferrybook/client
 async function scripted(t: TestContext, ...script: ((response: ServerResponse) => unknown)[]) {
   const calls: { host?: string; url?: string; key: unknown; body: string }[] = [];
   const serve: RequestListener = async (request, response) => {
+    if (request.url === "/v1/") return void response.writeHead(404).end(); // a ping
     calls.push({ host: request.headers.host, url: request.url, key: request.headers["idempotency-key"], body: await text(request) });
     script.shift()!(response);
   };
@@ -59,6 +60,25 @@ test("a write that is aborted, or outlasts the patience, is undecided", async (t
   await assert.rejects(hasty.route("r").sailing("s").sell("b"), UndecidedError);
 });
 
+test("a write is not settled by another's refusal, for which it was aborted", async (t) => {
+  for (const reason of [new Problem(409, { code: "seat_taken", index: 3 }), new Problem(401, { code: "unauthorized" })]) {
+    const controller = new AbortController();
+    const { sailing } = await scripted(t, () => controller.abort(reason));
+    await assert.rejects(sailing.sell("b", { signal: controller.signal }), UndecidedError);
+  }
+});
+
+// Bug BE8.
+test("a refusal that may be of a second sending settles no write", async (t) => {
+  const refusals = [answer({ code: "unauthorized" }, 401), answer({ code: "forbidden" }, 403), answer({ code: "no_such_route" }, 404)];
+  const { calls, sailing } = await scripted(t, answer({ index: 1 }), ...refusals.flatMap((refusal) => [hangUp, refusal]), answer({ code: "bad_request" }, 400));
+  await sailing.seats();
+  const repeating: typeof fetch = (url, init) => fetch(url, init).catch(() => fetch(url, init));
+  const browser = new Client({ gateways: [`http://${calls[0].host}`], fetch: repeating }).route("r").sailing("s");
+  for (const _ of refusals) await assert.rejects(browser.sell("b"), UndecidedError);
+  await assert.rejects(browser.sell("b"), Problem);
+});
+
 test("what would change on its way is not sent", async (t) => {
   const { sailing, calls } = await scripted(t);
   await assert.rejects(sailing.refund(".."), { code: "bad_request" });
@@ -94,7 +114,7 @@ test("a silent feed goes on from its last positions, without the lines that had 
 });
 
 test("a log or a watch that has gone back says so", async (t) => {
-  const page = (index: number) => answer({ entries: [{ index, at: 1, sailing: "s", key: "k" }], next: index + 1 });
+  const page = (index: number) => answer({ entries: [{ index, at: 1, sailing: "s", key: "k" }], next: index + 1 }, 200, { "Mayfly-Index": "9000" });
   const events = (lineage: string) => (r: ServerResponse) =>
     r.writeHead(200, { "Content-Type": "text/event-stream", "Mayfly-Lineage": lineage }).end(`data: {"index":1}\n\n`);
   const { client, sailing } = await scripted(t, page(1), page(9000), page(9000), events("a"), events("b"));

@@ -3,7 +3,7 @@ const answerMs = 12_000;
 /** A gateway sends a sign of life every 3 s. */
 const silenceMs = 5_000;
 
-/** One request to one gateway. Its clock runs only while the gateway is being waited on. */
+/** One request to one gateway. It is ended by silence, and never by how long an answer takes to arrive. */
 export class Attempt {
   readonly #controller = new AbortController();
   readonly #caller?: AbortSignal;
@@ -21,7 +21,7 @@ export class Attempt {
 
   /** Waits for something that `signal` ends. */
   async wait<T>(pending: Promise<T>, ms = answerMs): Promise<T> {
-    const timer = setTimeout(() => this.#controller.abort(new Error("the gateway is silent")), Math.min(ms, answerMs));
+    const timer = setTimeout(() => this.close(new Error("the gateway is silent")), Math.min(ms, answerMs));
     try {
       return await pending;
     } finally {
@@ -29,24 +29,40 @@ export class Attempt {
     }
   }
 
+  /** Reads an answer for as long as it keeps coming. */
+  async json<T>(response: Response, ms: number): Promise<T> {
+    let text = "";
+    for await (const piece of this.#pieces(response, ms)) text += piece;
+    return JSON.parse(text);
+  }
+
   /** Yields the whole lines of an answer that stays open, as many at a time as have come. Its end is an error. */
   async *lines(response: Response, type: string): AsyncGenerator<string[], never> {
-    if (!response.body || !response.headers.get("Content-Type")?.startsWith(type)) {
+    if (!response.headers.get("Content-Type")?.startsWith(type)) {
       throw new Error(`the answer is not ${type}, so it is not a gateway's`);
     }
-    const reader = response.body.getReader();
-    const decoder = new TextDecoder();
-    for (let rest = ""; ; ) {
-      const { done, value } = await this.wait(reader.read(), silenceMs);
-      if (done) throw new Error("the gateway has ended the stream");
-      const lines = (rest + decoder.decode(value, { stream: true })).split("\n");
+    let rest = "";
+    for await (const piece of this.#pieces(response, silenceMs)) {
+      const lines = (rest + piece).split("\n");
       rest = lines.pop()!;
       yield lines;
     }
+    throw new Error("the gateway has ended the stream");
   }
 
-  close(): void {
+  async *#pieces(response: Response, ms: number): AsyncGenerator<string, void> {
+    if (!response.body) return yield await this.wait(response.text(), ms);
+    const reader = response.body.getReader();
+    const decoder = new TextDecoder();
+    for (;;) {
+      const { done, value } = await this.wait(reader.read(), ms);
+      if (done) return;
+      yield decoder.decode(value, { stream: true });
+    }
+  }
+
+  close(reason?: unknown): void {
     this.#caller?.removeEventListener("abort", this.#abort);
-    this.#controller.abort();
+    this.#controller.abort(reason);
   }
 }

@@ -34,16 +34,19 @@ export class Client {
   /** Returns all the pages of a search. Some or all of the sailings of the `unavailable` routes are missing. */
   async search({ routes, from, to, count, take = {} }: Search, options?: Options): Promise<{ sailings: Offer[]; unavailable: string[] }> {
     const amounts = Object.entries(take).map(([pool, amount]) => `${name(pool)}:${amount}`);
-    const wanted = { routes: routes.map(name).join(), from, to, count, take: amounts.join() || undefined };
     const sailings: Offer[] = [];
     const unavailable = new Set<string>();
-    let cursor: string | undefined;
-    do {
-      const page = await this.#gateways.read<Schemas["Availability"]>("/v1/availability" + query({ ...wanted, cursor }), options);
-      sailings.push(...page.sailings);
-      page.unavailable?.forEach((route) => unavailable.add(route));
-      cursor = page.next;
-    } while (cursor);
+    for (const batch of batches(routes.map(name))) {
+      const wanted = { routes: batch.join(), from, to, count, take: amounts.join() || undefined };
+      let cursor: string | undefined;
+      do {
+        const page = await this.#gateways.read<Schemas["Availability"]>("/v1/availability" + query({ ...wanted, cursor }), options);
+        sailings.push(...page.sailings);
+        page.unavailable?.forEach((route) => unavailable.add(route));
+        cursor = page.next;
+      } while (cursor);
+    }
+    sailings.sort((a, b) => (a.departs_at ?? Number.MAX_VALUE) - (b.departs_at ?? Number.MAX_VALUE));
     return { sailings, unavailable: [...unavailable].sort() };
   }
 
@@ -54,4 +57,10 @@ export class Client {
   follow(from: Feed = {}, options: Options = {}): AsyncGenerator<Update, void> {
     return follow(this.#gateways, from, options);
   }
+}
+
+/** Returns the routes in order, and in two halves if their names would not leave enough of a request's 8 KiB. */
+function batches(names: string[]): string[][] {
+  const routes = [...new Set(names)].sort();
+  return routes.join().length > 4096 ? [routes.splice(0, routes.length / 2), routes] : [routes];
 }

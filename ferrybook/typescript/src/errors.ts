@@ -15,6 +15,8 @@ export class Problem extends Error {
   readonly reason?: Reason;
   /** With `log_trimmed`: where the log now starts. */
   readonly first?: number;
+  /** @internal How far a call for the log has read, if it has got on. */
+  progress?: { next: number; headers: Headers };
 
   constructor(
     readonly status: number,
@@ -49,7 +51,7 @@ export class RewoundError extends Error {
 
 /** Whether another try may get another answer. */
 export function passing(error: unknown): boolean {
-  return error instanceof Problem ? error.status === 429 || error.status >= 500 : !(error instanceof RewoundError);
+  return error instanceof Problem ? (error.status === 429 || error.status >= 500) && !error.progress : !(error instanceof RewoundError);
 }
 
 /** Whether this answers every try with the key. A retired sailing has forgotten its keys, so it speaks for none. */
@@ -58,11 +60,10 @@ export function settles(error: unknown): boolean {
   return error.code === "key_reused" || (!!error.index && error.code !== "sailing_retired");
 }
 
-const gatewayCodes: (Code | undefined)[] = [
-  "bad_request", "unauthorized", "forbidden", "foreign_origin", "no_such_route", "not_found", "method_not_allowed", "body_too_large",
-];
+const anySending: (Code | undefined)[] = ["bad_request", "not_found", "method_not_allowed", "body_too_large"];
+const oneSending: (Code | undefined)[] = ["unauthorized", "forbidden", "foreign_origin", "no_such_route"];
 
-/** Whether a gateway refused this one try before it sent the route anything. */
-export function turnedAway(error: unknown): boolean {
-  return error instanceof Problem && gatewayCodes.includes(error.code);
+/** Whether a gateway refused all of one try before it sent the route anything. Between two sendings, a token or a route may have gone. */
+export function turnedAway(error: unknown, sentOnce: boolean): boolean {
+  return error instanceof Problem && (anySending.includes(error.code) || (sentOnce && oneSending.includes(error.code)));
 }

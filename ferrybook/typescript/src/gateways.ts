@@ -1,14 +1,14 @@
 import { Attempt } from "./attempt.js";
 import { invalid, json } from "./encode.js";
 import { passing, Problem, settles, turnedAway, UndecidedError } from "./errors.js";
-import type { Place } from "./types.js";
+import type { Place, Schemas } from "./types.js";
 
 export interface Config {
   /** URLs, such as "https://book.example.com". */
   gateways: string[];
   /** The booking token, if the cluster has one. */
   token?: string;
-  /** How long a call is tried, and how long a stream may be out of reach. The default is 30,000. */
+  /** How long a call is tried, and how long a stream may be out of reach. The default is 30,000. An answer is read for as long as it keeps coming. */
   patienceMs?: number;
   /** Is told why something is about to be tried again, or why a route's feed is not getting on. */
   onRetry?: (reason: unknown) => void;
@@ -34,10 +34,20 @@ interface Call {
   path: string;
   headers?: Record<string, string>;
   body?: string;
+  /** For how long the gateway is asked to wait before it answers. */
+  waitMs?: number;
 }
+
+/** A gateway that fails a ping may be stopping, and still finish its calls. */
+type Ping = "answered" | "failed" | "silent";
 
 const firstPauseMs = 20;
 const lastPauseMs = 1000;
+/** A gateway that owes an answer for so long is pinged, and has as long to answer that. */
+const pingMs = 1000;
+
+/** Node.js's `fetch` sends a request once. A browser's sends it again by itself if its connection breaks, and does not say so. */
+const inNode = "process" in globalThis && (typeof navigator === "undefined" || !!navigator.userAgent?.startsWith("Node.js"));
 
 /** Keeps to one gateway until that fails, and then goes to the next. */
 export class Gateways {
@@ -47,6 +57,7 @@ export class Gateways {
   readonly #fetch?: typeof fetch;
   readonly onRetry: (reason: unknown) => void;
   #preferred: number;
+  readonly #pings = new Map<number, Promise<Ping>>();
 
   constructor(config: Config) {
     if (config.gateways.length === 0) throw new TypeError("no gateway is given");
@@ -74,26 +85,28 @@ export class Gateways {
     const call = { method, path, headers: { "Idempotency-Key": key }, body: body && json(body) };
     // Once any try may have reached the route, only the route's own decision settles the write.
     let doubtful = options.key !== undefined;
+    // The reason for an abort may be another call's refusal.
+    const aborted = (error: unknown) => !!options.signal?.aborted && error === options.signal.reason;
     try {
       return await this.#once(options, async (send, attempt) => {
         try {
-          const answer: T = await attempt.wait((await send(call)).json());
+          const answer: T = await attempt.json(await send(call), this.#patienceMs);
           if (!answer.index) throw new Error("the answer to a write has no index, so it is not a gateway's");
           return answer;
         } catch (error) {
-          doubtful ||= !turnedAway(error);
+          doubtful ||= aborted(error) || !turnedAway(error, inNode && !this.#fetch);
           throw error;
         }
       });
     } catch (error) {
-      throw doubtful && !settles(error) ? new UndecidedError(key, error) : error;
+      throw doubtful && (aborted(error) || !settles(error)) ? new UndecidedError(key, error) : error;
     }
   }
 
   answer<T>(call: Call, options: Options): Promise<{ body: T; headers: Headers }> {
     return this.#once(options, async (send, attempt) => {
       const response = await send(call);
-      return { body: await attempt.wait<T>(response.json()), headers: response.headers };
+      return { body: await attempt.json<T>(response, this.#patienceMs), headers: response.headers };
     });
   }
 
@@ -114,9 +127,21 @@ export class Gateways {
     run: (send: (call: Call) => Promise<Response>, attempt: Attempt) => AsyncIterable<T[]>,
   ): AsyncGenerator<T, void> {
     let deadline = performance.now() + this.#patienceMs;
+    let waited = 0; // as asked, and so not out of reach
     for (let gateway = this.#preferred, pause = firstPauseMs; ; pause = Math.min(2 * pause, lastPauseMs)) {
       const attempt = new Attempt(signal);
-      const send = (call: Call) => attempt.wait(this.#send(gateway, call, attempt.signal), deadline - performance.now());
+      const send = async (call: Call) => {
+        const { waitMs = 0 } = call;
+        const began = performance.now();
+        const answered = this.#watch(gateway, attempt, waitMs);
+        try {
+          return await attempt.wait(this.#send(gateway, call, attempt.signal), deadline - began + waitMs);
+        } finally {
+          answered();
+          const asked = Math.min(performance.now() - began, waitMs - waited);
+          [deadline, waited] = [deadline + asked, waited + asked];
+        }
+      };
       let served = false;
       let failure: unknown;
       try {
@@ -147,6 +172,37 @@ export class Gateways {
     }
   }
 
+  /** Ends an attempt if its gateway stops answering pings while another does not, until the returned function is called. */
+  #watch(gateway: number, attempt: Attempt, waitMs: number): () => void {
+    if (this.#urls.length === 1) return () => {};
+    let owed = true;
+    const look = async () => {
+      const others = [...this.#urls.keys()].filter((other) => other !== gateway);
+      const vanished = (await this.#ping(gateway)) === "silent" && (await Promise.all(others.map((o) => this.#ping(o)))).includes("answered");
+      if (owed && vanished) attempt.close(new Error("the gateway has stopped answering, and another has not"));
+      else if (owed) timer = setTimeout(look, pingMs);
+    };
+    let timer = setTimeout(look, waitMs + pingMs);
+    return () => {
+      owed = false;
+      clearTimeout(timer);
+    };
+  }
+
+  /** Asks for a path that does not exist, which a gateway refuses without asking any route. All who ask meanwhile share that. */
+  #ping(gateway: number): Promise<Ping> {
+    let ping = this.#pings.get(gateway);
+    if (!ping) {
+      const signal = AbortSignal.timeout(pingMs);
+      const failed = (error: unknown): Ping => (signal.aborted ? "silent" : passing(error) ? "failed" : "answered");
+      ping = this.#send(gateway, { method: "GET", path: "/v1/" }, signal)
+        .then((): Ping => "answered", failed)
+        .finally(() => this.#pings.delete(gateway));
+      this.#pings.set(gateway, ping);
+    }
+    return ping;
+  }
+
   async #send(gateway: number, call: Call, signal: AbortSignal): Promise<Response> {
     const headers = new Headers(this.#headers);
     for (const [name, value] of Object.entries(call.headers ?? {})) headers.set(name, value);
@@ -156,7 +212,10 @@ export class Gateways {
     const response = await (this.#fetch ?? fetch)(this.#urls[gateway] + call.path, init);
     if (response.ok) return response;
     const isProblem = response.headers.get("Content-Type")?.startsWith("application/problem+json");
-    throw new Problem(response.status, isProblem ? await response.json() : {}, 1000 * Number(response.headers.get("Retry-After")) || 0);
+    const document: Partial<Schemas["Problem"]> = isProblem ? await response.json() : {};
+    const problem = new Problem(response.status, document, 1000 * Number(response.headers.get("Retry-After")) || 0);
+    if (document.next) problem.progress = { next: document.next, headers: response.headers };
+    throw problem;
   }
 }
 

@@ -1,6 +1,7 @@
 import { invalid, name, query } from "./encode.js";
 import { Problem, RewoundError, UndecidedError } from "./errors.js";
 import type { Gateways, Options, WriteOptions } from "./gateways.js";
+import { newest } from "./newest.js";
 import type { Alter, Amend, Booking, Extend, Hold, Journey, Open, Place, Schemas, SeatMap, State, Trip } from "./types.js";
 
 /** A handle on one sailing, which need not exist yet. */
@@ -135,7 +136,7 @@ export class Sailing {
     } while (from);
   }
 
-  /** Yields the seat map, and then its states after changes. It may skip or repeat one, but throws a `RewoundError` rather than go back. */
+  /** Yields the seat map, and then its newest state after changes. It may skip or repeat one, but throws a `RewoundError` rather than go back. */
   watch(options?: Options): AsyncGenerator<SeatMap, void> {
     return this.#watch(this.#path, options);
   }
@@ -146,14 +147,18 @@ export class Sailing {
   }
 
   #watch<T>(path: string, options: Options = {}): AsyncGenerator<T, void> {
+    return newest((signal) => this.#events<T>(path, { signal }), options.signal);
+  }
+
+  #events<T>(path: string, options: Options): AsyncGenerator<T, void> {
     let lineage: string | null = null;
     return this.#gateways.persist<T>(options, async function* (send, attempt) {
       const response = await send({ method: "GET", path, headers: { Accept: "text/event-stream" } });
       for await (const lines of attempt.lines(response, "text/event-stream")) {
         lineage ??= response.headers.get("Mayfly-Lineage");
         if (lineage !== response.headers.get("Mayfly-Lineage")) throw new RewoundError();
-        const newest = lines.filter((line) => line.startsWith("data:")).slice(-1);
-        yield newest.map((line) => JSON.parse(line.slice("data:".length)));
+        const last = lines.filter((line) => line.startsWith("data:")).slice(-1);
+        yield last.map((line) => JSON.parse(line.slice("data:".length)));
       }
     });
   }

@@ -13,5 +13,6 @@ var logGuards = []guard{
 	{name: "follower-takes-only-what-its-lineage-pushes", test: followsTrail, symptom: `pushed true: it goes back and grows past the reader: got "abcyz"`},
 	{name: "follower-checks-last-entry-that-it-saw", test: followsTrail, symptom: `grows past the reader: got "abcyz"`},
 	{name: "stream-says-how-far-it-has-read", test: test{"internal/gateway", "TestAStreamSaysHowFarItHasRead"}, symptom: `in place of ": next 3`},
+	{name: "cause-of-context-is-no-refusal", test: test{"ferrybook/client", "TestAnotherCallsRefusalSettlesNoWrite"}, symptom: `a write that was sent ends with`},
 	{name: "page-is-empty-only-at-logs-end", test: test{"internal/gateway", "TestEachCallGetsFurtherIntoALongRunThatIsLeftOut"}, symptom: `the page lacks the entry`},
 }
