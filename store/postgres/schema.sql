@@ -366,7 +366,10 @@ DO $$ BEGIN
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('mayfly_server.standbys') AND tgname = 'renew_note')
     OR to_regproc('mayfly_server.note') IS NULL THEN
     PERFORM pg_advisory_xact_lock(hashtext('mayfly_server'), 0);
-    CREATE SCHEMA IF NOT EXISTS mayfly_server;
+    BEGIN
+      CREATE SCHEMA IF NOT EXISTS mayfly_server;
+    EXCEPTION WHEN unique_violation THEN -- another has made it meanwhile: an advisory lock does not refresh the session's cache of names
+    END;
     CREATE TABLE IF NOT EXISTS mayfly_server.standbys (
       one      boolean PRIMARY KEY CHECK (one),
       timeline bigint NOT NULL,

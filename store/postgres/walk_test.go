@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
@@ -134,5 +136,28 @@ func TestInstallReplacesOnlyAnEmptySchema(t *testing.T) {
 	}
 	if err := Install(t.Context(), pg.URL, "second", "s"); err == nil {
 		t.Error("a schema with records is replaced")
+	}
+}
+
+// Bug BF7. Two shards are the first to use a database, and one waits for the other to make what they share.
+func TestShardsThatPrepareANewDatabaseTogetherBothSucceed(t *testing.T) {
+	t.Parallel()
+	pg, ctx := pgtest.New(t), t.Context()
+	first := golden.Must(pgx.Connect(ctx, pg.URL))
+	defer first.Close(ctx)
+	golden.Must(first.Exec(ctx, "SET search_path = first"))
+	golden.Must(first.Exec(ctx, "BEGIN; "+schemaSQL))
+
+	second := golden.Must(View(ctx, pg.URL, "second"))
+	defer second.Close()
+	read := make(chan error, 1)
+	go func() {
+		_, err := second.Read(ctx, store.Query{Partition: "p"})
+		read <- err
+	}()
+	pg.Await("EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)")
+	golden.Must(first.Exec(ctx, "COMMIT"))
+	if err := <-read; err != nil {
+		t.Error(err)
 	}
 }
