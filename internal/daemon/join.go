@@ -29,6 +29,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/keyring"
+	"github.com/ferrybook/mayfly/internal/daemon/membership"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 )
@@ -39,6 +40,7 @@ import (
 // completeJoined is readFile for a machine that has no cluster file.
 func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 	c := &s.cached
+	forgetCopiedTrust(c)
 	was, _ := c.Edits.On(c.List).Machine(c.Self.Host)
 	// `mayfly restore` leaves a machine its name.
 	host, moves := cmp.Or(s.Machine, c.Self.Host), f.Lookup("listen") != nil
@@ -102,6 +104,16 @@ func (s *Settings) completeJoined(f *pflag.FlagSet) error {
 	c.Self = s.joinedSpec(f, listedAs)
 	c.Self.Host = host
 	return nil
+}
+
+// forgetCopiedTrust drops a remembered --trust-disks-after that may be the copy of a flag, which releases up to 0.4.0 passed on.
+// It would count as this machine's own word once it has a say, and outlast the flag.
+func forgetCopiedTrust(c *membership.Cache) {
+	copied, _ := time.ParseDuration(strings.Join(c.Settings[members.TrustDisksAfter], ""))
+	//guard:remembered-flag-trusts-no-disk !c.List.Settings[members.TrustDisksAfter].HasWithoutFlags(copied) => copied < 0
+	if !c.List.Settings[members.TrustDisksAfter].HasWithoutFlags(copied) {
+		delete(c.Settings, members.TrustDisksAfter)
+	}
 }
 
 // joinedSpec returns the roles that the flags give, and for the rest those that the machine has, or the defaults.

@@ -101,6 +101,31 @@ func TestAMachineThatHasJoinedRestartsByWhatItRemembers(t *testing.T) {
 	}
 }
 
+// Bug K222. An earlier release has passed the value on, and the contact does not answer.
+func TestAMachineThatHasJoinedForgetsACopiedFlagThatTrustsDisks(t *testing.T) {
+	j := newJoiner(t)
+	c := golden.Must(j.complete("--secret-file", j.secret)).cached
+	j.replaced.Store(true)
+	from := func(source members.Source) map[string]members.Word {
+		return map[string]members.Word{"db1": {Value: time.Hour, Source: source}}
+	}
+	for story, tc := range map[string]struct {
+		listed members.Setting
+		want   time.Duration
+	}{
+		"the flag has gone":               {members.Setting{}, 0},
+		"the flag is still there":         {members.Setting{Value: time.Hour, Words: from(members.FromFlag)}, 0},
+		"a file gives it":                 {members.Setting{Value: time.Hour, Words: from(members.FromFile)}, time.Hour},
+		"the machines of a file are gone": {members.Setting{Value: time.Hour}, time.Hour},
+	} {
+		c.Settings[members.TrustDisksAfter], c.List.Settings = []string{"1h0m0s"}, members.Settings{members.TrustDisksAfter: tc.listed}
+		membership.NewStore(j.folder, c)
+		if s, err := j.complete(); err != nil || s.started[members.TrustDisksAfter].Value != tc.want {
+			t.Errorf("%s, and it asks for trust after %v (%v)", story, s.started[members.TrustDisksAfter].Value, err)
+		}
+	}
+}
+
 func TestOneOfSeveralMachinesDoesNotRunAloneWhenItsFileIsLeftOut(t *testing.T) {
 	specs := []members.Spec{{Host: "db1", Roles: members.Roles{Shards: 1}}, {Host: "db2", Roles: members.Roles{Shards: 4}}}
 	m := machine{Settings: Settings{

@@ -249,6 +249,12 @@ func (l List) TrustAfter(answers map[string]Word) time.Duration {
 	return s.Value
 }
 
+// HasWithoutFlags reports whether a file gives a value, or the cluster has it with no flag to hold it.
+func (s Setting) HasWithoutFlags(value time.Duration) bool {
+	inFiles := s.count(func(_ string, w Word) bool { return w.Source == FromFile && w.Value == value })
+	return inFiles > 0 || s.Value == value && s.count(s.holdsByFlag) == 0
+}
+
 func (s Setting) holdsByFlag(_ string, w Word) bool {
 	return w.Source == FromFlag && w.Value == s.Value
 }
