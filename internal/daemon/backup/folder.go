@@ -60,7 +60,7 @@ func filesIn(dir string) (files []string, err error) {
 // byUp is the content of a datadir.RestoringFile that a waiting `up` has written.
 const byUp = "up\n"
 
-var filesOfAWaitingUp = []string{datadir.CAFile, datadir.MachinesFile, datadir.SecretFile}
+var filesOfAWaitingUp = []string{datadir.CAFile, datadir.MachinesFile, datadir.SecretFile, datadir.UptimeFile}
 
 // Abandon takes back an unfinished restore by a waiting `up`, if a locked folder has one, so that it can wait again.
 func Abandon(data string) error {
