@@ -2,14 +2,13 @@ package e2e
 
 import "testing"
 
-// Bug TP1.
+// Bugs TP1 and K217.
 func TestARestartLetsNoUnshownLossBeAccepted(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--shards", "6", "--replicas", "1", "--routes", "6", "--store-latency", "0,0")
 	route := c.routeOutsideCatalog()
 	c.seatIsFree(route.Route)
 	c.settled(route.Route)
-	succeeds(t, "no loss to accept", "accept-loss", "--all", "--admin", c.Admin)
 
 	c.Kill()
 	c.unmount(shardsOf(route)...)

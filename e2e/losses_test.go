@@ -137,9 +137,20 @@ func (c cluster) acceptLoss(args ...string) (string, error) {
 	return command(c.t, nil, append([]string{"accept-loss", "--admin", c.Admin}, args...)...)
 }
 
+// mustAcceptLoss repeats the command for as long as that only shows the loss, or cannot tell yet.
 func (c cluster) mustAcceptLoss(want string, args ...string) {
 	c.t.Helper()
-	if out, err := c.acceptLoss(append(args, "--yes")...); err != nil || !strings.Contains(out, want) {
+	var out string
+	var err error
+	eventually(c.t, "the loss has been shown", func() bool {
+		var said string
+		if said, err = c.acceptLoss(append(args, "--yes")...); strings.Contains(said, "loss_changed") {
+			return false
+		}
+		out += said
+		return !strings.Contains(said, "it is not yet known")
+	})
+	if err != nil || !strings.Contains(out, want) {
 		c.t.Fatalf("accept-loss %v: %v\n%s", args, err, out)
 	}
 }

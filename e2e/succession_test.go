@@ -84,6 +84,7 @@ func TestAnAcceptanceThatIsInterruptedAtAnyStepIsFinished(t *testing.T) {
 					c.signal(p, sig)
 				}
 			}
+			c.awaitLoss("route-1")
 			signalKeepers(syscall.SIGSTOP)
 			running, interrupt := context.WithCancel(t.Context())
 			accept := exec.CommandContext(running, program("mayfly"), "accept-loss", "route-1", "--yes", "--admin", c.Admin)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,8 +30,10 @@ Acknowledged writes may be lost, and seats may then be sold twice.
 The route goes on as a new Raft group, with a copy of that log. The old records
 are kept, so a mistake can be undone: see "mayfly predecessors".
 
-Without --yes it only says what would be lost. It touches only routes that have
-stopped for this reason, so it can be repeated, and it excuses no later loss.
+Without --yes it only says what would be lost, and --yes accepts only what this
+machine has said so of. It touches only routes that have stopped for this reason,
+so it can be repeated, and it excuses no later loss. It fails while too few of a
+route's shards have answered to tell.
 It waits for the copy, which goes on even if the command is interrupted.
 If the list of routes, '$catalog', is lost too, first see "mayfly restore --in-place".
 The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
@@ -77,12 +80,20 @@ func printLosses(w io.Writer, losses admin.Losses, accepted bool) error {
 	case err != nil:
 	case accepted && len(losses.Losses)+len(losses.Accepted) > 0:
 		_, err = fmt.Fprintln(w, "The loss is accepted. If the disks turn up, see `mayfly predecessors`.")
+	case len(losses.Losses) == 0 && len(losses.Undecided) > 0:
 	case len(losses.Losses) == 0:
 		_, err = fmt.Fprintln(w, "There is no loss to accept.")
 	case losses.Losses[0].Route == group.Catalog.Name:
 		err = errors.New("nothing has been changed: no loss can be accepted without the list of routes")
 	default:
 		err = errors.New("nothing has been changed: bring the disks back, or accept this with --yes")
+	}
+	if n := len(losses.Undecided); err == nil && n > 0 {
+		names := strings.Join(losses.Undecided[:min(n, 5)], ", ")
+		if n > 5 {
+			names += fmt.Sprintf(" and %d more", n-5)
+		}
+		err = fmt.Errorf("it is not yet known whether there is a loss in %s: ask again once their shards answer, and they are live", names)
 	}
 	return err
 }

@@ -243,7 +243,6 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		Packing: m.packing, Packed: func() { m.packed.Store(true) },
 		MaxRoutes: m.routesThatFit(),
 		Restored:  m.restored, Host: m.self, Door: m.doorForOthers(),
-		DryRuns: &dryRuns{folder: m.folder},
 	}, m.topology)
 	remembered, err := witness.Recall(m.Data)
 	if err != nil {
@@ -262,7 +261,6 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	info := m.info()
 
 	inside := r.agent.API()
-	inside.HandleFunc(admin.DryRunsPath, r.api.ServeDryRuns)
 	inside.Handle("GET /readyz", r.api.Handler(auth.Security{})) // for this machine's gateways
 	inside.HandleFunc("GET "+catalog.GroupsPath, r.api.ServeCopies)
 	inside.HandleFunc("PUT "+gateway.StreamGroupsPath, r.api.CreateStreamGroups)

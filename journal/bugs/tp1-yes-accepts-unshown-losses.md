@@ -16,6 +16,8 @@
 
 **Cost.** After a restart, at another machine, or while a machine is down, a loss takes a dry run or a second `--yes`. A dry run fails if no data folder takes a file. One that an earlier release made has left none, and nor has one whose every witness has since lost its folder.
 
+[BF8](bf8-an-old-dry-run-covered-a-later-loss.md) has since made a dry run a must, and removed the file.
+
 **Tests.** `admin.TestNoUnshownLossIsAcceptedAfterAShownOne`, `admin.TestNoLossIsAcceptedAfterADryRunThatFoundNone`.
 `admin.TestADryRunIsKnownToARestartedPortAndToOtherMachines`, `admin.TestNoLossIsShownUnlessTheDryRunIsNoted`, and on real processes `e2e.TestARestartLetsNoUnshownLossBeAccepted`.
 The tests of `admin` that accept with no dry run now give their server an empty note.

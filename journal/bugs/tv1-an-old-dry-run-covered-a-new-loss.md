@@ -4,6 +4,6 @@
 
 **Cause.** [TP1](tp1-yes-accepts-unshown-losses.md)'s fix only ever added to what had been shown.
 
-**Fix.** A dry run replaces that, for the routes that it covers. It costs nothing. With no dry run in between, the first still stands, since the route would go on from no shorter log than it named.
+**Fix.** A dry run replaces that, for the routes that it covers. It costs nothing. With no dry run in between, the first still stands, since the route would go on from no shorter log than it named. That was [BF8](bf8-an-old-dry-run-covered-a-later-loss.md).
 
 **Test.** `admin.TestADryRunTakesBackWhatAnEarlierOneShowed`.

@@ -50,7 +50,6 @@ type Config struct {
 	Host       string // this machine's name
 	Door       string // this machine's control port, unless it is a lone one
 
-	DryRuns DryRuns // with none, it is never known that there has been no dry run
 }
 
 // A Server is safe for concurrent use.

@@ -23,6 +23,8 @@ type Losses struct {
 	Accepted []string `json:"accepted,omitempty"`
 	// Unreachable names the shards that did not answer. There may be more losses there.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// Undecided names the routes that may have a loss: too few of their shards have answered to tell, or they are not yet live.
+	Undecided []string `json:"undecided,omitempty"`
 }
 
 // A Loss is a route of which a majority of the records are empty, damaged or behind.

@@ -22,9 +22,6 @@ var errCatalogLost = errors.New("the loss of " + group.Catalog.Name + ", the lis
 func (s *Server) losses(ctx context.Context, names []string) (Losses, error) {
 	found, err := s.inspect(ctx, names)
 	if err == nil {
-		err = s.noteDryRun(ctx)
-	}
-	if err == nil {
 		for _, e := range found.entries { // a loss that has been mended covers no later one
 			s.shown.forget(e.ID)
 		}
@@ -48,7 +45,7 @@ func (s *Server) accept(ctx context.Context, names []string) (Losses, error) {
 	}
 	orders := found.orders()
 	//guard:only-the-loss-that-was-shown-is-accepted s.shown.check(orders) => error(nil)
-	if err := s.shown.check(orders); err != nil && !s.neverAsked(ctx) {
+	if err := s.shown.check(orders); err != nil {
 		return Losses{}, err
 	}
 	view := found.describe()
@@ -183,6 +180,8 @@ func (found inspection) describe() Losses {
 	for _, e := range found.entries {
 		if hasPredecessors[e.ID] = len(e.Predecessors) > 0; e.Succeeding() {
 			view.Accepted = append(view.Accepted, e.Name)
+		} else if e.Stage == catalog.Pending { // it may have run, if the list is a restored one
+			view.Undecided = append(view.Undecided, e.Name)
 		}
 	}
 	for _, inv := range found.inventories {
@@ -199,6 +198,8 @@ func (found inspection) describe() Losses {
 		}
 		if inv.Stopped() {
 			view.Losses = append(view.Losses, loss)
+		} else if !inv.Sound() && inv.Count(records.Unreachable) > 0 {
+			view.Undecided = append(view.Undecided, inv.Group.Name)
 		}
 	}
 	for _, o := range found.stalled {

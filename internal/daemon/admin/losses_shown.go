@@ -3,13 +3,15 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
 )
 
-var errNotShown = errors.New("nothing has been changed, because more would be lost than this `mayfly up` has shown")
+var errNotShown = errors.New("nothing has been changed, because this `mayfly up` has not shown that loss as it now is")
 
 // mostUnshown bounds the routes that this refusal names. It counts the rest.
 const mostUnshown = 20
@@ -18,7 +20,28 @@ const mostUnshown = 20
 // while an operator reads of them.
 type shownLosses struct {
 	mu   sync.Mutex
-	logs map[group.ID]*BestLog
+	logs map[group.ID]shownLoss
+}
+
+// A shownLoss is one loss of a group, which may be mended and have another.
+type shownLoss struct {
+	log   *BestLog
+	boots []store.Boot // of its records' shards
+}
+
+func lossOf(o succession) shownLoss {
+	l := shownLoss{log: o.log}
+	for _, r := range o.from.Records {
+		l.boots = append(l.boots, r.Boot)
+	}
+	return l
+}
+
+// covers reports whether the route has stayed stopped since l was shown, and gives up no more. A disk comes or
+// goes only with a new boot, and a route that has gone on has a new term. A log may still grow by what workers remembered.
+func (l shownLoss) covers(now shownLoss) bool {
+	//guard:mended-loss-covers-no-later-one slices.Equal(l.boots, now.boots) => slices.Equal(l.boots, l.boots)
+	return slices.Equal(l.boots, now.boots) && l.log.end().Term == now.log.end().Term && compareLogs(now.log, l.log) >= 0
 }
 
 func (s *shownLosses) add(orders []succession) {
@@ -31,18 +54,18 @@ func (s *shownLosses) add(orders []succession) {
 
 func (s *shownLosses) note(o succession) {
 	if s.logs == nil {
-		s.logs = map[group.ID]*BestLog{}
+		s.logs = map[group.ID]shownLoss{}
 	}
-	s.logs[o.ends.ID] = o.log
+	s.logs[o.ends.ID] = lossOf(o)
 }
 
-// check refuses orders that give up more. It describes those, so they have then been shown.
+// check refuses orders that have not been shown. It describes those, so they have then been shown.
 func (s *shownLosses) check(orders []succession) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var news []string
 	for _, o := range orders {
-		if log, shown := s.logs[o.ends.ID]; !shown || compareLogs(o.log, log) < 0 {
+		if was, shown := s.logs[o.ends.ID]; !shown || !was.covers(lossOf(o)) {
 			s.note(o)
 			news = append(news, o.ends.Name+": "+consequence(o.log))
 		}
@@ -53,7 +76,7 @@ func (s *shownLosses) check(orders []succession) error {
 	if more := len(news) - mostUnshown; more > 0 {
 		news = append(news[:mostUnshown], fmt.Sprintf("The same call would also accept the losses of %d more routes.", more))
 	}
-	return fmt.Errorf("%w. %s See all of it with `mayfly accept-loss --all`", errNotShown, strings.Join(news, " "))
+	return fmt.Errorf("%w. %s See all of it with `mayfly accept-loss --all`, and repeat the call to accept it", errNotShown, strings.Join(news, " "))
 }
 
 // forget is told that a group has ended.

@@ -3,17 +3,15 @@ package admin
 import (
 	"context"
 	"errors"
-	"net/http"
-	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store/memstore"
 )
 
 func TestARouteThatWasNotShownHasNoLossAccepted(t *testing.T) {
@@ -39,7 +37,7 @@ func TestARouteThatWasNotShownHasNoLossAccepted(t *testing.T) {
 
 func TestNoShorterLogIsAcceptedThanWasShown(t *testing.T) {
 	from := func(log *BestLog) []succession { return []succession{{ends: group.Group{ID: 1}, log: log}} }
-	for log, refused := range map[*BestLog]bool{nil: true, {Term: 2, Position: 8}: true, {Term: 2, Position: 9}: false, {Term: 2, Position: 10}: false} {
+	for log, refused := range map[*BestLog]bool{nil: true, {Term: 2, Position: 8}: true, {Term: 2, Position: 9}: false, {Term: 2, Position: 10}: false, {Term: 3, Position: 10}: true} {
 		var shown shownLosses
 		shown.add(from(&BestLog{Term: 2, Position: 9}))
 		if err := shown.check(from(log)); (err != nil) != refused {
@@ -79,42 +77,55 @@ func TestTheSecondYesAcceptsManyUnshownLosses(t *testing.T) {
 	}
 }
 
-// Bug TP1.
-func TestADryRunIsKnownToARestartedPortAndToOtherMachines(t *testing.T) {
-	t.Parallel()
-	top := topology.New([]topology.Machine{{Host: "a"}, {Host: "b"}, {Host: "c"}})
-	control, _ := httpjson.NewClient(auth.Security{})
-	notes, ports := []*note{{}, {}, {}}, []*httptest.Server{}
-	start := func(n int) *Server { return New(Config{Control: control, DryRuns: notes[n]}, top) }
-	for n := range notes {
-		port := httptest.NewServer(http.HandlerFunc((&Server{Config: Config{DryRuns: notes[n]}}).ServeDryRuns))
-		t.Cleanup(port.Close)
-		top.Machines[n].Control, ports = port.Listener.Addr().String(), append(ports, port)
+// refuses checks that an acceptance ends no group, for want of a dry run.
+func (w *wreck) refuses(s *Server) {
+	w.Helper()
+	ctx, cancel := context.WithTimeout(w.Context(), time.Minute) // there is no keeper
+	defer cancel()
+	if _, err := s.accept(ctx, nil); !errors.Is(err, errNotShown) {
+		w.Errorf("a loss is accepted unseen: %v", err)
 	}
-	want := func(story string, n int, never bool) {
-		if got := start(n).neverAsked(t.Context()); got != never {
-			t.Errorf("%s, a loss is accepted unseen: %v", story, got)
-		}
-	}
-	want("with no dry run", 1, true)
-	if err := start(0).noteDryRun(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	want("after a restart", 0, false)
-	notes[0].made.Store(false)
-	want("once that machine has lost its folder", 0, false)
-	notes[1].made.Store(false)
-	ports[2].Close()
-	want("while the only one that knows is silent", 1, false)
 }
 
-func TestNoLossIsShownUnlessTheDryRunIsNoted(t *testing.T) {
+// Bugs TP1 and K217.
+func TestNoLossIsAcceptedWithoutADryRun(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
-		full := errors.New("the disk is full")
-		s := New(Config{GroupClient: w.groupClient, Shards: w.disks, DryRuns: &note{broken: full}}, topology.New(nil))
-		if _, err := s.losses(w.Context(), nil); !errors.Is(err, full) {
-			w.Errorf("the dry run gets %v", err)
+		w.refuses(New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil)))
+	})
+}
+
+// Bug BF8. The disks come back, and are lost again. Nothing is left either time.
+func TestADryRunOfAMendedLossCoversNoLaterOne(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		s := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
+		_, err := s.losses(w.Context(), nil)
+		w.must(err)
+		w.provide(w.routes[0])
+		for n := range w.disks {
+			w.disks[n].Store(memstore.New())
 		}
+		w.provide(w.list.Group())
+		w.refuses(s)
+	})
+}
+
+// Bug K202. Two records are empty, and the third's shard has yet to start.
+func TestNoLossIsDeniedWhileItsShardsAreSilent(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		s := New(Config{GroupClient: w.groupClient, Shards: silentShard{w.disks}}, topology.New(nil))
+		undecided := func(want ...string) {
+			w.Helper()
+			if view, err := s.losses(w.Context(), nil); err != nil || len(view.Losses) > 0 || !slices.Equal(view.Undecided, want) {
+				w.Errorf("the losses are %+v (%v), and %v should be undecided", view, err, want)
+			}
+		}
+		w.provide(w.routes[0])
+		undecided()
+		w.must(w.list.Create(w.Context(), "", []string{"pending"}, 5))
+		undecided("pending")
+		w.disks[0].Store(memstore.New())
+		w.disks[1].Store(memstore.New())
+		undecided("pending", group.Catalog.Name, w.routes[0].Name)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,19 +60,6 @@ func withWreck(t *testing.T, routes int, test func(*wreck)) {
 	})
 }
 
-// A note is DryRuns in memory.
-type note struct {
-	made   atomic.Bool
-	broken error
-}
-
-func (n *note) None() bool { return !n.made.Load() }
-
-func (n *note) Note() error {
-	n.made.Store(n.broken == nil)
-	return n.broken
-}
-
 func (w *wreck) must(err error) {
 	w.Helper()
 	if err != nil {
@@ -89,7 +75,7 @@ func (w *wreck) provide(g group.Group) {
 	}
 }
 
-// accept accepts every loss, beside a keeper, and returns the answer.
+// accept accepts every loss after a dry run, beside a keeper, and returns the answer.
 func (w *wreck) accept(shards catalog.Shards) *httptest.ResponseRecorder {
 	go func() {
 		for clock.Sleep(w.Context(), time.Second) {
@@ -99,7 +85,8 @@ func (w *wreck) accept(shards catalog.Shards) *httptest.ResponseRecorder {
 			}
 		}
 	}()
-	s, answer := New(Config{DryRuns: new(note), GroupClient: w.groupClient, Shards: shards}, topology.New(nil)), httptest.NewRecorder()
+	s, answer := New(Config{GroupClient: w.groupClient, Shards: shards}, topology.New(nil)), httptest.NewRecorder()
+	s.losses(w.Context(), nil) // a failure is the acceptance's too
 	s.Handler(auth.Security{}).ServeHTTP(answer, httptest.NewRequestWithContext(w.Context(), "POST", "http://localhost/v1/losses/accept", strings.NewReader(`{"all":true}`)))
 	return answer
 }
@@ -253,7 +240,7 @@ func TestNoRouteRevertsToAPredecessorWithoutALog(t *testing.T) {
 		w.goesOn(w.disks)
 		third := w.list.Known(catalog.Live)[0]
 
-		s := New(Config{DryRuns: new(note), GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
+		s := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
 		_, err := s.revert(w.Context(), third.Name, w.routes[0].ID.String())
 		if w.must(w.list.Refresh(w.Context())); w.list.Stage(third) != catalog.Live {
 			w.Error("a group has ended")
@@ -281,7 +268,7 @@ func (w *wreck) putBackLog(g group.Group) {
 
 func TestARevertThatIsRepeatedChangesNothing(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
-		first, s := w.routes[0], New(Config{DryRuns: new(note), GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
+		first, s := w.routes[0], New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
 		w.goesOn(w.disks)
 		w.putBackLog(first)
 		for _, changes := range []bool{true, false} {
@@ -305,7 +292,7 @@ func TestASuccessionWaitsForTheLogThatWasAgreedTo(t *testing.T) {
 				slot := &w.disks[first.Shard(1)]
 				real := slot.Load()
 				unmount := sync.OnceFunc(func() { slot.Store(memstore.New()) })
-				s := New(Config{DryRuns: new(note), Shards: w.disks, GroupClient: groupClientFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+				s := New(Config{Shards: w.disks, GroupClient: groupClientFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 					if r.Verb == mail.Write {
 						unmount()
 					}

@@ -22,7 +22,10 @@ func TestGatewaysKnowASuccessorByTheTimeThatItsOrderIsAnswered(t *testing.T) {
 			}
 		}()
 		time.Sleep(time.Millisecond)
-		_, err := New(Config{DryRuns: new(note), GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil)).accept(w.Context(), nil)
+		s := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil))
+		_, err := s.losses(w.Context(), nil)
+		w.must(err)
+		_, err = s.accept(w.Context(), nil)
 		w.must(err)
 		if g, _ := gateway.Cached(w.routes[0].Name); g.ID == w.routes[0].ID {
 			w.Error("the next call goes to the group that has ended")

@@ -28,9 +28,9 @@ var adminGuards = []guard{
 		symptom: `drained once more`,
 	},
 	{
-		name:    "dry-run-elsewhere-excuses-no-loss",
-		test:    test{"internal/daemon/admin", "TestADryRunIsKnownToARestartedPortAndToOtherMachines"},
-		symptom: `accepted unseen: true`,
+		name:    "mended-loss-covers-no-later-one",
+		test:    test{"internal/daemon/admin", "TestADryRunOfAMendedLossCoversNoLaterOne"},
+		symptom: `a loss is accepted unseen`,
 	},
 	{
 		name:    "only-the-loss-that-was-shown-is-accepted",
