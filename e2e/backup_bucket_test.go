@@ -123,7 +123,7 @@ func TestOneCommandRestoresFiveMachinesFromABucket(t *testing.T) {
 		return strings.Contains(out, "cluster "+old[0].id()+" still runs")
 	})
 	killAll(old)
-	if out := (rehearsal{t, s.dir, append(awstest.Environment(), "S="+series)}).run("Restore every machine at once", 0); !strings.Contains(out, "Founded cluster") {
+	if out := (rehearsal{t, s.dir, append(awstest.Environment(), "S="+series, "OLD="+old[0].id())}).run("Restore every machine at once", 1); !strings.Contains(out, "Founded cluster") {
 		t.Error(out)
 	}
 	check(t, machines[0].WaitReady(deadline(t)))

@@ -56,7 +56,7 @@ func (r rehearsal) environ() []string {
 func (r rehearsal) run(heading string, n int) (output string) {
 	r.t.Helper()
 	block := r.block(heading, n)
-	cmd := exec.CommandContext(deadline(r.t), "bash", "-euc", block)
+	cmd := exec.CommandContext(deadline(r.t), "bash", "-euc", `sudo() { "$@"; }`+block)
 	cmd.Dir, cmd.Env = r.dir, r.environ()
 	out, err := cmd.CombinedOutput()
 	if err != nil {
@@ -252,16 +252,21 @@ func (s site) beginAll() (machines []cluster) {
 	return machines
 }
 
-// foundAll is beginAll for a new cluster.
+// foundAll is beginAll for a new cluster. If that is restored from the backup of other machines, it gives its word that those are off.
 func (s site) foundAll() []cluster {
+	var word []string
+	isHere := func(control string) bool { return strings.HasPrefix(control, s.host(0)+":") }
+	if card, _ := datadir.ReadCard(s.data(0)); card.Origin.Backup != "" && !slices.ContainsFunc(card.OriginControls, isHere) {
+		word = []string{"--replace", card.Origin.Cluster}
+	}
 	machines := s.beginAll()
-	machines[4].found()
+	machines[4].found(word...)
 	return machines
 }
 
 // init runs `mayfly init` against a machine.
-func (c cluster) init() (string, error) {
-	args := []string{"init", "--admin", c.Admin}
+func (c cluster) init(flags ...string) (string, error) {
+	args := append([]string{"init", "--admin", c.Admin}, flags...)
 	if c.CA() != "" {
 		args = append(args, "--ca", filepath.Join(c.Dir, datadir.CAFile))
 	}
@@ -269,10 +274,10 @@ func (c cluster) init() (string, error) {
 }
 
 // found founds a machine's cluster, as soon as enough of it is up.
-func (c cluster) found() {
+func (c cluster) found(flags ...string) {
 	c.t.Helper()
 	eventually(c.t, "the cluster is founded", func() bool {
-		_, err := c.init()
+		_, err := c.init(flags...)
 		return err == nil
 	})
 }

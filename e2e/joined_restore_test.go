@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/membership"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
@@ -131,6 +132,18 @@ func TestARestoredClusterKeepsItsOriginsLongerRetention(t *testing.T) {
 	}
 	if kept := awaitRetention(s.foundAll()[0]).Value; kept != 1000*time.Hour {
 		t.Errorf("the log is kept for %v", kept)
+	}
+}
+
+// Bug BF3.
+func TestASingleMachinesBackupHasItsRetention(t *testing.T) {
+	t.Parallel()
+	c, saved := start(t, "--routes", "0", "--log-retention", "1000h"), filepath.Join(t.TempDir(), "backup")
+	succeeds(t, "Backed up", "backup", "--data", c.Dir, saved)
+	s := newSite(t, fiveMachines(t, "routes = 0", "mailboxes = 1"))
+	succeeds(t, "Restored", "restore", saved, "--data", s.data(0), "--cluster", s.file(), "--machine", s.host(0))
+	if kept := must(datadir.ReadCard(s.data(0))).OriginRetention; kept != 1000*time.Hour {
+		t.Errorf("the restored cluster begins with %v", kept)
 	}
 }
 

@@ -47,7 +47,10 @@ func TestARestoreOnOneMachineAsksTheBackupsMachines(t *testing.T) {
 	succeeds(t, "Restored", "restore", saved, "--data", trial, "--trial")
 	sellsAgain(t, state, trial).Kill()
 
+	t.Log("that nothing listens there shows nothing")
 	killAll(old)
+	notFounded(t, state, restored, "--replace "+id)
+	succeeds(t, "founds a new cluster", "init", "--data", restored, "--replace", id)
 	sellsAgain(t, state, restored)
 }
 
@@ -106,6 +109,25 @@ func TestARestoreNoticesItsWholeFamilyOnItsOwnHost(t *testing.T) {
 	c := beginIn(t, first, spawn.Options{StateHome: service, Flags: []string{"--routes", "0", "--random-kills", "0"}})
 	check(t, c.WaitReady(deadline(t)))
 	notFounded(t, service, second, "cluster "+c.id()+" still runs in "+first)
+}
+
+// K201. Each has landmarks of its own, as a service and its user's shell have, or two hosts.
+func TestARestoreOfASingleMachineNeedsALandmarkThatShowsItStopped(t *testing.T) {
+	t.Parallel()
+	dir, service, shell := t.TempDir(), filepath.Join(t.TempDir(), "state"), t.TempDir()
+	old := startWith(t, spawn.Options{StateHome: service, Flags: []string{"--routes", "1"}})
+	saved, first, second := filepath.Join(dir, "backup"), filepath.Join(dir, "first"), filepath.Join(dir, "second")
+	succeeds(t, "Backed up", "backup", "--data", old.Dir, saved)
+	id := old.id()
+	for _, into := range []string{first, second} {
+		succeeds(t, "Restored", "restore", saved, "--data", into)
+	}
+	check(t, old.Stop())
+	check(t, os.Rename(service, service+".elsewhere"))
+	notFounded(t, shell, first, "--replace "+id)
+
+	check(t, os.Rename(service+".elsewhere", service))
+	notFounded(t, service, second, "cluster "+sellsAgain(t, shell, first).id()+" still runs in "+first)
 }
 
 // Bug WH1.

@@ -33,16 +33,17 @@ the first five with shards are all up. Others may come later. The ledger is
 empty, unless "mayfly restore" has been run on them.
 
 It fails if a machine remembers a cluster whose folder is away, as when its volume
-is not mounted, unless --replace names that. Still, never put it in a script that
-starts machines: a new machine remembers nothing.
+is not mounted, unless --replace names that. It also fails while a volume that
+/etc/fstab has for the data folder is not mounted. Still, never put it in a script
+that starts machines: a new machine remembers nothing.
 
 With an s3:// store it first races conditional writes there, and refuses a server
 that fails. Each machine with a shard does so too, before its first start.
 
-After a restore it asks the backup's machines, and fails while the old cluster
-runs there, unless it is given --trial. If some are silent, --replace with the
-old cluster's ID is your word that they are off. On a lone machine it is
-"mayfly up" that asks, and --data keeps those flags for it.
+After a restore it fails while it finds the old cluster, unless it is given
+--trial. Unless the new cluster has taken the place of every old machine, it also
+needs --replace with the old cluster's ID, as your word that they are off. On a
+lone machine it is "mayfly up" that checks, and --data keeps those flags for it.
 The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		Example: "  mayfly init --data data\n  mayfly init --admin store1:8081",
 		Args:    cobra.NoArgs,
@@ -79,7 +80,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 func addFoundingFlags(cmd *cobra.Command, order *instance.Order) {
 	// --replace lets a founding go on without a cluster that cannot be found. It is off because that one may still hold
 	// bookings, or sell. Give it once you know that it is gone for good. See journal/decisions/landmark.md.
-	cmd.Flags().StringSliceVar(&order.Replaces, "replace", nil, "give up the cluster with this `ID`, which has run in the same folders, or was backed up on machines that are now off")
+	cmd.Flags().StringSliceVar(&order.Replaces, "replace", nil, "give up the cluster with this `ID`, which has run in the same folders, or was backed up on other machines, which are now off")
 	// --trial lets a backup be tried beside its cluster. It is off because the two would sell the same seats.
 	// Use it only where no customer will reach the new cluster. See journal/bugs/k106-old-seeds-sold-during-a-restore.md.
 	cmd.Flags().BoolVar(&order.Trial, "trial", false, "after a restore: the new cluster is not for customers, so the old one may run on")

@@ -58,7 +58,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		return err
 	}
 	if card.Cluster == "" && card.Origin != (stamp.Origin{}) {
-		m.awaitsCatalog, m.originControls, m.originLandmarks = true, card.OriginControls, card.OriginLandmarks
+		m.awaitsCatalog = true
 		m.dateAfterFormer()
 		if err := m.finishRestore(ctx, card); err != nil {
 			return err
@@ -228,17 +228,23 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	var member *instance.Member
 	m.restorer = m.newRestorer()
 	former := datadir.ReadLandmark(m.Data)
+	card, _ := datadir.ReadCard(m.Data) // recallCluster has read it
+	seeds := &seedNote{dir: m.Data, at: at}
+	m.seeds = seeds
 	cfg := instance.Config{
 		Self: self, List: cache.Get().List, Control: control, Tokenless: tokenless, Key: m.links.control.Token, Last: m.lastInstance,
-		OriginControls: m.originControls, Neighbor: neighbor(m.IsLone(), datadir.Landmarks(m.Data), m.originLandmarks),
+		OriginControls: card.OriginControls, OriginUnplaced: card.OriginUnplaced, Trace: m.tracer(card.OriginLandmarks), Restoring: m.restorer.isBusy,
 		Draw: func(l members.List) topology.Topology {
 			t := topology.Of(cache.Get().Edits.On(l), self)
 			t.Locate(at)
 			return t
 		},
 		Locate: func(host string) topology.Machine { return topology.Machine{Host: host, Control: at(host, 0)} },
-		Keep:   func(l members.List) { cache.Update(func(c *membership.Cache) { c.List = l }) },
-		File:   func() []members.Spec { return cache.Get().File },
+		Keep: func(l members.List) {
+			cache.Update(func(c *membership.Cache) { c.List = l })
+			seeds.write(l)
+		},
+		File: func() []members.Spec { return cache.Get().File },
 		State: instance.State{
 			Cluster: m.cluster, Stamped: m.stamped, Stores: m.storeKinds(), Founding: m.founding, Origin: m.origin, Restored: m.restored, Supplanted: m.supplanted,
 		},
@@ -264,7 +270,7 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	}
 	if m.cluster == "" && !m.IsLone() {
 		cfg.State.Former, cfg.State.FormerIsAway = former.Cluster, former.IsAway()
-		cfg.State.Earlier = strings.Join(former.Earlier(), " ")
+		cfg.State.Earlier, cfg.State.Unmounted = strings.Join(former.Earlier(), " "), datadir.Unmounted(m.Data)
 	}
 	if formerName := m.formerName(); m.isNew() || formerName != "" {
 		cfg.Apply = func(ctx context.Context, seed topology.Machine, nonce string) error {
@@ -358,7 +364,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	if err != nil {
 		return err
 	}
-	m.leaveLandmark()
+	m.leaveLandmark(member.List())
 	m.instance, m.links.control.Instance, m.restored = state.Instance, state.Instance, state.Restored
 	if err := m.goBy(member.List()); err != nil {
 		return err

@@ -6,19 +6,23 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/instance"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // This file compares the data folder with what the machine remembers of its path: see [datadir.Landmark].
 
-func (m *machine) leaveLandmark() {
+func (m *machine) leaveLandmark(list members.List) {
 	if err := m.folder.LeaveLandmark(m.cluster); err != nil {
 		slog.Warn("this machine keeps no landmark, so it could not tell that its data volume was reverted or unmounted: set XDG_STATE_HOME to a folder on another volume", "cause", err)
 	}
+	m.seeds.copier.Store(nil)
+	m.seeds.write(list)
 }
 
 // checkFormer refuses a lone machine's founding where a cluster has run that `mayfly init` did not know of.
@@ -32,33 +36,78 @@ func (m *machine) checkFormer(card datadir.Card) error {
 	return nil
 }
 
-// neighbor returns an instance.Config.Neighbor. A lone machine has no port that a backup could name, and shares no
-// secret with the machines that it asks. So where either cluster is one, the landmarks are searched too.
-func neighbor(isLone bool, landmarks ...string) func(origin string) (cluster, dir string) {
-	return func(origin string) (cluster, dir string) {
+// tracer returns an instance.Config.Trace, which also searches the landmarks that the origin had.
+func (m *machine) tracer(originLandmarks string) func(origin string) instance.Trace {
+	data, basePort, places := m.Data, m.ports.basePort, []string{datadir.Landmarks(m.Data), originLandmarks}
+	return func(origin string) (t instance.Trace) {
+		// Machines that have this one's port are asked there. A lone machine has none, and shares no secret with those that it asks.
 		competes := func(c datadir.Card) bool {
-			return (isLone || c.Alone) && (c.Cluster == origin || !c.Trial && instance.InFamilyOf(origin, c.Cluster, c.Origin.Cluster))
+			return (c.Alone || c.BasePort == 0 || c.BasePort != basePort) && (c.Cluster == origin || !c.Trial && instance.InFamilyOf(origin, c.Cluster, c.Origin.Cluster))
 		}
-		for _, place := range landmarks {
-			for dir, card := range datadir.Running(place, competes) {
-				return card.Cluster, dir
+		var ran, mayRun bool
+		for _, l := range datadir.LandmarksIn(places...) {
+			running := l.Running()
+			for dir, card := range running {
+				if competes(card) {
+					t.Running, t.Dir = card.Cluster, dir
+				}
+			}
+			if l.HasHad(origin) {
+				ran, mayRun = ran || l.IsMounted(), mayRun || len(running) > 0
+			}
+			if l.Cluster == origin || l.Path == data && instance.InFamilyOf(origin, l.Cluster, "") {
+				t.Seeds = append(t.Seeds, l.Seeds()...)
 			}
 		}
-		return "", ""
+		t.Stopped = ran && !mayRun
+		return t
 	}
+}
+
+// A seedNote keeps the seeds' addresses in the landmark. A restore on this machine then finds a cluster that has moved to others since its backup.
+type seedNote struct {
+	dir    string
+	at     func(host string, offset int) string
+	copier atomic.Pointer[datadir.Copier] // is replaced with each landmark, since one that has found none writes no more
+}
+
+func (n *seedNote) write(l members.List) {
+	if l.Alone {
+		return
+	}
+	var seeds []string
+	for _, m := range l.Machines {
+		if l.IsSeed(m) {
+			seeds = append(seeds, n.at(m.Host, 0))
+		}
+	}
+	n.copier.CompareAndSwap(nil, new(datadir.Copier))
+	n.copier.Load().Do(n.dir, 0, func(copies string) error { return datadir.WriteSeeds(copies, seeds) })
 }
 
 // foundAlone founds a lone machine's cluster. Two restores that looked for each other at once would each find
 // nothing, so they take turns. This one's ends with release, which must wait for its landmark.
+// They meet among the origin's landmarks, if those are on this host, since their own may differ.
 func (m *machine) foundAlone(ctx context.Context, member *instance.Member) (release func(), err error) {
 	release = func() {}
+	card, _ := datadir.ReadCard(m.Data) // recallCluster has read it
+	meetsThere := slices.ContainsFunc(datadir.LandmarksIn(card.OriginLandmarks), func(l datadir.Found) bool { return l.HasHad(m.origin.Cluster) })
 	if m.origin.Cluster != "" && !m.order.Trial {
-		if release, err = m.folder.HoldFamily(group.Family(m.origin.Cluster)); err != nil {
+		landmarks := datadir.Landmarks(m.Data)
+		if meetsThere {
+			landmarks = card.OriginLandmarks
+		}
+		if release, err = datadir.HoldFamily(landmarks, group.Family(m.origin.Cluster)); err != nil {
 			err = instance.OriginError(fmt.Sprintf("another restore of cluster %s is being founded on this host, and both would sell the same seats", m.origin.Cluster))
 		}
 	}
 	if err == nil {
 		_, err = member.Found(ctx, m.order) // prepare has seen that it was told to
+	}
+	if err == nil && meetsThere && !m.order.Trial {
+		if err := m.folder.LeaveLandmarkIn(card.OriginLandmarks, m.cluster); err != nil {
+			slog.Warn("another restore of the same backup might not find this cluster", "cause", err)
+		}
 	}
 	if _, ok := errors.AsType[instance.OriginError](err); ok {
 		err = fmt.Errorf("%w. Give such a flag to `mayfly init --data %s`, and start `up` again", err, m.Data)

@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/proto/members"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
 
@@ -43,5 +47,35 @@ func TestOnlyACopyOfAFolderThatRanHereTakesItsPlace(t *testing.T) {
 	}
 	if !m.isCopy(datadir.Card{Path: m.Data, Birth: datadir.BirthOf(t.TempDir())}) {
 		t.Error("a copy from another machine passes for the original")
+	}
+}
+
+// K201. The machine has been drained since its backup, and is restored from that.
+func TestALandmarkNamesTheLastSeedsOfItsCluster(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	m := &machine{Settings: Settings{Data: t.TempDir()}, cluster: "ours"}
+	m.folder, m.seeds = golden.Must(datadir.Lock(m.Data)), &seedNote{dir: m.Data, at: (&ports{basePort: 14000}).of}
+	defer m.folder.Unlock()
+	on := func(host string) members.List {
+		return members.First([]members.Spec{{Host: host, Roles: topology.Roles{Shards: 5}}}, nil)
+	}
+	names := func(want ...string) {
+		for limit := time.Now().Add(time.Minute); !slices.Equal(m.tracer("")("ours").Seeds, want); time.Sleep(time.Millisecond) {
+			if time.Now().After(limit) {
+				t.Fatalf("the landmark shows %+v, and not %v", m.tracer("")("ours"), want)
+			}
+		}
+	}
+	golden.Must(0, m.folder.WriteCard(datadir.Card{Cluster: "ours"}))
+	m.leaveLandmark(on("first"))
+	names("first:14000")
+	m.seeds.write(on("later"))
+	names("later:14000")
+	if m.tracer("")("ours").Stopped {
+		t.Error("a cluster that runs is seen to have stopped")
+	}
+	golden.Must(0, m.folder.WriteCard(datadir.Card{}))
+	if !m.tracer("")("ours").Stopped || m.tracer("")("another").Stopped {
+		t.Error("the landmark does not tell which cluster has stopped here")
 	}
 }

@@ -215,6 +215,9 @@ func (m *machine) card() datadir.Card {
 		ShardHosts: m.topology.Hosts(topology.Store), ShardZones: m.topology.Zones(topology.Store), Alone: len(m.topology.List.Machines) == 1,
 	}
 	card.BasePort, card.Trial = m.ports.basePort, m.order.Trial
+	if m.IsLone() {
+		card.Retention = m.Retention
+	}
 	if card.Alone {
 		card.Landmarks = datadir.Landmarks(m.Data)
 	}

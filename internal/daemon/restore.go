@@ -148,10 +148,14 @@ func RestoreInPlace(ctx context.Context, s Settings, o RestoreOptions) (from str
 		return "", nil, err
 	}
 
+	// The folder may be a copy of one that runs. If it is not, its port no longer matters. With no card, the other machines know where the origin was.
+	isCopy := m.isCopy(card) && (m.IsLone() || card.Path != "")
+	card.NoteOrigin(card.ShardHosts, card.BasePort, m.BasePort)
+	card.OriginUnplaced, card.OriginLandmarks = card.OriginUnplaced && isCopy, cmp.Or(card.Landmarks, card.OriginLandmarks)
+
 	// The card comes first, so that the machine never runs in the old cluster with half of its stores.
 	card.Cluster, card.LastInstance, card.Store = "", "", remote.Config{}
-	card.Origin, card.Founding, card.Trial = m.origin, m.IsLone(), o.Founding.Trial
-	card.OriginLandmarks = cmp.Or(card.Landmarks, card.OriginLandmarks) // the folder may be a copy of one that runs
+	card.Origin, card.Founding, card.Trial, card.Replaces = m.origin, m.IsLone(), o.Founding.Trial, o.Founding.Replaces
 	if err := m.folder.WriteCard(card); err != nil {
 		return "", nil, err
 	}

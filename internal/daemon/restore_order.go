@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/daemon/backup"
+	"github.com/ferrybook/mayfly/internal/daemon/instance"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
@@ -55,10 +56,16 @@ func (r *restorer) enter(cluster string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.state.Busy {
-		return errors.New("this machine is being restored")
+		return instance.ErrRestoring
 	}
 	r.state.Cluster = cluster
 	return nil
+}
+
+func (r *restorer) isBusy() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state.Busy
 }
 
 func (r *restorer) ServeHTTP(w http.ResponseWriter, req *http.Request) {

@@ -81,6 +81,7 @@ type machine struct {
 	adminPort      *adminPort
 	links          links
 	restorer       *restorer
+	seeds          *seedNote
 	databases      map[string]database // by URL
 
 	cluster         string         // its ID; empty until it is known
@@ -91,8 +92,6 @@ type machine struct {
 	restored        int64          // likewise
 	originRetention time.Duration  // likewise
 	supplanted      string         // likewise
-	originControls  []string       // likewise
-	originLandmarks string         // likewise
 	order           instance.Order // what a lone machine has been told of its founding
 	instance        string         // empty until it has joined one
 	lastInstance    string         // the last one that it has run in

@@ -9,7 +9,9 @@ So `rm -r data; make run` works as before. Among several machines, one that miss
 
 **Cost.** Starting over on a new volume, or after `mv data data.old`, takes the flag.
 
-**What is left.** A new machine or container has no landmark. Its volume is unmounted; or it is the first day. The bytes are the same, and the second must found.
+**Narrowed later.** A new machine's image usually still lists the volume in `/etc/fstab`. `init` now refuses while a mount point that is listed there, above the data folder, at it or in it, has nothing mounted. `datadir.TestInitFoundsNothingWhereAVolumeShouldBeMounted` and `instance.TestNoClusterIsFoundedWhileAMachineMissesAVolume` test that.
+
+**What is left.** A new machine or container has no landmark, and no such line. Its volume is unmounted; or it is the first day. The bytes are the same, and the second must found.
 A model tester proposed a flag that a script cannot repeat, such as today's date. That would stop the mistake. But `mayfly init --data DIR` is promised to work as written on a new machine, so we did not build it.
 
 **Tests.** `e2e.TestInitFoundsNothingWhileEveryVolumeIsUnmounted`, `datadir.TestInitTellsAFolderThatIsAwayFromOneThatIsDeleted` and `instance.TestNoClusterIsFoundedWhileAMachineMissesItsFolder`. `e2e.TestInitFoundsNothingOnAMachineThatRemembersNothing` is expected to fail.

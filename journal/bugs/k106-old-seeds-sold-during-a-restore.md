@@ -11,7 +11,7 @@ Nothing is saved, so the old cluster goes on once that seed is stopped or emptie
 
 **On other machines** a restore looked like a trial, beside which the original must serve. Only the operator knows which it is, so `init` now asks the machines that had the backup's shards.
 It refuses while one runs the old cluster or another restore of it, unless it is told `--trial`. One that is silent or cannot be understood needs `--replace`, as the operator's word that it is off.
-A refused connection counts as an answer: to demand the word there too would have every restore give it, by habit.
+A refused connection counted as an answer, until [K201](k201-init-missed-the-old-cluster.md) showed what that lets through.
 A machine with one of the new cluster's shards is not asked, since nothing is served until it has been restored. At first it was, and one that a second restore had left out then held up the founding for ever.
 The answer has no instance, so it lets nobody in. No cluster stops another, and so a slip in a trial cannot stop the original.
 
@@ -21,23 +21,19 @@ Such a machine has a new secret as a rule, so the old ones refuse its question, 
 
 **A single old machine** listens on loopback, at ports that change with each start, so no backup can name them. On the founding's own host, its landmark leads to its folder, even under a new name, and the folder's lock shows that `up` runs.
 That works for 0.3.0 too, which a path in the backup would not. A single machine's trial says so in its card, and holds up no real restore.
-A later reading found [three gaps](we1-a-restore-missed-its-kin.md), and the last two rows below.
+A later reading found [three gaps](we1-a-restore-missed-its-kin.md). A founding now [needs evidence or the operator's word](../decisions/founding-needs-evidence.md).
 
 **What is left has no fix.** Each case is one of a pair of runs that look alike to the process which would have to refuse.
 
 | case | run A, which must serve | run B |
 |---|---|---|
 | The old cluster starts after the founding | Its power is cut, and comes back. Nobody has restored it. | Meanwhile a backup was restored elsewhere, on the operator's word that it was off. It was off, so its disks are the same. No packet of the new cluster has reached it yet. |
-| A firewall refuses `init`'s call | The old machines are up with no `up`, and their kernels refuse it. | They sell, and a firewall sends the same refusal. |
-| The old cluster is a single machine, on another host or under another user | It is gone. | It sells. Its control port is on its own loopback, and its landmark is out of reach. |
-| It has left the backup's machines, or its base port | It has stopped, and those machines refuse the call. | It sells on machines that joined after the backup, which nothing in that names. |
-| Another restore runs on other machines | This is the only restore. | The other was founded after the backup, and so is not in it. |
+| The operator's word is false | The old machines are gone, and the operator says so. | They sell, where no call of the founding reaches them. |
+| The family lives on, unknown to every machine whose place is taken | The old machines are stopped, and restored by the manual's steps. | Before that, a backup or a copy of their folders was started elsewhere. Or the cluster moved on while they were dead, or they have since lost their landmarks. They have the same bytes as in A, and nothing that they know of answers otherwise. |
 
 In the first, the new cluster could go on calling the old hosts. That shortens B where there is a path, and closes nothing: A must serve within five seconds, and a call can take longer. It would also let a trial that lacked `--trial` stop the real cluster. We did not build it.
-The others could be refused by asking for the operator's word at every restore. That word is the same in both runs, and B's operator, who believes that the old cluster is off, gives it.
+The third could be refused by asking for the operator's word at every restore, which only makes it the second.
 Only something that both clusters must ask before each sale would tell the runs apart, and a cluster whose machines are all well must serve without any other.
-[Three more cases](wh1-a-copy-restored-in-place-missed-its-original.md) are left unfixed, with no such proof.
-A backup of 0.3.0 has no base port, and the new cluster's is assumed.
 
 **Tests.** `e2e.TestOldSeedsSellNothingOnceARestoreHasBegun`, `e2e.TestARestoreOnOtherMachinesWaitsUntilTheOldClusterHasStopped`, `e2e.TestARestoreOnOneMachineAsksTheBackupsMachines`, `e2e.TestARestoreNoticesASingleMachineOnItsOwnHost`, `instance.TestAClusterStopsWhileASeedIsRestoredInItsPlace`, `instance.TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster` and `instance.TestATrialIsFoundedBesideTheOldCluster`.
 They replace `instance.TestARestoreOnOtherMachinesStopsTheOldCluster`. For what is left, `instance.TestAnOldClusterThatIsStartedAgainSellsNothingBesideItsRestore` is expected to fail.

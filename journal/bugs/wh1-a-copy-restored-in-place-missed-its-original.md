@@ -10,7 +10,7 @@
 
 **Test.** `e2e.TestACopyThatIsRestoredInPlaceNoticesItsOriginal`.
 
-**What is left** belongs to [K106](k106-old-seeds-sold-during-a-restore.md), and has no test of its own. The manual promised to find the first two, which each gave one seat to two customers on real processes. It now lists all three.
+**What was left** has since been closed with [K201](k201-init-missed-the-old-cluster.md). The first two each gave one seat to two customers on real processes.
 
 | case | why it is missed | what might close it |
 |---|---|---|

@@ -135,6 +135,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [census.md](census.md) | one numbered round that reaches every machine, and its cost on 160 and 1,000 |
 | [saved-witnesses.md](saved-witnesses.md) | waiting for silent witnesses: tried, and not kept |
 | [landmark.md](landmark.md) | what a machine remembers outside its data folder, and why nothing waits for it |
+| [founding-needs-evidence.md](founding-needs-evidence.md) | when a restore may be founded without the operator's word |
 | [copies-of-five-moments.md](copies-of-five-moments.md) | why machines that are copied one by one are found behind |
 | [names.md](names.md) | plain names for packages and private words |
 | [two-assumptions.md](two-assumptions.md) | the two assumptions that no fix removes, with their proofs |

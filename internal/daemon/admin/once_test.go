@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"context"
+	"errors"
 	"net/http/httptest"
 	"strings"
 	"sync"
@@ -10,7 +12,47 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
+
+// Bug K216. The call has waited at a paused `up`, and its caller leaves while the route is looked up.
+func TestADeletionWhoseCallerHasLeftTakesNoRoute(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		for _, key := range []string{"", "k"} {
+			ctx, leave := context.WithCancel(w.Context())
+			s := New(Config{Shards: w.disks, GroupClient: groupClientFunc(func(_ context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+				defer leave()
+				return w.groupClient.Do(w.Context(), g, r)
+			})}, topology.New(nil))
+			s.delete(ctx, w.routes[0].Name, 0, key)
+			if w.must(w.list.Refresh(w.Context())); w.list.Stage(w.routes[0]) != catalog.Live {
+				w.Fatal("the route is deleted")
+			}
+		}
+	})
+}
+
+// A proxy holds the first try, and keeps its own connection open. The caller has since tried again, and made the route anew.
+func TestALateDeletionWithNoKeyOrIDSparesTheNextRoute(t *testing.T) {
+	var verdict error
+	withWreck(t, 1, func(w *wreck) {
+		s, name := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil)), w.routes[0].Name
+		s.delete(w.Context(), name, 0, "")
+		w.must(w.list.Refresh(w.Context()))
+		w.must(w.list.Advance(w.Context(), catalog.Deleted, w.list.Known(catalog.Deleting)...)) // as a keeper does
+		w.must(w.list.Create(w.Context(), "", []string{name}, 5))
+		s.delete(w.Context(), name, 0, "")
+		w.must(w.list.Refresh(w.Context()))
+		if len(w.list.Existing()) == 0 {
+			verdict = errors.New("the next route is gone")
+		}
+	})
+	knownissue.Expect(t, "K216", "is gone", verdict)
+}
 
 // Bug K148.
 func TestALateCallWithAKeyChangesNoRoute(t *testing.T) {

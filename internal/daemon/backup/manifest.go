@@ -12,7 +12,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -20,9 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -54,7 +51,7 @@ type Manifest struct {
 	ForksUnpaused bool `json:"forks_unpaused,omitempty"`
 	// Restored is as in the cluster's datadir.Card.
 	Restored int64 `json:"restored,omitempty"`
-	// Retention is the --log-retention of a cluster of several machines.
+	// Retention is the cluster's --log-retention. A lone machine's backup has none before format 6.
 	Retention time.Duration `json:"retention,omitempty"`
 	// BasePort is that of a cluster of several machines.
 	BasePort int `json:"base_port,omitempty"`
@@ -111,20 +108,6 @@ func (m Manifest) HasDatabase(n int) bool {
 
 // TakesAnyCopies reports whether the backup is from when the manual let each store be copied at a time of its own. There may be no other copies.
 func (m Manifest) TakesAnyCopies() bool { return m.format < 5 }
-
-// controls returns the control addresses of the machines with its shards, if those were several. An older backup does not know their base port.
-func (m Manifest) controls(basePort int) (addresses []string) {
-	for _, s := range m.Shards {
-		if s.Host != "" {
-			addresses = append(addresses, net.JoinHostPort(s.Host, strconv.Itoa(cmp.Or(m.BasePort, basePort))))
-		}
-	}
-	slices.Sort(addresses)
-	if addresses = slices.Compact(addresses); len(addresses) == 1 && m.BasePort == 0 {
-		return nil // a lone machine listens on loopback
-	}
-	return addresses
-}
 
 // CheckClock returns an error if a clock reads earlier than the backup. A restored cluster's indexes leap by its clock.
 func (m Manifest) CheckClock(now time.Time) error {

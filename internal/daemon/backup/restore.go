@@ -192,12 +192,13 @@ func (m Manifest) restore(ctx context.Context, dir place, t Target) error {
 func (m Manifest) card(t Target) (datadir.Card, error) {
 	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil, NoCopies: t.NoCopies}
 	card.Origin, card.Founding, card.Restored = m.Origin(), card.Alone, max(m.Began.UnixMilli(), m.Restored, int64(m.Dated))
-	//guard:restore-on-one-machine-asks-the-backups-machines m.controls(t.BasePort) => []string(nil)
-	card.OriginControls, card.Trial, card.Replaces = m.controls(t.BasePort), t.Trial, t.Replaces
-	card.OriginLandmarks = m.Landmarks
+	card.OriginLandmarks, card.Trial, card.Replaces = m.Landmarks, t.Trial, t.Replaces
+	var hosts []string
 	for _, s := range m.Shards {
-		card.Stores = append(card.Stores, s.Store)
+		card.Stores, hosts = append(card.Stores, s.Store), append(hosts, s.Host)
 	}
+	//guard:restore-on-one-machine-asks-the-backups-machines skip
+	card.NoteOrigin(hosts, m.BasePort, t.BasePort)
 	if card.Alone {
 		card.ShardHosts = slices.Repeat([]string{t.Self}, len(m.Shards))
 	} else if err := m.checkHosts(t.ShardHosts); err != nil {

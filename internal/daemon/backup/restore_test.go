@@ -119,3 +119,29 @@ func TestARestoreOnOneMachineKnowsWhomToAsk(t *testing.T) {
 		t.Errorf("its founding would ask %v, and not %v (%v)", card.OriginControls, want, err)
 	}
 }
+
+// K201.
+func TestARestoreKnowsWhenItsOriginsPortIsUnknown(t *testing.T) {
+	for _, tc := range []struct {
+		basePort int
+		hosts    [2]string
+		unplaced bool
+	}{{13000, [2]string{"a", "b"}, false}, {0, [2]string{"a", "b"}, true}, {0, [2]string{"a", "a"}, true}} {
+		m := Manifest{BasePort: tc.basePort, Shards: []Shard{{Host: tc.hosts[0]}, {Host: tc.hosts[1]}}, checksum: strings.Repeat("0", 64)}
+		if card, err := m.card(Target{Self: "localhost", BasePort: 12000}); err != nil || card.OriginUnplaced != tc.unplaced {
+			t.Errorf("%+v gives %v, %v", tc, card.OriginUnplaced, err)
+		}
+	}
+}
+
+// Bug BF11.
+func TestARestoreSparesTheFilesOfAWaitingUp(t *testing.T) {
+	m, dir := smallBackup(t)
+	data := t.TempDir()
+	held := golden.Must(datadir.Lock(data))
+	defer held.Unlock()
+	for _, name := range []string{datadir.CAFile, datadir.MachinesFile, datadir.SecretFile, datadir.UptimeFile} {
+		must(t, held.Write(name, nil))
+	}
+	must(t, Restore(t.Context(), dir, m, Target{Data: data, Self: "a", Held: held}))
+}

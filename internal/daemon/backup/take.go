@@ -309,7 +309,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into place, 
 		m.noteStopped(liveGroups(m.listedIn(dumps)), dumps)
 	}
 	cache, _ := membership.Read(card.Path) // without which a dead shard is only left out
-	m.Retention = cache.List.Settings[members.LogRetention].Value
+	m.Retention = cmp.Or(card.Retention, cache.List.Settings[members.LogRetention].Value)
 	m.retireHealed(cache.List.Shards(), groups, dumps)
 	return m.refuseLosses(o)
 }

@@ -8,7 +8,6 @@
 //	progress      how far the cluster's shards have come
 //	progress.*    how far one has come since, if `up` was hanging
 //	uptime.json   with --idle-after on a lone machine, how long its last boots have lasted
-//	losses-shown  says that the cluster has described its losses, so that `accept-loss` takes no others
 //	restoring     says that `mayfly restore` has begun, and has not finished
 //	store-N/      shard N's stamp and records
 package datadir
@@ -19,8 +18,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -42,7 +44,6 @@ const (
 	DeputyFile        = ProgressFile + ".deputy"
 	NotePrefix        = ProgressFile + "."
 	UptimeFile        = "uptime.json"
-	LossesShownFile   = "losses-shown"
 	DoubleFile        = "double"
 	RestoringFile     = "restoring"
 )
@@ -82,10 +83,12 @@ type Card struct {
 	Restored int64 `json:"restored,omitempty"`
 	// OriginRetention is the --log-retention that a restored cluster begins with, or 0.
 	OriginRetention time.Duration `json:"origin_retention,omitempty"`
-	// OriginControls are the control addresses of the machines that had the backup's shards, which a founding asks.
-	// It also searches OriginLandmarks, which were the origin's Landmarks.
-	// NoCopies says that, among several stores, none may be a copy that other tools have made. All three end with the founding.
+	// OriginControls are the control addresses of the machines that had the origin's shards, which a founding asks.
+	// OriginUnplaced says that their port is a guess, or that the origin was a lone machine, which has none.
+	// A founding also searches OriginLandmarks, which were the origin's Landmarks.
+	// NoCopies says that, among several stores, none may be a copy that other tools have made. All four end with the founding.
 	OriginControls  []string `json:"origin_controls,omitempty"`
+	OriginUnplaced  bool     `json:"origin_unplaced,omitempty"`
 	OriginLandmarks string   `json:"origin_landmarks,omitempty"`
 	NoCopies        bool     `json:"no_copies,omitempty"`
 	// Supplanted has the clusters whose folders this restored one has replaced at its path, separated by spaces. None may run beside it.
@@ -108,7 +111,8 @@ type Card struct {
 	Store          remote.Config  `json:"store"`
 	NodesPerWorker int            `json:"nodes_per_worker"` // 0 for auto
 	Replicas       int            `json:"replicas"`
-	ShardHosts     []string       `json:"shard_hosts"` // each shard's machine, by number
+	Retention      time.Duration  `json:"retention,omitempty"` // a lone machine's --log-retention: that of several is in their list
+	ShardHosts     []string       `json:"shard_hosts"`         // each shard's machine, by number
 	ShardZones     []string       `json:"shard_zones,omitempty"`
 	Stores         []string       `json:"stores"` // each shard's kind of store
 	Alone          bool           `json:"alone"`  // the cluster has one machine
@@ -117,6 +121,18 @@ type Card struct {
 	ShardControls []string `json:"shard_controls"`
 	SecretFile    string   `json:"secret_file"`
 	BasePort      int      `json:"base_port,omitempty"` // 0 on a lone machine
+}
+
+// NoteOrigin says where a restored folder's origin has run: on its shards' hosts, and at a base port. If that is 0, ownPort is tried.
+func (c *Card) NoteOrigin(shardHosts []string, basePort, ownPort int) {
+	c.OriginControls, c.OriginUnplaced = nil, basePort == 0
+	hosts := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(shardHosts))), func(host string) bool { return host == "" })
+	if len(hosts) == 1 && basePort == 0 {
+		return // a lone machine listens on loopback
+	}
+	for _, host := range hosts {
+		c.OriginControls = append(c.OriginControls, net.JoinHostPort(host, strconv.Itoa(cmp.Or(basePort, ownPort))))
+	}
 }
 
 // ErrUnfinished means that a folder holds part of a backup, and is of use only to another restore.

@@ -19,7 +19,7 @@ func TestFormatOfTheCard(t *testing.T) {
 	g := golden.Open(t, "card")
 	g.Unwritten("auth.Security.CertFile", "auth.Security.KeyFile", "auth.Security.Tokens", "auth.Security.TokenFile", "auth.Security.Machine") // only servers have these
 	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, ProgressFile, RestoringFile}}.Bytes())
-	g.Pin("the file of a dry run", []byte(LossesShownFile))
+	g.Recall("the file of a dry run", nil) // which is now ignored
 	g.Pin("the file of a clone", []byte(DoubleFile))
 
 	dir := t.TempDir()
@@ -86,6 +86,7 @@ func TestFormatOfTheCard(t *testing.T) {
 	whole.Format, whole.BasePort, whole.OriginControls, whole.NoCopies = 7, 12000, []string{"host-1:12000"}, true
 	whole.Trial, whole.Landmarks, whole.OriginLandmarks = true, "/state/mayfly", "/service/mayfly"
 	file.Pin(g, "cluster.json, format 7", whole)
+	file.Pin(g, "cluster.json of a lone machine, restored from another", Card{Format: 7, Retention: time.Hour, OriginUnplaced: true})
 	golden.JSON[Landmark]().Pin(g, "landmark.json", Landmark{"/var/lib/mayfly", "cluster", "12@1800000000.000000001", "/var 2@0.000000000", 0})
 	golden.JSON[Landmark]().Pin(g, "landmark.json, after a restore", Landmark{Path: "/var/lib/mayfly", Cluster: "cluster", Restored: 1800000000000})
 }

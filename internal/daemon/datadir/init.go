@@ -13,7 +13,7 @@ import (
 
 // Init lets the next `up` of a lone machine found a cluster in dir. It refuses a
 // folder that shows any sign of a cluster, and may be repeated until there is one.
-// It also refuses the path of a cluster whose folder is away, unless replaces names that.
+// It also refuses the path of a cluster whose folder is away, unless replaces names that, and one whose volume is not mounted.
 // A restored folder is told the same way of an origin that is off, or that it is for a trial.
 func Init(dir string, trial bool, replaces ...string) error {
 	if dir == "" {
@@ -27,6 +27,10 @@ func Init(dir string, trial bool, replaces ...string) error {
 	isRestored := found.Origin != stamp.Origin{}
 	if trial && !isRestored {
 		return fmt.Errorf("--trial is for a folder that `mayfly restore` has made, and %s is none", dir)
+	}
+	//guard:no-empty-ledger-while-a-volume-is-unmounted point != "" => point == "none"
+	if point := Unmounted(path); point != "" && !isRestored && found.Cluster == "" {
+		return fmt.Errorf("%s has a volume for %s, which is not mounted, and may hold a cluster: mount it", fstab, point)
 	}
 	if former := ReadLandmark(path); !isRestored && former.Cluster != "" && !slices.Contains(replaces, former.Cluster) {
 		if found.Cluster == "" && former.IsAway() {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -18,12 +19,12 @@ import (
 // for each path of a data folder, in its user's state directory:
 //
 //	mayfly/HASH/landmark.json  which cluster last ran at that path, and on which volume
-//	mayfly/HASH/CLUSTER/       copies of the folder's progress and progress.*, and an empty file for each folder that has run there
+//	mayfly/HASH/CLUSTER/       copies of the folder's progress and progress.*, the seeds' addresses, and an empty file for each folder that has run there
 //	mayfly/family-HEX/         empty, and locked while a lone machine founds a restored cluster
 //
 // A landmark only adds to what is known. Only a start waits for one, and nothing fails for want of one.
 
-const landmarkFile = "landmark.json"
+const landmarkFile, seedsFile = "landmark.json", "seeds"
 
 // HeardFile, among a landmark's copies, has the last two runs of each shard that the machine has heard of first hand.
 const HeardFile = ProgressFile + ".heard"
@@ -51,7 +52,11 @@ func landmarksOf(dir string) (string, error) {
 	if inside, err := filepath.Rel(dir, state); err != nil || filepath.IsLocal(inside) {
 		return "", fmt.Errorf("%s is not outside the data folder", state)
 	}
-	return filepath.Join(state, "mayfly", fmt.Sprintf("%.12x", sha256.Sum256([]byte(dir)))), nil
+	return placeIn(filepath.Join(state, "mayfly"), dir), nil
+}
+
+func placeIn(landmarks, dir string) string {
+	return filepath.Join(landmarks, fmt.Sprintf("%.12x", sha256.Sum256([]byte(dir))))
 }
 
 // ReadLandmark returns the landmark of an absolute path.
@@ -79,28 +84,61 @@ func Landmarks(dir string) string {
 	return filepath.Dir(place)
 }
 
-// Running returns the cards, by path, of the data folders in which a cluster runs, if they match. It finds them by a folder of Landmarks.
-func Running(landmarks string, matches func(Card) bool) map[string]Card {
-	running := map[string]Card{}
-	places, _ := os.ReadDir(landmarks)
-	for _, place := range places {
-		l := landmarkIn(filepath.Join(landmarks, place.Name()))
-		if l.Cluster == "" {
-			continue
-		}
-		for _, dir := range append(l.renamed(), l.Path) {
-			if card, _ := ReadCard(dir); card.Cluster != "" && matches(card) && isInUse(dir) {
-				running[dir] = card
+// A Found is a landmark, with the place where it is kept.
+type Found struct {
+	Landmark
+	place string
+}
+
+// LandmarksIn returns all that some folders of Landmarks have.
+func LandmarksIn(folders ...string) (all []Found) {
+	for _, folder := range slices.Compact(slices.Sorted(slices.Values(folders))) {
+		places, _ := os.ReadDir(folder)
+		for _, e := range places {
+			place := filepath.Join(folder, e.Name())
+			if l := landmarkIn(place); l.Cluster != "" {
+				all = append(all, Found{l, place})
 			}
+		}
+	}
+	return all
+}
+
+// Running returns the cards, by path, of the folders in which a cluster runs: the one at the landmark's path, and its own under another name.
+func (l Found) Running() map[string]Card {
+	running := map[string]Card{}
+	for _, dir := range append(l.renamed(), l.Path) {
+		if card, _ := ReadCard(dir); card.Cluster != "" && isInUse(dir) {
+			running[dir] = card
 		}
 	}
 	return running
 }
 
-// HoldFamily keeps other folders from founding a cluster of a family, until release is called. By then this one's landmark
-// must be there for them to find. The error is ErrInUse or nil.
-func (f *Folder) HoldFamily(family string) (release func(), _ error) {
-	landmarks := Landmarks(f.Path())
+// HasHad reports whether a cluster has ever run at the landmark's path.
+func (l Found) HasHad(cluster string) bool {
+	_, err := os.Stat(filepath.Join(l.place, filepath.Base(cluster)))
+	return err == nil
+}
+
+// Seeds returns what WriteSeeds was last given for the landmark's cluster.
+func (l Found) Seeds() []string {
+	data, _ := os.ReadFile(filepath.Join(l.place, l.Cluster, seedsFile))
+	return strings.Fields(string(data))
+}
+
+// WriteSeeds notes the control addresses of a cluster's seeds among its [Copies].
+func WriteSeeds(copies string, addresses []string) error {
+	text := strings.Join(addresses, "\n") + "\n"
+	if was, _ := os.ReadFile(filepath.Join(copies, seedsFile)); string(was) == text {
+		return nil
+	}
+	return stamp.WriteFile(copies, seedsFile, []byte(text))
+}
+
+// HoldFamily keeps those who share a folder of Landmarks from founding a cluster of a family, until release is called. By
+// then the caller's landmark must be there for them to find. The error is ErrInUse or nil.
+func HoldFamily(landmarks, family string) (release func(), _ error) {
 	if landmarks == "" {
 		return func() {}, nil
 	}
@@ -130,6 +168,12 @@ func (f *Folder) LeaveLandmark(cluster string) error {
 	if err != nil {
 		return err
 	}
+	return f.LeaveLandmarkIn(filepath.Dir(place), cluster)
+}
+
+// LeaveLandmarkIn is LeaveLandmark for any folder of Landmarks.
+func (f *Folder) LeaveLandmarkIn(landmarks, cluster string) error {
+	place := placeIn(landmarks, f.Path())
 	if err := os.MkdirAll(filepath.Join(place, cluster), 0o700); err != nil {
 		return err
 	}
@@ -138,7 +182,7 @@ func (f *Folder) LeaveLandmark(cluster string) error {
 	if err := os.WriteFile(filepath.Join(place, cluster, birthFile(l.Birth)), nil, 0o600); err != nil {
 		return err
 	}
-	if ReadLandmark(f.Path()) == l {
+	if landmarkIn(place) == l {
 		return nil
 	}
 	data, _ := json.Marshal(l)
@@ -214,9 +258,12 @@ func (l Landmark) IsAway() bool {
 	if l.Cluster == "" {
 		return false
 	}
-	//guard:folder-whose-volume-is-missing-is-not-deleted volumeOf(l.Path) != l.Volume => false
-	return volumeOf(l.Path) != l.Volume || len(l.renamed()) > 0
+	//guard:folder-whose-volume-is-missing-is-not-deleted !l.IsMounted() => false
+	return !l.IsMounted() || len(l.renamed()) > 0
 }
+
+// IsMounted reports whether the path is on the volume that it was. That one may otherwise be in use on another machine.
+func (l Landmark) IsMounted() bool { return volumeOf(l.Path) == l.Volume }
 
 // renamed returns the other names that the cluster's folder may have beside its path.
 func (l Landmark) renamed() (paths []string) {

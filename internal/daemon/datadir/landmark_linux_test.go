@@ -60,3 +60,29 @@ func TestAMachineWithNoPlaceForALandmarkKeepsNone(t *testing.T) {
 		folder.Unlock()
 	}
 }
+
+// K105. The machine is a new one, from the image of one that had the cluster.
+func TestInitFoundsNothingWhereAVolumeShouldBeMounted(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	defer func(was string) { fstab = was }(fstab)
+	fstab = filepath.Join(t.TempDir(), "fstab")
+	for line, refused := range map[string]bool{
+		"/dev/sdb DIR/data ext4 nofail":   true,
+		"/dev/sdb DIR ext4":               true,
+		"/dev/sdb DIR/data/store-0/ xfs":  true,
+		"/dev/sdb DIR/link/data ext4":     true,
+		"/dev/sdb DIR/data2 ext4":         false,
+		"#/dev/sdb DIR/data ext4":         false,
+		"/dev/sda / ext4\nswap none swap": false,
+	} {
+		dir := t.TempDir()
+		check(t, os.Symlink(dir, filepath.Join(dir, "link")), os.WriteFile(fstab, []byte(strings.ReplaceAll(line, "DIR", dir)+"\n"), 0o600))
+		if err := Init(filepath.Join(dir, "data"), false); (err != nil) != refused {
+			t.Errorf("with %q, init gets %v", line, err)
+		}
+	}
+	check(t, os.WriteFile(fstab, []byte("proc /proc proc\n"), 0o600))
+	if point := Unmounted("/proc/data"); point != "" {
+		t.Errorf("%s is mounted", point)
+	}
+}

@@ -65,6 +65,7 @@ func (m *Member) serveState(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	own, v := m.snapshot()
+	own.Restoring = m.cfg.Restoring != nil && m.cfg.Restoring()
 	a := answer{own, v.edition, m.dispute(v, q)}
 	if a.Dispute != "" {
 		a.State = State{Cluster: own.Cluster}

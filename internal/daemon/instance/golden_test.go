@@ -26,5 +26,8 @@ func TestFormatOfQuestions(t *testing.T) {
 	golden.JSON[question]().Pin(g, "a question with its cluster", question{Host: "host-1", Cluster: "cluster"})
 	golden.JSON[State]().Pin(g, "the answer of one that has supplanted a cluster", State{Cluster: "cluster", Supplanted: "original"})
 	golden.JSON[State]().Pin(g, "the answer of one that has had several clusters", State{Former: "third", Earlier: "first second"})
-	golden.JSON[service]().Pin(g, "the answer to a restored cluster", service{"cluster", "original"})
+	golden.JSON[service]().Pin(g, "the answer to a restored cluster", service{Cluster: "cluster", Origin: "original"})
+	golden.JSON[service]().Pin(g, "such an answer with a trace", service{Trace: Trace{Running: "cluster", Dir: "/data", Stopped: true, Seeds: []string{"host-1:12000"}}})
+	golden.JSON[State]().Pin(g, "the answer of one that is being restored", State{Restoring: true})
+	golden.JSON[State]().Pin(g, "the answer of one that misses a volume", State{Unmounted: "/var/lib/mayfly"})
 }

@@ -99,7 +99,9 @@ type box struct {
 	former         string // the cluster whose folder it misses
 	earlier        string // and those before that
 	originControls []string
-	neighbor       func(origin string) (cluster, dir string)
+	unplaced       bool
+	trace          func(origin string) Trace
+	restoring      atomic.Bool
 
 	t       *testing.T
 	host    string
@@ -171,8 +173,15 @@ func (b *box) boot(file []*box, control *httpjson.Client) *Member {
 	}
 	cfg := Config{
 		Self: b.host, List: listOf(file), State: State{Cluster: b.cluster, Origin: b.origin, Former: b.former, Earlier: b.earlier, FormerIsAway: b.former != ""}, Last: b.last, Control: control, Tokenless: control, Key: "ours",
-		Remember: func(_ context.Context, s State) error { b.cluster, b.origin = s.Cluster, s.Origin; return nil },
-		Locate:   locate, Keep: func(l members.List) { b.kept = l }, Apply: b.apply, OriginControls: b.originControls, Neighbor: b.neighbor,
+		Remember: func(_ context.Context, s State) error {
+			if b.restoring.Load() {
+				return ErrRestoring
+			}
+			b.cluster, b.origin = s.Cluster, s.Origin
+			return nil
+		},
+		Locate: locate, Keep: func(l members.List) { b.kept = l }, Apply: b.apply, OriginControls: b.originControls, OriginUnplaced: b.unplaced,
+		Trace: b.trace, Restoring: b.restoring.Load,
 		File: func() (specs []members.Spec) {
 			for _, other := range *b.file.Load() {
 				specs = append(specs, other.spec())

@@ -22,6 +22,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/members"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 const (
@@ -51,10 +52,13 @@ type Config struct {
 	Key       string
 	// Last is the instance that the machine was last in, if any.
 	Last string
-	// OriginControls are as in datadir.Card.
+	// OriginControls and OriginUnplaced are as in datadir.Card.
 	OriginControls []string
-	// Neighbor, which may be nil, finds a data folder on this host in which a cluster of an origin's family runs.
-	Neighbor func(origin string) (cluster, dir string)
+	OriginUnplaced bool
+	// Trace, which may be nil, searches this host's landmarks.
+	Trace func(origin string) Trace
+	// Restoring, which may be nil, reports whether the machine's folder is being filled from a backup. It joins nothing meanwhile.
+	Restoring func() bool
 	// Remember stores the machine's state, once its cluster's ID has been learned or drawn, or
 	// refuses that. Nobody hears of it from this machine before then.
 	Remember func(context.Context, State) error
@@ -71,6 +75,9 @@ type Config struct {
 
 // ErrRefused, from Config.Apply, means that it is no use asking again.
 var ErrRefused = errors.New("the cluster does not admit this machine")
+
+// ErrRestoring, from Config.Remember, means that the machine must wait.
+var ErrRestoring = errors.New("this machine is being restored")
 
 // ErrGone is why a machine that has left does not join.
 var ErrGone = errors.New("it has been drained, and has left the cluster: stop it, or give it an empty data folder to join as a new machine")
@@ -179,7 +186,9 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 			if err := p.checkStores(seed.Cluster); err != nil && m.isNew.Load() {
 				return State{}, err
 			}
-			if err := m.learn(ctx, seed); err != nil {
+			if err := m.learn(ctx, seed); errors.Is(err, ErrRestoring) {
+				cause = err
+			} else if err != nil {
 				return State{}, err
 			}
 		}
@@ -211,7 +220,7 @@ func (m *Member) remember(ctx context.Context, own State) error {
 	if before, _ := m.snapshot(); before.awaitsFounding() {
 		own.Supplanted = before.formers()
 	}
-	own.Former, own.FormerIsAway, own.Earlier = "", false, ""
+	own.Former, own.FormerIsAway, own.Earlier, own.Unmounted = "", false, "", ""
 	if err := m.cfg.Remember(ctx, own); err != nil {
 		return err
 	}
@@ -263,6 +272,9 @@ func (m *Member) Found(ctx context.Context, o Order) (cluster string, _ error) {
 	if err := cmp.Or(p.evidence(), seeds.checkOrigin(own.Origin, m.cfg.Self), p.checkOrigin(own.Origin, m.cfg.Self)); err != nil {
 		return "", err
 	}
+	if err := m.checkShardsRestored(ctx, own.Origin, t); err != nil {
+		return "", err
+	}
 	if err := cmp.Or(seeds.checkFormer(o.Replaces), p.checkFormer(o.Replaces)); err != nil {
 		return "", err
 	}
@@ -271,6 +283,21 @@ func (m *Member) Found(ctx context.Context, o Order) (cluster string, _ error) {
 	}
 	own.Cluster, own.Founding, own.Restored = group.NewClusterIDFrom(own.Origin.Cluster), true, seeds.restored()
 	return own.Cluster, m.remember(ctx, own)
+}
+
+// checkShardsRestored returns an error if a machine waits without its shards of a backup. It would join with empty ones.
+func (m *Member) checkShardsRestored(ctx context.Context, from stamp.Origin, v view) error {
+	//guard:no-founding-while-a-machine-lacks-its-backup true
+	if from.Backup == "" {
+		return nil
+	}
+	p := m.poll(ctx, slices.DeleteFunc(slices.Clone(v.Machines), func(o topology.Machine) bool { return o.Shards == 0 }))
+	for rank, a := range p.answers {
+		if a != nil && a.Cluster != "" { // it stays out
+			p.answers[rank] = nil
+		}
+	}
+	return cmp.Or(p.evidence(), p.checkOrigin(from, m.cfg.Self))
 }
 
 // AskToFound has the machine with a control address call Found.

@@ -2,25 +2,26 @@ package instance
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// A restored cluster never hears its origin, so both would sell the same seats. A founding therefore first asks the origin's machines.
+// A restored cluster never hears its origin, so both would sell the same seats. That nothing is heard of the origin shows nothing: it may
+// have moved, or be about to start. So a founding needs the operator's word, unless the new cluster has taken the place of every old machine.
+// No word outweighs a machine that still has the origin.
 
 // An Order is what an operator says with `mayfly init`.
 type Order struct {
-	// Replaces names the clusters that are given up: those whose folders are missed, and an origin whose machines are silent.
+	// Replaces names the clusters that are given up: those whose folders are missed, and an origin that is not known to have stopped.
 	Replaces []string
 	// Trial says that the restored cluster is not for customers, so its origin may run on.
 	Trial bool
@@ -52,18 +53,51 @@ func orderOf(r *http.Request) Order {
 	return Order{Replaces: strings.Fields(q.Get(ReplaceParameter)), Trial: q.Get(TrialParameter) == "true"}
 }
 
-// A service is all that a machine tells one that is not on its list. It has no instance, which would let that in.
-type service struct {
-	Cluster string `json:"cluster"` // empty unless it is in an instance
-	Origin  string `json:"origin"`  // of that cluster
+// A Trace is what a host's landmarks show of an origin.
+type Trace struct {
+	// Running is a cluster of its family that runs in the folder Dir, where it cannot be asked.
+	Running string `json:"running,omitempty"`
+	Dir     string `json:"dir,omitempty"`
+	// Stopped says that the origin has run on this host, and that nothing runs where it did.
+	Stopped bool `json:"stopped,omitempty"`
+	// Seeds has the control addresses of the last seeds that were heard of.
+	Seeds []string `json:"seeds,omitempty"`
 }
 
-func (m *Member) serveService(w http.ResponseWriter, _ *http.Request) {
-	var s service
-	if own, _ := m.snapshot(); own.Instance != "" {
-		s = service{own.Cluster, own.Origin.Cluster}
+// A service is all that a machine tells one that is not on its list. It has no instance, which would let that in.
+type service struct {
+	Cluster string `json:"cluster"` // of its folder, unless it has been drained
+	Origin  string `json:"origin"`  // of that cluster, or of the one that it awaits
+	Trace
+}
+
+const originParameter = "origin"
+
+func (m *Member) serveService(w http.ResponseWriter, r *http.Request) {
+	httpjson.Answer(w, m.service(r.URL.Query().Get(originParameter)))
+}
+
+func (m *Member) service(origin string) (s service) {
+	if m.cfg.Trace != nil {
+		s.Trace = m.cfg.Trace(origin)
 	}
-	httpjson.Answer(w, s)
+	own, v := m.snapshot()
+	//guard:machine-that-waits-names-its-cluster v.List.Has(m.cfg.Self) => v.List.Has(m.cfg.Self) && own.Instance != ""
+	if v.List.Has(m.cfg.Self) {
+		s.Cluster, s.Origin = own.Cluster, own.Origin.Cluster
+	}
+	m.listing.Lock()
+	defer m.listing.Unlock()
+	if !InFamilyOf(origin, own.Cluster, own.Origin.Cluster) || m.kept.Revision == 0 { // such a list is only its file's
+		return s
+	}
+	for _, other := range m.kept.Machines { // without the edits of its file, which may put new hosts in the place of old ones
+		//guard:old-machine-names-its-seeds m.kept.IsSeed(other) => false
+		if m.kept.IsSeed(other) && other.Host != m.cfg.Self {
+			s.Seeds = append(s.Seeds, m.cfg.Locate(other.Host).Control)
+		}
+	}
+	return s
 }
 
 // An OriginError says why a restored cluster is not founded without a further Order.
@@ -75,51 +109,114 @@ func errStillRuns(cluster, where string) error {
 	return OriginError(fmt.Sprintf("cluster %s still runs %s, and both would sell the same seats: stop `up` on all its machines", cluster, where))
 }
 
-// InFamilyOf reports whether a cluster, with what it was restored from, may have an origin's seats. A restore by 0.3.0 handed on no family.
+// InFamilyOf reports whether a cluster, with what it was restored from, may have an origin's seats. A restore by 0.4.0 or before handed on no family.
 func InFamilyOf(origin, cluster, from string) bool {
 	return group.Family(cluster) == group.Family(origin) || group.Family(from) == group.Family(origin)
 }
 
-// checkOriginStopped returns an error unless each of the origin's machines shows that it serves no cluster of
-// that one's family. A machine at whose port nothing listens shows that too. For any other, the operator must vouch.
+// askOfOrigin asks the new cluster's machines with shards, the origin's, and all that those name. It returns what each has said, by
+// control address, and which of them the origin has had. A silent one has no entry in said.
+func (m *Member) askOfOrigin(ctx context.Context, origin string, v view) (said map[string]service, old map[string]bool) {
+	said, old = map[string]service{}, map[string]bool{}
+	asked := map[string]bool{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	self, _ := v.Machine(m.cfg.Self)
+	var ask func(address string) // is called with mu held
+	ask = func(address string) {
+		if asked[address] {
+			return
+		}
+		asked[address] = true
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, 3*m.patience)
+			defer cancel()
+			var s service
+			if address == self.Control {
+				s = m.service(origin)
+			} else if m.cfg.Control.Whoever().Get(ctx, address, servicePath+"?"+originParameter+"="+url.QueryEscape(origin), &s) != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			said[address] = s
+			for _, seed := range s.Seeds {
+				old[seed] = true
+				ask(seed)
+			}
+		})
+	}
+	mu.Lock()
+	for _, address := range m.cfg.OriginControls {
+		old[address] = true
+		ask(address)
+	}
+	for _, own := range v.Machines {
+		if own.Shards > 0 || own.Host == m.cfg.Self {
+			ask(own.Control)
+		}
+	}
+	mu.Unlock()
+	calls.Wait()
+	return said, old
+}
+
+// checkOriginStopped returns an error if a machine has a cluster of the origin's family, or if the
+// origin has had a machine whose place this cluster has not taken, and the operator has not vouched.
 func (m *Member) checkOriginStopped(ctx context.Context, origin string, o Order) error {
 	if o.Trial || origin == "" {
 		return nil
 	}
-	//guard:no-founding-beside-an-origin-on-the-same-host false
-	if m.cfg.Neighbor != nil {
-		if cluster, dir := m.cfg.Neighbor(origin); cluster != "" {
-			return errStillRuns(cluster, "in "+dir)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, 3*m.patience)
-	defer cancel()
-	// The new cluster serves nothing until each of its own shards is up, in the place of whatever ran there.
 	_, v := m.snapshot()
-	addresses := slices.DeleteFunc(slices.Clone(m.cfg.OriginControls), func(address string) bool {
-		return slices.ContainsFunc(v.Machines, func(own topology.Machine) bool { return own.Control == address && own.Shards > 0 })
-	})
-	said, errs := make([]service, len(addresses)), make([]error, len(addresses))
-	var calls sync.WaitGroup
-	for i, address := range addresses {
-		calls.Go(func() { errs[i] = m.cfg.Control.Whoever().Get(ctx, address, servicePath, &said[i]) })
+	said, old := m.askOfOrigin(ctx, origin, v)
+	isOwn, hasShards, isDead := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, own := range v.List.Machines { // a restore in place keeps them listed, and their records are elsewhere
+		isDead[m.cfg.Locate(own.Host).Control] = own.Dead && !own.Gone
 	}
-	calls.Wait()
-
-	var unknown []string
-	for i, s := range said {
-		switch {
+	for _, own := range v.Machines {
+		isOwn[own.Control], hasShards[own.Control] = true, own.Shards > 0
+	}
+	var seenStopped bool
+	for _, address := range slices.Sorted(maps.Keys(said)) {
+		s := said[address]
+		switch seenStopped = seenStopped || s.Stopped; {
+		//guard:no-founding-beside-an-origin-on-the-same-host false
+		case s.Running != "":
+			host, _, _ := net.SplitHostPort(address)
+			return errStillRuns(s.Running, "in "+s.Dir+" on "+host)
+		case hasShards[address]: // the new cluster serves nothing until each of its shards is up, in the place of whatever ran there
 		//guard:no-founding-beside-a-running-origin false
-		case InFamilyOf(origin, s.Cluster, s.Origin):
-			return errStillRuns(s.Cluster, "at "+addresses[i])
-		case errs[i] != nil && !errors.Is(errs[i], syscall.ECONNREFUSED):
-			unknown = append(unknown, addresses[i])
+		case s.Cluster != "" && InFamilyOf(origin, s.Cluster, s.Origin):
+			return errStillRuns(s.Cluster, "at "+address)
+		//guard:no-founding-beside-a-restore-that-waits false
+		case !isOwn[address] && InFamilyOf(origin, s.Cluster, s.Origin):
+			return OriginError(fmt.Sprintf("another restore of cluster %s waits at %s, and both would sell the same seats: stop `up` there", s.Origin, address))
 		}
 	}
-	//guard:no-founding-beside-a-silent-origin false
-	if len(unknown) > 0 && !slices.Contains(o.Replaces, origin) {
-		return OriginError(fmt.Sprintf("cluster %s may still be selling seats: %d of its machines, such as %s, are silent or have another secret or release. "+
-			"Once you know that they are off, and will not start it again, add --replace %[1]s", origin, len(unknown), unknown[0]))
+	if slices.Contains(o.Replaces, origin) {
+		return nil
+	}
+
+	mayRun := func(why string) error {
+		return OriginError(fmt.Sprintf("cluster %s may still be selling seats: %s. Once you know that it is off, and will not be started again, add --replace %[1]s", origin, why))
+	}
+	//guard:no-founding-beside-a-single-machine-elsewhere false
+	if m.cfg.OriginUnplaced && !seenStopped {
+		return mayRun("its port is not known, and no landmark shows that it has stopped")
+	}
+	for _, address := range slices.Sorted(maps.Keys(old)) {
+		s, answered := said[address]
+		if isDead[address] {
+			continue
+		}
+		//guard:no-founding-beside-a-silent-origin false
+		if !hasShards[address] && !(isOwn[address] && answered) {
+			return mayRun(fmt.Sprintf("it has had a machine at %s, whose place the new cluster has not taken", address))
+		}
+		//guard:no-founding-beside-an-origin-at-an-unknown-port false
+		if m.cfg.OriginUnplaced && !s.Stopped {
+			return mayRun(fmt.Sprintf("its port is not known, and no landmark at %s shows that it has stopped", address))
+		}
 	}
 	return nil
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/base/port"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
@@ -28,8 +30,13 @@ func restoreAll(boxes, file []*box, from stamp.Origin) {
 
 func (b *box) doesNotFound(why string) {
 	b.t.Helper()
+	b.doesNotFoundBy(Order{}, why)
+}
+
+func (b *box) doesNotFoundBy(o Order, why string) {
+	b.t.Helper()
 	eventually(b.t, func() error {
-		err := b.found()
+		_, err := b.member.Load().Found(b.t.Context(), o)
 		if err == nil {
 			b.t.Fatalf("a cluster is founded, although %s", why)
 		}
@@ -132,6 +139,15 @@ func TestNoClusterIsFoundedWhileAMachineMissesItsFolder(t *testing.T) {
 		return err
 	})
 	agreed(t, boxes)
+}
+
+// K105.
+func TestNoClusterIsFoundedWhileAMachineMissesAVolume(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	bootAll(t, boxes, boxes)
+	boxes[6].member.Load().update(func(s *State) { s.Unmounted = "/data" })
+	boxes[1].doesNotFound("on m6 has a volume for /data")
 }
 
 // K106.
@@ -248,10 +264,8 @@ func (b *box) founds(o Order) {
 func TestARestoreOnOtherMachinesIsNotFoundedBesideTheOldCluster(t *testing.T) {
 	t.Parallel()
 	old, boxes, origin := restoreElsewhere(t)
+	boxes[1].doesNotFoundBy(Order{Replaces: []string{origin}}, "cluster "+origin+" still runs")
 	boxes[1].doesNotFound("cluster " + origin + " still runs")
-	if _, err := boxes[1].member.Load().Found(t.Context(), Order{Replaces: []string{origin}}); err == nil {
-		t.Fatal("the operator's word outweighs a machine that runs")
-	}
 
 	t.Log("the old machines no longer say what they run")
 	for _, b := range old {
@@ -271,14 +285,152 @@ func TestARestoreIsNotFoundedBesideARestoreOfARestore(t *testing.T) {
 		old[0].founds(Order{})
 		latest = agreed(t, old).Cluster
 	}
-	boxes[1].doesNotFound("cluster " + latest + " still runs")
+	boxes[1].doesNotFoundBy(Order{Replaces: []string{latest, boxes[1].state().Origin.Cluster}}, "cluster "+latest+" still runs")
+}
+
+// Bug BF1. They were restored by a release that handed on no family. Nor does it show anything if they have no cluster.
+func TestOldMachinesThatAnswerDoNotShowThatTheirClusterHasStopped(t *testing.T) {
+	t.Parallel()
+	old, boxes, origin := restoreElsewhere(t)
+	restoreAll(old, old, stamp.Origin{})
+	boxes[1].doesNotFound("--replace " + origin)
+	eventually(t, old[0].found)
+	agreed(t, old)
+	boxes[1].doesNotFound("--replace " + origin)
+	boxes[1].founds(Order{Replaces: []string{origin}})
+}
+
+// K201.
+func TestNothingListeningAtTheOldPortsShowsNothing(t *testing.T) {
+	t.Parallel()
+	closed, err := port.Reserve("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer closed.Release()
+	boxes := newBoxes(t)
+	boxes[0].originControls = []string{closed.Address}
+	restoreAll(boxes, boxes, stamp.Origin{Cluster: "original", Backup: "monday"})
+	boxes[1].doesNotFound("--replace original")
+}
+
+// K201. After a power cut, two old machines wait for the rest.
+func TestARestoreIsNotFoundedBesideOldMachinesThatWait(t *testing.T) {
+	t.Parallel()
+	old, boxes, origin := restoreElsewhere(t)
+	word := Order{Replaces: []string{origin}}
+	for _, b := range old {
+		b.stop()
+	}
+	startAll(old[:2], old)
+	boxes[1].doesNotFoundBy(word, "cluster "+origin+" still runs")
+
+	t.Log("nor beside those that wait for a founding of their own")
+	restoreAll(old, old, stamp.Origin{Cluster: origin, Backup: "tuesday"})
+	boxes[1].doesNotFoundBy(word, "another restore of cluster "+origin+" waits")
+}
+
+// K201. The backup's machines have been drained.
+func TestARestoreFollowsTheOldClusterToItsNewMachines(t *testing.T) {
+	t.Parallel()
+	old, boxes := makeBoxes(t, 10), newBoxes(t)
+	_, last := moved(old)
+	for i := range 5 {
+		last.Machines[i].Dead, last.Machines[i].Gone = false, true
+		boxes[0].originControls = append(boxes[0].originControls, old[i].address)
+	}
+	give(old, last)
+	bootAll(t, old, old)
+	restoreAll(boxes, boxes, stamp.Origin{Cluster: "ours", Backup: "monday"})
+	word := Order{Replaces: []string{"ours"}}
+	boxes[1].doesNotFoundBy(word, "cluster ours still runs")
+
+	t.Log("the drained machines themselves hold nothing up")
+	for _, b := range old[5:] {
+		b.member.Store(nil)
+	}
+	boxes[1].founds(word)
+}
+
+// restoreInTheirPlace returns machines that have had a cluster, and have all been restored from its backup.
+func restoreInTheirPlace(t *testing.T, prepare func(*box)) []*box {
+	boxes := newBoxes(t)
+	for _, b := range boxes {
+		for _, other := range boxes {
+			b.originControls = append(b.originControls, other.address)
+		}
+		prepare(b)
+	}
+	restoreAll(boxes, boxes, stamp.Origin{Cluster: "original", Backup: "monday"})
+	return boxes
+}
+
+func TestARestoreInThePlaceOfEveryOldMachineNeedsNoWord(t *testing.T) {
+	t.Parallel()
+	boxes := restoreInTheirPlace(t, func(*box) {})
+	boxes[6].stop() // nothing is served without it
+	boxes[1].founds(Order{})
+}
+
+func TestARestoreAsksTheSeedsThatALandmarkNames(t *testing.T) {
+	t.Parallel()
+	later := newBoxes(t)[0]
+	boxes := restoreInTheirPlace(t, func(b *box) {
+		b.trace = func(string) Trace { return Trace{Stopped: true, Seeds: []string{later.address}} }
+	})
+	boxes[1].doesNotFound("a machine at " + later.address)
+}
+
+// K201. The backup is of 0.3.0, so the old cluster may run on the same hosts.
+func TestAnOriginAtAnUnknownPortMustBeSeenToHaveStoppedOnEachHost(t *testing.T) {
+	t.Parallel()
+	var everywhere atomic.Bool
+	boxes := restoreInTheirPlace(t, func(b *box) {
+		b.unplaced, b.trace = true, func(string) Trace { return Trace{Stopped: b.host != "m3" || everywhere.Load()} }
+	})
+	boxes[1].doesNotFound("its port is not known")
+	everywhere.Store(true)
+	boxes[1].founds(Order{})
+}
+
+func TestASingleOldMachineMustBeSeenToHaveStopped(t *testing.T) {
+	t.Parallel()
+	var seen atomic.Bool
+	boxes := newBoxes(t)
+	boxes[0].unplaced, boxes[2].trace = true, func(string) Trace { return Trace{Stopped: seen.Load()} }
+	restoreAll(boxes, boxes, stamp.Origin{Cluster: "single", Backup: "monday"})
+	boxes[1].doesNotFound("--replace single")
+	seen.Store(true)
+	boxes[1].founds(Order{})
+}
+
+// The command of a `restore --all` has been killed, and the machines' logs ask for `init`.
+func TestNoClusterIsFoundedWhileAMachineIsBeingRestored(t *testing.T) {
+	t.Parallel()
+	boxes, from := newBoxes(t), stamp.Origin{Cluster: "original", Backup: "monday"}
+	slow := boxes[6]
+	slow.restoring.Store(true)
+	startAll(boxes, boxes)
+	boxes[1].doesNotFound("m6 is still being restored")
+
+	t.Log("its restore has failed, and it would join with an empty shard")
+	restoreAll(boxes[:6], boxes, from)
+	slow.restoring.Store(false)
+	boxes[1].doesNotFound("restored alike")
+
+	t.Log("one that the founding has not heard goes on with its restore")
+	slow.stop()
+	boxes[1].founds(Order{})
+	slow.restoring.Store(true)
+	slow.start(boxes)
+	slow.staysOut(ErrRestoring.Error())
 }
 
 // K106.
 func TestARestoreIsNotFoundedBesideAnOriginOnItsOwnHost(t *testing.T) {
 	t.Parallel()
 	boxes := newBoxes(t)
-	boxes[0].neighbor = func(origin string) (cluster, dir string) { return origin, "/data" }
+	boxes[6].trace = func(origin string) Trace { return Trace{Running: origin, Dir: "/data"} }
 	restoreAll(boxes, boxes, stamp.Origin{Cluster: "single", Backup: "monday"})
 	boxes[1].doesNotFound("cluster single still runs in /data")
 	boxes[1].founds(Order{Trial: true})

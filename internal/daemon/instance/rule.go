@@ -50,10 +50,14 @@ type State struct {
 	// that one's folder may still exist. See datadir.Landmark.
 	Former       string `json:"former,omitempty"`
 	FormerIsAway bool   `json:"former_is_away,omitempty"`
+	// Unmounted is a volume that belongs at its data folder, and is missing, if it has no cluster.
+	Unmounted string `json:"unmounted,omitempty"`
 	// Earlier has the others that have run there, separated by spaces.
 	Earlier string `json:"earlier,omitempty"`
 	// Supplanted is as in datadir.Card.
 	Supplanted string `json:"supplanted,omitempty"`
+	// Restoring is set only in answers: see Config.Restoring.
+	Restoring bool `json:"restoring,omitempty"`
 
 	Instance string `json:"instance"` // empty while it is in none
 	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds
@@ -215,6 +219,9 @@ func (p poll) evidence() error {
 		case a == nil:
 		case a.Cluster != "":
 			return fmt.Errorf("the cluster exists already: %s belongs to cluster %s", p.seeds[rank], a.Cluster)
+		//guard:no-founding-while-a-machine-is-being-restored false
+		case a.Restoring:
+			return fmt.Errorf("%s is still being restored: `mayfly restore --all` waits for that, and can be repeated", p.seeds[rank])
 		case a.Stamped:
 			return fmt.Errorf("no seed knows the cluster's ID, and the stores of %s are in use: see --cluster-id", p.seeds[rank])
 		}
@@ -222,9 +229,12 @@ func (p poll) evidence() error {
 	return nil
 }
 
-// checkFormer returns an error if some machine that has answered misses a cluster's folder, unless that cluster is to be replaced.
+// checkFormer returns an error if some machine that has answered misses a cluster's folder, unless that cluster is to be replaced, or a volume.
 func (p poll) checkFormer(replaces []string) error {
 	for rank, a := range p.answers {
+		if a != nil && a.Unmounted != "" && !a.awaitsFounding() {
+			return fmt.Errorf("/etc/fstab on %s has a volume for %s, which may hold a cluster: mount it, and start `up` again", p.seeds[rank], a.Unmounted)
+		}
 		//guard:no-founding-while-a-machine-misses-its-folder false
 		if a != nil && a.FormerIsAway && !a.awaitsFounding() && !slices.Contains(replaces, a.Former) {
 			return fmt.Errorf("cluster %s has run on %s: mount the data volumes, and start `up` again. To give it up for an empty ledger, add --replace %[1]s", a.Former, p.seeds[rank])

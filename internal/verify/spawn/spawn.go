@@ -40,7 +40,7 @@ type Options struct {
 	Log     io.Writer // gets all that the cluster prints; may be nil
 	// Listen and Admin are free loopback ports by default.
 	Listen, Admin string
-	// NoInit leaves out the `mayfly init` that a lone machine's new folder otherwise gets.
+	// NoInit leaves out the `mayfly init` that a lone machine's new or restored folder otherwise gets.
 	NoInit bool
 	// StateHome is the machine's XDG_STATE_HOME. By default it has no volume but its data folder, so a
 	// copy of that stands for a snapshot of the whole machine, and nothing is left in the user's home.
@@ -115,7 +115,21 @@ func (c *Cluster) initFolder() error {
 	if c.NoInit || len(entries) > 0 || slices.ContainsFunc(c.Flags, namesCluster) {
 		return nil
 	}
-	cmd := exec.Command(c.Program, "init", "--data", c.Dir)
+	return c.init()
+}
+
+// vouchForOrigin gives the operator's word that a restored folder's origin is off, if that was a lone machine
+// and there is no landmark to show it.
+func (c *Cluster) vouchForOrigin() error {
+	card, _ := datadir.ReadCard(c.Dir) // `up` says what is wrong with it
+	if c.NoInit || c.StateHome != "" || card.Cluster != "" || !card.Founding || !card.OriginUnplaced {
+		return nil
+	}
+	return c.init("--replace", card.Origin.Cluster)
+}
+
+func (c *Cluster) init(flags ...string) error {
+	cmd := exec.Command(c.Program, append([]string{"init", "--data", c.Dir}, flags...)...)
 	cmd.Env = c.environ()
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("mayfly init: %w\n%s", err, out)
@@ -130,6 +144,9 @@ func (c *Cluster) environ() []string {
 }
 
 func (c *Cluster) run() error {
+	if err := c.vouchForOrigin(); err != nil {
+		return err
+	}
 	up := []string{"up", "--data", c.Dir, "--listen", c.Listen, "--admin", c.Admin}
 	cmd := exec.Command(c.Program, slices.Concat(up, imitation, c.Flags)...)
 	cmd.Env = c.environ()

@@ -38,6 +38,51 @@ var restoreGuards = []guard{
 		symptom: `a cluster is founded, although --replace`,
 	},
 	{
+		name:    "machine-that-waits-names-its-cluster",
+		test:    test{"internal/daemon/instance", "TestARestoreIsNotFoundedBesideOldMachinesThatWait"},
+		symptom: `a cluster is founded, although cluster`,
+	},
+	{
+		name:    "no-founding-beside-a-restore-that-waits",
+		test:    test{"internal/daemon/instance", "TestARestoreIsNotFoundedBesideOldMachinesThatWait"},
+		symptom: `a cluster is founded, although another restore`,
+	},
+	{
+		name:    "old-machine-names-its-seeds",
+		test:    test{"internal/daemon/instance", "TestARestoreFollowsTheOldClusterToItsNewMachines"},
+		symptom: `a cluster is founded, although cluster`,
+	},
+	{
+		name:    "no-founding-beside-a-single-machine-elsewhere",
+		test:    test{"internal/daemon/instance", "TestASingleOldMachineMustBeSeenToHaveStopped"},
+		symptom: `a cluster is founded, although --replace`,
+	},
+	{
+		name:    "no-founding-beside-an-origin-at-an-unknown-port",
+		test:    test{"internal/daemon/instance", "TestAnOriginAtAnUnknownPortMustBeSeenToHaveStoppedOnEachHost"},
+		symptom: `a cluster is founded, although its port`,
+	},
+	{
+		name:    "no-founding-while-a-machine-is-being-restored",
+		test:    test{"internal/daemon/instance", "TestNoClusterIsFoundedWhileAMachineIsBeingRestored"},
+		symptom: `a cluster is founded, although m6`,
+	},
+	{
+		name:    "no-founding-while-a-machine-lacks-its-backup",
+		test:    test{"internal/daemon/instance", "TestNoClusterIsFoundedWhileAMachineIsBeingRestored"},
+		symptom: `a cluster is founded, although restored alike`,
+	},
+	{
+		name:    "remembered-flag-trusts-no-disk",
+		test:    test{"internal/daemon", "TestAMachineThatHasJoinedForgetsACopiedFlagThatTrustsDisks"},
+		symptom: `it asks for trust after 1h`,
+	},
+	{
+		name:    "no-empty-ledger-while-a-volume-is-unmounted",
+		test:    test{"internal/daemon/datadir", "TestInitFoundsNothingWhereAVolumeShouldBeMounted"},
+		symptom: `init gets <nil>`,
+	},
+	{
 		name:    "second-restore-still-supplants-the-first-cluster",
 		test:    test{"internal/daemon/instance", "TestAClusterStopsWhileASeedHasBeenRestoredTwice"},
 		symptom: `the old cluster sells on`,
