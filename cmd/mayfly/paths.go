@@ -13,12 +13,13 @@ import (
 )
 
 // remoteForm matches the start of a URL, and of a place on another host as scp names it. To the system each is a relative path.
-var remoteForm = regexp.MustCompile(`^[^/]+:/`)
+// The colons of a time of day do not count.
+var remoteForm, timeOfDay = regexp.MustCompile(`^[^/]+:`), regexp.MustCompile(`\d(:[0-5]\d)+(\D|$)`)
 
 // checkPath refuses a path that is meant for somewhere else.
 func checkPath(path string) error {
 	//guard:no-url-is-taken-for-a-path false
-	if remoteForm.MatchString(path) {
+	if remoteForm.MatchString(timeOfDay.ReplaceAllString(path, "0$2")) {
 		return errors.New("want a path on this machine, and not a URL or another host's: copy the files there or back yourself. A local name with a colon needs ./ before it")
 	}
 	return nil

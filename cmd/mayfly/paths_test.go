@@ -19,7 +19,7 @@ func TestNoCommandTakesAURLForAPath(t *testing.T) {
 		"up --data URL", "up --worker URL", "up --cluster URL", "up --ca URL", "up --secret-file URL", "up --tls-cert URL", "up --tls-key URL",
 		"up --nats-credentials URL", "up --nats-ca URL", "up --cluster cluster.toml",
 	} {
-		for _, url := range []string{"s3://my-bucket/mayfly", "file:/backups", "ada@vault:/backups"} {
+		for _, url := range []string{"s3://my-bucket/mayfly", "file:/backups", "ada@vault:/backups", "vault:backups", "vault:", "db1:2027/monday-10:30"} {
 			if regexp.MustCompile(`^(backups?|backups prune|restore) URL`).MatchString(line) {
 				url = strings.Replace(url, "s3:", "gs:", 1) // these take a bucket of S3's
 			}
@@ -40,7 +40,7 @@ func TestNoCommandTakesAURLForAPath(t *testing.T) {
 }
 
 func TestAPathMayHaveAColon(t *testing.T) {
-	for _, path := range []string{"monday-10:30", "backups/10:30/", "./s3://my-bucket", "/mnt/c:/backups", ""} {
+	for _, path := range []string{"monday-10:30", "2027-01-10T10:30:00+01:00", "backups/10:30/", "./s3://my-bucket", "/mnt/c:/backups", ""} {
 		if err := checkPath(path); err != nil {
 			t.Errorf("%s: %v", path, err)
 		}
