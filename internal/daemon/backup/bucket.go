@@ -132,6 +132,13 @@ func isOvertaken(err error) bool {
 	return hasCode(err, "PreconditionFailed", "ConditionalRequestConflict")
 }
 
+// isOutage reports whether a bucket has failed in a way that may pass.
+func isOutage(err error) bool {
+	_, isAnswer := errors.AsType[*smithy.OperationError](err)
+	_, isLink := errors.AsType[*net.OpError](err)
+	return isLink || errors.Is(err, io.ErrUnexpectedEOF) || isAnswer && retry.NewStandard().IsErrorRetryable(err)
+}
+
 // failed names the path in a request's error. Any but that of a missing object ends the session.
 func (b bucket) failed(path string, err error) error {
 	if err == nil {

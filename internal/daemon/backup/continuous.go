@@ -24,13 +24,22 @@ const (
 // Repeat adds a backup to a series every o.Every, and prunes and scrubs the series meanwhile, until ctx is done.
 // It tells of each backup and each failure, and goes on while the cluster or the bucket is down.
 func Repeat(ctx context.Context, data, where string, o Options, taken func(Manifest), failed func(error)) error {
-	return visit(ctx, where, func(locked context.Context, series place) error {
-		err := repeat(locked, data, series, o, taken, failed)
+	series, err := locate(ctx, where)
+	if err != nil {
+		return err
+	}
+	for wait := retryAfter; ; wait = min(2*wait, o.Every) {
+		err := series.visit(ctx, func(locked context.Context, series place) error {
+			return cmp.Or(repeat(locked, data, series, o, taken, failed), locked.Err())
+		})
 		if ctx.Err() != nil {
 			return nil
+		} else if !isOutage(err) {
+			return err
 		}
-		return cmp.Or(err, locked.Err())
-	})
+		failed(err)
+		clock.Sleep(ctx, wait)
+	}
 }
 
 // repeat only holds the series' lock in its own session, so that no failure of the vault ends it.
@@ -47,15 +56,15 @@ func repeat(ctx context.Context, data string, series place, o Options, taken fun
 	defer chores.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	// Only a new backup sets off a pruning, so a long outage does not wear the series away.
-	added, troubles := make(chan struct{}, 1), make(chan error, 64)
+	// Each try at a backup may set off a pruning, and tells it since when none has been added.
+	tried, troubles, lastAdded := make(chan time.Time, 1), make(chan error, 64), time.Now()
 	report := func(err error) {
 		select {
 		case troubles <- err:
 		case <-ctx.Done():
 		}
 	}
-	chores.Go(func() { keepPruning(ctx, series, o, added, report) })
+	chores.Go(func() { keepPruning(ctx, series, o, tried, report) })
 	chores.Go(func() {
 		for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = scrubEvery {
 			scrub(ctx, series, o.limiter(), report)
@@ -103,24 +112,27 @@ func repeat(ctx context.Context, data string, series place, o Options, taken fun
 			taken(m)
 			wait, retry = max(o.Every-time.Since(began), leastRest), retryAfter
 			flawed = slices.DeleteFunc(flawed, func(n int) bool { return slices.Contains(m.allShards(), n) }) // one that is down is still to be copied
-			if len(added) == 0 {
-				added <- struct{}{}
-			}
+			lastAdded = time.Now()
 		}
+		select {
+		case <-tried:
+		default:
+		}
+		tried <- lastAdded
 	}
 	return nil
 }
 
 // keepPruning prunes four times in o.Keep, and at least every hour. Each time may rewrite a full copy.
-func keepPruning(ctx context.Context, series place, o Options, added <-chan struct{}, report func(error)) {
+func keepPruning(ctx context.Context, series place, o Options, tried <-chan time.Time, report func(error)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-added:
-		}
-		if _, err := prune(ctx, series, o); err != nil {
-			report(fmt.Errorf("prune the series: %w", err))
+		case lastAdded := <-tried:
+			if _, err := pruneWatched(ctx, series, o, time.Since(lastAdded)); err != nil && ctx.Err() == nil {
+				report(fmt.Errorf("prune the series: %w", err))
+			}
 		}
 		clock.Sleep(ctx, min(o.Keep/4, time.Hour))
 	}

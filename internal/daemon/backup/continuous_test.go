@@ -2,39 +2,70 @@ package backup
 
 import (
 	"context"
-	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// Only the older of two backups has a table, and both are past their time. The card leads to no cluster, so each new one fails.
-func TestASeriesWhoseBackupsFailIsPruned(t *testing.T) {
-	t.Parallel()
-	b, data := newBench(t), t.TempDir()
-	b.add()
-	b.add(0)
+// dataOfNoCluster returns a data folder whose card leads to no cluster, so that each backup fails.
+func dataOfNoCluster(t *testing.T) string {
+	data := t.TempDir()
 	folder := golden.Must(datadir.Lock(data))
 	defer folder.Unlock()
 	must(t, folder.WriteCard(datadir.Card{Cluster: manifestOf("a").Cluster, LastInstance: "last", ShardHosts: []string{""}, Stores: []string{"disk"}}))
+	return data
+}
 
-	ctx, stop := context.WithCancel(t.Context())
+// Bug K143. Only the older of two backups has a table, and both are past their time.
+func TestASeriesWhoseBackupsFailIsPruned(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	b.add()
+	b.add(0)
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer stop()
-	o, failures := Options{Every: time.Second}, 0
-	must(t, Repeat(ctx, data, b.series, o, func(Manifest) { t.Fatal("a backup is taken") }, func(error) {
-		if failures++; failures == 3 {
+	must(t, Repeat(ctx, dataOfNoCluster(t), b.series, Options{Every: time.Second}, func(Manifest) { t.Error("a backup is taken") }, func(error) {
+		first, _ := os.Stat(b.dir(0))
+		if work, _ := os.Stat(filepath.Join(b.files, pruningDir)); first == nil && work == nil {
 			stop()
 		}
 	}))
-	var err error
-	if b.copies(0) > 0 {
-		err = errors.New("the erased table stays")
+	if must(t, b.read(1)); b.copies(0) > 0 {
+		t.Error("the erased table stays")
 	}
-	if golden.Must(Prune(t.Context(), b.series, o)); b.copies(0) > 0 {
-		t.Fatal("no pruning would have removed it")
+}
+
+func TestAnOutageThatIsWatchedAgesTheBackups(t *testing.T) {
+	const day = 24 * time.Hour
+	c := calendar{keep: 7 * day, now: time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)}
+	c.add(5*24, time.Hour)
+	for watched, want := range map[time.Duration]int{0: 0, day: 0, 3 * day: 1, 8 * day: len(c.all) - 1} {
+		if doomed := outdated(c.all, c.keep, c.now.Add(1000*day), watched, func(Listed) bool { return true }); len(doomed) != want {
+			t.Errorf("after a leap, and %v of failures, %d of %d go", watched, len(doomed), len(c.all))
+		}
 	}
-	knownissue.Expect(t, "K143", "the erased table stays", err)
+}
+
+// Bug K244.
+func TestBackupsOutlastABucketThatFailsAsTheyStart(t *testing.T) {
+	t.Parallel()
+	b, data := newBucketBench(t), dataOfNoCluster(t)
+	b.server.Meddle(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		refuse(w, http.StatusServiceUnavailable, "SlowDown")
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	must(t, Repeat(ctx, data, b.series, Options{Every: time.Second}, nil, func(err error) {
+		if b.server.Meddle(nil); !hasCode(err, "SlowDown") {
+			stop() // it has come to the cluster
+		}
+	}))
+	if err := Repeat(t.Context(), data, "s3://absent/series?endpoint="+b.server.Endpoint, Options{Every: time.Second}, nil, nil); !hasCode(err, "NoSuchBucket") {
+		t.Errorf("with a bucket that does not exist, it ends with %v", err)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -19,18 +18,15 @@ import (
 // outdated names the backups that are not to be kept. Of those within keep, all of the last hour
 // stay, the first of each hour for a day, and the first of each day. So does the latest. Where
 // any of those is partial, the first or latest that is not stays too.
-func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(Listed) bool) map[string]bool {
+func outdated(all []Listed, keep time.Duration, now time.Time, watched time.Duration, isWhole func(Listed) bool) map[string]bool {
 	type period struct {
 		start  time.Time
 		length time.Duration
 	}
 	names, hasWhole := map[string]bool{}, map[period]bool{} // the latter has each period with a backup that stays
 	longest := max(time.Hour, min(keep, 48*time.Hour))
-	if keep == 0 {
-		longest = math.MaxInt64
-	}
-	latestWhole, ages := "", agesOf(all, longest, now)
-	amongAll, amongHourly := agesOf(all, time.Hour, now), agesOf(all, 2*time.Hour, now)
+	latestWhole, ages := "", agesOf(all, longest, now, watched)
+	amongAll, amongHourly := agesOf(all, time.Hour, now, 0), agesOf(all, 2*time.Hour, now, 0)
 	for i, b := range all {
 		age, whole := ages[i], isWhole(b)
 		hour, day := period{b.Began.Truncate(time.Hour), time.Hour}, period{b.Began.Truncate(24 * time.Hour), 24 * time.Hour}
@@ -38,7 +34,7 @@ func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(List
 			wholeBefore, anyBefore := hasWhole[p]
 			return !anyBefore || whole && !wholeBefore
 		}
-		kept := age <= keep && (amongAll[i] <= time.Hour || isFirstOf(day) || amongHourly[i] <= 24*time.Hour && isFirstOf(hour))
+		kept := keep > 0 && age <= keep && (amongAll[i] <= time.Hour || isFirstOf(day) || amongHourly[i] <= 24*time.Hour && isFirstOf(hour))
 		if kept {
 			hasWhole[hour], hasWhole[day] = hasWhole[hour] || whole, hasWhole[day] || whole
 		}
@@ -53,9 +49,10 @@ func outdated(all []Listed, keep time.Duration, now time.Time, isWhole func(List
 	return names
 }
 
-// agesOf returns how old the backups count as. A lapse does not count: a gap beyond the longest that thinning leaves, and over twice
+// agesOf returns how old the backups count as. A lapse does not count: a gap beyond the longest that thinning leaves at its age, and over twice
 // as long as most near it. It is a leap of the clock or an outage, and after either the backups from before are wanted most.
-func agesOf(all []Listed, longest time.Duration, now time.Time) []time.Duration {
+// But the gap since the latest counts for as long as it has been watched, or what was erased would stay while backups fail.
+func agesOf(all []Listed, longest time.Duration, now time.Time, watched time.Duration) []time.Duration {
 	gaps := make([]time.Duration, len(all)) // gaps[i] follows all[i]
 	for i, b := range slices.Backward(all) {
 		gaps[i], now = now.Sub(b.Began), b.Began
@@ -65,12 +62,25 @@ func agesOf(all []Listed, longest time.Duration, now time.Time) []time.Duration 
 		near := slices.Concat(gaps[max(i-3, 0):i], gaps[i+1:min(i+4, len(gaps))])
 		slices.Sort(near)
 		//guard:lapse-ages-no-backup true
-		if gap := gaps[i]; gap <= longest || len(near) > 0 && gap <= 2*near[len(near)/2] {
+		if gap := gaps[i]; gap <= min(longest, thinnedGap(age)) || len(near) > 0 && gap <= 2*near[len(near)/2] {
 			age += max(gap, 0)
+		} else if i == len(all)-1 {
+			age += min(gap, watched)
 		}
 		ages[i] = age
 	}
 	return ages
+}
+
+// thinnedGap returns the longest gap that thinning leaves before a backup of an age.
+func thinnedGap(age time.Duration) time.Duration {
+	switch {
+	case age < time.Hour/2:
+		return time.Hour
+	case age < 22*time.Hour:
+		return 2 * time.Hour
+	}
+	return 48 * time.Hour
 }
 
 // Prune thins out a series, as outdated says, and returns how many backups it has removed. Whatever only
@@ -84,14 +94,19 @@ func Prune(ctx context.Context, where string, o Options) (removed int, _ error) 
 }
 
 func prune(ctx context.Context, series place, o Options) (removed int, _ error) {
+	return pruneWatched(ctx, series, o, 0)
+}
+
+// pruneWatched is for a process that has itself seen so much time pass with no new backup.
+func pruneWatched(ctx context.Context, series place, o Options, watched time.Duration) (removed int, _ error) {
 	err := series.visit(ctx, func(ctx context.Context, series place) (err error) {
-		removed, err = removeOutdated(ctx, series, o)
+		removed, err = removeOutdated(ctx, series, o, watched)
 		return err
 	})
 	return removed, err
 }
 
-func removeOutdated(ctx context.Context, series place, o Options) (removed int, _ error) {
+func removeOutdated(ctx context.Context, series place, o Options, watched time.Duration) (removed int, _ error) {
 	if _, err := list(series); err != nil {
 		return 0, err
 	}
@@ -106,7 +121,7 @@ func removeOutdated(ctx context.Context, series place, o Options) (removed int, 
 	}
 	limit, now, spoilt := o.limiter(), time.Now(), map[string]bool{}
 	for {
-		doomed := outdated(all, o.Keep, now, func(b Listed) bool {
+		doomed := outdated(all, o.Keep, now, watched, func(b Listed) bool {
 			m, err := b.Manifest()
 			return err == nil && m.Incomplete() == nil && !spoilt[b.Name]
 		})

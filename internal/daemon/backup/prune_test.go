@@ -29,7 +29,7 @@ func (c *calendar) add(count int, every time.Duration) {
 }
 
 func (c *calendar) prune() {
-	doomed := outdated(c.all, c.keep, c.now, func(Listed) bool { return !c.partial })
+	doomed := outdated(c.all, c.keep, c.now, 0, func(Listed) bool { return !c.partial })
 	c.all = slices.DeleteFunc(c.all, func(b Listed) bool { return doomed[b.Name] })
 }
 
@@ -59,6 +59,21 @@ func TestTwoLeapsInARowDoNotEmptyASeries(t *testing.T) {
 	c.add(2, 5*day)
 	if c.add(3, time.Hour); c.all[0] != oldest {
 		t.Errorf("the backups up to %v are gone", c.all[0].Began)
+	}
+}
+
+// Bug CC7.
+func TestALeapOfNearlyAllOfKeepDoesNotEmptyASeries(t *testing.T) {
+	for _, keep := range []time.Duration{2 * time.Hour, 24 * time.Hour, 48 * time.Hour} {
+		c := calendar{keep: keep, now: time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC)}
+		c.add(6, 10*time.Minute)
+		leap := c.now.Add(keep - time.Minute)
+		if c.add(1, keep-time.Minute); len(c.all) != 7 {
+			t.Errorf("after a leap of nearly %v, %d of 6 backups are left", keep, len(c.all)-1)
+		}
+		if c.add(int(keep/(10*time.Minute)), 10*time.Minute); c.all[0].Began.Before(leap) {
+			t.Errorf("a backup from before it outlasts a --keep of %v", keep)
+		}
 	}
 }
 

@@ -261,13 +261,13 @@ func TestASeriesThinsOutAsItAges(t *testing.T) {
 	for i := range 10*24*6 + 3 {
 		now = now.Add(10 * time.Minute)
 		all = append(all, Listed{Name: fmt.Sprintf("%08d", i), Began: now})
-		doomed := outdated(all, 7*24*time.Hour, now, func(Listed) bool { return true })
+		doomed := outdated(all, 7*24*time.Hour, now, 0, func(Listed) bool { return true })
 		all = slices.DeleteFunc(all, func(b Listed) bool { return doomed[b.Name] })
 	}
 	if oldest := now.Sub(all[0].Began); len(all) != 7+23+6 || oldest < 6*24*time.Hour || oldest > 7*24*time.Hour {
 		t.Errorf("%d are kept, for up to %v", len(all), oldest)
 	}
-	doomed := outdated(all[:4], 0, now, func(b Listed) bool { return b.Name <= all[1].Name })
+	doomed := outdated(all[:4], 0, now, 0, func(b Listed) bool { return b.Name <= all[1].Name })
 	if got := slices.Sorted(maps.Keys(doomed)); !slices.Equal(got, []string{all[0].Name, all[2].Name}) {
 		t.Errorf("of two whole and two partial ones, %v go", got)
 	}
