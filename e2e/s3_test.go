@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
@@ -45,6 +46,7 @@ func TestAServerThatIgnoresConditionsIsRefused(t *testing.T) {
 	server.Meddle(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 		if r.Method == http.MethodPut {
 			next.ServeHTTP(httptest.NewRecorder(), r)
+			w.Header().Set("ETag", `"granted"`)
 		} else {
 			next.ServeHTTP(w, r)
 		}
@@ -266,4 +268,23 @@ func TestFiveMachinesAreRestoredAtOnceIntoABucketThatLosesAnswers(t *testing.T) 
 	machines := s.foundAll()
 	check(t, machines[0].WaitReady(deadline(t)))
 	machines[0].has("route-1", saved)
+}
+
+// Bug BG5.
+func TestADeadMachineThatIsDrainedLeavesNoRecordInTheBucket(t *testing.T) {
+	t.Parallel()
+	server := awstest.StartS3(t)
+	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 0\nstore = [%q]", server.URL("p")), "mailboxes = 1"))
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	check(t, s.join(5, c).WaitReady(deadline(t)))
+	c.awaitMachine(s.host(5), admin.MachineUp)
+	c.allSettled()
+	hasData := func() bool { return len(must(filepath.Glob(filepath.Join(server.Dir, "p/store-4/data/*")))) > 0 }
+	if machines[4].Kill(); !hasData() {
+		t.Fatal("its shard has no objects")
+	}
+	succeeds(t, "", "drain", s.host(4), "--admin", c.Admin)
+	eventually(t, "its objects are erased", func() bool { return !hasData() })
 }

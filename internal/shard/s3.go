@@ -41,12 +41,23 @@ func (cfg Config) giveWay(ctx context.Context, cause error) {
 	})
 }
 
+// ErrBehind is a gate's word that a table or a bucket lacks work which the shard has done.
+var ErrBehind = errors.New("its --store is behind")
+
 // runOnBucket stays down for good once the bucket has been seen to go back. Nothing else might show it:
 // the witnesses know only of whole seconds. A damaged shard is tried again, since an operator may put the object back.
 func runOnBucket(ctx context.Context, cfg Config, gate Gate) error {
 	for ctx.Err() == nil {
-		err := keepServing(ctx, cfg, gate)
-		if errors.Is(err, bucket.ErrTaken) {
+		behind := false
+		err := keepServing(ctx, cfg, func(ctx context.Context, st store.Store) (func(context.Context, *Lease) error, error) {
+			st.(*bucket.Store).Hold(true)
+			keep, err := gate(ctx, st)
+			st.(*bucket.Store).Hold(err != nil)
+			behind = errors.Is(err, ErrBehind) || behind && err != nil
+			return keep, err
+		})
+		// Objects that are behind may give way to any others. The gate lets in only those that have more.
+		if errors.Is(err, bucket.ErrTaken) || behind && errors.Is(err, bucket.ErrWentBack) {
 			cfg.giveWay(ctx, err)
 			continue
 		}
@@ -63,4 +74,17 @@ func runOnBucket(ctx context.Context, cfg Config, gate Gate) error {
 		})
 	}
 	return nil
+}
+
+// EraseBucket erases the records of a shard that has left its cluster for good, unless its prefix is another's.
+func EraseBucket(ctx context.Context, cfg Config) error {
+	found, wanted, err := Inspect(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	//guard:shard-is-erased-only-in-its-own-prefix false
+	if found.Stamp != wanted {
+		return wanted.Admit(found.Stamp)
+	}
+	return bucket.Erase(ctx, cfg.URL, cfg.bucketName())
 }

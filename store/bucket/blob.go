@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,7 @@ type bulkyWrite struct {
 	claim store.Claim
 	batch store.Batch
 	done  func(error)
+	came  time.Time
 }
 
 // stage takes a write, unless it is sure to be refused. It is judged once its blob is stored.
@@ -33,11 +35,7 @@ func (s *Store) stage(w bulkyWrite) (taken bool) {
 		s.mu.Unlock()
 		return false
 	}
-	waiting := 0
-	for _, other := range s.staged {
-		waiting += other.batch.Size()
-	}
-	if waiting > blobsAtOnce*max(s.sizes.object, store.MaxBatch) && !s.draft {
+	if s.stagedBytes() > blobsAtOnce*max(s.sizes.object, store.MaxBatch) && !s.draft {
 		s.mu.Unlock()
 		w.done(errBehind)
 		return true
@@ -48,37 +46,58 @@ func (s *Store) stage(w bulkyWrite) (taken bool) {
 	return true
 }
 
+// stagedBytes needs mu.
+func (s *Store) stagedBytes() (n int) {
+	for _, w := range s.staged {
+		n += w.batch.Size()
+	}
+	return n
+}
+
 func (s *Store) keepStaging() {
-	places := make(chan struct{}, blobsAtOnce)
+	places, lane := make(chan struct{}, blobsAtOnce), &s.folder.blobs
 	for s.toStage.await(s.life) {
 		places <- struct{}{}
-		writes := s.takeStaged()
+		var size int
+		s.locked(func() { size = min(s.stagedBytes(), s.sizes.object, lane.width()/2) })
+		leave, err := lane.enter(s.life, size)
+		if err != nil {
+			break
+		}
+		writes, stale, hasMore := s.takeStaged(size)
+		for _, w := range stale {
+			w.done(errTooSlow)
+		}
 		s.tasks.Go(func() {
 			defer func() { <-places }()
+			defer leave(hasMore)
 			s.upload(writes)
 		})
 		clock.Sleep(s.life, blobGap)
 	}
-	for writes := s.takeStaged(); len(writes) > 0; writes = s.takeStaged() {
-		for _, w := range writes {
-			w.done(s.Err())
-		}
+	var left []bulkyWrite
+	s.locked(func() { left, s.staged = s.staged, nil })
+	for _, w := range left {
+		w.done(s.Err())
 	}
 }
 
-// takeStaged returns the writes for the next blob.
-func (s *Store) takeStaged() (writes []bulkyWrite) {
+// takeStaged returns the writes for a blob of about a size, and those whose callers have long given up. As in a [lane], the latest go first.
+func (s *Store) takeStaged(size int) (writes, stale []bulkyWrite, hasMore bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := 0
-	for size := 0; n < len(s.staged) && size < s.sizes.object; n++ {
-		size += s.staged[n].batch.Size()
+	from, to := 0, len(s.staged)
+	for ; to > 0 && size > 0; to-- {
+		size -= s.staged[to-1].batch.Size()
 	}
-	writes = s.staged[:n:n]
-	if s.staged = append([]bulkyWrite(nil), s.staged[n:]...); len(s.staged) > 0 {
+	for from < to && !s.draft && time.Since(s.staged[from].came) > patience {
+		from++
+	}
+	writes, stale = s.staged[to:], s.staged[:from]
+	if s.staged = slices.Clone(s.staged[from:to]); len(s.staged) > 0 {
 		s.toStage.ring()
 	}
-	return writes
+	return writes, stale, len(s.staged) > 0
 }
 
 func (s *Store) upload(writes []bulkyWrite) {
@@ -181,7 +200,7 @@ func (r *bundler) flush() {
 	r.uploads.Go(func() {
 		defer func() { <-r.places }()
 		defer r.s.release(b.id)
-		err := r.s.store(r.ctx, b)
+		err := r.s.folder.chores.carry(r.ctx, len(b.body), func() error { return r.s.store(r.ctx, b) })
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if err != nil {

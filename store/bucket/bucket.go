@@ -29,6 +29,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/store"
@@ -59,6 +60,7 @@ type Store struct {
 	tasks sync.WaitGroup
 
 	toSend, toStage, toSave bell
+	held                    atomic.Bool
 
 	mu         sync.Mutex
 	partitions partitions
@@ -159,6 +161,12 @@ func (s *Store) ServerBoot(store.Boot) store.Boot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.folder.bootOf(s.heads.last.id)
+}
+
+// Hold says whether to put off checkpoints, and so all deleting. That is for as long as these may be the wrong objects, which an operator will replace.
+func (s *Store) Hold(held bool) {
+	s.held.Store(held)
+	s.toSave.ring()
 }
 
 // Delay has each later request to the bucket first wait for as long as a function says.

@@ -111,6 +111,10 @@ func (s *Store) keepSaving() {
 	c := collector{Store: s, budgeted: time.Now()}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for s.awaitSave() {
+		//guard:bucket-that-is-held-changes-nothing false
+		if s.held.Load() {
+			continue
+		}
 		if err := c.round(s.life); err != nil && s.life.Err() == nil {
 			complaints.Do(func() {
 				slog.Warn("a shard cannot take a checkpoint, or collect its garbage", "at", s.folder.place, "err", err)

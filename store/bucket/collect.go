@@ -222,7 +222,7 @@ func (c *collector) relocate(ctx context.Context, blobs map[objectID]bool, now t
 			}
 		}
 	}
-	if _, err := c.folder.fill(ctx, items, entries); err != nil {
+	if _, err := c.folder.fill(ctx, &c.folder.chores, items, entries); err != nil {
 		return err
 	}
 	moves := c.newBundler(ctx)

@@ -264,3 +264,44 @@ func TestRivalsShareANote(t *testing.T) {
 		})
 	}
 }
+
+// Bug BG9.
+func TestAShardThatIsHeldChangesNothing(t *testing.T) {
+	story(t, usualSizes, func(t *testing.T, f *fake, _ *link, s *Store, c store.Claim) {
+		s.Hold(true)
+		time.Sleep(time.Second)
+		before := f.names("")
+		if time.Sleep(2 * sweepEvery); !slices.Equal(f.names(""), before) {
+			t.Fatalf("the objects %v have become %v", before, f.names(""))
+		}
+		s.Hold(false)
+		if time.Sleep(2 * usualSizes.saveEvery); len(f.names("log/")) > 0 {
+			t.Error("its log is not collected afterwards")
+		}
+	})
+}
+
+// Bug BG5.
+func TestAShardThatIsErasedKeepsNoRecordAndStopsItsOwner(t *testing.T) {
+	story(t, usualSizes, func(t *testing.T, f *fake, _ *link, s *Store, c store.Claim) {
+		check(t, s.Write(t.Context(), c, put("pack", "passport")))
+		time.Sleep(usualSizes.saveEvery + time.Second)
+		check(t, s.Write(t.Context(), c, put("blob", strings.Repeat("passport", usualSizes.bulk))))
+		check(t, s.Write(t.Context(), c, put("slot", "passport")))
+		time.Sleep(time.Second)
+		_, folder := f.connect()
+		if check(t, erase(t.Context(), folder)); len(f.holding("passport")) > 0 {
+			t.Errorf("%v keep it", f.holding("passport"))
+		}
+		puts := folder.puts.Load()
+		if check(t, erase(t.Context(), folder)); folder.puts.Load() != puts {
+			t.Error("it is written to again")
+		}
+		if _, err := s.Read(t.Context(), store.Counter("p")); !errors.Is(err, ErrTaken) {
+			t.Errorf("its owner's read ends with %v", err)
+		}
+		if _, next := f.open(t, usualSizes); valueOf(t, next, "p", "slot") != "" {
+			t.Error("it does not open empty")
+		}
+	})
+}

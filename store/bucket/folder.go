@@ -40,13 +40,18 @@ type folder struct {
 	draw   func() uint64 // a random number
 	delay  atomic.Pointer[func() time.Duration]
 
+	// Callers wait for the values that are read and the blobs that are written. All other bulk is a chore.
+	values, blobs, chores lane
+
 	puts, gets, lists, removes atomic.Uint64
 }
 
 func newFolder(s server, prefix, place string) *folder {
 	// The clock is in it, since an image of the process has the generator's state.
 	draw := func() uint64 { return rand.Uint64() ^ uint64(time.Now().UnixNano()) }
-	return &folder{server: s, prefix: prefix, place: place, pace: rate.NewLimiter(mostPuts-putBurst, putBurst), draw: draw}
+	f := &folder{server: s, prefix: prefix, place: place, pace: rate.NewLimiter(mostPuts-putBurst, putBurst), draw: draw}
+	f.values.allowed, f.blobs.allowed, f.chores.allowed = firstLane, firstLane, firstLane
+	return f
 }
 
 func (f *folder) requests() map[string]uint64 {
@@ -60,15 +65,20 @@ func (f *folder) bootOf(id uint64) store.Boot {
 	return max(1, store.Boot(h.Sum64()))
 }
 
-// request makes one that moves about so many bytes.
+// request makes one that moves about so many bytes. It may be silent for a second more with each MB, which a proxy may be passing on.
 func (f *folder) request(ctx context.Context, count *atomic.Uint64, size int, send func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*store.Timeout+time.Duration(size)*time.Microsecond)
-	defer cancel()
+	ctx, end := watch(ctx, 2*store.Timeout+time.Duration(size)*time.Microsecond)
+	defer end()
 	count.Add(1)
 	if draw := f.delay.Load(); draw != nil && !clock.Sleep(ctx, (*draw)()) {
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
-	return send(ctx)
+	err := send(ctx)
+	if err != nil && context.Cause(ctx) == errStalled {
+		f.close() // the others may have died too
+		return errStalled
+	}
+	return err
 }
 
 // An object is what was found under a name.

@@ -3,6 +3,7 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -19,6 +20,10 @@ const leastGap, mostGap = 5 * time.Millisecond, 200 * time.Millisecond
 // Each costs money, and CPU at both ends, so a server that is short of that would only get slower.
 const lateBeats = 4
 
+// Each slot repeats those that are under way. On a full link that would make them slower, and so longer, for good. So together
+// they have an allowance of bytes. It grows while that is what holds them up, and falls to the least once one is not prompt.
+const leastAllowance, prompt = 128 << 10, 250 * time.Millisecond
+
 // A log is this run's.
 type log struct {
 	confirmed  mark
@@ -27,6 +32,7 @@ type log struct {
 	beat       int          // counts those of keepSending
 	sentAt     int          // the beat of the last slot
 	usual      time.Duration
+	pace       pace
 	savedBytes int   // that the last checkpoint wrote
 	failure    error // of the last request, if it failed
 }
@@ -41,6 +47,41 @@ func (l *log) took(d time.Duration) {
 		l.usual -= step
 	}
 	l.usual = min(max(l.usual, 2*leastGap), 2*mostGap)
+}
+
+// A pace bounds the bytes of the slots that are under way.
+type pace struct {
+	sizes    []int // of those after the last that is confirmed
+	extra    int   // that they are allowed, beyond the least
+	pinched  bool  // one has been held up for that, since the last was confirmed
+	lastSent time.Time
+	lastTook time.Duration
+}
+
+// admit reports whether a slot may be sent, and if so counts it. One always may, and a second if that seems to hang.
+func (p *pace) admit(size int) bool {
+	total := size
+	for _, other := range p.sizes {
+		total += other
+	}
+	hangs := len(p.sizes) == 1 && time.Since(p.lastSent) > max(2*p.lastTook, prompt)
+	//guard:bucket-bounds-the-bytes-of-its-slots false
+	if len(p.sizes) > 0 && !hangs && total > leastAllowance+p.extra {
+		p.pinched = true
+		return false
+	}
+	p.sizes, p.lastSent = append(p.sizes, size), time.Now()
+	return true
+}
+
+// confirm notes that so many slots are confirmed, by one that has taken so long.
+func (p *pace) confirm(slots int, took time.Duration) {
+	if took > prompt {
+		p.extra = 0
+	} else if p.pinched {
+		p.extra += (leastAllowance + p.extra) / 16
+	}
+	p.sizes, p.pinched, p.lastTook = slices.Delete(p.sizes, 0, slots), false, took
 }
 
 // keepSending sends a slot and a read of the head at each beat at which they are wanted. So one slow request delays nobody for long.
@@ -70,6 +111,9 @@ func (s *Store) sendSlot() {
 	if len(l.tail) == 0 || l.sent.slot >= l.confirmed.slot+window || l.sent.end == l.end() && l.beat < l.sentAt+lateBeats {
 		return
 	}
+	if !l.pace.admit(len(l.tail)) {
+		return
+	}
 	l.sent, l.sentAt = mark{l.sent.slot + 1, l.end()}, l.beat
 	end, name := l.sent, slotName(s.run, l.sent.slot)
 	body := slot{l.confirmed, l.tail}.encode(s.heads.last.id, name)
@@ -81,6 +125,7 @@ func (s *Store) sendSlot() {
 			if !bytes.Equal(found.body, body) {
 				s.stop(ErrTaken)
 			} else if l.took(time.Since(began)); end.slot > l.confirmed.slot {
+				l.pace.confirm(int(end.slot-l.confirmed.slot), time.Since(began))
 				s.confirm(end)
 			}
 		}, err

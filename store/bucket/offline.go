@@ -40,6 +40,47 @@ func create(ctx context.Context, f *folder, z sizes, fill func(*Store) error) er
 	return nil
 }
 
+// Erase deletes the records of a shard that will never serve again. Whoever has it open stops, and it would open empty.
+// If there are none, it makes only a listing.
+func Erase(ctx context.Context, url, name string) error {
+	f, err := dial(ctx, url, name)
+	if err != nil {
+		return err
+	}
+	if err := erase(ctx, f); err != nil {
+		return fmt.Errorf("%s: %w", f.place, err)
+	}
+	return nil
+}
+
+func erase(ctx context.Context, f *folder) error {
+	s := newStore(f, usualSizes)
+	defer f.close()
+	names, err := f.listRecords(ctx)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	if _, err = s.raise(ctx); err == nil {
+		err = s.publish(ctx, fewTries, head{id: s.heads.last.id})
+	}
+	if err != nil && !errors.Is(err, ErrDamaged) { // with no head that can be read, nobody has it
+		return err
+	}
+	return f.removeAll(ctx, names)
+}
+
+// listRecords returns all of a shard's objects but its head and its seals.
+func (f *folder) listRecords(ctx context.Context) (names []string, _ error) {
+	all, err := f.listAll(ctx, "")
+	for _, o := range all {
+		_, _, isData := parseName(dataForm, o.name)
+		if _, _, isSlot := parseName(slotForm, o.name); isData || isSlot && o.size > 0 {
+			names = append(names, o.name)
+		}
+	}
+	return names, err
+}
+
 // AwaitIdle returns once nobody has written to a shard for so long. A shard that serves writes every second. That
 // only keeps two processes from taking it from each other in turn: no answer rests on it.
 func AwaitIdle(ctx context.Context, url, name string, quiet time.Duration) error {
@@ -126,6 +167,6 @@ func (v view) readUnder(ctx context.Context, h head, q store.Query) (store.Page,
 	}
 	pg, entries := ps[q.Partition].find(q)
 	pg.Boot = v.folder.bootOf(h.id)
-	_, err = v.folder.fill(ctx, pg.Items, entries)
+	_, err = v.folder.fill(ctx, &v.folder.values, pg.Items, entries)
 	return pg, err
 }

@@ -35,7 +35,7 @@ func (s *Store) StartRead(q store.Query, done func(store.Page, error)) {
 			s.tasks.Go(func() {
 				ctx, cancel := context.WithTimeout(s.life, patience)
 				defer cancel()
-				err := s.fill(ctx, pg.Items, entries)
+				err := s.fill(ctx, &s.folder.values, pg.Items, entries)
 				s.locked(leave)
 				filled <- cmp.Or(s.Err(), err)
 			})
@@ -57,8 +57,8 @@ func (s *Store) locked(do func()) {
 }
 
 // fill is [folder.fill]. A value is lost only if the shard is still this run's afterwards, since a later run's collector deletes blobs too.
-func (s *Store) fill(ctx context.Context, items []store.Item, entries []entry) error {
-	lost, err := s.folder.fill(ctx, items, entries)
+func (s *Store) fill(ctx context.Context, by *lane, items []store.Item, entries []entry) error {
+	lost, err := s.folder.fill(ctx, by, items, entries)
 	//guard:bucket-loses-no-value-to-a-later-runs-collector lost => lost && false
 	if err == nil && lost {
 		return s.checkHead(ctx)
@@ -67,7 +67,7 @@ func (s *Store) fill(ctx context.Context, items []store.Item, entries []entry) e
 }
 
 // fill gives items the values that their entries refer to, or [store.LostValue].
-func (f *folder) fill(ctx context.Context, items []store.Item, entries []entry) (lost bool, _ error) {
+func (f *folder) fill(ctx context.Context, by *lane, items []store.Item, entries []entry) (lost bool, _ error) {
 	var places []location
 	var values []*[]byte
 	for i, e := range entries {
@@ -75,7 +75,7 @@ func (f *folder) fill(ctx context.Context, items []store.Item, entries []entry) 
 			places, values = append(places, e.at), append(values, &items[i].Value)
 		}
 	}
-	err := f.fetch(ctx, places, func(i int, value []byte) error { *values[i] = value; return nil })
+	err := f.fetch(ctx, by, places, func(i int, value []byte) error { *values[i] = value; return nil })
 	for _, value := range values {
 		if *value == nil {
 			lost, *value = true, []byte(store.LostValue)
@@ -88,7 +88,7 @@ func (f *folder) fill(ctx context.Context, items []store.Item, entries []entry) 
 const bridged = 256 << 10
 
 // fetch gives the bytes at each of some locations to a function, on any goroutines. They are nil if they are missing, or wrong twice.
-func (f *folder) fetch(ctx context.Context, places []location, take func(i int, found []byte) error) error {
+func (f *folder) fetch(ctx context.Context, by *lane, places []location, take func(i int, found []byte) error) error {
 	order := make([]int, len(places))
 	for i := range order {
 		order[i] = i
@@ -108,7 +108,11 @@ func (f *folder) fetch(ctx context.Context, places []location, take func(i int, 
 		order = order[n:]
 		requests.Go(func() error {
 			for try := 1; len(wanted) > 0; try++ {
-				body, err := f.loadRange(ctx, first.object.name(), first.offset, end-first.offset)
+				var body []byte
+				err := by.carry(ctx, end-first.offset, func() (err error) {
+					body, err = f.loadRange(ctx, first.object.name(), first.offset, end-first.offset)
+					return err
+				})
 				if err != nil && !errors.Is(err, errMissing) {
 					return err
 				}

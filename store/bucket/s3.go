@@ -27,6 +27,7 @@ type server interface {
 	list(ctx context.Context, prefix, token string) (_ []listed, next string, _ error)
 	// remove deletes up to maxRemove objects.
 	remove(ctx context.Context, keys []string) error
+	// close ends the connections that are idle.
 	close()
 }
 
@@ -60,7 +61,7 @@ func dial(ctx context.Context, url, name string) (*folder, error) {
 		// Every object has its own checksums. The SDK's would make one that is damaged look like a request that has failed.
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		// A client of our own, whose connections close can end.
-		sdk.http = &http.Client{Transport: o.HTTPClient.(*awshttp.BuildableClient).GetTransport()}
+		sdk.http = &http.Client{Transport: watchedTransport{o.HTTPClient.(*awshttp.BuildableClient).GetTransport()}}
 		sdk.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 		o.HTTPClient = sdk.http
 	})
@@ -137,6 +138,11 @@ func (s *sdkServer) remove(ctx context.Context, keys []string) error {
 		return fmt.Errorf("delete %s: %s: %s", aws.ToString(e.Key), aws.ToString(e.Code), aws.ToString(e.Message))
 	}
 	return classify(err)
+}
+
+// IsDenied reports whether a bucket has refused the credentials.
+func IsDenied(err error) bool {
+	return errors.Is(err, errRefused) && statusOf(err) == http.StatusForbidden
 }
 
 func statusOf(err error) int {

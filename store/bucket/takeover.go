@@ -150,7 +150,11 @@ func (f *folder) loadLog(ctx context.Context, h head, last uint64, hints hints) 
 	slots := map[uint64]slot{}
 	load := func(ctx context.Context, n uint64) error {
 		name := slotName(h.log, n)
-		stored, err := f.load(ctx, name, cmp.Or(hints[n], largest))
+		var stored object
+		err := f.chores.carry(ctx, hints[n], func() (err error) {
+			stored, err = f.load(ctx, name, cmp.Or(hints[n], largest))
+			return err
+		})
 		var found slot
 		if err == nil {
 			found, err = decodeSlot(stored.body, h.id, name)
@@ -212,7 +216,7 @@ func (s slot) after(start uint64) (at int, records []byte) {
 // loadCheckpoint adds the partitions of a root to ps, or only the one that is named.
 func (f *folder) loadCheckpoint(ctx context.Context, root location, only string, ps partitions) error {
 	var all []frozen
-	err := f.fetch(ctx, []location{root}, func(_ int, stored []byte) (err error) {
+	err := f.fetch(ctx, &f.chores, []location{root}, func(_ int, stored []byte) (err error) {
 		if stored == nil {
 			return errLacks(root)
 		}
@@ -233,7 +237,7 @@ func (f *folder) loadCheckpoint(ctx context.Context, root location, only string,
 		}
 	}
 	now := time.Now()
-	return f.fetch(ctx, places, func(i int, stored []byte) error {
+	return f.fetch(ctx, &f.chores, places, func(i int, stored []byte) error {
 		if stored == nil {
 			return errLacks(places[i])
 		}

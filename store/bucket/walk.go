@@ -84,7 +84,7 @@ func (s *Store) fetchFrom(x index, first []byte, size int) (items []store.Item, 
 			break
 		}
 	}
-	return items, s.fill(s.life, items, entries)
+	return items, s.fill(s.life, &s.folder.chores, items, entries)
 }
 
 func (x index) sketch(first []byte, yield func(store.Sketch) bool) {

@@ -59,7 +59,7 @@ func (s *Store) StartClaim(b store.Bid, done func(store.Claim, error)) {
 func (s *Store) StartWrite(c store.Claim, b store.Batch, done func(error)) {
 	if err := c.Check(b); err != nil {
 		done(err)
-	} else if b.Size() < s.sizes.bulk || !s.stage(bulkyWrite{c, b, done}) {
+	} else if b.Size() < s.sizes.bulk || !s.stage(bulkyWrite{c, b, done, time.Now()}) {
 		entries := entriesOf(b, nil)
 		s.decide(func() (uint64, error) { return s.judge(c, entries) }, done)
 	}

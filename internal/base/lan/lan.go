@@ -38,6 +38,12 @@ func Dialer(silence time.Duration) *net.Dialer {
 	}
 }
 
+// QueueLittle is a dialer's Control. A write then returns only once nearly all its bytes have left, and so shows
+// the link's pace. The kernel would otherwise take megabytes at once. It does nothing but on Linux.
+func QueueLittle(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) { setMostUnsent(fd, 128<<10) })
+}
+
 // Relax gives a connection from [Dialer] the patience of any other, and spares it a probe each second.
 func Relax(c net.Conn) {
 	GiveUpAfter(c, 0)

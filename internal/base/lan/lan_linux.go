@@ -14,3 +14,7 @@ func setMinRetransmit(fd uintptr) {
 func setUserTimeout(fd uintptr, patience time.Duration) {
 	unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
 }
+
+func setMostUnsent(fd uintptr, bytes int) {
+	unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
+}

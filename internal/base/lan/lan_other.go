@@ -7,3 +7,5 @@ import "time"
 func setMinRetransmit(uintptr) {}
 
 func setUserTimeout(uintptr, time.Duration) {}
+
+func setMostUnsent(uintptr, int) {}

@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/ferrybook/mayfly/internal/base/awsconfig"
+	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/resolve"
 )
 
@@ -80,7 +81,9 @@ func (l Location) Key(name string) string {
 // the URL has none, come from wherever the AWS SDK looks for them.
 func (l Location) Client(ctx context.Context, options ...func(*s3.Options)) (*s3.Client, error) {
 	sender := awshttp.NewBuildableClient()
-	dial := resolve.Dialer(sender.GetDialer())
+	dialer := sender.GetDialer()
+	dialer.Control = lan.QueueLittle // since requests are timed by their progress
+	dial := resolve.Dialer(dialer)
 	sender = sender.WithTransportOptions(func(t *http.Transport) {
 		t.DialContext, t.MaxIdleConnsPerHost = dial, t.MaxIdleConns
 		// Over HTTP/2 all requests would share one connection, which one that is given up does not close.

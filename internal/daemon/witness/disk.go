@@ -281,7 +281,7 @@ func (d *disk) markLosses(ctx context.Context, found entry, v Verdict) error {
 	if d.lister == nil {
 		// An empty one is refused too. It could not say which records it had refilled, so
 		// its first count would put the real store behind.
-		return fmt.Errorf("its --store is behind: %s. Give the right one, or restore the data folders too", evidence)
+		return fmt.Errorf("%w: %s. Give the right one, or restore the data folders too", shard.ErrBehind, evidence)
 	}
 	// Before folder format 4 an entry named no cluster, and an accepted loss kept the old names. So such a disk
 	// may hold the only copy of a history that was given up, under the names of records that would refill.

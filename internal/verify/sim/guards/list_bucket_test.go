@@ -102,4 +102,24 @@ var bucketGuards = []guard{
 		test:    test{"internal/daemon/witness", "TestACopyOfABucketServesOnlyAfterARestore"},
 		symptom: `a copy: got <nil>`,
 	},
+	{
+		name:    "bucket-bounds-the-bytes-of-its-slots",
+		test:    test{"store/bucket", "TestANarrowLinkRecoversFromAPause"},
+		symptom: `writes end in time`,
+	},
+	{
+		name:    "bucket-that-is-held-changes-nothing",
+		test:    test{"store/bucket", "TestAShardThatIsHeldChangesNothing"},
+		symptom: `have become`,
+	},
+	{
+		name:    "shard-is-erased-only-in-its-own-prefix",
+		test:    test{"internal/shard", "TestAStrangerDoesNotEraseAShardInABucket"},
+		symptom: `a stranger gets <nil>`,
+	},
+	{
+		name:    "bucket-bounds-the-bytes-of-its-transfers",
+		test:    test{"store/bucket", "TestANarrowLinkThatIsOverloadedStillServesSomeInTime"},
+		symptom: `of the link`,
+	},
 }
