@@ -26,7 +26,8 @@ func (m *machine) awaitService(ctx context.Context, check func(context.Context) 
 	complaints := rate.Sometimes{Interval: 30 * time.Second}
 	for began := time.Now(); ; clock.Sleep(ctx, 500*time.Millisecond) {
 		err := check(ctx)
-		if !isUnavailable(err) || ctx.Err() != nil || !m.hasServed() && time.Since(began) > firstStartPatience {
+		mayPass := isUnavailable(err) || m.hasServed() && bucket.IsDenied(err) // its key may be about to be renewed
+		if !mayPass || ctx.Err() != nil || !m.hasServed() && time.Since(began) > firstStartPatience {
 			return err
 		}
 		complaints.Do(func() { slog.Warn("waiting for an outside service", "cause", err) })

@@ -1,13 +1,19 @@
 package daemon
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"sync/atomic"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
 
 func TestAStartOutlastsABusyServiceButNotAMistake(t *testing.T) {
@@ -32,5 +38,28 @@ func TestAStartOutlastsABusyServiceButNotAMistake(t *testing.T) {
 		if err := m.awaitService(t.Context(), m.checkFunctions); (err != nil) != (status == 404) {
 			t.Errorf("after one %s: %v", exception, err)
 		}
+	}
+}
+
+// Bug K244.
+func TestOnlyAMachineThatHasServedWaitsForABucketThatDeniesIt(t *testing.T) {
+	server := awstest.StartS3(t)
+	awstest.Credentials(t)
+	m := &machine{Settings: Settings{Data: t.TempDir()}}
+	start := func() error {
+		server.Meddle(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusForbidden) })
+		return m.awaitService(t.Context(), func(ctx context.Context) error {
+			defer server.Meddle(nil)
+			_, _, err := shard.Inspect(ctx, shard.Config{URL: server.URL("p")})
+			return err
+		})
+	}
+	if start() == nil {
+		t.Error("a first start waits")
+	}
+	folder := golden.Must(datadir.Lock(m.Data))
+	defer folder.Unlock()
+	if err := errors.Join(folder.WriteCard(datadir.Card{LastInstance: "last"}), start()); err != nil {
+		t.Errorf("a later one ends with %v", err)
 	}
 }
