@@ -849,3 +849,19 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BF7](bf7-restores-collided-in-one-database.md) Restores into one PostgreSQL database failed with "duplicate key"
 - [BF11](bf11-a-restore-tripped-on-uptime-json.md) `restore --all` refused a file that the waiting `up` had written
 - [BK7](bk7-the-restore-steps-needed-root.md) The manual's restore failed for the user whom it named
+- [BF2](bf2-a-series-stalled-after-a-restart.md) After a full restart, a series took no backup for over a minute
+- [BG1](bg1-a-late-put-spoilt-a-pruned-series.md) One upload that landed late left a series with no backup that restores
+- [BG2](bg2-empty-listings-pruned-a-needed-backup.md) Two empty listings made a pruning erase a backup that the latest needs
+- [BG3](bg3-a-pause-filled-a-narrow-link-for-good.md) After a pause of the bucket, the shards filled a narrow link for good
+- [BG4](bg4-an-empty-200-crashed-the-backups.md) An answer of 200 with no result crashed the backups
+- [BG5](bg5-a-drained-shard-kept-its-objects.md) A drained machine's objects kept erased details for good
+- [BG6](bg6-a-restart-never-ended-on-a-narrow-link.md) After a restart, the shards never started on a narrow link
+- [BG7 and BF9](bg7-a-series-kept-unfinished-uploads.md) A series kept the uploads of a backup that was killed
+- [BG8](bg8-dead-http2-connections-stopped-bookings.md) Over HTTP/2, a connection that died in silence stopped every route
+- [BG9](bg9-the-right-objects-counted-as-old.md) Shards stayed down after the right objects were put back
+- [BK1 and BK2](bk1-a-renewed-key-was-never-read.md) A renewed key stopped a cluster on a bucket, and its backups
+- [BK5](bk5-no-backup-to-a-locked-bucket.md) No backup could be written to a bucket with Object Lock
+- [CC7](cc7-a-leap-just-under-keep-emptied-a-series.md) A leap of the clock by just under `--keep` emptied a series
+- [K218](k218-a-hosts-folder-became-a-local-one.md) `mayfly backup host:backups` wrote a local folder
+- [K244, in part](k244-a-bucket-that-failed-at-a-start.md) A bucket that failed at the start ended `up`, or `backup --every`
+- [K143, in part](k143-a-series-whose-backups-failed-was-not-pruned.md) A series whose backups failed was never pruned

@@ -174,3 +174,5 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [other-ways-in.md](other-ways-in.md) | PostgreSQL against 0.2.0: two waits that were removed, and shared transactions, which lost |
 | [pacing-censuses.md](pacing-censuses.md) | in an overload shards keep one chief, whose pause spaces every kind of question; a slow network is no overload |
 | [readers-are-told.md](readers-are-told.md) | pages and streams of the log say how far they have read, and in which lineage; why the last entry is still checked |
+| [late-and-empty-answers.md](late-and-empty-answers.md) | why no late request or empty answer of a bucket spoils a series |
+| [narrow-links-to-a-bucket.md](narrow-links-to-a-bucket.md) | timing by progress; the allowance of slots, and lanes |

@@ -2,9 +2,11 @@ package backup
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,5 +69,33 @@ func TestBackupsOutlastABucketThatFailsAsTheyStart(t *testing.T) {
 	}))
 	if err := Repeat(t.Context(), data, "s3://absent/series?endpoint="+b.server.Endpoint, Options{Every: time.Second}, nil, nil); !hasCode(err, "NoSuchBucket") {
 		t.Errorf("with a bucket that does not exist, it ends with %v", err)
+	}
+}
+
+// Bug BF2. The one shard's control port hangs, and meanwhile the machine joins another instance.
+func TestABackupGivesUpOnceTheClusterHasRestarted(t *testing.T) {
+	t.Parallel()
+	data, secret := t.TempDir(), filepath.Join(t.TempDir(), "secret")
+	must(t, os.WriteFile(secret, []byte(strings.Repeat("s", 64)), 0o600))
+	folder := golden.Must(datadir.Lock(data))
+	defer folder.Unlock()
+	control := golden.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer control.Close()
+	card := datadir.Card{Cluster: "ours", LastInstance: "old", SecretFile: secret, ShardHosts: []string{"a"}, Stores: []string{"disk"}, ShardControls: []string{control.Addr().String()}}
+	card.Store.Instance, card.Store.Shards = "old", card.ShardControls
+	must(t, folder.WriteCard(card))
+	ended := make(chan error)
+	go func() {
+		_, err := Take(t.Context(), data, filepath.Join(t.TempDir(), "backup"), Options{})
+		control.Close()
+		ended <- err
+	}()
+	if call, err := control.Accept(); err == nil {
+		defer call.Close()
+	}
+	card.Store.Instance = "new"
+	must(t, folder.WriteCard(card))
+	if err := <-ended; err != errRestarted {
+		t.Errorf("it ends with %v", err)
 	}
 }

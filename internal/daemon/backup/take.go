@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -41,6 +42,8 @@ const (
 	stallTimeout = time.Minute
 	// catalogTimeout is time enough for the catalog to elect a leader. A backup can do without it.
 	catalogTimeout = 5 * time.Second
+	// cardPoll is how often a backup that is beginning looks whether the cluster has restarted.
+	cardPoll = 250 * time.Millisecond
 	// chunk is the most that is read from a shard in one turn at the rate limit.
 	chunk = 64 << 10
 )
@@ -105,7 +108,24 @@ func readCard(data string, into place, inSeries bool) (datadir.Card, error) {
 	case inSeries && slices.ContainsFunc(newManifest(card).Shards, isOutside):
 		return card, errors.New("a series is for shards on their own disks, or in a bucket: take a plain `mayfly backup`")
 	}
+	card.Path = data // as this process knows it
 	return card, checkOutside(into, data)
+}
+
+var errRestarted = errors.New("the cluster has restarted as the backup began: try again")
+
+// watchCard fails a backup once its machine has joined another instance of the cluster, until stop is called.
+// Every call under the old one's name would wait out its timeout.
+func watchCard(ctx context.Context, card datadir.Card, fail func(error)) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for clock.Sleep(ctx, cardPoll) {
+			if now, err := datadir.ReadCard(card.Path); err == nil && now.Store.Instance != "" && now.Store.Instance != card.Store.Instance {
+				fail(errRestarted)
+			}
+		}
+	}()
+	return stop
 }
 
 func newManifest(card datadir.Card) Manifest {
@@ -191,7 +211,7 @@ func dialControl(card datadir.Card) (*httpjson.Client, error) {
 }
 
 // download stores the dumps of the shards on disk, and notes them in the manifest.
-func (m *Manifest) download(ctx context.Context, card datadir.Card, into place, o Options, bases map[int]base) error {
+func (m *Manifest) download(ctx context.Context, card datadir.Card, into place, o Options, bases map[int]base) (err error) {
 	limit := o.limiter()
 	control, err := dialControl(card)
 	if err != nil {
@@ -199,7 +219,13 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into place, 
 	}
 	defer control.Close()
 	ctx, hangUp := context.WithCancelCause(ctx)
-	defer hangUp(nil)
+	defer func() {
+		if err != nil && context.Cause(ctx) == errRestarted {
+			err = errRestarted
+		}
+		hangUp(nil)
+	}()
+	begun := watchCard(ctx, card, hangUp)
 
 	if err := m.checkStores(ctx, card, control); err != nil {
 		return err
@@ -286,6 +312,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into place, 
 	if err := each(func(s *source) error { return s.confirm(ctx, shards) }); err != nil {
 		return err
 	}
+	begun()
 	dumps := make([]dumpRecords, len(m.Shards))
 	err = each(func(s *source) error {
 		dumps[s.shard] = dumpRecords{}
