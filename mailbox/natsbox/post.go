@@ -3,6 +3,7 @@ package natsbox
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -76,7 +77,9 @@ func Dial(cfg Config) (*Post, error) {
 
 // Send implements [mailbox.Sender].
 func (p *Post) Send(to mailbox.Address, letter []byte) {
-	if len(letter) <= mailbox.MaxLetter && validName(to.Name) {
+	if len(letter) > mailbox.MaxLetter {
+		slog.Error("a letter is too long for the mail, and is dropped", "to", to.Name, "bytes", len(letter))
+	} else if validName(to.Name) {
 		p.cfg.Faults.send(to, letter, p.dispatch)
 	}
 }

@@ -3,12 +3,20 @@ package mail
 import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
 // fullLetter is the size at which a letter leaves without waiting for more. No
 // single message is so large that the two together pass mailbox.MaxLetter.
 const fullLetter = 64 << 10
+
+// MaxAnswer is what makes that true of a reply. The rest of the room is for its other fields, and the letter's.
+const MaxAnswer = mailbox.MaxLetter - fullLetter - 16<<10
+
+// TooLong is the answer of a Failed outcome that stands for a longer one. The mail would
+// drop that, with all else in its letter, and the caller would ask the same again for ever.
+const TooLong = "the answer is too long for the mail"
 
 // An Outbox packs all that one turn sends to an address into one letter.
 type Outbox struct {
@@ -74,6 +82,10 @@ func (o *Outbox) SendPeer(to *Recipient, m *Peer) {
 
 // SendReply is the same for the next commonest.
 func (o *Outbox) SendReply(to mailbox.Address, m *Reply) {
+	if len(m.Answer) > MaxAnswer {
+		failed := *m
+		failed.Outcome, m = state.Outcome{Status: state.Failed, Answer: []byte(TooLong)}, &failed
+	}
 	d := o.draftFor(to)
 	d.body.Byte(byte(kindReply))
 	m.encode(&d.body)
