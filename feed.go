@@ -13,7 +13,7 @@ type Feeding interface {
 	// Items yields the scope's items as they are now.
 	Items(tx Tx, from string) iter.Seq[Item]
 	// Changes yields the items that a command has changed, as it left them. The answer is without its quotation.
-	// Index and Now are the command's, but the keys are as they are now: read only those that no later command changes.
+	// Index, Now and Version are the command's, but the keys are as they are now: read only those that no later command changes.
 	Changes(tx Tx, command, answer []byte, from string) iter.Seq[Item]
 }
 
@@ -29,6 +29,9 @@ type Item = struct {
 	// Items must ask Reached, and set Lapsed once it has. The item keeps its Due, and the feed tells of that change too.
 	Due    int64
 	Lapsed bool
-	// Retired is for Changes to yield, with nothing else set, if the command has retired the scope.
+	// Retired is ignored. Mayfly itself tells of a scope's retirement, when that takes effect.
 	Retired bool
+	// Skipped, with only a Key, says that the method has come so far and has nothing to send. A page can end only at
+	// what is yielded, so a method that may pass over many keys yields this for each.
+	Skipped bool
 }

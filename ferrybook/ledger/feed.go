@@ -24,8 +24,12 @@ func (Ledger) Items(tx mayfly.Tx, from string) iter.Seq[mayfly.Item] {
 		if code == OK && from <= TimetableKey && !yield(timetableItem(s.timetable(tx))) {
 			return
 		}
-		for _, j := range journeyRows(tx, from) {
-			if j.State != Pending && !yield(journeyItem(&j.Journey)) {
+		for key, j := range journeyRows(tx, from) {
+			item := mayfly.Item{Key: key, Skipped: true}
+			if j.State != Pending {
+				item = journeyItem(&j.Journey)
+			}
+			if !yield(item) {
 				return
 			}
 		}
@@ -52,7 +56,6 @@ func (Ledger) Changes(tx mayfly.Tx, command, answer []byte, from string) iter.Se
 		mustRead(err == nil && bad == nil)
 		switch c.Op {
 		case Retire:
-			yield(mayfly.Item{Retired: true})
 		case Open, Alter, Cancel:
 			if from <= TimetableKey && !yield(timetableItem(a.Timetable)) || c.Op != Cancel {
 				return
@@ -60,7 +63,11 @@ func (Ledger) Changes(tx mayfly.Tx, command, answer []byte, from string) iter.Se
 			s, code := loadSailing(tx)
 			mustRead(code == OK)
 			for b, ok := range s.bookings(tx, from) {
-				if mustRead(ok); b.Cancelled && !yield(bookingItem(&b)) {
+				item := mayfly.Item{Key: b.Name, Skipped: true}
+				if mustRead(ok); b.Cancelled {
+					item = bookingItem(&b)
+				}
+				if !yield(item) {
 					return
 				}
 			}

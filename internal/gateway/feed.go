@@ -53,6 +53,7 @@ type feed struct {
 	following map[string]followed
 	after     map[string]position // of the routes that have yet to be followed, or to be told of as deleted
 	refreshed bool                // the catalog has answered since the call began
+	reserved  int                 // of the gateway's followers
 	listed    uint64              // the catalog's edition at the last list
 
 	mu          sync.Mutex // guards the rest
@@ -71,10 +72,14 @@ func (e *Endpoint) serveFeed(g *Gateway, w http.ResponseWriter, r *http.Request)
 		Refuse(w, err)
 		return
 	}
+	if w, ours := w.(*response); ours {
+		w.stayOpen(r)
+	}
 	ctx, stop := context.WithCancel(r.Context())
+	defer f.reserve(0)
 	defer f.followers.Wait()
 	defer stop()
-	f.followers.Go(func() { f.keepListed(ctx) })
+	f.followers.Go(func() { f.keepListed(ctx); stop() })
 	f.followers.Go(func() { f.awaitIsolation(ctx); stop() })
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	w.Header().Set("X-Accel-Buffering", "no")
@@ -122,10 +127,30 @@ func (g *Gateway) newFeed(e *Endpoint, w http.ResponseWriter, r *http.Request) (
 		return nil, &Problem{Status: http.StatusNotFound, Code: "not_found", Detail: "this state machine has calls of its own; /openapi.json lists them"}
 	case g.backend.Known == nil:
 		return nil, errUnavailable
-	case g.followers.Load() >= maxFollowers:
+	case g.followers.Load() >= maxFollowers, !f.reserve(len(f.groups())):
 		return nil, errOverloaded
 	}
 	return f, nil
+}
+
+// groups returns the feed's routes, as far as the gateway knows.
+func (f *feed) groups() []group.Group {
+	return slices.DeleteFunc(f.gateway.backend.Known(), func(g group.Group) bool { return g.Machine != f.machine || !f.shows(g.Name) })
+}
+
+// reserve counts so many routes as the feed's, before they are followed. It gets no more than it has while the others are at the limit.
+func (f *feed) reserve(routes int) bool {
+	for all := &f.gateway.followers; ; {
+		was := all.Load()
+		others := was - int64(f.reserved)
+		if routes > f.reserved && others >= maxFollowers {
+			return false
+		}
+		if all.CompareAndSwap(was, others+int64(routes)) {
+			f.reserved = routes
+			return true
+		}
+	}
 }
 
 // write sends the lines until the consumer has gone.
@@ -207,7 +232,7 @@ func (f *feed) awaitIsolation(ctx context.Context) {
 	}
 }
 
-// keepListed keeps a follower on each route.
+// keepListed keeps a follower on each route. It returns early if the gateway has no room for new ones.
 func (f *feed) keepListed(ctx context.Context) {
 	b, refreshed := &f.gateway.backend, make(chan struct{})
 	f.followers.Go(func() {
@@ -226,7 +251,11 @@ func (f *feed) keepListed(ctx context.Context) {
 			edition = b.Edition()
 		}
 		if edition == 0 || edition != f.listed {
-			f.list(ctx)
+			groups := f.groups()
+			if !f.reserve(len(groups)) {
+				return
+			}
+			f.list(ctx, groups)
 			f.listed = edition
 		}
 		select {
@@ -271,8 +300,7 @@ func (f *feed) checkName(ctx context.Context) {
 
 // list compares the followers with the catalog. This gateway's list may
 // be older than a consumer's position. So no position is given up until the catalog has answered.
-func (f *feed) list(ctx context.Context) {
-	groups := slices.DeleteFunc(f.gateway.backend.Known(), func(g group.Group) bool { return g.Machine != f.machine || !f.shows(g.Name) })
+func (f *feed) list(ctx context.Context, groups []group.Group) {
 	exists := make(map[string]bool, len(groups))
 	for _, g := range groups {
 		exists[g.Name] = true
@@ -320,11 +348,7 @@ func (f *feed) list(ctx context.Context) {
 		}
 		life, stop := context.WithCancel(ctx)
 		f.following[g.Name] = followed{g.ID, stop}
-		f.gateway.followers.Add(1)
-		f.followers.Go(func() {
-			defer f.gateway.followers.Add(-1)
-			newFollower(f, r, p).run(life)
-		})
+		f.followers.Go(func() { newFollower(f, r, p).run(life) })
 	}
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/solo"
 )
 
@@ -85,6 +87,9 @@ func (loans) Items(tx state.Tx, from string) iter.Seq[state.Item] {
 		for key, value := range tx.Scan(max(from, "a")) {
 			l := loanOf(value)
 			lapsed := l.due != 0 && (closed && l.due+l.grace <= loanOf(closing).due || !closed && tx.Reached(l.due+l.grace))
+			if lapsed && key == "odd" {
+				panic("an odd loan")
+			}
 			if !yield(l.item(key, lapsed, closed)) {
 				return
 			}
@@ -123,6 +128,7 @@ type lender struct {
 	dice   *rand.Rand
 	groups map[string]*loanGroup
 	flaky  bool
+	roomy  bool // its pages are as large as they are asked to be
 	ids    int
 	truth  map[string][]string // each item's states, by route/scope/key
 	ends   map[string]int64    // of those that have yet to lapse
@@ -133,7 +139,21 @@ type loanGroup struct {
 	listed  group.Group
 	down    bool
 	trimmed uint64
+
+	// These are for one that sleeps when it has had no call for a second.
+	term    uint64
+	sleepAt time.Time
 }
+
+// call keeps a group that may sleep awake, or wakes it.
+func (g *loanGroup) call() {
+	if g.asleep() {
+		g.term++
+	}
+	g.sleepAt = time.Now().Add(time.Second)
+}
+
+func (g *loanGroup) asleep() bool { return g.term != 0 && time.Now().After(g.sleepAt) }
 
 func newLender(t *testing.T, seed uint64, routes ...string) *lender {
 	l := &lender{
@@ -191,11 +211,23 @@ func (l *lender) Do(ctx context.Context, to group.Group, r mail.Request) (o stat
 				err = groupclient.ErrBusy
 			case r.From != 0 && r.From <= g.trimmed:
 				o = state.Outcome{Status: state.Trimmed}
+			case r.Recheck && g.asleep():
+				err = groupclient.ErrAsleep
 			default:
+				if r.KeepsAwake() {
+					g.call()
+				}
+				if r.Ended != nil && g.term != 0 {
+					r.Ended(mail.End{Term: g.term, LogIndex: 1})
+				}
 				if len(r.Body) > 0 {
 					g.Advance(time.Since(time.UnixMilli(g.Now)))
 				}
-				o = g.Feed(r.From, r.Body, 100+l.dice.IntN(400))
+				size := 100 + l.dice.IntN(400)
+				if l.roomy {
+					size = cmp.Or(r.Bytes, state.MaxHistory)
+				}
+				o = g.Feed(r.From, r.Body, size)
 			}
 		})
 		select {
@@ -598,4 +630,250 @@ func TestASlowConsumerOnlyFallsBehind(t *testing.T) {
 		b.expect("r reset")
 		b.compare(nil)
 	}))
+}
+
+// Bugs BD6 and BE11. No call lasts for a tenth of either command's lines.
+func TestAConsumerGetsPastALargeCommandInShortCalls(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		synctest.Test(t, settled(func(t *testing.T) {
+			l := newLender(t, seed, "r")
+			b := l.borrower()
+			b.follow(time.Second)
+			for i := range 1200 {
+				l.write("r", "s", fmt.Sprint("lend k", i, " ", []int{60_000, 3_600_000}[i%2]))
+			}
+			l.write("r", "few", "lend k 60000")
+			l.write("r", "few", "lend l 3600000")
+			b.follow(30 * time.Second)
+			time.Sleep(time.Minute)
+			for _, scope := range []string{"few", "s"} {
+				l.write("r", scope, "close")
+				l.write("r", scope, "retire")
+			}
+			for range 400 {
+				b.follow(350 * time.Millisecond)
+			}
+			b.expect("r reset")
+			b.compare(nil)
+		}))
+	}
+}
+
+// What is one request's worth of items for one leader may be more for the next.
+func TestAPositionAmidACommandHoldsThoughThatComesWhole(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "r")
+		b := l.borrower()
+		b.follow(time.Second)
+		l.write("r", "s", "lend k1 3600000")
+		l.write("r", "s", "lend k2 3600000")
+		b.follow(time.Second)
+		p, _ := parsePosition(b.positions["r"])
+		l.write("r", "s", "close")
+		p.amid.key, b.states["r/s/k1"] = "k2", append(b.states["r/s/k1"], "closed")
+		b.positions["r"] = string(p.appendText(nil))
+		b.follow(time.Second)
+		b.compare(nil)
+	}))
+}
+
+// Bug BD4. They take more bytes than one look may.
+func TestTheLapsesOfARushAreToldInFiveSeconds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "r")
+		l.roomy = true
+		l.gateway.endpoints[0].Change = func(out *Reply, c *state.Change) error {
+			out.Text("scope", c.Scope)
+			out.Text("key", c.Key)
+			out.Text("value", strings.TrimSpace(string(c.Value)))
+			return nil
+		}
+		release, _ := state.Describe(paddedLoans{})
+		l.groups["r"].Group = solo.New(solo.Config{Release: release, Version: 1, Now: time.Now().UnixMilli()})
+		b := l.borrower()
+		b.follow(time.Second)
+		for i := range 1200 {
+			l.write("r", "s", fmt.Sprint("lend k", i, " ", 5000+i/2))
+		}
+		b.follow(5*time.Second + 5*time.Second)
+		b.expect("r reset")
+		b.compare(nil)
+	}))
+}
+
+// paddedLoans take 10 KB each once they have lapsed.
+type paddedLoans struct{ loans }
+
+func (m paddedLoans) Items(tx state.Tx, from string) iter.Seq[state.Item] {
+	return func(yield func(state.Item) bool) {
+		for item := range m.loans.Items(tx, from) {
+			if item.Value = append(item.Value, bytes.Repeat([]byte(" "), 10_000)...); !yield(item) {
+				return
+			}
+		}
+	}
+}
+
+// Bug BM6.
+func TestAPanicAtALapseIsTrouble(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "r")
+		l.groups["r"].Panicked = func(*state.Panic) {}
+		l.write("r", "s", "lend odd 2000")
+		b := l.borrower()
+		if b.follow(10 * time.Second); len(b.events) < 2 || !strings.Contains(b.events[1], "an odd loan") {
+			t.Errorf("the consumer is told %q", b.events)
+		}
+	}))
+}
+
+func TestARouteThatIsDownIsTroubleOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "r")
+		l.groups["r"].down = true
+		time.AfterFunc(40*time.Second, func() { l.change(func() { l.groups["r"].down = false }) })
+		b := l.borrower()
+		b.follow(time.Minute)
+		b.expect("r reset", "r: the route does not answer")
+	}))
+}
+
+// Bug BD7. The route is awake for a second, at any moment between two looks.
+func TestTheLapsesOfASleeperAreToldHoweverShortItsWake(t *testing.T) {
+	t.Parallel()
+	for wakeAt := 20 * time.Second; wakeAt < 22*time.Second; wakeAt += 300 * time.Millisecond {
+		synctest.Test(t, settled(func(t *testing.T) {
+			l := newLender(t, 1, "r")
+			g := l.groups["r"]
+			g.term = 1
+			l.write("r", "s", "lend k 10000")
+			var asleepIn uint64
+			time.AfterFunc(5*time.Second, func() { l.change(func() { asleepIn = g.term }) })
+			time.AfterFunc(wakeAt, func() {
+				l.change(func() {
+					if g.term != asleepIn {
+						t.Error("the feed has woken the route")
+					}
+					g.call()
+				})
+			})
+			b := l.borrower()
+			b.follow(time.Minute)
+			b.compare(map[string]bool{"r/s/k": true})
+			l.change(func() {
+				if g.term > asleepIn+2 || !g.asleep() {
+					t.Errorf("the route has woken %d times", g.term-asleepIn)
+				}
+			})
+		}))
+	}
+}
+
+// open begins a call that lasts until the test ends, and returns its answer once it has been admitted or refused.
+func (l *lender) open(body string) *response {
+	e := l.gateway.endpoints[0]
+	x := &exchange{head: head{grant: l.grant}, call: call{Request: Request{endpoint: e}, start: time.Now()}}
+	w := &response{header: http.Header{}, to: &borrower{lender: l, open: map[string][]feedLine{}, states: map[string][]string{}, positions: map[string]string{}}, gateway: l.gateway, exchange: x}
+	ctx, cancel := context.WithTimeout(l.Context(), 10*time.Second)
+	go func() {
+		defer cancel()
+		l.gateway.serveEndpoint(&x.call, []byte(body), w, httptest.NewRequestWithContext(ctx, "POST", e.Path, nil))
+	}()
+	synctest.Wait()
+	return w
+}
+
+// Bug BL2. The first feed has yet to start most of its followers when the second calls.
+func TestAFeedCountsWithAllItsRoutesFromTheStart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1)
+		var all []group.Group
+		l.gateway.backend.Known = func() (known []group.Group) {
+			l.change(func() { known = slices.Clone(all) })
+			return known
+		}
+		l.gateway.followers.Store(maxFollowers - 2*listStarts)
+		l.open("")
+		l.open("")
+		l.change(func() {
+			for i := range 2 * listStarts {
+				all = append(all, group.Group{ID: group.ID(i + 1), Name: fmt.Sprint("r", i), Machine: "loans"})
+			}
+		})
+		if time.Sleep(time.Second); l.gateway.followers.Load() != maxFollowers || l.gateway.handlers.inside.Load() != 1 {
+			t.Errorf("of two feeds that called before the routes were known, %d go on", l.gateway.handlers.inside.Load())
+		}
+		time.Sleep(time.Minute)
+		if first, second := l.open(""), l.open(""); first.status != http.StatusOK || second.overload == nil {
+			t.Errorf("with room for one, two feeds are answered %d and %d", first.status, second.status)
+		}
+		if time.Sleep(time.Minute); l.gateway.followers.Load() != maxFollowers-2*listStarts {
+			t.Errorf("%d followers are counted when all have gone", l.gateway.followers.Load())
+		}
+	}))
+}
+
+// Bug BL4.
+func TestAnOpenFeedKeepsNoRoomForItsBody(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "r")
+		w := l.open(`{"parts":1}`)
+		if held := l.gateway.handlerBytes.Load(); w.status != http.StatusOK || held != 0 {
+			t.Errorf("the feed is answered %d, and keeps %d bytes", w.status, held)
+		}
+		if time.Sleep(time.Minute); l.gateway.handlerBytes.Load() != 0 {
+			t.Errorf("%d bytes are counted when it has gone", l.gateway.handlerBytes.Load())
+		}
+	}))
+}
+
+// afterALeap has a consumer follow, in short calls, more loans than a position can list, whose lapses are put off.
+func afterALeap(t *testing.T, seed uint64, joinsAfter time.Duration, alsoLend string) *borrower {
+	l, dice := newLender(t, seed, "r"), rand.New(rand.NewPCG(seed, 1))
+	l.write("r", "s", "lend early 1000")
+	for i := range 2 * maxLate {
+		l.write("r", "s", fmt.Sprint("lend k", i, " ", 5000+dice.IntN(10_000), " 30000"))
+	}
+	l.write("r", "s", alsoLend)
+	time.Sleep(joinsAfter)
+	b := l.borrower()
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); {
+		b.follow(time.Duration(100+dice.IntN(8000)) * time.Millisecond)
+	}
+	b.follow(time.Minute)
+	return b
+}
+
+// Bug K262.
+func TestManyLapsesThatArePutOffResetNoConsumer(t *testing.T) {
+	t.Parallel()
+	for seed, joinsAfter := range []time.Duration{0, 0, 20 * time.Second, 38 * time.Second} {
+		synctest.Test(t, settled(func(t *testing.T) {
+			b := afterALeap(t, uint64(seed), joinsAfter, "lend later 50000")
+			b.expect("r reset")
+			old := map[string]bool{}
+			for name := range b.truth {
+				old[name] = joinsAfter > 0
+			}
+			b.compare(old)
+		}))
+	}
+}
+
+func TestALapseThatOvertakesManyResetsNoConsumer(t *testing.T) {
+	t.Parallel()
+	var again error
+	synctest.Test(t, settled(func(t *testing.T) {
+		if b := afterALeap(t, 1, 0, "lend short 16000"); len(b.events) > 1 {
+			again = fmt.Errorf("the consumer is told %q", b.events)
+		}
+	}))
+	knownissue.Expect(t, "K262", `"r reset" "r reset"`, again)
 }

@@ -18,6 +18,8 @@ import (
 // errUndone means that a route can no longer say what has happened since a position.
 var errUndone = errors.New("the position has been trimmed or undone")
 
+const unreadableAnswer = "the route's answer could not be read"
+
 // A follower makes one route's lines of a feed.
 //
 // A consumer that has nothing is given the items a page at a time. Each page is of one index. It goes out after
@@ -58,7 +60,8 @@ func newFollower(f *feed, r *route, p position) *follower {
 }
 
 func (f *follower) begin(p position) {
-	f.position, f.lapses = p, lapses{dues: map[state.Name]due{}, known: p.earliest == 0}
+	f.position, f.lapses = p, lapses{dues: map[state.Name]due{}, known: p.earliest == 0, most: maxLapses, term: p.end.Term}
+	f.lastTold, f.marked = p.lapsed, p.lapsed
 	for _, l := range p.late {
 		f.dues[l.Name] = due{at: l.due}
 	}
@@ -104,6 +107,8 @@ func (f *follower) ask(ctx context.Context, r mail.Request, large bool) (state.O
 		switch f.answers = err == nil; {
 		case err == groupclient.ErrAsleep:
 			return o, err
+		case err == groupclient.ErrTimeout:
+			f.complain(ctx, "the route does not answer")
 		case err != nil:
 		case o.Status == state.Trimmed:
 			return o, errUndone
@@ -169,7 +174,7 @@ func (f *follower) unreadable(ctx context.Context, err error) error {
 		return err
 	}
 	broken(f.route, err)
-	f.complain(ctx, "the route's answer could not be read")
+	f.complain(ctx, unreadableAnswer)
 	<-ctx.Done()
 	return ctx.Err()
 }
@@ -207,6 +212,7 @@ func (f *follower) await(ctx context.Context) error {
 		}
 		if t.end != (mail.End{}) && state.NextOfPage(t.Answer) >= f.next {
 			f.end = t.end
+			f.noteTerm(t.end.Term)
 		}
 		return f.take(ctx, t.Answer, math.MaxInt64)
 	}
@@ -244,21 +250,29 @@ func (f *follower) takeChanges(ctx context.Context, changes state.Changes, last 
 			}
 		}
 	}
-	f.next = max(f.next, min(changes.Next, last+1))
+	f.reach(min(changes.Next, last+1))
 	f.mark(ctx)
 	return nil
 }
 
 func (f *follower) change(ctx context.Context, c *state.Change) error {
+	var had amid
+	if c.Index == f.next {
+		had = f.amid
+	}
 	switch {
-	case c.Kind == state.ManyItems && f.has(state.Name{Scope: c.Scope}):
-		return f.walk(ctx, state.View{Kind: state.ViewCommand, Index: c.Index}, func(c *state.Change) error { return f.change(ctx, c) })
-	case c.Kind == state.ScopeRetired:
+	case c.Kind == state.ScopeRetired, c.Kind == state.ManyItems && had.retiring:
+		c.Kind = state.ScopeRetired
 		//guard:feed-tells-lapses-before-retirement skip
 		if err := f.endScope(ctx, c); err != nil {
 			return err
 		}
-	case !f.has(c.Name):
+	case c.Kind == state.ManyItems && f.has(state.Name{Scope: c.Scope}):
+		f.markAmid(ctx, c, had)
+		v := state.View{Kind: state.ViewCommand, Index: c.Index, From: state.Name{Key: had.key}}
+		return f.walk(ctx, v, func(c *state.Change) error { return f.change(ctx, c) }, func(key string) { f.markAmid(ctx, c, amid{key: key}) })
+	//guard:feed-repeats-nothing-amid-a-command !f.has(c.Name), had.retiring, c.Key < had.key => !f.has(c.Name)
+	case !f.has(c.Name), had.retiring, c.Key < had.key:
 		return nil
 	default:
 		f.track(c)
@@ -266,10 +280,17 @@ func (f *follower) change(ctx context.Context, c *state.Change) error {
 	return f.line(ctx, c)
 }
 
-// walk shows take a view that no later command changes.
-func (f *follower) walk(ctx context.Context, v state.View, take func(*state.Change) error) error {
-	for more := true; more; {
-		o, err := f.ask(ctx, mail.Request{Command: state.Command{Body: firstPart(v).Encode()}}, true)
+// markAmid sends a position amid a change's command. One goes before each request for
+// more of it, so a consumer keeps what it has had, and no line is left without a position at a reset.
+func (f *follower) markAmid(ctx context.Context, c *state.Change, a amid) {
+	f.next, f.amid = c.Index, a
+	f.mark(ctx)
+}
+
+// walk shows take a view of one scope that no later command changes. Between two pages it tells goesOn the next key.
+func (f *follower) walk(ctx context.Context, v state.View, take func(*state.Change) error, goesOn func(key string)) error {
+	for {
+		o, err := f.ask(ctx, mail.Request{Command: state.Command{Body: v.Encode()}}, true)
 		if err != nil {
 			return err
 		}
@@ -282,17 +303,18 @@ func (f *follower) walk(ctx context.Context, v state.View, take func(*state.Chan
 				return err
 			}
 		}
-		f.flush(ctx)
-		v, more = rest(v, sight)
+		if v.From = sight.Next; !sight.More {
+			return nil
+		}
+		goesOn(v.From.Key)
 	}
-	return nil
 }
 
 // firstPart returns as much of a view as one request takes.
 func firstPart(v state.View) state.View {
 	size := 0
 	for i, n := range v.Names {
-		if size += len(n.Scope) + len(n.Key) + 4; size > 16<<10 {
+		if size += len(n.Scope) + len(n.Key) + 4; size > state.MaxBody/2 {
 			v.Names = v.Names[:i]
 			break
 		}
@@ -332,7 +354,7 @@ func (f *follower) look(ctx context.Context, v state.View, quiet bool) (state.Si
 	case err != nil:
 		err = f.unreadable(ctx, err)
 	case f.next == 0:
-		f.next, f.lapsed, f.listing = o.Index+1, o.At, true
+		f.next, f.lapsed, f.marked, f.listing = o.Index+1, o.At, o.At, true
 		beginLine(&f.out, f.route.Name)
 		f.out.Raw("reset", "true")
 		f.out.End()
@@ -381,11 +403,13 @@ func (f *follower) line(ctx context.Context, c *state.Change) error {
 // mark sends the lines so far, and the position if that has changed.
 func (f *follower) mark(ctx context.Context) {
 	f.listLate()
+	p := f.position
+	p.lapsed = f.marked
 	start := len(f.out.json)
 	beginLine(&f.out, f.route.Name)
 	f.out.Raw("position", `"`)
 	text := len(f.out.json)
-	if f.out.json = f.appendText(f.out.json); start == 0 && bytes.Equal(f.out.json[text:], f.told) {
+	if f.out.json = p.appendText(f.out.json); start == 0 && bytes.Equal(f.out.json[text:], f.told) {
 		f.out.json = f.out.json[:0]
 		return
 	}

@@ -11,7 +11,8 @@ import (
 
 func TestFormatOfPositions(t *testing.T) {
 	const at = 1_800_000_000_000
-	golden.Format[position]{
+	g := golden.Open(t, "positions")
+	positions := golden.Format[position]{
 		Encode: func(p position) []byte { return p.appendText(nil) },
 		Decode: func(text []byte) (position, error) {
 			if p, ok := parsePosition(string(text)); ok {
@@ -19,7 +20,9 @@ func TestFormatOfPositions(t *testing.T) {
 			}
 			return position{}, errors.New("it is no position")
 		},
-	}.Pin(golden.Open(t, "positions"), "a feed's position", position{
+	}
+	positions.Pin(g, "a position amid a command", position{lineage: "0123456789ab", next: 300, amid: amid{true, "b6"}, lapsed: at})
+	positions.Pin(g, "a feed's position", position{
 		lineage: "0123456789ab", next: 300, end: mail.End{Term: 4, LogIndex: 90}, listing: true, cursor: state.Name{Scope: "noon", Key: "b7"},
 		lapsed: at, late: []lateItem{{state.Name{Scope: "dawn", Key: "b5"}, at - 9}}, earliest: at - 9, least: "b5",
 	})

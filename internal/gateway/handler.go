@@ -70,7 +70,8 @@ func (g *Gateway) serveEndpoint(c *call, body []byte, w *response, r *http.Reque
 	if !g.enterHandler(c, len(body)) {
 		return errOverloaded
 	}
-	defer g.leaveHandler(c, len(body))
+	w.bodyBytes = len(body)
+	defer func() { g.leaveHandler(c, w.bodyBytes) }()
 	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	for _, s := range c.endpoint.segments {
 		if name, ok := strings.CutPrefix(s, "{"); ok {
@@ -101,8 +102,10 @@ type response struct {
 	// overload is a refusal that may have to wait its turn, once the handler has given up its room.
 	overload error
 
-	gateway  *Gateway
-	exchange *exchange
+	gateway   *Gateway
+	exchange  *exchange
+	conn      *conn
+	bodyBytes int // that count towards maxHandlerBytes
 
 	// These are here so as not to be allocated.
 	receipt receipt
@@ -141,6 +144,18 @@ func (w *response) WriteHeader(status int) {
 			}
 		}
 		w.to.begin(status, w.header)
+	}
+}
+
+// stayOpen is told by a handler that has read its body, and may now write for days at its client's pace.
+func (w *response) stayOpen(r *http.Request) {
+	w.gateway.handlerBytes.Add(-int64(w.bodyBytes))
+	w.bodyBytes, w.exchange.Body, r.Body = 0, nil, http.NoBody
+	if s, ok := w.to.(http2Sink); ok {
+		s.Body = nil
+	}
+	if w.conn != nil && w.conn.socket != nil {
+		w.conn.socket.LimitUnsent(feedWrite)
 	}
 }
 
@@ -190,7 +205,7 @@ func (g *Gateway) handleHTTP1(x *exchange, body []byte, c *conn, w http.Response
 	defer to.extend() // for what net/http sends after the handler
 	r = r.WithContext(r.Context())
 	r.TLS = c.tlsState()
-	return g.runHandler(x, body, &response{header: w.Header(), to: to}, r)
+	return g.runHandler(x, body, &response{header: w.Header(), to: to, conn: c}, r)
 }
 
 // An http2Sink sends each write at once.
@@ -231,7 +246,7 @@ func (x *streamed) handle() {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	s.OnGone(cancel)
-	w := &response{header: http.Header{}, to: http2Sink{s, x.method == http.MethodHead}}
+	w := &response{header: http.Header{}, to: http2Sink{s, x.method == http.MethodHead}, conn: x.conn}
 	var refusal error = errInternal // unless the handler returns
 	defer func() {
 		if v := recover(); v != nil && v != http.ErrAbortHandler {

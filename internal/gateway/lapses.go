@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/groupclient"
@@ -18,7 +19,10 @@ import (
 
 const (
 	lapseEvery = 2 * time.Second // at most, since each look is a read, and may log the time
-	maxLapses  = 10_000          // in one look
+	// A look's lapses go out together, before one position. These bound it, but for lapses of one instant.
+	maxLapses = 10_000
+	lookBytes = 8 << 20
+	lookLanes = 4 // requests at once, since each may wait for the store
 )
 
 type lapses struct {
@@ -26,10 +30,17 @@ type lapses struct {
 	known bool               // it has them all. After a position it has only the later ones, until it has read the rest
 	// lateChanged says that the position's list of late items is out of date.
 	lateChanged bool
+	// No lapse that the consumer has had was due after lastTold. So its positions may say any time from that one to
+	// lapsed, and list what it is owed up to there. They say marked, which is the earlier if that may make the list shorter.
+	lastTold, marked int64
 
 	at     int64     // the latest logged time that the route has shown
 	heard  time.Time // and when
 	notYet time.Time // before which there is no other look
+	most   int       // items in the next
+
+	term              uint64 // of the route's leader, when it last said where its log ends
+	insists, insisted bool   // the next look may wake the route, and the last one might: see noteTerm
 
 	looking chan *look // while one is under way, which holds up no change
 	looked  *look      // its result, until the changes up to its index have been sent
@@ -44,10 +55,18 @@ type due struct {
 type look struct {
 	upto    int64
 	items   []state.Change
-	index   uint64 // of its last answer
-	changes []byte // which has these too
+	size    int    // of those, in bytes
+	index   uint64 // of its latest answer
+	at      int64  // likewise
+	changes []byte // that its first has too
+
+	// It has failed if it has any of these.
 	err     error
+	trouble string
+	fit     int // how many items it should have asked for
 }
+
+func (l *look) failed() bool { return l.err != nil || l.trouble != "" || l.fit > 0 }
 
 // tell is shown a logged time.
 func (l *lapses) tell(at int64) {
@@ -64,12 +83,26 @@ func (l *lapses) now() int64 {
 	return max(time.Now().UnixMilli(), l.at+time.Since(l.heard).Milliseconds())
 }
 
+// noteTerm is told of each word of the log's end. A route that wakes has a new term, and owes the lapses that fell due in
+// its sleep. It may be asleep again before it is asked, so that look wakes it. But two in a row do not, or it might never rest.
+func (f *follower) noteTerm(term uint64) {
+	if f.term != 0 && term != f.term && f.earliest != 0 && f.earliest <= f.now() {
+		f.notYet, f.insists = time.Time{}, !f.insisted
+	}
+	f.term = term
+}
+
 // track is shown each state of an item that is sent.
 func (f *follower) track(c *state.Change) {
 	if c.Kind == state.ItemSet && c.Due != 0 {
 		f.owe(c.Name, c.Due)
 	} else {
 		f.settle(c.Name)
+	}
+	if c.Kind == state.ItemLapsed {
+		//guard:position-covers-every-lapse-that-was-told skip
+		f.lastTold = max(f.lastTold, min(c.Due, f.lapsed))
+		f.lateChanged = f.lateChanged || f.lastTold > f.marked
 	}
 }
 
@@ -80,13 +113,13 @@ func (f *follower) owe(n state.Name, at int64) {
 		f.earliest, f.least = at, n.Key
 	}
 	f.dues[n], f.earliest, f.least = due{at: at}, min(f.earliest, at), min(f.least, n.Key)
-	f.lateChanged = f.lateChanged || at <= f.lapsed
+	f.lateChanged = f.lateChanged || at <= f.marked
 }
 
 func (f *follower) settle(n state.Name) {
 	if d, ok := f.dues[n]; ok {
 		delete(f.dues, n)
-		f.lateChanged = f.lateChanged || d.at <= f.lapsed
+		f.lateChanged = f.lateChanged || d.at <= f.marked
 	}
 	if f.known && len(f.dues) == 0 {
 		f.earliest, f.least = 0, ""
@@ -98,10 +131,17 @@ func (f *follower) listLate() {
 	if !f.lateChanged {
 		return
 	}
-	f.late, f.lateChanged = nil, false
+	f.lateChanged = false
+	if f.listLateUpto(f.lapsed); len(f.late) > 0 {
+		f.listLateUpto(f.lastTold)
+	}
+}
+
+func (f *follower) listLateUpto(upto int64) {
+	f.late, f.marked = nil, upto
 	for n, d := range f.dues {
 		//guard:position-lists-lapses-that-are-put-off false
-		if d.at <= f.lapsed {
+		if d.at <= upto {
 			if f.late = append(f.late, lateItem{n, d.at}); len(f.late) > maxLate {
 				break
 			}
@@ -142,7 +182,7 @@ func (f *follower) tendLapses(ctx context.Context) error {
 	if wait, comes := f.untilLook(); !comes || wait > 0 {
 		return nil
 	}
-	f.notYet = time.Now().Add(lapseEvery)
+	f.notYet, f.insists, f.insisted = time.Now().Add(lapseEvery), false, f.insists
 	if !f.known {
 		if err := f.learnDues(ctx); err == groupclient.ErrAsleep {
 			return nil
@@ -157,23 +197,18 @@ func (f *follower) tendLapses(ctx context.Context) error {
 // learnDues finds the items that were due at the position from which the follower has begun.
 func (f *follower) learnDues(ctx context.Context) error {
 	for v, more := (state.View{Kind: state.ViewDue, Least: f.least, Since: f.lapsed}), true; more; {
-		sight, items, err := f.look(ctx, v, true)
+		sight, items, err := f.look(ctx, v, !f.insisted)
 		if err != nil {
 			return err
 		}
 		for i := range items {
-			f.learn(&items[i])
+			if c := &items[i]; f.has(c.Name) {
+				f.owe(c.Name, c.Due)
+			}
 		}
 		v, more = rest(v, sight)
 	}
 	f.known = true
-	return nil
-}
-
-func (f *follower) learn(c *state.Change) error {
-	if f.has(c.Name) {
-		f.owe(c.Name, c.Due)
-	}
 	return nil
 }
 
@@ -192,9 +227,10 @@ func (f *follower) beginLook(ctx context.Context) {
 	if f.earliest == 0 || f.earliest > upto {
 		return
 	}
-	if len(times) > maxLapses {
+	most := f.most
+	if f.most = min(2*most, maxLapses); len(times) > most {
 		slices.Sort(times)
-		upto, f.notYet = times[maxLapses], time.Time{}
+		upto, f.notYet = times[most], time.Time{}
 	}
 	v := state.View{Kind: state.ViewNames}
 	for n, d := range f.dues {
@@ -204,48 +240,93 @@ func (f *follower) beginLook(ctx context.Context) {
 		f.dues[n] = d
 	}
 	sortNames(v.Names)
-	looking, next, end := make(chan *look, 1), f.next, f.end
+	looking, r := make(chan *look, 1), mail.Request{From: f.next, End: f.end, Recheck: !f.insisted}
 	f.looking = looking
-	f.feed.followers.Go(func() { looking <- f.lookAt(ctx, v, upto, next, end) })
+	f.feed.followers.Go(func() { looking <- f.lookAt(ctx, v, upto, most, r) })
 }
 
 func sortNames(names []state.Name) {
 	slices.SortFunc(names, func(a, b state.Name) int { return cmp.Or(cmp.Compare(a.Scope, b.Scope), cmp.Compare(a.Key, b.Key)) })
 }
 
-// lookAt runs beside the follower. Its last request asks for the changes from an index on too.
-func (f *follower) lookAt(ctx context.Context, v state.View, upto int64, from uint64, end mail.End) *look {
+// lookAt runs beside the follower, with requests like a given one. Most looks take only one, which
+// waits for no turn, and asks for the changes from an index on too. The rest of a long one is read in lanes.
+func (f *follower) lookAt(ctx context.Context, v state.View, upto int64, most int, like mail.Request) *look {
+	most = min(most, len(v.Names))
 	l := &look{upto: upto}
-	for more := true; more; {
-		part := firstPart(v)
-		r := mail.Request{Command: state.Command{Body: part.Encode()}, Recheck: true}
-		if len(part.Names) == len(v.Names) {
-			r.From = from
+	v, more := f.lookOn(ctx, l, v, most, like, false)
+	if !more {
+		return l
+	}
+	like.From = 0
+	var lanes []*look
+	var reading sync.WaitGroup
+	for names := range slices.Chunk(v.Names, 1+len(v.Names)/lookLanes) {
+		lane := &look{upto: upto}
+		lanes = append(lanes, lane)
+		reading.Go(func() {
+			for v, more := (state.View{Kind: state.ViewNames, Names: names}), true; more; {
+				v, more = f.lookOn(ctx, lane, v, most, like, true)
+			}
+		})
+	}
+	reading.Wait()
+	for _, lane := range lanes {
+		if lane.failed() {
+			return lane
 		}
-		o, err := f.try(ctx, r, false, end)
-		for wait := leastPause; err == groupclient.ErrBusy && pause(ctx, wait) == nil; wait = min(2*wait, mostPause) {
-			o, err = f.try(ctx, r, false, end) // or a long look would never end while any share of requests is refused
-		}
-		if err == nil && o.Status == state.Trimmed {
-			err = errUndone
-		} else if err == nil && o.Status != state.Decided {
-			err = errUnexpectedStatus
-		}
-		sight, items, bad := sightOf(o)
-		if l.err = cmp.Or(err, bad); l.err != nil {
-			break
-		}
-		l.upto, l.index, l.changes, l.items = min(l.upto, o.At), o.Index, sight.Changes, append(l.items, items...)
-		v, more = rest(v, sight)
+		l.upto, l.index, l.at = min(l.upto, lane.upto), max(l.index, lane.index), max(l.at, lane.at)
+		l.items = append(l.items, lane.items...)
 	}
 	return l
+}
+
+// lookOn adds one page to a look, and returns the rest of the view unless it has failed.
+// It does if so many items as the most would take too many bytes, to judge by those that it has.
+func (f *follower) lookOn(ctx context.Context, l *look, v state.View, most int, r mail.Request, large bool) (_ state.View, more bool) {
+	r.Body = firstPart(v).Encode()
+	o, err := f.try(ctx, r, large, r.End)
+	for wait := leastPause; (err == groupclient.ErrBusy || err == errOverloaded) && pause(ctx, wait) == nil; wait = min(2*wait, mostPause) {
+		o, err = f.try(ctx, r, large, r.End) // or a long look would never end while any share of requests is refused
+	}
+	sight, items, bad := sightOf(o)
+	switch {
+	case err != nil:
+		l.err = err
+	case o.Status == state.Trimmed:
+		l.err = errUndone
+	case o.Status != state.Decided:
+		l.trouble = cmp.Or(string(o.Answer), unreadableAnswer)
+	case bad != nil:
+		l.trouble = unreadableAnswer
+	default:
+		// A page whose items have all lapsed has no need to log the time, so its own may be old.
+		if slices.ContainsFunc(items, func(c state.Change) bool { return c.Kind != state.ItemLapsed }) {
+			l.upto = min(l.upto, o.At)
+		}
+		l.index, l.at, l.changes = o.Index, o.At, sight.Changes
+		l.items, l.size = append(l.items, items...), l.size+len(sight.Items)
+		v, more = rest(v, sight)
+		if fit := 1 + len(l.items)*(lookBytes/2)/max(l.size, 1); more && len(l.items) > 0 && 2*fit < most {
+			l.fit = fit
+		}
+	}
+	return v, more && !l.failed()
 }
 
 // endLook tells of the lapses that a look has found, once the changes before them have been sent.
 func (f *follower) endLook(ctx context.Context) error {
 	l := f.looked
-	if l.err != nil {
-		if f.looking, f.looked = nil, nil; l.err == errUndone {
+	if l.failed() {
+		if f.looking, f.looked = nil, nil; f.notYet.IsZero() {
+			f.notYet = time.Now().Add(mostPause / 4)
+		}
+		switch {
+		case l.fit > 0:
+			f.most, f.notYet = l.fit, time.Time{}
+		case l.trouble != "":
+			f.complain(ctx, l.trouble)
+		case l.err == errUndone:
 			f.behind = true // which finds out whether the position is
 		}
 		return nil
@@ -262,48 +343,53 @@ func (f *follower) endLook(ctx context.Context) error {
 		return nil
 	}
 	f.looking, f.looked = nil, nil
-	upto := l.upto
+	upto := min(l.upto, l.at)
 	for _, d := range f.dues {
 		if !d.asked && d.at > f.lapsed {
 			upto = min(upto, d.at-1)
 		}
 	}
-	upto = max(upto, f.lapsed)
+	f.lapsed, f.lateChanged = max(upto, f.lapsed), true
 	for i := range l.items {
 		c := &l.items[i]
-		if d := f.dues[c.Name]; d.asked && d.at <= upto && c.Kind == state.ItemLapsed {
-			if f.settle(c.Name); f.line(ctx, c) != nil {
+		if d := f.dues[c.Name]; d.asked && d.at <= f.lapsed && c.Kind == state.ItemLapsed {
+			if f.track(c); f.line(ctx, c) != nil {
 				return ctx.Err()
 			}
 		}
 	}
-	f.lapsed, f.lateChanged = upto, true
 	f.mark(ctx)
 	return nil
 }
 
 // endScope tells of the lapses in a scope before its retirement, from the rows that it has left.
 func (f *follower) endScope(ctx context.Context, end *state.Change) error {
-	if !f.known {
-		v := state.View{Kind: state.ViewDueInside, From: state.Name{Scope: end.Scope}, Least: f.least, Since: f.lapsed}
-		if err := f.walk(ctx, v, f.learn); err != nil {
-			return err
-		}
+	had := amid{retiring: true}
+	if end.Index == f.next && f.amid.retiring {
+		had = f.amid
 	}
-	v := state.View{Kind: state.ViewNames}
-	for n := range f.dues {
+	v := state.View{Kind: state.ViewLapsedInside, From: state.Name{Scope: end.Scope, Key: had.key}, Least: f.least, Since: f.lapsed}
+	var owed []state.Name
+	for n, d := range f.dues {
 		if n.Scope == end.Scope {
-			v.Names = append(v.Names, n)
-			f.settle(n)
+			owed, v.Since = append(owed, n), min(v.Since, d.at-1)
 		}
 	}
-	if sortNames(v.Names); len(v.Names) == 0 {
+	if f.known && len(owed) == 0 {
 		return nil
 	}
-	return f.walk(ctx, v, func(c *state.Change) error {
-		if c.Kind != state.ItemLapsed {
-			return nil
+	if sortNames(owed); f.known {
+		v.Least = owed[0].Key
+	}
+	f.markAmid(ctx, end, had)
+	err := f.walk(ctx, v, func(c *state.Change) error {
+		if _, owes := f.dues[c.Name]; owes || !f.known && c.Due > f.lapsed && f.has(c.Name) {
+			return f.line(ctx, c)
 		}
-		return f.line(ctx, c)
-	})
+		return nil
+	}, func(key string) { f.markAmid(ctx, end, amid{true, key}) })
+	for _, n := range owed {
+		f.settle(n)
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/base64"
+	"errors"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -13,6 +14,7 @@ type position struct {
 	lineage string
 	next    uint64 // it has the changes before this index. With 0 it has nothing, and is reset
 	end     mail.End
+	amid    amid
 
 	// While it is being given the route's items, it has only those before the cursor, and only their changes.
 	listing bool
@@ -26,13 +28,19 @@ type position struct {
 	least    string
 }
 
+// amid says how much a consumer has of the command at its position's index. As a rule that is nothing.
+type amid struct {
+	retiring bool   // it has all the items, and is being told of the lapses before the scope's retirement
+	key      string // it has those before this one
+}
+
 type lateItem struct {
 	state.Name
 	due int64
 }
 
 const (
-	positionVersion = 1
+	positionVersion, amidVersion = 1, 2 // the second begins with an amid
 	// maxLate bounds a position's size. One that would list more stands for a reset.
 	maxLate = 256
 )
@@ -41,10 +49,16 @@ var positionSeal = []byte("feed position")
 
 func (p *position) appendText(text []byte) []byte {
 	w := make(codec.Writer, 0, 96)
-	w.String(p.lineage)
 	if len(p.late) > maxLate {
-		p = new(position)
+		p = &position{lineage: p.lineage}
 	}
+	version := byte(positionVersion)
+	if p.amid != (amid{}) {
+		version = amidVersion
+		w.Bool(p.amid.retiring)
+		w.String(p.amid.key)
+	}
+	w.String(p.lineage)
 	w.Uint(p.next)
 	w.Uint(p.end.Term)
 	w.Uint(p.end.LogIndex)
@@ -58,16 +72,24 @@ func (p *position) appendText(text []byte) []byte {
 		l.Name.Encode(&w)
 		w.Int(l.due)
 	}
-	return base64.RawURLEncoding.AppendEncode(text, codec.Seal(w, positionVersion, positionSeal))
+	return base64.RawURLEncoding.AppendEncode(text, codec.Seal(w, version, positionSeal))
 }
 
 func parsePosition(text string) (p position, ok bool) {
-	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err == nil {
-		data, err = codec.Open(data, positionVersion, positionSeal)
+	sealed, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil {
+		return p, false
+	}
+	data, err := codec.Open(sealed, positionVersion, positionSeal)
+	isAmid := errors.Is(err, codec.ErrVersion)
+	if isAmid {
+		data, err = codec.Open(sealed, amidVersion, positionSeal)
 	}
 	r := codec.NewReader(data)
-	p = position{lineage: r.String(), next: r.Uint(), end: mail.End{Term: r.Uint(), LogIndex: r.Uint()}, listing: r.Bool()}
+	if isAmid {
+		p.amid = amid{r.Bool(), r.String()}
+	}
+	p.lineage, p.next, p.end, p.listing = r.String(), r.Uint(), mail.End{Term: r.Uint(), LogIndex: r.Uint()}, r.Bool()
 	if p.listing {
 		p.cursor = state.DecodeName(&r)
 	}
@@ -75,11 +97,18 @@ func parsePosition(text string) (p position, ok bool) {
 		p.late = append(p.late, lateItem{state.DecodeName(&r), r.Int()})
 	}
 	fits := func(n state.Name) bool { return len(n.Scope) <= state.MaxScope && len(n.Key) <= state.MaxKey }
-	ok = err == nil && r.Err() == nil && fits(p.cursor) && len(p.least) <= state.MaxKey && len(p.late) <= maxLate
+	ok = err == nil && r.Err() == nil && fits(p.cursor) && max(len(p.least), len(p.amid.key)) <= state.MaxKey && len(p.late) <= maxLate
 	for _, l := range p.late {
 		ok = ok && fits(l.Name)
 	}
 	return p, ok
+}
+
+// reach moves the position on to an index, unless it is there or beyond.
+func (p *position) reach(index uint64) {
+	if index > p.next {
+		p.next, p.amid = index, amid{}
+	}
 }
 
 // has reports whether the consumer has been given an item, or would have been if there were one.

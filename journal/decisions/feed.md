@@ -33,7 +33,7 @@ One route's pages are therefore read in turn. Routes are read 16 at a time, in t
 | **A logged time in the position, up to which expiries have been told** | Chosen. An expired booking never changes, so any gateway can find the rest in the state. |
 
 The follower keeps the names that are due. It asks about them at most every 2 s, beside the stream of changes, with a read that wakes no sleeper. After a new call it scans for them, from the least key that the position names.
-The time counts by `expires_at`, and not by when a hold really ends, which after a leap of the clock can later fall back. Holds that a leap has put off are listed in the position. Beyond 256 of them it stands for a reset, which bounds its size.
+The time counts by `expires_at`, and not by when a hold really ends, which after a leap of the clock can later fall back. Holds that a leap has put off are listed in the position. Beyond 256 of them it stands for a reset, which bounds its size. [Later work](feed-pages.md) made that rarer.
 
 ## Retirement
 

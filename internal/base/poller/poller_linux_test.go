@@ -178,3 +178,20 @@ func TestABacklogIsServedWithoutYielding(t *testing.T) {
 		t.Errorf("the backlog took %d turns", turns.Load())
 	}
 }
+
+// Bug BD6.
+func TestTheKernelTakesLittleBeyondALimitOnWhatIsUnsent(t *testing.T) {
+	server, client := pair(t)
+	client.SetReadBuffer(32 << 10)
+	server.LimitUnsent(32 << 10)
+	server.SetHasty(true)
+	taken := 0
+	for piece := make([]byte, 32<<10); server.Unsent() == 0; taken += len(piece) {
+		if _, err := server.Write(piece); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if taken > 512<<10 {
+		t.Errorf("the kernel has taken %d bytes for a peer that reads none", taken)
+	}
+}

@@ -65,3 +65,7 @@ func duplicate(c *net.TCPConn) (fd int, err error) {
 	closed := raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
 	return fd, cmp.Or(closed, os.NewSyscallError("fcntl", err))
 }
+
+func limitUnsent(fd, bytes int) {
+	unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
+}

@@ -17,3 +17,4 @@ func (*set) remove(int)                   {}
 func (*set) close()                       {}
 func (*set) watch(func([]event))          {}
 func duplicate(*net.TCPConn) (int, error) { return 0, errors.ErrUnsupported }
+func limitUnsent(int, int)                {}

@@ -96,6 +96,16 @@ func (s *Socket) Unsent() int {
 	return len(s.unsent)
 }
 
+// LimitUnsent has the kernel take only so many bytes beyond what the peer has room for. Otherwise it takes
+// megabytes, and a write that waits goes on only once a third of those have left. A slow peer then seems to take nothing.
+func (s *Socket) LimitUnsent(bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fd >= 0 {
+		limitUnsent(s.fd, bytes)
+	}
+}
+
 // OnReadable has r take its steps, once, when a read would not wait, unless it reports that this is so already.
 // As a rule they run on the poller, whose other sockets wait for them.
 func (s *Socket) OnReadable(r Reader) (waits bool) {

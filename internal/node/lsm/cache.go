@@ -14,7 +14,7 @@ type Cache struct {
 	limit                         int
 	entries                       map[pieceID]*entry
 	probation, protected, indexes segment
-	pins                          pins
+	pins, paged                   pins
 	txn                           Txn // only one is open at a time, and its memory stays warm if the trees share it
 }
 

@@ -81,6 +81,8 @@ func TestFormatOfPlainBytes(t *testing.T) {
 	corresponding := pinnedManifest()
 	corresponding.Outbox = Outbox{Peers: true, Era: 1 << 50, Own: 1 << 49, Rows: 3, First: 2900, Alarms: 2, Alarm: "broken journeys"}
 	manifests.Pin(g, "a manifest with an outbox", corresponding)
+	corresponding.Past = Past{Versions: []PastVersion{{1, 70}, {3, 2800}}, Diverged: 2950}
+	manifests.Pin(g, "a manifest with earlier versions and a divergence", corresponding)
 	erasing := markedManifest()
 	erasing.deleted, erasing.erasing = 1_799_999_990_000, true
 	manifests.Pin(g, "a manifest with rows to erase", erasing)

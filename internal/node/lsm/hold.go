@@ -14,6 +14,7 @@ import (
 // rows, and the neighbours of its own. Once those are many, one try makes an excerpt, and the pieces go.
 type Hold struct {
 	tree    *Tree // if it is a call's, until that ends; see pins
+	page    bool  // that call is a feed's
 	pieces  map[pieceID]piece
 	weight  int // of those
 	used    int // bytes of them that the last try has read
@@ -55,7 +56,7 @@ func (h *Hold) keep(id pieceID, p piece) {
 		return
 	}
 	if h.pieces[id], h.weight = p, h.weight+p.weight(); h.tree != nil {
-		h.tree.cache.pins.add(p)
+		h.pins().add(p)
 	}
 }
 
@@ -107,11 +108,11 @@ func (h *Hold) dropSpent() {
 		p := h.pieces[id]
 		delete(h.pieces, id)
 		if h.weight -= p.weight(); h.tree != nil {
-			h.tree.cache.pins.remove(p)
+			h.pins().remove(p)
 		}
 	}
 	if h.tree != nil {
-		h.tree.cache.pins.size += h.excerpt.size - h.pinned
+		h.pins().size += h.excerpt.size - h.pinned
 		h.pinned = h.excerpt.size
 	}
 }
@@ -125,7 +126,7 @@ func (h *Hold) Release() {
 		e.tree.excerpts = slices.DeleteFunc(e.tree.excerpts, func(other *excerpt) bool { return other == e })
 	}
 	if h.tree != nil {
-		h.tree.cache.pins.release(h)
+		h.pins().release(h)
 	}
 	h.tree, h.pieces, h.weight, h.excerpt = nil, nil, 0, nil
 }

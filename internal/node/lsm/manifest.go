@@ -20,6 +20,29 @@ type Progress struct {
 	Timer          int64 // no timer is due before this time; 0 if there is none
 	Expiring       Expiring
 	Outbox         Outbox
+	Past           Past
+}
+
+// Past is what a feed must know to read the history as it was made. No command depends on it.
+type Past struct {
+	Versions []PastVersion // of the state machine, oldest first. Releases before 0.5.0 noted none
+	Diverged uint64        // what was said of the group before this index may be undone, by an accepted divergence
+}
+
+// A PastVersion is one that ran the commands up to an index.
+type PastVersion struct {
+	Version uint32
+	Last    uint64
+}
+
+// VersionAt returns the version that ran the command at an index.
+func (p *Progress) VersionAt(index uint64) uint32 {
+	for _, v := range p.Past.Versions {
+		if index <= v.Last {
+			return v.Version
+		}
+	}
+	return p.Version
 }
 
 // Outbox sums up a group's messages and alarms. It is zero until the group has had either.
@@ -210,6 +233,9 @@ const numbered = 1 << 36
 // And this one if its outbox follows the index orphaned.
 const hasOutbox = 1 << 37
 
+// And this one if its past follows that.
+const hasPast = 1 << 38
+
 // fewMarks is how many are not worth that.
 const fewMarks = 16
 
@@ -244,6 +270,9 @@ func (m *manifest) encode() []byte {
 	if m.Outbox != (Outbox{}) {
 		head |= hasOutbox
 	}
+	if len(m.Past.Versions) > 0 || m.Past.Diverged != 0 {
+		head |= hasPast
+	}
 	bound := w.String
 	if m.marks() > fewMarks {
 		head, bound = head|numbered, numberBounds(&w)
@@ -270,6 +299,14 @@ func (m *manifest) encode() []byte {
 			w.Uint(n)
 		}
 		w.String(m.Outbox.Alarm)
+	}
+	if head&hasPast != 0 {
+		w.Uint(m.Past.Diverged)
+		w.Uint(uint64(len(m.Past.Versions)))
+		for _, v := range m.Past.Versions {
+			w.Uint(uint64(v.Version))
+			w.Uint(v.Last)
+		}
 	}
 	w.Uint(m.trimmed)
 	var id state.TableID
@@ -325,6 +362,12 @@ func decodeManifest(plain []byte) (*manifest, error) {
 	}
 	if head&hasOutbox != 0 {
 		m.Outbox = Outbox{r.Bool(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.String()}
+	}
+	if head&hasPast != 0 {
+		m.Past.Diverged = r.Uint()
+		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+			m.Past.Versions = append(m.Past.Versions, PastVersion{uint32(r.Uint()), r.Uint()})
+		}
 	}
 	m.trimmed = r.Uint()
 	bound := r.String

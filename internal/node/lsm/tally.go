@@ -3,6 +3,31 @@ package lsm
 // maxRead bounds the keys and values that a client's call reads, since it may have to keep them all in memory.
 const maxRead = 32 << 20
 
+// A Cost is what one try of a page has taken.
+type Cost struct {
+	Rows, Bytes int // that it has read, each time
+	Pinned      int // bytes of the pieces that those lie in, or that it has asked for
+}
+
+// Spent returns a page's cost so far. A first try that misses nothing pins nothing.
+func (x *Txn) Spent() Cost {
+	c := x.spent
+	if x.hold == nil && !x.missed {
+		c.Pinned = 0
+	}
+	return c
+}
+
+func (x *Txn) touch(tb *table, n int) {
+	if id := (pieceID{tb.id, n}); !x.touched[id] {
+		if x.touched == nil {
+			x.touched = map[pieceID]bool{}
+		}
+		x.touched[id] = true
+		x.spent.Pinned += tb.span(n, n+1).size()
+	}
+}
+
 // A tally adds up the rows that a transaction has read, each key once. It
 // looks for repeats only once they matter, which for most calls is never.
 type tally struct {

@@ -150,7 +150,7 @@ func (t *Tree) Outgrown() bool { return t.outgrown }
 // Close cancels every fetch and job. No callback runs afterwards.
 func (t *Tree) Close() {
 	t.job.Loop.Close()
-	for _, h := range slices.Clone(t.cache.pins.calls) {
+	for _, h := range slices.Concat(t.cache.pins.calls, t.cache.paged.calls) {
 		if h.tree == t {
 			h.Release()
 		}

@@ -31,10 +31,14 @@ type Txn struct {
 
 	// These decide whether it may fetch. See objection.
 	priority record.Priority
+	page     bool // see BeginPage
 	admitted bool
 	backlog  int // bytes that others were waiting for when it began
 	fetched  int // bytes that its call has asked for, in this try and earlier ones
 	refusal  error
+
+	spent   Cost
+	touched map[pieceID]bool // the pieces that a page has spent
 }
 
 // A client's call is refused for one of these reasons. Their text is for that client.
@@ -49,6 +53,17 @@ func (t *Tree) Begin(h *Hold) *Txn { return t.begin(h, record.Recovery) }
 
 // BeginCall is Begin for a client's call, which may be refused.
 func (t *Tree) BeginCall(h *Hold) *Txn { return t.begin(h, record.Call) }
+
+// BeginPage is BeginCall for a page of a feed, which ends itself by what it has Spent.
+// It fetches as background work does, and so takes nothing of what customers are allowed.
+func (t *Tree) BeginPage(h *Hold) *Txn {
+	x := t.begin(h, record.Background)
+	x.page = true
+	return x
+}
+
+// refusable reports whether the transaction is for a call that is not in the log.
+func (x *Txn) refusable() bool { return x.priority == record.Call || x.page }
 
 func (t *Tree) begin(h *Hold, p record.Priority) *Txn {
 	x := &t.cache.txn
@@ -74,7 +89,7 @@ func (x *Txn) Refusal() error { return x.refusal }
 // NewHold returns a hold for the later tries of a call that has missed without one.
 // It must be released.
 func (x *Txn) NewHold() *Hold {
-	h, ps := &Hold{tree: x.tree, admitted: x.admitted}, &x.tree.cache.pins
+	h, ps := &Hold{tree: x.tree, page: x.page, admitted: x.admitted}, x.tree.cache.pinsOf(x.page)
 	ps.calls = append(ps.calls, h)
 	return h
 }
@@ -95,6 +110,9 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 	t, id := x.tree, pieceID{tb.id, n}
 	if n > 0 {
 		x.blocks = append(x.blocks, tb.span(n, n+1))
+	}
+	if x.page {
+		x.touch(tb, n)
 	}
 	if p := t.lookUp(tb, n, x.hold); p != nil {
 		return p
@@ -133,7 +151,9 @@ func (x *Txn) sated() bool {
 // charge counts a row that a client's call reads, and reports whether it may have it. Where the row was
 // found makes no difference. After a miss the machine may be reading what it never would, so that refuses nothing.
 func (x *Txn) charge(hash uint64, r row) bool {
-	if x.priority != record.Call || r.value == nil || x.read.add(hash, len(r.key)+len(r.value)) {
+	x.spent.Rows++
+	x.spent.Bytes += len(r.key) + len(r.value)
+	if !x.refusable() || r.value == nil || x.read.add(hash, len(r.key)+len(r.value)) {
 		return true
 	}
 	if !x.missed {
@@ -172,12 +192,12 @@ func (x *Txn) objection(indexOnly bool) error {
 		allowance *= 2
 	}
 	switch {
-	case x.priority != record.Call:
+	case !x.refusable():
 		return nil
 	//guard:calls-beyond-bandwidth-are-refused allowance < 0
 	case !x.admitted && x.backlog > allowance:
 		return ErrNoBandwidth
-	case !x.tree.cache.pins.roomFor(x.hold, x.backlog):
+	case !x.hasRoom():
 		return ErrNoBandwidth
 	}
 	return nil

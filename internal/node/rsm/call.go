@@ -25,10 +25,17 @@ const abandoned = 5000
 // Such a call is not in the log, so nothing waits for it but its client. That is why it
 // can be refused, and why it is left alone until all that it has asked for is here.
 func (s *State) attempt(hold *lsm.Hold, run func(*lsm.Txn)) (next *lsm.Hold, refusal error) {
+	return s.attemptAs((*lsm.Tree).BeginCall, hold, run)
+}
+
+// A beginning is one of the ways in which a tree begins a transaction.
+type beginning func(*lsm.Tree, *lsm.Hold) *lsm.Txn
+
+func (s *State) attemptAs(begin beginning, hold *lsm.Hold, run func(*lsm.Txn)) (next *lsm.Hold, refusal error) {
 	if hold != nil && hold.Waiting() {
 		return hold, nil
 	}
-	txn := s.tree.BeginCall(hold)
+	txn := begin(s.tree, hold)
 	run(txn)
 	if !txn.Missed() || txn.Refusal() != nil {
 		hold.Release()
@@ -36,7 +43,7 @@ func (s *State) attempt(hold *lsm.Hold, run func(*lsm.Txn)) (next *lsm.Hold, ref
 	}
 	if hold == nil {
 		hold = txn.NewHold()
-		run(s.tree.BeginCall(hold)) // so that it keeps what the first run has asked for
+		run(begin(s.tree, hold)) // so that it keeps what the first run has asked for
 	}
 	return hold, nil
 }
@@ -51,6 +58,10 @@ func refused(refusal error) state.Outcome {
 
 // read makes one try of a read. Reads of one name share their fetches.
 func (s *State) read(name func() string, run func(*lsm.Txn) state.Outcome) (o state.Outcome, ok bool) {
+	return s.readAs((*lsm.Tree).BeginCall, name, run)
+}
+
+func (s *State) readAs(begin beginning, name func() string, run func(*lsm.Txn) state.Outcome) (o state.Outcome, ok bool) {
 	if !s.tree.Ready() {
 		return state.Outcome{}, false
 	}
@@ -58,7 +69,7 @@ func (s *State) read(name func() string, run func(*lsm.Txn) state.Outcome) (o st
 	if len(s.waiting) > 0 {
 		earlier = s.waiting[name()]
 	}
-	hold, refusal := s.attempt(earlier.hold, func(txn *lsm.Txn) { o = run(txn) })
+	hold, refusal := s.attemptAs(begin, earlier.hold, func(txn *lsm.Txn) { o = run(txn) })
 	if hold != nil {
 		s.waiting.put(name(), waiter{hold: hold, tried: s.now})
 		return state.Outcome{}, false

@@ -74,6 +74,7 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 // noteDivergence leaves word in the state that the decisions of the entry b, which has just been run, may have been
 // undone: see Contradicts. No other can have been. A command takes one index whatever it does, and every other entry has matched its digest.
 func (s *State) noteDivergence(b state.Batch) {
+	s.diverged = true
 	txn := s.tree.Begin(nil)
 	for i := range uint64(len(b.Commands)) {
 		txn.Put(divergedKey(s.applied.Index-i), []byte{1})

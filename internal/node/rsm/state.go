@@ -72,6 +72,8 @@ type State struct {
 	obsolete   uint64 // see Cover
 	mayDiverge uint64 // see Waive
 
+	diverged bool // it has taken an entry otherwise than that was answered
+
 	holds   rare[commandName, *lsm.Hold] // of commands that have missed, until they are applied
 	idle    int                          // see maxIdle
 	quoting rare[uint64, *lsm.Hold]      // of outcomes that wait for their quotations, by index
@@ -162,6 +164,8 @@ func (s *State) opened(p lsm.Progress) {
 	s.applied.Timer, s.applied.Expiring, s.ended = p.Timer, p.Expiring, p.At
 	//guard:outbox-outlives-snapshot p.Outbox => lsm.Outbox{}
 	s.applied.Outbox = p.Outbox
+	//guard:feeds-past-outlives-snapshot skip
+	s.applied.Past = p.Past
 	s.written = Written{LogIndex: p.LogIndex, Term: p.Term, Index: p.Index, At: p.At}
 	s.lastOpened, s.named = s.tree.LastStored(), s.written
 }
@@ -353,6 +357,7 @@ func (s *State) record(c state.Command, o state.Outcome) state.Outcome {
 func (s *State) step(b state.Batch) {
 	if b.Version > s.applied.Version {
 		s.Cover(s.applied.LogIndex)
+		s.endVersion()
 	}
 	s.applied = s.under(b)
 	s.applied.Index++
@@ -382,6 +387,7 @@ func (s *State) finish(term uint64, b state.Batch) {
 	s.next, s.digest, s.decided, s.ended = 0, 0, 0, s.applied.At
 	s.purge()
 	s.purgeStarts(b)
+	s.undoFeeds()
 	s.tree.Advance(s.applied, size)
 }
 

@@ -208,8 +208,9 @@ func (n *node) store(root state.Root) {
 // lead opens the node's State on its stored root.
 func (n *node) lead() {
 	feed, _ := n.machine.(state.Feeding)
+	correspondent, _ := n.machine.(state.Correspondent)
 	n.state = rsm.Open(rsm.Config{
-		Shelf: n.shelf, Release: state.Release{Machine: n.machine, Name: "m", Oldest: 1, Newest: n.newest, Bulk: n.bulk, Feed: feed}, Version: 1,
+		Shelf: n.shelf, Release: state.Release{Machine: n.machine, Name: "m", Oldest: 1, Newest: n.newest, Bulk: n.bulk, Feed: feed, Correspondent: correspondent}, Version: 1,
 		Retention: n.retention,
 		Wake:      func() { n.woken = true },
 		Checkpointed: func(root state.Root) {

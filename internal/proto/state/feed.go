@@ -21,6 +21,7 @@ type (
 		Due     int64
 		Lapsed  bool
 		Retired bool
+		Skipped bool
 	}
 )
 
@@ -102,11 +103,11 @@ func DecodeChanges(data []byte) (Changes, error) {
 type ViewKind uint8
 
 const (
-	ViewAll       ViewKind = iota + 1 // those of the listed scopes, from From on
-	ViewDue                           // the same, without values, if their keys are from Least on and they are due after Since
-	ViewDueInside                     // ViewDue in the scope of From alone, which may be retired
-	ViewNames                         // those with the Names, as far as there are any
-	ViewCommand                       // those that the command at Index has changed, from the key of From on
+	ViewAll          ViewKind = iota + 1 // those of the listed scopes, from From on
+	ViewDue                              // the same, without values, if their keys are from Least on and they are due after Since
+	ViewLapsedInside                     // those of ViewDue that have lapsed, with their values, in the scope of From alone, which may be retired
+	ViewNames                            // those with the Names, which are in order, as far as there are any
+	ViewCommand                          // those that the command at Index has changed, from the key of From on
 )
 
 // A View is what a feed asks of a group's state. It is the body of a request for changes.
@@ -144,6 +145,9 @@ func DecodeView(data []byte) (View, error) {
 	}
 	return v, r.Err()
 }
+
+// MaxSight bounds the two pages of a Sight together, give or take a few names. One page is full at MaxHistory, and may end with the largest item.
+const MaxSight = MaxHistory + MaxAnswer + MaxBody
 
 // A Sight answers a View, at the index of its Outcome.
 type Sight struct {

@@ -22,7 +22,7 @@ func TestFormatOfFeeds(t *testing.T) {
 		}
 		return w
 	}}.Pin(g, "a page of changes", page)
-	for kind, what := range map[ViewKind]string{ViewAll: "all", ViewDue: "what is due", ViewDueInside: "what is due in a scope", ViewNames: "names", ViewCommand: "a command"} {
+	for kind, what := range map[ViewKind]string{ViewAll: "all", ViewDue: "what is due", ViewLapsedInside: "what is due in a scope", ViewNames: "names", ViewCommand: "a command"} {
 		golden.Format[View]{Encode: View.Encode, Decode: DecodeView}.Pin(g, "a view of "+what, View{kind, name, "b5", at, 300, []Name{name}})
 	}
 	golden.Format[Sight]{Encode: Sight.Encode, Decode: DecodeSight}.Pin(g, "a sight", Sight{[]byte{9}, []byte{0}, true, name})

@@ -2,6 +2,8 @@ package guards
 
 var feedCut = test{"internal/gateway", "TestAFeedTellsEachChangeOnceWhereverItIsCut"}
 
+var feedVersions = test{"internal/node/rsm", "TestAFeedReadsEachCommandAsTheVersionThatRanIt"}
+
 // The guards of feeds.
 var feedGuards = []guard{
 	{name: "feed-sends-no-change-twice", test: feedCut, symptom: `the consumer has`},
@@ -55,6 +57,27 @@ var feedGuards = []guard{
 		test:    test{"internal/node/rsm", "TestAFeedIsResetAtAScopeThatHasNotLingered"},
 		symptom: `goes on without the scope's items`,
 	},
+	{
+		name:    "feed-repeats-nothing-amid-a-command",
+		test:    test{"internal/gateway", "TestAPositionAmidACommandHoldsThoughThatComesWhole"},
+		symptom: `the consumer has`,
+	},
+	{name: "position-covers-every-lapse-that-was-told", test: feedCut, symptom: `the consumer has`},
+	{name: "feed-reads-a-command-as-its-own-version", test: feedVersions, symptom: `the first leader reads the commands as`},
+	{name: "feeds-past-outlives-snapshot", test: feedVersions, symptom: `the next reads the commands as`},
+	{
+		name:    "feed-is-reset-by-an-accepted-divergence",
+		test:    test{"internal/node/rsm", "TestAnAcceptedDivergenceResetsEveryEarlierPosition"},
+		symptom: `which the old program has served`,
+	},
+	{
+		name:    "feed-retires-only-what-is-retired",
+		test:    test{"internal/node/rsm", "TestAFeedTellsOfARetirementOnceAndWhenItTakesEffect"},
+		symptom: `while the scope lives`,
+	},
+	{name: "feeds-page-ends-by-what-it-reads", test: test{"internal/node/rsm", "TestAPageEndsByWhatItReads"}, symptom: `read in 1 pages`},
+	{name: "feeds-answer-fits-a-letter", test: test{"internal/node/rsm", "TestAViewAndItsChangesFitOneLetter"}, symptom: `the answer has 2 items`},
+	{name: "feeds-pages-crowd-out-no-customer", test: test{"internal/node/rsm", "TestPagesGetNoCustomerRefused"}, symptom: `a customer is answered`},
 	{
 		name:    "callers-word-of-logs-end-binds-no-other",
 		test:    test{"internal/groupclient", "TestACallersWordOfTheLogsEndLetsOnlyItsOwnCallsSleep"},
