@@ -865,3 +865,17 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [K218](k218-a-hosts-folder-became-a-local-one.md) `mayfly backup host:backups` wrote a local folder
 - [K244, in part](k244-a-bucket-that-failed-at-a-start.md) A bucket that failed at the start ended `up`, or `backup --every`
 - [K143, in part](k143-a-series-whose-backups-failed-was-not-pruned.md) A series whose backups failed was never pruned
+- [BD1](bd1-a-resumed-listing-outgrew-a-letter.md) A consumer that resumed amid its listing got nothing more
+- [BD3, BM1](bd3-a-cancellation-stopped-the-feed.md) One cancellation stopped a route's feed for good
+- [BD4](bd4-the-expiries-of-a-rush-came-late.md) The expiries of a rush came up to 9 s late
+- [BD6, BE11](bd6-a-slow-consumer-never-passed-a-cancellation.md) A slow consumer never got past a large cancellation
+- [BD7](bd7-a-short-wake-told-no-expiry.md) A short wake passed without its expiries
+- [BM2, BM3](bm2-a-page-did-not-count-what-it-read.md) A feed stopped at large items, or behind large commands
+- [BM4](bm4-a-feed-read-old-commands-as-the-new-version.md) After an upgrade, a consumer got values that never were
+- [BM5](bm5-a-feed-kept-what-a-divergence-changed.md) After an accepted divergence, a consumer kept what the route no longer had
+- [BM6](bm6-a-panic-at-a-lapse-was-silent.md) A panic in `Items` at a lapse was silent
+- [BM7](bm7-a-feed-retired-a-living-scope.md) The feed said `retired` twice, and first while the scope lived
+- [BM9](bm9-a-new-consumer-got-sales-refused.md) A new consumer got a third of a route's sales refused
+- [BL2](bl2-a-crowd-of-feeds-passed-the-limit.md) Feeds that called together all passed the gateway's limit
+- [BL4](bl4-open-feeds-kept-the-room-for-bodies.md) Open feeds kept the room that appends need
+- [K262](k262-many-put-off-holds-reset-a-consumer.md) Many holds that a leap had put off reset a consumer

@@ -141,6 +141,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [two-assumptions.md](two-assumptions.md) | the two assumptions that no fix removes, with their proofs |
 | [costs.md](costs.md) | what the fixes cost together |
 | [feed.md](feed.md) | a feed of all groups |
+| [feed-pages.md](feed-pages.md) | what ends a feed's page, and what a position may say |
 | [gateway-garbage.md](gateway-garbage.md) | a gateway's garbage |
 | [ledger-version-3.md](ledger-version-3.md) | pools, changes, lists and a search cost a plain booking nothing |
 | [manifest-as-csv.md](manifest-as-csv.md) | a manifest marks text that a spreadsheet would not leave alone |
