@@ -189,7 +189,7 @@ func (m *Member) checkOriginStopped(ctx context.Context, origin string, o Order)
 		case s.Cluster != "" && InFamilyOf(origin, s.Cluster, s.Origin):
 			return errStillRuns(s.Cluster, "at "+address)
 		//guard:no-founding-beside-a-restore-that-waits false
-		case !isOwn[address] && InFamilyOf(origin, s.Cluster, s.Origin):
+		case s.Cluster == "" && !isOwn[address] && InFamilyOf(origin, s.Cluster, s.Origin):
 			return OriginError(fmt.Sprintf("another restore of cluster %s waits at %s, and both would sell the same seats: stop `up` there", s.Origin, address))
 		}
 	}
