@@ -43,6 +43,8 @@ import (
 )
 
 const (
+	// tryTimeout is a little over the 10 s that a gateway waits at most.
+	tryTimeout = 12 * time.Second
 	firstPause = 20 * time.Millisecond
 	lastPause  = time.Second
 	maxAnswer  = 64 << 20
@@ -189,9 +191,9 @@ func (c *Client) try(ctx context.Context, gateway int, within time.Duration, r *
 	// be several sendings, and one that ends in a failed dial can have been sent.
 	var sendings atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sendings.Add(1) }})
-	a := c.attempt(ctx, gateway, within)
-	defer a.close()
-	req, err := a.request(r.method, r.path, bytes.NewReader(r.body))
+	a := c.balancer.Attempt(ctx, gateway, within)
+	defer a.Close()
+	req, err := c.request(a.Context, gateway, r.method, r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}
@@ -201,7 +203,7 @@ func (c *Client) try(ctx context.Context, gateway int, within time.Duration, r *
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
-	resp, err := a.send(req, min(tryTimeout, c.cfg.Patience), false)
+	resp, err := a.Send(c.cfg.HTTP.Do, req, min(tryTimeout, c.cfg.Patience), false)
 	if err != nil {
 		r.doubtful = r.doubtful || sendings.Load() > 0 || !failedToConnect(err)
 		return err

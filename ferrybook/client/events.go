@@ -11,7 +11,11 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/sse"
+	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
+
+// silentFor is how long a stream is waited on. A gateway sends something every 3 s while the route answers.
+const silentFor = 5 * time.Second
 
 var errNoEvents = errors.New("the answer is no stream of events, so it is not a gateway's")
 
@@ -27,9 +31,9 @@ func events[T any](ctx context.Context, c *Client, path string) iter.Seq[event[T
 	return func(yield func(event[T]) bool) {
 		gateway, began := c.choose(0, 0), time.Now()
 		patience := min(silentFor, c.cfg.Patience)
-		a := c.attempt(ctx, gateway, patience)
-		defer a.close()
-		resp, err := a.openEvents(path, patience)
+		a := c.balancer.Attempt(ctx, gateway, patience)
+		defer a.Close()
+		resp, err := c.openEvents(a, gateway, path, patience)
 		if err == nil {
 			defer resp.Body.Close()
 			stream := bufio.NewScanner(resp.Body)
@@ -56,13 +60,13 @@ func events[T any](ctx context.Context, c *Client, path string) iter.Seq[event[T
 	}
 }
 
-func (a *attempt) openEvents(path string, silence time.Duration) (*http.Response, error) {
-	req, err := a.request(http.MethodGet, path, nil)
+func (c *Client) openEvents(a *balancer.Attempt, gateway int, path string, silence time.Duration) (*http.Response, error) {
+	req, err := c.request(a.Context, gateway, http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Accept", sse.MediaType)
-	resp, err := a.send(req, silence, true)
+	resp, err := a.Send(c.cfg.HTTP.Do, req, silence, true)
 	if err == nil && (resp.StatusCode != http.StatusOK || !strings.HasPrefix(resp.Header.Get("Content-Type"), sse.MediaType)) {
 		resp.Body.Close()
 		return nil, errNoEvents

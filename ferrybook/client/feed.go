@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
 // A Feed says which routes to follow, and from where. The zero Feed is all of them, from nothing.
@@ -103,9 +105,9 @@ func (c *Client) Follow(ctx context.Context, from Feed) iter.Seq2[Update, error]
 
 // followAt makes one try, and keeps f's positions up to date. It returns nil if the caller has had enough.
 func (c *Client) followAt(ctx context.Context, gateway int, f Feed, began *bool, yield func(Update, error) bool) error {
-	a := c.attempt(ctx, gateway, tryTimeout)
-	defer a.close()
-	resp, err := a.openFeed(f)
+	a := c.balancer.Attempt(ctx, gateway, tryTimeout)
+	defer a.Close()
+	resp, err := c.openFeed(a, gateway, f)
 	if err != nil {
 		return err
 	}
@@ -124,13 +126,13 @@ func (c *Client) followAt(ctx context.Context, gateway int, f Feed, began *bool,
 			Trouble  string `json:"trouble"`
 		}
 		if err := json.Unmarshal(lines.Bytes(), &line); err != nil {
-			return a.explain(fmt.Errorf("the feed has broken off: %w", err))
+			return a.Explain(fmt.Errorf("the feed has broken off: %w", err))
 		}
 		*began = true
 		u := open[line.Route]
 		if u != nil && (line.Reset || line.Deleted || line.Position != "") {
 			held -= len(u.Changes)
-			a.held.Store(held > 0)
+			a.Held.Store(held > 0)
 		}
 		if u == nil || line.Reset || line.Deleted {
 			u = &Update{Route: line.Route, Reset: line.Reset, Deleted: line.Deleted}
@@ -139,7 +141,7 @@ func (c *Client) followAt(ctx context.Context, gateway int, f Feed, began *bool,
 		switch {
 		case line.Booking != nil, line.Journey != nil, line.Timetable != nil, line.Retired:
 			u.Changes, held = append(u.Changes, line.Change), held+1
-			a.held.Store(true)
+			a.Held.Store(true)
 		case line.Position != "", line.Deleted:
 			if u.Position, f.After[u.Route] = line.Position, line.Position; u.Deleted {
 				delete(f.After, u.Route)
@@ -156,17 +158,17 @@ func (c *Client) followAt(ctx context.Context, gateway int, f Feed, began *bool,
 	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 }
 
-func (a *attempt) openFeed(f Feed) (*http.Response, error) {
+func (c *Client) openFeed(a *balancer.Attempt, gateway int, f Feed) (*http.Response, error) {
 	body, err := json.Marshal(f)
 	if err != nil {
 		return nil, err
 	}
-	req, err := a.request(http.MethodPost, "/v1/feed", bytes.NewReader(body))
+	req, err := c.request(a.Context, gateway, http.MethodPost, "/v1/feed", bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	resp, err := a.send(req, silentFor, true)
+	resp, err := a.Send(c.cfg.HTTP.Do, req, silentFor, true)
 	if err != nil || resp.StatusCode == http.StatusOK && resp.Header.Get("Content-Type") == "application/x-ndjson" {
 		return resp, err
 	}

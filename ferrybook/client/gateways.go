@@ -2,13 +2,13 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"math"
 	"net/http"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
 // Avoided returns the URLs of the gateways that calls are being kept from, because
@@ -56,27 +56,19 @@ func failed(err error) bool {
 	return err != nil && (!isProblem || p.Status >= 500)
 }
 
-// ping asks for a path that does not exist, which a gateway refuses without asking any route.
 func (c *Client) ping(ctx context.Context, gateway int) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.cfg.Gateways[gateway]+"/v1/", nil)
+	req, err := c.request(ctx, gateway, http.MethodGet, "/v1/", nil)
 	if err != nil {
 		return err
 	}
-	c.authorize(req)
-	resp, err := c.cfg.HTTP.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode >= 500 {
-		return fmt.Errorf("a proxy answered %s", resp.Status)
-	}
-	_, err = io.Copy(io.Discard, resp.Body)
-	return err
+	return balancer.PingHTTP(c.cfg.HTTP.Do, req)
 }
 
-func (c *Client) authorize(req *http.Request) {
-	if c.cfg.Token != "" {
+// request returns a request for a gateway, with the token.
+func (c *Client) request(ctx context.Context, gateway int, method, path string, body io.Reader) (*http.Request, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.cfg.Gateways[gateway]+path, body)
+	if err == nil && c.cfg.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
 	}
+	return req, err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/resolve"
+	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
 const (
@@ -58,7 +59,7 @@ func (t *transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	h := t.host(req.URL.Host)
 	if h.http2.Load() {
 		resp, err := t.cleartext.RoundTrip(req)
-		if ctx := req.Context(); err != nil && (ctx.Err() != context.Canceled || context.Cause(ctx) == errSilent) {
+		if ctx := req.Context(); err != nil && (ctx.Err() != context.Canceled || context.Cause(ctx) == balancer.ErrSilent) {
 			h.http2.Store(false) // something else may have taken its place
 			h.probed.Store(nil)
 		}

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -21,8 +22,11 @@ import (
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
-// batchSize is the bytes of input at which no more are read until they have been sent.
-const batchSize = 1 << 20
+// A batch has as many bytes as the last one's pace would send in batchTime, since a gateway gives a request only 10 s to arrive.
+const (
+	leastBatch, batchSize = 64 << 10, 1 << 20
+	batchTime             = time.Second
+)
 
 func appendCommand() *cobra.Command {
 	var contentType, expected string
@@ -92,7 +96,9 @@ func pump(ctx context.Context, p *client.Producer, last client.Answer, s *spool,
 		batch, end := s.take()
 		if final := closes && end == io.EOF; len(batch) > 0 || final {
 			var err error
+			began := time.Now()
 			last, err = p.Append(ctx, batch, final)
+			s.pace(len(batch), time.Since(began))
 			if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Code == "sequence_gap" {
 				return last, errors.New("the stream has been deleted or restored meanwhile, and has lost input that had been appended")
 			} else if err != nil {
@@ -122,11 +128,12 @@ type spool struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	batch   []byte
+	room    int // at which no more is read until the batch has been taken
 	ended   error
 }
 
 func newSpool(input io.Reader, contentType string) *spool {
-	s := &spool{json: isJSON(contentType)}
+	s := &spool{json: isJSON(contentType), room: leastBatch}
 	s.changed.L = &s.mu
 	media := streams.MediaType(contentType)
 	go func() {
@@ -165,7 +172,7 @@ func splitLines(data []byte, atEOF bool) (int, []byte, error) {
 
 func (s *spool) readPieces(input io.Reader, split bufio.SplitFunc) error {
 	pieces := bufio.NewScanner(input)
-	pieces.Buffer(make([]byte, 64<<10), batchSize)
+	pieces.Buffer(make([]byte, leastBatch), batchSize)
 	for pieces.Split(split); pieces.Scan(); {
 		s.add(pieces.Bytes())
 	}
@@ -193,10 +200,18 @@ func (s *spool) readValues(input io.Reader) error {
 func (s *spool) add(piece []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.batch) > 0 && len(s.batch)+len(piece) > batchSize {
+	for len(s.batch) > 0 && len(s.batch)+len(piece) > s.room {
 		s.changed.Wait()
 	}
 	s.batch = append(s.batch, piece...)
+	s.changed.Broadcast()
+}
+
+// pace is told how long a batch took.
+func (s *spool) pace(size int, took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.room = int(min(max(batchTime*time.Duration(size)/max(took, 1), leastBatch), batchSize))
 	s.changed.Broadcast()
 }
 

@@ -52,6 +52,7 @@ func connected(cmd *cobra.Command, run func(*cobra.Command, *client.Client, []st
 		}
 		var once sync.Once
 		c.Token, c.Retrying = security.Token, func(err error) { once.Do(func() { cmd.PrintErrf("mayfly: %v; retrying\n", err) }) }
+		defer c.Watch(&wary.Transport{Base: http.DefaultTransport.(*http.Transport).Clone()})()
 		if err = run(cmd, c, args); client.StatusOf(err) == http.StatusUnauthorized {
 			return advice.With(err, advice.Token)
 		}

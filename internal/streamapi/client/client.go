@@ -20,6 +20,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/text"
+	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
 const (
@@ -38,11 +39,26 @@ const (
 type Client struct {
 	Gateways func() []string // URLs. A bare host:port means plain HTTP
 	Token    string
-	Patience time.Duration     // how long one call is tried
+	Patience time.Duration     // how long one call is tried, unless its answer is still arriving
 	HTTP     http.RoundTripper // if not the default
 	Retrying func(error)       // if set, is told why a call is about to be tried again
 
-	turn atomic.Uint32
+	turn     atomic.Uint32
+	balancer *balancer.Balancer
+}
+
+// Watch has calls leave a gateway that has vanished. It comes before the first, and the gateways must not change afterwards.
+// The pings need connections of their own, or they would wait behind a long append.
+func (c *Client) Watch(pings http.RoundTripper) (stop func()) {
+	gateways := c.Gateways()
+	c.balancer = balancer.New(len(gateways), func(ctx context.Context, gateway int) error {
+		r, err := c.request(ctx, http.MethodGet, gateways[gateway], "/v1/", nil, nil)
+		if err != nil {
+			return err
+		}
+		return balancer.PingHTTP(pings.RoundTrip, r)
+	})
+	return c.balancer.Close
 }
 
 // A Refusal is an answer that is no success.
@@ -85,38 +101,42 @@ func URLPath(stream string) string { return (&url.URL{Path: "/v1/stream/" + stre
 
 // Do makes a call that is safe to repeat. target is a path, perhaps with a query.
 func (c *Client) Do(ctx context.Context, method, target string, header http.Header, body []byte) (Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.Patience)
+	deadline := time.Now().Add(c.Patience)
+	patient, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var last error
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {
 		turn, gateways := c.turn.Load(), c.Gateways()
-		a, err := c.try(ctx, method, gateways[int(turn)%len(gateways)], target, header, body)
+		gateway := int(turn) % len(gateways)
+		if c.balancer != nil {
+			c.balancer.Keeps(gateway) // so that it pings
+		}
+		attempt := c.balancer.Attempt(ctx, gateway, min(tryTimeout, time.Until(deadline)))
+		a, err := c.try(attempt, method, gateways[gateway], target, header, body)
 		status := StatusOf(err)
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 		if err == nil || untrusted || status == http.StatusNotImplemented || 0 < status && status < 500 && status != http.StatusTooManyRequests {
 			return a, err
 		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && time.Now().Before(deadline) {
 			if last = err; c.Retrying != nil {
 				c.Retrying(err)
 			}
 		}
-		if c.turn.CompareAndSwap(turn, turn+1); !clock.Sleep(ctx, pause) {
-			return a, fmt.Errorf("no answer (%w): %w", ctx.Err(), cmp.Or(last, err))
+		if c.turn.CompareAndSwap(turn, turn+1); !clock.Sleep(patient, pause) {
+			return a, fmt.Errorf("no answer (%w): %w", patient.Err(), cmp.Or(last, err))
 		}
 	}
 }
 
-func (c *Client) try(ctx context.Context, method, gateway, target string, header http.Header, body []byte) (Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
-	defer cancel()
+func (c *Client) request(ctx context.Context, method, gateway, target string, header http.Header, body []byte) (*http.Request, error) {
 	base, err := text.GatewayURL(gateway)
 	if err != nil {
-		return Answer{}, err
+		return nil, err
 	}
 	r, err := http.NewRequestWithContext(ctx, method, base+target, bytes.NewReader(body))
 	if err != nil {
-		return Answer{}, err
+		return nil, err
 	}
 	if header != nil {
 		r.Header = header.Clone()
@@ -124,7 +144,16 @@ func (c *Client) try(ctx context.Context, method, gateway, target string, header
 	if c.Token != "" {
 		r.Header.Set("Authorization", "Bearer "+c.Token)
 	}
-	response, err := cmp.Or(c.HTTP, http.DefaultTransport).RoundTrip(r) // which follows no redirect
+	return r, nil
+}
+
+func (c *Client) try(attempt *balancer.Attempt, method, gateway, target string, header http.Header, body []byte) (Answer, error) {
+	defer attempt.Close()
+	r, err := c.request(attempt.Context, method, gateway, target, header, body)
+	if err != nil {
+		return Answer{}, err
+	}
+	response, err := attempt.Send(cmp.Or(c.HTTP, http.DefaultTransport).RoundTrip, r, min(tryTimeout, c.Patience), false) // which follows no redirect
 	if err != nil {
 		return Answer{}, err
 	}
