@@ -74,6 +74,7 @@ func (k *consumer) store(u client.Update) {
 	}
 	for _, c := range u.Changes {
 		switch sailing := u.Route + "/" + c.Sailing; {
+		case c.Journey != nil: // its legs are bookings
 		case c.Retired:
 			k.events = append(k.events, sailing+" retired")
 		case c.Timetable != nil:

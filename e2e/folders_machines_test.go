@@ -55,6 +55,8 @@ func TestOldDataFoldersOfFiveMachinesGiveTheirOldAnswers(t *testing.T) {
 			card := filepath.Join(s.data(i), datadir.CardFile)
 			check(t, os.WriteFile(card, network.ReplaceAll(must(os.ReadFile(card)), []byte(s.network)), 0o600))
 		}
-		s.beginAll()[0].goesOnFrom(old)
+		c := s.beginAll()[0]
+		c.goesOnFrom(old)
+		c.wantFeedAgain(old)
 	})
 }

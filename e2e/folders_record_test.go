@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
@@ -30,6 +32,8 @@ type recorder struct {
 	exchanges []exchange
 	bookings  []string // their paths
 	retired   []string // the paths of sailings
+	shown     []string // other paths that are read at the end
+	feed      oldFeed
 
 	streamCalls []streamExchange
 	givenUp     []exchange // see givenUpFile
@@ -97,7 +101,7 @@ func (r *recorder) leaveHolds(sailing string) {
 func (r *recorder) readAll(paths ...string) {
 	time.Sleep(3 * time.Second) // until reads show every short hold as ended
 	r.settleRetries()
-	for _, path := range slices.Concat(paths, r.bookings, r.retired) {
+	for _, path := range slices.Concat(paths, r.bookings, r.retired, r.shown) {
 		if answer := r.read(path); answer["state"] == "held" || strings.Contains(fmt.Sprint(answer["map"]), "H") {
 			r.t.Fatalf("%s shows a hold, and so will be answered otherwise one day", path)
 		}
@@ -110,12 +114,17 @@ func (r *recorder) tradeBriefly(restart func()) {
 	morning, other := "route-1/sailings/"+lastingSailing, "route-2/sailings/noon"
 	r.write("PUT", morning, `{"seats":300}`)
 	r.trade(morning, "an early customer")
+	r.tradeInShop("early-")
 	restart()
+	r.notePositions()
+	r.tradeInShop("late-")
+	r.breakAJourney()
 	r.write("PUT", other, `{"seats":300}`)
 	r.trade(other, "a customer elsewhere")
 	r.sail("route-1/sailings/retired")
 	r.leaveHolds("route-2/sailings/pending")
 	r.writeStreams("late/")
+	r.noteChanges()
 	r.readAll(morning, other, "route-1/sailings", "route-1/log", "route-2/log")
 }
 
@@ -153,6 +162,7 @@ func recordFolder(t *testing.T, into string) {
 	r.write("PUT", evening, `{"seats":20}`)
 	r.trade(evening, "an early customer")
 	r.writeStreams("early/")
+	r.tradeInShop("early-")
 	for round := range rounds {
 		r.trade(morning, fmt.Sprint("customer ", round))
 		if round%5 == 0 {
@@ -166,7 +176,11 @@ func recordFolder(t *testing.T, into string) {
 	r.compact("store-*")
 	r.Flags = slices.Concat(r.Flags, keepHistory, []string{"--replicas", "3"})
 	check(t, r.Restart(deadline(t)))
-	addToSeries := func() { succeeds(t, "", "backup", filepath.Join(into, "series"), "--data", r.Dir, "--incremental") }
+	server := awstest.StartS3(t)
+	addToSeries := func() {
+		succeeds(t, "", "backup", filepath.Join(into, "series"), "--data", r.Dir, "--incremental")
+		succeeds(t, "", "backup", server.URL(seriesPrefix), "--data", r.Dir, "--incremental")
+	}
 	addToSeries()
 	r.giveUpASale()
 	addToSeries()
@@ -175,17 +189,23 @@ func recordFolder(t *testing.T, into string) {
 	r.Flags = append(r.Flags, sleepy...)
 	check(t, r.Restart(deadline(t)))
 	r.writeStreams("late/")
+	r.notePositions()
+	r.tradeInShop("late-")
 	r.write("PUT", other, `{"seats":3000}`)
 	r.trade(other, "a customer elsewhere")
 	r.trade(morning, "a late customer")
 	r.sail("route-1/sailings/retired-late")
 	r.write("POST", "route-1/sailings/unopened/bookings", `{"customer":"too early","count":1}`)
 	r.leaveHolds("route-2/sailings/pending")
+	r.noteChanges()
 	r.readAll(morning, evening, other, "route-1/sailings", "route-2/log")
 	r.read(fmt.Sprint("route-1/log?from=", r.read("route-1/log")["first"]))
-	r.awaitSleep()
+	eventually(t, "every route is asleep", func() bool { // streams with a TTL keep their groups awake
+		return !slices.ContainsFunc(get[admin.Routes](r.cluster, "/v1/routes").Routes, func(r admin.Route) bool { return !r.Asleep || r.Nodes[0].Role != admin.Asleep })
+	})
 	addToSeries()
 	succeeds(t, "Backed up", "backup", filepath.Join(into, "backup"), "--data", r.Dir)
+	saveObjects(t, server, seriesPrefix, into)
 	first := r.group("route-1")
 	r.Kill()
 	r.compact("store-[^0]") // one keeps its log as the kill left it
@@ -266,6 +286,7 @@ func (c cluster) saveFolder(data string) {
 func (r *recorder) saveAnswers(into string) {
 	writeLines(r.t, filepath.Join(into, answersFile), r.exchanges)
 	writeLines(r.t, filepath.Join(into, streamsFile), r.streamCalls)
+	r.saveFeed(into)
 	if r.givenUp != nil {
 		writeLines(r.t, filepath.Join(into, givenUpFile), r.givenUp)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/daemon/backup"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -155,8 +156,22 @@ func eachOldFolder(t *testing.T, with string, test func(*testing.T, oldFolder)) 
 	}
 }
 
-// stores loads the folder's database, if it has one, and returns the flags that name it.
+// emptyStores makes a store like the folder's, unless that is disks, and returns the flags that name it.
+func (f oldFolder) emptyStores(t *testing.T) []string {
+	switch {
+	case f.has(shardsPrefix):
+		return []string{"--store", awstest.StartS3(t).URL("restored")}
+	case f.has(databaseFile):
+		return []string{"--store", pgtest.New(t).URL + "&pool_max_conns=4"}
+	}
+	return nil
+}
+
+// stores loads the folder's database or bucket, if it has one, and returns the flags that name it.
 func (f oldFolder) stores(t *testing.T) []string {
+	if f.has(shardsPrefix) {
+		return []string{"--store", f.upload(t, shardsPrefix)}
+	}
 	if !f.has(databaseFile) {
 		return nil
 	}
@@ -184,9 +199,14 @@ func TestOldDataFoldersGiveTheirOldAnswers(t *testing.T) {
 	t.Parallel()
 	if *folderToRecord != "" {
 		recordOnPostgreSQL(t, filepath.Join(oldFolders, *folderToRecord+"-postgres"))
+		recordOnABucket(t, filepath.Join(oldFolders, *folderToRecord+"-bucket"))
 		recordFolder(t, filepath.Join(oldFolders, *folderToRecord))
 	}
-	eachOldFolder(t, "data", func(t *testing.T, old oldFolder) { old.begin(t).goesOnFrom(old) })
+	eachOldFolder(t, "data", func(t *testing.T, old oldFolder) {
+		c := old.begin(t)
+		c.goesOnFrom(old)
+		c.wantFeedAgain(old)
+	})
 }
 
 func TestOldBackupsGiveTheirOldAnswers(t *testing.T) {
@@ -200,21 +220,31 @@ func TestOldBackupsInASeriesGiveTheirOldAnswers(t *testing.T) {
 }
 
 func restoreEach(t *testing.T, saved string) {
-	eachOldFolder(t, saved, func(t *testing.T, old oldFolder) {
-		dir, stores := filepath.Join(t.TempDir(), "data"), old.stores(t)
-		restore := []string{"restore", old.path(saved), "--data", dir}
-		chosen, release, err := backup.Choose(t.Context(), old.path(saved))
-		check(t, err)
-		defer release()
-		if must(backup.ReadManifest(t.Context(), chosen)).Began.After(time.Now()) { // it was recorded by a clock that is ahead of this one
-			restore = append(restore, "--misdated")
-		}
-		succeeds(t, "", restore...)
-		if must(datadir.ReadCard(dir)).NoCopies {
-			t.Error("copies of several stores would be refused, and its release made no others")
-		}
-		beginIn(t, dir, spawn.Options{Flags: append(stores, asItWas...)}).goesOnFrom(old)
-	})
+	eachOldFolder(t, saved, func(t *testing.T, old oldFolder) { old.restore(t, old.path(saved)) })
+}
+
+// restore checks that a backup, at a path or a URL, has all of the old folder.
+func (f oldFolder) restore(t *testing.T, from string) {
+	chosen, release, err := backup.Choose(t.Context(), from)
+	check(t, err)
+	manifest := must(backup.ReadManifest(t.Context(), chosen))
+	release()
+	dir := filepath.Join(t.TempDir(), "data")
+	restore := []string{"restore", from, "--data", dir}
+	if manifest.Began.After(time.Now()) { // it was recorded by a clock that is ahead of this one
+		restore = append(restore, "--misdated")
+	}
+	var stores []string
+	if manifest.Shards[0].Dump == nil {
+		stores = f.stores(t)
+	} else if stores = f.emptyStores(t); stores != nil {
+		restore = append(restore, stores...)
+	}
+	succeeds(t, "", restore...)
+	if manifest.TakesAnyCopies() && must(datadir.ReadCard(dir)).NoCopies {
+		t.Error("copies of several stores would be refused, and its release made no others")
+	}
+	beginIn(t, dir, spawn.Options{Flags: append(stores, asItWas...)}).goesOnFrom(f)
 }
 
 func TestOldSleepersWakeAndOldPredecessorsCanBeRevertedTo(t *testing.T) {
