@@ -150,5 +150,7 @@ func AddBooking(mux *http.ServeMux, g Gateway) {
 	mux.HandleFunc("GET"+sailings+"/{sailing}", pass)
 	mux.HandleFunc("PUT"+sailings+"/{sailing}", pass)
 	mux.HandleFunc("POST"+sailings+"/{sailing}/bookings", pass)
-	mux.HandleFunc("POST"+sailings+"/{sailing}/bookings/{booking}/{step}", pass)
+	for _, step := range []string{"sell", "refund"} { // a change could name any sailing as its leg
+		mux.HandleFunc("POST"+sailings+"/{sailing}/bookings/{booking}/"+step, pass)
+	}
 }

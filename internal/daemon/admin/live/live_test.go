@@ -21,10 +21,12 @@ func TestTheAdminTokenReachesNoCustomer(t *testing.T) {
 	live.AddBooking(mux, live.Gateway{Address: gateway.Listener.Addr().String(), Security: auth.Security{Token: "booking"}, Demo: true})
 
 	for call, allowed := range map[string]bool{
-		"GET /r/sailings":                                           true,
-		"GET /r/sailings/morning":                                   true,
-		"PUT /r/sailings/live-demo-1":                               true,
-		"POST /r/sailings/live-demo-1/bookings/b/sell":              true,
+		"GET /r/sailings":                                true,
+		"GET /r/sailings/morning":                        true,
+		"PUT /r/sailings/live-demo-1":                    true,
+		"POST /r/sailings/live-demo-1/bookings/b/sell":   true,
+		"POST /r/sailings/live-demo-1/bookings/b/refund": true,
+		"POST /r/sailings/live-demo-1/bookings/b/change": false,
 		"GET /r/log":                                                false,
 		"GET /r/sailings/morning/bookings/b":                        false,
 		"GET /r/sailings/morning%2Fbookings%2Fb":                    false,
