@@ -16,12 +16,32 @@ import (
 
 // secretPaths returns the files and folders that hold credentials, which no worker may read.
 func (s *Settings) secretPaths() (paths []string) {
-	for _, path := range []string{s.Data, s.SecretFile, s.File, s.KeyFile, s.NATSCredentials, os.Getenv(EnvToken + "_FILE"), os.Getenv(EnvAdminToken + "_FILE")} {
+	own := []string{s.Data, s.SecretFile, s.File, s.KeyFile, s.NATSCredentials, os.Getenv(EnvToken + "_FILE"), os.Getenv(EnvAdminToken + "_FILE")}
+	for _, path := range append(own, storeCredentialPaths()...) {
 		if whole, err := filepath.Abs(path); err == nil && path != "" {
 			paths = append(paths, whole)
 		}
 	}
 	return paths
+}
+
+// storeCredentialPaths returns the files and folders in which the AWS SDK and the PostgreSQL driver would find credentials.
+func storeCredentialPaths() (paths []string) {
+	for _, variable := range []string{
+		"AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+		"PGPASSFILE", "PGSERVICEFILE", "PGSSLKEY",
+	} {
+		paths = append(paths, os.Getenv(variable))
+	}
+	if home, err := os.UserHomeDir(); err == nil {
+		for _, name := range []string{".aws", ".pgpass", ".pg_service.conf", ".postgresql"} {
+			paths = append(paths, filepath.Join(home, name))
+		}
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { // /dev/null is a usual way to name none
+		info, err := os.Stat(path)
+		return err != nil || !info.IsDir() && !info.Mode().IsRegular()
+	})
 }
 
 // These match a URL with a credential. A NATS user with no password is a token.

@@ -65,7 +65,7 @@ func (c Config) coldStart() delay.Latency {
 }
 
 // inherited returns the environment that workers get: the launcher's, less
-// Mayfly's secrets and what the launcher sets for each worker.
+// the credentials of Mayfly and its stores, and what the launcher sets for each worker.
 func inherited() []string {
 	return slices.Clip(slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		name, _, _ := strings.Cut(variable, "=")
@@ -73,7 +73,8 @@ func inherited() []string {
 			return true
 		}
 		secret := func(word string) bool { return strings.Contains(name, word) }
-		return strings.HasPrefix(name, "MAYFLY_") &&
+		ours := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+		return slices.ContainsFunc([]string{"MAYFLY_", "AWS_", "PG"}, ours) &&
 			slices.ContainsFunc([]string{"TOKEN", "SECRET", "PASSWORD", "KEY", "CRED", "STORE"}, secret)
 	}))
 }

@@ -146,11 +146,13 @@ func status(pid int, name string) string {
 }
 
 func TestWorkerIsToldWhoItIsAndNoSecrets(t *testing.T) {
-	for _, name := range []string{"MAYFLY_TOKEN", "MAYFLY_ADMIN_TOKEN", "MAYFLY_SECRET"} {
+	for _, name := range []string{"MAYFLY_TOKEN", "MAYFLY_ADMIN_TOKEN", "MAYFLY_SECRET", "PGPASSWORD", "PGSSLPASSWORD",
+		"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_AUTHORIZATION_TOKEN"} {
 		t.Setenv(name, "hush")
 	}
 	t.Setenv("GOMAXPROCS", "7")
 	t.Setenv("MARKER", "kept")
+	t.Setenv("AWS_REGION", "kept")
 	r := newRig(t, Config{Host: "here"})
 	for i, nodes := range []int{1, 5000} {
 		r.must(r.Invoke(t.Context(), payload("stay", nodes)))
@@ -165,7 +167,7 @@ func TestWorkerIsToldWhoItIsAndNoSecrets(t *testing.T) {
 		})
 		env := strings.Split(string(environ), "\x00")
 		for _, want := range []string{
-			"MARKER=kept", "MAYFLY_WORKER=" + w.ID, "MAYFLY_HOST=here",
+			"MARKER=kept", "AWS_REGION=kept", "MAYFLY_WORKER=" + w.ID, "MAYFLY_HOST=here",
 			fmt.Sprint("MAYFLY_DEADLINE=", w.Deadline), "GOMAXPROCS=1",
 		} {
 			if !slices.Contains(env, want) {
