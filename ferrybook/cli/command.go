@@ -51,6 +51,9 @@ func (c *counter) command(cmd *cobra.Command, run func(ctx context.Context, args
 		var once sync.Once
 		c.config.Retrying = func(err error) { once.Do(func() { cmd.PrintErrf("mayfly: %v; retrying\n", err) }) }
 		c.Out = cmd.OutOrStdout()
+		if err := checkZone(); err != nil {
+			return err
+		}
 		names, err := c.connect(args)
 		if err != nil {
 			return err

@@ -77,10 +77,18 @@ func describeChange(c client.Change) string {
 		return fmt.Sprintf("%s %s: %s for %q (log index %d)", b.Name, b.State, holdings(*b), b.Customer, b.Index)
 	case t != nil && t.Cancelled:
 		return fmt.Sprintf("is cancelled (log index %d)", t.Index)
-	case t != nil && t.Selling != nil:
-		return fmt.Sprintf("has %d seats, and is not selling (log index %d)", t.Seats, t.Index)
 	case t != nil:
-		return fmt.Sprintf("has %d seats (log index %d)", t.Seats, t.Index)
+		has := fmt.Sprintf("has %d seats", t.Seats)
+		if len(t.Pools) > 0 {
+			has += " and " + amounts(t.Pools).String()
+		}
+		if t.DepartsAt != nil {
+			has += ", departs " + clock(*t.DepartsAt)
+		}
+		if t.Selling != nil {
+			has += ", and is not selling"
+		}
+		return fmt.Sprintf("%s (log index %d)", has, t.Index)
 	}
 	return "is retired"
 }

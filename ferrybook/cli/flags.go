@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,33 +47,4 @@ func (a *amounts) Set(text string) error {
 		(*a)[pool] = n
 	}
 	return nil
-}
-
-// A moment is a flag that is a time. With no zone it is local, as the times are that the commands print.
-type moment struct{ time.Time }
-
-func (moment) Type() string { return "TIME" }
-
-func (m moment) String() string {
-	if m.IsZero() {
-		return ""
-	}
-	return m.Format(time.RFC3339)
-}
-
-func (m *moment) Set(text string) (err error) {
-	for _, layout := range []string{"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		if m.Time, err = time.ParseInLocation(layout, strings.Replace(text, " ", "T", 1), time.Local); err == nil && m.UnixMilli() >= 0 {
-			return nil
-		}
-	}
-	return errors.New("give a time from 1970 on, such as 2030-06-01, 2030-06-01T09:30 or 2030-06-01T09:30+02:00")
-}
-
-// logged returns the time as the API has it, or nil if the flag was left out.
-func (m moment) logged() *client.Time {
-	if m.IsZero() {
-		return nil
-	}
-	return new(client.Time(m.UnixMilli()))
 }
