@@ -25,7 +25,7 @@ type connection struct {
 	instance    string
 	groupClient *groupclient.Client
 	catalog     *catalog.Client
-	publisher   *catalog.Publisher
+	post        *natsbox.Post
 	close       func() error
 
 	refused atomic.Pointer[protocol.MismatchError] // why it was closed, if its calls are not to be repeated
@@ -55,13 +55,12 @@ func (d *dialer) connect(instance string) (*connection, error) {
 		d.latest.Store(&next)
 	})
 	life, stop := context.WithCancel(context.Background())
-	c := &connection{instance: instance, groupClient: groupclient.NewClient(life, post)}
+	c := &connection{instance: instance, groupClient: groupclient.NewGuest(life, post), post: post}
 	c.catalog = catalog.NewClient(c.groupClient, catalog.Config{
 		Cluster: card.Cluster, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards,
 		Databases: len(slices.Compact(slices.Sorted(slices.Values(card.Stores)))),
 		Deleted:   c.groupClient.Forget, Moved: c.groupClient.Move,
 	})
-	c.publisher = &catalog.Publisher{Client: c.catalog, Post: post}
 	c.close = func() error { stop(); return errors.Join(post.Close(), hangUp()) }
 	return c, nil
 }

@@ -9,11 +9,9 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
-	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // Bugs XG4 and XA4. No checksum of the store's own fails.
@@ -42,7 +40,7 @@ func spoilAndDestroy(c cluster) {
 	}
 	c.safeTo("destroy", "store-1", "store-3")
 
-	g, shards := c.group("route-1"), must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	g, shards := c.group("route-1"), c.shards()
 	defer shards.Close()
 	read := func(shard int, q store.Query) (store.Claim, []store.Item) {
 		q.Partition = g.Partition(g.Nodes()[slices.Index(g.Shards, shard)])

@@ -14,16 +14,14 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // rot flips a bit in the files of a running shard, in every value that a query finds but the last.
 func (c cluster) rot(shard int, q store.Query) {
 	c.t.Helper()
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	items := must(store.Await(deadline(c.t), func(done func(store.Page, error)) { shards.Read(shard, q, done) })).Items
 	for _, path := range must(filepath.Glob(filepath.Join(c.Dir, fmt.Sprint("store-", shard), "0*"))) {

@@ -12,7 +12,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/backup"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // detain returns an address that passes one connection on to target once pass is closed.
@@ -74,7 +73,7 @@ func (c cluster) backUpAround(change func()) error {
 
 // saveCopies returns a function that sets the shards' copies of the catalog back to what they are now, for good.
 func (c cluster) saveCopies() (setBack func()) {
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	c.t.Cleanup(func() { shards.Close() })
 	read := func(n int) []store.Item {
 		q := store.Query{Partition: catalog.CopyPartition}

@@ -9,7 +9,6 @@ import (
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
-	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/node/rejoin"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
@@ -57,7 +56,7 @@ func TestWithoutTheCatalogWorkersAreReplacedAndOnlyWholeRecordsRejoin(t *testing
 func TestSuccessionsUnderLoadLoseNothingAndClientsGoOver(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "2", "--nodes-per-worker", "2")
-	card := must(datadir.ReadCard(c.Dir))
+	card := c.insidersCard()
 	post := must(natsbox.Dial(card.Mail.In(card.Store.Instance)))
 	defer post.Close()
 	list := catalog.NewClient(groupclient.NewClient(t.Context(), post), catalog.Config{Cluster: card.Cluster})

@@ -14,12 +14,10 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
-	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // flipBit flips one bit of a stopped shard's files, at a share of the extent that pick
@@ -103,7 +101,7 @@ func (c cluster) shownAsOnDisk(name string, shard int) {
 	if name != "$catalog" {
 		g = c.group(name)
 	}
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	i := slices.Index(g.Shards, shard)
 	var r records.Record
@@ -222,7 +220,7 @@ func TestADiskIsNotShownAsRefilledUntilItsTablesAreRepaired(t *testing.T) {
 		_, metrics := c.request("GET", c.AdminURL()+"/metrics", "")
 		return strings.Contains(metrics, `mayfly_nodes{role="recovering"} 0`) && strings.Contains(metrics, `mayfly_nodes{role="absent"} 0`)
 	})
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	page := must(store.Await(deadline(t), func(done func(store.Page, error)) { shards.Read(g.Shard(1), tables, done) }))
 	if slices.ContainsFunc(page.Items, func(it store.Item) bool { return string(it.Value) == store.LostValue }) {

@@ -15,15 +15,13 @@ import (
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
-	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // isErased reports whether every one of a group's partitions is empty.
 func (c cluster) isErased(g group.Group) bool {
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	return !slices.ContainsFunc(g.Nodes(), func(n group.Node) bool {
 		page, err := store.Await(c.t.Context(), func(done func(store.Page, error)) {

@@ -13,7 +13,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // A route's records all go back under shards that notice nothing, and its workers die. Only the gateway knows better.
@@ -59,7 +58,7 @@ func TestAGatewayThatKnowsOfALostBookingStopsItsRoute(t *testing.T) {
 
 // remember reads the records of some of a route's nodes, or of all. The function that it returns puts them back, while their workers do not run.
 func (c cluster) remember(route string, nodes ...group.Node) (goBack func()) {
-	g, shards := c.group(route), must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	g, shards := c.group(route), c.shards()
 	c.t.Cleanup(func() { shards.Close() })
 	if len(nodes) == 0 {
 		nodes = g.Nodes()

@@ -24,7 +24,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 var catalogShards = []string{"store-0", "store-1", "store-2", "store-3", "store-4"}
@@ -165,7 +164,7 @@ func (c cluster) replaceCatalog(flags ...string) {
 
 // listed returns a route's newest entry in the shards' copies of the catalog.
 func (c cluster) listed(route string) catalog.Entry {
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	entries, _ := catalog.NewCopies(shards).Load(deadline(c.t), 0)
 	for _, e := range entries {
@@ -178,7 +177,7 @@ func (c cluster) listed(route string) catalog.Entry {
 
 // awaitCopy waits until a shard's copy of the catalog lists a route as live.
 func (c cluster) awaitCopy(shard int, route string) {
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	eventually(c.t, "the shard lists "+route, func() bool {
 		page, _ := store.Await(deadline(c.t), func(done func(store.Page, error)) {

@@ -12,10 +12,8 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // safeTo waits until an action is safe.
@@ -89,7 +87,7 @@ func TestTheLastGoodCopiesAreNotSafeToDestroy(t *testing.T) {
 	}
 	c.safeTo("destroy", "store-3", "store-4")
 
-	g, shards := c.group("route-1"), must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	g, shards := c.group("route-1"), c.shards()
 	defer shards.Close()
 	tablesOn := func(shard int) []store.Item {
 		q := store.Query{Partition: g.Partition(g.Nodes()[slices.Index(g.Shards, shard)]), From: []byte("p"), To: []byte("q")}

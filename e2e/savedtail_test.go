@@ -13,11 +13,9 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
-	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // Only three records have a booking. Two are on disks that go back and are found out, under workers that
@@ -70,7 +68,7 @@ func TestTheWorkersOfDisksThatAreBehindRememberABooking(t *testing.T) {
 
 // hasSavedTail reports whether a record has a value with the sequence 0.
 func (c cluster) hasSavedTail(g group.Group, n group.Node) bool {
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	page, _ := store.Await(deadline(c.t), func(done func(store.Page, error)) {
 		shards.Read(g.Shard(n), store.Query{Partition: g.Partition(n), From: []byte("w"), KeysOnly: true}, done)

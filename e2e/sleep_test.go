@@ -15,11 +15,9 @@ import (
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
-	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/streams"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // awaitSleep waits until only the catalog has workers.
@@ -104,7 +102,7 @@ func TestASleepersDamagedRecordIsRepaired(t *testing.T) {
 	c.awaitSleep()
 	g := c.group("route-1")
 	shard := fmt.Sprint("store-", g.Shard(1))
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	read := func(q store.Query) (store.Page, error) {
 		return store.Await(deadline(t), func(done func(store.Page, error)) { shards.Read(g.Shard(1), q, done) })

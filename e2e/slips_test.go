@@ -25,7 +25,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // fails checks that a command of mayfly fails, and says why.
@@ -314,7 +313,7 @@ func (c cluster) onShard(id string, change func(*diskstore.Store)) {
 
 // group returns a route as the shards' copies of the catalog list it.
 func (c cluster) group(route string) (found group.Group) {
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	eventually(c.t, "a shard lists "+route, func() bool {
 		entries, _ := catalog.NewCopies(shards).Load(deadline(c.t), 0)
@@ -330,7 +329,7 @@ func (c cluster) group(route string) (found group.Group) {
 
 // snapshotsOf returns the position of the snapshot in each of a route's records.
 func (c cluster) snapshotsOf(route string) (positions []uint64) {
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	for _, r := range must(records.Inspect(deadline(c.t), shards, c.group(route)))[0].Records {
 		positions = append(positions, r.Root.LogIndex)

@@ -13,18 +13,16 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
-	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // records reads a group's records.
 func (c cluster) records(g group.Group) []records.Record {
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	shards := c.shards()
 	defer shards.Close()
 	return must(records.Inspect(deadline(c.t), shards, g))[0].Records
 }
@@ -123,7 +121,7 @@ func TestAnAcceptanceThatIsInterruptedAtAnyStepIsFinished(t *testing.T) {
 // hideRecords empties a route's partitions while no worker runs. The function that it returns puts the
 // items back once the group has ended, as an administrator might from a copy of the database.
 func (c cluster) hideRecords(route string) (putBack func()) {
-	g, shards := c.group(route), must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	g, shards := c.group(route), c.shards()
 	c.t.Cleanup(func() { shards.Close() })
 	defer c.withoutWorkers()()
 	read := func(n group.Node) store.Page {

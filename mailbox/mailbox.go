@@ -43,6 +43,13 @@ type Post interface {
 	Close() error
 }
 
+// On one of a cluster's own servers, a client may begin with a line of Challenge and a random word. The server's
+// line of Proof and its answer then follows its greeting: see auth.Security.Prove.
+const Challenge, Proof = "?", "PROOF "
+
+// Guests is the part of a NATS subject that marks a letter from a library client. Its login can publish to no other.
+const Guests = "~guest"
+
 // ServerPrefix begins the name of each of a cluster's own servers that is on one of several machines.
 const ServerPrefix = "mayfly@"
 

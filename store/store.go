@@ -93,6 +93,9 @@ func Counter(partition string) Query {
 	return Query{Partition: partition, From: []byte{0}, To: []byte{0}, KeysOnly: true}
 }
 
+// Public is the one partition of a shard that library clients may read.
+const Public = "$groups"
+
 // After returns the first key that sorts after key.
 func After(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
 

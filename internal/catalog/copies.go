@@ -21,7 +21,7 @@ import (
 
 const (
 	// CopyPartition holds a shard's copy. No group's partition has such a name.
-	CopyPartition = "$groups"
+	CopyPartition = store.Public
 	// An item of a copy holds the entries of so many numbers.
 	copyItemSize = 256
 	// stragglerWait is how long Load waits for the rest once most shards have answered.

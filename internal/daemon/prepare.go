@@ -235,7 +235,7 @@ func (m *machine) card() datadir.Card {
 			card.Gateways = append(card.Gateways, g.Address)
 		}
 	}
-	return card
+	return card.ForGuests()
 }
 
 // storeKind returns the part of a store's URL that is safe to show.

@@ -38,9 +38,18 @@ func NewClient(ctx context.Context, post mailbox.Post) *Client {
 
 // NewClientOn is NewClient on one of the cluster's machines.
 func NewClientOn(ctx context.Context, machine string, post mailbox.Post) *Client {
+	return newClient(ctx, machine, "", post)
+}
+
+// NewGuest is NewClient for a library client.
+func NewGuest(ctx context.Context, post mailbox.Post) *Client {
+	return newClient(ctx, "", mail.GuestPrefix, post)
+}
+
+func newClient(ctx context.Context, machine, prefix string, post mailbox.Post) *Client {
 	runner := loop.NewRunner(loop.BusyPeriod)
 	c := &Client{runner: runner, groupClient: New(runner.Loop, post), life: ctx}
-	c.take = c.takeAll
+	c.take, c.groupClient.name = c.takeAll, prefix+c.groupClient.name
 	c.groupClient.Wakes, c.groupClient.Echoes = true, true
 	c.groupClient.SetHost(mail.HostOf(machine))
 	c.groupClient.Crowded = func() {

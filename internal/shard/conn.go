@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ type socket interface {
 type conn struct {
 	socket
 	closed bool
+	guest  bool // a library client's
 	clock  callersClock
 	frames *recentFrames // nil until it has sent one
 
@@ -142,6 +144,10 @@ func (l *loop) takeCall(c *conn, body []byte, lent bool) error {
 	if err := call.request.Parse(body); err != nil {
 		return err
 	}
+	//guard:library-client-only-reads-the-list false
+	if c.guest && !isForGuests(&call.request) {
+		return errors.New("a guest may only read the list of routes")
+	}
 	if call.request.Op == wire.Resume {
 		l.resume(call)
 		return nil
@@ -157,6 +163,11 @@ func (l *loop) takeCall(c *conn, body []byte, lent bool) error {
 	call.keepFrames(lent)
 	l.arrive(call)
 	return nil
+}
+
+// isForGuests reports whether a call only reads the shard's copy of the catalog.
+func isForGuests(call *wire.Call) bool {
+	return call.Op == wire.Read && call.Query.Partition == store.Public
 }
 
 // resume puts a connection in a session, and tells its caller where that has come to.

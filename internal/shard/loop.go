@@ -121,8 +121,9 @@ func (l *loop) turn(door *door, p *poller, scratch []byte, timeout time.Duration
 func (l *loop) welcome(door *door, p *poller) {
 	door.hush()
 	for len(door.arrivals) > 0 {
-		fd := <-door.arrivals
-		if c := l.adopt(descriptor{fd, p}); p.watch(fd) != nil {
+		a := <-door.arrivals
+		c := l.adopt(descriptor{a.fd, p})
+		if c.guest = a.guest; p.watch(a.fd) != nil {
 			l.close(c)
 		}
 	}

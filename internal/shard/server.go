@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,7 +73,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	if err != nil {
 		return err
 	}
-	door := &door{bell: pair, arrivals: make(chan int, 256)}
+	door := &door{bell: pair, arrivals: make(chan arrival, 256)}
 	defer door.close()
 
 	var running sync.WaitGroup
@@ -90,10 +91,10 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			}
 			running.Go(func() {
 				lan.Tune(c)
-				err := s.greet(ctx, c)
+				guest, err := s.greet(ctx, c)
 				ticket.Leave() // the loop counts the connections that it is given
 				if err == nil {
-					err = door.enter(ctx, c)
+					err = door.enter(ctx, c, guest)
 				}
 				if err != nil {
 					c.Close()
@@ -105,11 +106,15 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	return newLoop(s, func() time.Duration { return time.Since(start) }).run(ctx, door)
 }
 
-// greet reads a connection's hello, and not a byte more.
-func (s *Server) greet(ctx context.Context, c net.Conn) error {
+// greet reads a connection's hello, and not a byte more. It reports whether the caller is only a guest.
+func (s *Server) greet(ctx context.Context, c net.Conn) (guest bool, _ error) {
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	c.SetDeadline(time.Now().Add(s.security.Patience(patience)))
-	hello, err := wire.ReadBody(c, wire.MaxHello)
+	hello, err := readHello(c)
+	if err == nil && hello.Challenge != "" {
+		c.Write((&wire.Answer{Proof: s.security.Prove(hello.Challenge, strconv.Itoa(s.identity.Shard))}).Append(nil))
+		hello, err = readHello(c)
+	}
 	if err == nil {
 		err = s.admitHello(hello)
 	}
@@ -121,18 +126,23 @@ func (s *Server) greet(ctx context.Context, c net.Conn) error {
 		// Closing with calls unread would reset the connection, and could lose the
 		// reason.
 		io.CopyN(io.Discard, c, wire.MaxCall)
-		return err
+		return false, err
 	}
-	return c.SetDeadline(time.Time{})
+	return !s.security.Admits(hello.Token), c.SetDeadline(time.Time{})
 }
 
-// admitHello returns an error unless a hello has the token and is meant for this shard.
-func (s *Server) admitHello(body []byte) error {
-	hello, err := wire.ParseHello(body)
+func readHello(c net.Conn) (wire.Hello, error) {
+	body, err := wire.ReadBody(c, wire.MaxHello)
+	if err != nil {
+		return wire.Hello{}, err
+	}
+	return wire.ParseHello(body)
+}
+
+// admitHello returns an error unless a hello has the token, or a guest's, and is meant for this shard.
+func (s *Server) admitHello(hello wire.Hello) error {
 	switch own := s.identity; {
-	case err != nil:
-		return err
-	case !s.security.Admits(hello.Token):
+	case !s.security.Admits(hello.Token) && !s.security.Guest().Admits(hello.Token):
 		return errors.New("wrong token")
 	case hello.Cluster != own.Cluster:
 		return fmt.Errorf("this shard belongs to cluster %s", own.Cluster)
@@ -150,16 +160,21 @@ func (s *Server) admitHello(body []byte) error {
 // A door passes greeted connections to the loop.
 type door struct {
 	bell
-	arrivals chan int
+	arrivals chan arrival
 }
 
-func (d *door) enter(ctx context.Context, c net.Conn) error {
+type arrival struct {
+	fd    int
+	guest bool
+}
+
+func (d *door) enter(ctx context.Context, c net.Conn, guest bool) error {
 	fd, err := detach(ctx, c)
 	if err != nil {
 		return err
 	}
 	select {
-	case d.arrivals <- fd:
+	case d.arrivals <- arrival{fd, guest}:
 		d.ring()
 		return nil
 	case <-ctx.Done():
@@ -169,7 +184,7 @@ func (d *door) enter(ctx context.Context, c net.Conn) error {
 
 func (d *door) close() {
 	for len(d.arrivals) > 0 {
-		unix.Close(<-d.arrivals)
+		unix.Close((<-d.arrivals).fd)
 	}
 	d.bell.close()
 }

@@ -10,8 +10,8 @@
 
 A mount over each secret was the other choice. That needs user namespaces, which many systems deny, and is undone when a token file is replaced.
 
-The rest of this entry in the list of known bugs is the design, and stays: a worker's or a library client's tokens reach every record, and without TLS a local user who takes a stopped `up`'s ports is sent tokens.
+The rest of this entry was the tokens of library clients, and those that a stopped machine's ports were sent. [A decision](../decisions/own-tokens.md) has their fixes, why a worker stays trusted, and the case that is open.
 
 **Cost.** A few `stat` calls for each worker's start, and a new thread after each such change. A worker program can read nothing of its own from the data folder.
 
-**Test.** `e2e.TestAWorkerCanReadNoSecret` and `resolve.TestAProcessIsBlindedOnlyByAFailureAfterALoss`. For the rest, `e2e.TestALibraryClientsTokenChangesNoRecord` and `remote.TestWhoeverHasAShardsPortIsSentNoToken` are expected to fail.
+**Test.** `e2e.TestAWorkerCanReadNoSecret` and `resolve.TestAProcessIsBlindedOnlyByAFailureAfterALoss`. For the rest, `e2e.TestALibraryClientsTokenChangesNoRecord` and `remote.TestWhoeverHasAShardsPortIsSentNoToken`, which used to be expected to fail, and the guards in `list_proofs_test.go`.

@@ -1,9 +1,13 @@
 package mailserver
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"reflect"
+	"strings"
 	"sync"
 
 	nats "github.com/nats-io/nats-server/v2/server"
@@ -12,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
+	"github.com/ferrybook/mayfly/mailbox"
 )
 
 // A port keeps NATS's connections in a [listener.Pool] until they have shown the token.
@@ -42,12 +47,20 @@ func (p *port) Accept() (net.Conn, error) {
 	}
 	lan.Tune(accepted)
 	p.tickets.Store(accepted.RemoteAddr(), ticket)
-	return &conn{outlet{Conn: rawio.Conn(accepted), rounds: p.rounds}, p, ticket}, nil
+	return &conn{outlet: outlet{Conn: rawio.Conn(accepted), rounds: p.rounds}, port: p, ticket: ticket}, nil
 }
 
-// Check reports whether a client has shown the token. NATS's own limits then apply to it.
+// guestSubjects are PREFIX.SERVER.~guest.NAME.LANE, with the prefix of any instance.
+const guestSubjects = "mayfly.*.*." + mailbox.Guests + ".*.*"
+
+// Check reports whether a client has shown the token, or a guest's. NATS's own limits then apply to it.
 func (p *port) Check(client nats.ClientAuthentication) bool {
-	if p.security.Token != "" && !p.security.Admits(client.GetOpts().Token) {
+	switch token := client.GetOpts().Token; {
+	case p.security.Token == "" || p.security.Admits(token):
+	case p.security.Guest().Admits(token):
+		//guard:library-client-posts-only-as-a-guest skip
+		client.RegisterUser(&nats.User{Permissions: &nats.Permissions{Publish: &nats.SubjectPermission{Allow: []string{guestSubjects}}}})
+	default:
 		return false
 	}
 	found, _ := p.tickets.LoadAndDelete(client.RemoteAddress())
@@ -62,13 +75,31 @@ type conn struct {
 	outlet
 	port   *port
 	ticket *listener.Ticket
+	begun  bool // something has been read
 }
 
 func (c *conn) Read(p []byte) (int, error) {
 	if err := c.ticket.BeforeRead(); err != nil {
 		return 0, err
 	}
-	return c.outlet.Read(p)
+	if c.begun || !c.port.security.Own {
+		return c.outlet.Read(p)
+	}
+	c.begun = true
+	n, err := c.outlet.Read(p[:1])
+	if string(p[:n]) != mailbox.Challenge {
+		return n, err
+	}
+	// The client says no more until it has the proof.
+	challenge, err := bufio.NewReader(io.LimitReader(c, auth.MaxProof)).ReadString('\n')
+	if err != nil {
+		return 0, err
+	}
+	s := c.port.security
+	if _, err := fmt.Fprint(c, mailbox.Proof, s.Prove(strings.TrimSpace(challenge), mailbox.ServerName(s.Machine)), "\r\n"); err != nil {
+		return 0, err
+	}
+	return c.Read(p)
 }
 
 func (c *conn) Close() error {

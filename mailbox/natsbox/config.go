@@ -34,6 +34,11 @@ type Config struct {
 	Password    string        `json:"password,omitempty"`
 	Credentials string        `json:"credentials,omitempty"`
 
+	// Guest says that Security is a library client's, whose letters are marked as such.
+	Guest bool `json:"guest,omitempty"`
+	// HearsGuest, if set, says which of those a listener with a name is given. Otherwise only another guest hears any.
+	HearsGuest func(name string, letter []byte) bool `json:"-"`
+
 	Faults Faults `json:"faults,omitzero"`
 }
 

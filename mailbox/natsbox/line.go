@@ -72,7 +72,7 @@ type line struct {
 	state     state
 	conn      *nats.Conn // while up or silent
 	socket    *socket    // under conn
-	listeners map[*listener]*nats.Subscription
+	listeners map[*listener][]*nats.Subscription
 
 	// The socket's count of reads, at the last letter and the last roll call.
 	readsAtLetter, readsAtRollCall uint32
@@ -86,7 +86,7 @@ type line struct {
 func open(p *Post, s *server, spare int) *line {
 	l := &line{
 		post: p, url: s.url, name: s.name, prefix: p.cfg.prefix() + "." + s.tag + ".", spare: spare,
-		listeners: map[*listener]*nats.Subscription{},
+		listeners: map[*listener][]*nats.Subscription{},
 	}
 	l.life, l.end = context.WithCancel(p.life)
 	p.tasks.Go(l.run)
@@ -135,7 +135,7 @@ func (l *line) serve(connected func()) error {
 	p := l.post
 	ctx, hangUp := context.WithCancelCause(l.life)
 	defer hangUp(nil)
-	d := &dialer{ctx: ctx}
+	d := &dialer{ctx: ctx, link: p.cfg.Security, judge: l.judge}
 	conn, err := nats.Connect(l.url, slices.Concat(p.credentials, []nats.Option{
 		nats.SetCustomDialer(d), nats.SkipHostLookup(), nats.Timeout(p.cfg.Security.Patience(giveUpAfter)),
 		nats.NoReconnect(), nats.IgnoreDiscoveredServers(),
@@ -155,9 +155,8 @@ func (l *line) serve(connected func()) error {
 		return err
 	}
 	defer conn.Close()
-	// Any of the cluster's servers would carry these subjects, but the others who use them are at the right one.
-	if name := conn.ConnectedServerName(); l.name != "" && strings.HasPrefix(name, mailbox.ServerPrefix) && name != l.name {
-		return fmt.Errorf("%s leads to another machine's server, %.80s", l.url, name)
+	if err := l.judge(conn.ConnectedServerName()); err != nil {
+		return err
 	}
 	lan.GiveUpAfter(d.tcp, 0)
 	if p.cfg.User != "" || p.cfg.Credentials != "" { // an account's own limit is announced just after the login
@@ -187,6 +186,14 @@ func (l *line) serve(connected func()) error {
 	return context.Cause(ctx)
 }
 
+// judge refuses a server by its name. Any of the cluster's would carry these subjects, but the others who use them are at the right one.
+func (l *line) judge(name string) error {
+	if l.name != "" && strings.HasPrefix(name, mailbox.ServerPrefix) && name != l.name {
+		return fmt.Errorf("%s leads to another machine's server, %.80s", l.url, name)
+	}
+	return nil
+}
+
 // become changes the state, and so the way that letters take.
 func (l *line) become(s state) {
 	p, changed, unsure := l.post, s != l.state, l.unsure.take()
@@ -209,16 +216,31 @@ func (l *line) subscribe(who *listener) {
 	if l.conn == nil {
 		return
 	}
-	subject := l.prefix + who.at.Name + laneSuffix(who.at.Lane)
-	// This fails only if the connection has ended, and the next one subscribes again.
-	if sub, err := l.conn.QueueSubscribe(subject, who.queue, checked(subject, who.handle)); err == nil {
-		sub.SetPendingLimits(-1, maxUnread)
-		l.listeners[who] = sub
+	hear := func(prefix string, handle nats.MsgHandler) {
+		subject := prefix + who.at.Name + laneSuffix(who.at.Lane)
+		// This fails only if the connection has ended, and the next one subscribes again.
+		if sub, err := l.conn.QueueSubscribe(subject, who.queue, checked(subject, handle)); err == nil {
+			sub.SetPendingLimits(-1, maxUnread)
+			l.listeners[who] = append(l.listeners[who], sub)
+		}
+	}
+	hear(l.prefix, who.handle)
+	switch cfg := l.post.cfg; {
+	case cfg.Guest || !validName(who.at.Name): // a redirect only says where to listen as well
+		hear(l.guestsPrefix(), who.handle)
+	case cfg.HearsGuest != nil:
+		hear(l.guestsPrefix(), func(m *nats.Msg) {
+			if cfg.HearsGuest(who.at.Name, m.Data) {
+				who.handle(m)
+			}
+		})
 	}
 }
 
+func (l *line) guestsPrefix() string { return l.prefix + mailbox.Guests + "." }
+
 func (l *line) unsubscribe(who *listener) {
-	if sub := l.listeners[who]; sub != nil {
+	for _, sub := range l.listeners[who] {
 		sub.Unsubscribe()
 	}
 	delete(l.listeners, who)
@@ -238,7 +260,11 @@ func (l *line) publish(c parcel, ln *lane, m mark, now time.Duration) {
 	if l.socket.full() {
 		return
 	}
-	subject := l.prefix + c.to.Name + ln.suffix
+	prefix := l.prefix
+	if l.post.cfg.Guest {
+		prefix = l.guestsPrefix()
+	}
+	subject := prefix + c.to.Name + ln.suffix
 	err := l.conn.PublishRequest(subject, postmark(subject, m, c.letter), c.letter)
 	switch {
 	case errors.Is(err, nats.ErrConnectionClosed):

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/internal/base/resolve"
@@ -21,6 +22,8 @@ const maxBacklog = 4 << 20
 // is done.
 type dialer struct {
 	ctx    context.Context
+	link   auth.Security
+	judge  func(name string) error // of a server that has proved itself
 	tcp    net.Conn
 	socket *socket
 }
@@ -42,7 +45,17 @@ func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.tcp, d.socket = conn, &socket{Conn: rawio.Conn(conn), raw: raw}
+	var name string
+	var greeting []byte
+	if d.link.Challenges() {
+		if name, greeting, err = challenge(conn, d.link); err == nil {
+			err = d.judge(name)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	d.tcp, d.socket = conn, &socket{Conn: rawio.Conn(conn), raw: raw, unread: greeting}
 	return d.socket, nil
 }
 
@@ -51,8 +64,9 @@ func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 // would stop the sender too.
 type socket struct {
 	net.Conn
-	raw   syscall.RawConn
-	reads atomic.Uint32
+	raw    syscall.RawConn
+	reads  atomic.Uint32
+	unread []byte // what came before the server's proof
 
 	mu      sync.Mutex
 	backlog []byte
@@ -71,6 +85,11 @@ func (s *socket) heard(reads *uint32) bool {
 func (s *socket) full() bool { return s.owed.Load() >= maxBacklog }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if len(s.unread) > 0 {
+		n := copy(p, s.unread)
+		s.unread = s.unread[n:]
+		return n, nil
+	}
 	n, err := s.Conn.Read(p)
 	if n > 0 {
 		s.reads.Add(1)

@@ -221,6 +221,12 @@ func (c *conn) dial() (net.Conn, error) {
 		return nil, err
 	}
 	lan.Tune(socket)
+	if security := c.client.cfg.Security; security.Challenges() {
+		if err := challenge(ctx, socket, security, c.shard); err != nil {
+			socket.Close()
+			return nil, err
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.failed {

@@ -23,7 +23,7 @@ func RunningInstance(ctx context.Context, cfg Config) (string, error) {
 	voters := c.Count()
 	answers := make(chan error, voters)
 	for shard := range voters {
-		c.Read(shard, store.Query{Partition: "$", KeysOnly: true}, func(_ store.Page, err error) { answers <- err })
+		c.Read(shard, store.Counter(store.Public), func(_ store.Page, err error) { answers <- err })
 	}
 
 	votes, why := map[string]int{}, errors.New("too few of the cluster's shards answer")

@@ -78,6 +78,7 @@ func Dial(cfg Config) (*Client, error) {
 	if _, err := cfg.Security.ClientTLS(); err != nil {
 		return nil, err
 	}
+	cfg.Security.Own = true // no shard is anyone else's
 	dial := func(ctx context.Context, addr string, _ ...string) (net.Conn, error) {
 		return cfg.Security.DialWith(ctx, lan.Dialer(store.Timeout), addr)
 	}

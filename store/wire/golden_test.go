@@ -31,7 +31,7 @@ func TestFormatOfFrames(t *testing.T) {
 	framed((*Hello).Append, func(h *Hello, body []byte) (err error) {
 		*h, err = ParseHello(body)
 		return err
-	}).Pin(g, "a hello", Hello{Token: "token", Cluster: "cluster", Instance: "instance", Shard: 130})
+	}).Pin(g, "a hello", Hello{Token: "token", Cluster: "cluster", Instance: "instance", Shard: 130, Challenge: "challenge"})
 
 	const partition, boot = "route-1/2", 0x0102030405060708
 	items := []store.Item{{Key: []byte("key"), Value: []byte("value")}, {Key: []byte("empty")}}
@@ -64,6 +64,7 @@ func TestFormatOfFrames(t *testing.T) {
 	}})
 	answers.Pin(g, "the verdicts of frames", Answer{Number: 306, Verdicts: []store.Verdicts{nil, {nil, store.ErrFenced}}})
 	answers.Pin(g, "a session's last call", Answer{Number: 307, Mark: 0xc1c2c3c4})
+	answers.Pin(g, "a proof", Answer{Proof: "proof"})
 	answers.Pin(g, "an answer that is held", Answer{Number: 308, Held: true})
 	answers.Pin(g, "the time", Answer{Number: 309, Time: store.Time{Wall: 1_800_000_000_000, Machine: "db1"}})
 	answers.Pin(g, "written on a disk that is low", Answer{Number: 310, Room: store.Low})

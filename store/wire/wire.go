@@ -4,6 +4,7 @@
 // sends a hello and then, without waiting, any number of calls. Each call has a
 // number, and answers come back in whatever order they are ready. A shard that
 // dislikes the hello says why in an answer numbered 0, and hangs up.
+// In the clear, a hello with a token follows one with a challenge, and its proof.
 //
 // Every body ends with a seal, since TCP's own checksum misses what bad hardware does.
 // Whoever reads one that fails it hangs up, so the calls under way have unknown outcomes.
@@ -89,6 +90,8 @@ type Answer struct {
 	Held bool
 	Time store.Time // answers that call
 	Room store.Room // goes with any answer
+	// Proof answers a hello's challenge.
+	Proof string
 }
 
 // Partitions lists the partition that each of the call's parts touches.
@@ -171,6 +174,8 @@ type Hello struct {
 	Token             string
 	Cluster, Instance string
 	Shard             int
+	// Challenge, in a hello with nothing else, asks for an answer with a Proof: see auth.Security.Prove.
+	Challenge string
 }
 
 // An OtherInstanceError turns away a caller from another instance of the shard's
@@ -192,6 +197,7 @@ func (h Hello) Append(dst []byte) []byte {
 	w.String(h.Cluster)
 	w.String(h.Instance)
 	w.Uint(uint64(h.Shard))
+	w.String(h.Challenge)
 	return end(w, len(dst))
 }
 
@@ -208,7 +214,7 @@ func ParseHello(body []byte) (Hello, error) {
 	if err := protocol.Check("the caller", theirs); err != nil {
 		return Hello{}, err
 	}
-	h := Hello{Token: r.String(), Cluster: r.String(), Instance: r.String(), Shard: int(r.Uint())}
+	h := Hello{Token: r.String(), Cluster: r.String(), Instance: r.String(), Shard: int(r.Uint()), Challenge: r.String()}
 	return h, r.Err()
 }
 
@@ -367,6 +373,7 @@ const (
 	stillHeld     = 0xf8 // there is none yet
 	withTime      = 0xf7 // the shard's clock follows
 	withRoom      = 0xf6 // the shard's room follows, and then the outcome
+	withProof     = 0xf5 // a hello had a challenge
 	withPage      = 0xfd // a part has succeeded, and has a page
 	leftOut       = 0xfc // store.ErrLeftOut
 	otherProtocol = 0xfb // a [protocol.MismatchError]; every protocol must say this alike
@@ -388,6 +395,11 @@ func (a *Answer) Append(dst []byte) []byte {
 	if a.Err == nil && len(a.Verdicts) > 0 {
 		w.Byte(inFrames)
 		writeParts(&w, a.Verdicts, writeVerdicts)
+		return end(w, len(dst))
+	}
+	if a.Proof != "" {
+		w.Byte(withProof)
+		w.String(a.Proof)
 		return end(w, len(dst))
 	}
 	if a.Held {
@@ -428,6 +440,9 @@ func (a *Answer) Parse(body []byte) error {
 	switch outcome {
 	case inParts:
 		a.Parts = readParts(&r, readResult)
+		return r.Err()
+	case withProof:
+		a.Proof = r.String()
 		return r.Err()
 	case stillHeld:
 		a.Held = true

@@ -30,6 +30,9 @@ type Security struct {
 	// Tokens, if set, has a line for each token that a server admits, with its rights. Otherwise Token has them all.
 	Tokens string `json:"tokens,omitempty"`
 
+	// Own says that the link is one of the cluster's own, whose servers prove that they have Token: see [Security.Prove].
+	Own bool `json:"own,omitempty"`
+
 	// TLS is on for a client that has CA and a server that has Cert. All PEM.
 	CA   string `json:"ca,omitempty"`
 	Cert string `json:"cert,omitempty"`

@@ -4,6 +4,7 @@ package httpjson
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -156,15 +157,15 @@ func Guard(s auth.Security, next http.Handler) http.Handler {
 
 // A Client calls any server on one link. It is safe for concurrent use.
 type Client struct {
-	pools    *pools
-	http     *http.Client // which goes by those
-	scheme   string
-	token    string
-	instance string
-	repeats  bool  // see Polling
-	whoever  bool  // see Whoever
-	fleet    bool  // see NewFleetClient
-	ward     *ward // nil unless the client is one of those
+	pools   *pools
+	http    *http.Client // which goes by those
+	scheme  string
+	link    auth.Security
+	model   *http.Transport // of its connections, before any challenge
+	repeats bool            // see Polling
+	whoever bool            // see Whoever
+	fleet   bool            // see NewFleetClient
+	ward    *ward           // nil unless the client is one of those
 }
 
 // NewClient returns a client that presents the link's token.
@@ -179,12 +180,15 @@ func NewClient(s auth.Security) (*Client, error) {
 	}
 	transport := &http.Transport{DialContext: resolve.Dialer(new(net.Dialer)), TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
 	transport.DisableCompression = true // or it would unpack a body before that is checked
-	return Client{scheme: scheme, token: s.Token, instance: s.Instance}.over(transport), nil
+	return Client{scheme: scheme, link: s}.over(transport), nil
 }
 
 // over returns the client with connections of its own, which are made like model's.
 func (c Client) over(model *http.Transport) *Client {
-	c.pools = &pools{model: model}
+	c.model, c.pools = model, &pools{model: model.Clone()}
+	if c.link.Challenges() {
+		c.pools.model.DialContext = c.challenging(model.DialContext, cmp.Or(model.TLSHandshakeTimeout, handshakePatience))
+	}
 	c.http = &http.Client{Transport: c.pools}
 	return &c
 }
@@ -193,7 +197,7 @@ func (c Client) over(model *http.Transport) *Client {
 // may be repeated. It repeats one whose idle connection turns out to be broken. And it gives up
 // connecting after a time, where net/http would go on for minutes after the call has ended.
 func (c *Client) Polling(patience time.Duration) *Client {
-	transport := c.pools.model.Clone()
+	transport := c.model.Clone()
 	transport.DialContext = resolve.Dialer(&net.Dialer{Timeout: patience})
 	transport.TLSHandshakeTimeout = patience
 	polling := c.over(transport)
@@ -203,7 +207,7 @@ func (c *Client) Polling(patience time.Duration) *Client {
 
 // Once returns a client on the same link that keeps no connection, for rare calls of very many servers.
 func (c *Client) Once() *Client {
-	transport := c.pools.model.Clone()
+	transport := c.model.Clone()
 	transport.DisableKeepAlives = true
 	return c.over(transport)
 }
@@ -271,11 +275,11 @@ func (c *Client) Open(ctx context.Context, method, addr, path string, body []byt
 	if err != nil {
 		return nil, err
 	}
-	if c.token != "" {
-		req.Header.Set("Authorization", "Bearer "+c.token)
+	if c.link.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.link.Token)
 	}
-	if c.instance != "" {
-		req.Header.Set(instanceHeader, c.instance)
+	if c.link.Instance != "" {
+		req.Header.Set(instanceHeader, c.link.Instance)
 	}
 	if !c.whoever {
 		req.Header.Set(machineHeader, req.URL.Hostname())
@@ -304,8 +308,8 @@ func (c *Client) check(addr string, resp *http.Response) error {
 	if err := checkHead(addr, resp.Header, statusLine(resp.StatusCode)); err != nil {
 		return err
 	}
-	if other := resp.Header.Get(machineHeader); other != "" { // which says no more of the one that was meant than silence does
-		return &net.OpError{Op: "dial", Net: "tcp", Err: fmt.Errorf("%s leads to another machine, %.80s", addr, other)}
+	if other := resp.Header.Get(machineHeader); other != "" {
+		return errAnotherMachine(addr, other)
 	}
 	if !c.fleet {
 		return nil
@@ -314,6 +318,11 @@ func (c *Client) check(addr string, resp *http.Response) error {
 		return fmt.Errorf("%s %w (%s)", addr, ErrUnreadable, resp.Status)
 	}
 	return checkProtocol(addr, resp.Header)
+}
+
+// errAnotherMachine says no more of the machine that was meant than silence does.
+func errAnotherMachine(addr, other string) error {
+	return &net.OpError{Op: "dial", Net: "tcp", Err: fmt.Errorf("%s leads to another machine, %.80s", addr, other)}
 }
 
 // ErrUnreadable is a fleet client's error for a request that has not arrived as HTTP, so that the answer names no protocol.

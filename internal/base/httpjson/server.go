@@ -86,7 +86,7 @@ func NewServer(h http.Handler) *http.Server {
 func serve(ctx context.Context, l net.Listener, limits listener.Limits, s auth.Security, h http.Handler) error {
 	pool := listener.NewPool(limits)
 	var tickets sync.Map // by connection
-	srv := NewServer(limited(s, checked(h)))
+	srv := NewServer(limited(s, checked(proving(s, h))))
 	srv.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		t := pool.Admit(c)
 		tickets.Store(c, t)
@@ -108,7 +108,7 @@ func serve(ctx context.Context, l net.Listener, limits listener.Limits, s auth.S
 type ticketKey struct{}
 
 // limited keeps each exchange within the port's limits. A stranger gets one
-// answer for each connection.
+// answer for each connection, besides proofs.
 func limited(s auth.Security, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		t := r.Context().Value(ticketKey{}).(*listener.Ticket)
@@ -116,7 +116,7 @@ func limited(s auth.Security, next http.Handler) http.HandlerFunc {
 		forbidCaching(w.Header())
 		if Authorized(s, r) {
 			t.Trust()
-		} else if !t.Trusted() {
+		} else if _, challenged := challengeOf(s, r); !challenged && !t.Trusted() {
 			w.Header().Set("Connection", "close")
 		}
 		defer t.Hold(0)

@@ -109,7 +109,14 @@ func readCard(data string, into place, inSeries bool) (datadir.Card, error) {
 		return card, errors.New("a series is for shards on their own disks, or in a bucket: take a plain `mayfly backup`")
 	}
 	card.Path = data // as this process knows it
-	return card, checkOutside(into, data)
+	if err := checkOutside(into, data); err != nil {
+		return card, err
+	}
+	keys, err := keyring.Read(card.SecretFile, card.HasTLS())
+	if err != nil {
+		return card, err
+	}
+	return card.ForInsiders(keys.Link), nil
 }
 
 var errRestarted = errors.New("the cluster has restarted as the backup began: try again")
@@ -203,11 +210,11 @@ func (m Manifest) announce(ctx context.Context, card datadir.Card, every time.Du
 }
 
 func dialControl(card datadir.Card) (*httpjson.Client, error) {
-	secret, err := keyring.ReadSecret(card.SecretFile)
+	keys, err := keyring.Read(card.SecretFile, card.HasTLS())
 	if err != nil {
-		return nil, fmt.Errorf("run this on one of the cluster's machines, as the user of `mayfly up`: %w", err)
+		return nil, err
 	}
-	return httpjson.NewFleetClient(keyring.New(secret, card.Store.Security.CA != "").Link("control").Client())
+	return httpjson.NewFleetClient(keys.Link("control").Client())
 }
 
 // download stores the dumps of the shards on disk, and notes them in the manifest.

@@ -18,6 +18,7 @@ import (
 func TestFormatOfTheCard(t *testing.T) {
 	g := golden.Open(t, "card")
 	g.Unwritten("auth.Security.CertFile", "auth.Security.KeyFile", "auth.Security.Tokens", "auth.Security.TokenFile", "auth.Security.Machine") // only servers have these
+	g.Unwritten("natsbox.Config.HearsGuest")
 	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, ProgressFile, RestoringFile}}.Bytes())
 	g.Recall("the file of a dry run", nil) // which is now ignored
 	g.Pin("the file of a clone", []byte(DoubleFile))
@@ -87,6 +88,7 @@ func TestFormatOfTheCard(t *testing.T) {
 	whole.Trial, whole.Landmarks, whole.OriginLandmarks = true, "/state/mayfly", "/service/mayfly"
 	file.Pin(g, "cluster.json, format 7", whole)
 	file.Pin(g, "cluster.json of a lone machine, restored from another", Card{Format: 7, Retention: time.Hour, OriginUnplaced: true})
+	file.Pin(g, "cluster.json with a guest's tokens", Card{Format: 7, Mail: natsbox.Config{Security: auth.Security{Token: "mail token", Own: true}}}.ForGuests())
 	golden.JSON[Landmark]().Pin(g, "landmark.json", Landmark{"/var/lib/mayfly", "cluster", "12@1800000000.000000001", "/var 2@0.000000000", 0})
 	golden.JSON[Landmark]().Pin(g, "landmark.json, after a restore", Landmark{Path: "/var/lib/mayfly", Cluster: "cluster", Restored: 1800000000000})
 }

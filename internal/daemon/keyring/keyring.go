@@ -75,6 +75,15 @@ func New(secret []byte, tls bool) *Keyring {
 	return k
 }
 
+// Read returns the keyring of the secret in a file, for a command that works on a cluster from inside.
+func Read(path string, tls bool) (*Keyring, error) {
+	secret, err := ReadSecret(path)
+	if err != nil {
+		return nil, fmt.Errorf("run this on one of the cluster's machines, as the user of `mayfly up`: %w", err)
+	}
+	return New(secret, tls), nil
+}
+
 // CA returns the authority's certificate as PEM, or "" without TLS.
 func (k *Keyring) CA() string { return k.caPEM }
 
@@ -84,7 +93,7 @@ func (k *Keyring) CA() string { return k.caPEM }
 func (k *Keyring) Link(name string) auth.Security {
 	host := name + ".mayfly.internal"
 	s := k.Public(hex.EncodeToString(k.derive("token "+name)), host)
-	if k.ca != nil {
+	if s.Own = true; k.ca != nil {
 		s.Name = host
 	}
 	return s

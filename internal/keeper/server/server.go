@@ -102,6 +102,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		defer dialed.Close()
 		shards = dialed
 	}
+	cfg.Mail.HearsGuest = catalog.HearsGuest(cfg.Store.Cluster)
 	post, err := natsbox.Dial(cfg.Mail)
 	if err != nil {
 		return fmt.Errorf("mail: %w", err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/aws/aws-lambda-go/lambdacontext"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/directory"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
@@ -67,6 +68,11 @@ func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) e
 		if err := json.Unmarshal(payload.Mail, &mailConfig); err != nil {
 			return fmt.Errorf("mail: %w", err)
 		}
+		var storeConfig remote.Config
+		if err := json.Unmarshal(payload.Store, &storeConfig); err != nil {
+			return fmt.Errorf("store: %w", err)
+		}
+		mailConfig.HearsGuest = catalog.HearsGuest(storeConfig.Cluster)
 		post, err := natsbox.Dial(mailConfig)
 		if err != nil {
 			return fmt.Errorf("mail: %w", err)
@@ -84,7 +90,7 @@ func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) e
 		deadline = deadline.Add(-margin)
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		shards, err := openShards(ctx, payload)
+		shards, err := openShards(ctx, payload, storeConfig)
 		if err != nil {
 			return fmt.Errorf("store: %w", err)
 		}
@@ -115,11 +121,7 @@ type shards interface {
 	Close() error
 }
 
-func openShards(ctx context.Context, payload invocation.Payload) (shards, error) {
-	var cfg remote.Config
-	if err := json.Unmarshal(payload.Store, &cfg); err != nil {
-		return nil, err
-	}
+func openShards(ctx context.Context, payload invocation.Payload, cfg remote.Config) (shards, error) {
 	url := os.Getenv(EnvStore)
 	if url == "" {
 		return remote.Dial(cfg)

@@ -1,7 +1,6 @@
 package lambda
 
 import (
-	"encoding/json"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
@@ -26,7 +25,7 @@ func TestAFunctionOfARestoredClusterMaySweep(t *testing.T) {
 	shard.BelongTo(first.Cluster, 0)
 	golden.Must(0, shard.TakeBucket(ctx))
 
-	function := golden.Must(openShards(ctx, invocation.Payload{Table: boot, Store: golden.Must(json.Marshal(remote.Config{Cluster: "restored"}))}))
+	function := golden.Must(openShards(ctx, invocation.Payload{Table: boot}, remote.Config{Cluster: "restored"}))
 	defer function.Close()
 	table, key := function.(*everyShard).store, []byte("k")
 	c := golden.Must(table.Claim(ctx, store.Bid{Partition: "p", Incarnation: 1}))

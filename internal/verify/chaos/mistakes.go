@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/daemon/admin"
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
+	"github.com/ferrybook/mayfly/internal/daemon/keyring"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/bench"
 	"github.com/ferrybook/mayfly/internal/verify/check"
@@ -207,7 +208,11 @@ func (t *trial) beside(dir string) (second *spawn.Cluster) {
 			if t.own.CA() != "" {
 				return skip("with --tls, the cluster's own mailbox servers cannot be given as --nats")
 			}
-			o.Flags, o.Env = append(o.Flags, "--mailboxes=0"), append(o.Env, "MAYFLY_NATS_TOKEN="+card.Mail.Security.Token)
+			keys, err := keyring.Read(card.SecretFile, false)
+			if err != nil {
+				return err
+			}
+			o.Flags, o.Env = append(o.Flags, "--mailboxes=0"), append(o.Env, "MAYFLY_NATS_TOKEN="+keys.Link("mail").Token)
 			for _, server := range card.Mail.Servers {
 				o.Flags = append(o.Flags, "--nats="+server.URL)
 			}

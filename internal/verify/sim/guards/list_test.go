@@ -20,6 +20,7 @@ var guards = slices.Concat(
 	readGuards,
 	rejoinGuards,
 	restoreGuards,
+	ownTokenGuards,
 	shardGuards,
 	sleepGuards,
 	stateGuards,
