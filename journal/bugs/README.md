@@ -879,3 +879,9 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BL2](bl2-a-crowd-of-feeds-passed-the-limit.md) Feeds that called together all passed the gateway's limit
 - [BL4](bl4-open-feeds-kept-the-room-for-bodies.md) Open feeds kept the room that appends need
 - [K262](k262-many-put-off-holds-reset-a-consumer.md) Many holds that a leap had put off reset a consumer
+- [BM8](bm8-the-live-page-held-seats-anywhere.md) Under `--demo`, the admin token could hold every seat of a real sailing
+- [K270](k270-workers-inherited-the-stores-credentials.md) Workers inherited the stores' credentials
+- [BK3](bk3-a-zone-counted-as-utc.md) In the image, any time zone counted as UTC
+- [BK4](bk4-a-skipped-hour.md) When the clocks went forward, a search put a sailing on the wrong day
+- [BK8](bk8-the-feed-printed-no-departures.md) `mayfly feed` showed no pools or departures
+- [BK10](bk10-go-get-left-the-client-unbuildable.md) After the manual's `go get`, the Ferrybook client did not build

@@ -177,3 +177,4 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [readers-are-told.md](readers-are-told.md) | pages and streams of the log say how far they have read, and in which lineage; why the last entry is still checked |
 | [late-and-empty-answers.md](late-and-empty-answers.md) | why no late request or empty answer of a bucket spoils a series |
 | [narrow-links-to-a-bucket.md](narrow-links-to-a-bucket.md) | timing by progress; the allowance of slots, and lanes |
+| [own-tokens.md](own-tokens.md) | a port proves itself before it is sent a token; a library client is a guest; why a worker stays trusted |
