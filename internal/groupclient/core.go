@@ -29,6 +29,8 @@ import (
 var (
 	ErrBusy    = errors.New("the group is overloaded")
 	ErrTimeout = errors.New("no answer from the group")
+	// ErrBarred ends a call that keeps ending its group's leaders, if the group client TellsBars.
+	ErrBarred = errors.New("the call has ended the group's leaders")
 	// ErrNoRoom is an ErrBusy that lasts until an operator makes room.
 	ErrNoRoom = fmt.Errorf("%w: its disks are nearly full", ErrBusy)
 )
@@ -55,6 +57,8 @@ type Core struct {
 	Echoes bool
 	// Quiet has it send no reminders. It is for the workers, which are too many, and whose groups have gateways to remind them.
 	Quiet bool
+	// TellsBars has it end a suspect that is barred for long, and not keep it waiting. It is for a caller that puts calls off itself.
+	TellsBars bool
 
 	name   string
 	host   uint32 // see SetHost

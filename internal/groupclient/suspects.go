@@ -16,7 +16,7 @@ import (
 //
 // A call that has outlasted two leaders is set aside until the next has answered something, so that other calls go
 // first. Such suspects are then tried together, and if that leader is lost too, by halves. One that alone is followed by
-// the loss of a leader waits, and longer each time. All this only delays: a suspect is never told that it has failed.
+// the loss of a leader waits, and longer each time. All this only delays: a suspect is never told that it has had no effect.
 
 const (
 	suspectAfter = 2 // leaders
@@ -127,7 +127,13 @@ func (c *Core) setAside(k *call) bool {
 // review runs once a call has been set aside, and again when its bar ends.
 func (c *Core) review(k *call) {
 	next := k.ends
-	if ends := k.suspicion.barEnds; ends > c.loop.Now() {
+	//guard:message-that-ends-leaders-has-failed false
+	if ends := k.suspicion.barEnds; c.TellsBars && ends > c.loop.Now()+health.Tick {
+		d := k.to
+		c.finish(k, state.Outcome{}, ErrBarred)
+		c.nextTrial(d)
+		return
+	} else if ends > c.loop.Now() {
 		next = min(next, ends)
 	} else if ends != 0 {
 		k.to.serving = 0 // another group client's suspect may have ended the leader meanwhile

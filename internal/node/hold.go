@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/groupclient"
 	"github.com/ferrybook/mayfly/internal/health"
@@ -16,8 +17,10 @@ import (
 // other writes, which may be the very messages that those groups wait for. Its group client is told so too.
 
 const (
-	// Beyond these, a client's command that would be held is refused.
+	// Beyond these, a client's command that calls Wait is refused. A write that waits for its own replies keeps no bytes.
 	maxHolds, maxHoldBytes = maxRequests / 2, 16 << 20
+	// One that sends is then taken only for a group that owes fewer than so many replies, and up to so many holds.
+	crowdedUnanswered, mostHolds = 64, maxRequests * 3 / 4
 	// heldNotice is when the group client is told, which is before it would take the write for late.
 	heldNotice = health.Retry / 2
 )
@@ -46,7 +49,7 @@ func (b *outbox) hold(w heldWrite) *hold {
 	b.held[idOf(w.request)], b.heldBytes, b.backlog = h, b.heldBytes+w.request.Size(), b.backlog-w.request.Size()
 	b.watchdog.answered(w.request)
 	h.timer = b.job.Loop.After(heldNotice, func() {
-		b.repeated(w.request)
+		b.repeated(h.request)
 		h.timer = b.job.Loop.After(groupclient.Deadline, func() { b.abandon(h) })
 	})
 	return h
@@ -145,7 +148,18 @@ func (b *outbox) collect(h *hold) {
 	for _, m := range h.letters {
 		m.waiting = append(m.waiting, h)
 	}
+	//guard:held-write-keeps-no-command skip
+	b.shed(h)
 	b.answerIfWhole(h)
+}
+
+// shed lets go of the command of a write that will not be run again, and of the mail in which that came.
+func (b *outbox) shed(h *hold) {
+	r := *h.request
+	b.heldBytes -= len(r.Body)
+	r.Body, r.Scope, r.ID = nil, strings.Clone(r.Scope), strings.Clone(r.ID)
+	r.Committed.Scope, r.Committed.ID = strings.Clone(r.Committed.Scope), strings.Clone(r.Committed.ID)
+	h.request = &r
 }
 
 func (b *outbox) collectAgain() {

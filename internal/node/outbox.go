@@ -25,7 +25,7 @@ const (
 // A Messenger carries messages to other groups.
 type Messenger interface {
 	// Deliver has a message applied by the group of a machine at an address. It calls done once, in a later event, unless
-	// asker is closed by then. The response is Overloaded if there was none, and Failed if the message has failed.
+	// asker is closed by then. The response is Overloaded if there was none, and Failed if the message has failed or keeps ending that group's leaders.
 	Deliver(asker *loop.Loop, machine string, to state.Address, message state.Command, done func(state.Response))
 }
 
@@ -70,6 +70,7 @@ type letter struct {
 
 	repliedFailed bool // on its response
 	inherited     bool // see inherit.go
+	onTrial       bool // likewise
 }
 
 type letterPhase uint8
@@ -168,6 +169,9 @@ func (b *outbox) advance() {
 			m.phase = letterDone
 			delete(b.letters, m.ID)
 			b.tell(m)
+		//guard:inherited-message-waits-for-a-notice false
+		case m.IsMessage() && m.needsNotice() && b.mayArriveHere(m):
+			b.awaitNotice(m)
 		case m.IsMessage():
 			b.ready(m)
 		default:
@@ -279,6 +283,7 @@ func (b *outbox) putOff(m *letter) {
 
 func (b *outbox) startAgain(m *letter, after time.Duration) {
 	m.phase = letterUnanswered
+	b.endTrial(m)
 	b.job.Loop.After(after, func() {
 		b.awaitCommit(m)
 		b.advance()
@@ -291,8 +296,11 @@ func (a *applier) backlogged(group string) bool {
 		return false
 	}
 	b := a.leader.outbox
-	to := b.peers[group]
-	return b.crowded() || to != nil && (to.owed >= maxUnanswered || to.asked != 0 && b.now()-to.asked >= maxSilence)
+	to, most := b.peers[group], maxUnanswered
+	if b.crowded() {
+		most = crowdedUnanswered
+	}
+	return len(b.held) >= mostHolds || to != nil && (to.owed >= most || to.asked != 0 && b.now()-to.asked >= maxSilence)
 }
 
 // wantsEntry reports whether there is something to log. It is safe on nil.
@@ -331,6 +339,7 @@ func (l *leader) logEra(draft *rsm.Draft, e *execution) {
 		//guard:unlogged-reply-is-dropped-in-new-era false
 		if m.IsMessage() {
 			m.phase = letterUnanswered
+			b.endTrial(m)
 			b.awaitCommit(m)
 			return true
 		}
@@ -374,6 +383,7 @@ func (b *outbox) settle(draft *rsm.Draft, e *execution) {
 // settled follows a letter's settlement. The next of its name waits until that is committed, so that no later leader sends this one after it.
 func (b *outbox) settled(m *letter) {
 	m.phase = letterSettled
+	b.endTrial(m)
 	b.awaitCommit(m)
 	if b.runAgain(m.Scope); !m.IsMessage() {
 		return

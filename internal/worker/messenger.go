@@ -83,7 +83,7 @@ func (m *messenger) Deliver(asker *loop.Loop, machine string, to state.Address, 
 
 func (m *messenger) start() {
 	m.client, m.routes, m.lookups = groupclient.New(m.loop, m.cfg.Mail), map[string]*route{}, map[uint64]lookup{}
-	m.client.Wakes, m.client.Echoes, m.client.Quiet = true, true, true
+	m.client.Wakes, m.client.Echoes, m.client.Quiet, m.client.TellsBars = true, true, true, true
 	m.client.SetHost(m.cfg.Clock)
 	m.review = m.loop.NewTimer(m.askAgain)
 	m.cfg.Listen(m.client.Address(), func(letter []byte) {
@@ -110,6 +110,8 @@ func (m *messenger) send(r *route, d *delivery) {
 	m.client.Do(r.Group, mail.Request{Verb: mail.Write, Command: d.message}, func(o state.Outcome, err error) {
 		switch {
 		case d.sentTo != id:
+		case err == groupclient.ErrBarred:
+			m.end(d, state.Response{Status: state.Failed})
 		case err != nil:
 			m.end(d, state.Response{Status: state.Overloaded})
 		default:

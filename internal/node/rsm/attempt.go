@@ -5,13 +5,13 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// A Replied or a Recheck that hangs, or ends the process, would take each new leader in turn, as a timer would: see fatal.go.
-// So a leader commits a notice before it settles letters that it has inherited. A later leader that still has
+// A message, a Replied or a Recheck that hangs, or ends the process, would take each new leader in turn, as a timer would: see fatal.go.
+// So a leader commits a notice before it sends or settles letters that it has inherited. A later leader that still has
 // one of them learns from its replay how many have tried. A notice is the settlement of no letter, and changes nothing.
 
 // An Attempt is what the last notice that names a letter says of it.
 type Attempt struct {
-	Leaders int   // that have been about to settle it
+	Leaders int   // that have been about to send or settle it
 	Alone   bool  // the notice has named no other
 	At      int64 // its logged time
 }
@@ -35,12 +35,22 @@ func IsNotice(c state.Command) bool { return c.Is(state.Settlement) && c.ID == n
 // Attempt returns what earlier leaders have logged of a letter since the snapshot.
 func (s *State) Attempt(id LetterID) Attempt { return s.attempts[id] }
 
-// Notice returns the command that says that this leader is about to settle some letters.
+// Notice returns the command that says that this leader is about to send or settle some letters.
 func (s *State) Notice(ids []LetterID) state.Command {
+	return notice(ids, func(id LetterID) int { return s.attempts[id].Leaders + 1 })
+}
+
+// Acquittal returns the notice that some letters have ended no leader.
+func Acquittal(ids []LetterID) state.Command { return notice(ids, func(LetterID) int { return 0 }) }
+
+// Acquit forgets what earlier leaders have logged of a letter.
+func (s *State) Acquit(id LetterID) { s.attempts.remove(id) }
+
+func notice(ids []LetterID, leaders func(LetterID) int) state.Command {
 	var w codec.Writer
 	for _, id := range ids {
 		w = id.appendTo(w)
-		w.Uint(uint64(s.attempts[id].Leaders + 1))
+		w.Uint(uint64(leaders(id)))
 	}
 	return state.Command{ID: noticeID, Body: w, Envelope: settlement}
 }
@@ -55,7 +65,10 @@ func (s *State) noteAttempts(c state.Command) {
 	}
 	r := codec.NewReader(c.Body)
 	for first := true; r.Len() > 0; first = false {
-		id, leaders := LetterID{r.Fixed(), r.Byte()}, r.Uint()
-		s.attempts.put(id, Attempt{int(leaders), first && r.Len() == 0, s.applied.At})
+		if id, leaders := (LetterID{r.Fixed(), r.Byte()}), r.Uint(); leaders == 0 {
+			s.Acquit(id)
+		} else {
+			s.attempts.put(id, Attempt{int(leaders), first && r.Len() == 0, s.applied.At})
+		}
 	}
 }

@@ -20,6 +20,11 @@ import (
 
 // withCorrespondents runs a test on three routes with workers of their own. The first has sent the second a message.
 func withCorrespondents(t *testing.T, test func(d idleGroups, from, to *route)) {
+	withCorrespondentsIn(t, 1, test)
+}
+
+// withCorrespondentsIn has so many of those routes share each worker.
+func withCorrespondentsIn(t *testing.T, nodesPerWorker int, test func(d idleGroups, from, to *route)) {
 	t.Parallel()
 	for seed := range uint64(2) {
 		opt := options()
@@ -27,7 +32,7 @@ func withCorrespondents(t *testing.T, test func(d idleGroups, from, to *route)) 
 			opt.Trace = os.Stdout
 		}
 		w := newWorld(newDice(seed), plan{
-			sizes: []int{3, 3, 3}, nodesPerWorker: 1, keepers: 1, scale: 1, messages: true, wary: true,
+			sizes: []int{3, 3, 3}, nodesPerWorker: nodesPerWorker, keepers: 1, scale: 1, messages: true, wary: true,
 			retention: time.Hour, lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 5 * ms, P99: 10 * ms}, mailDelay: ms,
 		}, opt)
 		w.startKeeper(0, w.newHost("keeper"))

@@ -20,6 +20,10 @@ var messageGuards = []guard{
 	{name: "write-is-answered-once-its-replies-are-saved", test: test{simulator, "TestSeedsWithJourneys/plain"}, symptom: `a read is stale`},
 	{name: "client-hears-that-group-is-gone-only-once-that-is-logged", test: test{simulator, "TestAWriteWhoseRepliedPanicsIsAnsweredAndSoIsItsRetry"}, symptom: `may yet be sent to it`},
 	{name: "reply-or-recheck-over-a-limit-is-not-dropped", test: test{simulator, "TestAReplyOrRecheckThatBreaksALimitIsShownAndTriedAgain"}, symptom: `dropped in silence`},
+	{name: "inherited-message-waits-for-a-notice", test: test{simulator, "TestAMessageThatHangsOrEndsItsOwnGroupsWorkerStopsNoCall/exits"}, symptom: `workers have ended`},
+	{name: "message-that-only-waits-is-acquitted", test: test{simulator, "TestMessagesThatHaveOnlyWaitedAreNotTakenForFatal"}, symptom: `the messages are answered`},
+	{name: "message-that-ends-leaders-has-failed", test: test{simulator, "TestAMessageThatEndsItsReceiversWorkersHasNoOtherRefused"}, symptom: `a harmless message is refused`},
+	{name: "held-write-keeps-no-command", test: test{simulator, "TestLargeWritesThatWaitForASilentRouteHaveNoOtherRefused"}, symptom: `it is logged`},
 	{name: "sender-stays-awake", test: test{simulator, "TestASenderStaysAwakeUntilItsReply"}, symptom: `sleeps with a message in its outbox`},
 
 	{name: "only-catalog-says-that-group-is-gone", test: catalogsWord, symptom: `taken for the catalog's word`},
