@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A client's command is refused if it sends to a group that owes so many replies, or has given none for so long.
+	// A client's command is refused if it sends to a group that owes clients so many replies, or has given none for so long.
 	maxUnanswered, maxSilence = 1024, 2 * time.Second
 	// So many messages, and bytes, may be on their way to one group.
 	maxFlying, maxFlyingBytes = 256, 1 << 20
@@ -85,8 +85,8 @@ const (
 // A correspondent is a group that owes replies.
 type correspondent struct {
 	name          string
-	owed          int
-	ready         []*letter
+	owed, awaited int // replies, and those of them that are to clients' commands
+	ready         turns
 	flying, bytes int
 	listed        bool          // in sending
 	asked         time.Duration // since when it has been sent messages and has answered none, or 0
@@ -137,7 +137,9 @@ func (b *outbox) add(letters []rsm.Letter, inherited bool) {
 			m.to = &correspondent{name: m.To.Group}
 			b.peers[m.To.Group] = m.to
 		}
-		m.to.owed++
+		if m.to.owed++; m.Awaited {
+			m.to.awaited++
+		}
 		last := b.threads[thread{m.Scope, m.Name}]
 		//guard:messages-of-one-name-go-in-order true
 		if b.threads[thread{m.Scope, m.Name}] = m; last == nil {
@@ -206,12 +208,12 @@ func (b *outbox) load() {
 }
 
 func (b *outbox) ready(m *letter) {
-	m.to.ready = append(m.to.ready, m)
+	m.to.ready.push(m)
 	b.list(m.to)
 }
 
 func (b *outbox) list(to *correspondent) {
-	if !to.listed && len(to.ready) > 0 {
+	if !to.listed && !to.ready.empty() {
 		to.listed, b.sending = true, append(b.sending, to)
 	}
 }
@@ -223,14 +225,14 @@ func (b *outbox) send(to *correspondent) bool {
 	if b.state.OwesEra() {
 		return false
 	}
-	for len(to.ready) > 0 && !to.paused && to.flying < maxFlying && to.bytes < maxFlyingBytes {
-		m := to.ready[0]
+	for !to.ready.empty() && !to.paused && to.flying < maxFlying && to.bytes < maxFlyingBytes {
+		m := to.ready.first()
 		c, ok := b.state.Message(m.ID, g.Name, uint64(g.RouteID()))
 		if !ok {
 			b.retry.Within(health.Retry)
 			return false
 		}
-		to.ready[0], to.ready = nil, to.ready[1:]
+		to.ready.pop()
 		size, era := c.Size(), c.Envelope.Era
 		to.flying, to.bytes, to.asked = to.flying+1, to.bytes+size, cmp.Or(to.asked, b.now())
 		b.work++
@@ -300,7 +302,8 @@ func (a *applier) backlogged(group string) bool {
 	if b.crowded() {
 		most = crowdedUnanswered
 	}
-	return len(b.held) >= mostHolds || to != nil && (to.owed >= most || to.asked != 0 && b.now()-to.asked >= maxSilence)
+	//guard:rechecks-have-no-write-refused to.awaited => to.owed
+	return len(b.held) >= mostHolds || to != nil && (to.awaited >= most || to.asked != 0 && b.now()-to.asked >= maxSilence)
 }
 
 // wantsEntry reports whether there is something to log. It is safe on nil.
@@ -387,6 +390,9 @@ func (b *outbox) settled(m *letter) {
 	b.awaitCommit(m)
 	if b.runAgain(m.Scope); !m.IsMessage() {
 		return
+	}
+	if m.Awaited {
+		m.to.awaited--
 	}
 	if m.to.owed--; m.to.owed == 0 {
 		delete(b.peers, m.to.name)

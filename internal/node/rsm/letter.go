@@ -53,7 +53,9 @@ type Letter struct {
 	Name  string // a message's, or else the group that was set back
 	To    state.Address
 	At    int64 // when it was written
-	kind  letterKind
+	// Awaited says that a client's command has sent it. Its reply is kept for as long as that command's receipt.
+	Awaited bool
+	kind    letterKind
 }
 
 // IsMessage reports whether the letter must have a reply before it is settled.
@@ -73,10 +75,8 @@ var settlement, newEra = &state.Envelope{Kind: state.Settlement}, &state.Envelop
 // A letter is a whole row.
 type letter struct {
 	Letter
-	expires int64
-	// A client's command has sent it, so its reply is kept for as long as that command's receipt.
-	kept      bool
-	keptUntil int64  // 0 is for good
+	expires   int64
+	keptUntil int64  // its reply, if it is Awaited. 0 is for good
 	command   []byte // for a sweep, the scope from which it goes on
 }
 
@@ -88,7 +88,7 @@ func (l *letter) encode() []byte {
 	state.EncodeAddress(&w, l.To)
 	w.Int(l.At)
 	w.Int(l.expires)
-	w.Bool(l.kept)
+	w.Bool(l.Awaited)
 	w.Int(l.keptUntil)
 	return append(w, l.command...)
 }
@@ -97,7 +97,7 @@ func (l *letter) encode() []byte {
 func decodeLetter(key, row []byte) letter {
 	r := codec.NewReader(row)
 	l := letter{Letter: Letter{ID: letterIDAt(key), kind: letterKind(r.Byte()), Scope: r.String(), Name: r.String(), To: state.DecodeAddress(&r), At: r.Int()}}
-	l.expires, l.kept, l.keptUntil = r.Int(), r.Bool(), r.Int()
+	l.expires, l.Awaited, l.keptUntil = r.Int(), r.Bool(), r.Int()
 	l.command = rest(row, &r)
 	return l
 }

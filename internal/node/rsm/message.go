@@ -66,7 +66,7 @@ func (t *tx) Send(name string, to state.Address, command []byte, within time.Dur
 	case len(t.posted) == state.MaxSent:
 		t.breach(state.SentLimit)
 	}
-	l := letter{Letter: Letter{kind: messageLetter, Name: name, To: to}, command: command, kept: t.client}
+	l := letter{Letter: Letter{kind: messageLetter, Name: name, To: to, Awaited: t.client}, command: command}
 	if within > 0 {
 		l.expires = t.now + (within + time.Millisecond - 1).Milliseconds()
 	}
@@ -101,7 +101,7 @@ func (t *tx) remove(l *letter, response []byte) (left debt) {
 	if t.outbox.Rows--; t.scope == "" {
 		return left
 	}
-	if l.kept && (l.keptUntil == 0 || l.keptUntil > t.now) {
+	if l.Awaited && (l.keptUntil == 0 || l.keptUntil > t.now) {
 		w := codec.Writer{hasScope}
 		if l.keptUntil == 0 {
 			w.String("")

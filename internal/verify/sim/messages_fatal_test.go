@@ -131,3 +131,27 @@ func TestManyWritesThatWaitForASilentRouteHaveNoOtherRefused(t *testing.T) {
 		end()
 	})
 }
+
+// Bug CC2. Timers send the flood, as a sweep's do after a setback.
+func TestAFloodOfRechecksHoldsUpNoCustomer(t *testing.T) {
+	const flood = 2000
+	withCorrespondents(t, func(d idleGroups, from, to *route) {
+		end, sweep := d.silence(to), from.post("")
+		for i := range flood {
+			sweep.Body = append(sweep.Body, "later"+sendTo(to, fmt.Sprint(i))[len("send"):]...)
+		}
+		sweep.Scope += "1"
+		d.start(sweep)
+		d.demand("all is sent", time.Second, func() bool { return len(from.latest().outbox) == flood })
+		customer := d.start(from.post(sendTo(to, "a")))
+		d.runFor(50*ms, nil)
+		if len(from.latest().outbox) == flood {
+			t.Error("a customer is refused")
+		}
+		end()
+		d.demand("the customer is answered", recovery, func() bool { return customer.answered })
+		if left := len(from.latest().outbox); left < flood/2 {
+			t.Errorf("a customer has waited until only %d messages of %d are left", left, flood)
+		}
+	})
+}

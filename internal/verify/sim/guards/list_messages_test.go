@@ -24,6 +24,8 @@ var messageGuards = []guard{
 	{name: "message-that-only-waits-is-acquitted", test: test{simulator, "TestMessagesThatHaveOnlyWaitedAreNotTakenForFatal"}, symptom: `the messages are answered`},
 	{name: "message-that-ends-leaders-has-failed", test: test{simulator, "TestAMessageThatEndsItsReceiversWorkersHasNoOtherRefused"}, symptom: `a harmless message is refused`},
 	{name: "held-write-keeps-no-command", test: test{simulator, "TestLargeWritesThatWaitForASilentRouteHaveNoOtherRefused"}, symptom: `it is logged`},
+	{name: "scopes-take-turns-to-send", test: test{simulator, "TestAFloodOfRechecksHoldsUpNoCustomer"}, symptom: `a customer has waited`},
+	{name: "rechecks-have-no-write-refused", test: test{simulator, "TestAFloodOfRechecksHoldsUpNoCustomer"}, symptom: `a customer is refused`},
 	{name: "sender-stays-awake", test: test{simulator, "TestASenderStaysAwakeUntilItsReply"}, symptom: `sleeps with a message in its outbox`},
 
 	{name: "only-catalog-says-that-group-is-gone", test: catalogsWord, symptom: `taken for the catalog's word`},
