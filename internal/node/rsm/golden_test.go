@@ -102,7 +102,7 @@ func TestFormatOfReceipts(t *testing.T) {
 	}
 	receipts.Pin(g, "the full receipt of a command that has sent messages", remembered{[]byte("hold"), outcome})
 	id := LetterID{300, 1}
-	row := letter{Letter{ID: id, Scope: "morning", Name: "leg 1", To: from, At: at, kind: messageLetter}, at + 9000, true, at + 60_000, []byte("set")}
+	row := letter{Letter{ID: id, Scope: "morning", Name: "leg 1", To: from, At: at, Awaited: true, kind: messageLetter}, at + 9000, at + 60_000, []byte("set")}
 	golden.Format[letter]{Encode: func(l letter) []byte { return l.encode() }, Decode: func(sample []byte) (letter, error) { return decodeLetter(id.key(), sample), nil }}.
 		Pin(g, "a letter", row)
 	var posted golden.Table
