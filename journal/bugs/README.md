@@ -885,3 +885,8 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BK4](bk4-a-skipped-hour.md) When the clocks went forward, a search put a sailing on the wrong day
 - [BK8](bk8-the-feed-printed-no-departures.md) `mayfly feed` showed no pools or departures
 - [BK10](bk10-go-get-left-the-client-unbuildable.md) After the manual's `go get`, the Ferrybook client did not build
+- [CC1](cc1-a-fix-changed-what-version-3-does.md) A fix changed what the ledger's version 3 does
+- [BC1](bc1-a-fatal-message-stopped-its-group.md) One message that hung, or ended its process, stopped its group for good
+- [BC3](bc3-a-fatal-message-had-all-others-refused.md) One fatal message had every other write to its group refused
+- [BC11](bc11-silent-receivers-had-other-writes-refused.md) Silent receivers had writes to healthy ones refused
+- [CC2](cc2-journeys-stopped-after-a-restore.md) Journeys stopped while a restore's rechecks ran
