@@ -890,3 +890,8 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BC3](bc3-a-fatal-message-had-all-others-refused.md) One fatal message had every other write to its group refused
 - [BC11](bc11-silent-receivers-had-other-writes-refused.md) Silent receivers had writes to healthy ones refused
 - [CC2](cc2-journeys-stopped-after-a-restore.md) Journeys stopped while a restore's rechecks ran
+- [BE3, BE7, BE11](be7-an-answer-that-was-arriving-was-given-up.md) The clients gave up on answers that were on their way
+- [BE2, BJ5](be2-a-slow-watcher-got-old-maps.md) The TypeScript client gave old maps, and waited 12 s for a dead gateway
+- [BE8](be8-a-write-that-took-effect-was-called-refused.md) A write that had taken effect was called refused
+- [BD8, BD9, BE10](bd9-three-small-breaks.md) A list's tag, a null in `take`, and a long search
+- [CB1, CB5](cb5-the-streams-commands-gave-up.md) `mayfly append` and `mayfly tail` gave up beside dead gateways, and on a slow link
