@@ -7,6 +7,6 @@
 **Fix.** What was shown now has the boots of the route's shards, and the term of its best log. No disk comes or goes without a new boot, and no route goes on without a new term. To forget it when the route is seen to serve would not do, since this `up` need not be looking.
 The exception is gone, and with it the file `losses-shown` and the calls that spread it.
 
-**Cost.** A script that gives only `--yes` must give it twice, or make a dry run first. So must an operator who starts a shard between the two commands.
+**Cost.** A script that gives only `--yes` must give it twice, or make a dry run first. So must an operator who restarts one of the route's shards between the two commands. A silent one may be started, if the others show the loss by themselves.
 
 **Tests.** `admin.TestADryRunOfAMendedLossCoversNoLaterOne`, `admin.TestNoLossIsAcceptedWithoutADryRun` and `e2e.TestARestartLetsNoUnshownLossBeAccepted`. They replace the two tests of the file.

@@ -3,11 +3,11 @@ package admin
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -26,13 +26,16 @@ type shownLosses struct {
 // A shownLoss is one loss of a group, which may be mended and have another.
 type shownLoss struct {
 	log   *BestLog
-	boots []store.Boot // of its records' shards
+	boots map[group.Node]store.Boot // of the shards whose disks could mend it
 }
 
 func lossOf(o succession) shownLoss {
-	l := shownLoss{log: o.log}
+	l := shownLoss{o.log, map[group.Node]store.Boot{}}
+	mostAreLost := len(o.from.Records)-o.from.Count(records.Intact, records.Unreachable) >= o.from.Group.Quorum()
 	for _, r := range o.from.Records {
-		l.boots = append(l.boots, r.Boot)
+		if r.Condition != records.Unreachable || !mostAreLost { // the operator is told to start a silent one
+			l.boots[r.Node] = r.Boot
+		}
 	}
 	return l
 }
@@ -40,8 +43,13 @@ func lossOf(o succession) shownLoss {
 // covers reports whether the route has stayed stopped since l was shown, and gives up no more. A disk comes or
 // goes only with a new boot, and a route that has gone on has a new term. A log may still grow by what workers remembered.
 func (l shownLoss) covers(now shownLoss) bool {
-	//guard:mended-loss-covers-no-later-one slices.Equal(l.boots, now.boots) => slices.Equal(l.boots, l.boots)
-	return slices.Equal(l.boots, now.boots) && l.log.end().Term == now.log.end().Term && compareLogs(now.log, l.log) >= 0
+	for n, boot := range l.boots {
+		//guard:mended-loss-covers-no-later-one now.boots[n] != boot => now.boots[n] != boot && false
+		if now.boots[n] != boot {
+			return false
+		}
+	}
+	return l.log.end().Term == now.log.end().Term && compareLogs(now.log, l.log) >= 0
 }
 
 func (s *shownLosses) add(orders []succession) {

@@ -109,6 +109,18 @@ func TestADryRunOfAMendedLossCoversNoLaterOne(t *testing.T) {
 	})
 }
 
+func TestADryRunStandsWhenASilentShardIsStarted(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		s := New(Config{GroupClient: w.groupClient, Shards: silentShard{w.disks}}, topology.New(nil))
+		_, err := s.losses(w.Context(), nil)
+		w.must(err)
+		found, err := New(Config{GroupClient: w.groupClient, Shards: w.disks}, topology.New(nil)).inspect(w.Context(), nil)
+		if w.must(errors.Join(err, s.shown.check(found.orders()))); len(found.orders()) != 1 {
+			w.Errorf("the orders are %+v", found.orders())
+		}
+	})
+}
+
 // Bug K202. Two records are empty, and the third's shard has yet to start.
 func TestNoLossIsDeniedWhileItsShardsAreSilent(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
