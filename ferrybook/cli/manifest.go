@@ -70,8 +70,10 @@ func printManifest(out io.Writer, bookings iter.Seq2[client.Booking, error]) err
 }
 
 // notText matches what a spreadsheet may evaluate or convert: whatever does not begin with
-// a letter, a truth value, and a date that begins with its month.
-var notText = regexp.MustCompile(`(?i)^(\PL|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*[\s.,/-]*\d)`)
+// a letter, a truth value, and a date that begins with its month. In languages other than
+// English, that is any word of three letters or more with only a day or a year after it, or both.
+var notText = regexp.MustCompile(`(?i)^(\PL|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*[\s.,/-]*\d|` +
+	`\pL[\pL\pM]{2,}([\s.,/-]+(\d\d?|\d{4})){1,2}\s*$)`)
 
 // innerFormula matches a formula, or the mark, where a spreadsheet that does not split at commas alone would begin a cell.
 var innerFormula = regexp.MustCompile(`([;\t\r\n])('|[ "]*[=+@-])`)

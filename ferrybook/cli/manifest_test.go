@@ -12,9 +12,9 @@ import (
 func TestAManifestKeepsTextAsText(t *testing.T) {
 	marked := []string{
 		`=HYPERLINK("http://example.com","x")`, "+44 20 7946 0000", "-1+1", "@SUM(A1)", " =1", "＝1",
-		"007", "1e5", "1/2", "(5)", "$5", "#N/A", "TRUE", "false ", "March 1", "sep-2", "'quoted", `"quoted"`,
+		"007", "1e5", "1/2", "(5)", "$5", "#N/A", "TRUE", "false ", "March 1", "sep-2", "Mai 2027", "févr.-27", "Oktober 5, 2027", "'quoted", `"quoted"`,
 	}
-	plain := []string{"", "ada", "Zoë", "李", "c7", "Mary Truelove", "a car, and a \"bike\"\nwith =1"}
+	plain := []string{"", "ada", "Zoë", "李", "c7", "user-123", "lorry 12 m", "Mary Truelove", "a car, and a \"bike\"\nwith =1"}
 	for i, text := range append(marked, plain...) {
 		var out strings.Builder
 		err := printManifest(&out, func(yield func(client.Booking, error) bool) {

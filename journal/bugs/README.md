@@ -895,3 +895,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BE8](be8-a-write-that-took-effect-was-called-refused.md) A write that had taken effect was called refused
 - [BD8, BD9, BE10](bd9-three-small-breaks.md) A list's tag, a null in `take`, and a long search
 - [CB1, CB5](cb5-the-streams-commands-gave-up.md) `mayfly append` and `mayfly tail` gave up beside dead gateways, and on a slow link
+- [K276](k276-a-month-in-another-language.md) A manifest did not mark a date that begins with a month in another language

@@ -11,4 +11,4 @@
 
 Seats are joined by `+`, since `12,13` and `1 200` are numbers in some countries. There is no byte-order mark, which would spoil the first column's name for scripts.
 
-**Not tried.** No spreadsheet was run. The words for truth and for months are English ones. A spreadsheet that splits at semicolons makes other cells than ours, which [hold no formula either](../bugs/yd1-a-formula-after-a-semicolon.md).
+**Not tried.** No spreadsheet was run. The words for truth are English ones. [Months](../bugs/k276-a-month-in-another-language.md) are known by their shape. A spreadsheet that splits at semicolons makes other cells than ours, which [hold no formula either](../bugs/yd1-a-formula-after-a-semicolon.md).
