@@ -47,6 +47,11 @@ func (p Panel) Silent(answered func(host string) bool) (n int) {
 	return n
 }
 
+// IsMet reports whether a mark is clear that some machines have saved.
+func (p Panel) IsMet(saved func(host string) bool) bool {
+	return len(p.Witnesses)-p.Silent(saved) >= p.Need && (p.Ranked == 0 || slices.ContainsFunc(p.Witnesses[:p.Ranked], saved))
+}
+
 // IsLike reports whether two panels differ only in their order.
 func (p Panel) IsLike(other Panel) bool {
 	return p.Need == other.Need && len(p.Witnesses) == len(other.Witnesses) &&

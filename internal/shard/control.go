@@ -57,6 +57,16 @@ type Counters struct {
 	Unwritable bool `json:"unwritable,omitempty"`
 	// FreeBytes is the room on its own disk. It is nil for an outside store.
 	FreeBytes *int64 `json:"free_bytes,omitempty"`
+	// Room is the part of that which it can use.
+	Room Room `json:"room,omitzero"`
+}
+
+// Room has what [diskstore.Usage] says under the same names.
+type Room struct {
+	Low        bool   `json:"low,omitempty"`
+	BeforeLow  int64  `json:"before_low,omitempty"`
+	BeforeFull int64  `json:"before_full,omitempty"`
+	Disk       uint64 `json:"disk,omitempty"`
 }
 
 // Doubts are the partitions that a shard cannot be relied on to hold. One whose
@@ -148,6 +158,7 @@ func (s *Server) Counters() Counters {
 	} else if s.disk != nil {
 		usage := s.disk.Usage()
 		c.Trouble, c.Unwritable, c.FreeBytes = diskTrouble(usage), usage.Full, &usage.FreeBytes
+		c.Room = Room{Low: usage.Low, BeforeLow: usage.BeforeLow, BeforeFull: usage.BeforeFull, Disk: usage.Disk}
 	} else if s.database != nil && s.database.Damage() != nil {
 		c.Trouble = "it is not yet safe to refill it: " + s.database.Damage().Error()
 	}

@@ -896,3 +896,5 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BD8, BD9, BE10](bd9-three-small-breaks.md) A list's tag, a null in `take`, and a long search
 - [CB1, CB5](cb5-the-streams-commands-gave-up.md) `mayfly append` and `mayfly tail` gave up beside dead gateways, and on a slow link
 - [K276](k276-a-month-in-another-language.md) A manifest did not mark a date that begins with a month in another language
+- [BF10 and BB4](bf10-safe-to-counted-a-witness-that-could-not-save.md) `safe-to stop` counted a witness that could not save
+- [BF4, BF5 and BF6](bf4-nearly-full-disks-counted-as-having-room.md) Disks that took no data counted as having room

@@ -112,6 +112,7 @@ func Open(dir string) (*Store, error) {
 		return nil, fmt.Errorf("diskstore: open %s: %w", dir, err)
 	}
 	f.inUse.Store(true)
+	s.room.device = f.device()
 	s.working.Go(s.cleanLoop)
 	s.working.Go(func() { s.scrubLoop(scrubEvery) })
 	s.working.Go(func() { s.watch(f) })

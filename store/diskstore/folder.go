@@ -208,6 +208,12 @@ func (f *osFolder) whole() int64 {
 	return whole
 }
 
+func (f *osFolder) device() uint64 {
+	var info syscall.Stat_t
+	syscall.Fstat(int(f.self.Fd()), &info) // or else it is taken to share a disk with others that do not say
+	return uint64(info.Dev)
+}
+
 func (f *osFolder) close() error {
 	// Closing alone would leave the lock with a child process that has not yet run its program.
 	err := syscall.Flock(int(f.self.Fd()), syscall.LOCK_UN)

@@ -56,6 +56,7 @@ func (s *Store) heedRefusal(err error) bool {
 
 // room is what the store knows of its disk.
 type room struct {
+	device     uint64       // see Usage.Disk
 	low        atomic.Bool  // see store.Low
 	files      atomic.Int64 // their size at the last tick
 	disk       atomic.Int64 // likewise, the disk's
@@ -79,6 +80,9 @@ func (s *Store) underWay() int64 {
 	reserve := s.sizes.reserve
 	return max(min(64*reserve, (s.room.disk.Load()-16*reserve)/2), s.room.files.Load()/20)
 }
+
+// lowMark returns the free room below which the disk is low.
+func (s *Store) lowMark() int64 { return 4*s.needed() + s.underWay() }
 
 // Room returns what the store found at its last commit or tick.
 func (s *Store) Room() store.Room {
@@ -117,7 +121,7 @@ func (s *Store) look() (free int64) {
 	if s.room.exhausted.Load() {
 		free = 0
 	}
-	switch mark, low := 4*s.needed()+s.underWay(), s.room.low.Load(); {
+	switch mark, low := s.lowMark(), s.room.low.Load(); {
 	case !low && free < mark && !s.room.low.Swap(true):
 		slog.Error("disk nearly full: routes that need this shard take no new data", "free_bytes", free)
 	case low && free >= mark+s.needed() && s.room.low.Swap(false):

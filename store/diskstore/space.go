@@ -69,15 +69,24 @@ type Usage struct {
 	FreeBytes   int64 // on the disk
 	Full        bool  // see [ErrFull]
 	Low         bool  // see [store.Low]; a disk that is full is low too
-	LossesFound int64 // since the store was opened
-	LostValues  int   // that have been found, and not yet put again or deleted
+	// BeforeLow and BeforeFull are how many more bytes the disk takes until it is so. All the stores with one Disk share them.
+	BeforeLow, BeforeFull int64
+	Disk                  uint64 // tells it from the machine's others
+	LossesFound           int64  // since the store was opened
+	LostValues            int    // that have been found, and not yet put again or deleted
 	// OldestFreed is when the oldest value was freed that may still be in a file, or zero if none is.
 	OldestFreed time.Time
 }
 
 // Usage returns the store's usage as it stands.
 func (s *Store) Usage() Usage {
-	u := Usage{FreeBytes: s.look(), Full: s.room.full.Load(), Low: s.room.low.Load()}
+	u := Usage{FreeBytes: s.look(), Full: s.room.full.Load(), Low: s.room.low.Load(), Disk: s.room.device}
+	if !u.Low {
+		u.BeforeLow = max(u.FreeBytes-s.lowMark(), 0)
+	}
+	if !u.Full {
+		u.BeforeFull = max(u.FreeBytes-4*s.needed(), 0)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u.CopiedBytes, u.LossesFound = s.space.copied, s.lossesFound

@@ -19,7 +19,7 @@ type Routes struct {
 	// Trouble says why the catalog, which lists the routes, does not serve. The
 	// list may then be short.
 	Trouble string `json:"trouble,omitempty"`
-	// ShardTroubles has a sentence for each shard that refuses to serve, or whose disk is full or damaged.
+	// ShardTroubles has a sentence for each shard that refuses to serve, or whose disk is full or damaged, and for each machine whose data folder fails.
 	ShardTroubles []string `json:"shard_troubles,omitempty"`
 	// SweepTrouble says why deleted streams are not being freed.
 	SweepTrouble string `json:"sweep_trouble,omitempty"`

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/daemon/witness"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/streams"
@@ -47,6 +48,8 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	})
 	aside.Go(func() { view.Moves = s.gatherShards(ctx).Moves })
 	aside.Go(func() { view.ShardTroubles = s.askShards(ctx) })
+	var folders []string
+	aside.Go(func() { folders = s.askFolders(ctx) })
 	aside.Go(func() { view.SweepTrouble = s.askSweepers(ctx) })
 	asked := s.doubtsSoon(ctx)
 	routes, asleep, silent := s.askKeepers(ctx, s.roll, "")
@@ -65,7 +68,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 		u, _ := s.unspoken.get(ctx)
 		u.addTo(routes)
 	}
-	view.ShardTroubles = append(view.ShardTroubles, doubts.sleepersTroubles(view.leftOut.list, summaries)...)
+	view.ShardTroubles = slices.Concat(view.ShardTroubles, folders, doubts.sleepersTroubles(view.leftOut.list, summaries))
 	view.Routes, view.Unreachable = []Route{}, silent
 	list, ok := routes[group.Catalog.Number]
 	if !ok {
@@ -90,6 +93,19 @@ func (s *Server) askShards(ctx context.Context) (troubles []string) {
 	for _, state := range s.askServers(ctx, s.roll, topology.Store)[topology.Store] {
 		if state.trouble != "" {
 			troubles = append(troubles, state.trouble)
+		}
+	}
+	return troubles
+}
+
+// askFolders returns one for each machine that can be no witness.
+func (s *Server) askFolders(ctx context.Context) (troubles []string) {
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	replies, _ := askAll(ctx, s.roll, s.machines(), call[string](s.Control, http.MethodGet, witness.TroublePath, nil))
+	for _, r := range replies {
+		if r.value != "" {
+			troubles = append(troubles, r.from+" counts as no witness: "+r.value)
 		}
 	}
 	return troubles

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -177,8 +178,8 @@ type evidence struct {
 	inventories []records.Inventory // of the groups that the removal touches
 	doubts      doubts
 	servers     serverStates
-	replicas    []int    // with which the other machines would create a route
-	silent      []string // the machines that have not said
+	replicas    []int          // with which the other machines would create a route
+	rehearsals  map[int]string // why each shard that has said would confirm no write without the machines; empty if it would
 }
 
 func (rm *removal) look(ctx context.Context) (remainder, error) {
@@ -195,10 +196,8 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 			return remainder{}, err
 		}
 	}
-	var replicas []int
-	var silent []string
-	heard := make(chan struct{})
-	go func() { replicas, silent = rm.askReplicas(ctx); close(heard) }()
+	replicas := make(chan []int, 1)
+	go func() { replicas <- rm.askReplicas(ctx) }()
 	var asleep group.Numbers
 	e.routes, asleep, _ = rm.askKeepers(ctx, newRoll(), "")
 	groups := catalog.Groups(e.entries, catalog.Live)
@@ -213,13 +212,13 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 	if e.inventories, err = records.Inspect(ctx, rm.Shards, groups...); err != nil {
 		return remainder{}, err
 	}
-	<-heard
-	e.replicas, e.silent = replicas, silent
+	e.replicas = <-replicas
 	// These come last, so that they show a shard that has stopped or restarted since its records were read.
-	asked := make(chan doubts)
-	go func() { asked <- rm.askDoubts(ctx, newRoll()) }()
+	var aside sync.WaitGroup
+	aside.Go(func() { e.doubts = rm.askDoubts(ctx, newRoll()) })
+	aside.Go(func() { e.rehearsals = rm.rehearse(ctx) })
 	e.servers = rm.askServers(ctx, newRoll(), topology.Kinds...)
-	e.doubts = <-asked
+	aside.Wait()
 	return rm.weigh(e)
 }
 
@@ -231,12 +230,27 @@ func (s *Server) ServeReplicas(w http.ResponseWriter, _ *http.Request) {
 	httpjson.Answer(w, s.Replicas)
 }
 
-func (s *Server) askReplicas(ctx context.Context) (sizes []int, silent []string) {
-	replies, silent := askAll(ctx, newRoll(), s.machines(), call[int](s.Control, http.MethodGet, ReplicasPath, nil))
+func (s *Server) askReplicas(ctx context.Context) (sizes []int) {
+	replies, _ := askAll(ctx, newRoll(), s.machines(), call[int](s.Control, http.MethodGet, ReplicasPath, nil))
 	for _, r := range replies {
 		sizes = append(sizes, r.value)
 	}
-	return sizes, silent
+	return sizes
+}
+
+// rehearse has each shard try to do without the machines.
+func (rm *removal) rehearse(ctx context.Context) map[int]string {
+	said := map[int]string{}
+	if len(rm.hosts) == 0 {
+		return said
+	}
+	t := rm.Topology()
+	replies, _ := askAll(ctx, newRoll(), rm.servers(topology.Store), call[string](rm.Control, http.MethodPost, witness.RehearsalPath, slices.Collect(maps.Keys(rm.hosts))))
+	for _, r := range replies {
+		server, _ := t.Find(r.from)
+		said[server.Number] = r.value
+	}
+	return said
 }
 
 // newestList returns the list of machines. This machine's own copy may not yet show a drain.
@@ -266,7 +280,7 @@ func (rm *removal) weigh(e evidence) (remainder, error) {
 			return left, err
 		}
 	}
-	return left, cmp.Or(rm.checkOwnShards(e.servers), rm.checkLaterMoves(e, unfit), rm.checkServers(e), rm.checkPanels(e))
+	return left, cmp.Or(rm.checkOwnShards(e.servers), rm.checkServers(e), rm.checkPanels(e), rm.checkLaterMoves(e, unfit))
 }
 
 // checkOwnShards has a machine that has just restarted wait for its shards, however long they take. Only another may take them for dead.
@@ -285,6 +299,7 @@ func (rm *removal) checkOwnShards(servers serverStates) error {
 }
 
 // checkLaterMoves demands a majority wherever the records may move, and for a route that has yet to be created, so that the answer needs no reservation.
+// Last of all, it demands of each route that those have room.
 // unfit has, for the groups that have been read, how many records elsewhere do not count.
 func (rm *removal) checkLaterMoves(e evidence, unfit map[group.ID]int) error {
 	c, shards := plannerView(rm.newestList(e), len(rm.Stores)), slices.Collect(maps.Keys(rm.shards))
@@ -299,6 +314,7 @@ func (rm *removal) checkLaterMoves(e evidence, unfit map[group.ID]int) error {
 		}
 	}
 	mostOn := map[string]int{} // by a group's shards, which most share with many others
+	var lacksRoom error
 	for _, g := range groups {
 		key := fmt.Sprint(g.Shards)
 		if _, known := mostOn[key]; !known {
@@ -312,6 +328,24 @@ func (rm *removal) checkLaterMoves(e evidence, unfit map[group.ID]int) error {
 			return fmt.Errorf("%s needs %d of its %d records, and would be left with %d if some moved there meanwhile: take fewer at a time, or drain them first",
 				g.Name, g.Quorum(), g.Size(), max(kept, 0))
 		}
+		if lacksRoom == nil && !g.IsCatalog() && g.ID != math.MaxUint64 { // the catalog heeds no mark
+			lacksRoom = rm.checkRoom(g, e.servers, max(down, unfit[g.ID])+mostOn[key])
+		}
+	}
+	return lacksRoom
+}
+
+// checkRoom demands that a route which loses so many records keeps a majority on disks that are not nearly full.
+func (rm *removal) checkRoom(g group.Group, servers serverStates, lost int) error {
+	low := map[int]bool{}
+	for _, n := range g.Shards {
+		if !rm.shards[n] && servers.isLow(n) {
+			low[n] = true
+		}
+	}
+	//guard:safe-to-counts-no-nearly-full-disk false
+	if len(low) > 0 && g.Size()-lost-len(low) < g.Quorum() {
+		return fmt.Errorf("%s would keep a majority, but might take only reads and deletions, since the disks of %s are nearly full: make room there first", g.Name, shardNames(low))
 	}
 	return nil
 }
@@ -407,16 +441,15 @@ func (rm *removal) checkServers(e evidence) error {
 	return nil
 }
 
-// checkPanels demands that enough machines stay to save the other shards' marks.
+// checkPanels demands that the machines which stay save the marks of every other shard that works.
 func (rm *removal) checkPanels(e evidence) error {
-	t := rm.Topology()
-	runs := func(host string) bool { return !rm.hosts[host] && !slices.Contains(e.silent, host) }
-	for _, m := range t.Machines {
-		if m.Shards == 0 || !runs(m.Host) || len(rm.hosts) == 0 {
+	for n, shard := range e.servers[topology.Store] {
+		if len(rm.hosts) == 0 || rm.shards[n] || !shard.working {
 			continue
 		}
-		if p := witness.PanelOf(t, m.Host); p.Spare() > 0 && len(p.Witnesses)-p.Silent(runs) < p.Need {
-			return fmt.Errorf("the shards of %s confirm a write only once %d of %v have saved it too, and too few of those would run", m.Host, p.Need, p.Witnesses)
+		//guard:safe-to-counts-only-witnesses-that-save !said || why != "" => !said && why != ""
+		if why, said := e.rehearsals[n]; !said || why != "" {
+			return fmt.Errorf("%s on %s might stop too: %s", shard.ID(), shard.Host, cmp.Or(why, "it has not said whether enough other machines save its writes"))
 		}
 	}
 	return nil

@@ -2,17 +2,21 @@ package admin
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/keeper/disks"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/records"
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -40,6 +44,12 @@ func (states serverStates) fail(k topology.Kind, numbers ...int) {
 	}
 }
 
+func (states serverStates) fill(shards ...int) {
+	for _, n := range shards {
+		states[topology.Store][n].room = &shard.Room{Low: true, BeforeFull: 100 << 20}
+	}
+}
+
 // wellRoute returns the evidence of one route whose records are all trusted under boot 7.
 func wellRoute(servers serverStates) evidence {
 	g := group.Group{Name: "r", ID: 9, Number: 1, Crew: 1, Shards: []int{0, 1, 2, 3, 4}}
@@ -48,6 +58,10 @@ func wellRoute(servers serverStates) evidence {
 		routes:      map[group.Number]Route{1: unstaffed(g)},
 		inventories: []records.Inventory{{Group: g}},
 		doubts:      doubts{unchecked: map[shardPartition]bool{}, damaged: map[shardPartition]bool{}, boots: map[string]store.Boot{}},
+	}
+	e.rehearsals = map[int]string{}
+	for n := range servers[topology.Store] {
+		e.rehearsals[n] = ""
 	}
 	for _, n := range g.Nodes() {
 		r := records.Record{Node: n, Condition: records.Intact}
@@ -65,21 +79,34 @@ func TestWhatIsSafeToTakeAway(t *testing.T) {
 		change func(*removal, evidence)
 		why    string // empty if it is safe
 	}{
-		"all is well":                      {func(*removal, evidence) {}, ""},
-		"one is dead":                      {func(_ *removal, e evidence) { e.servers.fail(topology.Store, 1) }, ""},
-		"its own is empty":                 {func(_ *removal, e evidence) { e.inventories[0].Records[0].Condition = records.Empty }, ""},
-		"two are dead or full":             {func(_ *removal, e evidence) { e.servers.fail(topology.Store, 1, 2) }, "left with 2"},
-		"a record is suspect":              {func(_ *removal, e evidence) { e.inventories[0].Records[1].Joined++ }, "yet to catch up"},
-		"a record was not read":            {func(_ *removal, e evidence) { e.inventories[0].Records[1].Condition = records.Unreachable }, "yet to catch up"},
-		"a shard has restarted since":      {func(rm *removal, e evidence) { e.doubts.boots["store-1"], rm.scrubbed[1] = 8, 8 }, "yet to catch up"},
-		"a shard has lost a table":         {func(_ *removal, e evidence) { e.doubts.damaged[second(e)] = true }, "not yet repaired"},
-		"a scrub has failed":               {func(_ *removal, e evidence) { e.doubts.unchecked[second(e)] = true }, "yet to read"},
-		"one restarted during the scrub":   {func(rm *removal, _ evidence) { rm.scrubbed[1] = 6 }, "yet to read"},
-		"one came back during the scrub":   {func(rm *removal, _ evidence) { delete(rm.scrubbed, 1) }, "yet to read"},
-		"no keeper speaks for it":          {func(_ *removal, e evidence) { clear(e.routes) }, "no keeper has reported"},
-		"it is being created":              {func(_ *removal, e evidence) { e.entries[0].Stage = catalog.Pending }, "being created"},
-		"the other gateways are down":      {func(_ *removal, e evidence) { e.servers.fail(topology.Gateway, 1, 2, 3, 4) }, "a gateway"},
-		"the other launchers have no room": {func(_ *removal, e evidence) { e.servers.fail(topology.Launcher, 1, 2) }, "at least 6 workers"},
+		"all is well":                          {func(*removal, evidence) {}, ""},
+		"one is dead":                          {func(_ *removal, e evidence) { e.servers.fail(topology.Store, 1) }, ""},
+		"its own is empty":                     {func(_ *removal, e evidence) { e.inventories[0].Records[0].Condition = records.Empty }, ""},
+		"two are dead or full":                 {func(_ *removal, e evidence) { e.servers.fail(topology.Store, 1, 2) }, "left with 2"},
+		"a record is suspect":                  {func(_ *removal, e evidence) { e.inventories[0].Records[1].Joined++ }, "yet to catch up"},
+		"a record was not read":                {func(_ *removal, e evidence) { e.inventories[0].Records[1].Condition = records.Unreachable }, "yet to catch up"},
+		"a shard has restarted since":          {func(rm *removal, e evidence) { e.doubts.boots["store-1"], rm.scrubbed[1] = 8, 8 }, "yet to catch up"},
+		"a shard has lost a table":             {func(_ *removal, e evidence) { e.doubts.damaged[second(e)] = true }, "not yet repaired"},
+		"a scrub has failed":                   {func(_ *removal, e evidence) { e.doubts.unchecked[second(e)] = true }, "yet to read"},
+		"one restarted during the scrub":       {func(rm *removal, _ evidence) { rm.scrubbed[1] = 6 }, "yet to read"},
+		"one came back during the scrub":       {func(rm *removal, _ evidence) { delete(rm.scrubbed, 1) }, "yet to read"},
+		"no keeper speaks for it":              {func(_ *removal, e evidence) { clear(e.routes) }, "no keeper has reported"},
+		"it is being created":                  {func(_ *removal, e evidence) { e.entries[0].Stage = catalog.Pending }, "being created"},
+		"the other gateways are down":          {func(_ *removal, e evidence) { e.servers.fail(topology.Gateway, 1, 2, 3, 4) }, "a gateway"},
+		"the other launchers have no room":     {func(_ *removal, e evidence) { e.servers.fail(topology.Launcher, 1, 2) }, "at least 6 workers"},
+		"one is nearly full":                   {func(_ *removal, e evidence) { e.servers.fill(1) }, ""},
+		"it is nearly full, and so is another": {func(_ *removal, e evidence) { e.servers.fill(0, 1) }, ""},
+		"two are nearly full":                  {func(_ *removal, e evidence) { e.servers.fill(1, 2) }, "store-1, store-2 are nearly full"}, // bug BF4
+		"one is nearly full, and one dead": {func(_ *removal, e evidence) {
+			e.servers.fill(1)
+			e.servers.fail(topology.Store, 2)
+		}, "nearly full"},
+		"a shard would lack witnesses":          {func(_ *removal, e evidence) { e.rehearsals[1] = "too few" }, "too few"}, // bugs BB4 and BF10
+		"a shard has not said whether it would": {func(_ *removal, e evidence) { delete(e.rehearsals, 1) }, "has not said"},
+		"a dead shard has not said": {func(_ *removal, e evidence) {
+			delete(e.rehearsals, 1)
+			e.servers.fail(topology.Store, 1)
+		}, ""},
 		"the machine that is asked has yet to start its shard": {func(rm *removal, e evidence) { // bug TC6
 			rm.Host = "b"
 			e.servers.fail(topology.Store, 1)
@@ -138,16 +165,35 @@ func TestNoServerOfADrainingMachineIsCountedOn(t *testing.T) {
 	}
 }
 
-func TestHalfOfEightMachinesAreNotSafeToStop(t *testing.T) {
+// Bugs BF5 and BF6. The shards are well, nearly full, full, silent, and on an outside store.
+func TestTheRoomThatAShardIsTakenToHave(t *testing.T) {
 	t.Parallel()
-	five, servers := fiveWellMachines()
-	top := topology.New(append(five.Machines, topology.Machine{Host: "f"}, topology.Machine{Host: "g"}, topology.Machine{Host: "h"}))
-	rm, _ := New(Config{}, top).newRemoval(Question{Stop, []string{"a"}})
-	for _, silent := range [][]string{{"f", "g"}, {"f", "g", "h"}} {
-		e := wellRoute(servers)
-		e.silent = silent
-		if _, err := rm.weigh(e); (err != nil) != (len(silent) == 3) {
-			t.Errorf("beside %v, the objection is %v", silent, err)
+	top, _ := fiveWellMachines()
+	for n, counters := range []*shard.Counters{
+		{FreeBytes: new(int64(900)), Room: shard.Room{BeforeLow: 600, BeforeFull: 880}},
+		{FreeBytes: new(int64(120)), Room: shard.Room{Low: true, BeforeFull: 100}},
+		{FreeBytes: new(int64(5)), Room: shard.Room{Low: true}, Unwritable: true},
+		nil,
+		{},
+	} {
+		port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if counters == nil {
+				panic(http.ErrAbortHandler)
+			}
+			httpjson.Answer(w, counters)
+		}))
+		t.Cleanup(port.Close)
+		top.Servers[topology.Store][n].Control = port.Listener.Addr().String()
+	}
+	control, _ := httpjson.NewClient(auth.Security{})
+	states := New(Config{Control: control}, top).askServers(t.Context(), &rollcall.Roll{Timeout: time.Minute}, topology.Store)
+	if got := states.roomForMoves(); !maps.Equal(got, map[int]int64{0: 600, 1: 0, 2: 0, 3: 0}) {
+		t.Errorf("moves may bring %v", got)
+	}
+	for n, fits := range []bool{true, true, false, false, true} {
+		survey := []records.Inventory{{Group: group.Group{Shards: []int{n}}, Bytes: 1}}
+		if err := disks.CheckRoom(survey, states.roomForSuccessors()); (err == nil) != fits {
+			t.Errorf("a successor on shard %d: %v", n, err)
 		}
 	}
 }

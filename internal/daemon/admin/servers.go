@@ -26,6 +26,7 @@ type serverState struct {
 	remedy   string       // for that
 	capacity int          // of a launcher
 	full     bool         // of a shard's disk
+	room     *shard.Room  // of a shard with a disk of its own
 	vigil    *shard.Vigil // of a shard that waits for silent seeds
 }
 
@@ -71,6 +72,9 @@ func (s *Server) askServer(ctx context.Context, server topology.Server) (serverS
 		var counters shard.Counters
 		err = s.Control.Get(ctx, server.Control, shard.CountersPath, &counters)
 		state.trouble, state.working = counters.Trouble, !counters.Unwritable
+		if counters.FreeBytes != nil {
+			state.room = &counters.Room
+		}
 		if counters.Unwritable {
 			state.remedy, state.full = mendShards, counters.FreeBytes != nil
 		}
@@ -109,6 +113,20 @@ func (s *Server) askServer(ctx context.Context, server topology.Server) (serverS
 // works reports whether a shard can take writes. One that this machine has yet to hear of cannot.
 func (states serverStates) works(shard int) bool {
 	return shard < len(states[topology.Store]) && states[topology.Store][shard].working
+}
+
+// roomOf is the one verdict on what a shard can be given. One that does not work has no room. It returns nil if there is no limit.
+func (states serverStates) roomOf(n int) *shard.Room {
+	if !states.works(n) {
+		return &shard.Room{}
+	}
+	return states[topology.Store][n].room
+}
+
+// isLow reports whether a shard works, but a route that needs it for a majority takes no new data.
+func (states serverStates) isLow(shard int) bool {
+	room := states.roomOf(shard)
+	return room != nil && room.Low
 }
 
 // whyNot says why a shard does not work.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/daemon/topology"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 )
@@ -193,7 +194,18 @@ func (ch series) shards(v Shards) {
 // RoomPath is where ServeRoom is called, on the port between machines.
 const RoomPath = keeperserver.RoomPath
 
-// ServeRoom answers a keeper with the free bytes of each shard that has a disk of its own, by number.
+// ServeRoom answers a keeper with the bytes that moves may bring to each shard that has a limit, by number.
 func (s *Server) ServeRoom(w http.ResponseWriter, r *http.Request) {
-	httpjson.Answer(w, s.freeBytes(r.Context(), s.roll))
+	httpjson.Answer(w, s.askServers(r.Context(), s.roll, topology.Store).roomForMoves())
+}
+
+func (states serverStates) roomForMoves() map[int]int64 {
+	rooms := map[int]int64{}
+	for n := range states[topology.Store] {
+		if room := states.roomOf(n); room != nil {
+			//guard:move-takes-no-disk-below-its-mark room.BeforeLow => room.BeforeFull
+			rooms[n] = room.BeforeLow
+		}
+	}
+	return rooms
 }

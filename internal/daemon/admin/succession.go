@@ -53,7 +53,7 @@ func (s *Server) succeed(ctx context.Context, orders []succession) error {
 		}
 		surveys = append(surveys, records.Inventory{Group: o.ends, Bytes: o.from.Bytes})
 	}
-	if err := disks.CheckRoom(surveys, s.freeBytes(ctx, newRoll())); err != nil {
+	if err := disks.CheckRoom(surveys, s.askServers(ctx, newRoll(), topology.Store).roomForSuccessors()); err != nil {
 		return err
 	}
 	defer s.catalogChanged()
@@ -82,15 +82,15 @@ func checkAnswered(inv records.Inventory) error {
 	return nil
 }
 
-// freeBytes returns the room on each shard that has a disk of its own.
-func (s *Server) freeBytes(ctx context.Context, roll *rollcall.Roll) map[int]int64 {
-	free := map[int]int64{}
-	for n, c := range s.shardCounters(ctx, roll) {
-		if c.FreeBytes != nil {
-			free[n] = *c.FreeBytes
+// roomForSuccessors includes what a disk has below its mark, since a route that has lost its disks has no other way on.
+func (states serverStates) roomForSuccessors() map[int]disks.Room {
+	rooms := map[int]disks.Room{}
+	for n, state := range states[topology.Store] {
+		if room := states.roomOf(n); room != nil {
+			rooms[n] = disks.Room{Disk: fmt.Sprint(state.Host, " ", room.Disk), Bytes: room.BeforeFull}
 		}
 	}
-	return free
+	return rooms
 }
 
 // shardCounters returns those of each shard that answers, by number.

@@ -29,6 +29,16 @@ const (
 	digestParameter = "digest"
 )
 
+// TroublePath is where a machine says why its data folder does not save what it witnesses, or "".
+const TroublePath = "/v1/progress/trouble"
+
+func inWords(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
 const codeBehind = "behind"
 
 func isBehind(err error) bool {
@@ -71,6 +81,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		m.takeWarrants(warrants)
 		return struct{}{}, nil
 	})
+	mux.HandleFunc("GET "+TroublePath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, inWords(m.folderTrouble())) })
 	mux.HandleFunc("POST "+directPath, m.serveDirect)
 	handleQuestions(mux, m.answerCall)
 	handle(mux, homePath, func(r *http.Request, s standIn) (any, error) { return struct{}{}, m.standIn(r.Context(), s) })

@@ -87,18 +87,29 @@ func (m *Mirror) standIn(ctx context.Context, s standIn) error {
 		return errUnknownRun
 	}
 	t := m.cfg.Topology()
-	among := func(machines []topology.Machine, is func(host string) bool) []topology.Machine {
-		return slices.DeleteFunc(slices.Clone(machines), func(w topology.Machine) bool { return w.Host == m.cfg.Self || !is(w.Host) })
+	var seeds []string
+	for _, seed := range t.Seeds() {
+		seeds = append(seeds, seed.Host)
 	}
-	for _, p := range s.Panels {
-		// A disk waits for the seeds, and is proved whole by its panel.
-		seeds, panel := among(t.Seeds(), func(string) bool { return true }), among(t.Machines, func(host string) bool { return slices.Contains(p.Witnesses, host) })
-		//guard:seed-that-stands-in-for-folder-is-one-more min(p.Need, 1)+1 => 1
-		if !m.areSavedBy(ctx, s.Standing, seeds, min(p.Need, 1)+1) || p.Spare() > 0 && !m.areSavedBy(ctx, s.Standing, panel, p.Need+1) {
+	for _, p := range standInsFor(s.Panels, seeds) {
+		machines := slices.DeleteFunc(slices.Clone(t.Machines), func(w topology.Machine) bool { return w.Host == m.cfg.Self || !slices.Contains(p.Witnesses, w.Host) })
+		if !m.areSavedBy(ctx, s.Standing, machines, p.Need) {
 			return m.Save()
 		}
 	}
 	return nil
+}
+
+// standInsFor returns who must save a mark that a shard's own folder has refused. A disk waits for the seeds, and is proved whole by its panel.
+func standInsFor(panels []rollback.Panel, seeds []string) (standIns []rollback.Panel) {
+	for _, p := range panels {
+		//guard:seed-that-stands-in-for-folder-is-one-more min(p.Need, 1) + 1 => 1
+		standIns = append(standIns, rollback.Panel{Witnesses: seeds, Need: min(p.Need, 1) + 1})
+		if p.Spare() > 0 {
+			standIns = append(standIns, rollback.Panel{Witnesses: p.Witnesses, Need: p.Need + 1})
+		}
+	}
+	return standIns
 }
 
 // areSavedBy reports whether so many of some machines have saved a standing's mark.

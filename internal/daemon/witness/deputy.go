@@ -57,6 +57,9 @@ func (d *disk) deputy() http.Handler {
 	mux := http.NewServeMux()
 	handle(mux, mirrorPath, func(_ *http.Request, body report) (any, error) { return struct{}{}, p.count(body) })
 	handleQuestions(mux, p.answer)
+	handle(mux, RehearsalPath, func(r *http.Request, without []string) (any, error) {
+		return inWords(d.lookout.rehearse(r.Context(), without)), nil
+	})
 	return mux
 }
 

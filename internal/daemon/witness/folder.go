@@ -131,6 +131,9 @@ func (m *Mirror) remember(r report) error {
 	return nil
 }
 
+// folderTrouble returns the error with which a count would be refused.
+func (m *Mirror) folderTrouble() error { return m.remember(nil) }
+
 // beginsARun reports whether r has a new run that is not yet saved. A save may take longer than
 // its caller waits, so the caller's next try must not need another.
 func (r report) beginsARun(saved report) bool {

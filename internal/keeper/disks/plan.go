@@ -58,7 +58,9 @@ func (s *Steward) plan(ctx context.Context) error {
 	}
 	s.weighAfresh(ctx)
 	if s.Room != nil {
-		maps.Copy(s.free, s.Room(ctx))
+		if free := s.Room(ctx); free != nil {
+			s.free = free
+		}
 	}
 	if _, err := s.Catalog.Members(ctx); err != nil || !s.mayPlan() {
 		return nil

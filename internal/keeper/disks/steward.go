@@ -50,7 +50,7 @@ type Options struct {
 	Awake func() ([]group.Group, bool)
 	// Databases is as in [planner.Cluster].
 	Databases int
-	// Room, if set, returns the free bytes of those shards that have a limit and say so. It waits as a task does.
+	// Room, if set, returns the bytes that moves may bring to those shards that have a limit, or nil if nobody says. It waits as a task does.
 	Room func(context.Context) map[int]int64
 	// Bandwidth is the bytes a second that copies may read and write, or 0 for a worker's usual.
 	Bandwidth float64

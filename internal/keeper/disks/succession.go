@@ -18,18 +18,26 @@ import (
 // ErrNoRoom means that a shard could not hold the successors' records beside their predecessors'.
 var ErrNoRoom = errors.New("there is no room for the successor's records")
 
+// A Room is what a shard can still store. Those with one Disk share it.
+type Room struct {
+	Disk  string
+	Bytes int64
+}
+
 // CheckRoom comes before any group is ended. It takes a [records.Survey] of each group whose log is to
-// be copied, and the free bytes of each shard that has a limit.
-func CheckRoom(surveys []records.Inventory, free map[int]int64) error {
-	needed := map[int]int64{}
+// be copied, and the room of each shard that has a limit.
+func CheckRoom(surveys []records.Inventory, rooms map[int]Room) error {
+	needed, used := map[string]int64{}, map[int]bool{}
 	for _, inv := range surveys {
 		for _, shard := range inv.Group.Shards {
-			needed[shard] += int64(inv.Bytes)
+			if room, limited := rooms[shard]; limited {
+				needed[room.Disk], used[shard] = needed[room.Disk]+int64(inv.Bytes), true
+			}
 		}
 	}
-	for _, shard := range slices.Sorted(maps.Keys(needed)) {
-		if room, limited := free[shard]; limited && room <= needed[shard] {
-			return fmt.Errorf("%w: store-%d needs %d MB for them, and has %d", ErrNoRoom, shard, needed[shard]>>20+1, max(room, 0)>>20)
+	for _, shard := range slices.Sorted(maps.Keys(used)) {
+		if room := rooms[shard]; room.Bytes <= needed[room.Disk] {
+			return fmt.Errorf("%w: the disk of store-%d needs %d MB for them, and can take %d", ErrNoRoom, shard, needed[room.Disk]>>20+1, room.Bytes>>20)
 		}
 	}
 	return nil

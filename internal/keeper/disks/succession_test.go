@@ -216,11 +216,14 @@ func TestASourceThatVanishesIsChosenAgainUnderAnotherID(t *testing.T) {
 
 func TestRoomIsCheckedForAllSuccessorsTogether(t *testing.T) {
 	surveys := []records.Inventory{{Group: group.Group{Shards: []int{0, 1, 2}}, Bytes: 60 << 20}, {Group: group.Group{Shards: []int{2}}, Bytes: 60 << 20}}
-	if err := CheckRoom(surveys, map[int]int64{0: 100 << 20}); err != nil {
+	if err := CheckRoom(surveys, map[int]Room{0: {"a", 100 << 20}, 1: {"b", 100 << 20}}); err != nil {
 		t.Error(err)
 	}
-	if err := CheckRoom(surveys, map[int]int64{0: 100 << 20, 2: 100 << 20}); !errors.Is(err, ErrNoRoom) {
+	if err := CheckRoom(surveys, map[int]Room{0: {"a", 100 << 20}, 2: {"b", 100 << 20}}); !errors.Is(err, ErrNoRoom) {
 		t.Errorf("with room for one of two: %v", err)
+	}
+	if err := CheckRoom(surveys, map[int]Room{0: {"a", 100 << 20}, 1: {"a", 100 << 20}}); !errors.Is(err, ErrNoRoom) {
+		t.Errorf("with room for one of two shards on a disk: %v", err)
 	}
 }
 

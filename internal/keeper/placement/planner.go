@@ -32,7 +32,7 @@ type Shard struct {
 	members.Shard
 	Answers bool
 	Shunned bool   // a move to it has lately failed
-	Free    *int64 // bytes on its disk, if there is a known limit
+	Free    *int64 // the bytes that its disk takes before it is nearly full, if there is a known limit
 }
 
 // open reports whether the shard may be given a record.
@@ -88,8 +88,6 @@ const (
 	// A shard that has so many records on their way to it, or so many bytes, gets no more yet.
 	maxArriving      = 32
 	maxArrivingBytes = 256 << 20
-	// spareBytes is what a disk must have left, beside room for a new record and for its merges.
-	spareBytes = 64 << 20
 )
 
 // Plan returns the moves to begin now, the most urgent first. They are each of another group.
@@ -192,9 +190,10 @@ func (s *shard) busy() bool { return s.arriving >= maxArriving || s.arrivingByte
 // serves reports whether the shard already gets frames from a record's worker. Each further shard costs that a call a turn.
 func (s *shard) serves(r record) bool { return s.slots[r.Slot(r.node)] > 0 }
 
+// hasRoom allows for the merges of the new records too.
 func (p *plan) hasRoom(r record, to *shard) bool {
 	//guard:move-respects-room true
-	return to.Free == nil || *to.Free >= 2*(p.promised[to.Host]+r.Bytes)+spareBytes
+	return to.Free == nil || *to.Free > 2*(p.promised[to.Host]+r.Bytes)
 }
 
 // openShards returns the shards that may be given records, and what each would hold if all were even.

@@ -216,12 +216,24 @@ func TestANewRecordWithNowhereToGoIsReported(t *testing.T) {
 func TestAShardGetsNoRecordThatItHasNoRoomFor(t *testing.T) {
 	c := newCluster(5, 1, 3, 1)
 	c.grow(6, 1)
-	c.Even, c.Shards[0].Draining, c.Shards[5].Free = false, true, new(int64(300<<20))
+	c.Even, c.Shards[0].Draining, c.Shards[5].Free = false, true, new(int64(236<<20))
 	for i := range 3 {
 		c.Groups[i+1].Bytes = 50 << 20
 	}
 	if moves, waiting := Plan(*c); len(moves) != 3 || !strings.Contains(fmt.Sprint(waiting), "has the room") {
 		t.Errorf("%d records are sent to a disk with room for the catalog and two routes: %v", len(moves), waiting)
+	}
+}
+
+// Bug BF6. The catalog's records weigh nothing here.
+func TestANearlyFullShardGetsNoRecord(t *testing.T) {
+	c := newCluster(5, 1, 20, 1)
+	c.grow(6, 1)
+	c.Shards[5].Free = new(int64(0))
+	for _, c.Shards[0].Draining = range []bool{false, true} {
+		if moves, _ := Plan(*c); len(moves) > 0 {
+			t.Errorf("%d records are sent there to %v", len(moves), moves[0].Cause)
+		}
 	}
 }
 

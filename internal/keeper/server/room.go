@@ -8,7 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/loop/task"
 )
 
-// RoomPath is where a machine's `up` tells its keepers the free bytes of the cluster's shards, by number.
+// RoomPath is where a machine's `up` tells its keepers the room for moves on the cluster's shards, by number.
 const RoomPath = "/v1/room"
 
 // askRoom is the Room of [steward.Options]. An `up` that hangs must not keep records from being rebuilt, so it is not waited for long.

@@ -5,7 +5,7 @@ import "slices"
 var guards = slices.Concat(
 	feedGuards,
 	adminGuards, seriesGuards,
-	catalogGuards,
+	catalogGuards, roomGuards,
 	checksumGuards,
 	clockGuards,
 	clusterGuards, machineGuards,
