@@ -198,14 +198,15 @@ groups:
 
       - alert: MayflyBackupsAreBehind
         # For `mayfly backup --every`. Shards forget the last backup when they restart, hence the ranges.
-        expr: time() - max(max_over_time(mayfly_backup_timestamp_seconds[1d]) > 0) > 60 + 2 * max(max_over_time(mayfly_backup_interval_seconds[1d]) > 0)
+        # A range with a date in the future gives way to the present value, which fires if it is that date.
+        expr: abs(time() - max((max_over_time(mayfly_backup_timestamp_seconds[1d]) < time() + 60 or mayfly_backup_timestamp_seconds) > 0)) > 60 + 2 * max(max_over_time(mayfly_backup_interval_seconds[1d]) > 0)
         labels: {severity: ticket}
         annotations:
           summary: "The latest of the continuous backups is {{ $value | humanizeDuration }} old"
           description: "See that `mayfly backup` runs, and what it prints. It may need room, or more --bandwidth."
 
       - alert: MayflyBackupIsOld
-        expr: time() - max(max_over_time(mayfly_backup_timestamp_seconds[7d]) > 0) > 26 * 3600
+        expr: abs(time() - max((max_over_time(mayfly_backup_timestamp_seconds[7d]) < time() + 60 or mayfly_backup_timestamp_seconds) > 0)) > 26 * 3600
         labels: {severity: ticket}
         annotations:
           summary: "The latest whole backup is {{ $value | humanizeDuration }} old"

@@ -4,7 +4,10 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -46,5 +49,33 @@ func TestAlertsNameRealMetrics(t *testing.T) {
 		if !regexp.MustCompile(series).Match(metrics) {
 			t.Errorf("/metrics has no %s", strings.TrimSuffix(m[1]+" with the label "+m[2], " with the label "))
 		}
+	}
+}
+
+// One backup is dated a week ahead, and those after it stop within the hour.
+func TestABackupWithAFutureDateSilencesNoAlert(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("it needs promtool")
+	}
+	alerts, err := filepath.Abs("alerts.yml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	test := exec.Command("promtool", "test", "rules", "/dev/stdin")
+	test.Stdin = strings.NewReader(`
+rule_files: [` + strconv.Quote(alerts) + `]
+evaluation_interval: 30m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: mayfly_backup_timestamp_seconds, values: 1 604800 120+60x58 3600x1700}
+      - {series: mayfly_backup_interval_seconds, values: 60x1760}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"MayflyBackup.*"}) or vector(0)', eval_time: 1h, exp_samples: [{value: 0}]}
+      - {expr: 'count(ALERTS{alertname=~"MayflyBackup.*"}) or vector(0)', eval_time: 2h, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="MayflyBackupIsOld"})', eval_time: 28h, exp_samples: [{value: 1}]}
+`)
+	if out, err := test.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
 	}
 }

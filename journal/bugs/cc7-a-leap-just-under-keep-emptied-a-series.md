@@ -11,3 +11,5 @@
 **Cost.** An outage of one to 48 hours counts towards `--keep` only up to a day later, unless `--every` has watched it.
 
 **Test.** `backup.TestALeapOfNearlyAllOfKeepDoesNotEmptyASeries`.
+
+**The same tester's lead.** The alerts took the highest date of a day or a week, so one backup with a future date silenced them. They now fall back on the present value: `deploy.TestABackupWithAFutureDateSilencesNoAlert`.
