@@ -8,9 +8,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -287,4 +289,32 @@ func TestADeadMachineThatIsDrainedLeavesNoRecordInTheBucket(t *testing.T) {
 	}
 	succeeds(t, "", "drain", s.host(4), "--admin", c.Admin)
 	eventually(t, "its objects are erased", func() bool { return !hasData() })
+}
+
+// Bug K204. The bucket loses only what it is sent from just before a sale, which as a rule spans no count.
+func TestABucketThatLosesItsLastWritesStaysDown(t *testing.T) {
+	t.Parallel()
+	server := awstest.StartS3(t)
+	c := startOnBucket(t, server.URL("p"), "--routes", "1", "--replicas", "1")
+	c.openNoon(10, "route-1")
+	shard := c.route("route-1").Nodes[0].StoreShard
+	var killed atomic.Bool
+	var lostLogs sync.Map
+	server.Meddle(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		writes, folder := r.Method == http.MethodPut && r.ContentLength != 0, path.Dir(r.URL.Path)
+		if writes && !killed.Load() && strings.Contains(folder, "/log/") {
+			lostLogs.Store(folder, nil)
+		}
+		if _, lost := lostLogs.Load(folder); writes && lost {
+			w.Header().Set("ETag", `"lost"`)
+		} else if writes && !killed.Load() { // or a checkpoint would have the sale
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
+	c.sellSeat("route-1", "ada")
+	c.Kill()
+	killed.Store(true)
+	c.keepsDown(shard, "its --store is behind")
 }

@@ -43,7 +43,7 @@ func (cfg Config) IsTable() bool { return cfg.scheme() == "dynamodb" }
 // IsBucket reports whether the store is an S3 bucket.
 func (cfg Config) IsBucket() bool { return cfg.scheme() == "s3" }
 
-// NeverGoesBack reports whether that is assumed of the store. Its shard takes no steps, and stays down on a copy of it, or if it is behind.
+// NeverGoesBack reports whether that is assumed of the store. Its shard stays down on a copy of it, or if it is behind.
 func (cfg Config) NeverGoesBack() bool { return cfg.IsTable() || cfg.IsBucket() }
 
 // Location names the shard's PostgreSQL database. It is empty for any other store.

@@ -66,6 +66,7 @@ type Store struct {
 	partitions partitions
 	log        log
 	heads      heads
+	steps      steps
 	waiters    []waiter
 	staged     []bulkyWrite
 	space      space

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -302,4 +303,34 @@ func TestALossThatItsOwnerHasSeenOutlastsARestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug K204. Witnesses save the step that is told, and a bucket that lacks it is behind.
+func TestEachWriteThatEndsIsCoveredByAStepInItsOwnSlot(t *testing.T) {
+	story(t, usualSizes, func(t *testing.T, f *fake, l *link, s *Store, c store.Claim) {
+		var confirmed, owed atomic.Uint64
+		s.TakeSteps("steps", func(last, due uint64) { confirmed.Store(last); owed.Store(due) })
+		check(t, s.Mark(t.Context()))
+		before, puts := confirmed.Load(), s.Requests()["put"]
+		check(t, s.Write(t.Context(), c, put("seat", "sold")))
+		if time.Sleep(time.Second); confirmed.Load() != before+1 || s.Requests()["put"] != puts+1 {
+			t.Fatalf("a write takes the step from %d to %d, with %d PUTs", before, confirmed.Load(), s.Requests()["put"]-puts)
+		}
+		if mustClaim(t, s, store.CountPrefix+"0", 1); confirmed.Load() != before+1 {
+			t.Error("a count takes a step")
+		}
+
+		l.with(func() { l.cut = true })
+		first := startWrite(s, c, put("seat", "refunded"))
+		if err := <-first; err == nil || owed.Load() != before+2 || confirmed.Load() != before+1 {
+			t.Errorf("a write ends with %v, and the steps are %d and %d", err, confirmed.Load(), owed.Load())
+		}
+		l.with(func() { l.cut = false })
+		time.Sleep(2 * time.Second)
+		_, next := f.open(t, usualSizes)
+		pg, err := next.Read(t.Context(), store.Counter("steps"))
+		if check(t, err); uint64(pg.Incarnation) != before+2 || confirmed.Load() != before+2 {
+			t.Errorf("the next run finds step %d, and %d was told", pg.Incarnation, confirmed.Load())
+		}
+	})
 }

@@ -42,10 +42,9 @@ func (s *Store) StartClaim(b store.Bid, done func(store.Claim, error)) {
 		if len(s.log.tail) > s.sizes.tail {
 			return 0, errBehind
 		}
-		writeFence(&s.log.tail, b.Partition, raised)
-		p := s.partitions.of(b.Partition)
-		p.raised, p.raisedAt = raised, s.log.end()
-		return p.raisedAt, nil
+		s.logFence(b.Partition, raised)
+		s.steps.note(b.Partition)
+		return s.log.end(), nil
 	}, func(err error) {
 		if err != nil {
 			done(store.Claim{}, err)
@@ -53,6 +52,13 @@ func (s *Store) StartClaim(b store.Bid, done func(store.Claim, error)) {
 			done(store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}, nil)
 		}
 	})
+}
+
+// logFence needs mu.
+func (s *Store) logFence(partition string, raised store.Fence) {
+	writeFence(&s.log.tail, partition, raised)
+	p := s.partitions.of(partition)
+	p.raised, p.raisedAt = raised, s.log.end()
 }
 
 // StartWrite is Write.
@@ -76,6 +82,7 @@ func (s *Store) judge(c store.Claim, entries []entry) (restsOn uint64, _ error) 
 		return 0, errBehind
 	}
 	writeEntries(&s.log.tail, c.Partition, entries)
+	s.steps.note(c.Partition)
 	return s.log.end(), nil
 }
 
@@ -115,6 +122,7 @@ func (s *Store) answer(change func()) {
 		case w.end <= s.log.confirmed.end && w.check <= s.heads.checked:
 		case now.After(w.until):
 			w.outcome = errors.Join(errTooSlow, s.log.failure)
+			s.oweStep()
 		default:
 			return false
 		}

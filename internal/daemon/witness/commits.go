@@ -47,8 +47,38 @@ func (d *disk) markCommits() commits {
 		synced(uint64(d.firstStep), 0)
 		st.MarkCommits(diskstore.Marker{Partition: stepsOf(d.cfg.Number), Tag: drawTag, Synced: synced})
 		return f
+	case steppingStore:
+		s := &slots{steppingStore: st}
+		s.last.Store(&progress{last: rollback.Mark{Step: d.firstStep}, Numbered: rollback.Numbered{Begun: d.firstStep, Ended: d.firstStep}})
+		st.TakeSteps(stepsOf(d.cfg.Number), s.follow)
+		return s
 	}
 	return nil
+}
+
+// A steppingStore is a bucket. It stores no tags, since two branches of a run cannot both have a slot.
+type steppingStore interface {
+	TakeSteps(partition string, tell func(confirmed, owed uint64))
+	Mark(context.Context) error
+}
+
+// slots are the commits of a bucket.
+type slots struct {
+	steppingStore
+	last atomic.Pointer[progress]
+}
+
+func (s *slots) store(ctx context.Context) error { return s.Mark(ctx) }
+func (s *slots) progress() progress              { return *s.last.Load() }
+
+func (s *slots) follow(confirmed, owed uint64) {
+	p := s.progress()
+	if step := rollback.Step(confirmed); step > p.last.Step {
+		p.last = rollback.Mark{Step: step, Tag: rollback.Tag(drawTag())}
+	}
+	p.Ended = max(p.last.Step, rollback.Step(owed))
+	p.Begun = p.Ended
+	s.last.Store(&p)
 }
 
 // frames are the commits of a shard's own disk.

@@ -161,7 +161,7 @@ type disk struct {
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
 	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64(), roll: newRoll(), deputyRoll: newRoll()}
 	d.refills, d.life = make(chan []string), rand.Uint32()|1
-	if !cfg.NeverGoesBack() { // one that takes no steps cannot say in time which records it has refilled
+	if !cfg.NeverGoesBack() { // such a store is refused if it is behind, and so never refills
 		d.lister, _ = st.(store.Lister)
 	}
 	return d
@@ -356,9 +356,9 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	if d.unproved != nil {
 		looking.Go(func() { d.seekProof(ctx, *d.unproved, first) })
 	}
-	// A table or a bucket cannot go back, and any copy of one is refused.
+	// A table cannot go back, and any copy of one is refused.
 	//guard:shard-takes-steps false
-	if !d.cfg.NeverGoesBack() {
+	if !d.cfg.IsTable() {
 		d.lookout.takeSteps(lease)
 		looking.Go(func() { d.lookout.pulse.run(ctx) })
 	}

@@ -60,7 +60,7 @@ func (h History) withAgreement(agreed *rollback.Mark) History {
 
 // judges returns the panel that can prove a disk whole, if any can.
 func (d *disk) judges(found entry, v Verdict) (p rollback.Panel, can bool) {
-	if len(found.Panels) == 0 || found.Cluster != d.cfg.Cluster || len(v.Missed) > 0 || d.cfg.IsBucket() { // which gives its panel no marks
+	if len(found.Panels) == 0 || found.Cluster != d.cfg.Cluster || len(v.Missed) > 0 || d.cfg.IsBucket() { // which stores no tags, and keeps its streak by its head
 		return p, false
 	}
 	p = found.Panels[len(found.Panels)-1]

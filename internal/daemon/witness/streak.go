@@ -92,7 +92,7 @@ func (d *disk) storeStreak(ctx context.Context, found entry, v Verdict) error {
 		found = entry{}
 	}
 	var recalled quorum.Streak
-	remembers := d.cfg.Memory != nil && d.cfg.Location() == "" && !d.cfg.NeverGoesBack() // those take no steps
+	remembers := d.cfg.Memory != nil && d.cfg.Location() == "" && !d.cfg.NeverGoesBack() // those need no memory
 	if remembers {
 		recalled = recallStreak(d.cfg.Memory, found.Boot, d.firstStep)
 	}

@@ -122,4 +122,9 @@ var bucketGuards = []guard{
 		test:    test{"store/bucket", "TestANarrowLinkThatIsOverloadedStillServesSomeInTime"},
 		symptom: `of the link`,
 	},
+	{
+		name:    "bucket-takes-a-step-in-each-slot",
+		test:    test{"store/bucket", "TestEachWriteThatEndsIsCoveredByAStepInItsOwnSlot"},
+		symptom: `a write takes the step`,
+	},
 }
