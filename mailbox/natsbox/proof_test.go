@@ -62,11 +62,14 @@ func TestAGuestsLetterIsKnownAsOne(t *testing.T) {
 	dial(Config{Security: ours, HearsGuest: func(_ string, letter []byte) bool { return string(letter) == "an allowed" }}).Listen(at, hear)
 	dial(Config{Security: ours}).Listen(at, func(letter []byte) { hear(append(letter, " one, by a post that hears no guest,"...)) })
 	marked, unmarked := dial(Config{Security: ours.Guest(), Guest: true}), dial(Config{Security: ours.Guest()})
-	for allowed := 0; allowed < 20 || !unmarked.Reached(); {
+	for rounds := 0; rounds < 20; { // in which both are connected
 		unmarked.Send(at, []byte("an unmarked"))
 		marked.Send(at, []byte("a barred"))
 		marked.Send(at, []byte("an allowed"))
-		for time.Sleep(10 * time.Millisecond); len(heard) > 0; allowed++ {
+		if time.Sleep(10 * time.Millisecond); len(heard) > 0 && unmarked.Reached() {
+			rounds++
+		}
+		for len(heard) > 0 {
 			if letter := <-heard; letter != "an allowed" {
 				t.Fatal(letter, "letter is heard")
 			}

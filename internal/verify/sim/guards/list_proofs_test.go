@@ -20,7 +20,7 @@ var ownTokenGuards = []guard{
 	{
 		name:    "library-client-posts-only-as-a-guest",
 		test:    test{"mailbox/natsbox", "TestAGuestsLetterIsKnownAsOne"},
-		symptom: `an unmarked letter is heard`,
+		symptom: `an unmarked.* letter is heard`,
 	},
 	{
 		name:    "library-client-forges-no-message",
