@@ -99,12 +99,20 @@ func isFront(m topology.Machine) bool   { return m.Shards == 0 && m.Keepers+m.Ga
 func isPlain(m topology.Machine) bool   { return !hasShards(m) && !isFront(m) }
 
 // chiefs prefers machines without shards, which are the least likely to go back in time with one.
+// Of each kind it takes the first in the zone that has fewest, since a zone's machines fail, and are wrong, together.
 func chiefs(t topology.Topology) (chosen []topology.Machine) {
 	fronts := those(t.Machines, isFront)
 	keepers := those(fronts, func(m topology.Machine) bool { return m.Keepers > 0 })
-	for _, m := range slices.Concat(t.Seeds(), keepers, fronts, t.Witnesses()) {
-		if len(chosen) < maxChiefs && !slices.Contains(chosen, m) {
-			chosen = append(chosen, m)
+	chosen = slices.Clone(t.Seeds())
+	inZone := func(m topology.Machine) int {
+		return len(those(chosen, func(c topology.Machine) bool { return c.Zone == m.Zone }))
+	}
+	for _, kind := range [][]topology.Machine{keepers, fronts, t.Witnesses()} {
+		for len(chosen) < maxChiefs {
+			if kind = those(kind, func(m topology.Machine) bool { return !slices.Contains(chosen, m) }); len(kind) == 0 {
+				break
+			}
+			chosen = append(chosen, slices.MinFunc(kind, func(a, b topology.Machine) int { return inZone(a) - inZone(b) }))
 		}
 	}
 	return chosen

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -57,6 +58,7 @@ type past struct {
 	vouched time.Time       // when this clock last was
 	wrong   map[string]bool // the machines that differed from it then, or have leapt away since
 	circles circle.Cache
+	passed  atomic.Pointer[reading] // when most machines last agreed with it
 }
 
 // HandleTime adds the call of other machines. It needs no instance, so it is answered from the start.
@@ -91,6 +93,15 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 }
 
 func (c Checker) aheadOfJury(ctx context.Context, j jury) (time.Duration, error) {
+	ahead, err := c.aheadOfChiefs(ctx, j)
+	//guard:chiefs-do-not-vouch-for-each-others-leap false
+	if ahead == 0 && err == nil {
+		ahead = c.aheadOfAll(ctx, j)
+	}
+	return ahead, err
+}
+
+func (c Checker) aheadOfChiefs(ctx context.Context, j jury) (time.Duration, error) {
 	others, asked := j.Chiefs, j.First
 	if len(others) == 0 {
 		return 0, errAlone
@@ -171,6 +182,8 @@ func (c Checker) aheadOfJury(ctx context.Context, j jury) (time.Duration, error)
 type jury struct {
 	Chiefs []topology.Machine `json:"chiefs"`
 	First  int                `json:"first"`
+	// Bystanders are asked too about a clock that is new, or has been set.
+	Bystanders []topology.Machine `json:"bystanders"`
 	// FewSeeds says that there are under three, and IsOfFew that this machine is one of them.
 	FewSeeds bool `json:"few_seeds"`
 	IsOfFew  bool `json:"is_of_few"`
@@ -179,7 +192,7 @@ type jury struct {
 func (c Checker) jury() jury {
 	chiefs, first := c.chiefs()
 	few := c.Topology().FewSeeds()
-	return jury{chiefs, first, few != nil, slices.Contains(few, c.Self)}
+	return jury{chiefs, first, c.bystanders(chiefs), few != nil, slices.Contains(few, c.Self)}
 }
 
 // chiefs returns the machines that judge this one's clock, and how many of them are asked at first. A large

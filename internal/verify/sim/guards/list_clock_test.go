@@ -3,6 +3,11 @@ package guards
 // The guards of logged time.
 var clockGuards = []guard{
 	{
+		name:    "chiefs-do-not-vouch-for-each-others-leap",
+		test:    test{"internal/daemon/timecheck", "TestFourWrongSeedsOfTwelveMachinesRunNoWorker"},
+		symptom: `an hour ahead is vouched for`,
+	},
+	{
 		name:    "workers-echoes-are-far-apart",
 		test:    test{"internal/node", "TestNoWorkerTakesAnothersEchoForItsOwn"},
 		symptom: `echoes are only`,
