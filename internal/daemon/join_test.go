@@ -33,26 +33,29 @@ type joiner struct {
 }
 
 func newJoiner(t *testing.T) *joiner {
-	reserved := golden.Must(port.Own("127.0.0.1:0"))
-	t.Cleanup(func() { reserved.Release() })
+	reserved, control := golden.Must(port.Own("127.0.0.1:0")), golden.Must(port.Own("127.0.0.1:0"))
+	t.Cleanup(func() { reserved.Release(); control.Release() })
 	j := &joiner{t: t, folder: golden.Must(datadir.Lock(t.TempDir())), contact: reserved.Address, secret: filepath.Join(t.TempDir(), "secret")}
 	t.Cleanup(j.folder.Unlock)
 	os.WriteFile(j.secret, keyring.NewSecret(), 0o600)
-	go httpjson.ServeFleet(t.Context(), j.contact, auth.Security{}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	answer := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case j.replaced.Load():
 			http.NotFound(w, r)
 		case r.URL.Path == admin.JoinPath:
-			httpjson.Answer(w, admin.Door{Cluster: "ours", Control: j.contact})
+			httpjson.Answer(w, admin.Door{Cluster: "ours", Control: control.Address})
 		case j.unlisted.Add(-1) >= 0:
 			httpjson.Answer(w, welcome{Settings: map[string][]string{}})
 		default:
 			httpjson.Answer(w, welcome{map[string][]string{"lifetime": {"1m"}}, members.List{Cluster: "ours", Revision: 1}, true})
 		}
-	}))
-	for limit := time.Now().Add(time.Minute); get(time.Minute, auth.Security{}, j.contact, welcomePath, new(welcome)) != nil; time.Sleep(time.Millisecond) {
-		if time.Now().After(limit) {
-			t.Fatal("the contact does not answer")
+	})
+	for address, link := range map[string]auth.Security{j.contact: {}, control.Address: golden.Must(keyring.Read(j.secret, false)).Link("control")} {
+		go httpjson.ServeFleet(t.Context(), address, link, answer)
+		for limit := time.Now().Add(time.Minute); get(time.Minute, link.Client(), address, welcomePath, new(welcome)) != nil; time.Sleep(time.Millisecond) {
+			if time.Now().After(limit) {
+				t.Fatal("the contact does not answer")
+			}
 		}
 	}
 	return j
