@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -51,6 +52,18 @@ func (c cluster) awaitLeg(l client.Leg, what string, wanted func(client.Booking)
 		b, err := c.noon(l.Route).Booking(deadline(c.t), l.Booking)
 		return err == nil && wanted(b)
 	})
+}
+
+// Bug WE4. No worker has sent a message yet.
+func TestAFirstJourneyIsSoldWhileTheKeeperIsPaused(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "2", "--replicas", "3")
+	c.openNoon(1, "route-1", "route-2")
+	for _, keeper := range c.processes("keeper") {
+		c.signal(keeper, syscall.SIGSTOP)
+		defer syscall.Kill(keeper.PID, syscall.SIGCONT)
+	}
+	c.sellTrip(sameSeat(1, "route-1", "route-2"))
 }
 
 // Customers fight over a few seats, so that many holds are refused on one leg only.

@@ -146,6 +146,7 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	}
 	cfg.Catalog.Deleted, cfg.Catalog.Moved = carrier.Forget, carrier.Move
 	routes := catalog.NewClient(carrier, cfg.Catalog)
+	defer routes.AnswerLookups(post)()
 	ready := func(ctx context.Context) error {
 		if err := routes.Refresh(ctx); err != nil || cfg.Admin == "" {
 			return err

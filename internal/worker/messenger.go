@@ -128,19 +128,20 @@ func (m *messenger) end(d *delivery, p state.Response) {
 	}
 }
 
-func (m *messenger) ask(keeper mailbox.Address, names []string, confirm bool) {
+func (m *messenger) ask(to mailbox.Address, names []string, confirm bool) {
 	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(names))), mail.MaxLookup) {
 		number := m.loop.Rand().Uint64()
 		m.lookups[number] = lookup{some, m.loop.Now(), m.begun}
-		m.out.Send(keeper, &mail.Lookup{Slot: m.cfg.Slot, Number: number, Names: some, Confirm: confirm})
+		m.out.Send(to, &mail.Lookup{Slot: m.cfg.Slot, Number: number, Names: some, Confirm: confirm})
 	}
 }
 
 // askAgain turns to every keeper, since the crew's own may be dead, and a group that is silent may have moved, ended or gone.
+// If none has said where a group is, it asks the gateways too.
 func (m *messenger) askAgain() {
 	now := m.loop.Now()
 	maps.DeleteFunc(m.lookups, func(_ uint64, q lookup) bool { return now-q.sent > groupclient.Deadline })
-	var late []string
+	var late, unplaced []string
 	for name, r := range m.routes {
 		if r.waiting = slices.DeleteFunc(r.waiting, func(d *delivery) bool { return d.done == nil || d.asker.Closed() }); len(r.waiting) == 0 {
 			if !r.Live {
@@ -153,11 +154,14 @@ func (m *messenger) askAgain() {
 			patience = health.Retry
 		}
 		if age := now - first.began; age >= patience && now-r.asked >= min(age/2, health.Tick) {
-			late, r.asked = append(late, name), now
+			if late, r.asked = append(late, name), now; first.sentTo == 0 && age >= health.Doubt {
+				unplaced = append(unplaced, name)
+			}
 		}
 		m.review.Within(health.Doubt)
 	}
 	m.ask(mailbox.Address{Lane: m.cfg.Slot.Crew.Lane(), Name: mail.AllKeepers}, late, true)
+	m.ask(mail.AllGateways, unplaced, false)
 }
 
 func (m *messenger) listed(l *mail.Listing) {

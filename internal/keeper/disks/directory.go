@@ -14,7 +14,7 @@ import (
 
 // LookUp implements [keeper.Directory]. What the steward knows goes at once, so messages find their way while the catalog is down.
 func (s *Steward) LookUp(q *mail.Lookup, answer func(*mail.Listing)) {
-	known := findAll(q, s.Catalog.Entry)
+	known := catalog.Listing(q, s.Catalog.Entry)
 	if len(known.Groups) > 0 {
 		answer(known)
 	}
@@ -23,21 +23,11 @@ func (s *Steward) LookUp(q *mail.Lookup, answer func(*mail.Listing)) {
 	}
 	s.Tasks.Go(func(ctx context.Context) {
 		if _, err := task.Within(ctx, store.Timeout, s.Catalog.Confirmed); err == nil {
-			confirmed := findAll(q, s.Catalog.ConfirmedEntry)
+			confirmed := catalog.Listing(q, s.Catalog.ConfirmedEntry)
 			confirmed.Confirmed = true
 			answer(confirmed)
 		}
 	})
-}
-
-func findAll(q *mail.Lookup, find func(name string) (catalog.Entry, bool)) *mail.Listing {
-	l := &mail.Listing{Number: q.Number}
-	for _, name := range q.Names {
-		if e, ok := find(name); ok {
-			l.Groups = append(l.Groups, mail.Listed{Group: e.Group, Revision: uint64(e.Revision), Live: e.Stage == catalog.Live && e.Crew != 0})
-		}
-	}
-	return l
 }
 
 // Eras implements [keeper.Directory].

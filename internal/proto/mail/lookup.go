@@ -6,6 +6,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/mailbox"
 )
 
 // A Lookup goes from a worker to any keeper, and asks for the groups to which its leaders have messages.
@@ -17,6 +18,9 @@ type Lookup struct {
 	// Confirm asks for the catalog's own word, as does any name that the keeper does not find.
 	Confirm bool `json:"confirm,omitempty"`
 }
+
+// AllGateways is where a worker asks for the groups of which no keeper has told it. Each gateway holds the list too.
+var AllGateways = mailbox.Address{Lane: group.Catalog.Crew.Lane(), Name: "gateways"}
 
 // MaxLookup keeps a Listing within a letter.
 const MaxLookup = 256

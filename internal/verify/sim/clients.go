@@ -48,6 +48,9 @@ func (w *world) startGroupClient(name string, h *host) *gateway {
 	}
 	g.deliver = g.groupClient.Deliver
 	g.listen(g.groupClient.Address())
+	if w.plan.messages && w.catalog == nil {
+		g.listenApart(mail.AllGateways, g.answerLookups)
+	}
 	return g
 }
 

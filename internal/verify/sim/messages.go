@@ -336,3 +336,12 @@ func (l *listing) LookUp(q *mail.Lookup, answer func(*mail.Listing)) {
 		}
 	})
 }
+
+// answerLookups stands in for a gateway's copy of the list, in a run with no catalog.
+func (g *gateway) answerLookups(letter []byte) {
+	messages, _ := mail.Decode(letter)
+	for _, m := range messages {
+		q := m.(*mail.Lookup)
+		g.Send(q.Slot.Address(), mail.Encode(&mail.Listing{Number: q.Number, Groups: g.w.listed()}))
+	}
+}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -15,7 +14,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // withCorrespondents runs a test on three routes with workers of their own. The first has sent the second a message.
@@ -106,9 +104,8 @@ func TestWritesThatWaitForASilentRouteHoldUpNoOthers(t *testing.T) {
 	})
 }
 
-// Only a keeper tells a worker where a route is. Every worker and shard is well.
+// Bug WE4. Every worker and shard is well.
 func TestAMessageFindsItsWayWithoutAKeeper(t *testing.T) {
-	var err error
 	withCorrespondents(t, func(d idleGroups, from, to *route) {
 		h, cuts := d.keepers[0].host, d.cuts
 		d.cuts = append(d.cuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
@@ -120,11 +117,10 @@ func TestAMessageFindsItsWayWithoutAKeeper(t *testing.T) {
 			t.Fatal("a route that the worker knows has not replied")
 		}
 		if !arrives(d.routes[2]) {
-			err = errors.New("a first message has no reply")
+			t.Error("a first message has no reply")
 		}
 		d.cuts = cuts
 	})
-	knownissue.Expect(t, "WE4", "has no reply", err)
 }
 
 func TestARouteIsOwedOnlySoManyReplies(t *testing.T) {
