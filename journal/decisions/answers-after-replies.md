@@ -12,5 +12,14 @@
 
 Only the last was built. A read that is right while the receiver is down needs a majority of the sender to know the reply, and that is the third commit.
 
-The settlements were always logged, so nothing more is written. A journey's hold or sale should take half as long again at the median, and about a third more at p99, since three commits' tails do not add up.
+**Cost.** The settlements were always logged, so nothing more is written, but a journey's call waits about 13 ms longer. These ran in turn, on four cores of a busy machine:
+
+    mayfly bench --routes 20 --rate 0 --orders 100 --past 0 --follow=false --warmup 3s --duration 10s
+
+| a journey's sale, ms | before | after |
+|---|---|---|
+| p50 | 24.3, 24.6, 28.4 | 40.7, 36.9, 37.9 |
+| p99 | 32.4, 33.0, 42.2 | 63.7, 48.1, 53.2 |
+
+So a real day, whose p99 was 46 to 49 ms, will probably miss its goal of 60 by a little.
 Plain bookings and all reads are untouched. A retry now always shows the reply that `Replied` was given, unless that has failed.
