@@ -15,6 +15,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [TZ1](tz1-a-sleeper-in-doubt-loses-its-machine.md) With every clock right, a hold outlasted its end after a reboot
 - [K115](k115-a-restore-under-a-clock-that-is-behind.md) A restore under a clock that was behind gave indexes out again
+- [K213](k213-a-deleted-route-leaves-a-sale-partial.md) A journey is sold in part if a leg's route has been deleted
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
@@ -30,7 +31,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [K123](k123-five-machines-do-not-heal.md) Five machines with two shards each do not heal
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
-- [WE4](we4-a-first-message-waits-for-a-keeper.md) A worker's first message to a route waits for a keeper
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [K124](k124-a-disk-replaced-before-the-upgrade.md) A shard stays down on a disk that another replaced under `cb00b65`
@@ -899,3 +899,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [K276](k276-a-month-in-another-language.md) A manifest did not mark a date that begins with a month in another language
 - [BF10 and BB4](bf10-safe-to-counted-a-witness-that-could-not-save.md) `safe-to stop` counted a witness that could not save
 - [BF4, BF5 and BF6](bf4-nearly-full-disks-counted-as-having-room.md) Disks that took no data counted as having room
+- [WE4](we4-a-first-message-waits-for-a-keeper.md) A worker's first message to a route waited for a keeper
