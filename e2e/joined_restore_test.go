@@ -15,7 +15,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/membership"
 	"github.com/ferrybook/mayfly/internal/proto/members"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // Bugs TS1, TV4 and TX1. The joined machine starts before the seeds, and its contact has no shards.
@@ -145,6 +147,63 @@ func TestASingleMachinesBackupHasItsRetention(t *testing.T) {
 	if kept := must(datadir.ReadCard(s.data(0))).OriginRetention; kept != 1000*time.Hour {
 		t.Errorf("the restored cluster begins with %v", kept)
 	}
+
+	dir := t.TempDir()
+	succeeds(t, "Restored", "restore", saved, "--data", dir, "--trial")
+	check(t, beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "0"}}).WaitReady(deadline(t)))
+	if kept := must(datadir.ReadCard(dir)).Retention; kept != 1000*time.Hour {
+		t.Errorf("a single machine that is given none runs with %v", kept)
+	}
+}
+
+// Bug CC6. The machine has lost its folder, and kept its shard and its landmark.
+func TestARestoreInPlaceKeepsTheRetentionWithoutAListOfMachines(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 0\nlog-retention = '1000h'", "mailboxes = 1"))
+	s.state = stateHome()
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	eventually(t, "the landmark has the retention", func() bool {
+		return slices.ContainsFunc(datadir.LandmarksIn(datadir.Landmarks(c.Dir)), func(l datadir.Found) bool { return l.Path == c.Dir && l.Memo().Retention != 0 })
+	})
+	killAll(machines)
+	restore := c.inPlace("--cluster", s.file(), "--machine", s.host(0), "--cluster-id", c.id())
+	check(t, errors.Join(os.Remove(filepath.Join(c.Dir, datadir.CardFile)), os.Remove(filepath.Join(c.Dir, datadir.MachinesFile))))
+	succeeds(t, "Restored in place", restore...)
+	if kept := must(datadir.ReadCard(c.Dir)).OriginRetention; kept != 1000*time.Hour {
+		t.Errorf("the restored cluster begins with %v", kept)
+	}
+}
+
+// Every machine has lost its folder, none has a landmark, and their file says less than the cluster had.
+func TestARestoreInPlaceKeepsTheRetentionThatOnlyTheShardsHave(t *testing.T) {
+	t.Parallel()
+	const longer = "log-retention = '1000h'"
+	s := newSite(t, fiveMachines(t, "routes = 0\n"+longer, "mailboxes = 1"))
+	machines := s.foundAll()
+	retention := func(c cluster) (kept time.Duration) {
+		check(t, c.WaitReady(deadline(t)))
+		eventually(t, "the catalog has a retention", func() bool {
+			kept = must(membership.Read(c.Dir)).List.Settings[members.LogRetention].Value
+			return kept != 0
+		})
+		return kept
+	}
+	had, id := retention(machines[0]), machines[0].id()
+	machines[0].allSettled()
+	killAll(machines)
+	check(t, os.WriteFile(s.file(), []byte(strings.Replace(string(must(os.ReadFile(s.file()))), longer, "", 1)), 0o600))
+	for i, m := range machines {
+		restore := m.inPlace("--cluster", s.file(), "--machine", s.host(i), "--cluster-id", id)
+		check(t, errors.Join(os.Remove(filepath.Join(m.Dir, datadir.CardFile)), os.RemoveAll(filepath.Join(m.Dir, datadir.MachinesFile))))
+		succeeds(t, "Restored in place", restore...)
+	}
+	var verdict error
+	if has := retention(s.foundAll()[0]); has < had {
+		verdict = fmt.Errorf("the retention is shortened from %v to %v", had, has)
+	}
+	knownissue.Expect(t, "CC6", "is shortened", verdict)
 }
 
 // Bugs TS3 and TS8. Every seed has lost all. One joined machine has its folder, and the other only a new disk for its shard.

@@ -229,8 +229,8 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 	m.restorer = m.newRestorer()
 	former := datadir.ReadLandmark(m.Data)
 	card, _ := datadir.ReadCard(m.Data) // recallCluster has read it
-	seeds := &seedNote{dir: m.Data, at: at}
-	m.seeds = seeds
+	memos := &memoWriter{dir: m.Data, at: at}
+	m.memos = memos
 	cfg := instance.Config{
 		Self: self, List: cache.Get().List, Control: control, Tokenless: tokenless, Key: m.links.control.Token, Last: m.lastInstance,
 		OriginControls: card.OriginControls, OriginUnplaced: card.OriginUnplaced, Trace: m.tracer(card.OriginLandmarks), Restoring: m.restorer.isBusy,
@@ -242,7 +242,7 @@ func (m *machine) newMember(control, tokenless *httpjson.Client, on Events) *ins
 		Locate: func(host string) topology.Machine { return topology.Machine{Host: host, Control: at(host, 0)} },
 		Keep: func(l members.List) {
 			cache.Update(func(c *membership.Cache) { c.List = l })
-			seeds.write(l)
+			memos.write(l)
 		},
 		File: func() []members.Spec { return cache.Get().File },
 		State: instance.State{

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/daemon/datadir"
 	"github.com/ferrybook/mayfly/internal/daemon/instance"
@@ -21,8 +22,8 @@ func (m *machine) leaveLandmark(list members.List) {
 	if err := m.folder.LeaveLandmark(m.cluster); err != nil {
 		slog.Warn("this machine keeps no landmark, so it could not tell that its data volume was reverted or unmounted: set XDG_STATE_HOME to a folder on another volume", "cause", err)
 	}
-	m.seeds.copier.Store(nil)
-	m.seeds.write(list)
+	m.memos.copier.Store(nil)
+	m.memos.write(list)
 }
 
 // checkFormer refuses a lone machine's founding where a cluster has run that `mayfly init` did not know of.
@@ -41,14 +42,15 @@ func (m *machine) tracer(originLandmarks string) func(origin string) instance.Tr
 	data, basePort, places := m.Data, m.ports.basePort, []string{datadir.Landmarks(m.Data), originLandmarks}
 	return func(origin string) (t instance.Trace) {
 		// Machines that have this one's port are asked there. A lone machine has none, and shares no secret with those that it asks.
-		competes := func(c datadir.Card) bool {
-			return (c.Alone || c.BasePort == 0 || c.BasePort != basePort) && (c.Cluster == origin || !c.Trial && instance.InFamilyOf(origin, c.Cluster, c.Origin.Cluster))
+		competes := func(l datadir.Found, c datadir.Card) bool {
+			isKin := instance.InFamilyOf(origin, c.Cluster, c.Origin.Cluster) || c.Origin.Cluster != "" && l.HasHad(origin) // or restored in its place
+			return (c.Alone || c.BasePort == 0 || c.BasePort != basePort) && (c.Cluster == origin || !c.Trial && isKin)
 		}
 		var ran, mayRun bool
 		for _, l := range datadir.LandmarksIn(places...) {
 			running := l.Running()
 			for dir, card := range running {
-				if competes(card) {
+				if competes(l, card) {
 					t.Running, t.Dir = card.Cluster, dir
 				}
 			}
@@ -56,7 +58,7 @@ func (m *machine) tracer(originLandmarks string) func(origin string) instance.Tr
 				ran, mayRun = ran || l.IsMounted(), mayRun || len(running) > 0
 			}
 			if l.Cluster == origin || l.Path == data && instance.InFamilyOf(origin, l.Cluster, "") {
-				t.Seeds = append(t.Seeds, l.Seeds()...)
+				t.Seeds = append(t.Seeds, l.Memo().Seeds...)
 			}
 		}
 		t.Stopped = ran && !mayRun
@@ -64,25 +66,35 @@ func (m *machine) tracer(originLandmarks string) func(origin string) instance.Tr
 	}
 }
 
-// A seedNote keeps the seeds' addresses in the landmark. A restore on this machine then finds a cluster that has moved to others since its backup.
-type seedNote struct {
+// A memoWriter keeps the landmark's datadir.Memo. A restore on this machine then finds a cluster that has moved to others since its backup.
+type memoWriter struct {
 	dir    string
 	at     func(host string, offset int) string
 	copier atomic.Pointer[datadir.Copier] // is replaced with each landmark, since one that has found none writes no more
 }
 
-func (n *seedNote) write(l members.List) {
+func (w *memoWriter) write(l members.List) {
 	if l.Alone {
 		return
 	}
-	var seeds []string
+	memo := datadir.Memo{Retention: l.Settings[members.LogRetention].Value}
 	for _, m := range l.Machines {
 		if l.IsSeed(m) {
-			seeds = append(seeds, n.at(m.Host, 0))
+			memo.Seeds = append(memo.Seeds, w.at(m.Host, 0))
 		}
 	}
-	n.copier.CompareAndSwap(nil, new(datadir.Copier))
-	n.copier.Load().Do(n.dir, 0, func(copies string) error { return datadir.WriteSeeds(copies, seeds) })
+	w.copier.CompareAndSwap(nil, new(datadir.Copier))
+	w.copier.Load().Do(w.dir, 0, memo.Write)
+}
+
+// rememberedRetention returns the --log-retention with which the origin last ran at the folder's path, or 0.
+func (m *machine) rememberedRetention() time.Duration {
+	for _, l := range datadir.LandmarksIn(datadir.Landmarks(m.Data)) {
+		if l.Path == m.Data && l.Cluster == m.origin.Cluster {
+			return l.Memo().Retention
+		}
+	}
+	return 0
 }
 
 // foundAlone founds a lone machine's cluster. Two restores that looked for each other at once would each find

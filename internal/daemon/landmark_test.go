@@ -54,7 +54,7 @@ func TestOnlyACopyOfAFolderThatRanHereTakesItsPlace(t *testing.T) {
 func TestALandmarkNamesTheLastSeedsOfItsCluster(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	m := &machine{Settings: Settings{Data: t.TempDir()}, cluster: "ours"}
-	m.folder, m.seeds = golden.Must(datadir.Lock(m.Data)), &seedNote{dir: m.Data, at: (&ports{basePort: 14000}).of}
+	m.folder, m.memos = golden.Must(datadir.Lock(m.Data)), &memoWriter{dir: m.Data, at: (&ports{basePort: 14000}).of}
 	defer m.folder.Unlock()
 	on := func(host string) members.List {
 		return members.First([]members.Spec{{Host: host, Roles: topology.Roles{Shards: 5}}}, nil)
@@ -69,12 +69,17 @@ func TestALandmarkNamesTheLastSeedsOfItsCluster(t *testing.T) {
 	golden.Must(0, m.folder.WriteCard(datadir.Card{Cluster: "ours"}))
 	m.leaveLandmark(on("first"))
 	names("first:14000")
-	m.seeds.write(on("later"))
+	later := on("later")
+	later.Settings = members.Settings{members.LogRetention: {Value: time.Hour}}
+	m.memos.write(later)
 	names("later:14000")
 	if m.tracer("")("ours").Stopped {
 		t.Error("a cluster that runs is seen to have stopped")
 	}
 	golden.Must(0, m.folder.WriteCard(datadir.Card{}))
+	if m.origin.Cluster = "ours"; m.rememberedRetention() != time.Hour {
+		t.Errorf("a restore in place would begin with a retention of %v", m.rememberedRetention())
+	}
 	if !m.tracer("")("ours").Stopped || m.tracer("")("another").Stopped {
 		t.Error("the landmark does not tell which cluster has stopped here")
 	}

@@ -153,6 +153,8 @@ func RestoreInPlace(ctx context.Context, s Settings, o RestoreOptions) (from str
 	card.NoteOrigin(card.ShardHosts, card.BasePort, m.BasePort)
 	card.OriginUnplaced, card.OriginLandmarks = card.OriginUnplaced && isCopy, cmp.Or(card.Landmarks, card.OriginLandmarks)
 
+	card.OriginRetention = cmp.Or(m.rememberedRetention(), card.OriginRetention) // in case no folder has the list of machines
+
 	// The card comes first, so that the machine never runs in the old cluster with half of its stores.
 	card.Cluster, card.LastInstance, card.Store = "", "", remote.Config{}
 	card.Origin, card.Founding, card.Trial, card.Replaces = m.origin, m.IsLone(), o.Founding.Trial, o.Founding.Replaces

@@ -365,6 +365,9 @@ func (s *Settings) recallShape(f *pflag.FlagSet) error {
 	if !f.Changed("nodes-per-worker") {
 		s.NodesPerWorker = card.NodesPerWorker
 	}
+	if !f.Changed(members.LogRetention) && s.IsLone() { // several machines have it in their list
+		s.Retention = max(s.Retention, card.OriginRetention)
+	}
 	return nil
 }
 

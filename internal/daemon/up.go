@@ -81,7 +81,7 @@ type machine struct {
 	adminPort      *adminPort
 	links          links
 	restorer       *restorer
-	seeds          *seedNote
+	memos          *memoWriter
 	databases      map[string]database // by URL
 
 	cluster         string         // its ID; empty until it is known

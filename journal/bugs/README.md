@@ -19,6 +19,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [SM7](sm7-an-old-offset-got-other-bytes.md) An offset from before a deletion got other bytes from a fork at that path
 - [K105](k105-init-without-the-volumes.md) `mayfly init` founded an empty ledger while the volumes were unmounted
 - [K106](k106-old-seeds-sold-during-a-restore.md) Old seeds went on selling during a restore
+- [CC6](cc6-a-restore-in-place-shortened-the-retention.md) A restore in place shortened the retention if every seed's folder was lost (partly open)
 - [K216](k216-a-late-bare-deletion.md) A late `DELETE` with no ID and no key takes the next route of its name
 - [TM2](tm2-a-rehearsed-move-is-refused.md) After a rehearsal, a single machine's real move is refused
 - [TS5](ts5-a-trials-landmark-during-the-stop.md) A wiped trial machine joins an original that has not run since it was copied, and every disk is condemned
@@ -841,12 +842,12 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [BC10](bc10-a-held-change-outlived-its-kept-leg.md) A held change outlived the cancellation of a leg that it kept
 - [BC8](bc8-a-recheck-over-a-limit-was-dropped.md) A `Recheck` that broke a limit was dropped, and the bank lost money
 - [BC5](bc5-an-alarm-outlived-its-scope.md) An alarm outlived its scope
-- [BF1, K201](k201-init-missed-the-old-cluster.md) A restore was founded beside an old cluster that it had not found
+- [BF1, K201, CC4](k201-init-missed-the-old-cluster.md) A restore was founded beside an old cluster that it had not found
 - [BF8, K217](bf8-an-old-dry-run-covered-a-later-loss.md) `accept-loss --yes` accepted a loss that was never shown
 - [K202](k202-no-loss-was-said-too-soon.md) "There is no loss to accept." where a test expected one
 - [BF3](bf3-a-restore-shortened-the-retention.md) A restore on several machines shortened a single machine's `log-retention`
 - [K222](k222-an-old-copy-of-the-trust-flag.md) A machine that had joined under an earlier release kept its copy of `--trust-disks-after`
-- [BF12](bf12-init-amid-a-restore-of-all.md) `init` founded a cluster while machines were still being restored
+- [CC3](cc3-init-amid-a-restore-of-all.md) `init` founded a cluster while machines were still being restored
 - [BF7](bf7-restores-collided-in-one-database.md) Restores into one PostgreSQL database failed with "duplicate key"
 - [BF11](bf11-a-restore-tripped-on-uptime-json.md) `restore --all` refused a file that the waiting `up` had written
 - [BK7](bk7-the-restore-steps-needed-root.md) The manual's restore failed for the user whom it named

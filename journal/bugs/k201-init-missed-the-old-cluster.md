@@ -12,10 +12,11 @@
 **Cause.** Whatever did not show the old cluster running counted as showing that it had stopped.
 
 **Fix.** [One rule](../decisions/founding-needs-evidence.md): a founding takes the place of every old machine, or has the operator's word. A machine now names the cluster of its folder, and its last seeds, which it also keeps in its landmark. A restore in place is checked likewise.
+A second model tester showed BF1 with the real 0.4.0 (CC4). There the operator can truly say that the backup's cluster is off, so any restored cluster on an old machine must be named too.
 Single machines that are restored from one backup meet among the origin's landmarks, which closes the last of [WH1](wh1-a-copy-restored-in-place-missed-its-original.md).
 
 **Cost.** A restore on other machines needs `--replace`.
 
-**Tests.** In `instance`: `TestOldMachinesThatAnswerDoNotShowThatTheirClusterHasStopped`, `TestNothingListeningAtTheOldPortsShowsNothing`, `TestARestoreIsNotFoundedBesideOldMachinesThatWait`, `TestARestoreFollowsTheOldClusterToItsNewMachines`, `TestAnOriginAtAnUnknownPortMustBeSeenToHaveStoppedOnEachHost` and `TestASingleOldMachineMustBeSeenToHaveStopped`.
+**Tests.** In `instance`: `TestOldMachinesThatAnswerDoNotShowThatTheirClusterHasStopped`, `TestTheWordForAnOriginDoesNotCoverARestoreOnItsMachines`, `TestNothingListeningAtTheOldPortsShowsNothing`, `TestARestoreIsNotFoundedBesideOldMachinesThatWait`, `TestARestoreFollowsTheOldClusterToItsNewMachines`, `TestAnOriginAtAnUnknownPortMustBeSeenToHaveStoppedOnEachHost` and `TestASingleOldMachineMustBeSeenToHaveStopped`.
 Also `daemon.TestALandmarkNamesTheLastSeedsOfItsCluster` and `e2e.TestARestoreOfASingleMachineNeedsALandmarkThatShowsItStopped`.
 Tests that restore on other machines now give the word. `spawn` gives it for a single machine that it starts with no place for a landmark.

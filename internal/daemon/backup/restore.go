@@ -192,7 +192,7 @@ func (m Manifest) restore(ctx context.Context, dir place, t Target) error {
 func (m Manifest) card(t Target) (datadir.Card, error) {
 	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil, NoCopies: t.NoCopies}
 	card.Origin, card.Founding, card.Restored = m.Origin(), card.Alone, max(m.Began.UnixMilli(), m.Restored, int64(m.Dated))
-	card.OriginLandmarks, card.Trial, card.Replaces = m.Landmarks, t.Trial, t.Replaces
+	card.OriginLandmarks, card.OriginRetention, card.Trial, card.Replaces = m.Landmarks, m.Retention, t.Trial, t.Replaces
 	var hosts []string
 	for _, s := range m.Shards {
 		card.Stores, hosts = append(card.Stores, s.Store), append(hosts, s.Host)
@@ -204,7 +204,7 @@ func (m Manifest) card(t Target) (datadir.Card, error) {
 	} else if err := m.checkHosts(t.ShardHosts); err != nil {
 		return card, err
 	} else {
-		card.ShardHosts, card.OriginRetention = t.ShardHosts[:len(m.Shards)], m.Retention
+		card.ShardHosts = t.ShardHosts[:len(m.Shards)]
 	}
 	return card, nil
 }

@@ -89,6 +89,7 @@ func TestFormatOfTheCard(t *testing.T) {
 	file.Pin(g, "cluster.json, format 7", whole)
 	file.Pin(g, "cluster.json of a lone machine, restored from another", Card{Format: 7, Retention: time.Hour, OriginUnplaced: true})
 	file.Pin(g, "cluster.json with a guest's tokens", Card{Format: 7, Mail: natsbox.Config{Security: auth.Security{Token: "mail token", Own: true}}}.ForGuests())
+	golden.JSON[Memo]().Pin(g, "memo.json", Memo{[]string{"host-1:12000"}, time.Hour})
 	golden.JSON[Landmark]().Pin(g, "landmark.json", Landmark{"/var/lib/mayfly", "cluster", "12@1800000000.000000001", "/var 2@0.000000000", 0})
 	golden.JSON[Landmark]().Pin(g, "landmark.json, after a restore", Landmark{Path: "/var/lib/mayfly", Cluster: "cluster", Restored: 1800000000000})
 }

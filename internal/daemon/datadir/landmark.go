@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
@@ -19,12 +21,12 @@ import (
 // for each path of a data folder, in its user's state directory:
 //
 //	mayfly/HASH/landmark.json  which cluster last ran at that path, and on which volume
-//	mayfly/HASH/CLUSTER/       copies of the folder's progress and progress.*, the seeds' addresses, and an empty file for each folder that has run there
+//	mayfly/HASH/CLUSTER/       copies of the folder's progress and progress.*, a Memo, and an empty file for each folder that has run there
 //	mayfly/family-HEX/         empty, and locked while a lone machine founds a restored cluster
 //
 // A landmark only adds to what is known. Only a start waits for one, and nothing fails for want of one.
 
-const landmarkFile, seedsFile = "landmark.json", "seeds"
+const landmarkFile, memoFile = "landmark.json", "memo.json"
 
 // HeardFile, among a landmark's copies, has the last two runs of each shard that the machine has heard of first hand.
 const HeardFile = ProgressFile + ".heard"
@@ -121,19 +123,26 @@ func (l Found) HasHad(cluster string) bool {
 	return err == nil
 }
 
-// Seeds returns what WriteSeeds was last given for the landmark's cluster.
-func (l Found) Seeds() []string {
-	data, _ := os.ReadFile(filepath.Join(l.place, l.Cluster, seedsFile))
-	return strings.Fields(string(data))
+// A Memo is what a restore needs from the list of machines, which may be lost with the folder.
+type Memo struct {
+	Seeds     []string      `json:"seeds"` // their control addresses
+	Retention time.Duration `json:"retention,omitempty"`
 }
 
-// WriteSeeds notes the control addresses of a cluster's seeds among its [Copies].
-func WriteSeeds(copies string, addresses []string) error {
-	text := strings.Join(addresses, "\n") + "\n"
-	if was, _ := os.ReadFile(filepath.Join(copies, seedsFile)); string(was) == text {
+// Memo returns the last of the landmark's cluster.
+func (l Found) Memo() (m Memo) {
+	data, _ := os.ReadFile(filepath.Join(l.place, l.Cluster, memoFile))
+	json.Unmarshal(data, &m) // a landmark only adds to what is known
+	return m
+}
+
+// Write puts the memo among a folder's [Copies].
+func (m Memo) Write(copies string) error {
+	data, _ := json.Marshal(m)
+	if was, _ := os.ReadFile(filepath.Join(copies, memoFile)); bytes.Equal(was, data) {
 		return nil
 	}
-	return stamp.WriteFile(copies, seedsFile, []byte(text))
+	return stamp.WriteFile(copies, memoFile, data)
 }
 
 // HoldFamily keeps those who share a folder of Landmarks from founding a cluster of a family, until release is called. By

@@ -188,6 +188,11 @@ func (m *Member) checkOriginStopped(ctx context.Context, origin string, o Order)
 		//guard:no-founding-beside-a-running-origin false
 		case s.Cluster != "" && InFamilyOf(origin, s.Cluster, s.Origin):
 			return errStillRuns(s.Cluster, "at "+address)
+		// The operator may rightly say that the origin is off, and not think of this.
+		//guard:no-founding-beside-a-restore-of-unknown-family false
+		case s.Cluster != "" && s.Origin != "" && !slices.Contains(o.Replaces, s.Cluster):
+			return OriginError(fmt.Sprintf("cluster %s runs at %s, and was restored, perhaps from one with the same seats: stop `up` on all its machines. "+
+				"If it has none of them, name it too with --replace", s.Cluster, address))
 		//guard:no-founding-beside-a-restore-that-waits false
 		case s.Cluster == "" && !isOwn[address] && InFamilyOf(origin, s.Cluster, s.Origin):
 			return OriginError(fmt.Sprintf("another restore of cluster %s waits at %s, and both would sell the same seats: stop `up` there", s.Origin, address))

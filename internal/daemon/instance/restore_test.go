@@ -300,6 +300,17 @@ func TestOldMachinesThatAnswerDoNotShowThatTheirClusterHasStopped(t *testing.T) 
 	boxes[1].founds(Order{Replaces: []string{origin}})
 }
 
+// Bug CC4. That release restored them twice, so the backup's own cluster is indeed off.
+func TestTheWordForAnOriginDoesNotCoverARestoreOnItsMachines(t *testing.T) {
+	t.Parallel()
+	old, boxes, origin := restoreElsewhere(t)
+	restoreAll(old, old, stamp.Origin{Cluster: "unlinked", Backup: "tuesday"})
+	old[0].founds(Order{})
+	latest := agreed(t, old).Cluster
+	boxes[1].doesNotFoundBy(Order{Replaces: []string{origin}}, "cluster "+latest+" runs")
+	boxes[1].founds(Order{Replaces: []string{origin, latest}})
+}
+
 // K201.
 func TestNothingListeningAtTheOldPortsShowsNothing(t *testing.T) {
 	t.Parallel()

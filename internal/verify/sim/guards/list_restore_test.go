@@ -83,6 +83,11 @@ var restoreGuards = []guard{
 		symptom: `init gets <nil>`,
 	},
 	{
+		name:    "no-founding-beside-a-restore-of-unknown-family",
+		test:    test{"internal/daemon/instance", "TestTheWordForAnOriginDoesNotCoverARestoreOnItsMachines"},
+		symptom: `a cluster is founded, although cluster`,
+	},
+	{
 		name:    "second-restore-still-supplants-the-first-cluster",
 		test:    test{"internal/daemon/instance", "TestAClusterStopsWhileASeedHasBeenRestoredTwice"},
 		symptom: `the old cluster sells on`,

@@ -1,6 +1,6 @@
-# BF12. `init` founded a cluster while machines were still being restored
+# CC3. `init` founded a cluster while machines were still being restored
 
-**Found by** a model tester, on real processes. The command of a `restore --all` was lost, and the seeds' logs asked for `init`. That succeeded. A machine that was still restoring then ended with "this machine is being restored", and came back empty.
+**Found by** two model testers, on real processes. The command of a `restore --all` was lost, and the seeds' logs asked for `init`. That succeeded. A machine that was still restoring then ended with "this machine is being restored", and came back empty.
 
 **Cause.** A founding compared only the seeds' origins. And a busy machine that heard of a cluster took that for a fatal error.
 
