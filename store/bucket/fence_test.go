@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -216,6 +217,31 @@ func TestAForkedLogIsRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// Bug K206. The image's first slot meets that of its other self, and its second lands before that is answered.
+func TestAProcessThatIsResumedLeavesItsLogWhole(t *testing.T) {
+	var err error
+	story(t, usualSizes, func(t *testing.T, f *fake, l *link, s *Store, c store.Claim) {
+		time.Sleep(time.Second)
+		var image log
+		s.locked(func() { image = s.log; image.tail = nil })
+		check(t, s.Write(t.Context(), c, put("seat", "ada")))
+		time.Sleep(time.Second)
+		s.locked(func() { s.log = image })
+		release := l.hold(t, "get", "log/")
+		ended := startWrite(s, c, put("seat", "bob"))
+		time.Sleep(time.Second)
+		release()
+		<-ended
+		s.Close()
+		_, folder := f.connect()
+		var next *Store
+		if next, err = open(t.Context(), folder, usualSizes); err == nil {
+			next.Close()
+		}
+	})
+	knownissue.Expect(t, "K206", "disagrees with the rest of its log", err)
 }
 
 func TestAnOutageOnlyDelays(t *testing.T) {
