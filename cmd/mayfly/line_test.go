@@ -68,7 +68,7 @@ func TestADayOnALine(t *testing.T) {
 		{"log", "bookings r noon --customer freight --json", `"take":{"lane_cm":500}`},
 		{"log", "bookings r noon --customer=", "leave it out"},
 		{"sell", "bookings r noon", "forbidden"},
-		{"schedule", "cancel r noon", "bookings for 2 of its 8 seats and lane_cm=900, so nothing was done"},
+		{"schedule", "cancel r noon", "has bookings, so nothing was done"},
 		{"schedule", "cancel r noon --yes", "cancelled noon"},
 		{"sell", "booking r noon B", "refunded: seats 1,2 and lane_cm=400 for \"=ada\", revision 2, with its cancelled sailing"},
 		{"schedule", "retire r noon", "retired noon"},

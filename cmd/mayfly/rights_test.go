@@ -29,6 +29,9 @@ func TestEachRightIsEnoughForItsCommands(t *testing.T) {
 		{"sell", "sell r s b2", "b2 sold"}, {"sell", "booking r s b2", "b2 sold"}, {"sell", "refund r s b2", "b2 refunded"},
 		{"seats", "seats r s", "500 free"}, {"seats", "sailings r", "500 seats"}, {"schedule", "retire r s", "retired s"}, {"log", "log r", "retire"},
 	} {
+		if strings.HasPrefix(step[1], "retire") {
+			routes.Upgrade() // until here, bookings have version 1's short names
+		}
 		t.Setenv("MAYFLY_TOKEN", step[0])
 		if got := run(t, step[1]); !strings.Contains(got, step[2]) {
 			t.Errorf("with the right %s, mayfly %s printed %q", step[0], step[1], got)

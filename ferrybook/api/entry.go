@@ -49,7 +49,7 @@ func renderEntry(r *gateway.Reply, d *state.Decision) error {
 	return nil
 }
 
-// renderArguments appends a body that, sent again, is the same request as c.
+// renderArguments appends a body that, sent again, is the same request as c. Only if_empty goes in the query.
 func renderArguments(r *gateway.Reply, c *ledger.Command) {
 	switch c.Op {
 	case ledger.Open:
@@ -73,7 +73,11 @@ func renderArguments(r *gateway.Reply, c *ledger.Command) {
 		r.Raw("body", "{")
 		r.Number("ttl_ms", c.TTL)
 	default:
-		return
+		if !c.IfEmpty {
+			return
+		}
+		r.Raw("body", "{")
+		r.Raw("if_empty", "true")
 	}
 	r.Close('}')
 }

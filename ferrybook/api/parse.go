@@ -17,6 +17,11 @@ func parse(op ledger.Op, r *gateway.Request) (scope string, c ledger.Command, _ 
 			return "", c, err
 		}
 	}
+	if op == ledger.Retire || op == ledger.Cancel { // in the query, since a proxy may drop the body of a DELETE
+		if c.IfEmpty = r.Query.Text("if_empty") == "true"; r.Query.Has("if_empty") && !c.IfEmpty {
+			return "", c, errors.New("if_empty must be true, or left out")
+		}
+	}
 	if op != ledger.ListSailings {
 		scope = r.PathValue("sailing")
 		if err := ledger.CheckName("sailing", scope); err != nil {

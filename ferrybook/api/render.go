@@ -42,6 +42,10 @@ var refusals = [...]gateway.Problem{
 	ledger.LegRefused:    {Status: 409, Detail: "one of the legs cannot be had, so none is held"},
 	ledger.JourneyBroken: {Status: 409, Detail: "the call has taken effect, but a leg could not follow; read the journey"},
 	ledger.InJourney:     {Status: 409, Detail: "the booking is a leg of a journey, and changes only with that"},
+
+	ledger.HasBookings:     {Status: 409, Detail: "the sailing has bookings, so nothing was done"},
+	ledger.HasJourneys:     {Status: 409, Detail: "the sailing is the home of sold journeys, so nothing was done"},
+	ledger.TooManyJourneys: {Status: 409, Detail: "the sailing is the home of too many journeys to tell whether one is sold, so nothing was done"},
 }
 
 // statusOf returns the HTTP status of a decided answer.

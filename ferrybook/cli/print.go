@@ -154,6 +154,8 @@ func (p Printer) Failure(err error, route, sailing string) error {
 	return advice.With(err, "To find out, run the same command again with --key "+undecided.Key)
 }
 
+const goAhead = "To go ahead, add --yes, and give another --key or none."
+
 func adviceOn(p *client.Problem, route, sailing string) string {
 	switch p.Code {
 	case client.ErrUnauthorized:
@@ -180,6 +182,10 @@ func adviceOn(p *client.Problem, route, sailing string) string {
 		return fmt.Sprintf("Let it sell again with: mayfly alter %s %s --selling=true", route, sailing)
 	case client.ErrNotDeparted:
 		return fmt.Sprintf("Wait until it has, or refund its bookings with: mayfly cancel %s %s", route, sailing)
+	case client.ErrHasBookings:
+		return fmt.Sprintf("Cancelling it releases or refunds them, and retiring it drops them. Neither can be undone. See them with: mayfly bookings %s %s\n%s", route, sailing, goAhead)
+	case client.ErrHasJourneys, client.ErrTooManyJourneys:
+		return fmt.Sprintf("Once it is retired, they cannot be changed or refunded as a whole. See them with: mayfly journeys %s %s\n%s", route, sailing, goAhead)
 	case client.ErrChanged:
 		return "Somebody has amended it meanwhile. Read it again with: mayfly booking"
 	case client.ErrHoldsLive:

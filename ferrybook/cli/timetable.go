@@ -2,15 +2,12 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/internal/base/advice"
 )
 
 // timetableFlags returns a function that gives their values, once they are parsed.
@@ -79,19 +76,10 @@ func cancelCommand() *cobra.Command {
 		Example: "  mayfly cancel route-1 morning --yes",
 	}
 	// --yes is consent, with no gain to measure. It is off because nothing undoes a cancellation. Give it once you mean to
-	// end the bookings that the refusal counts. See journal/bugs/va2-retire-drops-sold-bookings.md.
+	// end its bookings. See journal/bugs/va2-retire-drops-sold-bookings.md.
 	yes := cmd.Flags().Bool("yes", false, "go ahead though it has bookings")
 	return c.write(cmd, func(ctx context.Context, args []string, key ...client.Option) error {
-		if !*yes {
-			m, err := c.sailing.Seats(ctx)
-			if err != nil {
-				return err
-			}
-			if taken := taken(m); taken != "" {
-				return unconfirmed(args, taken, "Cancelling it releases or refunds every booking, and cannot be undone.")
-			}
-		}
-		place, err := c.sailing.Cancel(ctx, key...)
+		place, err := c.sailing.Cancel(ctx, unlessSure(*yes, key)...)
 		if err != nil {
 			return err
 		}
@@ -110,13 +98,7 @@ func retireCommand() *cobra.Command {
 	// sold ones are no longer needed. See journal/bugs/va2-retire-drops-sold-bookings.md.
 	yes := cmd.Flags().Bool("yes", false, "drop it though it has sold bookings")
 	return c.write(cmd, func(ctx context.Context, args []string, key ...client.Option) error {
-		//guard:retire-asks-before-it-drops-a-sale false
-		if !*yes {
-			if err := c.checkEmpty(ctx, args); err != nil {
-				return err
-			}
-		}
-		place, err := c.sailing.Retire(ctx, key...)
+		place, err := c.sailing.Retire(ctx, unlessSure(*yes, key)...)
 		if err != nil {
 			return err
 		}
@@ -127,59 +109,12 @@ func retireCommand() *cobra.Command {
 	})
 }
 
-// checkEmpty fails if to retire the sailing could drop a sold booking.
-func (c *counter) checkEmpty(ctx context.Context, args []string) error {
-	switch m, err := c.sailing.Seats(ctx); {
-	case errors.Is(err, client.ErrSailingRetired):
-	case err != nil:
-		return err
-	case strings.Contains(m.Map, "H"): // the route would say so too, unless the hold were sold first
-		return &client.Problem{Status: http.StatusConflict, Code: client.ErrHoldsLive, Detail: "the sailing has holds that have not expired", Index: m.Index, At: m.At}
-	case taken(m) != "":
-		return unconfirmed(args, taken(m), "Retiring it drops those bookings for good.")
-	default:
-		return c.checkNoJourneys(ctx, args)
+// unlessSure has the route check that no booking is lost. A read could not: one may be sold before the write arrives.
+func unlessSure(yes bool, options []client.Option) []client.Option {
+	if yes {
+		return options
 	}
-	return nil
-}
-
-// checkNoJourneys fails if an empty sailing is the home of a sold journey, as after a cancellation or a change.
-// A token that may not list them is not asked: their legs stay sold in any case.
-func (c *counter) checkNoJourneys(ctx context.Context, args []string) error {
-	for j, err := range c.sailing.Journeys(ctx, client.JourneyFilter{}) {
-		switch {
-		case errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrSailingRetired):
-		case err != nil:
-			return err
-		case j.State == client.Sold:
-			return advice.With(fmt.Errorf("%s on %s is the home of sold journeys, so nothing was done", args[1], args[0]),
-				fmt.Sprintf("Once it is retired, they cannot be changed or refunded as a whole. See them with: mayfly journeys %s %s\nTo go ahead, add --yes", args[0], args[1]))
-		}
-	}
-	return nil
-}
-
-// taken says what is held or sold of a sailing, if anything.
-func taken(m client.SeatMap) string {
-	var parts []string
-	if m.Free < m.Seats {
-		parts = append(parts, fmt.Sprintf("%d of its %d seats", m.Seats-m.Free, m.Seats))
-	}
-	pools := amounts{}
-	for name, p := range m.Pools {
-		if p.Free < p.Size {
-			pools[name] = p.Size - p.Free
-		}
-	}
-	if len(pools) > 0 {
-		parts = append(parts, pools.String())
-	}
-	return strings.Join(parts, " and ")
-}
-
-func unconfirmed(args []string, taken, effect string) error {
-	return advice.With(fmt.Errorf("%s on %s has bookings for %s, so nothing was done", args[1], args[0], taken),
-		fmt.Sprintf("%s See them with: mayfly bookings %s %s\nTo go ahead, add --yes", effect, args[0], args[1]))
+	return append(options, client.IfEmpty())
 }
 
 func searchCommand() *cobra.Command {

@@ -46,6 +46,11 @@ const (
 	ErrLegRefused    Code = "leg_refused"    // see Problem.Leg and Problem.Reason
 	ErrJourneyBroken Code = "journey_broken" // the call has taken effect, but a leg could not follow
 	ErrInJourney     Code = "in_journey"
+
+	// These come only with [IfEmpty].
+	ErrHasBookings     Code = "has_bookings"
+	ErrHasJourneys     Code = "has_journeys"
+	ErrTooManyJourneys Code = "too_many_journeys" // to tell whether one is sold
 )
 
 // ErrRewound means that a route has been restored from a backup, or its loss has been accepted. Writes may be undone, and no

@@ -49,6 +49,12 @@ func (s Sailing) Alter(ctx context.Context, a Alteration, options ...Option) (Pl
 	return write[Place](ctx, s, http.MethodPatch, "", a, options)
 }
 
+// IfEmpty has the route refuse [Sailing.Cancel] or [Sailing.Retire] if anything is held or sold, and
+// Retire also if the sailing is the home of a sold journey. No other write takes it.
+func IfEmpty() Option {
+	return func(r *request) { r.path += "?if_empty=true" }
+}
+
 // Cancel releases all the sailing's holds and refunds all its sales, in one step that cannot be undone.
 func (s Sailing) Cancel(ctx context.Context, options ...Option) (Place, error) {
 	return write[Place](ctx, s, http.MethodPost, "/cancel", nil, options)

@@ -43,6 +43,11 @@ const (
 	NoSuchLeg
 	LegLost
 	NotInLeg
+
+	// These are for IfEmpty.
+	HasBookings
+	HasJourneys
+	TooManyJourneys // to tell whether one is sold
 )
 
 var codeNames = [...]string{
@@ -51,6 +56,7 @@ var codeNames = [...]string{
 	"no_such_pool", "pool_short", "not_selling", "sailing_cancelled", "in_use", "too_many_pools", "not_departed",
 	"changed", "nothing_left", "too_many_holds", "no_such_journey", "leg_refused", "journey_broken", "in_journey",
 	"no_such_route", "sailing_retired", "no_such_leg", "leg_lost", "not_in_leg",
+	"has_bookings", "has_journeys", "too_many_journeys",
 }
 
 // String returns the code's name in the booking API.

@@ -37,11 +37,11 @@ const (
 	Sell                  // Booking
 	Release               // Booking
 	Refund                // Booking
-	Retire
-	Extend // Booking, TTL
-	Alter  // what is Given of Capacity, Pools, DepartsAt, Details and Selling
-	Cancel
-	Amend // Booking; what is Given of Seats, Take, Details and Revision
+	Retire                // IfEmpty
+	Extend                // Booking, TTL
+	Alter                 // what is Given of Capacity, Pools, DepartsAt, Details and Selling
+	Cancel                // IfEmpty
+	Amend                 // Booking; what is Given of Seats, Take, Details and Revision
 
 	// Each of these has a Trip.
 	HoldJourney // Customer, TTL, Details
@@ -128,6 +128,7 @@ type Command struct {
 	State         State
 	OnlyCancelled bool // list only the bookings that the sailing's cancellation has ended
 	OnlyBroken    bool // list only the journeys that are
+	IfEmpty       bool // go ahead only if that ends no booking, and no sold journey loses its home
 
 	Capacity  int
 	Seats     []int // numbered from 1
@@ -149,7 +150,13 @@ type Command struct {
 // Version returns the first version of the ledger that knows the command.
 func (c *Command) Version() int {
 	switch c.Op {
-	case Alter, Cancel, Amend, ListBookings, Search:
+	case Retire, Cancel:
+		if c.IfEmpty {
+			return 4
+		} else if c.Op == Cancel {
+			return 3
+		}
+	case Alter, Amend, ListBookings, Search:
 		return 3
 	case Open:
 		if len(c.Pools) > 0 || c.Given.Has(GivenDeparture) || c.Details != "" {
@@ -296,7 +303,7 @@ func within[N int | int64](what string, n, least, most N) error {
 
 // Encode returns the command's bytes. The same op and arguments always give the
 // same bytes, which is how the library tells a retry from a reused key. What
-// version 3 has added to an older op comes last, and only if it is used.
+// a version has added to an older op comes last, and only if it is used.
 func (c Command) Encode() []byte {
 	w := make(codec.Writer, 0, 14+2*len(c.Seats)+len(c.Customer)+len(c.Details)+len(c.Booking))
 	w.Byte(byte(c.Op))
@@ -322,6 +329,10 @@ func (c Command) Encode() []byte {
 	case Extend:
 		w.String(c.Booking)
 		w.Uint(uint64(c.TTL))
+	case Retire, Cancel:
+		if c.IfEmpty {
+			w.Bool(true)
+		}
 	case Alter:
 		w.Byte(byte(c.Given))
 		w.Uint(uint64(c.Capacity))
@@ -382,6 +393,10 @@ func readCommand(r *codec.Reader, v *Viewer) Command {
 		c.Booking = r.String()
 	case Extend:
 		c.Booking, c.TTL = r.String(), int64(r.Uint())
+	case Retire, Cancel:
+		if c.IfEmpty = r.Len() > 0; c.IfEmpty && r.Byte() != 1 {
+			r.Fail()
+		}
 	case Alter:
 		c.Given, c.Capacity, c.Pools = Members(r.Byte()), int(r.Uint()), readAmounts(r)
 		c.Details, c.DepartsAt, c.Selling = r.String(), r.Int(), r.Bool()

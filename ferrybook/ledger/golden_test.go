@@ -94,11 +94,15 @@ func TestFormatOfTheLedger(t *testing.T) {
 	pinCancellations(t, g)
 	pinDetachments(t, g, 3)
 	pinDetachments(t, g, 4)
-	for code := ledger.NoSuchPool; code <= ledger.NotInLeg; code++ {
+	for code := ledger.NoSuchPool; code <= ledger.TooManyJourneys; code++ {
 		if code == ledger.InJourney {
 			continue // which has a booking too
 		}
 		answers(ledger.Command{Op: ledger.Hold}).Pin(g, code.String(), ledger.Answer{Code: code})
+	}
+	for _, op := range []ledger.Op{ledger.Cancel, ledger.Retire} {
+		golden.Format[ledger.Command]{Encode: ledger.Command.Encode, Decode: ledger.DecodeCommand}.
+			Pin(g, fmt.Sprintf("version 4, %v if empty", op), ledger.Command{Op: op, IfEmpty: true})
 	}
 	next := ledger.Optional[ledger.Departure]{Value: ledger.Departure{At: 7, Sailing: "b"}, Given: true}
 	answers(ledger.Command{Op: ledger.Search}).Pin(g, "a search that goes on", ledger.Answer{Found: &ledger.Found{Next: next}})

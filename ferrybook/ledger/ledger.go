@@ -78,7 +78,7 @@ func answer(tx mayfly.Tx, data []byte, write bool) []byte {
 	case Alter, Cancel:
 		a.Code = alter(tx, &c, &a.Timetable)
 	case Retire:
-		a.Code = retire(tx)
+		a.Code = retire(tx, c.IfEmpty)
 	case ReadSeats:
 		a.Code = readSeatsOf(tx, &a)
 	case ReadBooking:

@@ -13,6 +13,12 @@ const (
 	pageRead  = 1536 << 10    // the bytes of journeys among those
 )
 
+// scanBytes is how much a call that looks through many rows reads, before it leaves the rest. A node allows four times that.
+const scanBytes = 8 << 20
+
+// rowBytes is about what a node counts for reading a row of a scope.
+func rowBytes(scope, key string, value []byte) int { return 4 + len(scope) + len(key) + len(value) }
+
 func listSailings(tx mayfly.Tx, from string, limit int) (a Answer) {
 	for sailing, value := range tx.Listed(from) {
 		if len(a.Sailings) == limit {

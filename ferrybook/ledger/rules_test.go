@@ -76,6 +76,8 @@ func (d *day) draw(old bool) ledger.Command {
 		return c
 	case d.IntN(60) == 0:
 		return ledger.Command{Op: ledger.Cancel}
+	case d.IntN(20) == 0:
+		return ledger.Command{Op: ledger.Cancel, IfEmpty: true}
 	}
 	c = ledger.Command{Op: ledger.Alter, Given: ledger.Members(1 + d.IntN(31)), DepartsAt: d.now + d.Int64N(4000), Details: c.Details, Selling: d.IntN(4) > 0}
 	if c.Given.Has(ledger.GivenSeats) {

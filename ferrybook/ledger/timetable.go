@@ -79,6 +79,9 @@ func alter(tx mayfly.Tx, c *Command, answer *Timetable) Code {
 		return Damaged
 	case s.cancelled():
 		return SailingCancelled
+	//guard:cancel-asks-before-it-ends-a-booking false
+	case c.IfEmpty && s.occupied():
+		return HasBookings
 	}
 	if s.extend(); c.Op == Cancel {
 		s.isCancelled = true
@@ -173,7 +176,7 @@ func ownLabel(tx mayfly.Tx) (l label, ok bool) {
 	return l, ok && l.Sailing == tx.Scope()
 }
 
-func retire(tx mayfly.Tx) Code {
+func retire(tx mayfly.Tx, ifEmpty bool) Code {
 	s, code := loadPresent(tx)
 	if code == OK {
 		code = s.mayRetire(tx)
@@ -184,10 +187,32 @@ func retire(tx mayfly.Tx) Code {
 	case s.cancelled():
 	case s.leases.len() > 0 || s.header != nil && s.rows > 0:
 		return HoldsLive
+	//guard:retire-asks-before-it-drops-a-sale false
+	case ifEmpty && s.occupied():
+		return HasBookings
 	case s.header != nil && s.departsAt.Given && s.occupied() && !hasCome(tx, s.departsAt.Value):
 		return NotDeparted
 	}
-	tx.Retire()
+	if ifEmpty {
+		code = soldJourneys(tx)
+	}
+	if code == OK {
+		tx.Retire()
+	}
+	return code
+}
+
+// soldJourneys returns OK only if the sailing is the home of none. An empty one can be, after a cancellation or a change.
+func soldJourneys(tx mayfly.Tx) Code {
+	read := 0
+	for key, j := range journeyRows(tx, "") {
+		if j.State == Sold {
+			return HasJourneys
+		}
+		if read += rowBytes(tx.Scope(), key, j.stored); read >= scanBytes {
+			return TooManyJourneys
+		}
+	}
 	return OK
 }
 

@@ -48,13 +48,15 @@ func (m *Model) Do(c ledger.Command, at int64, name string) (ledger.Code, ledger
 	case c.Booking != "":
 		return m.change(c, at)
 	case c.Op == ledger.Retire:
-		return m.retire(at), none
+		return m.retire(c, at), none
 	case c.Op.Writes() && m.Timetable.Cancelled:
 		return ledger.SailingCancelled, none
 	case c.Op == ledger.Hold:
 		return m.hold(c, at, name)
 	case c.Op == ledger.Alter:
 		return m.alter(c), none
+	case c.Op == ledger.Cancel && c.IfEmpty && (m.has(ledger.Held) || m.has(ledger.Sold)):
+		return ledger.HasBookings, none
 	case c.Op == ledger.Cancel:
 		m.Timetable.Cancelled = true
 		for _, b := range m.Bookings {
@@ -221,14 +223,17 @@ func (m *Model) alter(c ledger.Command) ledger.Code {
 	return ledger.OK
 }
 
-func (m *Model) retire(at int64) ledger.Code {
-	has := func(s ledger.State) bool {
-		return slices.ContainsFunc(m.Bookings, func(b *ledger.Booking) bool { return b.State == s })
-	}
+func (m *Model) has(s ledger.State) bool {
+	return slices.ContainsFunc(m.Bookings, func(b *ledger.Booking) bool { return b.State == s })
+}
+
+func (m *Model) retire(c ledger.Command, at int64) ledger.Code {
 	switch departure := m.Timetable.DepartsAt; {
-	case has(ledger.Held):
+	case m.has(ledger.Held):
 		return ledger.HoldsLive
-	case has(ledger.Sold) && departure.Given && at < departure.Value:
+	case m.has(ledger.Sold) && c.IfEmpty:
+		return ledger.HasBookings
+	case m.has(ledger.Sold) && departure.Given && at < departure.Value:
 		return ledger.NotDeparted
 	}
 	m.Retired = true

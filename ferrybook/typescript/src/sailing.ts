@@ -4,6 +4,13 @@ import type { Gateways, Options, WriteOptions } from "./gateways.js";
 import { newest } from "./newest.js";
 import type { Alter, Amend, Booking, Extend, Hold, Journey, Open, Place, Schemas, SeatMap, State, Trip } from "./types.js";
 
+export interface EndOptions extends WriteOptions {
+  /** Has the route refuse if anything is held or sold, and a retirement also if the sailing is the home of a sold journey. */
+  ifEmpty?: boolean;
+}
+
+const condition = (options?: EndOptions) => (options?.ifEmpty ? "?if_empty=true" : "");
+
 /** A handle on one sailing, which need not exist yet. */
 export class Sailing {
   readonly #gateways: Gateways;
@@ -25,14 +32,14 @@ export class Sailing {
   }
 
   /** Releases every hold and refunds every sale, in one step that cannot be undone. */
-  cancel(options?: WriteOptions): Promise<Place> {
-    return this.#gateways.write("POST", `${this.#path}/cancel`, undefined, options);
+  cancel(options?: EndOptions): Promise<Place> {
+    return this.#gateways.write("POST", `${this.#path}/cancel${condition(options)}`, undefined, options);
   }
 
   /** Drops the sailing for good, with its sold bookings. Returns nothing if it is retired already, by an earlier try or by anyone. */
-  async retire(options?: WriteOptions): Promise<Place | undefined> {
+  async retire(options?: EndOptions): Promise<Place | undefined> {
     try {
-      return await this.#gateways.write("DELETE", this.#path, undefined, options);
+      return await this.#gateways.write("DELETE", this.#path + condition(options), undefined, options);
     } catch (error) {
       if (error instanceof UndecidedError && error.cause instanceof Problem && error.cause.code === "sailing_retired") return;
       throw error;

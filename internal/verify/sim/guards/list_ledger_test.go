@@ -45,6 +45,11 @@ var ledgerGuards = []guard{
 		symptom: `is answered`,
 	},
 	{
+		name:    "cancel-asks-before-it-ends-a-booking",
+		test:    test{"cmd/mayfly", "TestOnlyTheRouteDecidesThatASailingIsEmpty"},
+		symptom: `without "add --yes"`,
+	},
+	{
 		name:    "retire-asks-before-it-drops-a-sale",
 		test:    test{"cmd/mayfly", "TestRetireAsksBeforeItDropsASoldBooking"},
 		symptom: `without "add --yes"`,

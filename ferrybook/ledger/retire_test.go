@@ -1,0 +1,31 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+)
+
+func TestTheHomeOfASoldJourneyIsNotEmpty(t *testing.T) {
+	f, home, away := newReturn(t)
+	j := f.sold(wish(home, 1), wish(away, 1))
+	retire := ledger.Command{Op: ledger.Retire, IfEmpty: true}
+	f.expect(away, retire, ledger.HasBookings)
+	f.expect(home, ledger.Command{Op: ledger.Cancel, IfEmpty: true}, ledger.HasBookings)
+	f.expect(home, ledger.Command{Op: ledger.Cancel}, ledger.OK)
+	f.expect(home, retire, ledger.HasJourneys)
+	f.expect(home, ledger.Command{Op: ledger.RefundJourney, Trip: &ledger.Trip{Journey: j.Name}}, ledger.OK)
+	f.expect(home, retire, ledger.OK)
+}
+
+// A library client could log these bytes under version 3, which refused them.
+func TestVersion3TakesNoCondition(t *testing.T) {
+	s := newSailing()
+	s.Raise(3)
+	s.do(t, ledger.Command{Op: ledger.Open, Capacity: 5})
+	for _, op := range []ledger.Op{ledger.Cancel, ledger.Retire} {
+		if a, _ := s.do(t, ledger.Command{Op: op, IfEmpty: true}); a.Code != ledger.Invalid {
+			t.Errorf("%v is answered %v", op, a.Code)
+		}
+	}
+}
