@@ -217,7 +217,7 @@ func soldJourneys(tx mayfly.Tx) Code {
 }
 
 func (s *sailing) occupied() bool {
-	return s.Free() < s.capacity || slices.ContainsFunc(s.pools, func(p pool) bool { return p.taken > 0 })
+	return s.Free() < s.capacity || s.header != nil && slices.ContainsFunc(s.pools, func(p pool) bool { return p.taken > 0 })
 }
 
 // hasCome reports whether a date has. It names no deadline that is far off, for which the group would keep its leaps.
