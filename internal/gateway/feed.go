@@ -49,6 +49,8 @@ type feed struct {
 	readers   chan struct{}
 	followers sync.WaitGroup
 	heard     atomic.Bool // a route has answered lately
+	parts     int
+	lateRoom  atomic.Int64 // each route's share of half a body, since the consumer must be able to call again with all its positions
 
 	following map[string]followed
 	after     map[string]position // of the routes that have yet to be followed, or to be told of as deleted
@@ -103,7 +105,7 @@ func (g *Gateway) newFeed(e *Endpoint, w http.ResponseWriter, r *http.Request) (
 		return nil, badRequest(fmt.Errorf("parts must be from 1 to %d, and part from 0 to one less than that", maxParts))
 	}
 	f := &feed{
-		gateway: g, endpoint: e, machine: cmp.Or(e.Machine, r.PathValue("machine")), grant: grant,
+		gateway: g, endpoint: e, machine: cmp.Or(e.Machine, r.PathValue("machine")), grant: grant, parts: parts,
 		readers: make(chan struct{}, feedReaders), following: map[string]followed{}, after: map[string]position{},
 		room: make(chan struct{}), ready: make(chan struct{}, 1),
 	}
@@ -148,6 +150,7 @@ func (f *feed) reserve(routes int) bool {
 		}
 		if all.CompareAndSwap(was, others+int64(routes)) {
 			f.reserved = routes
+			f.lateRoom.Store(int64(maxFeedBody / 2 / max(routes*f.parts, 1)))
 			return true
 		}
 	}

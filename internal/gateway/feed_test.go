@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -18,6 +19,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/groupclient"
@@ -876,4 +879,54 @@ func TestALapseThatOvertakesManyResetsNoConsumer(t *testing.T) {
 		}
 	}))
 	knownissue.Expect(t, "K262", `"r reset" "r reset"`, again)
+}
+
+// Bug CB4. On each route, a lapse overtakes fewer than a position can list, whose keys are long. The call is one part of many.
+func TestAllOfAConsumersPositionsFitABody(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, settled(func(t *testing.T) {
+		l := newLender(t, 1, "r")
+		l.roomy = true
+		b := l.borrower()
+		b.parts, b.part = maxParts, int(xxhash.Sum64String("r")%maxParts)
+		for i := range 50 {
+			l.write("r", "s", fmt.Sprintf("lend k%01000d 1000 30000", i))
+		}
+		l.write("r", "s", "lend short 2000")
+		if b.follow(10 * time.Second); len(b.positions["r"]) > maxFeedBody/maxParts || len(b.states["r/s/short"]) != 2 {
+			t.Errorf("after %q, the position has %d characters", b.states["r/s/short"], len(b.positions["r"]))
+		}
+		b.follow(time.Minute)
+		old := map[string]bool{}
+		for name := range l.truth {
+			old[name] = true
+		}
+		b.compare(old)
+	}))
+}
+
+func TestAFeedGoesOnAfterAnAnswerThatItCouldNotRead(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []state.ChangeKind{state.ItemSet, state.ItemLapsed} {
+		synctest.Test(t, settled(func(t *testing.T) {
+			l := newLender(t, 1, "r")
+			e, mended := l.gateway.endpoints[0], time.Now().Add(10*time.Second)
+			render := e.Change
+			e.Change = func(out *Reply, c *state.Change) error {
+				if c.Key == "k2" && c.Kind == kind && time.Now().Before(mended) {
+					return errors.New("damaged data")
+				}
+				return render(out, c)
+			}
+			b := l.borrower()
+			b.follow(time.Second)
+			for i := range 4 {
+				l.write("r", "s", fmt.Sprint("lend k", i, " 2000"))
+			}
+			b.follow(time.Minute)
+			if b.compare(nil); !slices.Contains(b.events, "r: "+unreadableAnswer) {
+				t.Errorf("the consumer is told %q", b.events)
+			}
+		}))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -17,6 +18,9 @@ import (
 
 // errUndone means that a route can no longer say what has happened since a position.
 var errUndone = errors.New("the position has been trimmed or undone")
+
+// errUnreadable has a follower go back to the last position that it has sent.
+var errUnreadable = errors.New(unreadableAnswer)
 
 const unreadableAnswer = "the route's answer could not be read"
 
@@ -72,8 +76,13 @@ func (f *follower) run(ctx context.Context) {
 	f.busy.Lock() // and it stays locked once the follower has ended
 	err := f.probe(ctx, f.next > 0)
 	for ctx.Err() == nil {
-		if err == errUndone {
+		switch err {
+		case errUndone:
 			f.begin(position{lineage: f.lineage})
+		case errUnreadable:
+			last, _ := parsePosition(string(f.told))
+			f.begin(last)
+			f.behind = true
 		}
 		if err = f.feed.awaitRoom(ctx); err == nil {
 			err = f.step(ctx)
@@ -167,16 +176,15 @@ func (f *follower) complain(ctx context.Context, trouble string) {
 	}
 }
 
-// unreadable follows an answer that makes no sense to this gateway. The lines since the last position cannot
-// be taken back, so nothing more is sent of the route. The consumer may have better luck with another gateway.
+// unreadable follows an answer that makes no sense to this gateway. No line has been sent since the last position, so it can go back there.
 func (f *follower) unreadable(ctx context.Context, err error) error {
 	if f.hasty {
 		return err
 	}
-	broken(f.route, err)
+	broken(f.route, fmt.Errorf("in its feed, from index %d: %w", f.next, err))
+	f.out.json = f.out.json[:0]
 	f.complain(ctx, unreadableAnswer)
-	<-ctx.Done()
-	return ctx.Err()
+	return cmp.Or(pause(ctx, heartbeatEvery), errUnreadable)
 }
 
 // await waits at the log's end, for changes or for a lapse.
@@ -390,11 +398,9 @@ func (f *follower) list(ctx context.Context) error {
 }
 
 func (f *follower) line(ctx context.Context, c *state.Change) error {
-	start := len(f.out.json)
 	beginLine(&f.out, f.route.Name)
 	if err := f.feed.endpoint.Change(&f.out, c); err != nil {
-		f.out.json = f.out.json[:start]
-		return f.unreadable(ctx, err)
+		return f.unreadable(ctx, fmt.Errorf("an item of the kind %d, at index %d: %w", c.Kind, c.Index, err))
 	}
 	f.out.End()
 	return nil
@@ -405,6 +411,7 @@ func (f *follower) mark(ctx context.Context) {
 	f.listLate()
 	p := f.position
 	p.lapsed = f.marked
+	p.fit(int(f.feed.lateRoom.Load()))
 	start := len(f.out.json)
 	beginLine(&f.out, f.route.Name)
 	f.out.Raw("position", `"`)

@@ -353,8 +353,9 @@ func (f *follower) endLook(ctx context.Context) error {
 	for i := range l.items {
 		c := &l.items[i]
 		if d := f.dues[c.Name]; d.asked && d.at <= f.lapsed && c.Kind == state.ItemLapsed {
-			if f.track(c); f.line(ctx, c) != nil {
-				return ctx.Err()
+			f.track(c)
+			if err := f.line(ctx, c); err != nil {
+				return err
 			}
 		}
 	}

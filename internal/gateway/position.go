@@ -43,6 +43,8 @@ const (
 	positionVersion, amidVersion = 1, 2 // the second begins with an amid
 	// maxLate bounds a position's size. One that would list more stands for a reset.
 	maxLate = 256
+	// maxLeast is how much of the least key it has. A shorter one only has more keys looked at.
+	maxLeast = 32
 )
 
 var positionSeal = []byte("feed position")
@@ -102,6 +104,17 @@ func parsePosition(text string) (p position, ok bool) {
 		ok = ok && fits(l.Name)
 	}
 	return p, ok
+}
+
+// fit sees to it that the late items take at most about so many characters. If they take more, it stands for a reset.
+func (p *position) fit(room int) {
+	p.least = p.least[:min(len(p.least), maxLeast)]
+	for _, l := range p.late {
+		if room -= base64.RawURLEncoding.EncodedLen(len(l.Scope) + len(l.Key) + 10); room < 0 {
+			*p = position{lineage: p.lineage}
+			return
+		}
+	}
 }
 
 // reach moves the position on to an index, unless it is there or beyond.
