@@ -903,3 +903,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [WE4](we4-a-first-message-waits-for-a-keeper.md) A worker's first message to a route waited for a keeper
 - [K204 and K205](k204-a-buckets-last-second-was-unwitnessed.md) A bucket could lose its last second unseen
 - [K215, BE4](k215-retire-decided-by-a-read.md) `retire` and `cancel` decided by a read
+- [CB4](cb4-the-feed-refused-its-own-positions.md) After a reboot, the feed refused its own positions
