@@ -29,6 +29,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [TT6](tt6-the-last-up-has-no-deputy.md) The shard of the last `up` that runs has no deputy
 - [CA4](ca4-the-chiefs-clocks-were-wrong-alike.md) A minority of wrong clocks expired every hold (partly open)
+- [CA1](ca1-a-returning-machine-owes-the-dead.md) A machine that returns after others have been replaced confirms no write
+- [CA5](ca5-one-wrong-clock-of-three.md) One wrong clock of three keeps every route down after a restart
+- [CA2](ca2-a-resumed-shard-ends-its-callers.md) A shard that is resumed from a snapshot makes its callers panic
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [K123](k123-five-machines-do-not-heal.md) Five machines with two shards each do not heal
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -163,4 +164,22 @@ func TestASessionsFirstCallsMayComeLast(t *testing.T) {
 		wire.ReadBody(late, wire.MaxAnswer)
 	}
 	p.mustPut("another")
+}
+
+// Bug CA2. It is the shard that has gone back, so it names a call which the process has long seen arrive.
+func TestAProcessOutlivesAShardThatIsResumed(t *testing.T) {
+	p := newClaimant(t)
+	s := p.image().conns[0].session
+	early := s.marks[len(s.marks)-1]
+	p.mustPut("a sale")
+	p.mustPut("another")
+	next := &conn{client: p.Client, session: p.image().conns[0].session, opening: []byte("hello"), wake: make(chan struct{}, 1)}
+	if next.resumed(early) == nil {
+		t.Fatal("it goes on under its claims")
+	}
+	var ended error
+	if p.halted.Load() {
+		ended = errors.New("the process panics")
+	}
+	knownissue.Expect(t, "CA2", "panics", ended)
 }

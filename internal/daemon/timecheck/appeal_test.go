@@ -105,3 +105,19 @@ func TestAZoneWithWrongClocksStopsNoOtherZone(t *testing.T) {
 		}
 	}
 }
+
+// Bug CA5. Two gateways have joined a single machine, which starts again.
+func TestOneWrongClockOfThreeKeepsNoWorkerFromStarting(t *testing.T) {
+	w := newTown(t, 3, func(i int) (string, topology.Roles) {
+		if i == 0 {
+			return "", topology.Roles{Shards: 5, Launchers: 1}
+		}
+		return "", topology.Roles{Gateways: 1}
+	})
+	w.set(2, 3, time.Hour)
+	var stopped error
+	if !w.vouchesFor(0) {
+		stopped = errors.New("a right clock is refused")
+	}
+	knownissue.Expect(t, "CA5", "is refused", stopped)
+}

@@ -283,3 +283,29 @@ func TestADiskIsProvedWholeWhileADeadMachinesRecordsAreRebuilt(t *testing.T) {
 	}
 	knownissue.Expect(t, "ZI4", "wait for an operator", err)
 }
+
+// Bug CA1. While one of six machines is off, three others die and are replaced.
+func TestAMachineThatReturnsAfterItsPanelWasReplacedConfirmsWrites(t *testing.T) {
+	t.Parallel()
+	site, disk := siteOf(t, 9), newVolume(t)
+	all := site[0].cfg.Topology().Machines
+	site[0].list.Store(new(topology.New(all[:6])))
+	s := site[0].serves(disk)
+	s.counts(2)
+	s.confirms()
+	s.steps.close()
+
+	powerOff(site[3:6]...)
+	next := topology.New(slices.Concat(all[:3], all[6:]))
+	for _, m := range all[3:6] {
+		next.List.Machines = append(next.List.Machines, members.Machine{Spec: members.Spec{Host: m.Host}, Dead: true})
+	}
+	site[0].list.Store(&next)
+	s = site[0].run(disk.copy()).stepping()
+	s.counts(2)
+	var stuck error
+	if !s.confirmsIn(2 * time.Second) {
+		stuck = fmt.Errorf("it confirms no write: %v", s.trouble())
+	}
+	knownissue.Expect(t, "CA1", "confirms no write", stuck)
+}
