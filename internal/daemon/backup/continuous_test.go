@@ -14,12 +14,18 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
 
+func secretFile(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "secret")
+	must(t, os.WriteFile(path, []byte(strings.Repeat("s", 64)), 0o600))
+	return path
+}
+
 // dataOfNoCluster returns a data folder whose card leads to no cluster, so that each backup fails.
 func dataOfNoCluster(t *testing.T) string {
 	data := t.TempDir()
 	folder := golden.Must(datadir.Lock(data))
 	defer folder.Unlock()
-	must(t, folder.WriteCard(datadir.Card{Cluster: manifestOf("a").Cluster, LastInstance: "last", ShardHosts: []string{""}, Stores: []string{"disk"}}))
+	must(t, folder.WriteCard(datadir.Card{Cluster: manifestOf("a").Cluster, LastInstance: "last", SecretFile: secretFile(t), ShardHosts: []string{""}, Stores: []string{"disk"}}))
 	return data
 }
 
@@ -75,13 +81,12 @@ func TestBackupsOutlastABucketThatFailsAsTheyStart(t *testing.T) {
 // Bug BF2. The one shard's control port hangs, and meanwhile the machine joins another instance.
 func TestABackupGivesUpOnceTheClusterHasRestarted(t *testing.T) {
 	t.Parallel()
-	data, secret := t.TempDir(), filepath.Join(t.TempDir(), "secret")
-	must(t, os.WriteFile(secret, []byte(strings.Repeat("s", 64)), 0o600))
+	data := t.TempDir()
 	folder := golden.Must(datadir.Lock(data))
 	defer folder.Unlock()
 	control := golden.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer control.Close()
-	card := datadir.Card{Cluster: "ours", LastInstance: "old", SecretFile: secret, ShardHosts: []string{"a"}, Stores: []string{"disk"}, ShardControls: []string{control.Addr().String()}}
+	card := datadir.Card{Cluster: "ours", LastInstance: "old", SecretFile: secretFile(t), ShardHosts: []string{"a"}, Stores: []string{"disk"}, ShardControls: []string{control.Addr().String()}}
 	card.Store.Instance, card.Store.Shards = "old", card.ShardControls
 	must(t, folder.WriteCard(card))
 	ended := make(chan error)
