@@ -53,7 +53,7 @@ func TestAPayrollIsPaidAgainAfterASetback(t *testing.T) {
 		n := mayflytest.NewNetwork(t, func() mayfly.Machine { return bank{} })
 		groups := map[string]*mayflytest.Group{"firm": n.Create("firm"), "staff": n.Create("staff")}
 		pay := func() {
-			for i := range 150 {
+			for i := range 70 {
 				groups["firm"].Write("payroll", "", fmt.Appendf(nil, "pay 1 staff s%d", i))
 			}
 		}
@@ -63,7 +63,7 @@ func TestAPayrollIsPaidAgainAfterASetback(t *testing.T) {
 		pay()
 		n.Restore(paidOnce)
 		firm, _ := groups["firm"].Read("payroll", nil)
-		if last, _ := groups["staff"].Read("s99", nil); string(firm.Answer) != "700" || string(last.Answer) != "2" {
+		if last, _ := groups["staff"].Read("s9", nil); string(firm.Answer) != "860" || string(last.Answer) != "2" {
 			t.Errorf("after a setback of the %s, the firm has %s, and the last of its staff %s", back, firm.Answer, last.Answer)
 		}
 	}

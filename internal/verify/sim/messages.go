@@ -83,7 +83,7 @@ func (m postLedger) Apply(tx state.Tx, command []byte) []byte {
 			tx.Retire()
 		}
 	}
-	return tell(tx, from, command, tx.Era())
+	return tell(tx, from, command[:min(len(command), 1000)], tx.Era()) // a long one is slow to print
 }
 
 func (m postLedger) Replied(tx state.Tx, name string, command []byte, r state.Reply) {

@@ -105,7 +105,7 @@ func TestAMessageThatEndsItsReceiversWorkersHasNoOtherRefused(t *testing.T) {
 // Bug BC11. Together the commands have more bytes than a leader holds.
 func TestLargeWritesThatWaitForASilentRouteHaveNoOtherRefused(t *testing.T) {
 	withCorrespondents(t, func(d idleGroups, from, to *route) {
-		end, padding := d.silence(to), strings.Repeat(".", state.MaxBody-100)
+		end, padding := d.silence(to), strings.Repeat(". ", state.MaxBody/2-100)
 		for i := range 140 {
 			d.start(from.post(sendTo(to, fmt.Sprint(i)) + padding))
 			d.demand("it is logged", time.Second, func() bool { return len(from.latest().outbox) > i })

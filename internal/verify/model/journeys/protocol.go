@@ -7,6 +7,8 @@
 // and a seat is a pool of one.
 //
 // There are no clocks. A timer may fire at any moment, which covers every skew and leap.
+// Only the timer for word of a cancellation, which is due at once, is taken to come before its home's next era.
+// If it came several commits after, a leg whose cancellation a setback had undone could read as lost.
 // Sleep and moves only delay a step. Left out are tokens, erasure, flow control, expiring IDs, the
 // change of a plain booking, and what a client does with a leg once it is detached.
 //
@@ -127,6 +129,7 @@ type homeState struct {
 	word     [legs]bool  // it has said that, and a timer has yet to act on it
 	lost     [legs]bool
 	wasSold  [legs]bool
+	wasHeld  [legs]bool // it had confirmed its hold in the era of its last Set
 	shown    [2]shownJourney
 	route    [legs]uint8
 	decided  [ops]bool // these have receipts
@@ -292,7 +295,8 @@ func (w *world) onSetReply(l int, m message, r reply) {
 	if m.op != noOp && !satisfies(m, r) {
 		h.spoilt[m.op] = true
 	}
-	switch { // the first route to reply is the leg's for good
+	retired := r.route == h.route[l] && r.route != noRoute // if it is gone
+	switch {                                               // the first route to reply is the leg's for good
 	case h.route[l] == 0:
 		h.route[l] = r.route
 	case h.route[l] != r.route:
@@ -309,6 +313,8 @@ func (w *world) onSetReply(l int, m message, r reply) {
 	if want := h.want(l); h.out[l][0].id == 0 && !h.heard[l] && want == m.want || w.fault == lateReplyCounts {
 		switch h.heard[l] = true; {
 		case r.state == gone && h.wasSold[l]: // it has sailed
+		case r.state == gone && want.state == sold && retired && h.wasHeld[l] && h.sentIn[l] == h.era: // likewise, as no held leg is retired
+			h.wasSold[l] = true
 		case want.state == sold && r.state == sold && r.turn > want.turn && r.journey != want.journey && w.fault != forgottenChangeKeepsLeg:
 			h.turn[l] = r.turn + 1 // it belongs to a change that the home has never heard of
 		default:
@@ -365,6 +371,7 @@ func (w *world) set(l int, o op) {
 	if h.sent[l] == h.want(l) && h.sentIn[l] == h.era {
 		return
 	}
+	h.wasHeld[l] = h.want(l).state == sold && h.sent[l].state == held && h.heard[l] && !h.lost[l] && h.sentIn[l] == h.era
 	h.sent[l], h.sentIn[l], h.heard[l] = h.want(l), h.era, false
 	w.send(&h.out[l], message{want: h.sent[l], route: h.route[l], op: o})
 }

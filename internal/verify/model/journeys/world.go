@@ -337,6 +337,9 @@ func (w *world) hearEra(g int) bool {
 	if !w.has(g) || n.era == w.era {
 		return false
 	}
+	for l := 0; l < legs && g == home; l++ {
+		w.lose(l)
+	}
 	n.era, n.recheck, w.owed[g] = w.era, n.recheck|w.owed[g], 0
 	if w.forgetHeard(g); g != home && !n.closed { // a leg only asks, and that can be as late as any Recheck
 		w.recheck(g)
