@@ -320,17 +320,25 @@ func TestAnEraWakesOnlyTheSleepersThatHavePeers(t *testing.T) {
 	})
 }
 
+// In a few seeds the sender is given an old list, and the group that has ended replies.
 func TestASenderStaysAwakeUntilItsReply(t *testing.T) {
-	withSleepers(t, 2, func(p *plan) { p.messages = true }, func(d idleGroups) {
+	unanswered := 0
+	withSleepersInSeeds(t, 8, 2, func(p *plan) { p.messages = true }, func(d idleGroups) {
 		from, to := d.routes[0], d.routes[1]
 		succession := d.world.end(to, to.Group)
 		d.askNow(from.post("later"+sendTo(to, "a")[len("send"):]), 0)
-		if d.runFor(patience, d.allAsleep) {
-			t.Error("a route sleeps with a message in its outbox")
+		d.demand("the message is sent", recovery, func() bool { return len(from.latest().outbox) > 0 })
+		if slept := d.runFor(patience, d.allAsleep); len(from.latest().outbox) > 0 {
+			if unanswered++; slept {
+				t.Error("a route sleeps with a message in its outbox")
+			}
 		}
 		succession.finishAtOnce()
 		d.awaitMessages()
 	})
+	if unanswered == 0 {
+		t.Error("every message was answered")
+	}
 }
 
 // Bug ZF1. There is room for two routes to be awake.

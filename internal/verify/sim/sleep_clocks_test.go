@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -100,11 +101,21 @@ func TestAnOnlyKeeperWhoseClockStaysBehindDelaysNoTimer(t *testing.T) {
 func TestATimerFiresThatWasSetLongAfterTheOrderToSleep(t *testing.T) {
 	withSleepers(t, 1, withErrands, func(d idleGroups) {
 		d.call(hold, recovery)
-		if d.r.leader.Slot.Node == 1 { // if the leader slept, an election would have the route woken in a crew that only the keeper could name
-			d.r.leader.kill()
-			d.call(hold, recovery)
-		}
 		d.runFor(time.Second, nil)
+		// Only node 1 is to hear the order. If the leader slept, an election would have the route woken in a crew that only the keeper could name.
+		for d.result.Failure == nil {
+			first := d.workers[slices.IndexFunc(d.workers, func(k *instance) bool { return k.Slot.Node == 1 })]
+			beside := slices.DeleteFunc(slices.Clone(d.workers), func(k *instance) bool { return k.host != first.host })
+			if len(beside) <= 2 && !slices.Contains(beside, d.r.leader) {
+				break
+			}
+			d.r.leader.kill()
+			first.kill()
+			d.call(hold, recovery)
+			d.demand("the crew is whole", recovery, func() bool { return len(d.workers) == 5 })
+			d.call(hold, recovery)
+			d.runFor(time.Second, nil)
+		}
 		keeper := d.keepers[0].host.place
 		hearing := keeper | d.gateways[0].host.place
 		for i := range group.Crew(8) {

@@ -8,7 +8,7 @@ import (
 // With room for 40 routes, three are seated in a second.
 func TestACrowdOfSleepersWaitsInLineOnlyBesideABusyRoute(t *testing.T) {
 	for _, beside := range []bool{false, true} {
-		withSleepers(t, 10, func(p *plan) { p.crewCalls, p.mostAwake = 500, 40 }, func(d idleGroups) {
+		withSleepersInSeeds(t, 20, 10, func(p *plan) { p.crewCalls, p.mostAwake = 500, 40 }, func(d idleGroups) {
 			var keepBusy func()
 			busy := beside
 			keepBusy = func() {
@@ -25,8 +25,9 @@ func TestACrowdOfSleepersWaitsInLineOnlyBesideABusyRoute(t *testing.T) {
 				d.begin(calls[len(calls)-1], d.gateways[0], func() {})
 			}
 			d.await(5*time.Second, calls)
-			busy = false
-			if took := d.now - began; beside != (took > 2*time.Second) || d.started != started+5 {
+			took := d.now - began
+			d.runFor(time.Second, nil) // a majority answers before the last worker has started
+			if busy = false; beside != (took > 2*time.Second) || d.started != started+5 {
 				t.Errorf("beside a busy route (%v), the crowd took %v, and %d workers of its own", beside, took, d.started-started)
 			}
 		})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"maps"
 	"os"
@@ -17,6 +18,8 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
+var storySeeds = flag.Uint64("sim.sleepers", 0, "the least number of seeds for each story of sleepers")
+
 // A idle groups is a cluster whose routes sleep.
 type idleGroups struct{ *service }
 
@@ -28,7 +31,7 @@ func withSleepers(t *testing.T, routes int, change func(*plan), test func(idleGr
 
 func withSleepersInSeeds(t *testing.T, seeds uint64, routes int, change func(*plan), test func(idleGroups)) {
 	t.Helper()
-	for seed := range seeds {
+	for seed := range max(seeds, *storySeeds) {
 		opt := options()
 		if *traced {
 			opt.Trace = os.Stdout
@@ -262,11 +265,15 @@ func TestRoutesSleepAndWakeBesideADeadShard(t *testing.T) {
 	withSleepers(t, 8, nil, func(d idleGroups) {
 		d.shards[1].down = d.now + forever
 		started := d.started
+		var first []*instance
 		for _, r := range d.routes {
 			d.askNow(r.operation("s1", hold), 0)
-			d.runFor(time.Second, nil)
+			if d.runFor(time.Second, nil); first == nil {
+				first = slices.Clone(d.workers)
+			}
 		}
-		if d.started > started+5+len(d.routes)/3 { // the dead shard's worker ends with the routes that it was started for
+		// The dead shard's worker ends with the routes that it was started for, and two at least are awake at a time. The others stay.
+		if d.started > started+4+len(d.routes)/2 || slices.ContainsFunc(first, func(k *instance) bool { return k.Slot.Node != 2 && k.dead }) {
 			t.Errorf("%d workers were started for one crew", d.started-started)
 		}
 		d.fallAsleep()
