@@ -69,7 +69,7 @@ func (k *Keeper) setAlarm(id group.ID, r *idleGroup) {
 	if r.alarm == nil {
 		r.alarm = d.loop.NewTimer(func() {
 			if k.wake(id) == nil {
-				r.alarm.Reset(d.loop.Jitter(health.Tick))
+				k.joinLine(id).hasWork = true
 			}
 		})
 	}

@@ -12,7 +12,7 @@ import (
 // few, so that metrics can be labelled with them. The zero value is no reason.
 type Cause string
 
-// The causes. All but the last two are nodes', which a group then shares.
+// The causes. All but the last three are nodes', which a group then shares.
 const (
 	Unheard     Cause = "unheard"      // all that is known of it is out of date
 	Trouble     Cause = "trouble"      // the node gives a reason of its own
@@ -24,10 +24,11 @@ const (
 	Starting    Cause = "starting"     // its worker is claiming or reading its record
 	NoLeader    Cause = "no_leader"    // a majority could vote, and has elected nobody
 	NoCommit    Cause = "no_commit"    // there is a leader, whose writes do not commit
+	NoPlace     Cause = "no_place"     // it sleeps, and as many as may be awake are in use
 )
 
 // Causes lists every cause, the most telling first.
-var Causes = []Cause{Unheard, Trouble, ShardSilent, Crashing, NoLauncher, NoWorker, Suspect, Starting, NoLeader, NoCommit}
+var Causes = []Cause{Unheard, Trouble, ShardSilent, Crashing, NoLauncher, NoWorker, Suspect, Starting, NoLeader, NoCommit, NoPlace}
 
 // Abnormal reports whether the cause is worth a word even while the group
 // serves. The others come and go each time that a worker is replaced.

@@ -1,9 +1,6 @@
 package keeper
 
 import (
-	"time"
-
-	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -62,31 +59,4 @@ func eraToWakeFor(r *mail.NodeReport) uint64 {
 		return 0
 	}
 	return r.Messages.Era + 1
-}
-
-// senderTurn is long enough for a receiver to be woken, and to answer.
-const senderTurn = 2 * health.Absence
-
-// onlyAwaitsReplies reports whether a group that nobody calls is kept awake by messages that are overdue. It may
-// give its place up, which may be the very one that their receiver waits for. The rounds bring it back.
-func (k *Keeper) onlyAwaitsReplies(g *crewGroup) bool {
-	if g.served == 0 || k.loop.Now() < max(g.served, g.called, g.mending)+senderTurn {
-		return false
-	}
-	leader := k.leaderOfSound(g)
-	return leader != nil && leader.report.Messages != nil && leader.report.Messages.Overdue > 0
-}
-
-// senderTurns has every other such group go, once in a senderTurn. If all went, none would be there to use the places.
-type senderTurns struct {
-	began time.Duration
-	asked int
-}
-
-func (t *senderTurns) yields(now time.Duration) bool {
-	if now >= t.began+senderTurn {
-		*t = senderTurns{began: now}
-	}
-	t.asked++
-	return now == t.began && t.asked%2 == 1
 }

@@ -246,13 +246,14 @@ func (k *Keeper) check(g group.Group) {
 		return k.isSilent(g.Shard(n))
 	})
 	r.checking++
-	k.reader().CheckSleeper(g, nodes, func(end mail.End, due int64) {
+	k.reader().CheckSleeper(g, nodes, func(note mail.Sleeper) {
 		switch r.checking--; {
 		case !k.isAsleep(g.ID) || d.byID[g.ID] != before: // it has been woken meanwhile
-		case end == mail.End{}:
+		case note.End == mail.End{}:
 			r.visits = append(r.visits, g.ID)
 		default:
-			k.noteIdleGroup(g.ID, end, due)
+			k.noteIdleGroup(g.ID, note.End, note.Due)
+			d.noteTroubles(g.ID, &mail.Correspondence{Era: max(note.Era, 1) - 1, Alarms: note.Alarms, Alarm: note.Alarm})
 			if r.unknowns[g.ID] == asked {
 				delete(r.unknowns, g.ID)
 			}

@@ -17,8 +17,8 @@ import (
 // whose claims fence any that are left. So no safety rests on who is believed to be asleep.
 //
 // With Options.IdleAfter, no group but the catalog runs in the crew that the catalog gives it. One keeper seats
-// those that are called in dynamic crews (wake.go, dynamiccrews.go), and has them leave when they are idle (this file). It reads
-// the records of the rest, and wakes for a moment those that need it (rounds.go).
+// those that are called in dynamic crews (wake.go, crowd.go, dynamiccrews.go), and has them leave when they are idle (this file)
+// or only wait (giveway.go). It reads the records of the rest, and wakes for a moment those that need it (rounds.go).
 
 const (
 	// visitFor is the least that a group stays once it serves. Its followers hear of the log's end meanwhile.
@@ -41,18 +41,18 @@ type idleGroups struct {
 	opens time.Duration // by when the dynamic crews that an earlier keeper has left have answered its roll call
 	early []*mail.Wake  // that wait for then
 	// moves is the Moves of the next group to be seated. It is above that of every node that has been told to leave.
-	moves   uint32
-	awake   map[group.ID]*crewGroup
-	byID    map[group.ID]*idleGroup // of the sleepers that have been checked, or were seen to fall asleep
-	changed []*crew                 // see touch
-	ticked  time.Duration
-	crowded time.Duration // until when calls are waiting for a seat
-	yielded time.Duration // when a group last gave its seat up by onlyKeepsTime, which one does at each tick
-	senders senderTurns
-	proving int
-	crowd   crowd
-	rounds  rounds
-	time    reckoning
+	moves    uint32
+	awake    map[group.ID]*crewGroup
+	byID     map[group.ID]*idleGroup           // of the sleepers that have been checked, or were seen to fall asleep
+	troubles map[group.ID]*mail.Correspondence // of the sleepers that have alarms or overdue messages
+	changed  []*crew                           // see touch
+	ticked   time.Duration
+	crowded  time.Duration // until when calls are waiting for a seat
+	halved   time.Duration // when senders last gave way to each other's receivers
+	proving  int
+	crowd    crowd
+	rounds   rounds
+	time     reckoning
 }
 
 // A stay is one group's time awake.
@@ -67,7 +67,9 @@ type stay struct {
 	round   bool          // it was woken by the rounds, and has not been called since
 	callers []string      // group clients that wait for its first leader
 	calls   [group.MaxNodes]uint64
-	rate    float64 // calls a second
+	rate    float64       // calls a second
+	awaits  string        // as in its leader's Stint, when that last named a group
+	awaited time.Duration // since when
 }
 
 // A idle group is one group's time asleep.
@@ -97,16 +99,19 @@ func (k *Keeper) checkSleep() {
 	if d := k.idleGroups; d != nil && k.judges() {
 		k.watchBoots()
 		k.reviewAlarms()
+		k.reviewLine()
 		if now >= d.opens+health.Tick { // a roll call may have been lost
-			if slices.ContainsFunc(k.dynamicCrews(), k.keepsCallsWaiting) {
+			if k.placesLacking() > 0 {
 				d.crowded = now + health.Tick
 			}
+			yielding := k.chooseWhoGivesWay()
 			for _, c := range k.dynamicCrews() {
-				k.checkIdle(c)
+				k.checkIdle(c, yielding)
 			}
 			k.balanceDynamicCrews()
 			k.makeRounds()
 		}
+		k.moveUp()
 		d.ticked = now
 	}
 }
@@ -128,10 +133,11 @@ func (k *Keeper) openIdleGroups(b *crewBucket) {
 	}
 	d := &idleGroups{
 		loop: b.loop.Child(), opens: now + wait, moves: 1, ticked: now,
-		awake: map[group.ID]*crewGroup{}, byID: map[group.ID]*idleGroup{},
+		awake: map[group.ID]*crewGroup{}, byID: map[group.ID]*idleGroup{}, troubles: map[group.ID]*mail.Correspondence{},
+		crowd:  crowd{inLine: map[group.ID]*waiter{}},
 		rounds: rounds{queued: map[group.ID]urgency{}, unknowns: map[group.ID]*unknown{}},
 	}
-	k.idleGroups = d
+	k.idleGroups, d.crowd.timer = d, d.loop.NewTimer(k.moveUp)
 	k.doubtAll(func(group.Group) bool { return true })
 	for id := range d.rounds.queued {
 		d.rounds.distrust(id, everyRecord(k.byID[id]))
@@ -175,17 +181,18 @@ func byNumber(a, b group.Group) int {
 }
 
 // checkIdle puts to sleep those of a dynamic crew's groups that can go.
-func (k *Keeper) checkIdle(c *crew) {
+func (k *Keeper) checkIdle(c *crew, yielding map[group.ID]comeback) {
 	d, now, patience := k.idleGroups, k.loop.Now(), k.opt.IdleAfter
 	if now < d.crowded {
 		patience = min(patience, health.Absence)
 	}
-	var idle, stuck []*crewGroup
+	var idle, stuck, waiting []*crewGroup
 	c.rate, c.forRounds = 0, c.forRounds && slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return g.round })
 	for _, g := range c.groups {
 		g.countCalls(now, now-d.ticked)
 		c.rate += g.rate
 		k.noteService(g)
+		g.noteAwaited(now)
 		if g.served == 0 && !g.down() {
 			g.served, g.callers = now, nil
 		}
@@ -193,25 +200,25 @@ func (k *Keeper) checkIdle(c *crew) {
 			idle = append(idle, g)
 		} else if k.inTheWay(g) || k.cannotRest(c, g) {
 			stuck = append(stuck, g)
-		} else if k.onlyKeepsTime(g) {
+		} else if yielding[g.ID] != 0 {
+			waiting = append(waiting, g)
+		} else if g.round && (k.isWatchful(g) || k.onlyKeepsTime(g) || k.waited(g) > 0) {
 			g.round = false // its visit would never end, and would hold up the rest
-			if k.wantsPlace() && now > d.yielded && c.mayShrink(len(idle)+len(stuck)+1) {
-				stuck, d.yielded = append(stuck, g), now
-			}
-		} else if k.onlyAwaitsReplies(g) {
-			g.round = false // likewise
-			if k.wantsPlace() && c.mayShrink(len(idle)+len(stuck)+1) && d.senders.yields(now) {
-				stuck = append(stuck, g)
-			}
-		} else if g.round && k.isWatchful(g) {
-			g.round = false // likewise
 		}
 	}
-	if !c.mayShrink(len(idle) + len(stuck)) {
+	for len(waiting) > 0 && !c.mayShrink(len(idle)+len(stuck)+len(waiting)) {
+		waiting = waiting[1:]
+	}
+	if !c.mayShrink(len(idle) + len(stuck) + len(waiting)) {
 		return
 	}
 	for _, g := range stuck {
 		k.letGo(g, stuckAfter, inTurn)
+	}
+	for _, g := range waiting {
+		if k.letGo(g, stuckAfter, inTurn); yielding[g.ID] == byTheLine {
+			k.joinLine(g.ID).hasWork = true
+		}
 	}
 	if len(idle) == 0 {
 		return
@@ -231,10 +238,10 @@ func (k *Keeper) wantsPlace() bool {
 	return k.loop.Now() < d.crowded || len(d.rounds.visits) > 0 && len(d.awake) >= k.mostAwake()
 }
 
-// isWatchful reports whether a group stays awake for its deadlines, unless its place is wanted: see mail.Stint.
+// isWatchful reports whether a group stays awake unless its place is wanted: for its deadlines (see mail.Stint), or for operators to see its alarms.
 func (k *Keeper) isWatchful(g *crewGroup) bool {
 	leader := k.leaderOfSound(g)
-	return leader != nil && leader.report.Watchful
+	return leader != nil && (leader.report.Watchful || leader.report.Messages != nil && leader.report.Messages.Alarms > 0)
 }
 
 // inTheWay reports whether a group that nobody calls has long been awake in vain, while others wait for its place.
@@ -269,23 +276,14 @@ func (k *Keeper) cannotRest(c *crew, g *crewGroup) bool {
 	return serving && !c.suspect() && cmp.Or(g.nodes[leader-1].report.Due, stuckAfter) >= stuckAfter
 }
 
-// onlyKeepsTime reports whether a group of streams that nobody calls is awake only for its timers, which never let it
-// rest while a stream has a TTL. It may give its place up: it takes that time for an outage, and so ends no stream early.
-func (k *Keeper) onlyKeepsTime(g *crewGroup) bool {
-	now := k.loop.Now()
-	if !group.BuiltIn(g.Name) || g.served == 0 || now < max(g.served, g.called, g.mending)+health.Absence {
-		return false
-	}
-	leader := k.leaderOfSound(g)
-	return leader != nil && leader.report.Clock != 0 && leader.report.Due < shortestSleep
-}
-
 // copying reports whether the group's nodes have lately stored more than votes, as in the refill of a large record.
 func (g *crewGroup) copying(now time.Duration) bool { return now < g.wrote+stuckAfter/2 }
 
 // letGo unseats a group that is not at rest, and has it checked again after a wait.
 func (k *Keeper) letGo(g *crewGroup, wait time.Duration, u urgency) {
 	d, id := k.idleGroups, g.ID
+	_, leader, _ := g.lead(k.loop.Now())
+	d.noteTroubles(id, g.messages(leader))
 	k.unseat(g)
 	k.noteIdleGroup(id, mail.End{}, 0).left = g.seating()
 	d.loop.After(wait, func() { d.rounds.enqueue(id, u) })
@@ -335,7 +333,7 @@ func (k *Keeper) atRest(g *crewGroup) bool {
 		return false
 	}
 	//guard:route-in-doubt-stays-awake-for-its-deadlines false
-	if leader.report.Watchful && !k.wantsPlace() {
+	if k.isWatchful(g) && !k.wantsPlace() {
 		return false
 	}
 	return !slices.ContainsFunc(g.nodes[:g.Size()], func(n node) bool {
@@ -357,6 +355,11 @@ func (k *Keeper) putToSleep(g *crewGroup) mail.Sleeper {
 		s.Due = leader.report.Clock + due.Milliseconds()
 		k.toldTime(leader.report.Clock, leader.worker.heard)
 	}
+	if m := leader.report.Messages; m != nil {
+		//guard:sleepers-note-keeps-its-alarms skip
+		s.Alarms, s.Alarm = m.Alarms, m.Alarm
+	}
+	k.idleGroups.noteTroubles(g.ID, leader.report.Messages)
 	k.unseat(g)
 	r := k.noteIdleGroup(g.ID, s.End, s.Due)
 	r.left = g.seating()
@@ -381,6 +384,13 @@ func (k *Keeper) noteIdleGroup(id group.ID, end mail.End, due int64) *idleGroup 
 		k.setAlarm(id, r)
 	}
 	return r
+}
+
+// noteTroubles keeps what operators must go on seeing of a sleeper's messages, which may be nil.
+func (d *idleGroups) noteTroubles(id group.ID, m *mail.Correspondence) {
+	if delete(d.troubles, id); m != nil && m.Alarms+m.Overdue > 0 {
+		d.troubles[id] = new(*m)
+	}
 }
 
 // heardStraggler is given the report of a sleeper's node. Those that have missed the order serve on, and
@@ -413,6 +423,7 @@ func (k *Keeper) endIdleGroup(id group.ID, crew group.Crew) {
 	if r == nil {
 		return
 	}
+	delete(k.idleGroups.troubles, id)
 	if delete(k.idleGroups.byID, id); r.alarm != nil {
 		r.alarm.Stop()
 	}

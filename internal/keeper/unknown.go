@@ -67,21 +67,28 @@ func (k *Keeper) noteService(g *crewGroup) {
 
 // countSleepers completes a summary that has counted the groups which are shown as awake.
 func (k *Keeper) countSleepers(s *Summary) {
-	d, untried := k.idleGroups, 0
+	d, untried, shutOut := k.idleGroups, 0, k.shutOut()
 	for id := range d.rounds.unknowns {
 		g := d.awake[id]
 		if g == nil || g.round || k.passesForAsleep(g) {
 			s.Unchecked++
 		}
-		if g == nil && k.untried(k.byID[id]) {
+		if g == nil && !shutOut[id] && k.untried(k.byID[id]) {
 			untried++
 		}
 	}
 	if untried > 0 {
 		s.Down[NoWorker] += untried
 	}
-	s.Asleep, s.Unchecked = s.Listed-s.Groups-untried, max(s.Unchecked, d.rounds.unchecked())
-	s.Groups, s.Serving, s.Ready = s.Listed, s.Serving+s.Asleep, s.Ready && untried == 0 && k.loop.Now() >= d.opens
+	if len(shutOut) > 0 {
+		s.Down[NoPlace] += len(shutOut)
+	}
+	for _, m := range d.troubles {
+		s.addMessages(m)
+	}
+	down := untried + len(shutOut)
+	s.Asleep, s.Unchecked = s.Listed-s.Groups-down, max(s.Unchecked, d.rounds.unchecked())
+	s.Groups, s.Serving, s.Ready = s.Listed, s.Serving+s.Asleep, s.Ready && down == 0 && k.loop.Now() >= d.opens
 	if k.hearing.abstaining { // and does not watch the shards
 		return
 	}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -119,6 +120,8 @@ type View struct {
 	Groups  []GroupView   `json:"groups"` // in order of number; the catalog is number 0
 	Workers []WorkerView  `json:"workers"`
 	Asleep  group.Numbers `json:"asleep,omitempty"` // these are not among the Groups
+	// Troubled describes those of them that have alarms or overdue messages, but for their nodes.
+	Troubled []GroupView `json:"troubled,omitempty"`
 }
 
 // A GroupView describes one group.
@@ -214,8 +217,7 @@ func (k *Keeper) Summary() Summary {
 			}
 			s.Groups++
 			if m := g.messages(leader); m != nil {
-				s.MessagesOwed, s.MessagesOverdue = s.MessagesOwed+m.Owed, s.MessagesOverdue+m.Overdue
-				s.Alarms += m.Alarms
+				s.addMessages(m)
 			}
 			if serving {
 				s.Serving++
@@ -242,6 +244,10 @@ func (k *Keeper) Summary() Summary {
 		k.countSleepers(&s)
 	}
 	return s
+}
+
+func (s *Summary) addMessages(m *mail.Correspondence) {
+	s.MessagesOwed, s.MessagesOverdue, s.Alarms = s.MessagesOwed+m.Owed, s.MessagesOverdue+m.Overdue, s.Alarms+m.Alarms
 }
 
 func (n *node) role() mail.Role {
@@ -296,14 +302,32 @@ func (k *Keeper) View(name string) View {
 		}
 		seen[c] = true
 	}
-	if d := k.idleGroups; d != nil {
-		for id, g := range k.byID {
-			if (name == "" || name == g.Name) && !g.IsCatalog() && !k.untried(g) && (d.awake[id] == nil || k.passesForAsleep(d.awake[id])) {
-				v.Asleep.Add(g.Number)
+	if k.idleGroups != nil {
+		k.viewSleepers(&v, name)
+	}
+	return v
+}
+
+func (k *Keeper) viewSleepers(v *View, name string) {
+	d, shutOut := k.idleGroups, k.shutOut()
+	for id, g := range k.byID {
+		switch {
+		case name != "" && name != g.Name, g.IsCatalog():
+		case shutOut[id]:
+			view := GroupView{Group: g, Cause: NoPlace, Messages: d.troubles[id]}
+			for _, n := range g.Nodes() {
+				view.Nodes = append(view.Nodes, NodeView{Node: n, Shard: g.Shard(n), Role: Absent})
+			}
+			v.Groups = append(v.Groups, view)
+		case !k.untried(g) && (d.awake[id] == nil || k.passesForAsleep(d.awake[id])):
+			if v.Asleep.Add(g.Number); d.troubles[id] != nil {
+				v.Troubled = append(v.Troubled, GroupView{Group: g, Messages: d.troubles[id]})
 			}
 		}
 	}
-	return v
+	if len(shutOut) > 0 {
+		slices.SortFunc(v.Groups, func(a, b GroupView) int { return byNumber(a.Group, b.Group) })
+	}
 }
 
 func (k *Keeper) groupView(g *crewGroup, c *crew, now time.Duration) GroupView {

@@ -49,7 +49,8 @@ type leader struct {
 	term      uint64
 	termStart uint64 // the log index of the term's first entry
 	began     time.Duration
-	replayed  bool // it has applied and committed all that earlier leaders logged
+	used      time.Duration // when it last answered a call that keeps its group awake
+	replayed  bool          // it has applied and committed all that earlier leaders logged
 
 	requests    stays     // all that wait, so that a repeat adds nothing
 	proposer              // of the writes among them
@@ -421,6 +422,9 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 		l.node.reached("no bandwidth for a call's fetches")
 		l.member.reply(request, mail.Reply{Verdict: l.refusal(o)})
 		return
+	}
+	if request.KeepsAwake() {
+		l.used = l.now()
 	}
 	if !l.applier.answered {
 		l.applier.answered = true

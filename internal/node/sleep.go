@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -57,8 +58,27 @@ func (n *Node) Stint() mail.Stint {
 		} else if s.Due > atOnce {
 			s.Clock, s.Watchful = clock, m.leader.doubtIsLogged() && m.leader.applier.state.Timeline().Awaited > clock
 		}
+		s.Waited, s.Awaits = m.leader.waited()
 	}
 	return s
+}
+
+// waited returns for how long the leader has only waited for its messages, and the group that has been silent for longest, if any has been asked.
+// Calls that it holds or refuses meanwhile are no work, however often they are repeated.
+func (l *leader) waited() (_ time.Duration, awaits string) {
+	b := l.outbox
+	if b == nil || !b.loaded || b.state.Outbox().Rows == 0 || b.state.Busy() ||
+		len(b.settling) > 0 || l.requests.len() > len(b.held) || len(l.applier.uncommitted) > 0 {
+		return 0, ""
+	}
+	since, first := max(l.began, l.used), time.Duration(0)
+	for name, to := range b.peers {
+		if to.asked != 0 && (awaits == "" || cmp.Or(cmp.Compare(to.asked, first), cmp.Compare(name, awaits)) < 0) {
+			awaits, first = name, to.asked
+		}
+		since = max(since, to.asked)
+	}
+	return l.now() - since, awaits
 }
 
 // due returns how long the group can do without a leader if nobody calls it, or 0 for ever.
@@ -69,7 +89,7 @@ func (l *leader) due() time.Duration {
 		return atOnce
 	}
 	//guard:sender-stays-awake false
-	if box := s.Outbox(); box.Rows > 0 || box.Alarms > 0 || s.OwesEra() {
+	if box := s.Outbox(); box.Rows > 0 || box.Alarms > 0 && l.outbox == nil || s.OwesEra() {
 		return atOnce
 	}
 	//guard:group-stays-awake-where-sleep-would-stop-its-time false

@@ -10,13 +10,13 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// CheckSleeper reads the records of some of a sleeping group's nodes. It gives done where the log ends and when the group
-// has work, as in a mail.Sleeper. It gives the zero End if the group must be woken, to tell that or for a record to catch up.
-func (p Provisioner) CheckSleeper(g group.Group, nodes []group.Node, done func(end mail.End, due int64)) {
+// CheckSleeper reads the records of some of a sleeping group's nodes. It gives done the note with which the group
+// fell asleep. It gives the zero one if the group must be woken, to tell that again or for a record to catch up.
+func (p Provisioner) CheckSleeper(g group.Group, nodes []group.Node, done func(mail.Sleeper)) {
 	a := p.access(g, 0)
 	finish := func(note wal.Bedtime) {
 		a.Loop.Close()
-		done(note.End, note.Due)
+		done(mail.Sleeper{End: note.End, Due: note.Due, Era: note.Era, Alarms: note.Alarms, Alarm: note.Alarm})
 	}
 	var heads [group.MaxNodes + 1]wal.View
 	sideBySide(a.Loop, nodes, func(n group.Node, done func(error)) {
@@ -62,7 +62,7 @@ func SleepsAt(ctx context.Context, shards store.Shards, g group.Group) mail.End 
 				}
 				if waiting--; len(read) == g.Quorum() {
 					a.Loop.Close()
-					p.CheckSleeper(g, read, func(end mail.End, _ int64) { done(end, nil) })
+					p.CheckSleeper(g, read, func(note mail.Sleeper) { done(note.End, nil) })
 				} else if waiting == 0 {
 					a.Loop.Close()
 					done(mail.End{}, nil)

@@ -10,7 +10,7 @@ func (w *Worker) sleep(order *mail.Sleep) {
 	for _, s := range order.Groups {
 		w.moves = max(w.moves, s.Moves)
 		if n := w.byID.get(s.Group); n != nil && w.had[s.Group] < s.Moves {
-			n.FallAsleep(wal.Bedtime{End: s.End, Due: s.Due, Era: s.Era})
+			n.FallAsleep(wal.Bedtime{End: s.End, Due: s.Due, Era: s.Era, Alarms: s.Alarms, Alarm: s.Alarm})
 		}
 	}
 }

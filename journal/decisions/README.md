@@ -159,6 +159,7 @@ One file for each key decision. [The journal's first page](../README.md) names t
 | [answers-after-replies.md](answers-after-replies.md) | when a write that sends messages is answered |
 | [moving-machines.md](moving-machines.md) | machines that move: whom each link has reached, and whose word it takes |
 | [one-deadline.md](one-deadline.md) | one deadline for each crew: tried, and not taken |
+| [places-of-routes-that-wait.md](places-of-routes-that-wait.md) | one line for the places of sleepers; who gives way to it, and why receivers go first |
 | [one-order-of-places.md](one-order-of-places.md) | one order of places |
 | [kubernetes.md](kubernetes.md) | probes, and the chart for Kubernetes |
 | [real-day.md](real-day.md) | a real day, and who judges journeys |

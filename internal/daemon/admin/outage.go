@@ -59,6 +59,7 @@ var remedies = map[keeper.Cause]string{
 	keeper.Trouble:     "mend what the nodes name, in the way that they say, and set any clock that they find wrong",
 	keeper.Crashing:    "install a --worker program that starts, and is built from the same release as `mayfly`",
 	keeper.NoWorker:    "if workers are not started within seconds, see that the launchers are up and have room, or that Lambda's concurrency limit has",
+	keeper.NoPlace:     "give more routes room to be awake: add machines with launchers, or raise --nodes-per-worker or --max-workers",
 	keeper.NoLauncher:  "start `mayfly up` on the machines with launchers, or see that the functions of --lambda can be invoked",
 }
 

@@ -111,7 +111,7 @@ func (s *Server) askFolders(ctx context.Context) (troubles []string) {
 	return troubles
 }
 
-// askKeepers describes the group with a name, or all if it is empty. Of those that sleep it gives only the numbers.
+// askKeepers describes the group with a name, or all if it is empty. Of those that sleep it gives only the numbers, unless they are in trouble.
 func (s *Server) askKeepers(ctx context.Context, roll *rollcall.Roll, name string) (routes map[group.Number]Route, asleep group.Numbers, silent []string) {
 	views, silent := askAll(ctx, roll, s.servers(topology.Keeper), func(ctx context.Context, addr string) (keeper.View, error) {
 		return s.keepers.View(ctx, addr, name)
@@ -127,6 +127,13 @@ func (s *Server) askKeepers(ctx context.Context, roll *rollcall.Roll, name strin
 			// Two keepers may both watch a group while one hands it to the other.
 			if other, ok := routes[g.Number]; !ok || g.Term > other.Term || g.Term == other.Term && g.Serving {
 				routes[g.Number] = describe(g, hosts)
+			}
+		}
+		for _, g := range v.value.Troubled {
+			if _, awake := routes[g.Number]; !awake {
+				r := sleeper(g.Group)
+				r.Messages = describeMessages(g.Messages)
+				routes[g.Number] = r
 			}
 		}
 	}

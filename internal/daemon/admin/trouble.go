@@ -44,6 +44,8 @@ func routeTrouble(g keeper.GroupView) string {
 	switch {
 	case g.Serving:
 		return ""
+	case g.Cause == keeper.NoPlace:
+		return "it waits for a place, since as many routes as may be awake are in use"
 	case g.Cause == keeper.Unheard:
 		whole = "no recent news (look at the mailbox servers, or NATS)"
 	case g.Voters < g.Quorum():

@@ -14,6 +14,9 @@ type Bedtime struct {
 	End mail.End
 	Due int64  // see mail.Sleeper
 	Era uint64 // likewise
+
+	Alarms uint64 // likewise
+	Alarm  string
 }
 
 const bedtimeVersion = 1
@@ -26,8 +29,12 @@ func (b Bedtime) Item(partition string) store.Item {
 	var w codec.Writer
 	w.Uint(b.End.Term)
 	w.Uint(b.End.LogIndex)
-	if w.Int(b.Due); b.Era != 0 {
+	if w.Int(b.Due); b.Era != 0 || b.Alarms != 0 {
 		w.Uint(b.Era)
+	}
+	if b.Alarms != 0 {
+		w.Uint(b.Alarms)
+		w.String(b.Alarm)
 	}
 	return store.Item{Key: BedtimeKey, Value: codec.Seal(w, bedtimeVersion, sealName(partition, BedtimeKey))}
 }
@@ -44,7 +51,7 @@ func DecodeBedtime(partition string, value []byte) Bedtime {
 		return Bedtime{}
 	}
 	r := codec.NewReader(body)
-	return Bedtime{End: mail.End{Term: r.Uint(), LogIndex: r.Uint()}, Due: r.Int(), Era: r.Uint()}
+	return Bedtime{End: mail.End{Term: r.Uint(), LogIndex: r.Uint()}, Due: r.Int(), Era: r.Uint(), Alarms: r.Uint(), Alarm: r.String()}
 }
 
 // ReadBedtime reads the note beside n's record, once. A missing one is the zero Bedtime.

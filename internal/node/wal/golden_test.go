@@ -70,6 +70,7 @@ func TestFormatOfValues(t *testing.T) {
 	}
 	notes.Pin(g, "a sleeper's note", Bedtime{End: mail.End{Term: 300, LogIndex: 1012}, Due: 1_800_000_000_000})
 	notes.Pin(g, "the note of a sleeper with peers", Bedtime{End: mail.End{Term: 300, LogIndex: 1012}, Era: 1 << 50})
+	notes.Pin(g, "the note of a sleeper with alarms", Bedtime{End: mail.End{Term: 300, LogIndex: 1012}, Alarms: 2, Alarm: "broken journeys"})
 
 	var epoch golden.Table
 	epoch.Add("under the boot 0xf00f", hardState.Epoch(0xf00f))

@@ -51,6 +51,9 @@ type Sleeper struct {
 	End   End      `json:"end"`
 	Due   int64    `json:"due,omitempty"` // when it must be woken, in Unix milliseconds by its nodes' clocks, or 0
 	Era   uint64   `json:"era,omitempty"` // the first for which it must be woken, or 0 if it has no peers
+
+	Alarms uint64 `json:"alarms,omitempty"` // as in its Correspondence
+	Alarm  string `json:"alarm,omitempty"`
 }
 
 // A Stint is what a node in a dynamic crew adds to its report.
@@ -63,6 +66,8 @@ type Stint struct {
 	Snapshot uint32        // tells its snapshot from others at that log index
 	Due      time.Duration // until it has work that no call causes, or 0 if it never will
 	Clock    int64         // what the group's clocks show, in Unix milliseconds, if it could sleep until Due; or 0
+	Waited   time.Duration // for which it has done nothing but wait for replies to its messages, or 0
+	Awaits   string        // the group that has meanwhile been silent for longest, if any has been asked
 }
 
 func (*Wake) kind() kind  { return kindWake }
@@ -99,7 +104,7 @@ func decodeSeat(r *codec.Reader) *Seat {
 	return &Seat{Group: decodeGroup(r), Crew: group.Crew(r.Uint()), End: End{r.Uint(), r.Uint()}, Proved: r.Uint(), IdleAfter: milliseconds(r)}
 }
 
-const isLeaving, isWatchful = 1, 2
+const isLeaving, isWatchful, hasWaited = 1, 2, 4
 
 func (s Stint) encode(w *codec.Writer) {
 	if w.Uint(uint64(s.Moves)); s.Moves != 0 {
@@ -110,12 +115,18 @@ func (s Stint) encode(w *codec.Writer) {
 		if s.Watchful {
 			flags |= isWatchful
 		}
+		if s.Waited != 0 {
+			flags |= hasWaited
+		}
 		w.Byte(flags)
 		w.Uint(s.Calls)
 		w.Uint(s.Covered)
 		w.Uint(uint64(s.Snapshot))
 		w.Int(int64(s.Due))
-		w.Int(s.Clock)
+		if w.Int(s.Clock); s.Waited != 0 {
+			w.Int(int64(s.Waited))
+			w.String(s.Awaits)
+		}
 	}
 }
 
@@ -125,5 +136,9 @@ func decodeStint(r *codec.Reader) Stint {
 		return Stint{}
 	}
 	flags := r.Byte()
-	return Stint{Moves: moves, Leaving: flags&isLeaving != 0, Watchful: flags&isWatchful != 0, Calls: r.Uint(), Covered: r.Uint(), Snapshot: uint32(r.Uint()), Due: time.Duration(r.Int()), Clock: r.Int()}
+	s := Stint{Moves: moves, Leaving: flags&isLeaving != 0, Watchful: flags&isWatchful != 0, Calls: r.Uint(), Covered: r.Uint(), Snapshot: uint32(r.Uint()), Due: time.Duration(r.Int()), Clock: r.Int()}
+	if flags&hasWaited != 0 {
+		s.Waited, s.Awaits = time.Duration(r.Int()), r.String()
+	}
+	return s
 }

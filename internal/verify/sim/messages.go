@@ -79,6 +79,8 @@ func (m postLedger) Apply(tx state.Tx, command []byte) []byte {
 			if owe(tx, 0) > 0 {
 				tx.Wait()
 			}
+		case "alarm":
+			tx.Alarm(name, 1)
 		case "retire":
 			tx.Retire()
 		}

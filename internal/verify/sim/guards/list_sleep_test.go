@@ -63,6 +63,11 @@ var sleepGuards = []guard{
 		symptom: `the routes that do without it have rejoined`,
 	},
 	{
+		name:    "sleepers-note-keeps-its-alarms",
+		test:    test{"internal/verify/sim", "TestRoutesWithAlarmsGiveWayAndKeepTheirAlarms"},
+		symptom: `keeper shows`,
+	},
+	{
 		name:    "seat-without-workers-yields-to-a-rivals-sleeper",
 		test:    test{"internal/verify/sim", "TestAKeeperThatStartsNoWorkerLetsAnotherWakeRoutes"},
 		symptom: `has no answer`,
