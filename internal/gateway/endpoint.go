@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -60,6 +61,9 @@ type Endpoint struct {
 	Open     bool   // Serve needs no token
 	ForPages bool   // web pages of other origins may read its answers, if they may call at all
 	Waits    string // if the query has this, Serve waits for news, and is not slow for that
+
+	// Beside runs for as long as the gateway serves.
+	Beside func(context.Context, *Gateway)
 
 	MaxBody int // in bytes, if it is to be more than 64 KiB
 

@@ -40,7 +40,15 @@ const (
 func (g *Gateway) Serve(ctx context.Context, listeners ...net.Listener) {
 	var sockets poller.Poller
 	defer sockets.Close()
-	var accepting sync.WaitGroup
+	var accepting, beside sync.WaitGroup
+	serving, stop := context.WithCancel(ctx)
+	defer beside.Wait()
+	defer stop()
+	for _, e := range g.endpoints {
+		if e.Beside != nil {
+			beside.Go(func() { e.Beside(serving, g) })
+		}
+	}
 	for _, l := range listeners {
 		if secure, ok := l.(auth.TLSListener); ok {
 			l = tls.NewListener(sockets.Listener(secure.Listener), secure.Config)

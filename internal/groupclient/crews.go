@@ -23,6 +23,7 @@ func (c *Core) move(d *destination, g *group.Group) {
 		other = d.other
 	}
 	d.unsettled = unsettled{moving: other != g.Crew, other: other, since: c.serial}
+	c.unpark(d) // sleep may be over, and no keeper says so to a caller that names a crew of the catalog's
 	c.moveTo(d, g.Crew)
 }
 

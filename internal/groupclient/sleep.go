@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -47,6 +48,7 @@ func (s *sleeper) lacksNothing(feed bool, from uint64) bool {
 // takeEnd is told of each follower's request. One caller's word of where the log ends stands only while all have the same.
 func (c *Core) takeEnd(d *destination, r *mail.Request) {
 	switch none := (mail.End{}); {
+	case r.Glances():
 	case d.end == none && r.End != none && d.streams == [2]*stream{} && len(d.feeds) == 0:
 		d.end, d.undecided, d.unchanged, d.claimed = r.End, 0, 0, true
 	//guard:callers-word-of-logs-end-binds-no-other false
@@ -97,7 +99,9 @@ func (c *Core) locate(d *destination) {
 	}
 	d.located = c.loop.Now()
 	w := &mail.Wake{Group: d.ID, GroupClient: c.name, Crew: d.Crew, End: d.end}
+	glances, others := false, false
 	for k := range d.calls {
+		glances, others = glances || k.Glances(), others || !k.Glances()
 		if w.Called = k.KeepsAwake(); w.Called {
 			break
 		}
@@ -107,6 +111,9 @@ func (c *Core) locate(d *destination) {
 		if k.Verb == mail.Follow {
 			w.Prove = k.Tag
 		}
+	}
+	if glances && !others {
+		w.End = mail.AnyEnd
 	}
 	c.out.Send(group.DynamicCrews.Keeper(), w)
 }
@@ -158,6 +165,12 @@ func (c *Core) seated(s *mail.Seat) {
 		c.unpark(d)
 		if s.Crew != 0 && s.Crew != d.Crew {
 			c.moveTo(d, s.Crew)
+		}
+	case s.End == mail.AnyEnd:
+		for _, k := range slices.Collect(d.calls) {
+			if k.Glances() && c.calls[k.Serial] == k {
+				c.finish(k, state.Outcome{}, ErrAsleep)
+			}
 		}
 	case s.End == d.end:
 		c.park(d, s.Proved)

@@ -170,3 +170,34 @@ func TestAFeedsEndIsNotTheLogs(t *testing.T) {
 		}
 	}
 }
+
+// Bug CB7.
+func TestAFollowerOfASleeperFollowsItsMove(t *testing.T) {
+	v := newVigil()
+	v.call(mail.Request{Verb: mail.Tail, From: 5, Wait: time.Minute}, 1)
+	v.hearAsleep(0)
+	v.pass(time.Second)
+	moved := three
+	moved.Crew, moved.Moves = three.Crew+1, three.Moves+1
+	v.sent = nil
+	v.loop.Turn(v.loop.Now(), 0, func() { v.Move(moved) })
+	if v.pass(time.Second); len(v.sent) < 2 {
+		t.Errorf("the new crew, which has yet to answer, is asked %d times", len(v.sent))
+	}
+}
+
+func TestAGlanceWakesNoGroupThoughItsEndIsUnknown(t *testing.T) {
+	v := new(vigil)
+	v.Core = New(loop.New(1), v)
+	v.Wakes = true
+	var got error
+	v.loop.Turn(0, 0, func() {
+		v.Do(three, mail.Request{Verb: mail.Read, Recheck: true, End: mail.AnyEnd}, func(_ state.Outcome, err error) { got = err })
+	})
+	if v.pass(time.Second); len(v.wakes) == 0 || v.wakes[0].End != mail.AnyEnd || v.wakes[0].Called {
+		t.Fatalf("the keeper is told %+v", v.wakes)
+	}
+	if v.hear(&mail.Seat{Group: three.ID, End: mail.AnyEnd, IdleAfter: time.Second}); got != ErrAsleep {
+		t.Errorf("it ends with %v", got)
+	}
+}

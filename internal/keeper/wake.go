@@ -40,6 +40,9 @@ func (k *Keeper) heardWake(w *mail.Wake) {
 	case !known:
 		k.tell(w.GroupClient, mail.Seat{Group: w.Group})
 		return
+	case w.End == mail.AnyEnd && d.awake[w.Group] == nil:
+		k.tell(w.GroupClient, mail.Seat{Group: w.Group, End: mail.AnyEnd})
+		return
 	}
 	if r := d.byID[w.Group]; d.awake[w.Group] == nil && !w.Called && w.End != (mail.End{}) {
 		if r == nil {

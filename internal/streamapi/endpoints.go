@@ -20,6 +20,10 @@ func Endpoints() (endpoints []gateway.Endpoint) {
 	var s *server
 	var once sync.Once
 	sender := chance.Source{}.Uint64() // before any request is read
+	serverOf := func(g *gateway.Gateway) *server {
+		once.Do(func() { s = newServer(behind{g}, sender, endResumed) })
+		return s
+	}
 	for _, c := range calls {
 		needs := auth.StreamWrite
 		if c.method == http.MethodGet || c.method == http.MethodHead {
@@ -29,14 +33,14 @@ func Endpoints() (endpoints []gateway.Endpoint) {
 			Name: c.name, Method: c.method, Path: c.path, Machine: streams.Name, Open: c.method == http.MethodOptions,
 			Needs: needs, Lists: c.path == ListPath, Waits: "live=", ForPages: true,
 			Serve: func(g *gateway.Gateway, w http.ResponseWriter, r *http.Request) {
-				once.Do(func() { s = newServer(behind{g}, sender, endResumed) })
-				s.serve(c.serve, gateway.GrantOf(w), w, r)
+				serverOf(g).serve(c.serve, gateway.GrantOf(w), w, r)
 			},
 		})
 		if c.method == http.MethodPost || c.method == http.MethodPut {
 			endpoints[len(endpoints)-1].MaxBody = streams.MaxAppend
 		}
 	}
+	endpoints[0].Beside = func(ctx context.Context, g *gateway.Gateway) { serverOf(g).greet(ctx) }
 	return endpoints
 }
 
@@ -58,6 +62,11 @@ func (b behind) route(ctx context.Context, group string) (*gateway.Route, error)
 
 // Do passes by the gateway's admission control, where slow streams would have bookings refused. See [group.admit].
 func (b behind) Do(ctx context.Context, group string, request mail.Request) (state.Outcome, error) {
+	if request.Glances() {
+		if _, listed := b.Backend().Catalog.Cached(group); !listed { // a lookup would ask the catalog
+			return state.Outcome{}, errNoGroup
+		}
+	}
 	r, err := b.route(ctx, group)
 	if err != nil {
 		return state.Outcome{}, err

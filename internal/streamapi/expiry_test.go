@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/streams"
 )
 
@@ -186,4 +187,42 @@ func TestASlowReaderKeepsItsStreamAlive(t *testing.T) {
 		r.mux.ServeHTTP(dawdler{httptest.NewRecorder()}, httptest.NewRequest("GET", Prefix+"a?offset=-1&live=sse", nil))
 		r.want(200, "HEAD", "a", "")
 	})
+}
+
+// Bug CB2.
+func TestATimeWithNoGatewayUsesUpNoTTL(t *testing.T) {
+	for _, outage := range []time.Duration{3 * time.Second, 20 * time.Second, 10 * time.Minute} {
+		inRig(t, func(r *rig) {
+			r.want(201, "PUT", "a", "data", headerTTL, "10")
+			time.Sleep(3 * time.Second)
+			r.with(func() { r.cutOff = true })
+			time.Sleep(outage)
+			r.with(func() { r.cutOff = false })
+			if got := r.usable("a", 0, 0, 0); got < 7*time.Second || got > 10*time.Second {
+				t.Errorf("after %v with no gateway, the stream could be used for %v", outage, got)
+			}
+		})
+	}
+}
+
+// Bug CA3.
+func TestAWrongClockUnderAGatewayFailsNoAppend(t *testing.T) {
+	for name, trouble := range map[string]func(*rig, *group){
+		"behind from its start": func(r *rig, _ *group) {
+			r.with(func() { r.groups[streams.GroupNames()[streams.GroupOf("a")]].Advance(2 * time.Minute) })
+		},
+		"far ahead": func(_ *rig, g *group) {
+			g.skew.Heed(0, state.Outcome{Status: state.Expired, At: (40 * 24 * time.Hour).Milliseconds()})
+		},
+	} {
+		inRig(t, func(r *rig) {
+			r.want(201, "PUT", "a", "")
+			g := r.newServer().groupOf("a")
+			trouble(r, g)
+			if _, err := g.batched(&streams.Op{Verb: streams.Append, Path: "a", ContentType: "text/plain", Data: []byte("x")}); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+			r.holds("a", "-1", "x")
+		})
+	}
 }

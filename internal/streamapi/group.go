@@ -37,6 +37,8 @@ const (
 	maxReads = 4096
 	// idLasts is how long a command may take effect for, and so leaves a receipt for.
 	idLasts = time.Minute
+	// mostDrift is how far the clock may be set before an ID that it dates is in doubt.
+	mostDrift = 5 * time.Second
 )
 
 // A group is one of the groups of streams, and what this gateway has outstanding with it.
@@ -46,6 +48,11 @@ type group struct {
 	feed   feed
 	skew   state.Skew
 	trail  trail
+
+	created chan struct{} // see noteCreation
+
+	dating *semaphore.Weighted
+	dated  atomic.Pointer[time.Time] // when skew was last put to the test
 
 	waiting, reads atomic.Int64
 
@@ -70,6 +77,7 @@ type queued struct {
 func (g *group) init(s *server, name string) {
 	g.server, g.name, g.inFlight = s, name, make(chan struct{}, window)
 	g.uploads = semaphore.NewWeighted(streams.MaxAppend)
+	g.created, g.dating = make(chan struct{}, 1), semaphore.NewWeighted(1)
 	g.feed.init(g)
 }
 
@@ -161,12 +169,45 @@ func (g *group) alone(ctx context.Context, op streams.Op) (streams.Result, error
 	return results[0], nil
 }
 
+// write has a request carry a command with a new ID. If the group refuses that for its date, the next will be right.
+func (g *group) write(ctx context.Context, body []byte, r mail.Request) (state.Outcome, error) {
+	r.Verb, r.Command = mail.Write, state.Command{
+		Scope: streams.Scope, ID: state.RandomID(chance.Source{}), Expires: g.skew.Expiry(time.Now().UnixMilli(), idLasts), Body: body,
+	}
+	o, err := g.call(ctx, r)
+	g.skew.Heed(time.Now().UnixMilli(), o)
+	return o, err
+}
+
+// checkDate risks only a greeting on a clock that is new, or has been set. A command that is refused
+// for its date cannot be sent again, since an earlier copy of it may have taken effect.
+func (g *group) checkDate(ctx context.Context) error {
+	trusted := func() bool {
+		now, dated := time.Now(), g.dated.Load()
+		return dated != nil && (now.Round(0).Sub(dated.Round(0))-now.Sub(*dated)).Abs() < mostDrift
+	}
+	if trusted() {
+		return nil
+	}
+	if err := g.dating.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer g.dating.Release(1)
+	if began := time.Now(); !trusted() {
+		if o, err := g.write(ctx, greeting, mail.Request{}); o.Status == 0 {
+			return err
+		}
+		g.dated.Store(&began)
+	}
+	return nil
+}
+
 // command has the group apply a command of so many ops, at most once.
 func (g *group) command(ctx context.Context, body []byte, ops int) ([]streams.Result, error) {
-	o, err := g.call(ctx, mail.Request{Verb: mail.Write, Command: state.Command{
-		Scope: streams.Scope, ID: state.RandomID(chance.Source{}), Expires: g.skew.Expiry(time.Now().UnixMilli(), idLasts), Body: body,
-	}})
-	g.skew.Heed(time.Now().UnixMilli(), o)
+	if err := g.checkDate(ctx); err != nil {
+		return nil, err
+	}
+	o, err := g.write(ctx, body, mail.Request{})
 	if err != nil {
 		return nil, err
 	}

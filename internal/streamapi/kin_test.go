@@ -74,3 +74,20 @@ func TestAnOffsetFromBeyondWhereRelativesPartIsRefused(t *testing.T) {
 		r.want(400, "GET", "a?offset="+forks, "")
 	})
 }
+
+// Bug CB6.
+func TestRelativesTakeAnOffsetWithinAnAppend(t *testing.T) {
+	for _, c := range []struct{ kind, data, rest string }{{"application/json", "[1,2,3,4]", "[3,4]"}, {"text/plain", "abcd", "cd"}, {"image/png", "abcd", "cd"}} {
+		inRig(t, func(r *rig) {
+			r.want(201, "PUT", "source", c.data, "Content-Type", c.kind)
+			at := r.want(201, "PUT", "fork", "", "Content-Type", c.kind, headerForkedFrom, Prefix+"source", headerForkOffset, "-1", headerForkSubOffset, "2").next()
+			r.want(201, "PUT", "sibling", "", "Content-Type", c.kind, headerForkedFrom, Prefix+"source")
+			for _, path := range []string{"source", "sibling"} {
+				r.holds(path, at, c.rest)
+				if isJSON(c.kind) {
+					r.want(400, "GET", path+"?offset="+at[:15]+"3"+at[16:], "") // within a message
+				}
+			}
+		})
+	}
+}

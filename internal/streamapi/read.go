@@ -48,7 +48,7 @@ func (x exchange) tryRead(ctx context.Context, q streams.Query) (page, error) {
 	}
 	p := page{head: a.Head, from: a.From, index: index, renew: a.Renew}
 	if a.Rest.ID != 0 && !a.Within { // the bytes are inherited
-		a, _, err = x.groups[a.Rest.Group].ask(ctx, streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, One: q.One, Text: a.Head.IsPlainText()})
+		a, _, err = x.groups[a.Rest.Group].ask(ctx, streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, One: q.One, Text: a.Head.IsPlainText(), Cut: a.Head.CutOf(q)})
 	}
 	if a.Within {
 		a, err = x.complete(ctx, a)

@@ -40,6 +40,7 @@ func (m counting) Query(tx state.Tx, query []byte) []byte {
 // A rig is a server on the real machine and Tx, with no replication, in simulated time.
 type rig struct {
 	t       *testing.T
+	greet   func() // has a gateway begin to. Only a TTL needs that, and other tests let days pass
 	mux     *http.ServeMux
 	grant   *auth.Grant // of every caller
 	sweeper *upkeep.Sweeper
@@ -55,6 +56,7 @@ type rig struct {
 	tailFails     error
 	down          string // the name of a group that does not answer
 	stalled       bool   // no group answers, or logs anything
+	cutOff        bool   // the groups serve, but no gateway reaches them
 	unswept       bool   // no sweep comes
 	revertible    bool   // the groups have predecessors
 }
@@ -68,12 +70,14 @@ type testGroup struct {
 func inRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, version: streams.Version, grant: auth.Anyone, changed: make(chan struct{})}
-		r.mux = r.newGateway()
+		first := r.newServer()
+		r.mux = r.gatewayOf(first)
 		defer time.Sleep(2 * eventsLast)
 		r.sweeper = &upkeep.Sweeper{Groups: upkeep.Groups{Call: r.Do}, Lineage: r.lineage, Idle: r.idle}
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go r.sweeper.Run(ctx)
+		r.greet = sync.OnceFunc(func() { go first.greet(ctx) })
 		test(r)
 	})
 }
@@ -82,8 +86,10 @@ func (r *rig) newServer() *server {
 	return newServer(r, rand.Uint64(), func() { r.t.Error("a gateway is taken for a resumed one") })
 }
 
-func (r *rig) newGateway() *http.ServeMux {
-	s, mux := r.newServer(), http.NewServeMux()
+func (r *rig) newGateway() *http.ServeMux { return r.gatewayOf(r.newServer()) }
+
+func (r *rig) gatewayOf(s *server) *http.ServeMux {
+	mux := http.NewServeMux()
 	for _, c := range calls {
 		mux.HandleFunc(c.method+" "+c.path, func(w http.ResponseWriter, req *http.Request) { s.serve(c.serve, r.grant, w, req) })
 	}
@@ -145,7 +151,7 @@ func (r *rig) Do(_ context.Context, name string, request mail.Request) (o state.
 	if g == nil {
 		return o, errNoGroup
 	}
-	if name == r.down || r.stalled {
+	if name == r.down || r.stalled || r.cutOff {
 		return o, errUnavailable
 	}
 	if g.catchUp(); request.Verb == mail.Read {
@@ -261,6 +267,9 @@ func (r *rig) do(method, target, body string, headers ...string) answer {
 	request.Header.Set("Content-Type", "text/plain")
 	for h := range slices.Chunk(headers, 2) {
 		request.Header.Set(h[0], h[1])
+	}
+	if request.Header.Get(headerTTL) != "" {
+		r.greet()
 	}
 	a := answer{httptest.NewRecorder()}
 	r.mux.ServeHTTP(a, request)

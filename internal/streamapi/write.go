@@ -99,6 +99,7 @@ func (x exchange) create() error {
 	if err != nil {
 		return err
 	}
+	defer x.groupOf(x.path).noteCreation()
 	try := x.createAfresh
 	if op.Origin.Source != "" {
 		try = x.fork

@@ -186,8 +186,8 @@ func TestAnUploadThatIsNotWholeLeavesNothing(t *testing.T) {
 
 		g := &r.newServer().groups[streams.GroupOf("a")]
 		r.with(func() { r.before = nil })
-		g.alone(t.Context(), streams.Op{Verb: streams.Stage, Upload: streams.Upload{Token: 1, Parts: 1}, Data: []byte("second")})
-		g.alone(t.Context(), streams.Op{Verb: streams.Append, Path: "a", ContentType: "text/plain", Upload: streams.Upload{Token: 1, Parts: 2}})
+		g.alone(r.t.Context(), streams.Op{Verb: streams.Stage, Upload: streams.Upload{Token: 1, Parts: 1}, Data: []byte("second")})
+		g.alone(r.t.Context(), streams.Op{Verb: streams.Append, Path: "a", ContentType: "text/plain", Upload: streams.Upload{Token: 1, Parts: 2}})
 		r.holds("a", "-1", "")
 		if time.Sleep(2 * time.Minute); r.stored() != empty {
 			t.Errorf("%d bytes are stored, want %d", r.stored(), empty)

@@ -57,9 +57,25 @@ func TestAQueueOfTimersIsNoOutage(t *testing.T) {
 				g.now += 400
 			}
 			c := change{tx: g, Op: &op, head: headOf(g, op.Path)}
-			if c.expire() == Gone && outage > 0 && fired < streams {
+			if c.greet(); c.expire() == Gone && outage > 0 && fired < streams {
 				t.Fatalf("stream %s was not given the outage back", op.Path)
 			}
+		}
+	}
+}
+
+// A leaptGroup's clock has leapt by a minute, over every deadline.
+type leaptGroup struct{ slowGroup }
+
+func (g *leaptGroup) Deadline(at int64) int64 { return at + 60_000 }
+func (g *leaptGroup) Reached(at int64) bool   { return g.now >= at }
+
+// Bug CB3.
+func TestNoLeapPutsOffADate(t *testing.T) {
+	h := Head{ID: 1, Expiry: Expiry{Fixed, 5000}, Deadline: 5000}
+	for now, want := range map[int64]Verdict{4999: Done, 5000: Missing} {
+		if got := h.visible(&leaptGroup{slowGroup{now: now}}); got != want {
+			t.Errorf("at %d the verdict is %d", now, got)
 		}
 	}
 }

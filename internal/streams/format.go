@@ -293,6 +293,7 @@ func (q *Query) fields(c *coder) {
 	list(c, &q.Remains, maxRemains, (*Remains).fields)
 	c.flag(&q.Text)
 	number(c, &q.Kin)
+	number(c, &q.Cut)
 }
 
 func (e *Entry) fields(c *coder) {

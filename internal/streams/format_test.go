@@ -163,6 +163,9 @@ var pinnedQueries = []Query{
 	{Kind: Peek, Path: "a", From: Offset{Position: 4}, Limit: 3},
 	{Kind: Fetch, Segment: source, From: Offset{5, 4}, Text: true},
 	{Kind: Read, Path: "g", HasFrom: true, From: source.From, Life: 5, Kin: 6},
+	{Kind: Unheard},
+	{Kind: Fetch, Cut: betweenBytes},
+	{Kind: Fetch, Segment: source, From: Offset{5, 4}, Cut: betweenMessages},
 }
 
 // The log has a digest of what each command answered and wrote. So what the machine does
@@ -194,6 +197,10 @@ func TestFormatOfTheStreams(t *testing.T) {
 	for i, op := range latestOps {
 		pin(fmt.Sprintf("version 3, op %d", i+1), op)
 	}
+	group.Raise(4)
+	for i, op := range []Op{latestOps[0], {Verb: Beat}, {Verb: Greet}, {Verb: Beat}, {Verb: Beat}, {Verb: Greet}, {Verb: Delete, Path: "f"}} {
+		pin(fmt.Sprintf("version 4, op %d", i+1), op)
+	}
 	g.Pin("an inherited offset", []byte(Place{Offset{12, 345}, 6, kinOf(7, "a")}.String()))
 	for i, q := range pinnedQueries {
 		formatOf((*Query).fields).Pin(g, fmt.Sprintf("query %d", i+1), q)
@@ -211,6 +218,7 @@ func TestFormatOfTheStreams(t *testing.T) {
 	formatOf((*Answer).fields).Pin(g, "an answer with kin and outages", Answer{Verdict: Done, Head: head})
 	formatOf((*Result).fields).Pin(g, "a result with kin", Result{Verdict: Done, Kin: 23})
 	formatOf((*watch).fields).Pin(g, "a watch", watch{24, 25, 26})
+	formatOf((*greeting).fields).Pin(g, "a greeting", greeting{27, true})
 }
 
 // Whatever it is sent, the machine does not panic, and what it has read is written back the same.

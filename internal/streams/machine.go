@@ -21,6 +21,7 @@ const (
 	pauseKey    = "b" // alone
 	claimKey    = "c" // then a token
 	lifeKey     = "d" // then an ID, and one of the kinds below
+	greetingKey = "g" // alone
 	headKey     = "h" // then a path
 	heirKey     = "i" // then a group's number, the ID of a stream there, and that of a fork here
 	creationKey = "n" // then the digest of a path and a creation's key
@@ -53,7 +54,7 @@ func (id ID) key() string { return numbered(lifeKey, uint64(id)) }
 func (id ID) row(kind byte) string { return id.key() + string(kind) }
 
 // Version is that at which the machine takes new commands.
-const Version = 3
+const Version = 4
 
 // Machine is the state machine.
 type Machine struct{ state.Bulk }
@@ -133,6 +134,11 @@ func (c *change) apply() Verdict {
 	case Beat:
 		c.beat()
 		return Done
+	case Greet:
+		if c.tx.Version() > 3 {
+			c.greet()
+			return Done
+		}
 	case Pause:
 		return c.pause()
 	case Resume:

@@ -59,6 +59,8 @@ func (Machine) Query(tx state.Tx, query []byte) []byte {
 		a.Verdict, a.Remains = Done, dueRemains(tx)
 	case q.Kind == Inherited:
 		a.Verdict, a.Remains = Done, inherited(tx, q.Segment.Group, q.Remains)
+	case q.Kind == Unheard:
+		a.Verdict = unheard(tx)
 	case q.Kind == Chores && hasChores(tx):
 		a.Verdict = Done
 	case q.Kind == Chores:
@@ -152,7 +154,7 @@ func (a *Answer) look(tx state.Tx, q Query) Verdict {
 		a.Rest = segment
 		return Done
 	}
-	q.Within, q.Text = false, h.IsPlainText()
+	q.Within, q.Text, q.Cut = false, h.IsPlainText(), h.CutOf(q)
 	return a.fetch(tx, segment, q)
 }
 
@@ -200,7 +202,7 @@ func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
 		if !vouched {
 			inside = next.Position != at.Position || k.more != q.Within
 			//guard:offset-of-lost-history-is-refused next.Index != at.Index => false
-			if next.Index != at.Index || begins >= at.Position || inside && !q.Text {
+			if next.Index != at.Index || begins >= at.Position || inside && !q.Text && q.Cut == 0 {
 				return NoSuchOffset
 			}
 			if vouched, before = true, k.data[at.Position-begins-1]; next == at {
@@ -208,7 +210,7 @@ func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
 			}
 		}
 		if at == q.From && begins <= at.Position {
-			if k.data, begins = k.data[at.Position-begins:], at.Position; inside && !besideLongCharacter(before, k.data[0]) {
+			if k.data, begins = k.data[at.Position-begins:], at.Position; inside && !q.mayBeBetween(before, k.data[0]) {
 				return NoSuchOffset
 			}
 		}
@@ -236,6 +238,22 @@ func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
 	}
 	a.Data, a.Next = nil, q.From
 	return Trimmed // or deleted, since the caller looked
+}
+
+// CutOf returns where the offset of a Read may lie, if a relative has given it out.
+func (h *Head) CutOf(q Query) Cut {
+	switch {
+	case !q.HasFrom || q.Kin == 0 || q.Life == h.Life:
+		return 0
+	case MediaType(h.ContentType) == "application/json":
+		return betweenMessages
+	}
+	return betweenBytes
+}
+
+// mayBeBetween reports whether the query's offset may be between two bytes of one append.
+func (q *Query) mayBeBetween(before, after byte) bool {
+	return q.Cut == betweenBytes || q.Cut == betweenMessages && before == '\n' || q.Text && besideLongCharacter(before, after)
 }
 
 // besideLongCharacter reports whether a character of several bytes begins or ends between two bytes.

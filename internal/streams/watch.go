@@ -1,8 +1,11 @@
 package streams
 
+import "github.com/ferrybook/mayfly/internal/proto/state"
+
 // A TTL runs only while its group is seen to serve. A group that cannot commit, or turns writes away, fires no timer.
 // So while it has a stream with a TTL it fires one twice a second, and a longer silence is all taken for an outage.
 // That keeps it awake: to a sleeper an outage looks like any other time. See journal/bugs/k149-an-outage-between-two-checks.md.
+// Nor can anybody use a group that no gateway reaches. So gateways greet it, and a long time with no greeting is an outage too.
 
 // These are in milliseconds.
 const (
@@ -11,6 +14,8 @@ const (
 	mostSilence = 1000
 	// heldAfter is how far into an outage a leader may still fire a timer: until a beat has waited 300 ms for its commit.
 	heldAfter = beatEvery + 300
+	// mostUnheard is twice the time from one greeting to the next, where a gateway looks twice a second.
+	mostUnheard = 2000
 )
 
 // A watch is what a group knows of its outages. It has one while it has a stream that [Head.runsDown].
@@ -61,7 +66,9 @@ func (c *change) unwatch() {
 		put(c.tx, watchKey, &w, (*watch).fields)
 		return
 	}
-	c.tx.Delete(watchKey)
+	if c.tx.Delete(watchKey); c.tx.Version() > 3 {
+		c.tx.Delete(greetingKey)
+	}
 	c.tx.StopTimer(watchKey)
 }
 
@@ -69,10 +76,68 @@ func (c *change) unwatch() {
 func (c *change) serves() (outages int64, running bool) {
 	w, running := get(c.tx, watchKey, (*watch).fields)
 	if now := c.tx.Now(); running && w.Seen != now {
-		w.Seen, w.Outages = now, w.outagesAt(now)
+		w.Seen, w.Outages = now, w.outagesAt(now)+c.unheardSince(w.Seen)
 		put(c.tx, watchKey, &w, (*watch).fields)
 	}
 	return w.Outages, running
+}
+
+// A greeting is when a group with a watch last heard a gateway.
+type greeting struct {
+	At     int64
+	Lonely bool // so long ago that all the time since is an outage
+}
+
+func (g *greeting) fields(c *coder) {
+	number(c, &g.At)
+	c.flag(&g.Lonely)
+}
+
+// unheardSince returns what a lack of gateways adds to the outages, since a timer last fired.
+func (c *change) unheardSince(seen int64) (outage int64) {
+	if c.tx.Version() < 4 {
+		return 0
+	}
+	g, found := get(c.tx, greetingKey, (*greeting).fields)
+	now := c.tx.Now()
+	switch stalled := now-seen > mostSilence; {
+	case g.Lonely && stalled: // which is counted already
+		return 0
+	case g.Lonely:
+		return now - seen
+	case stalled || !found:
+		g.At = now
+	//guard:time-with-no-gateway-runs-down-no-ttl false
+	case now-g.At > mostUnheard:
+		g.Lonely, outage = true, now-g.At
+	default:
+		return 0
+	}
+	put(c.tx, greetingKey, &g, (*greeting).fields)
+	return outage
+}
+
+func (c *change) greet() {
+	w, running := get(c.tx, watchKey, (*watch).fields)
+	if !running {
+		return
+	}
+	if g, _ := get(c.tx, greetingKey, (*greeting).fields); g.Lonely && c.tx.Now()-w.Seen <= mostSilence {
+		c.serves() // which counts the rest
+	}
+	put(c.tx, greetingKey, &greeting{At: c.tx.Now()}, (*greeting).fields)
+}
+
+// unheard answers the query of that name. One greeting for each timer will do.
+func unheard(tx state.Tx) Verdict {
+	w, running := get(tx, watchKey, (*watch).fields)
+	switch g, _ := get(tx, greetingKey, (*greeting).fields); {
+	case !running:
+		return Missing
+	case g.At < w.Seen:
+		return Done
+	}
+	return Repeated
 }
 
 func (c *change) beat() {

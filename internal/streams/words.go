@@ -158,6 +158,7 @@ const (
 	Resume                  // undoes a Pause
 	Trace                   // ends a command with its Trail
 	Beat                    // a timer's: shows that the group serves; see watch.go
+	Greet                   // shows that a gateway reaches the group
 )
 
 // An Op is one change to one stream. A command is a list of them, which take effect in order.
@@ -242,6 +243,15 @@ const (
 	Inherited                       // those of the Remains, of Segment's group, that a stream here needs
 	Chores                          // Done if there are lapses, doubts or remains that are due; else Missing
 	Peek                            // 1 to Limit bytes from any position, of the stream at Path or else of Segment, and the offset after them
+	Unheard                         // Done if the group wants a Greet, Repeated if it will soon, and Missing if it has no TTL
+)
+
+// A Cut says where a relative's offset may lie within an append: a fork can be made between any two bytes or messages.
+type Cut uint8
+
+const (
+	betweenBytes Cut = iota + 1
+	betweenMessages
 )
 
 // A Query is one read.
@@ -259,6 +269,7 @@ type Query struct {
 	Remains []Remains
 	Text    bool // for Fetch: the stream [Head.IsPlainText]
 	Kin     Kin  // goes with Life
+	Cut     Cut  // for Fetch
 }
 
 // An Answer answers a Query.

@@ -14,5 +14,6 @@ var logGuards = []guard{
 	{name: "follower-checks-last-entry-that-it-saw", test: followsTrail, symptom: `grows past the reader: got "abcyz"`},
 	{name: "stream-says-how-far-it-has-read", test: test{"internal/gateway", "TestAStreamSaysHowFarItHasRead"}, symptom: `in place of ": next 3`},
 	{name: "cause-of-context-is-no-refusal", test: test{"ferrybook/client", "TestAnotherCallsRefusalSettlesNoWrite"}, symptom: `a write that was sent ends with`},
+	{name: "time-with-no-gateway-runs-down-no-ttl", test: test{"internal/streamapi", "TestATimeWithNoGatewayUsesUpNoTTL"}, symptom: `with no gateway, the stream could be used for 0s`},
 	{name: "page-is-empty-only-at-logs-end", test: test{"internal/gateway", "TestEachCallGetsFurtherIntoALongRunThatIsLeftOut"}, symptom: `the page lacks the entry`},
 }
