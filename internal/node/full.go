@@ -30,6 +30,14 @@ func (n *Node) shardsRoom() store.Room {
 
 func (n *Node) isFull() bool { return n.diskFull || n.room == store.Full }
 
+// noticeLowDisk does not wait for a tick, in which a flood would use up all that is below the mark.
+func (n *Node) noticeLowDisk() {
+	//guard:low-disk-is-told-with-the-next-mail false
+	if n.room == store.Ample {
+		n.room = n.shardsRoom()
+	}
+}
+
 // heedRoom follows each tick.
 func (m *member) heedRoom() {
 	if room := m.shardsRoom(); room != m.room {
@@ -76,7 +84,7 @@ func (m *member) tellOfRoom() {
 // and how many others store nothing, as far as is known. It counts none of those while all have ample.
 func (l *leader) countRoom() (low, full, absent int) {
 	n := l.node
-	if n.isFull() {
+	if n.noticeLowDisk(); n.isFull() {
 		full++
 	}
 	if n.isFull() || n.room == store.Low {

@@ -907,3 +907,4 @@ K107, K114 and TG5 broke no promise, and are now limits of the design. The rest 
 - [K204 and K205](k204-a-buckets-last-second-was-unwitnessed.md) A bucket could lose its last second unseen
 - [K215, BE4](k215-retire-decided-by-a-read.md) `retire` and `cancel` decided by a read
 - [CB4](cb4-the-feed-refused-its-own-positions.md) After a reboot, the feed refused its own positions
+- [BL1](bl1-own-writes-filled-a-disk-for-good.md) A cluster's own writes filled its disk, and it never got the room back

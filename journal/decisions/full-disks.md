@@ -8,7 +8,7 @@
 | The gateways, from the shards' metrics | Library clients and messages pass no gateway, and only the state machine knows what a command does. Not built. |
 | **The leader, on the shards' word** | Chosen. The shard refuses nothing at the mark, so all that was taken is committed. |
 
-An answer has two more bytes while its disk is low, and none otherwise. A node reads the last word at each tick, and its mail has a flag. So a calm answer costs two atomic loads, and a calm write no longer looks at each peer for a full disk. The simulator's seeds are as they were.
+An answer has two more bytes while its disk is low, and none otherwise. A node read the last word at each tick, which was [too seldom](holes.md), and its mail has a flag. So a calm answer costs two atomic loads, and a calm write no longer looks at each peer for a full disk. The simulator's seeds are as they were.
 
 The leader runs a command, and drops it unless it retires a scope, deletes a range, settles a message or is a retry. That is the rule for a group that has outgrown its tree. The catalog heeds no mark, since a route is deleted there.
 

@@ -127,7 +127,7 @@ func (d *disk) orphan() *disk {
 	copies := map[*inode]*inode{}
 	copyOf := func(n *inode) *inode {
 		if copies[n] == nil {
-			copies[n] = &inode{bytes.Clone(n.cached), bytes.Clone(n.synced), maps.Clone(n.dirty)}
+			copies[n] = &inode{bytes.Clone(n.cached), bytes.Clone(n.synced), maps.Clone(n.dirty), maps.Clone(n.holes)}
 		}
 		return copies[n]
 	}

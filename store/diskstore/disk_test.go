@@ -34,13 +34,16 @@ type rename struct {
 type inode struct {
 	cached, synced []byte
 	dirty          map[int]bool // sectors
+	holes          map[int]bool // pages
 }
 
 const sectorSize = 512
 
 func newDisk() *disk { return &disk{names: map[string]*inode{}, synced: map[string]*inode{}} }
 
-func newInode(data []byte) *inode { return &inode{data, bytes.Clone(data), map[int]bool{}} }
+func newInode(data []byte) *inode {
+	return &inode{data, bytes.Clone(data), map[int]bool{}, map[int]bool{}}
+}
 
 func (r rename) apply(names map[string]*inode) {
 	if names[r.from] == r.inode {
@@ -201,7 +204,7 @@ func (d *disk) used() int {
 
 func (d *disk) taken() (bytes int) {
 	for _, n := range d.names {
-		bytes += len(n.cached)
+		bytes += len(n.cached) - len(n.holes)*pageSize
 	}
 	return bytes
 }
@@ -228,6 +231,12 @@ func (h handle) ReadAt(p []byte, offset int64) (n int, err error) {
 
 func (h handle) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = h.disk.do("write", h.name, func() error {
+		for page := int(offset) / pageSize; len(h.holes) > 0 && page*pageSize < int(offset)+len(p); page++ {
+			if h.holes[page] && h.disk.capacity > 0 && h.disk.taken()+pageSize > h.disk.capacity {
+				return syscall.ENOSPC
+			}
+			delete(h.holes, page)
+		}
 		if err := h.disk.grow(h.inode, int(offset)+len(p)); err != nil {
 			return err
 		}
@@ -243,12 +252,26 @@ func (h handle) WriteAt(p []byte, offset int64) (n int, err error) {
 func (h handle) Truncate(size int64) error {
 	return h.disk.do("truncate", h.name, func() error {
 		h.cached = resize(h.cached, int(size))
+		maps.DeleteFunc(h.holes, func(page int, _ bool) bool { return (page+1)*pageSize > int(size) })
 		return nil
 	})
 }
 
 func (h handle) allocate(size int64) error {
 	return h.disk.do("allocate", h.name, func() error { return h.disk.grow(h.inode, int(size)) })
+}
+
+func (h handle) punch(offset, size int64) error {
+	return h.disk.do("punch", h.name, func() error {
+		for at := int(offset); at+pageSize <= min(int(offset+size), len(h.cached)); at += pageSize {
+			clear(h.cached[at : at+pageSize])
+			h.holes[at/pageSize] = true
+			for i := range pageSize / sectorSize {
+				h.dirty[at/sectorSize+i] = true
+			}
+		}
+		return nil
+	})
 }
 
 func (h handle) size() (size int64, err error) {

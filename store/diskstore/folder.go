@@ -40,6 +40,8 @@ type file interface {
 	Truncate(size int64) error
 	// allocate takes room on the disk for an empty file.
 	allocate(size int64) error
+	// punch gives the room of a part back to the disk. It then reads as zeros.
+	punch(offset, size int64) error
 	size() (int64, error)
 	// sync makes the file's bytes and its size durable.
 	sync() error

@@ -28,6 +28,10 @@ func (f osFile) readCached(p []byte, offset int64) (int, error) {
 
 func (f osFile) allocate(size int64) error { return unix.Fallocate(int(f.Fd()), 0, 0, size) }
 
+func (f osFile) punch(offset, size int64) error {
+	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
+}
+
 func (f osFile) uncache(offset, size int64) {
 	unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_DONTNEED)
 }

@@ -1,8 +1,6 @@
 package diskstore
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 	"time"
 )
@@ -27,7 +25,7 @@ func (s *space) free(at location) {
 }
 
 func (seg *segment) noteFreed(at location) {
-	seg.freedBytes += int64(at.size)
+	seg.freedBytes, seg.hollow = seg.freedBytes+int64(at.size), false
 	if seg.freedAt.IsZero() {
 		seg.freedAt = time.Now()
 	}
@@ -135,7 +133,7 @@ func (s *Store) wipe(seg *segment) (size int64) {
 // besideGarbage returns those of a file's values whose pages hold anything else but zeros. Values that lie
 // end to end go together, since each that moved would leave a part of itself on the next one's page.
 func besideGarbage(f file, live []survivor) (found []survivor) {
-	live = slices.SortedFunc(slices.Values(live), func(a, b survivor) int { return cmp.Compare(a.at.offset, b.at.offset) })
+	live = slices.SortedFunc(slices.Values(live), byPlace)
 	for len(live) > 0 {
 		n, end := 0, live[0].at.offset
 		for ; n < len(live) && live[n].at.offset == end; n++ {
@@ -146,9 +144,7 @@ func besideGarbage(f file, live []survivor) (found []survivor) {
 		}
 		live = live[n:]
 	}
-	slices.SortFunc(found, func(a, b survivor) int { // as a frame needs them
-		return cmp.Or(cmp.Compare(a.partition, b.partition), bytes.Compare(a.key, b.key))
-	})
+	slices.SortFunc(found, byKey)
 	return found
 }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// It takes room to make room: a delete is a frame, and garbage goes only after a checkpoint or a
-// drain. So as the disk fills, the store first refuses puts, and last of all claims and deletes.
+// It takes room to make room: a delete is a frame, and some garbage goes only after a checkpoint or a
+// drain. So as the disk fills, the store first refuses puts, then terms and claims, and last of all deletes.
 // Reads need no room. Somebody else may fill the disk, so the store also keeps a file that it can
 // give up. None of this bears on safety: a write that fails all the same stops the store.
 //
@@ -67,6 +67,7 @@ type room struct {
 
 	// Only the cleaner uses these.
 	reserved int64 // the size of the reserve file
+	holes    bool  // the file system has punched the last that it was asked for
 	owed     bool  // a checkpoint has been refused. Each further try would leave another log file.
 }
 
@@ -141,12 +142,24 @@ func (s *Store) isFull() bool {
 	return s.room.full.Load()
 }
 
-// What is left in the end goes to frames, before that to checkpoints, and before that to drains.
+// What is left in the end goes to deletes, and before that to checkpoints and drains, which give it back.
 func (s *Store) fitsFrame() bool { return s.look() >= s.sizes.reserve/16 }
 func (s *Store) fitsCheckpoint() bool {
 	return !s.room.owed && s.look() >= s.needed()-s.sizes.reserve*3/4
 }
-func (s *Store) fitsMove() bool { return s.look() >= s.needed()-s.sizes.reserve/2 }
+
+// fitsMove is for the cleaner alone. Where it cannot punch holes, a drain may not give the room back.
+func (s *Store) fitsMove() bool {
+	if s.room.holes {
+		return s.look() >= s.needed()-s.sizes.reserve*3/4
+	}
+	return s.look() >= s.needed()-s.sizes.reserve/2
+}
+
+// fitsClaim keeps workers that come and go from using up the cleaner's room.
+//
+//guard:claims-leave-the-cleaners-room s.look() >= s.needed()-s.sizes.reserve*5/8 => true
+func (s *Store) fitsClaim() bool { return s.look() >= s.needed()-s.sizes.reserve*5/8 }
 
 // fitsStep reports whether there is room for a vital change, which outlasts that for other frames.
 func (s *Store) fitsStep() bool { return s.look() >= s.sizes.reserve/32 }
@@ -164,7 +177,7 @@ func (c *change) isVital() bool {
 // than a term. After a cluster's restart no node rejoins until every record has stored a new one.
 func (s *Store) fitsTerm(b store.Batch) bool {
 	const maxTerm = 192
-	return len(b.Puts) == 1 && len(b.Puts[0].Value) <= maxTerm && s.fitsMove()
+	return len(b.Puts) == 1 && len(b.Puts[0].Value) <= maxTerm && s.look() >= s.needed()-s.sizes.reserve/2
 }
 
 // fitsCount reports whether a full disk takes a batch because it is the shard's count, whatever its size.
@@ -173,12 +186,12 @@ func (s *Store) fitsTerm(b store.Batch) bool {
 // takes it that no put is confirmed. So the count goes on for longer than terms do, by a margin:
 // terms bring the room down to their own limit, and there it comes and goes.
 func (s *Store) fitsCount(partition string) bool {
-	//guard:full-disk-takes-count-for-longer-than-any-put s.look() >= s.needed()-s.sizes.reserve*5/8 => s.fitsMove()
+	//guard:full-disk-takes-count-for-longer-than-any-put s.sizes.reserve*5/8 => s.sizes.reserve/2
 	return strings.HasPrefix(partition, CountPrefix) && s.look() >= s.needed()-s.sizes.reserve*5/8
 }
 
 // victimsOnAFullDisk returns those of the candidates that give room back, as far as their survivors
-// fit: a drain that is left unfinished has only taken some. The caller holds mu.
+// fit: without holes, a drain that is left unfinished has only taken some. The caller holds mu.
 func (s *Store) victimsOnAFullDisk(candidates []*segment, free int64) (victims []*segment) {
 	room := free - s.needed() + s.sizes.reserve/2
 	for _, seg := range s.space.segments {
@@ -190,7 +203,7 @@ func (s *Store) victimsOnAFullDisk(candidates []*segment, free int64) (victims [
 	room = min(room, maxDrain)
 	for _, seg := range candidates {
 		cost := seg.held + seg.usableGaps()
-		if seg.held < seg.size*3/4 && cost <= room {
+		if seg.held < seg.size*3/4 && (cost <= room || s.room.holes && len(victims) == 0) {
 			room -= cost
 			victims = append(victims, seg)
 		}

@@ -19,6 +19,7 @@ type segment struct {
 	// freedAt is when it first had a value that no key leads to, if it has any: see purge.go.
 	freedAt    time.Time
 	freedBytes int64 // since it was last wiped
+	hollow     bool  // it has had no more garbage since holes were punched in it: see hollow.go
 
 	// Only a blob file has these.
 	pages []int32 // how many holds touch each page
@@ -119,7 +120,7 @@ func (seg *segment) count(at location, change int32) {
 	for page := at.offset / pageSize; page <= (at.offset+at.size-1)/pageSize; page++ {
 		seg.pages[page] += change
 		if seg.pages[page] == 0 {
-			seg.freed++
+			seg.freed, seg.hollow = seg.freed+1, false
 		}
 	}
 }

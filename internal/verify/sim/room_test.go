@@ -67,6 +67,24 @@ func TestARouteThatNeedsLowDisksTakesOnlyReadsAndDeletions(t *testing.T) {
 	}
 }
 
+// Bug BL1. The answers to one write bring the news.
+func TestALeaderHearsOfLowDisksWithinOneWrite(t *testing.T) {
+	t.Parallel()
+	play(t, func(s *stage) {
+		s.rerun(ledger.Ledger{}, 1)
+		s.openSailing()
+		for _, n := range []group.Node{C, D, E} {
+			s.r.member(n).shard.room = store.Low
+		}
+		s.ask(0, "s1", s.longHold())
+		s.wait(health.Tick / 10)
+		if s.runFor(recovery, s.ask(0, "s1", s.longHold())) {
+			t.Error("a second write is taken")
+		}
+		s.makeRoom()
+	})
+}
+
 // Bug WB2.
 func TestARefusalNamesLowDisksOnlyIfMostAre(t *testing.T) {
 	t.Parallel()
