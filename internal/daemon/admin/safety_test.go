@@ -187,7 +187,7 @@ func TestTheRoomThatAShardIsTakenToHave(t *testing.T) {
 	}
 	control, _ := httpjson.NewClient(auth.Security{})
 	states := New(Config{Control: control}, top).askServers(t.Context(), &rollcall.Roll{Timeout: time.Minute}, topology.Store)
-	if got := states.roomForMoves(); !maps.Equal(got, map[int]int64{0: 600, 1: 0, 2: 0, 3: 0}) {
+	if got := states.roomForMoves(); !maps.Equal(got, map[int]int64{0: 600, 1: 0, 2: 0, 3: disks.NoWord}) {
 		t.Errorf("moves may bring %v", got)
 	}
 	for n, fits := range []bool{true, true, false, false, true} {

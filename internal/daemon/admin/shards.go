@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/daemon/topology"
+	"github.com/ferrybook/mayfly/internal/keeper/disks"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/proto/members"
 )
@@ -202,7 +203,9 @@ func (s *Server) ServeRoom(w http.ResponseWriter, r *http.Request) {
 func (states serverStates) roomForMoves() map[int]int64 {
 	rooms := map[int]int64{}
 	for n := range states[topology.Store] {
-		if room := states.roomOf(n); room != nil {
+		if room := states.roomOf(n); !states.works(n) && states[topology.Store][n].room == nil {
+			rooms[n] = disks.NoWord
+		} else if room != nil {
 			//guard:move-takes-no-disk-below-its-mark room.BeforeLow => room.BeforeFull
 			rooms[n] = room.BeforeLow
 		}

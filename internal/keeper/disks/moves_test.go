@@ -2,6 +2,7 @@ package disks
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -185,6 +186,29 @@ func TestADrainSaysThatItWaitsForAPlace(t *testing.T) {
 			w.Errorf("once the records have rejoined: %v", err)
 		}
 	})
+}
+
+// Its `up` says once what room there is, and then hangs.
+func TestAKeeperRemembersLowDisksButNotThatAShardWasDown(t *testing.T) {
+	for room, moves := range map[int64]bool{0: false, NoWord: true} {
+		t.Run(fmt.Sprint(room), func(t *testing.T) {
+			inWard(t, func(w *ward) {
+				w.drain(w.first.Shard(1), true)
+				said := map[int]int64{}
+				for n := range w.disks {
+					said[n] = room
+				}
+				p := &post{Shards: w.disks, busy: true}
+				go run(w.ctx, Options{Keeper: p, Shards: p, GroupClient: w.listing, MoveAfter: moveAfter, Room: func(context.Context) (free map[int]int64) {
+					free, said = said, nil
+					return free
+				}})
+				if e := w.after(time.Minute); (e.Generation() > 0) != moves {
+					w.Errorf("with a room of %d, the route is %+v", room, e)
+				}
+			})
+		})
+	}
 }
 
 func TestAKeeperThatIsCutOffMovesNothing(t *testing.T) {

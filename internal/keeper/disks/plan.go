@@ -29,6 +29,9 @@ const (
 	shunnedFor = time.Minute
 )
 
+// NoWord is the room of a shard that has not said what it has.
+const NoWord = -1
+
 // Waiting says why a record that must move cannot, if this keeper knows of one.
 func (s *Steward) Waiting() error {
 	for _, e := range s.moving(s.unsettled()) {
@@ -60,6 +63,8 @@ func (s *Steward) plan(ctx context.Context) error {
 	if s.Room != nil {
 		if free := s.Room(ctx); free != nil {
 			s.free = free
+		} else { // a shard that was down may be back, and an `up` that hangs must not keep records from being rebuilt there
+			maps.DeleteFunc(s.free, func(_ int, bytes int64) bool { return bytes == NoWord })
 		}
 	}
 	if _, err := s.Catalog.Members(ctx); err != nil || !s.mayPlan() {
